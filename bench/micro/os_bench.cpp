@@ -1,6 +1,6 @@
 // Times what src/os adds to a step, a save and a recovery. All traffic stays on loopback.
 //
-//   polder-bench-os channel|step|bulk|arena|workers|death
+//   polder-bench-os channel|step|bulk|region|arena|workers|death
 #include <fmt/core.h>
 #include <sys/resource.h>
 
@@ -11,6 +11,7 @@
 
 #include "os/channel.hpp"
 #include "os/network.hpp"
+#include "os/stripes.hpp"
 #include "os/worker_process.hpp"
 
 using namespace polder;
@@ -104,7 +105,7 @@ struct Workers {
 
 // An agent, and another in a child process that echoes step frames and counts bulk ones.
 struct Pair {
-  Pair() {
+  explicit Pair(std::size_t stripes = 1) : stripes(stripes) {
     Command command{.arguments = {kSelf, "peer", key_path}};
     key.save(key_path);
     peer.emplace(loop, command, Process::Handlers{.on_output = [&](auto line) { address = line; }});
@@ -122,6 +123,7 @@ struct Pair {
     run_until(loop, [&] { return unanswered <= most_unanswered; });
   }
 
+  std::size_t stripes;
   asio::io_context loop{1};
   Arena arena;
   JobKey key = JobKey::generate();
@@ -130,7 +132,7 @@ struct Pair {
   bool refused = false;
   Network network{loop,
                   key,
-                  {{"127.0.0.1", 0}},
+                  {.listen = {"127.0.0.1", 0}, .stripes = stripes},
                   arena,
                   {[this](const Frame&) { --unanswered; }, [this](auto&) { refused = true; }}};
   std::optional<Process> peer;
@@ -188,8 +190,26 @@ void time_bulk() {
             [&] { return ::getrusage(RUSAGE_CHILDREN, &peer) == 0 && peer.ru_maxrss > 0; });
   const double peer_cpu = static_cast<double>(peer.ru_utime.tv_sec + peer.ru_stime.tv_sec) +
                           1e-6 * static_cast<double>(peer.ru_utime.tv_usec + peer.ru_stime.tv_usec);
-  fmt::print("bulk lane: {:.2f} GB/s; CPU seconds for each GB: {:.2f} to send, {:.2f} to receive\n",
-             kGigabytes / time, cpu_seconds() / kGigabytes, peer_cpu / kGigabytes);
+  fmt::print(
+      "one TLS stream: {:.2f} GB/s; CPU seconds for each GB: {:.2f} to send, {:.2f} to receive\n",
+      kGigabytes / time, cpu_seconds() / kGigabytes, peer_cpu / kGigabytes);
+}
+
+// One frame at a time, as a large read or write makes them.
+void time_region() {
+  for (std::size_t stripes = 1; stripes <= kMaxStripes; stripes *= 2) {
+    Pair pair(stripes);
+    const Blob blob = filled_blob(std::size_t{16} << 20, pair.arena);
+    std::vector<double> times(50);
+    for (double& time : times) {
+      time = time_of([&] {
+        pair.send(Lane::kBulk, blob);
+        pair.await(0);
+      });
+    }
+    print_spread(fmt::format("16 MiB on {} links", stripes), times);
+    fmt::print("\n");
+  }
 }
 
 void time_arena() {
@@ -243,10 +263,11 @@ int main(int argc, char** argv) {
   if (argc == 3 && std::string_view(argv[1]) == "peer") be_peer(argv[2]);
 
   const std::map<std::string, void (*)()> benchmarks{
-      {"channel", time_channel}, {"step", time_step},       {"bulk", time_bulk},
-      {"arena", time_arena},     {"workers", time_workers}, {"death", time_death}};
+      {"channel", time_channel}, {"step", time_step},   {"bulk", time_bulk},
+      {"region", time_region},   {"arena", time_arena}, {"workers", time_workers},
+      {"death", time_death}};
   if (argc != 2 || !benchmarks.contains(argv[1])) {
-    fmt::print(stderr, "usage: polder-bench-os channel|step|bulk|arena|workers|death\n");
+    fmt::print(stderr, "usage: polder-bench-os channel|step|bulk|region|arena|workers|death\n");
     return 2;
   }
   benchmarks.at(argv[1])();

@@ -8,6 +8,7 @@
 
 #include "agent/host.hpp"
 #include "agent/signals.hpp"
+#include "os/stripes.hpp"
 #include "protocol/seating.hpp"
 
 namespace polder {
@@ -82,9 +83,12 @@ void Driver::connect() {
   const bool loopback = is_loopback(address.host);
   const std::string every_interface =
       address.host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+  // Half of the cores are left to the workers, which may be stepping meanwhile.
+  const auto stripes = std::clamp<std::size_t>(usable_cores() / 2, 1, kMaxStripes);
   network_.emplace(
       loop_, JobKey::load(options_.key_file),
-      Network::Options{{loopback ? address.host : every_interface, address.port}, address.host},
+      Network::Options{
+          {loopback ? address.host : every_interface, address.port}, address.host, stripes},
       arena_,
       Network::Handlers{
           .on_frame = [this](Frame frame) { on_input(input::Received{std::move(frame)}); },

@@ -17,6 +17,7 @@ add_library(
   network.cpp
   process.cpp
   spawn.cpp
+  stripes.cpp
   switchboard.cpp
   tls.cpp
   worker_process.cpp)

@@ -8,6 +8,7 @@
 #include <asio/write.hpp>
 
 #include "model/codec.hpp"
+#include "os/stripes.hpp"
 
 namespace polder {
 namespace {
@@ -112,7 +113,8 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
     const std::size_t size = tls_->decrypt(std::as_writable_bytes(std::span(bytes)));
     if (size == 0) return false;
     hello_ = decode<Hello>({bytes.data(), size});
-    if (hello_->version != kLinkVersion || hello_->lane > Lane::kBulk) {
+    if (hello_->version != kLinkVersion || hello_->lane > Lane::kBulk ||
+        hello_->stripe >= kMaxStripes) {
       throw Malformed("a peer speaks another version");
     }
     tune(socket_.native_handle(), hello_->lane);

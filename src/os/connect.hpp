@@ -22,8 +22,9 @@ struct Hello {
   std::uint32_t version = kLinkVersion;
   Lane lane{};
   std::string from;
-  std::string to;  // as it was dialled
-  POLDER_FIELDS(version, lane, from, to)
+  std::string to;           // as it was dialled
+  std::uint8_t stripe = 0;  // which of the bulk lane's links
+  POLDER_FIELDS(version, lane, from, to, stripe)
 };
 
 // A peer that has shown the job key. It belongs to no loop, so it can move to another thread.

@@ -2,10 +2,12 @@
 
 #include <pthread.h>
 
+#include <asio/dispatch.hpp>
 #include <asio/post.hpp>
 #include <thread>
 
 #include "model/errors.hpp"
+#include "os/stripes.hpp"
 #include "os/switchboard.hpp"
 
 namespace polder {
@@ -15,10 +17,17 @@ namespace {
 constexpr std::size_t kStepQueueBytes = std::size_t{64} << 20;
 constexpr std::size_t kBulkQueueBytes = std::size_t{1} << 30;
 
+// One stripe of the bulk lane, to all peers.
+struct Strand {
+  std::optional<asio::io_context> loop{std::in_place, 1};
+  std::shared_ptr<Switchboard> switchboard;
+  std::thread thread;
+};
+
 }  // namespace
 
-// The step lane runs on the caller's loop. The bulk lane runs in the background, and so do all
-// handshakes, which take a millisecond each and which strangers can start.
+// The step lane runs on the caller's loop. The bulk lane runs in the background. Its first strand
+// also makes all handshakes, which take a millisecond each and which strangers can start.
 class Network::Parts : public std::enable_shared_from_this<Parts> {
  public:
   Parts(asio::io_context& loop, const JobKey& key, const Options& options, Allocator& allocator,
@@ -26,59 +35,99 @@ class Network::Parts : public std::enable_shared_from_this<Parts> {
       : loop_(loop),
         handlers_(std::move(handlers)),
         tls_(key.issue()),
-        listener_(std::in_place, *background_, tls_, options.listen,
+        listener_(std::in_place, background(), tls_, options.listen,
                   [this](Connection connection) { accepted(std::move(connection)); }),
         address_(format_address(
             {options.advertised_host.empty() ? options.listen.host : options.advertised_host,
              listener_->port()})),
-        step_(make_switchboard(Lane::kStep, allocator)),
-        bulk_(make_switchboard(Lane::kBulk, allocator)) {}
+        striper_(options.stripes),
+        step_(make_switchboard({.lane = Lane::kStep}, kStepQueueBytes, allocator)) {
+    for (std::uint8_t stripe = 0; stripe < kMaxStripes; ++stripe) {
+      strands_[stripe].switchboard = make_switchboard({.lane = Lane::kBulk, .stripe = stripe},
+                                                      kBulkQueueBytes / options.stripes, allocator);
+    }
+  }
 
   void start() {
     step_->start();
-    bulk_->start();
-    thread_ = std::thread([this] {
-      ::pthread_setname_np(::pthread_self(), "polder-bulk");
-      background_->run();
-    });
+    for (Strand& strand : strands_) strand.switchboard->start();
+    for (Strand& strand : strands_) {
+      strand.thread = std::thread([&strand] {
+        ::pthread_setname_np(::pthread_self(), "polder-bulk");
+        strand.loop->run();
+      });
+    }
   }
 
   // A handler may be running, so only what it cannot be using is destroyed here.
   void stop() {
     stopped_ = true;
-    background_->stop();
-    thread_.join();
+    for (Strand& strand : strands_) {
+      strand.loop->stop();
+      strand.thread.join();
+    }
     listener_.reset();  // first, so that peers who redial are refused
     step_->close();
-    bulk_->close();
-    bulk_.reset();
-    background_.reset();
+    for (Strand& strand : strands_) {
+      strand.switchboard->close();
+      strand.switchboard.reset();
+      strand.loop.reset();
+    }
   }
 
   void send(const std::string& address, Lane lane, Frame frame) {
     POLDER_ASSERT(!frame.header.empty() || !frame.attachments.empty());
     if (lane == Lane::kStep) return step_->send(address, std::move(frame));
-    asio::post(*background_, [this, address, frame = std::move(frame)]() mutable {
-      bulk_->send(address, std::move(frame));
-    });
+    Strand* strand = strands_.data();
+    for (Frame& stripe : striper_.cut(address, std::move(frame))) {
+      asio::post(*strand->loop, [strand, address, stripe = std::move(stripe)]() mutable {
+        strand->switchboard->send(address, std::move(stripe));
+      });
+      ++strand;
+    }
   }
 
   const std::string& address() const { return address_; }
-  Switchboard& switchboard(Lane lane) const { return lane == Lane::kStep ? *step_ : *bulk_; }
+
+  Traffic traffic(Lane lane) const {
+    Traffic sum;
+    for (std::uint8_t stripe = 0; stripe < (lane == Lane::kStep ? 1 : kMaxStripes); ++stripe) {
+      const LinkCounters& counters = switchboard({.lane = lane, .stripe = stripe}).counters;
+      sum.bytes_sent += counters.bytes_sent;
+      sum.bytes_received += counters.bytes_received;
+      sum.links += counters.links;
+      // Whatever drops one stripe of a frame mostly drops the others too.
+      sum.frames_dropped = std::max<std::uint64_t>(sum.frames_dropped, counters.frames_dropped);
+    }
+    return sum;
+  }
 
  private:
-  std::shared_ptr<Switchboard> make_switchboard(Lane lane, Allocator& allocator) {
-    const bool is_step = lane == Lane::kStep;
+  struct Track {
+    Lane lane{};
+    std::uint8_t stripe = 0;
+  };
+
+  asio::io_context& background() { return *strands_.front().loop; }
+  asio::io_context& loop_of(Track track) {
+    return track.lane == Lane::kStep ? loop_ : *strands_[track.stripe].loop;
+  }
+  Switchboard& switchboard(Track track) const {
+    return track.lane == Lane::kStep ? *step_ : *strands_[track.stripe].switchboard;
+  }
+
+  std::shared_ptr<Switchboard> make_switchboard(Track track, std::size_t queue_limit_bytes,
+                                                Allocator& allocator) {
     Switchboard::Handlers handlers{
-        .dial = [this, lane](const std::string& address) { dial_peer(address, lane); },
+        .dial = [this, track](const std::string& address) { dial_peer(address, track); },
         .on_frame =
-            [this, is_step](Frame frame) {
-              is_step ? deliver(std::move(frame)) : hand_over(std::move(frame));
+            [this, track](Frame frame) {
+              track.lane == Lane::kStep ? deliver(std::move(frame))
+                                        : hand_over(track, std::move(frame));
             }};
-    return std::make_shared<Switchboard>(
-        is_step ? loop_ : *background_,
-        Switchboard::Options{address_, is_step ? kStepQueueBytes : kBulkQueueBytes}, allocator,
-        std::move(handlers));
+    return std::make_shared<Switchboard>(loop_of(track),
+                                         Switchboard::Options{address_, queue_limit_bytes},
+                                         allocator, std::move(handlers));
   }
 
   // From the background to the caller's loop.
@@ -90,19 +139,21 @@ class Network::Parts : public std::enable_shared_from_this<Parts> {
     });
   }
 
-  // From the background to a lane's loop.
+  // From the background to a track's loop.
   template <class Task>
-  void in_lane(Lane lane, Task task) {
-    lane == Lane::kStep ? in_foreground(std::move(task)) : task();
+  void in_track(Track track, Task task) {
+    if (track.lane == Lane::kStep) return in_foreground(std::move(task));
+    asio::dispatch(loop_of(track), std::move(task));
   }
 
-  void dial_peer(const std::string& address, Lane lane) {
-    dial(*background_, tls_, {.lane = lane, .from = address_, .to = address},
-         [this, address, lane](Dialled result) {
+  void dial_peer(const std::string& address, Track track) {
+    dial(background(), tls_,
+         {.lane = track.lane, .from = address_, .to = address, .stripe = track.stripe},
+         [this, address, track](Dialled result) {
            const auto* failed = std::get_if<DialFailure>(&result);
            const auto failure = failed != nullptr ? std::optional(*failed) : std::nullopt;
-           in_lane(lane, [this, address, lane, result = std::move(result)]() mutable {
-             switchboard(lane).dialled(address, std::move(result));
+           in_track(track, [this, address, track, result = std::move(result)]() mutable {
+             switchboard(track).dialled(address, std::move(result));
            });
            if (failure) in_foreground([this, address, why = *failure] { report(address, why); });
          });
@@ -114,9 +165,9 @@ class Network::Parts : public std::enable_shared_from_this<Parts> {
   }
 
   void accepted(Connection connection) {
-    const Lane lane = connection.hello.lane;
-    in_lane(lane, [this, lane, connection = std::move(connection)]() mutable {
-      switchboard(lane).accepted(std::move(connection));
+    const Track track{connection.hello.lane, connection.hello.stripe};
+    in_track(track, [this, track, connection = std::move(connection)]() mutable {
+      switchboard(track).accepted(std::move(connection));
     });
   }
 
@@ -125,30 +176,31 @@ class Network::Parts : public std::enable_shared_from_this<Parts> {
     handlers_.on_frame(std::move(frame));
   }
 
-  void hand_over(Frame frame) {
+  void hand_over(Track track, Frame stripe) {
     if (undelivered_bytes_ >= kBulkQueueBytes) {
-      ++bulk_->counters.frames_dropped;
+      ++switchboard(track).counters.frames_dropped;
       return;
     }
-    const std::size_t weight = weight_of(frame);
+    const std::size_t weight = weight_of(stripe);
     undelivered_bytes_ += weight;
-    in_foreground([this, weight, frame = std::move(frame)]() mutable {
+    in_foreground([this, weight, stripe = std::move(stripe)]() mutable {
       undelivered_bytes_ -= weight;
-      deliver(std::move(frame));
+      std::optional<Frame> frame = splicer_.take(std::move(stripe), Time::clock::now());
+      if (frame) deliver(std::move(*frame));
     });
   }
 
   asio::io_context& loop_;
   Handlers handlers_;
   TlsContext tls_;
-  std::optional<asio::io_context> background_{std::in_place, 1};
+  std::array<Strand, kMaxStripes> strands_;
   std::optional<Listener> listener_;
   std::string address_;
+  Striper striper_;
+  Splicer splicer_;
   std::shared_ptr<Switchboard> step_;
-  std::shared_ptr<Switchboard> bulk_;
   std::atomic<std::size_t> undelivered_bytes_ = 0;
   bool stopped_ = false;
-  std::thread thread_;
 };
 
 Network::Network(asio::io_context& loop, const JobKey& key, const Options& options,
@@ -165,9 +217,6 @@ void Network::send(const std::string& address, Lane lane, Frame frame) {
   parts_->send(address, lane, std::move(frame));
 }
 
-Network::Traffic Network::traffic(Lane lane) const {
-  const LinkCounters& counters = parts_->switchboard(lane).counters;
-  return {counters.bytes_sent, counters.bytes_received, counters.frames_dropped, counters.links};
-}
+Network::Traffic Network::traffic(Lane lane) const { return parts_->traffic(lane); }
 
 }  // namespace polder

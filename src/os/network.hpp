@@ -19,6 +19,7 @@ class Network {
   struct Options {
     HostPort listen;              // an IP address, such as 0.0.0.0; port 0 picks a free one
     std::string advertised_host;  // how peers name this machine; empty for `listen.host`
+    std::size_t stripes = 1;      // links to one peer that share a large frame, up to kMaxStripes
   };
 
   struct Handlers {

@@ -5,7 +5,14 @@ namespace {
 
 // Enough to fill a link, and little enough that a batch never waits long behind a save.
 constexpr std::size_t kWindowPieces = 24;
-constexpr std::size_t kPiecesPerFetch = 8;
+
+// A save is copied behind the steps, on one link and so on one core. What workers wait for is asked
+// for in replies that are large enough to be striped.
+std::size_t pieces_per_fetch(Courier::Urgency urgency) {
+  static_assert(kWindowPieces / 2 * kMaxPieceBytes > kMaxUnstripedBytes);
+  return urgency == Courier::Urgency::kAwaited ? kWindowPieces / 2
+                                               : kMaxUnstripedBytes / kMaxPieceBytes;
+}
 
 constexpr Duration kStalled = 700ms;
 constexpr Duration kAbandoned = 10s;
@@ -41,10 +48,10 @@ bool Courier::is_receiving(const Item& item) const {
   return found != transfers_.end() && context_.now - found->second.moved < kStalled;
 }
 
-std::optional<Frame> Courier::receive(const Contact& from, Offer offer) {
+std::optional<Frame> Courier::receive(const Contact& from, Offer offer, Urgency urgency) {
   if (is_receiving(offer.item)) return std::nullopt;
   Transfer& transfer = transfers_[offer.item];
-  transfer = {from, std::move(offer), 0, {}, std::move(transfer.pieces), context_.now};
+  transfer = {from, std::move(offer), urgency, 0, {}, std::move(transfer.pieces), context_.now};
   return proceed(transfer);
 }
 
@@ -63,10 +70,10 @@ std::optional<Frame> Courier::receive(const Pieces& pieces) {
 
 std::optional<Frame> Courier::proceed(Transfer& transfer) {
   const std::vector<Digest>& digests = transfer.offer.digests;
-  while (transfer.next < digests.size() &&
-         transfer.asked.size() + kPiecesPerFetch <= kWindowPieces) {
+  const std::size_t at_once = pieces_per_fetch(transfer.urgency);
+  while (transfer.next < digests.size() && transfer.asked.size() + at_once <= kWindowPieces) {
     Fetch fetch{transfer.offer.item, {}};
-    while (transfer.next < digests.size() && fetch.digests.size() < kPiecesPerFetch) {
+    while (transfer.next < digests.size() && fetch.digests.size() < at_once) {
       const Digest& digest = digests[transfer.next++];
       if (Piece piece = find(digest)) transfer.pieces[digest] = std::move(piece);
       if (!transfer.pieces.contains(digest) && transfer.asked.insert(digest).second) {

@@ -8,6 +8,8 @@ namespace polder {
 
 class Courier {
  public:
+  enum class Urgency : bool { kBackground, kAwaited };
+
   explicit Courier(Context& context) : context_(context) {}
 
   // Makes the frame's pieces findable by digest, for as long as something else keeps them alive.
@@ -17,7 +19,7 @@ class Courier {
   void serve(const Contact& to, const Fetch& fetch);
 
   // Each returns the frame once it is whole.
-  std::optional<Frame> receive(const Contact& from, Offer offer);
+  std::optional<Frame> receive(const Contact& from, Offer offer, Urgency urgency);
   std::optional<Frame> receive(const Pieces& pieces);
 
   // A transfer that has stalled is not: the next offer takes over from it.
@@ -30,6 +32,7 @@ class Courier {
   struct Transfer {
     Contact source;
     Offer offer;
+    Urgency urgency{};
     std::size_t next = 0;  // of the offer's digests, the first that is neither here nor asked for
     std::set<Digest> asked;
     std::map<Digest, Piece> pieces;

@@ -131,7 +131,12 @@ void Station::accept_offer(const Contact& from, Offer offer) {
   if (item.kind == Item::Kind::kPublication && library_.holds(item)) {
     context_.post.send(from, Mirrored{item});
   } else if (item.kind == Item::Kind::kPublication || vault_.is_seeking(item)) {
-    accept_copy(from, item, courier_.receive(from, std::move(offer)));
+    const auto crew = crews_.find(item.seat);
+    const bool restoring = crew != crews_.end() && !crew->second.is_started();
+    const auto urgency = item.kind == Item::Kind::kPublication || restoring
+                             ? Courier::Urgency::kAwaited
+                             : Courier::Urgency::kBackground;
+    accept_copy(from, item, courier_.receive(from, std::move(offer), urgency));
   }
 }
 

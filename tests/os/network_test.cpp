@@ -8,6 +8,7 @@
 #include "model/codec.hpp"
 #include "os/arena.hpp"
 #include "os/connect.hpp"
+#include "os/stripes.hpp"
 #include "support.hpp"
 
 namespace polder {
@@ -17,7 +18,7 @@ using asio::ip::tcp;
 
 struct Agent {
   Agent(asio::io_context& loop, const JobKey& key, std::uint16_t port = 0)
-      : network(loop, key, {{"127.0.0.1", port}}, arena,
+      : network(loop, key, {.listen = {"127.0.0.1", port}, .stripes = kMaxStripes}, arena,
                 {[this](Frame frame) { frames.push_back(std::move(frame)); },
                  [this](const std::string& address) { refused.push_back(address); },
                  [this](const std::string& address) { strangers.push_back(address); }}) {}
@@ -100,6 +101,20 @@ TEST_P(Links, AFrameMayHaveThousandsOfAttachmentsAndAHugeHeader) {
   a.send(b, lane, frame);
   ASSERT_TRUE(run_until(loop, [&] { return !b.frames.empty(); }));
   EXPECT_TRUE(same(b.frames[0], frame));
+}
+
+TEST_P(Links, SmallFramesDoNotOvertakeLargeOnes) {
+  std::vector<Frame> sent;
+  for (const std::size_t pieces : {1, 40, 0, 3, 9, 0, 17, 1}) {
+    Frame& frame = sent.emplace_back(Frame{std::to_string(sent.size())});
+    while (frame.attachments.size() < pieces) {
+      frame.attachments.push_back(random_piece(kMaxPieceBytes, frame.attachments.size()));
+    }
+    a.send(b, lane, frame);
+  }
+  ASSERT_TRUE(run_until(loop, [&] { return b.frames.size() == sent.size(); }));
+  EXPECT_TRUE(std::ranges::equal(b.frames, sent, same));
+  EXPECT_EQ(a.network.traffic(lane).links, lane == Lane::kStep ? 1 : kMaxStripes);
 }
 
 TEST_P(Links, AMachineAnswersToAnyOfItsNamesAndToItself) {

@@ -18,6 +18,12 @@ std::size_t size_of(const Batch& batch) {
   return size;
 }
 
+// A pod's halos must not wait behind a save, but a region is worth the bulk lane's stripes.
+Lane lane_of(const Batch& batch, bool in_pod) {
+  const std::size_t size = size_of(batch);
+  return in_pod && size <= kMaxUnstripedBytes ? Lane::kStep : lane_for(size);
+}
+
 bool same_parcel(const Parcel& a, const Parcel& b) {
   return a.from == b.from && a.to == b.to &&
          std::ranges::equal(a.body, b.body, [](const Piece& x, const Piece& y) {
@@ -169,7 +175,7 @@ void Exchange::send_batch(Seat to, Round round) {
   const std::map<Seat, Batch>& batches = log_.at(round).batches;
   const auto batch = batches.find(to);
   if (batch == batches.end()) return;
-  post_.send(to, round, batch->second, in_pod_ ? Lane::kStep : lane_for(size_of(batch->second)));
+  post_.send(to, round, batch->second, lane_of(batch->second, in_pod_));
 }
 
 void Exchange::answer(Seat asker, Round round, const WantBatch& want) {
@@ -185,8 +191,7 @@ void Exchange::answer(Seat asker, Round round, const WantBatch& want) {
   } else if (want.again) {
     send_batch(asker, round);
   } else {
-    post_.send(asker, round, BatchWasSent{want.attempt},
-               in_pod_ ? Lane::kStep : lane_for(size_of(batch->second)));
+    post_.send(asker, round, BatchWasSent{want.attempt}, lane_of(batch->second, in_pod_));
   }
 }
 
@@ -271,8 +276,18 @@ void Exchange::deliver(const LogEntry& entry) {
   }
   delivered_ = sent_;
   inbox_.erase(delivered_);
-  // All of the pod has sent this round, so it has passed the one before. Output may still be owed.
-  if (open && in_pod_ && level_ != kJobLevel) trim(Round{index(delivered_) - 1});
+  // All of the group has sent this round, so it has passed the one before.
+  if (open && (in_pod_ || !context_.settings.protect)) release(Round{index(delivered_) - 1});
+}
+
+// Nobody will replay this round. Memory that is freed now need not be faulted in for the next.
+void Exchange::release(Round round) {
+  if (in_pod_ && level_ != kJobLevel) return trim(round);
+  // The entry itself stays until its floor, because output may still be owed.
+  library_.trim(seat_, level_, round);
+  if (const auto entry = log_.find(round); entry != log_.end()) {
+    for (auto& [to, batch] : entry->second.batches) batch.parcels.clear();
+  }
 }
 
 const Count* Exchange::total(Round round) {

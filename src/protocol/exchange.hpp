@@ -49,6 +49,7 @@ class Exchange {
   void accept(Seat from, Round round, Batch batch);
   std::optional<std::vector<Seat>> missing_sources() const;
   void deliver(const LogEntry& entry);
+  void release(Round round);
   bool is_replaying() const { return horizon_ > Round{} && sent_ <= horizon_ + 1; }
 
   Context& context_;

@@ -30,6 +30,9 @@ class Buffer {
   std::span<const std::byte> bytes() const { return bytes_; }
   std::size_t size() const { return bytes_.size(); }
 
+  // Faults its pages in, all at once. Changes no byte, and any thread may call it at any time.
+  virtual void warm() {}
+
   // Computed at most once, and carried along with the piece from then on.
   Digest digest() const;
   std::optional<Digest> known_digest() const;
@@ -52,6 +55,9 @@ class Allocator {
  public:
   virtual ~Allocator() = default;
   virtual std::shared_ptr<Buffer> allocate(std::size_t size) = 0;
+
+  // The largest piece, at once. Whichever thread will fill it should call its warm() first.
+  virtual std::shared_ptr<Buffer> allocate_cold() { return allocate(kMaxPieceBytes); }
 };
 
 Allocator& heap();

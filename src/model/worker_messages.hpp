@@ -146,9 +146,6 @@ using ToWorker =
 // A worker's line to its agent: a socket and shared memory, or a queue in the simulator.
 class Port : public Allocator {
  public:
-  // The largest piece, at once: its pages may not be there yet.
-  virtual std::shared_ptr<Buffer> allocate_cold() { return allocate(kMaxPieceBytes); }
-
   virtual void send(FromWorker message) = 0;
   virtual ToWorker receive() = 0;  // blocks, and does not return if the agent is gone
 };

@@ -54,6 +54,22 @@ class Borrowed : public Buffer {
   std::shared_ptr<Line> line_;
 };
 
+class Cold : public Borrowed {
+ public:
+  Cold(const Slot& slot, const std::shared_ptr<Line>& line)
+      : Borrowed(line->arena.at(slot.offset, kMaxPieceBytes), line),
+        arena_(line->arena),
+        slot_(slot) {}
+  void warm() override {
+    std::call_once(warmed_, [&] { arena_.prepare(slot_, size()); });
+  }
+
+ private:
+  const Mapping& arena_;
+  Slot slot_;
+  std::once_flag warmed_;
+};
+
 // Granted slots of one size class. The target doubles whenever the stock runs dry, and each message
 // asks for what is missing, so a steady program soon stops waiting for grants.
 struct Stock {
@@ -72,8 +88,7 @@ class Channel : public Port {
   }
 
   std::shared_ptr<Buffer> allocate_cold() override {
-    const Slot slot = take_slot(size_class_of(kMaxPieceBytes));
-    return std::make_shared<Borrowed>(line_->arena.at(slot.offset, kMaxPieceBytes), line_);
+    return std::make_shared<Cold>(take_slot(size_class_of(kMaxPieceBytes)), line_);
   }
 
   void send(FromWorker message) override {

@@ -54,10 +54,11 @@ Segment make_segment(std::span<const PageRef> pages, Allocator& allocator, Purpo
   }
   std::vector<std::shared_ptr<Buffer>> pieces;
   for (std::size_t first = 0; first < pages.size(); first += kPagesInPiece) {
-    pieces.push_back(
-        allocator.allocate(std::min(pages.size() - first, kPagesInPiece) * kPageBytes));
+    const std::size_t left = (pages.size() - first) * kPageBytes;
+    pieces.push_back(left < kMaxPieceBytes ? allocator.allocate(left) : allocator.allocate_cold());
   }
   for_each_in_parallel(pieces.size(), kMaxPieceBytes, [&](std::size_t number) {
+    pieces[number]->warm();
     const auto part = pages.subspan(number * kPagesInPiece, pieces[number]->size() / kPageBytes);
     if (purpose == Purpose::kSave && pages.size() >= kMinStreamedPages && are_adjacent(part)) {
       return stream_into(*pieces[number], part.front().bytes);

@@ -38,9 +38,10 @@ class Records {
   // Returns the bytes that are left over.
   Bytes fill_pieces(Bytes bytes, Allocator& allocator) {
     std::vector<std::shared_ptr<Buffer>> pieces((tail_.size() + bytes.size()) / kMaxPieceBytes);
-    for (auto& piece : pieces) piece = allocator.allocate(kMaxPieceBytes);
+    for (auto& piece : pieces) piece = allocator.allocate_cold();
     std::ranges::copy(bytes_in(tail_), pieces.front()->bytes().begin());
     for_each_in_parallel(pieces.size(), kMaxPieceBytes, [&](std::size_t i) {
+      pieces[i]->warm();
       const auto room = pieces[i]->bytes().subspan(i == 0 ? tail_.size() : 0);
       const std::size_t end = (i + 1) * kMaxPieceBytes - tail_.size();
       std::ranges::copy(bytes.first(end).last(room.size()), room.begin());

@@ -1,9 +1,9 @@
 #include "worker/stockpile.hpp"
 
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <fstream>
+#include <utility>
 
 namespace polder::worker {
 namespace {
@@ -29,19 +29,18 @@ void Stockpile::grow_toward(std::uint64_t bytes) {
   bytes = std::min(bytes, private_resident_bytes());
   if (bytes < worthwhile) return;
 
-  std::vector<std::byte*> cold;
+  std::vector<std::shared_ptr<Buffer>> cold;
   while (pieces_.size() < bytes / kMaxPieceBytes) {
-    pieces_.push_back(port_.allocate_cold());
-    cold.push_back(pieces_.back()->bytes().data());
+    cold.push_back(pieces_.emplace_back(port_.allocate_cold()));
   }
-  // This changes no byte, so a save need not wait for it. If it fails, plain faults do the work.
-  warming_ = std::async(std::launch::async, [cold = std::move(cold)] {
-    for (std::byte* piece : cold) ::madvise(piece, kMaxPieceBytes, MADV_POPULATE_WRITE);
+  // This changes no byte, so a save need not wait for it.
+  warming_ = std::async(std::launch::async, [cold = std::move(cold)]() mutable {
+    for (auto& piece : cold) std::exchange(piece, nullptr)->warm();
   });
 }
 
-std::shared_ptr<Buffer> Stockpile::allocate(std::size_t size) {
-  if (size < kMaxPieceBytes || pieces_.empty()) return port_.allocate(size);
+std::shared_ptr<Buffer> Stockpile::allocate_cold() {
+  if (pieces_.empty()) return port_.allocate_cold();
   std::shared_ptr<Buffer> piece = std::move(pieces_.front());
   pieces_.pop_front();
   return piece;

@@ -17,7 +17,8 @@ class Stockpile : public Allocator {
   // on.
   void grow_toward(std::uint64_t bytes);
 
-  std::shared_ptr<Buffer> allocate(std::size_t size) override;
+  std::shared_ptr<Buffer> allocate(std::size_t size) override { return port_.allocate(size); }
+  std::shared_ptr<Buffer> allocate_cold() override;
   void clear() { pieces_.clear(); }
 
  private:

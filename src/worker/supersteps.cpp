@@ -129,7 +129,6 @@ void Supersteps::prepare_save() {
 
 void Supersteps::save(const SavePoint& point) {
   const Stopwatch stopwatch(agent_.spent().saving);
-  prepare_save();  // what is still missing is then faulted in by all the threads that copy
   Snapshot state;
   catalog_.save(state, agent_.stockpile());
   agent_.stockpile().clear();

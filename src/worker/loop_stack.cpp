@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <ranges>
+#include <utility>
 
 #include "worker/fingerprint.hpp"
 
@@ -57,6 +58,9 @@ bool LoopStack::open(Level level, Index count, core::Site site) {
   }
   const std::string signature = fmt::format("{} {}", index(level), count);
   if (reentering()) return reopen(signature, std::move(where));
+  for (const Piece& piece : std::exchange(outer.uncopied, {})) {
+    outer.journal += chars_in(piece->bytes());
+  }
   ++outer.loops_opened;
   outer.trail = mix(outer.trail, signature);
   outer.sites = mix(outer.sites, where);
@@ -107,8 +111,16 @@ LoopFrame& LoopStack::find(core::StepId step) {
 void LoopStack::record(std::uint64_t source, Bytes value) {
   LoopFrame& frame = innermost();
   if (frame.viewed) return;
+  if (!frame.uncopied.empty()) return record(source, to_blob(value));
   frame.journal += chars_in(core::bytes_of(EntryHeader{source, value.size()}));
   frame.journal += chars_in(value);
+}
+
+void LoopStack::record(std::uint64_t source, const Blob& value) {
+  LoopFrame& frame = innermost();
+  if (frame.viewed) return;
+  frame.uncopied.push_back(to_blob(core::bytes_of(EntryHeader{source, size_of(value)})).front());
+  frame.uncopied.insert(frame.uncopied.end(), value.begin(), value.end());
 }
 
 Bytes LoopStack::replay(std::uint64_t source) {

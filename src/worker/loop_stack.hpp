@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "model/bytes.hpp"
 #include "model/collectives.hpp"
 #include "model/operations.hpp"
 
@@ -26,6 +27,9 @@ struct LoopFrame {
   std::string journal;             // the values got in this superstep, outside its inner loops
   POLDER_FIELDS(level, site, count, number, phase, collectives, loops_opened, trail, sites, journal)
 
+  // The end of the journal. Only a save in an inner loop needs it, so until one opens, a large read
+  // is kept as the pieces that it came in.
+  Blob uncopied;
   core::StepId id{};
   bool viewed = false;  // then no inner loop may follow, and so no save falls in this superstep
 };
@@ -54,6 +58,7 @@ class LoopStack {
 
   // `source` says what a value came from, so that a different way in is noticed.
   void record(std::uint64_t source, Bytes value);
+  void record(std::uint64_t source, const Blob& value);
   Bytes replay(std::uint64_t source);
 
   std::string describe() const;

@@ -23,10 +23,10 @@ void Reader::gather(SharedArray& array, std::span<const Index> points, std::span
     const Point3 point = array.point_at(points, i * array.dimensions());
     request(requests, array, array.owner(point), point, out.subspan(i * size, size));
   }
-  fetch(std::move(requests));
+  fetch(std::move(requests), out);
 }
 
-void Reader::read_box(SharedArray& array, const Box3& box, std::span<std::byte> out) {
+Blob Reader::read_box(SharedArray& array, const Box3& box, std::span<std::byte> out) {
   array.require_inside(box);
   array.require_values(out.size(), box.size());
   const std::size_t size = array.element().size;
@@ -37,7 +37,7 @@ void Reader::read_box(SharedArray& array, const Box3& box, std::span<std::byte> 
               out.subspan(ordinal_in(box, first) * size, share.box.extent(2) * size));
     });
   }
-  fetch(std::move(requests));
+  return fetch(std::move(requests), out);
 }
 
 Level Reader::readable_level(SharedArray& array, Rank owner) const {
@@ -99,19 +99,32 @@ void Reader::request(Requests& requests, SharedArray& array, Rank owner, const P
   } else {
     lookup.spans.push_back({offset, out.size()});
   }
-  destinations.push_back(out);
+  // Rows that are read in one go can be copied by several threads.
+  if (!is_new && std::to_address(destinations.back().end()) == out.data()) {
+    destinations.back() = {destinations.back().data(), destinations.back().size() + out.size()};
+  } else {
+    destinations.push_back(out);
+  }
 }
 
-void Reader::fetch(Requests requests) {
-  if (requests.empty()) return;
+Blob Reader::fetch(Requests requests, Bytes whole) {
+  if (requests.empty()) return {};
   std::vector<Lookup> lookups;
   for (auto& [owner, request] : requests) lookups.push_back(std::move(request.lookup));
   const std::vector<Blob> answers = agent_.look_up(std::move(lookups));
   auto answer = answers.begin();
+  const std::byte* in_order = whole.data();
   for (const auto& [owner, request] : requests) {
     BlobReader reader(*answer++);
-    for (const auto destination : request.destinations) reader.read(destination);
+    for (const auto destination : request.destinations) {
+      reader.read(destination);
+      if (destination.data() == in_order) in_order += destination.size();
+    }
   }
+  Blob pieces;
+  if (whole.size() < kMaxPieceBytes || in_order != std::to_address(whole.end())) return pieces;
+  for (const Blob& part : answers) pieces.insert(pieces.end(), part.begin(), part.end());
+  return pieces;
 }
 
 }  // namespace polder::worker

@@ -12,7 +12,9 @@ class Reader {
       : agent_(agent), boundaries_(boundaries), caches_(agent.shape().depth()) {}
 
   void gather(SharedArray& array, std::span<const Index> points, std::span<std::byte> out);
-  void read_box(SharedArray& array, const Box3& box, std::span<std::byte> out);
+
+  // Returns the same bytes as pieces, if they are many and came in this order. Else nothing.
+  Blob read_box(SharedArray& array, const Box3& box, std::span<std::byte> out);
 
  private:
   // What to ask of one owner, and where the answer's bytes belong.
@@ -32,7 +34,7 @@ class Reader {
   void read_one(SharedArray& array, const Point3& point, std::span<std::byte> out);
   void request(Requests& requests, SharedArray& array, Rank owner, const Point3& first,
                std::span<std::byte> out);
-  void fetch(Requests requests);
+  Blob fetch(Requests requests, Bytes whole);
 
   AgentLine& agent_;
   const Boundaries& boundaries_;

@@ -18,6 +18,11 @@ std::uint64_t source_of(SpaceKind kind, T id, std::size_t size = 0) {
   return size << 20 | index(kind) << 16 | index(id);
 }
 
+struct Observed {
+  Bytes bytes;
+  Blob pieces;  // the same bytes, if they are at hand in a form that will not change
+};
+
 void copy_unless_same(Bytes value, std::span<std::byte> out) {
   if (value.data() != out.data()) std::ranges::copy(value, out.begin());
 }
@@ -86,9 +91,9 @@ Bytes Worker::observation(StepId step, std::uint64_t source, Call call) {
   return running([&] {
     loops_.find(step);
     if (loops_.reentering()) return loops_.replay(source);
-    const Bytes value = call();
-    loops_.record(source, value);
-    return value;
+    const Observed value{call()};
+    value.pieces.empty() ? loops_.record(source, value.bytes) : loops_.record(source, value.pieces);
+    return value.bytes;
   });
 }
 
@@ -231,10 +236,7 @@ void Worker::gather(StepId step, ArrayId array, std::span<const Index> points,
 }
 
 void Worker::read_box(StepId step, ArrayId array, const Box3& box, std::span<std::byte> out) {
-  const auto read = [&] {
-    reader_.read_box(catalog_[array], box, out);
-    return out;
-  };
+  const auto read = [&] { return Observed{out, reader_.read_box(catalog_[array], box, out)}; };
   copy_unless_same(observation(step, source_of(SpaceKind::kArray, array, out.size()), read), out);
 }
 

@@ -59,6 +59,27 @@ TEST(Reentry, TakesTheSameBranchesAndRepeatsNoEffect) {
   EXPECT_THAT(hub->lines, ElementsAre("start", "212", "218", "212"));
 }
 
+TEST(Reentry, HandsBackLargeReadsAmongSmallOnes) {
+  static constexpr Index kEach = 100'000;
+  run_and_replay("3", [](Job& job) {
+    const auto cells = job.array<Index>("cells", {3 * kEach});
+    for (auto& epoch : job.supersteps(3)) {
+      // Of one other worker, of two, and of all three.
+      for (const Index count : {kEach - 7, 2 * kEach, 3 * kEach}) {
+        std::vector<Index> read(count);
+        epoch.get(cells, Box<1>{3 * kEach - count, 3 * kEach}, std::span(read));
+        EXPECT_EQ(read.back(), epoch.number());
+        EXPECT_EQ(epoch.get(cells, kEach), epoch.number());
+        EXPECT_EQ(std::ranges::count(read, epoch.number()), count);
+      }
+      for (auto& step : epoch.pod().supersteps(2)) {
+        const std::vector<Index> values(kEach, epoch.number() + 1);
+        step.put(cells, step.tile(cells), std::span(values));
+      }
+    }
+  });
+}
+
 Program with_loop_of(Index count, Index extent) {
   return [=](Job& job) {
     const auto cells = job.array<int>("cells", {extent});

@@ -13,13 +13,13 @@ class Ground {
  public:
   Ground(const Problem& problem, const Window& window);
 
-  Plane<const float> bed() const { return {bed_.data(), window_}; }
+  const Plane<const float>& bed() const { return bed_; }
   bool is_wall(Index row, Index column) const { return *bed().at(row, column) >= kWall; }
 
   // Manning's n squared.
-  bool is_uniform() const { return roughness_.empty(); }
+  bool is_uniform() const { return !roughness_.data; }
   float uniform_roughness() const { return uniform_roughness_; }
-  Plane<const float> roughness() const { return {roughness_.data(), window_}; }
+  const Plane<const float>& roughness() const { return roughness_; }
   float roughness_at(Index row, Index column) const {
     return is_uniform() ? uniform_roughness_ : *roughness().at(row, column);
   }
@@ -28,10 +28,10 @@ class Ground {
   void fill_initial(const Problem& problem, const Water& water) const;
 
  private:
-  Window window_;
-  std::vector<float> bed_;
+  PlaneBuffer planes_;
+  Plane<const float> bed_;
+  Plane<const float> roughness_;
   float uniform_roughness_;
-  std::vector<float> roughness_;
 };
 
 // A field's values over a window, with `outside` beyond the grid.

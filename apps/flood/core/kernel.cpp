@@ -6,6 +6,7 @@
 #include <hwy/cache_control.h>
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 
 #include "core/problem.hpp"
@@ -20,89 +21,93 @@ HWY_BEFORE_NAMESPACE();
 namespace flood::kernel::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
-using Wide = hn::ScalableTag<float>;
+using Wide = hn::CappedTag<float, kLineCells>;
 using Single = hn::CappedTag<float, 1>;
+using Vector = hn::Vec<Wide>;
+
+HWY_INLINE Index lanes() { return static_cast<Index>(hn::Lanes(Wide())); }
+HWY_INLINE Vector all(float value) { return hn::Set(Wide(), value); }
 
 // Only operations that IEEE 754 rounds exactly appear here: no fused multiply-add, and no
 // approximate reciprocal, whose bits differ between processors.
 
-template <class D, class V = hn::Vec<D>>
-HWY_INLINE V power_minus_seven_thirds(D d, V x) {
-  const hn::RebindToSigned<D> bits;
+HWY_INLINE Vector power_minus_seven_thirds(Vector x) {
+  const hn::RebindToSigned<Wide> bits;
   const auto third = hn::ShiftRight<16>(hn::BitCast(bits, x)) * hn::Set(bits, scheme::kThird);
-  const V root = hn::BitCast(d, hn::Set(bits, scheme::kCubeRootBits) - third);
-  const V square = root * root;
-  const V e = hn::Set(d, 1.0F) - square * (x * root);
-  const auto c = [&](std::size_t power) HWY_ATTR { return hn::Set(d, scheme::kCorrection[power]); };
-  const V correction = (c(0) + c(1) * e) + (e * e) * ((c(2) + c(3) * e) + c(4) * (e * e));
+  const Vector root = hn::BitCast(Wide(), hn::Set(bits, scheme::kCubeRootBits) - third);
+  const Vector square = root * root;
+  const Vector e = all(1) - square * (x * root);
+  const auto c = [&](std::size_t power) HWY_ATTR { return all(scheme::kCorrection[power]); };
+  const Vector correction = (c(0) + c(1) * e) + (e * e) * ((c(2) + c(3) * e) + c(4) * (e * e));
   return (square * square) * (square * root) * correction;
 }
 
 // The new flow from a cell to the next. `neighbours` is the sum of the flows before and after the
 // face, and `crossing` that of the four nearest flows at right angles to it.
-template <class D, class V = hn::Vec<D>>
-HWY_INLINE V face_flow(D d, const scheme::Coefficients& step, V bed, V next_bed, V depth,
-                       V next_depth, V flow, V neighbours, V crossing, V friction) {
-  const V level = bed + depth;
-  const V next_level = next_bed + next_depth;
-  const V dry = hn::Set(d, step.dry_depth);
+HWY_INLINE Vector face_flow(const scheme::Coefficients& step, Vector bed, Vector next_bed,
+                            Vector depth, Vector next_depth, Vector flow, Vector neighbours,
+                            Vector crossing, Vector friction) {
+  const Vector level = bed + depth;
+  const Vector next_level = next_bed + next_depth;
   // Rounding could make a face deeper than both its cells, and skipping dry cells inexact.
-  const V exact_face =
+  const Vector face =
       hn::Min(hn::Max(level, next_level) - hn::Max(bed, next_bed), hn::Max(depth, next_depth));
-  const V face = hn::Max(exact_face, dry);
-
-  const V mixed =
-      hn::Set(d, scheme::kOwnWeight) * flow + hn::Set(d, scheme::kNeighbourWeight) * neighbours;
-  const V across = crossing * hn::Set(d, 0.25F);
-  const V speed = hn::Sqrt(flow * flow + across * across);
-  const V pushed = mixed - hn::Set(d, step.gravity) * face * (next_level - level);
-  const V slowed =
-      pushed / (hn::Set(d, 1.0F) + friction * speed * power_minus_seven_thirds(d, face));
-  const V capped =
-      hn::Min(hn::Max(slowed, next_depth * hn::Set(d, -step.cap)), depth * hn::Set(d, step.cap));
-  return hn::IfThenElseZero(
-      hn::And(exact_face >= dry, hn::Abs(capped) >= hn::Set(d, scheme::kLeastFlow)), capped);
+  const Vector mixed = all(scheme::kOwnWeight) * flow + all(scheme::kNeighbourWeight) * neighbours;
+  const Vector across = crossing * all(0.25F);
+  const Vector speed = hn::Sqrt(flow * flow + across * across);
+  const Vector pushed = mixed - all(step.gravity) * face * (next_level - level);
+  // At a dry face the quotient may be no number at all.
+  const Vector slowed =
+      hn::IfThenElseZero(face >= all(step.dry_depth),
+                         pushed / (all(1) + friction * speed * power_minus_seven_thirds(face)));
+  const Vector capped =
+      hn::Min(hn::Max(slowed, next_depth * all(-step.cap)), depth * all(step.cap));
+  return hn::IfThenElseZero(hn::Abs(capped) >= all(scheme::kLeastFlow), capped);
 }
 
-// The last vector overlaps the one before it, which is harmless because nothing is updated here.
-template <bool kUniform, class D>
-HWY_INLINE float flows_over(D d, const scheme::Coefficients step, const Surroundings old,
-                            Index count, float* HWY_RESTRICT east, float* HWY_RESTRICT south) {
-  auto deepest = hn::Zero(d);
-  const auto lanes = static_cast<Index>(hn::Lanes(d));
-  for (Index next = 0; next < count; next += lanes) {
-    const Index at = std::min(next, count - lanes);
-    const auto load = [&](const Rows& rows, Index down, Index right) HWY_ATTR {
-      return hn::LoadU(d, rows.here + down * rows.stride + right + at);
+// The time goes with the number of instructions, loads included, so the common cases have loops of
+// their own.
+template <bool kUniform, bool kAtOpenEdge>
+HWY_INLINE bool flows_over(const scheme::Coefficients step, const Surroundings old, Index count,
+                           float* HWY_RESTRICT new_east, float* HWY_RESTRICT new_south) {
+  auto too_deep = hn::FirstN(Wide(), 0);
+  for (Index at = 0; at < count; at += lanes()) {
+    const auto ground = [&](const float* plane, Index down, Index right) HWY_ATTR {
+      return hn::LoadU(Wide(), plane + down * old.ground_stride + right + at);
     };
-    const auto sum = [&](const float* one, const float* other)
-                         HWY_ATTR { return hn::LoadU(d, one + at) + hn::LoadU(d, other + at); };
+    const auto water = [&](const float* plane, Index down, Index right) HWY_ATTR {
+      return hn::LoadU(Wide(), plane + down * old.water_stride + right + at);
+    };
     const auto friction = [&](Index down, Index right) HWY_ATTR {
-      if constexpr (kUniform) return hn::Set(d, old.uniform_roughness * step.friction);
-      return (load(old.roughness, 0, 0) + load(old.roughness, down, right)) * hn::Set(d, 0.5F) *
-             hn::Set(d, step.friction);
+      if constexpr (kUniform) return all(old.uniform_roughness * step.friction);
+      return (ground(old.roughness, 0, 0) + ground(old.roughness, down, right)) * all(0.5F) *
+             all(step.friction);
     };
+    const auto away = [](bool open) { return kAtOpenEdge && open ? 0 : 1; };
     // Rows are too short for the processor to notice them in time, so fetch the next one's.
-    for (const Rows* rows : {&old.bed, &old.depth, &old.east, &old.south}) {
-      hwy::Prefetch(rows->here + old.next_new_row * rows->stride + at);
+    hwy::Prefetch(old.bed + old.next_new_row * old.ground_stride + at);
+    for (const float* plane : {old.depth, old.east, old.south}) {
+      hwy::Prefetch(plane + old.next_new_row * old.water_stride + at);
     }
-    const auto bed = load(old.bed, 0, 0);
-    const auto depth = load(old.depth, 0, 0);
-    const auto old_east = load(old.east, 0, 0);
-    const auto old_south = load(old.south, 0, 0);
-    const auto across_east =
-        (load(old.south, -1, 0) + old_south) + (load(old.south, -1, 1) + load(old.south, 0, 1));
-    const auto across_south =
-        (load(old.east, 0, -1) + old_east) + (load(old.east, 1, -1) + load(old.east, 1, 0));
-    hn::StoreU(face_flow(d, step, bed, load(old.bed, 0, 1), depth, load(old.depth, 0, 1), old_east,
-                         sum(old.east_before, old.east_after), across_east, friction(0, 1)),
-               d, east + at);
-    hn::StoreU(face_flow(d, step, bed, load(old.bed, 1, 0), depth, load(old.depth, 1, 0), old_south,
-                         sum(old.south_before, old.south_after), across_south, friction(1, 0)),
-               d, south + at);
-    deepest = hn::Max(deepest, depth);
+    const Vector bed = ground(old.bed, 0, 0);
+    const Vector depth = water(old.depth, 0, 0);
+    const Vector east = water(old.east, 0, 0);
+    const Vector south = water(old.south, 0, 0);
+    const Vector east_flow = face_flow(
+        step, bed, ground(old.bed, 0, 1), depth, water(old.depth, 0, 1), east,
+        water(old.east, 0, -away(old.open.west)) + water(old.east, 0, away(old.open.east)),
+        (water(old.south, -1, 0) + south) + (water(old.south, -1, 1) + water(old.south, 0, 1)),
+        friction(0, 1));
+    const Vector south_flow = face_flow(
+        step, bed, ground(old.bed, 1, 0), depth, water(old.depth, 1, 0), south,
+        water(old.south, -away(old.open.north), 0) + water(old.south, away(old.open.south), 0),
+        (water(old.east, 0, -1) + east) + (water(old.east, 1, -1) + water(old.east, 1, 0)),
+        friction(1, 0));
+    hn::StoreU(east_flow, Wide(), new_east + at);
+    hn::StoreU(south_flow, Wide(), new_south + at);
+    too_deep = hn::Or(too_deep, depth > all(step.deepest));
   }
-  return hn::GetLane(hn::MaxOfLanes(d, deepest));
+  return !hn::AllFalse(Wide(), too_deep);
 }
 
 template <class D>
@@ -120,15 +125,22 @@ HWY_INLINE float move_over(D d, float continuity, const Flows flows, Index count
     return after;
   };
   const auto store = [&](Index at, hn::Vec<D> value) HWY_ATTR {
+    const auto new_east = hn::LoadU(d, flows.east + at);
+    const auto new_south = hn::LoadU(d, flows.south + at);
     hn::StoreU(value, d, depth + at);
-    hn::StoreU(hn::LoadU(d, flows.east + at), d, east + at);
-    hn::StoreU(hn::LoadU(d, flows.south + at), d, south + at);
+    hn::StoreU(new_east, d, east + at);
+    hn::StoreU(new_south, d, south + at);
   };
-  // The last vector overlaps the one before it, so it is computed first and stored last.
-  const auto lanes = static_cast<Index>(hn::Lanes(d));
-  const auto last = new_depth(count - lanes);
-  for (Index at = 0; at < count - lanes; at += lanes) store(at, new_depth(at));
-  store(count - lanes, last);
+  // The first and last vectors overlap the aligned ones, so they are computed first and stored
+  // last.
+  const auto width = static_cast<Index>(hn::Lanes(d));
+  const auto head = new_depth(0);
+  const auto tail = new_depth(count - width);
+  const auto past =
+      static_cast<Index>(std::bit_cast<std::uintptr_t>(depth) / sizeof(float)) % width;
+  for (Index at = width - past; at < count - width; at += width) store(at, new_depth(at));
+  store(0, head);
+  store(count - width, tail);
   return hn::GetLane(hn::MinOfLanes(d, least));
 }
 
@@ -150,19 +162,16 @@ HWY_INLINE void peaks_over(D d, const float* depth, Index count, float dry_depth
   }
 }
 
-bool fills_a_vector(Index count) { return count >= static_cast<Index>(hn::Lanes(Wide())); }
+bool fills_a_vector(Index count) { return count >= lanes(); }
 
-template <bool kUniform>
-float flows_at_any_length(const scheme::Coefficients& step, const Surroundings& old, Index count,
-                          float* east, float* south) {
-  if (fills_a_vector(count)) return flows_over<kUniform>(Wide(), step, old, count, east, south);
-  return flows_over<kUniform>(Single(), step, old, count, east, south);
-}
-
-float ComputeFlows(const scheme::Coefficients& step, const Surroundings& old, Index count,
-                   float* east, float* south) {
-  if (old.roughness.here) return flows_at_any_length<false>(step, old, count, east, south);
-  return flows_at_any_length<true>(step, old, count, east, south);
+bool ComputeFlows(const scheme::Coefficients& step, const Surroundings& old, Index count,
+                  float* east, float* south) {
+  if (old.open != Sides{}) {
+    return old.roughness ? flows_over<false, true>(step, old, count, east, south)
+                         : flows_over<true, true>(step, old, count, east, south);
+  }
+  return old.roughness ? flows_over<false, false>(step, old, count, east, south)
+                       : flows_over<true, false>(step, old, count, east, south);
 }
 
 float MoveWater(float continuity, const Flows& flows, Index count, float* depth, float* east,
@@ -189,8 +198,8 @@ HWY_EXPORT(ComputeFlows);
 HWY_EXPORT(MoveWater);
 HWY_EXPORT(RecordPeaks);
 
-float compute_flows(const scheme::Coefficients& step, const Surroundings& old, Index count,
-                    float* east, float* south) {
+bool compute_flows(const scheme::Coefficients& step, const Surroundings& old, Index count,
+                   float* east, float* south) {
   return HWY_DYNAMIC_DISPATCH(ComputeFlows)(step, old, count, east, south);
 }
 

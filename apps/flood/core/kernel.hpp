@@ -4,31 +4,32 @@
 #include <string_view>
 #include <vector>
 
+#include "core/plane_buffer.hpp"
 #include "core/scheme.hpp"
-#include "core/window.hpp"
 
 // The vector loops over a run of cells in one row. Every width gives the same bits.
 namespace flood::kernel {
 
-// A value in the run's first cell, and the distance to the same column in the next row.
-struct Rows {
-  const float* here = nullptr;
-  Index stride = 0;
+struct Sides {
+  bool north = false;
+  bool south = false;
+  bool west = false;
+  bool east = false;
+
+  bool operator==(const Sides&) const = default;
 };
 
-// The old state around a run. The flows before and after a face are given apart from the face's
-// own, because at an open edge of the grid the face stands in for its missing neighbour.
+// The old state at a run's first cell. Planes must be padded as in a PlaneBuffer.
 struct Surroundings {
-  Rows bed;
-  Rows roughness;  // Manning's n squared, or null where that is `uniform_roughness` everywhere
+  const float* bed = nullptr;
+  const float* roughness = nullptr;  // Manning's n squared, or null for `uniform_roughness`
   float uniform_roughness = 0;
-  Rows depth;
-  Rows east;
-  Rows south;
-  const float* east_before = nullptr;
-  const float* east_after = nullptr;
-  const float* south_before = nullptr;
-  const float* south_after = nullptr;
+  Index ground_stride = 0;  // from row to row
+  const float* depth = nullptr;
+  const float* east = nullptr;
+  const float* south = nullptr;
+  Index water_stride = 0;
+  Sides open;  // where the next face is an open edge of the grid, for which a face stands in itself
   Index next_new_row = 0;  // rows from here to the one that the caller is about to need
 };
 
@@ -39,10 +40,10 @@ struct Flows {
   const float* north = nullptr;
 };
 
-// Writes the new flows through the east and south faces of `count` cells. Returns their greatest
-// depth.
-float compute_flows(const scheme::Coefficients& step, const Surroundings& old, Index count,
-                    float* east, float* south);
+// Writes the new flows through the east and south faces of `count` cells, and goes on to the end of
+// a vector. Returns whether any of all those is too deep for the step.
+bool compute_flows(const scheme::Coefficients& step, const Surroundings& old, Index count,
+                   float* east, float* south);
 
 // Updates `depth` from the flows, and stores those in `east` and `south`. Returns the least new
 // depth.

@@ -10,7 +10,7 @@ Reference::Reference(const Problem& problem)
       ground_(problem, with_halo(problem.grid())),
       forcing_(problem, ground_, problem.grid(), problem.grid()),
       now_(with_halo(problem.grid())),
-      before_(now_.window()) {
+      before_(with_halo(problem.grid())) {
   ground_.fill_initial(problem, now_.water());
 }
 

@@ -34,8 +34,9 @@ Pass panel_of(Pass pass, Span columns, float* west_store, float* east_store) {
 }  // namespace
 
 Stepper::Stepper(const Problem& problem, const Window& block, const Window& owned)
-    : site_(std::make_unique<Site>(problem, block, owned)),
-      sweeps_(Batch::most_tasks(block), Sweep(*site_)) {}
+    : site_(std::make_unique<Site>(problem, block, owned)) {
+  while (std::ssize(sweeps_) < Batch::most_tasks(block)) sweeps_.emplace_back(*site_);
+}
 
 void Stepper::fill_initial(const Water& water) {
   site_->ground.fill_initial(site_->problem, water);

@@ -11,9 +11,9 @@ namespace flood {
 // Steps one block of the grid in place. It holds only what can be worked out again from the
 // problem, so a rollback needs nothing but the Water and the stores of its seams.
 //
-// Every Water given to it covers with_halo(block). A step of a region inside the block writes that
-// region, and reads a halo around it. Errors travel one cell a step, so a ring that must last K
-// more steps is stepped K + 1 cells wide.
+// Every Water given to it covers with_halo(block), laid out as in a PlaneBuffer. A step of a region
+// inside the block writes that region, and reads a halo around it. Errors travel one cell a step,
+// so a ring that must last K more steps is stepped K + 1 cells wide.
 class Stepper {
  public:
   // Reads the terrain of with_halo(block). Only cells in `owned` are checked for stability, counted

@@ -6,14 +6,6 @@
 #include <utility>
 
 namespace flood {
-namespace {
-
-template <class T>
-kernel::Rows rows_at(const Plane<T>& plane, Index row, Index column) {
-  return {plane.at(row, column), plane.stride};
-}
-
-}  // namespace
 
 Site::Site(const Problem& problem, const Window& block, const Window& owned)
     : problem(problem),
@@ -22,10 +14,8 @@ Site::Site(const Problem& problem, const Window& block, const Window& owned)
       ground(problem, with_halo(block)),
       forcing(problem, ground, block, owned & block),
       wet(with_halo(block)),
-      open_north(is_open(problem, Edge::kNorth)),
-      open_south(is_open(problem, Edge::kSouth)),
-      open_west(is_open(problem, Edge::kWest)),
-      open_east(is_open(problem, Edge::kEast)) {}
+      open{is_open(problem, Edge::kNorth), is_open(problem, Edge::kSouth),
+           is_open(problem, Edge::kWest), is_open(problem, Edge::kEast)} {}
 
 void Site::record_peaks(const Water& water, double time, Index row, Span span) const {
   const Span cells = span & span_of(owned, row);
@@ -35,12 +25,10 @@ void Site::record_peaks(const Water& water, double time, Index row, Span span) c
                        peaks.arrival_time.at(row, cells.left));
 }
 
-Sweep::Sweep(Site& site) : site_(site), step_(1, site.problem.cell_size, site.problem.dry_depth) {
-  for (Line& line : lines_) {
-    line.east.resize(with_halo(site.block).columns());
-    line.south.resize(with_halo(site.block).columns());
-  }
-}
+Sweep::Sweep(Site& site)
+    : site_(site),
+      step_(1, site.problem.cell_size, site.problem.dry_depth),
+      lines_({0, with_halo(site.block).left, kLineRows, with_halo(site.block).right}, 2) {}
 
 void Sweep::begin(const Water& water, Pass pass) {
   water_ = water;
@@ -92,65 +80,64 @@ void Sweep::step_row(Index row) {
   for (const Span& span : pass_.region.spans(next)) {
     site_.wet.find_near_water(next - 1, next + 2, span, spans(next));
   }
-  if (compute_row_flows(row) > step_.deepest) check_stability(row);
+  if (compute_row_flows(row)) check_stability(row);
   const Index passed = row - pass_.heading;
   for (const Span& span : spans(passed)) move_water(passed, span);
 }
 
 kernel::Surroundings Sweep::surroundings(Index row, Index column) const {
   const Ground& ground = site_.ground;
-  const float* east = water_.east.at(row, column);
-  const bool first_row = site_.open_north && row == 0;
-  const bool last_row = site_.open_south && row == site_.problem.rows - 2;
   return {
-      .bed = rows_at(ground.bed(), row, column),
-      .roughness = ground.is_uniform() ? kernel::Rows{} : rows_at(ground.roughness(), row, column),
+      .bed = ground.bed().at(row, column),
+      .roughness = ground.is_uniform() ? nullptr : ground.roughness().at(row, column),
       .uniform_roughness = ground.uniform_roughness(),
-      .depth = rows_at(water_.depth, row, column),
-      .east = rows_at(water_.east, row, column),
-      .south = rows_at(water_.south, row, column),
-      .east_before = east - 1,
-      .east_after = east + 1,
-      .south_before = water_.south.at(first_row ? row : row - 1, column),
-      .south_after = water_.south.at(last_row ? row : row + 1, column),
+      .ground_stride = ground.bed().stride,
+      .depth = water_.depth.at(row, column),
+      .east = water_.east.at(row, column),
+      .south = water_.south.at(row, column),
+      .water_stride = water_.depth.stride,
+      .open = {.north = site_.open.north && row == 0,
+               .south = site_.open.south && row == site_.problem.rows - 2},
       .next_new_row = pass_.leads ? 2 * pass_.heading : 0,
   };
 }
 
 // Fills a line for this row's spans and, because the row below needs its south flows, for that
-// row's too. Returns the greatest depth that it met.
-float Sweep::compute_row_flows(Index row) {
+// row's too. Returns whether it may have met a cell that is too deep.
+bool Sweep::compute_row_flows(Index row) {
   flow_spans_.clear();
   std::ranges::merge(spans(row), spans(row + 1), std::back_inserter(flow_spans_), {}, &Span::left,
                      &Span::left);
-  float deepest = 0;
+  if (flow_spans_.empty()) return false;
+  // One more cell for the first one's west face, and then back to where vectors are aligned.
+  const auto start_of = [&](const Span& span) { return site_.wet.start_of_chunk(span.left - 1); };
+  bool too_deep = false;
   for (auto next = flow_spans_.begin(); next != flow_spans_.end();) {
-    Span joined{next->left - 1, next->right};  // one more for the first cell's west face
-    for (; next != flow_spans_.end() && next->left - 1 <= joined.right; ++next) {
+    Span joined{start_of(*next), next->right};
+    for (; next != flow_spans_.end() && start_of(*next) <= joined.right; ++next) {
       joined.right = std::max(joined.right, next->right);
     }
-    deepest = std::max(deepest, compute_flows(row, joined));
+    too_deep |= kernel::compute_flows(step_, surroundings(row, joined.left), joined.size(),
+                                      new_east(row, joined.left), new_south(row, joined.left));
+    if (site_.open.west || site_.open.east) mend_open_edges(row, joined);
   }
-  return deepest;
+  return too_deep;
 }
 
-float Sweep::compute_flows(Index row, Span span) {
-  auto& [east, south] = line(row);
-  const float deepest = kernel::compute_flows(step_, surroundings(row, span.left), span.size(),
-                                              at(east, span.left), at(south, span.left));
-
-  // The face next to an open edge would be dragged by the zero flow stored for the edge itself.
+// The face next to an open edge would be dragged by the zero flow stored for the edge itself.
+void Sweep::mend_open_edges(Index row, Span span) {
   const Index last_face = site_.problem.columns - 2;
   for (const Index column : {Index{0}, last_face}) {
-    const bool first = site_.open_west && column == 0;
-    const bool last = site_.open_east && column == last_face;
+    const bool first = site_.open.west && column == 0;
+    const bool last = site_.open.east && column == last_face;
     if (!(first || last) || column < span.left || column >= span.right) continue;
     kernel::Surroundings old = surroundings(row, column);
-    if (first) old.east_before = old.east.here;
-    if (last) old.east_after = old.east.here;
-    kernel::compute_flows(step_, old, 1, at(east, column), at(south, column));
+    old.open = {.west = first, .east = last};
+    std::array<float, kLineCells> east;
+    std::array<float, kLineCells> south;
+    kernel::compute_flows(step_, old, 1, east.data(), south.data());
+    *new_east(row, column) = east[0];
   }
-  return deepest;
 }
 
 void Sweep::check_stability(Index row) {
@@ -164,8 +151,8 @@ void Sweep::check_stability(Index row) {
 }
 
 void Sweep::move_water(Index row, Span span) {
-  const kernel::Flows flows{at(line(row).east, span.left), at(line(row).south, span.left),
-                            at(line(row - 1).south, span.left)};
+  const kernel::Flows flows{new_east(row, span.left), new_south(row, span.left),
+                            new_south(row - 1, span.left)};
   const float shallowest =
       kernel::move_water(step_, flows, span.size(), water_.depth.at(row, span.left),
                          water_.east.at(row, span.left), water_.south.at(row, span.left));

@@ -33,7 +33,7 @@ struct Site {
   Forcing forcing;
   WetMap wet;
   Peaks peaks;
-  bool open_north, open_south, open_west, open_east;
+  kernel::Sides open;
 };
 
 // One step of one part of a block.
@@ -63,28 +63,23 @@ class Sweep {
   static Window rows_to_visit(const Window& part) { return with_halo(part).grown(2, 1); }
 
  private:
-  // New flows for one row.
-  struct Line {
-    std::vector<float> east;
-    std::vector<float> south;
-  };
+  static constexpr Index kLineRows = 3;
 
   void enter(Index row);
   void leave(Index row);
   void mark_what_may_wake(Index row);
   void step_row(Index row);
-  float compute_row_flows(Index row);
-  float compute_flows(Index row, Span span);
+  bool compute_row_flows(Index row);
+  void mend_open_edges(Index row, Span span);
   void check_stability(Index row);
   void move_water(Index row, Span span);
   bool is_dry_chunk(Index row, Index column) const;
   kernel::Surroundings surroundings(Index row, Index column) const;
 
   std::vector<Span>& spans(Index row) { return spans_[static_cast<std::size_t>(row) % 4]; }
-  Line& line(Index row) { return lines_[(row - site_.block.top + kReachBefore) % lines_.size()]; }
-  float* at(std::vector<float>& values, Index column) const {
-    return values.data() + (column - site_.block.left + kReachBefore);
-  }
+  float* new_east(Index row, Index column) const { return lines_.plane(0).at(line(row), column); }
+  float* new_south(Index row, Index column) const { return lines_.plane(1).at(line(row), column); }
+  Index line(Index row) const { return (row - site_.block.top + kReachBefore) % kLineRows; }
 
   Site& site_;
   Water water_;
@@ -92,7 +87,7 @@ class Sweep {
   Window reach_;  // what the pass may read
   scheme::Coefficients step_;
   Forcing::Dose dose_;
-  std::array<Line, 3> lines_;               // of the rows around the sweep
+  PlaneBuffer lines_;                       // new flows of the rows around the sweep
   std::array<std::vector<Span>, 4> spans_;  // the cells of those rows that take the step
   std::vector<Span> flow_spans_;
 };

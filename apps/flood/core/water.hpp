@@ -1,9 +1,8 @@
 #pragma once
 
 #include <array>
-#include <vector>
 
-#include "core/window.hpp"
+#include "core/plane_buffer.hpp"
 
 namespace flood {
 
@@ -36,15 +35,12 @@ void copy(const Water& from, const Water& to, const Window& window);
 // Owns the memory of a Water, which starts as zeros.
 class WaterBuffer {
  public:
-  explicit WaterBuffer(const Window& window = {})
-      : window_(window), values_(Water::kPlaneCount * window.size()) {}
+  explicit WaterBuffer(const Window& window) : planes_(window, Water::kPlaneCount) {}
 
-  const Window& window() const { return window_; }
-  Water water() { return Water::packed(values_.data(), window_); }
+  Water water() const { return {planes_.plane(0), planes_.plane(1), planes_.plane(2)}; }
 
  private:
-  Window window_;
-  std::vector<float> values_;
+  PlaneBuffer planes_;
 };
 
 }  // namespace flood

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "core/plane_buffer.hpp"
 #include "core/region.hpp"
 
 namespace flood {
@@ -12,7 +13,7 @@ namespace flood {
 // skipping it is exact, and a set bit is never wrong: the map needs no saving.
 class WetMap {
  public:
-  static constexpr Index kChunk = 16;
+  static constexpr Index kChunk = kLineCells;
 
   // All bits start set.
   explicit WetMap(const Window& extent);

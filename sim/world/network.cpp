@@ -27,6 +27,12 @@ void Network::transmit(Agent& sender, effect::Transmit transmit) {
   send(in_order, std::move(frame));
 }
 
+// A new run makes new connections, which do not queue behind what a cut held back.
+void Network::heal() {
+  cuts_.clear();
+  last_arrival_.clear();
+}
+
 bool Network::is_cut() const {
   return std::ranges::any_of(cuts_, [&](const Cut& cut) { return cut.heals > world_.clock.now(); });
 }

@@ -33,7 +33,7 @@ class Network {
   void transmit(Agent& sender, effect::Transmit transmit);
 
   void add(Cut cut) { cuts_.push_back(std::move(cut)); }
-  void heal() { cuts_.clear(); }
+  void heal();
   bool is_cut() const;
   bool joins(const Host& a, const Host& b) const { return !cut(a, b) && !cut(b, a); }
 

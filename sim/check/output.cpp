@@ -43,16 +43,26 @@ void OutputCheck::on_effect(Agent& agent, Effect& effect) {
     const auto place = places_.find(line.text);
     require(place != places_.end() && place->second <= printings_.size(),
             "'{}' was printed out of order", line.text);
-    const Printing printing{&agent, world_.clock.now(), ledger_.plan()->run};
+    const Printing printing{&agent, world_.clock.now(), ledger_.plan()->run,
+                            world_.network.is_cut()};
     if (place->second == printings_.size()) {
       printings_.push_back(printing);
       continue;
     }
-    const auto [by, at, run, was_forgotten] = std::exchange(printings_[place->second], printing);
-    const bool was_lost = was_forgotten || (by->struck_at && at + kLastLines >= *by->struck_at);
-    require(by != &agent && (was_lost || agent.struck_at), "'{}' was printed by {} and again by {}",
-            line.text, by->member().name, agent.member().name);
+    const Printing first = std::exchange(printings_[place->second], printing);
+    require(first.by != &agent && (was_lost(first) || agent.struck_at),
+            "'{}' was printed by {} and again by {}", line.text, first.by->member().name,
+            agent.member().name);
   }
+}
+
+// A spare can become the root on the far side of a cut that was aimed at its pod. No message tells
+// the pod such a root from one that crashed before it printed.
+bool OutputCheck::was_lost(const Printing& printing) const {
+  const Agent& root = *printing.by;
+  const bool was_evicted = printing.run == ledger_.plan()->run && !ledger_.pod_of(root);
+  return printing.was_forgotten || (printing.during_cut && was_evicted) ||
+         (root.struck_at && printing.at + kLastLines >= *root.struck_at);
 }
 
 }  // namespace polder::sim

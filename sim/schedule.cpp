@@ -51,6 +51,7 @@ class Schedule : Observer {
 
  private:
   void on_effect(Agent&, Effect& effect) override {
+    if (std::holds_alternative<effect::Spill>(effect)) coverage_["spilled a log"] = 1;
     const auto* note = std::get_if<effect::Note>(&effect);
     if (!note) return;
 

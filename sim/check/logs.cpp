@@ -6,7 +6,9 @@
 namespace polder::sim {
 namespace {
 
-// A budget of this many supersteps' traffic is overrun by one at most. A smaller one, by three.
+// With what it has spilled, a log passes a budget of this many supersteps' traffic by one at most,
+// and a smaller one by three. It drains only ahead of the fastest pod, so that pod's lead adds to
+// it.
 constexpr std::uint64_t kAmpleSupersteps = 4;
 
 // The protocol charges about this much for each round, even an empty one.
@@ -26,32 +28,63 @@ void LogCheck::on_input(Agent&, Input& input) {
     supersteps += index(send->position[level].superstep);
   }
   Flow& flow = flows_[said->rank][send->level];
-  if (std::exchange(flow.supersteps, supersteps) != supersteps) flow.bytes = 0;
-  flow.bytes += kRoundBytes + size_of(encode(send->publication));
-  for (const Parcel& parcel : send->parcels) flow.bytes += polder::size_of(parcel.body);
-  flow.most = std::max(flow.most, flow.bytes);
+  if (std::exchange(flow.supersteps, supersteps) != supersteps) flow.now = {};
+  const std::uint64_t publication = size_of(encode(send->publication));
+  std::uint64_t parcels = 0;
+  for (const Parcel& parcel : send->parcels) parcels += polder::size_of(parcel.body);
+  flow.now.parcels += parcels;
+  flow.now.publications += publication;
+  flow.now.charged += parcels + publication + kRoundBytes;
+  flow.most = {std::max(flow.most.parcels, flow.now.parcels),
+               std::max(flow.most.publications, flow.now.publications),
+               std::max(flow.most.charged, flow.now.charged)};
+  if (send->level == kJobLevel) measure_lead(said->rank, send->position[kJobLevel].superstep);
   has_sent_ = true;
 }
 
+void LogCheck::measure_lead(Rank rank, Superstep reached) {
+  furthest_[rank] = std::max(furthest_[rank], reached);
+  for (const auto& [other, behind] : furthest_) {
+    if (reached > behind + 1) lead_ = std::max(lead_, index(reached) - index(behind) - 1);
+  }
+}
+
 void LogCheck::on_effect(Agent& agent, Effect& effect) {
-  if (const auto* start = std::get_if<effect::StartWorker>(&effect))
-    ranks_[agent.member().id].insert(start->rank);
+  const auto* tell = std::get_if<effect::TellWorker>(&effect);
+  if (!tell) return;
+  Occupant& occupant = occupants_[agent.member().id];
+  if (const auto* start = std::get_if<to_worker::Start>(&tell->message)) {
+    const bool is_new = occupant.ranks.insert(tell->rank).second;
+    if (start->state && is_new) occupant.restored.insert(tell->rank);
+  } else if (const auto* delivery = std::get_if<to_worker::Deliver>(&tell->message)) {
+    if (delivery->level != world_.settings.shape.pod_level()) occupant.restored.erase(tell->rank);
+  }
 }
 
 void LogCheck::on_turn(Agent& agent) {
   if (!std::exchange(has_sent_, false)) return;
+  const Occupant& occupant = occupants_[agent.member().id];
   std::set<Seat> seats;
-  std::uint64_t traffic = 0;
-  for (const Rank rank : ranks_[agent.member().id]) {
+  std::uint64_t data = 0;
+  std::uint64_t charged = 0;
+  for (const Rank rank : occupant.ranks) {
     seats.insert(seating_.seat_of(rank));
-    for (const auto& [level, flow] : flows_[rank]) traffic += flow.most;
+    for (const auto& [level, flow] : flows_[rank]) {
+      data += flow.most.parcels + flow.most.publications;
+      charged += flow.most.charged;
+    }
   }
   const std::uint64_t budget = seats.size() * world_.settings.log_budget_bytes;
-  const std::uint64_t bytes = agent.status().log_bytes;
-  const std::uint64_t spare_supersteps = budget >= kAmpleSupersteps * traffic ? 1 : 3;
-  require(bytes <= budget + spare_supersteps * traffic,
-          "{} logs {} bytes, with a budget of {} and {} a superstep", agent.member().name, bytes,
-          budget, traffic);
+  const Status status = agent.status();
+  require(status.log_memory_bytes <= budget + data || !occupant.restored.empty() ||
+              !world_.settings.protect,
+          "{} logs {} bytes in memory, with a budget of {} and {} a superstep", agent.member().name,
+          status.log_memory_bytes, budget, data);
+
+  const std::uint64_t spare_supersteps = budget >= kAmpleSupersteps * charged ? 1 : 3;
+  require(status.log_bytes <= budget + (spare_supersteps + lead_) * charged,
+          "{} logs {} bytes, with a budget of {} and {} a superstep", agent.member().name,
+          status.log_bytes, budget, charged);
 }
 
 }  // namespace polder::sim

@@ -12,6 +12,15 @@ constexpr Duration kWakeUp = 100us;
 constexpr Duration kLinger = 400ms;
 constexpr Duration kHandover = 10s;
 
+// It keeps the original alive, because the machine still holds those bytes.
+struct SpilledPiece : Buffer {
+  explicit SpilledPiece(Piece piece)
+      : Buffer(const_cast<Buffer&>(*piece).bytes()), original(std::move(piece)) {}
+  bool is_on_disk() const override { return true; }
+
+  Piece original;
+};
+
 }  // namespace
 
 Agent::Agent(World& world, Host& host, Store& store, Volunteer self)
@@ -163,6 +172,15 @@ void Agent::carry_out(effect::WriteRecord& write) {
   use_disk([this, record = std::move(write.record)] {
     if (host_.disk.full) return post(input::DiskFailed{"No space left on device"});
     host_.disk.record = record;
+  });
+}
+
+void Agent::carry_out(effect::Spill& spill) {
+  use_disk([this, spill = std::move(spill)] {
+    if (host_.disk.full) return post(input::DiskFailed{"No space left on device"});
+    Blob copies;
+    for (const Piece& piece : spill.pieces) copies.push_back(std::make_shared<SpilledPiece>(piece));
+    post(input::Spilled{spill.seat, spill.pieces, std::move(copies)});
   });
 }
 

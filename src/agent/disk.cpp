@@ -83,6 +83,12 @@ void Disk::perform(effect::WriteRecord effect) {
   });
 }
 
+void Disk::perform(effect::Spill effect) {
+  enqueue([this, effect = std::move(effect)] {
+    answer(input::Spilled{effect.seat, effect.pieces, copy_to_disk(saves_.path(), effect.pieces)});
+  });
+}
+
 void Disk::enqueue(std::function<void()> task) {
   asio::post(thread_, [this, task = std::move(task)] {
     try {

@@ -31,6 +31,7 @@ class Disk {
   void perform(effect::ReadFile effect);
   void perform(effect::DeleteFile effect);
   void perform(effect::WriteRecord effect);
+  void perform(effect::Spill effect);
 
   // Blocks until all effects are carried out. None may follow.
   void finish() { thread_.join(); }

@@ -46,6 +46,7 @@ Json machine_json(const Sighting& machine) {
           {"root", report.status.is_root},
           {"paused", machine.paused},
           {"log_bytes", report.status.log_bytes},
+          {"log_memory_bytes", report.status.log_memory_bytes},
           {"shared_memory_bytes", report.shared_memory_bytes}};
 }
 

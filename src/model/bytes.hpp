@@ -30,6 +30,9 @@ class Buffer {
   std::span<const std::byte> bytes() const { return bytes_; }
   std::size_t size() const { return bytes_.size(); }
 
+  // Its bytes are a mapped file, so they take memory only while the host has some to spare.
+  virtual bool is_on_disk() const { return false; }
+
   // Faults its pages in, all at once. Changes no byte, and any thread may call it at any time.
   virtual void warm() {}
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/mman.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -39,6 +40,23 @@ void write_all(int file, std::span<const std::string_view> parts, std::string_vi
   }
 }
 
+class MappedPiece : public Buffer {
+ public:
+  MappedPiece(std::shared_ptr<std::byte> file, std::size_t offset, std::size_t size)
+      : Buffer({file.get() + offset, size}), file_(std::move(file)) {}
+
+  bool is_on_disk() const override { return true; }
+
+ private:
+  std::shared_ptr<std::byte> file_;
+};
+
+std::shared_ptr<std::byte> map_file(int file, std::size_t size, std::string_view what) {
+  void* address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, file, 0);
+  checked(address == MAP_FAILED ? -1 : 0, what);
+  return {static_cast<std::byte*>(address), [size](std::byte* start) { ::munmap(start, size); }};
+}
+
 }  // namespace
 
 void write_durably(const fs::path& path, std::span<const std::string_view> parts) {
@@ -74,6 +92,33 @@ void create_directories_durably(const fs::path& path) {
     made /= name;
     if (!fs::is_directory(made) && fs::create_directory(made)) sync_parent_of(made);
   }
+}
+
+Blob copy_to_disk(const fs::path& directory, const Blob& pieces) {
+  const std::string what = fmt::format("cannot write to {}", directory.string());
+  std::string name = (directory / "XXXXXX").string().append(kTemporarySuffix);
+  const Descriptor file(
+      checked(::mkostemps(name.data(), kTemporarySuffix.size(), O_CLOEXEC), what));
+  ::unlink(name.c_str());
+
+  // Each piece is followed by enough of this to align the next, and so the file is never empty.
+  static constexpr std::array<char, 64> kPadding{};
+  std::vector<std::string_view> parts;
+  std::vector<std::size_t> offsets{0};
+  for (const Piece& piece : pieces) {
+    parts.emplace_back(reinterpret_cast<const char*>(piece->bytes().data()), piece->size());
+    parts.emplace_back(kPadding.data(), kPadding.size() - piece->size() % kPadding.size());
+    offsets.push_back(offsets.back() + piece->size() + parts.back().size());
+  }
+  write_all(file.get(), parts, what);
+
+  const std::shared_ptr<std::byte> mapped = map_file(file.get(), offsets.back(), what);
+  Blob copies;
+  for (std::size_t at = 0; at < pieces.size(); ++at) {
+    copies.push_back(std::make_shared<MappedPiece>(mapped, offsets[at], pieces[at]->size()));
+    if (const auto digest = pieces[at]->known_digest()) copies.back()->adopt_digest(*digest);
+  }
+  return copies;
 }
 
 std::string read_file(const fs::path& path) {

@@ -13,9 +13,10 @@ constexpr std::uint64_t kReserveRounds = 6;
 
 }  // namespace
 
-Crew::Crew(Context& context, Library& library, Seat seat)
+Crew::Crew(Context& context, Library& library, Spillway& spillway, Seat seat)
     : context_(context),
       library_(library),
+      spillway_(spillway),
       seat_(seat),
       ranks_(context.seating.ranks(seat)),
       outer_levels_{kJobLevel, context.settings.shape.depth() - 1} {
@@ -56,6 +57,7 @@ void Crew::start(Image image, const Orders& orders) {
     exchange(level).start(image.save.position[level], orders.limits.at(index(level)).horizon,
                           std::move(image.logs[level]));
   }
+  log_fits_ = false;
   obey(orders);
 }
 
@@ -95,6 +97,7 @@ std::optional<Image> Crew::take(Rank rank, FromWorker message) {
   if (auto* part = std::get_if<from_worker::Send>(&message)) {
     worker.position = part->position;
     part->tally.claim.rank = rank;
+    if (outer_levels_.contains(part->level)) log_fits_ = false;
     exchange(part->level).take(std::move(*part));
   } else if (auto* saved = std::get_if<from_worker::Saved>(&message)) {
     worker.position = saved->position;
@@ -170,9 +173,8 @@ void Crew::deliver(const Orders& orders) {
     Exchange& rounds = exchange(level);
     rounds.release_mirrored_counts();
     const std::optional<Round> round = rounds.outstanding();
-    if (round && !waits_for_saves(level, orders) && !waits_for_room(level, *round, orders)) {
-      rounds.deliver_if_ready();
-    }
+    if (!round || waits_for_saves(level, orders) || waits_for_room(level, *round, orders)) continue;
+    if (!outer_levels_.contains(level) || fit_log_in_memory()) rounds.deliver_if_ready();
   }
 }
 
@@ -190,6 +192,38 @@ std::uint64_t Crew::log_bytes() const {
   std::uint64_t bytes = 0;
   for (const Level level : outer_levels_) bytes += exchange(level).log_bytes();
   return bytes;
+}
+
+bool Crew::is_over_budget() const {
+  return context_.settings.protect && log_bytes() > context_.settings.log_budget_bytes;
+}
+
+Blob Crew::logged_pieces() const {
+  Blob pieces = library_.superseded_pieces(seat_);
+  for (const Level level : outer_levels_) {
+    std::ranges::move(exchange(level).logged_pieces(), std::back_inserter(pieces));
+  }
+  return pieces;
+}
+
+std::uint64_t Crew::log_memory_bytes() const {
+  return is_over_budget() ? bytes_in_memory(logged_pieces()) : log_bytes();
+}
+
+// Workers have one round out at each level, so if none is delivered until the log fits, it passes
+// its budget by no more than those.
+bool Crew::fit_log_in_memory() {
+  if (log_fits_ || !is_over_budget()) return true;
+  if (spillway_.is_busy(seat_)) return false;
+  std::uint64_t room = context_.settings.log_budget_bytes;
+  for (const Level level : outer_levels_)
+    room -= std::min(room, exchange(level).bookkeeping_bytes());
+  log_fits_ = spillway_.make_room(seat_, logged_pieces(), room);
+  return log_fits_;
+}
+
+void Crew::replace_pieces(const Replacer& replace) {
+  for (const Level level : outer_levels_) exchange(level).replace_pieces(replace);
 }
 
 // A full log still grows until the pods reach a place to save, so it is full before its budget.

@@ -10,7 +10,7 @@ namespace polder {
 
 class Crew {
  public:
-  Crew(Context& context, Library& library, Seat seat);
+  Crew(Context& context, Library& library, Spillway& spillway, Seat seat);
 
   void stop();
   void start(Image image, const Orders& orders);
@@ -33,6 +33,8 @@ class Crew {
   Condition condition() const;
   Duration stall() const { return stall_; }
   std::uint64_t log_bytes() const;
+  std::uint64_t log_memory_bytes() const;
+  void replace_pieces(const Replacer& replace);
 
  private:
   struct Worker {
@@ -42,6 +44,9 @@ class Crew {
   };
 
   std::uint64_t log_limit() const;
+  bool is_over_budget() const;
+  Blob logged_pieces() const;
+  bool fit_log_in_memory();
   void order_save(SavePoint point);
   std::optional<Image> collect(Rank rank, from_worker::Saved saved);
   void attach_logs(Image& image) const;
@@ -50,6 +55,7 @@ class Crew {
 
   Context& context_;
   Library& library_;
+  Spillway& spillway_;
   Seat seat_;
   Range<Rank> ranks_;
   Range<Level> outer_levels_;
@@ -60,6 +66,7 @@ class Crew {
   std::map<SavePoint, Image> forming_;
   std::vector<Save> taken_;  // since the base
   Duration stall_{};
+  bool log_fits_ = false;  // known to fit in memory since it last grew
 };
 
 }  // namespace polder

@@ -40,6 +40,14 @@ bool same_traffic(const LogEntry& a, const LogEntry& b) {
          });
 }
 
+void for_each_piece(auto& log, auto visit) {
+  for (auto& [round, entry] : log) {
+    for (auto& [to, batch] : entry.batches) {
+      for (auto& parcel : batch.parcels) std::ranges::for_each(parcel.body, visit);
+    }
+  }
+}
+
 }  // namespace
 
 Exchange::Exchange(Context& context, Library& library, Seat seat, Level level)
@@ -305,6 +313,16 @@ void Exchange::chase() {
   asked_ = true;
   for (const Seat source : *missing) post_.ask(source, sent_, WantBatch{attempts_[source], again});
 }
+
+std::uint64_t Exchange::bookkeeping_bytes() const { return log_.size() * kEntryOverheadBytes; }
+
+Blob Exchange::logged_pieces() const {
+  Blob pieces;
+  for_each_piece(log_, [&](const Piece& piece) { pieces.push_back(piece); });
+  return pieces;
+}
+
+void Exchange::replace_pieces(const Replacer& replace) { for_each_piece(log_, std::ref(replace)); }
 
 void Exchange::trim(Round floor) {
   if (floor <= floor_) return;

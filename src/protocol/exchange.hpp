@@ -36,6 +36,9 @@ class Exchange {
   bool logs_before(Round round) const { return !log_.empty() && log_.begin()->first < round; }
   std::uint64_t log_bytes() const { return log_bytes_; }
   std::uint64_t largest_entry_bytes() const { return largest_entry_bytes_; }
+  std::uint64_t bookkeeping_bytes() const;  // the part of log_bytes that is in no piece
+  Blob logged_pieces() const;
+  void replace_pieces(const Replacer& replace);
   Log log_through(Round round) const { return {log_.begin(), log_.upper_bound(round)}; }
 
  private:

@@ -59,6 +59,13 @@ struct FileRead {
   std::optional<Frame> image;  // none if the file is missing or corrupt
 };
 
+// The answer to Spill.
+struct Spilled {
+  Seat seat{};
+  Blob pieces;
+  Blob copies;  // one for each
+};
+
 // A write failed, as on a full disk.
 struct DiskFailed {
   std::string reason;
@@ -69,10 +76,10 @@ struct DrainAsked {};  // move this machine's ranks away, and leave
 
 }  // namespace input
 
-using Input =
-    std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
-                 input::StoreChanged, input::StoreListed, input::StoreAnswered, input::FileWritten,
-                 input::FileRead, input::DiskFailed, input::StopAsked, input::DrainAsked>;
+using Input = std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
+                           input::StoreChanged, input::StoreListed, input::StoreAnswered,
+                           input::FileWritten, input::FileRead, input::Spilled, input::DiskFailed,
+                           input::StopAsked, input::DrainAsked>;
 
 namespace effect {
 
@@ -128,6 +135,12 @@ struct WriteRecord {
   DiskRecord record;
 };
 
+// Copies pieces of a seat's log to the disk, for as long as the copies are held. Needs no sync.
+struct Spill {
+  Seat seat{};
+  Blob pieces;
+};
+
 // To standard output, before any later effect.
 struct Print {
   std::vector<Line> lines;
@@ -153,7 +166,7 @@ struct Exit {
 using Effect =
     std::variant<effect::Transmit, effect::StartWorker, effect::StopWorker, effect::TellWorker,
                  effect::Transact, effect::ListStore, effect::ChooseKeepers, effect::WriteFile,
-                 effect::ReadFile, effect::DeleteFile, effect::WriteRecord, effect::Print,
-                 effect::Note, effect::Exit>;
+                 effect::ReadFile, effect::DeleteFile, effect::WriteRecord, effect::Spill,
+                 effect::Print, effect::Note, effect::Exit>;
 
 }  // namespace polder

@@ -8,12 +8,11 @@
 namespace polder {
 namespace {
 
-template <class Visit>
-void for_each_piece(const Publication& publication, Visit visit) {
-  for (const auto& [rank, versions] : publication) {
-    for (const auto& [space, version] : versions) {
-      for (const Segment& segment : version.chain) std::ranges::for_each(segment.pages, visit);
-      for (const Patch& patch : version.patches) {
+void for_each_piece(auto& publication, auto visit) {
+  for (auto& [rank, versions] : publication) {
+    for (auto& [space, version] : versions) {
+      for (auto& segment : version.chain) std::ranges::for_each(segment.pages, visit);
+      for (auto& patch : version.patches) {
         std::ranges::for_each(patch.words, visit);
         std::ranges::for_each(patch.directory, visit);
       }
@@ -28,9 +27,11 @@ std::uint64_t Library::publish(Seat seat, Level level, Round round, Publication 
     return 0;
   }
   const Item item = Item::publication(seat, level, round);
+  const bool in_pod = level == context_.settings.shape.pod_level();
   Entry& entry = entries_[item];
-  entry.publication = std::move(publication);
-  if (level == context_.settings.shape.pod_level()) return 0;
+  // A replay publishes the same again, and what is logged may have been spilled.
+  if (in_pod || entry.publication.empty()) entry.publication = std::move(publication);
+  if (in_pod) return 0;
 
   offer_if_due(item, entry);
   return fresh_bytes(item);
@@ -121,6 +122,29 @@ std::map<Round, Publication> Library::collect(Seat seat, Level level, Round firs
     found[Round{at->first.number}] = at->second.publication;
   }
   return found;
+}
+
+Blob Library::superseded_pieces(Seat seat) const {
+  Blob pieces;
+  std::unordered_set<const Buffer*> current;
+  for (const Level level : context_.settings.shape.levels()) {
+    const auto end = entries_.lower_bound(Item::publication(seat, level + 1, Round{}));
+    for (auto at = entries_.lower_bound(Item::publication(seat, level, Round{})); at != end; ++at) {
+      for_each_piece(at->second.publication, [&](const Piece& piece) {
+        if (std::next(at) == end) {
+          current.insert(piece.get());
+        } else if (level != context_.settings.shape.pod_level()) {
+          pieces.push_back(piece);
+        }
+      });
+    }
+  }
+  std::erase_if(pieces, [&](const Piece& piece) { return current.contains(piece.get()); });
+  return pieces;
+}
+
+void Library::replace_pieces(const Replacer& replace) {
+  for (auto& [item, entry] : entries_) for_each_piece(entry.publication, std::ref(replace));
 }
 
 }  // namespace polder

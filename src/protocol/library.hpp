@@ -4,6 +4,7 @@
 
 #include "protocol/courier.hpp"
 #include "protocol/image.hpp"
+#include "protocol/spillway.hpp"
 
 namespace polder {
 
@@ -29,6 +30,10 @@ class Library {
 
   // Those of rounds `first` to `last`.
   std::map<Round, Publication> collect(Seat seat, Level level, Round first, Round last) const;
+
+  // The pieces that are kept only for replays: the seat's newest publications no longer have them.
+  Blob superseded_pieces(Seat seat) const;
+  void replace_pieces(const Replacer& replace);
 
  private:
   struct Entry {

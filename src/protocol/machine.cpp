@@ -113,6 +113,7 @@ void Machine::Parts::handle(Input input, Time now) {
           [&](input::FileRead& read) {
             (station_ ? station_->vault() : lender_->vault()).note_read(std::move(read));
           },
+          [&](input::Spilled& spilled) { station_->note_spilled(spilled); },
           [&](input::DiskFailed& failed) {
             context_.conclude(Outcome::kHalted, fmt::format("{} cannot write to its disk: {}",
                                                             context_.self.name, failed.reason));

@@ -44,7 +44,7 @@ void Station::enter_view() {
   stop_workers();
   for (const Seat seat : context_.seating.seats(pod_)) {
     if (context_.roster->occupant(seat).id == context_.self.id) {
-      crews_.try_emplace(seat, context_, library_, seat);
+      crews_.try_emplace(seat, context_, library_, spillway_, seat);
     } else {
       crews_.erase(seat);
     }
@@ -145,6 +145,10 @@ void Station::accept_copy(const Contact& from, const Item& item, std::optional<F
   if (item.kind == Item::Kind::kImage) return vault_.keep(item, std::move(*frame));
   courier_.remember(*frame);
   library_.mirror(item, *frame);
+  if (orders_.standing.any_log_full) {
+    spillway_.make_room(item.seat, library_.superseded_pieces(item.seat),
+                        context_.settings.log_budget_bytes);
+  }
   context_.post.send(from, Mirrored{item});
 }
 
@@ -199,6 +203,13 @@ void Station::note_end(const input::WorkerEnded& ended) {
   } else {
     term_->casualty = Change{.casualty = casualty, .fault = what};
   }
+}
+
+void Station::note_spilled(const input::Spilled& spilled) {
+  const Replacer replace(spilled);
+  library_.replace_pieces(replace);
+  for (auto& [seat, crew] : crews_) crew.replace_pieces(replace);
+  spillway_.note_spilled(spilled.seat);
 }
 
 void Station::receive(const std::vector<Volunteer>& volunteers) {
@@ -353,12 +364,6 @@ void Station::close(Outcome outcome) {
   record_.last_word = is_root();
   keep_record(true);
   if (outcome == Outcome::kFinished) vault_.delete_files();
-}
-
-std::uint64_t Station::log_bytes() const {
-  std::uint64_t bytes = 0;
-  for (const auto& [seat, crew] : crews_) bytes += crew.log_bytes();
-  return bytes;
 }
 
 }  // namespace polder

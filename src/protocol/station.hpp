@@ -20,6 +20,7 @@ class Station {
   void receive(Letter letter);
   void take(Rank rank, FromWorker message);
   void note_end(const input::WorkerEnded& ended);
+  void note_spilled(const input::Spilled& spilled);
   void receive(const std::vector<Volunteer>& volunteers);
 
   // What the step path needs, after every input.
@@ -37,7 +38,7 @@ class Station {
   bool is_root() const { return director_.has_value(); }
   const Board& board() const { return board_; }
   Vault& vault() { return vault_; }
-  std::uint64_t log_bytes() const;
+  const std::map<Seat, Crew>& crews() const { return crews_; }
 
  private:
   // What lasts for one view only.
@@ -73,6 +74,7 @@ class Station {
   Pod pod_;
   Courier courier_{context_};
   Library library_{context_, courier_};
+  Spillway spillway_{context_};
   Reads reads_{context_};
   Vault vault_;
   Board board_{context_, pod_};

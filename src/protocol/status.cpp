@@ -15,7 +15,10 @@ Status status_of(const Context& context, const Station* station) {
 
   status.pod = station->pod();
   status.is_root = station->is_root();
-  status.log_bytes = station->log_bytes();
+  for (const auto& [seat, crew] : station->crews()) {
+    status.log_bytes += crew.log_bytes();
+    status.log_memory_bytes += crew.log_memory_bytes();
+  }
   const std::vector<Summary>& summaries = station->board().summaries();
   for (const Summary& summary : summaries) {
     const PodView& view = context.roster->view(summary.pod);

@@ -25,7 +25,8 @@ struct Status {
   Superstep saved{};     // the newest job superstep that survives one crash in every pod
   Superstep job_save{};  // the newest that is on disks
   std::vector<PodStatus> pods;
-  std::uint64_t log_bytes = 0;  // on this machine
+  std::uint64_t log_bytes = 0;         // on this machine
+  std::uint64_t log_memory_bytes = 0;  // of a log over its budget, only the data still in memory
 };
 
 // A spare has no station.

@@ -7,6 +7,7 @@
 #include "agent/lock.hpp"
 #include "agent/report.hpp"
 #include "model/codec.hpp"
+#include "model/snapshot.hpp"
 #include "os/files.hpp"
 
 namespace polder {
@@ -43,6 +44,16 @@ class DiskTest : public testing::Test {
 
   const fs::path directory_ = testing::TempDir() + "polder-disk-" + std::to_string(::getpid());
 };
+
+TEST_F(DiskTest, SpilledPiecesReadTheSameAndLeaveNoFile) {
+  Blob pieces = to_blob(std::vector(kMaxPieceBytes + 3, std::byte{5}));
+  pieces.push_back(to_blob(std::vector(kPageBytes, std::byte{6})).front());
+  const auto answers = with_disk([&](Disk& disk) { disk.perform(effect::Spill{Seat{1}, pieces}); });
+  const Blob& copies = std::get<input::Spilled>(answers.at(0)).copies;
+  EXPECT_EQ(to_bytes(copies), to_bytes(pieces));
+  EXPECT_TRUE(std::ranges::all_of(copies, &Buffer::is_on_disk));
+  EXPECT_TRUE(fs::is_empty(directory_ / "saves"));
+}
 
 TEST_F(DiskTest, AnswersInOrder) {
   const auto answers = with_disk([](Disk& disk) {

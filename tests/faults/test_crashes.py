@@ -86,6 +86,30 @@ def test_a_replay_from_the_start_gets_old_values_and_prints_nothing_twice(start_
     assert mixer.repeated_steps(0) >= 100 and mixer.repeated_steps(3) == 0
 
 
+def test_a_log_spills_what_passes_its_budget_and_replays_from_there(start_mixer):
+    """One superstep sends 16 times the budget. A frozen machine keeps the logs from draining."""
+    budget, burst = 1 << 16, 1 << 20
+    options = f"--spares 1 --log-budget {budget}"
+    mixer, job = start_mixer("2x3", options, "--burst-cells", burst // 8)
+    logs: list[tuple[int, int]] = []
+
+    def watch_logs(status):
+        logs.extend((m["log_bytes"], m["log_memory_bytes"]) for m in status["machines"])
+        return True
+
+    victims: list[Json] = []
+    for place in (1, 0, 2):
+        status = wait_until_whole(job, without=victims)
+        vanish(victims := [members(status, 1)[place]])
+        goal = status["superstep"] + 10
+        job.wait_for(lambda status: watch_logs(status) and status["superstep"] >= goal, "steps")
+    mixer.finish(job)
+    assert rollbacks(job.status()) == [0, 3]
+    assert any(in_memory + burst // 2 < logged for logged, in_memory in logs)
+    # A superstep also logs the 64 KiB tile that it publishes, in each of its two rounds.
+    assert max(in_memory for _, in_memory in logs) <= budget + burst + (160 << 10)
+
+
 def test_job_saves_come_although_the_root_keeps_dying(start_mixer):
     """No root lives for as long as the shortest gap between job saves."""
     mixer, job = start_mixer("2x3", "--spares 1 --crash-every 1")

@@ -17,8 +17,9 @@ TEST(Schedules, KeepThePromises) {
   const Seeds seeds{.count = 500, .processes = std::thread::hardware_concurrency()};
   Score score = try_seeds(seeds, [](std::uint64_t seed) { return run_schedule(seed); });
   EXPECT_EQ(score.passed, seeds.count);
-  for (const char* met : {"noted: rollback", "noted: halt", "resumed from a job save",
-                          "fault: crash in every pod", "fault: power cut", "fault: drain"}) {
+  for (const char* met :
+       {"noted: rollback", "noted: halt", "resumed from a job save", "fault: crash in every pod",
+        "fault: power cut", "fault: drain", "spilled a log"}) {
     EXPECT_GT(score.coverage[met], 10) << met;
   }
 }

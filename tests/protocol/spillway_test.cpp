@@ -1,0 +1,78 @@
+#include "protocol/spillway.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fixtures.hpp"
+#include "protocol/library.hpp"
+
+namespace polder {
+namespace {
+
+struct OnDisk : Buffer {
+  using Buffer::Buffer;
+  bool is_on_disk() const override { return true; }
+};
+
+Piece page() { return to_blob(std::vector(kPageBytes, std::byte{1})).front(); }
+
+class SpillwayTest : public testing::Test {
+ protected:
+  SpillwayTest() {
+    context_.roster.emplace(context_.seating, std::vector{view_of({0}), view_of({1})});
+  }
+
+  void publish(std::uint64_t round, Blob pages) {
+    const Version version{.chain = {{.pages = std::move(pages)}}};
+    library_.publish(Seat{0}, kJobLevel, Round{round}, {{Rank{0}, {{SpaceId{0}, version}}}});
+  }
+
+  // Does what the agent would.
+  void finish_spill() {
+    input::Spilled spilled{Seat{0}, std::get<effect::Spill>(context_.effects.at(0)).pieces};
+    context_.effects.clear();
+    spilled.copies.assign(spilled.pieces.size(), std::make_shared<OnDisk>(disk_));
+    library_.replace_pieces(Replacer(spilled));
+    spillway_.note_spilled(Seat{0});
+  }
+
+  bool make_room(std::uint64_t bytes) {
+    return spillway_.make_room(Seat{0}, library_.superseded_pieces(Seat{0}), bytes);
+  }
+
+  Context context_{{.shape = Shape::parse("2x1"), .machines = 2}, machine(0), {}, heap()};
+  Courier courier_{context_};
+  Library library_{context_, courier_};
+  Spillway spillway_{context_};
+  std::array<std::byte, kPageBytes> disk_{};
+};
+
+TEST_F(SpillwayTest, FreesTheOldestPiecesAndNoMoreThanItMust) {
+  std::vector<std::weak_ptr<const Buffer>> changed;
+  const Piece unchanged = page();
+  for (std::uint64_t round = 1; round <= 4; ++round) {
+    const Piece piece = page();
+    changed.push_back(piece);
+    publish(round, {unchanged, piece});
+  }
+  EXPECT_TRUE(make_room(3 * kPageBytes));
+  EXPECT_FALSE(make_room(kPageBytes));
+  EXPECT_FALSE(make_room(kPageBytes));
+  ASSERT_EQ(context_.effects.size(), 1);
+
+  finish_spill();
+  EXPECT_TRUE(make_room(kPageBytes));
+  EXPECT_TRUE(changed[0].expired() && changed[1].expired());
+  EXPECT_FALSE(changed[2].expired() || changed[3].expired());
+}
+
+TEST_F(SpillwayTest, AReplayBringsNothingBackIntoMemory) {
+  publish(1, {page()});
+  publish(2, {page()});
+  EXPECT_FALSE(make_room(0));
+  finish_spill();
+  publish(1, {page()});
+  EXPECT_TRUE(make_room(0));
+}
+
+}  // namespace
+}  // namespace polder

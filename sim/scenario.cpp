@@ -111,6 +111,10 @@ Scenario random_scenario(std::uint64_t seed) {
     if (random.percent(75)) from = from + random.between(0, std::min(room, 2 * room / left));
     scenario.faults.push_back({random_kind(random, scenario), from});
   }
+  // As in a large fleet, where most pods are looked up.
+  if (scenario.settings.protect && !scenario.settings.lone && random.percent(50)) {
+    scenario.settings.watched_pods = 1;
+  }
   return scenario;
 }
 
@@ -122,6 +126,7 @@ std::string describe(const Scenario& scenario) {
                   settings.shape.text(), settings.machines, scenario.domains.size(),
                   settings.lone ? ", lone" : "", settings.protect ? "" : ", unprotected",
                   scenario.within_promise ? "within" : "beyond", settings.log_budget_bytes);
+  if (settings.watched_pods) text += ", pods are looked up";
   for (const auto& [level, interval] : settings.save_every) {
     text += fmt::format(", level {} saves every {}", index(level), interval);
   }

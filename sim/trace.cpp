@@ -59,7 +59,7 @@ void Trace::on_effect(Agent& agent, Effect& effect) {
 }
 
 void Trace::on_commit(const StoreEntry& entry) {
-  const bool is_view = entry.key.starts_with(keys::kViews);
+  const bool is_view = keys::is_view(entry.key);
   say("store", entry.key + (is_view ? ": " + describe(decode<PodView>(entry.value)) : ""));
 }
 

@@ -137,8 +137,9 @@ std::size_t CopyCheck::fewest_domains(const std::vector<PodStatus>& pods) const 
   for (std::size_t pod = 0; pod < pods_.size(); ++pod) {
     std::set<std::string_view> domains;
     for (const std::size_t either : {pod, (pod + 1) % pods_.size()}) {
-      for (const Member& member : pods.at(either).view.seats)
-        domains.insert(world_.agent(member.id).host().domain);
+      const PodView& known = pods.at(either).view;
+      const PodView& view = known.seats.empty() ? ledger_.view(static_cast<Pod>(either)) : known;
+      for (const Member& member : view.seats) domains.insert(world_.agent(member.id).host().domain);
     }
     fewest = std::min(fewest, domains.size());
   }

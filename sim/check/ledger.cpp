@@ -74,14 +74,20 @@ void Ledger::on_turn(Agent& agent) {
 void Ledger::on_commit(const StoreEntry& entry) {
   if (entry.key == keys::kPlan) {
     plan_ = decode<Plan>(entry.value);
+    for (auto& [pod, opening] : std::exchange(openings_, {})) {
+      plan_->views.push_back(std::move(opening.view));
+      plan_->origins.push_back(std::move(opening.origin));
+      plan_->origin_holders.merge(opening.origin_holders);
+    }
     views_.resize(plan_->views.size());
     for (std::size_t pod = 0; pod < views_.size(); ++pod) {
       install(static_cast<Pod>(pod), plan_->views[pod]);
     }
-  } else if (entry.key.starts_with(keys::kViews)) {
-    const auto pod = static_cast<Pod>(std::stoul(entry.key.substr(keys::kViews.size())));
-    install(pod, decode<PodView>(entry.value));
-  } else {
+  } else if (keys::is_opening(entry.key)) {
+    openings_[keys::pod_in(entry.key)] = decode<Opening>(entry.value);
+  } else if (keys::is_view(entry.key)) {
+    install(keys::pod_in(entry.key), decode<PodView>(entry.value));
+  } else if (entry.key == keys::kEnding) {
     is_over_ = true;
   }
 }

@@ -45,6 +45,7 @@ class Ledger : public Observer {
 
   World& world_;
   std::optional<Plan> plan_;
+  std::map<Pod, Opening> openings_;  // until the plan comes
   std::vector<PodView> views_;
   std::map<Pod, std::vector<const Agent*>> ever_seated_;
   std::map<MachineId, Time> next_poll_;  // of each machine that has noted something

@@ -1,5 +1,6 @@
 #include "world/store.hpp"
 
+#include "protocol/keys.hpp"
 #include "world/world.hpp"
 
 namespace polder::sim {
@@ -23,9 +24,12 @@ void Store::transact(Agent& agent, Transaction transaction) {
     auto changes = contents_.apply(transaction);
     if (!mishap()) agent.after(delay(), [&agent] { agent.post(input::StoreAnswered{}); });
     if (!changes) return;
+    // Observers hear of the plan last, when they have the openings that complete it.
+    std::ranges::stable_partition(*changes, keys::is_opening, &StoreEntry::key);
     for (StoreEntry& change : *changes) {
       const auto entry = std::make_shared<const StoreEntry>(std::move(change));
       for (Observer* observer : world_.observers) observer->on_commit(*entry);
+      if (!is_watched(entry->key)) continue;
       for (Agent* watcher : watchers_) {
         announce(*watcher, entry, delay());
         if (mishap()) announce(*watcher, entry, world_.random.skewed(5s, 6));
@@ -37,8 +41,8 @@ void Store::transact(Agent& agent, Transaction transaction) {
 void Store::list(Agent& agent, std::string prefix) {
   request(agent, [this, &agent, prefix = std::move(prefix)] {
     if (mishap()) return;
-    agent.after(delay(), [&agent, entries = contents_.list(prefix)]() mutable {
-      agent.post(input::StoreListed{std::move(entries)});
+    agent.after(delay(), [&agent, prefix, entries = contents_.list(prefix)]() mutable {
+      agent.post(input::StoreListed{prefix, std::move(entries)});
     });
   });
 }

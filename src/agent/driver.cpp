@@ -252,8 +252,8 @@ void Driver::perform(effect::Transact effect) {
 }
 
 void Driver::perform(effect::ListStore effect) {
-  control_->list(std::move(effect.prefix), [this](std::vector<StoreEntry> entries) {
-    on_input(input::StoreListed{std::move(entries)});
+  control_->list(effect.prefix, [this, prefix = effect.prefix](std::vector<StoreEntry> entries) {
+    on_input(input::StoreListed{prefix, std::move(entries)});
   });
 }
 

@@ -54,7 +54,7 @@ PodStatus merge_pod(const std::vector<Sighting>& machines, Pod pod) {
   const auto authority = [pod](const AgentReport& report) {
     const PodView& view = report.status.pods[index(pod)].view;
     const bool leads = !view.seats.empty() && view.seats.front().id == report.member.id;
-    return std::tuple(view.number, leads, report.written);
+    return std::tuple(!view.seats.empty(), view.number, leads, report.written);
   };
   const AgentReport* best = nullptr;
   Position saved;
@@ -245,12 +245,14 @@ JobStatus merge(std::vector<Sighting> machines, bool is_local, bool is_held) {
     }
   }
   if (!job.machines.empty()) {
-    job.superstep = Superstep{std::numeric_limits<std::uint64_t>::max()};
+    std::optional<Superstep> slowest;
     for (const Pod pod : job.shape.pods(kJobLevel, Pod{})) {
       job.pods.push_back(merge_pod(job.machines, pod));
-      job.superstep = std::min(job.superstep, superstep_at(job.pods.back().position, kJobLevel));
+      if (job.pods.back().view.seats.empty()) continue;
+      const Superstep reached = superstep_at(job.pods.back().position, kJobLevel);
+      slowest = std::min(slowest.value_or(reached), reached);
     }
-    job.superstep = std::max(job.superstep, job.saved);
+    job.superstep = std::max(slowest.value_or(Superstep{}), job.saved);
   }
   for (Sighting& machine : job.machines) machine.live = is_live(machine, job);
   settle_state(job, is_held);

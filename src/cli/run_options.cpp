@@ -104,6 +104,7 @@ void add_machine_flags(CLI::App& app, RunOptions& options) {
   app.add_option("--hints", options.hints)->allow_extra_args(false)->delimiter(',');
   app.add_flag("--lone", options.lone);
   app.add_flag("--crowded", options.crowded);
+  app.add_option("--watched-pods", options.watched_pods)->check(CLI::PositiveNumber);
 }
 
 void add_host_flags(CLI::App& app, RunOptions& options) {
@@ -235,7 +236,8 @@ Settings settings_of(const RunOptions& options) {
                     .expected_crash_gap = from_seconds(options.crash_gap_seconds),
                     .start_over = options.start_over,
                     .accept_changed_program = options.accept_changed_program,
-                    .without_majority = options.without_majority};
+                    .without_majority = options.without_majority,
+                    .watched_pods = options.watched_pods};
   settings.lone = options.lone || settings.machines == 1;
   if (settings.lone) settings.machines = settings.shape.pod_count();
   if (launches_locally(options) && settings.machines > kMaxLocalMachines) {
@@ -293,6 +295,8 @@ std::vector<std::string> flags_for(const Settings& settings) {
   if (settings.without_majority) flags.emplace_back("--without-majority");
   if (settings.lone) flags.emplace_back("--lone");
   if (settings.crowded) flags.emplace_back("--crowded");
+  if (const auto pods = settings.watched_pods)
+    flags.push_back(fmt::format("--watched-pods={}", *pods));
   return flags;
 }
 

@@ -59,6 +59,7 @@ struct RunOptions {
   std::vector<std::string> hints;
   bool lone = false;
   bool crowded = false;
+  std::optional<std::size_t> watched_pods;  // lets a test run a small fleet like a large one
 
   // For people.
   std::string page = "0";

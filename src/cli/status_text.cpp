@@ -24,12 +24,15 @@ std::vector<std::size_t> numbers(const std::vector<T>& ids) {
   return {all.begin(), all.end()};
 }
 
+bool is_known(const PodStatus& pod) { return !pod.view.seats.empty(); }
+
 std::string pod_table(const JobStatus& job) {
   constexpr std::string_view kRow = "{:>4}  {:>10}  {:>10}  {:>9}  {:<11}  {}\n";
   std::string text =
       fmt::format(kRow, "pod", "superstep", "saved", "rollbacks", "state", "machines");
   for (std::size_t number = 0; number < job.pods.size(); ++number) {
     const PodStatus& pod = job.pods[number];
+    if (!is_known(pod)) continue;
     std::vector<std::string> names;
     for (const Member& member : pod.view.seats) names.push_back(member.name);
     const char* state = pod.is_protected ? "protected" : "unprotected";
@@ -37,6 +40,9 @@ std::string pod_table(const JobStatus& job) {
     text += fmt::format(kRow, number, index(superstep_at(pod.position, job.shape.pod_level())),
                         index(superstep_at(pod.saved, job.shape.pod_level())), pod.view.rollbacks,
                         job.has_ended() ? "-" : state, fmt::join(names, " "));
+  }
+  if (!std::ranges::all_of(job.pods, is_known)) {
+    text += "For the other pods, ask the launcher or the first machine of pod 0.\n";
   }
   return text;
 }
@@ -110,8 +116,7 @@ std::string status_text(const JobStatus& job) {
   if (const std::string waiting = describe_waiting(job); !waiting.empty()) text += waiting + '\n';
   if (job.state == JobState::kStarting) return text;
 
-  const bool knows_pods = !job.pods.empty() && !job.pods.front().view.seats.empty();
-  if (knows_pods) text.append("\n").append(pod_table(job));
+  if (std::ranges::any_of(job.pods, is_known)) text.append("\n").append(pod_table(job));
   std::vector<std::string> spares;
   for (const Sighting& machine : job.machines) {
     if (machine.live && !machine.report.status.pod) spares.push_back(machine.report.member.name);

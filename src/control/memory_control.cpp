@@ -16,7 +16,9 @@ class MemoryControl final : public Control {
     const auto changes = store_.apply(transaction);
     mailbox_.post(std::move(answered), changes.has_value());
     if (!changes) return;
-    for (const StoreEntry& entry : *changes) mailbox_.post(handlers_.changed, entry);
+    for (const StoreEntry& entry : *changes) {
+      if (is_watched(entry.key)) mailbox_.post(handlers_.changed, entry);
+    }
   }
 
   void list(std::string prefix, std::function<void(std::vector<StoreEntry>)> listed) override {

@@ -9,19 +9,19 @@ namespace polder {
 
 class MemoryStore {
  public:
-  // Returns the changes that watchers must hear of, or nothing if an expectation failed.
+  // Returns what was put, or nothing if an expectation failed.
   std::optional<std::vector<StoreEntry>> apply(const Transaction& transaction) {
     for (const auto& [key, expected] : transaction.expect) {
       if (version(key) != expected) return std::nullopt;
     }
-    std::vector<StoreEntry> watched;
+    std::vector<StoreEntry> changes;
     for (const auto& [key, value] : transaction.put) {
       const StoreEntry entry{key, value, version(key) + 1};
       entries_[key] = entry;
-      if (key.starts_with(kWatchedPrefix)) watched.push_back(entry);
+      changes.push_back(entry);
     }
     for (const auto& key : transaction.erase) entries_.erase(key);
-    return watched;
+    return changes;
   }
 
   // In the order of their keys.

@@ -25,5 +25,6 @@ struct Transaction {
 
 // Every agent hears of each key under this prefix. Such keys are never erased.
 inline constexpr const char* kWatchedPrefix = "job/";
+inline bool is_watched(const std::string& key) { return key.starts_with(kWatchedPrefix); }
 
 }  // namespace polder

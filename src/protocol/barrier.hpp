@@ -16,10 +16,10 @@ class RoundPost {
       : context_(context), seat_(seat), level_(level) {}
 
   void send(Seat to, Round round, RoundMessage::Body body, Lane lane = Lane::kStep) {
-    context_.post.send(context_.roster->occupant(to), wrap(to, round, std::move(body)), lane);
+    context_.directory.send(to, wrap(to, round, std::move(body)), lane);
   }
   void ask(Seat to, Round round, RoundMessage::Body body) {
-    context_.post.ask(context_.roster->occupant(to), wrap(to, round, std::move(body)));
+    context_.directory.ask(to, wrap(to, round, std::move(body)));
   }
 
  private:

@@ -23,17 +23,34 @@ bool is_within(Pod pod, Pod ancestor) {
 
 }  // namespace
 
-Board::Board(Context& context, Pod pod) : context_(context), pod_(pod), run_began_(context.now) {
+std::vector<Pod> tree_neighbours(Pod pod, const Seating& seating) {
+  std::vector<Pod> neighbours;
+  if (pod != Pod{0}) neighbours.push_back(parent_of(pod));
+  for (const Pod child : Range<Pod>{static_cast<Pod>(index(pod) * kFanOut + 1), kFanOut}) {
+    if (seating.pods().contains(child)) neighbours.push_back(child);
+  }
+  return neighbours;
+}
+
+std::set<Pod> surroundings(Pod pod, const Context& context) {
+  std::set<Pod> pods{context.roster->previous(pod), pod, context.roster->next(pod)};
+  for (const Pod neighbour : tree_neighbours(pod, context.seating)) pods.insert(neighbour);
+  return pods;
+}
+
+Board::Board(Context& context, Pod pod)
+    : context_(context),
+      pod_(pod),
+      neighbours_(tree_neighbours(pod, context.seating)),
+      run_began_(context.now) {
   for (const Pod other : context.seating.pods()) {
-    const Save& origin = context.plan->origins.at(index(other));
+    const Save& origin = context.directory.origin(other);
     summaries_.push_back({.pod = other,
                           .standing = {.base = origin},
                           .spread = {origin.position, origin.position},
                           .reach = origin.position,
                           .floors = std::vector<Round>(context.settings.shape.depth()),
                           .save_cost = kFirstGuessAtSaveCost});
-    const bool is_child = other != Pod{0} && parent_of(other) == pod;
-    if (is_child || (pod != Pod{0} && other == parent_of(pod))) neighbours_.push_back(other);
   }
 }
 
@@ -46,6 +63,7 @@ void Board::learn(std::vector<Summary> summaries) {
   for (Summary& summary : summaries) {
     Summary& known = summaries_.at(index(summary.pod));
     if (summary.edition <= known.edition) continue;
+    context_.directory.hear_of(summary.pod, summary.edition.first);
     if (summary.standing != known.standing || summary.standing.condition.pressed) {
       news_ = context_.stirred = true;
       news_from_below_ = news_from_below_ || is_within(summary.pod, pod_);
@@ -62,6 +80,7 @@ void Board::publish(Summary own) {
     news_ = news_from_below_ = true;
   }
   own.edition = {context_.roster->view(pod_).number, known.edition.second + 1};
+  own.rollbacks = context_.roster->view(pod_).rollbacks;
   own.run_age = context_.now - run_began_;
   summaries_.at(index(pod_)) = std::move(own);
 }
@@ -134,7 +153,7 @@ Duration Board::save_cost() const {
 // Everybody ends up waiting for a replay, so the crashes of the whole fleet count.
 Duration Board::save_interval() const {
   double crashes = 1;
-  for (const Pod pod : context_.seating.pods()) crashes += context_.roster->view(pod).rollbacks;
+  for (const Summary& pod : summaries_) crashes += pod.rollbacks;
   const Duration observed = context_.settings.expected_crash_gap + (context_.now - run_began_);
   const std::chrono::duration<double> best(
       std::sqrt(2 * seconds(save_cost()) * seconds(observed) / crashes));

@@ -6,6 +6,11 @@
 
 namespace polder {
 
+std::vector<Pod> tree_neighbours(Pod pod, const Seating& seating);
+
+// The pods that all members of a pod know: itself, and its neighbours in the ring and in the tree.
+std::set<Pod> surroundings(Pod pod, const Context& context);
+
 class Board {
  public:
   Board(Context& context, Pod pod);

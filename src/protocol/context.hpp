@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "protocol/directory.hpp"
 #include "protocol/post.hpp"
 #include "protocol/roster.hpp"
 #include "protocol/settings.hpp"
@@ -36,6 +37,7 @@ struct Context {
   // Known once the run has begun. The plan has handed its views to the roster.
   std::optional<Plan> plan;
   std::optional<Roster> roster;
+  Directory directory{*this};
   Directions directions;
 
   // Something changed that others should hear of before the next heartbeat.

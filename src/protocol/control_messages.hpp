@@ -110,7 +110,8 @@ struct Summary {
   std::vector<Round> floors;
   Duration save_cost{};
   Duration run_age{};
-  POLDER_FIELDS(pod, edition, standing, spread, reach, floors, save_cost, run_age)
+  std::uint32_t rollbacks = 0;
+  POLDER_FIELDS(pod, edition, standing, spread, reach, floors, save_cost, run_age, rollbacks)
 };
 
 // Between leaders, up and down a tree of pods.
@@ -174,7 +175,7 @@ struct Pulse {
   POLDER_NO_FIELDS
 };
 
-// From a spare to the root, so that it is told when the job ends.
+// From a spare to one leader, so that it is told when the job ends.
 struct StandingBy {
   bool stopping = false;  // the user asked this spare to stop the job
   POLDER_FIELDS(stopping)

@@ -81,8 +81,8 @@ void Director::complete_job_save() {
     const Condition& condition = pod.standing.condition;
     return condition.stored == line && condition.placement == context_.roster->placement(pod.pod);
   };
-  if (line > directions_.job_save && line <= directions_.committed &&
-      std::ranges::all_of(board_.summaries(), has_stored)) {
+  if (context_.directory.knows_all() && line > directions_.job_save &&
+      line <= directions_.committed && std::ranges::all_of(board_.summaries(), has_stored)) {
     directions_.job_save = line;
     stored_ = context_.now;
     context_.emit(effect::Note{"job_save",

@@ -44,6 +44,7 @@ struct StoreChanged {
 
 // The answer to ListStore. A failed listing has none.
 struct StoreListed {
+  std::string prefix;
   std::vector<StoreEntry> entries;
 };
 

@@ -28,8 +28,7 @@ Leader::Leader(Context& context, Board& board, Pod pod)
       pod_(pod),
       view_(context.roster->view(pod)),
       machines_(machines_of(view_)),
-      orders_{.view = view_.number,
-              .base = view_.base.value_or(context.plan->origins.at(index(pod)))},
+      orders_{.view = view_.number, .base = view_.base.value_or(context.directory.origin(pod))},
       limits_(context.settings.shape.depth()),
       save_cost_(board.own().save_cost) {}
 

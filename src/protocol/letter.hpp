@@ -22,6 +22,13 @@ struct Contact {
   POLDER_FIELDS(id, address)
 };
 
+// The newest view that a machine knows of its own pod.
+struct Postmark {
+  Pod pod{};
+  ViewNumber view{};
+  POLDER_FIELDS(pod, view)
+};
+
 // Machine ids are never reused, so `to` also keeps out the frames of other runs.
 struct Letter {
   Contact from;
@@ -29,7 +36,8 @@ struct Letter {
   std::uint64_t sequence = 0;  // of the sender's messages, to tell which report is the newest
   bool wants_reply = false;
   LetterBody message;
-  POLDER_FIELDS(from, to, sequence, wants_reply, message)
+  Postmark postmark;  // a spare's is view 0 of pod 0, which is news to nobody
+  POLDER_FIELDS(from, to, sequence, wants_reply, message, postmark)
 };
 
 Frame seal(const Letter& letter);

@@ -18,6 +18,9 @@ constexpr Duration kLongestTurn = 100ms;
 
 constexpr Duration kLongestDrain = 25s;
 
+// For each machine, so that a fleet is listed about as often during its start whatever its size.
+constexpr Duration kListingCost = 100us;
+
 }  // namespace
 
 class Machine::Parts {
@@ -38,7 +41,11 @@ class Machine::Parts {
   void begin(Plan plan);
   void install(Pod pod, PodView view);
   void take_seat();
+  void choose_keepers();
+  void receive(const input::StoreListed& listing);
   void consider(const std::vector<StoreEntry>& listing);
+  void offer_itself();
+  std::optional<Member> patron();
   void drain();
 
   void think();
@@ -84,6 +91,7 @@ void Machine::Parts::handle(Input input, Time now) {
     offered_ = true;
     store_answered_ = context_.now;
     if (herald_) herald_->note_store_answered();
+    if (station_) context_.directory.doubt(station_->pod());  // it had proposed a view
   }
   const bool is_from_peer = std::holds_alternative<input::Received>(input) ||
                             std::holds_alternative<input::Refused>(input);
@@ -107,8 +115,7 @@ void Machine::Parts::handle(Input input, Time now) {
           [&](input::WorkerSaid& said) { station_->take(said.rank, std::move(said.message)); },
           [&](input::WorkerEnded& ended) { station_->note_end(ended); },
           [&](input::StoreChanged& changed) { learn(changed.entry); },
-          [&](input::StoreListed& listed) { consider(listed.entries); },
-          [&](input::StoreAnswered&) {},
+          [&](input::StoreListed& listed) { receive(listed); }, [&](input::StoreAnswered&) {},
           [&](input::FileWritten& written) { station_->vault().note_written(written.file); },
           [&](input::FileRead& read) {
             (station_ ? station_->vault() : lender_->vault()).note_read(std::move(read));
@@ -125,6 +132,7 @@ void Machine::Parts::handle(Input input, Time now) {
 
 void Machine::Parts::receive(Letter letter) {
   const MachineId sender = letter.from.id;
+  context_.directory.hear_of(letter.postmark.pod, letter.postmark.view);
   if (herald_) {
     herald_->receive(letter);
   } else if (const auto* gone = std::get_if<Gone>(&letter.message)) {
@@ -158,9 +166,8 @@ void Machine::Parts::learn(const StoreEntry& entry) {
     if (!context_.plan) begin(decode<Plan>(entry.value));
   } else if (entry.key == keys::kEnding) {
     end(decode<Ending>(entry.value));
-  } else if (entry.key.starts_with(keys::kViews)) {
-    const auto pod = static_cast<Pod>(std::stoul(entry.key.substr(keys::kViews.size())));
-    install(pod, decode<PodView>(entry.value));
+  } else if (keys::is_view(entry.key)) {
+    install(keys::pod_in(entry.key), decode<PodView>(entry.value));
   }
 }
 
@@ -176,11 +183,9 @@ void Machine::Parts::begin(Plan plan) {
   }
   const Superstep origin = plan.origins.front().point.superstep;
   context_.directions.merge({{0, origin}, origin, origin, origin, plan.printed});
-  context_.roster.emplace(context_.seating, std::exchange(plan.views, {}));
+  context_.directory.begin(plan);
   context_.plan = std::move(plan);
-  if (context_.roster->pod_of(context_.self.id)) {
-    context_.emit(effect::Transact{{.erase = {keys::volunteer(context_.self.id)}}});
-  }
+  lender_.emplace(context_, self_.files);
   if (context_.roster->leader(Pod{0}).id == context_.self.id) {
     context_.emit(effect::Note{
         "plan",
@@ -188,6 +193,7 @@ void Machine::Parts::begin(Plan plan) {
         std::nullopt,
         {{"run", context_.plan->run}, {"superstep", index(origin)}}});
   }
+  choose_keepers();
   take_seat();
   for (auto& [pod, view] : std::exchange(early_views_, {})) install(pod, std::move(view));
 }
@@ -195,27 +201,37 @@ void Machine::Parts::begin(Plan plan) {
 void Machine::Parts::install(Pod pod, PodView view) {
   if (exited_ || index(pod) >= context_.seating.pods().count) return;
   if (!context_.roster) {
-    PodView& early = early_views_[pod];
+    PodView& early = early_views_.try_emplace(pod, view).first->second;
     if (view.number > early.number) early = std::move(view);
     return;
   }
-  if (!context_.roster->install(pod, std::move(view))) return;
-  context_.stirred = true;
-  if (station_ && !context_.roster->pod_of(context_.self.id)) return leave(std::nullopt);
-  if (station_) station_->note_new_view(pod);
+  if (includes(view.seats, context_.self.id) || view.leaving == context_.self)
+    context_.directory.appoint(pod);
+  if (context_.roster->install(pod, std::move(view))) {
+    context_.stirred = true;
+    if (station_ && !context_.roster->pod_of(context_.self.id)) return leave(std::nullopt);
+    if (station_) station_->note_new_view(pod);
+    choose_keepers();
+  }
   take_seat();
 }
 
 void Machine::Parts::take_seat() {
-  const std::optional<Pod> pod = context_.roster->pod_of(context_.self.id);
-  if (pod && !station_) {
-    lender_.reset();
-    std::vector<SaveFile> files = self_.files;
-    files.insert(files.end(), self_.unlisted_files.begin(), self_.unlisted_files.end());
-    station_.emplace(context_, *pod, files);
-  } else if (!station_ && !lender_) {
-    lender_.emplace(context_, self_.files);
+  const std::optional<Pod> appointment = context_.directory.appointment();
+  if (station_ || exited_ || !appointment) return;
+  bool knows_all = true;
+  for (const Pod pod : surroundings(*appointment, context_)) {
+    knows_all = context_.directory.knows(pod) && knows_all;
   }
+  if (!knows_all) return;
+  if (!context_.roster->pod_of(context_.self.id)) return leave(std::nullopt);
+  lender_.reset();
+  std::vector<SaveFile> files = self_.files;
+  files.insert(files.end(), self_.unlisted_files.begin(), self_.unlisted_files.end());
+  station_.emplace(context_, *appointment, files);
+}
+
+void Machine::Parts::choose_keepers() {
   if (std::vector<Member> keepers = context_.roster->keepers(); keepers != keepers_) {
     keepers_ = std::move(keepers);
     context_.emit(effect::ChooseKeepers{keepers_});
@@ -223,12 +239,21 @@ void Machine::Parts::take_seat() {
   }
 }
 
+void Machine::Parts::receive(const input::StoreListed& listing) {
+  if (listing.prefix == keys::kVolunteers) return consider(listing.entries);
+  if (station_) station_->receive(listing);
+  const bool was_spare = context_.directory.is_spare();
+  for (ViewNews& news : context_.directory.receive(listing)) {
+    install(news.pod, std::move(news.view));
+  }
+  if (context_.directory.is_spare() && !was_spare) offering_.release();
+  take_seat();
+}
+
 void Machine::Parts::consider(const std::vector<StoreEntry>& listing) {
+  if (context_.plan) return;
   std::vector<Volunteer> volunteers;
   for (const StoreEntry& entry : listing) volunteers.push_back(decode<Volunteer>(entry.value));
-  if (station_) station_->receive(volunteers);
-  if (context_.plan) return;
-
   if (volunteers.size() != volunteers_.first) volunteers_ = {volunteers.size(), context_.now};
   const auto drawn =
       draw_up_plan(context_.settings, std::move(volunteers), context_.now - volunteers_.second,
@@ -236,7 +261,7 @@ void Machine::Parts::consider(const std::vector<StoreEntry>& listing) {
   // Several founders may draw at once. The store lets one of them decide.
   Transaction transaction{{{keys::kPlan, 0}, {keys::kEnding, 0}}, {}, {}};
   if (const auto* plan = std::get_if<Plan>(&drawn)) {
-    transaction.put[keys::kPlan] = encode(*plan).header;
+    transaction.put = entries_of(*plan, context_.seating, watched_pods(context_.settings));
   } else if (const auto* ending = std::get_if<Ending>(&drawn)) {
     transaction.put[keys::kEnding] = encode(*ending).header;
   }
@@ -245,7 +270,8 @@ void Machine::Parts::consider(const std::vector<StoreEntry>& listing) {
 
 void Machine::Parts::drain() {
   if (!station_) {
-    context_.emit(effect::Transact{{.erase = {keys::volunteer(context_.self.id)}}});
+    const MachineId id = context_.self.id;
+    context_.emit(effect::Transact{{.erase = {keys::volunteer(id), keys::spare(id)}}});
     leave(std::nullopt);
   } else if (!context_.settings.protect || context_.settings.lone) {
     context_.directions.stopping = true;  // its ranks have nowhere to go
@@ -275,6 +301,7 @@ std::vector<Effect> Machine::Parts::advance(Time now) {
 void Machine::Parts::think() {
   witness_.think();
   if (checking_.allows(context_.now, kHeartbeat)) check_silence();
+  context_.directory.think();
   if (!station_) return stand_by();
   station_->think();
   tell_spares_of_job_save();
@@ -291,30 +318,48 @@ void Machine::Parts::tell_spares_of_job_save() {
   for (const auto& [id, spare] : spares_) context_.post.send(spare.first, Bulletin{{}, directions});
 }
 
-void Machine::Parts::stand_by() {
-  if (offering_.allows(context_.now, offered_ ? 1s : 5 * kHeartbeat)) {
-    const MachineId id = context_.self.id;
+// The leader that a spare keeps in touch with. In a large fleet they are shared out.
+std::optional<Member> Machine::Parts::patron() {
+  if (!context_.directory.is_spare()) return std::nullopt;
+  const std::size_t pods = context_.directory.watches_all() ? 1 : context_.seating.pods().count;
+  const auto pod = static_cast<Pod>(index(context_.self.id) % pods);
+  if (!context_.directory.knows(pod)) return std::nullopt;
+  return context_.roster->leader(pod);
+}
+
+void Machine::Parts::offer_itself() {
+  const MachineId id = context_.self.id;
+  if (!context_.plan) {
+    const std::string key = keys::volunteer(id);
+    context_.emit(effect::Transact{{{{key, 0}}, {{key, encode(self_).header}}, {}}});
+  } else if (context_.directory.is_spare()) {
     context_.emit(
         effect::Transact{{{{keys::seen(id), 0}},
-                          {{keys::seen(id), ""}, {keys::volunteer(id), encode(self_).header}},
+                          {{keys::seen(id), ""}, {keys::spare(id), encode(context_.self).header}},
                           {}}});
-    if (context_.roster) {
-      context_.post.ask(context_.roster->leader(Pod{0}), StandingBy{context_.directions.stopping});
+  }
+}
+
+void Machine::Parts::stand_by() {
+  if (offering_.allows(context_.now, offered_ ? 1s : 5 * kHeartbeat)) {
+    offer_itself();
+    if (const std::optional<Member> leader = patron()) {
+      context_.post.ask(*leader, StandingBy{context_.directions.stopping});
     }
   }
   if (context_.plan) return;
   if (context_.directions.stopping) context_.conclude_as_asked();
-  if (self_.founder && offered_ && planning_.allows(context_.now, kPatience)) {
+  const Duration period = std::max<Duration>(kPatience, kListingCost * context_.settings.machines);
+  if (self_.founder && offered_ && planning_.allows(context_.now, period)) {
     context_.emit(effect::ListStore{keys::kVolunteers});
   }
 }
 
 void Machine::Parts::check_silence() {
   const Duration cut_off = context_.settings.cut_off;
-  // Only the store can bring a plan, and only the root can show that a run is still alive.
-  const Duration silence = context_.plan
-                               ? context_.post.unanswered(context_.roster->leader(Pod{0}).id)
-                               : context_.now - store_answered_;
+  // Only the store can bring a plan, and only a leader can show that a run is still alive.
+  Duration silence = context_.plan ? Duration() : context_.now - store_answered_;
+  if (const std::optional<Member> leader = patron()) silence = context_.post.unanswered(leader->id);
   if (!station_ && silence > cut_off + 1s) {
     return context_.conclude(Outcome::kHalted, "this machine was cut off from the others");
   }
@@ -325,6 +370,8 @@ void Machine::Parts::check_silence() {
                                                       index(*pod), seconds(cut_off)));
     }
   }
+  // Nobody tells a machine that is leaving of the next view.
+  if (draining_since_) context_.directory.doubt(station_->pod());
   std::erase_if(spares_,
                 [&](const auto& entry) { return context_.now - entry.second.second > 5s; });
   context_.post.forget_idle_peers();
@@ -349,7 +396,8 @@ void Machine::Parts::announce_verdict() {
   const Pod pod = station_->pod();
   end(ending);
   herald_->tell_store(
-      {.expect = {{keys::kEnding, 0}, {keys::view(pod), index(context_.roster->view(pod).number)}},
+      {.expect = {{keys::kEnding, 0},
+                  {context_.directory.view_key(pod), index(context_.roster->view(pod).number)}},
        .put = {{keys::kEnding, encode(ending).header}}});
 }
 

@@ -23,7 +23,7 @@ Post::Peer& Post::peer(const Contact& contact) {
 }
 
 void Post::dispatch(const Contact& to, LetterBody message, Lane lane, bool wants_reply) {
-  Letter letter{self_, to.id, ++sequence_, wants_reply, std::move(message)};
+  Letter letter{self_, to.id, ++sequence_, wants_reply, std::move(message), postmark_};
   if (to.id == self_.id) return own_.push_back(std::move(letter));
   Peer& receiver = peer(to);
   if (wants_reply) {

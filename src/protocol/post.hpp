@@ -22,6 +22,8 @@ class Post {
   // The same, and the receiver shows that it lives even if it has nothing to say.
   void ask(const Contact& to, LetterBody message);
 
+  void set_postmark(Postmark postmark) { postmark_ = postmark; }
+
   // Messages to this machine itself take no detour.
   std::optional<Letter> take_own();
 
@@ -60,6 +62,7 @@ class Post {
   void dispatch(const Contact& to, LetterBody message, Lane lane, bool wants_reply);
 
   Contact self_;
+  Postmark postmark_;
   const Time& now_;
   std::vector<Effect>& effects_;
   std::uint64_t sequence_ = 0;

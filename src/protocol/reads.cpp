@@ -43,6 +43,7 @@ void Reads::begin(Rank reader, from_worker::Read read) {
 }
 
 void Reads::try_next_holder(Part& part) {
+  if (!context_.directory.knows(context_.seating.pod_of(part.seat))) return;  // it stays due
   const Member& occupant = context_.roster->occupant(part.seat);
   const bool occupant_is_silent = context_.post.unanswered(occupant.id) > Duration::zero();
   const bool mirrored = context_.settings.protect &&

@@ -92,7 +92,7 @@ struct PodView {
   POLDER_FIELDS(number, seats, leaving, rollbacks, casualty, fault, base)
 };
 
-// How a run starts. Written once.
+// How a run starts. Written once. In a large fleet's store it covers only the first few pods.
 struct Plan {
   JobId job{};
   std::uint64_t run = 0;
@@ -103,6 +103,17 @@ struct Plan {
   Round printed{};
   POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed)
 };
+
+// The same for one pod that the plan in the store does not cover.
+struct Opening {
+  PodView view;
+  Save origin;
+  std::map<Seat, std::vector<Member>> origin_holders;
+  POLDER_FIELDS(view, origin, origin_holders)
+};
+
+// Where the machines of those pods start.
+using Roll = std::map<MachineId, Pod>;
 
 enum class Outcome : std::uint8_t {
   kFinished,

@@ -32,17 +32,15 @@ std::size_t count_domains(const std::vector<Member>& members) {
 }
 
 Roster::Roster(Seating seating, std::vector<PodView> views)
-    : seating_(std::move(seating)), views_(std::move(views)) {
-  for (const Pod pod : seating_.pods()) {
-    for (const Member& member : view(pod).seats) pods_[member.id] = pod;
-  }
+    : seating_(std::move(seating)), keeping_pods_{Pod{0}, views.size()} {
+  for (const Pod pod : keeping_pods_) install(pod, std::move(views[index(pod)]));
 }
 
 bool Roster::install(Pod pod, PodView view) {
-  PodView& current = views_.at(index(pod));
-  if (view.number <= current.number) return false;
-  for (const Member& member : current.seats) pods_[member.id].reset();
-  if (current.leaving) pods_[current.leaving->id].reset();
+  if (has(pod) && view.number <= this->view(pod).number) return false;
+  PodView& current = views_[pod];
+  for (const Member& member : current.seats) pods_.erase(member.id);
+  if (current.leaving) pods_.erase(current.leaving->id);
   current = std::move(view);
   for (const Member& member : current.seats) pods_[member.id] = pod;
   if (current.leaving) pods_[current.leaving->id] = pod;
@@ -55,7 +53,7 @@ const Member& Roster::occupant(Seat seat) const {
 
 std::optional<Pod> Roster::pod_of(MachineId id) const {
   const auto found = pods_.find(id);
-  return found == pods_.end() ? std::nullopt : found->second;
+  return found == pods_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void Roster::add_next_domain(std::vector<Member>& chosen, Pod pod, Seat seat) const {
@@ -87,8 +85,8 @@ std::uint64_t Roster::placement(Pod pod) const {
 
 std::vector<Member> Roster::keepers() const {
   std::vector<Member> chosen;
-  for (const PodView& view : views_) {
-    for (const Member& member : view.seats) {
+  for (const Pod pod : keeping_pods_) {
+    for (const Member& member : view(pod).seats) {
       if (!shares_domain(chosen, member)) chosen.push_back(member);
       if (chosen.size() == kKeepers) return chosen;
     }

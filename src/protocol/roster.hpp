@@ -15,16 +15,18 @@ bool includes(const std::vector<Member>& members, MachineId id);
 
 class Roster {
  public:
+  // With the views of the first pods, which are the ones that may keep the store.
   Roster(Seating seating, std::vector<PodView> views);
 
   // False if the view is not news.
   bool install(Pod pod, PodView view);
 
-  const PodView& view(Pod pod) const { return views_.at(index(pod)); }
+  // The rest may be asked only about pods whose views are here.
+  bool has(Pod pod) const { return views_.contains(pod); }
+  const PodView& view(Pod pod) const { return views_.at(pod); }
   const Member& leader(Pod pod) const { return view(pod).seats.front(); }
   const Member& occupant(Seat seat) const;
   std::optional<Pod> pod_of(MachineId id) const;  // also of a machine that is leaving
-  bool was_seated(MachineId id) const { return pods_.contains(id); }  // now or earlier in this run
 
   // The occupant, then its partner if there is one: the next failure domain in the pod's ring.
   std::vector<Member> holders(Seat seat) const;
@@ -35,9 +37,9 @@ class Roster {
   // Grows with every view that could change which files the pod's machines should hold.
   std::uint64_t placement(Pod pod) const;
 
-  Pod next(Pod pod) const { return static_cast<Pod>((index(pod) + 1) % views_.size()); }
+  Pod next(Pod pod) const { return static_cast<Pod>((index(pod) + 1) % pod_count_); }
   Pod previous(Pod pod) const {
-    return static_cast<Pod>((index(pod) + views_.size() - 1) % views_.size());
+    return static_cast<Pod>((index(pod) + pod_count_ - 1) % pod_count_);
   }
 
   // All in pod 0 while it has the domains, so that one crash in every pod takes only one.
@@ -48,8 +50,10 @@ class Roster {
   std::size_t offset(Seat seat) const { return seating_.seats(seating_.pod_of(seat)).offset(seat); }
 
   Seating seating_;
-  std::vector<PodView> views_;
-  std::unordered_map<MachineId, std::optional<Pod>> pods_;  // none for a machine that has left
+  std::size_t pod_count_ = seating_.pods().count;
+  Range<Pod> keeping_pods_;
+  std::unordered_map<Pod, PodView> views_;
+  std::unordered_map<MachineId, Pod> pods_;
 };
 
 }  // namespace polder

@@ -6,6 +6,12 @@
 
 namespace polder {
 
+std::size_t watched_pods(const Settings& settings) {
+  constexpr std::size_t kLargestSmallFleet = 256;
+  const bool is_small = settings.machines <= kLargestSmallFleet || settings.lone;
+  return settings.watched_pods.value_or(is_small ? settings.shape.pod_count() : kDomains);
+}
+
 void check(const Settings& settings) {
   const std::size_t pods = settings.shape.pod_count();
   if (settings.machines < pods) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "model/shape.hpp"
 
@@ -23,8 +24,12 @@ struct Settings {
   bool start_over = false;                                  // ignore job saves
   bool accept_changed_program = false;  // resume although the program or its scripts differ
   bool without_majority = false;  // resume although most of the last run's machines are absent
-  bool crowded = false;           // this host has more workers than cores
+  std::optional<std::size_t> watched_pods;  // overrides the function of that name
+  bool crowded = false;                     // this host has more workers than cores
 };
+
+// How many pods every machine knows: all in a small fleet, and else enough to hold the keepers.
+std::size_t watched_pods(const Settings& settings);
 
 // Throws UsageError if the shape cannot be seated and protected on that many machines.
 void check(const Settings& settings);

@@ -30,17 +30,25 @@ std::string whereabouts(const Position& last_round) {
 
 Station::Station(Context& context, Pod pod, const std::vector<SaveFile>& files)
     : context_(context), pod_(pod), vault_(context, courier_, pod, files) {
-  orders_.standing.base = context.plan->origins.at(index(pod));
+  orders_.standing.base = context.directory.origin(pod);
   orders_.limits.resize(context.settings.shape.depth());
   enter_view();
 }
 
 void Station::note_new_view(Pod pod) {
   vault_.note_new_view();
-  if (pod == pod_) enter_view();
+  if (pod == pod_) return enter_view();
+  // Or each member would ask the store.
+  if (term_->leader && !context_.directory.watches(pod) &&
+      surroundings(pod_, context_).contains(pod)) {
+    for (const Member& member : machines_of(view())) {
+      context_.post.send(member, ViewNews{pod, context_.roster->view(pod)});
+    }
+  }
 }
 
 void Station::enter_view() {
+  context_.post.set_postmark({pod_, view().number});
   stop_workers();
   for (const Seat seat : context_.seating.seats(pod_)) {
     if (context_.roster->occupant(seat).id == context_.self.id) {
@@ -212,9 +220,7 @@ void Station::note_spilled(const input::Spilled& spilled) {
   spillway_.note_spilled(spilled.seat);
 }
 
-void Station::receive(const std::vector<Volunteer>& volunteers) {
-  term_->steward.receive(volunteers);
-}
+void Station::receive(const input::StoreListed& spares) { term_->steward.receive(spares); }
 
 void Station::deliver() {
   for (auto& [seat, crew] : crews_) crew.deliver(orders_);

@@ -21,7 +21,7 @@ class Station {
   void take(Rank rank, FromWorker message);
   void note_end(const input::WorkerEnded& ended);
   void note_spilled(const input::Spilled& spilled);
-  void receive(const std::vector<Volunteer>& volunteers);
+  void receive(const input::StoreListed& spares);
 
   // What the step path needs, after every input.
   void deliver();

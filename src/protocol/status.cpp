@@ -21,11 +21,18 @@ Status status_of(const Context& context, const Station* station) {
   }
   const std::vector<Summary>& summaries = station->board().summaries();
   for (const Summary& summary : summaries) {
+    const bool is_shown =
+        context.directory.watches_all() || status.is_root || summary.pod == status.pod;
+    if (!is_shown || !context.roster->has(summary.pod)) {
+      status.pods.emplace_back();
+      continue;
+    }
     const PodView& view = context.roster->view(summary.pod);
     const Summary::Standing& standing = summary.standing;
     const Summary& next = summaries.at(index(context.roster->next(summary.pod)));
     const auto is_current = [&](const Summary& pod) {
-      return pod.edition.first == context.roster->view(pod.pod).number;
+      return context.roster->has(pod.pod) &&
+             pod.edition.first == context.roster->view(pod.pod).number;
     };
     const bool recovering = standing.recovering || !is_current(summary);
     const bool has_files = standing.condition.files_whole &&

@@ -1,6 +1,7 @@
 #include "protocol/steward.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "model/codec.hpp"
 #include "protocol/keys.hpp"
@@ -65,21 +66,31 @@ PodView next_view(const PodView& view, const Change& change, std::vector<Member>
   return next;
 }
 
+// The first listing would find enough candidates if there were a spare for each pod.
+Steward::Steward(Context& context, Pod pod) : context_(context), pod_(pod) {
+  const std::size_t pods = context.directory.watches_all() ? 0 : context.seating.pods().count;
+  const std::size_t digits = std::bit_width(pods / (4 * kCandidates));
+  prefix_ = keys::spare(context.self.id).substr(0, keys::kSpares.size() + digits);
+}
+
 void Steward::scout(Duration period) {
-  if (listing_.allows(context_.now, period)) context_.emit(effect::ListStore{keys::kVolunteers});
+  if (listing_.allows(context_.now, period)) context_.emit(effect::ListStore{prefix_});
   if (!candidates_ || !calling_.allows(context_.now, kHeartbeat)) return;
   for (const Member& spare : *candidates_) context_.post.ask(spare, Pulse{});
 }
 
-void Steward::receive(const std::vector<Volunteer>& volunteers) {
+void Steward::receive(const input::StoreListed& listing) {
+  if (listing.prefix != prefix_) return;
   std::vector<Member> spares;
-  for (const Volunteer& volunteer : volunteers) {
-    const MachineId id = volunteer.member.id;
-    const bool dead = context_.post.is_gone(id) || context_.post.unanswered(id) > 3 * kRollCall;
-    if (!context_.roster->was_seated(id) && !dead &&
-        volunteer.fingerprint == context_.plan->fingerprint) {
-      spares.push_back(volunteer.member);
-    }
+  for (const StoreEntry& entry : listing.entries) {
+    auto spare = decode<Member>(entry.value);
+    const Post& post = context_.post;
+    const bool dead = post.is_gone(spare.id) || post.unanswered(spare.id) > 3 * kRollCall;
+    if (!dead && !context_.roster->pod_of(spare.id)) spares.push_back(std::move(spare));
+  }
+  if (spares.size() < kCandidates && prefix_ != keys::kSpares) {
+    prefix_.pop_back();
+    return listing_.release();
   }
   // Pods that look at the same moment should not all want the same spare.
   std::ranges::sort(spares, {},
@@ -124,12 +135,13 @@ void Steward::propose(const Change& change, const Save& base) {
   PodView next = next_view(view, change, live_spares());
   const bool is_behind = view.base && view.base->position.ordinal() > base.position.ordinal();
   next.base = is_behind ? view.base : base;
-  Transaction transaction{
-      {{keys::view(pod_), index(view.number)}}, {{keys::view(pod_), encode(next).header}}, {}};
+  const std::string key = context_.directory.view_key(pod_);
+  Transaction transaction{{{key, index(view.number)}}, {{key, encode(next).header}}, {}};
   for (const Member& member : machines_of(next)) {
     if (includes(view.seats, member.id)) continue;
-    transaction.expect[keys::volunteer(member.id)] = 1;
-    transaction.erase.push_back(keys::volunteer(member.id));
+    transaction.expect[keys::spare(member.id)] = 1;
+    transaction.erase.push_back(keys::spare(member.id));
+    transaction.put[keys::seen(member.id)] = encode(ViewNews{pod_, next}).header;
   }
   context_.emit(effect::Transact{std::move(transaction)});
 }

@@ -19,11 +19,11 @@ PodView next_view(const PodView& view, const Change& change, std::vector<Member>
 // Lives for one view.
 class Steward {
  public:
-  Steward(Context& context, Pod pod) : context_(context), pod_(pod) {}
+  Steward(Context& context, Pod pod);
 
   // Looks for spares and checks that they live. Call it for as long as one may be needed.
   void scout(Duration period);
-  void receive(const std::vector<Volunteer>& volunteers);
+  void receive(const input::StoreListed& listing);
   std::vector<Member> live_spares() const;
 
   // Call it until the view changes.
@@ -34,6 +34,7 @@ class Steward {
 
   Context& context_;
   Pod pod_;
+  std::string prefix_;  // of the spares that it lists: those whose ids begin like this machine's
   std::optional<std::vector<Member>> candidates_;
   Time listed_;  // when the candidates last changed
   Time proposed_;

@@ -63,13 +63,14 @@ class Cluster {
 
   void apply(std::size_t at, effect::Transact& transact) {
     for (const StoreEntry& entry : store_.apply(transact.transaction).value_or(Entries{})) {
+      if (!is_watched(entry.key)) continue;
       for (auto& inputs : inputs_) inputs.emplace_back(input::StoreChanged{entry});
     }
     inputs_[at].emplace_back(input::StoreAnswered{});
   }
 
   void apply(std::size_t at, effect::ListStore& list) {
-    inputs_[at].emplace_back(input::StoreListed{store_.list(list.prefix)});
+    inputs_[at].emplace_back(input::StoreListed{list.prefix, store_.list(list.prefix)});
   }
 
   // A worker's whole program is a few open rounds of the job, with a parcel for the next rank.

@@ -10,7 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import report
+from . import network, report
 from .bundle import bundle
 from .play import check, gather, play_all
 from .runs import Run, UsageError, parse_run
@@ -71,6 +71,8 @@ def site_of(arguments: argparse.Namespace, out: Path) -> Site:
 def run_local(arguments: argparse.Namespace) -> int:
     runs = with_references([parse_run(text) for text in arguments.runs])
     out = arguments.out or Path(tempfile.mkdtemp(prefix="polder-bench-"))
+    if any(map(network.is_shaped, runs)):
+        network.enter_namespace()
     play(runs, site_of(arguments, out))
     print(f"logs and results.json are in {out}")
     return print_report([out], out / "results.json")

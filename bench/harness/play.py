@@ -1,13 +1,14 @@
 """Plays runs one after another, and leaves a record of each in the output folder."""
 
 import asyncio
+import contextlib
 import dataclasses
 import json
-import shutil
 import tempfile
 import time
 from pathlib import Path
 
+from . import network
 from .injector import Injector
 from .mpi_team import MpiTeam
 from .polder_team import PolderTeam
@@ -19,14 +20,19 @@ from .team import Site
 RECORD_FILE = "record.json"
 
 
+def _shapes(run: Run, site: Site) -> bool:
+    return site.index is None and network.is_shaped(run)
+
+
 def check(runs: list[Run], site: Site) -> None:
     """Finds what would spoil a later run before the first one starts."""
     for run in runs:
-        for name in ["polder"] * run.is_polder + run.program()[:1]:
+        tools = ["polder"] * run.is_polder + [network.DELAY_LINE] * _shapes(run, site)
+        for name in tools + run.program()[:1]:
             if not (site.programs / name).exists():
                 raise UsageError(f"{site.programs / name} is missing; build it, or give --programs")
-        if site.index is None and run.faults == "lossy":
-            raise UsageError("lossy needs a lossy network, so run it with `polder-bench machine`")
+        if site.index is not None and run.round_trip_us:
+            raise UsageError("round_trip_us is for `polder-bench local`; leave it out")
         if site.index is not None and run.machines + run.spares > len(site.hosts):
             raise UsageError(
                 f"{run.label} needs {run.machines} hosts and {run.spares} spares, but there are "
@@ -65,11 +71,11 @@ async def play_all(runs: list[Run], site: Site) -> None:
         ended = rendezvous.ending(number) if rendezvous else asyncio.Event()
         out = site.out / f"{number:02}-{run.label}"
         out.mkdir(parents=True, exist_ok=True)
-        data = Path(tempfile.mkdtemp(prefix="run-", dir=site.data))
-        try:
+        with contextlib.ExitStack() as stack:
+            data = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=site.data)))
+            if _shapes(run, site):
+                stack.enter_context(network.shaping(run, site.programs))
             record = await _play(run, dataclasses.replace(site, out=out, data=data), started, ended)
-        finally:
-            shutil.rmtree(data)
         saved = dict(
             started=started, run=dataclasses.asdict(run), record=dataclasses.asdict(record)
         )

@@ -75,6 +75,7 @@ class Run:
     mebibytes: int = 512
     limit: int = 900  # seconds
     gap: int = 0  # seconds between crashes, if not those of `faults`
+    round_trip_us: int = 0  # added to the loopback of a local run
     mpi: str = "openmpi"
     digest: str = ""  # the failure-free one, if it is known
 
@@ -114,7 +115,7 @@ class Run:
     @property
     def setting(self) -> tuple[int, ...]:
         """Goodput compares runs of one job that also agree in these."""
-        return self.machines, self.pods, self.exchange
+        return self.machines, self.pods, self.exchange, self.round_trip_us
 
     def schedule(self) -> list[Fault]:
         weather = dataclasses.replace(WEATHERS[self.faults], crash_gap_s=self.crash_gap_s)
@@ -141,7 +142,7 @@ def _parse_option(text: str) -> tuple[str, Any]:
     _choose("option", name, types)
     if types[name] is str:
         return name, value
-    least = 0 if name in ("spares", "seed", "gap") else 1
+    least = 0 if name in ("spares", "seed", "gap", "round_trip_us") else 1
     if not value.isdecimal() or int(value) < least:
         raise UsageError(f"{name} must be a whole number from {least}, not {value!r}")
     return name, int(value)

@@ -15,6 +15,8 @@ class Weather:
 
     pauses_per_s: float = 0
     crash_gap_s: float = 0
+    loss_percent: float = 0
+    jitter_ms: float = 0
 
 
 WEATHERS = {
@@ -22,7 +24,7 @@ WEATHERS = {
     "kestrel": Weather(pauses_per_s=1.14, crash_gap_s=211),
     "storm": Weather(pauses_per_s=1.14, crash_gap_s=21),
     "pauses": Weather(pauses_per_s=1.14),
-    "lossy": Weather(pauses_per_s=1.14),
+    "lossy": Weather(pauses_per_s=1.14, loss_percent=1, jitter_ms=1),
 }
 
 

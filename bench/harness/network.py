@@ -21,7 +21,7 @@ def enter_namespace() -> None:
     """Call it before any thread starts, since only later threads and children follow."""
     if ctypes.CDLL(None).unshare(CLONE_NEWNET):
         raise UsageError("lossy and round_trip_us need a network namespace, so run this as root")
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    subprocess.check_call(["ip", "link", "set", "lo", "up"])
 
 
 @contextlib.contextmanager
@@ -35,6 +35,6 @@ def shaping(run: Run, programs: Path) -> Iterator[None]:
         undo.callback(line.kill)
         if not (line.stdout and line.stdout.readline()):
             raise UsageError(f"{DELAY_LINE} did not start")
-        subprocess.run(["iptables", "--append", *rule], check=True)
-        undo.callback(subprocess.run, ["iptables", "--delete", *rule], check=True)
+        subprocess.check_call(["iptables", "--append", *rule])
+        undo.callback(subprocess.check_call, ["iptables", "--delete", *rule])
         yield

@@ -30,7 +30,7 @@ def start_mixer(start_job, tmp_path):
 @pytest.fixture
 def as_root():
     if os.geteuid() != 0:
-        pytest.skip("only root can make network namespaces and mount a small disk")
+        pytest.skip("only root can make network namespaces and mount disks")
 
 
 @pytest.fixture

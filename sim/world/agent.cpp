@@ -1,6 +1,7 @@
 #include "world/agent.hpp"
 
 #include "model/codec.hpp"
+#include "protocol/seating.hpp"
 #include "world/world.hpp"
 
 namespace polder::sim {
@@ -53,6 +54,10 @@ void Agent::post(Input input) {
   if (!is_alive()) return;
   was_drained_ = was_drained_ || std::holds_alternative<input::DrainAsked>(input);
   inbox_.push_back(std::move(input));
+  stir();
+}
+
+void Agent::stir() {
   if (std::exchange(turn_is_due_, true)) return;
   after(world_.random.up_to(kWakeUp), [this] {
     turn_is_due_ = false;
@@ -73,7 +78,7 @@ void Agent::pause(Duration length) {
 }
 
 void Agent::kill_worker(Rank rank) {
-  workers_.erase(rank);
+  if (const auto worker = workers_.extract(rank)) worker.mapped()->porter().dismiss(rank);
   post(input::WorkerEnded{.rank = rank, .killed = true, .how = "was killed by SIGKILL"});
 }
 
@@ -96,12 +101,16 @@ void Agent::die() {
 
 void Agent::tick() {
   if (world_.clock.now() >= last_turn_ + Machine::kTurn) turn();
+  for (const auto& table : tables()) table->porter().tell_lead();
   after(last_turn_ + Machine::kTurn - world_.clock.now(), [this] { tick(); });
 }
 
 // An observer may kill the agent between any two effects.
 void Agent::turn() {
   last_turn_ = world_.clock.now();
+  const bool was_due = std::exchange(turn_is_due_, true);  // this is it, for whatever is collected
+  for (const auto& table : tables()) table->porter().collect();
+  turn_is_due_ = was_due;
   for (Input& input : std::exchange(inbox_, {})) {
     for (Observer* observer : world_.observers) {
       observer->on_input(*this, input);
@@ -120,6 +129,17 @@ void Agent::turn() {
   for (Observer* observer : world_.observers) {
     if (is_alive()) observer->on_turn(*this);
   }
+  for (const auto& table : tables()) {
+    if (table->porter().is_behind()) stir();
+  }
+}
+
+std::vector<std::shared_ptr<SeatTable>> Agent::tables() const {
+  std::vector<std::shared_ptr<SeatTable>> tables;
+  for (const auto& [seat, weak] : tables_) {
+    if (auto table = weak.lock()) tables.push_back(std::move(table));
+  }
+  return tables;
 }
 
 void Agent::carry_out(effect::Transmit& transmit) {
@@ -127,7 +147,14 @@ void Agent::carry_out(effect::Transmit& transmit) {
 }
 
 void Agent::carry_out(effect::StartWorker& start) {
-  const auto worker = std::make_shared<Worker>(*this, start.rank);
+  const Seating seating(world_.settings.shape, world_.settings.machines);
+  const Seat seat = seating.seat_of(start.rank);
+  std::shared_ptr<SeatTable> table = tables_[seat].lock();
+  if (start.rank == seating.ranks(seat).first) {
+    tables_[seat] = table = std::make_shared<SeatTable>(*this, seating.ranks(seat),
+                                                        std::bind_front(&Agent::hear, this));
+  }
+  const auto worker = std::make_shared<Worker>(*this, start.rank, std::move(table));
   workers_[start.rank] = worker;
   worker->start();
 }
@@ -135,9 +162,9 @@ void Agent::carry_out(effect::StartWorker& start) {
 void Agent::carry_out(effect::StopWorker& stop) { workers_.erase(stop.rank); }
 
 void Agent::carry_out(effect::TellWorker& tell) {
-  if (const auto worker = workers_.find(tell.rank); worker != workers_.end()) {
-    worker->second->tell(decode<ToWorker>(Holdings::release(encode(tell.message))));
-  }
+  const auto worker = workers_.find(tell.rank);
+  if (worker == workers_.end() || worker->second->porter().carry(tell.rank, tell.message)) return;
+  worker->second->tell(decode<ToWorker>(Holdings::release(encode(tell.message))));
 }
 
 void Agent::carry_out(effect::Transact& transact) {

@@ -34,6 +34,7 @@ class Agent {
   // Dropped if the agent has died by then, and put off while it is paused.
   void after(Duration delay, Action action);
 
+  void stir();  // takes a turn soon
   void post(Input input);
   void receive(Frame frame) { post(input::Received{holdings_.admit(std::move(frame))}); }
   void hear(Rank rank, const FromWorker& message);
@@ -50,6 +51,7 @@ class Agent {
  private:
   void tick();
   void turn();
+  std::vector<std::shared_ptr<SeatTable>> tables() const;
   void carry_out(effect::Transmit&);
   void carry_out(effect::StartWorker&);
   void carry_out(effect::StopWorker&);
@@ -77,6 +79,7 @@ class Agent {
   std::unique_ptr<Machine> machine_;
   std::vector<Input> inbox_;
   std::map<Rank, std::shared_ptr<Worker>> workers_;
+  std::map<Seat, std::weak_ptr<SeatTable>> tables_;
   std::deque<Action> disk_queue_;
   std::vector<Action> put_off_;
   Time last_turn_;

@@ -55,7 +55,7 @@ void Worker::start() {
 
 void Worker::tell(ToWorker message) {
   inbox_.push_back(std::move(message));
-  if (std::exchange(awaits_message_, false)) wake_after(kWakeUp);
+  if (std::exchange(awaits_message_, false)) wake();
 }
 
 // The library times itself by the real clock, which must not reach the protocol.
@@ -66,16 +66,16 @@ void Worker::send(FromWorker message) {
   if (auto* saved = std::get_if<from_worker::Saved>(&message)) {
     saved->stall = world.weather.round / 4;
   } else if (std::holds_alternative<from_worker::Send>(message)) {
-    const bool slow = world.weather.slow_pod == world.settings.shape.pod_of(rank_);
-    compute(world.weather.round * (slow ? kSlowdown : 1));
+    compute();
   }
+  porter().note(rank_, message);
   agent_.hear(rank_, message);
 }
 
 ToWorker Worker::receive() {
   while (inbox_.empty()) {
     awaits_message_ = true;
-    yield();
+    sleep();
   }
   ToWorker message = std::move(inbox_.front());
   inbox_.pop_front();
@@ -89,6 +89,7 @@ void Worker::run() {
   } catch (const std::exception& error) {
     ended = {.rank = rank_, .how = std::string("exited with status 1: ") + error.what()};
   }
+  porter().dismiss(rank_);
   agent_.post(std::move(ended));
 }
 
@@ -99,11 +100,16 @@ void Worker::wake_after(Duration delay) {
   });
 }
 
-void Worker::yield() { scheduler_ = std::move(scheduler_).resume(); }
+void Worker::sleep() { scheduler_ = std::move(scheduler_).resume(); }
 
-void Worker::compute(Duration most) {
-  wake_after(agent_.world().random.between(most / 2, most));
-  yield();
+void Worker::wake() { wake_after(kWakeUp); }
+
+void Worker::compute() {
+  World& world = agent_.world();
+  const bool slow = world.weather.slow_pod == world.settings.shape.pod_of(rank_);
+  const Duration most = world.weather.round * (slow ? kSlowdown : 1);
+  wake_after(world.random.between(most / 2, most));
+  sleep();
 }
 
 }  // namespace polder::sim

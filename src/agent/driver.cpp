@@ -50,7 +50,8 @@ Driver::Driver(const AgentOptions& options, Volunteer self, bool evicted, Scribe
       scribe_(scribe),
       disk_(loop_, options.directory, arena_, std::bind_front(&Driver::on_input, this),
             archive_of(options)),
-      workers_(loop_, arena_, options, scribe, std::bind_front(&Driver::on_input, this)) {
+      workers_(loop_, arena_, options, scribe, std::bind_front(&Driver::on_input, this),
+               std::bind_front(&Driver::advance_soon, this)) {
   publish(clock());
   if (evicted) {
     disk_.set_files_aside();
@@ -132,23 +133,31 @@ void Driver::on_joined(bool founder) {
   advance();
 }
 
-// The posted call queues behind every event that is ready now, so all of them share one advance.
 void Driver::on_input(Input input) {
   if (!machine_ || exit_began_) return;
   machine_->handle(std::move(input), clock());
+  advance_soon();
+}
+
+// The posted call queues behind every event that is ready now, so all of them share one advance.
+void Driver::advance_soon() {
   if (!std::exchange(advance_is_due_, true)) asio::post(loop_, [this] { advance(); });
 }
 
 void Driver::advance() {
+  advance_is_due_ = true;  // and this is it, for whatever is collected
+  workers_.collect();
   advance_is_due_ = false;
   if (!machine_ || exit_began_) return;
   for (Effect& effect : machine_->advance(clock())) {
     std::visit([this](auto& one) { perform(std::move(one)); }, effect);
   }
+  if (workers_.is_behind()) advance_soon();
 }
 
 void Driver::on_turn() {
   heed_signals();
+  workers_.tell_leads();
   if (!advance_is_due_) advance();
   const Time now = clock();
   if (may_exit(now)) return loop_.stop();

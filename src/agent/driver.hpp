@@ -26,6 +26,7 @@ class Driver {
   void connect();
   void on_joined(bool founder);
   void on_input(Input input);
+  void advance_soon();
   void advance();
   void on_turn();
   void transmit(effect::Transmit effect);

@@ -23,18 +23,35 @@ constexpr std::size_t kMaxHints = 16;
 }  // namespace
 
 Workers::Workers(asio::io_context& loop, Arena& arena, const AgentOptions& options, Scribe& scribe,
-                 std::function<void(Input)> on_input)
+                 std::function<void(Input)> on_input, std::function<void()> on_ring)
     : loop_(loop),
       arena_(arena),
       options_(options),
       scribe_(scribe),
       on_input_(std::move(on_input)),
+      on_ring_(std::move(on_ring)),
       out_of_memory_kills_(out_of_memory_kills()) {
   if (const char* folder = std::getenv(kEvidenceVariable)) {
     const char* gap = std::getenv(kRollbackGapVariable);
     examiner_.emplace(std::filesystem::path(folder) / options.member.name,
                       gap ? std::stoull(gap) : 0);
   }
+}
+
+// A seat's workers start together, in the order of their ranks.
+std::shared_ptr<SeatTable> Workers::table_for(Rank rank) {
+  const Seat seat = seating_.seat_of(rank);
+  if (rank != seating_.ranks(seat).first) return tables_[seat].lock();
+  const auto table =
+      std::make_shared<SeatTable>(loop_, seating_.ranks(seat), options_.settings.shape, arena_,
+                                  [this](Rank from, FromWorker message) {
+                                    const auto found = running_.find(from);
+                                    if (found != running_.end())
+                                      on_message(from, found->second, std::move(message));
+                                  });
+  table->listen(on_ring_);
+  tables_[seat] = table;
+  return table;
 }
 
 void Workers::start(Rank rank) {
@@ -44,13 +61,18 @@ void Workers::start(Rank rank) {
   const int niceness = options_.settings.crowded ? kCrowdedNiceness : kNiceness;
   try {
     program_.check();
+    if (!examiner_) worker.table = table_for(rank);
     worker.process = std::make_unique<WorkerProcess>(
         loop_, arena_, Command{.arguments = options_.program, .niceness = niceness},
-        [=, this, &worker](FromWorker message) { on_message(rank, worker, std::move(message)); },
+        [=, this, &worker](FromWorker message) {
+          if (worker.table) worker.table->porter().note(rank, message);
+          on_message(rank, worker, std::move(message));
+        },
         Process::Handlers{
             .on_end = [=, this, &worker](ProcessEnd end) { on_end(rank, worker, end); },
             .on_output = [=, this](std::string_view line) { scribe_.relay(pod, rank, line); },
-            .on_error = [=, this, &worker](auto line) { on_error_line(rank, worker, line); }});
+            .on_error = [=, this, &worker](auto line) { on_error_line(rank, worker, line); }},
+        worker.table ? &worker.table->table() : nullptr);
     offer_to_out_of_memory_killer(worker.process->pid());
   } catch (const std::runtime_error& error) {
     running_.erase(rank);
@@ -69,7 +91,28 @@ void Workers::stop_all() {
 
 void Workers::tell(Rank rank, const ToWorker& message) {
   const auto found = running_.find(rank);
-  if (found != running_.end()) found->second.process->send(message);
+  if (found == running_.end()) return;
+  const Worker& worker = found->second;
+  if (!worker.table || !worker.table->porter().carry(rank, message)) worker.process->send(message);
+}
+
+void Workers::collect() {
+  for (const auto& [seat, weak] : tables_) {
+    if (const auto table = weak.lock()) table->porter().collect();
+  }
+}
+
+bool Workers::is_behind() const {
+  return std::ranges::any_of(tables_, [](const auto& entry) {
+    const auto table = entry.second.lock();
+    return table && table->porter().is_behind();
+  });
+}
+
+void Workers::tell_leads() {
+  for (const auto& [seat, weak] : tables_) {
+    if (const auto table = weak.lock()) table->porter().tell_lead();
+  }
 }
 
 void Workers::fail(std::string message) {
@@ -116,6 +159,7 @@ void Workers::on_end(Rank rank, const Worker& worker, ProcessEnd end) {
   } else if (!worker.last_errors.empty()) {
     ended.how += fmt::format(": {}", fmt::join(worker.last_errors, "\n"));
   }
+  if (worker.table) worker.table->porter().dismiss(rank);
   stop(rank);
   on_input_(std::move(ended));
 }

@@ -7,20 +7,28 @@
 #include "agent/fingerprint.hpp"
 #include "agent/options.hpp"
 #include "agent/scribe.hpp"
+#include "agent/seat_table.hpp"
 #include "os/worker_process.hpp"
+#include "protocol/seating.hpp"
 
 namespace polder {
 
 // Passes on what matters to the protocol, and keeps what is only for people.
 class Workers {
  public:
+  // After `on_ring`, and after any input, there may be something to collect.
   Workers(asio::io_context& loop, Arena& arena, const AgentOptions& options, Scribe& scribe,
-          std::function<void(Input)> on_input);
+          std::function<void(Input)> on_input, std::function<void()> on_ring);
 
   void start(Rank rank);
   void stop(Rank rank);
   void stop_all();
   void tell(Rank rank, const ToWorker& message);
+
+  // As in Porter, for the tables of all seats.
+  void collect();
+  bool is_behind() const;
+  void tell_leads();
 
   // Ends the job as a failing worker would. Does nothing on a machine without workers.
   void fail(std::string message);
@@ -30,6 +38,7 @@ class Workers {
 
  private:
   struct Worker {
+    std::shared_ptr<SeatTable> table;  // null under `polder check`, which must see every parcel
     std::unique_ptr<WorkerProcess> process;
     std::uint64_t ordinal = 0;
     std::uint64_t reported_ordinal = 0;
@@ -43,6 +52,7 @@ class Workers {
     Time time;
   };
 
+  std::shared_ptr<SeatTable> table_for(Rank rank);
   void on_message(Rank rank, Worker& worker, FromWorker message);
   void on_error_line(Rank rank, Worker& worker, std::string_view line);
   void on_end(Rank rank, const Worker& worker, ProcessEnd end);
@@ -53,8 +63,11 @@ class Workers {
   const AgentOptions& options_;
   Scribe& scribe_;
   std::function<void(Input)> on_input_;
+  std::function<void()> on_ring_;
+  Seating seating_{options_.settings.shape, options_.settings.machines};
   ProgramGuard program_{options_.program.front()};
   std::map<Rank, Worker> running_;
+  std::map<Seat, std::weak_ptr<SeatTable>> tables_;
   TimeSpent spent_by_ended_;
   std::set<std::string> hints_;
   std::optional<Milestone> first_;

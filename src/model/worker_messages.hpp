@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "model/frame.hpp"
 #include "model/position.hpp"
 #include "model/shape.hpp"
 #include "model/tally.hpp"
@@ -98,6 +99,13 @@ struct Done {
   POLDER_FIELDS(position)
 };
 
+// The worker has come this far, by rounds at its table that the agent has yet to take. The agent
+// finds this out for itself.
+struct Ahead {
+  Position position;
+  POLDER_FIELDS(position)
+};
+
 }  // namespace from_worker
 
 namespace to_worker {
@@ -139,13 +147,29 @@ struct SaveAt {
 
 using FromWorker =
     std::variant<from_worker::Send, from_worker::Read, from_worker::Saved, from_worker::Account,
-                 from_worker::Hint, from_worker::Fail, from_worker::Done>;
+                 from_worker::Hint, from_worker::Fail, from_worker::Done, from_worker::Ahead>;
 using ToWorker =
     std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found, to_worker::SaveAt>;
+
+// Whether the agent must hear the message in order with the worker's trays.
+inline bool keeps_its_turn(const FromWorker& message) {
+  return std::holds_alternative<from_worker::Send>(message) ||
+         std::holds_alternative<from_worker::Saved>(message);
+}
+
+// A large message of an open round goes over the line, where its pieces are not copied.
+inline bool fits_a_tray(const Frame& frame) {
+  return frame.attachments.empty() && frame.header.size() <= kMaxPieceBytes;
+}
+
+class Table;
 
 // A worker's line to its agent: a socket and shared memory, or a queue in the simulator.
 class Port : public Allocator {
  public:
+  // Without a table, the pod's rounds go over the line as those of the other levels do.
+  virtual Table* table() { return nullptr; }
+
   virtual void send(FromWorker message) = 0;
   virtual ToWorker receive() = 0;  // blocks, and does not return if the agent is gone
 };

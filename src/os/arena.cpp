@@ -1,7 +1,6 @@
 #include "os/arena.hpp"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 
 #include <new>
 
@@ -10,19 +9,6 @@
 #include "os/descriptor.hpp"
 
 namespace polder {
-namespace {
-
-// A slot keeps its size class for good, so the file must be larger than all that is ever in use.
-constexpr off_t kFileSizeInMemories = 4;
-
-Descriptor make_sparse_file() {
-  Descriptor file(checked(::memfd_create("polder-arena", MFD_CLOEXEC), "cannot share memory"));
-  const off_t memory = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
-  checked(::ftruncate(file.get(), kFileSizeInMemories * memory), "cannot size the shared memory");
-  return file;
-}
-
-}  // namespace
 
 class Arena::Pool {
  public:
@@ -85,7 +71,7 @@ class Arena::Pool {
     return bytes;
   }
 
-  const Descriptor file = make_sparse_file();
+  const Descriptor file = make_sparse_file("polder-arena");
   const Mapping mapping{file.get()};
 
  private:

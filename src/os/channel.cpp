@@ -11,6 +11,7 @@
 #include "model/codec.hpp"
 #include "os/descriptor.hpp"
 #include "os/envelope.hpp"
+#include "os/shared_table.hpp"
 
 namespace polder {
 namespace {
@@ -80,6 +81,12 @@ struct Stock {
 
 class Channel : public Port {
  public:
+  explicit Channel(bool has_table) {
+    if (has_table) table_.emplace(Descriptor(kTableFd), Descriptor(kBellFd));
+  }
+
+  Table* table() override { return table_ ? &*table_ : nullptr; }
+
   std::shared_ptr<Buffer> allocate(std::size_t size) override {
     if (size < kMinAttachedBytes) return heap().allocate(size);
     POLDER_ASSERT(size <= kMaxPieceBytes);
@@ -171,6 +178,7 @@ class Channel : public Port {
   }
 
   std::shared_ptr<Line> line_ = std::make_shared<Line>();
+  std::optional<SharedTable> table_;
   EnvelopeReader reader_;
   std::array<Stock, kSizeClasses> stocks_;
   std::deque<ToWorker> inbox_;  // messages may come while allocate() waits for a grant
@@ -185,7 +193,9 @@ std::unique_ptr<Port> connect_to_agent() {
     throw UsageError("this program was built with another version of Polder: build it again");
   }
   ::unsetenv(kChannelVariable);  // programs that this one starts are not workers
-  for (const int fd : {kArenaFd, kToWorkerFd, kFromWorkerFd, kLifelineFd}) {
+  const bool has_table = std::getenv(kTableVariable) != nullptr;
+  ::unsetenv(kTableVariable);
+  for (int fd = kArenaFd; fd <= (has_table ? kBellFd : kLifelineFd); ++fd) {
     if (::fcntl(fd, F_SETFD, FD_CLOEXEC) < 0) {
       throw UsageError(
           "the channel to the agent is closed: a wrapper around this program must pass on the "
@@ -194,7 +204,7 @@ std::unique_ptr<Port> connect_to_agent() {
   }
   tie_to_lifeline();
   ::signal(SIGINT, SIG_IGN);  // Ctrl-C reaches the whole process group, and means "save first"
-  return std::make_unique<Channel>();
+  return std::make_unique<Channel>(has_table);
 }
 
 }  // namespace polder

@@ -15,12 +15,15 @@ namespace polder {
 
 // What a worker inherits. The numbers are clear of those that a wrapping shell script would use.
 inline constexpr const char* kChannelVariable = "POLDER_CHANNEL";
-inline constexpr std::string_view kChannelVersion = "1";
+inline constexpr std::string_view kChannelVersion = "2";
 inline constexpr int kArenaFd = 100;
 // One socket for each direction: on a shared one, the agent's read would wake the waiting worker.
 inline constexpr int kToWorkerFd = 101;
 inline constexpr int kFromWorkerFd = 102;
 inline constexpr int kLifelineFd = 103;  // a pipe that carries nothing, and closes with the agent
+inline constexpr const char* kTableVariable = "POLDER_TABLE";  // set if the next two are open
+inline constexpr int kTableFd = 104;
+inline constexpr int kBellFd = 105;
 
 // A worker keeps at most this much of each size class in stock.
 inline constexpr std::size_t kMaxStockBytes = std::size_t{8} << 20;

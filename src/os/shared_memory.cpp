@@ -4,10 +4,12 @@
 #include <sys/stat.h>
 
 #include "model/errors.hpp"
-#include "os/descriptor.hpp"
 
 namespace polder {
 namespace {
+
+// A slot keeps its size class for good, so the file must be larger than all that is ever in use.
+constexpr off_t kFileSizeInMemories = 4;
 
 constexpr std::size_t kFaultAroundBytes = std::size_t{64} * 1024;
 
@@ -21,6 +23,13 @@ void touch(std::span<const std::byte> bytes) {
 }
 
 }  // namespace
+
+Descriptor make_sparse_file(const char* name) {
+  Descriptor file(checked(::memfd_create(name, MFD_CLOEXEC), "cannot share memory"));
+  const off_t memory = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
+  checked(::ftruncate(file.get(), kFileSizeInMemories * memory), "cannot size the shared memory");
+  return file;
+}
 
 Mapping::Mapping(int fd) {
   struct stat status {};

@@ -9,6 +9,7 @@
 
 #include "model/bytes.hpp"
 #include "model/ids.hpp"
+#include "os/descriptor.hpp"
 
 namespace polder {
 
@@ -28,6 +29,9 @@ struct Slot {
   bool fresh = false;  // no memory backs it yet
   POLDER_FIELDS(offset, size_class, fresh)
 };
+
+// Larger than the machine's memory, and all zeros.
+Descriptor make_sparse_file(const char* name);
 
 // A writable mapping of a whole file.
 class Mapping {

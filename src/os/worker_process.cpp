@@ -20,8 +20,8 @@ Pipe make_socket_pair() {
 }  // namespace
 
 WorkerProcess::WorkerProcess(asio::io_context& loop, Arena& arena, Command command,
-                             std::function<void(FromWorker)> on_message,
-                             Process::Handlers handlers) {
+                             std::function<void(FromWorker)> on_message, Process::Handlers handlers,
+                             const SharedTable* table) {
   Pipe to_worker = make_socket_pair();
   Pipe from_worker = make_socket_pair();
   Pipe lifeline = make_pipe();
@@ -30,6 +30,11 @@ WorkerProcess::WorkerProcess(asio::io_context& loop, Arena& arena, Command comma
   command.descriptors[kToWorkerFd] = to_worker.reading.get();
   command.descriptors[kFromWorkerFd] = from_worker.writing.get();
   command.descriptors[kLifelineFd] = lifeline.reading.get();
+  if (table != nullptr) {
+    command.environment[kTableVariable] = std::to_string(kTableFd);
+    command.descriptors[kTableFd] = table->file();
+    command.descriptors[kBellFd] = table->bell();
+  }
 
   const auto on_garbled = [this] {
     garbled_ = true;

@@ -4,6 +4,7 @@
 #include "model/worker_messages.hpp"
 #include "os/arena.hpp"
 #include "os/process.hpp"
+#include "os/shared_table.hpp"
 
 namespace polder {
 
@@ -15,7 +16,8 @@ class WorkerProcess {
   // `handlers.on_end` comes after the worker's last message. A worker that garbles the channel is
   // killed, and reported as ended by SIGABRT. Throws UsageError if the program cannot be executed.
   WorkerProcess(asio::io_context& loop, Arena& arena, Command command,
-                std::function<void(FromWorker)> on_message, Process::Handlers handlers);
+                std::function<void(FromWorker)> on_message, Process::Handlers handlers,
+                const SharedTable* table = nullptr);
 
   // Kills the worker without waiting, and no handler runs afterwards. The memory that it borrowed
   // returns to the arena once it is really dead.

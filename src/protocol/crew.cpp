@@ -104,6 +104,8 @@ std::optional<Image> Crew::take(Rank rank, FromWorker message) {
     return collect(rank, std::move(*saved));
   } else if (const auto* done = std::get_if<from_worker::Done>(&message)) {
     worker = {done->position, true};
+  } else if (auto* ahead = std::get_if<from_worker::Ahead>(&message)) {
+    worker.ahead = std::move(ahead->position);
   } else if (const auto* fail = std::get_if<from_worker::Fail>(&message)) {
     context_.conclude(Outcome::kFailed, fail->message);
   }
@@ -139,7 +141,7 @@ std::optional<Position> Crew::note_end(const input::WorkerEnded& ended) {
   Worker& worker = workers_.at(ranks_.offset(ended.rank));
   worker.ended = true;
   worker.done = worker.done && ended.success;
-  return worker.done ? std::nullopt : std::optional(worker.position);
+  return worker.done ? std::nullopt : std::optional(worker.furthest());
 }
 
 // A fixed interval is a promise, so workers may not outrun their saves. Only job-level rounds wait
@@ -183,9 +185,11 @@ void Crew::chase() {
 }
 
 Spread Crew::spread() const {
-  const auto [slowest, fastest] = std::ranges::minmax_element(
+  const auto slowest = std::ranges::min_element(
       workers_, {}, [](const Worker& worker) { return worker.position.ordinal(); });
-  return {slowest->position, fastest->position};
+  const auto fastest = std::ranges::max_element(
+      workers_, {}, [](const Worker& worker) { return worker.furthest().ordinal(); });
+  return {slowest->position, fastest->furthest()};
 }
 
 std::uint64_t Crew::log_bytes() const {

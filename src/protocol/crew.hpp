@@ -41,6 +41,11 @@ class Crew {
     Position position;
     bool done = false;
     bool ended = false;
+    Position ahead;  // beyond `position`, if it has been seen there
+
+    const Position& furthest() const {
+      return ahead.ordinal() > position.ordinal() ? ahead : position;
+    }
   };
 
   std::uint64_t log_limit() const;

@@ -1,6 +1,6 @@
 #include "worker/agent_line.hpp"
 
-#include "model/errors.hpp"
+#include "model/codec.hpp"
 
 namespace polder::worker {
 namespace {
@@ -15,6 +15,27 @@ AgentLine::AgentLine(Port& port)
       started_(Time::clock::now()),
       last_account_(started_) {
   spent_.waiting.resize(shape().depth());
+  if (Table* table = port.table()) place_.emplace(*table, rank(), spent_.waiting.back());
+}
+
+void AgentLine::send(FromWorker message) {
+  if (place_ && keeps_its_turn(message)) {
+    const auto* part = std::get_if<from_worker::Send>(&message);
+    const bool is_turn = part != nullptr && part->level == shape().pod_level();
+    if (is_turn && post(*part)) return;
+    place_->catch_up();
+    if (is_turn) place_->stand_aside();
+  }
+  port_.send(std::move(message));
+}
+
+bool AgentLine::post(const from_worker::Send& part) {
+  const Frame frame = encode(part);
+  if (!fits_a_tray(frame)) return false;
+  Tray tray = place_->begin(part.position, Tray::room_for(frame.header.size()));
+  tray.add(Label::kMessage, bytes_in(frame.header));
+  place_->post(tray);
+  return has_posted_ = true;
 }
 
 void AgentLine::receive_one() {
@@ -28,10 +49,15 @@ void AgentLine::receive_one() {
     const auto* order = std::get_if<to_worker::SaveAt>(&message);
     POLDER_ASSERT(order != nullptr);
     save_orders_.insert(order->point);
+    ++orders_received_;
   }
 }
 
 to_worker::Deliver AgentLine::await_delivery(Level level, Round round) {
+  if (level == shape().pod_level() && std::exchange(has_posted_, false)) {
+    const std::optional<Bytes> message = place_->delivery().find(Label::kMessage);
+    if (message) return decode<to_worker::Deliver>(chars_in(*message));
+  }
   const Stopwatch stopwatch(spent_.waiting[index(level)]);
   while (!deliveries_.contains({level, round})) receive_one();
   return std::move(deliveries_.extract({level, round}).mapped());
@@ -47,6 +73,7 @@ std::vector<Blob> AgentLine::look_up(std::vector<Lookup> lookups) {
 }
 
 bool AgentLine::take_save_order(const SavePoint& point) {
+  while (place_ && orders_received_ < place_->save_orders()) receive_one();
   const bool ordered = save_orders_.contains(point);
   save_orders_.erase(save_orders_.lower_bound({point.level, {}}), save_orders_.upper_bound(point));
   const auto every = start_.save_every.find(point.level);

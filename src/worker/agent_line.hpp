@@ -6,7 +6,9 @@
 #include <utility>
 
 #include "model/worker_messages.hpp"
+#include "worker/place.hpp"
 #include "worker/stockpile.hpp"
+#include "worker/stopwatch.hpp"
 
 namespace polder::worker {
 
@@ -23,7 +25,9 @@ class AgentLine {
   Stockpile& stockpile() { return stockpile_; }
   TimeSpent& spent() { return spent_; }
 
-  void send(FromWorker message) { port_.send(std::move(message)); }
+  Place* place() { return place_ ? &*place_ : nullptr; }
+
+  void send(FromWorker message);
   to_worker::Deliver await_delivery(Level level, Round round);
   std::vector<Blob> look_up(std::vector<Lookup> lookups);
 
@@ -35,32 +39,22 @@ class AgentLine {
   void send_account(std::optional<double> fraction_done);
 
  private:
+  bool post(const from_worker::Send& part);
   void receive_one();
 
   Port& port_;
   Stockpile stockpile_{port_};
   to_worker::Start start_;
+  std::optional<Place> place_;
+  bool has_posted_ = false;  // its part of the open round that it is in
   std::map<std::pair<Level, Round>, to_worker::Deliver> deliveries_;
   std::optional<to_worker::Found> found_;
   std::set<SavePoint> save_orders_;
+  std::uint64_t orders_received_ = 0;
   std::size_t saves_ = start_.state ? 1 : 0;  // taken, or started from
   TimeSpent spent_;
   Time started_;
   Time last_account_;
-};
-
-// Adds its lifetime to a total.
-class Stopwatch {
- public:
-  explicit Stopwatch(Duration& total) : total_(total) {}
-  Stopwatch(const Stopwatch&) = delete;
-  Stopwatch& operator=(const Stopwatch&) = delete;
-  ~Stopwatch() { total_ += elapsed(); }
-  Duration elapsed() const { return Time::clock::now() - started_; }
-
- private:
-  Duration& total_;
-  Time started_ = Time::clock::now();
 };
 
 }  // namespace polder::worker

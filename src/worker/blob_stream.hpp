@@ -12,7 +12,8 @@ namespace polder::worker {
 // Must be given exactly `size` bytes.
 class BlobWriter {
  public:
-  BlobWriter(Allocator& allocator, std::size_t size) : allocator_(allocator), unallocated_(size) {}
+  BlobWriter(Allocator& allocator, std::size_t size) : allocator_(&allocator), unallocated_(size) {}
+  explicit BlobWriter(std::span<std::byte> room) : room_(room) {}  // makes no blob
 
   // Has `fill` write the next `size` bytes, in one or more parts.
   template <class Fill>
@@ -38,14 +39,14 @@ class BlobWriter {
  private:
   void add_piece() {
     POLDER_ASSERT(unallocated_ > 0);
-    const auto buffer = allocator_.allocate(std::min(unallocated_, kMaxPieceBytes));
+    const auto buffer = allocator_->allocate(std::min(unallocated_, kMaxPieceBytes));
     room_ = buffer->bytes();
     unallocated_ -= room_.size();
     blob_.push_back(buffer);
   }
 
-  Allocator& allocator_;
-  std::size_t unallocated_;
+  Allocator* allocator_ = nullptr;
+  std::size_t unallocated_ = 0;
   std::span<std::byte> room_;
   Blob blob_;
 };
@@ -54,6 +55,7 @@ class BlobWriter {
 class BlobReader {
  public:
   explicit BlobReader(const Blob& blob) : pieces_(blob), left_(size_of(blob)) {}
+  explicit BlobReader(Bytes bytes) : current_(bytes), left_(bytes.size()) {}
 
   bool at_end() const { return left_ == 0; }
 

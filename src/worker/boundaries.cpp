@@ -4,6 +4,7 @@
 
 #include <sched.h>
 
+#include "model/codec.hpp"
 #include "model/spaces.hpp"
 
 namespace polder::worker {
@@ -47,7 +48,7 @@ void Boundaries::arrive(Level level, const std::string& doing, Collectives colle
   }
   if (!in_pod) {
     pass_inner_inward(level + 1, "arriving early, " + doing);
-  } else if (agent_.crowded()) {
+  } else if (agent_.crowded() && agent_.place() && agent_.place()->take_has_waited()) {
     sched_yield();  // lets workers that share this core send their edges too
   }
 }
@@ -105,28 +106,28 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
   const auto carries = [&](const Route& route) {
     return !route.halo || changed.contains(route.array);
   };
-  send(level, {{agent_.rank(), doing}, batch.wrote, std::move(collectives), std::move(batch.lines)},
+  send(level, doing, {{}, batch.wrote, std::move(collectives), std::move(batch.lines)},
        {carries, std::move(batch.records)}, closed);
   changed.clear();
 }
 
 void Boundaries::receive_outward(Level level, const std::string& doing, bool was_split) {
-  const Received received = receive(level);
+  const std::optional<Tally> total = receive(level);
   FrozenTiles frozen = std::exchange(in_flight_[index(level)].frozen, {});
-  if (received.total) {
-    for (const auto& [state, collective] : received.total->collectives.by_result) {
+  if (total) {
+    for (const auto& [state, collective] : total->collectives.by_result) {
       catalog_[state].edit() = collective.result();
     }
   }
-  const bool wrote = received.total && received.total->wrote;
+  const bool wrote = total && total->wrote;
   if (!has_peers(level) || !(wrote || catalog_.traffic(level).transfers_show)) return;
 
   // What the others have just been shown lacks this boundary's writes.
   if (!was_split) return show_changes(level, doing);
   const auto carries = [&](const Route& route) {
-    return route.halo && received.written.contains(route.array);
+    return route.halo && written_.contains(route.array);
   };
-  send(level, {{agent_.rank(), doing}}, {carries, {}, &frozen}, may_close(level));
+  send(level, doing, {}, {carries, {}, &frozen}, may_close(level));
   receive(level);
 }
 
@@ -135,7 +136,7 @@ void Boundaries::show_changes(Level level, const std::string& doing) {
   const auto carries = [&](const Route& route) {
     return route.halo && changed.contains(route.array);
   };
-  send(level, {{agent_.rank(), doing}}, {carries}, may_close(level));
+  send(level, doing, {}, {carries}, may_close(level));
   changed.clear();
   receive(level);
 }
@@ -145,11 +146,18 @@ bool Boundaries::may_close(Level level) const {
   return traffic.declared && !traffic.undeclared;
 }
 
-void Boundaries::send(Level level, Tally tally, Cargo cargo, bool closed) {
+void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo cargo,
+                      bool closed) {
   POLDER_ASSERT(!split(level));
   const Traffic& traffic = catalog_.traffic(level);
   Allocator& allocator = agent_.allocator();
   control_.position[level].sent = control_.position[level].sent + 1;
+  cargo.even_if_empty = closed;
+  const bool is_at_table = closed && level == agent_.shape().pod_level() && agent_.place();
+  in_flight_[index(level)].is_at_table = is_at_table;
+  if (is_at_table) return post(*agent_.place(), doing, tally, cargo);
+
+  tally.claim = {agent_.rank(), doing};
   from_worker::Send message{.level = level, .position = position(), .tally = std::move(tally)};
   if (closed) message.sources.emplace(traffic.sources.begin(), traffic.sources.end());
 
@@ -160,8 +168,7 @@ void Boundaries::send(Level level, Tally tally, Cargo cargo, bool closed) {
         cargo.frozen ? Version{cargo.frozen->at(id).snapshot(allocator)}
                      : catalog_[id].tile().publish(allocator);
   }
-  cargo.even_if_empty = closed;
-  for (auto& [peer, body] : pack(catalog_, traffic, std::move(cargo), allocator)) {
+  for (auto& [peer, body] : pack(catalog_, traffic, cargo, allocator)) {
     if (peer == agent_.rank()) {
       in_flight_[index(level)].own_parcel = std::move(body);
     } else {
@@ -171,18 +178,50 @@ void Boundaries::send(Level level, Tally tally, Cargo cargo, bool closed) {
   agent_.send(std::move(message));
 }
 
-Boundaries::Received Boundaries::receive(Level level) {
+// A level with open arrays has no closed rounds, so there is nothing to publish.
+void Boundaries::post(Place& place, const std::string& doing, const Tally& tally,
+                      const Cargo& cargo) {
+  const Level level = agent_.shape().pod_level();
+  const Traffic& traffic = catalog_.traffic(level);
+  const std::string lines = tally.lines.empty() ? std::string() : encode(tally.lines).header;
+  const Bytes sources = std::as_bytes(std::span(traffic.sources));
+  Tray tray =
+      place.begin(position(), Tray::room_for(doing.size()) + Tray::room_for(sources.size()) +
+                                  Tray::room_for(lines.size()) +
+                                  tray_bytes(catalog_, traffic, cargo, agent_.rank()));
+  tray.add(Label::kClaim, bytes_in(doing));
+  tray.add(Label::kSources, sources);
+  if (!lines.empty()) tray.add(Label::kLines, bytes_in(lines));
+  in_flight_[index(level)].own_parcel =
+      pack_onto(tray, catalog_, traffic, cargo, agent_.rank(), agent_.allocator());
+  place.post(tray);
+}
+
+std::optional<Tally> Boundaries::receive(Level level) {
   Progress& progress = control_.position[level];
-  to_worker::Deliver delivery = agent_.await_delivery(level, progress.sent);
   InFlight& in_flight = in_flight_[index(level)];
-  if (!in_flight.own_parcel.empty()) {
-    delivery.parcels.push_back({agent_.rank(), {}, std::exchange(in_flight.own_parcel, {})});
+  const Traffic& traffic = catalog_.traffic(level);
+  to_worker::Deliver delivery;
+  parcels_.clear();
+  if (in_flight.is_at_table) {
+    for (const Rank source : traffic.sources) {
+      parcels_.push_back({source, BlobReader(agent_.place()->parcel_from(source))});
+    }
+  } else {
+    delivery = agent_.await_delivery(level, progress.sent);
+    for (const Parcel& parcel : delivery.parcels) {
+      parcels_.push_back({parcel.from, BlobReader(parcel.body)});
+    }
   }
-  auto written = unpack(catalog_, catalog_.traffic(level), delivery.parcels, in_flight.frozen);
-  for (const core::ArrayId array : written) mark_changed(array);
+  const Blob own = std::exchange(in_flight.own_parcel, {});
+  if (!own.empty()) parcels_.push_back({agent_.rank(), BlobReader(own)});
+
+  written_.clear();
+  unpack(catalog_, traffic, parcels_, in_flight.frozen, written_);
+  for (const core::ArrayId array : written_) mark_changed(array);
   progress.passed = progress.sent;
   control_.published[index(level)] = catalog_.arrays().size();
-  return {std::move(delivery.total), std::move(written)};
+  return std::move(delivery.total);
 }
 
 const Boundaries::Control& Boundaries::save(Snapshot& state) {

@@ -12,8 +12,8 @@ class Boundaries {
   struct Control {
     Position position;
     Outbox outbox;
-    std::vector<std::set<core::ArrayId>> changed;  // by level: since their halos were last sent
-    std::vector<std::size_t> published;            // by level: how many arrays the last round knew
+    std::vector<IdSet<core::ArrayId>> changed;  // by level: since their halos were last sent
+    std::vector<std::size_t> published;         // by level: how many arrays the last round knew
     POLDER_FIELDS(position, outbox, changed, published)
   };
 
@@ -45,7 +45,8 @@ class Boundaries {
   // What a level keeps between sending a round and passing it.
   struct InFlight {
     Blob own_parcel;
-    FrozenTiles frozen;  // only in a split boundary
+    FrozenTiles frozen;        // only in a split boundary
+    bool is_at_table = false;  // a closed round of the pod, in which no save falls
   };
 
   void commit_views();
@@ -56,20 +57,20 @@ class Boundaries {
                     bool last = false);
   void receive_outward(Level level, const std::string& doing, bool was_split);
   void show_changes(Level level, const std::string& doing);
-  void send(Level level, Tally tally, Cargo cargo, bool closed);
+  // The tally's claim is still to be filled in.
+  void send(Level level, const std::string& doing, Tally tally, Cargo cargo, bool closed);
+  void post(Place& place, const std::string& doing, const Tally& tally, const Cargo& cargo);
   bool may_close(Level level) const;
   bool has_peers(Level level) const { return agent_.shape().sizes[index(level)] > 1; }
 
-  struct Received {
-    std::optional<Tally> total;
-    std::set<core::ArrayId> written;
-  };
-  Received receive(Level level);
+  std::optional<Tally> receive(Level level);  // returns the total of an open round
 
   AgentLine& agent_;
   Catalog& catalog_;
   Control control_;
   std::vector<InFlight> in_flight_;
+  IdSet<core::ArrayId> written_;     // in the last round that was received
+  std::vector<OpenParcel> parcels_;  // kept for its capacity
   std::uint64_t view_clock_ = 0;
 };
 

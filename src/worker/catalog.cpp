@@ -36,6 +36,11 @@ std::string signature_of(const core::TransferEnd& end) {
                      box.begin[0], box.end[0], box.begin[1], box.end[1], box.begin[2], box.end[2]);
 }
 
+void add_outgoing(Traffic& traffic, const Route& route) {
+  std::vector<Route>& routes = traffic.outgoing;
+  routes.insert(std::ranges::upper_bound(routes, route.peer, {}, &Route::peer), route);
+}
+
 }  // namespace
 
 SharedArray& Catalog::operator[](core::ArrayId id) { return find_declared(arrays_, id); }
@@ -66,7 +71,6 @@ core::ArrayId Catalog::add_array(const core::ArraySpec& spec) {
     traffic.declared |= array.has_halo_at(level);
     traffic.undeclared |= array.open_at(level);
     if (array.open_at(level)) traffic.watched.insert(id);
-    note_sources(traffic);
   }
   return id;
 }
@@ -77,18 +81,17 @@ void Catalog::route_halo(SharedArray& array) {
     return traffic_[index(shape_.level_between(self_, peer))];
   };
   for (const auto& [peer, box] : array.shares(array.with_halo(own))) {
-    if (peer != self_) traffic_with(peer).incoming.push_back({array.id(), box, peer, true});
+    if (peer != self_) add_incoming(traffic_with(peer), {array.id(), box, peer, true});
   }
   for (const auto& [peer, ignored] : array.shares(array.seen_from(own))) {
     const Box3 box = intersection(own, array.with_halo(array.tile_of(peer)));
-    if (peer != self_) traffic_with(peer).outgoing.push_back({array.id(), box, peer, true});
+    if (peer != self_) add_outgoing(traffic_with(peer), {array.id(), box, peer, true});
   }
 }
 
-void Catalog::note_sources(Traffic& traffic) const {
-  for (const Route& route : traffic.incoming) {
-    if (route.peer != self_) traffic.sources.insert(route.peer);
-  }
+void Catalog::add_incoming(Traffic& traffic, const Route& route) const {
+  traffic.incoming.push_back(route);
+  if (route.peer != self_) traffic.sources.insert(route.peer);
 }
 
 Pod Catalog::pod_of(const core::TransferEnd& end) {
@@ -126,17 +129,17 @@ void Catalog::add_transfer(Level level, const core::TransferEnd& from,
     traffic.watched.insert(to.array);
     traffic.transfers_show = true;
   }
-  route_transfer(level, from, to, traffic.outgoing);
-  route_transfer(level, to, from, traffic.incoming);
-  note_sources(traffic);
+  for (const Route& route : route_transfer(level, from, to)) add_outgoing(traffic, route);
+  for (const Route& route : route_transfer(level, to, from)) add_incoming(traffic, route);
 }
 
 // Cuts this worker's share of the `near` end by the tiles of the `far` end.
-void Catalog::route_transfer(Level level, const core::TransferEnd& near,
-                             const core::TransferEnd& far, std::vector<Route>& routes) {
-  if (pod_of(near) != shape_.pod_of(self_)) return;
+std::vector<Route> Catalog::route_transfer(Level level, const core::TransferEnd& near,
+                                           const core::TransferEnd& far) {
+  if (pod_of(near) != shape_.pod_of(self_)) return {};
   const Box3 own = intersection(near.box, (*this)[near.array].tile().format().tile);
-  if (own.empty()) return;
+  if (own.empty()) return {};
+  std::vector<Route> routes;
   const Box3 opposite = shifted(own, minus(far.box.begin, near.box.begin));
   for (const auto& [peer, box] : (*this)[far.array].shares(pod_of(far), opposite)) {
     if (!shape_.group(level, self_).contains(peer)) {
@@ -148,6 +151,7 @@ void Catalog::route_transfer(Level level, const core::TransferEnd& near,
     }
     routes.push_back({near.array, shifted(box, minus(near.box.begin, far.box.begin)), peer});
   }
+  return routes;
 }
 
 core::StateId Catalog::add_state(std::string_view name, core::Element element, Bytes initial) {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <deque>
-#include <set>
 
+#include "worker/id_set.hpp"
 #include "worker/shared_array.hpp"
 #include "worker/slot.hpp"
 
@@ -19,13 +19,13 @@ struct Route {
 
 // What one level's rounds carry. The flags are the same on every worker.
 struct Traffic {
-  bool declared = false;            // there are halos or transfers
-  bool undeclared = false;          // there are open arrays or mailboxes
-  std::set<core::ArrayId> watched;  // arrays that others see, and that this level may write to
-  bool transfers_show = false;      // a transfer lands in a watched array
-  std::vector<Route> outgoing;      // in the order declared, which both ends agree on
-  std::vector<Route> incoming;
-  std::set<Rank> sources;  // of `incoming`, without this worker
+  bool declared = false;         // there are halos or transfers
+  bool undeclared = false;       // there are open arrays or mailboxes
+  IdSet<core::ArrayId> watched;  // arrays that others see, and that this level may write to
+  bool transfers_show = false;   // a transfer lands in a watched array
+  std::vector<Route> outgoing;   // by peer, and then as declared, which both ends agree on
+  std::vector<Route> incoming;   // as declared
+  IdSet<Rank> sources;           // of `incoming`, without this worker
 };
 
 struct Declaration {
@@ -61,10 +61,10 @@ class Catalog {
  private:
   void record(std::string what, std::string_view details);
   void route_halo(SharedArray& array);
-  void route_transfer(Level level, const core::TransferEnd& near, const core::TransferEnd& far,
-                      std::vector<Route>& routes);
+  std::vector<Route> route_transfer(Level level, const core::TransferEnd& near,
+                                    const core::TransferEnd& far);
   Pod pod_of(const core::TransferEnd& end);
-  void note_sources(Traffic& traffic) const;
+  void add_incoming(Traffic& traffic, const Route& route) const;
 
   const Shape& shape_;
   Rank self_;

@@ -1,14 +1,9 @@
 #include "worker/parcels.hpp"
 
-#include "worker/blob_stream.hpp"
-
 namespace polder::worker {
 namespace {
 
-struct Plan {
-  std::vector<const Route*> routes;  // null where a route is not carried
-  std::size_t route_bytes = 0;
-};
+using Routes = std::span<const Route>;
 
 void pack_route(SharedArray& array, const Route& route, FrozenTiles* frozen, Allocator& allocator,
                 BlobWriter& writer) {
@@ -26,14 +21,56 @@ void pack_route(SharedArray& array, const Route& route, FrozenTiles* frozen, All
   });
 }
 
+// Visits each destination with its routes.
+void for_each_peer(const Traffic& traffic, auto visit) {
+  for (Routes rest = traffic.outgoing; !rest.empty();) {
+    const Rank peer = rest.front().peer;
+    const Routes routes(rest.begin(), std::ranges::upper_bound(rest, peer, {}, &Route::peer));
+    visit(peer, routes);
+    rest = rest.subspan(routes.size());
+  }
+}
+
+std::size_t packed_bytes(Catalog& catalog, Routes routes, const Cargo& cargo) {
+  std::size_t bytes = routes.size();
+  for (const Route& route : routes) {
+    if (cargo.carries(route)) bytes += route.box.size() * catalog[route.array].element().size;
+  }
+  return bytes;
+}
+
+void pack_routes(Catalog& catalog, Routes routes, const Cargo& cargo, Allocator& allocator,
+                 BlobWriter& writer) {
+  for (const Route& route : routes) {
+    const bool carried = cargo.carries(route);
+    writer.write(core::bytes_of(std::uint8_t{carried}));
+    if (carried) pack_route(catalog[route.array], route, cargo.frozen, allocator, writer);
+  }
+}
+
+// Empty if there is nothing to say, unless the cargo wants it all the same.
+Blob pack_parcel(Catalog& catalog, Rank peer, Routes routes, const Cargo& cargo,
+                 Allocator& allocator) {
+  const auto records = cargo.records.find(peer);
+  const bool has_records = records != cargo.records.end() && !records->second.empty();
+  const std::size_t bytes = packed_bytes(catalog, routes, cargo);
+  if (bytes == routes.size() && !has_records && !cargo.even_if_empty) return {};
+  BlobWriter writer(allocator, bytes);
+  pack_routes(catalog, routes, cargo, allocator, writer);
+  Blob body = writer.finish();
+  if (has_records) records->second.add_to(body, allocator);
+  return body;
+}
+
 class Unpacker {
  public:
-  Unpacker(Catalog& catalog, FrozenTiles& frozen) : catalog_(catalog), frozen_(frozen) {}
+  Unpacker(Catalog& catalog, FrozenTiles& frozen, IdSet<core::ArrayId>& written)
+      : catalog_(catalog), frozen_(frozen), written_(written) {}
 
   void route(const Route& route, BlobReader& reader) {
     if (reader.read<std::uint8_t>() == 0) return;
     SharedArray& array = catalog_[route.array];
-    if (!route.halo) written.insert(route.array);
+    if (!route.halo) written_.insert(route.array);
     array.tile().format().for_each_span(route.box, [&](std::uint64_t offset, std::uint64_t size) {
       land(array, Operation::kPut, {offset, size}, reader);
     });
@@ -43,11 +80,9 @@ class Unpacker {
     const auto header = reader.read<WriteHeader>();
     if (header.message) return deliver(sender, header, reader);
     SharedArray& array = catalog_[core::ArrayId{header.target}];
-    written.insert(array.id());
+    written_.insert(array.id());
     land(array, header.operation, {header.offset, header.size}, reader);
   }
-
-  std::set<core::ArrayId> written;
 
  private:
   void land(SharedArray& array, Operation operation, ByteSpan span, BlobReader& reader) {
@@ -77,48 +112,59 @@ class Unpacker {
 
   Catalog& catalog_;
   FrozenTiles& frozen_;
+  IdSet<core::ArrayId>& written_;
 };
 
 }  // namespace
 
-std::map<Rank, Blob> pack(Catalog& catalog, const Traffic& traffic, Cargo cargo,
+std::map<Rank, Blob> pack(Catalog& catalog, const Traffic& traffic, const Cargo& cargo,
                           Allocator& allocator) {
-  std::map<Rank, Plan> plans;
-  for (const Route& route : traffic.outgoing) {
-    Plan& plan = plans[route.peer];
-    const bool carried = cargo.carries(route);
-    plan.routes.push_back(carried ? &route : nullptr);
-    if (carried) plan.route_bytes += route.box.size() * catalog[route.array].element().size;
-  }
-  for (const auto& [peer, records] : cargo.records) plans[peer];
-
+  std::map<Rank, Routes> routes_to;
+  for_each_peer(traffic, [&](Rank peer, Routes routes) { routes_to[peer] = routes; });
+  for (const auto& [peer, records] : cargo.records) routes_to[peer];
   std::map<Rank, Blob> bodies;
-  for (const auto& [peer, plan] : plans) {
-    const Records& records = cargo.records[peer];
-    if (plan.route_bytes == 0 && records.empty() && !cargo.even_if_empty) continue;
-    BlobWriter writer(allocator, plan.routes.size() + plan.route_bytes);
-    for (const Route* route : plan.routes) {
-      writer.write(core::bytes_of(std::uint8_t{route != nullptr}));
-      if (route) pack_route(catalog[route->array], *route, cargo.frozen, allocator, writer);
-    }
-    records.add_to(bodies[peer] = writer.finish(), allocator);
+  for (const auto& [peer, routes] : routes_to) {
+    Blob body = pack_parcel(catalog, peer, routes, cargo, allocator);
+    if (!body.empty()) bodies[peer] = std::move(body);
   }
   return bodies;
 }
 
-std::set<core::ArrayId> unpack(Catalog& catalog, const Traffic& traffic,
-                               const std::vector<Parcel>& parcels, FrozenTiles& frozen) {
-  std::map<Rank, BlobReader> readers;
-  for (const Parcel& parcel : parcels) readers.emplace(parcel.from, parcel.body);
-  Unpacker unpacker(catalog, frozen);
+std::size_t tray_bytes(Catalog& catalog, const Traffic& traffic, const Cargo& cargo, Rank self) {
+  std::size_t bytes = 0;
+  for_each_peer(traffic, [&](Rank peer, Routes routes) {
+    if (peer != self) bytes += Tray::room_for(packed_bytes(catalog, routes, cargo));
+  });
+  return bytes;
+}
+
+Blob pack_onto(Tray& tray, Catalog& catalog, const Traffic& traffic, const Cargo& cargo, Rank self,
+               Allocator& allocator) {
+  POLDER_ASSERT(cargo.records.empty());
+  Blob own;
+  for_each_peer(traffic, [&](Rank peer, Routes routes) {
+    if (peer == self) {
+      own = pack_parcel(catalog, peer, routes, cargo, allocator);
+    } else {
+      BlobWriter writer(tray.add(label_of(peer), packed_bytes(catalog, routes, cargo)));
+      pack_routes(catalog, routes, cargo, allocator, writer);
+    }
+  });
+  return own;
+}
+
+void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
+            FrozenTiles& frozen, IdSet<core::ArrayId>& written) {
+  std::ranges::sort(parcels, {}, &OpenParcel::from);
+  Unpacker unpacker(catalog, frozen, written);
   for (const Route& route : traffic.incoming) {
-    const auto reader = readers.find(route.peer);
-    if (reader != readers.end()) unpacker.route(route, reader->second);
+    const auto parcel = std::ranges::lower_bound(parcels, route.peer, {}, &OpenParcel::from);
+    if (parcel != parcels.end() && parcel->from == route.peer)
+      unpacker.route(route, parcel->reader);
   }
-  for (auto& [sender, reader] : readers) {
+  for (auto& [sender, reader] : parcels) {
     while (!reader.at_end()) unpacker.record(sender, reader);
   }
-  return std::move(unpacker.written);
 }
 
 std::string take_messages(Slot& mailbox) {

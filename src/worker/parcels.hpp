@@ -5,7 +5,9 @@
 
 #include <functional>
 
+#include "model/table.hpp"
 #include "model/worker_messages.hpp"
+#include "worker/blob_stream.hpp"
 #include "worker/frozen_tile.hpp"
 #include "worker/outbox.hpp"
 
@@ -21,14 +23,24 @@ struct Cargo {
 };
 
 // By destination, this worker included.
-std::map<Rank, Blob> pack(Catalog& catalog, const Traffic& traffic, Cargo cargo,
+std::map<Rank, Blob> pack(Catalog& catalog, const Traffic& traffic, const Cargo& cargo,
                           Allocator& allocator);
 
+// The same for a closed round, onto a tray. Returns the parcel to `self`, which is not on it.
+std::size_t tray_bytes(Catalog& catalog, const Traffic& traffic, const Cargo& cargo, Rank self);
+Blob pack_onto(Tray& tray, Catalog& catalog, const Traffic& traffic, const Cargo& cargo, Rank self,
+               Allocator& allocator);
+
+struct OpenParcel {
+  Rank from{};
+  BlobReader reader;
+};
+
 // Applies parcels in the one fixed order: routes as declared, then records by sender and in program
-// order. Writes go to the live tile, and to the frozen one if there is any. Returns the arrays
-// whose own cells were written.
-std::set<core::ArrayId> unpack(Catalog& catalog, const Traffic& traffic,
-                               const std::vector<Parcel>& parcels, FrozenTiles& frozen);
+// order. Writes go to the live tile, and to the frozen one if there is any. Adds the arrays
+// whose own cells were written to `written`.
+void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
+            FrozenTiles& frozen, IdSet<core::ArrayId>& written);
 
 // A mailbox holds messages as they came. This puts them in order of sender, and empties it.
 std::string take_messages(Slot& mailbox);

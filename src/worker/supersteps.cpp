@@ -71,7 +71,7 @@ void Supersteps::arrive(LoopFrame& frame) {
 void Supersteps::wait(LoopFrame& frame) {
   if (frame.phase == Phase::kPassed) return;
   complete_splits(frame.level, &frame);
-  const std::string doing = claim(frame);
+  const std::string& doing = claim(frame);
   if (frame.phase == Phase::kArrived) {
     boundaries_.wait(frame.level, doing);
   } else {
@@ -91,22 +91,31 @@ void Supersteps::complete_splits(Level outermost, const LoopFrame* except) {
 void Supersteps::finish() {
   loops_.require_arrived();
   if (!loops_.outside_loops()) throw UsageError("finish() must come after all loops");
-  boundaries_.pass_last(signed_claim("finishing the job"));
+  claim_ = "finishing the job";
+  boundaries_.pass_last(sign_claim());
   agent_.send_account(1.0);
   agent_.send(from_worker::Done{boundaries_.position()});
 }
 
-std::string Supersteps::claim(const LoopFrame& frame) const {
-  std::string doing = fmt::format("ending superstep {} of {}", frame.number, frame.site);
+// Every step makes one, so this allocates nothing and parses no format.
+const std::string& Supersteps::claim(const LoopFrame& frame) {
+  const fmt::format_int number(frame.number);
+  claim_.clear();
+  claim_.append("ending superstep ").append(number.data(), number.size());
+  claim_.append(" of ").append(frame.site);
   for (const auto& [state, collective] : frame.collectives.by_result) {
-    doing += fmt::format(", with {} into '{}'", name_of(collective), catalog_[state].name());
+    claim_ += fmt::format(", with {} into '{}'", name_of(collective), catalog_[state].name());
   }
-  return signed_claim(doing);
+  return sign_claim();
 }
 
-std::string Supersteps::signed_claim(std::string_view doing) const {
-  return fmt::format("{} (declarations and inputs {:08x})", doing,
-                     static_cast<std::uint32_t>(catalog_.fingerprint()));
+const std::string& Supersteps::sign_claim() {
+  if (signature_.empty() || signed_ != catalog_.declarations().size()) {
+    signed_ = catalog_.declarations().size();
+    signature_ = fmt::format(" (declarations and inputs {:08x})",
+                             static_cast<std::uint32_t>(catalog_.fingerprint()));
+  }
+  return claim_.append(signature_);
 }
 
 void Supersteps::check_declaration() const {

@@ -30,8 +30,10 @@ class Supersteps {
     POLDER_FIELDS(edition, declarations, frames, boundaries)
   };
 
-  std::string claim(const LoopFrame& frame) const;
-  std::string signed_claim(std::string_view doing) const;
+  // These return `claim_`, which is good until the next call of either.
+  const std::string& claim(const LoopFrame& frame);
+  const std::string& sign_claim();
+
   void complete_splits(Level outermost, const LoopFrame* except = nullptr);
   void prepare_save();
   void save(const SavePoint& point);
@@ -43,6 +45,9 @@ class Supersteps {
   Boundaries& boundaries_;
   LoopStack& loops_;
   Chain control_chain_;
+  std::string claim_;
+  std::string signature_;  // of the first `signed_` declarations
+  std::size_t signed_ = 0;
 
   // Held until the program is back at the saved position.
   Snapshot saved_state_;

@@ -1,0 +1,44 @@
+// A seat's table on virtual time.
+#pragma once
+
+#include <memory>
+
+#include "protocol/porter.hpp"
+
+namespace polder::sim {
+
+class Agent;
+class Worker;
+
+class SeatTable {
+ public:
+  // A worker's view, or without one the agent's.
+  class View : public Table {
+   public:
+    View(SeatTable& table, Worker* worker) : Table(table.memory_), table_(table), worker_(worker) {}
+
+    void await(Counter& counter, Turn turn) override;
+    void wake(Counter& counter) override;
+    void ring() override;
+
+   private:
+    SeatTable& table_;
+    Worker* worker_;
+  };
+
+  SeatTable(Agent& agent, Range<Rank> ranks, Porter::Listener listener);
+  SeatTable(const SeatTable&) = delete;
+  SeatTable& operator=(const SeatTable&) = delete;
+  ~SeatTable();
+
+  Porter& porter() { return porter_; }
+
+ private:
+  Agent& agent_;
+  std::span<std::byte> memory_;
+  View view_{*this, nullptr};
+  Porter porter_;
+  std::vector<std::pair<const Table::Counter*, std::weak_ptr<Worker>>> sleepers_;
+};
+
+}  // namespace polder::sim

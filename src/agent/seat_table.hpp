@@ -1,0 +1,30 @@
+// One seat's table, as its agent keeps it.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+
+#include "os/shared_table.hpp"
+#include "protocol/porter.hpp"
+
+namespace polder {
+
+class SeatTable : public std::enable_shared_from_this<SeatTable> {
+ public:
+  SeatTable(asio::io_context& loop, Range<Rank> ranks, const Shape& shape, Allocator& allocator,
+            Porter::Listener listener);
+
+  // Calls `on_ring` whenever the workers ring, for as long as this object lives.
+  void listen(std::function<void()> on_ring);
+
+  const SharedTable& table() const { return *table_; }
+  Porter& porter() { return porter_; }
+
+ private:
+  std::unique_ptr<SharedTable> table_;
+  Porter porter_;
+  asio::posix::stream_descriptor bell_;
+  std::uint64_t rings_ = 0;
+};
+
+}  // namespace polder

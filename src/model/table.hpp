@@ -1,0 +1,164 @@
+// The memory in which the workers of one seat meet for their pod's rounds.
+//
+// In each round a worker posts a tray with its part. Workers of the same seat read their parcels of
+// a closed round straight from it. The agent is woken by the last to post, takes what is for other
+// seats, and puts what has come from them on a tray for each worker. A table lasts as long as the
+// processes that started with it.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <optional>
+#include <utility>
+
+#include "model/operations.hpp"
+#include "model/shape.hpp"
+
+namespace polder {
+
+// Counts the pod's rounds at one table, from 1.
+enum class Turn : std::uint64_t {};
+
+// A tray is a run of labelled items. A parcel's label is the rank at its other end.
+enum class Label : std::uint32_t {
+  kSaid = 0xffff'fff0,  // how many Send and Saved messages came before this tray
+  kPosition,
+  kClaim,  // the next three are in closed rounds only
+  kSources,
+  kLines,
+  kMessage,  // an open round's whole Send or Deliver
+  kEnd
+};
+
+constexpr Label label_of(Rank rank) { return static_cast<Label>(rank); }
+
+class Tray {
+ public:
+  struct Item {
+    Label label{};
+    Bytes bytes;
+  };
+
+  static constexpr std::size_t kEmptyBytes = 16;
+  static constexpr std::size_t room_for(std::size_t item_bytes) {
+    return kEmptyBytes + (item_bytes + 15) / 16 * 16;
+  }
+
+  explicit Tray(std::span<std::byte> memory) : rest_(memory) {}
+
+  // For the writer, who fills in the result.
+  std::span<std::byte> add(Label label, std::size_t size) {
+    POLDER_ASSERT(room_for(size) <= rest_.size());
+    const Heading heading{size, label};
+    std::memcpy(rest_.data(), &heading, sizeof heading);
+    return step_over(size);
+  }
+  void add(Label label, Bytes bytes) { std::ranges::copy(bytes, add(label, bytes.size()).begin()); }
+  void close() { add(Label::kEnd, 0); }
+
+  // For readers. They throw Malformed.
+  std::optional<Item> next() {
+    if (rest_.size() < kEmptyBytes) throw Malformed("a tray has no end");
+    const auto heading = load_unaligned<Heading>(rest_.data());
+    if (heading.label == Label::kEnd) return std::nullopt;
+    if (heading.size > rest_.size() - kEmptyBytes) throw Malformed("a tray has no end");
+    return Item{heading.label, step_over(heading.size)};
+  }
+  std::optional<Bytes> find(Label label) const {
+    Tray rest = *this;
+    while (const std::optional<Item> item = rest.next()) {
+      if (item->label == label) return item->bytes;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  struct Heading {
+    std::uint64_t size;
+    Label label;
+  };
+
+  std::span<std::byte> step_over(std::size_t size) {
+    return std::exchange(rest_, rest_.subspan(room_for(size))).subspan(kEmptyBytes, size);
+  }
+
+  std::span<std::byte> rest_;  // a multiple of kEmptyBytes
+};
+
+// One process's view of a table. Subclasses know how to sleep and wake.
+class Table {
+ public:
+  // A worker has at most so many trays in use, which bounds its lead over the rest of its seat.
+  static constexpr std::size_t kTrays = 8;
+
+  // Only one process moves a counter, and only forward.
+  struct Counter {
+    std::atomic<Turn> turn;
+    std::atomic<std::uint32_t> sleepers;  // the subclass's to use
+  };
+
+  struct alignas(64) Desk {
+    Counter posted;
+    std::atomic<std::uint64_t> save_orders;   // that the agent has sent to this worker
+    std::uint64_t delivery;                   // where the agent's tray for it is
+    std::array<std::uint64_t, kTrays> trays;  // where its own are, by turn
+  };
+
+  // Where trays go.
+  struct Room {
+    std::uint64_t offset = 0;
+    std::uint64_t size = 0;
+  };
+
+  // Makes a table of memory that is all zeros.
+  static void lay(std::span<std::byte> memory, Range<Rank> ranks);
+
+  explicit Table(std::span<std::byte> memory) : memory_(memory), ranks_(head().ranks) {}
+  Table(const Table&) = delete;
+  Table& operator=(const Table&) = delete;
+  virtual ~Table() = default;
+
+  Range<Rank> ranks() const { return ranks_; }
+  Desk& desk(Rank rank) const { return reinterpret_cast<Desk*>(&head() + 1)[ranks_.offset(rank)]; }
+  Counter& delivered() const { return head().delivered; }
+
+  // Call it once in each turn. Returns whether all the other workers have.
+  bool count_arrival(Turn turn) const {
+    std::atomic<std::uint32_t>& arrivals = head().arrivals[index(turn) % kTrays];
+    if (++arrivals < ranks_.count) return false;
+    arrivals = 0;
+    return true;
+  }
+
+  // Moves a room that is too small. The old one is never used again.
+  void enlarge(Room& room, std::size_t size) const;
+
+  // These throw Malformed.
+  Tray tray_at(std::uint64_t offset) const {
+    if (offset >= memory_.size() || offset % Tray::kEmptyBytes != 0) throw Malformed("no tray");
+    return Tray(memory_.subspan(offset));
+  }
+  Tray tray_of(Rank rank, Turn turn) const {
+    return tray_at(desk(rank).trays[index(turn) % kTrays]);
+  }
+
+  virtual void await(Counter& counter, Turn turn) = 0;  // until it has come so far
+  virtual void wake(Counter& counter) = 0;              // those who await it, once it has moved
+  virtual void ring() = 0;                              // for the agent
+
+ private:
+  struct alignas(64) Head {
+    Range<Rank> ranks;
+    Counter delivered;
+    std::atomic<std::uint64_t> used_bytes;
+    alignas(64) std::array<std::atomic<std::uint32_t>, kTrays> arrivals;
+  };
+
+  Head& head() const { return *reinterpret_cast<Head*>(memory_.data()); }
+
+  std::span<std::byte> memory_;
+  Range<Rank> ranks_;
+};
+
+}  // namespace polder

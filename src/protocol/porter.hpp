@@ -1,0 +1,59 @@
+// The agent's side of a table. It turns trays into messages and back, so that the rest of the
+// protocol hears of a round from every worker, and only once the round before it is delivered.
+#pragma once
+
+#include <functional>
+
+#include "model/table.hpp"
+#include "model/worker_messages.hpp"
+
+namespace polder {
+
+class Porter {
+ public:
+  using Listener = std::function<void(Rank, FromWorker)>;
+
+  // The listener is called only from collect() and the two functions that tell of leads.
+  Porter(Table& table, const Shape& shape, Allocator& allocator, Listener listener);
+
+  // Every message over a worker's line comes by here.
+  void note(Rank rank, const FromWorker& message);
+  // Returns false if the message must still go over the line.
+  bool carry(Rank rank, const ToWorker& message);
+
+  // Passes on the trays of the next turn. Call it when the table rings and after any message.
+  void collect();
+  // Whether all have posted while they waited for the last delivery. Then none of them has rung.
+  bool is_behind() const;
+
+  // Tells of the worker that is furthest ahead of what was collected, if any is.
+  void tell_lead();
+  // Tells of this worker's lead, and of nothing more from it.
+  void dismiss(Rank rank);
+
+ private:
+  struct Guest {
+    std::uint64_t said = 0;
+    Turn taken{};
+    Table::Room delivery;
+    bool gone = false;
+  };
+
+  Guest& guest(Rank rank) { return guests_[table_.ranks().offset(rank)]; }
+  void take(Rank rank, Turn turn);
+  from_worker::Send read_part(Rank rank, Tray tray) const;
+  Position read_position(const Tray& tray) const;
+  bool set_down(Rank rank, const to_worker::Deliver& delivery);
+  void tell_lead_of(Rank rank);
+  void refuse(Rank rank);
+
+  Table& table_;
+  const Shape& shape_;
+  Allocator& allocator_;
+  Listener listener_;
+  std::vector<Guest> guests_;
+  Turn delivered_{};
+  std::size_t served_ = 0;  // workers that have been given the turn after it
+};
+
+}  // namespace polder

@@ -1,0 +1,83 @@
+#include "worker/place.hpp"
+
+#include "worker/stopwatch.hpp"
+
+namespace polder::worker {
+namespace {
+
+// Larger trays come in fewer copies, down to two.
+constexpr std::size_t kRoomsBytes = std::size_t{8} << 20;
+
+}  // namespace
+
+Tray Place::begin(const Position& position, std::size_t item_bytes) {
+  const Bytes levels = std::as_bytes(std::span(position.levels));
+  const std::size_t size =
+      Tray::room_for(sizeof said_) + Tray::room_for(levels.size()) + item_bytes + Tray::kEmptyBytes;
+  turn_ = turn_ + 1;
+  Table::Room& room = free_room(size);
+  table_.enlarge(room, size);
+  desk_.trays[index(turn_) % Table::kTrays] = room.offset;
+  Tray tray = table_.tray_at(room.offset);
+  tray.add(Label::kSaid, core::bytes_of(said_));
+  tray.add(Label::kPosition, levels);
+  return tray;
+}
+
+// Once a turn is delivered, all have posted it, and so have read the trays of the turn before.
+Table::Room& Place::free_room(std::size_t size) {
+  const Turn frees_oldest = rooms_.front().turn + 1;
+  const bool may_add = room_count_ < Table::kTrays && (room_count_ + 1) * size <= kRoomsBytes;
+  if (room_count_ < 2 || (may_add && table_.delivered().turn < frees_oldest)) {
+    ++room_count_;
+  } else {
+    await(table_.delivered(), frees_oldest);
+    std::rotate(rooms_.begin(), rooms_.begin() + 1, rooms_.begin() + room_count_);
+  }
+  rooms_[room_count_ - 1].turn = turn_;
+  return rooms_[room_count_ - 1].room;
+}
+
+// An agent that has yet to deliver the turn before looks at the table when it does.
+void Place::post(Tray tray) {
+  tray.close();
+  desk_.posted.turn = turn_;
+  if (table_.count_arrival(turn_) && table_.delivered().turn.load() + 1 == turn_) table_.ring();
+  table_.wake(desk_.posted);
+}
+
+// The message will wake the agent.
+void Place::stand_aside() {
+  turn_ = turn_ + 1;
+  table_.count_arrival(turn_);
+}
+
+Bytes Place::parcel_from(Rank source) {
+  if (!is_mate(source)) return delivery().find(label_of(source)).value();
+  await(table_.desk(source).posted, turn_);
+  const Tray tray = table_.tray_of(source, turn_);
+  const Bytes own_claim = table_.tray_of(rank_, turn_).find(Label::kClaim).value();
+  if (chars_in(tray.find(Label::kClaim).value_or(Bytes{})) != chars_in(own_claim)) {
+    delivery();  // which never comes: the agent sees the same, and fails the job
+  }
+  return tray.find(label_of(rank_)).value();
+}
+
+Tray Place::delivery() {
+  await(table_.delivered(), turn_);
+  return table_.tray_at(desk_.delivery);
+}
+
+void Place::catch_up() {
+  await(table_.delivered(), turn_);
+  ++said_;
+}
+
+void Place::await(Table::Counter& counter, Turn turn) {
+  if (counter.turn >= turn) return;
+  const Stopwatch stopwatch(waiting_);
+  has_waited_ = true;
+  table_.await(counter, turn);
+}
+
+}  // namespace polder::worker

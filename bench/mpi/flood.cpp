@@ -79,7 +79,7 @@ class Forecast {
     while (step < options_.steps) {
       ring_.start(water_, problem_.grid());
       ring_.finish(water_);
-      if (span_ > 1) stepper_.forget_dry_cells();
+      if (world_.pods > 1) stepper_.forget_dry_ring();
       const Index end = std::min(step + span_, options_.steps);
       while (step < end) step = advance(step, end);
       if (checkpoints_ && step < options_.steps) save_if_due(step);

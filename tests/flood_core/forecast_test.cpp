@@ -5,6 +5,7 @@
 
 #include "../worker/hub.hpp"
 #include "core/digest.hpp"
+#include "core/mix.hpp"
 #include "core/serial.hpp"
 #include "problems.hpp"
 
@@ -84,6 +85,23 @@ TEST(Forecast, HasTheSerialResultsWithBandsAndPanels) {
   square.gauge_every = 5.75;
   expect_serial_results(square, "4x1", {40, 21}, false);
   expect_serial_results(square, "9x2", {23, 7}, false);
+}
+
+// Lone drops wake and dry out chunks on both sides of every kind of seam.
+TEST(Forecast, SkipsOnlyWhatIsDry) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    const auto draw = [&](int what, Index below) {
+      return static_cast<Index>(mix(mix(seed) + what) % below);
+    };
+    Problem problem = puddles(100 + draw(0, 150), seed % 4 ? 150 + draw(1, 150) : 4200, 45);
+    problem.rains.clear();
+    problem.dry_depth = 0.05F;
+    problem.initial_depth = field_of([seed](Index row, Index column) {
+      return mix(mix(mix(seed) + row) + column) % 400 == 0 ? 0.6 : 0;
+    });
+    const char* shape = std::array{"2x1", "4x2", "9x1", "6x2"}[seed % 4];
+    expect_serial_results(problem, shape, {1 + draw(2, 30), draw(3, 20)}, false);
+  }
 }
 
 TEST(Forecast, ChoosesTheSameTimeStepsForAnyCut) {

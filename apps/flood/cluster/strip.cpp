@@ -140,7 +140,7 @@ void Strip::advance(const polder::Step& step, std::span<const Stage> stages,
   const Batch batch(block_, tasks, open_store(step, batch_seams_, 0, Batch::store_size(block_)));
   const Water state = water(step, std::array{with_halo(block_)});
   if (recorder_) stepper_.keep_peaks(recorder_->peaks(step, std::array{tasks[0].region.window}));
-  if (follows_the_ring(stages[number])) stepper_.forget_dry_cells();
+  if (follows_the_ring(stages[number])) stepper_.forget_dry_ring();
 
   const Index turn = number - first;
   stepper_.step_edges(state, batch, turn);

@@ -1,35 +1,30 @@
 #include "core/ground.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 #include "core/region.hpp"
 
 namespace flood {
 namespace {
 
-// Fields are read in bands of about this many cells, which bounds the copy.
-constexpr Index kBandCells = 1 << 16;
-
 Plane<const float> read_only(const Plane<float>& plane) {
   return {plane.data, plane.window, plane.stride};
 }
 
+// The memory between the plane's rows is overwritten too.
 void read_into(const Plane<float>& plane, const Field& field, const Window& grid, float outside) {
-  const Window& window = plane.window;
-  const Window inside = window & grid;
-  for (const Window& part : Region(window, inside).parts()) {
+  const Window inside = plane.window & grid;
+  if (!inside.empty()) field(inside, {plane.data, inside.size()});
+  // Spread the rows out in place, the last one first.
+  const Plane<float> packed{plane.data, inside};
+  for (Index row = inside.bottom - 1; row >= inside.top; --row) {
+    std::memmove(plane.at(row, inside.left), packed.at(row, inside.left),
+                 inside.columns() * sizeof(float));
+  }
+  for (const Window& part : Region(plane.window, inside).parts()) {
     for (Index row = part.top; row < part.bottom; ++row) {
       std::fill_n(plane.at(row, part.left), part.columns(), outside);
-    }
-  }
-  std::vector<float> values;
-  const Index band_rows = kBandCells / (inside.columns() + 1) + 1;
-  for (Index top = inside.top; top < inside.bottom; top += band_rows) {
-    const Window band = inside.rows_between(top, top + band_rows);
-    values.resize(band.size());
-    field(band, values);
-    for (Index row = band.top; row < band.bottom; ++row) {
-      std::copy_n(&values[(row - top) * band.columns()], band.columns(), plane.at(row, band.left));
     }
   }
 }
@@ -44,12 +39,13 @@ std::vector<float> read_field(const Field& field, const Window& grid, const Wind
 }
 
 Ground::Ground(const Problem& problem, const Window& window)
-    : planes_(window, problem.manning_field ? 2 : 1),
-      bed_(read_only(planes_.plane(0))),
+    : bed_buffer_(window, 1),
+      roughness_buffer_(problem.manning_field ? window : Window{}, 1),
+      bed_(read_only(bed_buffer_.plane(0))),
       uniform_roughness_(problem.manning * problem.manning) {
-  read_into(planes_.plane(0), problem.bed, problem.grid(), kWall);
+  read_into(bed_buffer_.plane(0), problem.bed, problem.grid(), kWall);
   if (!problem.manning_field) return;
-  const Plane<float> roughness = planes_.plane(1);
+  const Plane<float> roughness = roughness_buffer_.plane(0);
   read_into(roughness, problem.manning_field, problem.grid(), problem.manning);
   for (Index row = window.top; row < window.bottom; ++row) {
     for (float& value : std::span(roughness.at(row, window.left), window.columns())) value *= value;
@@ -59,15 +55,15 @@ Ground::Ground(const Problem& problem, const Window& window)
 
 void Ground::fill_initial(const Problem& problem, const Water& water) const {
   const Window& window = bed_.window;
-  const bool given = problem.initial_depth && !problem.initial_level;
-  if (given) read_into(water.depth, problem.initial_depth, problem.grid(), 0);
+  const PlaneBuffer given(window, 1);
+  if (problem.initial_depth) read_into(given.plane(0), problem.initial_depth, problem.grid(), 0);
+  const std::optional<float> level = problem.initial_level;
   for (Index row = window.top; row < window.bottom; ++row) {
     const float* bed = bed_.at(row, window.left);
-    float* depth = water.depth.at(row, window.left);
-    for (Index at = 0; at < window.columns(); ++at) {
-      if (!given) depth[at] = problem.initial_level ? *problem.initial_level - bed[at] : 0;
-      depth[at] = bed[at] >= kWall ? 0 : std::max(0.0F, depth[at]);
-    }
+    std::transform(bed, bed + window.columns(), given.plane(0).at(row, window.left),
+                   water.depth.at(row, window.left), [level](float height, float depth) {
+                     return height >= kWall ? 0 : std::max(0.0F, level ? *level - height : depth);
+                   });
     std::fill_n(water.east.at(row, window.left), window.columns(), 0.0F);
     std::fill_n(water.south.at(row, window.left), window.columns(), 0.0F);
   }

@@ -28,7 +28,8 @@ class Ground {
   void fill_initial(const Problem& problem, const Water& water) const;
 
  private:
-  PlaneBuffer planes_;
+  PlaneBuffer bed_buffer_;
+  PlaneBuffer roughness_buffer_;
   Plane<const float> bed_;
   Plane<const float> roughness_;
   float uniform_roughness_;

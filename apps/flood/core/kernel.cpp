@@ -180,6 +180,32 @@ float MoveWater(float continuity, const Flows& flows, Index count, float* depth,
   return move_over(Single(), continuity, flows, count, depth, east, south);
 }
 
+std::uint64_t FindWet(const float* depth, const float* east, const float* south, float dry_depth,
+                      std::uint64_t lines) {
+  std::uint64_t wet = 0;
+  for (; lines != 0; lines &= lines - 1) {
+    const Index line = std::countr_zero(lines);
+    auto alive = hn::FirstN(Wide(), 0);
+    for (Index at = line * kLineCells; at < (line + 1) * kLineCells; at += lanes()) {
+      const Vector flows = hn::Or(hn::LoadU(Wide(), east + at), hn::LoadU(Wide(), south + at));
+      const auto deep = hn::LoadU(Wide(), depth + at) >= all(dry_depth);
+      alive = hn::Or(alive, hn::Or(deep, hn::Not(flows == all(0))));
+    }
+    wet |= std::uint64_t{!hn::AllFalse(Wide(), alive)} << line;
+  }
+  return wet;
+}
+
+void Swap(float* one, float* other, Index count) {
+  Index at = 0;
+  for (; at + lanes() <= count; at += lanes()) {
+    const Vector kept = hn::LoadU(Wide(), one + at);
+    hn::StoreU(hn::LoadU(Wide(), other + at), Wide(), one + at);
+    hn::StoreU(kept, Wide(), other + at);
+  }
+  std::swap_ranges(one + at, one + count, other + at);
+}
+
 void RecordPeaks(const float* depth, Index count, float dry_depth, float time, float* greatest,
                  float* arrival) {
   if (fills_a_vector(count)) {
@@ -196,6 +222,8 @@ namespace flood::kernel {
 
 HWY_EXPORT(ComputeFlows);
 HWY_EXPORT(MoveWater);
+HWY_EXPORT(FindWet);
+HWY_EXPORT(Swap);
 HWY_EXPORT(RecordPeaks);
 
 bool compute_flows(const scheme::Coefficients& step, const Surroundings& old, Index count,
@@ -207,6 +235,13 @@ float move_water(const scheme::Coefficients& step, const Flows& flows, Index cou
                  float* east, float* south) {
   return HWY_DYNAMIC_DISPATCH(MoveWater)(step.continuity, flows, count, depth, east, south);
 }
+
+std::uint64_t find_wet(const float* depth, const float* east, const float* south, float dry_depth,
+                       std::uint64_t lines) {
+  return HWY_DYNAMIC_DISPATCH(FindWet)(depth, east, south, dry_depth, lines);
+}
+
+void swap(float* one, float* other, Index count) { HWY_DYNAMIC_DISPATCH(Swap)(one, other, count); }
 
 void record_peaks(const float* depth, Index count, float dry_depth, float time, float* greatest,
                   float* arrival) {

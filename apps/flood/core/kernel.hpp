@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -49,6 +50,14 @@ bool compute_flows(const scheme::Coefficients& step, const Surroundings& old, In
 // depth.
 float move_water(const scheme::Coefficients& step, const Flows& flows, Index count, float* depth,
                  float* east, float* south);
+
+// Bit n of `lines` stands for the line that is n lines east of these cells. Returns those of them
+// that have a flow, or a cell as deep as `dry_depth`.
+std::uint64_t find_wet(const float* depth, const float* east, const float* south, float dry_depth,
+                       std::uint64_t lines);
+
+// Exchanges `count` values.
+void swap(float* one, float* other, Index count);
 
 // Raises `greatest` to `depth`, and sets `arrival` where a cell first reaches `dry_depth`. It
 // writes only what changes, so that quiet cells cost no memory traffic and no saves.

@@ -18,13 +18,12 @@ class Seam {
   Seam() = default;
   Seam(const Region& cells, float* store, Use use);
 
-  // Before a step first reads these cells of a row, and after it last does.
-  void open(const Water& water, Index row, Span columns) const {
-    if (bounds_.contains_row(row)) move_values(water, row, columns);
-  }
-  void close(const Water& water, Index row, Span columns) const {
-    if (use_ == Use::kBorrow) open(water, row, columns);
-  }
+  bool crosses(Index row) const { return bounds_.contains_row(row); }
+  bool is_borrowed() const { return use_ == Use::kBorrow; }
+
+  // Call it before a step first reads these cells of a row and, if they are borrowed, again after
+  // it last does. Returns those that are in the seam.
+  std::array<Span, 2> move(const Water& water, Index row, Span columns) const;
 
  private:
   // Its store holds row after row, and in each row, plane after plane.
@@ -32,8 +31,6 @@ class Seam {
     Window cells;
     float* store = nullptr;
   };
-
-  void move_values(const Water& water, Index row, Span columns) const;
 
   Window bounds_;
   std::array<Part, 4> parts_;

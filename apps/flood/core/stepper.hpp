@@ -35,8 +35,10 @@ class Stepper {
   void step_edges(const Water& water, const Batch& batch, Index turn);
   void step_band(const Water& water, const Batch& batch, Index turn);
 
-  // Dry cells are skipped, so call this after writing to any cell of the block (not its halo).
-  void forget_dry_cells() { site_->wet.mark(site_->block); }
+  // Dry cells are skipped, so call one of these after writing to any cell in the block's rows. The
+  // second is for cells that are not owned.
+  void forget_dry_cells() { site_->wet.mark(with_halo(site_->block)); }
+  void forget_dry_ring() { site_->wet.mark({with_halo(site_->block), site_->owned}); }
 
   const Ground& ground() const { return site_->ground; }
   Forcing& forcing() { return site_->forcing; }

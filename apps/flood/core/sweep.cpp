@@ -1,7 +1,6 @@
 #include "core/sweep.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <ranges>
 #include <utility>
 
@@ -13,7 +12,7 @@ Site::Site(const Problem& problem, const Window& block, const Window& owned)
       owned(owned & block),
       ground(problem, with_halo(block)),
       forcing(problem, ground, block, owned & block),
-      wet(with_halo(block)),
+      wet(with_halo(block), problem.dry_depth),
       open{is_open(problem, Edge::kNorth), is_open(problem, Edge::kSouth),
            is_open(problem, Edge::kWest), is_open(problem, Edge::kEast)} {}
 
@@ -48,30 +47,31 @@ void Sweep::visit(Index row) {
 }
 
 void Sweep::enter(Index row) {
-  for (const Seam& seam : pass_.seams) seam.open(water_, row, span_of(reach_, row));
-  mark_what_may_wake(row);
+  for (const Seam& seam : pass_.seams) {
+    if (seam.crosses(row)) move_seam(seam, row);
+  }
+  const Window& window = pass_.region.window;
+  if (window.contains_row(row)) {
+    site_.forcing.for_each_forced(
+        dose_, row, [&](Span span) { site_.wet.mark(row, span & span_of(window, row)); });
+  } else {
+    // It may be a seam, or in the halo, which others write without telling the map.
+    site_.wet.mark_if_wet(water_, row, span_of(window.grown(1, 1), row));
+  }
 }
 
 void Sweep::leave(Index row) {
   for (const Seam& seam : pass_.seams | std::views::reverse) {
-    seam.close(water_, row, span_of(reach_, row));
+    if (seam.is_borrowed() && seam.crosses(row)) move_seam(seam, row);
   }
 }
 
-// Others write the cells around the region, so the map knows nothing about those.
-void Sweep::mark_what_may_wake(Index row) {
-  const auto& [window, hole] = pass_.region;
-  const Window around = window.grown(1, 1);
-  if (!around.contains_row(row)) return;
-  WetMap& wet = site_.wet;
-  if (!window.contains_row(row)) {
-    return wet.mark_unless(row, span_of(around, row),
-                           [&](Index column) { return is_dry_chunk(row, column); });
-  }
-  for (const Span& span : Region(around, window).spans(row)) wet.mark(row, span);
-  for (const Span& span : Region(hole & around, hole.grown(-1, -1)).spans(row)) wet.mark(row, span);
-  site_.forcing.for_each_forced(dose_, row,
-                                [&](Span span) { wet.mark(row, span & span_of(window, row)); });
+// In the rows that it steps, the sweep both reads and clears the map's bits. So there the map must
+// learn of the old values as they come, and of the new ones as they return.
+void Sweep::move_seam(const Seam& seam, Index row) {
+  const std::array<Span, 2> moved = seam.move(water_, row, span_of(reach_, row));
+  if (!seam.is_borrowed() || !pass_.region.window.contains_row(row)) return;
+  for (const Span& span : moved) site_.wet.mark_if_wet(water_, row, span);
 }
 
 void Sweep::step_row(Index row) {
@@ -160,20 +160,7 @@ void Sweep::move_water(Index row, Span span) {
   site_.record_peaks(water_, pass_.tick.end(), row, span);
 
   if (shallowest >= step_.dry_depth) return site_.wet.mark(row, span);
-  site_.wet.update(row, span, [&](Index column) { return is_dry_chunk(row, column); });
-}
-
-bool Sweep::is_dry_chunk(Index row, Index column) const {
-  const float* depth = water_.depth.at(row, column);
-  if (depth[0] >= step_.dry_depth) return false;
-  const float* east = water_.east.at(row, column);
-  const float* south = water_.south.at(row, column);
-  std::uint32_t signs_of_life = 0;
-  for (Index at = 0; at < WetMap::kChunk; ++at) {
-    signs_of_life |= std::bit_cast<std::uint32_t>(east[at]) |
-                     std::bit_cast<std::uint32_t>(south[at]) | (depth[at] >= step_.dry_depth);
-  }
-  return signs_of_life == 0;
+  site_.wet.update(water_, row, span);
 }
 
 }  // namespace flood

@@ -67,13 +67,12 @@ class Sweep {
 
   void enter(Index row);
   void leave(Index row);
-  void mark_what_may_wake(Index row);
+  void move_seam(const Seam& seam, Index row);
   void step_row(Index row);
   bool compute_row_flows(Index row);
   void mend_open_edges(Index row, Span span);
   void check_stability(Index row);
   void move_water(Index row, Span span);
-  bool is_dry_chunk(Index row, Index column) const;
   kernel::Surroundings surroundings(Index row, Index column) const;
 
   std::vector<Span>& spans(Index row) { return spans_[static_cast<std::size_t>(row) % 4]; }

@@ -45,7 +45,7 @@ bool Faults::inflict_on_machines(FaultKind kind, Agent& victim) {
   const Agents victims = kind == kCrashInEveryPod ? one_in_every_pod(victim)
                          : kind == kCrash         ? domain_of(victim)
                                                   : Agents{&victim};
-  if (scenario_.within_promise && !may_lose(victims)) return false;
+  if (scenario_.within_promise && !may_lose(victims, kind)) return false;
   lost_one_at_start_ = !ledger_.plan();
   const Duration length = world_.random.between(300ms, world_.settings.cut_off / 2);
   if (kind == kFreeze) {
@@ -108,7 +108,8 @@ Faults::Agents Faults::one_in_every_pod(Agent& victim) {
   Agents victims{&victim};
   if (!own) return victims;
   for (const Pod pod : world_.settings.shape.pods(kJobLevel, *own)) {
-    if (pod == own || (scenario_.within_promise && !ledger_.is_whole(pod))) continue;
+    if (pod == own || (scenario_.within_promise && !ledger_.is_whole(pod, may_strand() ? 2 : 3)))
+      continue;
     Agents members = ledger_.members(pod);
     victims.push_back(world_.random.pick(members));
   }
@@ -121,22 +122,43 @@ Faults::Agents Faults::some_of(Agents agents) {
 }
 
 // A keeper must also wait for the last lost keeper to be replaced.
-bool Faults::may_lose(const Agents& victims) {
+bool Faults::may_lose(const Agents& victims, FaultKind kind) {
+  const bool is_crash = kind == kCrash || kind == kCrashInEveryPod;
+  const std::size_t domains = is_crash && may_strand() ? 2 : 3;
   const Store& store = world_.store();
   return std::ranges::all_of(victims, [&](const Agent* victim) {
     if (!store.is_whole() && store.is_kept_by(*victim)) return false;
     const std::optional<Pod> pod = ledger_.pod_of(*victim);
-    return pod ? ledger_.is_whole(*pod) : ledger_.plan() || !lost_one_at_start_;
+    return pod ? ledger_.is_whole(*pod, domains) : ledger_.plan() || !lost_one_at_start_;
   });
 }
 
+// A crash may leave a pod on one machine if every lost host can come back as a spare that suits it,
+// and if some pod still has the machines to keep the store alone.
+bool Faults::may_strand() {
+  const std::set domains(scenario_.domains.begin(), scenario_.domains.end());
+  if (domains.size() < world_.hosts.size() || !world_.store().is_whole() ||
+      world_.network.is_cut() || !std::ranges::all_of(world_.living(), &Agent::is_sound) ||
+      !ledger_.plan())
+    return false;
+  for (const Pod pod : world_.settings.shape.pods(kJobLevel, Pod{})) {
+    if (ledger_.is_whole(pod)) return true;
+  }
+  return false;
+}
+
 void Faults::crash(const Agents& victims) {
+  const bool strands = scenario_.within_promise && std::ranges::any_of(victims, [&](Agent* victim) {
+                         const std::optional<Pod> pod = ledger_.pod_of(*victim);
+                         return pod && !ledger_.is_whole(*pod);
+                       });
   const bool refuses = world_.random.percent(40);
   for (Agent* victim : victims) {
     if (!victim->is_alive()) continue;
     world_.crash(victim->host(), refuses);
     respawn(victim->host());
   }
+  if (strands) rescue();
 }
 
 // If it has not been evicted soon after, it never will be.
@@ -157,8 +179,18 @@ void Faults::cut(const Agents& side, Duration length) {
 // A job cannot start without its full number of machines, so one lost before the plan comes back.
 void Faults::respawn(Host& host) {
   if (ledger_.plan() && !world_.random.percent(scenario_.respawn_percent)) return;
-  world_.clock.after(world_.random.skewed(3s, 4), [this, &host, run = run_] {
-    if (run != run_ || ledger_.is_over() || world_.living().empty()) return;
+  boot_spare(host, world_.random.skewed(3s, 4));
+}
+
+void Faults::rescue() {
+  for (Host& host : world_.hosts) {
+    if (!host.agent) boot_spare(host, world_.random.up_to(2s));
+  }
+}
+
+void Faults::boot_spare(Host& host, Duration delay) {
+  world_.clock.after(delay, [this, &host, run = run_] {
+    if (run != run_ || host.agent || ledger_.is_over() || world_.living().empty()) return;
     world_.boot(host, false, true);
   });
 }

@@ -28,12 +28,15 @@ class Faults : public Observer {
   Agents pod_of(Agent& victim);
   Agents one_in_every_pod(Agent& victim);
   Agents some_of(Agents agents);
-  bool may_lose(const Agents& victims);
+  bool may_lose(const Agents& victims, FaultKind kind);
+  bool may_strand();
 
   void crash(const Agents& victims);
   void ail(Agent& victim, Duration length);
   void cut(const Agents& side, Duration length);
   void respawn(Host& host);
+  void rescue();
+  void boot_spare(Host& host, Duration delay);
 
   World& world_;
   Ledger& ledger_;

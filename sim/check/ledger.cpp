@@ -27,10 +27,10 @@ std::optional<Pod> Ledger::pod_of(const Agent& agent) const {
   return std::nullopt;
 }
 
-bool Ledger::is_whole(Pod pod) const {
+bool Ledger::is_whole(Pod pod, std::size_t domains) const {
   if (!was_hurt(pod)) return true;
   const std::vector<Agent*> agents = members(pod);
-  if (!std::ranges::all_of(agents, &Agent::is_sound) || count_domains(view(pod).seats) < 3) {
+  if (!std::ranges::all_of(agents, &Agent::is_sound) || count_domains(view(pod).seats) < domains) {
     return false;
   }
   const Status status = agents.front()->status();

@@ -29,7 +29,7 @@ class Ledger : public Observer {
   bool has_finished() const { return has_finished_; }  // by the word of a root
 
   // No member is hurt, and the leader says that the pod is protected.
-  bool is_whole(Pod pod) const;
+  bool is_whole(Pod pod, std::size_t domains = kDomains) const;
 
   // A fault has hit the pod in this run.
   bool was_hurt(Pod pod) const;

@@ -204,8 +204,10 @@ bool Driver::may_exit(Time now) const {
 
 // A pod that seats keepers cannot afford its next crash until the store can.
 bool Driver::awaits_keepers(const PodView& view) const {
-  return !control_->is_healed() &&
-         std::ranges::find_first_of(view.seats, keepers_) != view.seats.end();
+  const auto seats_any = [&](const std::vector<Member>& members) {
+    return std::ranges::find_first_of(view.seats, members) != view.seats.end();
+  };
+  return !control_->is_healed() && (seats_any(keepers_) || seats_any(former_keepers_));
 }
 
 void Driver::publish(Time now) {
@@ -267,6 +269,8 @@ void Driver::perform(effect::ListStore effect) {
 }
 
 void Driver::perform(effect::ChooseKeepers effect) {
+  if (control_->is_healed()) former_keepers_.clear();
+  former_keepers_.insert(former_keepers_.end(), keepers_.begin(), keepers_.end());
   keepers_ = effect.keepers;
   control_->choose_keepers(std::move(effect.keepers));
 }

@@ -66,6 +66,7 @@ class Driver {
   bool drain_was_asked_ = false;
   std::string holdup_;
   std::vector<Member> keepers_;
+  std::vector<Member> former_keepers_;          // who may vote until the store has healed
   std::optional<effect::Note> protected_note_;  // held back until the store has healed too
   bool has_news_ = true;  // the status has changed in a way that should show at once
   Time published_;

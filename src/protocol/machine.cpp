@@ -66,6 +66,7 @@ class Machine::Parts {
   std::map<MachineId, std::pair<Contact, Time>> spares_;
   Superstep spares_job_save_{};  // that they have been told of
   std::vector<Member> keepers_;
+  MachineId root_{};
 
   bool offered_ = false;
   Time store_answered_ = context_.now;
@@ -235,8 +236,10 @@ void Machine::Parts::choose_keepers() {
   if (std::vector<Member> keepers = context_.roster->keepers(); keepers != keepers_) {
     keepers_ = std::move(keepers);
     context_.emit(effect::ChooseKeepers{keepers_});
-    offering_.release();  // the root is a keeper, and a new one must learn of the spares
   }
+  // A new root must learn of the spares.
+  const MachineId root = context_.roster->leader(Pod{0}).id;
+  if (std::exchange(root_, root) != root) offering_.release();
 }
 
 void Machine::Parts::receive(const input::StoreListed& listing) {

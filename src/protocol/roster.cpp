@@ -74,7 +74,10 @@ std::vector<Member> Roster::file_holders(Seat seat) const {
   std::vector<Member> chosen = holders(seat);
   const Pod pod = seating_.pod_of(seat);
   add_next_domain(chosen, next(pod), seat);
-  if (chosen.size() < 3) add_next_domain(chosen, pod, seat);
+  if (chosen.size() != 2) return chosen;
+  add_next_domain(chosen, pod, seat);
+  const std::vector<Member>& neighbours = view(next(pod)).seats;
+  if (next(pod) != pod) chosen.push_back(neighbours[offset(seat) % neighbours.size()]);
   return chosen;
 }
 
@@ -84,14 +87,17 @@ std::uint64_t Roster::placement(Pod pod) const {
 }
 
 std::vector<Member> Roster::keepers() const {
-  std::vector<Member> chosen;
+  std::vector<Member> scattered;
   for (const Pod pod : keeping_pods_) {
+    std::vector<Member> together;
     for (const Member& member : view(pod).seats) {
-      if (!shares_domain(chosen, member)) chosen.push_back(member);
-      if (chosen.size() == kKeepers) return chosen;
+      if (!shares_domain(together, member)) together.push_back(member);
+      if (together.size() == kKeepers) return together;
+      if (scattered.size() < kKeepers && !shares_domain(scattered, member))
+        scattered.push_back(member);
     }
   }
-  return chosen;
+  return scattered;
 }
 
 }  // namespace polder

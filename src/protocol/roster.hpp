@@ -31,7 +31,8 @@ class Roster {
   // The occupant, then its partner if there is one: the next failure domain in the pod's ring.
   std::vector<Member> holders(Seat seat) const;
 
-  // Those, and a third in the next pod, or in the same one if the next has no other domain.
+  // Those, and a third in the next pod. If that has no other domain, its copy still guards against
+  // the loss of this pod, and the third domain is sought in this one.
   std::vector<Member> file_holders(Seat seat) const;
 
   // Grows with every view that could change which files the pod's machines should hold.
@@ -42,7 +43,7 @@ class Roster {
     return static_cast<Pod>((index(pod) + pod_count_ - 1) % pod_count_);
   }
 
-  // All in pod 0 while it has the domains, so that one crash in every pod takes only one.
+  // All in the first pod that has the domains, so that one crash in every pod takes only one.
   std::vector<Member> keepers() const;
 
  private:

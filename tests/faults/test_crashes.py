@@ -163,9 +163,22 @@ def test_survivors_take_the_ranks_and_hand_them_back(start_mixer):
     mixer.finish(job)
 
 
+def test_the_store_outlives_a_crash_in_every_pod_while_pod_0_has_two_machines(start_mixer):
+    mixer, job = start_mixer("2x3", "--spares 3 --no-respawn")
+    status = wait_until_protected(job, also=lambda status: len(spares(status)) == 3)
+    late_spares, victim = spares(status), members(status, 0)[2]
+    signal_all(late_spares, signal.SIGSTOP)
+    crash([victim])
+    status = wait_until_whole_but_one(job, victim)
+    crash(victims := [members(status, 0)[1], members(status, 1)[0]])
+    signal_all(late_spares, signal.SIGCONT)
+    wait_until_whole(job, without=victims)
+    mixer.finish(job)
+
+
 def wait_until_whole_but_one(job, victim):
     def is_doubled_up(status):
-        return sorted(len(machine["workers"]) for machine in members(status, 1)) == [1, 2]
+        return sorted(len(m["workers"]) for m in members(status, victim["pod"])) == [1, 2]
 
     return wait_until_protected(job, [victim], is_doubled_up)
 

@@ -42,6 +42,22 @@ TEST(Roster, PutsTheThirdCopyInTheNextPod) {
   EXPECT_EQ(names(roster.file_holders(Seat{3})), "m3 m4 m0");
 }
 
+TEST(Roster, PutsACopyInTheNextPodEvenIfItSharesTheHosts) {
+  const PodView first{.seats = {machine(0, "a"), machine(1, "b"), machine(2, "c")}};
+  const PodView second{.seats = {machine(3, "a"), machine(4, "b"), machine(4, "b")}};
+  const Roster roster({Shape::parse("2x3"), 6}, {first, second});
+  EXPECT_EQ(names(roster.file_holders(Seat{0})), "m0 m1 m2 m3");
+  EXPECT_EQ(names(roster.file_holders(Seat{3})), "m3 m4 m2");
+}
+
+TEST(Roster, KeepsTheStoreInOnePodWhileAnyHasThreeDomains) {
+  const auto keepers = [](std::vector<PodView> views) {
+    return names(Roster({Shape::parse("3x3"), 9}, std::move(views)).keepers());
+  };
+  EXPECT_EQ(keepers({view_of({0, 1, 1}), view_of({3, 3, 5}), view_of({6, 7, 8})}), "m6 m7 m8");
+  EXPECT_EQ(keepers({view_of({0, 1, 1}), view_of({3, 3, 5}), view_of({6, 7, 7})}), "m0 m1 m3");
+}
+
 TEST(Roster, IgnoresAnOlderView) {
   Roster roster({Shape::parse("3"), 3}, {view_of({0, 1, 2})});
   PodView newer = view_of({0, 7, 2});

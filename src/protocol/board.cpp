@@ -14,6 +14,11 @@ constexpr std::size_t kFanOut = 8;
 constexpr Duration kBurst = 5ms;
 constexpr Duration kFirstGuessAtSaveCost = 10ms;
 
+// With this interval a crash costs under 10 s, the restart included. The optimum is flat, so that
+// is worth having even at a third of the best interval, which loses two thirds more time in all.
+constexpr Duration kShortReplay = 4500ms;
+constexpr int kMostShortening = 3;
+
 Pod parent_of(Pod pod) { return static_cast<Pod>((index(pod) - 1) / kFanOut); }
 
 bool is_within(Pod pod, Pod ancestor) {
@@ -157,6 +162,7 @@ Duration Board::save_interval() const {
   const Duration observed = context_.settings.expected_crash_gap + (context_.now - run_began_);
   const std::chrono::duration<double> best(
       std::sqrt(2 * seconds(save_cost()) * seconds(observed) / crashes));
+  if (best > kShortReplay && best < kMostShortening * kShortReplay) return kShortReplay;
   return std::clamp<Duration>(std::chrono::duration_cast<Duration>(best), 500ms, 300s);
 }
 

@@ -44,8 +44,8 @@ class RingWorker {
     port_.send(std::move(send));
 
     ToWorker message = port_.receive();
-    for (; std::holds_alternative<to_worker::SaveAt>(message); message = port_.receive()) {
-      saves_.insert(std::get<to_worker::SaveAt>(message).point);
+    for (; !std::holds_alternative<to_worker::Deliver>(message); message = port_.receive()) {
+      if (const auto* order = std::get_if<to_worker::SaveAt>(&message)) saves_.insert(order->point);
     }
     progress = {progress.sent, progress.sent, progress.superstep + 1};
     if (saves_.erase({level, progress.superstep}) > 0) save({level, progress.superstep});

@@ -100,7 +100,7 @@ class Table {
 
   struct alignas(64) Desk {
     Counter posted;
-    std::atomic<std::uint64_t> save_orders;   // that the agent has sent to this worker
+    std::atomic<std::uint64_t> save_orders;   // SaveAt and RoomToSave, sent to this worker
     std::uint64_t delivery;                   // where the agent's tray for it is
     std::array<std::uint64_t, kTrays> trays;  // where its own are, by turn
   };

@@ -117,9 +117,8 @@ struct Start {
   std::optional<Snapshot> state;              // from a Saved; without it, the program starts anew
   std::map<Level, std::uint64_t> save_every;  // save at each multiple of these supersteps
   bool crowded = false;                       // this host has more workers than cores
-  bool protect = false;                       // saves will be ordered
   std::uint64_t edition = 0;                  // changes whenever the program's files do
-  POLDER_FIELDS(shape, rank, state, save_every, crowded, protect, edition)
+  POLDER_FIELDS(shape, rank, state, save_every, crowded, edition)
 };
 
 // Comes as soon as it is complete, which may be long before the worker waits for it. A worker that
@@ -140,7 +139,16 @@ struct Found {
 // Save at this point, unless it is already behind. Orders add up: none replaces another.
 struct SaveAt {
   SavePoint point;
-  POLDER_FIELDS(point)
+  bool unless_line = false;  // a save at the job level, before that point, cancels the order
+
+  auto operator<=>(const SaveAt&) const = default;
+  POLDER_FIELDS(point, unless_line)
+};
+
+// The machine holds no save but its base, so the worker may take memory for the next one. This
+// stands until the worker saves.
+struct RoomToSave {
+  POLDER_NO_FIELDS
 };
 
 }  // namespace to_worker
@@ -148,8 +156,8 @@ struct SaveAt {
 using FromWorker =
     std::variant<from_worker::Send, from_worker::Read, from_worker::Saved, from_worker::Account,
                  from_worker::Hint, from_worker::Fail, from_worker::Done, from_worker::Ahead>;
-using ToWorker =
-    std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found, to_worker::SaveAt>;
+using ToWorker = std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found,
+                              to_worker::SaveAt, to_worker::RoomToSave>;
 
 // Whether the agent must hear the message in order with the worker's trays.
 inline bool keeps_its_turn(const FromWorker& message) {

@@ -33,6 +33,7 @@ void Crew::stop() {
   ordered_.clear();
   forming_.clear();
   taken_.clear();
+  room_is_known_ = false;
   for (const Level level : outer_levels_) exchange(level).stop();
   exchanges_.back() =
       std::make_unique<Exchange>(context_, library_, seat_, context_.settings.shape.pod_level());
@@ -42,7 +43,6 @@ void Crew::start(Image image, const Orders& orders) {
   const Settings& settings = context_.settings;
   for (const Rank rank : ranks_) {
     to_worker::Start start{.shape = settings.shape, .rank = rank, .crowded = settings.crowded};
-    start.protect = settings.protect;
     start.edition = edition_of(context_.plan->fingerprint);
     if (settings.protect) start.save_every = settings.save_every;
     if (!image.states.empty()) start.state = std::move(image.states.at(rank));
@@ -61,14 +61,15 @@ void Crew::start(Image image, const Orders& orders) {
   obey(orders);
 }
 
-void Crew::order_save(SavePoint point) {
-  if (point.superstep <= spread().slowest[point.level].superstep) return;
-  if (!ordered_.insert(point).second) return;
+void Crew::tell_all(const ToWorker& message) {
   for (const Rank rank : ranks_) {
-    if (!workers_[ranks_.offset(rank)].done) {
-      context_.emit(effect::TellWorker{rank, to_worker::SaveAt{point}});
-    }
+    if (!workers_[ranks_.offset(rank)].done) context_.emit(effect::TellWorker{rank, message});
   }
+}
+
+void Crew::order_save(to_worker::SaveAt order) {
+  if (order.point.superstep <= spread().slowest[order.point.level].superstep) return;
+  if (ordered_.insert(order).second) tell_all(order);
 }
 
 void Crew::obey(const Orders& orders) {
@@ -76,20 +77,33 @@ void Crew::obey(const Orders& orders) {
     exchange(level).trim(orders.limits.at(index(level)).floor);
   }
   if (!is_started()) return;
-  if (orders.standing.save_at) order_save(*orders.standing.save_at);
-  for (const SavePoint point : orders.standing.relief_at) order_save(point);
-  order_save({kJobLevel, context_.directions.next_line.superstep});
-  order_save({kJobLevel, context_.directions.storing});
+  if (orders.standing.save_at) order_save({*orders.standing.save_at, true});
+  for (const SavePoint point : orders.standing.relief_at) order_save({point});
+  order_save({{kJobLevel, context_.directions.next_line.superstep}});
+  order_save({{kJobLevel, context_.directions.storing}});
 
   const Position slowest = spread().slowest;
   const auto is_behind = [&](SavePoint point) {
     return point.superstep < slowest[point.level].superstep;
   };
-  std::erase_if(ordered_, is_behind);
+  std::erase_if(ordered_, [&](const auto& order) { return is_behind(order.point); });
   std::erase_if(forming_, [&](const auto& entry) { return is_behind(entry.first); });
   std::erase_if(taken_, [&](const Save& save) {
     return save.position.ordinal() < orders.standing.base.position.ordinal();
   });
+  if (context_.settings.protect && !room_is_known_) tell_of_room(orders.standing);
+}
+
+void Crew::tell_of_room(const Orders::Standing& orders) {
+  const auto is_newer = [&](const Save& save) {
+    return save.position.ordinal() > orders.base.position.ordinal();
+  };
+  if (!forming_.empty() || std::ranges::any_of(taken_, is_newer) ||
+      std::ranges::any_of(orders.stock, is_newer, &Stock::save)) {
+    return;
+  }
+  room_is_known_ = true;
+  tell_all(to_worker::RoomToSave{});
 }
 
 std::optional<Image> Crew::take(Rank rank, FromWorker message) {
@@ -113,6 +127,7 @@ std::optional<Image> Crew::take(Rank rank, FromWorker message) {
 }
 
 std::optional<Image> Crew::collect(Rank rank, from_worker::Saved saved) {
+  room_is_known_ = false;
   Image& forming = forming_[saved.point];
   stall_ = forming.states.empty() ? saved.stall : std::max(stall_, saved.stall);
   forming.save = {saved.point, std::move(saved.position)};
@@ -154,8 +169,13 @@ bool Crew::waits_for_saves(Level level, const Orders& orders) const {
                                                  : orders.standing.base.position[fixed].superstep;
     if (position[fixed].superstep >= counted + 2 * interval) return true;
   }
-  return std::ranges::any_of(
-      taken_, [&](const Save& save) { return orders.standing.park_at.contains(save.point); });
+  // A line on top of a pod save that is still being copied would be a third save in memory.
+  const bool ends_in_line = level == kJobLevel && position[level].superstep + 1 ==
+                                                      context_.directions.next_line.superstep;
+  return std::ranges::any_of(taken_, [&](const Save& save) {
+    return orders.standing.park_at.contains(save.point) ||
+           (ends_in_line && save.point == orders.standing.save_at);
+  });
 }
 
 bool Crew::waits_for_room(Level level, Round round, const Orders& orders) const {

@@ -52,7 +52,9 @@ class Crew {
   bool is_over_budget() const;
   Blob logged_pieces() const;
   bool fit_log_in_memory();
-  void order_save(SavePoint point);
+  void tell_all(const ToWorker& message);
+  void order_save(to_worker::SaveAt order);
+  void tell_of_room(const Orders::Standing& orders);
   std::optional<Image> collect(Rank rank, from_worker::Saved saved);
   void attach_logs(Image& image) const;
   bool waits_for_saves(Level level, const Orders& orders) const;
@@ -67,9 +69,10 @@ class Crew {
   std::vector<std::unique_ptr<Exchange>> exchanges_;
 
   std::vector<Worker> workers_;
-  std::set<SavePoint> ordered_;
+  std::set<to_worker::SaveAt> ordered_;
   std::map<SavePoint, Image> forming_;
-  std::vector<Save> taken_;  // since the base
+  std::vector<Save> taken_;     // since the base
+  bool room_is_known_ = false;  // to the workers, since their last save
   Duration stall_{};
   bool log_fits_ = false;  // known to fit in memory since it last grew
 };

@@ -10,6 +10,7 @@ namespace {
 // A job save costs about three lines, and may take 1% of the run.
 constexpr int kJobSaveSpacing = 300;
 constexpr Duration kLongestJobSaveGap = 300s;
+constexpr Duration kLongestStartUp = 30s;
 
 }  // namespace
 
@@ -38,6 +39,12 @@ void Director::think() {
   };
   const Summary& leading = *std::ranges::max_element(board_.summaries(), {}, by_job_progress);
   aim_.observe(context_.now, Position{{leading.spread.fastest[kJobLevel]}});
+
+  // A line right after the first superstep would find no memory warmed for it, and save little.
+  const Save& origin = context_.directory.origin(leading.pod);
+  if (leading.spread.fastest == origin.position && context_.now - stored_ < kLongestStartUp) {
+    named_ = context_.now;
+  }
 
   if (context_.settings.protect) {
     commit_lines();
@@ -106,6 +113,8 @@ bool Director::is_line_due() const {
   if (context_.save_interval(kJobLevel) > 0) return was_missed(directions_.storing);
   // Pods that save at fixed intervals need lines only for the disks.
   if (!context_.settings.save_every.empty()) return is_job_save_due();
+  // Memory has no room for more lines while one is held for the disks.
+  if (directions_.storing > directions_.job_save && !was_missed(directions_.storing)) return false;
   return context_.now - named_ >= board_.save_interval();
 }
 

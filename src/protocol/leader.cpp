@@ -232,18 +232,34 @@ void Leader::relieve_logs() {
   }
 }
 
+// Whether it is on its way to count, or to this pod's disks.
+bool Leader::is_awaited(const Save& save) const {
+  if (context_.is_for_disks(save.point) && save.point.superstep == context_.directions.storing) {
+    return board_.own().standing.condition.stored != save.point.superstep;
+  }
+  const bool pending =
+      !is_line(save) || save.point.superstep == context_.directions.next_line.superstep;
+  return pending && ordinal(save) > ordinal(orders_.base);
+}
+
 // Lines are cheaper, so a pod saves alone only where they are too far apart.
 bool Leader::is_save_due() const {
   const auto& fixed = context_.settings.save_every;
   if (fixed.upper_bound(kJobLevel) != fixed.end()) return false;
+  // Memory has room for one save beside the base.
+  if (std::ranges::any_of(orders_.stock,
+                          [&](const Stock& stock) { return is_awaited(stock.save); }))
+    return false;
   const Duration interval = board_.save_interval();
-  const bool long_superstep = aim_.busy() - busy_at_job_superstep_.second > interval;
+  const bool long_superstep =
+      std::max(last_job_superstep_, aim_.busy() - busy_at_job_superstep_.second) > interval;
   return aim_.busy() - busy_at_save_ > (long_superstep ? interval : 2 * interval + 1s);
 }
 
 void Leader::name_save() {
   if (const Superstep now = spread_.slowest[kJobLevel].superstep;
       now != busy_at_job_superstep_.first) {
+    last_job_superstep_ = aim_.busy() - busy_at_job_superstep_.second;
     busy_at_job_superstep_ = {now, aim_.busy()};
   }
   const Level level = aim_.active_level();

@@ -41,6 +41,7 @@ class Leader {
   void measure_save_cost();
   void name_save();
   void relieve_logs();
+  bool is_awaited(const Save& save) const;
   bool is_save_due() const;
   void park();
   void check_logs_remain();
@@ -65,6 +66,7 @@ class Leader {
   Aim aim_;
   Duration busy_at_save_{};
   std::pair<Superstep, Duration> busy_at_job_superstep_;
+  Duration last_job_superstep_{};
   std::optional<Time> moving_since_;
   Stopwatch alone_;
   Stopwatch stranded_;

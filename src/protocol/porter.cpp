@@ -36,7 +36,10 @@ void Porter::note(Rank rank, const FromWorker& message) {
 }
 
 bool Porter::carry(Rank rank, const ToWorker& message) {
-  if (std::holds_alternative<to_worker::SaveAt>(message)) ++table_.desk(rank).save_orders;
+  if (std::holds_alternative<to_worker::SaveAt>(message) ||
+      std::holds_alternative<to_worker::RoomToSave>(message)) {
+    ++table_.desk(rank).save_orders;
+  }
   const auto* delivery = std::get_if<to_worker::Deliver>(&message);
   if (delivery == nullptr || delivery->level != shape_.pod_level()) return false;
 

@@ -166,7 +166,7 @@ void Station::obey(Orders orders) {
   if (!orders.standing.start) return;
   context_.stirred = context_.stirred || orders.standing != orders_.standing;
   orders_ = std::move(orders);
-  term_->has_orders = true;
+  if (!std::exchange(term_->has_orders, true)) vault_.drop_torn(orders_.standing);
   for (auto& [seat, crew] : crews_) crew.obey(orders_);
   for (const Level level : context_.settings.shape.levels()) {
     for (const Seat seat : context_.seating.seats(pod_)) {

@@ -183,6 +183,15 @@ void Vault::follow(const Orders::Standing& orders) {
   drop_unneeded(orders.base);
 }
 
+void Vault::drop_torn(const Orders::Standing& orders) {
+  std::erase_if(images_, [&](const auto& entry) {
+    const Save& save = entry.second.save;
+    return context_.seating.pod_of(entry.first.seat) == pod_ &&
+           save.position.ordinal() > orders.start->position.ordinal() &&
+           std::ranges::count(orders.stock, save, &Stock::save) == 0;
+  });
+}
+
 void Vault::drop_unneeded(const Save& base) {
   std::erase_if(images_, [&](const auto& entry) {
     const auto& [item, held] = entry;

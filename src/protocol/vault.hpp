@@ -24,6 +24,10 @@ class Vault {
   void follow(const Orders::Standing& orders);
   void note_new_view();
 
+  // Call it with a view's first orders. A save that a crash has left incomplete is of no use, and
+  // would lie in memory beside the next.
+  void drop_torn(const Orders::Standing& orders);
+
   void serve(const Contact& asker, const Item& item);
   void note_use(const Item& item);
   void note_written(const SaveFile& file);

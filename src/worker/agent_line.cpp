@@ -1,5 +1,7 @@
 #include "worker/agent_line.hpp"
 
+#include <functional>
+
 #include "model/codec.hpp"
 
 namespace polder::worker {
@@ -45,10 +47,13 @@ void AgentLine::receive_one() {
     deliveries_[key] = std::move(*delivery);
   } else if (auto* found = std::get_if<to_worker::Found>(&message)) {
     found_ = std::move(*found);
+  } else if (std::holds_alternative<to_worker::RoomToSave>(message)) {
+    room_to_save_ = true;
+    ++orders_received_;
   } else {
     const auto* order = std::get_if<to_worker::SaveAt>(&message);
     POLDER_ASSERT(order != nullptr);
-    save_orders_.insert(order->point);
+    save_orders_.insert(*order);
     ++orders_received_;
   }
 }
@@ -74,19 +79,24 @@ std::vector<Blob> AgentLine::look_up(std::vector<Lookup> lookups) {
 
 bool AgentLine::take_save_order(const SavePoint& point) {
   while (place_ && orders_received_ < place_->save_orders()) receive_one();
-  const bool ordered = save_orders_.contains(point);
-  save_orders_.erase(save_orders_.lower_bound({point.level, {}}), save_orders_.upper_bound(point));
+  const bool ordered =
+      save_orders_.contains({point, false}) || save_orders_.contains({point, true});
+  save_orders_.erase(save_orders_.lower_bound({{point.level, {}}}),
+                     save_orders_.upper_bound({point, true}));
   const auto every = start_.save_every.find(point.level);
   const bool due = ordered || (every != start_.save_every.end() && every->second > 0 &&
                                index(point.superstep) % every->second == 0);
-  saves_ += due;
-  return due;
+  if (!due) return false;
+  ++saves_;
+  room_to_save_ = false;
+  if (point.level == kJobLevel)
+    std::erase_if(save_orders_, std::mem_fn(&to_worker::SaveAt::unless_line));
+  return true;
 }
 
-// A machine holds two saves at most times. So memory for a third is taken only once it is ordered,
-// when the oldest has been freed.
+// After two saves, the memory that the oldest leaves behind needs no long warning.
 bool AgentLine::expects_save() const {
-  return start_.protect && (saves_ < 2 || !save_orders_.empty());
+  return room_to_save_ && (saves_ < 2 || !save_orders_.empty());
 }
 
 bool AgentLine::account_due() const { return Time::clock::now() - last_account_ >= kAccountEvery; }

@@ -49,9 +49,10 @@ class AgentLine {
   bool has_posted_ = false;  // its part of the open round that it is in
   std::map<std::pair<Level, Round>, to_worker::Deliver> deliveries_;
   std::optional<to_worker::Found> found_;
-  std::set<SavePoint> save_orders_;
+  std::set<to_worker::SaveAt> save_orders_;
   std::uint64_t orders_received_ = 0;
   std::size_t saves_ = start_.state ? 1 : 0;  // taken, or started from
+  bool room_to_save_ = false;
   TimeSpent spent_;
   Time started_;
   Time last_account_;

@@ -130,6 +130,24 @@ TEST(Saves, AreTakenWhereOrdered) {
   EXPECT_THAT(points, ElementsAre(2, 5, 7, 10));
 }
 
+TEST(Saves, ALineCancelsOnlyTheOrdersThatSaySo) {
+  Hub hub("1x1");
+  hub.save_every.clear();
+  hub.orders = {{{Level{1}, Superstep{2}}, true},
+                {{kJobLevel, Superstep{1}}},
+                {{Level{1}, Superstep{4}}, true},
+                {{Level{1}, Superstep{5}}}};
+  ASSERT_EQ(hub.run([](Job& job) {
+    for (auto& epoch : job.supersteps(2)) {
+      for (auto& step : epoch.pod().supersteps(3)) step.wait();
+    }
+  }),
+            "");
+  std::vector<std::size_t> points;
+  for (const auto& save : hub.workers[0].saves) points.push_back(index(save.point.superstep));
+  EXPECT_THAT(points, ElementsAre(2, 1, 5));
+}
+
 TEST(Saves, HoldOneBufferAndOnlyWhatChanged) {
   constexpr Index kCells = 1 << 20;
   const auto hub = run_and_replay("1", [&](Job& job) {

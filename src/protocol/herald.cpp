@@ -1,5 +1,8 @@
 #include "protocol/herald.hpp"
 
+#include "model/codec.hpp"
+#include "protocol/keys.hpp"
+
 namespace polder {
 namespace {
 
@@ -22,11 +25,22 @@ std::vector<Member> relays_of(const PodView& view) {
 Herald::Herald(Context& context, Ending ending)
     : context_(context), ending_(std::move(ending)), began_(context.now) {}
 
+bool Herald::is_relay(Pod own) const {
+  return includes(relays_of(context_.roster->view(own)), context_.self.id);
+}
+
+// A machine that has been replaced without its knowledge may not halt the job. That the job has
+// finished is true whoever says it.
+void Herald::tell_store(Pod own) {
+  unrecorded_ = {.expect = {{keys::kEnding, 0}}, .put = {{keys::kEnding, encode(ending_).header}}};
+  if (ending_.outcome == Outcome::kFinished) return;
+  unrecorded_->expect[context_.directory.view_key(own)] = index(context_.roster->view(own).number);
+}
+
 void Herald::tell_pods(Pod own, const std::vector<Pod>& neighbours) {
   const PodView& view = context_.roster->view(own);
-  const std::vector<Member> relays = relays_of(view);
-  for (const Member& relay : relays) tell(relay);
-  if (!context_.verdict && !includes(relays, context_.self.id)) return;
+  for (const Member& relay : relays_of(view)) tell(relay);
+  if (!context_.verdict && !is_relay(own)) return;
   for (const Member& member : view.seats) tell(member);
   if (view.leaving) tell(*view.leaving);
   for (const Pod pod : neighbours) {

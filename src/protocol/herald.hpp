@@ -14,7 +14,8 @@ class Herald {
 
   void tell(const Contact& listener) { untold_.emplace(listener.id, listener); }
   void tell_pods(Pod own, const std::vector<Pod>& neighbours);
-  void tell_store(Transaction transaction) { unrecorded_ = std::move(transaction); }
+  void tell_store(Pod own);
+  bool is_relay(Pod own) const;
 
   void receive(const Letter& letter);
   void note_store_answered() { unrecorded_.reset(); }

@@ -127,13 +127,13 @@ std::map<Round, Publication> Library::collect(Seat seat, Level level, Round firs
 Blob Library::superseded_pieces(Seat seat) const {
   Blob pieces;
   std::unordered_set<const Buffer*> current;
-  for (const Level level : context_.settings.shape.levels()) {
+  for (const Level level : Range<Level>{kJobLevel, context_.settings.shape.depth() - 1}) {
     const auto end = entries_.lower_bound(Item::publication(seat, level + 1, Round{}));
     for (auto at = entries_.lower_bound(Item::publication(seat, level, Round{})); at != end; ++at) {
       for_each_piece(at->second.publication, [&](const Piece& piece) {
         if (std::next(at) == end) {
           current.insert(piece.get());
-        } else if (level != context_.settings.shape.pod_level()) {
+        } else {
           pieces.push_back(piece);
         }
       });

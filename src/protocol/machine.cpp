@@ -153,6 +153,10 @@ void Machine::Parts::receive(Letter letter) {
     if (context_.roster && !context_.roster->pod_of(sender)) return;
     end(*ending);
     herald_->receive(letter);
+    // The finder may die before it tells the store, on which spares and newcomers depend.
+    if (station_ && station_->pod() == Pod{0} && herald_->is_relay(Pod{0})) {
+      herald_->tell_store(Pod{0});
+    }
   } else if (station_) {
     station_->receive(std::move(letter));
   } else if (const auto* bulletin = std::get_if<Bulletin>(&letter.message)) {
@@ -396,12 +400,8 @@ void Machine::Parts::announce_verdict() {
                      : ending.outcome == Outcome::kFailed ? "fail"
                                                           : "halt";
   context_.emit(effect::Note{kind, ending.reason, {}, {{"job_save", index(ending.job_save)}}});
-  const Pod pod = station_->pod();
   end(ending);
-  herald_->tell_store(
-      {.expect = {{keys::kEnding, 0},
-                  {context_.directory.view_key(pod), index(context_.roster->view(pod).number)}},
-       .put = {{keys::kEnding, encode(ending).header}}});
+  herald_->tell_store(station_->pod());
 }
 
 void Machine::Parts::end(Ending ending) {

@@ -150,7 +150,7 @@ void Agent::carry_out(effect::StartWorker& start) {
   const Seating seating(world_.settings.shape, world_.settings.machines);
   const Seat seat = seating.seat_of(start.rank);
   std::shared_ptr<SeatTable> table = tables_[seat].lock();
-  if (start.rank == seating.ranks(seat).first) {
+  if (start.rank == seating.ranks(seat).first || !table) {  // a kill may have taken it
     tables_[seat] = table = std::make_shared<SeatTable>(*this, seating.ranks(seat),
                                                         std::bind_front(&Agent::hear, this));
   }

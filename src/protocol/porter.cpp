@@ -82,11 +82,12 @@ bool Porter::set_down(Rank rank, const to_worker::Deliver& delivery) {
   return true;
 }
 
+// Without one of its workers a seat completes no turn, and its last delivery may not have counted.
 void Porter::collect() {
+  if (std::ranges::any_of(guests_, &Guest::gone)) return;
   const Turn turn = delivered_ + 1;
   for (const Rank rank : table_.ranks()) {
-    const Guest& one = guest(rank);
-    if (one.gone || one.taken == turn || table_.desk(rank).posted.turn < turn) continue;
+    if (guest(rank).taken == turn || table_.desk(rank).posted.turn < turn) continue;
     try {
       take(rank, turn);
     } catch (const Malformed&) {

@@ -37,6 +37,8 @@ class Machine::Parts {
  private:
   void keep_time(Time now);
   void receive(Letter letter);
+  bool has_view(Pod pod) const { return context_.roster && context_.roster->has(pod); }
+  void ask_for_view(const Letter& letter);
   void learn(const StoreEntry& entry);
   void begin(Plan plan);
   void install(Pod pod, PodView view);
@@ -79,6 +81,7 @@ class Machine::Parts {
   Throttle offering_;
   Throttle planning_;
   Throttle checking_;
+  Throttle asking_for_view_;
 };
 
 void Machine::Parts::keep_time(Time now) {
@@ -134,6 +137,7 @@ void Machine::Parts::handle(Input input, Time now) {
 void Machine::Parts::receive(Letter letter) {
   const MachineId sender = letter.from.id;
   context_.directory.hear_of(letter.postmark.pod, letter.postmark.view);
+  if (!herald_) ask_for_view(letter);
   if (herald_) {
     herald_->receive(letter);
   } else if (const auto* gone = std::get_if<Gone>(&letter.message)) {
@@ -143,6 +147,10 @@ void Machine::Parts::receive(Letter letter) {
     witness_.receive(letter.from, *probe);
     context_.stirred = true;
   } else if (auto* news = std::get_if<ViewNews>(&letter.message)) {
+    const bool is_old =
+        has_view(news->pod) && news->view.number < context_.roster->view(news->pod).number;
+    if (is_old)
+      return context_.post.send(letter.from, ViewNews{news->pod, context_.roster->view(news->pod)});
     install(news->pod, std::move(news->view));
   } else if (const auto* spare = std::get_if<StandingBy>(&letter.message)) {
     spares_[sender] = {letter.from, context_.now};
@@ -163,6 +171,16 @@ void Machine::Parts::receive(Letter letter) {
     context_.directions.merge(bulletin->directions);
   } else if (lender_) {
     lender_->receive(letter);
+  }
+}
+
+// The store may never announce a view, if it dies. Answers would then go to a seat's last occupant
+// for ever. So a machine that is behind shows its view to one that is not, and is corrected.
+void Machine::Parts::ask_for_view(const Letter& letter) {
+  const auto [pod, number] = letter.postmark;
+  if (!has_view(pod) || number <= context_.roster->view(pod).number) return;
+  if (asking_for_view_.allows(context_.now, kHeartbeat)) {
+    context_.post.send(letter.from, ViewNews{pod, context_.roster->view(pod)});
   }
 }
 

@@ -15,13 +15,12 @@ add_library(
   key.cpp
   link.cpp
   network.cpp
-  packing.cpp
   process.cpp
   spawn.cpp
   stripes.cpp
   switchboard.cpp
   tls.cpp
   worker_process.cpp)
-target_link_libraries(polder_os PUBLIC polder_channel Threads::Threads PRIVATE OpenSSL::SSL blosc)
+target_link_libraries(polder_os PUBLIC polder_channel Threads::Threads PRIVATE OpenSSL::SSL)
 # Asio 1.22 would pick its allocator by the order of each file's includes, and so mix new with free.
 target_compile_definitions(polder_os PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)

@@ -35,13 +35,13 @@ bool are_adjacent(std::span<const PageRef> pages) {
 
 // A plain store first reads what it overwrites, and workers that save together are bound by memory.
 void stream_into(Buffer& piece, const std::byte* source) {
-  piece.adopt_digest(digest_of({source, piece.size()}));
   const auto* from = reinterpret_cast<const __m128i*>(source);
   auto* to = reinterpret_cast<__m128i*>(piece.bytes().data());
   for (std::size_t i = 0; i < piece.size() / sizeof *to; ++i) {
     _mm_stream_si128(to + i, _mm_loadu_si128(from + i));
   }
   _mm_sfence();
+  piece.adopt_digest(digest_of({source, piece.size()}));  // last, so that reads overlap the stores
 }
 
 Segment make_segment(std::span<const PageRef> pages, Allocator& allocator, Purpose purpose) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <thread>
 #include <vector>
 
@@ -12,14 +13,19 @@ template <class Work>
 void for_each_in_parallel(std::size_t count, std::size_t bytes_each, Work work) {
   constexpr std::size_t kMaxThreads = 4;
   constexpr std::size_t kBytesForThread = std::size_t{3} << 20;
-  const std::size_t parts =
-      std::clamp<std::size_t>(count * bytes_each / kBytesForThread, 1, kMaxThreads);
-  const auto do_part = [&](std::size_t part) {
-    for (std::size_t i = count * part / parts; i < count * (part + 1) / parts; ++i) work(i);
+  constexpr std::size_t kBytesAtOnce = std::size_t{512} << 10;
+  const std::size_t thread_count = std::min(count * bytes_each / kBytesForThread, kMaxThreads);
+  const std::size_t at_once = std::max<std::size_t>(kBytesAtOnce / bytes_each, 1);
+  // Shares are not fixed, so a thread that gets no core holds nobody up for long.
+  std::atomic<std::size_t> next = 0;
+  const auto help = [&] {
+    for (std::size_t first = 0; (first = next.fetch_add(at_once)) < count;) {
+      for (std::size_t i = first; i < std::min(first + at_once, count); ++i) work(i);
+    }
   };
-  std::vector<std::jthread> threads;
-  for (std::size_t part = 1; part < parts; ++part) threads.emplace_back(do_part, part);
-  do_part(0);
+  std::vector<std::jthread> helpers;
+  while (helpers.size() + 1 < thread_count) helpers.emplace_back(help);
+  help();
 }
 
 }  // namespace polder

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "core/mix.hpp"
 #include "core/synthetic.hpp"
+#include "plan/estimate.hpp"
 #include "plan/workload.hpp"
 
 namespace flood {
@@ -40,6 +42,52 @@ TEST(Partition, GivesWorkersEqualWetWork) {
     for (const Window& block : pod.blocks) works.push_back(workload.of(block));
   }
   EXPECT_LT(std::ranges::max(works), 1.03 * std::ranges::min(works));
+}
+
+TEST(Partition, CoversLargeGridsAndBeatsEqualColumnsOnABasin) {
+  for (const char* terrain : {"wet", "basin"}) {
+    for (const auto& [pods, cells] : {std::pair{4, 3584}, {7, 5000}, {16, 8704}}) {
+      const Problem problem = synthetic_problem(terrain, cells, 1, 1);
+      const Estimate estimate(problem, 12, {500, 150});
+      const auto epoch_time = [&](const std::vector<PodPlan>& plans) {
+        double longest = 0;
+        std::size_t covered = 0;
+        for (const PodPlan& pod : plans) {
+          longest = std::max(longest, estimate.epoch_time(pod.territory.owned()).total);
+          covered += pod.territory.owned().size();
+        }
+        EXPECT_EQ(covered, problem.grid().size());
+        return longest;
+      };
+      EXPECT_LE(epoch_time(partition(problem, pods, 12, {500, 150})),
+                (problem.wetness ? 0.95 : 1) *
+                    epoch_time(plain_partition(problem, pods, 12, {500, 150})));
+    }
+  }
+}
+
+// If this fails, forecasts that release 0.1.0 saved can no longer be resumed.
+TEST(Partition, PlainCutsNeverChange) {
+  std::uint64_t digest = 0;
+  const auto add = [&](const Window& cells) {
+    for (const Index side : {cells.top, cells.left, cells.bottom, cells.right}) {
+      digest = mix(digest + side);
+    }
+  };
+  for (const char* terrain : {"wet", "basin"}) {
+    for (const Index cells : {5, 211, 3584, 34000}) {
+      const Problem problem = synthetic_problem(terrain, cells, 1, 1);
+      for (const auto& [pods, workers] : {std::pair{1, 3}, {6, 2}, {16, 12}, {64, 64}}) {
+        for (const Rhythm rhythm : {Rhythm{1, 0}, {500, 150}}) {
+          for (const PodPlan& pod : plain_partition(problem, pods, workers, rhythm)) {
+            std::ranges::for_each(pod.blocks, add);
+            add(pod.territory.owned());
+          }
+        }
+      }
+    }
+  }
+  EXPECT_EQ(digest, 0x8688352b73a3d82eU);
 }
 
 TEST(Territory, SlackStepsNoCellTwice) {

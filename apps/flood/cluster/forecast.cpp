@@ -2,25 +2,14 @@
 
 #include <numeric>
 
+#include "cluster/plans.hpp"
 #include "cluster/strip.hpp"
 #include "core/digest.hpp"
-#include "core/mix.hpp"
 
 namespace flood {
 namespace {
 
 constexpr int kPrinter = 0;
-
-// Saved state comes back as it was, so a difference means that the job started with other inputs.
-void check_inputs_unchanged(polder::Job& job, const Problem& problem, const Rhythm& rhythm,
-                            bool keeps_results) {
-  const std::uint64_t now =
-      mix(mix(mix(problem.fingerprint) + rhythm.exchange_every) + rhythm.slack) + keeps_results;
-  if (job.get(job.state("inputs", now)) == now) return;
-  throw InputError(
-      "the scenario, a file that it names, or an option has changed since this job began, or "
-      "differs between machines: restore it, or start again with a new --dir");
-}
 
 // The steps up to the next exchange. A chosen time step changes only there, and only there have all
 // pods reached the same step, as a frame needs.
@@ -50,7 +39,7 @@ class Forecast {
       : job_(job),
         problem_(problem),
         rhythm_(rhythm),
-        pods_(partition(problem, job.pod().count(), job.pod().size(), rhythm)),
+        pods_(settle_plans(job, problem, rhythm, keeps_results)),
         recorder_(keeps_results ? std::make_unique<Recorder>(job, problem, pods_) : nullptr),
         strip_(job, problem, pods_, rhythm, recorder_.get()),
         clock_(job.state<Clock>("clock")),
@@ -141,7 +130,6 @@ class Forecast {
 void run_forecast(polder::Job& job, const Problem& problem, const Rhythm& rhythm,
                   const OpenResults& open_results, const FrameStore& frame_store) {
   const bool keeps_results = static_cast<bool>(open_results);
-  check_inputs_unchanged(job, problem, rhythm, keeps_results);
   Forecast forecast(job, problem, rhythm, keeps_results, frame_store);
   forecast.start();
   forecast.run_epochs();

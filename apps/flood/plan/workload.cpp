@@ -28,19 +28,25 @@ Workload::Workload(const Problem& problem)
   }
 }
 
-double Workload::north_west_of(Index row, Index column) const {
-  const double down = static_cast<double>(row % spacing_) / spacing_;
-  const double right = static_cast<double>(column % spacing_) / spacing_;
-  const double* above = &sums_[row / spacing_ * columns_ + column / spacing_];
+Workload::Place Workload::place_of(Index cell) const {
+  return {cell / spacing_, static_cast<double>(cell % spacing_) / spacing_};
+}
+
+double Workload::north_west_of(const Place& row, const Place& column) const {
+  const double* above = &sums_[row.sample * columns_ + column.sample];
   const double* below = above + columns_;
-  return (1 - down) * (above[0] + right * (above[1] - above[0])) +
-         down * (below[0] + right * (below[1] - below[0]));
+  return (1 - row.beyond) * (above[0] + column.beyond * (above[1] - above[0])) +
+         row.beyond * (below[0] + column.beyond * (below[1] - below[0]));
 }
 
 double Workload::of(const Window& window) const {
   if (window.empty()) return 0;
-  return north_west_of(window.bottom, window.right) - north_west_of(window.top, window.right) -
-         north_west_of(window.bottom, window.left) + north_west_of(window.top, window.left);
+  const Place top = place_of(window.top);
+  const Place left = place_of(window.left);
+  const Place bottom = place_of(window.bottom);
+  const Place right = place_of(window.right);
+  return north_west_of(bottom, right) - north_west_of(top, right) - north_west_of(bottom, left) +
+         north_west_of(top, left);
 }
 
 }  // namespace flood

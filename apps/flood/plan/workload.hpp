@@ -14,7 +14,13 @@ class Workload {
   double of(const Window& window) const;  // inside the grid
 
  private:
-  double north_west_of(Index row, Index column) const;
+  struct Place {
+    Index sample = 0;
+    double beyond = 0;  // how far towards the next
+  };
+
+  Place place_of(Index cell) const;
+  double north_west_of(const Place& row, const Place& column) const;
 
   Index spacing_;             // cells between samples
   Index columns_;             // of `sums_`

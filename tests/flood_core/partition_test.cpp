@@ -5,6 +5,7 @@
 #include "core/mix.hpp"
 #include "core/synthetic.hpp"
 #include "plan/estimate.hpp"
+#include "plan/seams.hpp"
 #include "plan/workload.hpp"
 
 namespace flood {
@@ -88,6 +89,19 @@ TEST(Partition, PlainCutsNeverChange) {
     }
   }
   EXPECT_EQ(digest, 0x8688352b73a3d82eU);
+}
+
+TEST(Seams, SizesAreThoseOfTheStores) {
+  for (const Index cells : {2, 19, 97, 700}) {
+    for (const PodPlan& pod : partition(synthetic_problem("basin", cells, 1, 1), 9, 7, {60, 40})) {
+      const Index ahead = pod.territory.steps_ahead(60, 40);
+      std::vector<Index> expected;
+      for (const Window& block : pod.blocks) {
+        expected.push_back(Seams(pod.territory, block, ahead).size());
+      }
+      EXPECT_EQ(Seams::sizes(pod.territory, pod.blocks, ahead), expected);
+    }
+  }
 }
 
 TEST(Territory, SlackStepsNoCellTwice) {

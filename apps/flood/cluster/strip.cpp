@@ -6,23 +6,31 @@
 namespace flood {
 namespace {
 
-Seams seams_of(const PodPlan& pod, int worker, const Rhythm& rhythm) {
-  const Index ahead = pod.territory.steps_ahead(rhythm.exchange_every, rhythm.slack);
-  return {pod.territory, pod.blocks[worker], ahead};
+Index most_ahead(const PodPlan& pod, const Rhythm& rhythm) {
+  return pod.territory.steps_ahead(rhythm.exchange_every, rhythm.slack);
 }
 
-// An array in which each worker has `size_of(its pod's plan, its number)` values to itself.
-polder::Array<float> declare_store(polder::Job& job, std::string name,
-                                   const std::vector<PodPlan>& pods,
-                                   const std::function<Index(const PodPlan&, int)>& size_of) {
-  const auto layout = [&](int pod) {
-    std::vector<Index> sizes;
-    for (int worker = 0; worker < job.pod().size(); ++worker) {
-      sizes.push_back(size_of(pods[pod], worker));
-    }
-    return tiles_of(sizes);
-  };
-  return job.pod_array<float, 1>(std::move(name), layout, {.access = polder::Access::kClosed});
+Seams seams_of(const PodPlan& pod, int worker, const Rhythm& rhythm) {
+  return {pod.territory, pod.blocks[worker], most_ahead(pod, rhythm)};
+}
+
+// An array in which each worker has values to itself, as many as `sizes_in(its pod's plan)` says.
+polder::Array<float> declare_store(
+    polder::Job& job, std::string name, const std::vector<PodPlan>& pods,
+    const std::function<std::vector<Index>(const PodPlan&)>& sizes_in) {
+  return job.pod_array<float, 1>(std::move(name),
+                                 [&](int pod) { return tiles_of(sizes_in(pods[pod])); },
+                                 {.access = polder::Access::kClosed});
+}
+
+// Calls `action(worker, cells)` for each of the blocks that has some of `wanted`.
+template <class Action>
+void for_each_share(const std::vector<Window>& blocks, const Window& wanted, Action action) {
+  for (int worker = 0; worker < std::ssize(blocks) && blocks[worker].top < wanted.bottom;
+       ++worker) {
+    if (blocks[worker].bottom <= wanted.top) continue;
+    if (const Window cells = wanted & blocks[worker]; !cells.empty()) action(worker, cells);
+  }
 }
 
 float* open_store(const polder::Step& step, polder::Array<float> store, Index begin, Index end) {
@@ -61,45 +69,47 @@ Strip::Strip(polder::Job& job, const Problem& problem, const std::vector<PodPlan
       water_(job, "water", Water::kPlaneCount,
              [&](int pod, int worker) { return with_halo(pods[pod].blocks[worker]); }),
       recorder_(recorder) {
-  slack_seams_ = declare_store(job, "slack seams", pods, [&](const PodPlan& pod, int worker) {
-    return seams_of(pod, worker, rhythm).size();
+  slack_seams_ = declare_store(job, "slack seams", pods, [&](const PodPlan& pod) {
+    return Seams::sizes(pod.territory, pod.blocks, most_ahead(pod, rhythm));
   });
-  batch_seams_ = declare_store(job, "batch seams", pods, [](const PodPlan& pod, int worker) {
-    return Batch::store_size(pod.blocks[worker]);
+  batch_seams_ = declare_store(job, "batch seams", pods, [](const PodPlan& pod) {
+    std::vector<Index> sizes;
+    std::ranges::transform(pod.blocks, std::back_inserter(sizes), Batch::store_size);
+    return sizes;
   });
   declare_halos(job, pods);
   declare_rings(job, pods);
 }
 
 void Strip::declare_halos(polder::Job& job, const std::vector<PodPlan>& pods) const {
-  for (int pod = 0; pod < job.pod().count(); ++pod) {
+  const int level = job.pod().level();
+  for (int pod = 0; pod < std::ssize(pods); ++pod) {
     const std::vector<Window>& blocks = pods[pod].blocks;
-    for (int to = 0; to < job.pod().size(); ++to) {
+    for (int to = 0; to < std::ssize(blocks); ++to) {
       const Window reach = with_halo(blocks[to]);
-      for (int from = 0; from < job.pod().size(); ++from) {
-        const Window cells = reach & blocks[from];
-        if (from == to || cells.empty()) continue;
+      for_each_share(blocks, reach, [&](int from, const Window& cells) {
+        if (from == to) return;
         // Of the farthest row, a step reads only the last plane.
         const Index skipped = cells.top == reach.top ? Water::kPlaneCount - 1 : 0;
-        job.transfer(job.pod().level(), water_.part(pod, from, cells, skipped),
+        job.transfer(level, water_.part(pod, from, cells, skipped),
                      water_.part(pod, to, cells, skipped));
-      }
+      });
     }
   }
 }
 
 void Strip::declare_rings(polder::Job& job, const std::vector<PodPlan>& pods) const {
-  for (int pod = 0; pod < job.pod().count(); ++pod) {
-    for (int source = 0; source < job.pod().count(); ++source) {
+  for (int pod = 0; pod < std::ssize(pods); ++pod) {
+    const std::vector<Window>& blocks = pods[pod].blocks;
+    for (int source = 0; source < std::ssize(pods); ++source) {
       const Window border = with_halo(pods[pod].extent) & pods[source].territory.owned();
       if (source == pod || border.empty()) continue;
-      for (int to = 0; to < job.pod().size(); ++to) {
-        const Window wanted = with_halo(pods[pod].blocks[to]) & border;
-        for (int from = 0; !wanted.empty() && from < job.pod().size(); ++from) {
-          const Window cells = wanted & pods[source].blocks[from];
-          if (cells.empty()) continue;
-          job.transfer(0, water_.part(source, from, cells), water_.part(pod, to, cells));
-        }
+      for (int to = 0; to < std::ssize(blocks); ++to) {
+        for_each_share(pods[source].blocks, with_halo(blocks[to]) & border,
+                       [&](int from, const Window& cells) {
+                         job.transfer(0, water_.part(source, from, cells),
+                                      water_.part(pod, to, cells));
+                       });
       }
     }
   }

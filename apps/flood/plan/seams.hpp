@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "core/seam.hpp"
@@ -12,6 +13,10 @@ namespace flood {
 class Seams {
  public:
   Seams(const Territory& territory, const Window& block, Index steps_ahead);
+
+  // The size() of each block's store, far quicker than one by one. Blocks span the pod's columns.
+  static std::vector<Index> sizes(const Territory& territory, std::span<const Window> blocks,
+                                  Index steps_ahead);
 
   // The part of the store that one step uses.
   Index begin(Index step) const { return begins_[step]; }

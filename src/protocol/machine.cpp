@@ -53,6 +53,7 @@ class Machine::Parts {
   void think();
   void tell_spares_of_job_save();
   void stand_by();
+  void disclaim_old_seats();
   void check_silence();
   void announce_verdict();
   void end(Ending ending);
@@ -232,7 +233,10 @@ void Machine::Parts::install(Pod pod, PodView view) {
     context_.directory.appoint(pod);
   if (context_.roster->install(pod, std::move(view))) {
     context_.stirred = true;
-    if (station_ && !context_.roster->pod_of(context_.self.id)) return leave(std::nullopt);
+    if (station_ && !context_.roster->pod_of(context_.self.id)) {
+      station_->resign();
+      return leave(std::nullopt);
+    }
     if (station_) station_->note_new_view(pod);
     choose_keepers();
   }
@@ -372,12 +376,26 @@ void Machine::Parts::stand_by() {
       context_.post.ask(*leader, StandingBy{context_.directions.stopping});
     }
   }
-  if (context_.plan) return;
+  if (context_.plan) return disclaim_old_seats();
   if (context_.directions.stopping) context_.conclude_as_asked();
   const Duration period = std::max<Duration>(kPatience, kListingCost * context_.settings.machines);
   if (self_.founder && offered_ && planning_.allows(context_.now, period)) {
     context_.emit(effect::ListStore{keys::kVolunteers});
   }
+}
+
+// Or spares that once had seats could make a majority, and resume from the old save on their disks.
+// A newer job save shows that the machines now in those seats have recorded them.
+void Machine::Parts::disclaim_old_seats() {
+  std::optional<DiskRecord>& record = self_.record;
+  const Superstep job_save = context_.directions.job_save;
+  if (!record || record->job != context_.plan->job || record->seats.empty() ||
+      job_save <= context_.plan->origins.front().point.superstep) {
+    return;
+  }
+  record = {record->job, context_.plan->run, context_.plan->fingerprint,
+            {},          job_save,           record->printed};
+  context_.emit(effect::WriteRecord{*record});
 }
 
 void Machine::Parts::check_silence() {

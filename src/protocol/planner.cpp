@@ -87,6 +87,8 @@ void spread_domains(std::vector<PodView>& views, std::vector<Volunteer>& spares)
 
 // The founders go to pod 0, where the keepers belong, and others back to where their files are.
 // The rest are dealt around the pods, host by host, which spreads each pod over the domains.
+// The last run's machines come before any other, even a founder: they must record the new run, or
+// they could still make a majority of the old one.
 std::vector<PodView> seat_machines(const Seating& seating, std::vector<Volunteer> pool, JobId job) {
   std::vector<PodView> views;
   for (const Pod pod : seating.pods()) {
@@ -106,6 +108,11 @@ std::vector<PodView> seat_machines(const Seating& seating, std::vector<Volunteer
     return *record->seats.begin();
   };
 
+  const auto had_seat = [&](const Volunteer& volunteer) { return old_seat(volunteer).has_value(); };
+  auto openings = -std::ranges::count_if(pool, had_seat);
+  for (const PodView& view : views) openings += std::ssize(view.seats);
+  std::ranges::stable_partition(pool, had_seat);
+
   std::erase_if(pool, [&](const Volunteer& volunteer) {
     const std::optional<Seat> seat = old_seat(volunteer);
     if (!seat) return false;
@@ -114,7 +121,8 @@ std::vector<PodView> seat_machines(const Seating& seating, std::vector<Volunteer
            try_seat(volunteer.member, index(pod), seating.seats(pod).offset(*seat), true);
   });
   std::erase_if(pool, [&](const Volunteer& volunteer) {
-    for (std::size_t at = 0; volunteer.founder && at < views[0].seats.size(); ++at) {
+    if (!volunteer.founder || (!had_seat(volunteer) && openings-- <= 0)) return false;
+    for (std::size_t at = 0; at < views[0].seats.size(); ++at) {
       if (try_seat(volunteer.member, 0, at, true)) return true;
     }
     return false;

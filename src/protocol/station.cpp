@@ -362,6 +362,11 @@ void Station::stop_workers() {
   reads_.forget_all();
 }
 
+void Station::resign() {
+  record_.seats.clear();
+  context_.emit(effect::WriteRecord{record_});
+}
+
 void Station::close(Outcome outcome) {
   stop_workers();
   const bool nothing_to_resume = context_.directions.job_save == Superstep{};

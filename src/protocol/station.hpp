@@ -32,6 +32,7 @@ class Station {
   void drain() { draining_ = true; }
   bool has_left() const;
   void stop_workers();
+  void resign();  // its seats are another's, so its disk must not count for them in a resume
   void close(Outcome outcome);
 
   Pod pod() const { return pod_; }

@@ -62,6 +62,17 @@ TEST_F(Planner, RefusesAProtectedPodOnTwoHosts) {
   EXPECT_THAT(refusal(), HasSubstr("three failure domains"));
 }
 
+TEST_F(Planner, LeavesNoneOfTheLastRunsMachinesOutForABlankFounder) {
+  save_job_at(10);
+  wipe({1});
+  for (const int number : {6, 7, 8}) {
+    volunteers.push_back({machine(number), true, false, volunteers[0].fingerprint});
+  }
+  const Plan plan = std::get<Plan>(draw());
+  EXPECT_EQ(names(plan.views[0].seats), "m6 m0 m2");
+  EXPECT_EQ(names(plan.views[1].seats), "m3 m4 m5");
+}
+
 TEST_F(Planner, ResumesFromTheNewestSaveThatIsWhole) {
   save_job_at(10);
   save_job_at(20);

@@ -22,6 +22,8 @@ class Faults : public Observer {
 
   bool inflict_mild(FaultKind kind, Agent& victim);
   bool inflict_on_machines(FaultKind kind, Agent& victim);
+  bool overload();
+  bool is_all_well();
   void inflict_severe(FaultKind kind, Agent& victim);
 
   Agents domain_of(const Agent& victim);
@@ -43,6 +45,8 @@ class Faults : public Observer {
   const Scenario& scenario_;
   std::uint64_t run_ = 0;
   bool lost_one_at_start_ = false;
+  bool has_stranded_ = false;  // a pod on one machine, in this run
+  std::set<const Agent*> overloaded_;
   Time calm_from_;  // two pauses or cuts in a row would make one that is longer
 };
 

@@ -79,21 +79,22 @@ FaultKind random_kind(Random& random, const Scenario& scenario) {
   if (scenario.settings.lone) return random.one_of({kPause, kKillWorker, kKillWorker});
   if (random.percent(15)) return random.one_of({kPause, kStoreOutage, kBriefCut});
   return random.one_of({kKillWorker, kCrash, kCrash, kCrash, kCrashInEveryPod, kCrashInEveryPod,
-                        kFreeze, kCutMachine, kCutPod, kDrain});
+                        kFreeze, kCutMachine, kCutPod, kDrain, kOverload});
 }
 
 }  // namespace
 
+bool hits_machines_singly(FaultKind kind) {
+  return kind >= kKillWorker && kind <= kDrain && kind != kCutPod;
+}
+
 std::string_view name_of(FaultKind kind) {
-  constexpr std::array kNames{"pause",          "store outage",
-                              "brief cut",      "killed worker",
-                              "crash",          "crash in every pod",
-                              "freeze",         "machine cut",
-                              "pod cut",        "drain",
-                              "stop",           "power cut",
-                              "long cut",       "crash of neighbours",
-                              "crash of a pod", "full disk",
-                              "corrupt disk"};
+  constexpr std::array kNames{"pause",          "store outage", "brief cut",
+                              "killed worker",  "crash",        "crash in every pod",
+                              "freeze",         "machine cut",  "pod cut",
+                              "drain",          "overload",     "stop",
+                              "power cut",      "long cut",     "crash of neighbours",
+                              "crash of a pod", "full disk",    "corrupt disk"};
   return kNames.at(index(kind));
 }
 

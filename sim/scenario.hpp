@@ -21,6 +21,7 @@ enum class FaultKind : std::uint8_t {
   kCutMachine,
   kCutPod,
   kDrain,
+  kOverload,  // many machines stall at once, and those that are evicted come back
   // These may halt the job, which must then resume.
   kStop,
   kPowerCut,
@@ -30,6 +31,9 @@ enum class FaultKind : std::uint8_t {
   kFullDisk,
   kCorruptDisk,
 };
+
+// At most one in each pod.
+bool hits_machines_singly(FaultKind kind);
 
 std::string_view name_of(FaultKind kind);
 

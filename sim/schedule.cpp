@@ -5,6 +5,7 @@
 #include "check/output.hpp"
 #include "check/progress.hpp"
 #include "check/restarts.hpp"
+#include "check/stalls.hpp"
 #include "describe.hpp"
 #include "nemesis.hpp"
 #include "program/generator.hpp"
@@ -23,13 +24,14 @@ class Schedule : Observer {
                [this](Port& port) { play(port, script_); }),
         trace_(world_, verbosity),
         saboteur_(world_, plant) {
-    world_.observers = {&saboteur_, &trace_,    &ledger_, &copies_,  &output_, &restarts_,
-                        &logs_,     &progress_, &faults_, &nemesis_, this};
+    world_.observers = {&saboteur_, &trace_, &ledger_,   &copies_, &output_,  &restarts_,
+                        &stalls_,   &logs_,  &progress_, &faults_, &nemesis_, this};
     for (const std::string& domain : scenario_.domains) world_.add_host(domain);
     nemesis_.on_fault = [this](FaultKind kind, const Agent& victim) {
       trace_.say(victim.member().name, fmt::format("FAULT: {}", name_of(kind)));
       ++coverage_[fmt::format("fault: {}", name_of(kind))];
       progress_.allow_more_time();
+      if (!hits_machines_singly(kind)) stalls_.excuse();
       was_faulted_ = true;
       was_cut_at_end_ = was_cut_at_end_ || (ledger_.has_finished() && world_.network.is_cut());
     };
@@ -105,10 +107,11 @@ class Schedule : Observer {
     }
   }
 
-  // A spare is told by the root or the store, and cannot be if it has yet to find either.
+  // A spare is told by the root or the store, and cannot be if it has yet to find either. Nor can
+  // a pod tell a spare that it has just seated, before it hears so itself.
   bool may_miss_the_end(const Agent& agent) const {
     const bool was_rough = was_faulted_ || scenario_.weather.store_mishap_percent > 0;
-    return agent.struck_at || was_cut_at_end_ || (was_rough && !ledger_.pod_of(agent));
+    return agent.struck_at || was_cut_at_end_ || (was_rough && ledger_.was_spare_at_finish(agent));
   }
 
   // A power cut can come after the end is on a disk, and before any agent has said so.
@@ -164,6 +167,7 @@ class Schedule : Observer {
   CopyCheck copies_{world_, ledger_, scenario_.within_promise};
   OutputCheck output_{world_, ledger_, script_.lines};
   RestartCheck restarts_{world_, ledger_};
+  StallCheck stalls_{world_, ledger_, scenario_.within_promise};
   LogCheck logs_{world_};
   ProgressCheck progress_{world_};
   Faults faults_{world_, ledger_, scenario_};

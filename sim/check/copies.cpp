@@ -98,6 +98,8 @@ void CopyCheck::on_effect(Agent& agent, Effect& effect) {
 }
 
 void CopyCheck::hear(const Agent& reporter, const Status& status) {
+  // It wakes to old news, and a pod that has lost too much since may have dropped the rest.
+  if (!within_promise_ && !ledger_.pod_of(reporter)) return;
   for (const Pod pod : world_.settings.shape.pods(kJobLevel, Pod{})) {
     const std::uint64_t ordinal = status.pods.at(index(pod)).saved.ordinal();
     std::uint64_t& reported = pods_[index(pod)].reported;

@@ -8,6 +8,7 @@ namespace polder::sim {
 namespace {
 
 constexpr Duration kPollEvery = 30ms;
+constexpr Duration kLatestNews = 600ms;  // that the store brings while it is up
 
 }  // namespace
 
@@ -38,6 +39,12 @@ bool Ledger::is_whole(Pod pod, std::size_t domains) const {
          status.pods[index(pod)].is_protected;
 }
 
+bool Ledger::was_spare_at_finish(const Agent& agent) const {
+  const auto recruited = recruited_at_.find(&agent);
+  return !pod_of(agent) || (finished_at_ && recruited != recruited_at_.end() &&
+                            recruited->second + kLatestNews >= *finished_at_);
+}
+
 bool Ledger::was_hurt(Pod pod) const {
   const auto was_struck = [](const Agent* agent) { return agent->struck_at.has_value(); };
   return hurt_.contains(pod) || std::ranges::any_of(ever_seated_.at(pod), was_struck);
@@ -49,7 +56,8 @@ void Ledger::on_run() {
   ever_seated_.clear();
   hurt_.clear();
   farewells_.clear();
-  is_over_ = has_finished_ = false;
+  is_over_ = false;
+  finished_at_.reset();
 }
 
 void Ledger::on_effect(Agent& agent, Effect& effect) {
@@ -57,7 +65,7 @@ void Ledger::on_effect(Agent& agent, Effect& effect) {
     farewells_.push_back({&agent, *exit->ending});
     is_over_ = true;
   } else if (const auto* note = std::get_if<effect::Note>(&effect)) {
-    has_finished_ = has_finished_ || note->kind == "finish";
+    if (!finished_at_ && note->kind == "finish") finished_at_ = world_.clock.now();
     next_poll_[agent.member().id] = {};
   }
 }
@@ -93,6 +101,11 @@ void Ledger::on_commit(const StoreEntry& entry) {
 }
 
 void Ledger::install(Pod pod, const PodView& view) {
+  for (const Member& member : view.seats) {
+    if (view.number > ViewNumber{} && !includes(views_[index(pod)].seats, member.id)) {
+      recruited_at_[&world_.agent(member.id)] = world_.clock.now();
+    }
+  }
   views_[index(pod)] = view;
   for (const Agent* member : members(pod)) ever_seated_[pod].push_back(member);
 }

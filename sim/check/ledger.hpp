@@ -26,7 +26,9 @@ class Ledger : public Observer {
   std::optional<Pod> pod_of(const Agent& agent) const;
   const std::vector<Farewell>& farewells() const { return farewells_; }
   bool is_over() const { return is_over_; }
-  bool has_finished() const { return has_finished_; }  // by the word of a root
+  bool has_finished() const { return finished_at_.has_value(); }  // by the word of a root
+
+  bool was_spare_at_finish(const Agent& agent) const;  // or shortly before
 
   // No member is hurt, and the leader says that the pod is protected.
   bool is_whole(Pod pod, std::size_t domains = kDomains) const;
@@ -48,11 +50,12 @@ class Ledger : public Observer {
   std::map<Pod, Opening> openings_;  // until the plan comes
   std::vector<PodView> views_;
   std::map<Pod, std::vector<const Agent*>> ever_seated_;
-  std::map<MachineId, Time> next_poll_;  // of each machine that has noted something
+  std::map<MachineId, Time> next_poll_;        // of each machine that has noted something
+  std::map<const Agent*, Time> recruited_at_;  // of spares that a view has seated
   std::set<Pod> hurt_;
   std::vector<Farewell> farewells_;
   bool is_over_ = false;
-  bool has_finished_ = false;
+  std::optional<Time> finished_at_;
 };
 
 }  // namespace polder::sim

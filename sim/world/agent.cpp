@@ -52,7 +52,6 @@ void Agent::after(Duration delay, Action action) {
 
 void Agent::post(Input input) {
   if (!is_alive()) return;
-  was_drained_ = was_drained_ || std::holds_alternative<input::DrainAsked>(input);
   inbox_.push_back(std::move(input));
   stir();
 }
@@ -215,7 +214,7 @@ void Agent::carry_out(effect::Spill& spill) {
 void Agent::carry_out(effect::Exit& exit) {
   for (const Action& operation : std::exchange(disk_queue_, {})) operation();
   host_.refuses = true;
-  keeps_store_until_ = world_.clock.now() + (was_drained_ && !exit.ending ? kHandover : kLinger);
+  keeps_store_until_ = world_.clock.now() + (exit.ending ? kLinger : kHandover);
   die();
 }
 

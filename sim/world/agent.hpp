@@ -84,7 +84,6 @@ class Agent {
   std::vector<Action> put_off_;
   Time last_turn_;
   Time keeps_store_until_;
-  bool was_drained_ = false;
   bool turn_is_due_ = false;
   bool paused_ = false;
 };

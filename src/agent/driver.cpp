@@ -196,9 +196,10 @@ void Driver::heed_signals() {
 bool Driver::may_exit(Time now) const {
   if (!exit_began_) return false;
   if (options_.join.empty()) return true;
+  // An overload can get two live keepers evicted, and the store must outlast both.
+  const bool hands_over = !ending_ && (drain_was_asked_ || !signals().terminate);
   Duration linger = kLinger;
-  if (control_->keeps_store())
-    linger = drain_was_asked_ && !ending_ ? kKeeperHandover : kKeeperLinger;
+  if (control_->keeps_store()) linger = hands_over ? kKeeperHandover : kKeeperLinger;
   return now >= *exit_began_ + linger;
 }
 

@@ -233,12 +233,12 @@ void Machine::Parts::install(Pod pod, PodView view) {
     context_.directory.appoint(pod);
   if (context_.roster->install(pod, std::move(view))) {
     context_.stirred = true;
+    choose_keepers();
     if (station_ && !context_.roster->pod_of(context_.self.id)) {
       station_->resign();
       return leave(std::nullopt);
     }
     if (station_) station_->note_new_view(pod);
-    choose_keepers();
   }
   take_seat();
 }

@@ -150,6 +150,19 @@ def test_a_frozen_machine_that_wakes_after_it_was_replaced(start_mixer, pod, pla
     mixer.finish(job, printer_lost=victim["root"])
 
 
+def test_two_keepers_that_are_evicted_alive_cost_no_halt(start_mixer):
+    """As on an overloaded host, two agents stall in turn while their etcd members run on."""
+    mixer, job = start_mixer("2x4", "--spares 2", machines=8)
+    keepers = [m for m in members(wait_until_whole(job, 4), 0) if m["keeper"]]
+    for evictions, keeper in enumerate(keepers[1:], 1):
+        os.kill(keeper["pid"], signal.SIGSTOP)
+        job.wait_for(lambda status: rollbacks(status)[0] == evictions, "an eviction")
+    signal_all(keepers, signal.SIGCONT)
+    crash(victims := [members(wait_until_whole(job, 4, without=keepers[1:]), 1)[0]])
+    wait_until_whole(job, 4, without=victims)
+    mixer.finish(job)
+
+
 def test_survivors_take_the_ranks_and_hand_them_back(start_mixer):
     mixer, job = start_mixer("2x3", "--spares 1 --no-respawn")
     status = wait_until_protected(job, also=spares)

@@ -20,6 +20,7 @@ void Spread::include(const Spread& other) {
 
 void Condition::include(const Condition& other) {
   stored = std::min(stored, other.stored);
+  owes_third = owes_third || other.owes_third;
   files_whole = files_whole && other.files_whole;
   // Machines that go by different views may each leave a file to the other.
   if (placement && other.placement && placement != other.placement) stored = Superstep{};
@@ -27,6 +28,13 @@ void Condition::include(const Condition& other) {
   done = done && other.done;
   pressed = std::max(pressed, other.pressed);
   full = full || other.full;
+}
+
+bool Summary::Standing::has_room(const Directions& directions) const {
+  const Superstep line = directions.storing;
+  if (line <= directions.job_save || missed.contains(line)) return true;
+  if (line > directions.committed && base.position[kJobLevel].superstep < line) return true;
+  return base.point == SavePoint{kJobLevel, line} && !condition.owes_third;
 }
 
 }  // namespace polder

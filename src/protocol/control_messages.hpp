@@ -42,6 +42,7 @@ struct Spread {
 // What a machine, or all machines of a pod, can say for themselves.
 struct Condition {
   Superstep stored{};       // equals Directions::storing once its files of that are synced
+  bool owes_third = false;  // of that line, it has yet to sync a copy that only its disk needs
   bool files_whole = true;  // it has its files of the last job save
   std::optional<std::uint64_t> placement;  // the Roster::placement that it went by for those
   bool done = false;                       // its workers have finished and exited
@@ -51,7 +52,7 @@ struct Condition {
   void include(const Condition& other);
 
   bool operator==(const Condition&) const = default;
-  POLDER_FIELDS(stored, files_whole, placement, done, pressed, full)
+  POLDER_FIELDS(stored, owes_third, files_whole, placement, done, pressed, full)
 };
 
 struct Holding {
@@ -97,6 +98,10 @@ struct Summary {
     bool copies_whole = false;
     bool recovering = true;
     bool wants_line = false;
+
+    // A line stays in memory until it is on all disks. That leaves room for one more save, once the
+    // third copies have left.
+    bool has_room(const Directions& directions) const;
 
     bool operator==(const Standing&) const = default;
     POLDER_FIELDS(base, lines, missed, condition, copies_whole, recovering, wants_line)

@@ -113,9 +113,8 @@ bool Director::is_line_due() const {
   if (context_.save_interval(kJobLevel) > 0) return was_missed(directions_.storing);
   // Pods that save at fixed intervals need lines only for the disks.
   if (!context_.settings.save_every.empty()) return is_job_save_due();
-  // Memory has no room for more lines while one is held for the disks.
-  if (directions_.storing > directions_.job_save && !was_missed(directions_.storing)) return false;
-  return context_.now - named_ >= board_.save_interval();
+  return all_pods([&](const Summary::Standing& pod) { return pod.has_room(directions_); }) &&
+         context_.now - named_ >= board_.save_interval();
 }
 
 void Director::name_line() {

@@ -232,14 +232,14 @@ void Leader::relieve_logs() {
   }
 }
 
-// Whether it is on its way to count, or to this pod's disks.
-bool Leader::is_awaited(const Save& save) const {
-  if (context_.is_for_disks(save.point) && save.point.superstep == context_.directions.storing) {
-    return board_.own().standing.condition.stored != save.point.superstep;
+// The oldest save that is on its way to count, or null.
+const Save* Leader::pending_save() const {
+  for (const Stock& stock : orders_.stock) {
+    const Superstep superstep = stock.save.point.superstep;
+    const bool named = !is_line(stock.save) || superstep == context_.directions.next_line.superstep;
+    if (named && ordinal(stock.save) > ordinal(orders_.base)) return &stock.save;
   }
-  const bool pending =
-      !is_line(save) || save.point.superstep == context_.directions.next_line.superstep;
-  return pending && ordinal(save) > ordinal(orders_.base);
+  return nullptr;
 }
 
 // Lines are cheaper, so a pod saves alone only where they are too far apart.
@@ -247,8 +247,7 @@ bool Leader::is_save_due() const {
   const auto& fixed = context_.settings.save_every;
   if (fixed.upper_bound(kJobLevel) != fixed.end()) return false;
   // Memory has room for one save beside the base.
-  if (std::ranges::any_of(orders_.stock,
-                          [&](const Stock& stock) { return is_awaited(stock.save); }))
+  if (pending_save() != nullptr || !board_.own().standing.has_room(context_.directions))
     return false;
   const Duration interval = board_.save_interval();
   const bool long_superstep =
@@ -330,13 +329,8 @@ void Leader::check_logs_remain() {
 }
 
 Position Leader::reach() const {
-  for (const Stock& stock : orders_.stock) {
-    const Superstep superstep = stock.save.point.superstep;
-    const bool pending =
-        !is_line(stock.save) || superstep == context_.directions.next_line.superstep;
-    if (pending && ordinal(stock.save) > ordinal(orders_.base)) return stock.save.position;
-  }
-  return spread_.slowest;
+  const Save* pending = pending_save();
+  return pending != nullptr ? pending->position : spread_.slowest;
 }
 
 void Leader::summarize() {

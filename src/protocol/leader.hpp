@@ -41,7 +41,7 @@ class Leader {
   void measure_save_cost();
   void name_save();
   void relieve_logs();
-  bool is_awaited(const Save& save) const;
+  const Save* pending_save() const;
   bool is_save_due() const;
   void park();
   void check_logs_remain();

@@ -36,6 +36,7 @@ void Vault::note_new_view() {
       if (includes(roster.file_holders(seat), context_.self.id)) file_duties_.push_back(seat);
     }
   }
+  std::ranges::stable_partition(file_duties_, [&](Seat seat) { return is_third(seat); });
 }
 
 void Vault::hold(const Item& item, Save save, Frame frame) {
@@ -156,31 +157,39 @@ void Vault::copy_stock(const Orders::Standing& orders) {
 void Vault::store(Superstep line, const Orders::Standing& orders) {
   // A line is sure to be complete, and its output printed, only once it is committed.
   if (line == Superstep{} || line > context_.directions.committed) return;
+  // Third copies go to the disk first, because their memory is needed for the next save.
+  const bool is_new = line > context_.directions.job_save;
+  bool lacks_third = false;
   for (const Seat seat : file_duties_) {
     const Item item = line_item(seat, line);
-    if (files_.contains(item)) continue;
+    if (files_.contains(item) || (is_new && lacks_third && !is_third(seat))) continue;
     if (const auto held = images_.find(item); held != images_.end()) {
       const SaveFile name{context_.plan->job, seat, held->second.save};
       files_[item] = {name};
       context_.emit(effect::WriteFile{name, held->second.frame});
     } else {
       seek(item, orders);
+      lacks_third = lacks_third || is_third(seat);
     }
   }
 }
 
+bool Vault::is_third(Seat seat) const { return std::ranges::count(memory_duties_, seat) == 0; }
+
+bool Vault::has_synced(Seat seat, Superstep line) const {
+  const auto file = files_.find(line_item(seat, line));
+  return line == Superstep{} || (file != files_.end() && file->second.synced);
+}
+
 bool Vault::has_stored(Superstep line) const {
-  return line == Superstep{} || std::ranges::all_of(file_duties_, [&](Seat seat) {
-           const auto file = files_.find(line_item(seat, line));
-           return file != files_.end() && file->second.synced;
-         });
+  return std::ranges::all_of(file_duties_, [&](Seat seat) { return has_synced(seat, line); });
 }
 
 void Vault::follow(const Orders::Standing& orders) {
   copy_stock(orders);
   store(context_.directions.job_save, orders);
   store(context_.directions.storing, orders);
-  drop_unneeded(orders.base);
+  drop_unneeded(orders);
 }
 
 void Vault::drop_torn(const Orders::Standing& orders) {
@@ -192,11 +201,13 @@ void Vault::drop_torn(const Orders::Standing& orders) {
   });
 }
 
-void Vault::drop_unneeded(const Save& base) {
+void Vault::drop_unneeded(const Orders::Standing& orders) {
   std::erase_if(images_, [&](const auto& entry) {
     const auto& [item, held] = entry;
     const bool own = context_.seating.pod_of(item.seat) == pod_;
-    return !(own && context_.must_keep(held.save, base)) && context_.now >= held.lent_until;
+    const bool spare = is_third(item.seat) && files_.contains(item) && orders.copies_whole;
+    return (!own || spare || !context_.must_keep(held.save, orders.base)) &&
+           context_.now >= held.lent_until;
   });
   std::erase_if(searches_,
                 [&](const auto& entry) { return context_.now - entry.second.renewed > 1s; });
@@ -231,6 +242,9 @@ std::vector<Holding> Vault::holdings(const Save& base) const {
 Condition Vault::condition() const {
   const Directions& directions = context_.directions;
   return {.stored = has_stored(directions.storing) ? directions.storing : Superstep{},
+          .owes_third = std::ranges::any_of(
+              file_duties_,
+              [&](Seat seat) { return is_third(seat) && !has_synced(seat, directions.storing); }),
           .files_whole = has_stored(directions.job_save),
           .placement = context_.roster->placement(*pod_),
           .done = true};

@@ -62,14 +62,16 @@ class Vault {
   void read(File& file);
   void copy_stock(const Orders::Standing& orders);
   void store(Superstep line, const Orders::Standing& orders);
+  bool is_third(Seat seat) const;  // this machine keeps no copy of it in memory
+  bool has_synced(Seat seat, Superstep line) const;
   bool has_stored(Superstep line) const;
-  void drop_unneeded(const Save& base);
+  void drop_unneeded(const Orders::Standing& orders);
 
   Context& context_;
   Courier& courier_;
   std::optional<Pod> pod_;
   std::vector<Seat> memory_duties_;
-  std::vector<Seat> file_duties_;
+  std::vector<Seat> file_duties_;  // third copies first
   std::map<Item, Held> images_;
   std::map<Item, File> files_;
   std::vector<SaveFile> foreign_files_;  // of earlier jobs

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/pod_tree.hpp"
+
 namespace polder {
 namespace {
-
-constexpr std::size_t kFanOut = 8;
 
 // News that cannot wait for a heartbeat still waits this long, so that a burst travels together.
 constexpr Duration kBurst = 5ms;
@@ -19,59 +19,86 @@ constexpr Duration kFirstGuessAtSaveCost = 10ms;
 constexpr Duration kShortReplay = 4500ms;
 constexpr int kMostShortening = 3;
 
-Pod parent_of(Pod pod) { return static_cast<Pod>((index(pod) - 1) / kFanOut); }
-
-bool is_within(Pod pod, Pod ancestor) {
-  while (pod > ancestor) pod = parent_of(pod);
-  return pod == ancestor;
-}
-
 }  // namespace
-
-std::vector<Pod> tree_neighbours(Pod pod, const Seating& seating) {
-  std::vector<Pod> neighbours;
-  if (pod != Pod{0}) neighbours.push_back(parent_of(pod));
-  for (const Pod child : Range<Pod>{static_cast<Pod>(index(pod) * kFanOut + 1), kFanOut}) {
-    if (seating.pods().contains(child)) neighbours.push_back(child);
-  }
-  return neighbours;
-}
-
-std::set<Pod> surroundings(Pod pod, const Context& context) {
-  std::set<Pod> pods{context.roster->previous(pod), pod, context.roster->next(pod)};
-  for (const Pod neighbour : tree_neighbours(pod, context.seating)) pods.insert(neighbour);
-  return pods;
-}
 
 Board::Board(Context& context, Pod pod)
     : context_(context),
       pod_(pod),
-      neighbours_(tree_neighbours(pod, context.seating)),
+      neighbours_(tree_neighbours(pod, context.settings.shape)),
       run_began_(context.now) {
-  for (const Pod other : context.seating.pods()) {
-    const Save& origin = context.directory.origin(other);
-    summaries_.push_back({.pod = other,
-                          .standing = {.base = origin},
-                          .spread = {origin.position, origin.position},
-                          .reach = origin.position,
-                          .floors = std::vector<Round>(context.settings.shape.depth()),
-                          .save_cost = kFirstGuessAtSaveCost});
+  keep(shared_with_members());
+}
+
+// In a small fleet that is all of them, so that any machine can show the job's status.
+std::set<Pod> Board::shared_with_members() const {
+  const Shape& shape = context_.settings.shape;
+  return context_.directory.watches_all() ? concerns_of_branch(Pod{0}, shape)
+                                          : surroundings(pod_, shape);
+}
+
+void Board::keep(const std::set<Pod>& pods) {
+  for (const Pod pod : pods) {
+    if (find(pod) != nullptr) continue;
+    const Save& origin = context_.directory.origin(pod);
+    summaries_.insert(std::ranges::lower_bound(summaries_, pod, {}, &Summary::pod),
+                      {.pod = pod,
+                       .standing = {.base = origin},
+                       .spread = {origin.position, origin.position},
+                       .reach = origin.position,
+                       .floors = std::vector<Round>(context_.settings.shape.depth()),
+                       .save_cost = kFirstGuessAtSaveCost});
   }
 }
 
+void Board::take_the_lead() {
+  const Shape& shape = context_.settings.shape;
+  keep(concerns_of_branch(pod_, shape));
+  for (const Pod child : neighbours_) {
+    if (child > pod_ && !context_.directory.watches_all()) {
+      concerns_[child] = concerns_of_branch(child, shape);
+    }
+  }
+}
+
+const Summary* Board::find(Pod pod) const {
+  const auto found = std::ranges::lower_bound(summaries_, pod, {}, &Summary::pod);
+  return found != summaries_.end() && found->pod == pod ? &*found : nullptr;
+}
+
+Summary& Board::at(Pod pod) {
+  return *std::ranges::lower_bound(summaries_, pod, {}, &Summary::pod);
+}
+
 std::span<const Summary> Board::group(Level level) const {
+  if (level == kJobLevel) return summaries_;
   const Range<Pod> pods = context_.settings.shape.pods(level, pod_);
-  return std::span(summaries_).subspan(index(pods.first), pods.count);
+  return {find(pods.first), pods.count};
+}
+
+std::vector<Summary> Board::for_members() const {
+  std::vector<Summary> shared;
+  for (const Pod pod : shared_with_members()) shared.push_back(*find(pod));
+  return shared;
+}
+
+void Board::learn(Bulletin bulletin) {
+  learn(std::move(bulletin.summaries));
+  if (!bulletin.outlook || bulletin.outlook->edition <= outlook_.edition) return;
+  const Outlook before = std::exchange(outlook_, *bulletin.outlook);
+  if (outlook_.is_urgent || outlook_.floor != before.floor || before.is_urgent) {
+    news_ = context_.stirred = true;
+  }
 }
 
 void Board::learn(std::vector<Summary> summaries) {
   for (Summary& summary : summaries) {
-    Summary& known = summaries_.at(index(summary.pod));
+    if (find(summary.pod) == nullptr) continue;
+    Summary& known = at(summary.pod);
     if (summary.edition <= known.edition) continue;
     context_.directory.hear_of(summary.pod, summary.edition.first);
     if (summary.standing != known.standing || summary.standing.condition.pressed) {
       news_ = context_.stirred = true;
-      news_from_below_ = news_from_below_ || is_within(summary.pod, pod_);
+      news_from_below_ = news_from_below_ || is_in_branch(summary.pod, pod_);
     }
     run_began_ = std::min(run_began_, context_.now - summary.run_age);
     known = std::move(summary);
@@ -87,16 +114,39 @@ void Board::publish(Summary own) {
   own.edition = {context_.roster->view(pod_).number, known.edition.second + 1};
   own.rollbacks = context_.roster->view(pod_).rollbacks;
   own.run_age = context_.now - run_began_;
-  summaries_.at(index(pod_)) = std::move(own);
+  at(pod_) = std::move(own);
 }
 
 void Board::send(Pod to) {
   Bulletin bulletin{{}, context_.directions};
+  const auto concerns = concerns_.find(to);
+  const bool is_selective = concerns != concerns_.end();
   for (const Summary& summary : summaries_) {
-    const bool wanted = to < pod_ ? is_within(summary.pod, pod_) : !is_within(summary.pod, to);
+    if (is_selective && !concerns->second.contains(summary.pod)) continue;
+    const bool wanted =
+        to < pod_ ? is_in_branch(summary.pod, pod_) : !is_in_branch(summary.pod, to);
     if (wanted) bulletin.summaries.push_back(summary);
   }
+  if (is_selective) bulletin.outlook = outlook();
   context_.post.send(context_.roster->leader(to), std::move(bulletin));
+}
+
+bool Board::sees_all(Level level) const {
+  return level != kJobLevel || pod_ == Pod{0} || context_.directory.watches_all();
+}
+
+Outlook Board::outlook() const {
+  if (!sees_all()) return outlook_;
+  const auto is_pressed = [](const Summary& pod) {
+    return pod.standing.condition.pressed.has_value();
+  };
+  return {.edition = own().edition,
+          .floor = floor(kJobLevel),
+          .permit = permit(kJobLevel),
+          .dropped = dropped(kJobLevel),
+          .any_log_full = is_any_log_full(),
+          .is_urgent = std::ranges::any_of(summaries_, is_pressed),
+          .save_interval = save_interval()};
 }
 
 // A pod that is silent as a whole has nobody left to report it, so its neighbours in the tree ask.
@@ -125,11 +175,13 @@ void Board::circulate() {
 }
 
 bool Board::is_any_log_full() const {
+  if (!sees_all()) return outlook_.any_log_full;
   return std::ranges::any_of(summaries_,
                              [](const Summary& pod) { return pod.standing.condition.full; });
 }
 
 Round Board::floor(Level level) const {
+  if (!sees_all(level)) return outlook_.floor;
   // Within a pod all roll back together, and unprotected pods never do.
   const bool replays = context_.settings.protect && level != context_.settings.shape.pod_level();
   Round floor = level == kJobLevel ? context_.directions.printed : Round{~std::uint64_t{0}};
@@ -140,7 +192,14 @@ Round Board::floor(Level level) const {
   return floor;
 }
 
+Round Board::dropped(Level level) const {
+  Round dropped = sees_all(level) ? Round{} : outlook_.dropped;
+  for (const Summary& pod : group(level)) dropped = std::max(dropped, pod.floors.at(index(level)));
+  return dropped;
+}
+
 Round Board::permit(Level level) const {
+  if (!sees_all(level)) return outlook_.permit;
   if (!context_.settings.protect) return floor(level) + 1;
   std::pair<Round, Round> lowest{Round{~std::uint64_t{0}}, {}};
   for (const Summary& pod : group(level)) {
@@ -157,6 +216,7 @@ Duration Board::save_cost() const {
 
 // Everybody ends up waiting for a replay, so the crashes of the whole fleet count.
 Duration Board::save_interval() const {
+  if (!sees_all() && outlook_.save_interval) return *outlook_.save_interval;
   double crashes = 1;
   for (const Summary& pod : summaries_) crashes += pod.rollbacks;
   const Duration observed = context_.settings.expected_crash_gap + (context_.now - run_began_);

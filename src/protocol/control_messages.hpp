@@ -119,11 +119,24 @@ struct Summary {
   POLDER_FIELDS(pod, edition, standing, spread, reach, floors, save_cost, run_age, rollbacks)
 };
 
+// What the root makes of all summaries, at the job level. The fields are named as in Board.
+struct Outlook {
+  std::pair<ViewNumber, std::uint64_t> edition;  // of pod 0's summary
+  Round floor{};
+  Round permit{};
+  Round dropped{};
+  bool any_log_full = false;
+  bool is_urgent = false;  // a log is filling up
+  std::optional<Duration> save_interval;
+  POLDER_FIELDS(edition, floor, permit, dropped, any_log_full, is_urgent, save_interval)
+};
+
 // Between leaders, up and down a tree of pods.
 struct Bulletin {
   std::vector<Summary> summaries;
   Directions directions;
-  POLDER_FIELDS(summaries, directions)
+  std::optional<Outlook> outlook;  // on the way down, in a large fleet
+  POLDER_FIELDS(summaries, directions, outlook)
 };
 
 // A save of which every seat's image exists, and who has them.

@@ -318,9 +318,7 @@ void Leader::check_logs_remain() {
   const Position& slowest = spread_.slowest;
   bool lost = slowest[kJobLevel].superstep < context_.directions.committed;
   for (const Level level : context_.settings.shape.levels()) {
-    for (const Summary& pod : board_.group(level)) {
-      lost = lost || pod.floors.at(index(level)) > slowest[level].passed;
-    }
+    lost = lost || board_.dropped(level) > slowest[level].passed;
   }
   // A leader that has been replaced without its knowledge sees the same, but hears no more reports.
   if (!lost) return unconfirmed_.reset();
@@ -403,7 +401,7 @@ void Leader::send_orders() {
   sent_permits_ = std::move(permits);
 
   Orders orders{orders_, limits_, context_.directions, {}};
-  if (sharing_board_.allows(context_.now, 1s)) orders.summaries = board_.summaries();
+  if (sharing_board_.allows(context_.now, 1s)) orders.summaries = board_.for_members();
   for (const Member& machine : machines_) {
     if (!reports_.contains(machine.id)) context_.post.send(machine, ViewNews{pod_, view_});
     context_.post.send(machine, orders);

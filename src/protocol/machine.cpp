@@ -8,6 +8,7 @@
 #include "protocol/keys.hpp"
 #include "protocol/lender.hpp"
 #include "protocol/planner.hpp"
+#include "protocol/pod_tree.hpp"
 #include "protocol/station.hpp"
 
 namespace polder {
@@ -247,7 +248,7 @@ void Machine::Parts::take_seat() {
   const std::optional<Pod> appointment = context_.directory.appointment();
   if (station_ || exited_ || !appointment) return;
   bool knows_all = true;
-  for (const Pod pod : surroundings(*appointment, context_)) {
+  for (const Pod pod : surroundings(*appointment, context_.settings.shape)) {
     knows_all = context_.directory.knows(pod) && knows_all;
   }
   if (!knows_all) return;

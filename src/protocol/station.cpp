@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/pod_tree.hpp"
+
 namespace polder {
 namespace {
 
@@ -40,7 +42,7 @@ void Station::note_new_view(Pod pod) {
   if (pod == pod_) return enter_view();
   // Or each member would ask the store.
   if (term_->leader && !context_.directory.watches(pod) &&
-      surroundings(pod_, context_).contains(pod)) {
+      surroundings(pod_, context_.settings.shape).contains(pod)) {
     for (const Member& member : machines_of(view())) {
       context_.post.send(member, ViewNews{pod, context_.roster->view(pod)});
     }
@@ -68,6 +70,7 @@ void Station::enter_view() {
     director_.emplace(context_, board_);
   }
   if (!leads) return;
+  board_.take_the_lead();
   term_->leader.emplace(context_, board_, pod_);
   const auto number = static_cast<std::int64_t>(index(view().number));
   if (!view().fault.empty()) context_.emit(effect::Note{"fault", view().fault, pod_});
@@ -116,7 +119,7 @@ void Station::receive(Letter letter) {
                  },
                  [&](Bulletin& bulletin) {
                    learn(bulletin.directions);
-                   board_.learn(std::move(bulletin.summaries));
+                   board_.learn(std::move(bulletin));
                  },
                  [&](AlsoSilent& word) {
                    term_->watch.confirm(word.suspect, from.id);

@@ -19,17 +19,14 @@ Status status_of(const Context& context, const Station* station) {
     status.log_bytes += crew.log_bytes();
     status.log_memory_bytes += crew.log_memory_bytes();
   }
-  const std::vector<Summary>& summaries = station->board().summaries();
-  for (const Summary& summary : summaries) {
+  status.pods.resize(context.seating.pods().count);
+  for (const Summary& summary : station->board().summaries()) {
     const bool is_shown =
         context.directory.watches_all() || status.is_root || summary.pod == status.pod;
-    if (!is_shown || !context.roster->has(summary.pod)) {
-      status.pods.emplace_back();
-      continue;
-    }
+    if (!is_shown || !context.roster->has(summary.pod)) continue;
     const PodView& view = context.roster->view(summary.pod);
     const Summary::Standing& standing = summary.standing;
-    const Summary& next = summaries.at(index(context.roster->next(summary.pod)));
+    const Summary& next = *station->board().find(context.roster->next(summary.pod));
     const auto is_current = [&](const Summary& pod) {
       return context.roster->has(pod.pod) &&
              pod.edition.first == context.roster->view(pod.pod).number;
@@ -38,8 +35,9 @@ Status status_of(const Context& context, const Station* station) {
     const bool has_files = standing.condition.files_whole &&
                            (status.job_save == Superstep{} ||
                             (next.standing.condition.files_whole && is_current(next)));
-    status.pods.push_back({view, summary.spread.slowest, standing.base.position,
-                           !recovering && standing.copies_whole && has_files, recovering});
+    status.pods[index(summary.pod)] = {view, summary.spread.slowest, standing.base.position,
+                                       !recovering && standing.copies_whole && has_files,
+                                       recovering};
   }
   return status;
 }

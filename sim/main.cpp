@@ -44,10 +44,14 @@ int main(int argc, char** argv) try {
   std::size_t machines = 0;
   app.add_option("--scale", machines, "Measure a fleet of this many machines, in pods of 64")
       ->check(CLI::Range(2 * kMachinesPerPod, 256 * kMachinesPerPod));
+  bool all_to_all = false;
+  app.add_flag("--all-to-all", all_to_all, "In that fleet, every worker sends to every other")
+      ->needs("--scale");
   CLI11_PARSE(app, argc, argv);
 
   if (machines > 0) {
-    print(measure_scale(machines - machines % kMachinesPerPod, seeds.first));
+    print(measure_scale(machines - machines % kMachinesPerPod, seeds.first,
+                        all_to_all ? Audience::kEverybody : Audience::kNextPod));
     return 0;
   }
 

@@ -11,8 +11,8 @@ constexpr std::array<std::byte, 256> kEdge{};
 
 class RingWorker {
  public:
-  explicit RingWorker(Port& port)
-      : port_(port), start_(std::get<to_worker::Start>(port.receive())) {
+  RingWorker(Port& port, Audience audience)
+      : port_(port), audience_(audience), start_(std::get<to_worker::Start>(port.receive())) {
     if (!start_.state) return;
     std::array<char, kPageBytes> page;
     read_chain(start_.state->at({}), 0, std::as_writable_bytes(std::span(page)));
@@ -28,6 +28,10 @@ class RingWorker {
     const std::uint64_t exchanges = index(position_[kJobLevel].superstep);
     if (index(position_[kPodLevel].superstep) < (exchanges + 1) * kStepsPerExchange) {
       superstep(kPodLevel, {mate(1), mate(pod.count - 1)});
+    } else if (audience_ == Audience::kEverybody) {
+      std::vector<Rank> all;
+      for (const Rank rank : shape.group(kJobLevel, start_.rank)) all.push_back(rank);
+      superstep(kJobLevel, all);
     } else {
       superstep(kJobLevel,
                 {static_cast<Rank>(index(start_.rank + pod.count) % shape.rank_count())});
@@ -48,7 +52,10 @@ class RingWorker {
       if (const auto* order = std::get_if<to_worker::SaveAt>(&message)) saves_.insert(order->point);
     }
     progress = {progress.sent, progress.sent, progress.superstep + 1};
-    if (saves_.erase({level, progress.superstep}) > 0) save({level, progress.superstep});
+    const auto every = start_.save_every.find(level);
+    const bool is_due =
+        every != start_.save_every.end() && index(progress.superstep) % every->second == 0;
+    if (saves_.erase({level, progress.superstep}) > 0 || is_due) save({level, progress.superstep});
   }
 
   void save(SavePoint point) {
@@ -61,6 +68,7 @@ class RingWorker {
   }
 
   Port& port_;
+  Audience audience_;
   to_worker::Start start_;
   Position position_{std::vector<Progress>(2)};
   std::set<SavePoint> saves_;
@@ -68,8 +76,8 @@ class RingWorker {
 
 }  // namespace
 
-void run_ring_worker(Port& port) {
-  RingWorker worker(port);
+void run_ring_worker(Port& port, Audience audience) {
+  RingWorker worker(port, audience);
   while (true) worker.step();
 }
 

@@ -4,9 +4,11 @@
 
 namespace polder::sim {
 
+enum class Audience : std::uint8_t { kNextPod, kEverybody };
+
 // Speaks to its agent as a small stencil program would, without the worker library, and never ends.
 // In each pod superstep it trades 256 bytes with its two neighbours. After every tenth comes an
-// open round of the job, in which it sends as much to the next pod. Its state is one page.
-void run_ring_worker(Port& port);
+// open round of the job, in which it sends as much to its audience. Its state is one page.
+void run_ring_worker(Port& port, Audience audience);
 
 }  // namespace polder::sim

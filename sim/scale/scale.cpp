@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include <numeric>
 #include <unordered_set>
 
 #include "check/violation.hpp"
@@ -19,14 +20,16 @@ class Meter : public Observer {
  public:
   explicit Meter(World& world) : world_(world) {}
 
-  // Runs until every worker has finished that many of the job's supersteps.
-  Phase measure(std::string name, Superstep until) {
+  // Runs until every worker has finished that many of the job's supersteps, and `also` holds.
+  Phase measure(
+      std::string name, Superstep until, const std::function<bool()>& also = [] { return true; }) {
     phase_ = {std::move(name)};
     traffic_.assign(world_.hosts.size(), {});
     until_ = until;
     arrived_.clear();
+    notes_.clear();
     const Time began = world_.clock.now();
-    while (arrived_.size() < world_.settings.machines) {
+    while (arrived_.size() < world_.settings.shape.rank_count() || !also()) {
       world_.clock.step();
       phase_.length = world_.clock.now() - began;
       require(phase_.length < kLongestPhase, "no progress in the phase '{}'", phase_.name);
@@ -36,6 +39,9 @@ class Meter : public Observer {
     phase_.links = load([](const Traffic& host) { return host.peers.size(); });
     return phase_;
   }
+
+  // In this phase.
+  std::size_t noted(const std::string& kind) { return notes_[kind]; }
 
   void on_input(Agent&, Input& input) override {
     if (const auto* said = std::get_if<input::WorkerSaid>(&input)) {
@@ -54,9 +60,15 @@ class Meter : public Observer {
       const std::size_t to = world_.host_at(transmit->address).number;
       traffic_[from].add(to, size_of(transmit->frame));
       traffic_[to].add(from, size_of(transmit->frame));
-    } else if (std::holds_alternative<effect::Transact>(effect) ||
-               std::holds_alternative<effect::ListStore>(effect)) {
+    } else if (const auto* transact = std::get_if<effect::Transact>(&effect)) {
       ++phase_.store_requests;
+      std::uint64_t bytes = 0;
+      for (const auto& [key, value] : transact->transaction.put) bytes += key.size() + value.size();
+      phase_.largest_write_bytes = std::max(phase_.largest_write_bytes, bytes);
+    } else if (std::holds_alternative<effect::ListStore>(effect)) {
+      ++phase_.store_requests;
+    } else if (const auto* note = std::get_if<effect::Note>(&effect)) {
+      ++notes_[note->kind];
     } else if (const auto* exit = std::get_if<effect::Exit>(&effect)) {
       throw Violation(agent.member().name + " " +
                       (exit->ending ? describe(*exit->ending) : "was evicted"));
@@ -77,12 +89,11 @@ class Meter : public Observer {
   };
 
   Load load(const std::function<std::uint64_t(const Traffic&)>& amount) const {
-    Load load;
-    for (const Traffic& host : traffic_) {
-      load.mean += static_cast<double>(amount(host)) / traffic_.size();
-      load.worst = std::max(load.worst, amount(host));
-    }
-    return load;
+    std::vector<std::uint64_t> amounts;
+    std::ranges::transform(traffic_, std::back_inserter(amounts), amount);
+    std::ranges::sort(amounts);
+    return {std::accumulate(amounts.begin(), amounts.end(), 0.0) / amounts.size(),
+            amounts[amounts.size() * 99 / 100], amounts.back()};
   }
 
   World& world_;
@@ -90,6 +101,7 @@ class Meter : public Observer {
   std::vector<Traffic> traffic_;  // by host
   Superstep until_{};
   std::unordered_set<Rank> arrived_;
+  std::map<std::string, std::size_t> notes_;
 };
 
 std::uint64_t heap_in_use() {
@@ -97,60 +109,88 @@ std::uint64_t heap_in_use() {
   return heap.uordblks + heap.hblkhd;
 }
 
+std::vector<PodStatus> pods_of(World& world) {
+  for (const Agent* agent : world.living()) {
+    if (Status status = agent->status(); status.is_root) return std::move(status.pods);
+  }
+  throw Violation("the job has no root");
+}
+
 // By what each machine frees as it dies. Asking the heap is slow, so the worst is sought in pod 0
-// alone, which has the root and the top of every tree.
-Load measure_memory(World& world) {
+// alone, which has the root and the top of every tree, and the last leader stands for the others.
+Load cut_power(World& world) {
   const std::vector<Agent*> living = world.living();
-  const PodView first = living.front()->status().pods.at(0).view;
-  const std::uint64_t with_all = heap_in_use();
-  Load load;
-  for (const Member& member : first.seats) {
+  const std::vector<PodStatus> pods = pods_of(world);
+  const auto memory_of = [&](const Member& member) {
     const std::uint64_t before = heap_in_use();
     world.agent(member.id).die();
-    load.worst = std::max(load.worst, before - std::min(before, heap_in_use()));
+    return before - std::min(before, heap_in_use());
+  };
+  const std::uint64_t with_all = heap_in_use();
+  Load load{.high = memory_of(pods.back().view.seats.front())};
+  for (const Member& member : pods.front().view.seats) {
+    load.worst = std::max(load.worst, memory_of(member));
   }
   for (Agent* agent : living) agent->die();
   load.mean = static_cast<double>(with_all - heap_in_use()) / living.size();
   return load;
 }
 
+void boot_all(World& world) {
+  world.begin_run();
+  for (Host& host : world.hosts) {
+    world.boot(host, host.number < kDomains, host.number >= world.settings.machines);
+  }
+}
+
 }  // namespace
 
-ScaleReport measure_scale(std::size_t machines, std::uint64_t seed) {
+ScaleReport measure_scale(std::size_t machines, std::uint64_t seed, Audience audience) {
+  constexpr std::uint64_t kJobSave = 4;
   const auto pods = static_cast<std::uint32_t>(machines / kMachinesPerPod);
-  World world(seed, {.shape = {{pods, kMachinesPerPod}}, .machines = machines}, {.round = 50ms},
-              run_ring_worker);
+  World world(seed,
+              {.shape = {{pods, kMachinesPerPod}},
+               .machines = machines,
+               .save_every = {{kJobLevel, kJobSave}}},
+              {.round = 50ms}, [=](Port& port) { run_ring_worker(port, audience); });
   Meter meter(world);
   world.observers = {&meter};
-  world.begin_run();
   for (std::size_t host = 0; host < machines + pods; ++host) {
-    world.boot(world.add_host(fmt::format("d{}", host)), host < 3, host >= machines);
+    world.add_host(fmt::format("d{}", host));
   }
 
   ScaleReport report;
-  report.phases.push_back(meter.measure("start-up", Superstep{1}));
-  report.phases.push_back(meter.measure("steady", Superstep{5}));
-  for (PodStatus& pod : world.agents.front().status().pods) {
+  const auto measure = [&](auto... given) { report.phases.push_back(meter.measure(given...)); };
+  boot_all(world);
+  measure("start-up", Superstep{1});
+  measure("steady", Superstep{kJobSave - 1});
+  measure("job save", Superstep{kJobSave}, [&] { return meter.noted("job_save") > 0; });
+  for (PodStatus& pod : pods_of(world)) {
     world.crash(world.agent(world.random.pick(pod.view.seats).id).host(), false);
   }
-  report.phases.push_back(meter.measure("crashes", Superstep{6}));
-  report.memory_bytes = measure_memory(world);
+  measure("crashes", Superstep{kJobSave + 1}, [&] { return meter.noted("protected") >= pods; });
+  report.memory_bytes = cut_power(world);
+  boot_all(world);
+  measure("resume", Superstep{kJobSave + 1});
   return report;
 }
 
 void print(const ScaleReport& report) {
   const auto show = [](const Load& load, double unit) {
-    return fmt::format("{:.0f} / {:.0f}", load.mean / unit, load.worst / unit);
+    return fmt::format("{:.0f} / {:.0f} / {:.0f}", load.mean / unit, load.high / unit,
+                       load.worst / unit);
   };
-  constexpr std::string_view kRow = "{:<9}{:>8}{:>16}{:>16}{:>12}{:>16}{:>12}\n";
-  fmt::print("For each machine, as mean / worst, and for the store in all:\n");
-  fmt::print(kRow, "phase", "seconds", "messages", "KB", "links", "store requests", "store KB");
+  constexpr std::string_view kRow = "{:<9}{:>8}{:>22}{:>22}{:>20}{:>10}{:>10}{:>12}\n";
+  fmt::print("For each machine, as mean / 99th percentile / worst, and for the store in all:\n");
+  fmt::print(kRow, "phase", "seconds", "messages a second", "KB a second", "links", "requests",
+             "KB sent", "largest KB");
   for (const Phase& phase : report.phases) {
-    fmt::print(kRow, phase.name, fmt::format("{:.2f}", seconds(phase.length)),
-               show(phase.messages, 1), show(phase.bytes, 1000), show(phase.links, 1),
-               phase.store_requests, phase.store_bytes / 1000);
+    const double length = seconds(phase.length);
+    fmt::print(kRow, phase.name, fmt::format("{:.2f}", length), show(phase.messages, length),
+               show(phase.bytes, 1000 * length), show(phase.links, 1), phase.store_requests,
+               phase.store_bytes / 1000, phase.largest_write_bytes / 1000);
   }
-  fmt::print("memory: {} KB\n", show(report.memory_bytes, 1000));
+  fmt::print("memory, as mean / last leader / worst: {} KB\n", show(report.memory_bytes, 1000));
 }
 
 }  // namespace polder::sim

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "model/ids.hpp"
+#include "scale/ring_worker.hpp"
 
 namespace polder::sim {
 
@@ -13,6 +13,7 @@ inline constexpr std::size_t kMachinesPerPod = 64;
 // Over all machines.
 struct Load {
   double mean = 0;
+  std::uint64_t high = 0;  // what a typical leader has
   std::uint64_t worst = 0;
 };
 
@@ -24,16 +25,19 @@ struct Phase {
   Load links;     // other machines that it sent to or heard from
   std::uint64_t store_requests = 0;
   std::uint64_t store_bytes = 0;  // that the store sent, in listings and to watchers
+  std::uint64_t largest_write_bytes = 0;
 };
 
 struct ScaleReport {
   std::vector<Phase> phases;
-  Load memory_bytes;  // the protocol's own, at the end
+  Load memory_bytes;  // the protocol's own, after the crashes
 };
 
-// Runs one worker on each machine, in pods of 64: from start-up through a steady phase to a crash
-// in every pod at once. `machines` must make two pods or more.
-ScaleReport measure_scale(std::size_t machines, std::uint64_t seed);
+// Runs one worker on each machine, in pods of 64, through start-up, a steady phase, a job save, a
+// crash in every pod at once, and a resume after a power cut. `machines` must make two pods or
+// more.
+ScaleReport measure_scale(std::size_t machines, std::uint64_t seed,
+                          Audience audience = Audience::kNextPod);
 
 void print(const ScaleReport& report);
 

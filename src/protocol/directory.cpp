@@ -61,14 +61,17 @@ const Save& Directory::origin(Pod pod) const {
   return found != followed_.end() && found->second.origin ? *found->second.origin : common_origin_;
 }
 
-bool Directory::is_current(Pod pod, const Followed& followed) const {
+bool Directory::is_current(Pod pod) const {
+  const Followed& followed = followed_.at(pod);
   return followed.origin && context_.roster->view(pod).number >= followed.rumoured;
 }
 
 bool Directory::follow(Pod pod) {
-  const auto [place, is_new] = followed_.try_emplace(pod);
-  context_.stirred = context_.stirred || is_new;
-  return is_current(pod, place->second);
+  if (followed_.try_emplace(pod).second) {
+    behind_.insert(pod);
+    context_.stirred = true;
+  }
+  return !behind_.contains(pod) || is_current(pod);
 }
 
 bool Directory::knows_all() {
@@ -96,13 +99,12 @@ void Directory::hear_of(Pod pod, ViewNumber number) {
   const auto found = followed_.find(pod);
   if (found == followed_.end() || number <= found->second.rumoured) return;
   found->second.rumoured = number;
+  behind_.insert(pod);
   context_.stirred = true;
 }
 
 void Directory::doubt(Pod pod) {
-  if (const auto found = followed_.find(pod); found != followed_.end()) {
-    found->second.doubted = true;
-  }
+  if (followed_.contains(pod)) doubted_.insert(pod);
 }
 
 void Directory::take(const StoreEntry& entry, std::vector<ViewNews>& views) {
@@ -143,25 +145,23 @@ std::vector<ViewNews> Directory::receive(const input::StoreListed& listing) {
 // The machine's own pod comes first, as its recovery may be waiting.
 std::optional<std::string> Directory::next_prefix() {
   if (!has_read_roll_) return keys::roll(context_.self.id, context_.seating.pods().count);
-  std::vector<Pod> due;
-  for (const auto& [pod, followed] : followed_) {
-    if (followed.doubted || !is_current(pod, followed)) due.push_back(pod);
-  }
+  std::set<Pod> due = behind_;
+  due.insert(doubted_.begin(), doubted_.end());
   if (due.empty()) return std::nullopt;
-  const bool own = appointment_ && std::ranges::count(due, *appointment_) > 0;
+  const bool own = appointment_ && due.contains(*appointment_);
   if (!own && due.size() > kMostSingleLookups) {
-    for (const Pod pod : due) followed_.at(pod).doubted = false;
+    doubted_.clear();
     return keys::kPods;
   }
-  const Pod pod = own ? *appointment_ : due.front();
-  Followed& followed = followed_.at(pod);
-  followed.doubted = false;
-  return followed.origin ? view_key(pod) : keys::pod(pod);
+  const Pod pod = own ? *appointment_ : *due.begin();
+  doubted_.erase(pod);
+  return followed_.at(pod).origin ? view_key(pod) : keys::pod(pod);
 }
 
 void Directory::think() {
   if (!context_.plan || watches_all()) return;
   for (Held& letter : std::exchange(held_, {})) dispatch(std::move(letter));
+  std::erase_if(behind_, [&](Pod pod) { return is_current(pod); });
   const bool doubts = doubting_.allows(context_.now, kDoubtEvery);
   if (doubts) {
     for (const MachineId id : context_.post.unanswered_for(context_.settings.dead_after)) {
@@ -173,9 +173,7 @@ void Directory::think() {
   if (!asked_ && doubts && is_spare()) asked_ = keys::seen(context_.self.id);
   if (asked_ && asking_.allows(context_.now, kHeartbeat)) context_.emit(effect::ListStore{*asked_});
 
-  const bool is_needed = !has_read_roll_ || std::ranges::any_of(followed_, [&](const auto& entry) {
-    return !is_current(entry.first, entry.second);
-  });
+  const bool is_needed = !has_read_roll_ || !behind_.empty();
   if (waiting_.held(context_.now, is_needed) > context_.settings.cut_off) {
     context_.conclude(Outcome::kHalted,
                       fmt::format("{} could not reach the control store", context_.self.name));

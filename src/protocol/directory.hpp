@@ -59,7 +59,6 @@ class Directory {
   struct Followed {
     std::optional<Save> origin;  // once the pod's opening has been read
     ViewNumber rumoured{};
-    bool doubted = false;
   };
 
   struct Held {
@@ -70,7 +69,7 @@ class Directory {
   };
 
   bool follow(Pod pod);
-  bool is_current(Pod pod, const Followed& followed) const;
+  bool is_current(Pod pod) const;
   void dispatch(Held letter);
   std::optional<std::string> next_prefix();
   void take(const StoreEntry& entry, std::vector<ViewNews>& views);
@@ -80,6 +79,8 @@ class Directory {
   std::vector<Save> watched_origins_;
   Save common_origin_;
   std::map<Pod, Followed> followed_;
+  std::set<Pod> behind_;   // followed, and not known to be current
+  std::set<Pod> doubted_;  // followed, and to be looked up once
   std::vector<Held> held_;
   bool has_read_roll_ = false;
   std::optional<Pod> appointment_;

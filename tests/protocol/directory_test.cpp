@@ -1,0 +1,125 @@
+#include <gmock/gmock.h>
+
+#include "fixtures.hpp"
+#include "model/codec.hpp"
+#include "model/memory_store.hpp"
+#include "protocol/context.hpp"
+#include "protocol/keys.hpp"
+#include "protocol/pod_tree.hpp"
+
+namespace polder {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Machine 7, of pod 2, in a run of 40 pods of three whose plan covers pod 0 alone.
+class Lookups : public testing::Test {
+ protected:
+  static constexpr int kPods = 40;
+
+  Lookups() {
+    Plan plan{.origins = std::vector<Save>(kPods, {{}, {std::vector<Progress>(2)}})};
+    for (int first = 0; first < 3 * kPods; first += 3) {
+      plan.views.push_back(view_of({first, first + 1, first + 2}));
+    }
+    store_.apply({.put = entries_of(plan, context_.seating, 1)});
+    context_.plan = decode<Plan>(store_.list(keys::kPlan).front().value);
+    directory_.begin(*context_.plan);
+    settle();
+  }
+
+  // Answers the directory's listings until it asks for no more.
+  void settle() {
+    listed_.clear();
+    sent_to_.clear();
+    for (directory_.think(); !context_.effects.empty(); directory_.think()) {
+      for (const Effect& effect : std::exchange(context_.effects, {})) {
+        if (const auto* list = std::get_if<effect::ListStore>(&effect)) {
+          listed_.push_back(list->prefix);
+          for (ViewNews& news : directory_.receive({list->prefix, store_.list(list->prefix)})) {
+            context_.roster->install(news.pod, std::move(news.view));
+          }
+        } else {
+          sent_to_.push_back(std::get<effect::Transmit>(effect).address);
+        }
+      }
+    }
+  }
+
+  void replace_machine_30_with_200() {
+    PodView view = view_of({200, 31, 32});
+    view.number = ViewNumber{1};
+    store_.apply({.put = {{directory_.view_key(Pod{10}), encode(view).header}}});
+  }
+
+  MemoryStore store_;
+  Context context_{{.shape = {{kPods, 3}}, .machines = 3 * kPods}, machine(7), Time{}, heap()};
+  Directory& directory_ = context_.directory;
+  std::vector<std::string> listed_;
+  std::vector<std::string> sent_to_;
+};
+
+TEST_F(Lookups, AMachineFindsItsPodAndReadsNoOther) {
+  EXPECT_EQ(directory_.appointment(), Pod{2});
+  EXPECT_THAT(listed_, ElementsAre(keys::roll(machine(7).id, kPods)));
+  directory_.hear_of(Pod{10}, ViewNumber{1});
+  settle();
+  EXPECT_THAT(listed_, IsEmpty());
+}
+
+TEST_F(Lookups, LettersWaitForTheViewAndForOneThatIsRumoured) {
+  directory_.send(Seat{30}, Pulse{}, Lane::kStep);
+  settle();
+  EXPECT_THAT(sent_to_, ElementsAre("m30:7400"));
+
+  replace_machine_30_with_200();
+  directory_.hear_of(Pod{10}, ViewNumber{1});
+  directory_.send(Seat{30}, Pulse{}, Lane::kStep);
+  settle();
+  EXPECT_THAT(listed_, ElementsAre("pod/10/view"));
+  EXPECT_THAT(sent_to_, ElementsAre("m200:7400"));
+}
+
+TEST_F(Lookups, AMachineThatDoesNotAnswerHasItsPodLookedUp) {
+  directory_.ask(Seat{30}, Pulse{});
+  settle();
+  replace_machine_30_with_200();
+  context_.now += 1s;
+  directory_.ask(Seat{30}, Pulse{});
+  settle();
+  EXPECT_EQ(context_.roster->occupant(Seat{30}).name, "m200");
+}
+
+TEST_F(Lookups, ManyPodsTakeOneListingAfterItsOwn) {
+  EXPECT_FALSE(directory_.knows_all());
+  settle();
+  EXPECT_THAT(listed_, ElementsAre(keys::pod(Pod{2}), keys::kPods));
+  EXPECT_TRUE(directory_.knows_all());
+}
+
+TEST_F(Lookups, AStoreThatNeverAnswersHaltsTheJob) {
+  directory_.send(Seat{30}, Pulse{}, Lane::kStep);
+  directory_.think();
+  EXPECT_FALSE(context_.verdict);
+  context_.now += context_.settings.cut_off + 1s;
+  directory_.think();
+  EXPECT_EQ(context_.verdict.value().reason, "m7 could not reach the control store");
+}
+
+TEST(PodTree, ABranchIsConcernedWithItsNeighboursAndItsGroups) {
+  const Shape shape = Shape::parse("25x4x3");
+  const auto concerns = [&](std::size_t branch) {
+    std::vector<std::size_t> pods;
+    for (const Pod pod : concerns_of_branch(static_cast<Pod>(branch), shape)) {
+      pods.push_back(index(pod));
+    }
+    return pods;
+  };
+  EXPECT_THAT(concerns(99), ElementsAre(0, 12, 96, 97, 98, 99));
+  EXPECT_THAT(concerns(12), ElementsAre(0, 1, 11, 12, 13, 14, 15, 96, 97, 98, 99));
+  EXPECT_EQ(concerns(0).size(), shape.pod_count());
+}
+
+}  // namespace
+}  // namespace polder

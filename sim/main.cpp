@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
+#include "scale/barrier_shapes.hpp"
 #include "scale/scale.hpp"
 #include "schedule.hpp"
 
@@ -47,8 +48,17 @@ int main(int argc, char** argv) try {
   bool all_to_all = false;
   app.add_flag("--all-to-all", all_to_all, "In that fleet, every worker sends to every other")
       ->needs("--scale");
+  std::optional<unsigned> message_us;
+  app.add_option("--barriers", message_us,
+                 "Time the barrier's shapes, with this CPU cost a message")
+      ->type_name("MICROSECONDS")
+      ->check(CLI::Range(0, 200));
   CLI11_PARSE(app, argc, argv);
 
+  if (message_us) {
+    print_barrier_shapes(std::chrono::microseconds(*message_us), seeds.first);
+    return 0;
+  }
   if (machines > 0) {
     print(measure_scale(machines - machines % kMachinesPerPod, seeds.first,
                         all_to_all ? Audience::kEverybody : Audience::kNextPod));

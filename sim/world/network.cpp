@@ -20,7 +20,7 @@ void Network::transmit(Agent& sender, effect::Transmit transmit) {
       arrive(sender, to, std::move(copy));
     });
   };
-  const Time departure = obstacle ? obstacle->heals : world_.clock.now();
+  const Time departure = obstacle ? obstacle->heals : work_on_message(sender.host());
   Duration in_order = delay(sender.host(), to, transmit.lane, departure);
   if (random.percent(weather.duplicate_percent)) send(in_order + random.skewed(3s, 10), frame);
   if (random.percent(weather.reorder_percent)) in_order += random.skewed(100ms, 6);
@@ -54,8 +54,17 @@ Duration Network::delay(const Host& from, const Host& to, Lane lane, Time depart
   return last - world_.clock.now();
 }
 
+Time Network::work_on_message(const Host& host) {
+  if (world_.weather.message_cpu == Duration::zero()) return world_.clock.now();
+  Time& done = busy_until_[host.number];
+  return done = std::max(done, world_.clock.now()) + world_.weather.message_cpu;
+}
+
 void Network::arrive(Agent& sender, Host& to, Frame frame) {
-  if (to.agent) {
+  if (to.agent && world_.weather.message_cpu > Duration::zero()) {
+    to.agent->after(work_on_message(to) - world_.clock.now(),
+                    [agent = to.agent, frame = std::move(frame)] { agent->receive(frame); });
+  } else if (to.agent) {
     to.agent->receive(std::move(frame));
   } else if (to.refuses && joins(sender.host(), to)) {
     sender.after(world_.weather.step_lane,

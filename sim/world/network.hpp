@@ -40,11 +40,13 @@ class Network {
  private:
   const Cut* cut(const Host& from, const Host& to) const;
   Duration delay(const Host& from, const Host& to, Lane lane, Time departure);
+  Time work_on_message(const Host& host);  // returns when that is done
   void arrive(Agent& sender, Host& to, Frame frame);
 
   World& world_;
   std::list<Cut> cuts_;
   std::unordered_map<std::uint64_t, std::array<Time, 2>> last_arrival_;  // by link, then lane
+  std::unordered_map<std::size_t, Time> busy_until_;                     // by host
 };
 
 }  // namespace polder::sim

@@ -13,7 +13,8 @@ struct Weather {
   Duration disk = 10ms;
   Duration store = 3ms;
   Duration worker_start = 20ms;
-  Duration round = 5ms;         // of a worker's computing before each round
+  Duration round = 5ms;    // of a worker's computing before each round
+  Duration message_cpu{};  // exactly, of a machine's one core, to send a message or to receive one
   std::optional<Pod> slow_pod;  // computes 100 times slower
 
   std::uint64_t loss_percent = 0;

@@ -5,13 +5,12 @@
 namespace polder {
 namespace {
 
-constexpr std::size_t kTopSeats = 16;
-constexpr std::size_t kFanOut = 16;
+std::size_t parent_of(std::size_t place, BarrierShape shape) {
+  return (place - shape.top_seats) / shape.fan_out;
+}
 
-std::size_t parent_of(std::size_t place) { return (place - kTopSeats) / kFanOut; }
-
-bool is_within(std::size_t place, std::size_t ancestor) {
-  while (place > ancestor && place >= kTopSeats) place = parent_of(place);
+bool is_within(std::size_t place, std::size_t ancestor, BarrierShape shape) {
+  while (place > ancestor && place >= shape.top_seats) place = parent_of(place, shape);
   return place == ancestor;
 }
 
@@ -21,12 +20,13 @@ Barrier::Barrier(Context& context, Seat seat, Level level)
     : context_(context),
       post_(context, seat, level),
       seat_(seat),
-      group_(context.seating.group(level, seat)) {
+      group_(context.seating.group(level, seat)),
+      shape_(context.settings.barrier) {
   const std::size_t place = group_.offset(seat);
-  const std::size_t first_child = std::min(kTopSeats + place * kFanOut, group_.count);
-  top_ = {group_.first, std::min(kTopSeats, group_.count)};
-  children_ = {group_.first + first_child, std::min(kFanOut, group_.count - first_child)};
-  if (place >= kTopSeats) parent_ = group_.first + parent_of(place);
+  const std::size_t first_child = std::min(shape_.top_seats + place * shape_.fan_out, group_.count);
+  top_ = {group_.first, std::min(shape_.top_seats, group_.count)};
+  children_ = {group_.first + first_child, std::min(shape_.fan_out, group_.count - first_child)};
+  if (place >= shape_.top_seats) parent_ = group_.first + parent_of(place, shape_);
 }
 
 // Lines go only to the first seat, and a receiver's senders only down its own branch. With all of
@@ -35,7 +35,8 @@ Count Barrier::share_of(Seat branch, const Count& count) const {
   Count share{{count.tally.claim, count.tally.wrote, count.tally.collectives, {}}, {}};
   if (branch == group_.first) share.tally.lines = count.tally.lines;
   for (const auto& entry : count.senders) {
-    if (is_within(group_.offset(entry.first), group_.offset(branch))) share.senders.insert(entry);
+    if (is_within(group_.offset(entry.first), group_.offset(branch), shape_))
+      share.senders.insert(entry);
   }
   return share;
 }

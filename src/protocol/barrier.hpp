@@ -78,6 +78,7 @@ class Barrier {
   RoundPost post_;
   Seat seat_;
   Range<Seat> group_;
+  BarrierShape shape_;
   Range<Seat> top_;
   Range<Seat> children_;
   std::optional<Seat> parent_;

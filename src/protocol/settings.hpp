@@ -10,6 +10,12 @@ namespace polder {
 // That a protected pod starts on: two for its copies, and a third to make a majority.
 inline constexpr std::size_t kDomains = 3;
 
+// The first seats of a group exchange their subtotals directly. The others hang below them.
+struct BarrierShape {
+  std::size_t top_seats = 16;
+  std::size_t fan_out = 16;
+};
+
 // The same on every machine of a run.
 struct Settings {
   Shape shape;
@@ -24,6 +30,7 @@ struct Settings {
   bool start_over = false;                                  // ignore job saves
   bool accept_changed_program = false;  // resume although the program or its scripts differ
   bool without_majority = false;  // resume although most of the last run's machines are absent
+  BarrierShape barrier;
   std::optional<std::size_t> watched_pods;  // overrides the function of that name
   bool crowded = false;                     // this host has more workers than cores
 };

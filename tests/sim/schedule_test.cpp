@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "check/violation.hpp"
+#include "scale/barrier_shapes.hpp"
 #include "scale/scale.hpp"
 
 namespace polder::sim {
@@ -80,10 +81,23 @@ TEST(PlantedBug, TwoCopiesInOneDomain) {
 }
 
 TEST(Scale, FourTimesTheFleetCostsAMachineLittleMore) {
-  const Phase small = measure_scale(128, 1).phases.at(1);
-  const Phase large = measure_scale(512, 1).phases.at(1);
+  const ScaleReport small_fleet = measure_scale(128, 1);
+  const ScaleReport large_fleet = measure_scale(512, 1);
+  EXPECT_LE(large_fleet.memory_bytes.mean, 1.6 * small_fleet.memory_bytes.mean);
+  const Phase& small = small_fleet.phases.at(1);
+  const Phase& large = large_fleet.phases.at(1);
   EXPECT_LT(large.messages.mean, 1.5 * small.messages.mean);
   EXPECT_LT(large.links.worst, 2 * small.links.worst);
+}
+
+TEST(Scale, OneHopSuitsASmallPodAndNotALargeOne) {
+  const auto time = [](std::size_t machines, BarrierShape shape) {
+    return time_barrier(machines, shape, 60us, 20, 1).median;
+  };
+  constexpr BarrierShape kOneHop{64, 1};
+  constexpr BarrierShape kTree{4, 16};
+  EXPECT_LT(time(8, kOneHop), time(8, kTree));
+  EXPECT_GT(time(64, kOneHop), time(64, kTree));
 }
 
 }  // namespace

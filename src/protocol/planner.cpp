@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <list>
 #include <ranges>
 
 #include "protocol/roster.hpp"
@@ -58,7 +59,7 @@ Past recall(const Settings& settings, const std::vector<Volunteer>& volunteers) 
 
 // Dealing can leave a pod short of domains that another pod has to spare. This trades machines
 // wherever that helps.
-void spread_domains(std::vector<PodView>& views, std::vector<Volunteer>& spares) {
+void spread_domains(std::vector<PodView>& views, std::list<Volunteer>& spares) {
   const auto spread = [](const PodView& view) {
     return std::min(count_domains(view.seats), kDomains);
   };
@@ -89,7 +90,9 @@ void spread_domains(std::vector<PodView>& views, std::vector<Volunteer>& spares)
 // The rest are dealt around the pods, host by host, which spreads each pod over the domains.
 // The last run's machines come before any other, even a founder: they must record the new run, or
 // they could still make a majority of the old one.
-std::vector<PodView> seat_machines(const Seating& seating, std::vector<Volunteer> pool, JobId job) {
+std::vector<PodView> seat_machines(const Seating& seating, const std::vector<Volunteer>& volunteers,
+                                   JobId job) {
+  std::list<Volunteer> pool(volunteers.begin(), volunteers.end());
   std::vector<PodView> views;
   for (const Pod pod : seating.pods()) {
     views.push_back({.seats = std::vector<Member>(seating.machine_count(pod))});
@@ -253,7 +256,7 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
   if (patient && (obstacle || falls_short)) return KeepWaiting{};
   if (obstacle) return *obstacle;
 
-  plan.views = seat_machines({settings.shape, settings.machines}, std::move(volunteers), plan.job);
+  plan.views = seat_machines({settings.shape, settings.machines}, volunteers, plan.job);
   for (const PodView& view : plan.views) {
     if (!settings.protect || settings.lone || count_domains(view.seats) >= kDomains) continue;
     if (patient) return KeepWaiting{};

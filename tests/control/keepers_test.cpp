@@ -143,7 +143,10 @@ TEST_F(Keepers, AllHandOverWhileTheStoreIsInUse) {
     agents_[6].control->transact({.expect = {{"count", writes++}}, .put = {{"count", "x"}}}, write);
   };
   write(true);
-  await("many writes", [&] { return writes > 6500; });
+  // In stages, since one time limit for all would be a test of the host's speed.
+  for (std::uint64_t goal = 500; goal <= 6500; goal += 500) {
+    await("many writes", [&] { return writes > goal; });
+  }
 
   const Time start_time = now();
   choose({3, 4, 5});

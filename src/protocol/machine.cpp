@@ -39,7 +39,7 @@ class Machine::Parts {
   void keep_time(Time now);
   void receive(Letter letter);
   bool has_view(Pod pod) const { return context_.roster && context_.roster->has(pod); }
-  void ask_for_view(const Letter& letter);
+  void compare_views(const Letter& letter);
   void learn(const StoreEntry& entry);
   void begin(Plan plan);
   void install(Pod pod, PodView view);
@@ -83,7 +83,7 @@ class Machine::Parts {
   Throttle offering_;
   Throttle planning_;
   Throttle checking_;
-  Throttle asking_for_view_;
+  Throttle comparing_views_;
 };
 
 void Machine::Parts::keep_time(Time now) {
@@ -139,7 +139,7 @@ void Machine::Parts::handle(Input input, Time now) {
 void Machine::Parts::receive(Letter letter) {
   const MachineId sender = letter.from.id;
   context_.directory.hear_of(letter.postmark.pod, letter.postmark.view);
-  if (!herald_) ask_for_view(letter);
+  if (!herald_) compare_views(letter);
   if (herald_) {
     herald_->receive(letter);
   } else if (const auto* gone = std::get_if<Gone>(&letter.message)) {
@@ -176,12 +176,14 @@ void Machine::Parts::receive(Letter letter) {
   }
 }
 
-// The store may never announce a view, if it dies. Answers would then go to a seat's last occupant
-// for ever. So a machine that is behind shows its view to one that is not, and is corrected.
-void Machine::Parts::ask_for_view(const Letter& letter) {
+// The store may die before it has announced a view, and one that is looked up is never announced.
+// So two machines that go by different views of a pod compare them, and the newer one spreads.
+void Machine::Parts::compare_views(const Letter& letter) {
   const auto [pod, number] = letter.postmark;
-  if (!has_view(pod) || number <= context_.roster->view(pod).number) return;
-  if (asking_for_view_.allows(context_.now, kHeartbeat)) {
+  if (!has_view(pod)) return;
+  const ViewNumber known = context_.roster->view(pod).number;
+  if (number == known || (number < known && context_.directory.watches(pod))) return;
+  if (comparing_views_.allows(context_.now, kHeartbeat)) {
     context_.post.send(letter.from, ViewNews{pod, context_.roster->view(pod)});
   }
 }

@@ -27,11 +27,9 @@ struct Past {
 
 Past recall(const Settings& settings, const std::vector<Volunteer>& volunteers) {
   Past past;
+  // Two jobs that never met may have the same run number. The one with more to lose wins.
+  const auto age = [](const DiskRecord& record) { return std::pair(record.run, record.job_save); };
   for (const Volunteer& volunteer : volunteers) {
-    // Two jobs that never met may have the same run number. The one with more to lose wins.
-    const auto age = [](const DiskRecord& record) {
-      return std::pair(record.run, record.job_save);
-    };
     if (volunteer.record && (!past.last || age(*volunteer.record) > age(*past.last))) {
       past.last = volunteer.record;
       past.runs = past.last->run;
@@ -47,7 +45,8 @@ Past recall(const Settings& settings, const std::vector<Volunteer>& volunteers) 
     if (!volunteer.record || volunteer.record->job != last.job) continue;
     const DiskRecord& record = *volunteer.record;
     last.finished = last.finished || record.finished;
-    last.last_word = last.last_word || (record.last_word && record.run == last.run);
+    // A last word that another disk contradicts came from a root that had been replaced.
+    last.last_word = last.last_word || (record.last_word && age(record) == age(last));
     last.job_save = std::max(last.job_save, record.job_save);
     last.printed = std::max(last.printed, record.printed);
     // The last run may have died before its number reached most disks.

@@ -370,12 +370,20 @@ void Station::resign() {
   context_.emit(effect::WriteRecord{record_});
 }
 
+// A pod-mate that it has not heard of late may have evicted it, and gone on to later job saves.
+bool Station::may_have_been_replaced() const {
+  return std::ranges::any_of(view().seats, [&](const Member& mate) {
+    const std::optional<Time> heard = context_.post.last_heard(mate.id);
+    return !heard || context_.now - *heard > context_.settings.dead_after;
+  });
+}
+
 void Station::close(Outcome outcome) {
   stop_workers();
   const bool nothing_to_resume = context_.directions.job_save == Superstep{};
   record_.finished =
       outcome == Outcome::kFinished || (outcome == Outcome::kFailed && nothing_to_resume);
-  record_.last_word = is_root();
+  record_.last_word = is_root() && !may_have_been_replaced();
   keep_record(true);
   if (outcome == Outcome::kFinished) vault_.delete_files();
 }

@@ -68,6 +68,7 @@ class Station {
   void lead();
   const Orders::Standing* known_copies() const;
   void change_view_if_needed();
+  bool may_have_been_replaced() const;
   void keep_record(bool urgent);
   const PodView& view() const { return context_.roster->view(pod_); }
 

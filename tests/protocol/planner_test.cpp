@@ -93,6 +93,13 @@ TEST_F(Planner, ResumesAHaltWhereItSaid) {
   EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
 }
 
+TEST_F(Planner, IgnoresALastWordThatAnotherDiskContradicts) {
+  for (const int superstep : {30, 10, 20}) save_job_at(superstep);
+  volunteers[0].record->job_save = Superstep{10};
+  volunteers[0].record->last_word = true;
+  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{30});
+}
+
 TEST_F(Planner, NeverStartsFromScratchOverAJobSave) {
   save_job_at(10);
   wipe({0, 1});

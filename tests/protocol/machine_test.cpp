@@ -1,0 +1,110 @@
+// Races that the simulator meets in about one schedule of 100,000, played to one machine.
+#include "protocol/machine.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fixtures.hpp"
+#include "model/codec.hpp"
+#include "protocol/keys.hpp"
+#include "protocol/letter.hpp"
+#include "protocol/timer.hpp"
+
+namespace polder {
+namespace {
+
+constexpr JobId kJob{7};
+constexpr int kSpare = 9;
+
+PodView numbered(std::uint32_t number, PodView view) {
+  view.number = ViewNumber{number};
+  return view;
+}
+
+class OneMachine : public testing::Test {
+ protected:
+  // In run 2 of a job whose pods are m0 to m2 and m3 to m5.
+  void join(int number, std::optional<DiskRecord> record = {}) {
+    self_ = machine(number);
+    machine_.emplace(Settings{.shape = Shape::parse("2x3"), .machines = 6},
+                     Volunteer{.member = self_, .record = std::move(record)}, now_);
+    const Save start{{}, {std::vector<Progress>(2)}};
+    const Plan plan{kJob, 2, {}, {view_of({0, 1, 2}), view_of({3, 4, 5})}, {start, start}};
+    take(input::StoreChanged{{.key = keys::kPlan, .value = encode(plan).header}});
+  }
+
+  void take(Input input) {
+    machine_->handle(std::move(input), now_ += kHeartbeat);
+    effects_ = machine_->advance(now_);
+  }
+  void hear(int from, LetterBody message, Postmark postmark = {}) {
+    take(input::Received{seal({machine(from), self_.id, 1, false, std::move(message), postmark})});
+  }
+
+  // The last of that kind, in answer to the last input.
+  template <class Kind>
+  std::optional<Kind> did() const {
+    std::optional<Kind> found;
+    for (const Effect& effect : effects_) {
+      if (const auto* one = std::get_if<Kind>(&effect)) found = *one;
+    }
+    return found;
+  }
+  std::optional<ViewNumber> view_sent_to(int number) const {
+    for (const Effect& effect : effects_) {
+      const auto* transmit = std::get_if<effect::Transmit>(&effect);
+      if (!transmit || transmit->address != machine(number).address) continue;
+      const Letter letter = unseal(transmit->frame);
+      if (const auto* news = std::get_if<ViewNews>(&letter.message)) return news->view.number;
+    }
+    return std::nullopt;
+  }
+
+  Time now_;
+  Member self_;
+  std::optional<Machine> machine_;
+  std::vector<Effect> effects_;
+};
+
+TEST_F(OneMachine, LearnsAViewThatTheStoreNeverAnnouncedAndPassesItOn) {
+  join(2);
+  hear(4, Pulse{}, {Pod{1}, ViewNumber{1}});
+  EXPECT_EQ(view_sent_to(4), ViewNumber{0});
+  hear(4, ViewNews{Pod{1}, numbered(1, view_of({4, 4, 5}))});
+  hear(1, ViewNews{Pod{1}, view_of({3, 4, 5})});
+  EXPECT_EQ(view_sent_to(1), ViewNumber{1});
+}
+
+TEST_F(OneMachine, RecordsTheEndForARootThatMayHaveDied) {
+  join(1);
+  hear(0, Ending{Outcome::kFinished});
+  EXPECT_TRUE(did<effect::Transact>().value().transaction.put.contains(keys::kEnding));
+}
+
+TEST_F(OneMachine, StrikesItsSeatFromItsRecordWhenEvicted) {
+  join(4);
+  EXPECT_EQ(did<effect::WriteRecord>().value().record.seats, std::set{Seat{4}});
+  hear(3, ViewNews{Pod{1}, numbered(1, view_of({3, 5, 5}))});
+  EXPECT_TRUE(did<effect::WriteRecord>().value().record.seats.empty());
+}
+
+TEST_F(OneMachine, StrikesItsOldSeatAsASpareOnceThereIsANewerJobSave) {
+  join(kSpare, DiskRecord{kJob, 1, {}, {Seat{4}}});
+  EXPECT_FALSE(did<effect::WriteRecord>());
+  hear(0, Bulletin{{}, {.job_save = Superstep{8}}});
+  const DiskRecord record = did<effect::WriteRecord>().value().record;
+  EXPECT_EQ(std::tuple(record.run, record.seats.size(), record.job_save),
+            std::tuple(2, 0, Superstep{8}));
+}
+
+TEST_F(OneMachine, HasTheLastWordAsRootOnlyIfItHearsItsWholePod) {
+  for (const bool hears_all : {true, false}) {
+    join(0);
+    hear(1, Pulse{});
+    if (hears_all) hear(2, Pulse{});
+    take(input::DiskFailed{"no space"});
+    EXPECT_EQ(did<effect::WriteRecord>().value().record.last_word, hears_all);
+  }
+}
+
+}  // namespace
+}  // namespace polder

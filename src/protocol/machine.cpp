@@ -170,7 +170,8 @@ void Machine::Parts::receive(Letter letter) {
   } else if (station_) {
     station_->receive(std::move(letter));
   } else if (const auto* bulletin = std::get_if<Bulletin>(&letter.message)) {
-    context_.directions.merge(bulletin->directions);
+    // Without the plan it would take the job's stop for its own, and leave its pod.
+    if (context_.plan) context_.directions.merge(bulletin->directions);
   } else if (lender_) {
     lender_->receive(letter);
   }

@@ -22,11 +22,15 @@ PodView numbered(std::uint32_t number, PodView view) {
 
 class OneMachine : public testing::Test {
  protected:
-  // In run 2 of a job whose pods are m0 to m2 and m3 to m5.
-  void join(int number, std::optional<DiskRecord> record = {}) {
+  void boot(int number, std::optional<DiskRecord> record = {}) {
     self_ = machine(number);
     machine_.emplace(Settings{.shape = Shape::parse("2x3"), .machines = 6},
                      Volunteer{.member = self_, .record = std::move(record)}, now_);
+  }
+
+  // In run 2 of a job whose pods are m0 to m2 and m3 to m5.
+  void join(int number, std::optional<DiskRecord> record = {}) {
+    boot(number, std::move(record));
     const Save start{{}, {std::vector<Progress>(2)}};
     const Plan plan{kJob, 2, {}, {view_of({0, 1, 2}), view_of({3, 4, 5})}, {start, start}};
     take(input::StoreChanged{{.key = keys::kPlan, .value = encode(plan).header}});
@@ -72,6 +76,12 @@ TEST_F(OneMachine, LearnsAViewThatTheStoreNeverAnnouncedAndPassesItOn) {
   hear(4, ViewNews{Pod{1}, numbered(1, view_of({4, 4, 5}))});
   hear(1, ViewNews{Pod{1}, view_of({3, 4, 5})});
   EXPECT_EQ(view_sent_to(1), ViewNumber{1});
+}
+
+TEST_F(OneMachine, StaysIfTheJobIsStoppingBeforeItHasThePlan) {
+  boot(0);
+  hear(3, Bulletin{{}, {.stopping = true}});
+  EXPECT_FALSE(did<effect::Exit>());
 }
 
 TEST_F(OneMachine, RecordsTheEndForARootThatMayHaveDied) {

@@ -36,4 +36,5 @@ They are counts of cells, weighted by expected wetness, and not times.
 | `basin` | 8,704 | 16x12 | 500 | 8 | 1.99 | 3.61 |
 
 `basin` fares worse because equal wet work makes the wet pods small, and their rings are wet too.
-At these sizes a shorter interval saves far more than any choice of shape.
+At these sizes a shorter interval saves far more than any choice of shape. Columns of different numbers
+of pods came later: see [flood-plan.md](flood-plan.md).

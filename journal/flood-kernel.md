@@ -50,3 +50,47 @@ The lag lets the reduction travel with the borders, and the fixed period makes t
 of the exchange interval. The price is a wide margin: twice that depth, 1 m more, and all that the
 forcing could add to one cell in 1,000 steps. Merewether takes 16,469 steps against the 20,000 of its
 given time step. Test 4 pours its inflow into four cells, and takes 80,964 against 36,000.
+
+## With all cores busy
+
+One host took 6 ns for a stepped cell with 24 workers ([flood-wavefront.md](flood-wavefront.md)). We
+could not get that host again. On another, a Zen 5 at 3 GHz with no performance counters, the same
+code took 1.5 ns at best and 2.3 on average, whether 4 threads ran or 24. A copy of the loop on a
+few rows in cache varied as much, so the factor is most likely other threads on the same cores, and
+not memory. Division and square root need only 18 of the 110 cycles that a vector took.
+What counts is the number of instructions.
+
+Each variant was a shared library. The same threads took turns with all of them on strips of 597 by
+about 1,800 cells, so that they met the same neighbours. Times are mean ns of CPU a cell, and compare
+only within a row.
+
+| change | before, after | kept |
+|---|---|---|
+| aligned vectors, one stride for all water, loads shared by both faces, huge pages for the ground | 2.20, 1.75; with AVX2 3.02, 2.62 | yes |
+| the flows in two to four short loops, grouped in nine ways | 1.64, 1.63 to 1.76 | no |
+| moving the water in the flows' loop (a prototype with wrong edges) | 1.84, 1.87 | no |
+| `-fschedule-insns`, `-mtune=znver3`, unrolling | 1.49, 1.47 to 1.55 | no |
+| no prefetch | 1.49, 1.66 | no |
+| all five sweeps sharing the first one's prefetches | 1.82, 1.83 to 1.85 | no |
+| panels of 1,024 columns | 2.27, 2.48 | no |
+| batches of 2, 3 or 8 steps | 1.75; 1.80, 1.67, 1.96 | no |
+| fused multiply-add, which changes the bits | 1.75, 1.62; with AVX2 2.62, 2.22 | no |
+
+A stand-alone copy of the loop had promised 30% from the short loops. In the real sweep they gained
+nothing, so we stopped trusting copies. On strips of 143 rows, as in `fleet`, batches of 2 or 3 were
+a tenth faster than 5, but whole runs on two cores varied by more than that.
+
+## Dry rows were not free
+
+On `basin` the slowest worker took 2.2 times the mean, and spent half of that outside the kernel. The chunks at
+both ends of every row counted as wet, in case a seam brought water, so each dry row stepped several
+vectors and missed the cache for each. Now a bit describes the chunk as it is in memory, and a seam
+tells the map what it swaps in and out. The slowest worker then took 1.25 times the mean.
+
+Nested MPI shares all of this and [the new cuts](flood-plan.md), and has no other change. At `box`, in
+two runs of 1,500 steps each:
+
+| ms a step | before | after |
+|---|---|---|
+| `wet` | 2.53, 2.47 | 2.02, 2.06 |
+| `basin` | 2.62, 3.92 | 0.81, 0.93 |

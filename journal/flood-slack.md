@@ -27,3 +27,33 @@ The slack is only as long as the interior's work. With L = 150 that is 13% of an
 both 3,584 cells in 4x6 and 8,704 in 16x12. On `basin` the narrowest pod gets 3% to 5%, because
 most of its work is in its ring. A pod stops going ahead once its interior is under an eighth of its
 cells, since each further step would cost a barrier and buy almost no time.
+
+## What the extra supersteps cost
+
+**A thin superstep still costs a hop.** At `box` with a round trip of 1.5 ms, no superstep took less than
+about 1.45 ms, although those ahead held 0.7 to 1.1 ms of work and a whole step 1.2 to 1.6. They took 1.9
+to 2.2 ms while the rings were passing through the same delay line. Four pairs of calm runs on a busy
+host took 2.5 to 3.6 ms a step with a slack of 150, and 2.3 to 2.6 with none.
+
+**A ring to the north or south makes them uneven.** Its strips have nothing to do ahead, and all of
+their width to do in the catch-up. By a count of cells, the slowest machine at `district` does 1.54 times
+its share of an undivided run without slack, and 1.63 with 150.
+
+We found no way to have fewer. After the borders come, the ring needs 500 steps, and each crosses the
+strips' edges. Two steps in one superstep need halos twice as deep, and a declared transfer would carry
+those in every superstep. A worker could go ahead alone, on a trapezoid of its own strip, but at `district`
+that is under half the work, and it would double the state. Stopping as soon as the borders have come
+would remove the cost wherever slack is not needed, but a replay must take the same supersteps.
+
+So the best slack depends on the machines. This model gives each superstep its slowest machine's cells at
+2 ns, and at least a hop. Rings take 50 ms, and the pauses are those of `kestrel`.
+
+| ms a step: calm, with pauses | no slack | 50 | 150 |
+|---|---|---|---|
+| `box`, no hop | 1.64, 1.90 | 1.54, 1.75 | 1.52, 1.70 |
+| `box`, hops of 1.45 ms | 1.68, 1.94 | 1.72, 1.94 | 1.92, 2.10 |
+| `district`, the same | 2.51, 2.74 | 2.50, 2.69 | 2.64, 2.73 |
+| `fleet`, the same | 8.18, 8.38 | 8.18, 8.23 | 8.34, 8.38 |
+
+Two runs with a slack of 50 took 3.1 ms, within the spread of 150, so they do not confirm the model. The
+default stays at 150 until real machines show how long a ring takes.

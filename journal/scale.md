@@ -51,11 +51,58 @@ the transfers' signatures, which is now done in one step. We did not profile it 
 cost is paid for all workers at the start and again after a crash in every pod. It also starves etcd, so
 the last pods hear of the plan 10 s after the first.
 
+## 6. Everybody knew everything
+
+Each machine still held every view, and the store sent the whole plan and every new view to all. At first
+we left that, to spare messages a look-up. But it is quadratic for the store, and a simulated fleet of
+16,384 ran out of memory at 44 GB.
+
+We saw two ways to let a machine follow only some pods.
+
+- **Watch just those keys in etcd.** That keeps the simple rule that the newest view comes in the end. But
+  a watch through etcd's gateway is an HTTP/1.1 request that cannot be added to, so every newly needed pod
+  would cost two TLS handshakes, and handshakes were bottlenecks 1 and 4. We did not build it.
+- **Read a view when it is needed, and let peers say when to read it again.** Every letter names its
+  sender's view of its own pod. Whoever lacks something asks for it, so either an answer brings that number,
+  or silence prompts a read. The etcd client did not change at all. This is `protocol/directory`.
+
+The store still announces the plan, the ending and the views of pods 0 to 2, since everybody must know the
+keepers. Up to 256 machines the plan covers every pod, so such fleets need no look-ups and any of their
+machines can show the whole status. Half of the simulator's protected schedules cover one pod only.
+
+Three other things relied on knowing everybody.
+
+- **Spares.** A pod told a spare from a seated machine by knowing all the seated. Now a machine offers
+  itself under `spare/` once it has found that the plan left it out. A pod lists only the spares whose ids
+  begin like its own, and widens the prefix until it has eight. Spares keep in touch with a leader that
+  their id picks, and no longer all with the root.
+- **Summaries.** A leader gets those that concern its branch, and one small outlook from the root for the
+  job level. Members get only their neighbours'.
+- **The founders** listed all volunteers every 50 ms, for a time that grows with the fleet. The gap now
+  grows with it too.
+
+| at 4,096 machines | before | after |
+|---|---|---|
+| a machine's memory, mean | 708 KB | 122 KB |
+| from the store at start-up | 606 MB | 77 MB |
+| requests to it at start-up | 8,326 | 27,599 |
+| from the store, for a crash in every pod | 585 MB | 34 MB |
+| requests to it for the same | 845 | 3,253 |
+
+The price is three times the requests, and that a large fleet needs the store for its first message to a
+pod. A machine makes one look-up at a time, so that it needs no new connection. The run's phases changed
+too, so its traffic cannot be compared with that in section 3.
+
+The simulator found one bug in the change: a view 0 that came before the plan left an empty view behind,
+which had been harmless while the plan always supplied that pod's view. With real agents and etcd on one busy host, 264
+machines in 88 pods started in 6.3 s, repaired 8 lost machines in 5.1 s, and finished with the right output
+(one run).
+
 ## Left as they are
 
-- **The plan goes whole to every machine**, which is quadratic. Sending each only its neighbours would
-  make a read or a message to any other pod wait for a look-up, and that for 606 MB once in a run.
+- **The root hears of every pod.** Lines, job saves and the status are decided from all summaries. Folding
+  them on the way up would remove the last linear cost, which matters from about 35,000 machines.
+- **There are no relays.** A program that sends from all to all has N² messages whatever carries them, and
+  relays would add a hop to each.
 - **Spares repeat their offer every second.** It looked like waste. But a transaction that fails makes the
   client catch up on what its watch has missed, and 64 requests a second are no load.
-- **Leaders send all summaries to their members once a second**, so that any machine can show the status.
-  It is part of the busiest leader's growth, which matters only beyond 10,000 machines.

@@ -34,8 +34,8 @@ with `paced`, never with the flood model itself.
 
 ## The barrier's shape
 
-An open round's tallies go all-to-all among the first `kTopSeats` seats, and the others hang below them
-with a fan-out of `kFanOut` (`src/protocol/barrier.cpp`). Every shape here is a choice of those two. The
+An open round's tallies go all-to-all among the first few seats, the top, and the others hang below them
+with some fan-out (`BarrierShape`). Every shape here is a choice of those two. The
 table gives the median time of an empty pod boundary, from `bench-barrier`, in microseconds.
 
 | shape | top, fan-out | 4 machines | 16 machines | 64 machines |
@@ -46,6 +46,29 @@ table gives the median time of an empty pod boundary, from `bench-barrier`, in m
 | one hop | 64, 16 | 303 to 369 | 892 to 1,299 | 6,656 to 12,673 |
 
 One hop for 64 machines is out: 4,032 messages cost more than any hop. On loopback the narrow top wins by
-about 0.3 ms, because a hop is nearly free there and all machines share the cores. On the real machines
-that we have tried, a hop costs 0.5 to 1 ms, and the narrow top takes two more of them for 16 machines. So
-the wide top stays. That is a judgement: these shapes have not been compared on real machines.
+about 0.3 ms, because a hop is nearly free there and all machines share the cores. That says little
+about real machines, where a hop costs 0.5 to 1 ms.
+
+So we ran the real protocol on the simulator's network with their costs (`polder-sim --barriers 60`). A
+hop takes 0.3 to 1.2 ms, drawn evenly, and a machine's one core spends 60 µs on each message that it sends
+or receives, heartbeats included. These are the median and the 99th percentile of 500 empty rounds in a
+row, in microseconds.
+
+| shape | top, fan-out | 4 machines | 16 machines | 64 machines | 64, at 30 µs a message |
+|---|---|---|---|---|---|
+| star | 1, 64 | 2,346 / 2,880 | 3,162 / 3,721 | 7,649 / 13,198 | 4,164 / 5,942 |
+| tree | 1, 8 | 2,346 / 2,880 | 4,496 / 5,479 | 5,334 / 7,248 | 4,834 / 5,345 |
+| binary tree | 1, 2 | 3,734 / 4,863 | 7,473 / 9,156 | 11,455 / 13,802 | 10,628 / 12,515 |
+| narrow top | 4, 16 | 1,370 / 2,088 | 3,164 / 3,642 | 4,540 / 7,379 | 3,931 / 5,421 |
+| square | 8, 7 | 1,370 / 2,088 | 3,334 / 4,757 | 4,325 / 7,707 | 3,887 / 5,397 |
+| **wide top** | 16, 16 | 1,370 / 2,088 | 2,125 / 3,220 | 4,500 / 7,404 | 3,857 / 5,212 |
+| wide top, evenly loaded | 16, 3 | 1,370 / 2,088 | 2,125 / 3,220 | 4,550 / 8,394 | 3,986 / 5,023 |
+| wider top | 32, 1 | 1,370 / 2,088 | 2,125 / 3,220 | 5,764 / 10,206 | 4,239 / 5,966 |
+| one hop | 64, 1 | 1,370 / 2,088 | 2,125 / 3,220 | 7,576 / 14,485 | 3,891 / 6,774 |
+
+The wide top stays. It is the best for 4 and 16 machines, where it is one hop, and within 4% of the best
+for 64. With 64 machines it hangs all 48 lower seats under three of the 16, and we expected spreading them
+evenly to help. It did not. One hop draws level for 64 machines at 30 µs a message, with 12 times
+the messages, and wins by 2 ms if they are free.
+
+These are a model's figures: the shapes have not been compared on real machines.

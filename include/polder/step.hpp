@@ -185,6 +185,10 @@ class Step : public Scope {
 
   template <class T, std::size_t N>
   View<T, N> view(core::ArrayId array, core::ViewMode mode, std::span<const Box<N>> boxes) const {
+    if (boxes.size() == 1) {  // as in most steps, which should not need the heap
+      const Box<3> wide = core::widen(boxes.front());
+      return {*worker_, array, worker_->view(id_, array, mode, {&wide, 1})};
+    }
     std::vector<Box<3>> wide;
     wide.reserve(boxes.size());
     for (const Box<N>& box : boxes) wide.push_back(core::widen(box));

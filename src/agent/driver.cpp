@@ -8,6 +8,7 @@
 
 #include "agent/host.hpp"
 #include "agent/signals.hpp"
+#include "os/spawn.hpp"
 #include "os/stripes.hpp"
 #include "protocol/seating.hpp"
 
@@ -25,6 +26,10 @@ constexpr Duration kTrimGap = 60s;
 constexpr Duration kLinger = 100ms;
 constexpr Duration kKeeperLinger = 400ms;
 constexpr Duration kKeeperHandover = 10s;
+
+// The least there is. Every step waits for the agent, so it must not wait for a worker's turn to
+// end.
+constexpr Duration kTimeSlice = 100us;
 
 constexpr std::size_t kMaxPeers = 16;
 
@@ -109,6 +114,7 @@ void Driver::connect() {
 
 std::optional<Ending> Driver::run() {
   asio::post(loop_, [this] { on_turn(); });
+  set_time_slice(0, kTimeSlice);
   loop_.run();
   disk_.finish();
   publish(clock());
@@ -157,7 +163,7 @@ void Driver::advance() {
 
 void Driver::on_turn() {
   heed_signals();
-  workers_.tell_leads();
+  workers_.tick(clock());
   if (!advance_is_due_) advance();
   const Time now = clock();
   if (may_exit(now)) return loop_.stop();

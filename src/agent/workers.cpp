@@ -49,6 +49,7 @@ std::shared_ptr<SeatTable> Workers::table_for(Rank rank) {
                                     if (found != running_.end())
                                       on_message(from, found->second, std::move(message));
                                   });
+  table->table().clock() = Time::clock::now();
   table->listen(on_ring_);
   tables_[seat] = table;
   return table;
@@ -109,9 +110,12 @@ bool Workers::is_behind() const {
   });
 }
 
-void Workers::tell_leads() {
+void Workers::tick(Time now) {
   for (const auto& [seat, weak] : tables_) {
-    if (const auto table = weak.lock()) table->porter().tell_lead();
+    const auto table = weak.lock();
+    if (!table) continue;
+    table->table().clock() = now;
+    table->porter().tell_lead();
   }
 }
 

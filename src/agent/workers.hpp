@@ -28,7 +28,9 @@ class Workers {
   // As in Porter, for the tables of all seats.
   void collect();
   bool is_behind() const;
-  void tell_leads();
+
+  // Call it every few milliseconds.
+  void tick(Time now);
 
   // Ends the job as a failing worker would. Does nothing on a machine without workers.
   void fail(std::string message);

@@ -123,6 +123,10 @@ class Table {
   Desk& desk(Rank rank) const { return reinterpret_cast<Desk*>(&head() + 1)[ranks_.offset(rank)]; }
   Counter& delivered() const { return head().delivered; }
 
+  // The agent sets it every few milliseconds. Reading the system's would cost a crowded worker
+  // more.
+  std::atomic<Time>& clock() const { return head().clock; }
+
   // Call it once in each turn. Returns whether all the other workers have.
   bool count_arrival(Turn turn) const {
     std::atomic<std::uint32_t>& arrivals = head().arrivals[index(turn) % kTrays];
@@ -151,6 +155,7 @@ class Table {
   struct alignas(64) Head {
     Range<Rank> ranks;
     Counter delivered;
+    std::atomic<Time> clock;
     std::atomic<std::uint64_t> used_bytes;
     alignas(64) std::array<std::atomic<std::uint32_t>, kTrays> arrivals;
   };

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -169,7 +170,23 @@ pid_t spawn(const Command& command) {
     ::setpriority(PRIO_PROCESS, static_cast<id_t>(pid),
                   ::getpriority(PRIO_PROCESS, 0) + command.niceness);
   }
+  set_time_slice(pid, {});
   return pid;
+}
+
+void set_time_slice(pid_t thread, std::chrono::nanoseconds slice) {
+  struct {  // as in sched_setattr(2), which glibc 2.36 does not declare
+    std::uint32_t size;
+    std::uint32_t policy;
+    std::uint64_t flags;
+    std::int32_t niceness;
+    std::uint32_t priority;
+    std::int64_t slice_ns;
+    std::array<std::uint64_t, 2> for_deadlines;
+  } attributes{};
+  if (::syscall(SYS_sched_getattr, thread, &attributes, sizeof attributes, 0) < 0) return;
+  attributes.slice_ns = slice.count();
+  ::syscall(SYS_sched_setattr, thread, &attributes, 0);
 }
 
 }  // namespace polder

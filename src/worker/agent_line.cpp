@@ -17,7 +17,8 @@ AgentLine::AgentLine(Port& port)
       started_(Time::clock::now()),
       last_account_(started_) {
   spent_.waiting.resize(shape().depth());
-  if (Table* table = port.table()) place_.emplace(*table, rank(), spent_.waiting.back());
+  if (Table* table = port.table())
+    place_.emplace(*table, rank(), start_.crowded, spent_.waiting.back());
 }
 
 void AgentLine::send(FromWorker message) {
@@ -99,7 +100,9 @@ bool AgentLine::expects_save() const {
   return room_to_save_ && (saves_ < 2 || !save_orders_.empty());
 }
 
-bool AgentLine::account_due() const { return Time::clock::now() - last_account_ >= kAccountEvery; }
+bool AgentLine::account_due() const {
+  return (place_ ? place_->agent_clock() : Time::clock::now()) - last_account_ >= kAccountEvery;
+}
 
 void AgentLine::send_account(std::optional<double> fraction_done) {
   last_account_ = Time::clock::now();

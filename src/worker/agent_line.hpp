@@ -8,7 +8,6 @@
 #include "model/worker_messages.hpp"
 #include "worker/place.hpp"
 #include "worker/stockpile.hpp"
-#include "worker/stopwatch.hpp"
 
 namespace polder::worker {
 
@@ -19,7 +18,6 @@ class AgentLine {
   const Shape& shape() const { return start_.shape; }
   Rank rank() const { return start_.rank; }
   std::uint64_t edition() const { return start_.edition; }
-  bool crowded() const { return start_.crowded; }
   std::optional<Snapshot> take_saved_state() { return std::exchange(start_.state, std::nullopt); }
   Allocator& allocator() { return port_; }
   Stockpile& stockpile() { return stockpile_; }
@@ -56,6 +54,20 @@ class AgentLine {
   TimeSpent spent_;
   Time started_;
   Time last_account_;
+};
+
+// Adds its lifetime to a total.
+class Stopwatch {
+ public:
+  explicit Stopwatch(Duration& total) : total_(total) {}
+  Stopwatch(const Stopwatch&) = delete;
+  Stopwatch& operator=(const Stopwatch&) = delete;
+  ~Stopwatch() { total_ += elapsed(); }
+  Duration elapsed() const { return Time::clock::now() - started_; }
+
+ private:
+  Duration& total_;
+  Time started_ = Time::clock::now();
 };
 
 }  // namespace polder::worker

@@ -1,8 +1,6 @@
 // A boundary is one round at each level on the way out, which carries that level's writes and
-// transfers, and one at each level on the way back in, which shows what the outer ones changed.
+// transfers, and one at each level on the way back in, if the outer ones changed what it shows.
 #include "worker/boundaries.hpp"
-
-#include <sched.h>
 
 #include "model/codec.hpp"
 #include "model/spaces.hpp"
@@ -10,7 +8,10 @@
 namespace polder::worker {
 
 Boundaries::Boundaries(AgentLine& agent, Catalog& catalog)
-    : agent_(agent), catalog_(catalog), in_flight_(agent.shape().depth()) {
+    : agent_(agent),
+      catalog_(catalog),
+      in_flight_(agent.shape().depth()),
+      changed_at_(agent.shape().pod_level()) {
   const std::size_t depth = agent.shape().depth();
   control_.position.levels.resize(depth);
   control_.outbox = Outbox(depth);
@@ -23,7 +24,7 @@ void Boundaries::pass(Level level, const std::string& doing, Collectives collect
   pass_inner_outward(level, doing);
   send_outward(level, doing, std::move(collectives));
   receive_outward(level, doing, false);
-  pass_inner_inward(level, doing);
+  pass_inward(doing);
 }
 
 // Sibling groups may differ in whether they split, so only the inner rounds' claims say so.
@@ -47,9 +48,9 @@ void Boundaries::arrive(Level level, const std::string& doing, Collectives colle
     }
   }
   if (!in_pod) {
-    pass_inner_inward(level + 1, "arriving early, " + doing);
-  } else if (agent_.crowded() && agent_.place() && agent_.place()->take_has_waited()) {
-    sched_yield();  // lets workers that share this core send their edges too
+    pass_inward("arriving early, " + doing);
+  } else if (agent_.place()) {
+    agent_.place()->make_way();
   }
 }
 
@@ -57,13 +58,13 @@ void Boundaries::wait(Level level, const std::string& doing) {
   commit_views();
   pass_inner_outward(level, doing);
   receive_outward(level, doing, true);
-  pass_inner_inward(level, doing);
+  pass_inward(doing);
 }
 
 void Boundaries::pass_last(const std::string& doing) {
   pass_inner_outward(kJobLevel, doing);
   send_outward(kJobLevel, doing, {}, true);
-  receive(kJobLevel);
+  receive(kJobLevel, doing);
 }
 
 SavePoint Boundaries::count_superstep(Level level) {
@@ -92,8 +93,10 @@ void Boundaries::pass_inner_outward(Level level, const std::string& doing) {
   }
 }
 
-void Boundaries::pass_inner_inward(Level level, const std::string& doing) {
-  for (Level inner = level + 1; inner <= agent_.shape().pod_level(); inner = inner + 1) {
+void Boundaries::pass_inward(const std::string& doing) {
+  const Level pod_level = agent_.shape().pod_level();
+  for (Level inner = std::exchange(changed_at_, pod_level) + 1; inner <= pod_level;
+       inner = inner + 1) {
     show_changes(inner, doing);
   }
 }
@@ -112,7 +115,7 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
 }
 
 void Boundaries::receive_outward(Level level, const std::string& doing, bool was_split) {
-  const std::optional<Tally> total = receive(level);
+  const std::optional<Tally> total = receive(level, doing);
   FrozenTiles frozen = std::exchange(in_flight_[index(level)].frozen, {});
   if (total) {
     for (const auto& [state, collective] : total->collectives.by_result) {
@@ -120,6 +123,7 @@ void Boundaries::receive_outward(Level level, const std::string& doing, bool was
     }
   }
   const bool wrote = total && total->wrote;
+  if (wrote || catalog_.traffic(level).transfers_show_inside) changed_at_ = level;
   if (!has_peers(level) || !(wrote || catalog_.traffic(level).transfers_show)) return;
 
   // What the others have just been shown lacks this boundary's writes.
@@ -128,7 +132,7 @@ void Boundaries::receive_outward(Level level, const std::string& doing, bool was
     return route.halo && written_.contains(route.array);
   };
   send(level, doing, {}, {carries, {}, &frozen}, may_close(level));
-  receive(level);
+  receive(level, doing);
 }
 
 void Boundaries::show_changes(Level level, const std::string& doing) {
@@ -138,7 +142,7 @@ void Boundaries::show_changes(Level level, const std::string& doing) {
   };
   send(level, doing, {}, {carries}, may_close(level));
   changed.clear();
-  receive(level);
+  receive(level, doing);
 }
 
 bool Boundaries::may_close(Level level) const {
@@ -197,7 +201,7 @@ void Boundaries::post(Place& place, const std::string& doing, const Tally& tally
   place.post(tray);
 }
 
-std::optional<Tally> Boundaries::receive(Level level) {
+std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) {
   Progress& progress = control_.position[level];
   InFlight& in_flight = in_flight_[index(level)];
   const Traffic& traffic = catalog_.traffic(level);
@@ -205,7 +209,7 @@ std::optional<Tally> Boundaries::receive(Level level) {
   parcels_.clear();
   if (in_flight.is_at_table) {
     for (const Rank source : traffic.sources) {
-      parcels_.push_back({source, BlobReader(agent_.place()->parcel_from(source))});
+      parcels_.push_back({source, BlobReader(agent_.place()->parcel_from(source, doing))});
     }
   } else {
     delivery = agent_.await_delivery(level, progress.sent);

@@ -52,7 +52,7 @@ class Boundaries {
   void commit_views();
   void mark_changed(core::ArrayId array);
   void pass_inner_outward(Level level, const std::string& doing);
-  void pass_inner_inward(Level level, const std::string& doing);
+  void pass_inward(const std::string& doing);
   void send_outward(Level level, const std::string& doing, Collectives collectives,
                     bool last = false);
   void receive_outward(Level level, const std::string& doing, bool was_split);
@@ -63,12 +63,13 @@ class Boundaries {
   bool may_close(Level level) const;
   bool has_peers(Level level) const { return agent_.shape().sizes[index(level)] > 1; }
 
-  std::optional<Tally> receive(Level level);  // returns the total of an open round
+  std::optional<Tally> receive(Level level, const std::string& doing);  // an open round's total
 
   AgentLine& agent_;
   Catalog& catalog_;
   Control control_;
   std::vector<InFlight> in_flight_;
+  Level changed_at_;  // the outermost level whose changes inner ones have yet to be shown
   IdSet<core::ArrayId> written_;     // in the last round that was received
   std::vector<OpenParcel> parcels_;  // kept for its capacity
   std::uint64_t view_clock_ = 0;

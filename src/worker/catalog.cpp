@@ -129,6 +129,8 @@ void Catalog::add_transfer(Level level, const core::TransferEnd& from,
     traffic.watched.insert(to.array);
     traffic.transfers_show = true;
   }
+  const Level pod_level = shape_.pod_level();
+  traffic.transfers_show_inside |= target.open_at(pod_level) || target.has_halo_at(pod_level);
   for (const Route& route : route_transfer(level, from, to)) add_outgoing(traffic, route);
   for (const Route& route : route_transfer(level, to, from)) add_incoming(traffic, route);
 }

@@ -19,13 +19,14 @@ struct Route {
 
 // What one level's rounds carry. The flags are the same on every worker.
 struct Traffic {
-  bool declared = false;         // there are halos or transfers
-  bool undeclared = false;       // there are open arrays or mailboxes
-  IdSet<core::ArrayId> watched;  // arrays that others see, and that this level may write to
-  bool transfers_show = false;   // a transfer lands in a watched array
-  std::vector<Route> outgoing;   // by peer, and then as declared, which both ends agree on
-  std::vector<Route> incoming;   // as declared
-  IdSet<Rank> sources;           // of `incoming`, without this worker
+  bool declared = false;               // there are halos or transfers
+  bool undeclared = false;             // there are open arrays or mailboxes
+  IdSet<core::ArrayId> watched;        // arrays that others see, and that this level may write to
+  bool transfers_show = false;         // a transfer lands in a watched array
+  bool transfers_show_inside = false;  // or in one that inner levels watch
+  std::vector<Route> outgoing;         // by peer, and then as declared, which both ends agree on
+  std::vector<Route> incoming;         // as declared
+  IdSet<Rank> sources;                 // of `incoming`, without this worker
 };
 
 struct Declaration {

@@ -1,12 +1,15 @@
 #include "worker/place.hpp"
 
-#include "worker/stopwatch.hpp"
+#include <sched.h>
 
 namespace polder::worker {
 namespace {
 
 // Larger trays come in fewer copies, down to two.
 constexpr std::size_t kRoomsBytes = std::size_t{8} << 20;
+
+// With more, the others' work hides the network anyway, and each extra switch costs cold caches.
+constexpr std::size_t kMostWhoMakeWay = 8;
 
 }  // namespace
 
@@ -42,22 +45,26 @@ Table::Room& Place::free_room(std::size_t size) {
 void Place::post(Tray tray) {
   tray.close();
   desk_.posted.turn = turn_;
-  if (table_.count_arrival(turn_) && table_.delivered().turn.load() + 1 == turn_) table_.ring();
+  posted_last_ = table_.count_arrival(turn_);
+  if (posted_last_ && table_.delivered().turn.load() + 1 == turn_) table_.ring();
   table_.wake(desk_.posted);
+}
+
+void Place::make_way() const {
+  if (crowded_ && !posted_last_ && table_.ranks().count <= kMostWhoMakeWay) ::sched_yield();
 }
 
 // The message will wake the agent.
 void Place::stand_aside() {
   turn_ = turn_ + 1;
-  table_.count_arrival(turn_);
+  posted_last_ = table_.count_arrival(turn_);
 }
 
-Bytes Place::parcel_from(Rank source) {
+Bytes Place::parcel_from(Rank source, std::string_view claim) {
   if (!is_mate(source)) return delivery().find(label_of(source)).value();
   await(table_.desk(source).posted, turn_);
   const Tray tray = table_.tray_of(source, turn_);
-  const Bytes own_claim = table_.tray_of(rank_, turn_).find(Label::kClaim).value();
-  if (chars_in(tray.find(Label::kClaim).value_or(Bytes{})) != chars_in(own_claim)) {
+  if (chars_in(tray.find(Label::kClaim).value_or(Bytes{})) != claim) {
     delivery();  // which never comes: the agent sees the same, and fails the job
   }
   return tray.find(label_of(rank_)).value();
@@ -75,9 +82,11 @@ void Place::catch_up() {
 
 void Place::await(Table::Counter& counter, Turn turn) {
   if (counter.turn >= turn) return;
-  const Stopwatch stopwatch(waiting_);
-  has_waited_ = true;
+  // The agent's clock is coarse, but right on average.
+  const auto now = [this] { return crowded_ ? agent_clock() : Time::clock::now(); };
+  const Time started = now();
   table_.await(counter, turn);
+  waiting_ += now() - started;
 }
 
 }  // namespace polder::worker

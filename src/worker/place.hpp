@@ -10,10 +10,11 @@ namespace polder::worker {
 class Place {
  public:
   // Time asleep is added to `waiting`.
-  Place(Table& table, Rank rank, Duration& waiting)
-      : table_(table), rank_(rank), desk_(table.desk(rank)), waiting_(waiting) {}
+  Place(Table& table, Rank rank, bool crowded, Duration& waiting)
+      : table_(table), rank_(rank), desk_(table.desk(rank)), crowded_(crowded), waiting_(waiting) {}
 
   bool is_mate(Rank rank) const { return table_.ranks().contains(rank); }
+  Time agent_clock() const { return table_.clock(); }
   std::uint64_t save_orders() const { return desk_.save_orders; }
 
   // `item_bytes` is the room for all that the caller will add.
@@ -22,14 +23,14 @@ class Place {
   void stand_aside();
 
   // These wait for this turn's trays. The bytes are good until the next turn.
-  Bytes parcel_from(Rank source);
+  Bytes parcel_from(Rank source, std::string_view claim);
   Tray delivery();
 
   // Call it before a message that keeps its turn goes over the line.
   void catch_up();
 
-  // Whether it has slept for others since the last call.
-  bool take_has_waited() { return std::exchange(has_waited_, false); }
+  // Lets workers that share this core post too, before this one goes on with its work.
+  void make_way() const;
 
  private:
   struct UsedRoom {
@@ -43,10 +44,11 @@ class Place {
   Table& table_;
   Rank rank_;
   Table::Desk& desk_;
+  bool crowded_;
   Duration& waiting_;
   Turn turn_{};
   std::uint64_t said_ = 0;
-  bool has_waited_ = false;
+  bool posted_last_ = false;
   std::size_t room_count_ = 0;
   std::array<UsedRoom, Table::kTrays> rooms_;  // the oldest first
 };

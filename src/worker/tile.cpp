@@ -137,6 +137,8 @@ void Tile::create_back() {
 }
 
 void Tile::refresh_back(std::span<const Box3> boxes) {
+  // A stencil names the same boxes in every step, and then this frees and allocates nothing.
+  if (stale_.empty() || stale_ == written_) return stale_.clear();
   stale_ = difference(stale_, written_);
   std::vector<Box3> wanted;
   for (const Box3& behind : stale_) {

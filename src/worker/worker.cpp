@@ -150,7 +150,10 @@ Box3 Worker::bounds(ArrayId array) {
 }
 
 Box3 Worker::tile(ArrayId array, int rank) {
-  return checked([&] { return catalog_[array].tile_of(to_rank(rank)); });
+  return checked([&] {
+    SharedArray& found = catalog_[array];
+    return rank == this->rank() ? found.tile().format().tile : found.tile_of(to_rank(rank));
+  });
 }
 
 int Worker::owner(ArrayId array, const Point3& point) {

@@ -38,6 +38,21 @@ def test_a_misuse_names_the_rank_and_the_superstep(start_job, mistake, cause):
 
 
 @pytest.mark.parametrize(
+    "mistake, cause",
+    [
+        ("collective", "sum into 'total'"),
+        ("loop", "same loops"),
+        ("halo", "declarations and inputs"),
+        ("abort", "and 29 of its pod, was killed by SIGABRT"),
+    ],
+)
+def test_a_misuse_among_workers_that_share_a_machine(start_job, mistake, cause):
+    job = start_job("--shape 1x15 --local 3", program("stencil_misuser"), mistake)
+    message = last_words(job)
+    assert cause in message and "rank 7" in message
+
+
+@pytest.mark.parametrize(
     "text, cause",
     [
         (None, "scenario.toml"),

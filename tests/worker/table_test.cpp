@@ -1,0 +1,128 @@
+// Plays both sides of a table on one thread.
+#include <gmock/gmock.h>
+
+#include "protocol/porter.hpp"
+#include "worker/place.hpp"
+
+namespace polder {
+namespace {
+
+struct WouldSleep {};
+
+class SleeplessTable : public Table {
+ public:
+  using Table::Table;
+  void await(Counter&, Turn) override { throw WouldSleep{}; }
+  void wake(Counter&) override {}
+  void ring() override { ++rings; }
+
+  int rings = 0;
+};
+
+// Ranks 0 and 1 of a pod of three.
+class SeatTable : public testing::Test {
+ protected:
+  std::span<std::byte> lay() {
+    Table::lay(memory, {Rank{0}, 2});
+    return memory;
+  }
+
+  // The same text to each of the other two.
+  void post(std::size_t rank, const std::string& text, std::string_view claim = "stepping") {
+    Position next = positions.at(rank);
+    next.levels[0].sent = next.levels[0].sent + 1;
+    const std::array peers{static_cast<Rank>(1 - rank), Rank{2}};
+    Tray tray = places.at(rank).begin(next, 4 * Tray::room_for(text.size() + claim.size()));
+    tray.add(Label::kClaim, bytes_in(claim));
+    tray.add(Label::kSources, std::as_bytes(std::span(peers)));
+    for (const Rank peer : peers) tray.add(label_of(peer), bytes_in(text));
+    places.at(rank).post(tray);
+    positions.at(rank) = next;
+  }
+
+  std::string parcel(std::size_t rank, Rank source) {
+    return std::string(chars_in(places.at(rank).parcel_from(source, "stepping")));
+  }
+
+  void deliver(const std::string& text) {
+    porter.collect();
+    for (const Rank rank : table.ranks()) {
+      const Parcel parcel{Rank{2}, rank, to_blob(bytes_in(text))};
+      EXPECT_TRUE(porter.carry(rank, to_worker::Deliver{.parcels = {parcel}}));
+    }
+  }
+
+  alignas(64) std::array<std::byte, 65536> memory{};
+  SleeplessTable table{lay()};
+  Shape shape{{3}};
+  std::vector<FromWorker> heard;
+  Porter porter{table, shape, heap(),
+                [this](Rank, FromWorker message) { heard.push_back(std::move(message)); }};
+  Duration waiting{};
+  std::array<worker::Place, 2> places{
+      {{table, Rank{0}, false, waiting}, {table, Rank{1}, false, waiting}}};
+  std::vector<Position> positions{2, Position{{Progress{}}}};
+};
+
+TEST_F(SeatTable, MatesNeedNoAgentAndTheLastOneRings) {
+  post(0, "from 0");
+  EXPECT_EQ(table.rings, 0);
+  EXPECT_THROW(parcel(0, Rank{1}), WouldSleep);
+  post(1, "from 1");
+  EXPECT_EQ(table.rings, 1);
+  EXPECT_EQ(parcel(0, Rank{1}), "from 1");
+  EXPECT_THROW(parcel(0, Rank{2}), WouldSleep);
+
+  deliver("from 2");
+  EXPECT_EQ(parcel(0, Rank{2}), "from 2");
+  const auto& part = std::get<from_worker::Send>(heard.at(0));
+  EXPECT_THAT(part.sources.value(), testing::ElementsAre(Rank{2}));
+  ASSERT_EQ(part.parcels.size(), 1);
+  EXPECT_EQ(chars_in(to_bytes(part.parcels[0].body)), "from 0");
+}
+
+TEST_F(SeatTable, AParcelUnderAnotherClaimIsNotOpened) {
+  post(0, "");
+  post(1, "", "finishing");
+  EXPECT_THROW(parcel(0, Rank{1}), WouldSleep);
+}
+
+TEST_F(SeatTable, ALeadIsBoundedAndOverwritesNoTray) {
+  for (std::size_t turn = 1; turn <= Table::kTrays; ++turn) post(0, std::string(40 * turn, 'x'));
+  porter.tell_lead();
+  EXPECT_EQ(std::get<from_worker::Ahead>(heard.at(0)).position, positions[0]);
+  post(1, "");
+  deliver("");
+  EXPECT_THROW(post(0, "too far"), WouldSleep);
+  EXPECT_EQ(parcel(1, Rank{0}), std::string(40, 'x'));
+}
+
+TEST_F(SeatTable, AnAgentThatIsBehindNeedsNoRing) {
+  for (const std::size_t rank : {0, 1, 0, 1}) post(rank, "");
+  EXPECT_EQ(table.rings, 1);
+  deliver("");
+  EXPECT_EQ(heard.size(), 2);
+  EXPECT_TRUE(porter.is_behind());
+  deliver("");
+  EXPECT_FALSE(porter.is_behind());
+}
+
+TEST_F(SeatTable, ATrayDoesNotOvertakeASave) {
+  places[0].catch_up();
+  post(0, "");
+  porter.collect();
+  EXPECT_TRUE(heard.empty());
+  porter.note(Rank{0}, from_worker::Saved{});
+  porter.collect();
+  EXPECT_EQ(heard.size(), 1);
+}
+
+TEST_F(SeatTable, AStrayWriteFailsTheJob) {
+  post(0, "");
+  std::ranges::fill(std::span(memory).subspan(table.desk(Rank{0}).trays[1]), std::byte{0x7f});
+  porter.collect();
+  EXPECT_THAT(std::get<from_worker::Fail>(heard.at(0)).message, testing::HasSubstr("rank 0"));
+}
+
+}  // namespace
+}  // namespace polder

@@ -34,7 +34,8 @@ void LogCheck::on_input(Agent&, Input& input) {
   for (const Parcel& parcel : send->parcels) parcels += polder::size_of(parcel.body);
   flow.now.parcels += parcels;
   flow.now.publications += publication;
-  flow.now.charged += parcels + publication + kRoundBytes;
+  flow.now.charged += parcels + publication + kRoundBytes + polder::size_of(send->tally.lines) +
+                      polder::size_of(send->tally.collectives);
   flow.most = {std::max(flow.most.parcels, flow.now.parcels),
                std::max(flow.most.publications, flow.now.publications),
                std::max(flow.most.charged, flow.now.charged)};
@@ -57,7 +58,11 @@ void LogCheck::on_effect(Agent& agent, Effect& effect) {
     const bool is_new = occupant.ranks.insert(tell->rank).second;
     if (start->state && is_new) occupant.restored.insert(tell->rank);
   } else if (const auto* delivery = std::get_if<to_worker::Deliver>(&tell->message)) {
-    if (delivery->level != world_.settings.shape.pod_level()) occupant.restored.erase(tell->rank);
+    if (delivery->level == world_.settings.shape.pod_level()) return;
+    occupant.restored.erase(tell->rank);
+    Flow& flow = flows_[tell->rank][delivery->level];
+    if (delivery->total) flow.now.charged += polder::size_of(delivery->total->collectives);
+    flow.most.charged = std::max(flow.most.charged, flow.now.charged);
   }
 }
 

@@ -20,7 +20,7 @@ class LogCheck : public Observer {
   struct Traffic {
     std::uint64_t parcels = 0;
     std::uint64_t publications = 0;
-    std::uint64_t charged = 0;  // both, and the protocol's charge for each round
+    std::uint64_t charged = 0;  // both, the tallies, and a charge for each round
   };
 
   // What one rank sends at one level.

@@ -26,6 +26,20 @@ std::optional<std::string> mismatch(const Claim& a, const Claim& b) {
       without_shared_remark(b.doing, a.doing));
 }
 
+std::size_t size_of(const std::vector<Line>& lines) {
+  std::size_t size = 0;
+  for (const Line& line : lines) size += line.text.size();
+  return size;
+}
+
+std::size_t size_of(const Collectives& collectives) {
+  std::size_t size = 0;
+  for (const auto& [result, collective] : collectives.by_result) {
+    for (const auto& [rank, part] : collective.parts) size += part.size();
+  }
+  return size;
+}
+
 void merge(Tally& into, const Tally& other) {
   into.claim.rank = std::min(into.claim.rank, other.claim.rank);
   into.wrote = into.wrote || other.wrote;

@@ -36,6 +36,10 @@ struct Tally {
   POLDER_FIELDS(claim, wrote, collectives, lines)
 };
 
+// Of the parts whose size the program decides.
+std::size_t size_of(const std::vector<Line>& lines);
+std::size_t size_of(const Collectives& collectives);
+
 // Associative and commutative. The claims must agree.
 void merge(Tally& into, const Tally& other);
 

@@ -151,11 +151,23 @@ void Exchange::seal_round() {
 void Exchange::record(Round round, LogEntry entry) {
   log_bytes_ += entry.bytes;
   largest_entry_bytes_ = std::max(largest_entry_bytes_, entry.bytes);
-  log_.emplace(round, std::move(entry));
+  charge_tally(round, log_.emplace(round, std::move(entry)).first->second.count.tally.collectives);
   if (const auto askers = askers_.extract(round)) {
     for (const Seat asker : askers.mapped()) send_batch(asker, round);
   }
   contribute_if_due(round);
+}
+
+// The barrier keeps a round's lines and gathered values for as long as the log keeps its entry.
+void Exchange::charge_tally(Round round, const Collectives& collectives) {
+  if (in_pod_) return;
+  const LogEntry& entry = log_.at(round);
+  const std::uint64_t bytes =
+      polder::size_of(entry.count.tally.lines) + polder::size_of(collectives);
+  if (bytes == 0) return;
+  log_bytes_ -= std::exchange(tally_bytes_[round], bytes);
+  log_bytes_ += bytes;
+  largest_entry_bytes_ = std::max(largest_entry_bytes_, entry.bytes + bytes);
 }
 
 void Exchange::await_round() {
@@ -282,6 +294,7 @@ void Exchange::deliver(const LogEntry& entry) {
     }
     context_.emit(effect::TellWorker{rank, std::move(delivery)});
   }
+  if (open) charge_tally(sent_, barrier_.total(sent_)->tally.collectives);
   delivered_ = sent_;
   inbox_.erase(delivered_);
   // All of the group has sent this round, so it has passed the one before.
@@ -314,7 +327,11 @@ void Exchange::chase() {
   for (const Seat source : *missing) post_.ask(source, sent_, WantBatch{attempts_[source], again});
 }
 
-std::uint64_t Exchange::bookkeeping_bytes() const { return log_.size() * kEntryOverheadBytes; }
+std::uint64_t Exchange::bookkeeping_bytes() const {
+  std::uint64_t bytes = log_.size() * kEntryOverheadBytes;
+  for (const auto& [round, tally] : tally_bytes_) bytes += tally;
+  return bytes;
+}
 
 Blob Exchange::logged_pieces() const {
   Blob pieces;
@@ -329,6 +346,7 @@ void Exchange::trim(Round floor) {
   floor_ = floor;
   while (!log_.empty() && log_.begin()->first <= floor) {
     log_bytes_ -= log_.begin()->second.bytes;
+    if (const auto tally = tally_bytes_.extract(log_.begin()->first)) log_bytes_ -= tally.mapped();
     log_.erase(log_.begin());
   }
   askers_.erase(askers_.begin(), askers_.upper_bound(floor));

@@ -45,6 +45,7 @@ class Exchange {
   std::optional<LogEntry> combine_parts();
   void seal_round();
   void record(Round round, LogEntry entry);
+  void charge_tally(Round round, const Collectives& collectives);
   void await_round();
   void contribute_if_due(Round round);
   void send_batch(Seat to, Round round);
@@ -73,8 +74,9 @@ class Exchange {
   Log log_;
   std::uint64_t log_bytes_ = 0;
   std::uint64_t largest_entry_bytes_ = 0;
-  std::map<Round, std::set<Seat>> askers_;  // for batches that are not made yet
-  std::set<Round> unmirrored_;              // rounds whose count waits for the partner
+  std::map<Round, std::uint64_t> tally_bytes_;  // counted in log_bytes_, beyond the entries' own
+  std::map<Round, std::set<Seat>> askers_;      // for batches that are not made yet
+  std::set<Round> unmirrored_;                  // rounds whose count waits for the partner
 
   std::map<Round, std::map<Seat, Batch>> inbox_;
   std::map<Seat, std::uint32_t> attempts_;  // how often each source has been asked to send again

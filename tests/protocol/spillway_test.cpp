@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "fixtures.hpp"
-#include "protocol/library.hpp"
+#include "protocol/exchange.hpp"
 
 namespace polder {
 namespace {
@@ -72,6 +72,25 @@ TEST_F(SpillwayTest, AReplayBringsNothingBackIntoMemory) {
   finish_spill();
   publish(1, {page()});
   EXPECT_TRUE(make_room(0));
+}
+
+TEST(Log, CountsLinesAndGatheredValuesOnceUntilTheyAreTrimmed) {
+  Context context{{.shape = Shape::parse("1x1")}, machine(0), {}, heap()};
+  Courier courier(context);
+  Library library(context, courier);
+  Exchange exchange(context, library, Seat{0}, kJobLevel);
+  from_worker::Send send{.position = {{{.sent = Round{1}}, {}}}};
+  send.tally.lines = {{Rank{0}, std::string(100'000, 'x')}};
+  send.tally.collectives.by_result[{}].parts[Rank{0}] = std::string(200'000, 'x');
+  for (int replays = 0; replays < 2; ++replays) {
+    exchange.start({}, {}, {});
+    exchange.take(send);
+    exchange.deliver_if_ready();
+    EXPECT_FALSE(exchange.outstanding());
+    EXPECT_NEAR(exchange.log_bytes(), 300'000, 2'000);
+  }
+  exchange.trim(Round{1});
+  EXPECT_EQ(exchange.log_bytes(), 0);
 }
 
 }  // namespace

@@ -25,7 +25,7 @@ void AgentLine::send(FromWorker message) {
   if (place_ && keeps_its_turn(message)) {
     const auto* part = std::get_if<from_worker::Send>(&message);
     const bool is_turn = part != nullptr && part->level == shape().pod_level();
-    if (is_turn && post(*part)) return;
+    if (is_turn && !part->sources && post(*part)) return;
     place_->catch_up();
     if (is_turn) place_->stand_aside();
   }

@@ -157,7 +157,8 @@ void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo 
   Allocator& allocator = agent_.allocator();
   control_.position[level].sent = control_.position[level].sent + 1;
   cargo.even_if_empty = closed;
-  const bool is_at_table = closed && level == agent_.shape().pod_level() && agent_.place();
+  const bool is_at_table = closed && level == agent_.shape().pod_level() && agent_.place() &&
+                           !catalog_.has_bulky_pod_traffic();
   in_flight_[index(level)].is_at_table = is_at_table;
   if (is_at_table) return post(*agent_.place(), doing, tally, cargo);
 

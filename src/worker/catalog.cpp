@@ -9,6 +9,13 @@
 namespace polder::worker {
 namespace {
 
+// For each worker of a pod. The agent would stall on copying more than this to and from trays.
+constexpr double kBulkyBytes = 1 << 20;
+
+double bytes_of(const SharedArray& array, Index cells) {
+  return static_cast<double>(cells) * static_cast<double>(array.element().size);
+}
+
 template <class Items, Id T>
 auto& find_declared(Items& items, T id) {
   if (index(id) == 0 || index(id) > items.size()) {
@@ -75,7 +82,16 @@ core::ArrayId Catalog::add_array(const core::ArraySpec& spec) {
   return id;
 }
 
+bool Catalog::has_bulky_pod_traffic() const {
+  return pod_traffic_bytes_ > kBulkyBytes * shape_.sizes.back();
+}
+
 void Catalog::route_halo(SharedArray& array) {
+  for (const Rank rank : shape_.group(shape_.pod_level(), self_)) {
+    const Box3 tile = array.tile_of(rank);
+    const Box3 seen = intersection(array.with_halo(tile), array.bounds());
+    pod_traffic_bytes_ += bytes_of(array, seen.size() - tile.size());
+  }
   const Box3 own = array.tile().format().tile;
   const auto traffic_with = [&](Rank peer) -> Traffic& {
     return traffic_[index(shape_.level_between(self_, peer))];
@@ -125,6 +141,9 @@ void Catalog::add_transfer(Level level, const core::TransferEnd& from,
 
   Traffic& traffic = traffic_[index(level)];
   traffic.declared = true;
+  if (level == shape_.pod_level() && pod_of(from) == shape_.pod_of(self_)) {
+    pod_traffic_bytes_ += bytes_of(source, from.box.size());
+  }
   if (target.open_at(level) || target.has_halo_at(level)) {
     traffic.watched.insert(to.array);
     traffic.transfers_show = true;

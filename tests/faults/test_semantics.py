@@ -69,3 +69,8 @@ def test_a_2_tb_array_costs_what_was_written(start_job, record_figure, tmp_path)
     name_last_epoch(tmp_path, job.status()["superstep"] + 100)
     assert job.finish().stdout == "all regions are right\n"
     assert rollbacks(status) == [0, 1]
+
+
+def test_halos_too_large_for_trays_arrive_all_the_same(start_job):
+    result = start_job("--shape 9 --local 3", program("wide_halos")).finish(seconds=60)
+    assert result.status == 0 and result.stdout == "right at 1\nright at 200000\n"

@@ -2,7 +2,8 @@
 
 Saves must outlive workers, and are too large to copy through a socket. So bytes live in one shared
 file that the agent owns, and messages carry offsets. Figures are from a 32-core AMD EPYC virtual
-machine (Linux 7.3, no huge pages for shared memory) that was busy with other builds.
+machine (Linux 7.3, no huge pages for shared memory) that was busy with other builds. Most of a pod's
+rounds have since left this channel: see [the-table.md](the-table.md).
 
 ## Page faults
 

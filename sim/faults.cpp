@@ -6,14 +6,12 @@ using enum FaultKind;
 
 void Faults::on_run() {
   ++run_;
-  lost_one_at_start_ = has_stranded_ = false;
+  lost_one_at_start_ = all_return_ = false;
 }
 
 void Faults::on_effect(Agent& agent, Effect& effect) {
   const auto* exit = std::get_if<effect::Exit>(&effect);
-  if (!exit || exit->ending) return;
-  if (overloaded_.contains(&agent)) return boot_spare(agent.host(), world_.random.up_to(1s));
-  respawn(agent.host());
+  if (exit && !exit->ending) respawn(agent.host());
 }
 
 bool Faults::inflict(FaultKind kind, Agent& victim) {
@@ -71,8 +69,8 @@ bool Faults::overload() {
   if (world_.clock.now() < calm_from_ || (scenario_.within_promise && !is_all_well())) return false;
   const Duration length = world_.settings.cut_off / 3;
   calm_from_ = world_.clock.now() + 3 * length;
+  all_return_ = true;
   for (Agent* agent : some_of(world_.living())) {
-    overloaded_.insert(agent);
     ail(*agent, length);
     const Duration stall = world_.random.up_to(length);
     agent->after(world_.random.up_to(length - stall), [=] { agent->pause(stall); });
@@ -203,14 +201,13 @@ void Faults::cut(const Agents& side, Duration length) {
 
 // A job cannot start without its full number of machines, so one lost before the plan comes back.
 void Faults::respawn(Host& host) {
-  if (ledger_.plan() && !has_stranded_ && !world_.random.percent(scenario_.respawn_percent)) return;
+  if (ledger_.plan() && !all_return_ && !world_.random.percent(scenario_.respawn_percent)) return;
   boot_spare(host, world_.random.skewed(3s, 4));
 }
 
-// From now on every lost host comes back, since any pod may take the spare that was meant for
-// another.
+// Every lost host comes back, since any pod may take the spare that was meant for another.
 void Faults::rescue() {
-  has_stranded_ = true;
+  all_return_ = true;
   for (Host& host : world_.hosts) {
     if (!host.agent) boot_spare(host, world_.random.up_to(2s));
   }

@@ -45,9 +45,8 @@ class Faults : public Observer {
   const Scenario& scenario_;
   std::uint64_t run_ = 0;
   bool lost_one_at_start_ = false;
-  bool has_stranded_ = false;  // a pod on one machine, in this run
-  std::set<const Agent*> overloaded_;
-  Time calm_from_;  // two pauses or cuts in a row would make one that is longer
+  bool all_return_ = false;  // as spares, since a pod may be left on one machine
+  Time calm_from_;           // two pauses or cuts in a row would make one that is longer
 };
 
 }  // namespace polder::sim

@@ -72,9 +72,10 @@ struct Report {
     bool draining = false;
     Condition condition;
     std::vector<Holding> images;
+    bool has_handed_on = false;  // the publications that it had when this view began
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(view, running, draining, condition, images)
+    POLDER_FIELDS(view, running, draining, condition, images, has_handed_on)
   };
 
   Standing standing;
@@ -159,11 +160,13 @@ struct Orders {
     std::optional<SavePoint> save_at;
     std::set<SavePoint> relief_at;  // a log is filling up: save at each of these
     std::set<SavePoint> park_at;    // ranks are about to move: go no further than one of these
+    bool all_running = false;
     bool copies_whole = false;
     bool any_log_full = false;  // in the whole job
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(view, start, base, stock, save_at, relief_at, park_at, copies_whole, any_log_full)
+    POLDER_FIELDS(view, start, base, stock, save_at, relief_at, park_at, all_running, copies_whole,
+                  any_log_full)
   };
 
   // Rounds of one level.

@@ -135,8 +135,11 @@ std::optional<Save> Leader::newest_start() const {
   return start;
 }
 
+// A job save's files are not at hand: their holders may be the very machines that are silent.
 const Orders::Standing* Leader::copies_at_hand() const {
-  return 2 * reports_.size() > machines_.size() && newest_start() ? &orders_ : nullptr;
+  const std::optional<Save> start = newest_start();
+  const bool is_at_hand = start && (ordinal(*start) == 0 || find(start->point) != nullptr);
+  return 2 * reports_.size() > machines_.size() && is_at_hand ? &orders_ : nullptr;
 }
 
 void Leader::choose_start() {
@@ -339,8 +342,10 @@ void Leader::summarize() {
               .condition = reports_.at(context_.self.id).standing.condition,
               .recovering = false,
               .wants_line = moving_since_ && aim_.active_level() == kJobLevel};
+  bool is_mirrored = true;
   for (const Member& machine : machines_) {
     const Report& report = reports_.at(machine.id);
+    is_mirrored = is_mirrored && report.standing.has_handed_on;
     standing.condition.include(report.standing.condition);
     standing.recovering = standing.recovering || !report.standing.running;
     for (std::size_t level = 0; level < limits_.size(); ++level) {
@@ -350,7 +355,8 @@ void Leader::summarize() {
 
   const bool at_start = orders_.base.point.superstep == Superstep{};
   const Stock* base = find(orders_.base.point);
-  orders_.copies_whole = context_.settings.protect && (at_start || base != nullptr);
+  orders_.copies_whole = context_.settings.protect && is_mirrored && (at_start || base != nullptr);
+  orders_.all_running = !standing.recovering;
   for (const Stock& stock : orders_.stock) {
     // A save taken in this view is not relied on until it has its copies. An older one may be.
     const bool copied = has_its_copies(stock);

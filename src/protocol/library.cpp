@@ -53,24 +53,25 @@ std::uint64_t Library::fresh_bytes(const Item& item) const {
   return bytes;
 }
 
-std::optional<Member> Library::missing_mirror(const Item& item, const Entry& entry) const {
+std::vector<Member> Library::missing_mirrors(const Item& item, const Entry& entry) const {
   if (!context_.settings.protect || item.level == context_.settings.shape.pod_level()) return {};
-  const std::vector<Member> holders = context_.roster->holders(item.seat);
-  if (holders.front().id != context_.self.id || holders.size() < 2) return {};
-  if (entry.mirrored_on == holders.back().id) return {};
-  return holders.back();
+  std::vector<Member> holders = context_.roster->holders(item.seat);
+  if (holders.front().id != context_.self.id && !entry.is_to_hand_on) return {};
+  std::erase_if(holders, [&](const Member& holder) {
+    return holder.id == context_.self.id || std::ranges::count(entry.also_on, holder.id) > 0;
+  });
+  return holders;
 }
 
 void Library::offer_if_due(const Item& item, Entry& entry) {
-  const std::optional<Member> partner = missing_mirror(item, entry);
-  if (partner && entry.offering.allows(context_.now, 2 * kHeartbeat)) {
-    courier_.offer(*partner, item, encode(entry.publication));
-  }
+  const std::vector<Member> holders = missing_mirrors(item, entry);
+  if (holders.empty() || !entry.offering.allows(context_.now, 2 * kHeartbeat)) return;
+  for (const Member& holder : holders) courier_.offer(holder, item, encode(entry.publication));
 }
 
 bool Library::is_mirrored(Seat seat, Level level, Round round) const {
   const auto found = entries_.find(Item::publication(seat, level, round));
-  return found == entries_.end() || !missing_mirror(found->first, found->second);
+  return found == entries_.end() || missing_mirrors(found->first, found->second).empty();
 }
 
 void Library::keep_mirrored() {
@@ -78,13 +79,33 @@ void Library::keep_mirrored() {
   for (auto& [item, entry] : entries_) offer_if_due(item, entry);
 }
 
-void Library::note_mirrored(const Item& item, MachineId partner) {
+void Library::note_mirrored(const Item& item, MachineId holder) {
   const auto found = entries_.find(item);
-  if (found != entries_.end()) found->second.mirrored_on = partner;
+  if (found == entries_.end() || std::ranges::count(found->second.also_on, holder) > 0) return;
+  found->second.also_on.push_back(holder);
+  context_.stirred = context_.stirred || found->second.is_to_hand_on;
 }
 
-void Library::mirror(const Item& item, const Frame& frame) {
+// Readers have passed a seat's newest publication at their level, or the one before.
+void Library::note_new_view() {
+  for (auto at = entries_.begin(); at != entries_.end(); ++at) {
+    const auto second = std::ranges::next(at, 2, entries_.end());
+    at->second.is_to_hand_on = second == entries_.end() || second->first.seat != at->first.seat ||
+                               second->first.level != at->first.level;
+    at->second.offering.release();
+  }
+  checking_.release();
+}
+
+bool Library::has_handed_on() const {
+  return std::ranges::all_of(entries_, [&](const auto& entry) {
+    return !entry.second.is_to_hand_on || missing_mirrors(entry.first, entry.second).empty();
+  });
+}
+
+void Library::mirror(const Item& item, const Frame& frame, MachineId sender) {
   entries_[item].publication = decode<Publication>(frame);
+  note_mirrored(item, sender);
 }
 
 std::optional<Blob> Library::look_up(const Lookup& lookup) const {

@@ -18,10 +18,16 @@ class Library {
   // True too if there is nothing to mirror, or nobody to do so.
   bool is_mirrored(Seat seat, Level level, Round round) const;
   void keep_mirrored();
-  void note_mirrored(const Item& item, MachineId partner);
+  void note_mirrored(const Item& item, MachineId holder);
+
+  // After a view change, whoever has a publication that other pods may be reading hands it to the
+  // seat's holders. A replay would bring it back too, but they would wait for that at the next
+  // crash.
+  void note_new_view();
+  bool has_handed_on() const;
 
   bool holds(const Item& item) const { return entries_.contains(item); }
-  void mirror(const Item& item, const Frame& frame);
+  void mirror(const Item& item, const Frame& frame, MachineId sender);
 
   Answer answer(const Query& query) const;
 
@@ -38,12 +44,13 @@ class Library {
  private:
   struct Entry {
     Publication publication;
-    std::optional<MachineId> mirrored_on;
+    std::vector<MachineId> also_on;
+    bool is_to_hand_on = false;
     Throttle offering;
   };
 
   std::uint64_t fresh_bytes(const Item& item) const;
-  std::optional<Member> missing_mirror(const Item& item, const Entry& entry) const;
+  std::vector<Member> missing_mirrors(const Item& item, const Entry& entry) const;
   void offer_if_due(const Item& item, Entry& entry);
   std::optional<Blob> look_up(const Lookup& lookup) const;
 

@@ -61,6 +61,7 @@ void Station::enter_view() {
   }
   orders_.limits.back() = {};  // the pod's own rounds start afresh
   term_.emplace(context_, pod_);
+  library_.note_new_view();
   keep_record(true);
 
   const bool leads = view().seats.front().id == context_.self.id;
@@ -140,6 +141,7 @@ void Station::route(RoundMessage message) {
 void Station::accept_offer(const Contact& from, Offer offer) {
   const Item item = offer.item;
   if (item.kind == Item::Kind::kPublication && library_.holds(item)) {
+    library_.note_mirrored(item, from.id);
     context_.post.send(from, Mirrored{item});
   } else if (item.kind == Item::Kind::kPublication || vault_.is_seeking(item)) {
     const auto crew = crews_.find(item.seat);
@@ -155,7 +157,7 @@ void Station::accept_copy(const Contact& from, const Item& item, std::optional<F
   if (!frame) return;
   if (item.kind == Item::Kind::kImage) return vault_.keep(item, std::move(*frame));
   courier_.remember(*frame);
-  library_.mirror(item, *frame);
+  library_.mirror(item, *frame, from.id);
   if (orders_.standing.any_log_full) {
     spillway_.make_room(item.seat, library_.superseded_pieces(item.seat),
                         context_.settings.log_budget_bytes);
@@ -264,7 +266,7 @@ void Station::think() {
   if (term_->has_orders && start_crews()) vault_.follow(orders_.standing);
   for (auto& [seat, crew] : crews_) crew.chase();
   reads_.chase();
-  library_.keep_mirrored();
+  if (orders_.standing.all_running && term_->has_orders) library_.keep_mirrored();
   courier_.sweep();
   report();
   if (term_->leader) lead();
@@ -276,6 +278,7 @@ void Station::report() {
   Report report{.standing = {view().number, term_->has_orders, draining_, vault_.condition(),
                              vault_.holdings(orders_.standing.base)}};
   Report::Standing& standing = report.standing;
+  standing.has_handed_on = term_->reported.has_handed_on || library_.has_handed_on();
   for (const auto& [seat, crew] : crews_) {
     standing.running = standing.running && crew.is_started();
     standing.condition.include(crew.condition());

@@ -51,14 +51,15 @@ std::vector<Member> Watch::think(const Orders::Standing* copies) {
 
 // For each image that the suspect holds, the other machines of the view that hold it. A save that
 // is not the base may not have been copied yet. Its partner then speaks for it: either the copy has
-// come since, or the save does not count and will not be missed.
+// come since, or the save does not count and will not be missed. But the save that this view starts
+// from may have been counted by the last leader.
 std::vector<std::vector<Member>> Watch::other_holders(const Member& suspect,
                                                       const Orders::Standing& copies) const {
   std::vector<std::vector<Member>> found;
   for (const Stock& stock : copies.stock) {
     for (auto [seat, holders] : stock.holders) {
       if (!holders.contains(suspect.id)) continue;
-      if (stock.save != copies.base) {
+      if (stock.save != copies.base && stock.save != copies.start) {
         for (const Member& due : context_.roster->holders(seat)) holders.insert(due.id);
       }
       std::ranges::copy_if(machines_, std::back_inserter(found.emplace_back()),

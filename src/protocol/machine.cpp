@@ -77,6 +77,7 @@ class Machine::Parts {
   std::pair<std::size_t, Time> volunteers_{0, context_.now};  // how many, and since when
   std::optional<Time> draining_since_;
   std::optional<Herald> herald_;  // once the job has ended
+  bool was_stopped_ = false;      // itself. Word of a stop from others means that a run has begun
   bool exited_ = false;
 
   Throttle thinking_;
@@ -131,7 +132,7 @@ void Machine::Parts::handle(Input input, Time now) {
             context_.conclude(Outcome::kHalted, fmt::format("{} cannot write to its disk: {}",
                                                             context_.self.name, failed.reason));
           },
-          [&](input::StopAsked&) { context_.directions.stopping = true; },
+          [&](input::StopAsked&) { context_.directions.stopping = was_stopped_ = true; },
           [&](input::DrainAsked&) { drain(); }},
       input);
 }
@@ -170,8 +171,7 @@ void Machine::Parts::receive(Letter letter) {
   } else if (station_) {
     station_->receive(std::move(letter));
   } else if (const auto* bulletin = std::get_if<Bulletin>(&letter.message)) {
-    // Without the plan it would take the job's stop for its own, and leave its pod.
-    if (context_.plan) context_.directions.merge(bulletin->directions);
+    context_.directions.merge(bulletin->directions);
   } else if (lender_) {
     lender_->receive(letter);
   }
@@ -381,7 +381,7 @@ void Machine::Parts::stand_by() {
     }
   }
   if (context_.plan) return disclaim_old_seats();
-  if (context_.directions.stopping) context_.conclude_as_asked();
+  if (was_stopped_) context_.conclude_as_asked();
   const Duration period = std::max<Duration>(kPatience, kListingCost * context_.settings.machines);
   if (self_.founder && offered_ && planning_.allows(context_.now, period)) {
     context_.emit(effect::ListStore{keys::kVolunteers});

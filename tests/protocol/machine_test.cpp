@@ -82,6 +82,10 @@ TEST_F(OneMachine, StaysIfTheJobIsStoppingBeforeItHasThePlan) {
   boot(0);
   hear(3, Bulletin{{}, {.stopping = true}});
   EXPECT_FALSE(did<effect::Exit>());
+  hear(kSpare, StandingBy{.stopping = true});
+  EXPECT_FALSE(did<effect::Exit>());
+  take(input::StopAsked{});
+  EXPECT_TRUE(did<effect::Exit>());
 }
 
 TEST_F(OneMachine, RecordsTheEndForARootThatMayHaveDied) {

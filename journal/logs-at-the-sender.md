@@ -38,7 +38,7 @@ What fell out:
 - No acknowledgements. Whoever lacks something asks for it, so loss, a crash and a replay are one path.
 - Releases and read replies are not logged. A total is rebuilt from the members' logged tallies, and a
   read is answered again from the publication, which is kept like a batch.
-- Nothing spills to disk, as a receiver holds only what it has not consumed yet.
+- A receiver holds only what it has not consumed yet, so only senders ever spill.
 
 What it costs:
 - A replay needs the senders to be reachable. Two pods that replay at once feed each other in order.
@@ -46,3 +46,31 @@ What it costs:
   detect a program that replays differently.
 - A full log can only be freed by *other* pods' saves, and they may need more rounds to reach a place
   to save. So a seat over its budget waits, except for the rounds that those pods need (`Board::permit`).
+
+## Holding the budget
+
+Those rounds broke the bound of the budget plus one superstep. Calling a log full three supersteps early
+hid that for large budgets, but not for small ones, nor when a pod was far ahead: 3 of 330,000 schedules
+passed even the weakened check. We weighed three ways out on paper, and built the last.
+
+1. **Back-pressure alone**, with saves at a job superstep that carry their logs, so that each pod can save
+   where it stands. A burst shows only once it is sent. By then a pod two hops away may be in its next
+   superstep, and cannot end that without one more round from the full seat. So the bound fails again, unless
+   every boundary is a full barrier.
+2. **Roll the leading pods back** to a line that the full seat can reach. The lead comes from a crash
+   elsewhere, so one pod's crash would roll back others.
+3. **Spill.** No round above the pod is delivered until the excess is on the disk. Workers have one round
+   out at each level, which gives the bound.
+
+Reading back would have needed an asynchronous path in every user of a log: batches, reads, saves and the
+replay check. Instead each piece is swapped for one in a mapped, unlinked file, and none of them changed.
+The file is not synced, since the log dies with the process anyway. A log within its budget costs one
+comparison for each delivery.
+
+The strict check then found two leaks. A replay published a round again and so replaced its spilled
+pieces with new ones. And a piece that the pod's own publication shared was passed over, and became the
+log's with no delivery in between. Reading the accounts showed a third: lines and gathered values were not
+counted at all.
+
+The promise is now about memory. With the file, a log can still pass its budget by three supersteps and
+the fastest pod's lead.

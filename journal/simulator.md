@@ -25,6 +25,14 @@ worker keys parcels by sender. The plant now delivers it in the next round.
 Most effects are heartbeats and batches, so a random time almost never hits a file write or a view
 change. A fault first draws a kind of input, effect or message, and then a small ordinal.
 
+## The cost of a schedule
+
+The profile is flat. The allocator takes a fifth, and no function of ours over 3%. Most of the work is
+heartbeats being encoded, checked and decoded, and skipping that would take the codec and the inspector out
+of the test. So the code stayed, and long campaigns use a different build. For seeds 1 to 100 on a busy
+host, the release build took 4.5 s of CPU, and 2.4 s with link-time and profile-guided optimization and
+mimalloc. Mimalloc alone gained 7%, and tcmalloc was 2 to 17% quicker still.
+
 ## What it found
 
 Seeds are those of the build that found each bug. Any change of timing gives a seed another run.
@@ -50,17 +58,31 @@ Seeds are those of the build that found each bug. Any change of timing gives a s
 | 31938 | Repeated misses sent the next job save a million supersteps ahead, and a stop hung. |
 | 3352, 45067 | The old records of machines that had left sent a saved job back to its start. |
 
+A campaign of further seeds, with three new kinds of fault or check, found these. One in 100,000 is too rare
+for CI to meet again, and a seed means nothing to the next build, so most have a scripted test in
+`tests/protocol`.
+
+| seed | bug |
+|---|---|
+| 1613, 1359877 | The root died between telling its peers of the end and telling the store. A spare that had just been seated halted the finished job. |
+| 5620 | A resume left the last run's machines as spares, and after a power cut they resumed from their old save. |
+| 8458 | After a worker's death the agent read an old tray, and aborted. |
+| 1425052, 1552304 | Some machines never heard of a view. Everybody answered pulses, so the job neither moved nor halted. |
+| 1548489 | A root that had been replaced had the last word on where to resume. |
+| 1568816, 1757329 | A machine that heard of a stop before the plan exited alone. |
+| 1608949, 1675060 | Under an overload, a new leader evicted the last holder of a save. |
+| 1614870 | A pod was `protected` before its publications had two copies again, so its next crash stalled other pods' reads. |
+
 The scale mode showed every leader calling all machines of up to nine pods at start-up: 576 links on
 one machine in a fleet of 1,024, and 88 once it waited for their leaders to speak.
 
 ## What it found that we left
 
-- A full log drains at a line, and a line must lie ahead of the fastest pod. So a slow pod overshoots
-  its limit by that pod's lead, and a crash that costs a line adds a superstep. Seeds 25472 and 51260
-  passed the budget by more than three supersteps. A log now counts as full three supersteps early,
-  which holds the bound unless the budget itself is under four supersteps' traffic, or the lead is
-  longer. In seed 169454 one pod ran four supersteps ahead while another recovered. Closing that too
-  needs saves at a job superstep that carry their logs.
+- A root that prints a line and is then evicted across a cut has that line printed again (seed 188242).
+  Its pod cannot tell it from a root that crashed before printing, so the choice is between a repeat and a
+  loss. The check was wrong.
+- If the root is lost in a halt, a resume may take a newer save than the halt named. The root may have
+  reported that save just before it died, and going back would then lose a saved superstep.
 - If blank machines make a full set before any machine with a record has come, they start a new job.
   They have no way to know of the old one. A machine that holds its save refuses to join them, so
   nothing is deleted.

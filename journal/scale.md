@@ -101,7 +101,7 @@ machines in 88 pods started in 6.3 s, repaired 8 lost machines in 5.1 s, and fin
 ## Left as they are
 
 - **The root hears of every pod.** Lines, job saves and the status are decided from all summaries. Folding
-  them on the way up would remove the last linear cost, which matters from about 35,000 machines.
+  them on the way up would remove the last linear cost, which matters from about 33,000 machines.
 - **There are no relays.** A program that sends from all to all has N² messages whatever carries them, and
   relays would add a hop to each.
 - **Spares repeat their offer every second.** It looked like waste. But a transaction that fails makes the

@@ -48,7 +48,10 @@ Here each agent and its four workers were pinned to two cores, with `wet` at 1,9
 of 1.5 ms.
 
 **The agent asks for a time slice of 100 us.** Being less nice than its workers did not let it preempt
-them: it waited for a core 6 to 11% of the time. With the short slice that is 1.2 to 3%.
+them: it waited for a core 6 to 11% of the time. With the short slice that is 1.2 to 3%. It also
+brought out an old weakness. Starting 512 workers on four busy cores, 5 of 12 runs took a live agent for
+dead, against none of 5 before. The agent launched its 21 workers in one go, and each launch waits for
+the child to get a core. It now launches one in each turn of its loop, and 12 of 12 runs started.
 
 **A worker yields after `arrive`**, so that all edges leave before any interior is computed. Three runs of
 each, in turn:
@@ -68,9 +71,7 @@ the last to post.
 - **Spinning for 300 us before sleeping.** An empty pod boundary took 216 and 266 us against 233 and 276, but a
   job boundary 1.2 ms against 0.9. An agent that polls as well brought the pod boundary to 161 us in one
   run. It needs a core of its own, and gains nothing that would show beside a real network.
-- **`SCHED_BATCH` for crowded workers.** It saved about 4% of their switches. Together with the agent's short
-  slice, five of seven starts of 512 workers on four cores took a live agent for dead, and none of four did
-  with only one of the two. We did not find out why.
+- **`SCHED_BATCH` for crowded workers.** It saved about 4% of their switches, which is within the noise.
 - **One section for the code of a step**, to touch fewer pages. No gain showed above the noise.
 
 ## Why `crowd` still misses 8 ms

@@ -42,13 +42,12 @@ Workers::Workers(asio::io_context& loop, Arena& arena, const AgentOptions& optio
 std::shared_ptr<SeatTable> Workers::table_for(Rank rank) {
   const Seat seat = seating_.seat_of(rank);
   if (rank != seating_.ranks(seat).first) return tables_[seat].lock();
-  const auto table =
-      std::make_shared<SeatTable>(loop_, seating_.ranks(seat), options_.settings.shape, arena_,
-                                  [this](Rank from, FromWorker message) {
-                                    const auto found = running_.find(from);
-                                    if (found != running_.end())
-                                      on_message(from, found->second, std::move(message));
-                                  });
+  const auto listener = [this](Rank from, FromWorker message) {
+    const auto found = running_.find(from);
+    if (found != running_.end()) on_message(from, found->second, std::move(message));
+  };
+  auto table = std::make_shared<SeatTable>(loop_, seating_.ranks(seat), options_.settings.shape,
+                                           arena_, listener);
   table->table().clock() = Time::clock::now();
   table->listen(on_ring_);
   tables_[seat] = table;
@@ -57,12 +56,32 @@ std::shared_ptr<SeatTable> Workers::table_for(Rank rank) {
 
 void Workers::start(Rank rank) {
   stop(rank);
-  Worker& worker = running_[rank];
+  try {
+    running_[rank].table = examiner_ ? nullptr : table_for(rank);
+  } catch (const std::runtime_error& error) {
+    return give_up(rank, error);
+  }
+  if (!is_launching_) launch_soon();
+}
+
+// One in each turn of the loop. A launch waits for the child to get a core, and on a busy host the
+// silence of many in a row would pass for a crash.
+void Workers::launch_soon() {
+  is_launching_ = true;
+  asio::post(loop_, [this] {
+    const auto next = std::ranges::find_if(running_, [](auto& one) { return !one.second.process; });
+    is_launching_ = false;
+    if (next == running_.end()) return;
+    launch(next->first, next->second);
+    launch_soon();
+  });
+}
+
+void Workers::launch(Rank rank, Worker& worker) {
   const Pod pod = options_.settings.shape.pod_of(rank);
   const int niceness = options_.settings.crowded ? kCrowdedNiceness : kNiceness;
   try {
     program_.check();
-    if (!examiner_) worker.table = table_for(rank);
     worker.process = std::make_unique<WorkerProcess>(
         loop_, arena_, Command{.arguments = options_.program, .niceness = niceness},
         [=, this, &worker](FromWorker message) {
@@ -76,10 +95,15 @@ void Workers::start(Rank rank) {
         worker.table ? &worker.table->table() : nullptr);
     offer_to_out_of_memory_killer(worker.process->pid());
   } catch (const std::runtime_error& error) {
-    running_.erase(rank);
-    const from_worker::Fail failure{fmt::format("cannot start a worker: {}", error.what())};
-    asio::post(loop_, [=, this] { on_input_(input::WorkerSaid{rank, failure}); });
+    return give_up(rank, error);
   }
+  for (const ToWorker& message : std::exchange(worker.unsent, {})) worker.process->send(message);
+}
+
+void Workers::give_up(Rank rank, const std::exception& error) {
+  running_.erase(rank);
+  const from_worker::Fail failure{fmt::format("cannot start a worker: {}", error.what())};
+  asio::post(loop_, [=, this] { on_input_(input::WorkerSaid{rank, failure}); });
 }
 
 void Workers::stop(Rank rank) {
@@ -93,8 +117,9 @@ void Workers::stop_all() {
 void Workers::tell(Rank rank, const ToWorker& message) {
   const auto found = running_.find(rank);
   if (found == running_.end()) return;
-  const Worker& worker = found->second;
-  if (!worker.table || !worker.table->porter().carry(rank, message)) worker.process->send(message);
+  Worker& worker = found->second;
+  if (worker.table && worker.table->porter().carry(rank, message)) return;
+  worker.process ? worker.process->send(message) : worker.unsent.push_back(message);
 }
 
 void Workers::collect() {
@@ -186,8 +211,9 @@ void Workers::describe(AgentReport& report, Time now) {
   for (auto& [rank, worker] : running_) {
     const bool has_moved = std::exchange(worker.reported_ordinal, worker.ordinal) != worker.ordinal;
     if (has_moved || worker.moved == Time()) worker.moved = now;
-    report.workers.push_back({rank, worker.process->pid(), worker.ordinal, now - worker.moved});
     add(report.spent, worker.spent);
+    if (is_launching_) continue;  // a report lists all of them or none
+    report.workers.push_back({rank, worker.process->pid(), worker.ordinal, now - worker.moved});
   }
   report.forecast = forecast();
   report.hints = hints_;

@@ -41,7 +41,8 @@ class Workers {
  private:
   struct Worker {
     std::shared_ptr<SeatTable> table;  // null under `polder check`, which must see every parcel
-    std::unique_ptr<WorkerProcess> process;
+    std::unique_ptr<WorkerProcess> process;  // null until it is launched
+    std::vector<ToWorker> unsent;            // until then
     std::uint64_t ordinal = 0;
     std::uint64_t reported_ordinal = 0;
     Time moved;  // when a report last found a new ordinal
@@ -55,6 +56,9 @@ class Workers {
   };
 
   std::shared_ptr<SeatTable> table_for(Rank rank);
+  void launch_soon();
+  void launch(Rank rank, Worker& worker);
+  void give_up(Rank rank, const std::exception& error);
   void on_message(Rank rank, Worker& worker, FromWorker message);
   void on_error_line(Rank rank, Worker& worker, std::string_view line);
   void on_end(Rank rank, const Worker& worker, ProcessEnd end);
@@ -70,6 +74,7 @@ class Workers {
   ProgramGuard program_{options_.program.front()};
   std::map<Rank, Worker> running_;
   std::map<Seat, std::weak_ptr<SeatTable>> tables_;
+  bool is_launching_ = false;
   TimeSpent spent_by_ended_;
   std::set<std::string> hints_;
   std::optional<Milestone> first_;

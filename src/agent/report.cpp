@@ -1,5 +1,7 @@
 #include "agent/report.hpp"
 
+#include <unistd.h>
+
 #include <fstream>
 
 #include "model/codec.hpp"
@@ -30,11 +32,19 @@ std::string checksum_of(std::string_view content) {
 
 bool write_report(const std::filesystem::path& directory, const AgentReport& report) {
   const std::filesystem::path draft = directory / "status.new";
-  std::ofstream file(draft, std::ios::binary);
-  const std::string content = encode(report).header;
-  file << checksum_of(content) << content;
-  file.close();
-  return file && std::rename(draft.c_str(), (directory / kReportFile).c_str()) == 0;
+  const std::filesystem::path path = directory / kReportFile;
+  std::string content = encode(report).header;
+  content.insert(0, checksum_of(content));
+  const auto write = [&](const std::filesystem::path& to, std::ios::openmode mode) {
+    std::ofstream file(to, std::ios::binary | mode);
+    file << content;
+    file.close();
+    return !file.fail();
+  };
+  if (write(draft, std::ios::trunc)) return std::rename(draft.c_str(), path.c_str()) == 0;
+  // A full disk is itself a reason to end. The last report's own blocks have room to say so.
+  return report.ending && write(path, std::ios::in) &&
+         ::truncate(path.c_str(), std::ssize(content)) == 0;
 }
 
 std::string read_report_file(const std::filesystem::path& directory) {

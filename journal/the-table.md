@@ -82,3 +82,10 @@ worker that wakes finds its caches cold, so the cost follows the switches and th
 instructions. In two steps of three a neighbour is still in a run queue, which costs a second switch.
 Linking the program statically, with link-time optimisation, took a worker from 55 to 68 us down to 41 us in
 one run of 512. Even that does not fit beside the agent's share.
+
+A quarter of that fleet does fit. At 16x64 on 48 machines, a calm step took 4.82 ms. With 29 pauses and one
+crash in 4,000 steps it took 5.18 ms, which is 93% by step, and the crashed pod lost 1.43 s of the 22. That
+is one run of each:
+
+    bench/polder-bench local unprotected,crowd,paced,none,shape=16x64,machines=48,steps=4000 \
+        polder,crowd,paced,kestrel,shape=16x64,machines=48,steps=4000,gap=15

@@ -1,5 +1,6 @@
 """What cannot be repaired ends at the last job save, and the same command goes on from there."""
 
+import contextlib
 import shutil
 import signal
 import subprocess
@@ -186,6 +187,23 @@ def test_a_full_disk_halts_and_loses_nothing(mount_small_disk, start_mixer, tmp_
     resumed = job.again()
     mixer.finish(resumed, earlier=job.stdout, printer_lost=disk == ".")
     assert resumed.status()["resumed_from"] >= saved
+
+
+def test_a_halt_names_its_cause_although_no_new_file_can_be_made(start_mixer):
+    _, job = start_mixer("2x3", SAVING)
+    status = wait_until_whole(job, saved=10)
+
+    def block_reports(draft):
+        with contextlib.suppress(FileExistsError):
+            draft.mkdir()
+        return draft.is_dir()
+
+    for machine in status["machines"]:
+        draft = job.directory / machine["id"] / "status.new"
+        wait_until(lambda: block_reports(draft), "a gap between two reports")
+    job.launcher.send_signal(signal.SIGTERM)
+    result = job.finish()
+    assert result.status == HALTED and "asked to stop" in result.stderr.splitlines()[-1]
 
 
 @pytest.mark.parametrize("flaw", ["random", "hidden-state"])

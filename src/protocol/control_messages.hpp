@@ -151,7 +151,7 @@ struct Stock {
 
 // From a leader to its members.
 struct Orders {
-  // The part whose changes are sent at once.
+  // The part whose changes are sent at once, but for those of a stock's holders.
   struct Standing {
     ViewNumber view{};
     std::optional<Save> start;  // none until all members have reported

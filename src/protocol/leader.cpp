@@ -20,6 +20,13 @@ std::uint64_t ordinal(const Save& save) { return save.position.ordinal(); }
 
 bool is_line(const Save& save) { return save.point.level == kJobLevel; }
 
+// Each member's new copy changes the holders. Telling all members of each at once would cost the
+// square of the pod's size, on the thread that carries the leader's halos.
+Orders::Standing without_holders(Orders::Standing standing) {
+  for (Stock& stock : standing.stock) stock.holders.clear();
+  return standing;
+}
+
 }  // namespace
 
 Leader::Leader(Context& context, Board& board, Pod pod)
@@ -399,10 +406,11 @@ void Leader::send_orders() {
   }
   // This moves with every round, and can wait.
   sent_directions_.printed = context_.directions.printed;
+  Orders::Standing urgent = without_holders(orders_);
   const bool changed =
-      orders_ != sent_ || context_.directions != sent_directions_ || permits != sent_permits_;
+      urgent != sent_ || context_.directions != sent_directions_ || permits != sent_permits_;
   if (!heartbeat_.allows(context_.now, kHeartbeat) && !changed) return;
-  sent_ = orders_;
+  sent_ = std::move(urgent);
   sent_directions_ = context_.directions;
   sent_permits_ = std::move(permits);
 

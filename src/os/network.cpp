@@ -91,7 +91,8 @@ class Network::Parts : public std::enable_shared_from_this<Parts> {
 
   Traffic traffic(Lane lane) const {
     Traffic sum;
-    for (std::uint8_t stripe = 0; stripe < (lane == Lane::kStep ? 1 : kMaxStripes); ++stripe) {
+    const std::uint8_t count = lane == Lane::kStep ? 1 : kMaxStripes;
+    for (std::uint8_t stripe = 0; stripe < count; ++stripe) {
       const LinkCounters& counters = switchboard({.lane = lane, .stripe = stripe}).counters;
       sum.bytes_sent += counters.bytes_sent;
       sum.bytes_received += counters.bytes_received;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <utility>
 
 #include "worker/parallel.hpp"
 
@@ -25,6 +26,14 @@ void drop_unchanged(const Chain& chain, std::vector<PageRef>& pages) {
     if (holds(chain, pages[i])) pages[i].bytes = nullptr;
   });
   std::erase_if(pages, [](const PageRef& page) { return page.bytes == nullptr; });
+}
+
+bool covers(std::span<const PageRef> pages, const Segment& segment) {
+  return std::ranges::all_of(segment.runs, [&](const PageRun& run) {
+    const auto first = std::ranges::lower_bound(pages, run.first, {}, &PageRef::number);
+    const auto end = std::ranges::lower_bound(pages, run.first + run.count, {}, &PageRef::number);
+    return std::cmp_equal(end - first, run.count);
+  });
 }
 
 bool are_adjacent(std::span<const PageRef> pages) {
@@ -99,12 +108,14 @@ void update_chain(Chain& chain, std::vector<PageRef> pages, Allocator& allocator
   Chain absorbed;  // keeps alive the pages that are copied from older segments
   bool merged = false;
   while (!chain.empty() && size_of(chain.back().pages) <= 2 * pages.size() * kPageBytes) {
-    std::vector<PageRef> both;
-    std::ranges::set_union(pages, pages_of(chain.back()), std::back_inserter(both), {},
-                           &PageRef::number, &PageRef::number);
-    if (both.size() > pages.size()) absorbed.push_back(std::move(chain.back()));
+    if (!covers(pages, chain.back())) {
+      std::vector<PageRef> both;
+      std::ranges::set_union(pages, pages_of(chain.back()), std::back_inserter(both), {},
+                             &PageRef::number, &PageRef::number);
+      pages = std::move(both);
+      absorbed.push_back(std::move(chain.back()));
+    }
     chain.pop_back();
-    pages = std::move(both);
     merged = true;
   }
   // Pages that have gone back to zero drop out here.

@@ -57,6 +57,7 @@ std::vector<std::uint64_t> PageSet::sorted() const {
   std::vector<std::pair<std::uint64_t, std::uint64_t>> words(words_.begin(), words_.end());
   std::ranges::sort(words);
   std::vector<std::uint64_t> pages;
+  pages.reserve(size_);
   for (auto [word, bits] : words) {
     for (; bits != 0; bits &= bits - 1) pages.push_back(word * 64 + std::countr_zero(bits));
   }

@@ -82,6 +82,7 @@ const Chain& Tile::snapshot(Allocator& allocator, Purpose purpose) {
   const std::byte* buffer = writing_back() ? back_->data() : front_.data();
   mark_dirty(written_);
   std::vector<PageRef> pages;
+  pages.reserve(dirty_.size());
   for (const std::uint64_t page : dirty_.sorted()) {
     pages.push_back({page, buffer + page * kPageBytes});
   }

@@ -145,7 +145,7 @@ struct SaveAt {
   POLDER_FIELDS(point, unless_line)
 };
 
-// The machine holds no save but its base, so the worker may take memory for the next one. This
+// The machine holds at most one save, so the worker may take memory for the next one. This
 // stands until the worker saves.
 struct RoomToSave {
   POLDER_NO_FIELDS

@@ -25,6 +25,7 @@ class Courier {
   // A transfer that has stalled is not: the next offer takes over from it.
   bool is_receiving(const Item& item) const;
 
+  void abandon(const Item& item) { transfers_.erase(item); }
   bool is_idle() const { return transfers_.empty(); }
   void sweep();
 

@@ -95,8 +95,11 @@ void Crew::obey(const Orders& orders) {
 }
 
 void Crew::tell_of_room(const Orders::Standing& orders) {
+  // The program's start takes no memory, so the first save may have its place.
+  const bool at_start = orders.base.point.superstep == Superstep{};
+  const Save& held = at_start && !taken_.empty() ? taken_.front() : orders.base;
   const auto is_newer = [&](const Save& save) {
-    return save.position.ordinal() > orders.base.position.ordinal();
+    return save.position.ordinal() > held.position.ordinal();
   };
   if (!forming_.empty() || std::ranges::any_of(taken_, is_newer) ||
       std::ranges::any_of(orders.stock, is_newer, &Stock::save)) {

@@ -193,6 +193,12 @@ void Vault::follow(const Orders::Standing& orders) {
 }
 
 void Vault::drop_torn(const Orders::Standing& orders) {
+  for (const auto& [item, search] : searches_) {
+    const bool is_stocked = std::ranges::any_of(orders.stock, [&item = item](const Stock& stock) {
+      return Item::image(item.seat, stock.save.point) == item;
+    });
+    if (!is_stocked && context_.seating.pod_of(item.seat) == pod_) courier_.abandon(item);
+  }
   std::erase_if(images_, [&](const auto& entry) {
     const Save& save = entry.second.save;
     return context_.seating.pod_of(entry.first.seat) == pod_ &&

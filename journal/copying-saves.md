@@ -19,25 +19,36 @@ include their digests.
 | write protection, copying 2 MiB at each fault | 0 | 63 to 92 |
 | `fork` | 1 | 324 to 389 |
 
-Copy-on-write only moves the cost when the program soon rewrites its state, as a flood does. `fork`
-multiplies it. Write protection also breaks a system call that writes into a view. It would win where
-little changes in a step, if an idle core copied the rest, but saves already skip unchanged pages. So
-we copy, with up to four threads.
+`fork` multiplies the cost. Write protection seemed only to move it, so we tried it again with eight workers
+that save at once, with both patterns of `heavy`, and with threads that copy ahead of the faults (added in
+`a372d61`, removed in `51e7616`). These are medians of five saves, in ms. "In all" is the stall, and what the save adds
+to the steps that change the whole state once.
+
+| way | stall | in all, `churn` | in all, `trickle` |
+|---|---|---|---|
+| copy, one thread | 92 to 93 | 99 (81 to 125) | 114 (81 to 140) |
+| write protection, no more threads | 0 | 70 (54 to 79) | 72 (62 to 84) |
+| copy, four threads | 49 to 50 | 48 (35 to 58) | 53 (22 to 79) |
+| write protection, three more threads | 1 | 20 (12 to 28) | 27 (-4 to 74) |
+
+So our guess was wrong: write protection is faster, by about 30 ms a save, or 0.6% of the interval. We still
+copy. Write protection makes a system call that writes into a view fail, as a `read` or `fread` straight into a
+tile does, and the library would have to own SIGSEGV in the user's program. The agent would also hear of a save only after
+later rounds. It was not built into the runtime.
 
 ## Keeping memory warm
 
 The agent could keep free slots backed, but it does not know the size of the first save, and the worker
 would still have to map them. So the worker takes slots for its changed pages ahead of time, and a
-thread faults them in. Holding that stock at all times would make six copies on a machine. So after its
-first two saves a worker waits for the order, by when the oldest save has been freed. The stock is also
+thread faults them in. It does so only when the agent says that there is room ([five-copies.md](five-copies.md)), and after
+its first two saves, only once the next is ordered. The stock is also
 capped by the worker's resident memory, because a view may name far more than it writes.
-
-A save that comes right after the program's first superstep has no time to warm up.
 
 ## Eight workers at once
 
 We expected about 30 ms, and got a median of 123 ms: eight workers on one host are bound by its memory.
-Non-temporal stores, with the digest taken from the source, brought that to 86 ms.
+Non-temporal stores, with the digest taken from the source, brought that to 86 ms. Taking the digest after
+the copy, not before it, lets reads overlap with stores: 93 ms on one thread, against 105 to 110.
 
 ## Compression
 
@@ -49,14 +60,22 @@ with `--cells 1400`, one run each on a loaded host:
 | `wet` | 1.01 | 2,157 |
 | `basin` | 5.1 | 3,972 |
 
-Wet cells do not compress, and trying would take a quarter of a second for 512 MiB, more than the whole
-copy. `basin` does. But a pod's save is as slow as its wettest worker's, and memory must be sized for
-the flood's peak. So saves are not compressed. It would pay on slow links and disks, done by the agent
-after the stall.
+Trying in the worker would take a quarter of a second for 512 MiB, more than the whole copy. So we built it where
+it costs no stall: the bulk lane packs each piece on its own thread, with Blosc's LZ4 (added in `ec8c00a`, removed in
+`da1260f`). Blosc can also shuffle, so that the floats' high bytes lie together. These are protected floods at `box`,
+2,000 steps, one run each, all with the right digest:
 
-## What remains
+| | saves' ratio | pod edges' ratio | CPU seconds to pack and unpack | wall time, s |
+|---|---|---|---|---|
+| `wet`, none | | | | 6.6 |
+| `wet`, LZ4 | 1.01 | 1.10 | 1.3 | 6.5 |
+| `wet`, shuffled LZ4 | 1.43 | 1.59 | 3.2 | 7.1 |
+| `basin`, none | | | | 5.2 |
+| `basin`, LZ4 | 2.27 | 3.49 | 1.1 | 4.6 |
+| `basin`, shuffled LZ4 | 2.93 | 4.84 | 1.8 | 5.0 |
 
-A crash costs about 2 s until the pod steps again, and then the replay. Young's interval counts 30% of
-a save's copying time as a cost, which gives about 15 s, so some crashes cost more than 10 s. A fixed
-interval of 5 s held them under 7 s, but pod saves then overlapped with lines, and memory rose to 9
-times the state.
+The wall times differ by no more than single runs do. A link costs about 1.5 CPU seconds a GB, both ends
+together. On `wet`, plain LZ4 saves almost none of that. Shuffled LZ4 spends 3.2 s to save 0.8, and packs 0.75 GB/s,
+which is slower than the link. On `basin`, plain LZ4 breaks even. But a pod's save is as slow as its wettest
+worker's, and machines must be sized for the flood's peak. So nothing is compressed. Shuffled LZ4 would pay on a
+network that is much slower than 0.75 GB/s, with cores to spare.

@@ -42,5 +42,5 @@ workers a machine. More should gain more, which we have not measured.
 A write was copied into a string and then into pieces, and a read was copied by the agent. Now a write
 goes straight into pieces, an answer shares the publication's pieces, and large copies use up to four
 threads. A get of 16 MiB within a pod went from 26 to 19 ms, and a put from 22 to 20 ms, while the link
-alone takes 14. Across pods a get went from 32 to 23 ms, and writes did not clearly gain. To close the
-rest, a parcel would have to leave before it is whole, and land as it comes.
+alone takes 14. Across pods a get went from 32 to 23 ms, and writes did not clearly gain. [stripes.md](stripes.md)
+has the rest.

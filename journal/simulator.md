@@ -70,7 +70,7 @@ for CI to meet again, and a seed means nothing to the next build, so most have a
 | 1425052, 1552304 | Some machines never heard of a view. Everybody answered pulses, so the job neither moved nor halted. |
 | 1548489 | A root that had been replaced had the last word on where to resume. |
 | 1568816, 1757329 | A machine that heard of a stop before the plan exited alone. |
-| 1608949, 1675060 | Under an overload, a new leader evicted the last holder of a save. |
+| 1608949, 1675060, 1956115 | Under an overload, a pod that was still restoring its copies evicted the last holder of a save that counted. |
 | 1614870 | A pod was `protected` before its publications had two copies again, so its next crash stalled other pods' reads. |
 
 The scale mode showed every leader calling all machines of up to nine pods at start-up: 576 links on

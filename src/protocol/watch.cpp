@@ -51,15 +51,16 @@ std::vector<Member> Watch::think(const Orders::Standing* copies) {
 
 // For each image that the suspect holds, the other machines of the view that hold it. A save that
 // is not the base may not have been copied yet. Its partner then speaks for it: either the copy has
-// come since, or the save does not count and will not be missed. But the save that this view starts
-// from may have been counted by the last leader.
+// come since, or the save does not count and will not be missed. That is not so while the pod
+// restores its copies: a save from an earlier view may have counted, or may yet.
 std::vector<std::vector<Member>> Watch::other_holders(const Member& suspect,
                                                       const Orders::Standing& copies) const {
+  const bool is_restoring = copies.view > ViewNumber{} && !copies.copies_whole;
   std::vector<std::vector<Member>> found;
   for (const Stock& stock : copies.stock) {
     for (auto [seat, holders] : stock.holders) {
       if (!holders.contains(suspect.id)) continue;
-      if (stock.save != copies.base && stock.save != copies.start) {
+      if (stock.save != copies.base && !is_restoring) {
         for (const Member& due : context_.roster->holders(seat)) holders.insert(due.id);
       }
       std::ranges::copy_if(machines_, std::back_inserter(found.emplace_back()),

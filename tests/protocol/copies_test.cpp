@@ -30,15 +30,15 @@ class Copies : public testing::Test {
   Context context_{{.shape = Shape::parse("1x3"), .machines = 3}, machine(9), {}, heap()};
 };
 
-TEST_F(Copies, TheLastHolderOfTheSaveThatAViewStartsFromIsNotEvicted) {
+TEST_F(Copies, TheLastHolderOfAnySaveIsNotEvictedWhileCopiesAreRestored) {
   const Save save = save_at(Level{1}, 3);
-  Orders::Standing orders{.start = save, .stock = {{save, {{Seat{0}, {machine(1).id}}}}}};
+  Orders::Standing orders{.view = ViewNumber{1}, .stock = {{save, {{Seat{0}, {machine(1).id}}}}}};
   Watch watch(context_, Pod{0});
   context_.now += 5s;
   watch.think(&orders);
   watch.confirm(machine(1).id, machine(2).id);
   EXPECT_EQ(names(watch.think(&orders)), "");
-  orders.start = orders.base;
+  orders.copies_whole = true;
   EXPECT_EQ(names(watch.think(&orders)), "m1");
 }
 

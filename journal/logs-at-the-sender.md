@@ -64,8 +64,12 @@ passed even the weakened check. We weighed three ways out on paper, and built th
 
 Reading back would have needed an asynchronous path in every user of a log: batches, reads, saves and the
 replay check. Instead each piece is swapped for one in a mapped, unlinked file, and none of them changed.
-The file is not synced, since the log dies with the process anyway. A log within its budget costs one
-comparison for each delivery.
+A log within its budget costs one comparison for each delivery.
+
+At first the file was not synced, since the log dies with the process anyway. That was wrong: a sync is also
+the only way to hear of a write that failed. On ext4 in a 256 MiB image with 24 MiB behind it, a spill of
+64 MiB succeeded and read back right, and once its pages were evicted the next read died of `SIGBUS`. With
+the sync, the spill fails, which halts the job with the disk's error.
 
 The strict check then found two leaks. A replay published a round again and so replaced its spilled
 pieces with new ones. And a piece that the pod's own publication shared was passed over, and became the

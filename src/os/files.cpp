@@ -111,6 +111,7 @@ Blob copy_to_disk(const fs::path& directory, const Blob& pieces) {
     offsets.push_back(offsets.back() + piece->size() + parts.back().size());
   }
   write_all(file.get(), parts, what);
+  checked(::fdatasync(file.get()), what);  // a disk may refuse only now what it seemed to take
 
   const std::shared_ptr<std::byte> mapped = map_file(file.get(), offsets.back(), what);
   Blob copies;

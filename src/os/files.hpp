@@ -24,8 +24,8 @@ void rename_durably(const std::filesystem::path& from, const std::filesystem::pa
 // Makes a directory and its missing parents, and syncs each into the one above.
 void create_directories_durably(const std::filesystem::path& path);
 
-// Copies the pieces into one mapped file in that directory. It has no name and is not synced, and
-// its space is freed with the last copy.
+// Copies the pieces into one mapped file in that directory. It has no name, and its space is freed
+// with the last copy.
 Blob copy_to_disk(const std::filesystem::path& directory, const Blob& pieces);
 
 std::string read_file(const std::filesystem::path& path);

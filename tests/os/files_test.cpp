@@ -1,6 +1,9 @@
 #include "os/files.hpp"
 
+#include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/resource.h>
+#include <sys/vfs.h>
 
 #include <csignal>
 #include <fstream>
@@ -24,6 +27,28 @@ class Files : public testing::Test {
   fs::path path = directory / "file";
   Frame small{"header", {random_piece(100, 1), random_piece(50, 2)}};
 };
+
+// Of the mapping that starts at that address, as the kernel counts them.
+std::size_t dirty_kilobytes(const void* address) {
+  std::ifstream maps("/proc/self/smaps");
+  const std::string start = fmt::format("{:x}-", reinterpret_cast<std::uintptr_t>(address));
+  std::string word;
+  while (maps >> word && !word.starts_with(start)) continue;
+  while (maps >> word && word != "Private_Dirty:") continue;
+  maps >> word;
+  return std::stoul(word);
+}
+
+// A page that the disk refuses later would be dropped without a word, and be gone in a replay.
+TEST_F(Files, SpilledPiecesAreOnTheDiskBeforeTheyStandInForMemory) {
+  struct statfs disk {};
+  ASSERT_EQ(::statfs(path.parent_path().c_str(), &disk), 0);
+  if (disk.f_type == TMPFS_MAGIC) GTEST_SKIP() << "the temporary folder is in memory";
+  const Blob pieces{random_piece(kMaxPieceBytes, 1)};
+  const Blob copies = copy_to_disk(path.parent_path(), pieces);
+  EXPECT_EQ(to_bytes(copies), to_bytes(pieces));
+  EXPECT_EQ(dirty_kilobytes(copies.front()->bytes().data()), 0);
+}
 
 TEST_F(Files, AFrameWithThousandsOfAttachmentsComesBack) {
   Frame frame{std::string(100'000, 'h'), {random_piece(kMaxPieceBytes, 0), random_piece(0, 0)}};

@@ -1,5 +1,6 @@
 #include "model/bytes.hpp"
 
+#include <immintrin.h>
 #include <xxh_x86dispatch.h>
 
 #include <algorithm>
@@ -23,10 +24,15 @@ class Heap : public Allocator {
   }
 };
 
+// Debian's xxHash returns with the upper halves of the vector registers in use. Until they are
+// cleared, the thread's SSE code, which is most programs' arithmetic, runs up to 7 times slower.
+[[gnu::target("avx")]] void clear_upper_halves() { _mm256_zeroupper(); }
+
 }  // namespace
 
 Digest digest_of(std::span<const std::byte> bytes) {
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  if (__builtin_cpu_supports("avx")) clear_upper_halves();
   return {hash.low64, hash.high64};
 }
 

@@ -1,7 +1,7 @@
 # What the code assumes of others
 
 Each assumption was read against the documentation named with it. [etcd.md](etcd.md) does the same for
-etcd. Manual pages are Debian 12's. No fault below was seen in a run: all were found by reading.
+etcd. Manual pages are Debian 12's. All faults below were found by reading, and none in a job.
 
 ## Disagreed, and was fixed
 
@@ -9,6 +9,7 @@ etcd. Manual pages are Debian 12's. No fault below was seen in a run: all were f
 |---|---|---|
 | fsync(2): a directory entry is durable only once the directory is synced | `--archive` renamed a synced draft, and could then delete the older save | syncs the directory after the rename |
 | the same | Zarr output synced files and their folder, but neither a new folder's parent nor the removal of `.zarray` | syncs both |
+| write(2): only a sync tells that the data has room | mapped a spilled log unsynced, and dropped the original | syncs it first ([the test](logs-at-the-sender.md)) |
 | Zarr specification 2: readers turn a backslash in a path into a slash | let an array with a backslash in its name be written | refuses the name |
 | srun(1): `SLURM_STDINMODE`, `SLURM_STDOUTMODE` and `SLURM_UNBUFFEREDIO` act as flags, and the last puts a terminal between srun and the task | took srun's pipes for plain ones | unsets the three |
 | srun(1): steps inherit `sbatch --export=NONE` | left the export to the default | passes `--export=ALL` |
@@ -20,6 +21,22 @@ etcd. Manual pages are Debian 12's. No fault below was seen in a run: all were f
   the handshake, so dialling has timers of its own. The manual lacks `TCP_RTO_MAX_MS` and
   `TCP_RTO_MIN_US`. Their numbers, 44 and 45, match patches to the kernel's `include/uapi/linux/tcp.h`,
   and [links.md](links.md) measures their effect.
+  Order holds within one connection and no further. So a striped frame is whole only when every link has
+  brought its part, and a lost one is asked for again by whoever lacks it.
+- **futex(2).** The table's words have four aligned bytes. Processes share them, so the calls lack
+  `FUTEX_PRIVATE_FLAG`. The kernel compares and sleeps in one step, and every wake-up changes the word first,
+  so none is slept through. A wait may end for no reason, and the loop around it looks at the counter again.
+- **eventfd(2).** Rings add up until they are read. A write blocks or fails only near 2^64.
+- **mmap(2), madvise(2).** A mapping outlives its descriptor. A read past the file's end raises `SIGBUS`, so
+  the table's file has its full size before it is mapped, and a spill is mapped once it is written.
+  `MADV_POPULATE_WRITE` touches no byte, so pieces can be warmed on another thread. It needs Linux 5.14, and
+  without it plain faults do the work.
+- **etcd's range requests** (`RangeRequest` in its API). They are linearizable unless asked otherwise, have
+  no limit by default, and match by prefix, which is why the key of a pod ends in a slash. A
+  [transaction has one revision](https://etcd.io/docs/v3.3/learning/api_guarantees), so whoever sees the plan
+  can read every pod's opening. A large fleet's plan passes the default limits of 128 operations and 1.5 MiB,
+  and keepers raise both. With their flags, etcd 3.4.23 took a nested transaction of 512 puts and 8 MB through
+  its JSON gateway, and listed it in one reply.
 - **fsync(2), rename(2).** Saves and records are synced, renamed within one directory, and the directory
   is synced. A rename replaces atomically, but not a folder with files in it, so the flood model moves
   an old Zarr store aside first.
@@ -36,6 +53,13 @@ etcd. Manual pages are Debian 12's. No fault below was seen in a run: all were f
 
 ## Differs on purpose, or is left
 
+- sched_setattr(2) gives `sched_runtime` a meaning only for deadline scheduling. From Linux 6.12,
+  `kernel/sched` also takes it as an ordinary task's time slice, of at least 100 us, with 0 for the default.
+  On an older kernel the agent's request changes nothing.
+- sched_yield(2) leaves its effect on ordinary tasks unspecified. A crowded worker yields only for speed,
+  and never in order to wait.
+- Each spill is one mapping until its rounds are trimmed. Past `vm.max_map_count`, mmap(2) fails and the job
+  halts. A disk that cannot read a spill back kills the agent with `SIGBUS`, which is a crash like any other.
 - The Zarr specification reads a missing chunk as the fill value. We refuse it unless `fill_missing` is set,
   because a store that was half copied looks the same.
 - rename(2) warns that on NFS a rename may succeed and still report failure. An archive then halts the

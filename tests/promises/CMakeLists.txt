@@ -1,2 +1,4 @@
-add_executable(polder-recorder recorder.cpp)
-target_link_libraries(polder-recorder PRIVATE polder::polder)
+foreach(program recorder tiler)
+  add_executable(polder-${program} ${program}.cpp)
+  target_link_libraries(polder-${program} PRIVATE polder::polder)
+endforeach()

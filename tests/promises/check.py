@@ -7,12 +7,16 @@ import itertools
 import json
 import math
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 from promises.history import EVERY_MACHINE, Fault, History, Incarnation, Record, Run, load
-from promises.oracle import Oracle, Turn
+from promises.nest import Oracle, Turn, Workload
+from promises.recorder import Recorder
+from promises.tiler import Tiler
 
+ORACLES: dict[str, Callable[[Workload], Oracle[Any]]] = {"recorder": Recorder, "tiler": Tiler}
 HALTED = 75
 DETECTION_SECONDS = 3  # by then the status shows a fault, on every machine
 STALL_SECONDS = 0.5  # shorter than the silence after which a machine counts as crashed
@@ -23,7 +27,8 @@ class Checker:
 
     def __init__(self, history: History, skew_seconds: float = 0) -> None:
         self.history, self.skew = history, skew_seconds
-        self.oracle = Oracle(history.workload)
+        self.oracle = ORACLES[history.workload.program](history.workload)
+        self.oracle.run()
         self.counts: collections.Counter[str] = collections.Counter()
 
     def violations(self) -> dict[str, list[str]]:

@@ -1,31 +1,34 @@
-"""Puts the recorder through seeded faults on this host, and checks the records.
+"""Puts a program through faults on this host. Where a fault lands depends on timing."""
 
-The seed fixes the workload and the draws. Where a fault lands still depends on timing.
-"""
-
-import argparse
 import contextlib
 import dataclasses
 import json
 import math
 import random
 import signal
-import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from promises.check import Checker, report
+from promises import host
 from promises.fleets import MACHINES_PER_POD, Fleet, LocalFleet, NamespaceFleet, send
 from promises.history import EVERY_MACHINE, Fault, History, load
-from promises.oracle import Workload
-from promises.record import PROGRAMS, Setup
+from promises.record import Setup
 
 PATIENCE_SECONDS = 60  # a job that does not do the next thing by then is ended, and fails the check
 CUT_OFF_SECONDS = 8
-SURVIVABLE = ("pause", "kill_worker", "kill", "freeze", "freeze_at_save", "lose_one_in_every_pod")
-DISASTERS = ("lose_both_copies", "lose_pod", "power_cut")
+SURVIVABLE = (
+    "pause",
+    "drain",
+    "kill_worker",
+    "kill",
+    "freeze",
+    "freeze_at_save",
+    "lose_one_in_every_pod",
+    "crash_beside_a_repair",
+)
+DISASTERS = ("lose_both_copies", "lose_pod", "power_cut", "crash_in_a_repair", "stop")
 CUTS = ("short_cut", "long_cut", "one_way_cut")
 
 
@@ -84,6 +87,33 @@ class Driver:
         victims = [self.random.choice(self._seated(pod)) for pod in self.pods]
         self._lose(victims, silently=self.random.random() < 0.5)
 
+    def drain(self) -> None:
+        machine = self.random.choice(self._seated())
+        self._note("drain", [machine])
+        send([machine["pid"]], signal.SIGTERM)
+        self._settle()
+
+    def crash_beside_a_repair(self) -> None:
+        first, second = (
+            self.random.choice(self._seated(p)) for p in self.random.sample(self.pods, 2)
+        )
+        self._crash_shortly_before(first)
+        self._lose([second], silently=self.random.random() < 0.5)
+
+    def crash_in_a_repair(self) -> None:
+        """The second victim is a survivor, or the replacement."""
+        first = self.random.choice(self._seated())
+        self._crash_shortly_before(first)
+        others = [machine for machine in self._seated(first["pod"]) if machine["id"] != first["id"]]
+        self._lose([self.random.choice(others)], silently=self.random.random() < 0.5, beyond=True)
+
+    def stop(self) -> None:
+        self.faults.append(Fault("stop", EVERY_MACHINE, time.time(), beyond=True))
+        self.fleet.stop()
+        with contextlib.suppress(Stuck):
+            self._wait_for(lambda: False)
+        self._resume()
+
     def lose_both_copies(self) -> None:
         self._lose(self.random.sample(self._any_pod(), 2), silently=True, beyond=True)
 
@@ -112,6 +142,11 @@ class Driver:
 
     def one_way_cut(self) -> None:
         self.long_cut(one_way=True)
+
+    def _crash_shortly_before(self, machine: dict[str, Any]) -> None:
+        self._note("crash", [machine])
+        self.fleet.lose(machine, silently=False)
+        time.sleep(self.random.uniform(0, 0.7) ** 2)
 
     def _lose(self, victims: list[dict[str, Any]], silently: bool, beyond: bool = False) -> None:
         self._note("crash", victims, beyond=beyond)
@@ -178,38 +213,11 @@ def drive(
     machines = math.prod(setup.workload.sizes[:-1]) * MACHINES_PER_POD
     flags = ["--cut-off-after", str(CUT_OFF_SECONDS), *flags]
     fleet = (NamespaceFleet if cluster else LocalFleet)(setup, root, machines, flags)
-    with contextlib.closing(fleet):
+    root.mkdir(parents=True, exist_ok=True)
+    with contextlib.closing(fleet), host.watched(root / "host.jsonl"):
         driver = Driver(fleet, setup.workload.seed)
         left = driver.play(plan)
     (root / "faults.json").write_text(json.dumps([dataclasses.asdict(f) for f in driver.faults]))
     if left:
         raise Stuck(f"the job ended or stood still before {left}; its records are in {root}")
     return load(root / "records", driver.faults)
-
-
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("root", type=Path, help="a new folder for the job and its records")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--cluster", action="store_true", help="use network namespaces, and cuts")
-    parser.add_argument("--plan", nargs="+", choices=SURVIVABLE + DISASTERS + CUTS)
-    parser.add_argument("--programs", type=Path, default=PROGRAMS)
-    given = parser.parse_args()
-    if not given.cluster and set(given.plan or ()) & set(CUTS):
-        parser.error("cuts need --cluster")
-    draw = random.Random(given.seed)
-    shape = draw.choice(["3x4", "2x2x3", "2x6", "4x3"])
-    saves = draw.choice(["", "pod=1 job=1", "pod=7 job=3", "pod=40 job=5"]).split()
-    names = [*SURVIVABLE, *DISASTERS]
-    if given.cluster:  # lost machines come back only at a resume, so few crashes fit
-        names = [*CUTS, "pause", "kill_worker", "freeze", "power_cut"]
-    plan = given.plan or draw.sample(names, len(names))
-    print(f"seed {given.seed}: {shape}, saves {saves}, {' '.join(plan)}", flush=True)
-    workload = Workload(shape, given.seed, epochs=8 * len(plan), steps=30, pace_ms=15)
-    setup = Setup(workload, given.programs, sample_seconds=0.3 if given.cluster else 0.05)
-    flags = [word for save in saves for word in ("--save-every", save)]
-    return 0 if report(Checker(drive(setup, given.root, plan, flags, given.cluster))) else 1
-
-
-if __name__ == "__main__":
-    sys.exit(main())

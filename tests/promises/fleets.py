@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
+from faults.disks import VolatileDisk
 from promises.record import Recording, Setup
 
 MACHINES_PER_POD = 3
@@ -53,6 +54,11 @@ class Fleet(ABC):
 
     def running(self) -> bool:
         return any(recording.process.poll() is None for recording in self.recordings.values())
+
+    def stop(self) -> None:
+        live = next(r for r in self.recordings.values() if r.process.poll() is None)
+        command = [f"{self.setup.programs}/polder", "stop", f"--dir={live.directory}"]
+        subprocess.run(command, capture_output=True, check=True)
 
     def end_run(self) -> None:
         self.cut_power()
@@ -98,6 +104,8 @@ class NamespaceFleet(Fleet):
         self.addresses = {f"node{n}": f"10.0.0.{n + 1}" for n in range(machines + 2)}
         root.mkdir(parents=True, exist_ok=True)
         subprocess.run([setup.programs / "polder", "keygen", root / "key"], check=True)
+        volatile = self.addresses if setup.volatile_disks else ()
+        self._disks = [VolatileDisk(root / f"{name}.disk", root / name) for name in volatile]
         for name in ("hub", *self.addresses):
             subprocess.run(["ip", "netns", "add", self._namespace(name)], check=True)
         self._inside("hub", "ip -batch -", "link add hub up type bridge")
@@ -152,8 +160,15 @@ class NamespaceFleet(Fleet):
         send(pids, signal.SIGSTOP)
         send(pids + [pid for name in self.addresses for pid in self._pids(name)], signal.SIGKILL)
 
+    def end_run(self) -> None:
+        super().end_run()
+        for disk in self._disks:
+            disk.cut_power()
+
     def close(self) -> None:
         super().close()
+        for disk in self._disks:
+            disk.close()
         for name in ("hub", *self.addresses):
             subprocess.run(["ip", "netns", "delete", self._namespace(name)], check=True)
 

@@ -7,9 +7,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from promises.oracle import Workload
+from promises.nest import Workload
 
-KINDS = ("pause", "kill-worker", "crash", "cut", "power-cut")
+KINDS = ("pause", "kill-worker", "crash", "cut", "power-cut", "drain", "stop")
 EVERY_MACHINE = "*"
 
 

@@ -17,7 +17,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from promises.oracle import Workload
+from promises.nest import Workload
 
 PROGRAMS = Path(__file__).resolve().parents[2] / "build/release/bin"
 
@@ -27,6 +27,7 @@ class Setup:
     workload: Workload
     programs: Path = PROGRAMS
     sample_seconds: float = 0.1
+    volatile_disks: bool = False  # a power cut takes all that was not synced
 
 
 class Recording:
@@ -48,7 +49,10 @@ class Recording:
         self._append("seen", start=dataclasses.asdict(setup.workload))
         command = [*prefix, str(setup.programs / "polder"), "run", "--dir", str(directory)]
         command += ["--shape", setup.workload.shape, "--page", "off", *flags, "--"]
-        command += [str(setup.programs / "polder-recorder"), *setup.workload.arguments()]
+        command += [
+            f"{setup.programs}/polder-{setup.workload.program}",
+            *setup.workload.arguments(),
+        ]
         with open(folder / "errors.txt", "a") as errors:
             self.process = subprocess.Popen(
                 command,
@@ -120,12 +124,14 @@ def main() -> int:
     parser.add_argument("--run", type=int, default=1, help="add one for each resume of the job")
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--shape", required=True)
-    for name, default in (("seed", 1), ("epochs", 40), ("steps", 30), ("pace-ms", 100)):
+    parser.add_argument("--program", choices=("recorder", "tiler"), default="recorder")
+    numbers = {"seed": 1, "epochs": 40, "steps": 30, "pace-ms": 100, "width": 1}
+    for name, default in numbers.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--programs", type=Path, default=PROGRAMS)
     split = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
     given = parser.parse_args(sys.argv[1:split])
-    workload = Workload(given.shape, given.seed, given.epochs, given.steps, given.pace_ms)
+    workload = Workload(*(getattr(given, field.name) for field in dataclasses.fields(Workload)))
     folder = given.history / f"run{given.run}"
     setup = Setup(workload, given.programs, sample_seconds=0.5)
     status = Recording(setup, folder, given.dir, sys.argv[split:][1:]).wait()

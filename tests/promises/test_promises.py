@@ -11,7 +11,7 @@ from local_cluster import program
 from promises.check import Checker
 from promises.drive import drive
 from promises.history import Fault
-from promises.oracle import Workload
+from promises.nest import Workload
 from promises.record import Setup
 
 FLAGS = ["--save-every", "pod=7", "--save-every", "job=3"]

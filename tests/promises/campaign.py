@@ -1,0 +1,95 @@
+"""Draws a workload and its faults from a seed, plays them on this host, and checks the records."""
+
+import argparse
+import contextlib
+import ctypes
+import random
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+from promises import host
+from promises.check import Checker, report
+from promises.drive import CUTS, DISASTERS, SURVIVABLE, drive
+from promises.nest import Workload
+from promises.record import PROGRAMS, Setup
+
+CLONE_NEWNET = 0x40000000
+SHAPES = {
+    "small": ["3x4", "2x2x3", "2x6", "4x3"],
+    "crowded": ["2x12", "3x8", "2x15", "2x2x7"],
+    "large": ["2x4", "2x6"],
+    "flat": ["3", "8", "12"],
+    "deep": ["2x2x2x3", "2x2x2x4"],
+    "tight": ["3x4", "2x2x3", "2x6"],
+    "lossy": ["3x4", "2x6"],
+    "cuts": ["3x4", "2x6"],
+    "disks": ["2x4", "2x6", "3x3"],
+}
+ON_A_CLUSTER = {  # lost machines come back only at a resume, so few crashes fit
+    "cuts": [*CUTS, "pause", "kill_worker", "freeze", "power_cut"],
+    "disks": ["power_cut"] * 4 + ["kill", "freeze_at_save", "kill_worker"],
+}
+
+
+def draw_workload(kind: str, seed: int, faults: int, draw: random.Random) -> Workload:
+    shape = draw.choice(SHAPES[kind])
+    if kind == "large":
+        return Workload(shape, seed, 14 * faults, 8, 30, "tiler", draw.choice([100_003, 270_000]))
+    program = draw.choice(["recorder", "tiler", "tiler", "tiler"])
+    epochs = {"deep": 3, "flat": 13}.get(kind, 8) * faults
+    return Workload(shape, seed, epochs, 30, 15, program, draw.choice([1, 13, 600, 5000]))
+
+
+def draw_flags(kind: str, draw: random.Random) -> list[str]:
+    saves = draw.choice(["", "pod=1 job=1", "pod=7 job=3", "pod=40 job=5"]).split()
+    if kind == "flat":
+        saves = saves[1:]
+    flags = [word for save in saves for word in ("--save-every", save)]
+    if kind == "tight" or (kind in ("large", "disks") and draw.random() < 0.5):
+        flags += ["--log-budget", draw.choice(["16KiB", "256KiB", "4MiB"])]
+    return flags
+
+
+@contextlib.contextmanager
+def bad_network(programs: Path, seed: int) -> Iterator[None]:
+    """Moves this process to a network of its own, whose packets are late, reordered or lost."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET):
+        raise PermissionError("a lossy network needs root")
+    subprocess.run("ip link set lo up".split(), check=True)
+    command = [f"{programs}/bench-delay-line", f"--seed={seed}"]
+    command += ["--round-trip-ms=3", "--jitter-ms=2", "--loss-percent=0.5"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as line, contextlib.ExitStack() as undo:
+        undo.callback(line.kill)
+        assert line.stdout and line.stdout.readline(), "the delay line did not start"
+        subprocess.run("iptables --append INPUT --jump NFQUEUE".split(), check=True)
+        yield
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("root", type=Path, help="a new folder for the job and its records")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--kind", choices=SHAPES, default="small")
+    parser.add_argument("--faults", type=int, default=7, help="how many to draw")
+    parser.add_argument("--plan", nargs="+", choices=SURVIVABLE + DISASTERS + CUTS)
+    parser.add_argument("--programs", type=Path, default=PROGRAMS)
+    given = parser.parse_args()
+    kind, draw = given.kind, random.Random(given.seed)
+    if kind not in ON_A_CLUSTER and set(given.plan or ()) & set(CUTS):
+        parser.error("cuts need --kind cuts")
+    names = ON_A_CLUSTER.get(kind, [*SURVIVABLE, *DISASTERS, "crash_in_a_repair"])
+    names = [name for name in names if (kind, name) != ("flat", "crash_beside_a_repair")]
+    plan = given.plan or draw.sample(names, min(given.faults, len(names)))
+    workload, flags = draw_workload(kind, given.seed, len(plan), draw), draw_flags(kind, draw)
+    print(kind, workload, *flags, *plan, flush=True)
+    setup = Setup(workload, given.programs, 0.3 if kind in ON_A_CLUSTER else 0.05, kind == "disks")
+    with bad_network(given.programs, given.seed) if kind == "lossy" else contextlib.nullcontext():
+        history = drive(setup, given.root, plan, flags, cluster=kind in ON_A_CLUSTER)
+    print(host.summary(given.root / "host.jsonl"))
+    return 0 if report(Checker(history)) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import ctypes
+import dataclasses
 import random
 import subprocess
 import sys
@@ -10,7 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from promises import host
-from promises.check import Checker, report
+from promises.check import ORACLES, Checker, report
 from promises.drive import CUTS, DISASTERS, SURVIVABLE, drive
 from promises.nest import Workload
 from promises.record import PROGRAMS, Setup
@@ -39,7 +40,7 @@ def draw_workload(kind: str, seed: int, faults: int, draw: random.Random) -> Wor
         return Workload(shape, seed, 14 * faults, 8, 30, "tiler", draw.choice([100_003, 270_000]))
     program = draw.choice(["recorder", "tiler", "tiler", "tiler"])
     epochs = {"deep": 3, "flat": 13}.get(kind, 8) * faults
-    return Workload(shape, seed, epochs, 30, 15, program, draw.choice([1, 13, 600, 5000]))
+    return Workload(shape, seed, epochs, 30, 15, program, draw.choice([1, 13, 600, 600, 5000, 5000]))
 
 
 def draw_flags(kind: str, draw: random.Random) -> list[str]:
@@ -74,6 +75,7 @@ def main() -> int:
     parser.add_argument("--kind", choices=SHAPES, default="small")
     parser.add_argument("--faults", type=int, default=7, help="how many to draw")
     parser.add_argument("--plan", nargs="+", choices=SURVIVABLE + DISASTERS + CUTS)
+    parser.add_argument("--program", choices=ORACLES, help="by default it is drawn")
     parser.add_argument("--programs", type=Path, default=PROGRAMS)
     given = parser.parse_args()
     kind, draw = given.kind, random.Random(given.seed)
@@ -83,6 +85,7 @@ def main() -> int:
     names = [name for name in names if (kind, name) != ("flat", "crash_beside_a_repair")]
     plan = given.plan or draw.sample(names, min(given.faults, len(names)))
     workload, flags = draw_workload(kind, given.seed, len(plan), draw), draw_flags(kind, draw)
+    workload = dataclasses.replace(workload, program=given.program or workload.program)
     print(kind, workload, *flags, *plan, flush=True)
     setup = Setup(workload, given.programs, 0.3 if kind in ON_A_CLUSTER else 0.05, kind == "disks")
     with bad_network(given.programs, given.seed) if kind == "lossy" else contextlib.nullcontext():

@@ -18,6 +18,7 @@ from promises.tiler import Tiler
 
 ORACLES: dict[str, Callable[[Workload], Oracle[Any]]] = {"recorder": Recorder, "tiler": Tiler}
 HALTED = 75
+MOVES = {"crash": 1, "drain": 2}  # of a pod's ranks, with no rollback, that one fault can bring
 DETECTION_SECONDS = 3  # by then the status shows a fault, on every machine
 STALL_SECONDS = 0.5  # shorter than the silence after which a machine counts as crashed
 
@@ -95,6 +96,8 @@ class Checker:
             reached[worker.rank] = max([reached.get(worker.rank, -1), *turns])
             self.counts["replayed"] += repeats
             outages = self._outages(run, pod, pauses=False)
+            if repeats == 1 and self._was_moved(run, worker):
+                continue
             if repeats and not any(start <= worker.born <= end for start, end in outages):
                 yield f"{worker.path} repeated {repeats} supersteps, with no fault in pod {pod}"
 
@@ -172,13 +175,25 @@ class Checker:
         pairs = ((r, turns[r.turn]) for r in worker.records if r.turn < len(turns))
         return [(record, turn) for record, turn in pairs if turn.pod_step is not None]
 
+    def _was_moved(self, run: Run, worker: Incarnation) -> bool:
+        """Whether it started in a drain, or when ranks went back to a late spare, which may be long
+        after the pod was protected again. Either begins the superstep under way again."""
+        pod = self._pod(worker)
+        starts = [e for e in run.events if e["pod"] == pod and e["kind"] in ("rollback", "restart")]
+        start = min(starts, key=lambda event: abs(event["time"] - worker.born), default=None)
+        if start is None or start["kind"] != "restart":
+            return False
+        moves = {e["time"] for e in starts if e["kind"] == "restart" and e["time"] <= start["time"]}
+        own = [f for f in run.faults if f.time < worker.born and run.pod_of(f) == pod]
+        return len(moves) <= sum(MOVES.get(fault.kind, 0) for fault in own)
+
     def _outages(self, run: Run, pod: int, pauses: bool) -> list[tuple[float, float]]:
         """From each fault of this pod to the first time after it that the pod shows as repaired."""
         outages = []
         for fault in run.faults:
             if fault.machine != EVERY_MACHINE and run.pod_of(fault) != pod:
                 continue
-            if fault.kind == "pause" and not pauses:
+            if fault.kind in ("pause", "drain") and not pauses:
                 continue
             shown = fault.time + fault.seconds + DETECTION_SECONDS
             outages.append((fault.time - self.skew, repaired_after(run, pod, shown)))

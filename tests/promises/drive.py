@@ -25,6 +25,7 @@ SURVIVABLE = (
     "kill",
     "freeze",
     "freeze_at_save",
+    "freeze_while_read",
     "lose_one_in_every_pod",
     "crash_beside_a_repair",
 )
@@ -82,6 +83,12 @@ class Driver:
         saved = self._saved(pod)
         self._wait_for(lambda: self._saved(pod) > saved)
         self._lose([self.random.choice(self._seated(pod))], silently=True)
+
+    def freeze_while_read(self) -> None:
+        """Pods read each other's cells in every third superstep of the job."""
+        due = self._superstep() // 3 * 3 + 3
+        self._wait_for(lambda: self._superstep() >= due and self._protected())
+        self.freeze()
 
     def lose_one_in_every_pod(self) -> None:
         victims = [self.random.choice(self._seated(pod)) for pod in self.pods]
@@ -185,6 +192,9 @@ class Driver:
     def _pods(self) -> list[dict[str, Any]]:
         return [pod for status in self.fleet.statuses() for pod in status["pods"]]
 
+    def _superstep(self) -> int:
+        return max((status["superstep"] for status in self.fleet.statuses()), default=0)
+
     def _saved(self, pod: int) -> int:
         return max((entry["saved"] for entry in self._pods() if entry["id"] == pod), default=0)
 
@@ -198,8 +208,7 @@ class Driver:
     def _wait_for(self, condition: Callable[[], bool]) -> None:
         reached, since = 0, time.monotonic()
         while not condition():
-            superstep = max((status["superstep"] for status in self.fleet.statuses()), default=0)
-            if superstep > reached:
+            if (superstep := self._superstep()) > reached:
                 reached, since = superstep, time.monotonic()
             if not self.fleet.running() or time.monotonic() - since > PATIENCE_SECONDS:
                 raise Stuck

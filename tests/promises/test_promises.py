@@ -17,9 +17,9 @@ from promises.record import Setup
 FLAGS = ["--save-every", "pod=7", "--save-every", "job=3"]
 
 
-def run(root, workload, plan, cluster=False):
+def run(root, workload, plan, cluster=False, flags=()):
     setup = Setup(workload, Path(program("polder")).parent, 0.5 if cluster else 0.1)
-    return drive(setup, root, plan, FLAGS, cluster)
+    return drive(setup, root, plan, [*FLAGS, *flags], cluster)
 
 
 def kinds(history):
@@ -44,6 +44,14 @@ def test_promises_hold_through_cuts(tmp_path):
     history = run(tmp_path, Workload("2x3", 2, 20, 30, 15), ["short_cut", "long_cut"], cluster=True)
     assert Checker(history).violations() == {}
     assert len(history.runs) == 2
+
+
+def test_promises_hold_for_halos_and_transfers_past_the_log_budget(tmp_path):
+    workload = Workload("2x8", 3, 16, 30, 15, "tiler", width=600)
+    plan = ["freeze_at_save", "lose_one_in_every_pod"]
+    checker = Checker(run(tmp_path, workload, plan, flags=["--log-budget", "16KiB"]))
+    assert checker.violations() == {}
+    assert checker.counts["replayed"] > 0
 
 
 def last_worker(history):
@@ -83,6 +91,24 @@ def rollback_of_an_unhurt_pod(history):
     first.faults = [f for f in first.faults if f.kind != "crash" or first.pod_of(f) != 0]
     worker = next(worker for worker in first.incarnations if worker.rank == 0)
     first.incarnations.append(dataclasses.replace(worker, born=worker.born + 0.001))
+
+
+def move_of_an_unhurt_pod(history):
+    first = history.runs[0]
+    first.faults = []
+    worker = next(worker for worker in first.incarnations if worker.rank == 0)
+    in_pod = [record for record in worker.records if record.words[3]]  # only these read views
+    first.incarnations = [worker, dataclasses.replace(worker, records=in_pod[-1:])]
+    first.events = [{"kind": "restart", "pod": 0, "time": worker.born}]
+
+
+def move_that_repeats_finished_steps(history):
+    first = history.runs[0]
+    worker = next(worker for worker in first.incarnations if worker.rank == 0)
+    first.seats = [(0, {"leaving": 0})]
+    first.faults = [Fault("drain", "leaving", worker.born - 1)]
+    first.incarnations = [worker, worker]
+    first.events = [{"kind": "restart", "pod": 0, "time": worker.born}]
 
 
 def stall_during_a_crash_elsewhere(history):
@@ -132,6 +158,8 @@ def swapped_lines(history):
         (saved_too_early, "saved"),
         (job_saved_too_early, "saved"),
         (rollback_of_an_unhurt_pod, "isolation"),
+        (move_of_an_unhurt_pod, "isolation"),
+        (move_that_repeats_finished_steps, "isolation"),
         (stall_during_a_crash_elsewhere, "progress"),
         (needless_halt, "endings"),
         (wrong_exit_status, "endings"),

@@ -98,8 +98,13 @@ void CopyCheck::on_effect(Agent& agent, Effect& effect) {
 }
 
 void CopyCheck::hear(const Agent& reporter, const Status& status) {
-  // It wakes to old news, and a pod that has lost too much since may have dropped the rest.
-  if (!within_promise_ && !ledger_.pod_of(reporter)) return;
+  // One that was evicted wakes to old news, and a pod that has lost too much since may have dropped
+  // the rest from memory. That is no excuse for a job save.
+  if (within_promise_ || ledger_.pod_of(reporter)) hear_saves(reporter, status);
+  hear_job_save(reporter, status.job_save);
+}
+
+void CopyCheck::hear_saves(const Agent& reporter, const Status& status) {
   for (const Pod pod : world_.settings.shape.pods(kJobLevel, Pod{})) {
     const std::uint64_t ordinal = status.pods.at(index(pod)).saved.ordinal();
     std::uint64_t& reported = pods_[index(pod)].reported;
@@ -117,7 +122,6 @@ void CopyCheck::hear(const Agent& reporter, const Status& status) {
             index(status.saved), index(pod));
   }
   saved_ = std::max(saved_, status.saved);
-  hear_job_save(reporter, status.job_save);
 }
 
 // Disks that were lost since still count: the report may have been true when it set out.

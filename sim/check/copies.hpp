@@ -39,6 +39,7 @@ class CopyCheck : public Observer {
 
   void begin(const Plan& plan);
   void hear(const Agent& reporter, const Status& status);
+  void hear_saves(const Agent& reporter, const Status& status);
   void hear_job_save(const Agent& reporter, Superstep superstep);
   bool is_held(Pod pod, const std::function<bool(const Position&)>& is_late_enough) const;
   std::size_t domains_holding(const Versions& versions) const;

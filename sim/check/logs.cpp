@@ -19,6 +19,11 @@ constexpr std::uint64_t kRoundBytes = 1024;
 LogCheck::LogCheck(World& world)
     : world_(world), seating_(world.settings.shape, world.settings.machines) {}
 
+void LogCheck::on_run() {
+  furthest_.clear();
+  lead_ = 0;
+}
+
 void LogCheck::on_input(Agent&, Input& input) {
   const auto* said = std::get_if<input::WorkerSaid>(&input);
   const auto* send = said ? std::get_if<from_worker::Send>(&said->message) : nullptr;

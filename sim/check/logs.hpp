@@ -11,7 +11,7 @@ class LogCheck : public Observer {
  public:
   explicit LogCheck(World& world);
 
-  void on_run() override { furthest_.clear(); }
+  void on_run() override;
   void on_input(Agent& agent, Input& input) override;
   void on_effect(Agent& agent, Effect& effect) override;
   void on_turn(Agent& agent) override;

@@ -43,8 +43,7 @@ void OutputCheck::on_effect(Agent& agent, Effect& effect) {
     const auto place = places_.find(line.text);
     require(place != places_.end() && place->second <= printings_.size(),
             "'{}' was printed out of order", line.text);
-    const Printing printing{&agent, world_.clock.now(), ledger_.plan()->run,
-                            world_.network.is_cut()};
+    const Printing printing{&agent, world_.clock.now(), ledger_.plan()->run, is_cut_off(agent)};
     if (place->second == printings_.size()) {
       printings_.push_back(printing);
       continue;
@@ -56,12 +55,18 @@ void OutputCheck::on_effect(Agent& agent, Effect& effect) {
   }
 }
 
+bool OutputCheck::is_cut_off(const Agent& root) const {
+  return std::ranges::any_of(ledger_.members(Pod{0}), [&](const Agent* mate) {
+    return !world_.network.joins(root.host(), mate->host());
+  });
+}
+
 // A spare can become the root on the far side of a cut that was aimed at its pod. No message tells
 // the pod such a root from one that crashed before it printed.
 bool OutputCheck::was_lost(const Printing& printing) const {
   const Agent& root = *printing.by;
   const bool was_evicted = printing.run == ledger_.plan()->run && !ledger_.pod_of(root);
-  return printing.was_forgotten || (printing.during_cut && was_evicted) ||
+  return printing.was_forgotten || (printing.was_cut_off && was_evicted) ||
          (root.struck_at && printing.at + kLastLines >= *root.struck_at);
 }
 

@@ -19,10 +19,11 @@ class OutputCheck : public Observer {
     const Agent* by;
     Time at;
     std::uint64_t run;
-    bool during_cut;
+    bool was_cut_off;
     bool was_forgotten = false;  // the job resumed without the mark on that root's disk
   };
 
+  bool is_cut_off(const Agent& root) const;  // from some of its pod
   bool was_lost(const Printing& printing) const;
 
   World& world_;

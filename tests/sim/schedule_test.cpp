@@ -84,10 +84,12 @@ TEST(Scale, FourTimesTheFleetCostsAMachineLittleMore) {
   const ScaleReport small_fleet = measure_scale(128, 1);
   const ScaleReport large_fleet = measure_scale(512, 1);
   EXPECT_LE(large_fleet.memory_bytes.mean, 1.6 * small_fleet.memory_bytes.mean);
-  const Phase& small = small_fleet.phases.at(1);
-  const Phase& large = large_fleet.phases.at(1);
-  EXPECT_LT(large.messages.mean, 1.5 * small.messages.mean);
-  EXPECT_LT(large.links.worst, 2 * small.links.worst);
+  for (const std::size_t steady_or_job_save : {1, 2}) {
+    const Phase& small = small_fleet.phases.at(steady_or_job_save);
+    const Phase& large = large_fleet.phases.at(steady_or_job_save);
+    EXPECT_LT(large.messages.mean, 1.5 * small.messages.mean) << small.name;
+    EXPECT_LT(large.links.worst, 2 * small.links.worst) << small.name;
+  }
 }
 
 TEST(Scale, OneHopSuitsASmallPodAndNotALargeOne) {

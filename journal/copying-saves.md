@@ -50,6 +50,16 @@ We expected about 30 ms, and got a median of 123 ms: eight workers on one host a
 Non-temporal stores, with the digest taken from the source, brought that to 86 ms. Taking the digest after
 the copy, not before it, lets reads overlap with stores: 93 ms on one thread, against 105 to 110.
 
+## A digest that slowed the program
+
+On one host, `churn`'s steps took 80 ms before a worker's first save and 250 ms ever after, all of it in the program's
+own loop. Debian's xxHash 0.8.1 returns from its AVX-512 code with the upper halves of the vector registers in use. A
+scalar SSE loop took 65 ms before one digest, 460 to 480 ms after it, and 62 to 65 ms after a `vzeroupper`. So
+`digest_of` ends with that instruction, and the mean step fell from 240 to 123 ms.
+
+The bug had also flattered the stall: 29 to 56 ms with it, and 56 to 95 ms without. Probably the other pod's slow steps
+had left the memory bandwidth free. We had put that down to the host.
+
 ## Compression
 
 `lz4 -b1 -B262144` on the file of a job save, after about 10,000 steps of `polder-flood --synthetic`

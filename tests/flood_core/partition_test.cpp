@@ -61,7 +61,7 @@ TEST(Partition, CoversLargeGridsAndBeatsEqualColumnsOnABasin) {
         return longest;
       };
       EXPECT_LE(epoch_time(partition(problem, pods, 12, {500, 150})),
-                (problem.wetness ? 0.95 : 1) *
+                (terrain == std::string_view("basin") ? 0.95 : 1) *
                     epoch_time(plain_partition(problem, pods, 12, {500, 150})));
     }
   }

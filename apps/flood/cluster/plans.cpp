@@ -1,6 +1,7 @@
 #include "cluster/plans.hpp"
 
 #include "core/mix.hpp"
+#include "plan/rehearsal.hpp"
 
 namespace flood {
 namespace {
@@ -31,6 +32,16 @@ std::vector<PodPlan> unpack(const std::vector<Index>& numbers, const Window& gri
   return pods;
 }
 
+// Nothing if the problem has a guess at its wetness already, or there is nothing to cut.
+std::optional<polder::List<float>> gather_sample(polder::Job& job, const Problem& problem) {
+  if (problem.wetness || job.ranks() == 1) return std::nullopt;
+  const auto sample = job.list<float>("sample");
+  for (const polder::Step& step : job.once()) {
+    step.all_gather(sample, read_sample(problem, step.rank(), step.ranks()));
+  }
+  return sample;
+}
+
 }  // namespace
 
 std::vector<PodPlan> settle_plans(polder::Job& job, const Problem& problem, const Rhythm& rhythm,
@@ -48,9 +59,14 @@ std::vector<PodPlan> settle_plans(polder::Job& job, const Problem& problem, cons
   }
 
   const auto plan = job.list<Index>("plan");
+  const std::optional<polder::List<float>> sample = gather_sample(job, problem);
   for (const polder::Step& step : pod.once()) {
     std::vector<Index> numbers;
-    if (pod.member() == 0) numbers = pack(partition(problem, pod.count(), pod.size(), rhythm));
+    if (pod.member() == 0) {
+      numbers = pack(partition(sample ? rehearsed(problem, step.get(*sample)) : problem,
+                               pod.count(), pod.size(), rhythm));
+    }
+    if (sample) step.set(*sample, {});  // or every save would hold it
     step.broadcast(plan, numbers, job.rank() - pod.member());
   }
   return unpack(job.get(plan), problem.grid(), pod.size());

@@ -58,6 +58,7 @@ void make_wet(Problem& problem, std::uint64_t seed) {
     add_relief(seed, 90, -2, window, values);
     add_relief(seed + 1, 140, 1, window, values);
   };
+  problem.wetness = [](Index, Index) { return 1.0F; };
 }
 
 // A valley that winds from the west down to a sea in the east. Places are fractions of the side.

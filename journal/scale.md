@@ -98,6 +98,13 @@ which had been harmless while the plan always supplied that pod's view. With rea
 machines in 88 pods started in 6.3 s, repaired 8 lost machines in 5.1 s, and finished with the right output
 (one run).
 
+## 7. A leader's orders during a save
+
+In a pod of 64, the leader handled 6,600 messages and 8.5 MB a second while a save was copied. Each member's
+new copy changed the list of holders, and each change went to all members at once, from the thread that
+also carries the leader's halos. Members need only the news that a save is whole. The holders now wait for
+the heartbeat: 2,100 messages and 1.3 MB a second, and the save takes 0.53 s against 0.52.
+
 ## Left as they are
 
 - **The root hears of every pod.** Lines, job saves and the status are decided from all summaries. Folding

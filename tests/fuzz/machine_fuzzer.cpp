@@ -18,7 +18,8 @@ constexpr std::size_t kRounds = 3;
 class Cluster {
  public:
   explicit Cluster(FuzzedDataProvider& edits) : edits_(edits) {
-    const Settings settings{.shape = Shape::parse("2x3"), .machines = kMachines};
+    Settings settings{.shape = Shape::parse("2x3"), .machines = kMachines};
+    if (edits.ConsumeBool()) settings.watched_pods = 1;  // as in a large fleet
     for (std::size_t at = 0; at < kMachines; ++at) {
       const std::string name = std::to_string(at);
       const Volunteer self{.member = {MachineId{at + 1}, name, name, name}, .founder = at == 0};
@@ -73,7 +74,8 @@ class Cluster {
     inputs_[at].emplace_back(input::StoreListed{list.prefix, store_.list(list.prefix)});
   }
 
-  // A worker's whole program is a few open rounds of the job, with a parcel for the next rank.
+  // A worker's whole program is a few open rounds of the job, with a parcel for the next rank
+  // and a page to publish, which its partner fetches.
   void apply(std::size_t at, effect::TellWorker& tell) {
     const auto* deliver = std::get_if<to_worker::Deliver>(&tell.message);
     if (deliver == nullptr && !std::holds_alternative<to_worker::Start>(tell.message)) return;
@@ -83,6 +85,8 @@ class Cluster {
     const auto next = static_cast<Rank>((index(tell.rank) + 1) % kMachines);
     from_worker::Send send{.position = {{{passed + 1, passed}, {}}},
                            .parcels = {{tell.rank, next, to_blob(std::vector<std::byte>(8))}}};
+    const auto filling = static_cast<std::byte>(index(tell.rank) * kRounds + index(passed));
+    send.publication[SpaceId{}].chain = {{{{0, 1, 0}}, to_blob(std::vector(kPageBytes, filling))}};
     inputs_[at].emplace_back(input::WorkerSaid{tell.rank, std::move(send)});
   }
 

@@ -1,0 +1,69 @@
+// Any bytes decode as each kind of message and record, or are Malformed. What decodes can be
+// encoded, and then comes back the same.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "agent/report.hpp"
+#include "agent/weather.hpp"
+#include "cli/remote/messages.hpp"
+#include "cli/remote/stand_in.hpp"
+#include "control/greeting.hpp"
+#include "model/codec.hpp"
+#include "os/connect.hpp"
+#include "os/envelope.hpp"
+#include "protocol/image.hpp"
+#include "protocol/letter.hpp"
+#include "worker/boundaries.hpp"
+#include "worker/catalog.hpp"
+#include "worker/loop_stack.hpp"
+
+using namespace polder;
+
+namespace {
+
+template <class T>
+void check(const Frame& frame) {
+  std::optional<T> value;
+  try {
+    value = decode<T>(frame);
+    if constexpr (std::is_same_v<T, Letter>) {
+      const Shape shape = Shape::parse("2x3");
+      inspect(*value, shape, Seating(shape, shape.rank_count()));
+    }
+  } catch (const Malformed&) {
+    if (!value) return;
+  }
+  const Frame first = encode(*value);
+  const Frame second = encode(decode<T>(first));
+  POLDER_ASSERT(first.header == second.header && first.attachments == second.attachments);
+}
+
+void check_report(const Frame& frame) {
+  const Digest checksum = digest_of(std::as_bytes(std::span(frame.header)));
+  parse_report(encode(checksum).header + frame.header);
+}
+
+// A type that is a part of one of these needs no entry.
+constexpr std::array kChecks{
+    // Between machines.
+    check<Hello>, check<Letter>, check<control::Greeting>,
+    // Between a worker and its agent.
+    check<Envelope>, check<FromWorker>, check<ToWorker>,
+    // In the store.
+    check<Volunteer>, check<Plan>, check<Opening>, check<Roll>,
+    // In saves.
+    check<Image>, check<worker::Declaration>, check<worker::LoopFrame>,
+    check<worker::Boundaries::Control>,
+    // For the command.
+    check_report, check<Weather>, check<remote::Errand>, check<remote::Signal>,
+    check<remote::News>};
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  static const Piece piece = to_blob(std::vector<std::byte>(kMinAttachedBytes)).front();
+  FuzzedDataProvider input(data, size);
+  const auto check_one = input.PickValueInArray(kChecks);
+  const Blob attachments(input.ConsumeIntegralInRange<std::uint8_t>(0, 2), piece);
+  check_one({input.ConsumeRemainingBytesAsString(), attachments});
+  return 0;
+}

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "model/errors.hpp"
 #include "protocol/pod_tree.hpp"
 
 namespace polder {
@@ -155,9 +156,13 @@ void Station::accept_offer(const Contact& from, Offer offer) {
 
 void Station::accept_copy(const Contact& from, const Item& item, std::optional<Frame> frame) {
   if (!frame) return;
-  if (item.kind == Item::Kind::kImage) return vault_.keep(item, std::move(*frame));
+  try {
+    if (item.kind == Item::Kind::kImage) return vault_.keep(item, std::move(*frame));
+    library_.mirror(item, *frame, from.id);
+  } catch (const Malformed&) {
+    return;  // as if it had been lost
+  }
   courier_.remember(*frame);
-  library_.mirror(item, *frame, from.id);
   if (orders_.standing.any_log_full) {
     spillway_.make_room(item.seat, library_.superseded_pieces(item.seat),
                         context_.settings.log_budget_bytes);

@@ -5,6 +5,7 @@
 
 #include "fixtures.hpp"
 #include "model/codec.hpp"
+#include "protocol/image.hpp"
 #include "protocol/keys.hpp"
 #include "protocol/letter.hpp"
 #include "protocol/timer.hpp"
@@ -53,14 +54,19 @@ class OneMachine : public testing::Test {
     }
     return found;
   }
-  std::optional<ViewNumber> view_sent_to(int number) const {
+  template <class Kind>
+  std::optional<Kind> sent_to(int number) const {
     for (const Effect& effect : effects_) {
       const auto* transmit = std::get_if<effect::Transmit>(&effect);
       if (!transmit || transmit->address != machine(number).address) continue;
       const Letter letter = unseal(transmit->frame);
-      if (const auto* news = std::get_if<ViewNews>(&letter.message)) return news->view.number;
+      if (const auto* message = std::get_if<Kind>(&letter.message)) return *message;
     }
     return std::nullopt;
+  }
+  std::optional<ViewNumber> view_sent_to(int number) const {
+    const std::optional<ViewNews> news = sent_to<ViewNews>(number);
+    return news ? std::optional(news->view.number) : std::nullopt;
   }
 
   Time now_;
@@ -76,6 +82,15 @@ TEST_F(OneMachine, LearnsAViewThatTheStoreNeverAnnouncedAndPassesItOn) {
   hear(4, ViewNews{Pod{1}, numbered(1, view_of({4, 4, 5}))});
   hear(1, ViewNews{Pod{1}, view_of({3, 4, 5})});
   EXPECT_EQ(view_sent_to(1), ViewNumber{1});
+}
+
+TEST_F(OneMachine, DropsACopyThatDoesNotDecode) {
+  join(2);
+  const Item item = Item::publication(Seat{1}, kJobLevel, Round{1});
+  hear(1, Offer{item, "no publication"});
+  EXPECT_FALSE(sent_to<Mirrored>(1));
+  hear(1, Offer{item, encode(Publication{}).header});
+  EXPECT_TRUE(sent_to<Mirrored>(1));
 }
 
 TEST_F(OneMachine, StaysIfTheJobIsStoppingBeforeItHasThePlan) {

@@ -14,16 +14,21 @@ Letter round_trip(LetterBody message) {
   return letter;
 }
 
+Batch batch_for(Rank rank) {
+  Batch batch;
+  batch.parcels.push_back({.to = rank});
+  return batch;
+}
+
 TEST(Letter, KeepsWhatFitsTheJob) {
-  const Letter letter =
-      round_trip(RoundMessage{.to = Seat{5}, .body = Batch{{}, {{{}, Rank{11}}}}});
+  const Letter letter = round_trip(RoundMessage{.to = Seat{5}, .body = batch_for(Rank{11})});
   EXPECT_EQ(std::get<RoundMessage>(letter.message).to, Seat{5});
 }
 
 TEST(Letter, RefusesWhatTheJobDoesNotHave) {
   EXPECT_THROW(round_trip(RoundMessage{.from = Seat{6}}), Malformed);
   EXPECT_THROW(round_trip(RoundMessage{.level = Level{2}}), Malformed);
-  EXPECT_THROW(round_trip(RoundMessage{.body = Batch{{}, {{{}, Rank{11}}}}}), Malformed);
+  EXPECT_THROW(round_trip(RoundMessage{.body = batch_for(Rank{11})}), Malformed);
   EXPECT_THROW(round_trip(RoundMessage{.body = Total{{{}, {{Seat{0}, {Seat{9}}}}}}}), Malformed);
   EXPECT_THROW(round_trip(Query{0, {{.owner = Rank{12}}}}), Malformed);
   EXPECT_THROW(round_trip(Report{}), Malformed);

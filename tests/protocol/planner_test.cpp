@@ -128,17 +128,17 @@ TEST_F(Planner, ALateDiskIsNotDiscardedByBlankMachines) {
 
 TEST_F(Planner, SaysWhatChanged) {
   save_job_at(10);
-  for (Volunteer& volunteer : volunteers) volunteer.fingerprint["program"] = "b";
+  for (Volunteer& volunteer : volunteers) volunteer.fingerprint["program"] = std::string("b");
   EXPECT_THAT(refusal(), HasSubstr("program changed from 'a' to 'b'"));
 }
 
 TEST_F(Planner, AcceptsChangedCodeOnlyWhenAskedAndNoOtherChange) {
   save_job_at(10);
-  for (Volunteer& volunteer : volunteers) volunteer.fingerprint["script a.py"] = "b";
+  for (Volunteer& volunteer : volunteers) volunteer.fingerprint["script a.py"] = std::string("b");
   EXPECT_THAT(refusal(), HasSubstr("--accept-changed-program"));
   settings.accept_changed_program = true;
   EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
-  for (Volunteer& volunteer : volunteers) volunteer.fingerprint["file a.toml"] = "b";
+  for (Volunteer& volunteer : volunteers) volunteer.fingerprint["file a.toml"] = std::string("b");
   EXPECT_THAT(refusal(), HasSubstr("file a.toml changed"));
 }
 

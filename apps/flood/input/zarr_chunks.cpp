@@ -34,7 +34,7 @@ fs::path find_array(const fs::path& store) {
 
 ZarrChunks::ZarrChunks(const fs::path& store) : folder_(find_array(store)) {
   const nlohmann::json array = description(folder_);
-  separator_ = array.value("dimension_separator", nlohmann::json()) == "/" ? "/" : ".";
+  separator_ = array.value("dimension_separator", nlohmann::json()) == "/" ? '/' : '.';
   chunk_rows_ = array["chunks"][0];
   chunk_columns_ = array["chunks"][1];
   chunks_down_ = (array["shape"][0].get<Index>() + chunk_rows_ - 1) / chunk_rows_;

@@ -25,7 +25,7 @@ class ZarrChunks {
   std::filesystem::path file(Index chunk_row, Index chunk_column) const;
 
   std::filesystem::path folder_;
-  std::string separator_;
+  char separator_ = '.';
   Index chunk_rows_ = 1;
   Index chunk_columns_ = 1;
   Index chunks_down_ = 0;

@@ -1,6 +1,7 @@
 #include "model/snapshot.hpp"
 
 #include <algorithm>
+#include <cstring>
 #include <ranges>
 
 #include "model/errors.hpp"
@@ -27,7 +28,7 @@ void read_chain(const Chain& chain, std::uint64_t offset, std::span<std::byte> o
     const auto part = out.first(std::min(out.size(), kPageBytes - within));
     const auto page = find_page(chain, offset / kPageBytes);
     if (page.empty()) {
-      std::ranges::fill(part, std::byte{0});
+      std::memset(part.data(), 0, part.size());  // std::ranges::fill would go byte by byte
     } else {
       std::ranges::copy(page.subspan(within, part.size()), part.begin());
     }

@@ -85,7 +85,7 @@ void Reader::request(Requests& requests, SharedArray& array, Rank owner, const P
     return;
   }
   if (!boundaries_.published(array.id(), level)) {
-    std::ranges::fill(out, std::byte{0});
+    std::memset(out.data(), 0, out.size());
     return;
   }
   const auto [found, is_new] = requests.try_emplace(owner);

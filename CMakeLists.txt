@@ -16,6 +16,12 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=
 if(POLDER_SANITIZE)
   add_compile_options(-fsanitize=${POLDER_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${POLDER_SANITIZE})
+  # No sanitizer sees a span overrun within a mapping, as of a table or an arena. These checks do.
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+  # Line numbers are all that a report needs, and tracking variables slows the build.
+  add_compile_options(-g1)
+  # ThreadSanitizer ignores Asio's fences, which can only add reports.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
 endif()
 
 find_package(Threads REQUIRED)

@@ -43,19 +43,18 @@ void check_report(const Frame& frame) {
 }
 
 // A type that is a part of one of these needs no entry.
-constexpr std::array kChecks{
-    // Between machines.
-    check<Hello>, check<Letter>, check<control::Greeting>,
-    // Between a worker and its agent.
-    check<Envelope>, check<FromWorker>, check<ToWorker>,
-    // In the store.
-    check<Volunteer>, check<Plan>, check<Opening>, check<Roll>,
-    // In saves.
-    check<Image>, check<worker::Declaration>, check<worker::LoopFrame>,
-    check<worker::Boundaries::Control>,
-    // For the command.
-    check_report, check<Weather>, check<remote::Errand>, check<remote::Signal>,
-    check<remote::News>};
+constexpr std::array kChecks{// Between machines.
+                             check<Hello>, check<Letter>, check<control::Greeting>,
+                             // Between a worker and its agent.
+                             check<Envelope>, check<FromWorker>, check<ToWorker>,
+                             // In the store.
+                             check<Volunteer>, check<Plan>, check<Opening>, check<Roll>,
+                             // In saves.
+                             check<Image>, check<worker::Declaration>, check<worker::LoopFrame>,
+                             check<worker::Boundaries::Control>,
+                             // For the command.
+                             check_report, check<Weather>, check<remote::Errand>,
+                             check<remote::Signal>, check<remote::News>};
 
 }  // namespace
 

@@ -71,6 +71,7 @@ for CI to meet again, and a seed means nothing to the next build, so most have a
 | 1548489 | A root that had been replaced had the last word on where to resume. |
 | 1568816, 1757329 | A machine that heard of a stop before the plan exited alone. |
 | 1608949, 1675060, 1956115 | Under an overload, a pod that was still restoring its copies evicted the last holder of a save that counted. |
+| 2035275 | With `--without-majority`, the first stale disk to come decided the resume, 4 ms before a newer one. |
 | 1614870 | A pod was `protected` before its publications had two copies again, so its next crash stalled other pods' reads. |
 
 The scale mode showed every leader calling all machines of up to nine pods at start-up: 576 links on

@@ -248,10 +248,12 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
   const Past past = recall(settings, volunteers);
   Plan plan{.job = fresh, .run = past.runs + 1, .fingerprint = first.fingerprint};
   const std::optional<Ending> obstacle = choose_origin(settings, past, plan);
-  // Disks that know of no save may be those of machines that left before there was one.
+  // Disks that know of no save may be those of machines that left before there was one. And a
+  // minority of the disks may be from before the newest save.
   const Superstep origin = plan.origins.front().point.superstep;
-  const bool falls_short = settings.protect && past.last && plan.job == past.last->job &&
-                           origin < std::max(past.last->job_save, Superstep{1});
+  const bool falls_short =
+      settings.protect && past.last && plan.job == past.last->job &&
+      (origin < std::max(past.last->job_save, Superstep{1}) || !has_majority(settings, past));
   if (patient && (obstacle || falls_short)) return KeepWaiting{};
   if (obstacle) return *obstacle;
 

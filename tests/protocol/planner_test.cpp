@@ -100,6 +100,14 @@ TEST_F(Planner, IgnoresALastWordThatAnotherDiskContradicts) {
   EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{30});
 }
 
+TEST_F(Planner, WaitsForStragglersBeforeItResumesWithoutAMajority) {
+  save_job_at(10);
+  wipe({1, 3, 5});
+  settings.without_majority = true;
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
+  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
+}
+
 TEST_F(Planner, NeverStartsFromScratchOverAJobSave) {
   save_job_at(10);
   wipe({0, 1});

@@ -184,13 +184,16 @@ void find_late_pods(const JobStatus& job, Level level, std::set<Pod>& late) {
   for (Pod first{}; index(first) < job.pods.size();) {
     const Range<Pod> group = job.shape.pods(level, first);
     Round awaited{};
+    Round sent_by_all = progress(first).sent;
     for (const Pod pod : group) {
-      if (const Progress at = progress(pod); at.sent > at.passed)
-        awaited = std::max(awaited, at.sent);
+      const Progress at = progress(pod);
+      if (at.sent > at.passed) awaited = std::max(awaited, at.sent);
+      sent_by_all = std::min(sent_by_all, at.sent);
     }
     for (const Pod pod : group) {
       const Progress at = progress(pod);
-      if (at.sent < awaited && at.sent == at.passed) late.insert(pod);
+      const bool waits_itself = at.sent > at.passed && at.sent > sent_by_all;
+      if (at.sent < awaited && !waits_itself) late.insert(pod);
     }
     first = first + group.count;
   }

@@ -100,6 +100,13 @@ TEST_F(Merging, NamesThePodAndTheRankThatOthersWaitFor) {
   EXPECT_EQ(describe_waiting(job()), "waiting for pod 1; rank 4");
 }
 
+TEST_F(Merging, NamesAPodThatStoppedBeforeItTookItsDelivery) {
+  opinion(0, 0).position = position(3, 2, 30);
+  opinion(3, 1).position = position(2, 1, 20);
+  machines_[3].report.workers = {{Rank{3}, 0, 41, 5s}};
+  EXPECT_THAT(laggards_of(job()).pods, ElementsAre(Pod{1}));
+}
+
 TEST_F(Merging, TheAccountSplitsAnOutageIntoItsPhases) {
   const WallTime start{1000s};
   TimeAccount account(start, 6);

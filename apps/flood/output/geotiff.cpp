@@ -34,17 +34,21 @@ GeoTiff::GeoTiff(std::filesystem::path path, const Scenario& scenario, const Lay
   check();
 }
 
+// Tiles bypass GDAL's cache, from which any other thread could push them out in any order.
 void GeoTiff::write_strip(const Window& strip, std::span<const float> values) {
   CPLErrorReset();
-  const auto rows = static_cast<int>(strip.rows());
-  const auto columns = static_cast<int>(strip.columns());
   GDALRasterBand* band = dataset_->GetRasterBand(1);
-  if (band->RasterIO(GF_Write, 0, static_cast<int>(strip.top), columns, rows,
-                     const_cast<float*>(values.data()), columns, rows, GDT_Float32, 0, 0,
-                     nullptr) != CE_None ||
-      band->FlushCache() != CE_None) {
-    cannot_write(path_, CPLGetLastErrorMsg());
+  int columns = 0;
+  int rows = 0;
+  band->GetBlockSize(&columns, &rows);
+  for (Index left = 0; left < strip.right; left += columns) {
+    std::vector<float> tile = tile_of({values.data(), strip}, left, rows, columns);
+    if (band->WriteBlock(static_cast<int>(left / columns), static_cast<int>(strip.top / rows),
+                         tile.data()) != CE_None) {
+      cannot_write(path_, CPLGetLastErrorMsg());
+    }
   }
+  check();
 }
 
 void GeoTiff::close() {

@@ -1,6 +1,8 @@
 #include "output/result_files.hpp"
 
 #include <array>
+#include <future>
+#include <utility>
 
 #include "output/geotiff.hpp"
 #include "output/map.hpp"
@@ -52,8 +54,9 @@ class ResultFiles final : public Results {
 
   void finish() override {
     if (!strip_.empty()) throw std::logic_error("the results lack some rows of the grid");
-    for (GeoTiff& tiff : tiffs_) tiff.close();
     draw_map(staging_.path() / "map.png", scenario_, overview_, reports_);
+    await_strip();
+    for (GeoTiff& tiff : tiffs_) tiff.close();
     staging_.publish();
   }
 
@@ -63,13 +66,24 @@ class ResultFiles final : public Results {
     return problem.grid() & Window{top, 0, top + strip_rows(problem.columns), problem.columns};
   }
 
+  // The other workers are idle by now, so each raster gets a thread to compress this strip, while
+  // the caller fetches the next.
   void write_strip() {
+    await_strip();
+    std::swap(values_, leaving_);
     for (std::size_t layer = 0; layer < kLayers.size(); ++layer) {
-      tiffs_[layer].write_strip(strip_, values_[layer]);
-      zarr_.write_strip(kLayers[layer], strip_, values_[layer]);
+      const std::span<const float> values = leaving_[layer];
+      writes_.push_back(
+          std::async(std::launch::async, &GeoTiff::write_strip, &tiffs_[layer], strip_, values));
+      writes_.push_back(std::async(std::launch::async, &ZarrStore::write_strip, &zarr_,
+                                   kLayers[layer], strip_, values));
       values_[layer].clear();
     }
     strip_ = strip_at(strip_.bottom);
+  }
+
+  void await_strip() {
+    for (std::future<void>& write : std::exchange(writes_, {})) write.get();
   }
 
   const Scenario& scenario_;
@@ -79,7 +93,9 @@ class ResultFiles final : public Results {
   Overview overview_;
   std::vector<Report> reports_;
   Window strip_;
-  std::array<std::vector<float>, kLayers.size()> values_;  // the rows of the strip so far
+  std::array<std::vector<float>, kLayers.size()> values_;   // the rows of the strip so far
+  std::array<std::vector<float>, kLayers.size()> leaving_;  // the strip before it
+  std::vector<std::future<void>> writes_;  // last, so that they end before what they use
 };
 
 }  // namespace

@@ -137,15 +137,8 @@ ZarrStore::ZarrStore(fs::path folder, const Scenario& scenario, std::span<const 
 
 void ZarrStore::write_strip(const Layer& layer, const Window& strip,
                             std::span<const float> values) const {
-  const Plane<const float> source{values.data(), strip};
   for (Index left = 0; left < strip.right; left += chunk_columns_) {
-    // A chunk at the edge keeps its full size.
-    const Window window{strip.top, left, strip.top + chunk_rows_, left + chunk_columns_};
-    std::vector<float> chunk(window.size(), kNoData);
-    const Plane<float> target{chunk.data(), window};
-    for (Index row = strip.top; row < strip.bottom; ++row) {
-      std::copy_n(source.at(row, left), (window & strip).columns(), target.at(row, left));
-    }
+    const auto chunk = tile_of({values.data(), strip}, left, chunk_rows_, chunk_columns_);
     const auto name = fmt::format("{}.{}", strip.top / chunk_rows_, left / chunk_columns_);
     write_file(folder_ / layer.name / name, compress(chunk));
   }

@@ -19,8 +19,8 @@ cores each. They are counts, not times.
 | `basin`, `fleet` | 1.95 to 1.46 | 2.87 to 2.47 | 2.59 to 1.71 |
 
 Two pairs of runs of `basin` at `box`, on a busy host, took 1.37 and 1.38 ms a step before, and 1.38
-and 1.10 after. Only the synthetic `basin` has a guess at its wetness. Scenario files are still planned
-as if all cells were wet.
+and 1.10 after. The synthetic floods state their wetness. A scenario's comes from a
+[rehearsal](flood-rehearsal.md).
 
 ## Options
 

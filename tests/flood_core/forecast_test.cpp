@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <atomic>
+
 #include "../worker/hub.hpp"
 #include "core/digest.hpp"
 #include "core/mix.hpp"
@@ -124,6 +126,26 @@ TEST(Forecast, GoesOnFromEverySave) {
   expect_serial_results(problem, "4x2", {7, 3}, true);
   problem.time_step.reset();
   expect_serial_results(problem, "2x2", {7, 3}, true);
+}
+
+TEST(Forecast, GoesOnFromEverySaveWithItsOwnGuess) {
+  Problem problem = crowded_basin(60, 17);
+  problem.wetness = nullptr;
+  expect_serial_results(problem, "4x2", {7, 3}, true);
+}
+
+TEST(Forecast, GivesFewerCellsToWorkersWhoHaveWater) {
+  Problem problem{.rows = 400, .columns = 40, .duration = 1, .time_step = 0.1};
+  problem.bed = field_of([](Index row, Index) { return row < 100 ? -1 : 1; });
+  problem.initial_level = 0;
+  std::atomic<Index> first_strip_rows = 0;
+  problem.bed = [&, bed = problem.bed](const Window& window, std::span<float> values) {
+    if (window.top == 0 && window.size() > 1) first_strip_rows = window.rows();
+    bed(window, values);
+  };
+  polder::testing::Hub hub("4");
+  ASSERT_EQ(hub.run([&](polder::Job& job) { run_forecast(job, problem, {5, 0}, {}); }), "");
+  EXPECT_NEAR(first_strip_rows, 47, 5);  // an even cut gives it 100
 }
 
 TEST(Forecast, GoesOnFromASaveInTheMiddleOfABatch) {

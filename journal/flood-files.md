@@ -38,3 +38,14 @@ to one. It leaves out `.aux.xml` and `.ovr` files, or looking at the terrain in 
 Zarr writers commonly leave out chunks that hold only the fill value, and then a store that lost a file
 looks like a whole one. Format 2 is a few JSON files and compressed blocks, so we write every chunk
 ourselves, and the tests read the store back with GDAL and xarray.
+
+## Results are compressed on threads
+
+We timed 1,000 steps of 3,072 by 3,072 cells at 2x3, once each and on a busy host. `basin` took 3.5 s, and 5.9 s
+with `--out`. A scenario with a coast took 7.2 s, and 8.4 s with five frames. So the results were the largest
+gap: one worker compressed six rasters in turn while all others waited.
+
+Now each raster has a thread, and the worker fetches the next strip meanwhile. The files have the same bytes.
+In a run of one step in one process, the main thread's user time fell from 2.8 to 1.7 s. With no core idle, the
+wall time fell only from 2.9 to 3.3 s, to 2.6 to 3.0 s, and at 2x3 we saw no clear change. We have no figure
+from an idle host. What remains is mostly reading the terrain again, and 0.4 s for compressing the map.

@@ -31,6 +31,10 @@ Test 4 spreads from a point over its whole grid, and no fixed cuts can follow th
 1x6, 2x3, 4x6 and 16x12, the longest strip was never longer than with even cuts. The slowest pod had up to
 3.5% more work, on the finer Merewether at 16x12.
 
+We timed 3,000 steps at 2x3 on six local machines, from the command to the results. The host was overloaded,
+so these are rough. The coast took 16.0 and 15.6 s before, and 11.5 s after. The catchment took 13.3 s and
+then 10.7 s. The later runs also [compress on threads](flood-files.md#results-are-compressed-on-threads).
+
 ## The hedge
 
 A dry cell counts as some part of the mean cell. This is the longest strip on the coast at 4x6, and how much

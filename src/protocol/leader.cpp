@@ -12,20 +12,9 @@ namespace {
 // has only 30 s.
 constexpr Duration kLongestParking = 15s;
 
-// Copying goes on behind the steps, and takes about this share of its duration away from them. With
-// cores to spare, it takes only memory bandwidth.
-double copying_share(const Settings& settings) { return settings.crowded ? 0.3 : 0.1; }
-
 std::uint64_t ordinal(const Save& save) { return save.position.ordinal(); }
 
 bool is_line(const Save& save) { return save.point.level == kJobLevel; }
-
-// Each member's new copy changes the holders. Telling all members of each at once would cost the
-// square of the pod's size, on the thread that carries the leader's halos.
-Orders::Standing without_holders(Orders::Standing standing) {
-  for (Stock& stock : standing.stock) stock.holders.clear();
-  return standing;
-}
 
 }  // namespace
 
@@ -37,7 +26,8 @@ Leader::Leader(Context& context, Board& board, Pod pod)
       machines_(machines_of(view_)),
       orders_{.view = view_.number, .base = view_.base.value_or(context.directory.origin(pod))},
       limits_(context.settings.shape.depth()),
-      save_cost_(board.own().save_cost) {}
+      save_timer_(context, aim_, board.own().save_cost),
+      crier_(context, board, pod, view_) {}
 
 void Leader::receive(MachineId from, Report report) {
   if (report.standing.view != view_.number) return;
@@ -190,14 +180,11 @@ Duration Leader::stall() const {
 void Leader::measure_save_cost() {
   if (!orders_.stock.empty() && ordinal(orders_.stock.back().save) > measured_) {
     measured_ = ordinal(orders_.stock.back().save);
-    copying_ = {orders_.stock.back().save.point, context_.now};
-    busy_at_save_ = aim_.busy();
+    save_timer_.note_taken(orders_.stock.back().save.point);
   }
-  const Stock* stock = copying_ ? find(copying_->first) : nullptr;
-  if (stock == nullptr || !has_its_copies(*stock)) return;
-  const auto copying = (context_.now - copying_->second) * copying_share(context_.settings);
-  save_cost_ = (save_cost_ + stall() + std::chrono::duration_cast<Duration>(copying)) / 2;
-  copying_.reset();
+  const std::optional<SavePoint> copying = save_timer_.copying();
+  const Stock* stock = copying ? find(*copying) : nullptr;
+  if (stock != nullptr && has_its_copies(*stock)) save_timer_.note_copied(stall());
 }
 
 void Leader::advance_base() {
@@ -217,7 +204,7 @@ void Leader::advance_base() {
                      {{"superstep", index(superstep)},
                       {"job_superstep", index(stock.save.position[kJobLevel].superstep)},
                       {"stall_us", stall() / 1us},
-                      {"cost_us", save_cost_ / 1us}}});
+                      {"cost_us", save_timer_.cost() / 1us}}});
   }
 }
 
@@ -252,25 +239,16 @@ const Save* Leader::pending_save() const {
   return nullptr;
 }
 
-// Lines are cheaper, so a pod saves alone only where they are too far apart.
 bool Leader::is_save_due() const {
   const auto& fixed = context_.settings.save_every;
   if (fixed.upper_bound(kJobLevel) != fixed.end()) return false;
   // Memory has room for one save beside the base.
-  if (pending_save() != nullptr || !board_.own().standing.has_room(context_.directions))
-    return false;
-  const Duration interval = board_.save_interval();
-  const bool long_superstep =
-      std::max(last_job_superstep_, aim_.busy() - busy_at_job_superstep_.second) > interval;
-  return aim_.busy() - busy_at_save_ > (long_superstep ? interval : 2 * interval + 1s);
+  return pending_save() == nullptr && board_.own().standing.has_room(context_.directions) &&
+         save_timer_.is_due(board_.save_interval());
 }
 
 void Leader::name_save() {
-  if (const Superstep now = spread_.slowest[kJobLevel].superstep;
-      now != busy_at_job_superstep_.first) {
-    last_job_superstep_ = aim_.busy() - busy_at_job_superstep_.second;
-    busy_at_job_superstep_ = {now, aim_.busy()};
-  }
+  save_timer_.observe(spread_.slowest[kJobLevel].superstep);
   const Level level = aim_.active_level();
   if (const std::optional<SavePoint> named = orders_.save_at) {
     const bool passed = spread_.slowest[named->level].superstep >= named->superstep;
@@ -343,7 +321,8 @@ Position Leader::reach() const {
 
 void Leader::summarize() {
   const Directions& directions = context_.directions;
-  Summary summary{.pod = pod_, .spread = spread_, .reach = reach(), .save_cost = save_cost_};
+  Summary summary{
+      .pod = pod_, .spread = spread_, .reach = reach(), .save_cost = save_timer_.cost()};
   Summary::Standing& standing = summary.standing;
   standing = {.base = orders_.base,
               .condition = reports_.at(context_.self.id).standing.condition,
@@ -398,31 +377,6 @@ void Leader::summarize() {
   }
 }
 
-void Leader::send_orders() {
-  std::vector<Round> permits;
-  if (board_.own().standing.condition.pressed) {
-    for (const Orders::Limits& limits : limits_)
-      permits.insert(permits.end(), {limits.floor, limits.permit});
-  }
-  // This moves with every round, and can wait.
-  sent_directions_.printed = context_.directions.printed;
-  Orders::Standing urgent = without_holders(orders_);
-  const bool changed =
-      urgent != sent_ || context_.directions != sent_directions_ || permits != sent_permits_;
-  if (!heartbeat_.allows(context_.now, kHeartbeat) && !changed) return;
-  sent_ = std::move(urgent);
-  sent_directions_ = context_.directions;
-  sent_permits_ = std::move(permits);
-
-  Orders orders{orders_, limits_, context_.directions, {}};
-  if (sharing_board_.allows(context_.now, 1s)) orders.summaries = board_.for_members();
-  for (const Member& machine : machines_) {
-    if (!reports_.contains(machine.id)) context_.post.send(machine, ViewNews{pod_, view_});
-    context_.post.send(machine, orders);
-  }
-  if (view_.leaving && !context_.post.is_gone(view_.leaving->id)) {
-    context_.post.send(*view_.leaving, orders);
-  }
-}
+void Leader::send_orders() { crier_.send(orders_, limits_, reports_); }
 
 }  // namespace polder

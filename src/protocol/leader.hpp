@@ -4,6 +4,8 @@
 
 #include "protocol/aim.hpp"
 #include "protocol/board.hpp"
+#include "protocol/crier.hpp"
+#include "protocol/save_timer.hpp"
 
 namespace polder {
 
@@ -14,7 +16,7 @@ class Leader {
   void receive(MachineId from, Report report);
   void think();
   void send_orders();
-  void announce() { heartbeat_.release(); }  // the next orders go out at once
+  void announce() { crier_.hurry(); }  // the next orders go out at once
 
   std::optional<Member> draining_member() const;
 
@@ -59,25 +61,16 @@ class Leader {
   Orders::Standing orders_;
   std::vector<Orders::Limits> limits_;
   Spread spread_;
-  Duration save_cost_;
-  std::optional<std::pair<SavePoint, Time>> copying_;  // a save that is whole, and since when
-  std::uint64_t measured_ = 0;                         // the ordinal of the last such save
+  std::uint64_t measured_ = 0;  // the ordinal of the last save that was timed
 
   Aim aim_;
-  Duration busy_at_save_{};
-  std::pair<Superstep, Duration> busy_at_job_superstep_;
-  Duration last_job_superstep_{};
+  SaveTimer save_timer_;
   std::optional<Time> moving_since_;
   Stopwatch alone_;
   Stopwatch stranded_;
   std::optional<std::vector<Member>> unconfirmed_;  // have not reported since the pod seemed lost
   bool noted_protected_ = false;
-
-  Orders::Standing sent_;
-  Directions sent_directions_;
-  std::vector<Round> sent_permits_;
-  Throttle heartbeat_;
-  Throttle sharing_board_;
+  Crier crier_;
 };
 
 }  // namespace polder

@@ -4,9 +4,11 @@
 #include <algorithm>
 
 #include "model/codec.hpp"
+#include "protocol/applicant.hpp"
 #include "protocol/herald.hpp"
 #include "protocol/keys.hpp"
 #include "protocol/lender.hpp"
+#include "protocol/patron.hpp"
 #include "protocol/planner.hpp"
 #include "protocol/pod_tree.hpp"
 #include "protocol/station.hpp"
@@ -18,9 +20,6 @@ namespace {
 constexpr Duration kLongestTurn = 100ms;
 
 constexpr Duration kLongestDrain = 25s;
-
-// For each machine, so that a fleet is listed about as often during its start whatever its size.
-constexpr Duration kListingCost = 100us;
 
 }  // namespace
 
@@ -46,15 +45,9 @@ class Machine::Parts {
   void take_seat();
   void choose_keepers();
   void receive(const input::StoreListed& listing);
-  void consider(const std::vector<StoreEntry>& listing);
-  void offer_itself();
-  std::optional<Member> patron();
   void drain();
 
   void think();
-  void tell_spares_of_job_save();
-  void stand_by();
-  void disclaim_old_seats();
   void check_silence();
   void announce_verdict();
   void end(Ending ending);
@@ -64,25 +57,19 @@ class Machine::Parts {
   Volunteer self_;
   Time real_now_;
   Witness witness_{context_};
+  Applicant applicant_{context_, self_};
+  Patron patron_{context_};
   std::optional<Station> station_;
   std::optional<Lender> lender_;        // while it is a spare in a run
   std::map<Pod, PodView> early_views_;  // that came before the plan
-  std::map<MachineId, std::pair<Contact, Time>> spares_;
-  Superstep spares_job_save_{};  // that they have been told of
   std::vector<Member> keepers_;
   MachineId root_{};
 
-  bool offered_ = false;
-  Time store_answered_ = context_.now;
-  std::pair<std::size_t, Time> volunteers_{0, context_.now};  // how many, and since when
   std::optional<Time> draining_since_;
   std::optional<Herald> herald_;  // once the job has ended
-  bool was_stopped_ = false;      // itself. Word of a stop from others means that a run has begun
   bool exited_ = false;
 
   Throttle thinking_;
-  Throttle offering_;
-  Throttle planning_;
   Throttle checking_;
   Throttle comparing_views_;
 };
@@ -95,8 +82,7 @@ void Machine::Parts::keep_time(Time now) {
 void Machine::Parts::handle(Input input, Time now) {
   keep_time(now);
   if (std::holds_alternative<input::StoreAnswered>(input)) {
-    offered_ = true;
-    store_answered_ = context_.now;
+    applicant_.note_store_answered();
     if (herald_) herald_->note_store_answered();
     if (station_) context_.directory.doubt(station_->pod());  // it had proposed a view
   }
@@ -132,7 +118,10 @@ void Machine::Parts::handle(Input input, Time now) {
             context_.conclude(Outcome::kHalted, fmt::format("{} cannot write to its disk: {}",
                                                             context_.self.name, failed.reason));
           },
-          [&](input::StopAsked&) { context_.directions.stopping = was_stopped_ = true; },
+          [&](input::StopAsked&) {
+            context_.directions.stopping = true;
+            applicant_.note_stop();
+          },
           [&](input::DrainAsked&) { drain(); }},
       input);
 }
@@ -156,9 +145,7 @@ void Machine::Parts::receive(Letter letter) {
       return context_.post.send(letter.from, ViewNews{news->pod, context_.roster->view(news->pod)});
     install(news->pod, std::move(news->view));
   } else if (const auto* spare = std::get_if<StandingBy>(&letter.message)) {
-    spares_[sender] = {letter.from, context_.now};
-    context_.directions.stopping = context_.directions.stopping || spare->stopping;
-    context_.post.send(letter.from, Bulletin{{}, context_.directions});
+    patron_.receive(letter.from, *spare);
   } else if (auto* ending = std::get_if<Ending>(&letter.message)) {
     // A machine that was evicted for its silence has no say.
     if (context_.roster && !context_.roster->pod_of(sender)) return;
@@ -269,42 +256,23 @@ void Machine::Parts::choose_keepers() {
   }
   // A new root must learn of the spares.
   const MachineId root = context_.roster->leader(Pod{0}).id;
-  if (std::exchange(root_, root) != root) offering_.release();
+  if (std::exchange(root_, root) != root) applicant_.hurry();
 }
 
 void Machine::Parts::receive(const input::StoreListed& listing) {
-  if (listing.prefix == keys::kVolunteers) return consider(listing.entries);
+  if (listing.prefix == keys::kVolunteers) return applicant_.consider(listing.entries);
   if (station_) station_->receive(listing);
   const bool was_spare = context_.directory.is_spare();
   for (ViewNews& news : context_.directory.receive(listing)) {
     install(news.pod, std::move(news.view));
   }
-  if (context_.directory.is_spare() && !was_spare) offering_.release();
+  if (context_.directory.is_spare() && !was_spare) applicant_.hurry();
   take_seat();
-}
-
-void Machine::Parts::consider(const std::vector<StoreEntry>& listing) {
-  if (context_.plan) return;
-  std::vector<Volunteer> volunteers;
-  for (const StoreEntry& entry : listing) volunteers.push_back(decode<Volunteer>(entry.value));
-  if (volunteers.size() != volunteers_.first) volunteers_ = {volunteers.size(), context_.now};
-  const auto drawn =
-      draw_up_plan(context_.settings, std::move(volunteers), context_.now - volunteers_.second,
-                   static_cast<JobId>(context_.self.id));
-  // Several founders may draw at once. The store lets one of them decide.
-  Transaction transaction{{{keys::kPlan, 0}, {keys::kEnding, 0}}, {}, {}};
-  if (const auto* plan = std::get_if<Plan>(&drawn)) {
-    transaction.put = entries_of(*plan, context_.seating, watched_pods(context_.settings));
-  } else if (const auto* ending = std::get_if<Ending>(&drawn)) {
-    transaction.put[keys::kEnding] = encode(*ending).header;
-  }
-  if (!transaction.put.empty()) context_.emit(effect::Transact{std::move(transaction)});
 }
 
 void Machine::Parts::drain() {
   if (!station_) {
-    const MachineId id = context_.self.id;
-    context_.emit(effect::Transact{{.erase = {keys::volunteer(id), keys::spare(id)}}});
+    applicant_.withdraw();
     leave(std::nullopt);
   } else if (!context_.settings.protect || context_.settings.lone) {
     context_.directions.stopping = true;  // its ranks have nowhere to go
@@ -335,79 +303,18 @@ void Machine::Parts::think() {
   witness_.think();
   if (checking_.allows(context_.now, kHeartbeat)) check_silence();
   context_.directory.think();
-  if (!station_) return stand_by();
+  if (!station_) return applicant_.think();
   station_->think();
-  tell_spares_of_job_save();
+  patron_.tell_of_job_save();
   if (station_->has_left() ||
       (draining_since_ && context_.now - *draining_since_ > kLongestDrain)) {
     leave(std::nullopt);
   }
 }
 
-// A spare that is cut off names the job save too.
-void Machine::Parts::tell_spares_of_job_save() {
-  const Directions& directions = context_.directions;
-  if (std::exchange(spares_job_save_, directions.job_save) == directions.job_save) return;
-  for (const auto& [id, spare] : spares_) context_.post.send(spare.first, Bulletin{{}, directions});
-}
-
-// The leader that a spare keeps in touch with. In a large fleet they are shared out.
-std::optional<Member> Machine::Parts::patron() {
-  if (!context_.directory.is_spare()) return std::nullopt;
-  const std::size_t pods = context_.directory.watches_all() ? 1 : context_.seating.pods().count;
-  const auto pod = static_cast<Pod>(index(context_.self.id) % pods);
-  if (!context_.directory.knows(pod)) return std::nullopt;
-  return context_.roster->leader(pod);
-}
-
-void Machine::Parts::offer_itself() {
-  const MachineId id = context_.self.id;
-  if (!context_.plan) {
-    const std::string key = keys::volunteer(id);
-    context_.emit(effect::Transact{{{{key, 0}}, {{key, encode(self_).header}}, {}}});
-  } else if (context_.directory.is_spare()) {
-    context_.emit(
-        effect::Transact{{{{keys::seen(id), 0}},
-                          {{keys::seen(id), ""}, {keys::spare(id), encode(context_.self).header}},
-                          {}}});
-  }
-}
-
-void Machine::Parts::stand_by() {
-  if (offering_.allows(context_.now, offered_ ? 1s : 5 * kHeartbeat)) {
-    offer_itself();
-    if (const std::optional<Member> leader = patron()) {
-      context_.post.ask(*leader, StandingBy{context_.directions.stopping});
-    }
-  }
-  if (context_.plan) return disclaim_old_seats();
-  if (was_stopped_) context_.conclude_as_asked();
-  const Duration period = std::max<Duration>(kPatience, kListingCost * context_.settings.machines);
-  if (self_.founder && offered_ && planning_.allows(context_.now, period)) {
-    context_.emit(effect::ListStore{keys::kVolunteers});
-  }
-}
-
-// Or spares that once had seats could make a majority, and resume from the old save on their disks.
-// A newer job save shows that the machines now in those seats have recorded them.
-void Machine::Parts::disclaim_old_seats() {
-  std::optional<DiskRecord>& record = self_.record;
-  const Superstep job_save = context_.directions.job_save;
-  if (!record || record->job != context_.plan->job || record->seats.empty() ||
-      job_save <= context_.plan->origins.front().point.superstep) {
-    return;
-  }
-  record = {record->job, context_.plan->run, context_.plan->fingerprint,
-            {},          job_save,           record->printed};
-  context_.emit(effect::WriteRecord{*record});
-}
-
 void Machine::Parts::check_silence() {
   const Duration cut_off = context_.settings.cut_off;
-  // Only the store can bring a plan, and only a leader can show that a run is still alive.
-  Duration silence = context_.plan ? Duration() : context_.now - store_answered_;
-  if (const std::optional<Member> leader = patron()) silence = context_.post.unanswered(leader->id);
-  if (!station_ && silence > cut_off + 1s) {
+  if (!station_ && applicant_.silence() > cut_off + 1s) {
     return context_.conclude(Outcome::kHalted, "this machine was cut off from the others");
   }
   for (const MachineId id : context_.post.unanswered_for(cut_off)) {
@@ -419,8 +326,7 @@ void Machine::Parts::check_silence() {
   }
   // Nobody tells a machine that is leaving of the next view.
   if (draining_since_) context_.directory.doubt(station_->pod());
-  std::erase_if(spares_,
-                [&](const auto& entry) { return context_.now - entry.second.second > 5s; });
+  patron_.forget_silent();
   context_.post.forget_idle_peers();
 }
 
@@ -448,7 +354,7 @@ void Machine::Parts::end(Ending ending) {
   ending.job_save = std::max(ending.job_save, context_.directions.job_save);
   context_.directions.job_save = ending.job_save;
   herald_.emplace(context_, ending);
-  for (const auto& [id, spare] : spares_) herald_->tell(spare.first);
+  for (const Contact& spare : patron_.spares()) herald_->tell(spare);
   if (!station_) return;
   herald_->tell_pods(station_->pod(), station_->board().neighbours());
   station_->close(ending.outcome);

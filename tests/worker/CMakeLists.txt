@@ -1,2 +1,2 @@
-polder_add_tests(worker_tests polder_worker polder_protocol Threads::Threads)
+polder_add_tests(worker_tests polder_worker polder_channel polder_protocol Threads::Threads)
 target_sources(worker_tests PRIVATE hub.cpp)

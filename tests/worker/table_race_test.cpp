@@ -1,0 +1,76 @@
+// Plays a table on threads, with real futexes. The agent here has no timer, so a lost ring or
+// wake-up stops the test, and a tray that is reused too soon shows in a parcel.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <thread>
+
+#include "os/shared_table.hpp"
+#include "protocol/porter.hpp"
+#include "worker/place.hpp"
+
+namespace polder {
+namespace {
+
+// Each rank reads the next. So only the seat's last waits for the agent, and the others lead it.
+constexpr Range<Rank> kSeat{Rank{0}, 12};
+constexpr Rank kElsewhere{12};
+constexpr std::uint64_t kTurns = 3000;
+constexpr int kPatienceMilliseconds = 60'000;
+
+// Sizes vary, so that rooms move.
+std::string parcel_of(Rank from, std::uint64_t turn) {
+  return fmt::format("{}{:{}}", index(from), turn, 1 + turn * 7919 % (turn + 1));
+}
+
+void work(Table& table, Rank rank) {
+  Duration waiting{};
+  worker::Place place(table, rank, false, waiting);
+  const Rank reader = rank == kSeat.first ? kElsewhere : static_cast<Rank>(index(rank) - 1);
+  for (std::uint64_t turn = 1; turn <= kTurns; ++turn) {
+    const std::string parcel = parcel_of(rank, turn);
+    Tray tray = place.begin({{Progress{Round{turn}}}}, Tray::room_for(parcel.size()));
+    tray.add(label_of(reader), bytes_in(parcel));
+    place.post(tray);
+    EXPECT_EQ(chars_in(place.parcel_from(rank + 1, "")), parcel_of(rank + 1, turn));
+  }
+}
+
+void await_ring(const SharedTable& table) {
+  pollfd bell{.fd = table.bell(), .events = POLLIN};
+  POLDER_ASSERT(::poll(&bell, 1, kPatienceMilliseconds) == 1);  // the threads cannot be joined
+  eventfd_t rings = 0;
+  ::eventfd_read(table.bell(), &rings);
+}
+
+TEST(TableOnThreads, LosesNoWakeUpAndReusesNoTrayTooSoon) {
+  const auto table = SharedTable::create(kSeat);
+  const Shape shape{{kSeat.count + 1}};
+  std::map<Rank, from_worker::Send> parts;
+  Porter porter(*table, shape, heap(), [&](Rank rank, FromWorker message) {
+    parts[rank] = std::get<from_worker::Send>(std::move(message));
+  });
+  std::vector<std::jthread> workers;
+  for (const Rank rank : kSeat) workers.emplace_back([&, rank] { work(*table, rank); });
+
+  for (std::uint64_t turn = 1; turn <= kTurns; ++turn) {
+    for (parts.clear(); parts.size() < kSeat.count; porter.collect()) {
+      if (!porter.is_behind()) await_ring(*table);
+    }
+    const Blob& sent = parts.at(kSeat.first).parcels.at(0).body;
+    EXPECT_EQ(chars_in(to_bytes(sent)), parcel_of(kSeat.first, turn));
+    for (const Rank rank : kSeat) {
+      EXPECT_EQ(parts.at(rank).position[kJobLevel].sent, Round{turn});
+      to_worker::Deliver delivery;
+      if (rank + 1 == kElsewhere) {
+        delivery.parcels = {{kElsewhere, rank, to_blob(bytes_in(parcel_of(kElsewhere, turn)))}};
+      }
+      EXPECT_TRUE(porter.carry(rank, delivery));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace polder

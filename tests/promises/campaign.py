@@ -40,7 +40,9 @@ def draw_workload(kind: str, seed: int, faults: int, draw: random.Random) -> Wor
         return Workload(shape, seed, 14 * faults, 8, 30, "tiler", draw.choice([100_003, 270_000]))
     program = draw.choice(["recorder", "tiler", "tiler", "tiler"])
     epochs = {"deep": 3, "flat": 13}.get(kind, 8) * faults
-    return Workload(shape, seed, epochs, 30, 15, program, draw.choice([1, 13, 600, 600, 5000, 5000]))
+    return Workload(
+        shape, seed, epochs, 30, 15, program, draw.choice([1, 13, 600, 600, 5000, 5000])
+    )
 
 
 def draw_flags(kind: str, draw: random.Random) -> list[str]:
@@ -82,7 +84,8 @@ def main() -> int:
     if kind not in ON_A_CLUSTER and set(given.plan or ()) & set(CUTS):
         parser.error("cuts need --kind cuts")
     names = ON_A_CLUSTER.get(kind, [*SURVIVABLE, *DISASTERS, "crash_in_a_repair"])
-    names = [name for name in names if (kind, name) != ("flat", "crash_beside_a_repair")]
+    if kind == "flat":  # there is no other pod, so the loss of this one would leave no disk
+        names = [name for name in names if name not in ("crash_beside_a_repair", "lose_pod")]
     plan = given.plan or draw.sample(names, min(given.faults, len(names)))
     workload, flags = draw_workload(kind, given.seed, len(plan), draw), draw_flags(kind, draw)
     workload = dataclasses.replace(workload, program=given.program or workload.program)

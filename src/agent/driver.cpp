@@ -169,7 +169,8 @@ void Driver::on_turn() {
   if (may_exit(now)) return loop_.stop();
 
   if (protected_note_ && control_->is_healed()) perform(*std::exchange(protected_note_, {}));
-  if (now >= report_due_ || (has_news_ && now >= published_ + kLeastReportGap)) publish(now);
+  const bool is_report_due = now >= (has_news_ ? published_ + kLeastReportGap : report_due_);
+  if (is_report_due && !workers_.is_launching()) publish(now);
   if (now >= trim_due_) {
     arena_.trim();
     trim_due_ = now + kTrimGap;

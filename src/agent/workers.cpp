@@ -212,7 +212,6 @@ void Workers::describe(AgentReport& report, Time now) {
     const bool has_moved = std::exchange(worker.reported_ordinal, worker.ordinal) != worker.ordinal;
     if (has_moved || worker.moved == Time()) worker.moved = now;
     add(report.spent, worker.spent);
-    if (is_launching_) continue;  // a report lists all of them or none
     report.workers.push_back({rank, worker.process->pid(), worker.ordinal, now - worker.moved});
   }
   report.forecast = forecast();

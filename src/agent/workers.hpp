@@ -35,7 +35,9 @@ class Workers {
   // Ends the job as a failing worker would. Does nothing on a machine without workers.
   void fail(std::string message);
 
-  // Fills in the workers, their time, their forecast and their hints.
+  bool is_launching() const { return is_launching_; }
+
+  // Fills in the workers, their time, their forecast and their hints. Not while any is launching.
   void describe(AgentReport& report, Time now);
 
  private:

@@ -72,3 +72,12 @@ evenly to help. It did not. One hop draws level for 64 machines at 30 µs a mess
 the messages, and wins by 2 ms if they are free.
 
 These are a model's figures: the shapes have not been compared on real machines.
+
+## Reads of a machine that has just died
+
+The checker once saw another pod stand still for 0.52 s during a recovery, and we blamed the host's load.
+Later histories showed gaps at multiples of 58 ms, which is a read's patience. A machine counted as silent
+only after its second unanswered question, so each reader's machine waited for it at least twice. Worse, tries
+alternated by their number, and the order flipped when the machine became silent: a read under way then
+asked the dead machine again, for 100 ms more. Now one unanswered question is enough, and each read remembers whom it
+asked last. A wrong guess costs nothing, since the partner has the same bytes.

@@ -94,6 +94,11 @@ bool Post::is_gone(MachineId id) const {
   return found != peers_.end() && found->second.gone;
 }
 
+bool Post::owes_answer(MachineId id) const {
+  const auto found = peers_.find(id);
+  return found != peers_.end() && found->second.first_asked;
+}
+
 Duration Post::unanswered(MachineId id) const {
   const auto found = peers_.find(id);
   if (found == peers_.end() || !found->second.first_asked) return {};

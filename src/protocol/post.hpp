@@ -41,6 +41,7 @@ class Post {
   Time last_heard_anybody() const { return last_heard_anybody_; }
   bool is_gone(MachineId id) const;  // for certain, and its memory with it
 
+  bool owes_answer(MachineId id) const;  // it has been asked, and has not been heard since
   // For how long the machine has been asked again and again without an answer.
   Duration unanswered(MachineId id) const;
   std::vector<MachineId> unanswered_for(Duration span) const;

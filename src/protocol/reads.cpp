@@ -45,12 +45,14 @@ void Reads::begin(Rank reader, from_worker::Read read) {
 void Reads::try_next_holder(Part& part) {
   if (!context_.directory.knows(context_.seating.pod_of(part.seat))) return;  // it stays due
   const Member& occupant = context_.roster->occupant(part.seat);
-  const bool occupant_is_silent = context_.post.unanswered(occupant.id) > Duration::zero();
+  const bool occupant_is_silent = context_.post.owes_answer(occupant.id);
   const bool mirrored = context_.settings.protect &&
                         part.query.lookups.front().level != context_.settings.shape.pod_level();
-  if (part.tries == 0 && !occupant_is_silent) {
+  const bool goes_first_to_occupant = part.tries == 0 && !occupant_is_silent;
+  part.is_with_partner = mirrored && !goes_first_to_occupant && !part.is_with_partner;
+  if (goes_first_to_occupant) {
     context_.post.send(occupant, part.query);
-  } else if (mirrored && (part.tries % 2 == 1) != occupant_is_silent) {
+  } else if (part.is_with_partner) {
     context_.post.ask(occupant, Pulse{});
     context_.post.ask(context_.roster->holders(part.seat).back(), part.query);
   } else {

@@ -23,6 +23,7 @@ class Reads {
     Query query;
     std::vector<std::size_t> places;  // of its answers in the read's
     std::size_t tries = 0;
+    bool is_with_partner = false;  // tries alternate between the occupant and its partner
     Time due;
   };
 

@@ -21,13 +21,14 @@ def send_packets_to_itself(run):
     with network.shaping(run, BUILD / "bin"), socket.socket(type=socket.SOCK_DGRAM) as end:
         end.bind(("127.0.0.1", 0))
         end.settimeout(PATIENCE_SECONDS)
-        numbers, delays_s = [], []
+        numbers: list[int] = []
+        delays_s = []
         for first in range(0, PACKETS, 50):
             for number in range(first, first + 50):
                 end.sendto(f"{number} {time.monotonic()}".encode(), end.getsockname())
             while not numbers or numbers[-1] < first + 40:
-                number, sent_s = end.recv(100).split()
-                numbers.append(int(number))
+                label, sent_s = end.recv(100).split()
+                numbers.append(int(label))
                 delays_s.append(time.monotonic() - float(sent_s))
     return numbers, min(delays_s)
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import select
 import signal
 import subprocess
 import time
@@ -56,6 +57,18 @@ def run(*command: object, seconds: float = PATIENCE_SECONDS) -> Result:
     """Runs a command that starts no cluster."""
     done = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=seconds)
     return Result(done.returncode, done.stdout, done.stderr)
+
+
+def has_exited(pid: int) -> bool:
+    """With all its threads. It need not have been reaped."""
+    try:
+        handle = os.pidfd_open(pid)
+    except ProcessLookupError:
+        return True
+    try:
+        return bool(select.select([handle], [], [], 0)[0])
+    finally:
+        os.close(handle)
 
 
 class Job:
@@ -142,13 +155,16 @@ class Job:
 
     def kill(self) -> None:
         """Ends every process of the job at once, as a power cut would."""
+        # A dying process loses its mark, with its memory, before it lets go of its locks.
+        dying = []
 
         def sweep() -> bool:
             alive = self.processes()
             for pid in alive:
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(pid, signal.SIGKILL)
-            return not alive
+            dying.extend(alive)
+            return not alive and all(map(has_exited, dying))
 
         wait_until(sweep, "the job's processes to die")
         self.launcher.wait()

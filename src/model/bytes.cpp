@@ -67,7 +67,7 @@ Blob to_blob(std::span<const std::byte> bytes, Allocator& allocator) {
   Blob blob;
   while (!bytes.empty()) {
     const auto buffer = allocator.allocate(std::min(bytes.size(), kMaxPieceBytes));
-    std::ranges::copy(bytes.first(buffer->size()), buffer->bytes().begin());
+    std::copy_n(bytes.begin(), buffer->size(), buffer->bytes().begin());
     bytes = bytes.subspan(buffer->size());
     blob.push_back(buffer);
   }

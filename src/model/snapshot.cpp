@@ -27,10 +27,11 @@ void read_chain(const Chain& chain, std::uint64_t offset, std::span<std::byte> o
     const std::size_t within = offset % kPageBytes;
     const auto part = out.first(std::min(out.size(), kPageBytes - within));
     const auto page = find_page(chain, offset / kPageBytes);
+    // In g++ 12, std::ranges::fill and copy would be loops over single bytes.
     if (page.empty()) {
-      std::memset(part.data(), 0, part.size());  // std::ranges::fill would go byte by byte
+      std::memset(part.data(), 0, part.size());
     } else {
-      std::ranges::copy(page.subspan(within, part.size()), part.begin());
+      std::memcpy(part.data(), &page[within], part.size());
     }
     offset += part.size();
     out = out.subspan(part.size());

@@ -50,7 +50,7 @@ std::optional<Envelope> EnvelopeReader::next() {
 
 std::shared_ptr<Buffer> copy_of(const Buffer& piece, Allocator& allocator) {
   auto copy = allocator.allocate(piece.size());
-  std::ranges::copy(piece.bytes(), copy->bytes().begin());
+  std::copy_n(piece.bytes().begin(), piece.size(), copy->bytes().begin());
   if (const auto digest = piece.known_digest()) copy->adopt_digest(*digest);
   return copy;
 }

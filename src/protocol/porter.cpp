@@ -76,7 +76,9 @@ bool Porter::set_down(Rank rank, const to_worker::Deliver& delivery) {
   Tray tray = new_tray(bytes);
   for (const Parcel& parcel : delivery.parcels) {
     auto out = tray.add(label_of(parcel.from), size_of(parcel.body)).begin();
-    for (const Piece& piece : parcel.body) out = std::ranges::copy(piece->bytes(), out).out;
+    for (const Piece& piece : parcel.body) {
+      out = std::copy_n(piece->bytes().begin(), piece->size(), out);
+    }
   }
   tray.close();
   return true;

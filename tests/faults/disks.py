@@ -31,6 +31,11 @@ class VolatileDisk:
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
         os.close(descriptor)
         self.close()
+        # Another test's mount namespace may still hold the stopped file system, and mounting the
+        # same image would then give that one back.
+        copy = self._image.with_suffix(".copy")
+        subprocess.run(["cp", "--sparse=always", self._image, copy], check=True)
+        copy.replace(self._image)
         self._mount()
 
     def close(self) -> None:

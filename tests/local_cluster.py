@@ -147,10 +147,10 @@ class Job:
     def processes(self) -> list[int]:
         """The live processes that descend from this job."""
         found = []
-        for environment in Path("/proc").glob("[0-9]*/environ"):
+        for pid in filter(str.isdecimal, os.listdir("/proc")):
             with contextlib.suppress(OSError):
-                if self._mark.encode() in environment.read_bytes():
-                    found.append(int(environment.parent.name))
+                if self._mark.encode() in Path(f"/proc/{pid}/environ").read_bytes():
+                    found.append(int(pid))
         return found
 
     def kill(self) -> None:

@@ -58,7 +58,11 @@ PodView next_view(const PodView& view, const Change& change, std::vector<Member>
       next.seats[seat] = staying.emplace_back(take_spare(spares, staying));
     }
   }
+  // A pod that stands still for want of a second domain takes no more than that for now, since
+  // another may be in the same plight.
+  const bool was_alone = count_domains(machines_of(view)) < 2;
   for (std::size_t seat = next.seats.size(); seat-- > 0 && !spares.empty();) {
+    if (was_alone && count_domains(staying) >= 2) break;
     if (std::ranges::count(next.seats, next.seats[seat].id, &Member::id) > 1) {
       next.seats[seat] = staying.emplace_back(take_spare(spares, staying));
     }

@@ -86,5 +86,11 @@ TEST(NextView, DoublesUpThePartnerAndLaterHandsBack) {
   EXPECT_EQ(spread.rollbacks, 1U);
 }
 
+TEST(NextView, APodOnOneMachineLeavesTheSecondSpareToOthersAtFirst) {
+  const PodView able = next_view(view_of({0, 0, 0}), {}, {machine(9), machine(10)});
+  EXPECT_EQ(names(able.seats), "m0 m0 m9");
+  EXPECT_EQ(names(next_view(able, {}, {machine(10)}).seats), "m0 m10 m9");
+}
+
 }  // namespace
 }  // namespace polder

@@ -119,18 +119,25 @@ bool has_yet_to_take_its_seat(const Sighting& machine, const JobStatus& job) {
          });
 }
 
+// A spare, or one pod, can report the start before the others do. One machine's own directory need
+// never show every pod.
+bool is_still_seating(const JobStatus& job, bool is_local) {
+  const auto is_unknown = [](const PodStatus& pod) { return pod.view.seats.empty(); };
+  const auto is_unseated = [&](const Sighting& one) { return has_yet_to_take_its_seat(one, job); };
+  return (is_local && std::ranges::any_of(job.pods, is_unknown)) ||
+         std::ranges::any_of(job.machines, is_unseated);
+}
+
 // One machine may halt alone, as when it was cut off, or be refused alone. Any other ending is the
 // whole job's.
-void settle_state(JobStatus& job, bool is_held) {
+void settle_state(JobStatus& job, bool is_local, bool is_held) {
   bool started = false;
   bool any_live = false;
   bool any_working = false;
-  bool any_unseated = false;
   for (const Sighting& machine : job.machines) {
     const AgentReport& report = machine.report;
     started |= report.status.started;
     any_live |= machine.live;
-    any_unseated |= has_yet_to_take_its_seat(machine, job);
     any_working |= machine.live && report.status.started && report.status.pod;
     if (report.ending) job.job_save = std::max(job.job_save, report.ending->job_save);
   }
@@ -143,7 +150,7 @@ void settle_state(JobStatus& job, bool is_held) {
   } else if (outcome == Outcome::kFailed || (outcome == Outcome::kRefused && !any_working)) {
     job.state = JobState::kFailed;
   } else if (any_working || (started && any_live && !job.ending)) {
-    job.state = any_unseated ? JobState::kStarting : JobState::kRunning;
+    job.state = is_still_seating(job, is_local) ? JobState::kStarting : JobState::kRunning;
     job.ending.reset();
   } else if (!started && !job.ending && (any_live || is_held)) {
     job.state = JobState::kStarting;
@@ -258,7 +265,7 @@ JobStatus merge(std::vector<Sighting> machines, bool is_local, bool is_held) {
     job.superstep = std::max(slowest.value_or(Superstep{}), job.saved);
   }
   for (Sighting& machine : job.machines) machine.live = is_live(machine, job);
-  settle_state(job, is_held);
+  settle_state(job, is_local, is_held);
   if (job.has_ended()) job.forecast.reset();
   if (job.state == JobState::kRunning) account_for_absent_members(job, is_local);
   return job;

@@ -73,6 +73,7 @@ class LocalRun {
   std::vector<std::string> founders_;
   unsigned next_number_ = 0;
   bool respawns_ = !options_.no_respawn;
+  bool is_starting_ = true;  // a job whose seated machines were all wiped would seem so again
   std::optional<Time> first_loss_;
   std::optional<Ending> unreported_ending_;
   AgentProcesses processes_;
@@ -154,6 +155,7 @@ void LocalRun::on_end(pid_t pid, ProcessEnd end) {
 }
 
 void LocalRun::note_sightings(const JobStatus& job) {
+  if (job.state != JobState::kStarting) is_starting_ = false;
   std::map<pid_t, const Sighting*> sightings;
   for (const Sighting& sighting : job.machines) sightings[sighting.report.pid] = &sighting;
   for (LocalMachine& machine : machines_) {
@@ -182,9 +184,9 @@ std::optional<Ending> LocalRun::find_ending(const JobStatus& job) const {
   };
   if (signals().kill) return halt("it was interrupted");
   const bool any_working = std::ranges::any_of(machines_, [&](const LocalMachine& machine) {
-    return machine.pid != 0 && (job.state == JobState::kStarting || is_seated(job, machine.id));
+    return machine.pid != 0 && (is_starting_ || is_seated(job, machine.id));
   });
-  const bool is_stuck = job.state == JobState::kStarting && unreported_ending_;
+  const bool is_stuck = is_starting_ && unreported_ending_;
   if (unreported_ending_ && (is_stuck || !any_working)) {
     return Ending{unreported_ending_->outcome, unreported_ending_->reason, job.job_save};
   }
@@ -195,9 +197,7 @@ std::optional<Ending> LocalRun::find_ending(const JobStatus& job) const {
       machines_, [](const LocalMachine& machine) { return machine.founder && machine.pid != 0; });
   const bool is_hopeless =
       2 * founders_left <= founders_.size() || clock() > *first_loss_ + kStartUpTime;
-  if (job.state == JobState::kStarting && is_hopeless) {
-    return halt("too many machines were lost during start-up");
-  }
+  if (is_starting_ && is_hopeless) return halt("too many machines were lost during start-up");
   return std::nullopt;
 }
 

@@ -91,6 +91,32 @@ TEST_F(Merging, AJobWhoseMachinesAllVanishedIsHalted) {
   EXPECT_EQ(job().superstep, Superstep{2});
 }
 
+TEST_F(Merging, AJobRunsOnlyOnceEveryMachineIsListedWithItsPod) {
+  for (Sighting& machine : machines_) {
+    for (PodStatus& pod : machine.report.status.pods) pod.view.number = {};
+  }
+  const std::vector<Sighting> seated = machines_;
+  for (Sighting& machine : machines_) machine.report.status = {};
+
+  machines_[6].report.status.started = true;
+  EXPECT_EQ(job().state, JobState::kStarting) << "only the spare has reported";
+  for (unsigned machine = 0; machine < 3; ++machine) {
+    machines_[machine] = seated[machine];
+    opinion(machine, 1) = {};
+  }
+  EXPECT_EQ(job().state, JobState::kStarting) << "pod 0 has no news of pod 1";
+  machines_[3] = seated[3];
+  EXPECT_EQ(job().state, JobState::kStarting) << "m4 and m5 would be listed as spares";
+  machines_[4] = seated[4];
+  machines_[5] = seated[5];
+  EXPECT_EQ(job().state, JobState::kRunning);
+}
+
+TEST_F(Merging, OneMachineAloneNeedNotKnowEveryPod) {
+  machines_[6].report.status.pods.clear();
+  EXPECT_EQ(merge({machines_[6]}, false, true).state, JobState::kRunning);
+}
+
 TEST_F(Merging, NamesThePodAndTheRankThatOthersWaitFor) {
   opinion(0, 0).position = position(3, 2, 30);
   EXPECT_EQ(describe_waiting(job()), "");

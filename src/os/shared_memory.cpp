@@ -38,6 +38,8 @@ Mapping::Mapping(int fd) {
   void* base = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, fd, 0);
   checked(base == MAP_FAILED ? -1 : 0, "cannot map the shared memory (is `ulimit -v` set?)");
   ::madvise(base, size, MADV_DONTDUMP);  // a core dump would fill in every hole
+  // Otherwise an exit marks each page as recently used, under a lock that the whole host shares.
+  ::madvise(base, size, MADV_RANDOM);
   bytes_ = {static_cast<std::byte*>(base), size};
 }
 

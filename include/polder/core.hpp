@@ -2,6 +2,7 @@
 // call it. Each function is documented where the typed API wraps it.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <span>
 #include <string>
@@ -13,6 +14,9 @@
 namespace polder::core {
 
 using Bytes = std::span<const std::byte>;
+
+// This is a memmove. GCC 12 makes a loop of std::ranges::copy, which is several times slower.
+inline void copy_bytes(Bytes from, std::byte* to) { std::copy(from.begin(), from.end(), to); }
 
 enum class Type : std::uint8_t { kPlain, kInt32, kInt64, kUint32, kUint64, kFloat, kDouble };
 enum class Operation : std::uint8_t { kPut, kAdd, kMin, kMax };

@@ -106,7 +106,7 @@ class Scope {
   std::vector<T> get(List<T> list) const {
     const core::Bytes bytes = worker_->get_state(id_, list.id);
     std::vector<T> values(bytes.size() / sizeof(T));
-    std::ranges::copy(bytes, reinterpret_cast<std::byte*>(values.data()));
+    core::copy_bytes(bytes, reinterpret_cast<std::byte*>(values.data()));
     return values;
   }
 

@@ -26,10 +26,7 @@ void combine_each(std::byte* cells, Bytes values, Combine combine) {
 }  // namespace
 
 void apply_operation(Operation operation, core::Type type, std::byte* cells, Bytes values) {
-  if (operation == Operation::kPut) {
-    std::ranges::copy(values, cells);
-    return;
-  }
+  if (operation == Operation::kPut) return copy_bytes(values, cells);
   with_number_type(type, [&]<class T>(T) {
     if (operation == Operation::kAdd) {
       combine_each<T>(cells, values, [](T a, T b) { return wrapping_sum(a, b); });

@@ -10,6 +10,7 @@
 namespace polder {
 
 using core::Bytes;
+using core::copy_bytes;
 using core::Operation;
 
 // Strings serve as byte buffers, because the codec copies them in one go.

@@ -54,7 +54,7 @@ class Tray {
     std::memcpy(rest_.data(), &heading, sizeof heading);
     return step_over(size);
   }
-  void add(Label label, Bytes bytes) { std::ranges::copy(bytes, add(label, bytes.size()).begin()); }
+  void add(Label label, Bytes bytes) { copy_bytes(bytes, add(label, bytes.size()).data()); }
   void close() { add(Label::kEnd, 0); }
 
   // For readers. They throw Malformed.

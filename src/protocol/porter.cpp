@@ -11,7 +11,7 @@ template <class T>
 std::vector<T> values_in(Bytes bytes) {
   std::vector<T> values(bytes.size() / sizeof(T));
   const std::span<std::byte> out = std::as_writable_bytes(std::span(values));
-  std::ranges::copy(bytes.first(out.size()), out.begin());
+  copy_bytes(bytes.first(out.size()), out.data());
   return values;
 }
 

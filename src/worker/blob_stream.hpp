@@ -95,9 +95,8 @@ class BlobReader {
     for (; !out.empty(); out = out.subspan(parts.back().first.size())) {
       parts.emplace_back(take(std::min(out.size(), available())), out.data());
     }
-    for_each_in_parallel(parts.size(), kMaxPieceBytes, [&](std::size_t i) {
-      std::ranges::copy(parts[i].first, parts[i].second);
-    });
+    for_each_in_parallel(parts.size(), kMaxPieceBytes,
+                         [&](std::size_t i) { copy_bytes(parts[i].first, parts[i].second); });
   }
   std::size_t available() {
     POLDER_ASSERT(left_ > 0);

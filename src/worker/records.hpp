@@ -39,12 +39,12 @@ class Records {
   Bytes fill_pieces(Bytes bytes, Allocator& allocator) {
     std::vector<std::shared_ptr<Buffer>> pieces((tail_.size() + bytes.size()) / kMaxPieceBytes);
     for (auto& piece : pieces) piece = allocator.allocate_cold();
-    std::ranges::copy(bytes_in(tail_), pieces.front()->bytes().begin());
+    copy_bytes(bytes_in(tail_), pieces.front()->bytes().data());
     for_each_in_parallel(pieces.size(), kMaxPieceBytes, [&](std::size_t i) {
       pieces[i]->warm();
       const auto room = pieces[i]->bytes().subspan(i == 0 ? tail_.size() : 0);
       const std::size_t end = (i + 1) * kMaxPieceBytes - tail_.size();
-      std::ranges::copy(bytes.first(end).last(room.size()), room.begin());
+      copy_bytes(bytes.first(end).last(room.size()), room.data());
     });
     pieces_.insert(pieces_.end(), pieces.begin(), pieces.end());
     return bytes.subspan(pieces.size() * kMaxPieceBytes - std::exchange(tail_, {}).size());

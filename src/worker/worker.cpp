@@ -24,7 +24,7 @@ struct Observed {
 };
 
 void copy_unless_same(Bytes value, std::span<std::byte> out) {
-  if (value.data() != out.data()) std::ranges::copy(value, out.begin());
+  if (value.data() != out.data()) copy_bytes(value, out.data());
 }
 
 }  // namespace

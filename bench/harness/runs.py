@@ -23,6 +23,7 @@ _FLOOD = {
     "flat": f"mpi-flood.{{mpi}} {_TERRAIN} --flat",
     "nested": f"mpi-flood.{{mpi}} {_TERRAIN} --pods {{pods}} --exchange-every {{exchange}}",
 }
+_OPERATIONS = "--steps {steps} --mebibytes {region} --only {only}"
 # The command line of each contender, by workload. `unprotected` runs that of `polder`.
 PROGRAMS = {
     "wet": _FLOOD,
@@ -44,8 +45,8 @@ PROGRAMS = {
         "mpi": "mpi-barrier.{mpi} --steps {steps} --pods {pods}",
     },
     "operations": {
-        "polder": "bench-operations --steps {steps}",
-        "one-sided": "mpi-operations.{mpi} --steps {steps} --pods {pods}",
+        "polder": f"bench-operations {_OPERATIONS}",
+        "one-sided": f"mpi-operations.{{mpi}} {_OPERATIONS} --pods {{pods}}",
     },
 }
 FLOODS = ("wet", "basin")
@@ -73,6 +74,8 @@ class Run:
     exchange: int = 500
     slack: str = ""  # steps, if not the flood model's default
     mebibytes: int = 512
+    region: int = 16  # MiB
+    only: str = "/"  # the operations whose labels contain this
     limit: int = 900  # seconds
     gap: int = 0  # seconds between crashes, if not those of `faults`
     round_trip_us: int = 0  # added to the loopback of a local run
@@ -110,7 +113,8 @@ class Run:
         if self.workload in FLOODS:
             return self.workload, self.cells
         members = self.workers if self.is_polder else self.machines * self.ranks
-        return self.workload, self.pods, members, self.exchange, self.mebibytes
+        amounts = self.mebibytes, self.region, self.only
+        return self.workload, self.pods, members, self.exchange, *amounts
 
     @property
     def setting(self) -> tuple[int, ...]:

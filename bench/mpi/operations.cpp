@@ -9,8 +9,8 @@ namespace bench::operations {
 namespace {
 
 // The indices of a gather or a scatter, as a type for the target's side of one call.
-MPI_Datatype spread_type() {
-  const std::vector<std::int64_t> indices = spread_indices(0);
+MPI_Datatype spread_type(const Options& options) {
+  const std::vector<std::int64_t> indices = options.spread_indices(0);
   const std::vector<int> offsets(indices.begin(), indices.end());
   MPI_Datatype type = MPI_DATATYPE_NULL;
   MPI_Type_create_indexed_block(kListLength, 1, offsets.data(), MPI_DOUBLE, &type);
@@ -19,12 +19,14 @@ MPI_Datatype spread_type() {
 }
 
 struct Origin {
+  const Options& options;
   MPI_Win window;
-  MPI_Datatype spread = spread_type();
-  std::vector<double> ones = std::vector<double>(kElementsEach, 1);
-  std::vector<double> read = std::vector<double>(kElementsEach);
+  MPI_Datatype spread = spread_type(options);
+  Values written{options};
+  std::vector<double> read = std::vector<double>(options.elements_each());
 
-  void perform(const Operation& operation, int target) {
+  void perform(const Operation& operation, std::int64_t turn, int target) {
+    const double* values = written.of(operation, turn).data();
     const auto count = static_cast<int>(operation.elements);
     const bool listed = operation.kind == Kind::kGather || operation.kind == Kind::kScatterAdd;
     const auto [target_count, type] = listed ? std::pair{1, spread} : std::pair{count, MPI_DOUBLE};
@@ -34,12 +36,12 @@ struct Origin {
         MPI_Get(read.data(), count, MPI_DOUBLE, target, 0, target_count, type, window);
         break;
       case Kind::kPut:
-        MPI_Put(ones.data(), count, MPI_DOUBLE, target, 0, target_count, type, window);
+        MPI_Put(values, count, MPI_DOUBLE, target, 0, target_count, type, window);
         break;
       case Kind::kAdd:
       case Kind::kMax:
       case Kind::kScatterAdd:
-        MPI_Accumulate(ones.data(), count, MPI_DOUBLE, target, 0, target_count, type,
+        MPI_Accumulate(values, count, MPI_DOUBLE, target, 0, target_count, type,
                        operation.kind == Kind::kMax ? MPI_MAX : MPI_SUM, window);
         break;
       case Kind::kNothing:
@@ -59,14 +61,14 @@ void complete(const Operation& operation, MPI_Comm group) {
   }
 }
 
-void run(World& world, std::int64_t steps) {
-  SharedArray array(world, kElementsEach, kInitialValue);
-  Origin origin{array.window};
+void run(World& world, const Options& options) {
+  SharedArray array(world, options.elements_each(), kInitialValue);
+  Origin origin{options, array.window};
   for (const Target& target : targets(world.pod_size, world.size)) {
-    for (const Operation& operation : kOperations) {
+    for (const Operation& operation : options.operations(target)) {
       Laps laps;
-      for (std::int64_t turn = 0; turn < operation.turns(steps); ++turn) {
-        if (world.rank == 0) origin.perform(operation, static_cast<int>(target.rank));
+      for (std::int64_t turn = 0; turn < options.turns(operation); ++turn) {
+        if (world.rank == 0) origin.perform(operation, turn, static_cast<int>(target.rank));
         complete(operation, target.in_pod ? world.pod : MPI_COMM_WORLD);
         laps.lap();
       }
@@ -80,9 +82,9 @@ void run(World& world, std::int64_t steps) {
 }  // namespace bench::operations
 
 int main(int argc, char** argv) {
-  CLI::App options("Times MPI's one-sided calls");
-  std::int64_t steps = 200;
-  options.add_option("--steps", steps, "Turns of each small operation");
-  return bench::run_mpi(options, argc, argv,
-                        [&](bench::World& world) { bench::operations::run(world, steps); });
+  CLI::App app("Times MPI's one-sided calls");
+  bench::operations::Options options;
+  options.declare(app);
+  return bench::run_mpi(app, argc, argv,
+                        [&](bench::World& world) { bench::operations::run(world, options); });
 }

@@ -9,14 +9,15 @@ namespace bench::operations {
 namespace {
 
 struct Origin {
+  const Options& options;
   polder::Array<double> array;
-  std::vector<double> ones;
-  std::vector<double> read;
+  Values written{options};
+  std::vector<double> read = std::vector<double>(options.elements_each());
 
   void perform(const polder::Step& step, const Operation& operation, std::int64_t target) {
-    const std::int64_t first = target * kElementsEach;
+    const std::int64_t first = target * options.elements_each();
     const polder::Box<1> box{first, first + operation.elements};
-    const auto values = std::span<const double>(ones).first(operation.elements);
+    const auto values = written.of(operation, step.number());
     switch (operation.kind) {
       case Kind::kGet:
         return step.get(array, box, std::span(read).first(operation.elements));
@@ -37,28 +38,27 @@ struct Origin {
     }
   }
 
-  static std::vector<polder::Point<1>> spread_points(std::int64_t first) {
-    const std::vector<std::int64_t> indices = spread_indices(first);
+  std::vector<polder::Point<1>> spread_points(std::int64_t first) const {
+    const std::vector<std::int64_t> indices = options.spread_indices(first);
     return {indices.begin(), indices.end()};
   }
 };
 
-void run(polder::Job& job, std::int64_t steps) {
-  const auto array = job.array<double>("array", {job.ranks() * kElementsEach});
+void run(polder::Job& job, const Options& options) {
+  const auto array = job.array<double>("array", {job.ranks() * options.elements_each()});
   const auto sum = job.state<double>("sum");
   const auto total = job.state<std::uint64_t>("total");
   // Pages that were never written would be read for free.
   for (auto& step : job.once()) std::ranges::fill(cells_of(step.update(array)), kInitialValue);
-  const std::size_t buffer_size = job.rank() == 0 ? kElementsEach : 0;
-  Origin origin{array, std::vector<double>(buffer_size, 1), std::vector<double>(buffer_size)};
+  const auto origin = job.rank() == 0 ? std::make_unique<Origin>(options, array) : nullptr;
   for (const Target& target : targets(job.pod().size(), job.ranks())) {
     const polder::Group group = target.in_pod ? job.pod() : job.group(0);
-    for (const Operation& operation : kOperations) {
+    for (const Operation& operation : options.operations(target)) {
       Laps laps;
-      for (auto& step : group.supersteps(operation.turns(steps))) {
+      for (auto& step : group.supersteps(options.turns(operation))) {
         laps.lap();
         if (operation.kind == Kind::kSum) step.sum(sum, 1);
-        if (job.rank() == 0) origin.perform(step, operation, target.rank);
+        if (origin) origin->perform(step, operation, target.rank);
       }
       if (job.rank() == 0) laps.print(label(target, operation), operation.large_bytes());
     }
@@ -71,8 +71,8 @@ void run(polder::Job& job, std::int64_t steps) {
 
 int main(int argc, char** argv) {
   CLI::App app("Times each operation");
-  std::int64_t steps = 200;
-  app.add_option("--steps", steps, "Turns of each small operation");
+  bench::operations::Options options;
+  options.declare(app);
   return bench::run_polder(app, argc, argv,
-                           [&](polder::Job& job) { bench::operations::run(job, steps); });
+                           [&](polder::Job& job) { bench::operations::run(job, options); });
 }

@@ -14,10 +14,8 @@ namespace {
 constexpr Duration kBurst = 5ms;
 constexpr Duration kFirstGuessAtSaveCost = 10ms;
 
-// With this interval a crash costs under 10 s, the restart included. The optimum is flat, so that
-// is worth having even at a third of the best interval, which loses two thirds more time in all.
+// With this interval a crash costs under 10 s, the restart included.
 constexpr Duration kShortReplay = 4500ms;
-constexpr int kMostShortening = 3;
 
 }  // namespace
 
@@ -214,16 +212,19 @@ Duration Board::save_cost() const {
   return sum / summaries_.size();
 }
 
+Duration interval_between_saves(Duration cost, Duration crash_gap) {
+  const auto best = std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(std::sqrt(2 * seconds(cost) * seconds(crash_gap))));
+  return std::clamp<Duration>(std::clamp(kShortReplay, best / 2, best), 500ms, 300s);
+}
+
 // Everybody ends up waiting for a replay, so the crashes of the whole fleet count.
 Duration Board::save_interval() const {
   if (!sees_all() && outlook_.save_interval) return *outlook_.save_interval;
-  double crashes = 1;
+  std::int64_t crashes = 1;
   for (const Summary& pod : summaries_) crashes += pod.rollbacks;
   const Duration observed = context_.settings.expected_crash_gap + (context_.now - run_began_);
-  const std::chrono::duration<double> best(
-      std::sqrt(2 * seconds(save_cost()) * seconds(observed) / crashes));
-  if (best > kShortReplay && best < kMostShortening * kShortReplay) return kShortReplay;
-  return std::clamp<Duration>(std::chrono::duration_cast<Duration>(best), 500ms, 300s);
+  return interval_between_saves(save_cost(), observed / crashes);
 }
 
 }  // namespace polder

@@ -7,6 +7,10 @@
 
 namespace polder {
 
+// As near to a short replay as it can be between Young's interval, which loses the least time, and
+// half of that. The optimum is flat, so half loses only a quarter more.
+Duration interval_between_saves(Duration cost, Duration crash_gap);
+
 class Board {
  public:
   Board(Context& context, Pod pod);
@@ -40,7 +44,6 @@ class Board {
   // to do so. This is as far as they need the group to go.
   Round permit(Level level) const;
 
-  // The time between saves that loses the least, by Young's formula.
   Duration save_interval() const;
   Duration save_cost() const;
 

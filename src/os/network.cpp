@@ -4,6 +4,7 @@
 
 #include <asio/dispatch.hpp>
 #include <asio/post.hpp>
+#include <mutex>
 #include <thread>
 
 #include "model/errors.hpp"
@@ -19,8 +20,21 @@ constexpr std::size_t kBulkQueueBytes = std::size_t{1} << 30;
 
 // One stripe of the bulk lane, to all peers.
 struct Strand {
+  // Most jobs never send a large frame, so the thread starts when its loop is first asked for.
+  asio::io_context& running_loop() {
+    std::call_once(started, [this] {
+      switchboard->start();
+      thread = std::thread([this] {
+        ::pthread_setname_np(::pthread_self(), "polder-bulk");
+        loop->run();
+      });
+    });
+    return *loop;
+  }
+
   std::optional<asio::io_context> loop{std::in_place, 1};
   std::shared_ptr<Switchboard> switchboard;
+  std::once_flag started;
   std::thread thread;
 };
 
@@ -50,21 +64,16 @@ class Network::Parts : public std::enable_shared_from_this<Parts> {
 
   void start() {
     step_->start();
-    for (Strand& strand : strands_) strand.switchboard->start();
-    for (Strand& strand : strands_) {
-      strand.thread = std::thread([&strand] {
-        ::pthread_setname_np(::pthread_self(), "polder-bulk");
-        strand.loop->run();
-      });
-    }
+    strands_.front().running_loop();
   }
 
   // A handler may be running, so only what it cannot be using is destroyed here.
   void stop() {
     stopped_ = true;
+    // The first strand may start others, until it is joined.
     for (Strand& strand : strands_) {
       strand.loop->stop();
-      strand.thread.join();
+      if (strand.thread.joinable()) strand.thread.join();
     }
     listener_.reset();  // first, so that peers who redial are refused
     step_->close();
@@ -80,7 +89,7 @@ class Network::Parts : public std::enable_shared_from_this<Parts> {
     if (lane == Lane::kStep) return step_->send(address, std::move(frame));
     Strand* strand = strands_.data();
     for (Frame& stripe : striper_.cut(address, std::move(frame))) {
-      asio::post(*strand->loop, [strand, address, stripe = std::move(stripe)]() mutable {
+      asio::post(strand->running_loop(), [strand, address, stripe = std::move(stripe)]() mutable {
         strand->switchboard->send(address, std::move(stripe));
       });
       ++strand;
@@ -144,7 +153,7 @@ class Network::Parts : public std::enable_shared_from_this<Parts> {
   template <class Task>
   void in_track(Track track, Task task) {
     if (track.lane == Lane::kStep) return in_foreground(std::move(task));
-    asio::dispatch(loop_of(track), std::move(task));
+    asio::dispatch(strands_[track.stripe].running_loop(), std::move(task));
   }
 
   void dial_peer(const std::string& address, Track track) {
@@ -152,11 +161,11 @@ class Network::Parts : public std::enable_shared_from_this<Parts> {
          {.lane = track.lane, .from = address_, .to = address, .stripe = track.stripe},
          [this, address, track](Dialled result) {
            const auto* failed = std::get_if<DialFailure>(&result);
-           const auto failure = failed != nullptr ? std::optional(*failed) : std::nullopt;
+           const DialFailure why = failed != nullptr ? *failed : DialFailure{};
            in_track(track, [this, address, track, result = std::move(result)]() mutable {
              switchboard(track).dialled(address, std::move(result));
            });
-           if (failure) in_foreground([this, address, why = *failure] { report(address, why); });
+           if (failed != nullptr) in_foreground([this, address, why] { report(address, why); });
          });
   }
 

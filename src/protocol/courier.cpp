@@ -3,16 +3,18 @@
 namespace polder {
 namespace {
 
-// Enough to fill a link, and little enough that a batch never waits long behind a save.
-constexpr std::size_t kWindowPieces = 24;
+// In pieces.
+struct Pace {
+  std::size_t reply;
+  std::size_t window;
+};
 
-// A save is copied behind the steps, on one link and so on one core. What workers wait for is asked
-// for in replies that are large enough to be striped.
-std::size_t pieces_per_fetch(Courier::Urgency urgency) {
-  static_assert(kWindowPieces / 2 * kMaxPieceBytes > kMaxUnstripedBytes);
-  return urgency == Courier::Urgency::kAwaited ? kWindowPieces / 2
-                                               : kMaxUnstripedBytes / kMaxPieceBytes;
-}
+// A save is copied behind the steps, on one link and so on one core. Its window is enough to fill
+// that link, and little enough that a batch never waits long behind it.
+constexpr Pace kBackgroundPace{kMaxUnstripedBytes / kMaxPieceBytes, 24};
+
+// What workers wait for comes in replies that are striped, and keeps all links busy.
+constexpr Pace kAwaitedPace{2 * kBackgroundPace.reply, 96};
 
 constexpr Duration kStalled = 700ms;
 constexpr Duration kAbandoned = 10s;
@@ -70,8 +72,9 @@ std::optional<Frame> Courier::receive(const Pieces& pieces) {
 
 std::optional<Frame> Courier::proceed(Transfer& transfer) {
   const std::vector<Digest>& digests = transfer.offer.digests;
-  const std::size_t at_once = pieces_per_fetch(transfer.urgency);
-  while (transfer.next < digests.size() && transfer.asked.size() + at_once <= kWindowPieces) {
+  const auto [at_once, window] =
+      transfer.urgency == Urgency::kAwaited ? kAwaitedPace : kBackgroundPace;
+  while (transfer.next < digests.size() && transfer.asked.size() + at_once <= window) {
     Fetch fetch{transfer.offer.item, {}};
     while (transfer.next < digests.size() && fetch.digests.size() < at_once) {
       const Digest& digest = digests[transfer.next++];

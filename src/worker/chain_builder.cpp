@@ -13,17 +13,30 @@ namespace polder {
 namespace {
 
 constexpr std::size_t kPagesInPiece = kMaxPieceBytes / kPageBytes;
+constexpr std::size_t kPagesAtOnce = 8;
 constexpr std::array<std::byte, kPageBytes> kZeroPage{};
 constexpr std::size_t kMinStreamedPages = 8192;  // more than any cache would keep
 
-bool holds(const Chain& chain, const PageRef& page) {
-  const auto held = find_page(chain, page.number);
-  return std::memcmp(held.empty() ? kZeroPage.data() : held.data(), page.bytes, kPageBytes) == 0;
+const std::byte* bytes_of_page(const Chain& chain, std::uint64_t number) {
+  const auto held = find_page(chain, number);
+  return held.empty() ? kZeroPage.data() : held.data();
 }
 
 void drop_unchanged(const Chain& chain, std::vector<PageRef>& pages) {
-  for_each_in_parallel(pages.size(), kPageBytes, [&](std::size_t i) {
-    if (holds(chain, pages[i])) pages[i].bytes = nullptr;
+  // A changed page mostly differs in its first bytes, so the time goes into waiting for those.
+  const std::size_t groups = (pages.size() + kPagesAtOnce - 1) / kPagesAtOnce;
+  for_each_in_parallel(groups, kPagesAtOnce * kPageBytes, [&](std::size_t number) {
+    const auto rest = std::span(pages).subspan(number * kPagesAtOnce);
+    const auto group = rest.first(std::min(rest.size(), kPagesAtOnce));
+    std::array<const std::byte*, kPagesAtOnce> held{};
+    for (std::size_t i = 0; i < group.size(); ++i) {
+      held[i] = bytes_of_page(chain, group[i].number);
+      __builtin_prefetch(held[i]);
+      __builtin_prefetch(group[i].bytes);
+    }
+    for (std::size_t i = 0; i < group.size(); ++i) {
+      if (std::memcmp(held[i], group[i].bytes, kPageBytes) == 0) group[i].bytes = nullptr;
+    }
   });
   std::erase_if(pages, [](const PageRef& page) { return page.bytes == nullptr; });
 }
@@ -75,7 +88,7 @@ Segment make_segment(std::span<const PageRef> pages, Allocator& allocator, Purpo
     for (std::size_t i = 0; i < part.size(); ++i) {
       std::memcpy(&pieces[number]->bytes()[i * kPageBytes], part[i].bytes, kPageBytes);
     }
-    if (purpose == Purpose::kSave) pieces[number]->digest();
+    pieces[number]->digest();  // copies travel by it, and the piece is still in the cache
   });
   segment.pages.assign(pieces.begin(), pieces.end());
   return segment;

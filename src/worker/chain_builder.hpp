@@ -13,7 +13,7 @@ struct PageRef {
   const std::byte* bytes = nullptr;  // kPageBytes of them
 };
 
-// Saves travel by digest, which is cheapest to take while a new piece is still in the cache.
+// A publication is read at once, so it should stay in the cache. A large save should not.
 enum class Purpose : bool { kPublication, kSave };
 
 // In order. The bytes are the segment's own.

@@ -146,12 +146,6 @@ void Supersteps::save(const SavePoint& point) {
   control(agent_.edition(), catalog_.declarations(), loops_.save(), boundaries_.save(state));
   store_string(control_chain_, control.frame.header, agent_.allocator());
   state[space_id(SpaceKind::kControl)] = control_chain_;
-  // Pieces that were made for a publication have no digest yet.
-  for (const auto& [space, chain] : state) {
-    for (const Segment& segment : chain) {
-      for (const Piece& piece : segment.pages) piece->digest();
-    }
-  }
   agent_.send(
       from_worker::Saved{point, boundaries_.position(), std::move(state), stopwatch.elapsed()});
 }

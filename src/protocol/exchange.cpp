@@ -135,6 +135,7 @@ void Exchange::seal_round() {
     if (sent_ >= horizon_) {
       for (const auto& [to, batch] : entry->batches) askers_[sent_].insert(to);
     }
+    if (!in_pod_ && context_.settings.protect) context_.allocator.note_kept(entry->bytes);
     record(sent_, std::move(*entry));
   } else if (!same_traffic(before->second, *entry)) {
     const Claim& claim = before->second.count.tally.claim;

@@ -105,6 +105,7 @@ bool Library::has_handed_on() const {
 
 void Library::mirror(const Item& item, const Frame& frame, MachineId sender) {
   entries_[item].publication = decode<Publication>(frame);
+  context_.allocator.note_kept(fresh_bytes(item));
   note_mirrored(item, sender);
 }
 

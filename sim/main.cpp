@@ -11,9 +11,10 @@
 namespace polder::sim {
 namespace {
 
-int run_seeds(const Seeds& seeds, Verbosity verbosity, Plant plant) {
-  const Score score =
-      try_seeds(seeds, [&](std::uint64_t seed) { return run_schedule(seed, verbosity, plant); });
+int run_seeds(const Seeds& seeds, Verbosity verbosity, Plant plant,
+              const std::vector<FaultKind>& favoured) {
+  const Score score = try_seeds(
+      seeds, [&](std::uint64_t seed) { return run_schedule(seed, verbosity, plant, favoured); });
   if (seeds.count > 1) {
     for (const auto& [name, count] : score.coverage) fmt::print("{:>10} {}\n", count, name);
   }
@@ -42,6 +43,10 @@ int main(int argc, char** argv) try {
   app.add_flag("-v,--verbose", verbosity, "Trace events; twice, every message too");
   app.add_option("--plant", plant, "Plant a bug, to see it caught")
       ->transform(CLI::CheckedTransformer(plants_by_name()));
+  std::vector<FaultKind> favoured;
+  app.add_option("--favour", favoured, "Make most faults of these kinds")
+      ->delimiter(',')
+      ->transform(CLI::CheckedTransformer(kinds_by_name()));
   std::size_t machines = 0;
   app.add_option("--scale", machines, "Measure a fleet of this many machines, in pods of 64")
       ->check(CLI::Range(2 * kMachinesPerPod, 256 * kMachinesPerPod));
@@ -68,7 +73,7 @@ int main(int argc, char** argv) try {
   // Handing memory back to the system after each schedule would cost more than the schedule.
   mallopt(M_TRIM_THRESHOLD, 1 << 30);
   if (verbosity > 0) seeds.processes = 1;
-  return run_seeds(seeds, static_cast<Verbosity>(std::min(verbosity, 2)), plant);
+  return run_seeds(seeds, static_cast<Verbosity>(std::min(verbosity, 2)), plant, favoured);
 } catch (const std::exception& error) {
   fmt::print(stderr, "polder-sim: {}\n", error.what());
   return 1;

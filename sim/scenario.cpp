@@ -71,7 +71,12 @@ std::vector<std::string> random_domains(Random& random, const Settings& settings
   return domains;
 }
 
-FaultKind random_kind(Random& random, const Scenario& scenario) {
+FaultKind random_kind(Random& random, const Scenario& scenario,
+                      const std::vector<FaultKind>& favoured) {
+  if (!favoured.empty() && !scenario.settings.lone && random.percent(70)) {
+    const FaultKind kind = favoured[random.below(favoured.size())];
+    if (kind <= kOverload || !scenario.within_promise) return kind;
+  }
   if (!scenario.within_promise && random.percent(45)) {
     return random.one_of({kStop, kStop, kPowerCut, kPowerCut, kLongCut, kCrashNeighbours, kCrashPod,
                           kFullDisk, kCorruptDisk});
@@ -98,7 +103,15 @@ std::string_view name_of(FaultKind kind) {
   return kNames.at(index(kind));
 }
 
-Scenario random_scenario(std::uint64_t seed) {
+std::map<std::string, FaultKind> kinds_by_name() {
+  std::map<std::string, FaultKind> kinds;
+  for (const FaultKind kind : Range<FaultKind>{kPause, index(kCorruptDisk) + 1U}) {
+    kinds.emplace(name_of(kind), kind);
+  }
+  return kinds;
+}
+
+Scenario random_scenario(std::uint64_t seed, const std::vector<FaultKind>& favoured) {
   Random random(mix(seed, 1));
   Scenario scenario{.settings = random_settings(random)};
   scenario.weather = random_weather(random, scenario.settings.shape);
@@ -110,7 +123,7 @@ Scenario random_scenario(std::uint64_t seed) {
   for (auto left = random.between(1, 6); left > 0; --left) {
     const std::uint64_t room = scenario.job_supersteps + 4 - index(from);
     if (random.percent(75)) from = from + random.between(0, std::min(room, 2 * room / left));
-    scenario.faults.push_back({random_kind(random, scenario), from});
+    scenario.faults.push_back({random_kind(random, scenario, favoured), from});
   }
   // As in a large fleet, where most pods are looked up.
   if (scenario.settings.protect && !scenario.settings.lone && random.percent(50)) {

@@ -36,6 +36,7 @@ enum class FaultKind : std::uint8_t {
 bool hits_machines_singly(FaultKind kind);
 
 std::string_view name_of(FaultKind kind);
+std::map<std::string, FaultKind> kinds_by_name();
 
 struct Fault {
   FaultKind kind{};
@@ -53,7 +54,8 @@ struct Scenario {
   std::vector<Fault> faults;
 };
 
-Scenario random_scenario(std::uint64_t seed);
+// If kinds are favoured, most faults are of those.
+Scenario random_scenario(std::uint64_t seed, const std::vector<FaultKind>& favoured = {});
 std::string describe(const Scenario& scenario);
 
 }  // namespace polder::sim

@@ -17,8 +17,9 @@ namespace {
 
 class Schedule : Observer {
  public:
-  Schedule(std::uint64_t seed, Verbosity verbosity, Plant plant)
-      : scenario_(random_scenario(seed)),
+  Schedule(std::uint64_t seed, Verbosity verbosity, Plant plant,
+           const std::vector<FaultKind>& favoured)
+      : scenario_(random_scenario(seed, favoured)),
         script_(random_script(seed, scenario_.settings.shape, scenario_.job_supersteps)),
         world_(mix(seed, 2), scenario_.settings, scenario_.weather,
                [this](Port& port) { play(port, script_); }),
@@ -47,6 +48,8 @@ class Schedule : Observer {
       all_hosts = was_refused || world_.random.percent(70);
     }
     output_.require_complete();
+    if (logs_.needed_third_superstep()) ++coverage_["a log needed its third superstep"];
+    if (logs_.needed_lead()) ++coverage_["a log needed another pod's lead"];
     ++coverage_[scenario_.within_promise ? "within the promise" : "beyond the promise"];
     return std::move(coverage_);
   }
@@ -181,8 +184,9 @@ class Schedule : Observer {
 
 }  // namespace
 
-Coverage run_schedule(std::uint64_t seed, Verbosity verbosity, Plant plant) {
-  return Schedule(seed, verbosity, plant).run_to_end();
+Coverage run_schedule(std::uint64_t seed, Verbosity verbosity, Plant plant,
+                      const std::vector<FaultKind>& favoured) {
+  return Schedule(seed, verbosity, plant, favoured).run_to_end();
 }
 
 }  // namespace polder::sim

@@ -2,6 +2,7 @@
 
 #include "plants.hpp"
 #include "pool.hpp"
+#include "scenario.hpp"
 #include "trace.hpp"
 
 namespace polder::sim {
@@ -9,6 +10,6 @@ namespace polder::sim {
 // Runs the seed's program in the seed's world, through its faults and any resumes, to the end.
 // Throws Violation if a promise is broken.
 Coverage run_schedule(std::uint64_t seed, Verbosity verbosity = Verbosity::kSilent,
-                      Plant plant = Plant::kNone);
+                      Plant plant = Plant::kNone, const std::vector<FaultKind>& favoured = {});
 
 }  // namespace polder::sim

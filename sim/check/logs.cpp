@@ -95,6 +95,8 @@ void LogCheck::on_turn(Agent& agent) {
   require(status.log_bytes <= budget + (spare_supersteps + lead_) * charged,
           "{} logs {} bytes, with a budget of {} and {} a superstep", agent.member().name,
           status.log_bytes, budget, charged);
+  needed_third_superstep_ |= status.log_bytes > budget + (2 + lead_) * charged;
+  needed_lead_ |= status.log_bytes > budget + spare_supersteps * charged;
 }
 
 }  // namespace polder::sim

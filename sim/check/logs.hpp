@@ -16,6 +16,10 @@ class LogCheck : public Observer {
   void on_effect(Agent& agent, Effect& effect) override;
   void on_turn(Agent& agent) override;
 
+  // Whether a tighter bound would have been broken.
+  bool needed_third_superstep() const { return needed_third_superstep_; }
+  bool needed_lead() const { return needed_lead_; }
+
  private:
   struct Traffic {
     std::uint64_t parcels = 0;
@@ -44,6 +48,8 @@ class LogCheck : public Observer {
   std::map<Rank, Superstep> furthest_;  // at the job level
   std::uint64_t lead_ = 0;              // the most whole supersteps that ever lay between two ranks
   bool has_sent_ = false;               // in the turn under way
+  bool needed_third_superstep_ = false;
+  bool needed_lead_ = false;
 };
 
 }  // namespace polder::sim

@@ -30,6 +30,7 @@ struct Disk {
 
   std::vector<File> files;
   std::optional<DiskRecord> record;
+  Bequest bequest;
   bool full = false;
 };
 

@@ -35,7 +35,8 @@ Agent& World::boot(Host& host, bool founder, bool standby) {
                  .founder = founder,
                  .standby = standby,
                  .fingerprint = {{"program", "random"}},
-                 .record = host.disk.record};
+                 .record = host.disk.record,
+                 .bequest = host.disk.bequest};
   for (const Disk::File& file : host.disk.files) {
     if (!file.corrupt) self.files.push_back(file.name);
   }

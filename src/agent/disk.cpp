@@ -73,7 +73,8 @@ void Disk::perform(effect::DeleteFile effect) {
 }
 
 void Disk::perform(effect::WriteRecord effect) {
-  enqueue([this, record = std::move(effect.record)] {
+  enqueue([this, record = std::move(effect.record), bequest = std::move(effect.bequest)] {
+    if (bequest) write_frame_file(directory_ / kBequestFile, kBequestFile, encode(*bequest));
     write_frame_file(directory_ / kRecordFile, kRecordFile, encode(record));
     if (archive_) archive_->follow(record, saves_);
     std::erase_if(set_aside_, [&](const SaveFile& file) {

@@ -58,6 +58,7 @@ Driver::Driver(const AgentOptions& options, Volunteer self, bool evicted, Scribe
       workers_(loop_, arena_, options, scribe, std::bind_front(&Driver::on_input, this),
                std::bind_front(&Driver::advance_soon, this)) {
   publish(clock());
+  self_.bequest = read_bequest(options.directory);
   if (evicted) {
     disk_.set_files_aside();
   } else {
@@ -220,17 +221,20 @@ bool Driver::awaits_keepers(const PodView& view) const {
 
 void Driver::publish(Time now) {
   const bool is_local = options_.job_directory.has_value();
-  AgentReport report{.shape = options_.settings.shape,
-                     .member = self_.member,
-                     .host = host_name(),
-                     .pid = ::getpid(),
-                     .group = is_local ? ::getpgrp() : ::getpid(),
-                     .written = std::chrono::system_clock::now(),
-                     .holdup = holdup_,
-                     .keeper = control_ && control_->keeps_store(),
-                     .shared_memory_bytes = arena_.bytes_in_use(),
-                     .left = exit_began_.has_value(),
-                     .ending = ending_};
+  AgentReport report{
+      .shape = options_.settings.shape,
+      .member = self_.member,
+      .host = host_name(),
+      .pid = ::getpid(),
+      .group = is_local ? ::getpgrp() : ::getpid(),
+      .written = std::chrono::system_clock::now(),
+      .holdup = holdup_,
+      .keeper = control_ && control_->keeps_store(),
+      .shared_memory_bytes = arena_.bytes_in_use(),
+      .left = exit_began_.has_value(),
+      .ending = ending_,
+      .seats = Seating(options_.settings.shape, options_.settings.machines).seats().count,
+      .archive_folder = options_.archive};
   if (machine_) report.status = machine_->status();
   for (PodStatus& pod : report.status.pods) pod.is_protected &= !awaits_keepers(pod.view);
   for (const Lane lane : {Lane::kStep, Lane::kBulk}) {

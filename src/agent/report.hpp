@@ -43,11 +43,14 @@ struct AgentReport {
   std::uint64_t bytes_sent = 0;
   bool left = false;  // it has exited, or is about to
   std::optional<Ending> ending;
+  std::uint64_t seats = 0;  // of the whole job
+  std::string archive_folder;
   // Only in the copy that a stand-in keeps: where the agent runs, and so where `group` and the
   // workers are. `host` and `pid` are then the stand-in's, and `written` is by its clock.
   std::string remote_host;
   POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, status, workers, spent,
-                forecast, hints, shared_memory_bytes, bytes_sent, left, ending, remote_host)
+                forecast, hints, shared_memory_bytes, bytes_sent, left, ending, seats,
+                archive_folder, remote_host)
 };
 
 // Readers see the old report or the new one. Not synced. False if the disk refused.

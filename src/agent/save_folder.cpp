@@ -20,6 +20,14 @@ std::optional<DiskRecord> read_record(const fs::path& directory) {
   }
 }
 
+Bequest read_bequest(const fs::path& directory) {
+  try {
+    return decode<Bequest>(read_frame_file(directory / kBequestFile));
+  } catch (const std::runtime_error&) {
+    return {};
+  }
+}
+
 std::string save_prefix(JobId job, Superstep superstep) {
   return fmt::format("job-{:016x}-superstep-{}-seat-", index(job), index(superstep));
 }

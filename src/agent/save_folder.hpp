@@ -9,10 +9,14 @@
 namespace polder {
 
 inline constexpr const char* kRecordFile = "record";
+inline constexpr const char* kBequestFile = "bequest";
 
 // None if it is missing or corrupt. Throws UsageError if it is in another release's format, because
 // a run that took it for missing would start anew and overwrite it.
 std::optional<DiskRecord> read_record(const std::filesystem::path& directory);
+
+// Empty if it is missing or corrupt.
+Bequest read_bequest(const std::filesystem::path& directory);
 
 // The start of the names of all files of one job save.
 std::string save_prefix(JobId job, Superstep superstep);

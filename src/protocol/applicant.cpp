@@ -75,15 +75,15 @@ void Applicant::think() {
 // Or spares that once had seats could make a majority, and resume from the old save on their disks.
 // A newer job save shows that the machines now in those seats have recorded them.
 void Applicant::disclaim_old_seats() {
-  std::optional<DiskRecord>& record = self_.record;
+  const std::optional<DiskRecord>& record = registrar_.record();
   const Superstep job_save = context_.directions.job_save;
   if (!record || record->job != context_.plan->job || record->seats.empty() ||
       job_save <= context_.plan->origins.front().point.superstep) {
     return;
   }
-  record = {record->job, context_.plan->run, context_.plan->fingerprint,
-            {},          job_save,           record->printed};
-  context_.emit(effect::WriteRecord{*record});
+  DiskRecord seatless = registrar_.draft();
+  seatless.printed = record->printed;
+  registrar_.write(std::move(seatless));
 }
 
 void Applicant::withdraw() {

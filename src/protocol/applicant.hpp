@@ -2,13 +2,14 @@
 // as a spare.
 #pragma once
 
-#include "protocol/context.hpp"
+#include "protocol/registrar.hpp"
 
 namespace polder {
 
 class Applicant {
  public:
-  Applicant(Context& context, Volunteer& self) : context_(context), self_(self) {}
+  Applicant(Context& context, const Volunteer& self, Registrar& registrar)
+      : context_(context), self_(self), registrar_(registrar) {}
 
   void think();
   void hurry() { offering_.release(); }  // the next offer goes out at once
@@ -29,7 +30,8 @@ class Applicant {
   void disclaim_old_seats();
 
   Context& context_;
-  Volunteer& self_;
+  const Volunteer& self_;
+  Registrar& registrar_;
   bool offered_ = false;
   bool was_stopped_ = false;
   Time store_answered_ = context_.now;

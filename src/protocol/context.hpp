@@ -31,6 +31,10 @@ struct Context {
   // Stands still while this machine is paused, so that it blames nobody for its own absence.
   Time now;
 
+  // After a long pause it may have been replaced, and the news that waited for it is stale. So it
+  // decides nothing for the whole job until the present has had time to reach it.
+  Time dazed_until = now;
+
   std::vector<Effect> effects;
   Post post{self, now, effects};
 
@@ -59,6 +63,10 @@ struct Context {
   std::uint64_t save_interval(Level level) const {
     const auto found = settings.save_every.find(level);
     return settings.protect && found != settings.save_every.end() ? found->second : 0;
+  }
+
+  bool is_job_save(const Save& save) const {
+    return save.point == SavePoint{kJobLevel, directions.job_save};
   }
 
   // Whether a line is, or may yet be, wanted on disks.

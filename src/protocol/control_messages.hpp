@@ -85,7 +85,8 @@ struct Report {
   std::vector<Round> logged;  // by level, the last round that it has ever sent
   Duration stall{};           // of its workers, in their last save
   Directions directions;
-  POLDER_FIELDS(standing, spread, base, floors, logged, stall, directions)
+  std::uint64_t vouched = 0;  // the pod has promised no save with a higher ordinal
+  POLDER_FIELDS(standing, spread, base, floors, logged, stall, directions, vouched)
 };
 
 // One pod as the other pods see it.
@@ -144,9 +145,10 @@ struct Bulletin {
 struct Stock {
   Save save;
   std::map<Seat, std::set<MachineId>> holders;
+  bool was_promised = false;  // in an earlier view, for all that anybody knows
 
   bool operator==(const Stock&) const = default;
-  POLDER_FIELDS(save, holders)
+  POLDER_FIELDS(save, holders, was_promised)
 };
 
 // From a leader to its members.
@@ -216,7 +218,8 @@ struct Probe {
 
 struct AlsoSilent {
   MachineId suspect{};
-  POLDER_FIELDS(suspect)
+  std::vector<Holding> copies;  // that the witness has, for a pod to start from
+  POLDER_FIELDS(suspect, copies)
 };
 
 }  // namespace polder

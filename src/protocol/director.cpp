@@ -58,19 +58,25 @@ void Director::think() {
   }
 }
 
+// The pod has changed its view since, and may have lost a line with the machines that left.
+bool Director::is_outdated(const Summary& pod) const {
+  const Roster& roster = *context_.roster;
+  return roster.has(pod.pod) && roster.view(pod.pod).number > pod.edition.first;
+}
+
 // A pod whose base is already past a line needs nothing from before it, so it agrees to that line.
 void Director::commit_lines() {
   const auto commit = [&](const Save& save) {
     const Progress& progress = save.position[kJobLevel];
     if (progress.superstep <= directions_.committed || progress.passed > directions_.printed)
       return;
-    const auto agrees = [&](const Summary::Standing& pod) {
-      return pod.base.position[kJobLevel].superstep >= progress.superstep ||
-             std::ranges::any_of(pod.lines, [&](const Save& line) {
+    const auto agrees = [&](const Summary& pod) {
+      return pod.standing.base.position[kJobLevel].superstep >= progress.superstep ||
+             (!is_outdated(pod) && std::ranges::any_of(pod.standing.lines, [&](const Save& line) {
                return line.point.superstep == progress.superstep;
-             });
+             }));
     };
-    if (all_pods(agrees)) directions_.committed = progress.superstep;
+    if (std::ranges::all_of(board_.summaries(), agrees)) directions_.committed = progress.superstep;
   };
   for (const Summary& pod : board_.summaries()) {
     std::ranges::for_each(pod.standing.lines, commit);

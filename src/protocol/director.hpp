@@ -16,6 +16,7 @@ class Director {
  private:
   bool all_pods(const auto& predicate) const;
   bool was_missed(Superstep line) const;
+  bool is_outdated(const Summary& pod) const;
   void commit_lines();
   void complete_job_save();
   bool is_job_save_due() const;

@@ -74,15 +74,7 @@ void Leader::think() {
   check_logs_remain();
 }
 
-void Leader::take_stock() {
-  // Nobody watches a machine that is leaving, so its copies count only while it speaks.
-  if (view_.leaving &&
-      !context_.post.heard_within(view_.leaving->id, context_.settings.dead_after)) {
-    reports_.erase(view_.leaving->id);
-  }
-  for (const auto& [id, report] : reports_) {
-    if (ordinal(report.base) > ordinal(orders_.base)) orders_.base = report.base;
-  }
+std::map<std::uint64_t, Stock> Leader::reported_stock() const {
   std::map<std::uint64_t, Stock> found;
   for (const auto& [id, report] : reports_) {
     for (const Holding& holding : report.standing.images) {
@@ -92,8 +84,28 @@ void Leader::take_stock() {
       stock.holders[holding.seat].insert(id);
     }
   }
+  return found;
+}
+
+// A promise takes every member's word, so any one of them can rule it out.
+std::uint64_t Leader::vouched() const {
+  std::uint64_t vouched = kAnySave;
+  for (const auto& [id, report] : reports_) vouched = std::min(vouched, report.vouched);
+  return vouched;
+}
+
+void Leader::take_stock() {
+  // Nobody watches a machine that is leaving, so its copies count only while it speaks.
+  if (view_.leaving &&
+      !context_.post.heard_within(view_.leaving->id, context_.settings.dead_after)) {
+    reports_.erase(view_.leaving->id);
+  }
+  for (const auto& [id, report] : reports_) {
+    if (ordinal(report.base) > ordinal(orders_.base)) orders_.base = report.base;
+  }
   orders_.stock.clear();
-  for (auto& [order, stock] : found) {
+  for (auto& [order, stock] : reported_stock()) {
+    stock.was_promised = promised_.contains(order);
     if (stock.holders.size() == context_.seating.seats(pod_).count) {
       orders_.stock.push_back(std::move(stock));
     }
@@ -123,7 +135,7 @@ std::optional<Save> Leader::newest_start() const {
   // A job save, like the program's start, can be had without being in memory.
   std::optional<Save> start;
   const Save& base = orders_.base;
-  if (base.point == SavePoint{kJobLevel, context_.directions.job_save}) start = base;
+  if (context_.is_job_save(base)) start = base;
   for (const Stock& stock : orders_.stock) {
     const bool counts =
         !is_line(stock.save) || stock.save.point.superstep <= context_.directions.committed;
@@ -132,11 +144,19 @@ std::optional<Save> Leader::newest_start() const {
   return start;
 }
 
-// A job save's files are not at hand: their holders may be the very machines that are silent.
-const Orders::Standing* Leader::copies_at_hand() const {
-  const std::optional<Save> start = newest_start();
-  const bool is_at_hand = start && (ordinal(*start) == 0 || find(start->point) != nullptr);
-  return 2 * reports_.size() > machines_.size() && is_at_hand ? &orders_ : nullptr;
+std::optional<Inventory> Leader::inventory() const {
+  if (2 * reports_.size() <= machines_.size()) return std::nullopt;
+  Inventory inventory{orders_.base, {}, machines_};
+  std::erase_if(inventory.unheard, [&](const Member& m) { return reports_.contains(m.id); });
+  std::map<std::uint64_t, Stock> found = reported_stock();
+  if (ordinal(orders_.base) > 0) found[ordinal(orders_.base)].save = orders_.base;
+  for (auto& [order, stock] : found) {
+    if (order > std::max(vouched(), ordinal(orders_.base))) break;
+    stock.was_promised = true;
+    for (const Seat seat : context_.seating.seats(pod_)) stock.holders.try_emplace(seat);
+    inventory.stock.push_back(std::move(stock));
+  }
+  return inventory;
 }
 
 void Leader::choose_start() {
@@ -160,6 +180,10 @@ void Leader::choose_start() {
     for (std::size_t level = 0; level < limits_.size(); ++level) {
       limits_[level].horizon = std::max(limits_[level].horizon, report.logged.at(level));
     }
+  }
+  for (Stock& stock : orders_.stock) {
+    stock.was_promised = ordinal(stock.save) <= vouched();
+    if (stock.was_promised) promised_.insert(ordinal(stock.save));
   }
   measured_ = orders_.stock.empty() ? ordinal(orders_.base) : ordinal(orders_.stock.back().save);
   if (view_.number == ViewNumber{}) return;

@@ -6,6 +6,7 @@
 #include "protocol/board.hpp"
 #include "protocol/crier.hpp"
 #include "protocol/save_timer.hpp"
+#include "protocol/stakes.hpp"
 
 namespace polder {
 
@@ -20,8 +21,8 @@ class Leader {
 
   std::optional<Member> draining_member() const;
 
-  // What those who have reported hold, if the pod could start from that alone. Otherwise null.
-  const Orders::Standing* copies_at_hand() const;
+  // Before the start, by the reports so far. None unless they are a majority.
+  std::optional<Inventory> inventory() const;
 
   // To move ranks without a rollback, the pod saves and goes no further.
   bool can_move() const { return orders_.copies_whole || (has_all_reports() && !orders_.start); }
@@ -33,6 +34,8 @@ class Leader {
 
  private:
   bool has_all_reports() const;
+  std::map<std::uint64_t, Stock> reported_stock() const;  // by ordinal, whole or not
+  std::uint64_t vouched() const;
   void take_stock();
   const Stock* find(SavePoint point) const;
   bool has_its_copies(const Stock& stock) const;
@@ -61,7 +64,8 @@ class Leader {
   Orders::Standing orders_;
   std::vector<Orders::Limits> limits_;
   Spread spread_;
-  std::uint64_t measured_ = 0;  // the ordinal of the last save that was timed
+  std::set<std::uint64_t> promised_;  // the ordinals of the stock that earlier views may have
+  std::uint64_t measured_ = 0;        // the ordinal of the last save that was timed
 
   Aim aim_;
   SaveTimer save_timer_;

@@ -19,6 +19,7 @@ namespace {
 // A longer gap between two calls means that this machine was paused.
 constexpr Duration kLongestTurn = 100ms;
 
+constexpr Duration kDaze = 3 * kHeartbeat;
 constexpr Duration kLongestDrain = 25s;
 
 }  // namespace
@@ -57,7 +58,8 @@ class Machine::Parts {
   Volunteer self_;
   Time real_now_;
   Witness witness_{context_};
-  Applicant applicant_{context_, self_};
+  Registrar registrar_{context_, self_};
+  Applicant applicant_{context_, self_, registrar_};
   Patron patron_{context_};
   std::optional<Station> station_;
   std::optional<Lender> lender_;        // while it is a spare in a run
@@ -77,6 +79,7 @@ class Machine::Parts {
 void Machine::Parts::keep_time(Time now) {
   const Duration gap = now - std::exchange(real_now_, now);
   context_.now += gap > kLongestTurn ? kTurn : gap;
+  if (gap > context_.settings.dead_after / 2) context_.dazed_until = context_.now + kDaze;
 }
 
 void Machine::Parts::handle(Input input, Time now) {
@@ -246,7 +249,7 @@ void Machine::Parts::take_seat() {
   lender_.reset();
   std::vector<SaveFile> files = self_.files;
   files.insert(files.end(), self_.unlisted_files.begin(), self_.unlisted_files.end());
-  station_.emplace(context_, *appointment, files);
+  station_.emplace(context_, registrar_, *appointment, files);
 }
 
 void Machine::Parts::choose_keepers() {
@@ -300,7 +303,7 @@ std::vector<Effect> Machine::Parts::advance(Time now) {
 }
 
 void Machine::Parts::think() {
-  witness_.think();
+  witness_.think(station_ ? &station_->vault() : nullptr);
   if (checking_.allows(context_.now, kHeartbeat)) check_silence();
   context_.directory.think();
   if (!station_) return applicant_.think();
@@ -339,6 +342,7 @@ void Machine::Parts::announce_verdict() {
       context_.now - context_.post.last_heard_anybody() > context_.settings.cut_off / 2;
   if (deaf || !station_) {
     if (station_) station_->close(ending.outcome);
+    if (!station_) ending.remains = Remains::kUnseen;
     return leave(ending);
   }
 

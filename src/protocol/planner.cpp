@@ -21,11 +21,37 @@ using Holders = std::map<Seat, std::vector<std::pair<Member, Save>>>;
 struct Past {
   std::optional<DiskRecord> last;  // none if there is nothing to go on with
   std::uint64_t runs = 0;
-  std::set<Seat> seats;  // of the last run, whose disks are here
+  std::set<Seat> seats;   // of the last run, whose disks are here
+  std::set<Seat> moving;  // and those that were on their way from one of these disks to another
   std::map<Superstep, Holders> saves;
 };
 
-Past recall(const Settings& settings, const std::vector<Volunteer>& volunteers) {
+// The last run may have died before its number reached most disks.
+bool is_recent(const std::optional<DiskRecord>& record, const Past& past) {
+  return record && record->job == past.last->job && record->run + 1 >= past.runs;
+}
+
+// Such a seat is on no disk's record yet. It cannot count on another side of a cut, unless it was
+// passed on to a machine that is not here.
+std::set<Seat> moving_seats(const Past& past, const std::vector<Volunteer>& volunteers) {
+  std::set<std::string_view> present;
+  for (const Volunteer& volunteer : volunteers) present.insert(volunteer.member.address);
+  std::set<Seat> moving;
+  std::set<Seat> gone = past.seats;
+  for (const Volunteer& giver : volunteers) {
+    if (!is_recent(giver.record, past) ||
+        !giver.bequest.holds_for(past.last->job, past.last->job_save)) {
+      continue;
+    }
+    for (const auto& [seat, heir] : giver.bequest.heirs) {
+      (present.contains(heir) ? moving : gone).insert(seat);
+    }
+  }
+  std::erase_if(moving, [&](Seat seat) { return gone.contains(seat); });
+  return moving;
+}
+
+Past recall(const std::vector<Volunteer>& volunteers, bool start_over) {
   Past past;
   // Two jobs that never met may have the same run number. The one with more to lose wins.
   const auto age = [](const DiskRecord& record) { return std::pair(record.run, record.job_save); };
@@ -49,10 +75,10 @@ Past recall(const Settings& settings, const std::vector<Volunteer>& volunteers) 
     last.last_word = last.last_word || (record.last_word && age(record) == age(last));
     last.job_save = std::max(last.job_save, record.job_save);
     last.printed = std::max(last.printed, record.printed);
-    // The last run may have died before its number reached most disks.
-    if (record.run + 1 >= past.runs) past.seats.insert(record.seats.begin(), record.seats.end());
+    if (is_recent(record, past)) past.seats.insert(record.seats.begin(), record.seats.end());
   }
-  if (last.finished || settings.start_over) return {.runs = past.runs};
+  if (last.finished || start_over) return {.runs = past.runs};
+  past.moving = moving_seats(past, volunteers);
   return past;
 }
 
@@ -146,8 +172,8 @@ std::vector<PodView> seat_machines(const Seating& seating, const std::vector<Vol
 
 Ending refusal(std::string reason) { return {Outcome::kRefused, std::move(reason)}; }
 
-bool has_majority(const Settings& settings, const Past& past) {
-  return 2 * past.seats.size() > Seating(settings.shape, settings.machines).seats().count;
+bool has_majority(const Settings& settings, std::size_t seats) {
+  return 2 * seats > Seating(settings.shape, settings.machines).seats().count;
 }
 
 // None if the saved job may go on although its fingerprint has changed.
@@ -167,6 +193,22 @@ std::optional<Ending> refuse_change(const Settings& settings, const Fingerprint&
                 "--accept-changed-program to go on with it. ");
 }
 
+// The job save to go on from, or 0 for the start. None if there was one, and none is whole. A halt
+// is resumed where it said. After a power cut the records may lag, so the files decide.
+std::optional<Superstep> newest_usable(const Past& past, std::size_t seats) {
+  if (!past.last) return Superstep{};
+  const DiskRecord& last = *past.last;
+  const bool was_saved = last.job_save > Superstep{};
+  const auto is_whole = [&](const auto& save) { return save.second.size() == seats; };
+  const auto named = past.saves.find(last.job_save);
+  if (last.last_word && (!was_saved || (named != past.saves.end() && is_whole(*named)))) {
+    return last.job_save;
+  }
+  const auto whole = std::find_if(past.saves.rbegin(), past.saves.rend(), is_whole);
+  if (whole != past.saves.rend()) return whole->first;
+  return was_saved ? std::nullopt : std::optional(Superstep{});
+}
+
 // Fills in where the plan starts from, or says why it cannot.
 std::optional<Ending> choose_origin(const Settings& settings, const Past& past, Plan& plan) {
   const Seating seating(settings.shape, settings.machines);
@@ -180,31 +222,24 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past, 
     if (auto ending = refuse_change(settings, last.fingerprint, plan.fingerprint)) return ending;
   }
 
-  const auto is_whole = [&](const auto& save) {
-    return save.second.size() == seating.seats().count;
-  };
-  // A halt is resumed where it said. After a power cut the records may lag, so the files decide.
-  const auto named = past.saves.find(last.job_save);
-  const bool as_named =
-      last.last_word && (!was_saved || (named != past.saves.end() && is_whole(*named)));
-  const auto end = as_named ? past.saves.upper_bound(last.job_save) : past.saves.end();
-  const auto whole = std::find_if(std::make_reverse_iterator(end), past.saves.rend(), is_whole);
-  if (was_saved && whole == past.saves.rend()) {
+  const std::optional<Superstep> origin = newest_usable(past, seating.seats().count);
+  if (!origin) {
     return refusal(
         fmt::format("parts of the job save at superstep {} are on none of these disks. "
                     "Start the machines that hold them, or pass --start-over",
                     index(last.job_save)));
   }
-  if (was_saved && !settings.without_majority && !has_majority(settings, past)) {
+  const std::size_t here = past.seats.size() + past.moving.size();
+  if (was_saved && !settings.without_majority && !has_majority(settings, here)) {
     return refusal(
         fmt::format("only {} of the last run's {} machines are here, so the others may "
                     "be running the job. If they are not, pass --without-majority",
-                    past.seats.size(), seating.seats().count));
+                    here, seating.seats().count));
   }
   plan.job = last.job;
   plan.printed = last.printed;
-  if (whole == past.saves.rend()) return std::nullopt;
-  for (const auto& [seat, copies] : whole->second) {
+  if (origin == Superstep{}) return std::nullopt;
+  for (const auto& [seat, copies] : past.saves.at(*origin)) {
     for (const auto& [member, save] : copies) {
       plan.origin_holders[seat].push_back(member);
       plan.origins[index(seating.pod_of(seat))] = save;
@@ -215,6 +250,10 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past, 
 }
 
 }  // namespace
+
+std::optional<Superstep> resume_point(const std::vector<Volunteer>& disks, std::size_t seats) {
+  return newest_usable(recall(disks, false), seats);
+}
 
 bool would_discard(const Plan& plan, const DiskRecord& disk, const Settings& settings) {
   return disk.job != plan.job && disk.run >= plan.run && disk.job_save > Superstep{} &&
@@ -245,15 +284,15 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
     }
   }
 
-  const Past past = recall(settings, volunteers);
+  const Past past = recall(volunteers, settings.start_over);
   Plan plan{.job = fresh, .run = past.runs + 1, .fingerprint = first.fingerprint};
   const std::optional<Ending> obstacle = choose_origin(settings, past, plan);
   // Disks that know of no save may be those of machines that left before there was one. And a
   // minority of the disks may be from before the newest save.
   const Superstep origin = plan.origins.front().point.superstep;
-  const bool falls_short =
-      settings.protect && past.last && plan.job == past.last->job &&
-      (origin < std::max(past.last->job_save, Superstep{1}) || !has_majority(settings, past));
+  const bool falls_short = settings.protect && past.last && plan.job == past.last->job &&
+                           (origin < std::max(past.last->job_save, Superstep{1}) ||
+                            !has_majority(settings, past.seats.size()));
   if (patient && (obstacle || falls_short)) return KeepWaiting{};
   if (obstacle) return *obstacle;
 

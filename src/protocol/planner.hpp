@@ -15,6 +15,9 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
                                                      std::vector<Volunteer> volunteers,
                                                      Duration quiet, JobId fresh);
 
+// The job save that these disks resume from, or 0 for the start. None if parts of it are missing.
+std::optional<Superstep> resume_point(const std::vector<Volunteer>& disks, std::size_t seats);
+
 // Whether the plan was drawn without knowing of the job save on that disk.
 bool would_discard(const Plan& plan, const DiskRecord& disk, const Settings& settings);
 

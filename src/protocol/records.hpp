@@ -1,5 +1,5 @@
-// What the protocol writes to the control store and to disks. Save, SaveFile and DiskRecord outlive
-// a release: see docs/formats.md before changing them.
+// What the protocol writes to the control store and to disks. Save, SaveFile, DiskRecord and
+// Bequest outlive a release: see docs/formats.md before changing them.
 #pragma once
 
 #include <map>
@@ -61,6 +61,18 @@ struct DiskRecord {
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, last_word)
 };
 
+// Where the seats went that a disk has struck from its record.
+struct Bequest {
+  JobId job{};
+  Superstep until{};                  // a later job save shows that the heirs have recorded them
+  std::map<Seat, std::string> heirs;  // their addresses
+
+  bool holds_for(JobId of, Superstep job_save) const { return job == of && job_save <= until; }
+
+  bool operator==(const Bequest&) const = default;
+  POLDER_FIELDS(job, until, heirs)
+};
+
 // How an agent offers itself to a run.
 struct Volunteer {
   Member member;
@@ -70,7 +82,8 @@ struct Volunteer {
   std::optional<DiskRecord> record;
   std::vector<SaveFile> files;           // only those whose checksums hold
   std::vector<SaveFile> unlisted_files;  // it can read these too, but leaves others to offer them
-  POLDER_FIELDS(member, founder, standby, fingerprint, record, files)
+  Bequest bequest;
+  POLDER_FIELDS(member, founder, standby, fingerprint, record, files, bequest)
 };
 
 // A worker that ended before its time.
@@ -122,12 +135,21 @@ enum class Outcome : std::uint8_t {
   kHalted,   // the same command resumes it
 };
 
+// What a halt leaves of the job save.
+enum class Remains : std::uint8_t {
+  kSave,     // the one that it names, if any
+  kUnseen,   // the same, but all disks that had it are out of reach
+  kParts,    // too little to resume from, so the same command refuses
+  kNothing,  // so the same command starts anew
+};
+
 struct Ending {
   Outcome outcome{};
   std::string reason;
   Superstep job_save{};    // the newest that is known
   bool was_asked = false;  // the user stopped it
-  POLDER_FIELDS(outcome, reason, job_save, was_asked)
+  Remains remains = Remains::kSave;
+  POLDER_FIELDS(outcome, reason, job_save, was_asked, remains)
 };
 
 }  // namespace polder

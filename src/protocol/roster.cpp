@@ -86,6 +86,12 @@ std::uint64_t Roster::placement(Pod pod) const {
          index(view(next(pod)).number);
 }
 
+bool Roster::is_another_stranded(Pod own) const {
+  return std::ranges::any_of(views_, [&](const auto& entry) {
+    return entry.first != own && count_domains(entry.second.seats) < 2;
+  });
+}
+
 std::vector<Member> Roster::keepers() const {
   std::vector<Member> scattered;
   for (const Pod pod : keeping_pods_) {

@@ -38,6 +38,9 @@ class Roster {
   // Grows with every view that could change which files the pod's machines should hold.
   std::uint64_t placement(Pod pod) const;
 
+  // Whether a known pod besides this one is down to one failure domain.
+  bool is_another_stranded(Pod own) const;
+
   Pod next(Pod pod) const { return static_cast<Pod>((index(pod) + 1) % pod_count_); }
   Pod previous(Pod pod) const {
     return static_cast<Pod>((index(pod) + pod_count_ - 1) % pod_count_);

@@ -31,10 +31,12 @@ std::string whereabouts(const Position& last_round) {
 
 }  // namespace
 
-Station::Station(Context& context, Pod pod, const std::vector<SaveFile>& files)
-    : context_(context), pod_(pod), vault_(context, courier_, pod, files) {
+Station::Station(Context& context, Registrar& registrar, Pod pod,
+                 const std::vector<SaveFile>& files)
+    : context_(context), registrar_(registrar), pod_(pod), vault_(context, courier_, pod, files) {
   orders_.standing.base = context.directory.origin(pod);
   orders_.limits.resize(context.settings.shape.depth());
+  if (view().number == ViewNumber{}) vouched_ = 0;
   enter_view();
 }
 
@@ -61,9 +63,9 @@ void Station::enter_view() {
     }
   }
   orders_.limits.back() = {};  // the pod's own rounds start afresh
-  term_.emplace(context_, pod_);
+  term_.emplace(context_, pod_, vault_);
   library_.note_new_view();
-  keep_record(true);
+  registrar_.write(record());
 
   const bool leads = view().seats.front().id == context_.self.id;
   if (!leads || pod_ != Pod{0}) {
@@ -124,7 +126,7 @@ void Station::receive(Letter letter) {
                    board_.learn(std::move(bulletin));
                  },
                  [&](AlsoSilent& word) {
-                   term_->watch.confirm(word.suspect, from.id);
+                   term_->watch.confirm(from.id, std::move(word));
                    context_.stirred = true;
                  },
                  [](auto&) {}},
@@ -176,7 +178,15 @@ void Station::obey(Orders orders) {
   if (!orders.standing.start) return;
   context_.stirred = context_.stirred || orders.standing != orders_.standing;
   orders_ = std::move(orders);
-  if (!std::exchange(term_->has_orders, true)) vault_.drop_torn(orders_.standing);
+  if (!std::exchange(term_->has_orders, true)) {
+    vault_.drop_torn(orders_.standing);
+    veterans_ = machines_of(view());
+    vouched_ = 0;
+    for (const Stock& stock : orders_.standing.stock) {
+      if (stock.was_promised) vouched_ = stock.save.position.ordinal();
+    }
+    vouch();
+  }
   for (auto& [seat, crew] : crews_) crew.obey(orders_);
   for (const Level level : context_.settings.shape.levels()) {
     for (const Seat seat : context_.seating.seats(pod_)) {
@@ -232,9 +242,13 @@ void Station::note_spilled(const input::Spilled& spilled) {
 
 void Station::receive(const input::StoreListed& spares) { term_->steward.receive(spares); }
 
+bool Station::directs() const {
+  return director_ && term_->has_orders && context_.now >= context_.dazed_until;
+}
+
 void Station::deliver() {
   for (auto& [seat, crew] : crews_) crew.deliver(orders_);
-  if (director_ && term_->has_orders) print_lines();
+  if (directs()) print_lines();
 }
 
 void Station::print_lines() {
@@ -276,7 +290,12 @@ void Station::think() {
   report();
   if (term_->leader) lead();
   change_view_if_needed();
-  keep_record(false);
+  keep_record();
+}
+
+// A leader promises a save only once every member has reported all its images of that.
+void Station::vouch() {
+  vouched_ = std::max(vouched_, vault_.newest_complete().value_or(kAnySave));
 }
 
 void Station::report() {
@@ -293,6 +312,8 @@ void Station::report() {
   if (!term_->heartbeat.allows(context_.now, period) && standing == term_->reported) return;
   term_->reported = standing;
 
+  vouch();
+  report.vouched = vouched_;
   report.base = orders_.standing.base;
   report.directions = context_.directions;
   report.logged.resize(orders_.limits.size());
@@ -315,21 +336,31 @@ void Station::report() {
 
 void Station::lead() {
   term_->leader->think();
-  if (director_ && term_->has_orders) director_->think();
+  if (directs()) director_->think();
   term_->leader->send_orders();
   board_.circulate();
 }
 
-const Orders::Standing* Station::known_copies() const {
-  if (orders_.standing.start || view().number == ViewNumber{}) return &orders_.standing;
-  return term_->leader ? term_->leader->copies_at_hand() : nullptr;
+std::optional<Inventory> Station::inventory() const {
+  const Orders::Standing& last = orders_.standing;
+  if (term_->has_orders || view().number == ViewNumber{}) return Inventory{last.base, last.stock};
+  if (auto reported = term_->leader ? term_->leader->inventory() : std::nullopt) return reported;
+  if (!last.start) return std::nullopt;
+  // Since those orders, saves may have been copied and promised, and their known holders evicted.
+  Inventory stale{last.base, {}, veterans_};
+  for (const Stock& stock : last.stock) {
+    if (stock.save == last.base || stock.save.position.ordinal() <= vouched_) {
+      stale.stock.push_back({stock.save, stock.holders, true});
+    }
+  }
+  return stale;
 }
 
 void Station::change_view_if_needed() {
   Steward& steward = term_->steward;
   const Save& base = orders_.standing.base;
   if (!includes(view().seats, context_.self.id)) return;
-  const std::vector<Member> lost = term_->watch.think(known_copies());
+  const std::vector<Member> lost = term_->watch.think([this] { return inventory(); });
   if (!lost.empty()) {
     const std::string fault = fmt::format("lost {}", names_of(lost));
     if (context_.settings.protect) return steward.propose({.evicted = lost, .fault = fault}, base);
@@ -344,10 +375,15 @@ void Station::change_view_if_needed() {
   const std::vector<Member> machines = machines_of(view());
   std::optional<Member> draining = leader.draining_member();
   const bool doubled_up = machines.size() < view().seats.size();
-  if (doubled_up || draining) steward.scout(draining ? kHeartbeat : 5 * kHeartbeat);
-  const bool has_spare = !steward.live_spares().empty();
-  if (!has_spare && count_domains(machines) <= context_.copies_needed()) draining.reset();
-  leader.set_moving((draining || (doubled_up && has_spare)) && leader.can_move());
+  const std::size_t domains = count_domains(machines);
+  const bool is_urgent = draining || domains < context_.copies_needed();
+  if (doubled_up || draining) steward.scout(is_urgent ? kHeartbeat : 5 * kHeartbeat);
+  if (draining && domains <= context_.copies_needed() &&
+      !steward.would_seat_a_spare({.drained = draining})) {
+    draining.reset();
+  }
+  leader.set_moving((draining || (doubled_up && steward.would_seat_a_spare({}))) &&
+                    leader.can_move());
   if (leader.is_ready_to_move()) steward.propose({.drained = draining}, base);
 }
 
@@ -355,17 +391,19 @@ bool Station::has_left() const {
   return view().leaving == context_.self && term_->has_orders && orders_.standing.copies_whole;
 }
 
+DiskRecord Station::record() const {
+  DiskRecord record = registrar_.draft();
+  for (const auto& [seat, crew] : crews_) record.seats.insert(seat);
+  return record;
+}
+
 // The mark of what is printed moves with every round, so it is written only when it matters.
-void Station::keep_record(bool urgent) {
-  const Directions& directions = context_.directions;
-  const bool due = directions.job_save != record_.job_save || unrecorded_lines_;
-  if (!urgent && !(due && recording_.allows(context_.now, kPatience))) return;
-  const Plan& plan = *context_.plan;
-  record_ = {plan.job,           plan.run,         plan.fingerprint, {}, directions.job_save,
-             directions.printed, record_.finished, record_.last_word};
-  for (const auto& [seat, crew] : crews_) record_.seats.insert(seat);
+void Station::keep_record() {
+  const bool due =
+      context_.directions.job_save != registrar_.record()->job_save || unrecorded_lines_;
+  if (!due || !recording_.allows(context_.now, kPatience)) return;
   unrecorded_lines_ = false;
-  context_.emit(effect::WriteRecord{record_});
+  registrar_.write(record());
 }
 
 void Station::stop_workers() {
@@ -373,10 +411,7 @@ void Station::stop_workers() {
   reads_.forget_all();
 }
 
-void Station::resign() {
-  record_.seats.clear();
-  context_.emit(effect::WriteRecord{record_});
-}
+void Station::resign() { registrar_.write(registrar_.draft()); }
 
 // A pod-mate that it has not heard of late may have evicted it, and gone on to later job saves.
 bool Station::may_have_been_replaced() const {
@@ -389,10 +424,11 @@ bool Station::may_have_been_replaced() const {
 void Station::close(Outcome outcome) {
   stop_workers();
   const bool nothing_to_resume = context_.directions.job_save == Superstep{};
-  record_.finished =
+  DiskRecord last = record();
+  last.finished =
       outcome == Outcome::kFinished || (outcome == Outcome::kFailed && nothing_to_resume);
-  record_.last_word = is_root() && !may_have_been_replaced();
-  keep_record(true);
+  last.last_word = is_root() && !may_have_been_replaced();
+  registrar_.write(std::move(last));
   if (outcome == Outcome::kFinished) vault_.delete_files();
 }
 

@@ -6,6 +6,7 @@
 #include "protocol/director.hpp"
 #include "protocol/leader.hpp"
 #include "protocol/reads.hpp"
+#include "protocol/registrar.hpp"
 #include "protocol/steward.hpp"
 #include "protocol/vault.hpp"
 #include "protocol/watch.hpp"
@@ -14,7 +15,7 @@ namespace polder {
 
 class Station {
  public:
-  Station(Context& context, Pod pod, const std::vector<SaveFile>& files);
+  Station(Context& context, Registrar& registrar, Pod pod, const std::vector<SaveFile>& files);
 
   void note_new_view(Pod pod);
   void receive(Letter letter);
@@ -44,7 +45,8 @@ class Station {
  private:
   // What lasts for one view only.
   struct Term {
-    Term(Context& context, Pod pod) : watch(context, pod), steward(context, pod) {}
+    Term(Context& context, Pod pod, const Vault& vault)
+        : watch(context, pod, vault), steward(context, pod) {}
 
     Watch watch;
     Steward steward;
@@ -61,18 +63,22 @@ class Station {
   void route(RoundMessage message);
   void accept_copy(const Contact& from, const Item& item, std::optional<Frame> frame);
   void accept_offer(const Contact& from, Offer offer);
+  bool directs() const;
   bool is_running(Rank rank) const;
   bool start_crews();
   void print_lines();
   void report();
   void lead();
-  const Orders::Standing* known_copies() const;
+  void vouch();
+  std::optional<Inventory> inventory() const;
   void change_view_if_needed();
   bool may_have_been_replaced() const;
-  void keep_record(bool urgent);
+  DiskRecord record() const;
+  void keep_record();
   const PodView& view() const { return context_.roster->view(pod_); }
 
   Context& context_;
+  Registrar& registrar_;
   Pod pod_;
   Courier courier_{context_};
   Library library_{context_, courier_};
@@ -84,9 +90,10 @@ class Station {
   std::optional<Term> term_;
   std::optional<Director> director_;
 
-  Orders orders_;  // the last that came, which may be of an earlier view
+  Orders orders_;                     // the last that came, which may be of an earlier view
+  std::vector<Member> veterans_;      // the machines of that view
+  std::uint64_t vouched_ = kAnySave;  // as in a report
   bool draining_ = false;
-  DiskRecord record_;
   bool unrecorded_lines_ = false;
   Throttle recording_;
 };

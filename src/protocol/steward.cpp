@@ -14,15 +14,33 @@ constexpr std::size_t kCandidates = 8;
 // A spare that has not answered in this time is passed over: seating a dead one costs a second.
 constexpr Duration kRollCall = 300ms;
 
-// Takes the first spare that adds a failure domain to the pod, or else the first.
-Member take_spare(std::vector<Member>& spares, const std::vector<Member>& staying) {
-  auto chosen = std::ranges::find_if(spares, [&](const Member& spare) {
-    return std::ranges::find(staying, spare.domain, &Member::domain) == staying.end();
-  });
-  if (chosen == spares.end()) chosen = spares.begin();
-  Member spare = std::move(*chosen);
+// Enough for a needier pod to detect a crash, find a spare and claim it.
+constexpr Duration kDeference = 1500ms;
+
+// How long a spare must have been free for a pod with these machines to take it.
+Duration deference(const Member& spare, const std::vector<Member>& staying) {
+  const std::size_t domains = count_domains(staying);
+  const bool adds_domain = std::ranges::count(staying, spare.domain, &Member::domain) == 0;
+  // A pod on one domain stands still. Its seats are kept open for a spare that gets it going.
+  if (domains < 2) return adds_domain ? Duration::zero() : Duration::max();
+  return adds_domain && domains < kDomains ? kDeference : 2 * kDeference;
+}
+
+// Prefers one that adds a failure domain to the pod.
+std::optional<Member> take_spare(std::vector<Spare>& spares, const std::vector<Member>& staying,
+                                 Duration head_start) {
+  auto chosen = spares.end();
+  const auto shared = [&](const Spare& spare) {
+    return std::ranges::count(staying, spare.member.domain, &Member::domain) > 0;
+  };
+  for (auto spare = spares.begin(); spare != spares.end(); ++spare) {
+    if (spare->free + head_start < deference(spare->member, staying)) continue;
+    if (chosen == spares.end() || (shared(*chosen) && !shared(*spare))) chosen = spare;
+  }
+  if (chosen == spares.end()) return std::nullopt;
+  Member member = std::move(chosen->member);
   spares.erase(chosen);
-  return spare;
+  return member;
 }
 
 // The least loaded survivor. Among equals, the next in the ring, which holds the seat's copy.
@@ -39,7 +57,8 @@ Member least_loaded(const PodView& view, std::size_t seat, const std::vector<Mem
 
 }  // namespace
 
-PodView next_view(const PodView& view, const Change& change, std::vector<Member> spares) {
+PodView next_view(const PodView& view, const Change& change, std::vector<Spare> spares,
+                  bool is_another_stranded) {
   PodView next{view.number + 1,
                view.seats,
                change.drained,
@@ -50,22 +69,19 @@ PodView next_view(const PodView& view, const Change& change, std::vector<Member>
   std::erase_if(staying, [&](const Member& member) {
     return includes(change.evicted, member.id) || member == change.drained;
   });
+  const auto fill = [&](std::size_t seat, Duration head_start) {
+    const std::optional<Member> spare = take_spare(spares, staying, head_start);
+    if (spare) next.seats[seat] = staying.emplace_back(*spare);
+    return spare.has_value();
+  };
   for (std::size_t seat = 0; seat < next.seats.size(); ++seat) {
     if (includes(staying, next.seats[seat].id)) continue;
-    if (spares.empty()) {
+    if (!fill(seat, is_another_stranded ? Duration::zero() : 2 * kDeference)) {
       next.seats[seat] = least_loaded(next, seat, staying);
-    } else {
-      next.seats[seat] = staying.emplace_back(take_spare(spares, staying));
     }
   }
-  // A pod that stands still for want of a second domain takes no more than that for now, since
-  // another may be in the same plight.
-  const bool was_alone = count_domains(machines_of(view)) < 2;
   for (std::size_t seat = next.seats.size(); seat-- > 0 && !spares.empty();) {
-    if (was_alone && count_domains(staying) >= 2) break;
-    if (std::ranges::count(next.seats, next.seats[seat].id, &Member::id) > 1) {
-      next.seats[seat] = staying.emplace_back(take_spare(spares, staying));
-    }
+    if (std::ranges::count(next.seats, next.seats[seat].id, &Member::id) > 1) fill(seat, {});
   }
   return next;
 }
@@ -102,18 +118,33 @@ void Steward::receive(const input::StoreListed& listing) {
   spares.resize(std::min(spares.size(), kCandidates));
   if (candidates_ == spares) return;
   candidates_ = std::move(spares);
+  std::erase_if(first_listed_,
+                [&](const auto& entry) { return !includes(*candidates_, entry.first); });
+  for (const Member& spare : *candidates_) first_listed_.try_emplace(spare.id, context_.now);
   listed_ = context_.now;
   calling_.release();
 }
 
-std::vector<Member> Steward::live_spares() const {
-  std::vector<Member> live;
+std::vector<Spare> Steward::live_spares() const {
+  std::vector<Spare> live;
   for (const Member& spare : candidates_.value_or(std::vector<Member>{})) {
     if (context_.post.heard_within(spare.id, kRollCall) && !context_.roster->pod_of(spare.id)) {
-      live.push_back(spare);
+      live.push_back({spare, context_.now - first_listed_.at(spare.id)});
     }
   }
   return live;
+}
+
+PodView Steward::draft(const Change& change) const {
+  const Roster& roster = *context_.roster;
+  return next_view(roster.view(pod_), change, live_spares(), roster.is_another_stranded(pod_));
+}
+
+bool Steward::would_seat_a_spare(const Change& change) const {
+  if (live_spares().empty()) return false;
+  const std::vector<Member>& seated = context_.roster->view(pod_).seats;
+  return std::ranges::any_of(draft(change).seats,
+                             [&](const Member& member) { return !includes(seated, member.id); });
 }
 
 bool Steward::is_search_settled() const {
@@ -136,7 +167,7 @@ void Steward::propose(const Change& change, const Save& base) {
   if (!trying_.allows(context_.now, kHeartbeat)) return;
 
   const PodView& view = context_.roster->view(pod_);
-  PodView next = next_view(view, change, live_spares());
+  PodView next = draft(change);
   const bool is_behind = view.base && view.base->position.ordinal() > base.position.ordinal();
   next.base = is_behind ? view.base : base;
   const std::string key = context_.directory.view_key(pod_);

@@ -13,8 +13,16 @@ struct Change {
   std::string fault;  // empty if the change is planned
 };
 
-// Spares fill the seats that are empty or doubled up. Survivors take what is left.
-PodView next_view(const PodView& view, const Change& change, std::vector<Member> spares);
+struct Spare {
+  Member member;
+  Duration free{};  // for how long no other pod has taken it
+};
+
+// Spares fill the seats that are empty or doubled up. Survivors take what is left. The neediest pod
+// gets spares first: the less a pod needs one, the longer that must have been free. A seat that has
+// just fallen empty is filled at once, unless another pod is known to stand still.
+PodView next_view(const PodView& view, const Change& change, std::vector<Spare> spares,
+                  bool is_another_stranded = false);
 
 // Lives for one view.
 class Steward {
@@ -24,19 +32,22 @@ class Steward {
   // Looks for spares and checks that they live. Call it for as long as one may be needed.
   void scout(Duration period);
   void receive(const input::StoreListed& listing);
-  std::vector<Member> live_spares() const;
+  bool would_seat_a_spare(const Change& change) const;
 
   // Call it until the view changes.
   void propose(const Change& change, const Save& base);
 
  private:
+  std::vector<Spare> live_spares() const;
+  PodView draft(const Change& change) const;
   bool is_search_settled() const;
 
   Context& context_;
   Pod pod_;
   std::string prefix_;  // of the spares that it lists: those whose ids begin like this machine's
   std::optional<std::vector<Member>> candidates_;
-  Time listed_;  // when the candidates last changed
+  std::map<MachineId, Time> first_listed_;  // of the candidates
+  Time listed_;                             // when the candidates last changed
   Time proposed_;
   Stopwatch proposing_;
   Throttle listing_;

@@ -245,6 +245,30 @@ std::vector<Holding> Vault::holdings(const Save& base) const {
   return holdings;
 }
 
+std::vector<Holding> Vault::copies() const {
+  std::vector<Holding> copies = holdings({});
+  for (const auto& [item, file] : files_) {
+    if (file.synced && context_.is_job_save(file.name.save)) {
+      copies.push_back({item.seat, file.name.save});
+    }
+  }
+  return copies;
+}
+
+std::optional<std::uint64_t> Vault::newest_complete() const {
+  if (memory_duties_.empty()) return std::nullopt;
+  std::uint64_t newest = 0;
+  for (const auto& [item, held] : images_) {
+    const auto has = [&, point = held.save.point](Seat seat) {
+      return images_.contains(Item::image(seat, point));
+    };
+    if (item.seat == memory_duties_.front() && std::ranges::all_of(memory_duties_, has)) {
+      newest = std::max(newest, held.save.position.ordinal());
+    }
+  }
+  return newest;
+}
+
 Condition Vault::condition() const {
   const Directions& directions = context_.directions;
   return {.stored = has_stored(directions.storing) ? directions.storing : Superstep{},

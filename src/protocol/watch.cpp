@@ -18,9 +18,10 @@ constexpr std::size_t kWitnessesFromEachPod = 2;
 
 }  // namespace
 
-Watch::Watch(Context& context, Pod pod)
+Watch::Watch(Context& context, Pod pod, const Vault& vault)
     : context_(context),
       pod_(pod),
+      vault_(vault),
       machines_(machines_of(context.roster->view(pod))),
       began_(context.now) {
   const bool leads = machines_.front().id == context.self.id;
@@ -36,44 +37,21 @@ Duration Watch::silence(const Member& member) const {
   return context_.now - began_ - (starting ? grace : context_.settings.dead_after);
 }
 
-std::vector<Member> Watch::think(const Orders::Standing* copies) {
+std::vector<Member> Watch::think(const Stocktaking& take_stock) {
   const Duration suspicious = context_.settings.dead_after - kTrial - kPatience;
   std::vector<Member> convicted;
   for (const Member& member : watched_) {
     if (!context_.post.is_gone(member.id) && silence(member) < suspicious) {
       cases_.erase(member.id);
-    } else if (convicts(member, copies)) {
+    } else if (convicts(member, take_stock())) {
       convicted.push_back(member);
     }
   }
   return convicted;
 }
 
-// For each image that the suspect holds, the other machines of the view that hold it. A save that
-// is not the base may not have been copied yet. Its partner then speaks for it: either the copy has
-// come since, or the save does not count and will not be missed. That is not so while the pod
-// restores its copies: a save from an earlier view may have counted, or may yet.
-std::vector<std::vector<Member>> Watch::other_holders(const Member& suspect,
-                                                      const Orders::Standing& copies) const {
-  const bool is_restoring = copies.view > ViewNumber{} && !copies.copies_whole;
-  std::vector<std::vector<Member>> found;
-  for (const Stock& stock : copies.stock) {
-    for (auto [seat, holders] : stock.holders) {
-      if (!holders.contains(suspect.id)) continue;
-      if (stock.save != copies.base && !is_restoring) {
-        for (const Member& due : context_.roster->holders(seat)) holders.insert(due.id);
-      }
-      std::ranges::copy_if(machines_, std::back_inserter(found.emplace_back()),
-                           [&, &ids = holders](const Member& m) {
-                             return m.id != suspect.id && ids.contains(m.id);
-                           });
-    }
-  }
-  return found;
-}
-
 std::vector<Member> Watch::witnesses(const Member& suspect,
-                                     const std::vector<std::vector<Member>>& holders) const {
+                                     const std::vector<Stake>& stakes) const {
   std::vector<Member> chosen;
   const auto add_from = [&](const std::vector<Member>& members, std::size_t most) {
     for (const Member& member : members) {
@@ -86,38 +64,49 @@ std::vector<Member> Watch::witnesses(const Member& suspect,
       --most;
     }
   };
-  for (const std::vector<Member>& others : holders) add_from(others, others.size());
+  for (const Stake& stake : stakes) add_from(stake.witnesses, stake.witnesses.size());
   add_from(machines_, kWitnessesFromEachPod);
   add_from(context_.roster->view(context_.roster->next(pod_)).seats, kWitnessesFromEachPod);
   return chosen;
 }
 
-bool Watch::convicts(const Member& suspect, const Orders::Standing* copies) {
+bool Watch::is_safe(const Stake& stake, const Case& trial) const {
+  const auto has_it = [&](const std::vector<Holding>& copies) {
+    return std::ranges::count(copies, stake.image) > 0;
+  };
+  const auto covers = [&](const Member& witness) {
+    const bool is_surety = includes(stake.sureties, witness.id);
+    if (witness.id == context_.self.id) return is_surety || has_it(vault_.copies());
+    const auto word = trial.confirmations.find(witness.id);
+    return word != trial.confirmations.end() && (is_surety || has_it(word->second.copies));
+  };
+  return std::ranges::any_of(stake.witnesses, covers);
+}
+
+bool Watch::convicts(const Member& suspect, const std::optional<Inventory>& inventory) {
   Case& trial = cases_[suspect.id];
-  const auto holders = other_holders(suspect, copies ? *copies : Orders::Standing{});
-  const std::vector<Member> asked = witnesses(suspect, holders);
+  const std::vector<Stake> stakes =
+      inventory ? stakes_in(suspect.id, *inventory, context_, pod_) : std::vector<Stake>();
+  const std::vector<Member> asked = witnesses(suspect, stakes);
   if (trial.probing.allows(context_.now, kHeartbeat)) {
     context_.post.ask(suspect, Pulse{});
     for (const Member& witness : asked) context_.post.send(witness, Probe{suspect});
   }
 
   std::erase_if(trial.confirmations,
-                [&](const auto& entry) { return context_.now - entry.second > kLapse; });
+                [&](const auto& entry) { return context_.now - entry.second.came > kLapse; });
   if (trial.confirmations.empty() && !asked.empty()) return false;
   // What is known of the copies may be stale, so it is not allowed to run the job into its cut-off.
   if (context_.post.is_gone(suspect.id) || silence(suspect) > context_.settings.cut_off * 3 / 4)
     return true;
-  const auto lives = [&](const Member& holder) {
-    return holder.id == context_.self.id || trial.confirmations.contains(holder.id);
-  };
-  return copies != nullptr && silence(suspect) >= context_.settings.dead_after &&
-         std::ranges::all_of(
-             holders, [&](const auto& others) { return std::ranges::any_of(others, lives); });
+  return inventory && silence(suspect) >= context_.settings.dead_after &&
+         std::ranges::all_of(stakes, [&](const Stake& stake) { return is_safe(stake, trial); });
 }
 
-void Watch::confirm(MachineId suspect, MachineId witness) {
-  const auto found = cases_.find(suspect);
-  if (found != cases_.end()) found->second.confirmations[witness] = context_.now;
+void Watch::confirm(MachineId witness, AlsoSilent word) {
+  const auto found = cases_.find(word.suspect);
+  if (found == cases_.end()) return;
+  found->second.confirmations[witness] = {context_.now, std::move(word.copies)};
 }
 
 void Witness::receive(const Contact& accuser, const Probe& probe) {
@@ -125,7 +114,7 @@ void Witness::receive(const Contact& accuser, const Probe& probe) {
   errands_.try_emplace({accuser.id, probe.suspect.id}, fresh).first->second.renewed = context_.now;
 }
 
-void Witness::think() {
+void Witness::think(const Vault* vault) {
   std::erase_if(errands_,
                 [&](const auto& entry) { return context_.now - entry.second.renewed > kLapse; });
   for (auto& [key, errand] : errands_) {
@@ -135,7 +124,8 @@ void Witness::think() {
         context_.now - errand.began >= kTrial && !context_.post.heard_within(suspect, kTrial);
     if ((silent || context_.post.is_gone(suspect)) &&
         errand.answering.allows(context_.now, kHeartbeat)) {
-      context_.post.send(errand.accuser, AlsoSilent{suspect});
+      context_.post.send(errand.accuser,
+                         AlsoSilent{suspect, vault ? vault->copies() : std::vector<Holding>()});
     }
   }
 }

@@ -55,6 +55,16 @@ TEST_F(DiskTest, SpilledPiecesReadTheSameAndLeaveNoFile) {
   EXPECT_TRUE(fs::is_empty(directory_ / "saves"));
 }
 
+TEST_F(DiskTest, KeepsABequestThroughLaterRecords) {
+  const Bequest bequest{JobId{7}, Superstep{3}, {{Seat{1}, "m2:7400"}}};
+  EXPECT_EQ(read_bequest(directory_), Bequest());
+  with_disk([&](Disk& disk) {
+    disk.perform(effect::WriteRecord{{JobId{7}, 1}, bequest});
+    disk.perform(effect::WriteRecord{{JobId{7}, 2}});
+  });
+  EXPECT_EQ(read_bequest(directory_), bequest);
+}
+
 TEST_F(DiskTest, AnswersInOrder) {
   const auto answers = with_disk([](Disk& disk) {
     disk.perform(effect::WriteFile{save_at(1), image()});

@@ -10,12 +10,6 @@
 namespace polder {
 namespace {
 
-Save save_at(Level level, std::uint64_t superstep) {
-  Save save{{level, Superstep{superstep}}, {std::vector<Progress>(2)}};
-  save.position[level].superstep = Superstep{superstep};
-  return save;
-}
-
 // As m9, a spare that has just taken the first seat of a pod from m0.
 class Copies : public testing::Test {
  protected:
@@ -25,43 +19,69 @@ class Copies : public testing::Test {
     Plan plan{.views = {view}, .origins = {save_at(kJobLevel, 0)}};
     context_.directory.begin(plan);
     context_.plan = plan;
+    leader_.emplace(context_, board_.emplace(context_, Pod{0}), Pod{0});
+  }
+
+  // Of m1, which has long been silent, on the word of m2.
+  bool evicts(const std::optional<Inventory>& inventory, std::vector<Holding> testimony = {}) {
+    Watch watch(context_, Pod{0}, vault_);
+    context_.now += 5s;
+    watch.think([&] { return inventory; });
+    watch.confirm(machine(2).id, {machine(1).id, std::move(testimony)});
+    return names(watch.think([&] { return inventory; })) == "m1";
+  }
+
+  void report(int from, const Save& base, std::vector<Holding> images, std::uint64_t vouched) {
+    leader_->receive(
+        machine(from).id,
+        {.standing = {.view = ViewNumber{1}, .images = images}, .base = base, .vouched = vouched});
+    leader_->think();
   }
 
   Context context_{{.shape = Shape::parse("1x3"), .machines = 3}, machine(9), {}, heap()};
+  Courier courier_{context_};
+  Vault vault_{context_, courier_, std::nullopt, {}};
+  std::optional<Board> board_;
+  std::optional<Leader> leader_;
+  const Save start_ = save_at(kJobLevel, 0);
 };
 
-TEST_F(Copies, TheLastHolderOfAnySaveIsNotEvictedWhileCopiesAreRestored) {
-  const Save save = save_at(Level{1}, 3);
-  Orders::Standing orders{.view = ViewNumber{1}, .stock = {{save, {{Seat{0}, {machine(1).id}}}}}};
-  Watch watch(context_, Pod{0});
-  context_.now += 5s;
-  watch.think(&orders);
-  watch.confirm(machine(1).id, machine(2).id);
-  EXPECT_EQ(names(watch.think(&orders)), "");
-  orders.copies_whole = true;
-  EXPECT_EQ(names(watch.think(&orders)), "m1");
+TEST_F(Copies, TheLastHolderOfASaveIsWaitedForOnlyIfThatMayHaveBeenPromised) {
+  Inventory inventory{start_, {{save_at(Level{1}, 3), {{Seat{0}, {machine(1).id}}}, true}}};
+  EXPECT_FALSE(evicts(inventory));
+  inventory.stock.front().was_promised = false;
+  EXPECT_TRUE(evicts(inventory));
+}
+
+TEST_F(Copies, TheLastHolderOfALineBehindTheBaseIsNotWaitedFor) {
+  const Stock line{save_at(kJobLevel, 2), {{Seat{0}, {machine(1).id}}}, true};
+  EXPECT_TRUE(evicts({{save_at(Level{1}, 3), {line}}}));
+  EXPECT_FALSE(evicts({{line.save, {line}}}));
 }
 
 TEST_F(Copies, AJobSaveOnSilentMachinesIsNotAtHand) {
   const Save job_save = save_at(kJobLevel, 4);
   context_.directions.committed = context_.directions.job_save = Superstep{4};
-  Board board(context_, Pod{0});
-  Leader leader(context_, board, Pod{0});
-  const auto report = [&](int from, std::vector<Holding> images) {
-    leader.receive(machine(from).id,
-                   {.standing = {.view = ViewNumber{1}, .images = images}, .base = job_save});
-    leader.think();
-  };
-  report(9, {});
-  report(2, {{Seat{1}, job_save}, {Seat{2}, job_save}});
-  EXPECT_EQ(leader.copies_at_hand(), nullptr);
-  report(9, {{Seat{0}, job_save}});
-  EXPECT_NE(leader.copies_at_hand(), nullptr);
+  report(9, job_save, {}, kAnySave);
+  EXPECT_FALSE(evicts(leader_->inventory()));
+  report(2, job_save, {{Seat{1}, job_save}, {Seat{2}, job_save}}, 4);
+  EXPECT_FALSE(evicts(leader_->inventory()));
+  EXPECT_TRUE(evicts(leader_->inventory(), {{Seat{0}, job_save}}));
+  report(9, job_save, {{Seat{0}, job_save}}, kAnySave);
+  EXPECT_TRUE(evicts(leader_->inventory()));
+}
+
+TEST_F(Copies, ANewLeaderWaitsForTheRestOfALineThatItsPredecessorMayHaveAnnounced) {
+  const Save line = save_at(kJobLevel, 3);
+  report(9, start_, {}, kAnySave);
+  report(2, start_, {{Seat{2}, line}}, 0);
+  EXPECT_TRUE(evicts(leader_->inventory()));
+  report(2, start_, {{Seat{1}, line}, {Seat{2}, line}}, 3);
+  EXPECT_FALSE(evicts(leader_->inventory()));
 }
 
 TEST_F(Copies, AMirrorHandsTheNewestPublicationsToTheNextOccupant) {
-  Courier courier(context_);
-  Library library(context_, courier);
+  Library library(context_, courier_);
   const auto item = [](std::uint64_t round) {
     return Item::publication(Seat{2}, kJobLevel, Round{round});
   };

@@ -18,6 +18,13 @@ inline PodView view_of(std::initializer_list<int> numbers) {
   return view;
 }
 
+// In a job of two levels.
+inline Save save_at(Level level, std::uint64_t superstep) {
+  Save save{{level, Superstep{superstep}}, {std::vector<Progress>(2)}};
+  save.position[level].superstep = Superstep{superstep};
+  return save;
+}
+
 inline std::string names(const std::vector<Member>& members) {
   std::string text;
   for (const Member& member : members) text += (text.empty() ? "" : " ") + member.name;

@@ -37,12 +37,47 @@ class OneMachine : public testing::Test {
     take(input::StoreChanged{{.key = keys::kPlan, .value = encode(plan).header}});
   }
 
-  void take(Input input) {
-    machine_->handle(std::move(input), now_ += kHeartbeat);
+  void take(Input input, Duration gap = kHeartbeat) {
+    machine_->handle(std::move(input), now_ += gap);
     effects_ = machine_->advance(now_);
   }
   void hear(int from, LetterBody message, Postmark postmark = {}) {
     take(input::Received{seal({machine(from), self_.id, 1, false, std::move(message), postmark})});
+  }
+
+  void report(int from, std::uint32_t view, std::vector<Holding> images = {}) {
+    Report report{{ViewNumber{view}, true},
+                  {},
+                  save_at(kJobLevel, 0),
+                  std::vector<Round>(2),
+                  std::vector<Round>(2)};
+    report.standing.images = std::move(images);
+    if (!report.standing.images.empty()) {
+      const Position& position = report.standing.images.front().save.position;
+      report.spread = {position, position};
+      report.vouched = position.ordinal();
+    }
+    hear(from, std::move(report));
+  }
+
+  // As the leader of the pod whose first seat it has. The whole pod saves a line.
+  void save_line(int first, const Save& line, bool gets_its_copy) {
+    const auto seat = [&](int place) { return static_cast<Seat>(first + place); };
+    for (const int place : {1, 2}) report(first + place, 0);
+    take(
+        input::WorkerSaid{static_cast<Rank>(first), from_worker::Saved{line.point, line.position}});
+    for (const int place : {1, 2}) {
+      report(first + place, 0, {{seat(place - 1), line}, {seat(place), line}});
+    }
+    if (gets_its_copy)
+      hear(first + 2, Offer{Item::image(seat(2), line.point), encode(Image{line}).header});
+  }
+
+  void list_spares(std::initializer_list<int> numbers) {
+    input::StoreListed listing{keys::kSpares};
+    for (const int number : numbers)
+      listing.entries.push_back({.value = encode(machine(number)).header});
+    take(std::move(listing));
   }
 
   // The last of that kind, in answer to the last input.
@@ -114,6 +149,67 @@ TEST_F(OneMachine, StrikesItsSeatFromItsRecordWhenEvicted) {
   EXPECT_EQ(did<effect::WriteRecord>().value().record.seats, std::set{Seat{4}});
   hear(3, ViewNews{Pod{1}, numbered(1, view_of({3, 5, 5}))});
   EXPECT_TRUE(did<effect::WriteRecord>().value().record.seats.empty());
+}
+
+TEST_F(OneMachine, NamesTheHeirOfEachSeatThatItStrikes) {
+  using Heirs = std::map<Seat, std::string>;
+  join(4, DiskRecord{kJob, 1, {}, {Seat{1}}});
+  EXPECT_EQ(did<effect::WriteRecord>().value().bequest.value().heirs,
+            (Heirs{{Seat{1}, "m1:7400"}}));
+  hear(3, ViewNews{Pod{1}, numbered(1, view_of({3, 5, 5}))});
+  EXPECT_EQ(did<effect::WriteRecord>().value().bequest.value().heirs,
+            (Heirs{{Seat{1}, "m1:7400"}, {Seat{4}, "m5:7400"}}));
+}
+
+TEST_F(OneMachine, EvictsNoSecondMachineWithTheRestOfALineThatItHasAnnounced) {
+  for (const bool was_announced : {true, false}) {
+    join(3);
+    save_line(3, save_at(kJobLevel, 3), was_announced);
+    hear(kSpare, ViewNews{Pod{1}, numbered(1, view_of({3, 4, kSpare}))});
+    bool evicts = false;
+    for (int turn = 0; turn < 10; ++turn) {
+      list_spares({});
+      report(kSpare, 1);
+      hear(kSpare, AlsoSilent{machine(4).id});
+      evicts = evicts || did<effect::Transact>();
+    }
+    EXPECT_EQ(evicts, !was_announced);
+  }
+}
+
+// The root's pod has a line, and word that the other pod has it too is on its way.
+class StaleVote : public OneMachine {
+ protected:
+  StaleVote() {
+    join(0);
+    save_line(0, line_, true);
+  }
+
+  bool commits_after(Duration gap) {
+    const Summary vote{.pod = Pod{1},
+                       .edition = {ViewNumber{0}, 1},
+                       .standing = {.base = save_at(kJobLevel, 0), .lines = {line_}},
+                       .spread = {line_.position, line_.position},
+                       .reach = line_.position,
+                       .floors = std::vector<Round>(2)};
+    take(input::Received{seal({machine(3), self_.id, 1, false, Bulletin{{vote}}})}, gap);
+    return machine_->status().saved == line_.point.superstep;
+  }
+
+  const Save line_ = save_at(kJobLevel, 3);
+};
+
+TEST_F(StaleVote, CountsIfNothingHasHappened) { EXPECT_TRUE(commits_after(kHeartbeat)); }
+
+TEST_F(StaleVote, DoesNotCountOnceThatPodHasAnotherView) {
+  hear(3, ViewNews{Pod{1}, numbered(1, view_of({3, 8, 9}))});
+  EXPECT_FALSE(commits_after(kHeartbeat));
+}
+
+TEST_F(StaleVote, DoesNotCountAsTheRootWakesFromAPause) {
+  EXPECT_FALSE(commits_after(2s));
+  for (const int mate : {1, 2, 1}) hear(mate, Pulse{});
+  EXPECT_EQ(machine_->status().saved, line_.point.superstep);
 }
 
 TEST_F(OneMachine, StrikesItsOldSeatAsASpareOnceThereIsANewerJobSave) {

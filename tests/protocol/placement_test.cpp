@@ -70,26 +70,53 @@ TEST(Roster, IgnoresAnOlderView) {
   EXPECT_EQ(roster.occupant(Seat{1}).name, "m7");
 }
 
-TEST(NextView, SeatsASpareWhereTheLostMachineSat) {
-  const PodView next = next_view(view_of({0, 1, 2}), {.evicted = {machine(1)}, .fault = "lost m1"},
-                                 {machine(8, "m0"), machine(9)});
+Change loss_of(int number) { return {.evicted = {machine(number)}, .fault = "a crash"}; }
+
+TEST(NextView, SeatsASpareAtOnceWhereTheLostMachineSat) {
+  const PodView next =
+      next_view(view_of({0, 1, 2}), loss_of(1), {{machine(8, "m0")}, {machine(9)}});
   EXPECT_EQ(names(next.seats), "m0 m9 m2");
   EXPECT_EQ(next.rollbacks, 1U);
 }
 
 TEST(NextView, DoublesUpThePartnerAndLaterHandsBack) {
-  const PodView doubled =
-      next_view(view_of({0, 1, 2}), {.evicted = {machine(1)}, .fault = "x"}, {});
+  const PodView doubled = next_view(view_of({0, 1, 2}), loss_of(1), {});
   EXPECT_EQ(names(doubled.seats), "m0 m2 m2");
-  const PodView spread = next_view(doubled, {}, {machine(9), machine(10)});
+  const PodView spread = next_view(doubled, {}, {{machine(9), 2s}, {machine(10), 2s}});
   EXPECT_EQ(names(spread.seats), "m0 m2 m9");
   EXPECT_EQ(spread.rollbacks, 1U);
 }
 
 TEST(NextView, APodOnOneMachineLeavesTheSecondSpareToOthersAtFirst) {
-  const PodView able = next_view(view_of({0, 0, 0}), {}, {machine(9), machine(10)});
+  const PodView able = next_view(view_of({0, 0, 0}), {}, {{machine(9)}, {machine(10)}});
   EXPECT_EQ(names(able.seats), "m0 m0 m9");
-  EXPECT_EQ(names(next_view(able, {}, {machine(10)}).seats), "m0 m10 m9");
+  EXPECT_EQ(names(next_view(able, {}, {{machine(10), 2s}}).seats), "m0 m10 m9");
+}
+
+TEST(NextView, TheLessAPodNeedsASpareTheLongerThatMustHaveBeenFree) {
+  const auto takers = [](Duration free) {
+    std::string seats;
+    for (const PodView& view : {view_of({0, 0, 0}), view_of({0, 0, 1}), view_of({0, 0, 1, 2})}) {
+      seats += includes(next_view(view, {}, {{machine(9), free}}).seats, machine(9).id) ? "y" : "n";
+    }
+    return seats;
+  };
+  EXPECT_EQ(takers(0s), "ynn");
+  EXPECT_EQ(takers(2s), "yyn");
+  EXPECT_EQ(takers(4s), "yyy");
+}
+
+TEST(NextView, APodThatCanGoOnLeavesANewSpareToOneThatStandsStill) {
+  const auto after_a_crash = [](const PodView& view, Duration free) {
+    return names(next_view(view, loss_of(1), {{machine(9), free}}, true).seats);
+  };
+  EXPECT_EQ(after_a_crash(view_of({0, 1, 2}), 0s), "m0 m2 m2");
+  EXPECT_EQ(after_a_crash(view_of({0, 1, 2}), 2s), "m0 m9 m2");
+  EXPECT_EQ(after_a_crash(view_of({0, 1, 0}), 0s), "m0 m9 m0");
+}
+
+TEST(NextView, APodOnOneDomainKeepsItsSeatsForSparesFromOthers) {
+  EXPECT_EQ(names(next_view(view_of({0, 0, 0}), {}, {{machine(9, "m0"), 1h}}).seats), "m0 m0 m0");
 }
 
 }  // namespace

@@ -124,6 +124,27 @@ TEST_F(Planner, NeedsAMajorityOfTheLastRun) {
   EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
 }
 
+TEST_F(Planner, CountsASeatThatWasMovingBetweenTwoOfTheseDisks) {
+  save_job_at(10);
+  for (const std::uint32_t seat : {0, 2, 4}) volunteers[seat].record->seats.clear();
+  EXPECT_THAT(refusal(), HasSubstr("only 3 of"));
+  volunteers[0].bequest = {kOldJob, Superstep{10}, {{Seat{0}, machine(2).address}}};
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
+  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
+}
+
+TEST_F(Planner, CountsNoSeatThatMayBeOnAnotherSideOfACut) {
+  save_job_at(10);
+  for (const std::uint32_t seat : {0, 2, 4}) volunteers[seat].record->seats.clear();
+  const auto bequeath = [&](int from, int to, std::uint64_t until) {
+    volunteers[from].bequest = {kOldJob, Superstep{until}, {{Seat{0}, machine(to).address}}};
+    return refusal();
+  };
+  EXPECT_THAT(bequeath(0, 2, 9), HasSubstr("only 3 of"));
+  EXPECT_THAT(bequeath(2, 7, 10), HasSubstr("only 3 of"));
+  EXPECT_THAT(bequeath(0, 2, 10), HasSubstr("only 3 of"));
+}
+
 TEST_F(Planner, ALateDiskIsNotDiscardedByBlankMachines) {
   const Plan blank = std::get<Plan>(draw());
   save_job_at(10);

@@ -1,0 +1,35 @@
+#include "protocol/registrar.hpp"
+
+namespace polder {
+
+DiskRecord Registrar::draft() const {
+  const Plan& plan = *context_.plan;
+  const Directions& directions = context_.directions;
+  return {plan.job, plan.run, plan.fingerprint, {}, directions.job_save, directions.printed};
+}
+
+// False if there was nothing to give away.
+bool Registrar::bequeath_all_but(const std::set<Seat>& kept) {
+  const JobId job = context_.plan->job;
+  if (!record_ || record_->job != job) return false;
+  std::map<Seat, std::string> heirs;
+  for (const Seat seat : record_->seats) {
+    if (kept.contains(seat) || !context_.seating.seats().contains(seat)) continue;
+    if (!context_.roster->has(context_.seating.pod_of(seat))) continue;
+    heirs[seat] = context_.roster->occupant(seat).address;
+  }
+  if (heirs.empty()) return false;
+  const Directions& directions = context_.directions;
+  if (bequest_.holds_for(job, directions.job_save)) heirs.merge(bequest_.heirs);
+  bequest_ = {job, std::max(directions.job_save, directions.storing), std::move(heirs)};
+  return true;
+}
+
+void Registrar::write(DiskRecord record) {
+  const bool has_bequeathed = bequeath_all_but(record.seats);
+  record_ = std::move(record);
+  context_.emit(
+      effect::WriteRecord{*record_, has_bequeathed ? std::optional(bequest_) : std::nullopt});
+}
+
+}  // namespace polder

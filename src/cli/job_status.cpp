@@ -9,7 +9,7 @@
 #include <ranges>
 
 #include "agent/lock.hpp"
-#include "agent/save_folder.hpp"
+#include "cli/remains.hpp"
 
 namespace polder {
 namespace {
@@ -159,26 +159,17 @@ void settle_state(JobStatus& job, bool is_local, bool is_held) {
   }
 }
 
-// A halt can come after one copy of every piece is written, and before the job knows of it. If
-// the root was lost too, a resume uses that save all the same.
-void account_for_disks(JobStatus& job) {
-  std::size_t seat_count = 0;
-  for (const PodStatus& pod : job.pods) seat_count += pod.view.seats.size();
-  DiskRecord last;
-  std::map<std::pair<JobId, Superstep>, std::set<Seat>> saves;
-  for (const Sighting& machine : job.machines) {
-    const std::optional<DiskRecord> record = read_record(machine.directory);
-    const auto weight = [](const DiskRecord& one) { return std::pair(one.run, one.last_word); };
-    if (record && weight(*record) > weight(last)) last = *record;
-    for (const SaveFile& file : SaveFolder(machine.directory).labelled_files()) {
-      saves[{file.job, file.save.point.superstep}].insert(file.seat);
-    }
-  }
-  for (const auto& [save, seats] : saves) {
-    if (last.last_word || save.first != last.job || seats.size() != seat_count) continue;
-    job.job_save = std::max(job.job_save, save.second);
-  }
-  if (job.ending) job.ending->job_save = job.job_save;
+// The disks may have been lost. Or a halt came after one copy of every piece was written, and
+// before the job knew of it: if the root was lost too, a resume uses that save all the same.
+void account_for_disks(JobStatus& job, const fs::path& directory) {
+  const auto seen = std::ranges::find_if(job.machines, [](const Sighting& machine) {
+    return machine.report.seats > 0 && machine.report.remote_host.empty();
+  });
+  if (seen == job.machines.end()) return;
+  Ending halt = job.ending.value_or(Ending{.job_save = job.job_save});
+  check_against_disks(halt, directory, seen->report.archive_folder, seen->report.seats);
+  job.job_save = halt.job_save;
+  if (job.ending) job.ending = halt;
 }
 
 bool is_quiet(const WorkerReport& worker) { return worker.quiet >= kNoticeableWait; }
@@ -280,7 +271,7 @@ std::optional<JobStatus> read_job_status(const fs::path& directory) {
   }
   if (machines.empty() && !is_held) return std::nullopt;
   JobStatus job = merge(std::move(machines), true, is_held);
-  if (job.state == JobState::kHalted) account_for_disks(job);
+  if (job.state == JobState::kHalted) account_for_disks(job, directory);
   return job;
 }
 

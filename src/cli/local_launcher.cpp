@@ -13,9 +13,11 @@
 #include "cli/agent_processes.hpp"
 #include "cli/job_status.hpp"
 #include "cli/ports.hpp"
+#include "cli/remains.hpp"
 #include "cli/terminal.hpp"
 #include "os/files.hpp"
 #include "os/key.hpp"
+#include "protocol/seating.hpp"
 
 namespace polder {
 namespace {
@@ -63,6 +65,7 @@ class LocalRun {
   void replace_lost_machines(const JobStatus& job);
   void clear_away_lost_machines(const JobStatus& job);
   void let_agents_exit();
+  Ending conclude(const Ending& found);
   fs::path directory_of(const LocalMachine& machine) const;
 
   const RunOptions& options_;
@@ -74,6 +77,7 @@ class LocalRun {
   unsigned next_number_ = 0;
   bool respawns_ = !options_.no_respawn;
   bool is_starting_ = true;  // a job whose seated machines were all wiped would seem so again
+  Superstep job_save_{};     // the newest that any machine has reported
   std::optional<Time> first_loss_;
   std::optional<Ending> unreported_ending_;
   AgentProcesses processes_;
@@ -249,6 +253,17 @@ void LocalRun::let_agents_exit() {
   }
 }
 
+// The machines' reports may have been lost with their disks.
+Ending LocalRun::conclude(const Ending& found) {
+  let_agents_exit();
+  Ending ending = read_job_status(options_.directory).value_or(JobStatus()).ending.value_or(found);
+  if (ending.outcome != Outcome::kHalted) return ending;
+  ending.job_save = std::max(ending.job_save, job_save_);
+  check_against_disks(ending, options_.directory, options_.archive,
+                      Seating(settings_.shape, settings_.machines).seats().count);
+  return ending;
+}
+
 Ending LocalRun::run() {
   fs::remove(key_file_);  // a new key shuts out whatever is left of an earlier run
   JobKey::generate().save(key_file_);
@@ -258,10 +273,8 @@ Ending LocalRun::run() {
     for (const auto& [pid, end] : processes_.wait(kLookGap)) on_end(pid, end);
     const JobStatus job = read_job_status(options_.directory).value_or(JobStatus());
     note_sightings(job);
-    if (const std::optional<Ending> ending = find_ending(job)) {
-      let_agents_exit();
-      return read_job_status(options_.directory).value_or(job).ending.value_or(*ending);
-    }
+    job_save_ = std::max(job_save_, job.job_save);
+    if (const std::optional<Ending> ending = find_ending(job)) return conclude(*ending);
     const bool is_stopping = signals().stop || signals().terminate;
     for (const Sighting& machine : job.machines) {
       if (is_stopping && machine.live) ::kill(machine.report.pid, SIGUSR1);

@@ -102,7 +102,9 @@ Ending launch(const RunOptions& options, Settings settings, const std::optional<
     if (attempts == 0 || !is_resumable(ending) || signals().stop || signals().terminate) {
       return ending;
     }
-    terminal().say(fmt::format("halted: {}. Resuming", ending.reason));
+    terminal().say(ending.remains == Remains::kNothing
+                       ? describe(ending)
+                       : fmt::format("halted: {}. Resuming", ending.reason));
     take_over(options.directory);
     settings.start_over = false;
   }

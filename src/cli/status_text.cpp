@@ -69,12 +69,23 @@ std::string describe(const Ending& ending) {
   if (ending.outcome == Outcome::kFinished) return "finished";
   if (ending.outcome == Outcome::kFailed) return "failed: " + ending.reason;
   if (ending.outcome == Outcome::kRefused) return ending.reason;
+  if (ending.remains == Remains::kParts || ending.remains == Remains::kNothing) {
+    return fmt::format(
+        "halted: {}. The job save was lost with the disks, so nothing can be resumed. {} from the "
+        "beginning",
+        ending.reason,
+        ending.remains == Remains::kParts ? "Pass --start-over to start"
+                                          : "The same command starts");
+  }
   if (ending.job_save == Superstep{}) {
     return fmt::format("halted: {}. There is no job save yet, so the same command starts again",
                        ending.reason);
   }
-  return fmt::format("halted: {}. The same command resumes from the job save at superstep {}",
-                     ending.reason, index(ending.job_save));
+  return fmt::format("halted: {}. The same command resumes from the job save at superstep {}{}",
+                     ending.reason, index(ending.job_save),
+                     ending.remains == Remains::kUnseen
+                         ? ", but only if the lost machines' disks or an archive still have it"
+                         : "");
 }
 
 std::string progress_line(const JobStatus& job) {

@@ -43,6 +43,35 @@ def test_losing_both_copies_or_a_whole_pod(start_mixer, lose, pod, count):
     resume(mixer, job, saved, printer_lost=(pod, count) == (0, 3))
 
 
+@pytest.mark.parametrize("spares", [0, 1])
+@pytest.mark.parametrize("archived", [False, True])
+def test_a_halt_names_only_what_the_disks_still_have(start_mixer, tmp_path, spares, archived):
+    options = f"{SAVING} --spares {spares} --no-respawn"
+    mixer, job = start_mixer("3", options + archived * f" --archive {tmp_path / 'archive'}")
+    lost = members(wait_until_whole(job, saved=10), 0)
+    vanish(lost)  # so that the disks are gone before the launcher sees the agents die
+    crash(lost)
+    result = job.finish()
+    assert result.status == HALTED
+    last_line = result.stderr.splitlines()[-1]
+    resumed = job.again()
+    origin = wait_until_whole(resumed)["resumed_from"]
+    if archived:
+        assert origin >= 10 and last_line.endswith(f"job save at superstep {origin}")
+    else:
+        assert origin is None and "superstep" not in last_line
+        assert "nothing can be resumed. The same command starts from the beginning" in last_line
+
+
+def test_a_halt_says_when_parts_of_its_job_save_are_lost(start_mixer):
+    _, job = start_mixer("3x3", f"{SAVING} --no-respawn")
+    status = wait_until_whole(job, saved=10)
+    crash(members(status, 1) + members(status, 2))
+    assert "nothing can be resumed. Pass --start-over" in job.finish().stderr.splitlines()[-1]
+    assert job.status()["saved"] == 0
+    assert job.again().finish().status == 2
+
+
 def test_a_pod_that_is_down_to_one_machine_halts_if_no_spare_comes(start_mixer):
     mixer, job = start_mixer("2x3", f"{SAVING} --no-respawn")
     first, second, _ = members(wait_until_whole(job, saved=10), 1)
@@ -52,6 +81,17 @@ def test_a_pod_that_is_down_to_one_machine_halts_if_no_spare_comes(start_mixer):
     saved = wait_for_halt(job)
     assert "no spare came" in job.stderr
     resume(mixer, job, saved)
+
+
+def test_a_second_silent_crash_is_not_waited_for_if_disks_have_the_save(start_mixer):
+    never = "--save-every job=100000 --save-every pod=100000"
+    mixer, job = start_mixer("2x3", f"{never} --cut-off-after 600 --spares 2")
+    saved = stop(job)
+    resumed = job.again()
+    lost = members(wait_until_whole(resumed, saved=saved), 1)[1:]
+    vanish(lost)
+    wait_until_whole(resumed, without=lost)
+    mixer.finish(resumed, earlier=job.stdout)
 
 
 @pytest.mark.parametrize("interval", [1, 10])

@@ -137,20 +137,21 @@ std::optional<Ending> RemoteRun::find_failed_start() const {
 
 std::optional<Ending> RemoteRun::find_ending(const JobStatus& job) const {
   if (job.ending) return job.ending;
-  const auto halt = [&](std::string reason) {
-    return Ending{Outcome::kHalted, std::move(reason), job.job_save};
+  const auto halt = [&](std::string reason, Remains remains) {
+    return Ending{Outcome::kHalted, std::move(reason), job.job_save, false, remains};
   };
   const bool has_started = std::ranges::any_of(
       job.machines, [](const Sighting& machine) { return machine.report.status.started; });
   const bool is_stopping = signals().stop || signals().terminate;
-  if (signals().kill || (is_stopping && !has_started)) return halt("it was interrupted");
+  if (signals().kill || (is_stopping && !has_started))
+    return halt("it was interrupted", Remains::kSave);
   if (!has_started) return find_failed_start();
   const auto is_gone = [](const RemoteMachine& machine) { return machine.stand_in == 0; };
   if (fleet_.is_lone && std::ranges::any_of(machines_, is_gone)) {
-    return halt("the job's only machine was lost");
+    return halt("the job's only machine was lost", Remains::kUnseen);
   }
   if (std::ranges::all_of(machines_, is_gone) || clock() > heard_ + settings_.cut_off + kExitTime) {
-    return halt("every machine was lost, or is out of reach");
+    return halt("every machine was lost, or is out of reach", Remains::kUnseen);
   }
   return std::nullopt;
 }

@@ -182,7 +182,7 @@ void Driver::on_turn() {
         "a lower --log-budget",
         self_.member.name, format_bytes(arena_.bytes_in_use())));
   }
-  turn_.expires_after(Machine::kTurn);
+  turn_.expires_after(Machine::turn_of(options_.settings));
   turn_.async_wait([this](std::error_code) { on_turn(); });
 }
 
@@ -245,7 +245,8 @@ void Driver::publish(Time now) {
   const bool is_main_source = !is_local || leads_a_pod(report.status, self_.member.id);
   has_news_ = false;
   published_ = now;
-  report_due_ = now + (is_main_source ? kLeaderReportGap : kMemberReportGap);
+  const Duration gap = is_main_source ? kLeaderReportGap : kMemberReportGap;
+  report_due_ = now + gap * options_.settings.overload;
   scribe_.publish(std::move(report));
 }
 

@@ -27,8 +27,8 @@ CLI::Validator between(double least, double most) {
 }
 
 void add_job_flags(CLI::App& app, RunOptions& options) {
-  const auto add_seconds = [&](const char* flag, double& seconds, const char* help) {
-    app.add_option(flag, seconds, fmt::format("{} (default {})", help, seconds))
+  const auto add_seconds = [&](const char* flag, auto& value, Duration usual, const char* help) {
+    app.add_option(flag, value, fmt::format("{} (default {})", help, seconds(usual)))
         ->type_name("SECONDS")
         ->check(between(0.05, 1e8));
   };
@@ -49,9 +49,12 @@ void add_job_flags(CLI::App& app, RunOptions& options) {
   app.add_option("--log-budget", options.log_budget_bytes, "For each machine (default 1GiB)")
       ->type_name("SIZE")
       ->transform(CLI::AsSizeValue(false).description(""));
-  add_seconds("--cut-off-after", options.cut_off_seconds, "How long a cut is waited out");
-  add_seconds("--dead-after", options.dead_after_seconds, "Silence that counts as a crash");
-  add_seconds("--crash-every", options.crash_gap_seconds, "Expected, in the whole fleet");
+  add_seconds("--cut-off-after", options.cut_off_seconds, Settings().cut_off,
+              "How long a cut is waited out");
+  add_seconds("--dead-after", options.dead_after_seconds, Settings().dead_after,
+              "Silence that counts as a crash");
+  add_seconds("--crash-every", options.crash_gap_seconds, Settings().expected_crash_gap,
+              "Expected, in the whole fleet");
 
   app.option_defaults()->group("Resuming");
   app.add_option("--resume-attempts", options.resume_attempts, "Resume by itself after a halt")
@@ -104,6 +107,7 @@ void add_machine_flags(CLI::App& app, RunOptions& options) {
   app.add_option("--hints", options.hints)->allow_extra_args(false)->delimiter(',');
   app.add_flag("--lone", options.lone);
   app.add_flag("--crowded", options.crowded);
+  app.add_option("--overload", options.overload)->check(between(1, kMaxOverload));
   app.add_option("--watched-pods", options.watched_pods)->check(CLI::PositiveNumber);
 }
 
@@ -232,7 +236,6 @@ Settings settings_of(const RunOptions& options) {
                     .protect = options.protect == "on",
                     .log_budget_bytes = options.log_budget_bytes,
                     .cut_off = from_seconds(options.cut_off_seconds),
-                    .dead_after = from_seconds(options.dead_after_seconds),
                     .expected_crash_gap = from_seconds(options.crash_gap_seconds),
                     .start_over = options.start_over,
                     .accept_changed_program = options.accept_changed_program,
@@ -244,6 +247,12 @@ Settings settings_of(const RunOptions& options) {
     throw UsageError(fmt::format("one host runs at most {} pods", kMaxLocalMachines));
   }
   settings.crowded = options.crowded || workers_on_host(options, settings) > usable_cores();
+  settings.overload = launches_locally(options)
+                          ? overload_of(settings.shape.rank_count(), usable_cores())
+                          : options.overload;
+  // While thousands of processes start or exit, the kernel keeps some cores for most of a second.
+  settings.dead_after = options.dead_after_seconds ? from_seconds(*options.dead_after_seconds)
+                                                   : settings.dead_after * settings.overload;
   for (const std::string& text : options.save_every) {
     const auto [level, interval] = parse_interval(text, settings.shape);
     std::uint64_t& fixed = settings.save_every.try_emplace(level, interval).first->second;
@@ -295,6 +304,7 @@ std::vector<std::string> flags_for(const Settings& settings) {
   if (settings.without_majority) flags.emplace_back("--without-majority");
   if (settings.lone) flags.emplace_back("--lone");
   if (settings.crowded) flags.emplace_back("--crowded");
+  if (settings.overload > 1) flags.push_back(fmt::format("--overload={}", settings.overload));
   if (const auto pods = settings.watched_pods)
     flags.push_back(fmt::format("--watched-pods={}", *pods));
   return flags;

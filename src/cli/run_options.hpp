@@ -23,7 +23,7 @@ struct RunOptions {
   std::vector<std::string> save_every;
   std::uint64_t log_budget_bytes = Settings().log_budget_bytes;
   double cut_off_seconds = seconds(Settings().cut_off);
-  double dead_after_seconds = seconds(Settings().dead_after);
+  std::optional<double> dead_after_seconds;
   double crash_gap_seconds = seconds(Settings().expected_crash_gap);
   bool start_over = false;
   bool accept_changed_program = false;
@@ -59,6 +59,7 @@ struct RunOptions {
   std::vector<std::string> hints;
   bool lone = false;
   bool crowded = false;
+  unsigned overload = 1;
   std::optional<std::size_t> watched_pods;  // lets a test run a small fleet like a large one
 
   // For people.

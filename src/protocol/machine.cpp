@@ -287,7 +287,7 @@ void Machine::Parts::drain() {
 
 std::vector<Effect> Machine::Parts::advance(Time now) {
   keep_time(now);
-  if (thinking_.allows(context_.now, kTurn - 1ms)) context_.stirred = true;
+  if (thinking_.allows(context_.now, turn_of(context_.settings) - 1ms)) context_.stirred = true;
   for (bool busy = true; busy && !herald_ && !exited_;) {
     if (std::exchange(context_.stirred, false)) think();
     if (station_ && !exited_) station_->deliver();

@@ -17,9 +17,10 @@ class Machine {
 
   void handle(Input input, Time now);
 
-  // Call after each batch of inputs, and at least every kTurn.
+  // Call after each batch of inputs, and at least once in each turn.
   std::vector<Effect> advance(Time now);
   static constexpr Duration kTurn = std::chrono::milliseconds(10);
+  static Duration turn_of(const Settings& settings) { return kTurn * settings.overload; }
 
   Status status() const;
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "model/errors.hpp"
 
 namespace polder {
@@ -10,6 +12,12 @@ std::size_t watched_pods(const Settings& settings) {
   constexpr std::size_t kLargestSmallFleet = 256;
   const bool is_small = settings.machines <= kLargestSmallFleet || settings.lone;
   return settings.watched_pods.value_or(is_small ? settings.shape.pod_count() : kDomains);
+}
+
+unsigned overload_of(std::size_t workers, std::size_t cores) {
+  constexpr std::size_t kBearableWorkersEachCore = 32;
+  const std::size_t bearable = kBearableWorkersEachCore * cores;
+  return std::clamp<std::size_t>((workers + bearable - 1) / bearable, 1, kMaxOverload);
 }
 
 void check(const Settings& settings) {

@@ -33,10 +33,17 @@ struct Settings {
   BarrierShape barrier;
   std::optional<std::size_t> watched_pods;  // overrides the function of that name
   bool crowded = false;                     // this host has more workers than cores
+  // Above 1, all machines share one host that has far more workers than cores. An agent there may
+  // wait long for a core, so it does its chores that many times less often.
+  unsigned overload = 1;
 };
 
 // How many pods every machine knows: all in a small fleet, and else enough to hold the keepers.
 std::size_t watched_pods(const Settings& settings);
+
+// For one host that runs all these workers.
+unsigned overload_of(std::size_t workers, std::size_t cores);
+inline constexpr unsigned kMaxOverload = 4;
 
 // Throws UsageError if the shape cannot be seated and protected on that many machines.
 void check(const Settings& settings);

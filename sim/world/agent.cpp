@@ -108,7 +108,9 @@ void Agent::tick() {
 void Agent::turn() {
   last_turn_ = world_.clock.now();
   const bool was_due = std::exchange(turn_is_due_, true);  // this is it, for whatever is collected
-  for (const auto& table : tables()) table->porter().collect();
+  for (const auto& table : tables()) {
+    if (table->porter().is_due()) table->porter().collect();
+  }
   turn_is_due_ = was_due;
   for (Input& input : std::exchange(inbox_, {})) {
     for (Observer* observer : world_.observers) {

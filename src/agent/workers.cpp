@@ -124,7 +124,8 @@ void Workers::tell(Rank rank, const ToWorker& message) {
 
 void Workers::collect() {
   for (const auto& [seat, weak] : tables_) {
-    if (const auto table = weak.lock()) table->porter().collect();
+    const auto table = weak.lock();
+    if (table && table->porter().is_due()) table->porter().collect();
   }
 }
 
@@ -151,7 +152,12 @@ void Workers::fail(std::string message) {
 
 void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {
   if (const auto* send = std::get_if<from_worker::Send>(&message)) {
-    worker.ordinal = send->position.ordinal();
+    const std::uint64_t ordinal = send->position.ordinal();
+    for (const Rank sender : Range<Rank>{rank, 1 + send->followers}) {
+      if (const auto found = running_.find(sender); found != running_.end()) {
+        found->second.ordinal = ordinal;
+      }
+    }
   } else if (const auto* account = std::get_if<from_worker::Account>(&message)) {
     worker.spent = account->spent;
     if (account->fraction_done.value_or(0) > furthest_.fraction_done) {

@@ -56,7 +56,10 @@ struct Send {
   std::optional<std::vector<Rank>> sources;
   Tally tally;
   Versions publication;  // what others may look up until they pass the next round; open rounds only
-  POLDER_FIELDS(level, position, parcels, sources, tally, publication)
+  // So many of the next ranks have the same position and claim, and their parcels and sources are
+  // in here too. Only the agent joins parts so, and only those of a closed round at a table.
+  std::uint32_t followers = 0;
+  POLDER_FIELDS(level, position, parcels, sources, tally, publication, followers)
 };
 
 // Answered by one Found. A worker has one Read outstanding at a time.

@@ -112,7 +112,9 @@ void Crew::tell_of_room(const Orders::Standing& orders) {
 std::optional<Image> Crew::take(Rank rank, FromWorker message) {
   Worker& worker = workers_.at(ranks_.offset(rank));
   if (auto* part = std::get_if<from_worker::Send>(&message)) {
-    worker.position = part->position;
+    for (const Rank sender : Range<Rank>{rank, 1 + part->followers}) {
+      workers_.at(ranks_.offset(sender)).position = part->position;
+    }
     part->tally.claim.rank = rank;
     if (outer_levels_.contains(part->level)) log_fits_ = false;
     exchange(part->level).take(std::move(*part));

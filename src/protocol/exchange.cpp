@@ -84,7 +84,9 @@ std::optional<Round> Exchange::outstanding() const {
 void Exchange::take(from_worker::Send part) {
   POLDER_ASSERT(part.position[level_].sent == sent_ + 1 && sent_ == delivered_);
   parts_.push_back(std::move(part));
-  if (parts_.size() == ranks_.count) seal_round();
+  std::size_t senders = 0;
+  for (const from_worker::Send& taken : parts_) senders += 1 + taken.followers;
+  if (senders == ranks_.count) seal_round();
 }
 
 std::optional<LogEntry> Exchange::combine_parts() {

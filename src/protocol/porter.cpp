@@ -7,19 +7,21 @@
 namespace polder {
 namespace {
 
-template <class T>
-std::vector<T> values_in(Bytes bytes) {
-  std::vector<T> values(bytes.size() / sizeof(T));
-  const std::span<std::byte> out = std::as_writable_bytes(std::span(values));
-  copy_bytes(bytes.first(out.size()), out.data());
-  return values;
+Bytes item_of(const Tray& tray, Label label, std::size_t size) {
+  const std::optional<Bytes> bytes = tray.find(label);
+  if (!bytes || bytes->size() != size) throw Malformed("a tray lacks an item");
+  return *bytes;
 }
 
-template <class T>
-std::vector<T> values_in(const Tray& tray, Label label, std::size_t count) {
-  const std::optional<Bytes> bytes = tray.find(label);
-  if (!bytes || bytes->size() != count * sizeof(T)) throw Malformed("a tray lacks an item");
-  return values_in<T>(*bytes);
+// Whether the tray has nothing to add to the part but parcels and sources.
+bool can_follow(const from_worker::Send& part, const Tray& tray) {
+  const auto holds = [&](Label label, Bytes expected) {
+    const std::optional<Bytes> found = tray.find(label);
+    return found && chars_in(*found) == chars_in(expected);
+  };
+  return part.sources && holds(Label::kClaim, bytes_in(part.tally.claim.doing)) &&
+         holds(Label::kPosition, std::as_bytes(std::span(part.position.levels))) &&
+         !tray.find(Label::kLines);
 }
 
 }  // namespace
@@ -27,12 +29,15 @@ std::vector<T> values_in(const Tray& tray, Label label, std::size_t count) {
 Porter::Porter(Table& table, const Shape& shape, Allocator& allocator, Listener listener)
     : table_(table),
       shape_(shape),
+      pod_(shape.group(shape.pod_level(), table.ranks().first)),
       allocator_(allocator),
       listener_(std::move(listener)),
       guests_(table.ranks().count) {}
 
 void Porter::note(Rank rank, const FromWorker& message) {
-  guest(rank).said += keeps_its_turn(message);
+  if (!keeps_its_turn(message)) return;
+  ++guest(rank).said;
+  is_piecemeal_ = true;
 }
 
 bool Porter::carry(Rank rank, const ToWorker& message) {
@@ -46,6 +51,7 @@ bool Porter::carry(Rank rank, const ToWorker& message) {
   const bool carried = guest(rank).taken > delivered_ && set_down(rank, *delivery);
   if (++served_ == guests_.size()) {
     served_ = 0;
+    is_piecemeal_ = false;
     table_.delivered().turn = delivered_ = delivered_ + 1;
     table_.wake(table_.delivered());
   }
@@ -87,50 +93,76 @@ bool Porter::set_down(Rank rank, const to_worker::Deliver& delivery) {
 // Without one of its workers a seat completes no turn, and its last delivery may not have counted.
 void Porter::collect() {
   if (std::ranges::any_of(guests_, &Guest::gone)) return;
-  const Turn turn = delivered_ + 1;
+  std::optional<std::pair<Rank, from_worker::Send>> run;
+  const auto pass_on = [&] {
+    if (run) listener_(run->first, std::move(run->second));
+    run.reset();
+  };
   for (const Rank rank : table_.ranks()) {
-    if (guest(rank).taken == turn || table_.desk(rank).posted.turn < turn) continue;
     try {
-      take(rank, turn);
+      const std::optional<Tray> tray = take(rank, delivered_ + 1);
+      if (tray && run && can_follow(run->second, *tray)) {
+        read_traffic(rank, *tray, run->second);
+        ++run->second.followers;
+        continue;
+      }
+      pass_on();
+      if (tray) run.emplace(rank, read_part(rank, *tray));
     } catch (const Malformed&) {
-      refuse(rank);
+      return refuse(rank);
     }
   }
+  pass_on();
 }
 
-void Porter::take(Rank rank, Turn turn) {
+std::optional<Tray> Porter::take(Rank rank, Turn turn) {
+  if (guest(rank).taken == turn || table_.desk(rank).posted.turn < turn) return std::nullopt;
   const Tray tray = table_.tray_of(rank, turn);
-  if (values_in<std::uint64_t>(tray, Label::kSaid, 1).front() > guest(rank).said) return;
+  const Bytes said = item_of(tray, Label::kSaid, sizeof(std::uint64_t));
+  if (load_unaligned<std::uint64_t>(said.data()) > guest(rank).said) return std::nullopt;
   guest(rank).taken = turn;
-  listener_(rank, read_part(rank, tray));
+  return tray;
 }
 
 from_worker::Send Porter::read_part(Rank rank, Tray tray) const {
-  from_worker::Send part{.level = shape_.pod_level(), .position = read_position(tray)};
-  const Range<Rank> pod = shape_.group(part.level, rank);
-  const auto is_elsewhere = [&](Rank peer) {
-    return pod.contains(peer) && !table_.ranks().contains(peer);
-  };
-  while (const std::optional<Tray::Item> item = tray.next()) {
-    const auto [label, bytes] = *item;
-    const auto peer = static_cast<Rank>(label);
-    if (label == Label::kMessage) return decode<from_worker::Send>(chars_in(bytes));
-    if (label == Label::kClaim) {
-      part.tally.claim = {rank, std::string(chars_in(bytes))};
-    } else if (label == Label::kSources) {
-      part.sources = values_in<Rank>(bytes);
-      std::erase_if(*part.sources, std::not_fn(is_elsewhere));
-    } else if (label == Label::kLines) {
-      part.tally.lines = decode<std::vector<Line>>(chars_in(bytes));
-    } else if (is_elsewhere(peer)) {
-      part.parcels.push_back({rank, peer, to_blob(bytes, allocator_)});
-    }
+  if (const auto message = tray.find(Label::kMessage)) {
+    return decode<from_worker::Send>(chars_in(*message));
   }
+  from_worker::Send part{.level = shape_.pod_level(), .position = read_position(tray)};
+  if (const auto claim = tray.find(Label::kClaim)) {
+    part.tally.claim = {rank, std::string(chars_in(*claim))};
+  }
+  if (const auto lines = tray.find(Label::kLines)) {
+    part.tally.lines = decode<std::vector<Line>>(chars_in(*lines));
+  }
+  if (tray.find(Label::kSources)) part.sources.emplace();
+  read_traffic(rank, tray, part);
   return part;
 }
 
+// What passes between mates is none of the agent's business.
+void Porter::read_traffic(Rank rank, Tray tray, from_worker::Send& part) const {
+  const auto is_elsewhere = [&](Rank peer) {
+    return pod_.contains(peer) && !table_.ranks().contains(peer);
+  };
+  while (const std::optional<Tray::Item> item = tray.next()) {
+    const auto [label, bytes] = *item;
+    if (label == Label::kSources && part.sources) {
+      for (std::size_t at = 0; at + sizeof(Rank) <= bytes.size(); at += sizeof(Rank)) {
+        const auto source = load_unaligned<Rank>(&bytes[at]);
+        if (is_elsewhere(source)) part.sources->push_back(source);
+      }
+    } else if (const auto peer = static_cast<Rank>(label); is_elsewhere(peer)) {
+      part.parcels.push_back({rank, peer, to_blob(bytes, allocator_)});
+    }
+  }
+}
+
 Position Porter::read_position(const Tray& tray) const {
-  return {values_in<Progress>(tray, Label::kPosition, shape_.depth())};
+  Position position{std::vector<Progress>(shape_.depth())};
+  const std::span<std::byte> out = std::as_writable_bytes(std::span(position.levels));
+  copy_bytes(item_of(tray, Label::kPosition, out.size()), out.data());
+  return position;
 }
 
 bool Porter::is_behind() const {
@@ -144,6 +176,7 @@ bool Porter::is_behind() const {
 }
 
 void Porter::tell_lead() {
+  if (std::exchange(delivered_at_last_look_, delivered_) == delivered_) is_piecemeal_ = true;
   Rank furthest = table_.ranks().first;
   for (const Rank rank : table_.ranks()) {
     if (table_.desk(rank).posted.turn > table_.desk(furthest).posted.turn) furthest = rank;

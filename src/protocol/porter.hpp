@@ -21,12 +21,16 @@ class Porter {
   // Returns false if the message must still go over the line.
   bool carry(Rank rank, const ToWorker& message);
 
-  // Passes on the trays of the next turn. Call it when the table rings and after any message.
+  // Passes on the trays of the next turn, those of neighbouring ranks in one part where it can.
   void collect();
+  // Whether to do that now. Ask when the table rings and after any message. A turn is collected
+  // in one go, unless some worker has used its line or is slow to come.
+  bool is_due() const { return is_piecemeal_ || is_behind(); }
   // Whether all have posted while they waited for the last delivery. Then none of them has rung.
   bool is_behind() const;
 
-  // Tells of the worker that is furthest ahead of what was collected, if any is.
+  // Tells of the worker that is furthest ahead of what was collected, if any is. Call it
+  // every few milliseconds.
   void tell_lead();
   // Tells of this worker's lead, and of nothing more from it.
   void dismiss(Rank rank);
@@ -40,8 +44,9 @@ class Porter {
   };
 
   Guest& guest(Rank rank) { return guests_[table_.ranks().offset(rank)]; }
-  void take(Rank rank, Turn turn);
+  std::optional<Tray> take(Rank rank, Turn turn);
   from_worker::Send read_part(Rank rank, Tray tray) const;
+  void read_traffic(Rank rank, Tray tray, from_worker::Send& part) const;
   Position read_position(const Tray& tray) const;
   bool set_down(Rank rank, const to_worker::Deliver& delivery);
   void tell_lead_of(Rank rank);
@@ -49,11 +54,14 @@ class Porter {
 
   Table& table_;
   const Shape& shape_;
+  Range<Rank> pod_;
   Allocator& allocator_;
   Listener listener_;
   std::vector<Guest> guests_;
   Turn delivered_{};
   std::size_t served_ = 0;  // workers that have been given the turn after it
+  Turn delivered_at_last_look_{};
+  bool is_piecemeal_ = false;  // until the next delivery
 };
 
 }  // namespace polder

@@ -78,7 +78,7 @@ class FuzzedSeat {
   }
 
   void hear(const FromWorker& message) {
-    parts_ += std::holds_alternative<from_worker::Send>(message) ? 1 : 0;
+    if (const auto* part = std::get_if<from_worker::Send>(&message)) parts_ += 1 + part->followers;
     failed_ = failed_ || std::holds_alternative<from_worker::Fail>(message);
   }
 

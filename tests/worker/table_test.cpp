@@ -76,15 +76,45 @@ TEST_F(SeatTable, MatesNeedNoAgentAndTheLastOneRings) {
   deliver("from 2");
   EXPECT_EQ(parcel(0, Rank{2}), "from 2");
   const auto& part = std::get<from_worker::Send>(heard.at(0));
-  EXPECT_THAT(part.sources.value(), testing::ElementsAre(Rank{2}));
-  ASSERT_EQ(part.parcels.size(), 1);
+  EXPECT_EQ(part.followers, 1);
+  EXPECT_THAT(part.sources.value(), testing::ElementsAre(Rank{2}, Rank{2}));
+  ASSERT_EQ(part.parcels.size(), 2);
   EXPECT_EQ(chars_in(to_bytes(part.parcels[0].body)), "from 0");
+  EXPECT_EQ(chars_in(to_bytes(part.parcels[1].body)), "from 1");
 }
 
 TEST_F(SeatTable, AParcelUnderAnotherClaimIsNotOpened) {
   post(0, "");
   post(1, "", "finishing");
   EXPECT_THROW(parcel(0, Rank{1}), WouldSleep);
+}
+
+TEST_F(SeatTable, PartsUnderDifferentClaimsAreNotJoined) {
+  post(0, "");
+  post(1, "", "finishing");
+  porter.collect();
+  ASSERT_EQ(heard.size(), 2);
+  EXPECT_EQ(std::get<from_worker::Send>(heard[1]).tally.claim.doing, "finishing");
+}
+
+TEST_F(SeatTable, ATurnIsCollectedWholeUnlessAWorkerIsSlowOrUsesItsLine) {
+  post(0, "");
+  EXPECT_FALSE(porter.is_due());
+  post(1, "");
+  EXPECT_TRUE(porter.is_due());
+  deliver("");
+
+  post(0, "");
+  porter.tell_lead();
+  EXPECT_FALSE(porter.is_due());
+  porter.tell_lead();
+  EXPECT_TRUE(porter.is_due());
+  post(1, "");
+  deliver("");
+
+  EXPECT_FALSE(porter.is_due());
+  porter.note(Rank{1}, from_worker::Send{});
+  EXPECT_TRUE(porter.is_due());
 }
 
 TEST_F(SeatTable, ALeadIsBoundedAndOverwritesNoTray) {
@@ -101,7 +131,8 @@ TEST_F(SeatTable, AnAgentThatIsBehindNeedsNoRing) {
   for (const std::size_t rank : {0, 1, 0, 1}) post(rank, "");
   EXPECT_EQ(table.rings, 1);
   deliver("");
-  EXPECT_EQ(heard.size(), 2);
+  ASSERT_EQ(heard.size(), 1);
+  EXPECT_EQ(std::get<from_worker::Send>(heard[0]).followers, 1);
   EXPECT_TRUE(porter.is_behind());
   deliver("");
   EXPECT_FALSE(porter.is_behind());

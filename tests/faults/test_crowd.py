@@ -46,6 +46,6 @@ def test_a_forecast_survives_a_crash_in_each_of_64_pods(request, start_job, reco
 
     assert job.finish().digest == digest
     faults = sorted(event["text"] for event in job.events() if event["kind"] == "fault")
-    assert faults == sorted(f"lost {victim['name']}" for victim in victims)
+    assert faults == sorted(f"lost {victim['id']}" for victim in victims)
     assert min(rollbacks(job.status())) >= 1
     assert all(event["superstep"] > 0 for event in job.events() if event["kind"] == "rollback")

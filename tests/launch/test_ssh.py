@@ -1,8 +1,10 @@
 """`polder run --hosts`, against a real sshd on hosts that share no disk."""
 
+import itertools
 import os
 import shutil
 import signal
+from collections import Counter
 
 import pytest
 
@@ -66,7 +68,11 @@ def test_the_roots_host_loses_power_and_returns_as_a_spare(lab, ssh, launch, tic
     job.wait_for(lambda s: any(m["host"] == root and m["pod"] is None for m in s["machines"]))
     lines = ticker.finish(job)
     # What the root printed in its last moment may not have left its host. It does once it is back.
-    assert sorted(lines, key=int) == ticker.LINES
+    assert sorted(set(lines), key=int) == ticker.LINES
+    # Its successor may print its last few lines once more, and nothing else may repeat.
+    repeated = sorted(map(int, (Counter(lines) - Counter(ticker.LINES)).elements()))
+    assert len(repeated) <= 10
+    assert all(later == earlier + 1 for earlier, later in itertools.pairwise(repeated))
     assert len(os.listdir(lab.work / "results/ranks")) == 3
     assert {"fault", "rollback", "finish"} <= {event["kind"] for event in job.events()}
 

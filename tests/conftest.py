@@ -12,6 +12,7 @@ from scripted import PYTHON_ENV, script
 
 def pytest_addoption(parser):
     parser.addoption("--from-git", action="store_true", help="also install from a fresh clone")
+    parser.addoption("--cases", type=Path, help="the folder of the published flood benchmarks")
     add = parser.getgroup("fault campaigns").addoption
     add("--random-runs", type=int, default=10, help="forecasts with a fault at a random moment")
     add("--soak-crashes", type=int, default=16, help="crashes of one job")

@@ -1,33 +1,33 @@
 """Two published benchmarks, on a cluster.
 
-They are other people's data, so they are read from POLDER_CASES or ../shared/cases.
+They are other people's data, so they run only with --cases=FOLDER. docs/flood.md names the sources.
 """
 
-import os
 import re
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 from flood_scenarios import final_balance, gauge_series
-from local_cluster import ROOT, program, run
-
-CASES = Path(os.environ.get("POLDER_CASES", ROOT.parent / "shared" / "cases"))
+from local_cluster import program, run
 
 pytestmark = pytest.mark.parametrize("time_step", ["given", "left out"])
 
 
 @pytest.fixture
-def forecast(tmp_path, start_job, time_step):
+def cases(request):
+    folder = request.config.getoption("--cases") or pytest.skip("needs --cases=FOLDER")
+    return folder.resolve()
+
+
+@pytest.fixture
+def forecast(tmp_path, start_job, cases, time_step):
     """Runs a case in one process and on a cluster, and returns the results once the two agree."""
 
     def run_case(name):
-        if not (CASES / name).is_dir():
-            pytest.skip(f"the benchmark data is not in {CASES / name}")
-        for file in (CASES / name).iterdir():
+        for file in (cases / name).iterdir():
             (tmp_path / file.name).symlink_to(file)
-        text = (CASES / name / "scenario.toml").read_text()
+        text = (cases / name / "scenario.toml").read_text()
         scenario = tmp_path / f"{name}.toml"
         scenario.write_text(text if time_step == "given" else re.sub(r"time_step.*", "", text))
 
@@ -42,9 +42,9 @@ def forecast(tmp_path, start_job, time_step):
     return run_case
 
 
-def test_merewether(forecast):
+def test_merewether(forecast, cases):
     out = forecast("merewether")
-    points = np.loadtxt(CASES / "merewether" / "ObservationPoints.csv", delimiter=",", skiprows=1)
+    points = np.loadtxt(cases / "merewether" / "ObservationPoints.csv", delimiter=",", skiprows=1)
     levels = {f"p{point[2]:.0f}": point[4:] for point in points}
     for name in ["p0", "p1", "p4"]:
         observed, tuflow = levels[name]
@@ -54,11 +54,11 @@ def test_merewether(forecast):
     assert final_balance(out)["inflow"] == pytest.approx(19_700, rel=1e-4)
 
 
-def test_environment_agency_test_4(forecast):
+def test_environment_agency_test_4(forecast, cases):
     out = forecast("ea-test4")
-    peaks = np.loadtxt(CASES / "ea-test4" / "gauges.csv", delimiter=",", skiprows=1, usecols=3)
+    peaks = np.loadtxt(cases / "ea-test4" / "gauges.csv", delimiter=",", skiprows=1, usecols=3)
     reference = np.loadtxt(
-        CASES / "ea-test4" / "reference-acc-1m-every-600s.csv", delimiter=",", skiprows=1
+        cases / "ea-test4" / "reference-acc-1m-every-600s.csv", delimiter=",", skiprows=1
     )
     for number, peak in enumerate(peaks, 1):
         times, depths = gauge_series(out, f"g{number}", "depth")

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 
 import pytest
 
@@ -64,7 +65,9 @@ def test_a_job_save_survives_power_cuts(blackouts):
 
 def test_these_cuts_would_show_a_missing_sync(blackouts):
     _, start, cut_power = blackouts
-    job = start(prefix=["eatmydata"])
+    # AddressSanitizer would refuse to run behind a preloaded library.
+    options = f"ASAN_OPTIONS=verify_asan_link_order=0:{os.environ.get('ASAN_OPTIONS', '')}"
+    job = start(prefix=["env", options, "eatmydata"])
     wait_until_whole(job, saved=9)
     cut_power(job)
     assert not wait_until_whole(start(), saved=9)["resumed_from"]

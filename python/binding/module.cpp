@@ -3,7 +3,7 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
-#include "model/errors.hpp"
+#include "polder/error.hpp"
 #include "polder/zarr.hpp"
 #include "views.hpp"
 

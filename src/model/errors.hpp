@@ -2,12 +2,9 @@
 
 #include <stdexcept>
 
-namespace polder {
+#include "polder/error.hpp"
 
-// A user's mistake. The message says how to fix it.
-struct UsageError : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
+namespace polder {
 
 // Bytes from a link or a disk that are not what they claim to be.
 struct Malformed : std::runtime_error {

@@ -10,7 +10,7 @@ import time
 import uuid
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Callable, Optional, Sequence, TypeVar
+from typing import Any, Callable, Iterator, Optional, Sequence, TypeVar
 
 ROOT = Path(__file__).resolve().parent.parent
 BUILD = Path(os.environ.get("POLDER_BUILD", ROOT / "build" / "release")).resolve()
@@ -69,6 +69,12 @@ def has_exited(pid: int) -> bool:
         return bool(select.select([handle], [], [], 0)[0])
     finally:
         os.close(handle)
+
+
+def signal_processes(pids: Sequence[int], number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
 
 
 class Job:
@@ -140,18 +146,37 @@ class Job:
         """Signals all processes of an entry of the status's "machines"."""
         os.killpg(machine["pid"], number)
 
+    def crash_in_pod(self, pod: int) -> None:
+        """Kills the first machine that the status lists for this pod."""
+        status = self.wait_for(lambda status: status["state"] == "running", "it runs")
+        self.signal_machine(next(m for m in status["machines"] if m["pod"] == pod))
+
     def finish(self, seconds: float = PATIENCE_SECONDS) -> Result:
         """Waits for the launcher to exit."""
         return Result(self.launcher.wait(seconds), self.stdout, self.stderr)
 
-    def processes(self) -> list[int]:
-        """The live processes that descend from this job."""
+    def processes(self, variable: bytes = b"") -> list[int]:
+        """The live processes that descend from this job, and were started with `variable`."""
         found = []
         for pid in filter(str.isdecimal, os.listdir("/proc")):
             with contextlib.suppress(OSError):
-                if self._mark.encode() in Path(f"/proc/{pid}/environ").read_bytes():
+                environment = Path(f"/proc/{pid}/environ").read_bytes()
+                if self._mark.encode() in environment and variable in environment:
                     found.append(int(pid))
         return found
+
+    @contextlib.contextmanager
+    def held(self) -> Iterator[None]:
+        """Pauses the workers, so that a short job cannot end while a test looks at it.
+
+        This needs no status, whose files can lag behind the job on a busy disk.
+        """
+        workers = self.processes(b"POLDER_CHANNEL=")
+        signal_processes(workers, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            signal_processes(workers, signal.SIGCONT)
 
     def kill(self) -> None:
         """Ends every process of the job at once, as a power cut would."""
@@ -160,9 +185,7 @@ class Job:
 
         def sweep() -> bool:
             alive = self.processes()
-            for pid in alive:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(pid, signal.SIGKILL)
+            signal_processes(alive, signal.SIGKILL)
             dying.extend(alive)
             return not alive and all(map(has_exited, dying))
 

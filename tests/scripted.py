@@ -26,10 +26,9 @@ def script(folder, body):
 
 def finish_through_a_crash(job):
     """Kills a machine of the second pod once the program has printed two lines."""
-    status = job.wait_for(lambda status: status["state"] == "running")
-    victim = next(machine for machine in status["machines"] if machine["pod"] == 1)
     wait_until(lambda: job.stdout.count("\n") >= 2 or job.launcher.poll() is not None, "output")
-    job.signal_machine(victim)
+    with job.held():
+        job.crash_in_pod(1)
     result = job.finish()
     assert result.status == 0, result.stderr
     assert job.status()["pods"][1]["rollbacks"] >= 1

@@ -72,7 +72,8 @@ def test_heat_frames_appear_whole_and_survive_a_crash(start_job, tmp_path, langu
     options = PROTECTED + " --save-every pod=250"
     job = start_job(options, *heat_command(language), store, env=PYTHON_ENV)
     wait_until((store / "heat" / ".zarray").exists, "the first frame")
-    early = frames()
+    with job.held():
+        early = frames()
     finish_through_a_crash(job)
     assert len(early) < REPORTS and np.array_equal(early, heat_frames()[: len(early)])
     assert np.array_equal(frames(), heat_frames())

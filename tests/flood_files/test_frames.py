@@ -65,8 +65,8 @@ def test_a_reader_sees_only_whole_frames_through_a_crash(tmp_path, start_job, po
         assert seen.equals(calm[: len(seen)])
         return len(seen)
 
-    status = job.wait_for(lambda _: frames_shown() >= 3, "three frames")
-    job.signal_machine(next(machine for machine in status["machines"] if machine["pod"] == pod))
+    job.wait_for(lambda _: frames_shown() >= 3, "three frames")
+    job.crash_in_pod(pod)
     job.wait_for(lambda _: frames_shown() == len(calm), "the last frame")
     assert job.finish().digest == plain.digest
     assert job.status()["pods"][pod]["rollbacks"] > 0

@@ -65,8 +65,8 @@ def test_no_row_is_lost_or_doubled_when_the_writer_dies(tmp_path, start_job):
 def test_a_restart_with_changed_input_is_refused(tmp_path, start_job):
     scenario = write_scenario(tmp_path, rows=40, duration=20_000)
     job = start_job(f"{CLUSTER} --save-every pod=100", *forecast(scenario))
-    status = job.wait_for(lambda status: status["pods"] and status["pods"][1]["saved"], "a save")
+    job.wait_for(lambda status: status["pods"] and status["pods"][1]["saved"], "a save")
     (tmp_path / "q.csv").write_text("0,0\n20000,5\n")
-    job.signal_machine(next(machine for machine in status["machines"] if machine["pod"] == 1))
+    job.crash_in_pod(1)
     result = job.finish()
     assert result.status == 1 and "changed" in result.stderr

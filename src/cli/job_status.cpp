@@ -131,6 +131,10 @@ bool is_still_seating(const JobStatus& job, bool is_local) {
 // One machine may halt alone, as when it was cut off, or be refused alone. Any other ending is the
 // whole job's.
 void settle_state(JobStatus& job, bool is_local, bool is_held) {
+  // Members that halt for want of a frozen one cannot evict it, so it would stay live for ever.
+  const bool any_member_ended = std::ranges::any_of(job.machines, [&](const Sighting& machine) {
+    return machine.report.ending && is_seated(job, machine.report.member.id);
+  });
   bool started = false;
   bool any_live = false;
   bool any_working = false;
@@ -138,7 +142,7 @@ void settle_state(JobStatus& job, bool is_local, bool is_held) {
     const AgentReport& report = machine.report;
     started |= report.status.started;
     any_live |= machine.live;
-    any_working |= machine.live && report.status.started && report.status.pod;
+    any_working |= machine.live && report.status.pod && !(machine.paused && any_member_ended);
     if (report.ending) job.job_save = std::max(job.job_save, report.ending->job_save);
   }
   job.ending = merge_endings(job.machines);

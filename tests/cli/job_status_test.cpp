@@ -85,6 +85,14 @@ TEST_F(Merging, OneMachineThatHaltsDoesNotEndTheJob) {
   EXPECT_EQ(job().state, JobState::kFinished);
 }
 
+TEST_F(Merging, AFrozenMachineDoesNotKeepAJobRunningThatItsPeersHaveHalted) {
+  for (Sighting& machine : machines_) machine.paused = true;
+  leave(6, Outcome::kHalted);
+  EXPECT_EQ(job().state, JobState::kRunning) << "only the spare has given up";
+  for (unsigned machine = 1; machine < 6; ++machine) leave(machine, Outcome::kHalted);
+  EXPECT_EQ(job().state, JobState::kHalted);
+}
+
 TEST_F(Merging, AJobWhoseMachinesAllVanishedIsHalted) {
   for (Sighting& machine : machines_) machine.present = false;
   EXPECT_EQ(job().state, JobState::kHalted);

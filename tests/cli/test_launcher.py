@@ -16,9 +16,11 @@ def polder(command, job, *words):
 
 
 def whole(machines):
+    """Pods of three. One that is down to two is `protected` too, while its spare is starting."""
     return lambda status: (
         status["state"] == "running"
         and len(status["machines"]) == machines
+        and sum(m["pod"] is not None for m in status["machines"]) == 3 * len(status["pods"])
         and all(pod["protected"] for pod in status["pods"])
     )
 
@@ -66,6 +68,15 @@ def test_protected_means_that_another_keeper_may_be_lost(start_job, dawdler):
         status = job.wait_for(lambda s: whole(4)(s) and s["pods"][0]["rollbacks"] == crashes)
         job.signal_machine(next(m for m in status["machines"] if m["keeper"]), signal.SIGSTOP)
     assert dawdler.finishes(job)
+
+
+def test_machines_that_stay_frozen_with_their_disks_halt_the_job(start_job, dawdler):
+    job = start_job("--shape 3 --local 3 --cut-off-after 5", *dawdler.command)
+    for machine in job.wait_for(whole(3))["machines"][:2]:
+        job.signal_machine(machine, signal.SIGSTOP)
+    assert job.finish().status == 75
+    assert job.status()["state"] == "halted"
+    assert not job.processes()
 
 
 def test_an_evicted_machine_that_wakes_becomes_a_spare(start_job, dawdler):

@@ -34,7 +34,9 @@ bool Summary::Standing::has_room(const Directions& directions) const {
   const Superstep line = directions.storing;
   if (line <= directions.job_save || missed.contains(line)) return true;
   if (line > directions.committed && base.position[kJobLevel].superstep < line) return true;
-  return base.point == SavePoint{kJobLevel, line} && !condition.owes_third;
+  // The root knows that a later line counts before the pod's summary shows it.
+  return base.point == SavePoint{kJobLevel, line} && directions.committed == line &&
+         !condition.owes_third;
 }
 
 }  // namespace polder

@@ -160,6 +160,7 @@ struct Orders {
     Save base;
     std::vector<Stock> stock;
     std::optional<SavePoint> save_at;
+    std::optional<SavePoint> torn;  // the last such order that some workers passed without saving
     std::set<SavePoint> relief_at;  // a log is filling up: save at each of these
     std::set<SavePoint> park_at;    // ranks are about to move: go no further than one of these
     bool all_running = false;
@@ -167,8 +168,8 @@ struct Orders {
     bool any_log_full = false;  // in the whole job
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(view, start, base, stock, save_at, relief_at, park_at, all_running, copies_whole,
-                  any_log_full)
+    POLDER_FIELDS(view, start, base, stock, save_at, torn, relief_at, park_at, all_running,
+                  copies_whole, any_log_full)
   };
 
   // Rounds of one level.

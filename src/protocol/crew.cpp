@@ -89,7 +89,8 @@ void Crew::obey(const Orders& orders) {
   std::erase_if(ordered_, [&](const auto& order) { return is_behind(order.point); });
   std::erase_if(forming_, [&](const auto& entry) { return is_behind(entry.first); });
   std::erase_if(taken_, [&](const Save& save) {
-    return save.position.ordinal() < orders.standing.base.position.ordinal();
+    return save.position.ordinal() < orders.standing.base.position.ordinal() ||
+           save.point == orders.standing.torn;
   });
   if (context_.settings.protect && !room_is_known_) tell_of_room(orders.standing);
 }

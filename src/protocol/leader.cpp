@@ -280,8 +280,9 @@ void Leader::name_save() {
       aim_.note_hit();
     } else if (passed && find(*named) == nullptr) {
       aim_.note_miss();
-    } else if (passed || named->level == level) {
-      return;
+      orders_.torn = named;
+    } else if (passed || named->level == level || level == kJobLevel) {
+      return;  // workers keep an order, so naming another could make two saves
     }
     orders_.save_at.reset();
   }

@@ -147,6 +147,8 @@ void Vault::note_read(input::FileRead read) {
 
 void Vault::copy_stock(const Orders::Standing& orders) {
   for (const Stock& stock : orders.stock) {
+    // The orders may be older than the news that a line is on disks.
+    if (!context_.must_keep(stock.save, orders.base)) continue;
     for (const Seat seat : memory_duties_) {
       const Item item = Item::image(seat, stock.save.point);
       if (!images_.contains(item)) seek(item, orders);
@@ -212,7 +214,8 @@ void Vault::drop_unneeded(const Orders::Standing& orders) {
     const auto& [item, held] = entry;
     const bool own = context_.seating.pod_of(item.seat) == pod_;
     const bool spare = is_third(item.seat) && files_.contains(item) && orders.copies_whole;
-    return (!own || spare || !context_.must_keep(held.save, orders.base)) &&
+    const bool torn = held.save.point == orders.torn;
+    return (!own || spare || torn || !context_.must_keep(held.save, orders.base)) &&
            context_.now >= held.lent_until;
   });
   std::erase_if(searches_,

@@ -59,6 +59,8 @@ class RingWorker {
   }
 
   void save(SavePoint point) {
+    // As in a real worker, a line cancels the pod's own orders.
+    if (point.level == kJobLevel) saves_.erase(saves_.lower_bound({kPodLevel, {}}), saves_.end());
     Encoder out;
     out(position_, start_.rank);
     std::string& page = out.frame.header;

@@ -290,6 +290,7 @@ void Station::think() {
   report();
   if (term_->leader) lead();
   change_view_if_needed();
+  term_->steward.follow_up();
   keep_record();
 }
 

@@ -14,6 +14,8 @@ constexpr std::size_t kCandidates = 8;
 // A spare that has not answered in this time is passed over: seating a dead one costs a second.
 constexpr Duration kRollCall = 300ms;
 
+constexpr Duration kFollowUp = 5 * kHeartbeat;
+
 // Enough for a needier pod to detect a crash, find a spare and claim it.
 constexpr Duration kDeference = 1500ms;
 
@@ -179,6 +181,16 @@ void Steward::propose(const Change& change, const Save& base) {
     transaction.put[keys::seen(member.id)] = encode(ViewNews{pod_, next}).header;
   }
   context_.emit(effect::Transact{std::move(transaction)});
+  tried_ = context_.now;
+  following_up_.hold_until(context_.now + kFollowUp);
+}
+
+// In a large fleet nobody would tell the pod of that view, while others that look it up go by it.
+void Steward::follow_up() {
+  if (tried_ && context_.now - *tried_ < context_.settings.cut_off &&
+      following_up_.allows(context_.now, kFollowUp)) {
+    context_.directory.doubt(pod_);
+  }
 }
 
 }  // namespace polder

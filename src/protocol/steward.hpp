@@ -37,6 +37,10 @@ class Steward {
   // Call it until the view changes.
   void propose(const Change& change, const Save& base);
 
+  // A proposal may have been committed although its answer was lost, and its cause has passed
+  // since.
+  void follow_up();
+
  private:
   std::vector<Spare> live_spares() const;
   PodView draft(const Change& change) const;
@@ -49,10 +53,12 @@ class Steward {
   std::map<MachineId, Time> first_listed_;  // of the candidates
   Time listed_;                             // when the candidates last changed
   Time proposed_;
+  std::optional<Time> tried_;
   Stopwatch proposing_;
   Throttle listing_;
   Throttle calling_;
   Throttle trying_;
+  Throttle following_up_;
 };
 
 }  // namespace polder

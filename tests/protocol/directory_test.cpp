@@ -6,6 +6,7 @@
 #include "protocol/context.hpp"
 #include "protocol/keys.hpp"
 #include "protocol/pod_tree.hpp"
+#include "protocol/steward.hpp"
 
 namespace polder {
 namespace {
@@ -89,6 +90,18 @@ TEST_F(Lookups, AMachineThatDoesNotAnswerHasItsPodLookedUp) {
   directory_.ask(Seat{30}, Pulse{});
   settle();
   EXPECT_EQ(context_.roster->occupant(Seat{30}).name, "m200");
+}
+
+TEST_F(Lookups, AProposerLearnsOfItsViewAlthoughTheAnswerWasLost) {
+  directory_.knows(Pod{2});
+  settle();
+  Steward steward(context_, Pod{2});
+  steward.propose({}, directory_.origin(Pod{2}));
+  store_.apply(std::get<effect::Transact>(std::exchange(context_.effects, {}).at(0)).transaction);
+  context_.now += 1s;
+  steward.follow_up();
+  settle();
+  EXPECT_EQ(context_.roster->view(Pod{2}).number, ViewNumber{1});
 }
 
 TEST_F(Lookups, ManyPodsTakeOneListingAfterItsOwn) {

@@ -63,6 +63,9 @@ struct Holding {
   POLDER_FIELDS(seat, save)
 };
 
+// The ordinal of the newest promised save, by the word of a machine that cannot tell.
+inline constexpr std::uint64_t kAnySave = ~std::uint64_t{0};
+
 // From a member to its leader.
 struct Report {
   // The part whose changes are sent at once.
@@ -85,7 +88,7 @@ struct Report {
   std::vector<Round> logged;  // by level, the last round that it has ever sent
   Duration stall{};           // of its workers, in their last save
   Directions directions;
-  std::uint64_t vouched = 0;  // the pod has promised no save with a higher ordinal
+  std::uint64_t vouched = kAnySave;  // the pod has promised no save with a higher ordinal
   POLDER_FIELDS(standing, spread, base, floors, logged, stall, directions, vouched)
 };
 

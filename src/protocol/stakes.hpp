@@ -6,9 +6,6 @@
 
 namespace polder {
 
-// The ordinal of the newest promised save, by the word of a machine that cannot tell.
-inline constexpr std::uint64_t kAnySave = ~std::uint64_t{0};
-
 // The saves that a pod may need, and who is known to have them.
 struct Inventory {
   Save base;

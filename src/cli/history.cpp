@@ -24,4 +24,17 @@ const std::deque<Json>& History::read() {
   return events_;
 }
 
+Superstep last_job_save(const std::filesystem::path& directory) {
+  std::ifstream file(directory / kHistoryFile);
+  std::string last;
+  for (std::string line; std::getline(file, line);) {
+    for (const char* kind : {R"("kind":"plan")", R"("kind":"job_save")", R"("kind":"finish")"}) {
+      if (line.find(kind) != line.npos) last = line;
+    }
+  }
+  const Json event = Json::parse(last, nullptr, false);
+  const bool names_one = event.contains("superstep") && event["superstep"].is_number_unsigned();
+  return names_one ? Superstep{event["superstep"].get<std::uint64_t>()} : Superstep{};
+}
+
 }  // namespace polder

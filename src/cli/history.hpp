@@ -22,4 +22,7 @@ class History {
   std::deque<Json> events_;
 };
 
+// The job save that the last run in this directory left, by its history. Zero if it finished.
+Superstep last_job_save(const std::filesystem::path& directory);
+
 }  // namespace polder

@@ -14,6 +14,10 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxTracedEvents = 200'000;
 
+bool has_launcher(const RunOptions& options) {
+  return launches_locally(options) || launches_remotely(options);
+}
+
 }  // namespace
 
 Watcher::Watcher(const RunOptions& options, const Settings& settings)
@@ -24,6 +28,8 @@ Watcher::Watcher(const RunOptions& options, const Settings& settings)
     if (!trace_) throw UsageError("cannot write --trace " + options.trace_file.string());
   }
   if (options.page != "off") page_.emplace(options.directory, options.page);
+  if (has_launcher(options) && !options.start_over)
+    expected_origin_ = last_job_save(options.directory);
 }
 
 void Watcher::start() {
@@ -41,11 +47,15 @@ void Watcher::look() {
   const std::optional<JobStatus> job = read_job_status(options_.directory);
   if (!job) return;
   account_.observe(*job, std::chrono::system_clock::now());
-  bool speaks_for_job = launches_locally(options_) || launches_remotely(options_);
+  bool speaks_for_job = has_launcher(options_);
   for (const Sighting& machine : job->machines) speaks_for_job |= machine.report.status.is_root;
   terminal().set_progress(speaks_for_job && job->state == JobState::kRunning ? progress_line(*job)
                                                                              : "");
   if (!speaks_for_job) return;
+  const bool has_begun = job->state == JobState::kRunning || job->state == JobState::kFinished;
+  if (has_begun && std::exchange(expected_origin_, {}) > Superstep{} && !job->resumed_from) {
+    terminal().say("the last run's job save is on none of these disks, so the job starts anew");
+  }
   for (const Sighting& machine : job->machines) {
     for (const std::string& hint : machine.report.hints) {
       if (hints_shown_.insert(hint).second) terminal().say("hint: " + hint);

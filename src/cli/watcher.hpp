@@ -28,6 +28,7 @@ class Watcher {
   std::optional<StatusPage> page_;
   std::ofstream trace_;
   TimeAccount account_;
+  Superstep expected_origin_{};  // until the run has begun
   std::set<std::string> hints_shown_;
   std::jthread thread_;
 };

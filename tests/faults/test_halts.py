@@ -18,6 +18,7 @@ from faults.injuries import (
     wait_for_halt,
     wait_until_protected,
     wait_until_whole,
+    wipe,
 )
 from local_cluster import wait_until
 
@@ -61,6 +62,17 @@ def test_a_halt_names_only_what_the_disks_still_have(start_mixer, tmp_path, spar
     else:
         assert origin is None and "superstep" not in last_line
         assert "nothing can be resumed. The same command starts from the beginning" in last_line
+
+
+def test_a_run_says_so_if_its_job_save_was_wiped_after_the_halt(start_mixer):
+    mixer, job = start_mixer("3")
+    machines = members(wait_until_whole(job), 0)
+    stop(job)
+    wipe(machines)
+    second = job.again()
+    mixer.finish(second)
+    assert "job save is on none of these disks, so the job starts anew" in second.stderr
+    assert "anew" not in job.again().finish().stderr
 
 
 def test_a_halt_says_when_parts_of_its_job_save_are_lost(start_mixer):

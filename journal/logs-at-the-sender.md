@@ -78,3 +78,17 @@ counted at all.
 
 The promise is now about memory. With the file, a log can still pass its budget by three supersteps and
 the fastest pod's lead.
+
+## Why the file's bound stays
+
+Let seat F send more than its budget in superstep s, and in each one after. Nobody can know before s is sent.
+A neighbour that has F's part of s ends s without a save, as none was ordered, and begins s+1. A pod k hops away
+can be k supersteps further. F may drop s only when every pod has saved beyond it. A pod saves only between
+supersteps, and can end one only with its neighbours' part of it. So F must send s+1, and one more for each
+superstep of the lead, while it still holds s. That makes two and the lead for any log at the sender, unless all
+pods wait for each other at every boundary (option 1), or the leaders roll back (option 2).
+
+The third is the round that F's workers send after they have saved, while the line is being copied. Holding it in
+the workers would move those bytes, not save them, and it is the one superstep that the promise allows.
+
+The simulator counts the schedules that would break a tighter bound. In 20,000, the third superstep was needed in 25.

@@ -1,0 +1,40 @@
+# Whom to wait for, and who gets a spare
+
+## The last copy
+
+A silent machine may be dead or stalled. Evicting a stalled one throws its memory away, and waiting for a dead one
+costs 45 s. The first rule waited for the last holder of any save, and one crash during a save then held the job up.
+The second waited only for the base, and lost saves that had just counted. The third waited for any save while the
+pod restored its copies. It was wrong in both directions:
+
+- It took "restoring" from the last orders, and a view that had not started yet had none. So a pod that had
+  announced a line evicted two machines in turn, and the root committed a line that was gone (seed 2252710). A new
+  leader had the same hole, since it saw only whole saves.
+- It waited for saves that had never counted, for lines behind the base, and for job saves that were on other disks.
+
+What matters is whether a save was *promised*: counted, or announced as a line. The leader knows, but it may be the
+machine that was lost. We weighed three sources, on paper:
+
+| source | flaw |
+|---|---|
+| the last orders | They lag the promise by a message, which is the race itself |
+| the view in which each save was taken, and its holders then | The image would have to carry the view, and its format is fixed |
+| each member's word | None found. It costs 8 bytes in a report |
+
+A leader promises a save only after every member has reported all its images of it. So each member knows a bound,
+and the lowest bound in the pod holds. Witnesses also list what they hold, which covers stale orders and files.
+
+A vote for a line can still be on its way when its pod really loses two machines. The root then commits a line that
+was whole when the vote left, and the job halts at its job save, as it may after two crashes. To make that rare,
+the root ignores votes from a view that has been replaced, and decides nothing for 300 ms after a long pause.
+
+## Spares
+
+First come, first served let a pod that only wanted its ranks back take the last spare from one that stood still.
+A special case, that a pod on one machine takes one spare at a time, covered only two pods in the same plight.
+
+A queue in the store, or a root that deals spares out, would add a round trip to every crash. Waiting needs no
+message: a pod leaves a spare alone for longer the less it needs it. But the usual crash must not wait, and its pod
+has not been watching the spares. So an empty seat is filled at once, unless the views show a pod that stands still.
+In a fleet of over 256 machines a pod knows few views, so there a crash can still beat a stranded pod to a spare that
+came within the last heartbeat or two.

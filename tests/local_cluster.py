@@ -14,9 +14,10 @@ from typing import Any, Callable, Iterator, Optional, Sequence, TypeVar
 
 ROOT = Path(__file__).resolve().parent.parent
 BUILD = Path(os.environ.get("POLDER_BUILD", ROOT / "build" / "release")).resolve()
+SANITIZER = {"asan": "libasan.so.8", "tsan": "libtsan.so.2"}.get(BUILD.name)
 
-# Only a hang should ever reach this, on the slowest machine and under sanitizers.
-PATIENCE_SECONDS = 300.0
+# Only a hang should ever reach this. Sanitizers make programs about ten times slower.
+PATIENCE_SECONDS = 1500.0 if SANITIZER else 300.0
 
 Json = dict[str, Any]
 T = TypeVar("T")

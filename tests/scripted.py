@@ -3,7 +3,7 @@
 import sys
 import textwrap
 
-from local_cluster import BUILD, wait_until
+from local_cluster import BUILD, SANITIZER, wait_until
 
 # NumPy's BLAS would start a thread for each core in each worker.
 PYTHON_ENV = {"PYTHONPATH": str(BUILD / "python"), "OPENBLAS_NUM_THREADS": "1"}
@@ -11,7 +11,6 @@ PROTECTED = "--shape 2x3 --local 6 --spares 1"
 
 
 # A sanitizer must be loaded before the interpreter, and would report what it never frees.
-SANITIZER = {"asan": "libasan.so.8", "tsan": "libtsan.so.2"}.get(BUILD.name)
 PRELOAD = ["env", f"LD_PRELOAD={SANITIZER}:libstdc++.so.6", "LSAN_OPTIONS=detect_leaks=0"]
 PYTHON = [*PRELOAD, sys.executable] if SANITIZER else [sys.executable]
 

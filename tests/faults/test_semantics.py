@@ -10,7 +10,7 @@ import pytest
 from faults.injuries import crash, members, rollbacks, wait_until_protected, wait_until_whole
 from faults.gauges import disk_bytes, memory_bytes, metric
 from faults.mixer import name_last_epoch
-from local_cluster import BUILD, program, run
+from local_cluster import SANITIZER, program, run
 
 SHAPES = [("4", 3), ("2x3", 6), ("3x4", 9), ("2x2x3", 12), ("2x5", 8), ("2x1x2x3", 12)]
 
@@ -50,7 +50,7 @@ def test_one_pod_that_runs_100_times_slower_changes_nothing(start_job):
     assert result.status == 0 and result.stdout.splitlines() == expected
 
 
-@pytest.mark.skipif(BUILD.name in ("asan", "tsan"), reason="sanitizers inflate memory")
+@pytest.mark.skipif(bool(SANITIZER), reason="sanitizers inflate memory")
 def test_a_2_tb_array_costs_what_was_written(start_job, record_figure, tmp_path):
     written = 100 << 20
     options = "--shape 2x3 --local 6 --spares 1 --save-every job=20"

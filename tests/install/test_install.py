@@ -9,11 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BUILD, ROOT, Job, program, run
+from local_cluster import BUILD, ROOT, SANITIZER, Job, program, run
 from scripted import PROTECTED, finish_through_a_crash
 
 # A user's program cannot link to a library that was built with sanitizers.
-pytestmark = pytest.mark.skipif(BUILD.name in ("asan", "tsan"), reason="needs a plain build")
+pytestmark = pytest.mark.skipif(bool(SANITIZER), reason="needs a plain build")
 
 HEAT = ["64", "40"]
 NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]

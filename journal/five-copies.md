@@ -21,6 +21,22 @@ Each was found as a step of about 512 MiB in a machine's peak, or by reading the
 We first allowed no save at all while a job save was written, which left a gap of 11 s. Allowing one still left
 9.7 s, because eight machines share one disk here.
 
+A count in the simulator (`tests/sim/memory_test.cpp`), with slow links and disks, then found four more. Nine of its
+first 60 seeds held five or six saved states, although some of those were the fault of its stand-in worker. After
+these changes, 480 seeds held four.
+
+| cause | change |
+|---|---|
+| While a job save was written, the root knew that one more line counted before the pods' summaries did, and named another. | It goes by its own knowledge too. |
+| A leader forgot its order when the pod passed a job boundary, and named another. The workers took both. | The order stands. |
+| A pod save that some workers missed stayed with the others until the next counted. | The leader names it as torn, and they drop it. |
+| Orders that were older than the news of a job save made a machine read that save back from its disk. | It fetches only what it would keep. |
+
+One is left. After a crash, the last job save's files are copied to their new holders through memory, beside the
+running saves: we saw six states, and up to seven are possible. Holding saves back until the files are whole
+would stop them for good if a file has no sound copy left. Holding the repair back would leave the pod
+unprotected for as long as a line waits for other pods. The remedy is to stream from disk to disk, which is not built.
+
 ## Why not under five
 
 A save may be dropped only when the next is on two machines. At that moment a machine has its live state and
@@ -31,8 +47,12 @@ two saves of two seats: five, and the processes on top.
 | Drop the machine's own old copy once its partner's new save is safe | Not built. In a ring, some machine has to go first, and it still reaches five. |
 | Move a part of each new save to the partner before copying it, machine by machine | Not built. It reaches 4.5 on paper, but a save would take several rounds of reports. |
 | Keep the partner's copies compressed | Not built. It would give 4.4 on wet cells, for 0.7 s of CPU time a save ([copying-saves.md](copying-saves.md)). |
+| Keep part of the old save on the disk meanwhile | Not built. The promise is two memories, and it would add a synced write to every save. |
+| Keep half of each of a machine's two old copies as their XOR | Not built. It gives 4.5 for any data, and one crash can still be undone from a neighbour's plain half. But every restore would depend on a third machine, and two crashes that a pod survives today would halt it. |
 
-So the target is missed by 1 to 3%, a fixed 25 to 70 MiB.
+For lines, no order of plain copies can help. Until a line counts in all pods, a pod must survive a crash with its old
+save. From that instant it must do so with the new one, and it hears of that later. So it holds two copies of both, and the
+mean over its machines is five. The target is missed by the processes' own memory, 1 to 3%.
 
 ## The interval
 
@@ -40,6 +60,16 @@ A save costs about 0.2 s, so Young's interval is 9 s, and saves came every 12 s.
 for copying, a crash could cost 15 s. Where the best interval is under 13.5 s, we now take 4.5 s. By Young's
 formula, saves and replays then take 5.5% of the run and not 4.4%. That buys a bound, not goodput. The nine
 crashes before cost 6.4 s to over 15 s, and the eight after 2.6 to 8.6 s.
+
+That rule jumped: at 13.5 s the interval tripled, so one slow save could take a crash from 8 s to 17 s. We weighed
+three continuous rules by Young's formula, for a crash every 211 s.
+
+| rule | saves of 0.2 s | of 0.55 s | of 2 s | of 0.2 s, a crash a day |
+|---|---|---|---|---|
+| Young's interval | 9.2 s, loses 4.4% | 15 s, 7.2% | 29 s, 14% | 186 s, 0.2% |
+| 4.5 s, or ten times the cost | 4.5 s, 5.5% | 5.5 s, 11% | 20 s, 15% | 4.5 s, 4.4% |
+| nearest to 4.5 s, down to a third of Young's | 4.5 s, 5.5% | 5.1 s, 12% | 9.7 s, 23% | 62 s, 0.4% |
+| the same, down to half (chosen) | 4.6 s, 5.4% | 7.6 s, 9.0% | 15 s, 17% | 93 s, 0.3% |
 
 Pods also saved alone only after twice the interval, unless the current job superstep had already outlasted it. They now
 go by the last job superstep too.

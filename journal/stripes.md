@@ -36,8 +36,7 @@ then become whole in order, and one that does so proves that the missing stripes
 Copies of saves stay under the threshold, so that they take one core from the steps and not four. A restore and a
 mirrored publication ask for larger replies, because workers wait for them.
 
-## What remains
+## With protection
 
-With protection, a write across pods fills a log that is freed only by a save, and its changed pages
-cross to the partner before the round ends. The partner could apply the logged batch itself, but agents know
-nothing of arrays.
+A write across pods also crosses to the owner's partner. [two-crossings.md](two-crossings.md) has that, and why the
+limit is now eight links.

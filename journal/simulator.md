@@ -84,7 +84,8 @@ one machine in a fleet of 1,024, and 88 once it waited for their leaders to spea
 
 - A root that prints a line and is then evicted across a cut has that line printed again (seed 188242).
   Its pod cannot tell it from a root that crashed before printing, so the choice is between a repeat and a
-  loss. The check was wrong.
+  loss. The check was wrong. It was wrong in the same way when that root printed second, from the letters that the
+  cut had held up (seed 3173802).
 - If the root is lost in a halt, a resume may take a newer save than the halt named. The root may have
   reported that save just before it died, and going back would then lose a saved superstep.
 - If blank machines make a full set before any machine with a record has come, they start a new job.

@@ -49,7 +49,9 @@ void OutputCheck::on_effect(Agent& agent, Effect& effect) {
       continue;
     }
     const Printing first = std::exchange(printings_[place->second], printing);
-    require(first.by != &agent && (was_lost(first) || agent.struck_at),
+    // The root that is lost may also be the second to print, before it hears of its eviction.
+    const bool is_lost = agent.struck_at || !ledger_.pod_of(agent);
+    require(first.by != &agent && (was_lost(first) || is_lost),
             "'{}' was printed by {} and again by {}", line.text, first.by->member().name,
             agent.member().name);
   }

@@ -24,6 +24,10 @@ machine that was lost. We weighed three sources, on paper:
 A leader promises a save only after every member has reported all its images of it. So each member knows a bound,
 and the lowest bound in the pod holds. Witnesses also list what they hold, which covers stale orders and files.
 
+Trusting a file in the next pod brought two new faults. The third holder depends on the domains of the first two, so
+after the eviction the pod asked the wrong machine (seed 10208187, favouring overloads). It now asks the whole next
+pod in the end. And that pod could evict the holder before the file was read, so it now waits for such a machine too.
+
 A vote for a line can still be on its way when its pod really loses two machines. The root then commits a line that
 was whole when the vote left, and the job halts at its job save, as it may after two crashes. To make that rare,
 the root ignores votes from a view that has been replaced, and decides nothing for 300 ms after a long pause.

@@ -103,13 +103,15 @@ struct Summary {
     bool copies_whole = false;
     bool recovering = true;
     bool wants_line = false;
+    bool awaits_files = false;  // it starts from the job save, of which its memory lacks a part
 
     // A line stays in memory until it is on all disks. That leaves room for one more save, once the
     // third copies have left.
     bool has_room(const Directions& directions) const;
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(base, lines, missed, condition, copies_whole, recovering, wants_line)
+    POLDER_FIELDS(base, lines, missed, condition, copies_whole, recovering, wants_line,
+                  awaits_files)
   };
 
   Pod pod{};
@@ -166,12 +168,13 @@ struct Orders {
     std::optional<SavePoint> torn;  // the last such order that some workers passed without saving
     std::set<SavePoint> relief_at;  // a log is filling up: save at each of these
     std::set<SavePoint> park_at;    // ranks are about to move: go no further than one of these
+    std::optional<Save> lent;       // the previous pod awaits its files of this
     bool all_running = false;
     bool copies_whole = false;
     bool any_log_full = false;  // in the whole job
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(view, start, base, stock, save_at, torn, relief_at, park_at, all_running,
+    POLDER_FIELDS(view, start, base, stock, save_at, torn, relief_at, park_at, lent, all_running,
                   copies_whole, any_log_full)
   };
 

@@ -368,6 +368,10 @@ void Leader::summarize() {
   const Stock* base = find(orders_.base.point);
   orders_.copies_whole = context_.settings.protect && is_mirrored && (at_start || base != nullptr);
   orders_.all_running = !standing.recovering;
+  standing.awaits_files = standing.recovering && !at_start && base == nullptr;
+  const Summary& previous = *board_.find(context_.roster->previous(pod_));
+  orders_.lent.reset();
+  if (previous.pod != pod_ && previous.standing.awaits_files) orders_.lent = previous.standing.base;
   for (const Stock& stock : orders_.stock) {
     // A save taken in this view is not relied on until it has its copies. An older one may be.
     const bool copied = has_its_copies(stock);

@@ -31,6 +31,13 @@ std::vector<Stake> stakes_in(MachineId suspect, const Inventory& inventory, cons
       stakes.push_back(std::move(stake));
     }
   }
+  // The previous pod may have given up its own copies on the strength of the third.
+  if (!inventory.lent || !context.is_job_save(*inventory.lent)) return stakes;
+  for (const Seat seat : context.seating.seats(roster.previous(pod))) {
+    std::vector<Member> holders = roster.file_holders(seat);
+    if (std::erase_if(holders, is_suspect) > 0)
+      stakes.push_back({{seat, *inventory.lent}, {}, holders});
+  }
   return stakes;
 }
 

@@ -11,6 +11,7 @@ struct Inventory {
   Save base;
   std::vector<Stock> stock;
   std::vector<Member> unheard;  // may have the images that no machine of the view is known to have
+  std::optional<Save> lent;     // as in the orders
 };
 
 // An image that the suspect may have. It is safe if one of `sureties` lives, or if one of

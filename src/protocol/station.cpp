@@ -344,7 +344,8 @@ void Station::lead() {
 
 std::optional<Inventory> Station::inventory() const {
   const Orders::Standing& last = orders_.standing;
-  if (term_->has_orders || view().number == ViewNumber{}) return Inventory{last.base, last.stock};
+  if (term_->has_orders || view().number == ViewNumber{})
+    return Inventory{last.base, last.stock, {}, last.lent};
   if (auto reported = term_->leader ? term_->leader->inventory() : std::nullopt) return reported;
   if (!last.start) return std::nullopt;
   // Since those orders, saves may have been copied and promised, and their known holders evicted.

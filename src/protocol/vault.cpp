@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kLoan = 2s;
 
+// After these, every other try is at a stranger.
+constexpr std::size_t kTriesAtDueHolders = 6;
+
 Item line_item(Seat seat, Superstep line) { return Item::image(seat, {kJobLevel, line}); }
 
 }  // namespace
@@ -90,6 +93,12 @@ std::vector<Member> Vault::sources(const Item& item, const Orders::Standing& ord
   return found;
 }
 
+// A file stays where an earlier view put it, which can be on any machine of the next pod.
+std::vector<Member> Vault::strangers(Seat seat) const {
+  const Roster& roster = *context_.roster;
+  return machines_of(roster.view(roster.next(context_.seating.pod_of(seat))));
+}
+
 void Vault::seek(const Item& item, const Orders::Standing& orders) {
   Search& search = searches_[item];
   search.renewed = context_.now;
@@ -97,9 +106,11 @@ void Vault::seek(const Item& item, const Orders::Standing& orders) {
     return read(file->second);
   }
   if (courier_.is_receiving(item) || !search.asking.allows(context_.now, kHeartbeat)) return;
-  const std::vector<Member> holders = sources(item, orders);
-  if (!holders.empty())
-    context_.post.ask(holders[search.tries++ % holders.size()], WantImage{item});
+  const bool widens = item == line_item(item.seat, context_.directions.job_save) &&
+                      search.tries > kTriesAtDueHolders + search.strangers_tried;
+  const std::vector<Member> holders = widens ? strangers(item.seat) : sources(item, orders);
+  std::size_t& tries = widens ? search.strangers_tried : search.tries;
+  if (!holders.empty()) context_.post.ask(holders[tries++ % holders.size()], WantImage{item});
 }
 
 void Vault::read(File& file) {

@@ -56,6 +56,7 @@ class Vault {
 
   struct Search {
     std::size_t tries = 0;
+    std::size_t strangers_tried = 0;
     Time renewed;
     Throttle asking;
   };
@@ -63,6 +64,7 @@ class Vault {
   void hold(const Item& item, Save save, Frame frame);
   void seek(const Item& item, const Orders::Standing& orders);
   std::vector<Member> sources(const Item& item, const Orders::Standing& orders) const;
+  std::vector<Member> strangers(Seat seat) const;
   void read(File& file);
   void copy_stock(const Orders::Standing& orders);
   void store(Superstep line, const Orders::Standing& orders);

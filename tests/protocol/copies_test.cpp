@@ -80,6 +80,43 @@ TEST_F(Copies, ANewLeaderWaitsForTheRestOfALineThatItsPredecessorMayHaveAnnounce
   EXPECT_FALSE(evicts(leader_->inventory()));
 }
 
+// As m3, whose pod has the third copies of a job save that pod 0 has lost from memory.
+class ThirdCopies : public testing::Test {
+ protected:
+  ThirdCopies() {
+    const Save start = save_at(kJobLevel, 0);
+    Plan plan{.views = {view_of({0, 1, 2}), view_of({3, 4, 5})}, .origins = {start, start}};
+    context_.directory.begin(plan);
+    context_.plan = plan;
+    context_.directions.committed = context_.directions.job_save = job_save_.point.superstep;
+  }
+
+  const Save job_save_ = save_at(kJobLevel, 4);
+  Context context_{{.shape = Shape::parse("2x3"), .machines = 6}, machine(3), {}, heap()};
+};
+
+TEST_F(ThirdCopies, AreAtStakeWhileTheirPodAwaitsThem) {
+  EXPECT_TRUE(stakes_in(machine(4).id, {job_save_}, context_, Pod{1}).empty());
+  const auto stakes =
+      stakes_in(machine(4).id, {.base = job_save_, .lent = job_save_}, context_, Pod{1});
+  ASSERT_EQ(stakes.size(), 1);
+  EXPECT_EQ(stakes.front().image.seat, Seat{1});
+  EXPECT_EQ(names(stakes.front().witnesses), "m1 m2");
+}
+
+TEST_F(ThirdCopies, AreSoughtWhereAnEarlierViewMayHavePutThem) {
+  Courier courier(context_);
+  Vault vault(context_, courier, Pod{1}, {});
+  for (int beat = 0; beat < 14; ++beat) {
+    vault.fetch(Seat{3}, job_save_, {});
+    context_.now += kHeartbeat;
+  }
+  std::set<std::string> asked;
+  for (const Effect& effect : context_.effects)
+    asked.insert(std::get<effect::Transmit>(effect).address);
+  EXPECT_TRUE(asked.contains(machine(1).address) && asked.contains(machine(2).address));
+}
+
 TEST_F(Copies, AMirrorHandsTheNewestPublicationsToTheNextOccupant) {
   Library library(context_, courier_);
   const auto item = [](std::uint64_t round) {

@@ -41,4 +41,28 @@ std::vector<Stake> stakes_in(MachineId suspect, const Inventory& inventory, cons
   return stakes;
 }
 
+void Voucher::note_first_orders(const Orders::Standing& orders, const PodView& view) {
+  veterans_ = machines_of(view);
+  newest_ = 0;
+  for (const Stock& stock : orders.stock) {
+    if (stock.was_promised) newest_ = stock.save.position.ordinal();
+  }
+  vouch();
+}
+
+std::uint64_t Voucher::vouch() {
+  return newest_ = std::max(newest_, vault_.newest_complete().value_or(kAnySave));
+}
+
+// Since those orders, saves may have been copied and promised, and their known holders evicted.
+Inventory Voucher::recall(const Orders::Standing& orders) const {
+  Inventory inventory{orders.base, {}, veterans_};
+  for (const Stock& stock : orders.stock) {
+    if (stock.save == orders.base || stock.save.position.ordinal() <= newest_) {
+      inventory.stock.push_back({stock.save, stock.holders, true});
+    }
+  }
+  return inventory;
+}
+
 }  // namespace polder

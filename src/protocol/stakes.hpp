@@ -2,7 +2,7 @@
 // *promised*: counted, or announced to the root as a line. Any other save is not worth a wait.
 #pragma once
 
-#include "protocol/context.hpp"
+#include "protocol/vault.hpp"
 
 namespace polder {
 
@@ -24,5 +24,26 @@ struct Stake {
 
 std::vector<Stake> stakes_in(MachineId suspect, const Inventory& inventory, const Context& context,
                              Pod pod);
+
+// A member's word on what its pod may have promised, which outlasts views and leaders. A leader
+// promises a save only once every member has reported all its images of that.
+class Voucher {
+ public:
+  Voucher(const Vault& vault, bool is_newcomer)
+      : vault_(vault), newest_(is_newcomer ? kAnySave : 0) {}
+
+  void note_first_orders(const Orders::Standing& orders, const PodView& view);
+
+  // For each report.
+  std::uint64_t vouch();
+
+  // From the last orders, if those are of an earlier view.
+  Inventory recall(const Orders::Standing& orders) const;
+
+ private:
+  const Vault& vault_;
+  std::uint64_t newest_;
+  std::vector<Member> veterans_;  // the machines of that view
+};
 
 }  // namespace polder

@@ -36,7 +36,6 @@ Station::Station(Context& context, Registrar& registrar, Pod pod,
     : context_(context), registrar_(registrar), pod_(pod), vault_(context, courier_, pod, files) {
   orders_.standing.base = context.directory.origin(pod);
   orders_.limits.resize(context.settings.shape.depth());
-  if (view().number == ViewNumber{}) vouched_ = 0;
   enter_view();
 }
 
@@ -180,12 +179,7 @@ void Station::obey(Orders orders) {
   orders_ = std::move(orders);
   if (!std::exchange(term_->has_orders, true)) {
     vault_.drop_torn(orders_.standing);
-    veterans_ = machines_of(view());
-    vouched_ = 0;
-    for (const Stock& stock : orders_.standing.stock) {
-      if (stock.was_promised) vouched_ = stock.save.position.ordinal();
-    }
-    vouch();
+    voucher_.note_first_orders(orders_.standing, view());
   }
   for (auto& [seat, crew] : crews_) crew.obey(orders_);
   for (const Level level : context_.settings.shape.levels()) {
@@ -294,11 +288,6 @@ void Station::think() {
   keep_record();
 }
 
-// A leader promises a save only once every member has reported all its images of that.
-void Station::vouch() {
-  vouched_ = std::max(vouched_, vault_.newest_complete().value_or(kAnySave));
-}
-
 void Station::report() {
   Report report{.standing = {view().number, term_->has_orders, draining_, vault_.condition(),
                              vault_.holdings(orders_.standing.base)}};
@@ -313,8 +302,7 @@ void Station::report() {
   if (!term_->heartbeat.allows(context_.now, period) && standing == term_->reported) return;
   term_->reported = standing;
 
-  vouch();
-  report.vouched = vouched_;
+  report.vouched = voucher_.vouch();
   report.base = orders_.standing.base;
   report.directions = context_.directions;
   report.logged.resize(orders_.limits.size());
@@ -347,15 +335,7 @@ std::optional<Inventory> Station::inventory() const {
   if (term_->has_orders || view().number == ViewNumber{})
     return Inventory{last.base, last.stock, {}, last.lent};
   if (auto reported = term_->leader ? term_->leader->inventory() : std::nullopt) return reported;
-  if (!last.start) return std::nullopt;
-  // Since those orders, saves may have been copied and promised, and their known holders evicted.
-  Inventory stale{last.base, {}, veterans_};
-  for (const Stock& stock : last.stock) {
-    if (stock.save == last.base || stock.save.position.ordinal() <= vouched_) {
-      stale.stock.push_back({stock.save, stock.holders, true});
-    }
-  }
-  return stale;
+  return last.start ? std::optional(voucher_.recall(last)) : std::nullopt;
 }
 
 void Station::change_view_if_needed() {

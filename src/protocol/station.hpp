@@ -69,7 +69,6 @@ class Station {
   void print_lines();
   void report();
   void lead();
-  void vouch();
   std::optional<Inventory> inventory() const;
   void change_view_if_needed();
   bool may_have_been_replaced() const;
@@ -85,14 +84,13 @@ class Station {
   Spillway spillway_{context_};
   Reads reads_{context_};
   Vault vault_;
+  Voucher voucher_{vault_, view().number > ViewNumber{}};
   Board board_{context_, pod_};
   std::map<Seat, Crew> crews_;
   std::optional<Term> term_;
   std::optional<Director> director_;
 
-  Orders orders_;                     // the last that came, which may be of an earlier view
-  std::vector<Member> veterans_;      // the machines of that view
-  std::uint64_t vouched_ = kAnySave;  // as in a report
+  Orders orders_;  // the last that came, which may be of an earlier view
   bool draining_ = false;
   bool unrecorded_lines_ = false;
   Throttle recording_;

@@ -5,7 +5,6 @@
 #include <functional>
 
 #include "protocol/stakes.hpp"
-#include "protocol/vault.hpp"
 
 namespace polder {
 

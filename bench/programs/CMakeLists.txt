@@ -5,3 +5,7 @@ foreach(name IN ITEMS barrier heavy hot operations paced)
   add_executable(bench-${name} ${name}.cpp)
   target_link_libraries(bench-${name} PRIVATE bench_program)
 endforeach()
+
+# Thousands of copies take turns on the cores. At one address they share what the branch predictors
+# have learnt, which saves a fifth of their time.
+target_link_options(bench-paced PRIVATE -no-pie)

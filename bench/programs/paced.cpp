@@ -2,7 +2,7 @@
 // step. It lets one host run thousands of workers, and says nothing of a forecast's speed.
 #include <CLI/CLI.hpp>
 #include <cmath>
-#include <thread>
+#include <ctime>
 
 #include "common/hash.hpp"
 #include "programs/program.hpp"
@@ -15,7 +15,7 @@ using polder::Index;
 constexpr Index kRowsEach = 4;
 constexpr Index kColumns = 64;
 constexpr Index kSides = 4;
-constexpr auto kStepTime = std::chrono::milliseconds(4);
+constexpr timespec kStepTime{.tv_nsec = 4'000'000};
 
 struct Options {
   Index steps = 2000;
@@ -55,7 +55,9 @@ class Paced {
       }
     }
     step.arrive();
-    std::this_thread::sleep_for(kStepTime);
+    // Not sleep_for, whose way here leads over one more cold page.
+    timespec left = kStepTime;
+    while (::clock_nanosleep(CLOCK_MONOTONIC, 0, &left, &left) == EINTR) continue;
   }
 
   std::uint64_t digest(const polder::Step& step) const {

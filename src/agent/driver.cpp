@@ -31,6 +31,10 @@ constexpr Duration kKeeperHandover = 10s;
 // end.
 constexpr Duration kTimeSlice = 100us;
 
+// For a hop between machines, and for workers to wake and make a superstep that is all but empty.
+constexpr Duration kLongestAwake = 2ms;
+constexpr Duration kAwakeAfterDelivery = 200us;
+
 constexpr std::size_t kMaxPeers = 16;
 
 Time clock() { return std::chrono::steady_clock::now(); }
@@ -56,7 +60,7 @@ Driver::Driver(const AgentOptions& options, Volunteer self, bool evicted, Scribe
       disk_(loop_, options.directory, arena_, std::bind_front(&Driver::on_input, this),
             archive_of(options)),
       workers_(loop_, arena_, options, scribe, std::bind_front(&Driver::on_input, this),
-               std::bind_front(&Driver::advance_soon, this)) {
+               std::bind_front(&Driver::on_ring, this)) {
   publish(clock());
   self_.bequest = read_bequest(options.directory);
   if (evicted) {
@@ -160,6 +164,25 @@ void Driver::advance() {
     std::visit([this](auto& one) { perform(std::move(one)); }, effect);
   }
   if (workers_.is_behind()) advance_soon();
+}
+
+void Driver::on_ring() {
+  advance_soon();
+  // There, a core that this machine's workers leave is wanted by those of another.
+  if (options_.job_directory && options_.settings.crowded) return;
+  rung_ = clock();
+  if (!std::exchange(is_staying_awake_, true)) asio::post(loop_, [this] { stay_awake(); });
+}
+
+// Waking an idle core takes longer than all that the agent does in a round. So while all of its
+// workers wait, it polls on a core that they have left.
+void Driver::stay_awake() {
+  const Time now = clock();
+  if (workers_.are_all_waiting()) {
+    awake_until_ = now + (workers_.leave_a_core() ? kAwakeAfterDelivery : Duration());
+  }
+  is_staying_awake_ = now <= awake_until_ && now < rung_ + kLongestAwake;
+  if (is_staying_awake_) asio::post(loop_, [this] { stay_awake(); });
 }
 
 void Driver::on_turn() {

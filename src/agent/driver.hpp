@@ -28,6 +28,8 @@ class Driver {
   void on_input(Input input);
   void advance_soon();
   void advance();
+  void on_ring();
+  void stay_awake();
   void on_turn();
   void transmit(effect::Transmit effect);
   void heed_signals();
@@ -62,6 +64,7 @@ class Driver {
   std::optional<Machine> machine_;  // once a store has answered
 
   bool advance_is_due_ = false;
+  bool is_staying_awake_ = false;
   bool stop_was_asked_ = false;
   bool drain_was_asked_ = false;
   std::string holdup_;
@@ -69,6 +72,8 @@ class Driver {
   std::vector<Member> former_keepers_;          // who may vote until the store has healed
   std::optional<effect::Note> protected_note_;  // held back until the store has healed too
   bool has_news_ = true;  // the status has changed in a way that should show at once
+  Time rung_;
+  Time awake_until_;
   Time published_;
   Time report_due_;
   Time trim_due_;

@@ -6,7 +6,6 @@
 #include <csignal>
 #include <utility>
 
-#include "agent/host.hpp"
 #include "model/errors.hpp"
 
 namespace polder {
@@ -133,6 +132,13 @@ bool Workers::is_behind() const {
   return std::ranges::any_of(tables_, [](const auto& entry) {
     const auto table = entry.second.lock();
     return table && table->porter().is_behind();
+  });
+}
+
+bool Workers::are_all_waiting() const {
+  return std::ranges::all_of(tables_, [](const auto& entry) {
+    const auto table = entry.second.lock();
+    return !table || table->porter().keeps_all_waiting();
   });
 }
 

@@ -5,6 +5,7 @@
 
 #include "agent/examiner.hpp"
 #include "agent/fingerprint.hpp"
+#include "agent/host.hpp"
 #include "agent/options.hpp"
 #include "agent/scribe.hpp"
 #include "agent/seat_table.hpp"
@@ -28,6 +29,9 @@ class Workers {
   // As in Porter, for the tables of all seats.
   void collect();
   bool is_behind() const;
+  bool are_all_waiting() const;
+
+  bool leave_a_core() const { return running_.size() < cores_; }
 
   // Call it every few milliseconds.
   void tick(Time now);
@@ -76,6 +80,7 @@ class Workers {
   ProgramGuard program_{options_.program.front()};
   std::map<Rank, Worker> running_;
   std::map<Seat, std::weak_ptr<SeatTable>> tables_;
+  std::size_t cores_ = usable_cores();
   bool is_launching_ = false;
   TimeSpent spent_by_ended_;
   std::set<std::string> hints_;

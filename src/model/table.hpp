@@ -123,6 +123,9 @@ class Table {
   Desk& desk(Rank rank) const { return reinterpret_cast<Desk*>(&head() + 1)[ranks_.offset(rank)]; }
   Counter& delivered() const { return head().delivered; }
 
+  // How many workers are waiting for that.
+  std::atomic<std::uint32_t>& idlers() const { return head().idlers; }
+
   // The agent sets it every few milliseconds. Reading the system's would cost a crowded worker
   // more.
   std::atomic<Time>& clock() const { return head().clock; }
@@ -155,6 +158,7 @@ class Table {
   struct alignas(64) Head {
     Range<Rank> ranks;
     Counter delivered;
+    std::atomic<std::uint32_t> idlers;
     std::atomic<Time> clock;
     std::atomic<std::uint64_t> used_bytes;
     alignas(64) std::array<std::atomic<std::uint32_t>, kTrays> arrivals;

@@ -175,6 +175,10 @@ bool Porter::is_behind() const {
   return untaken;
 }
 
+bool Porter::keeps_all_waiting() const {
+  return guests_.front().taken > delivered_ && table_.idlers() == guests_.size();
+}
+
 void Porter::tell_lead() {
   if (std::exchange(delivered_at_last_look_, delivered_) == delivered_) is_piecemeal_ = true;
   Rank furthest = table_.ranks().first;

@@ -28,6 +28,8 @@ class Porter {
   bool is_due() const { return is_piecemeal_ || is_behind(); }
   // Whether all have posted while they waited for the last delivery. Then none of them has rung.
   bool is_behind() const;
+  // Whether every worker has nothing to do but wait for a delivery that has not been made.
+  bool keeps_all_waiting() const;
 
   // Tells of the worker that is furthest ahead of what was collected, if any is. Call it
   // every few milliseconds.

@@ -71,7 +71,11 @@ Bytes Place::parcel_from(Rank source, std::string_view claim) {
 }
 
 Tray Place::delivery() {
-  await(table_.delivered(), turn_);
+  if (table_.delivered().turn.load() < turn_) {
+    ++table_.idlers();
+    await(table_.delivered(), turn_);
+    --table_.idlers();
+  }
   return table_.tray_at(desk_.delivery);
 }
 

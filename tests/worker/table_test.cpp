@@ -138,6 +138,17 @@ TEST_F(SeatTable, AnAgentThatIsBehindNeedsNoRing) {
   EXPECT_FALSE(porter.is_behind());
 }
 
+TEST_F(SeatTable, TheAgentKnowsWhenAllWaitForIt) {
+  for (const std::size_t rank : {0, 1}) post(rank, "");
+  porter.collect();
+  EXPECT_THROW(parcel(0, Rank{2}), WouldSleep);
+  EXPECT_FALSE(porter.keeps_all_waiting());
+  EXPECT_THROW(parcel(1, Rank{2}), WouldSleep);
+  EXPECT_TRUE(porter.keeps_all_waiting());
+  deliver("");
+  EXPECT_FALSE(porter.keeps_all_waiting());  // though they have yet to wake
+}
+
 TEST_F(SeatTable, ATrayDoesNotOvertakeASave) {
   places[0].catch_up();
   post(0, "");

@@ -1,8 +1,11 @@
 // The flood model's pattern of halos, exchanges and saves, on small tiles and with a sleep as the
 // step. It lets one host run thousands of workers, and says nothing of a forecast's speed.
+#include <sys/prctl.h>
+
 #include <CLI/CLI.hpp>
 #include <cmath>
 #include <ctime>
+#include <thread>
 
 #include "common/hash.hpp"
 #include "programs/program.hpp"
@@ -84,7 +87,18 @@ class Paced {
   Grid ring_;
 };
 
+// A timer interrupt for each sleep would take a sixth of a virtual machine's time. With slack, one
+// ends several sleeps, none of them early. Such a crowd waits far longer for a core anyway.
+void share_timer_interrupts(const polder::Job& job) {
+  constexpr unsigned kCrowdOnCore = 64;
+  constexpr unsigned long kSlackNanoseconds = 500'000;
+  if (std::cmp_greater(job.group(0).size(), kCrowdOnCore * std::thread::hardware_concurrency())) {
+    ::prctl(PR_SET_TIMERSLACK, kSlackNanoseconds);
+  }
+}
+
 void run(polder::Job& job, const Options& options) {
+  share_timer_interrupts(job);
   const Paced paced(job);
   const auto total = job.state<std::uint64_t>("total");
   const Index span = options.flat ? 1 : options.exchange_every;

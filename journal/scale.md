@@ -105,6 +105,22 @@ new copy changed the list of holders, and each change went to all members at onc
 also carries the leader's halos. Members need only the news that a save is whole. The holders now wait for
 the heartbeat: 2,100 messages and 1.3 MB a second, and the save takes 0.53 s against 0.52.
 
+## 8. Live machines were taken for dead
+
+With 4,096 workers on 32 cores, up to four live machines were evicted as a job started or ended. We suspected
+blocking calls on the agent's loop, such as starting or reaping workers. So each agent logged its late turns
+with its scheduler statistics, while a sampler read the kernel stacks of those that did not run.
+
+The late agents were ready to run, nearly always just woken in `epoll_wait`. The worst waited 671 ms for a core
+and ran for 2. A profile of such cores showed them in the kernel for workers: under a lock while they exited, or
+clearing fresh pages while they started. Other cores went on, so the watchers were not late themselves, and
+their rule of not counting their own stalls did not help.
+
+A priority cannot take a core from a kernel that does not preempt. A watcher could look up its suspect in
+`/proc`, but then a run on one host would no longer detect crashes as a fleet must. So the default of
+`--dead-after` grows with the workers for each core, to 2.8 s at `crowd`. Each real crash there costs its pod
+2.1 s more. The test now fails if any other machine than its victims is lost.
+
 ## Left as they are
 
 - **The root hears of every pod.** Lines, job saves and the status are decided from all summaries. Folding

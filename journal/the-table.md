@@ -66,24 +66,66 @@ Where computing took twice as long as the round trip, yielding lost: 3.29 agains
 With 21 workers in a seat it only adds a switch. So a worker yields in seats of up to eight, unless it is
 the last to post.
 
+**The agent stays awake while all of its workers wait.** With a round trip of 1.5 ms, an empty round took far
+more than its one hop of 0.75 ms. Timestamps in the agent put about 60 us between a frame and the delivery, 100
+between that and the ring, 110 between the ring and the last send, and 900 to 1,000 on the way. With every
+process spinning, the first three came to 50 us together and the way to about 850. So the code is not the
+cost: waking idle virtual cores is. These are medians for one pod of six on three machines, in turn:
+
+| who polls | an empty boundary, us |
+|---|---|
+| nobody | 1,124, 1,168, 1,182 |
+| the agent, while all of its workers wait | 1,038, 1,093, 1,088 |
+| **the same, and for 200 us after the delivery** | 1,014, 1,031, 1,024 |
+| the workers too, for up to 2 ms | 942, 1,014 |
+| `MPI_Barrier`, which makes two hops | 1,743, 1,780 |
+
+Spinning workers lost badly at `box`, where 36 processes share 32 cores: 2,024 us against 1,290. Half of MPI's
+time would be 880 us, about what the emulated hop alone takes. So with three machines
+in a pod, twice MPI's speed is the limit, and cannot be reached.
+
 ## What did not help
 
 - **Spinning for 300 us before sleeping.** An empty pod boundary took 216 and 266 us against 233 and 276, but a
-  job boundary 1.2 ms against 0.9. An agent that polls as well brought the pod boundary to 161 us in one
-  run. It needs a core of its own, and gains nothing that would show beside a real network.
+  job boundary 1.2 ms against 0.9.
 - **`SCHED_BATCH` for crowded workers.** It saved about 4% of their switches, which is within the noise.
 - **One section for the code of a step**, to touch fewer pages. No gain showed above the noise.
 
-## Why `crowd` still misses 8 ms
+## 4,096 workers on 32 cores
 
-That would leave 62 us for a worker's step on 32 cores. A program of 4,096 processes that does nothing but
-sleep for 4 ms takes 20 us of CPU for each sleep on this host, and 6.2 ms a step with its start-up. A
-worker that wakes finds its caches cold, so the cost follows the switches and the pages touched, and not the
-instructions. In two steps of three a neighbour is still in a run queue, which costs a second switch.
-Linking the program statically, with link-time optimisation, took a worker from 55 to 68 us down to 41 us in
-one run of 512. Even that does not fit beside the agent's share.
+A step of 8 ms leaves 62 us of CPU for each worker's step, its agent's share included. A program of 4,096
+processes that does nothing but sleep for 4 ms takes 20 us for each sleep on this host. A process that wakes
+finds its caches and its TLB cold, and pays up to a microsecond for each page that it touches. So the cost
+follows the switches and the pages, and not the instructions. In two steps of three a neighbour has yet to
+post, which costs a second switch.
 
-A quarter of that fleet does fit. At 16x64 on 48 machines, a calm step took 4.82 ms. With 29 pauses and one
+Other work shared the host, and moved every figure by up to a third. So variants ran in turn, or side by side
+as four jobs of 16 pods. These are microseconds for each worker and step.
+
+| change | in | before | after |
+|---|---|---|---|
+| a seat's closed round is collected at once and in one part; turns and reports come a quarter as often | the agent | 22 to 26 | 16 to 17 |
+| `bench-paced` is linked at a fixed address (not in one minute) | the worker | 61 | 47 |
+| its sleeps have 0.5 ms of slack: 0.18 timer interrupts each, not 0.62 | the worker | 56 | 45 to 48 |
+| all three, in turn within one minute | both | 104 | 68 and 72 |
+
+Only the first is a change to the runtime. The agent used to take whatever trays it found each time that it
+woke, so it ran through that cold code several times in a step, and passed 21 messages through the protocol.
+
+We had credited link-time optimisation with the gain of a static build. Alone, it gained nothing: 63 against
+61. The gain comes from the addresses, as turning their randomisation off gave 51 with the same file. We take
+it that processes with one layout share the cores' branch predictions. The agent does not turn randomisation
+off for its workers, since that would weaken any program for the sake of a rehearsal. A static build took 38
+to 42, but Debian has no static `fmt`.
+
+None of these showed a gain:
+
+- Prefetching a neighbour's tray, with the futex call made inline: 48 to 51, against 47 to 49.
+- Yielding before a wait, with a slice of 150 us, so that an early worker would stay later: 47 to 49, against 50.
+- Pinning each machine to one core. Workers still made 1.6 switches in a step.
+- `SCHED_IDLE` for workers, and a slice of 1 ms for the agent.
+
+At a quarter of that fleet, 16x64 on 48 machines, a calm step took 4.82 ms. With 29 pauses and one
 crash in 4,000 steps it took 5.18 ms, which is 93% by step, and the crashed pod lost 1.43 s of the 22. That
 is one run of each:
 

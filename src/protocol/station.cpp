@@ -409,7 +409,7 @@ void Station::close(Outcome outcome) {
   DiskRecord last = record();
   last.finished =
       outcome == Outcome::kFinished || (outcome == Outcome::kFailed && nothing_to_resume);
-  last.last_word = is_root() && !may_have_been_replaced();
+  last.last_word = is_root() && director_->knows_every_job_save() && !may_have_been_replaced();
   registrar_.write(std::move(last));
   if (outcome == Outcome::kFinished) vault_.delete_files();
 }

@@ -141,9 +141,11 @@ class Ssh:
         (keys / "sshd_config").write_text(
             f"HostKey {keys}/host_key\nAuthorizedKeysFile {keys}/user_key.pub\n"
             "PasswordAuthentication no\nStrictModes no\nPidFile none\nLogLevel ERROR\n"
+            "AcceptEnv *SAN_OPTIONS\n"
         )
         (keys / "ssh_config").write_text(
             f"IdentityFile {keys}/user_key\nIdentitiesOnly yes\nIdentityAgent none\n"
+            "SendEnv *SAN_OPTIONS\n"  # the sanitizers' suppressions and log files
             f"UserKnownHostsFile {keys}/known_hosts\nHost first\n  HostName {lab.names[0]}\n"
         )
         self.command = f"ssh -F {keys}/ssh_config"

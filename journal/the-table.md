@@ -115,8 +115,8 @@ woke, so it ran through that cold code several times in a step, and passed 21 me
 We had credited link-time optimisation with the gain of a static build. Alone, it gained nothing: 63 against
 61. The gain comes from the addresses, as turning their randomisation off gave 51 with the same file. We take
 it that processes with one layout share the cores' branch predictions. The agent does not turn randomisation
-off for its workers, since that would weaken any program for the sake of a rehearsal. A static build took 38
-to 42, but Debian has no static `fmt`.
+off for its workers, since that would weaken any program for the sake of a rehearsal. A static build saved
+another 3 us, but would need its own build of the library, since Debian has no static `fmt`.
 
 None of these showed a gain:
 

@@ -77,6 +77,7 @@ for CI to meet again, and a seed means nothing to the next build, so most have a
 | 2086809 | A seat that moved in a resume was on neither disk when the power failed, and the job lost its majority ([moving seats](moving-seats.md)). |
 | 10108568, with `--favour` | The answer to an eviction was lost and the suspect woke, so a pod never learnt of its own new view. A spare in the next pod did, and no job save could count. |
 | 10500458, with `--favour` | A root reported a job save as it was cut off. Its successor halted before it had counted that save, and had the last word on where to resume. |
+| 3268647 | One old disk among blank ones had the last word, although a later run had gone on from a newer save that it held. |
 
 The scale mode showed every leader calling all machines of up to nine pods at start-up: 576 links on
 one machine in a fleet of 1,024, and 88 once it waited for their leaders to speak.

@@ -172,9 +172,7 @@ std::vector<PodView> seat_machines(const Seating& seating, const std::vector<Vol
 
 Ending refusal(std::string reason) { return {Outcome::kRefused, std::move(reason)}; }
 
-bool has_majority(const Settings& settings, std::size_t seats) {
-  return 2 * seats > Seating(settings.shape, settings.machines).seats().count;
-}
+bool has_majority(std::size_t here, std::size_t seats) { return 2 * here > seats; }
 
 // None if the saved job may go on although its fingerprint has changed.
 std::optional<Ending> refuse_change(const Settings& settings, const Fingerprint& before,
@@ -201,9 +199,10 @@ std::optional<Superstep> newest_usable(const Past& past, std::size_t seats) {
   const bool was_saved = last.job_save > Superstep{};
   const auto is_whole = [&](const auto& save) { return save.second.size() == seats; };
   const auto named = past.saves.find(last.job_save);
-  if (last.last_word && (!was_saved || (named != past.saves.end() && is_whole(*named)))) {
-    return last.job_save;
-  }
+  // With no job save, a run needs no majority. So a minority cannot rule out a later one.
+  const bool stands = was_saved ? named != past.saves.end() && is_whole(*named)
+                                : has_majority(past.seats.size(), seats);
+  if (last.last_word && stands) return last.job_save;
   const auto whole = std::find_if(past.saves.rbegin(), past.saves.rend(), is_whole);
   if (whole != past.saves.rend()) return whole->first;
   return was_saved ? std::nullopt : std::optional(Superstep{});
@@ -230,7 +229,7 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past, 
                     index(last.job_save)));
   }
   const std::size_t here = past.seats.size() + past.moving.size();
-  if (was_saved && !settings.without_majority && !has_majority(settings, here)) {
+  if (was_saved && !settings.without_majority && !has_majority(here, seating.seats().count)) {
     return refusal(
         fmt::format("only {} of the last run's {} machines are here, so the others may "
                     "be running the job. If they are not, pass --without-majority",
@@ -284,6 +283,7 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
     }
   }
 
+  const Seating seating(settings.shape, settings.machines);
   const Past past = recall(volunteers, settings.start_over);
   Plan plan{.job = fresh, .run = past.runs + 1, .fingerprint = first.fingerprint};
   const std::optional<Ending> obstacle = choose_origin(settings, past, plan);
@@ -292,11 +292,11 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
   const Superstep origin = plan.origins.front().point.superstep;
   const bool falls_short = settings.protect && past.last && plan.job == past.last->job &&
                            (origin < std::max(past.last->job_save, Superstep{1}) ||
-                            !has_majority(settings, past.seats.size()));
+                            !has_majority(past.seats.size(), seating.seats().count));
   if (patient && (obstacle || falls_short)) return KeepWaiting{};
   if (obstacle) return *obstacle;
 
-  plan.views = seat_machines({settings.shape, settings.machines}, volunteers, plan.job);
+  plan.views = seat_machines(seating, volunteers, plan.job);
   for (const PodView& view : plan.views) {
     if (!settings.protect || settings.lone || count_domains(view.seats) >= kDomains) continue;
     if (patient) return KeepWaiting{};

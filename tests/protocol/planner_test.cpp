@@ -100,6 +100,15 @@ TEST_F(Planner, IgnoresALastWordThatAnotherDiskContradicts) {
   EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{30});
 }
 
+TEST_F(Planner, TakesTheWordThatNothingWasSavedOnlyFromAMajority) {
+  save_job_at(10);
+  for (Volunteer& disk : volunteers) disk.record->job_save = Superstep{};
+  volunteers[0].record->last_word = true;
+  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{});
+  wipe({1, 3, 5});
+  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
+}
+
 TEST_F(Planner, WaitsForStragglersBeforeItResumesWithoutAMajority) {
   save_job_at(10);
   wipe({1, 3, 5});

@@ -11,6 +11,7 @@
 #include "agent/lock.hpp"
 #include "agent/signals.hpp"
 #include "cli/agent_processes.hpp"
+#include "cli/history.hpp"
 #include "cli/job_status.hpp"
 #include "cli/ports.hpp"
 #include "cli/remains.hpp"
@@ -77,7 +78,6 @@ class LocalRun {
   unsigned next_number_ = 0;
   bool respawns_ = !options_.no_respawn;
   bool is_starting_ = true;  // a job whose seated machines were all wiped would seem so again
-  Superstep job_save_{};     // the newest that any machine has reported
   std::optional<Time> first_loss_;
   std::optional<Ending> unreported_ending_;
   AgentProcesses processes_;
@@ -258,7 +258,7 @@ Ending LocalRun::conclude(const Ending& found) {
   let_agents_exit();
   Ending ending = read_job_status(options_.directory).value_or(JobStatus()).ending.value_or(found);
   if (ending.outcome != Outcome::kHalted) return ending;
-  ending.job_save = std::max(ending.job_save, job_save_);
+  ending.job_save = std::max(ending.job_save, last_job_save(options_.directory));
   check_against_disks(ending, options_.directory, options_.archive,
                       Seating(settings_.shape, settings_.machines).seats().count);
   return ending;
@@ -273,7 +273,6 @@ Ending LocalRun::run() {
     for (const auto& [pid, end] : processes_.wait(kLookGap)) on_end(pid, end);
     const JobStatus job = read_job_status(options_.directory).value_or(JobStatus());
     note_sightings(job);
-    job_save_ = std::max(job_save_, job.job_save);
     if (const std::optional<Ending> ending = find_ending(job)) return conclude(*ending);
     const bool is_stopping = signals().stop || signals().terminate;
     for (const Sighting& machine : job.machines) {

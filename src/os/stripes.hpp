@@ -15,7 +15,7 @@
 
 namespace polder {
 
-inline constexpr std::size_t kMaxStripes = 8;
+inline constexpr std::size_t kMaxStripes = 16;
 
 // Ends the header of each stripe.
 struct StripeTag {

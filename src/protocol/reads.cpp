@@ -48,6 +48,11 @@ void Reads::try_next_holder(Part& part) {
   const bool occupant_is_silent = context_.post.owes_answer(occupant.id);
   const bool mirrored = context_.settings.protect &&
                         part.query.lookups.front().level != context_.settings.shape.pod_level();
+  // With both holders silent, the view may be one that the pod has long since repaired.
+  if (part.tries == 2 && occupant_is_silent &&
+      context_.post.owes_answer(context_.roster->holders(part.seat).back().id)) {
+    context_.directory.doubt(context_.seating.pod_of(part.seat));
+  }
   const bool goes_first_to_occupant = part.tries == 0 && !occupant_is_silent;
   part.is_with_partner = mirrored && !goes_first_to_occupant && !part.is_with_partner;
   if (goes_first_to_occupant) {

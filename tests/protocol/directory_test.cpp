@@ -6,6 +6,7 @@
 #include "protocol/context.hpp"
 #include "protocol/keys.hpp"
 #include "protocol/pod_tree.hpp"
+#include "protocol/reads.hpp"
 #include "protocol/steward.hpp"
 
 namespace polder {
@@ -90,6 +91,20 @@ TEST_F(Lookups, AMachineThatDoesNotAnswerHasItsPodLookedUp) {
   directory_.ask(Seat{30}, Pulse{});
   settle();
   EXPECT_EQ(context_.roster->occupant(Seat{30}).name, "m200");
+}
+
+TEST_F(Lookups, AReadThatNeitherHolderAnswersHasTheirPodLookedUp) {
+  directory_.knows(Pod{10});
+  settle();
+  replace_machine_30_with_200();
+  Reads reads(context_);
+  reads.begin(Rank{7}, {{{.owner = Rank{30}}}});
+  for (const char* occupant : {"m30", "m200"}) {
+    context_.now += kHeartbeat;
+    reads.chase();
+    settle();
+    EXPECT_EQ(context_.roster->occupant(Seat{30}).name, occupant);
+  }
 }
 
 TEST_F(Lookups, AProposerLearnsOfItsViewAlthoughTheAnswerWasLost) {

@@ -50,6 +50,10 @@ We expected about 30 ms, and got a median of 123 ms: eight workers on one host a
 Non-temporal stores, with the digest taken from the source, brought that to 86 ms. Taking the digest after
 the copy, not before it, lets reads overlap with stores: 93 ms on one thread, against 105 to 110.
 
+Timestamps within a stall of about 45 ms, on another host, put 30 to 40 ms in the copy and 7 to 12 in comparing each page's first
+bytes with the last save's. Those are now fetched eight pages at a time. The median stall has since been about 70 ms, but we did not
+time that change alone, and hosts differ by more.
+
 ## A digest that slowed the program
 
 On one host, `churn`'s steps took 80 ms before a worker's first save and 250 ms ever after, all of it in the program's

@@ -21,8 +21,8 @@ Each was found as a step of about 512 MiB in a machine's peak, or by reading the
 We first allowed no save at all while a job save was written, which left a gap of 11 s. Allowing one still left
 9.7 s, because eight machines share one disk here.
 
-A count in the simulator (`tests/sim/memory_test.cpp`), with slow links and disks, then found four more. Nine of its
-first 60 seeds held five or six saved states, although some of those were the fault of its stand-in worker. After
+A count in the simulator (`tests/sim/memory_test.cpp`), with slow links and disks, then found four more. Nine of 60
+seeds held five or six saved states, although some of those were the fault of its stand-in worker. After
 these changes, 480 seeds held four.
 
 | cause | change |

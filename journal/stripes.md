@@ -39,4 +39,4 @@ mirrored publication ask for larger replies, because workers wait for them.
 ## With protection
 
 A write across pods also crosses to the owner's partner. [two-crossings.md](two-crossings.md) has that, and why the
-limit is now eight links.
+limit is now 16 links.

@@ -46,8 +46,23 @@ large publication alone, or a save, takes nothing extra.
 | End the boundary before the partner has the pages | Not built. A crash in those few ms would leave other pods' reads waiting for the replay. Today they would wait as long, at the boundary, so nobody would lose time. But promise 4 says that reads are answered. |
 | Let readers rebuild the pages from the sender's log | Not built. The sender may crash at the same instant. |
 | Send the write to the partner too, which applies it | Not built. Agents would have to know arrays, and the sender's links would carry twice as much. |
-| Cut the write into several rounds, by address | Not built. By the stages above, four slices would hide 5.5 ms on four links, and cost three more barriers and the copies' start-up. |
-| Up to eight links, not four | Chosen. It takes half of a machine's cores for a few ms. |
+| Cut the write into several rounds, by address | Not built. By the stages above, four slices would hide about 5 ms on four links, and cost three more barriers and the copies' start-up. |
+| More links than four | Chosen. It takes half of a machine's cores for a few ms. |
+
+Eight links looked enough on the host of the first table. On an idle one they were not: the put took 20.1 ms (19.1 to 20.9),
+down from 35.8 (35.8 to 39.4), against a limit of 16.1. So we tried each constant, in six runs on a third host, whose limit was
+about 19.8 ms.
+
+| change | put across pods, ms |
+|---|---|
+| none | 22.4 (21.0 to 22.7) |
+| copies on eight threads, not four | 22.8 (21.9 to 25.2) |
+| the same, and one reply of 16 MiB to the partner | 23.7 (21.5 to 25.5) |
+| the same threads, and 12 links | 20.8 (20.4 to 24.1) |
+| 16 links (chosen) | 19.0 (17.8 to 21.2) |
+
+The bare link gains nothing from 16. We did not find out why a job does. Each link to a peer takes about 0.5 MiB of
+buffers, so a strand's thread and links start only when a large frame needs them.
 
 So the target is met with cores, where there are cores. With one link, or a network no faster than one stream, two
 crossings in turn stay under 50%. [The figures](../docs/performance-operations.md#large-regions) show both cases.

@@ -5,6 +5,7 @@
 
 #include "model/bytes.hpp"
 #include "model/position.hpp"
+#include "protocol/packing.hpp"
 
 namespace polder {
 
@@ -49,7 +50,7 @@ struct Fetch {
 
 struct Pieces {
   Item item;
-  std::vector<std::pair<Digest, Piece>> pieces;
+  std::vector<std::pair<Digest, Packed>> pieces;
   POLDER_FIELDS(item, pieces)
 };
 

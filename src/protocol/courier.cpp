@@ -3,19 +3,6 @@
 namespace polder {
 namespace {
 
-// In pieces.
-struct Pace {
-  std::size_t reply;
-  std::size_t window;
-};
-
-// A save is copied behind the steps, on one link and so on one core. Its window is enough to fill
-// that link, and little enough that a batch never waits long behind it.
-constexpr Pace kBackgroundPace{kMaxUnstripedBytes / kMaxPieceBytes, 24};
-
-// What workers wait for comes in replies that are striped, and keeps all links busy.
-constexpr Pace kAwaitedPace{2 * kBackgroundPace.reply, 96};
-
 constexpr Duration kStalled = 700ms;
 constexpr Duration kAbandoned = 10s;
 
@@ -40,7 +27,7 @@ void Courier::offer(const Contact& to, const Item& item, const Frame& frame) {
 void Courier::serve(const Contact& to, const Fetch& fetch) {
   Pieces reply{fetch.item, {}};
   for (const Digest& digest : fetch.digests) {
-    if (Piece piece = find(digest)) reply.pieces.emplace_back(digest, std::move(piece));
+    if (Piece piece = find(digest)) reply.pieces.emplace_back(digest, pack(std::move(piece)));
   }
   context_.post.send(to, std::move(reply), Lane::kBulk);
 }
@@ -53,7 +40,8 @@ bool Courier::is_receiving(const Item& item) const {
 std::optional<Frame> Courier::receive(const Contact& from, Offer offer, Urgency urgency) {
   if (is_receiving(offer.item)) return std::nullopt;
   Transfer& transfer = transfers_[offer.item];
-  transfer = {from, std::move(offer), urgency, 0, {}, std::move(transfer.pieces), context_.now};
+  transfer = {from, std::move(offer),           Pace(urgency), 0,
+              {},   std::move(transfer.pieces), context_.now};
   return proceed(transfer);
 }
 
@@ -61,8 +49,12 @@ std::optional<Frame> Courier::receive(const Pieces& pieces) {
   const auto found = transfers_.find(pieces.item);
   if (found == transfers_.end()) return std::nullopt;
   Transfer& transfer = found->second;
-  for (const auto& [digest, piece] : pieces.pieces) {
-    if (transfer.asked.erase(digest) == 0) continue;
+  for (const auto& [digest, packed] : pieces.pieces) {
+    const Piece piece = unpack(packed, context_.allocator);
+    const auto asked = transfer.asked.find(digest);
+    if (!piece || asked == transfer.asked.end()) continue;
+    transfer.pace.observe(context_.now - asked->second);
+    transfer.asked.erase(asked);
     piece->adopt_digest(digest);
     known_[digest] = transfer.pieces[digest] = piece;
     transfer.moved = context_.now;
@@ -72,14 +64,15 @@ std::optional<Frame> Courier::receive(const Pieces& pieces) {
 
 std::optional<Frame> Courier::proceed(Transfer& transfer) {
   const std::vector<Digest>& digests = transfer.offer.digests;
-  const auto [at_once, window] =
-      transfer.urgency == Urgency::kAwaited ? kAwaitedPace : kBackgroundPace;
-  while (transfer.next < digests.size() && transfer.asked.size() + at_once <= window) {
+  const std::size_t at_once = transfer.pace.reply();
+  while (transfer.next < digests.size() &&
+         transfer.asked.size() + at_once <= transfer.pace.window()) {
     Fetch fetch{transfer.offer.item, {}};
     while (transfer.next < digests.size() && fetch.digests.size() < at_once) {
       const Digest& digest = digests[transfer.next++];
       if (Piece piece = find(digest)) transfer.pieces[digest] = std::move(piece);
-      if (!transfer.pieces.contains(digest) && transfer.asked.insert(digest).second) {
+      if (!transfer.pieces.contains(digest) &&
+          transfer.asked.emplace(digest, context_.now).second) {
         fetch.digests.push_back(digest);
       }
     }

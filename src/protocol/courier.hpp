@@ -3,13 +3,12 @@
 #pragma once
 
 #include "protocol/context.hpp"
+#include "protocol/pace.hpp"
 
 namespace polder {
 
 class Courier {
  public:
-  enum class Urgency : bool { kBackground, kAwaited };
-
   explicit Courier(Context& context) : context_(context) {}
 
   // Makes the frame's pieces findable by digest, for as long as something else keeps them alive.
@@ -33,9 +32,9 @@ class Courier {
   struct Transfer {
     Contact source;
     Offer offer;
-    Urgency urgency{};
+    Pace pace;
     std::size_t next = 0;  // of the offer's digests, the first that is neither here nor asked for
-    std::set<Digest> asked;
+    std::map<Digest, Time> asked;
     std::map<Digest, Piece> pieces;
     Time moved;
   };

@@ -148,9 +148,8 @@ void Station::accept_offer(const Contact& from, Offer offer) {
   } else if (item.kind == Item::Kind::kPublication || vault_.is_seeking(item)) {
     const auto crew = crews_.find(item.seat);
     const bool restoring = crew != crews_.end() && !crew->second.is_started();
-    const auto urgency = item.kind == Item::Kind::kPublication || restoring
-                             ? Courier::Urgency::kAwaited
-                             : Courier::Urgency::kBackground;
+    const auto urgency = item.kind == Item::Kind::kPublication || restoring ? Urgency::kAwaited
+                                                                            : Urgency::kBackground;
     accept_copy(from, item, courier_.receive(from, std::move(offer), urgency));
   }
 }

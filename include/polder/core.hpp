@@ -154,6 +154,7 @@ class Worker {
   virtual Iteration end_superstep(StepId step, bool leave_loop) = 0;
   virtual void abandon(StepId step) noexcept = 0;  // an exception has left the superstep
   virtual void arrive(StepId step) = 0;
+  virtual void arrive_with(StepId step, ArrayId array, std::span<const Box<3>> boxes) = 0;
   virtual void wait(StepId step) = 0;
   virtual void finish() = 0;
   [[noreturn]] virtual void fail(std::string_view message) = 0;

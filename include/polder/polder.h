@@ -126,6 +126,8 @@ polder_step polder_open_loop(int level, int64_t count, const char* file, int lin
 void polder_next(polder_step* step) POLDER_NOEXCEPT;
 void polder_leave(polder_step* step) POLDER_NOEXCEPT;  // does nothing if the loop has ended
 void polder_arrive(polder_step step) POLDER_NOEXCEPT;
+void polder_arrive_with(polder_step step, polder_array array, const polder_box* boxes,
+                        size_t count) POLDER_NOEXCEPT;
 void polder_wait(polder_step step) POLDER_NOEXCEPT;
 
 // The calls that only read, and polder_printf, also take this in place of a step.

@@ -180,8 +180,23 @@ class Step : public Scope {
   void arrive() const { worker_->arrive(id_); }
   void wait() const { worker_->wait(id_); }  // without arrive(), the whole boundary at once
 
+  // As arrive(), but this level's transfers copy only those of this worker's cells of `array` that
+  // are in `boxes`. The rest of their targets stay as they are.
+  template <class T, std::size_t N>
+  void arrive_with(Array<T, N> array, const Some<Value<Box<N>>>& boxes) const {
+    worker_->arrive_with(id_, array.id, widen_all(boxes.span()));
+  }
+
  private:
   friend class Loop;
+
+  template <std::size_t N>
+  static std::vector<Box<3>> widen_all(std::span<const Box<N>> boxes) {
+    std::vector<Box<3>> wide;
+    wide.reserve(boxes.size());
+    for (const Box<N>& box : boxes) wide.push_back(core::widen(box));
+    return wide;
+  }
 
   template <class T, std::size_t N>
   View<T, N> view(core::ArrayId array, core::ViewMode mode, std::span<const Box<N>> boxes) const {
@@ -189,10 +204,7 @@ class Step : public Scope {
       const Box<3> wide = core::widen(boxes.front());
       return {*worker_, array, worker_->view(id_, array, mode, {&wide, 1})};
     }
-    std::vector<Box<3>> wide;
-    wide.reserve(boxes.size());
-    for (const Box<N>& box : boxes) wide.push_back(core::widen(box));
-    return {*worker_, array, worker_->view(id_, array, mode, wide)};
+    return {*worker_, array, worker_->view(id_, array, mode, widen_all(boxes))};
   }
 
   template <std::size_t N>

@@ -195,6 +195,12 @@ void bind_control(py::class_<Worker>& type) {
     return std::vector(self.core().shape().begin(), self.core().shape().end());
   });
   type.def("group_size", [](Worker& self, int level) { return self.core().group_size(level); });
+  type.def("arrive_with", [](Worker& self, std::uint64_t step, std::uint32_t array,
+                             const std::vector<Corners>& boxes) {
+    std::vector<Box<3>> wide;
+    std::ranges::transform(boxes, std::back_inserter(wide), widen);
+    self.core().arrive_with(StepId{step}, ArrayId{array}, wide);
+  });
   type.def("arrive", [](Worker& self, std::uint64_t step) {
     self.core().arrive(StepId{step});
     self.retire_views();

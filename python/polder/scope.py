@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from polder import _core
 from polder.handles import Array, Box, Boxes, Handle, List, Mailbox, Point, State, T
-from polder.handles import extents_of, is_box
+from polder.handles import Corners, extents_of, is_box
 
 # As in polder/core.hpp.
 _PUT, _ADD, _MIN, _MAX = range(4)
@@ -19,6 +19,10 @@ _READ, _WRITE, _OVERWRITE, _UPDATE = range(4)
 
 Cells = Union[Point, Boxes, ArrayLike]
 Changed = Union[None, Boxes, list[Boxes]]  # None is the whole tile
+
+
+def _corners_of(array: Array[T], boxes: Union[Boxes, list[Boxes]]) -> list[Corners]:
+    return [array._corners(box) for box in (boxes if isinstance(boxes, list) else [boxes])]
 
 
 class Loop:
@@ -213,17 +217,18 @@ class Step(Scope):
         """The first half of this superstep's boundary."""
         self._worker.arrive(self._id)
 
+    def arrive_with(self, array: Array[T], boxes: Union[Boxes, list[Boxes]]) -> None:
+        """As arrive(), but this level's transfers copy only these cells of this worker's tile."""
+        _require(array, Array)
+        self._worker.arrive_with(self._id, array.id, _corners_of(array, boxes))
+
     def wait(self) -> None:
         """The second half, or without arrive() the whole boundary."""
         self._worker.wait(self._id)
 
     def _view(self, array: Array[T], mode: int, boxes: Changed) -> NDArray[T]:
         _require(array, Array)
-        corners = None
-        if boxes is not None:
-            corners = [
-                array._corners(box) for box in (boxes if isinstance(boxes, list) else [boxes])
-            ]
+        corners = None if boxes is None else _corners_of(array, boxes)
         return self._worker.view(self._id, array.id, array.dtype, mode, corners)
 
     def _apply(self, array: Array[T], operation: int, where: Any, values: ArrayLike) -> None:

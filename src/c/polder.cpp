@@ -102,6 +102,12 @@ core::TransferEnd end_of(const polder_part& part) {
   return {id(part.array), part.pod, widen(info(part.array).dimensions, part.box)};
 }
 
+std::vector<Box<3>> widen_all(polder_array array, std::span<const polder_box> boxes) {
+  std::vector<Box<3>> wide;
+  for (const polder_box& box : boxes) wide.push_back(widen(info(array).dimensions, box));
+  return wide;
+}
+
 [[noreturn]] void refuse(const polder_view& view, const std::int64_t* point) {
   const core::RawView raw{
       .reach = widen(view.dimensions, view.reach), .clock = view.clock, .taken_at = view.taken_at};
@@ -189,6 +195,10 @@ void polder_leave(polder_step* step) noexcept {
 }
 
 void polder_arrive(polder_step step) noexcept { worker().arrive(id(step)); }
+void polder_arrive_with(polder_step step, polder_array array, const polder_box* boxes,
+                        size_t count) noexcept {
+  worker().arrive_with(id(step), id(array), widen_all(array, {boxes, count}));
+}
 void polder_wait(polder_step step) noexcept { worker().wait(id(step)); }
 polder_step polder_job() noexcept { return {}; }
 
@@ -197,7 +207,7 @@ polder_view polder_take_view(polder_step step, polder_array array, polder_view_m
   const core::ArrayInfo about = info(array);
   std::vector<Box<3>> wide;
   if (boxes != nullptr) {
-    for (const auto& box : std::span(boxes, count)) wide.push_back(widen(about.dimensions, box));
+    wide = widen_all(array, {boxes, count});
   } else if (mode != POLDER_READ) {
     wide.push_back(worker().tile(id(array), polder_rank()));
   }

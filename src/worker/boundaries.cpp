@@ -28,7 +28,8 @@ void Boundaries::pass(Level level, const std::string& doing, Collectives collect
 }
 
 // Sibling groups may differ in whether they split, so only the inner rounds' claims say so.
-void Boundaries::arrive(Level level, const std::string& doing, Collectives collectives) {
+void Boundaries::arrive(Level level, const std::string& doing, Collectives collectives,
+                        const Excerpt& excerpt) {
   const bool in_pod = level == agent_.shape().pod_level();
   if (in_pod) {
     for (SharedArray& array : catalog_.arrays()) {
@@ -38,7 +39,7 @@ void Boundaries::arrive(Level level, const std::string& doing, Collectives colle
     commit_views();
     pass_inner_outward(level, "arriving early, " + doing);
   }
-  send_outward(level, doing, std::move(collectives));
+  send_outward(level, doing, std::move(collectives), excerpt);
   if (has_peers(level)) {
     for (const core::ArrayId id : catalog_.traffic(level).watched) {
       SharedArray& array = catalog_[id];
@@ -63,7 +64,7 @@ void Boundaries::wait(Level level, const std::string& doing) {
 
 void Boundaries::pass_last(const std::string& doing) {
   pass_inner_outward(kJobLevel, doing);
-  send_outward(kJobLevel, doing, {}, true);
+  send_outward(kJobLevel, doing, {}, {}, true);
   receive(kJobLevel, doing);
 }
 
@@ -102,7 +103,7 @@ void Boundaries::pass_inward(const std::string& doing) {
 }
 
 void Boundaries::send_outward(Level level, const std::string& doing, Collectives collectives,
-                              bool last) {
+                              const Excerpt& excerpt, bool last) {
   const bool closed = may_close(level) && collectives.by_result.empty() && !last;
   Batch batch = control_.outbox.take(level);
   auto& changed = control_.changed[index(level)];
@@ -110,7 +111,7 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
     return !route.halo || changed.contains(route.array);
   };
   send(level, doing, {{}, batch.wrote, std::move(collectives), std::move(batch.lines)},
-       {carries, std::move(batch.records)}, closed);
+       {.carries = carries, .records = std::move(batch.records), .excerpt = excerpt}, closed);
   changed.clear();
 }
 

@@ -22,7 +22,8 @@ class Boundaries {
   // `doing` is the claim, which all members must share. The three give the collectives' results to
   // their states.
   void pass(Level level, const std::string& doing, Collectives collectives);
-  void arrive(Level level, const std::string& doing, Collectives collectives);
+  void arrive(Level level, const std::string& doing, Collectives collectives,
+              const Excerpt& excerpt);
   void wait(Level level, const std::string& doing);
   void pass_last(const std::string& doing);
 
@@ -54,7 +55,7 @@ class Boundaries {
   void pass_inner_outward(Level level, const std::string& doing);
   void pass_inward(const std::string& doing);
   void send_outward(Level level, const std::string& doing, Collectives collectives,
-                    bool last = false);
+                    const Excerpt& excerpt = {}, bool last = false);
   void receive_outward(Level level, const std::string& doing, bool was_split);
   void show_changes(Level level, const std::string& doing);
   // The tally's claim is still to be filled in.

@@ -5,18 +5,34 @@ namespace {
 
 using Routes = std::span<const Route>;
 
-void pack_route(SharedArray& array, const Route& route, FrozenTiles* frozen, Allocator& allocator,
-                BlobWriter& writer) {
+// Saves hold parcels, so these numbers must stay.
+enum class Presence : std::uint8_t { kNone, kWhole, kInParts };
+
+Presence presence_of(const Route& route, const Cargo& cargo) {
+  if (!cargo.carries(route)) return Presence::kNone;
+  return route.halo || route.array != cargo.excerpt.array ? Presence::kWhole : Presence::kInParts;
+}
+
+// An empty box ends a list of parts.
+void for_each_part(const Route& route, const Excerpt& excerpt, auto visit) {
+  for (const Box3& box : excerpt.boxes) {
+    if (const Box3 part = intersection(box, route.box); !part.empty()) visit(part);
+  }
+  visit(Box3{});
+}
+
+void pack_box(SharedArray& array, const Box3& box, FrozenTiles* frozen, Allocator& allocator,
+              BlobWriter& writer) {
   const TileFormat& format = array.tile().format();
   if (frozen != nullptr) {
-    const Chain& chain = frozen->at(route.array).snapshot(allocator);
-    format.for_each_span(route.box, [&](std::uint64_t offset, std::uint64_t size) {
+    const Chain& chain = frozen->at(array.id()).snapshot(allocator);
+    format.for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
       writer.produce(size, [&](auto done, auto part) { read_chain(chain, offset + done, part); });
     });
     return;
   }
-  const std::byte* cells = array.tile().newest(route.box);
-  format.for_each_span(route.box, [&](std::uint64_t offset, std::uint64_t size) {
+  const std::byte* cells = array.tile().newest(box);
+  format.for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
     writer.write({cells + offset, size});
   });
 }
@@ -34,7 +50,12 @@ void for_each_peer(const Traffic& traffic, auto visit) {
 std::size_t packed_bytes(Catalog& catalog, Routes routes, const Cargo& cargo) {
   std::size_t bytes = routes.size();
   for (const Route& route : routes) {
-    if (cargo.carries(route)) bytes += route.box.size() * catalog[route.array].element().size;
+    const std::size_t cell = catalog[route.array].element().size;
+    const Presence presence = presence_of(route, cargo);
+    if (presence == Presence::kWhole) bytes += route.box.size() * cell;
+    if (presence != Presence::kInParts) continue;
+    for_each_part(route, cargo.excerpt,
+                  [&](const Box3& part) { bytes += sizeof part + part.size() * cell; });
   }
   return bytes;
 }
@@ -42,9 +63,15 @@ std::size_t packed_bytes(Catalog& catalog, Routes routes, const Cargo& cargo) {
 void pack_routes(Catalog& catalog, Routes routes, const Cargo& cargo, Allocator& allocator,
                  BlobWriter& writer) {
   for (const Route& route : routes) {
-    const bool carried = cargo.carries(route);
-    writer.write(core::bytes_of(std::uint8_t{carried}));
-    if (carried) pack_route(catalog[route.array], route, cargo.frozen, allocator, writer);
+    SharedArray& array = catalog[route.array];
+    const Presence presence = presence_of(route, cargo);
+    writer.write(core::bytes_of(presence));
+    if (presence == Presence::kWhole) pack_box(array, route.box, cargo.frozen, allocator, writer);
+    if (presence != Presence::kInParts) continue;
+    for_each_part(route, cargo.excerpt, [&](const Box3& part) {
+      writer.write(core::bytes_of(shifted(part, minus({}, route.box.begin))));
+      if (!part.empty()) pack_box(array, part, cargo.frozen, allocator, writer);
+    });
   }
 }
 
@@ -68,12 +95,14 @@ class Unpacker {
       : catalog_(catalog), frozen_(frozen), written_(written) {}
 
   void route(const Route& route, BlobReader& reader) {
-    if (reader.read<std::uint8_t>() == 0) return;
+    const auto presence = reader.read<Presence>();
+    if (presence == Presence::kNone) return;
     SharedArray& array = catalog_[route.array];
     if (!route.halo) written_.insert(route.array);
-    array.tile().format().for_each_span(route.box, [&](std::uint64_t offset, std::uint64_t size) {
-      land(array, Operation::kPut, {offset, size}, reader);
-    });
+    if (presence == Presence::kWhole) return fill(array, route.box, reader);
+    for (Box3 part; !(part = reader.read<Box3>()).empty();) {
+      fill(array, shifted(part, route.box.begin), reader);
+    }
   }
 
   void record(Rank sender, BlobReader& reader) {
@@ -85,6 +114,12 @@ class Unpacker {
   }
 
  private:
+  void fill(SharedArray& array, const Box3& box, BlobReader& reader) {
+    array.tile().format().for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
+      land(array, Operation::kPut, {offset, size}, reader);
+    });
+  }
+
   void land(SharedArray& array, Operation operation, ByteSpan span, BlobReader& reader) {
     const auto frozen = frozen_.find(array.id());
     const std::size_t unit = operation == Operation::kPut ? 1 : array.element().size;

@@ -1,6 +1,6 @@
 // What is inside a parcel. For each route between the two ranks, in the order declared: one byte
-// that says whether it is present, and then its rows. After that, the records of the sender's
-// batch.
+// that says how much of it is present, and then its rows, or a list of boxes with their rows. After
+// that, the records of the sender's batch.
 #pragma once
 
 #include <functional>
@@ -15,11 +15,18 @@ namespace polder::worker {
 
 using FrozenTiles = std::map<core::ArrayId, FrozenTile>;
 
+// The only cells of one array that transfers are to read.
+struct Excerpt {
+  core::ArrayId array{};  // none by default
+  std::span<const Box3> boxes;
+};
+
 struct Cargo {
   std::function<bool(const Route&)> carries;
   std::map<Rank, Records> records;
   FrozenTiles* frozen = nullptr;  // read in place of the live tiles
   bool even_if_empty = false;     // for a closed round
+  Excerpt excerpt;
 };
 
 // By destination, this worker included.

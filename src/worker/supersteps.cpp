@@ -61,10 +61,10 @@ core::Iteration Supersteps::end_superstep(core::StepId step, bool leave_loop) {
   return loops_.yield();
 }
 
-void Supersteps::arrive(LoopFrame& frame) {
+void Supersteps::arrive(LoopFrame& frame, const Excerpt& excerpt) {
   if (frame.phase != Phase::kRunning) return;
   complete_splits(frame.level);
-  boundaries_.arrive(frame.level, claim(frame), frame.collectives);
+  boundaries_.arrive(frame.level, claim(frame), frame.collectives, excerpt);
   frame.phase = Phase::kArrived;
 }
 

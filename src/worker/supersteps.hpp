@@ -13,7 +13,7 @@ class Supersteps {
 
   core::Iteration open_loop(Level level, Index count, core::Site site);
   core::Iteration end_superstep(core::StepId step, bool leave_loop);
-  void arrive(LoopFrame& frame);
+  void arrive(LoopFrame& frame, const Excerpt& excerpt = {});
   void wait(LoopFrame& frame);
   void finish();
 

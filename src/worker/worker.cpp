@@ -177,6 +177,13 @@ void Worker::arrive(StepId step) {
   effect(step, [&](LoopFrame& frame) { supersteps_.arrive(frame); });
 }
 
+void Worker::arrive_with(StepId step, ArrayId array, std::span<const Box3> boxes) {
+  effect(step, [&](LoopFrame& frame) {
+    for (const Box3& box : boxes) catalog_[array].require_owned(box);
+    supersteps_.arrive(frame, {catalog_[array].id(), boxes});
+  });
+}
+
 void Worker::wait(StepId step) {
   effect(step, [&](LoopFrame& frame) { supersteps_.wait(frame); });
 }

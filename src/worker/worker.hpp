@@ -34,6 +34,7 @@ class Worker : public core::Worker {
   core::Iteration end_superstep(core::StepId step, bool leave_loop) override;
   void abandon(core::StepId step) noexcept override;
   void arrive(core::StepId step) override;
+  void arrive_with(core::StepId step, core::ArrayId array, std::span<const Box3> boxes) override;
   void wait(core::StepId step) override;
   void finish() override;
   [[noreturn]] void fail(std::string_view message) final;

@@ -39,6 +39,21 @@ def test_reads_and_writes_by_global_index(run_script):
     assert result.stdout == "rank 0\nrank 1\nrank 2\nrank 3\n", result.stderr
 
 
+def test_arriving_with_some_cells_transfers_only_those(run_script):
+    result = run_script(
+        """
+        cells = job.array("cells", 16, np.int64)
+        job.transfer(0, cells.part(np.s_[0:4]), cells.part(np.s_[12:16]))
+        for step in job.once():
+            step.update(cells)[...] = job.rank + 1
+            step.arrive_with(cells, [np.s_[0:1], np.s_[2:4]] if job.rank == 0 else [])
+        if job.rank == 3:
+            job.print(*job.get(cells, np.s_[12:]))
+        """
+    )
+    assert result.stdout == "1 4 1 1\n", result.stderr
+
+
 def test_collectives_messages_and_transfers(run_script):
     result = run_script(
         """

@@ -42,8 +42,14 @@ static void tour_pods(int64_t rank) {
     if (view.tile.end[1] == 3) *(int64_t*)polder_cell(&view, (int64_t[]){1, 2}) += rank;
     if (step.number == 4) break;
   }
-  POLDER_FOR(step, 0, 1) {}
   int64_t got = 0;
+  POLDER_FOR(step, 0, 1) polder_arrive_with(step, own, NULL, 0);
+  polder_gather(polder_job(), own, (int64_t[]){0, 0}, 1, &got);
+  EXPECT(got == 0);
+  POLDER_FOR(step, 0, 1) {
+    const polder_box tile = polder_take_view(step, own, POLDER_READ, NULL, 0).tile;
+    polder_arrive_with(step, own, &tile, 1);
+  }
   polder_gather(polder_job(), own, (int64_t[]){0, 0}, 1, &got);
   EXPECT(rank > 0 || got == 5 * (polder_group_size(pod) + 1L));
 }

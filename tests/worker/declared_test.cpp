@@ -185,5 +185,29 @@ TEST(Transfers, ShowInHalosAtTheSameBoundary) {
   }
 }
 
+// The first worker's tile goes to the last one's and to a part of its own.
+TEST(Transfers, CopyOnlyTheCellsThatAWorkerArrivesWith) {
+  for (const auto& [shape, level] : {std::pair("2", 0), {"2x1", 0}, {"1x2", 1}}) {
+    run_and_replay(shape, [level = level](Job& job) {
+      const Layout<2> layout{{{0, 0}, {4, 6}}, {{{2}, {}}}};
+      const auto from = job.array<int>("from", layout, {.access = Access::kClosed});
+      const auto to = job.array<int>("to", layout, {.access = Access::kClosed});
+      job.transfer(level, from.part({{0, 1}, {2, 6}}), to.part({{0, 0}, {2, 5}}));
+      job.transfer(level, from.part({{0, 1}, {2, 6}}), to.part({{2, 0}, {4, 5}}));
+      const std::vector<Box<2>> boxes{{{0, 0}, {1, 3}}, {{0, 2}, {2, 4}}, {}};
+      for (auto& step : job.group(level).supersteps(3)) {
+        const auto seen = step.read(to);
+        for_each_cell(seen.tile(), [&](Index y, Index x) {
+          const bool is_sent = x == 1 || x == 2 || (x == 0 && y % 2 == 0);
+          EXPECT_EQ(seen(y, x), is_sent ? step.number() * (10 * (y % 2) + x + 1) : 0);
+        });
+        const auto view = step.write(from);
+        for_each_cell(view.tile(), [&](Index y, Index x) { view(y, x) += 10 * y + x; });
+        step.arrive_with(from, job.rank() == 0 ? boxes : std::vector<Box<2>>());
+      }
+    });
+  }
+}
+
 }  // namespace
 }  // namespace polder::testing

@@ -27,17 +27,26 @@ polder::Box<2> Sheets::box(const Sheet& sheet, const Window& window, Index skipp
   return {{line(window.top) + skipped, window.left}, {line(window.bottom), window.right}};
 }
 
+std::vector<polder::Box<2>> Sheets::boxes_in(const Sheet& sheet,
+                                             std::span<const Window> windows) const {
+  std::vector<polder::Box<2>> boxes;
+  for (const Window& window : windows) {
+    if (const Window part = window & sheet.window; !part.empty()) boxes.push_back(box(sheet, part));
+  }
+  return boxes;
+}
+
+void Sheets::arrive_with(const polder::Step& step, std::span<const Window> cells) const {
+  step.arrive_with(array_, boxes_in(sheets_[step.rank()], cells));
+}
+
 std::vector<Plane<float>> Sheets::update(const polder::Step& step,
                                          std::span<const Window> changed) const {
   const Sheet& mine = sheets_[step.rank()];
   std::vector<Plane<float>> planes(planes_);
   if (mine.window.empty()) return planes;
 
-  std::vector<polder::Box<2>> boxes;
-  for (const Window& window : changed) {
-    if (const Window part = window & mine.window; !part.empty()) boxes.push_back(box(mine, part));
-  }
-  const polder::View<float, 2> view = step.update(array_, boxes);
+  const polder::View<float, 2> view = step.update(array_, boxes_in(mine, changed));
   const auto stride = static_cast<Index>(planes_ * view.row_bytes() / sizeof(float));
   for (Index plane = 0; plane < planes_; ++plane) {
     planes[plane] = {view.row(mine.first_line + plane), mine.window, stride};

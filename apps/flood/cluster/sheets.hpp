@@ -26,6 +26,9 @@ class Sheets {
   // This worker's planes, in which `changed` may be written.
   std::vector<Plane<float>> update(const polder::Step& step, std::span<const Window> changed) const;
 
+  // Arrives, and this level's transfers carry only these cells.
+  void arrive_with(const polder::Step& step, std::span<const Window> cells) const;
+
  private:
   struct Sheet {
     Window window;
@@ -34,6 +37,7 @@ class Sheets {
 
   const Sheet& sheet(int pod, int worker) const { return sheets_[pod * workers_ + worker]; }
   polder::Box<2> box(const Sheet& sheet, const Window& window, Index skipped = 0) const;
+  std::vector<polder::Box<2>> boxes_in(const Sheet& sheet, std::span<const Window> windows) const;
 
   Index planes_;
   int workers_;

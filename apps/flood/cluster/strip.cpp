@@ -64,6 +64,7 @@ Strip::Strip(polder::Job& job, const Problem& problem, const std::vector<PodPlan
              const Rhythm& rhythm, Recorder* recorder)
     : block_(pods[job.pod().index()].blocks[job.pod().member()]),
       owned_(pods[job.pod().index()].owned_by(job.pod().member())),
+      pod_owned_(pods[job.pod().index()].territory.owned()),
       stepper_(problem, block_, owned_),
       seams_(seams_of(pods[job.pod().index()], job.pod().member(), rhythm)),
       water_(job, "water", Water::kPlaneCount,
@@ -154,7 +155,7 @@ void Strip::advance(const polder::Step& step, std::span<const Stage> stages,
 
   const Index turn = number - first;
   stepper_.step_edges(state, batch, turn);
-  step.arrive();
+  water_.arrive_with(step, tasks[turn].region.parts());
   stepper_.step_band(state, batch, turn);
   if (recorder_) {
     recorder_->record(step, stepper_, state, tasks[turn].tick, tasks[turn].region & owned_);
@@ -165,6 +166,22 @@ void Strip::advance(const polder::Step& step, std::span<const Stage> stages,
     if (stage.kind != Stage::Kind::kCatchUp) continue;
     std::fill_n(seam_store(step, stage), seams_.end(stage.step) - seams_.begin(stage.step), 0.0F);
   }
+  if (end == std::ssize(stages)) discard_leftovers(step, state);
+}
+
+// The ring and the batches' seams are spent when an epoch ends, which is where most saves fall.
+// They can be half of the state.
+void Strip::discard_leftovers(const polder::Step& step, const Water& state) const {
+  for (const Window& part : Region(with_halo(block_), pod_owned_).parts()) {
+    if (part.empty()) continue;
+    for (Index row = part.top; row < part.bottom; ++row) {
+      for (const Plane<float>& plane : state.planes()) {
+        std::fill_n(plane.at(row, part.left), part.columns(), 0.0F);
+      }
+    }
+  }
+  const Index size = Batch::store_size(block_);
+  std::fill_n(open_store(step, batch_seams_, 0, size), size, 0.0F);
 }
 
 float Strip::deepest(const polder::Step& step) {

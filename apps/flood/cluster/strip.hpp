@@ -35,9 +35,11 @@ class Strip {
   void declare_rings(polder::Job& job, const std::vector<PodPlan>& pods) const;
   float* seam_store(const polder::Step& step, const Stage& stage) const;
   Seam seam(const polder::Step& step, const Stage& stage) const;
+  void discard_leftovers(const polder::Step& step, const Water& state) const;
 
   Window block_;
   Window owned_;
+  Window pod_owned_;
   Stepper stepper_;
   Seams seams_;
   Sheets water_;

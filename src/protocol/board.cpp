@@ -16,6 +16,7 @@ constexpr Duration kFirstGuessAtSaveCost = 10ms;
 
 // With this interval a crash costs under 10 s, the restart included.
 constexpr Duration kShortReplay = 4500ms;
+constexpr Duration kLongReplay = 15s;
 
 }  // namespace
 
@@ -206,16 +207,16 @@ Round Board::permit(Level level) const {
   return lowest.second;
 }
 
+// The pod that a save holds up the longest holds up all the others.
 Duration Board::save_cost() const {
-  Duration sum{};
-  for (const Summary& pod : summaries_) sum += pod.save_cost;
-  return sum / summaries_.size();
+  return std::ranges::max_element(summaries_, {}, &Summary::save_cost)->save_cost;
 }
 
 Duration interval_between_saves(Duration cost, Duration crash_gap) {
   const auto best = std::chrono::duration_cast<Duration>(
       std::chrono::duration<double>(std::sqrt(2 * seconds(cost) * seconds(crash_gap))));
-  return std::clamp<Duration>(std::clamp(kShortReplay, best / 2, best), 500ms, 300s);
+  const Duration shortened = std::max(kShortReplay, best - 2 * (kLongReplay - best));
+  return std::clamp<Duration>(std::min(best, shortened), 500ms, 300s);
 }
 
 // Everybody ends up waiting for a replay, so the crashes of the whole fleet count.

@@ -7,8 +7,8 @@
 
 namespace polder {
 
-// As near to a short replay as it can be between Young's interval, which loses the least time, and
-// half of that. The optimum is flat, so half loses only a quarter more.
+// Young's interval, which loses the least time. The optimum is flat, so one of up to 15 s is cut
+// towards a short replay, which loses at most half as much again.
 Duration interval_between_saves(Duration cost, Duration crash_gap);
 
 class Board {

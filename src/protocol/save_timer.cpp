@@ -7,7 +7,7 @@ namespace {
 
 // Copying goes on behind the steps, and takes about this share of its duration away from them. With
 // cores to spare, it takes only memory bandwidth.
-double copying_share(const Settings& settings) { return settings.crowded ? 0.3 : 0.1; }
+double copying_share(const Settings& settings) { return settings.crowded ? 0.6 : 0.1; }
 
 }  // namespace
 

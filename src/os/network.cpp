@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "model/errors.hpp"
+#include "os/packing.hpp"
 #include "os/stripes.hpp"
 #include "os/switchboard.hpp"
 
@@ -90,7 +91,7 @@ class Network::Parts : public std::enable_shared_from_this<Parts> {
     Strand* strand = strands_.data();
     for (Frame& stripe : striper_.cut(address, std::move(frame))) {
       asio::post(strand->running_loop(), [strand, address, stripe = std::move(stripe)]() mutable {
-        strand->switchboard->send(address, std::move(stripe));
+        strand->switchboard->send(address, pack(std::move(stripe)));
       });
       ++strand;
     }
@@ -131,9 +132,10 @@ class Network::Parts : public std::enable_shared_from_this<Parts> {
     Switchboard::Handlers handlers{
         .dial = [this, track](const std::string& address) { dial_peer(address, track); },
         .on_frame =
-            [this, track](Frame frame) {
-              track.lane == Lane::kStep ? deliver(std::move(frame))
-                                        : hand_over(track, std::move(frame));
+            [this, track, &allocator](Frame frame) {
+              if (track.lane == Lane::kStep) return deliver(std::move(frame));
+              if (auto stripe = unpack(std::move(frame), allocator))
+                hand_over(track, std::move(*stripe));
             }};
     return std::make_shared<Switchboard>(loop_of(track),
                                          Switchboard::Options{address_, queue_limit_bytes},

@@ -5,7 +5,6 @@
 
 #include "model/bytes.hpp"
 #include "model/position.hpp"
-#include "protocol/packing.hpp"
 
 namespace polder {
 
@@ -50,7 +49,7 @@ struct Fetch {
 
 struct Pieces {
   Item item;
-  std::vector<std::pair<Digest, Packed>> pieces;
+  std::vector<std::pair<Digest, Piece>> pieces;
   POLDER_FIELDS(item, pieces)
 };
 

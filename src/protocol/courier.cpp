@@ -27,7 +27,7 @@ void Courier::offer(const Contact& to, const Item& item, const Frame& frame) {
 void Courier::serve(const Contact& to, const Fetch& fetch) {
   Pieces reply{fetch.item, {}};
   for (const Digest& digest : fetch.digests) {
-    if (Piece piece = find(digest)) reply.pieces.emplace_back(digest, pack(std::move(piece)));
+    if (Piece piece = find(digest)) reply.pieces.emplace_back(digest, std::move(piece));
   }
   context_.post.send(to, std::move(reply), Lane::kBulk);
 }
@@ -49,10 +49,9 @@ std::optional<Frame> Courier::receive(const Pieces& pieces) {
   const auto found = transfers_.find(pieces.item);
   if (found == transfers_.end()) return std::nullopt;
   Transfer& transfer = found->second;
-  for (const auto& [digest, packed] : pieces.pieces) {
-    const Piece piece = unpack(packed, context_.allocator);
+  for (const auto& [digest, piece] : pieces.pieces) {
     const auto asked = transfer.asked.find(digest);
-    if (!piece || asked == transfer.asked.end()) continue;
+    if (asked == transfer.asked.end()) continue;
     transfer.pace.observe(context_.now - asked->second);
     transfer.asked.erase(asked);
     piece->adopt_digest(digest);

@@ -92,4 +92,6 @@ The third is the round that F's workers send after they have saved, while the li
 the workers would move those bytes, not save them, and it is the one superstep that the promise allows.
 
 The simulator counts the schedules that would break a tighter bound. In 20,000, the third superstep was needed in 25.
-The lead was needed in none of those, and in about one of 100,000 before.
+The lead was needed in none of those, and in about one of 100,000 elsewhere. In seed 3459771 a pod ran ten
+supersteps before the others had begun, and a log passed its budget by 3.3 supersteps. The check had missed that lead, as it
+looked only when the leading rank sent.

@@ -1,5 +1,7 @@
 #include "check/logs.hpp"
 
+#include <ranges>
+
 #include "check/violation.hpp"
 #include "model/codec.hpp"
 
@@ -50,9 +52,9 @@ void LogCheck::on_input(Agent&, Input& input) {
 
 void LogCheck::measure_lead(Rank rank, Superstep reached) {
   furthest_[rank] = std::max(furthest_[rank], reached);
-  for (const auto& [other, behind] : furthest_) {
-    if (reached > behind + 1) lead_ = std::max(lead_, index(reached) - index(behind) - 1);
-  }
+  // Either may be the one that has just sent: a rank can run far ahead before another has begun.
+  const auto [behind, ahead] = std::ranges::minmax(std::views::values(furthest_));
+  if (ahead > behind + 1) lead_ = std::max(lead_, index(ahead) - index(behind) - 1);
 }
 
 void LogCheck::on_effect(Agent& agent, Effect& effect) {

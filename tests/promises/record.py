@@ -4,11 +4,11 @@ It needs only the standard library. What follows `--` is passed to `polder run`.
 """
 
 import argparse
+import contextlib
 import dataclasses
 import gzip
 import json
 import os
-import shutil
 import subprocess
 import sys
 import threading
@@ -45,6 +45,7 @@ class Recording:
         self.status: dict[str, Any] = {}
         self._seats: dict[str, int | None] = {}
         self._last_sample: dict[str, Any] = {}
+        self._events_copied = 0  # bytes
         folder.mkdir(parents=True, exist_ok=True)
         self._append("seen", start=dataclasses.asdict(setup.workload))
         command = [*prefix, str(setup.programs / "polder"), "run", "--dir", str(directory)]
@@ -82,10 +83,19 @@ class Recording:
         while self.process.poll() is None:
             time.sleep(self.setup.sample_seconds)
             self._sample()
+            self._copy_events()
         self._sample()
+        self._copy_events()
         self._append("seen", exit=self.process.returncode)
-        if (self.directory / "events.jsonl").exists():
-            shutil.copy(self.directory / "events.jsonl", self.folder)
+
+    def _copy_events(self) -> None:
+        """As they come, since a crash takes the job's own file. It may be gone, or not yet made."""
+        news = b""
+        with contextlib.suppress(OSError), open(self.directory / "events.jsonl", "rb") as events:
+            events.seek(self._events_copied)
+            news = b"".join(line for line in events if line.endswith(b"\n"))
+        with open(self.folder / "events.jsonl", "ab") as copy:
+            self._events_copied += copy.write(news)
 
     def _sample(self) -> None:
         command = [f"{self.setup.programs}/polder", "status", "--json", f"--dir={self.directory}"]
@@ -97,7 +107,8 @@ class Recording:
         if not self.status and status["state"] not in ("starting", "running"):
             return
         self.status = status
-        sample = {key: status[key] for key in ("state", "saved", "job_save", "resumed_from")}
+        sample = {key: status[key] for key in ("state", "job_save", "resumed_from")}
+        sample["saved"] = status["saved_in_memory"]
         sample["pods"] = [
             [pod["id"], pod["saved"], int(pod["protected"] and not pod["recovering"])]
             for pod in status["pods"]

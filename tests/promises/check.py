@@ -20,6 +20,7 @@ ORACLES: dict[str, Callable[[Workload], Oracle[Any]]] = {"recorder": Recorder, "
 HALTED = 75
 MOVES = {"crash": 1, "drain": 2}  # of a pod's ranks, with no rollback, that one fault can bring
 DETECTION_SECONDS = 3  # by then the status shows a fault, on every machine
+NEWS_SECONDS = 1  # how late one machine's status may show another pod
 STALL_SECONDS = 0.5  # shorter than the silence after which a machine counts as crashed
 
 
@@ -33,7 +34,14 @@ class Checker:
         self.counts: collections.Counter[str] = collections.Counter()
 
     def violations(self) -> dict[str, list[str]]:
-        for_each_run = (self.values, self.saved, self.isolation, self.progress, self.endings)
+        for_each_run = (
+            self.values,
+            self.saved,
+            self.isolation,
+            self.detection,
+            self.progress,
+            self.endings,
+        )
         found = {
             check.__name__: [
                 f"run {run.number}: {text}" for run in self.history.runs for text in check(run)
@@ -100,6 +108,13 @@ class Checker:
                 continue
             if repeats and not any(start <= worker.born <= end for start, end in outages):
                 yield f"{worker.path} repeated {repeats} supersteps, with no fault in pod {pod}"
+
+    def detection(self, run: Run) -> Iterator[str]:
+        """A machine that has crashed soon loses its seat."""
+        for fault in run.faults:
+            if fault.beyond or (seconds := unnoticed_seconds(run, fault)) <= DETECTION_SECONDS:
+                continue
+            yield f"pod {run.pod_of(fault)} still listed the machine {seconds:.1f} s after {fault}"
 
     def progress(self, run: Run) -> Iterator[str]:
         """While another pod is down, a pod waits at outer boundaries only, and not for reads."""
@@ -195,9 +210,20 @@ class Checker:
                 continue
             if fault.kind in ("pause", "drain") and not pauses:
                 continue
-            shown = fault.time + fault.seconds + DETECTION_SECONDS
+            unnoticed = max(DETECTION_SECONDS, unnoticed_seconds(run, fault) + NEWS_SECONDS)
+            shown = fault.time + fault.seconds + unnoticed
             outages.append((fault.time - self.skew, repaired_after(run, pod, shown)))
         return outages
+
+
+def unnoticed_seconds(run: Run, fault: Fault) -> float:
+    """From the latest moment at which a seated machine can have crashed until it is unlisted."""
+    pod = run.pod_of(fault)
+    if fault.kind != "crash" or pod is None:
+        return 0
+    signs = [t for t, seats in run.seats if pod in seats.values() and fault.machine not in seats]
+    first = min((time for time in signs if time > fault.time), default=run.samples[-1].time)
+    return first - fault.time - fault.seconds
 
 
 def repaired_after(run: Run, pod: int, time: float) -> float:

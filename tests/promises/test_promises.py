@@ -111,6 +111,12 @@ def move_that_repeats_finished_steps(history):
     first.events = [{"kind": "restart", "pod": 0, "time": worker.born}]
 
 
+def crash_that_goes_unnoticed(history):
+    first = history.runs[0]
+    crash = next(fault for fault in first.faults if fault.kind == "crash")
+    first.seats = [(time + 5 * (time > crash.time), seats) for time, seats in first.seats]
+
+
 def stall_during_a_crash_elsewhere(history):
     first = history.runs[0]
     worker = next(worker for worker in first.incarnations if worker.rank == 0)
@@ -160,6 +166,7 @@ def swapped_lines(history):
         (rollback_of_an_unhurt_pod, "isolation"),
         (move_of_an_unhurt_pod, "isolation"),
         (move_that_repeats_finished_steps, "isolation"),
+        (crash_that_goes_unnoticed, "detection"),
         (stall_during_a_crash_elsewhere, "progress"),
         (needless_halt, "endings"),
         (wrong_exit_status, "endings"),

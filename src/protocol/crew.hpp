@@ -34,6 +34,7 @@ class Crew {
   Duration stall() const { return stall_; }
   std::uint64_t log_bytes() const;
   std::uint64_t log_memory_bytes() const;
+  void note_handed_on() { log_fits_ = false; }  // a publication of its seat, from a mirror
   void replace_pieces(const Replacer& replace);
 
  private:

@@ -94,3 +94,20 @@ two runs of 1,500 steps each:
 |---|---|---|
 | `wet` | 2.53, 2.47 | 2.02, 2.06 |
 | `basin` | 2.62, 3.92 | 0.81, 0.93 |
+
+## The loop's long chain, once more
+
+The profile still piles up behind the division, and the loop takes about 43 cycles a vector at best where its
+arithmetic needs 27. So we cut a face's flow into four stages (the push, the power, the division, the cap) and
+had each iteration run them for different vectors, in registers. All variants gave the same bits. They took turns
+in one process, on a strip of 597 by 1,280 cells.
+
+| ns a cell, on one thread | 5th percentile | median |
+|---|---|---|
+| as it is | 1.22 | 1.56 |
+| two, three and four stages in flight | 1.22, 1.14, 1.17 | 1.59, 1.54, 1.63 |
+| two and three short loops | 1.39, 1.38 | 1.77, 1.78 |
+
+On 32 threads the best of them gave 1.70 against 1.74. A strip that fits the cache was no faster than one that
+does not, and the host streams 195 GB/s where the sweep needs 50. So the spread is other threads on the same
+core, against which only fewer instructions help. Nothing was kept.

@@ -57,3 +57,10 @@ So the best slack depends on the machines. This model gives each superstep its s
 
 Two runs with a slack of 50 took 3.1 ms, within the spread of 150, so they do not confirm the model. The
 default stays at 150 until real machines show how long a ring takes.
+
+## Stepping no ring at all
+
+The ring is a third of all work at `district`. Split tiling would avoid it: each pod steps its shrinking interior
+for the whole epoch and sends the seams' history, which is as large as a ring, and one neighbour fills the wedge
+between them. We did not build it. The wedge needs 500 more supersteps, at a hop each, which on real machines costs
+more than the ring. It leaves no slack, and a pod must be 1,000 cells wide. At 2 TB the ring is only 6%.

@@ -20,11 +20,7 @@ void step_whole_grid(benchmark::State& state, const char* terrain, const std::st
   const auto take_batch = [&] {
     std::vector<Task> tasks;
     while (std::ssize(tasks) < steps) tasks.push_back({clock.next(problem), grid});
-    const Batch batch(grid, tasks, seams.data());
-    for (Index turn = 0; turn < steps; ++turn) {
-      stepper.step_edges(buffer.water(), batch, turn);
-      stepper.step_band(buffer.water(), batch, turn);
-    }
+    stepper.step_alone(buffer.water(), Batch(grid, tasks, seams.data()));
   };
   take_batch();  // finds the dry cells
   while (state.KeepRunningBatch(steps)) take_batch();

@@ -26,11 +26,7 @@ std::uint64_t stepped_digest(const Problem& problem) {
     while (std::ssize(tasks) < size && !clock.finished(problem)) {
       tasks.push_back({clock.next(problem), grid});
     }
-    const Batch batch(grid, tasks, seams.data());
-    for (Index turn = 0; turn < batch.size(); ++turn) {
-      stepper.step_edges(water, batch, turn);
-      stepper.step_band(water, batch, turn);
-    }
+    stepper.step_alone(water, Batch(grid, tasks, seams.data()));
   }
   return digest(water, grid);
 }

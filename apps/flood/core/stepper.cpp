@@ -61,6 +61,13 @@ void Stepper::step_band(const Water& water, const Batch& batch, Index turn) {
   heading_ = -heading_;
 }
 
+void Stepper::step_alone(const Water& water, const Batch& batch) {
+  for (Index turn = 0; turn < batch.size(); ++turn) {
+    step_edges(water, batch, turn);
+    step_band(water, batch, turn);
+  }
+}
+
 void Stepper::sweep_alone(const Water& water, Pass pass) {
   const Window rows = Sweep::rows_to_visit(pass.part);
   pass.heading = heading_;

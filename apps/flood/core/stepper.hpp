@@ -35,6 +35,9 @@ class Stepper {
   void step_edges(const Water& water, const Batch& batch, Index turn);
   void step_band(const Water& water, const Batch& batch, Index turn);
 
+  // All of a batch's turns, for a block with no neighbours.
+  void step_alone(const Water& water, const Batch& batch);
+
   // Dry cells are skipped, so call one of these after writing to any cell in the block's rows. The
   // second is for cells that are not owned.
   void forget_dry_cells() { site_->wet.mark(with_halo(site_->block)); }

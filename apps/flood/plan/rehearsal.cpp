@@ -78,8 +78,7 @@ class Rehearsal {
       for (Index step = 0; step < kStepsPerLook && !clock_.finished(problem_); ++step) {
         if (clock_.starts_period()) clock_.observe(deepest());
         const Batch batch(grid, {{clock_.next(problem_), grid}}, store_.data());
-        stepper_.step_edges(buffer_.water(), batch, 0);
-        stepper_.step_band(buffer_.water(), batch, 0);
+        stepper_.step_alone(buffer_.water(), batch);
       }
     } catch (const InputError&) {
       return false;

@@ -22,7 +22,7 @@ class Lab:
         self.names = list(names)
         self.work = folder / "work"
         self.shared = folder / "shared"
-        self._addresses = {name: f"10.77.0.{n}" for n, name in enumerate([HEAD, *names], 1)}
+        self._addresses = {name: f"10.91.0.{n}" for n, name in enumerate([HEAD, *names], 1)}
         self._holders = {}  # by host: unshare, and the first process of the host
         self._daemons = []
         self._cables = 0
@@ -163,7 +163,7 @@ def start_slurm(lab):
     folder.mkdir()
     settings = {
         "ClusterName": "lab",
-        "SlurmctldHost": f"{HEAD}(10.77.0.1)",
+        "SlurmctldHost": f"{HEAD}(10.91.0.1)",
         "AuthInfo": f"socket={folder}/munge",
         "StateSaveLocation": folder,
         "SlurmdSpoolDir": "/run/slurmd",

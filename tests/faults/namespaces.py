@@ -38,7 +38,7 @@ class Namespace:
 class Host(Namespace):
     def __init__(self, switch, number):
         super().__init__()
-        self.address = f"10.77.0.{number}"
+        self.address = f"10.91.0.{number}"
         switch.ip(
             f"link add name port{number} type veth peer name eth0 netns {self.pid}",
             f"link set dev port{number} master switch up",

@@ -17,6 +17,8 @@ pytestmark = pytest.mark.parametrize("time_step", ["given", "left out"])
 @pytest.fixture
 def cases(request):
     folder = request.config.getoption("--cases") or pytest.skip("needs --cases=FOLDER")
+    if not folder.is_dir():
+        pytest.skip(f"the benchmarks' data is not in {folder}")
     return folder.resolve()
 
 

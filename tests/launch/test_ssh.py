@@ -37,13 +37,13 @@ def runs_an_agent(lab, host):
 
 def test_several_agents_on_each_host_and_everything_comes_back(lab, launch, ticker):
     words = ["two  words", "$HOME", "it's", '"', "*", "a;b", "`date`", "--flag", "é\\"]
-    hosts = "\ufeff# the lab\r\nfirst slots=2\r\n\r\nroot@b slots=2 # new\r\n10.77.0.4\r\n"
+    hosts = "\ufeff# the lab\r\nfirst slots=2\r\n\r\nroot@b slots=2 # new\r\n10.91.0.4\r\n"
     job = launch("--shape 2x3 --collect results", hosts, [*ticker.command, *words])
     machines = job.wait_for(is_protected)["machines"]
     for pod in (0, 1):
         seated = {machine["host"] for machine in machines if machine["pod"] == pod}
-        assert seated == {"first", "b", "10.77.0.4"}
-    assert all(machine["address"].startswith("10.77.") for machine in machines)
+        assert seated == {"first", "b", "10.91.0.4"}
+    assert all(machine["address"].startswith("10.91.") for machine in machines)
     key = lab.disk("b") / "job/disk0/key"
     assert key.stat().st_mode & 0o077 == 0
     assert key.read_text().splitlines()[1] not in run("ps", "-eww", "-o", "args").stdout

@@ -91,5 +91,5 @@ it costs no stall: the bulk lane packs each piece on its own thread, with Blosc'
 The wall times differ by no more than single runs do. A link costs about 1.5 CPU seconds a GB, both ends
 together. On `wet`, plain LZ4 saves almost none of that. Shuffled LZ4 spends 3.2 s to save 0.8, and packs 0.75 GB/s,
 which is slower than the link. On `basin`, plain LZ4 breaks even. But a pod's save is as slow as its wettest
-worker's, and machines must be sized for the flood's peak. So nothing is compressed. Shuffled LZ4 would pay on a
+worker's, and machines must be sized for the flood's peak. So we compressed nothing, until [a slow network](slow-networks.md) made zeros worth packing. Shuffled LZ4 would pay on a
 network that is much slower than 0.75 GB/s, with cores to spare.

@@ -69,7 +69,11 @@ three continuous rules by Young's formula, for a crash every 211 s.
 | Young's interval | 9.2 s, loses 4.4% | 15 s, 7.2% | 29 s, 14% | 186 s, 0.2% |
 | 4.5 s, or ten times the cost | 4.5 s, 5.5% | 5.5 s, 11% | 20 s, 15% | 4.5 s, 4.4% |
 | nearest to 4.5 s, down to a third of Young's | 4.5 s, 5.5% | 5.1 s, 12% | 9.7 s, 23% | 62 s, 0.4% |
-| the same, down to half (chosen) | 4.6 s, 5.4% | 7.6 s, 9.0% | 15 s, 17% | 93 s, 0.3% |
+| the same, down to half | 4.6 s, 5.4% | 7.6 s, 9.0% | 15 s, 17% | 93 s, 0.3% |
+| 4.5 s while Young's is under 11.5 s, rising to meet it at 15 s (chosen) | 4.5 s, 5.5% | 15 s, 7.2% | 29 s, 14% | 186 s, 0.2% |
+
+Half was our first choice. [On real machines](slow-networks.md) saves were dear, and it gave up goodput for a bound
+that it could not reach anyway.
 
 Pods also saved alone only after twice the interval, unless the current job superstep had already outlasted it. They now
 go by the last job superstep too.

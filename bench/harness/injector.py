@@ -6,7 +6,7 @@ import signal
 
 from .record import Crash
 from .schedule import PAUSE_S, Fault
-from .team import Machine, Team, signal_group
+from .team import Machine, Team, group_lives, signal_group
 
 # Killing a process closes its connections, which a real crash would not. So a crashed machine
 # stays frozen until well after its peers should have noticed the silence.
@@ -50,4 +50,6 @@ class Injector:
             await asyncio.sleep(SILENCE_S)
         finally:
             signal_group(machine.group, signal.SIGKILL)
+        while await asyncio.to_thread(group_lives, machine.group):
+            await asyncio.sleep(0.05)
         await self._team.replace(machine)

@@ -51,6 +51,17 @@ def signal_group(group: int, number: signal.Signals) -> None:
         os.killpg(group, number)
 
 
+def group_lives(group: int) -> bool:
+    """A killed process keeps its ports until its last thread has ended. A zombie has none."""
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            state, _, own_group, *others = stat.read_text().rpartition(")")[2].split()
+            threads = int(others[14])
+            if int(own_group) == group and (state != "Z" or threads > 1):
+                return True
+    return False
+
+
 def _kill_bearers(badge: str) -> bool:
     """Kills the processes that inherited this badge, and says whether there were any."""
     found = False

@@ -3,8 +3,11 @@
 import asyncio
 import json
 import os
+import signal
 import subprocess
+import sys
 import time
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -12,7 +15,7 @@ from harness.injector import Injector
 from harness.mpi_team import MpiTeam
 from harness.runs import parse_run
 from harness.schedule import Fault
-from harness.team import Site
+from harness.team import Machine, Site, group_lives
 from local_cluster import BUILD, PATIENCE_SECONDS, ROOT, program, run
 
 BENCH = ROOT / "bench" / "polder-bench"
@@ -72,6 +75,22 @@ def test_mpi_goes_on_from_a_partners_checkpoint(tmp_path):
     record = asyncio.run(asyncio.wait_for(crash_once(), PATIENCE_SECONDS))
     assert record.digest == calm["digest"]
     assert min(mark.step for mark in record.marks if mark.rollbacks == 1) > 0
+
+
+def test_a_crashed_machine_is_replaced_only_once_its_processes_have_ended(tmp_path, monkeypatch):
+    monkeypatch.setattr("harness.injector.SILENCE_S", 0)
+    # Giving back this much memory takes a while, and its ports are closed after that.
+    hoard = "kept = b'x' * 2**28; print(flush=True); input()"
+    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    ended = []
+    with subprocess.Popen([sys.executable, "-c", hoard], start_new_session=True, **pipes) as victim:
+        victim.stdout.readline()
+        assert group_lives(victim.pid)
+        team = Mock(crashed=set())
+        team.machine_in.return_value = Machine(victim.pid, tmp_path, pod=0)
+        team.replace = AsyncMock(side_effect=lambda _: ended.append(victim.poll()))
+        asyncio.run(Injector(team).strike(Fault(0, "crash", seat=0)))
+    assert ended == [-signal.SIGKILL]
 
 
 def test_machines_play_their_parts_of_a_run_with_a_crash(tmp_path):

@@ -40,14 +40,25 @@ class Result:
     step_goodput: float | None = None  # by step time, against runs of any length
 
 
+def _replay(after: list[Mark]) -> list[Mark]:
+    """The marks from the first step after a rollback.
+
+    A machine can report the rollback with the step from before it, even when another has already
+    shown the step that the pod fell back to. So only a rise from the last sight of that one counts.
+    """
+    for rollbacks in sorted({mark.rollbacks for mark in after}):
+        life = [mark for mark in after if mark.rollbacks == rollbacks]
+        lowest = min(reversed(life), key=lambda mark: mark.step)
+        if lowest != life[-1]:
+            return [mark for mark in after if mark.at_s > lowest.at_s]
+    return []
+
+
 def crash_cost(crash: Crash, marks: list[Mark]) -> CrashCost:
     own = sorted(mark for mark in marks if mark.pod == crash.pod)
     rollbacks = max((mark.rollbacks for mark in own if mark.at_s <= crash.at_s), default=0)
     reached = max((mark.step for mark in own if mark.rollbacks <= rollbacks), default=0)
-    after = [mark for mark in own if mark.rollbacks > rollbacks]
-    # A report can show the rollback before it shows the step that the pod fell back to.
-    rising = (index for index in range(1, len(after)) if after[index].step > after[index - 1].step)
-    replay = after[next(rising, len(after)) :]
+    replay = _replay([mark for mark in own if mark.rollbacks > rollbacks])
 
     def until(step: int) -> float | None:
         return next((round(m.at_s - crash.at_s, 3) for m in replay if m.step >= step), None)

@@ -58,6 +58,12 @@ def test_a_crash_costs_the_time_until_its_pod_is_back_where_it_was():
     assert crash_cost(Crash(10, 1), marks[:4]) == CrashCost(10, 1, None, None)
 
 
+def test_a_late_report_from_another_machine_does_not_end_a_recovery():
+    steps = [(10.2, 100, 0), (11, 60, 1), (11.5, 100, 1), (12, 60, 1), (14, 70, 1), (19, 100, 1)]
+    marks = [Mark(at_s, 1, step, rollbacks) for at_s, step, rollbacks in steps]
+    assert crash_cost(Crash(10, 1), marks) == CrashCost(10, 1, 4, 9)
+
+
 def test_goodput_is_against_the_fastest_bare_run_and_digests_are_checked():
     seen = {
         "unprotected,box,wet,none": ("aa", 100),

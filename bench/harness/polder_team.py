@@ -103,7 +103,9 @@ class PolderTeam(Team):
     def _watch_interval_s(self) -> float:
         if not self._holders:
             return UNSEATED_WATCH_S
-        starting = self.machine_in(0) and not any(m.step for m in self.record.marks if m.pod == 0)
+        # On one host, other machines may be seen in their seats before the first is.
+        times_the_start = self.site.index is None or self.machine_in(0)
+        starting = times_the_start and not any(m.step for m in self.record.marks if m.pod == 0)
         return CLOSE_WATCH_S if starting or self._follows_a_recovery() else LOOSE_WATCH_S
 
     def _follows_a_recovery(self) -> bool:

@@ -200,6 +200,7 @@ void bind_control(py::class_<Worker>& type) {
     std::vector<Box<3>> wide;
     std::ranges::transform(boxes, std::back_inserter(wide), widen);
     self.core().arrive_with(StepId{step}, ArrayId{array}, wide);
+    self.retire_views();
   });
   type.def("arrive", [](Worker& self, std::uint64_t step) {
     self.core().arrive(StepId{step});

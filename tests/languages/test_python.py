@@ -150,6 +150,20 @@ def test_stale_views_and_slices_reach_no_tile(run_script):
     assert "polder view used after its superstep" in result.stderr
 
 
+@pytest.mark.parametrize("arrival", ["arrive()", "arrive_with(cells, [])"])
+def test_arriving_above_the_pod_ends_a_view(run_script, arrival):
+    result = run_script(
+        f"""
+        cells = job.array("cells", 8, np.int64)
+        for step in job.once():
+            view = step.update(cells)
+            step.{arrival}
+            view * 2
+        """
+    )
+    assert "polder view used after its superstep" in result.stderr
+
+
 MISUSES = {
     "outlived the last superstep": "for s in job.once(): kept = [s.update(cells)[1:]]",
     "read-only": "for s in job.once(): s.read(cells)[0] = 1",

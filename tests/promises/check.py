@@ -194,11 +194,16 @@ class Checker:
         """Whether it started in a drain, or when ranks went back to a late spare, which may be long
         after the pod was protected again. Either begins the superstep under way again."""
         pod = self._pod(worker)
-        starts = [e for e in run.events if e["pod"] == pod and e["kind"] in ("rollback", "restart")]
+        events = [event for event in run.events if event["pod"] == pod]
+        # A pod that hears of a save only after its rollback skips to it, and moves no ranks.
+        seats = {event["view"]: event["text"] for event in events if event["kind"] == "view"}
+        skips = {view for view, text in seats.items() if seats.get(view - 1) == text}
+        restarts = [e for e in events if e["kind"] == "restart" and e.get("view") not in skips]
+        starts = restarts + [event for event in events if event["kind"] == "rollback"]
         start = min(starts, key=lambda event: abs(event["time"] - worker.born), default=None)
         if start is None or start["kind"] != "restart":
             return False
-        moves = {e["time"] for e in starts if e["kind"] == "restart" and e["time"] <= start["time"]}
+        moves = {event["time"] for event in restarts if event["time"] <= start["time"]}
         own = [f for f in run.faults if f.time < worker.born and run.pod_of(f) == pod]
         return len(moves) <= sum(MOVES.get(fault.kind, 0) for fault in own)
 

@@ -89,7 +89,8 @@ std::string describe(const Ending& ending) {
 }
 
 std::string progress_line(const JobStatus& job) {
-  std::string line = fmt::format("superstep {}, saved {}", index(job.superstep), index(job.saved));
+  std::string line = fmt::format("superstep {}, saved {} in memory and {} on disks",
+                                 index(job.superstep), index(job.saved), index(job.job_save));
   if (job.forecast) {
     line += fmt::format(", {:.0f}% done, {} left", std::floor(100 * job.forecast->fraction_done),
                         format_duration(job.forecast->time_left.value()));

@@ -57,7 +57,7 @@ std::string text(const Report& report) {
   };
   return fmt::format("view {}{} at {} base {} holds {} {}", index(standing.view),
                      standing.running ? "" : " stopped",
-                     report.spread ? text(report.spread->slowest) : "none", text(report.base),
+                     report.spread ? text(report.spread->slowest) : "none", text(standing.base),
                      list(standing.images, holding), text(standing.condition));
 }
 

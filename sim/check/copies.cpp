@@ -42,7 +42,7 @@ void CopyCheck::on_commit(const StoreEntry&) {
   if (!std::exchange(has_begun_, true)) begin(*ledger_.plan());
   for (const Pod pod : world_.settings.shape.pods(kJobLevel, Pod{})) {
     PodRecord& record = pods_[index(pod)];
-    record.reported_before.resize(index(ledger_.view(pod).number) + 1, record.reported_alone);
+    record.reported_before.resize(index(ledger_.view(pod).number) + 1, record.reported);
   }
 }
 
@@ -50,8 +50,7 @@ void CopyCheck::on_commit(const StoreEntry&) {
 void CopyCheck::begin(const Plan& plan) {
   bool knows_the_job = false;
   for (const Pod pod : world_.settings.shape.pods(kJobLevel, Pod{})) {
-    pods_[index(pod)].reported = pods_[index(pod)].reported_alone =
-        plan.origins[index(pod)].position.ordinal();
+    pods_[index(pod)].reported = plan.origins[index(pod)].position.ordinal();
     for (const Agent* member : ledger_.members(pod)) {
       const std::optional<DiskRecord>& record = member->host().disk.record;
       knows_the_job = knows_the_job || (record && record->job == job_);
@@ -85,16 +84,26 @@ void CopyCheck::on_effect(Agent& agent, Effect& effect) {
   }
   const auto* tell = std::get_if<effect::TellWorker>(&effect);
   const auto* start = tell ? std::get_if<to_worker::Start>(&tell->message) : nullptr;
-  if (!start) return;
+  if (start) check_start(agent, *start);
+}
+
+void CopyCheck::check_start(const Agent& agent, const to_worker::Start& start) {
   const auto known =
-      start->state ? ordinals_.find({start->rank, identity_of(*start->state)}) : ordinals_.end();
-  require(!start->state || known != ordinals_.end(), "rank {} starts from a state it never saved",
-          index(start->rank));
-  const Pod pod = world_.settings.shape.pod_of(start->rank);
+      start.state ? ordinals_.find({start.rank, identity_of(*start.state)}) : ordinals_.end();
+  require(!start.state || known != ordinals_.end(), "rank {} starts from a state it never saved",
+          index(start.rank));
+  if (!within_promise_) return;
+  const Pod pod = world_.settings.shape.pod_of(start.rank);
+  const PodRecord& record = pods_[index(pod)];
   const ViewNumber view = agent.status().pods[index(pod)].view.number;
-  const std::uint64_t ordinal = start->state ? known->second : 0;
-  require(!within_promise_ || ordinal >= pods_[index(pod)].reported_before[index(view)],
+  const std::uint64_t ordinal = start.state ? known->second : 0;
+  require(ordinal >= record.reported_before[index(view)],
           "pod {} went back beyond a save that was reported", index(pod));
+  if (view < ledger_.view(pod).number) return;  // the others have left this view
+  const Superstep from =
+      start.state ? record.saves.at(ordinal).position[kJobLevel].superstep : Superstep{};
+  require(ordinal >= record.reported_line && from >= std::max(saved_, job_save_),
+          "pod {} went back beyond a line that was reported", index(pod));
 }
 
 void CopyCheck::hear(const Agent& reporter, const Status& status) {
@@ -111,8 +120,8 @@ void CopyCheck::hear_saves(const Agent& reporter, const Status& status) {
     require(ordinal <= reported ||
                 is_held(pod, [&](const Position& at) { return at.ordinal() >= ordinal; }),
             "{} reports a save of pod {} that lacks a copy", reporter.member().name, index(pod));
-    if (ordinal > reported && !pods_[index(pod)].saves[ordinal].is_line)
-      pods_[index(pod)].reported_alone = ordinal;
+    if (ordinal > reported && pods_[index(pod)].saves[ordinal].is_line)
+      pods_[index(pod)].reported_line = ordinal;
     reported = std::max(reported, ordinal);
     require(status.saved <= saved_ || is_held(pod,
                                               [&](const Position& at) {

@@ -32,12 +32,14 @@ class CopyCheck : public Observer {
   struct PodRecord {
     std::map<std::uint64_t, PodSave> saves;  // by ordinal
     std::uint64_t reported = 0;
-    // A pod that has not heard that a line counts may start before it, and then jump ahead.
-    std::uint64_t reported_alone = 0;            // the newest save that is no line
-    std::vector<std::uint64_t> reported_before;  // the same, as each view began
+    std::uint64_t reported_line = 0;
+    // As each view began. A leader that was replaced without its knowledge may count a pod save
+    // yet.
+    std::vector<std::uint64_t> reported_before;
   };
 
   void begin(const Plan& plan);
+  void check_start(const Agent& agent, const to_worker::Start& start);
   void hear(const Agent& reporter, const Status& status);
   void hear_saves(const Agent& reporter, const Status& status);
   void hear_job_save(const Agent& reporter, Superstep superstep);

@@ -11,6 +11,7 @@ void Directions::merge(const Directions& other) {
   job_save = std::max(job_save, other.job_save);
   printed = std::max(printed, other.printed);
   stopping = stopping || other.stopping;
+  saved = std::max(saved, other.saved);
 }
 
 void Spread::include(const Spread& other) {

@@ -23,11 +23,12 @@ struct Directions {
   Superstep job_save{};
   Round printed{};
   bool stopping = false;
+  Superstep saved{};  // the line that users are told of: every machine knows that it is committed
 
   void merge(const Directions& other);
 
   bool operator==(const Directions&) const = default;
-  POLDER_FIELDS(next_line, committed, storing, job_save, printed, stopping)
+  POLDER_FIELDS(next_line, committed, storing, job_save, printed, stopping, saved)
 };
 
 // The slowest and the fastest of some workers.
@@ -76,20 +77,20 @@ struct Report {
     Condition condition;
     std::vector<Holding> images;
     bool has_handed_on = false;  // the publications that it had when this view began
+    Save base;
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(view, running, draining, condition, images, has_handed_on)
+    POLDER_FIELDS(view, running, draining, condition, images, has_handed_on, base)
   };
 
   Standing standing;
   std::optional<Spread> spread;  // none without workers
-  Save base;
   std::vector<Round> floors;
   std::vector<Round> logged;  // by level, the last round that it has ever sent
   Duration stall{};           // of its workers, in their last save
   Directions directions;
   std::uint64_t vouched = kAnySave;  // the pod has promised no save with a higher ordinal
-  POLDER_FIELDS(standing, spread, base, floors, logged, stall, directions, vouched)
+  POLDER_FIELDS(standing, spread, floors, logged, stall, directions, vouched)
 };
 
 // One pod as the other pods see it.
@@ -97,6 +98,7 @@ struct Summary {
   // The part whose changes are sent at once.
   struct Standing {
     Save base;                   // the pod will never roll back beyond this
+    Position saved;              // of the base, once no crash can make the pod forget that
     std::vector<Save> lines;     // those that it holds in two copies
     std::set<Superstep> missed;  // named lines that it passed without saving
     Condition condition;
@@ -110,7 +112,7 @@ struct Summary {
     bool has_room(const Directions& directions) const;
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(base, lines, missed, condition, copies_whole, recovering, wants_line,
+    POLDER_FIELDS(base, saved, lines, missed, condition, copies_whole, recovering, wants_line,
                   awaits_files)
   };
 

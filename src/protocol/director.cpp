@@ -49,6 +49,7 @@ void Director::think() {
 
   if (context_.settings.protect) {
     commit_lines();
+    announce_line();
     complete_job_save();
     name_line();
   }
@@ -88,6 +89,15 @@ void Director::commit_lines() {
   }
 }
 
+// A commit may die with this root, or with a leader, and then pods start from before the line.
+void Director::announce_line() {
+  Superstep line = directions_.committed;
+  for (const Summary& pod : board_.summaries()) {
+    line = std::min(line, pod.standing.saved[kJobLevel].superstep);
+  }
+  directions_.saved = std::max(directions_.saved, line);
+}
+
 void Director::complete_job_save() {
   const Superstep line = directions_.storing;
   // What a pod stored in an earlier view may be on other disks than it should be on now.
@@ -95,8 +105,8 @@ void Director::complete_job_save() {
     const Condition& condition = pod.standing.condition;
     return condition.stored == line && condition.placement == context_.roster->placement(pod.pod);
   };
-  if (context_.directory.knows_all() && line > directions_.job_save &&
-      line <= directions_.committed && std::ranges::all_of(board_.summaries(), has_stored)) {
+  if (context_.directory.knows_all() && line > directions_.job_save && line <= directions_.saved &&
+      std::ranges::all_of(board_.summaries(), has_stored)) {
     directions_.job_save = line;
     stored_ = context_.now;
     context_.emit(effect::Note{"job_save",

@@ -21,6 +21,7 @@ class Director {
   bool was_missed(Superstep line) const;
   bool is_outdated(const Summary& pod) const;
   void commit_lines();
+  void announce_line();
   void complete_job_save();
   bool is_job_save_due() const;
   bool is_line_due() const;

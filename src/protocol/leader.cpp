@@ -26,6 +26,7 @@ Leader::Leader(Context& context, Board& board, Pod pod)
       machines_(machines_of(view_)),
       orders_{.view = view_.number, .base = view_.base.value_or(context.directory.origin(pod))},
       limits_(context.settings.shape.depth()),
+      saved_(orders_.base.position),
       save_timer_(context, aim_, board.own().save_cost),
       crier_(context, board, pod, view_) {}
 
@@ -46,7 +47,8 @@ void Leader::think() {
   take_stock();
   if (!has_all_reports()) {
     Summary summary = board_.own();
-    summary.standing = {.base = summary.standing.base, .condition = {.files_whole = false}};
+    summary.standing = {
+        .base = summary.standing.base, .saved = saved_, .condition = {.files_whole = false}};
     return board_.publish(std::move(summary));
   }
   if (!orders_.start) choose_start();
@@ -66,6 +68,7 @@ void Leader::think() {
   if (context_.settings.protect) {
     measure_save_cost();
     advance_base();
+    announce_save();
     name_save();
     relieve_logs();
     park();
@@ -101,7 +104,8 @@ void Leader::take_stock() {
     reports_.erase(view_.leaving->id);
   }
   for (const auto& [id, report] : reports_) {
-    if (ordinal(report.base) > ordinal(orders_.base)) orders_.base = report.base;
+    const Save& base = report.standing.base;
+    if (ordinal(base) > ordinal(orders_.base)) orders_.base = base;
   }
   orders_.stock.clear();
   for (auto& [order, stock] : reported_stock()) {
@@ -218,18 +222,31 @@ void Leader::advance_base() {
     const bool counts = is_line(stock.save) ? stock.save.point.superstep == committed
                                             : has_its_copies(stock) &&
                                                   ordinal(stock.save) <= spread_.slowest.ordinal();
-    if (!counts) continue;
-    orders_.base = stock.save;
-    const Superstep superstep = stock.save.position.levels.back().superstep;
-    return context_.emit(
-        effect::Note{"save",
-                     fmt::format("pod {} saved its superstep {}", index(pod_), index(superstep)),
-                     pod_,
-                     {{"superstep", index(superstep)},
-                      {"job_superstep", index(stock.save.position[kJobLevel].superstep)},
-                      {"stall_us", stall() / 1us},
-                      {"cost_us", save_timer_.cost() / 1us}}});
+    if (counts) orders_.base = stock.save;
   }
+}
+
+// A successor finds a pod save by its copies. It starts from a line only if somebody tells it that
+// the line counts, so users hear of one when every member could.
+void Leader::announce_save() {
+  const Save* save = &orders_.base;
+  if (is_line(*save)) {
+    for (const Member& machine : machines_) {
+      const Save& known = reports_.at(machine.id).standing.base;
+      if (ordinal(known) < ordinal(*save)) save = &known;
+    }
+  }
+  if (ordinal(*save) <= saved_.ordinal() || must_jump_ahead()) return;
+  saved_ = save->position;
+  const Superstep superstep = saved_.levels.back().superstep;
+  context_.emit(
+      effect::Note{"save",
+                   fmt::format("pod {} saved its superstep {}", index(pod_), index(superstep)),
+                   pod_,
+                   {{"superstep", index(superstep)},
+                    {"job_superstep", index(saved_[kJobLevel].superstep)},
+                    {"stall_us", stall() / 1us},
+                    {"cost_us", save_timer_.cost() / 1us}}});
 }
 
 // A log grows at the boundaries of its own level and of those outside it, and nobody knows which of
@@ -350,6 +367,7 @@ void Leader::summarize() {
       .pod = pod_, .spread = spread_, .reach = reach(), .save_cost = save_timer_.cost()};
   Summary::Standing& standing = summary.standing;
   standing = {.base = orders_.base,
+              .saved = saved_,
               .condition = reports_.at(context_.self.id).standing.condition,
               .recovering = false,
               .wants_line = moving_since_ && aim_.active_level() == kJobLevel};

@@ -42,6 +42,7 @@ class Leader {
   std::optional<Save> newest_start() const;
   void choose_start();
   void advance_base();
+  void announce_save();
   Duration stall() const;  // of any worker, for its last save
   void measure_save_cost();
   void name_save();
@@ -64,6 +65,7 @@ class Leader {
   Orders::Standing orders_;
   std::vector<Orders::Limits> limits_;
   Spread spread_;
+  Position saved_;                    // as in the summary
   std::set<std::uint64_t> promised_;  // the ordinals of the stock that earlier views may have
   std::uint64_t measured_ = 0;        // the ordinal of the last save that was timed
 

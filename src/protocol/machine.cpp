@@ -200,7 +200,12 @@ void Machine::Parts::begin(Plan plan) {
                "without it. Stop them and start this machine first, or pass --start-over"});
   }
   const Superstep origin = plan.origins.front().point.superstep;
-  context_.directions.merge({{0, origin}, origin, origin, origin, plan.printed});
+  context_.directions.merge({.next_line = {0, origin},
+                             .committed = origin,
+                             .storing = origin,
+                             .job_save = origin,
+                             .printed = plan.printed,
+                             .saved = origin});
   context_.directory.begin(plan);
   context_.plan = std::move(plan);
   lender_.emplace(context_, self_.files);

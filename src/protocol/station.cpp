@@ -292,6 +292,7 @@ void Station::report() {
   Report report{.standing = {view().number, term_->has_orders, draining_, vault_.condition(),
                              vault_.holdings(orders_.standing.base)}};
   Report::Standing& standing = report.standing;
+  standing.base = orders_.standing.base;
   standing.has_handed_on = term_->reported.has_handed_on || library_.has_handed_on();
   for (const auto& [seat, crew] : crews_) {
     standing.running = standing.running && crew.is_started();
@@ -303,7 +304,6 @@ void Station::report() {
   term_->reported = standing;
 
   report.vouched = voucher_.vouch();
-  report.base = orders_.standing.base;
   report.directions = context_.directions;
   report.logged.resize(orders_.limits.size());
   for (const Orders::Limits& limits : orders_.limits) report.floors.push_back(limits.floor);

@@ -6,7 +6,7 @@ namespace polder {
 
 Status status_of(const Context& context, const Station* station) {
   Status status{.started = context.plan.has_value(),
-                .saved = context.directions.committed,
+                .saved = context.directions.saved,
                 .job_save = context.directions.job_save};
   if (!context.plan) return status;
   const Superstep origin = context.plan->origins.front().point.superstep;
@@ -35,7 +35,7 @@ Status status_of(const Context& context, const Station* station) {
     const bool has_files = standing.condition.files_whole &&
                            (status.job_save == Superstep{} ||
                             (next.standing.condition.files_whole && is_current(next)));
-    status.pods[index(summary.pod)] = {view, summary.spread.slowest, standing.base.position,
+    status.pods[index(summary.pod)] = {view, summary.spread.slowest, standing.saved,
                                        !recovering && standing.copies_whole && has_files,
                                        recovering};
   }

@@ -34,7 +34,7 @@ class Copies : public testing::Test {
   void report(int from, const Save& base, std::vector<Holding> images, std::uint64_t vouched) {
     leader_->receive(
         machine(from).id,
-        {.standing = {.view = ViewNumber{1}, .images = images}, .base = base, .vouched = vouched});
+        {.standing = {.view = ViewNumber{1}, .images = images, .base = base}, .vouched = vouched});
     leader_->think();
   }
 

@@ -46,9 +46,8 @@ class OneMachine : public testing::Test {
   }
 
   void report(int from, std::uint32_t view, std::vector<Holding> images = {}) {
-    Report report{{ViewNumber{view}, true},
+    Report report{{.view = ViewNumber{view}, .running = true, .base = save_at(kJobLevel, 0)},
                   {},
-                  save_at(kJobLevel, 0),
                   std::vector<Round>(2),
                   std::vector<Round>(2)};
     report.standing.images = std::move(images);
@@ -185,15 +184,24 @@ class StaleVote : public OneMachine {
     save_line(0, line_, true);
   }
 
+  Summary vote() const {
+    return {.pod = Pod{1},
+            .edition = {ViewNumber{0}, 1},
+            .standing = {.base = save_at(kJobLevel, 0),
+                         .saved = save_at(kJobLevel, 0).position,
+                         .lines = {line_}},
+            .spread = {line_.position, line_.position},
+            .reach = line_.position,
+            .floors = std::vector<Round>(2)};
+  }
+
   bool commits_after(Duration gap) {
-    const Summary vote{.pod = Pod{1},
-                       .edition = {ViewNumber{0}, 1},
-                       .standing = {.base = save_at(kJobLevel, 0), .lines = {line_}},
-                       .spread = {line_.position, line_.position},
-                       .reach = line_.position,
-                       .floors = std::vector<Round>(2)};
-    take(input::Received{seal({machine(3), self_.id, 1, false, Bulletin{{vote}}})}, gap);
-    return machine_->status().saved == line_.point.superstep;
+    take(input::Received{seal({machine(3), self_.id, 1, false, Bulletin{{vote()}}})}, gap);
+    return has_committed();
+  }
+  bool has_committed() const {  // which is news that goes out at once
+    const std::optional<Orders> orders = sent_to<Orders>(1);
+    return orders && orders->directions.committed == line_.point.superstep;
   }
 
   const Save line_ = save_at(kJobLevel, 3);
@@ -209,6 +217,26 @@ TEST_F(StaleVote, DoesNotCountOnceThatPodHasAnotherView) {
 TEST_F(StaleVote, DoesNotCountAsTheRootWakesFromAPause) {
   EXPECT_FALSE(commits_after(2s));
   for (const int mate : {1, 2, 1}) hear(mate, Pulse{});
+  EXPECT_TRUE(has_committed());
+}
+
+TEST_F(StaleVote, IsReportedOnlyOnceEveryMachineKnowsThatItCounts) {
+  ASSERT_TRUE(commits_after(kHeartbeat));
+  for (const int mate : {1, 2}) {
+    EXPECT_EQ(machine_->status().pods[0].saved.ordinal(), 0);
+    const std::vector<Round> rounds(2);
+    hear(mate, Report{{.running = true, .base = line_},
+                      Spread{line_.position, line_.position},
+                      rounds,
+                      rounds});
+  }
+  EXPECT_EQ(machine_->status().pods[0].saved, line_.position);
+  EXPECT_EQ(machine_->status().saved, Superstep{});
+
+  Summary other = vote();
+  other.edition.second = 2;
+  other.standing = {.base = line_, .saved = line_.position};
+  hear(3, Bulletin{{other}});
   EXPECT_EQ(machine_->status().saved, line_.point.superstep);
 }
 

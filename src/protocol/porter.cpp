@@ -126,7 +126,9 @@ std::optional<Tray> Porter::take(Rank rank, Turn turn) {
 
 from_worker::Send Porter::read_part(Rank rank, Tray tray) const {
   if (const auto message = tray.find(Label::kMessage)) {
-    return decode<from_worker::Send>(chars_in(*message));
+    auto part = decode<from_worker::Send>(chars_in(*message));
+    if (part.followers > 0) throw Malformed("a tray speaks for other ranks");
+    return part;
   }
   from_worker::Send part{.level = shape_.pod_level(), .position = read_position(tray)};
   if (const auto claim = tray.find(Label::kClaim)) {

@@ -1,6 +1,7 @@
 // Plays both sides of a table on one thread.
 #include <gmock/gmock.h>
 
+#include "model/codec.hpp"
 #include "protocol/porter.hpp"
 #include "worker/place.hpp"
 
@@ -164,6 +165,15 @@ TEST_F(SeatTable, AStrayWriteFailsTheJob) {
   std::ranges::fill(std::span(memory).subspan(table.desk(Rank{0}).trays[1]), std::byte{0x7f});
   porter.collect();
   EXPECT_THAT(std::get<from_worker::Fail>(heard.at(0)).message, testing::HasSubstr("rank 0"));
+}
+
+TEST_F(SeatTable, ATrayCannotSpeakForOtherRanks) {
+  const std::string part = encode(from_worker::Send{.followers = 1}).header;
+  Tray tray = places[0].begin(positions[0], Tray::room_for(part.size()));
+  tray.add(Label::kMessage, bytes_in(part));
+  places[0].post(tray);
+  porter.collect();
+  EXPECT_TRUE(std::holds_alternative<from_worker::Fail>(heard.at(0)));
 }
 
 }  // namespace

@@ -150,6 +150,9 @@ class Table {
     return tray_at(desk(rank).trays[index(turn) % kTrays]);
   }
 
+  // Keeps the core until the counter has come so far, or the time has. Simulated workers have none.
+  virtual void spin(const Counter&, Turn, Time /*until*/) {}
+
   virtual void await(Counter& counter, Turn turn) = 0;  // until it has come so far
   virtual void wake(Counter& counter) = 0;              // those who await it, once it has moved
   virtual void ring() = 0;                              // for the agent

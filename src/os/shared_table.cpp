@@ -1,6 +1,7 @@
 #include "os/shared_table.hpp"
 
 #include <linux/futex.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/syscall.h>
 
@@ -28,6 +29,10 @@ std::unique_ptr<SharedTable> SharedTable::create(Range<Rank> ranks) {
 
 SharedTable::SharedTable(Descriptor file, Descriptor bell)
     : Mapping(file.get()), Table(at(0, size())), file_(std::move(file)), bell_(std::move(bell)) {}
+
+void SharedTable::spin(const Counter& counter, Turn turn, Time until) {
+  while (counter.turn < turn && Time::clock::now() < until) ::sched_yield();
+}
 
 void SharedTable::await(Counter& counter, Turn turn) {
   while (counter.turn < turn) {

@@ -16,6 +16,7 @@ class SharedTable : private Mapping, public Table {
   int file() const { return file_.get(); }
   int bell() const { return bell_.get(); }
 
+  void spin(const Counter& counter, Turn turn, Time until) override;
   void await(Counter& counter, Turn turn) override;
   void wake(Counter& counter) override;
   void ring() override;

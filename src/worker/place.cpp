@@ -2,6 +2,9 @@
 
 #include <sched.h>
 
+#include <ctime>
+#include <utility>
+
 namespace polder::worker {
 namespace {
 
@@ -10,6 +13,12 @@ constexpr std::size_t kRoomsBytes = std::size_t{8} << 20;
 
 // With more, the others' work hides the network anyway, and each extra switch costs cold caches.
 constexpr std::size_t kMostWhoMakeWay = 8;
+
+Duration thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 }  // namespace
 
@@ -89,8 +98,18 @@ void Place::await(Table::Counter& counter, Turn turn) {
   // The agent's clock is coarse, but right on average.
   const auto now = [this] { return crowded_ ? agent_clock() : Time::clock::now(); };
   const Time started = now();
+  if (!crowded_) spin(counter, turn, started);
   table_.await(counter, turn);
   waiting_ += now() - started;
+}
+
+void Place::spin(const Table::Counter& counter, Turn turn, Time started) {
+  const Duration used = thread_cpu_time();
+  spin_budget_.earn(used - std::exchange(cpu_time_after_spin_, used));
+  if (spin_budget_.left() == Duration()) return;
+  table_.spin(counter, turn, started + spin_budget_.left());
+  spin_budget_.spend(Time::clock::now() - started);
+  cpu_time_after_spin_ = thread_cpu_time();
 }
 
 }  // namespace polder::worker

@@ -4,12 +4,13 @@
 
 #include "model/position.hpp"
 #include "model/table.hpp"
+#include "worker/spin_budget.hpp"
 
 namespace polder::worker {
 
 class Place {
  public:
-  // Time asleep is added to `waiting`.
+  // Time spent waiting is added to `waiting`.
   Place(Table& table, Rank rank, bool crowded, Duration& waiting)
       : table_(table), rank_(rank), desk_(table.desk(rank)), crowded_(crowded), waiting_(waiting) {}
 
@@ -40,12 +41,15 @@ class Place {
 
   Table::Room& free_room(std::size_t size);
   void await(Table::Counter& counter, Turn turn);
+  void spin(const Table::Counter& counter, Turn turn, Time started);
 
   Table& table_;
   Rank rank_;
   Table::Desk& desk_;
   bool crowded_;
   Duration& waiting_;
+  SpinBudget spin_budget_;
+  Duration cpu_time_after_spin_{};
   Turn turn_{};
   std::uint64_t said_ = 0;
   bool posted_last_ = false;

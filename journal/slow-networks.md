@@ -55,6 +55,8 @@ took 6.06, 6.32, 5.72 and 6.39 ms before, and 6.55, 5.32, 6.64 and 6.16 after. T
   estimate that it would gain 1%, and on a fast network it loses.
 - **Less slack.** Calm, 50 steps gave 6.05 and 6.16 ms, 150 gave 5.75 and 6.71, 250 gave 6.83 and none 6.20. Under
   pauses, 60 gave 6.56 and 5.74, and 150 gave 6.04 and 6.37. That is all within the noise, so the default stays.
+- **Keeping idle cores awake**, which [pays on one host](waiting.md). With a busy loop of the lowest priority on each core, calm
+  runs took 31 to 32 s, against 17 to 18 s. So workers that share cores do not spin.
 
 ## What is left
 

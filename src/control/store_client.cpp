@@ -13,8 +13,9 @@ namespace {
 using namespace std::chrono_literals;
 
 // A request that reaches a frozen keeper, or is forwarded to a dead leader, is lost with no error.
-// So after a while another copy goes to the next keeper. The wait grows with the last latency and
-// with each copy, or hedging would add to an overload.
+// So after a while another copy goes to the next keeper. Each copy may cost that keeper a TLS
+// handshake, so the wait doubles with each, and begins from how long the whole last call took. The
+// winning copy's time would hide an overload, and hedging would then keep it up.
 constexpr Duration kLeastPatience = 50ms;
 constexpr Duration kMostPatience = 1s;
 constexpr Duration kDeadline = 5s;
@@ -71,6 +72,7 @@ void StoreClient::call(std::string path, const Json& body, Replied replied) {
   call->body = body.dump();
   call->replied = std::move(replied);
   call->first_turn = best_turn_;
+  call->began = now();
   call->patience = std::clamp(3 * latency_, kLeastPatience, kMostPatience);
   call->deadline.start(kDeadline, [this, call] { finish(call, std::nullopt); });
   attempt(call);
@@ -78,11 +80,10 @@ void StoreClient::call(std::string path, const Json& body, Replied replied) {
 
 void StoreClient::attempt(CallPlace call) {
   const std::size_t turn = call->first_turn + call->attempts.size();
-  const auto done = [this, call, turn, start = now()](const HttpReply& http_reply) {
+  const auto done = [this, call, turn](const HttpReply& http_reply) {
     auto reply = parse_reply(http_reply);
     if (reply && is_ours(reply->at("header"))) {
       best_turn_ = turn;
-      latency_ = now() - start;
       finish(call, std::move(reply));
     } else if (call->attempts.size() < location_.roster.voters.size()) {
       attempt(call);
@@ -91,13 +92,14 @@ void StoreClient::attempt(CallPlace call) {
   const std::string url = url_of(keeper(turn), Service::kEtcdClients) + call->path;
   call->attempts.push_back(http_.post(url, call->body, kDeadline, done));
   call->next_attempt.start(call->patience + kPatiencePerByte * call->body.size(), [this, call] {
-    call->patience = std::min(call->patience * 5 / 4, kMostPatience);
+    call->patience = std::min(2 * call->patience, kMostPatience);
     attempt(call);
   });
 }
 
 void StoreClient::finish(CallPlace call, std::optional<Json> reply) {
   const Replied replied = std::move(call->replied);
+  latency_ = now() - call->began;
   calls_.erase(call);
   replied(std::move(reply));
 }

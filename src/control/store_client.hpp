@@ -47,6 +47,7 @@ class StoreClient {
     std::size_t first_turn = 0;
     std::vector<HttpClient::Request> attempts;
     Duration patience{};
+    Time began;
     Timer next_attempt;
     Timer deadline;
   };
@@ -64,7 +65,7 @@ class StoreClient {
   std::map<std::size_t, Transaction> busy_slots_;
   std::uint64_t sequence_ = 0;
   std::size_t best_turn_ = 0;                          // whose keeper answered last
-  Duration latency_ = std::chrono::milliseconds(100);  // of that answer
+  Duration latency_ = std::chrono::milliseconds(100);  // of the last call
 };
 
 }  // namespace polder::control

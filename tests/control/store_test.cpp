@@ -94,6 +94,22 @@ TEST_F(Store, ACopyOfATransactionRepeatsItsOutcomeAndNothingElse) {
   EXPECT_TRUE(list(0, "key").empty());
 }
 
+TEST_F(Store, ACallAfterAnUnansweredOneSendsOneCopyASecond) {
+  auto silent = listen_on(loop_, address(0), Service::kEtcdClients);
+  silent.non_blocking(true);
+  StoreClient client(http(), MachineId{1}, {.roster = {.voters = {address(0)}}});
+  const auto connections_of_a_call = [&] {
+    bool over = false;
+    client.read(client.gateway().list("key", Revision{}), [&](const auto&) { over = true; });
+    await("the call's deadline", [&] { return over; });
+    int count = 0;
+    for (std::error_code none_left; silent.accept(none_left).is_open();) ++count;
+    return count;
+  };
+  EXPECT_GT(connections_of_a_call(), 1);
+  EXPECT_LE(connections_of_a_call(), 6);
+}
+
 TEST_F(Store, AWatchThatFellBehindACompactionGetsTheNewest) {
   start({0, 1, 2});
   const Location location = locate();

@@ -112,9 +112,8 @@ class Checker:
     def detection(self, run: Run) -> Iterator[str]:
         """A machine that has crashed soon loses its seat."""
         for fault in run.faults:
-            if fault.beyond or (seconds := unnoticed_seconds(run, fault)) <= DETECTION_SECONDS:
-                continue
-            yield f"pod {run.pod_of(fault)} still listed the machine {seconds:.1f} s after {fault}"
+            if seconds := overdue_seconds(run, fault):
+                yield f"pod {run.pod_of(fault)} listed the machine {seconds:.1f} s after {fault}"
 
     def progress(self, run: Run) -> Iterator[str]:
         """While another pod is down, a pod waits at outer boundaries only, and not for reads."""
@@ -198,10 +197,10 @@ class Checker:
         # A pod that hears of a save only after its rollback skips to it, and moves no ranks.
         seats = {event["view"]: event["text"] for event in events if event["kind"] == "view"}
         skips = {view for view, text in seats.items() if seats.get(view - 1) == text}
-        restarts = [e for e in events if e["kind"] == "restart" and e.get("view") not in skips]
-        starts = restarts + [event for event in events if event["kind"] == "rollback"]
+        starts = [event for event in events if event["kind"] in ("rollback", "restart")]
+        restarts = [e for e in starts if e["kind"] == "restart" and e.get("view") not in skips]
         start = min(starts, key=lambda event: abs(event["time"] - worker.born), default=None)
-        if start is None or start["kind"] != "restart":
+        if start is None or start not in restarts:
             return False
         moves = {event["time"] for event in restarts if event["time"] <= start["time"]}
         own = [f for f in run.faults if f.time < worker.born and run.pod_of(f) == pod]
@@ -215,10 +214,18 @@ class Checker:
                 continue
             if fault.kind in ("pause", "drain") and not pauses:
                 continue
-            unnoticed = max(DETECTION_SECONDS, unnoticed_seconds(run, fault) + NEWS_SECONDS)
+            # An outage is drawn out only for a delay that `detection` reports.
+            overdue = overdue_seconds(run, fault)
+            unnoticed = overdue + NEWS_SECONDS if overdue else DETECTION_SECONDS
             shown = fault.time + fault.seconds + unnoticed
             outages.append((fault.time - self.skew, repaired_after(run, pod, shown)))
         return outages
+
+
+def overdue_seconds(run: Run, fault: Fault) -> float:
+    """How long a crash that the job must survive went unnoticed, or 0 if that was soon enough."""
+    seconds = 0 if fault.beyond else unnoticed_seconds(run, fault)
+    return seconds if seconds > DETECTION_SECONDS else 0
 
 
 def unnoticed_seconds(run: Run, fault: Fault) -> float:

@@ -111,6 +111,28 @@ def move_that_repeats_finished_steps(history):
     first.events = [{"kind": "restart", "pod": 0, "time": worker.born}]
 
 
+def needless_restart_after_a_move(history):
+    move_of_an_unhurt_pod(history)
+    first = history.runs[0]
+    born = first.incarnations[0].born
+    first.seats = [(0, {"leaving": 0})]
+    first.faults = [Fault("drain", "leaving", born - 9)]
+    first.events = [
+        {"kind": kind, "pod": 0, "time": time, "view": view, "text": "the same seats"}
+        for view, time in [(1, born - 8), (2, born)]
+        for kind in ("view", "restart")
+    ]
+
+
+def rollback_soon_after_a_repair(history):
+    move_of_an_unhurt_pod(history)
+    first = history.runs[0]
+    crash = Fault("crash", "lost", first.incarnations[0].born - 3.5)
+    first.faults, first.events = [crash], []
+    first.seats = [(0, {"lost": 0}), (crash.time + 2.9, {"spare": 0})]
+    first.samples = [dataclasses.replace(first.samples[-1], time=crash.time + 2.9, repaired={0})]
+
+
 def crash_that_goes_unnoticed(history):
     first = history.runs[0]
     crash = next(fault for fault in first.faults if fault.kind == "crash")
@@ -166,6 +188,8 @@ def swapped_lines(history):
         (rollback_of_an_unhurt_pod, "isolation"),
         (move_of_an_unhurt_pod, "isolation"),
         (move_that_repeats_finished_steps, "isolation"),
+        (needless_restart_after_a_move, "isolation"),
+        (rollback_soon_after_a_repair, "isolation"),
         (crash_that_goes_unnoticed, "detection"),
         (stall_during_a_crash_elsewhere, "progress"),
         (needless_halt, "endings"),

@@ -81,9 +81,9 @@ def test_a_crashed_machine_is_replaced_only_once_its_processes_have_ended(tmp_pa
     monkeypatch.setattr("harness.injector.SILENCE_S", 0)
     # Giving back this much memory takes a while, and its ports are closed after that.
     hoard = "kept = b'x' * 2**28; print(flush=True); input()"
-    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    command, pipe = [sys.executable, "-c", hoard], subprocess.PIPE
     ended = []
-    with subprocess.Popen([sys.executable, "-c", hoard], start_new_session=True, **pipes) as victim:
+    with subprocess.Popen(command, start_new_session=True, stdin=pipe, stdout=pipe) as victim:
         victim.stdout.readline()
         assert group_lives(victim.pid)
         team = Mock(crashed=set())

@@ -24,7 +24,8 @@ for the killed leader). The request is made at the moment of the fault, unless s
 - **Elections** use a 50 ms heartbeat and a 350 ms timeout, so they start before detection ends. The
   price is idle CPU: 3 to 5% of a core for each member, and under 1% for its agent.
 - **Requests are hedged.** One that reaches a frozen keeper gets no error, so a copy goes to the next
-  keeper after three times the last latency. Copies must be harmless even after a key has been erased
+  keeper after three times the last call's duration, and the wait then doubles, up to 1 s. The table is from before
+  it doubled ([why](scale.md#12-the-store-choked-again)). Copies must be harmless even after a key has been erased
   again, so each transaction is nested in one that checks and stamps a slot key (`Ticket`). The wait
   also grows with the size: with a fixed wait, a 2 MB transaction timed out in a sanitizer build.
 - **Each agent watches two keepers.** Noticing one silent keeper within 100 ms would take ten

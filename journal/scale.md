@@ -1,7 +1,8 @@
 # Bottlenecks on the way to 4,096 machines
 
-They are in the order in which they appeared. All were found in the simulator or on one 32-core host that
-was shared with other work. None of this ran on a real fleet.
+They are in the order in which they appeared. The first eight were found in the simulator or on one 32-core host
+that was shared with other work. The rest are from 48 minutes on 200 real machines of two cores, whose figures are in
+[Scaling](../docs/scaling.md#on-200-real-machines).
 
 ## 1. A thousand agents never joined the store
 
@@ -120,6 +121,55 @@ A priority cannot take a core from a kernel that does not preempt. A watcher cou
 `/proc`, but then a run on one host would no longer detect crashes as a fleet must. So the default of
 `--dead-after` grows with the workers for each core, to 2.8 s at `crowd`. Each real crash there costs its pod
 2.1 s more. The test now fails if any other machine than its victims is lost.
+
+## 9. The step itself (open)
+
+The first runs on 200 machines worked unchanged. In 1,000 calm steps at `dd46b17`, a step took 20.9 ms unprotected,
+30.4 ms protected, and 14.5 ms in nested MPI. At `517a84e`, which sends smaller halos, 5,000 unprotected steps took 18.4 ms each.
+Polder runs 21 workers on the two cores, where MPI runs 2 ranks. We did not separate that from the runtime's own cost.
+
+The slowest pod sets the pace, and in the calm run that was the root's. We took that for the cost of the store and of the
+root's duties. But with the root on another machine, other pods were slowest and the step was the same. Machines
+differ by as much as those duties cost.
+
+## 10. The harness failed the first crash, and then flattered it
+
+The killed agent still held its port when its spare started, which ended the first `kestrel` run after 39 s. The injector
+now waits for the processes to end. The report of that crash said 1.4 s, though the pod needed 3.9 s just to take a step: a
+pod-mate's stale status had passed for the end of the replay. On one host there is a single status, so neither had shown.
+
+## 11. Dear saves make long replays (open)
+
+The interval follows the dearest pod's cost, which was often two or three times the median. Lines came about 50 s apart, and
+the three crashes replayed 1,300 supersteps and more.
+
+Pods that wait only for their neighbours also drift apart, here by up to 2,900 supersteps. A line counts only once the slowest pod has it.
+So a fast pod crashed at superstep 15,000 and went back to 9,752, though it had passed the line at 13,002 long
+before. It needed 72 s to get back, and the job lost about 31 s. Saves of its own, with its log, would shorten that.
+
+## 12. The store choked again
+
+One machine in every pod lost power, a keeper among them. Seven pods had new views within 2 s. Then none came for 11 s, and
+at 20 s, the cut-off that we had set, the job halted with 34 pods still waiting. The root's keeper had both cores full while it moved only 1 to 2 MB a second.
+
+We took no profile, but that fits bottleneck 4. Its cure dropped repeated calls, and left the copies that hedge one call: up to 15 in 5 s,
+each on a new connection. The wait before the next copy came from the latency of the last copy that won, which says
+nothing of those that were starved. Now it comes from the whole last call, and doubles with each copy.
+
+In one more run, all 64 views came within 3.8 s. One run on each side does not prove the cure, since the lost
+keeper may have been etcd's leader in only one. The price is a later retry after an election: with a frozen leader, a
+request took 0.8 and 1.6 s in two tests, where the worst had been 1.0 s.
+
+## 13. A burst of crashes is taken for a rate (open)
+
+The gap between crashes is estimated as (200 s + the time so far) / (1 + rollbacks). After 64 at once that is 4 s, so pods
+saved every 5 s, and steps took 32 ms in place of 22. The estimate would need hours to recover. Rollbacks that
+come together cost the job one replay, and should count as one.
+
+## 14. All-to-all boundaries (open)
+
+In `hot`, a pod's superstep took 59 ms, but each job boundary took seconds: 20 supersteps came to about 10 s in the longer
+run. Every machine sends to 189 others there. We did not find out how much of that is the links and how much the saves.
 
 ## Left as they are
 

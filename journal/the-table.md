@@ -87,7 +87,7 @@ in a pod, twice MPI's speed is the limit, and cannot be reached.
 ## What did not help
 
 - **Spinning for 300 us before sleeping.** An empty pod boundary took 216 and 266 us against 233 and 276, but a
-  job boundary 1.2 ms against 0.9.
+  job boundary 1.2 ms against 0.9. Spinning does pay [after a step of real work](waiting.md#sleeping-or-spinning).
 - **`SCHED_BATCH` for crowded workers.** It saved about 4% of their switches, which is within the noise.
 - **One section for the code of a step**, to touch fewer pages. No gain showed above the noise.
 

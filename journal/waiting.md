@@ -1,6 +1,6 @@
 # Whom to wait for, and the barrier's shape
 
-Both comparisons ran on one quiet host with 32 shared vCPUs, over loopback, three times each.
+The comparisons of whom to wait for and of shapes ran on one quiet host with 32 shared vCPUs, over loopback, three times each.
 
 ## All pods, neighbours, or slack
 
@@ -31,6 +31,52 @@ pauses a step took 5.14 to 5.18 ms without it and 5.15 to 5.25 ms with it, and i
 Each of those pods loses 5.7% to its own pauses, which no slack can hide. It stays the default for the
 sake of 64 pods, where a pod's own pauses cost 0.4% and the rest is waiting. That gain has been seen only
 with `paced`, never with the flood model itself.
+
+## Sleeping or spinning
+
+Looking for the best slack and exchange interval at `box,wet,pauses,steps=6000`, we saw something else. These
+are milliseconds a step for six seeds, at `ce5e284` and `af1242b`. Every digest was `2fee7d19510636e9`.
+
+| | step, ms |
+|---|---|
+| Polder | 5.03, 4.72, 4.57, 4.51, 4.78, 4.83 |
+| `slack=75` | 4.84, 4.78, 4.55, 4.36, 4.62, 4.47 |
+| `slack=225` | 4.95, 5.00, 4.69, 4.66, 4.75, 4.70 |
+| `exchange=150` | 3.75, 3.86, 3.76, 3.72, 3.94, 3.72 |
+| `exchange=150,slack=149` | 4.11, 4.79, 4.09, 4.04, 4.26, 4.17 |
+| `exchange=50,slack=49` | 3.86, 3.89, 3.93, 3.79, 4.06, 3.79 |
+| nested MPI | 4.44, 4.47, 4.42, 3.04, 4.82, 3.77 |
+| nested MPI, `exchange=50` | 3.49, 3.58, 3.46, 3.25, 3.93, 2.28 |
+| flat MPI | 5.14, 4.01, 5.54, 3.06, 5.19, 3.23 |
+
+MPI was sometimes in a much faster mode, and Polder never was. On another host of the same kind, both took 2.05 ms
+when calm. MPI's ranks spin, and Polder's workers slept on a futex in every step. We guessed that the hypervisor
+spreads virtual cores that stay runnable, and packs together those that wake each other. So five variants
+took turns in six rounds of `box,wet,none,steps=3000`, with Polder unprotected, at `604e4d2`:
+
+| | step in each round, ms | user CPU time, s |
+|---|---|---|
+| sleeping | 4.38, 4.33, 4.30, 4.35, 4.24, 4.33 | 276 to 291 |
+| sleeping, each worker pinned to a core | 4.28, 4.28, 4.32, 4.23, 4.29, 4.05 | 241 to 286 |
+| sleeping, beside a `SCHED_IDLE` busy loop on every core | 4.14, 4.33, 4.23, 4.36, 3.84, 4.01 | |
+| **spinning with `sched_yield` for up to 20 ms** | 4.27, 4.22, 4.11, 3.95, 3.97, 3.16 | 203 to 256 |
+| nested MPI | 4.36, 4.22, 3.91, 3.67, 3.69, 3.74 | 188 to 220 |
+
+Spinning won every round, by 2 to 27%, and followed MPI as the host changed. User time fell, so the same
+arithmetic ran faster, and the gain is not just a quicker wake-up. That fits the guess, but a guest cannot see
+where its cores run, so the cause is not proved.
+
+Spinning in every wait is bad for empty boundaries at `box`, where 24 workers and 12 polling agents share 32 cores.
+These are medians in microseconds, from a host with other work, in turn with sleeping:
+
+| a worker spins | the pod's boundary | sleeping | the job's | sleeping |
+|---|---|---|---|---|
+| in every wait | 108, 50, but the means were 436, 321 | 137, 127, with means of 217, 212 | 2,023, 2,045 | 1,387, 1,336 |
+| for as long as the wall time between its waits | 265, 199 | 105, 133 | 2,612, 2,318 | 1,598, 1,578 |
+| **for as long as the CPU time between them, if that is 0.5 ms or more** | 139, 135, 140 | 126, 117, 129 | 1,203, 1,268, 1,249 | 1,270, 1,386, 1,210 |
+
+The last rule is `SpinBudget`, from `93c03f2`. It costs an empty pod boundary about a tenth, and at most doubles a
+worker's CPU time. A host with more workers than cores never spins.
 
 ## The barrier's shape
 

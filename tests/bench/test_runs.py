@@ -84,7 +84,7 @@ def test_a_crashed_machine_is_replaced_only_once_its_processes_have_ended(tmp_pa
     command, pipe = [sys.executable, "-c", hoard], subprocess.PIPE
     ended = []
     with subprocess.Popen(command, start_new_session=True, stdin=pipe, stdout=pipe) as victim:
-        victim.stdout.readline()
+        assert victim.stdout and victim.stdout.readline()
         assert group_lives(victim.pid)
         team = Mock(crashed=set())
         team.machine_in.return_value = Machine(victim.pid, tmp_path, pod=0)

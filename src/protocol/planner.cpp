@@ -229,7 +229,10 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past, 
                     index(last.job_save)));
   }
   const std::size_t here = past.seats.size() + past.moving.size();
-  if (was_saved && !settings.without_majority && !has_majority(here, seating.seats().count)) {
+  // Whole files may have been reported as a job save, even if a power cut kept that off the
+  // records.
+  const bool resumes = origin > Superstep{};
+  if (resumes && !settings.without_majority && !has_majority(here, seating.seats().count)) {
     return refusal(
         fmt::format("only {} of the last run's {} machines are here, so the others may "
                     "be running the job. If they are not, pass --without-majority",

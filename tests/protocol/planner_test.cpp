@@ -47,6 +47,14 @@ class Planner : public testing::Test {
   std::vector<Volunteer> volunteers;
 };
 
+TEST_F(Planner, NeedsAMajorityForAJobSaveThatNoRecordNamesYet) {
+  save_job_at(10);
+  for (Volunteer& disk : volunteers) disk.record->job_save = {};
+  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
+  wipe({1, 3, 5});
+  EXPECT_THAT(refusal(), HasSubstr("--without-majority"));
+}
+
 TEST_F(Planner, SpreadsEachPodOverTheHosts) {
   for (int number = 0; number < 6; ++number) {
     volunteers[number].member = machine(number, std::to_string(number / 2));
@@ -106,6 +114,7 @@ TEST_F(Planner, TakesTheWordThatNothingWasSavedOnlyFromAMajority) {
   volunteers[0].record->last_word = true;
   EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{});
   wipe({1, 3, 5});
+  settings.without_majority = true;
   EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
 }
 

@@ -215,13 +215,14 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past, 
   plan.origins.assign(seating.pods().count, start);
   if (!past.last) return std::nullopt;
   const DiskRecord& last = *past.last;
-  const bool was_saved = last.job_save > Superstep{};
+  const std::optional<Superstep> origin = newest_usable(past, seating.seats().count);
+  // Whole files may have been reported as a job save, and a power cut kept that off the records.
+  const bool was_saved = origin != Superstep{};
   if (difference(last.fingerprint, plan.fingerprint)) {
     if (!was_saved) return std::nullopt;
     if (auto ending = refuse_change(settings, last.fingerprint, plan.fingerprint)) return ending;
   }
 
-  const std::optional<Superstep> origin = newest_usable(past, seating.seats().count);
   if (!origin) {
     return refusal(
         fmt::format("parts of the job save at superstep {} are on none of these disks. "
@@ -229,10 +230,7 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past, 
                     index(last.job_save)));
   }
   const std::size_t here = past.seats.size() + past.moving.size();
-  // Whole files may have been reported as a job save, even if a power cut kept that off the
-  // records.
-  const bool resumes = origin > Superstep{};
-  if (resumes && !settings.without_majority && !has_majority(here, seating.seats().count)) {
+  if (was_saved && !settings.without_majority && !has_majority(here, seating.seats().count)) {
     return refusal(
         fmt::format("only {} of the last run's {} machines are here, so the others may "
                     "be running the job. If they are not, pass --without-majority",

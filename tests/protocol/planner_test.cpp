@@ -53,6 +53,17 @@ TEST_F(Planner, NeedsAMajorityForAJobSaveThatNoRecordNamesYet) {
   EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
   wipe({1, 3, 5});
   EXPECT_THAT(refusal(), HasSubstr("--without-majority"));
+  wipe({2});  // and so no save is whole
+  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{});
+}
+
+TEST_F(Planner, KeepsSuchASaveFromAChangedProgram) {
+  save_job_at(10);
+  for (Volunteer& disk : volunteers) {
+    disk.record->job_save = {};
+    disk.fingerprint = {{"program", "b"}};
+  }
+  EXPECT_THAT(refusal(), HasSubstr("--start-over"));
 }
 
 TEST_F(Planner, SpreadsEachPodOverTheHosts) {

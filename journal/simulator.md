@@ -80,6 +80,7 @@ for CI to meet again, and a seed means nothing to the next build, so most have a
 | 3268647 | One old disk among blank ones had the last word, although a later run had gone on from a newer save that it held. |
 | 3342559 | A reader went by a pod's view from before its last crash, so at the next one it waited for two silent machines. |
 | 3503491 | Publications that were handed to a replacement joined its log unnoticed, so a round was delivered before they were spilled. |
+| 4351800 | A crash tore two lines of a fixed interval, and the only pod went on from a pod save beyond both. The root passed over only lines that it had named, so the workers waited for ever for one of these. |
 
 The scale mode showed every leader calling all machines of up to nine pods at start-up: 576 links on
 one machine in a fleet of 1,024, and 88 once it waited for their leaders to speak.

@@ -65,6 +65,13 @@ struct Context {
     return settings.protect && found != settings.save_every.end() ? found->second : 0;
   }
 
+  // The last line that the fixed interval called for, up to a save. 0 without such an interval.
+  Superstep last_fixed_line(const Save& save) const {
+    const std::uint64_t interval = save_interval(kJobLevel);
+    const std::uint64_t superstep = index(save.position[kJobLevel].superstep);
+    return Superstep{interval == 0 ? 0 : superstep - superstep % interval};
+  }
+
   bool is_job_save(const Save& save) const {
     return save.point == SavePoint{kJobLevel, directions.job_save};
   }

@@ -100,7 +100,7 @@ struct Summary {
     Save base;                   // the pod will never roll back beyond this
     Position saved;              // of the base, once no crash can make the pod forget that
     std::vector<Save> lines;     // those that it holds in two copies
-    std::set<Superstep> missed;  // named lines that it passed without saving
+    std::set<Superstep> missed;  // named or fixed lines that it has passed, and lacks
     Condition condition;
     bool copies_whole = false;
     bool recovering = true;

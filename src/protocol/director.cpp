@@ -86,6 +86,9 @@ void Director::commit_lines() {
     const Superstep named = directions_.next_line.superstep;
     const Save& base = pod.standing.base;
     if (named > directions_.committed && base.position[kJobLevel].superstep >= named) commit(base);
+    // Nor will any take a fixed line again that a crash has torn, and the workers wait for it.
+    const Superstep fixed = context_.last_fixed_line(base);
+    if (fixed > directions_.committed && pod.standing.missed.contains(fixed)) commit(base);
   }
 }
 

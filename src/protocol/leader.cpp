@@ -405,7 +405,8 @@ void Leader::summarize() {
     context_.emit(
         effect::Note{"protected", fmt::format("pod {} has all its copies", index(pod_)), pod_});
   }
-  for (const Superstep line : {directions.next_line.superstep, directions.storing}) {
+  for (const Superstep line : {directions.next_line.superstep, directions.storing,
+                               context_.last_fixed_line(orders_.base)}) {
     const Superstep saved =
         std::max(directions.committed, orders_.base.position[kJobLevel].superstep);
     const bool needed = line > saved || context_.is_for_disks({kJobLevel, line});

@@ -3,6 +3,7 @@
 
 #include "fixtures.hpp"
 #include "model/codec.hpp"
+#include "protocol/director.hpp"
 #include "protocol/leader.hpp"
 #include "protocol/library.hpp"
 #include "protocol/watch.hpp"
@@ -78,6 +79,58 @@ TEST_F(Copies, ANewLeaderWaitsForTheRestOfALineThatItsPredecessorMayHaveAnnounce
   EXPECT_TRUE(evicts(leader_->inventory()));
   report(2, start_, {{Seat{1}, line}, {Seat{2}, line}}, 3);
   EXPECT_FALSE(evicts(leader_->inventory()));
+}
+
+// As the root of a job that saves every second superstep, and whose one pod has a pod save beyond
+// line 4. The workers wait there until a line is chosen for the disks.
+class FixedLines : public testing::Test {
+ protected:
+  FixedLines() {
+    Plan plan{.views = {view_of({0, 1, 2})}, .origins = {save_at(kJobLevel, 0)}};
+    context_.directory.begin(plan);
+    context_.plan = plan;
+    base_.position[kJobLevel].superstep = Superstep{4};
+  }
+
+  // All machines have the base. Only m0 has anything of the line.
+  Directions decide(std::initializer_list<Seat> seats_with_line) {
+    Board board(context_, Pod{0});
+    Leader leader(context_, board, Pod{0});
+    Director director(context_, board);
+    for (const int number : {0, 1, 2}) {
+      Report report;
+      report.standing.running = true;
+      report.standing.base = base_;
+      report.spread = Spread{base_.position, base_.position};
+      report.floors = report.logged = std::vector<Round>(2);
+      std::vector<Holding>& images = report.standing.images;
+      for (const Seat seat : context_.seating.seats()) images.push_back({seat, base_});
+      for (const Seat seat : seats_with_line) {
+        if (number == 0) images.push_back({seat, save_at(kJobLevel, 4)});
+      }
+      leader.receive(machine(number).id, std::move(report));
+    }
+    leader.think();
+    director.think();
+    return context_.directions;
+  }
+
+  Save base_ = save_at(Level{1}, 9);
+  Context context_{{.shape = Shape::parse("1x3"), .machines = 3, .save_every = {{kJobLevel, 2}}},
+                   machine(0),
+                   {},
+                   heap()};
+};
+
+TEST_F(FixedLines, OneThatNoPodHoldsOrWillTakeAgainIsPassedOver) {
+  EXPECT_EQ(decide({Seat{1}, Seat{2}}).storing, Superstep{4});
+  const Directions next = decide({Seat{1}, Seat{2}});
+  EXPECT_GT(next.next_line.superstep, Superstep{4});
+  EXPECT_EQ(next.job_save, Superstep{});
+}
+
+TEST_F(FixedLines, OneThatIsStillBeingCopiedIsWaitedFor) {
+  EXPECT_EQ(decide({Seat{0}, Seat{1}, Seat{2}}).committed, Superstep{});
 }
 
 // As m3, whose pod has the third copies of a job save that pod 0 has lost from memory.

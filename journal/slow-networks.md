@@ -42,7 +42,8 @@ These are runs of 3,000 calm steps, in turn, with `--crash-every 10`, so that sa
 | and a window of 1 piece | 23.9, 21.3 | 3, 3 |
 
 A fixed small window would starve a fast or a long link, so the window follows the delay, as LEDBAT's does. With all
-the changes, 10,000 calm steps took 6.42 ms each, between unprotected runs of 6.64 and 6.16.
+the changes, 10,000 calm steps took 6.42 ms each, between unprotected runs of 6.64 and 6.16. A later
+run took 6.35, between 5.30 and 5.57, so saves may still be dear.
 
 The same build varied by 8% from one minute to the next. So **the narrow halos' gain was not shown**: in four pairs a step
 took 6.06, 6.32, 5.72 and 6.39 ms before, and 6.55, 5.32, 6.64 and 6.16 after. They stay for the bytes that they save.

@@ -11,8 +11,6 @@
 namespace polder {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr const char* kLockFile = "lock";
 
 // These locks belong to the open file. So they can be tested without being taken, also from the
@@ -43,7 +41,7 @@ bool take(const Descriptor& file) {
 
 DirectoryLock::DirectoryLock(const std::filesystem::path& directory)
     : file_(open_lock_file(directory)) {
-  const auto deadline = std::chrono::steady_clock::now() + 2s;
+  const auto deadline = std::chrono::steady_clock::now() + kExitTime;
   while (!take(file_)) {
     if (std::chrono::steady_clock::now() > deadline) {
       throw UsageError(fmt::format(
@@ -51,7 +49,7 @@ DirectoryLock::DirectoryLock(const std::filesystem::path& directory)
           "`polder stop --dir {0}`",
           directory.string()));
     }
-    std::this_thread::sleep_for(20ms);
+    std::this_thread::sleep_for(kLookGap);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <optional>
 
@@ -10,6 +11,9 @@ namespace polder {
 // Keeps a directory for one process, until that process ends or drops the lock.
 class DirectoryLock {
  public:
+  static constexpr std::chrono::seconds kExitTime{2};
+  static constexpr std::chrono::milliseconds kLookGap{20};
+
   // Makes the directory if need be. Waits briefly for a holder that is just exiting, and then
   // throws UsageError.
   explicit DirectoryLock(const std::filesystem::path& directory);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "agent/agent.hpp"
 #include "agent/host.hpp"
@@ -54,18 +55,28 @@ int exit_status(const std::optional<Ending>& ending) {
   return ending ? exit_status(ending->outcome) : 0;
 }
 
-// Clears away what an earlier run left of its status and its frozen machines. Throws UsageError if
-// that run goes on without its launcher.
+// Agents that were just killed hold their directories until their memory is freed. Throws
+// UsageError if the run goes on without its launcher.
+JobStatus await_earlier_run(const std::filesystem::path& directory) {
+  const auto is_awake = [](const Sighting& machine) { return machine.present && !machine.paused; };
+  const Time deadline = Time::clock::now() + DirectoryLock::kExitTime;
+  while (true) {
+    JobStatus job = read_job_status(directory).value_or(JobStatus());
+    if (job.has_ended() || std::ranges::none_of(job.machines, is_awake)) return job;
+    if (Time::clock::now() > deadline) {
+      throw UsageError(fmt::format(
+          "the job in {0} is still running. See `polder status --dir {0}`, or end it with `polder "
+          "stop --dir {0}`",
+          directory.string()));
+    }
+    std::this_thread::sleep_for(DirectoryLock::kLookGap);
+  }
+}
+
+// Clears away what an earlier run left of its status and its frozen machines.
 void take_over(const std::filesystem::path& directory) {
   remove_report(directory);
-  const JobStatus job = read_job_status(directory).value_or(JobStatus());
-  const auto is_awake = [](const Sighting& machine) { return machine.present && !machine.paused; };
-  if (!job.has_ended() && std::ranges::any_of(job.machines, is_awake)) {
-    throw UsageError(fmt::format(
-        "the job in {0} is still running. See `polder status --dir {0}`, or end it with `polder "
-        "stop --dir {0}`",
-        directory.string()));
-  }
+  const JobStatus job = await_earlier_run(directory);
   for (const Sighting& machine : job.machines) {
     if (machine.report.remote_host.empty()) {
       if (machine.present) ::killpg(machine.report.group, SIGKILL);

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -102,6 +103,21 @@ def test_the_job_outlives_its_launcher(start_job, dawdler):
     wait_until(lambda: not job.processes(), "the job to end")
     assert job.status()["state"] == "finished"
     assert job.stdout == f"digest {dawdler.SUPERSTEPS}\n"
+
+
+def test_a_resume_waits_for_agents_that_are_just_dying(start_job, dawdler):
+    job = start_job("--shape 3 --local 3", *dawdler.command)
+    agents = job.wait_for_superstep(1)["machines"]
+    job.launcher.kill()
+    job.launcher.wait()
+    second = start_job("--shape 3 --local 3", *dawdler.command, directory=job.directory)
+    time.sleep(0.2)  # for it to find them alive
+    for agent in agents:
+        job.signal_machine(agent)
+    dawdler.release()
+    result = second.finish()
+    assert result.status == 0, result.stderr
+    assert result.stdout == f"digest {dawdler.SUPERSTEPS}\n"
 
 
 @pytest.mark.parametrize("machines", [1, 6])

@@ -41,6 +41,7 @@ def wait_until_protected(job, without=(), also=lambda status: True):
         return (
             status["state"] == "running"
             and all(pod["protected"] and members(status, pod["id"]) for pod in status["pods"])
+            and all(m["workers"] for m in status["machines"] if m["pod"] is not None)
             and not any(m["pid"] in lost and m["pod"] is not None for m in status["machines"])
             and also(status)
         )

@@ -27,9 +27,7 @@ def start_random_program(start_job, seed, *options):
 def test_random_programs_with_crashes(start_job, seed):
     job, expected = start_random_program(start_job, seed, "--supersteps", 120, "--pause-ms", 20)
     chance = random.Random(seed)
-    status = wait_until_protected(
-        job, also=lambda now: all(m["workers"] for m in now["machines"] if m["pod"] is not None)
-    )
+    status = wait_until_protected(job)
     time.sleep(chance.uniform(0, 0.5))
     crash([chance.choice(members(status, pod["id"])[1:]) for pod in status["pods"]])
     result = job.finish()

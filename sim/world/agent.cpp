@@ -219,6 +219,7 @@ void Agent::carry_out(effect::Spill& spill) {
 // An agent that exits by itself finishes its writes first.
 void Agent::carry_out(effect::Exit& exit) {
   for (const Action& operation : std::exchange(disk_queue_, {})) operation();
+  if (exit.once_printed && !host_.disk.full) host_.disk.record = exit.once_printed;
   host_.refuses = true;
   keeps_store_until_ = world_.clock.now() + (exit.ending ? kLinger : kHandover);
   die();

@@ -64,7 +64,7 @@ class Agent {
   void carry_out(effect::DeleteFile&);
   void carry_out(effect::WriteRecord&);
   void carry_out(effect::Spill&);
-  void carry_out(effect::Print&) {}
+  void carry_out(effect::Print&) { post(input::Printed{}); }
   void carry_out(effect::Note&) {}
   void carry_out(effect::Exit&);
 

@@ -337,6 +337,7 @@ void Driver::perform(effect::Print effect) {
   std::string text = ::isatty(STDOUT_FILENO) ? "\x1b[K" : "";  // erases the progress line
   for (const Line& line : effect.lines) text.append(line.text).push_back('\n');
   write_fully(STDOUT_FILENO, text);
+  asio::post(loop_, [this] { on_input(input::Printed{}); });
 }
 
 void Driver::perform(effect::Note effect) {
@@ -356,6 +357,7 @@ void Driver::perform(effect::Exit effect) {
   ending_ = std::move(effect.ending);
   has_news_ = true;
   workers_.stop_all();
+  if (effect.once_printed) disk_.perform(effect::WriteRecord{*effect.once_printed});
   if (ending_) control_->close_to_newcomers();
 }
 

@@ -76,6 +76,14 @@ struct DiskFailed {
   std::string reason;
 };
 
+// The answer to Print, in the same order: all its lines are written.
+struct Printed {};
+
+// Or else this, after which nothing more is printed.
+struct PrintFailed {
+  std::string reason;
+};
+
 // How fast this machine is now.
 struct Lapped {
   Lap lap{};
@@ -86,11 +94,11 @@ struct DrainAsked {};  // move this machine's ranks away, and leave
 
 }  // namespace input
 
-using Input =
-    std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
-                 input::StoreChanged, input::StoreListed, input::StoreAnswered, input::FileWritten,
-                 input::RecordWritten, input::FileRead, input::Spilled, input::DiskFailed,
-                 input::Lapped, input::StopAsked, input::DrainAsked>;
+using Input = std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
+                           input::StoreChanged, input::StoreListed, input::StoreAnswered,
+                           input::FileWritten, input::RecordWritten, input::FileRead,
+                           input::Spilled, input::DiskFailed, input::Printed, input::PrintFailed,
+                           input::Lapped, input::StopAsked, input::DrainAsked>;
 
 namespace effect {
 
@@ -154,7 +162,7 @@ struct Spill {
   Blob pieces;
 };
 
-// To standard output, before any later effect.
+// To standard output, in order. It may take any time.
 struct Print {
   std::vector<Line> lines;
 };
@@ -172,6 +180,7 @@ struct Note {
 // was evicted or too slow, and may come back under a new id.
 struct Exit {
   std::optional<Ending> ending;
+  std::optional<DiskRecord> once_printed;  // to write last, if every Print has succeeded by then
 };
 
 }  // namespace effect

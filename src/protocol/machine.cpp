@@ -125,6 +125,8 @@ void Machine::Parts::handle(Input input, Time now) {
             context_.conclude(Outcome::kHalted, fmt::format("{} cannot write to its disk: {}",
                                                             context_.self.name, failed.reason));
           },
+          [&](input::Printed&) { station_->note_printed(); },
+          [&](input::PrintFailed& failed) { context_.conclude(Outcome::kHalted, failed.reason); },
           [&](input::Lapped& lapped) { context_.post.set_lap(lapped.lap); },
           [&](input::StopAsked&) {
             context_.directions.stopping = true;
@@ -198,7 +200,7 @@ void Machine::Parts::begin(Plan plan) {
   if (const auto changed = difference(plan.fingerprint, self_.fingerprint)) {
     return leave(Ending{Outcome::kRefused, "this is not the job that is running: " + *changed});
   }
-  if (const auto& disk = self_.record; disk && would_discard(plan, *disk, context_.settings)) {
+  if (would_discard(plan, self_, context_.settings)) {
     return leave(
         Ending{Outcome::kRefused,
                "this disk holds a saved job, but the other machines started a new one "
@@ -385,7 +387,8 @@ void Machine::Parts::end(Ending ending) {
 
 void Machine::Parts::leave(std::optional<Ending> ending) {
   if (station_) station_->stop_workers();
-  context_.emit(effect::Exit{std::move(ending)});
+  const auto once_printed = station_ && ending ? station_->record_once_printed() : std::nullopt;
+  context_.emit(effect::Exit{std::move(ending), once_printed});
   exited_ = true;
 }
 

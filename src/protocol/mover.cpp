@@ -2,12 +2,12 @@
 
 namespace polder {
 
-void Mover::think(const Save& base) {
+void Mover::think(const Save& base, bool has_printed_all) {
   std::optional<Change> change = needed_move();
   const Scheduler::Move move = change ? Scheduler::Move::kNeeded : Scheduler::Move::kWanted;
   if (!change) change = faster_seating();
   leader_.scheduler().set_moving(change ? std::optional(move) : std::nullopt);
-  if (leader_.scheduler().is_ready_to_move()) steward_.propose(*change, base);
+  if (has_printed_all && leader_.scheduler().is_ready_to_move()) steward_.propose(*change, base);
 }
 
 std::optional<Change> Mover::needed_move() {

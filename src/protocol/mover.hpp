@@ -14,7 +14,8 @@ class Mover {
       : context_(context), view_(std::move(view)), leader_(leader), steward_(steward) {}
 
   // Finds spares, has the pod save and wait, and then proposes the view. Call it on every turn.
-  void think(const Save& base);
+  // A new root would print again whatever is still on its way, so a move waits for that.
+  void think(const Save& base, bool has_printed_all);
 
  private:
   std::optional<Change> needed_move();

@@ -24,6 +24,7 @@ struct Past {
   std::set<Seat> seats;   // of the last run, whose disks are here
   std::set<Seat> moving;  // and those that were on their way from one of these disks to another
   std::map<Superstep, Holders> saves;
+  std::string unread_file;  // as in Volunteer, from any of them
 };
 
 // The last run may have died before its number reached most disks.
@@ -64,6 +65,7 @@ Past recall(const std::vector<Volunteer>& volunteers, bool start_over) {
   if (!past.last) return past;
   DiskRecord& last = *past.last;
   for (const Volunteer& volunteer : volunteers) {
+    if (past.unread_file.empty()) past.unread_file = volunteer.unread_file;
     for (const SaveFile& file : volunteer.files) {
       if (file.job != last.job) continue;
       past.saves[file.save.point.superstep][file.seat].emplace_back(volunteer.member, file.save);
@@ -222,6 +224,12 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past, 
     if (auto ending = refuse_change(settings, last.fingerprint, plan.fingerprint)) return ending;
   }
 
+  if (!origin && !past.unread_file.empty()) {
+    return refusal(fmt::format(
+        "parts of the job save at superstep {} have no sound copy here: {}. Nothing was deleted. "
+        "Mend that, start the machines that hold other copies, or pass --start-over",
+        index(last.job_save), past.unread_file));
+  }
   if (!origin) {
     return refusal(
         fmt::format("parts of the job save at superstep {} are on none of these disks. "
@@ -248,15 +256,32 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past, 
   return std::nullopt;
 }
 
+// A record that cannot be read may name a job save, so it rules out a start from the beginning.
+std::optional<Ending> refuse_to_start_anew(const std::vector<Volunteer>& volunteers) {
+  for (const Volunteer& volunteer : volunteers) {
+    if (volunteer.lost_record.empty()) continue;
+    return refusal(fmt::format(
+        "{}. There may be a saved job, so nothing was started or deleted. Mend that, or pass "
+        "--start-over to discard it",
+        volunteer.lost_record));
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<Superstep> resume_point(const std::vector<Volunteer>& disks, std::size_t seats) {
   return newest_usable(recall(disks, false), seats);
 }
 
-bool would_discard(const Plan& plan, const DiskRecord& disk, const Settings& settings) {
-  return disk.job != plan.job && disk.run >= plan.run && disk.job_save > Superstep{} &&
-         !disk.finished && !settings.start_over;
+bool would_discard(const Plan& plan, const Volunteer& disk, const Settings& settings) {
+  if (settings.start_over) return false;
+  if (const std::optional<DiskRecord>& record = disk.record) {
+    return record->job != plan.job && record->run >= plan.run && record->job_save > Superstep{} &&
+           !record->finished;
+  }
+  const auto is_foreign = [&](const SaveFile& file) { return file.job != plan.job; };
+  return !disk.lost_record.empty() && std::ranges::any_of(disk.files, is_foreign);
 }
 
 std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
@@ -286,10 +311,13 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
   const Seating seating(settings.shape, settings.machines);
   const Past past = recall(volunteers, settings.start_over);
   Plan plan{.job = fresh, .run = past.runs + 1, .fingerprint = first.fingerprint};
-  const std::optional<Ending> obstacle = choose_origin(settings, past, plan);
+  std::optional<Ending> obstacle = choose_origin(settings, past, plan);
+  const Superstep origin = plan.origins.front().point.superstep;
+  if (!obstacle && origin == Superstep{} && !settings.start_over) {
+    obstacle = refuse_to_start_anew(volunteers);
+  }
   // Disks that know of no save may be those of machines that left before there was one. And a
   // minority of the disks may be from before the newest save.
-  const Superstep origin = plan.origins.front().point.superstep;
   const bool falls_short = settings.protect && past.last && plan.job == past.last->job &&
                            (origin < std::max(past.last->job_save, Superstep{1}) ||
                             !has_majority(past.seats.size(), seating.seats().count));

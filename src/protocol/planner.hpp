@@ -19,6 +19,6 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
 std::optional<Superstep> resume_point(const std::vector<Volunteer>& disks, std::size_t seats);
 
 // Whether the plan was drawn without knowing of the job save on that disk.
-bool would_discard(const Plan& plan, const DiskRecord& disk, const Settings& settings);
+bool would_discard(const Plan& plan, const Volunteer& disk, const Settings& settings);
 
 }  // namespace polder

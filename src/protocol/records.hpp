@@ -86,7 +86,10 @@ struct Volunteer {
   std::vector<SaveFile> files;           // only those whose checksums hold
   std::vector<SaveFile> unlisted_files;  // it can read these too, but leaves others to offer them
   Bequest bequest;
-  POLDER_FIELDS(member, founder, standby, fingerprint, record, files, bequest)
+  std::string lost_record;  // why it cannot tell what its disk or the archive holds
+  std::string unread_file;  // why a file of a save is not among `files`, for the first such
+  POLDER_FIELDS(member, founder, standby, fingerprint, record, files, bequest, lost_record,
+                unread_file)
 };
 
 // A worker that ended before its time.

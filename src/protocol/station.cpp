@@ -186,19 +186,23 @@ bool Station::directs() const {
 }
 
 void Station::deliver() {
-  for (auto& [seat, crew] : crews_) crew.deliver(orders_);
+  if (!printer_.is_backed_up()) {
+    for (auto& [seat, crew] : crews_) crew.deliver(orders_);
+  }
   if (directs()) print_lines();
 }
 
 void Station::print_lines() {
-  Round& printed = context_.directions.printed;
-  while (const Count* total = crews_.at(Seat{0}).exchange(kJobLevel).total(printed + 1)) {
-    printed = printed + 1;
-    if (total->tally.lines.empty()) continue;
-    context_.emit(effect::Print{total->tally.lines});
-    term_->leader->announce();
-    unrecorded_lines_ = context_.stirred = true;
+  Exchange& rounds = crews_.at(Seat{0}).exchange(kJobLevel);
+  while (const Count* total = rounds.total(printer_.handed_over() + 1)) {
+    printer_.print_next_round(total->tally.lines);
   }
+}
+
+void Station::note_printed() {
+  printer_.note_printed();
+  if (term_->leader) term_->leader->announce();
+  unrecorded_lines_ = true;
 }
 
 bool Station::start_crews() {
@@ -305,7 +309,7 @@ void Station::change_view_if_needed() {
     return steward.propose({.fault = "several machines stalled"}, base);
   }
   if (term_->leader->must_jump_ahead()) return steward.propose({}, base);
-  term_->mover->think(base);
+  term_->mover->think(base, printer_.is_idle());
 }
 
 Position Station::position() const {
@@ -357,6 +361,13 @@ void Station::close(Outcome outcome) {
   last.last_word = is_root() && director_->knows_every_job_save() && !may_have_been_replaced();
   registrar_.write(std::move(last));
   if (outcome == Outcome::kFinished) vault_.delete_files();
+}
+
+std::optional<DiskRecord> Station::record_once_printed() const {
+  if (printer_.is_idle()) return std::nullopt;
+  DiskRecord last = registrar_.record().value();
+  last.printed = printer_.handed_over();
+  return last;
 }
 
 }  // namespace polder

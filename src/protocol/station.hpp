@@ -7,6 +7,7 @@
 #include "protocol/intake.hpp"
 #include "protocol/leader.hpp"
 #include "protocol/mover.hpp"
+#include "protocol/printer.hpp"
 #include "protocol/reads.hpp"
 #include "protocol/registrar.hpp"
 #include "protocol/steward.hpp"
@@ -24,6 +25,7 @@ class Station {
   void take(Rank rank, FromWorker message);
   void note_end(const input::WorkerEnded& ended);
   void note_spilled(const input::Spilled& spilled);
+  void note_printed();
   void receive(const input::StoreListed& spares);
 
   // What the step path needs, after every input.
@@ -38,6 +40,8 @@ class Station {
   void stop_workers();
   void resign();  // its seats are another's, so its disk must not count for them in a resume
   void close(Outcome outcome);
+  std::optional<DiskRecord> record_once_printed()
+      const;  // after `close`, if lines are on their way
 
   Pod pod() const { return pod_; }
   Position position() const;  // of the pod's slowest worker, and never from an earlier view
@@ -86,6 +90,7 @@ class Station {
   Library library_{context_, courier_};
   Spillway spillway_{context_};
   Reads reads_{context_};
+  Printer printer_{context_};
   Vault vault_;
   Voucher voucher_{vault_, view().number > ViewNumber{}};
   Board board_{context_, pod_};

@@ -186,11 +186,27 @@ TEST_F(Planner, CountsNoSeatThatMayBeOnAnotherSideOfACut) {
 TEST_F(Planner, ALateDiskIsNotDiscardedByBlankMachines) {
   const Plan blank = std::get<Plan>(draw());
   save_job_at(10);
-  const DiskRecord late = *volunteers[0].record;
+  const Volunteer late = volunteers[0];
   EXPECT_TRUE(would_discard(blank, late, settings));
   EXPECT_FALSE(would_discard(std::get<Plan>(draw()), late, settings));
   volunteers[4].record->finished = true;
   EXPECT_FALSE(would_discard(std::get<Plan>(draw()), late, settings));
+}
+
+TEST_F(Planner, NeverTakesARecordThatCannotBeReadForNoSave) {
+  const Plan blank = std::get<Plan>(draw());
+  volunteers[2].lost_record = "m2/record is corrupt";
+  EXPECT_THAT(refusal(), HasSubstr("m2/record is corrupt"));
+  settings.start_over = true;
+  EXPECT_EQ(std::get<Plan>(draw()).job, kNewJob);
+
+  settings.start_over = false;
+  save_job_at(10);
+  volunteers[2].record.reset();
+  const Plan resumed = std::get<Plan>(draw());
+  EXPECT_EQ(resumed.origins.front().point.superstep, Superstep{10});
+  EXPECT_FALSE(would_discard(resumed, volunteers[2], settings));
+  EXPECT_TRUE(would_discard(blank, volunteers[2], settings));
 }
 
 TEST_F(Planner, SaysWhatChanged) {

@@ -8,7 +8,7 @@ from pathlib import Path
 from .runs import UsageError
 
 BENCH = Path(__file__).resolve().parents[1]
-PROGRAMS = ["polder", "polder-flood", "bench-*", "mpi-*", "libpmi-client.so"]
+PROGRAMS = ["polder", "polder-flood", "bench-*", "example-*", "mpi-*", "libpmi-client.so"]
 SYSTEM_LIBRARIES = Path("/usr/lib/x86_64-linux-gnu")
 # These belong with the machine's own loader.
 C_LIBRARY = re.compile(r"lib(c|m|dl|rt|pthread|resolv|util)\.so|ld-linux")

@@ -3,16 +3,18 @@
 import argparse
 import asyncio
 import dataclasses
-import json
 import re
+import resource
 import signal
 import sys
 import tempfile
 from pathlib import Path
 
-from . import network, report
+from . import network
 from .bundle import bundle
-from .play import check, gather, play_all
+from .play import check, play_all
+from .results import Results
+from .rounds import in_rounds, with_references
 from .runs import Run, UsageError, parse_run
 from .team import Site
 
@@ -31,36 +33,29 @@ def parse_hosts(text: str) -> tuple[str, ...]:
     return tuple(hosts)
 
 
-def with_references(runs: list[Run]) -> list[Run]:
-    """Puts a failure-free run before each run that has nothing to be checked against."""
-    known = {(run.job, run.steps) for run in runs if run.is_calm}
-    complete = []
-    for run in runs:
-        if not run.digest and (run.job, run.steps) not in known:
-            known.add((run.job, run.steps))
-            bare = {"polder": "unprotected", "flat": "nested"}.get(run.contender, run.contender)
-            complete.append(dataclasses.replace(run, contender=bare, faults="none", gap=0))
-        complete.append(run)
-    return complete
+def print_report(results: Results) -> int:
+    print(results.table(), end="")
+    return int(results.has_failures())
 
 
-def print_report(folders: list[Path], json_path: Path | None) -> int:
-    results = [report.measure(run, record) for run, record in gather(folders)]
-    report.compare(results)
-    for result in results:
-        print("\n".join(report.describe(result)))
-    if json_path:
-        json_path.write_text(json.dumps(report.as_json(results), indent=1) + "\n")
-    return int(any(result.verdict.isupper() for result in results))
+def merge(arguments: argparse.Namespace) -> int:
+    results = Results.gather(arguments.folders)
+    if arguments.json:
+        arguments.json.write_text(results.json())
+    return print_report(results)
 
 
-def play(runs: list[Run], site: Site) -> None:
+def play(runs: list[Run], site: Site, arguments: argparse.Namespace) -> int:
+    runs = in_rounds(runs, arguments.rounds, arguments.roofline)
     check(runs, site)
+    # The last host has two links to each machine, and an MPI rank may have one to each other.
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(most_files, 1 << 16), most_files))
     # Machines lead process groups of their own, so they would outlive a plain termination.
     for number in signal.SIGTERM, signal.SIGHUP:
         signal.signal(number, lambda *_: signal.raise_signal(signal.SIGINT))
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    asyncio.run(play_all(runs, site))
+    return print_report(asyncio.run(play_all(runs, site)))
 
 
 def site_of(arguments: argparse.Namespace, out: Path) -> Site:
@@ -73,9 +68,8 @@ def run_local(arguments: argparse.Namespace) -> int:
     out = arguments.out or Path(tempfile.mkdtemp(prefix="polder-bench-"))
     if any(map(network.is_shaped, runs)):
         network.enter_namespace()
-    play(runs, site_of(arguments, out))
-    print(f"logs and results.json are in {out}")
-    return print_report([out], out / "results.json")
+    print(f"logs, report.txt and results.json go to {out}", flush=True)
+    return play(runs, site_of(arguments, out), arguments)
 
 
 def run_machine(arguments: argparse.Namespace) -> int:
@@ -91,8 +85,7 @@ def run_machine(arguments: argparse.Namespace) -> int:
         device=arguments.device,
         key=arguments.key,
     )
-    play([parse_run(text) for text in arguments.runs], site)
-    return 0
+    return play([parse_run(text) for text in arguments.runs], site, arguments)
 
 
 def build_parser() -> argparse.ArgumentParser:
@@ -107,17 +100,17 @@ def build_parser() -> argparse.ArgumentParser:
     machine = commands.add_parser("machine", help="play one real machine's part of the runs")
     machine.add_argument("--index", type=int, required=True, help="this machine's place in --hosts")
     machine.add_argument("--hosts", type=parse_hosts, required=True, help="as in a,b or h[0-51]")
-    machine.add_argument("--key", type=Path, required=True, help="Polder's job key")
+    machine.add_argument("--key", type=Path, default=ROOT / "job.key", help="Polder's job key")
     machine.add_argument("--data", type=Path, required=True, help="for this machine's disk")
     machine.add_argument("--out", type=Path, required=True, help="for logs and results")
     machine.add_argument("--port", type=int, default=11000, help="this and the next are used")
     machine.add_argument("--device", help="MPI's network device (default: as routed)")
     machine.set_defaults(act=run_machine)
 
-    merge = commands.add_parser("merge", help="report on all the records under some folders")
-    merge.add_argument("folders", type=Path, nargs="+")
-    merge.add_argument("--json", type=Path, help="write the figures here too")
-    merge.set_defaults(act=lambda given: print_report(given.folders, given.json))
+    merging = commands.add_parser("merge", help="report on all the records under some folders")
+    merging.add_argument("folders", type=Path, nargs="+")
+    merging.add_argument("--json", type=Path, help="write the figures here too")
+    merging.set_defaults(act=merge)
 
     pack = commands.add_parser("bundle", help="copy all that a bare machine needs to one folder")
     pack.add_argument("--to", type=Path, default=ROOT / "out" / "bundle")
@@ -129,6 +122,8 @@ def build_parser() -> argparse.ArgumentParser:
         command.add_argument("--programs", type=Path, default=built, help="the built programs")
     for command in local, machine:
         command.add_argument("--polder-options", default="", help="more for `polder run`")
+        command.add_argument("--rounds", type=int, default=1, help="times that the runs take turns")
+        command.add_argument("--roofline", type=float, default=2, help="seconds for kernel rates")
         command.add_argument("runs", nargs="+", metavar="RUN", help=RUN_HELP)
     return parser
 

@@ -11,10 +11,14 @@ from .wire import Link, Message, encode
 DEAD_AFTER_S = 0.7  # as in Polder
 ABSENT_AFTER_S = 10.0  # a spare stands in for a machine that never comes
 TICK_S = 0.02
+# Sending every machine all the addresses holds up heartbeats, for longer in a larger fleet.
+FENCE_S_PER_SEAT = 0.01
 
 
 class Coordinator:
-    def __init__(self, seats: int) -> None:
+    def __init__(self, seats: int, expects_crashes: bool) -> None:
+        self._expects_crashes = expects_crashes
+        self._busy_until = 0.0
         self._seats: list[Link | None] = [None] * seats
         self._spares: list[Link] = []
         self._heard: dict[Link, float] = {}
@@ -37,8 +41,9 @@ class Coordinator:
             await asyncio.sleep(TICK_S)
             if time.monotonic() - before > 5 * TICK_S:
                 continue  # heartbeats may be waiting unread
-            for seat, link in enumerate(self._seats):
-                if link and self._launches and time.monotonic() - self._heard[link] > DEAD_AFTER_S:
+            judges = self._expects_crashes and self._launches and before > self._busy_until
+            for seat, link in enumerate(self._seats if judges else []):
+                if link and time.monotonic() - self._heard[link] > DEAD_AFTER_S:
                     link.close()
                     self._seats[seat] = None
             self._refill()
@@ -68,6 +73,7 @@ class Coordinator:
         self._fenced += 1
         self._addresses |= message["addresses"]
         if self._fenced == len(self._seats):
+            self._busy_until = time.monotonic() + FENCE_S_PER_SEAT * len(self._seats)
             line = encode(fenced=message["fence"], addresses=self._addresses)
             self._fenced, self._addresses = 0, {}
             for link in filter(None, self._seats):

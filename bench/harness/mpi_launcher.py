@@ -10,7 +10,6 @@ from pathlib import Path
 from .pmi import PmiServer
 from .wire import Link, connect, encode
 
-HEARTBEAT_S = 0.1
 FIRST_PORT, PORTS = 12000, 4000
 # Halos must leave without a handshake, or they would not travel while the interior is stepped.
 EAGER_BYTES = 1 << 20
@@ -97,16 +96,10 @@ class Launch:
             serving.cancel()
 
 
-async def beat(link: Link) -> None:
-    while True:
-        link.send(encode())
-        await asyncio.sleep(HEARTBEAT_S)
-
-
 async def serve(arguments: argparse.Namespace) -> None:
     link = await connect(arguments.host, arguments.port)
     link.send(encode(seat=arguments.seat))
-    beating = asyncio.create_task(beat(link))
+    beating = asyncio.create_task(link.beat(arguments.heartbeat))
     launch = None
     async for message in link.messages():
         if "launch" in message:
@@ -128,6 +121,7 @@ def main() -> None:
     parser.add_argument("--ranks", type=int, required=True, help="on each machine")
     parser.add_argument("--disk", type=Path, required=True)
     parser.add_argument("--seat", type=int, help="a machine without one is a spare")
+    parser.add_argument("--heartbeat", type=float, required=True, help="in seconds")
     parser.add_argument("program", nargs="+")
     asyncio.run(serve(parser.parse_args()))
     print("the coordinator has gone, or has given this machine up for dead", flush=True)

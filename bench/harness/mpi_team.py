@@ -9,10 +9,11 @@ from pathlib import Path
 from .mpi_coordinator import Coordinator
 from .runs import Run
 from .team import Machine, Site, Team
-from .wire import device_towards, listen
+from .wire import KEEP_WARM_S, device_towards, listen
 
 # Ranks keep their checkpoints in memory-backed files.
 MEMORY_FOLDER = "/dev/shm"
+HEARTBEAT_S = 0.1
 LAUNCHER = Path(__file__).parent.parent / "mpi-launcher"
 
 
@@ -27,7 +28,7 @@ class MpiTeam(Team):
 
     async def start(self) -> None:
         if self.site.coordinates:
-            coordinator = Coordinator(self.run.machines)
+            coordinator = Coordinator(self.run.machines, bool(self.run.crash_gap_s))
             server = await listen(self.site.hosts, self._port, coordinator.serve)
             self._port = server.sockets[0].getsockname()[1]
             self._coordinating = server, asyncio.create_task(coordinator.watch())
@@ -74,6 +75,7 @@ class MpiTeam(Team):
             "ranks": self.run.ranks,
             "disk": disk,
             "seat": seat,
+            "heartbeat": HEARTBEAT_S if self.run.crash_gap_s else KEEP_WARM_S,
         }
         words = [f"--{option}={value}" for option, value in options.items() if value is not None]
         command = [sys.executable, str(LAUNCHER), *words, "--", *self.program()]

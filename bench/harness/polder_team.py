@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -20,6 +21,7 @@ UNSEATED_WATCH_S = 0.5
 LOOSE_WATCH_S = 3.0
 LONGEST_RECOVERY_S = 60.0
 JOIN_HOSTS = 3
+SUMMARY_ROW = re.compile(r" +(\D+?) +[\d.]+ s +([\d.]+)%")
 
 
 class PolderTeam(Team):
@@ -27,6 +29,7 @@ class PolderTeam(Team):
 
     def __init__(self, run: Run, site: Site, started: float, ended: asyncio.Event) -> None:
         super().__init__(run, site, started, ended)
+        self._polder = str(site.programs_of(run) / "polder")
         self._lives = 0
         self._group = 0
         self._holders: dict[int, Machine] = {}  # by rank
@@ -43,7 +46,8 @@ class PolderTeam(Team):
             return
         self._lives += 1
         options = [*self._job_options(), *self._machine_options(), *self.site.polder_options]
-        command = [f"{self.site.programs}/polder", "run", *options, "--", *self.program()]
+        options += self.run.launch.split()
+        command = [self._polder, "run", *options, "--", *self.program()]
         self._group = await self.spawn(self._directory.name, command)
         self._watching = self._watching or asyncio.create_task(self._watch())
 
@@ -60,6 +64,12 @@ class PolderTeam(Team):
             self._holders = {}
             await self.start()
 
+    def hear(self, group: int, line: str) -> None:
+        row = SUMMARY_ROW.match(line)
+        if row and self._holders and self._lives == 1:  # a spare's time would say nothing
+            self.record.summary.setdefault(row[1], []).append(float(row[2]))
+        super().hear(group, line)
+
     async def stop(self) -> None:
         if self._watching:
             self._watching.cancel()
@@ -68,6 +78,7 @@ class PolderTeam(Team):
 
     def _job_options(self) -> list[str]:
         options = [f"--shape={self.run.shape}", f"--dir={self._directory}", "--page=off"]
+        options.append("--summary")
         if self.run.contender == "unprotected":
             options.append("--protect=off")
         if self.run.crash_gap_s:  # the MPI peers are told this too
@@ -95,7 +106,7 @@ class PolderTeam(Team):
     async def _watch(self) -> None:
         while True:
             asked_s = self.now_s()
-            if status := await self._status():
+            if (status := await self._status()) and not self.ended.is_set():
                 self._note(status)
             while self.now_s() < asked_s + self._watch_interval_s():
                 await asyncio.sleep(CLOSE_WATCH_S / 4)
@@ -119,8 +130,10 @@ class PolderTeam(Team):
         return False
 
     async def _status(self) -> dict[str, Any] | None:
-        command = [f"{self.site.programs}/polder", "status", "--json", f"--dir={self._directory}"]
-        done = await asyncio.to_thread(lambda: subprocess.run(command, capture_output=True))
+        command = [self._polder, "status", "--json", f"--dir={self._directory}"]
+        done = await asyncio.to_thread(
+            lambda: subprocess.run(command, capture_output=True, env=self.environment())
+        )
         return None if done.returncode else json.loads(done.stdout)
 
     def _note(self, status: dict[str, Any]) -> None:
@@ -150,4 +163,6 @@ class PolderTeam(Team):
         }
         for pod in status["pods"]:
             if pod["id"] in own_pods:
-                self.mark(pod["id"], pod["superstep"], pod["rollbacks"], status["superstep"])
+                # An older build, as a contender, reports only the pod's own supersteps.
+                outer = 0 if self.run.counts_steps else pod.get("job_superstep", 0)
+                self.mark(pod["id"], pod["superstep"] + outer, pod["rollbacks"])

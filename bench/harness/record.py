@@ -11,7 +11,6 @@ class Mark(NamedTuple):
     pod: int
     step: int
     rollbacks: int
-    job_superstep: int = 0
 
 
 class Crash(NamedTuple):
@@ -27,6 +26,8 @@ class Record:
     crashes: list[Crash] = field(default_factory=list)
     marks: list[Mark] = field(default_factory=list)
     timings: list[str] = field(default_factory=list)  # lines from programs that time themselves
+    kernel_rates: list[float] = field(default_factory=list)  # cells a second, for each core
+    summary: dict[str, list[float]] = field(default_factory=dict)  # each machine's percentages
     errors: list[str] = field(default_factory=list)
 
     def absorb(self, other: dict[str, Any]) -> None:
@@ -39,4 +40,7 @@ class Record:
         self.crashes = sorted(self.crashes + [Crash(*crash) for crash in other["crashes"]])
         self.marks += [Mark(*mark) for mark in other["marks"]]
         self.timings += other["timings"]
+        self.kernel_rates += other["kernel_rates"]
+        for activity, shares in other["summary"].items():
+            self.summary.setdefault(activity, []).extend(shares)
         self.errors += other["errors"]

@@ -1,26 +1,32 @@
 """Keeps real machines in step: when each run starts, and that it is over.
 
-Each machine says which run it is ready for, and the last host answers with a time of day. The first
-machine that sees a run end says so, which ends it for all.
+Each machine says which run it is ready for, and what it saw of the one before. The last host
+answers with a time of day. The first machine that sees a run end says so, which ends it for all.
 """
 
 import asyncio
 import collections
+import dataclasses
 import time
 from typing import Any
 
+from .record import Record
 from .runs import UsageError
 from .team import Site
-from .wire import Link, connect, encode, listen
+from .wire import KEEP_WARM_S, Link, connect, encode, listen
 
 FIRST_WAIT_S = 120.0
 STRAGGLER_WAIT_S = 20.0
-NOTICE_S = 1.0
+NOTICE_S = 0.2
+# A larger fleet takes longer to start, and to hear the time.
+FIRST_WAIT_S_PER_MACHINE = 0.08
+NOTICE_S_PER_MACHINE = 0.002
 
 
 class _Host:
-    def __init__(self, machines: int) -> None:
+    def __init__(self, machines: int, records: dict[int, Record]) -> None:
         self._machines = machines
+        self._records = records
         self._links: list[Link] = []
         self._said: list[bytes] = []
         self._ready: collections.Counter[int] = collections.Counter()
@@ -32,14 +38,15 @@ class _Host:
         async for message in link.messages():
             if "over" in message:
                 self._announce(encode(over=message["over"]))
-            else:
+            elif "ready" in message:
+                self._records[message["ready"] - 1].absorb(message["saw"])
                 self._count(message["ready"])
         self._links.remove(link)
 
     def _count(self, number: int) -> None:
         self._ready[number] += 1
         if self._ready[number] == 1:
-            wait_s = STRAGGLER_WAIT_S if number else FIRST_WAIT_S
+            wait_s = STRAGGLER_WAIT_S + (0 if number else FIRST_WAIT_S_PER_MACHINE * self._machines)
             asyncio.get_running_loop().call_later(wait_s, self._start, number)
         if self._ready[number] >= (len(self._links) if number else self._machines):
             self._start(number)
@@ -47,7 +54,8 @@ class _Host:
     def _start(self, number: int) -> None:
         if number not in self._started:
             self._started.add(number)
-            self._announce(encode(start=number, at=time.time() + NOTICE_S))
+            notice_s = NOTICE_S + NOTICE_S_PER_MACHINE * self._machines
+            self._announce(encode(start=number, at=time.time() + notice_s))
 
     def _announce(self, line: bytes) -> None:
         if line not in self._said:
@@ -57,8 +65,10 @@ class _Host:
 
 
 class Rendezvous:
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, records: dict[int, Record]) -> None:
+        self.records = records  # on the last host: what all saw, by the run's number
         self._link = link
+        self._beating = asyncio.create_task(link.beat(KEEP_WARM_S))
         self._starts: dict[int, asyncio.Future[float]] = collections.defaultdict(asyncio.Future)
         self._ends: dict[int, asyncio.Event] = collections.defaultdict(asyncio.Event)
         self._listening = asyncio.create_task(self._listen())
@@ -66,19 +76,21 @@ class Rendezvous:
 
     @classmethod
     async def join(cls, site: Site) -> "Rendezvous":
+        records: dict[int, Record] = collections.defaultdict(Record)
         if site.coordinates:
-            await listen(site.hosts, site.port, _Host(len(site.hosts)).serve)
+            await listen(site.hosts, site.port, _Host(len(site.hosts), records).serve)
         try:
-            return cls(await asyncio.wait_for(connect(site.hosts[-1], site.port), FIRST_WAIT_S))
+            link = await asyncio.wait_for(connect(site.hosts[-1], site.port), FIRST_WAIT_S)
+            return cls(link, records)
         except TimeoutError:
             raise UsageError(f"{site.hosts[-1]} never answered; start this there too") from None
 
-    async def start_of(self, number: int, patience_s: float) -> float:
+    async def start_of(self, number: int, saw: Record) -> float:
         """Waits for the other machines, and returns the time of day at which the run starts."""
-        self._link.send(encode(ready=number))
+        self._link.send(encode(ready=number, saw=dataclasses.asdict(saw)))
         start = self._starts[number]
         either: list[asyncio.Future[Any]] = [start, self._listening]
-        await asyncio.wait(either, timeout=patience_s, return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.wait(either, timeout=FIRST_WAIT_S, return_when=asyncio.FIRST_COMPLETED)
         if not start.done():
             raise UsageError("the last host has gone silent; its log may say why")
         return start.result()

@@ -1,15 +1,15 @@
 """Turns records into figures, checks digests, and compares runs."""
 
-import dataclasses
 import statistics
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from .record import Crash, Mark, Record
-from .runs import FLOODS, STEPLESS, Run
+from .runs import KERNELS, ROOFLINE, STEPLESS, Run
 
 # Those in capitals make the command fail.
 Verdict = Literal["right", "reference", "unchecked", "WRONG", "UNFINISHED", "FAILED"]
+FIRST_SIGHT_S = 0.7  # how late a machine that has only just been seated may be seen to move
 STUCK_AFTER_S = 5.0  # without a word of progress
 
 
@@ -31,13 +31,17 @@ class Result:
     pauses: int
     crashes: list[CrashCost]
     timings: list[str]
+    summary: dict[str, list[float]] = field(default_factory=dict)
     verdict: Verdict = "FAILED"
     wall_s: float | None = None  # from the launch to the digest
-    start_s: float | None = None  # from the launch until it was first seen stepping
+    start_s: float | None = None  # from the launch until it began to step
     step_ms: float | None = None  # over the rest, faults included
-    cell_updates_per_s: float | None = None
-    goodput: float | None = None  # by wall time, so only against runs of as many steps
-    step_goodput: float | None = None  # by step time, against runs of any length
+    kernel_rate: float | None = None  # cells a second, of all seated cores together
+    roofline_ms: float | None = None
+    roofline_share: float | None = None
+    lead: float | None = None  # over the round's best MPI, by step time
+    wall_lead: float | None = None
+    goodput: float | None = None
 
 
 def _replay(after: list[Mark]) -> list[Mark]:
@@ -66,100 +70,128 @@ def crash_cost(crash: Crash, marks: list[Mark]) -> CrashCost:
     return CrashCost(crash.at_s, crash.pod, until(0), until(reached))
 
 
-def _steps_done(run: Run, mark: Mark) -> int:
-    if run.is_polder and run.workload in FLOODS:
-        # Its pods also spend supersteps on their rings. The job's first one only sets up.
-        return max(mark.job_superstep - 1, 0) * run.exchange
-    return mark.step
+def _first_step(run: Run, marks: list[Mark]) -> Mark:
+    """A moment near the start at which the number of steps done is known."""
+    moving = next((mark for mark in marks if mark.step), Mark(0, 0, 0, 0))
+    if not run.counts_steps:
+        # Its first superstep sets up, and the others hold any number of steps. To err against it,
+        # the steps begin with the last sight of it before that one had ended.
+        unmoved = [mark.at_s for mark in marks if mark.at_s < moving.at_s]
+        return Mark(max(0, moving.at_s - FIRST_SIGHT_S, *unmoved), 0, 0, 0)
+    return moving if moving.step < run.steps else Mark(0, 0, 0, 0)
+
+
+def _measure_roofline(result: Result, rates: list[float]) -> Result:
+    if rates and not result.errors:
+        result.verdict, result.kernel_rate = "reference", sum(rates)
+    return result
 
 
 def measure(run: Run, record: Record) -> Result:
     costs = [crash_cost(crash, record.marks) for crash in record.crashes]
-    result = Result(run, record.digest, record.errors, record.pauses, costs, record.timings)
-    moving = sorted(mark for mark in record.marks if mark.pod == 0 and mark.step)
-    if record.errors or not (record.digest or moving):
-        result.errors = sorted(set(record.errors)) or [f"no step within {run.limit} s"]
+    errors = sorted(set(record.errors))
+    result = Result(run, record.digest, errors, record.pauses, costs, record.timings)
+    result.summary = record.summary
+    if run.contender == ROOFLINE:
+        return _measure_roofline(result, record.kernel_rates)
+    marks = sorted(mark for mark in record.marks if mark.pod == 0)
+    if errors or not (record.digest or any(mark.step for mark in marks)):
+        result.errors = errors or [f"no step within {run.limit} s"]
         return result
-    first = moving[0] if moving and moving[0].step < run.steps else Mark(0, 0, 0, 0)
     if record.digest:
         result.verdict, result.wall_s = "unchecked", record.digest_at_s
         end_s, steps = record.digest_at_s, run.steps
     else:
         result.verdict = "UNFINISHED"
-        stuck = run.limit - moving[-1].at_s > STUCK_AFTER_S
-        end_s, steps = run.limit if stuck else moving[-1].at_s, _steps_done(run, moving[-1])
-        result.errors = [f"at step {steps} when its {run.limit} s were up"]
-    if run.workload in STEPLESS:
-        return result
-    result.start_s = first.at_s
-    result.step_ms = 1000 * max(end_s - first.at_s, 0.001) / max(steps - first.step, 1)
-    if run.workload in FLOODS:
-        result.cell_updates_per_s = run.cells**2 / result.step_ms * 1000
+        stuck = run.limit - marks[-1].at_s > STUCK_AFTER_S
+        end_s, steps = run.limit if stuck else marks[-1].at_s, marks[-1].step
+        unit = "step" if run.counts_steps else "superstep"
+        result.errors = [f"at {unit} {steps} when its {run.limit} s were up"]
+    if run.workload not in STEPLESS and (record.digest or run.counts_steps):
+        first = _first_step(run, marks)
+        result.start_s = first.at_s
+        result.step_ms = 1000 * max(end_s - first.at_s, 0.001) / max(steps - first.step, 1)
     return result
 
 
-def _check_digest(result: Result, calm: list[Result]) -> None:
-    known = {other.digest for other in calm if other is not result}
-    known |= {result.run.digest} - {""}
+def _check_digest(result: Result, finished: list[Result]) -> None:
+    """Against the calm runs of its job, or failing those, against other contenders."""
+    run = result.run
+    # Another build may have other arithmetic.
+    alike = [
+        other
+        for other in finished
+        if (other.run.job, other.run.steps, other.run.build) == (run.job, run.steps, run.build)
+        and other is not result
+    ]
+    known = {other.digest for other in alike if other.run.is_calm} | {run.digest} - {""}
+    if not known and not run.is_calm:
+        known = {other.digest for other in alike if other.run.contender != run.contender}
     if known:
         result.verdict = "right" if known == {result.digest} else "WRONG"
-    elif result in calm:
+    elif run.is_calm:
         result.verdict = "reference"
+    elif any(other.digest != result.digest for other in alike):
+        result.verdict = "WRONG"
 
 
-def _ratio(fastest: list[float | None], own: float | None) -> float | None:
-    return min(filter(None, fastest)) / own if fastest and own else None
+def _ratio(theirs: list[float | None], own: float | None) -> float | None:
+    known = list(filter(None, theirs))
+    return min(known) / own if known and own else None
+
+
+def _steps_compare(one: Run, other: Run) -> bool:
+    return one.steps == other.steps or one.workload != "basin"  # whose water spreads
+
+
+def _set_lead(result: Result, timed: list[Result]) -> None:
+    run = result.run
+    peers = [
+        other
+        for other in timed
+        if other.run.is_mpi
+        and (other.run.round, other.run.conditions) == (run.round, run.conditions)
+        and _steps_compare(run, other.run)
+    ]
+    result.lead = _ratio([peer.step_ms for peer in peers], result.step_ms)
+    as_long = [peer.wall_s for peer in peers if peer.run.steps == run.steps]
+    result.wall_lead = _ratio(as_long, result.wall_s)
+
+
+def _set_goodput(result: Result, timed: list[Result]) -> None:
+    """Against the nearest round that has a bare run."""
+    run = result.run
+    bare = [o for o in timed if o.run.setting == run.bare.setting and _steps_compare(run, o.run)]
+    if bare and run != run.bare:
+        nearest = min(bare, key=lambda other: abs(other.run.round - run.round))
+        result.goodput = _ratio([nearest.step_ms], result.step_ms)
+
+
+def _set_roofline(result: Result, before: list[Result], after: list[Result]) -> None:
+    run = result.run
+
+    def nearest(others: list[Result]) -> list[float]:
+        gauges = [other for other in others if other.run.contender == ROOFLINE]
+        rates = [other.kernel_rate for other in gauges if other.run.seats == run.seats]
+        return list(filter(None, rates))[:1]
+
+    if not (rates := nearest(before[::-1]) + nearest(after)):
+        return
+    result.kernel_rate = statistics.mean(rates)
+    if run.workload != "basin":  # of whose cells an unknown part takes each step
+        result.roofline_ms = 1000 * run.cell_count / result.kernel_rate
+        result.roofline_share = _ratio([result.roofline_ms], result.step_ms)
 
 
 def compare(results: list[Result]) -> None:
-    """Checks each run against the runs of the same job that had no faults."""
-    timed = [result for result in results if result.verdict != "FAILED"]
-    for result in timed:
-        run = result.run
-        calm = [other for other in timed if other.run.job == run.job and other.run.is_calm]
-        as_long = [other for other in calm if other.digest and other.run.steps == run.steps]
-        if result.digest:
-            _check_digest(result, as_long)
-        if not result.step_ms:
-            continue
-        bare = [
-            other
-            for other in calm
-            if other.run.contender in ("unprotected", "nested") and other.run.setting == run.setting
-        ]
-        result.goodput = _ratio([other.wall_s for other in bare if other in as_long], result.wall_s)
-        result.step_goodput = _ratio([other.step_ms for other in bare], result.step_ms)
-
-
-def _show(value: float | None, form: str) -> str:
-    return "-" if value is None else format(value, form)
-
-
-def _spread(name: str, values: list[float | None]) -> str:
-    known = [value for value in values if value is not None]
-    if not known:
-        return f"{name}: not seen"
-    return f"{name}: p50 {statistics.median(known):.2f} s, worst {max(known):.2f} s of {len(known)}"
-
-
-def describe(result: Result) -> list[str]:
-    run = result.run
-    lines = [
-        f"{run.label}: seed {run.seed}, {run.steps} steps, exchange every {run.exchange}, "
-        f"{run.machines} machines" + ("" if run.is_polder else f" of {run.ranks} ranks"),
-        f"digest {result.digest or '-'} {result.verdict}; "
-        f"{result.pauses} pauses, {len(result.crashes)} crashes",
-        f"wall {_show(result.wall_s, '.2f')} s, start {_show(result.start_s, '.2f')} s, "
-        f"step {_show(result.step_ms, '.3f')} ms, "
-        f"{_show(result.cell_updates_per_s, '.3g')} cell updates/s, "
-        f"goodput {_show(result.goodput, '.1%')} ({_show(result.step_goodput, '.1%')} by step)",
-    ]
-    if result.crashes:
-        lines.append(_spread("until stepping", [cost.until_stepping_s for cost in result.crashes]))
-        lines.append(_spread("lost to a crash", [cost.lost_s for cost in result.crashes]))
-    lines += result.timings + [f"error: {error}" for error in result.errors[:3]]
-    return [lines[0], *(f"  {line}" for line in lines[1:])]
-
-
-def as_json(results: list[Result]) -> list[dict[str, object]]:
-    return [dataclasses.asdict(result) for result in results]
+    """Checks digests and sets the ratios. The results must be in the order of their runs."""
+    finished = [result for result in results if result.wall_s is not None]
+    for result in finished:
+        _check_digest(result, finished)
+    timed = [result for result in results if result.step_ms]
+    for place, result in enumerate(results):
+        if result.step_ms:
+            _set_lead(result, timed)
+            _set_goodput(result, timed)
+        if result.step_ms and result.run.workload in KERNELS:
+            _set_roofline(result, results[:place], results[place:])

@@ -2,36 +2,38 @@
 
 import dataclasses
 import math
+import re
 from dataclasses import dataclass
 from typing import Any, Collection
 
 from .schedule import WEATHERS, Fault, draw_schedule
 
-# `ranks` is the number of MPI ranks on each machine: one for each core that it has to itself.
+# `cores` is the number that each machine has to itself.
 SIZES: dict[str, dict[str, Any]] = {
-    "tiny": dict(shape="2x3", machines=6, spares=1, ranks=1, cells=256),
-    "box": dict(shape="4x6", machines=12, spares=2, ranks=2, cells=3584),
-    "crowd": dict(shape="64x64", machines=192, spares=4, ranks=1, cells=4096),
-    "heavy": dict(shape="2x4", machines=8, spares=2, ranks=1, cells=16384),
-    "district": dict(shape="16x12", machines=48, spares=4, ranks=2, cells=8704),
-    "fleet": dict(shape="64x64", machines=192, spares=8, ranks=2, cells=34000),
+    "tiny": dict(shape="2x3", machines=6, spares=1, cores=1, cells=256),
+    "box": dict(shape="4x6", machines=12, spares=2, cores=2, cells=3584),
+    "crowd": dict(shape="64x64", machines=192, spares=4, cores=1, cells=4096),
+    "heavy": dict(shape="2x4", machines=8, spares=2, cores=1, cells=16384),
+    "trial": dict(shape="4x64", machines=12, spares=2, cores=2, cells=8500),
+    "district": dict(shape="16x12", machines=48, spares=4, cores=2, cells=8704),
+    "quarter": dict(shape="16x64", machines=48, spares=4, cores=2, cells=17000),
+    "fleet": dict(shape="64x64", machines=192, spares=8, cores=2, cells=34000),
+    "thousand": dict(shape="64x64", machines=960, spares=40, cores=1, cells=34000, stall=180),
 }
 
 _TERRAIN = "--synthetic {workload} --cells {cells} --steps {steps}"
 _FLOOD = {
-    "polder": f"polder-flood {_TERRAIN} --exchange-every {{exchange}}",
+    "polder": f"polder-flood {_TERRAIN}",
     "flat": f"mpi-flood.{{mpi}} {_TERRAIN} --flat",
-    "nested": f"mpi-flood.{{mpi}} {_TERRAIN} --pods {{pods}} --exchange-every {{exchange}}",
+    "nested": f"mpi-flood.{{mpi}} {_TERRAIN} --pods {{pods}}",
 }
 _OPERATIONS = "--steps {steps} --mebibytes {region} --only {only}"
 # The command line of each contender, by workload. `unprotected` runs that of `polder`.
 PROGRAMS = {
     "wet": _FLOOD,
     "basin": _FLOOD,
-    "paced": {"polder": "bench-paced --steps {steps} --exchange-every {exchange}"},
-    "paced-all": {
-        "polder": "bench-paced --steps {steps} --exchange-every {exchange} --wait-for-all"
-    },
+    "paced": {"polder": "bench-paced --steps {steps}"},
+    "paced-all": {"polder": "bench-paced --steps {steps} --wait-for-all"},
     "paced-flat": {"polder": "bench-paced --steps {steps} --flat"},
     "churn": {"polder": "bench-heavy --steps {steps} --mebibytes {mebibytes} --percent 100"},
     "noise": {"polder": "bench-heavy --steps {steps} --mebibytes {mebibytes} --noise"},
@@ -50,8 +52,10 @@ PROGRAMS = {
         "one-sided": f"mpi-operations.{{mpi}} {_OPERATIONS} --pods {{pods}}",
     },
 }
-FLOODS = ("wet", "basin")
 STEPLESS = ("barrier", "operations")  # their steps differ, so only their own timings count
+# The kernel that sets each workload's roofline.
+KERNELS = {"wet": "flood", "basin": "flood"}
+ROOFLINE = "roofline"  # stands in the place of a contender while kernel rates are measured
 LIBRARIES = ("mpich", "openmpi")
 
 
@@ -68,24 +72,38 @@ class Run:
     shape: str
     machines: int
     spares: int
-    ranks: int
+    cores: int
+    ranks: int  # of MPI, on each machine
     cells: int
     seed: int = 1
     steps: int = 5000
-    exchange: int = 500
-    slack: str = ""  # steps, if not the flood model's default
+    exchange: int = 0  # steps between exchanges, if not the program's default
     mebibytes: int = 512
     region: int = 16  # MiB
     only: str = "/"  # the operations whose labels contain this
     limit: int = 900  # seconds
+    stall: int = 60  # seconds without progress that end the run
     gap: int = 0  # seconds between crashes, if not those of `faults`
     round_trip_us: int = 0  # added to the loopback of a local run
     mpi: str = "openmpi"
     digest: str = ""  # the failure-free one, if it is known
+    build: str = ""  # another bundle, whose programs run in place of ours
+    command: str = ""  # a built program and its arguments, in place of the workload's
+    rounds: int = 0  # in which it takes part, if not in all
+    launch: str = ""  # more for `polder run`
+    # The rest are not set by name.
+    arguments: str = ""
+    environment: str = ""
+    round: int = 0
+    text: str = dataclasses.field(default="", compare=False)  # as it was typed
 
     @property
     def is_polder(self) -> bool:
         return self.contender in ("polder", "unprotected")
+
+    @property
+    def is_mpi(self) -> bool:
+        return not self.is_polder and self.contender != ROOFLINE
 
     @property
     def workers(self) -> int:
@@ -105,35 +123,68 @@ class Run:
 
     @property
     def label(self) -> str:
-        contender = self.contender if self.is_polder else f"{self.contender}-{self.mpi}"
+        contender = f"{self.contender}-{self.mpi}" if self.is_mpi else self.contender
         return f"{contender}-{self.size}-{self.workload}-{self.faults}"
 
     @property
     def job(self) -> tuple[object, ...]:
         """Runs of one job do the same work in a step, and have one digest after the same steps."""
-        if self.workload in FLOODS:
+        if self.workload in KERNELS:
             return self.workload, self.cells
         members = self.workers if self.is_polder else self.machines * self.ranks
         amounts = self.mebibytes, self.region, self.only
         return self.workload, self.pods, members, self.exchange, *amounts
 
     @property
-    def setting(self) -> tuple[int, ...]:
-        """Goodput compares runs of one job that also agree in these."""
-        return self.machines, self.pods, self.exchange, self.round_trip_us
+    def cell_count(self) -> int:
+        return self.cells**2
+
+    @property
+    def counts_steps(self) -> bool:
+        """Whether its progress is in steps. The stencil library chooses its own supersteps."""
+        return not (self.is_polder and self.workload in KERNELS)
+
+    @property
+    def seats(self) -> tuple[object, ...]:
+        """Runs that agree in these have one roofline."""
+        return KERNELS.get(self.workload), self.machines, self.cores
+
+    @property
+    def conditions(self) -> tuple[object, ...]:
+        """Runs that agree in these meet the same faults on the same machines."""
+        return self.job, self.machines, self.round_trip_us, self.faults, self.gap, self.seed
+
+    @property
+    def bare(self) -> "Run":
+        """The same contender with no faults and no protection."""
+        contender = "unprotected" if self.is_polder else self.contender
+        words = [word for word in self.text.split(",")[4:] if not word.startswith("gap=")]
+        text = ",".join([contender, self.size, self.workload, "none", *words])
+        return dataclasses.replace(self, contender=contender, faults="none", gap=0, text=text)
+
+    @property
+    def setting(self) -> "Run":
+        """The run without what has no bearing on the time of a step."""
+        return dataclasses.replace(
+            self, seed=0, steps=0, spares=0, limit=0, stall=0, digest="", rounds=0, round=0
+        )
 
     def schedule(self) -> list[Fault]:
         weather = dataclasses.replace(WEATHERS[self.faults], crash_gap_s=self.crash_gap_s)
         return draw_schedule(weather, self.seed, self.machines, self.limit)
 
     def program(self) -> list[str]:
+        if self.contender == ROOFLINE:
+            return ["bench-roofline", "--kernel", KERNELS[self.workload], *self.arguments.split()]
         template = PROGRAMS[self.workload]["polder" if self.is_polder else self.contender]
-        words = template.format(pods=self.pods, **dataclasses.asdict(self)).split()
-        if self.crash_gap_s and not self.is_polder:
+        words = (
+            (self.command or template).format(pods=self.pods, **dataclasses.asdict(self)).split()
+        )
+        if self.exchange:
+            words += ["--exchange-every", str(self.exchange)]
+        if self.crash_gap_s and self.is_mpi:
             words += ["--crash-gap", str(self.crash_gap_s)]
-        if self.slack and self.is_polder:
-            words += ["--slack", self.slack]
-        return words
+        return words + self.arguments.split()
 
 
 def _choose(what: str, name: str, known: Collection[str]) -> None:
@@ -142,8 +193,12 @@ def _choose(what: str, name: str, known: Collection[str]) -> None:
 
 
 def _parse_option(text: str) -> tuple[str, Any]:
+    if text.startswith("-"):
+        return "arguments", text
+    if re.match(r"[A-Z]\w*=", text):
+        return "environment", text
     name, _, value = text.partition("=")
-    types = {field.name: field.type for field in dataclasses.fields(Run)[4:]}
+    types = {field.name: field.type for field in dataclasses.fields(Run)[4:-4]}
     _choose("option", name, types)
     if types[name] is str:
         return name, value
@@ -151,6 +206,14 @@ def _parse_option(text: str) -> tuple[str, Any]:
     if not value.isdecimal() or int(value) < least:
         raise UsageError(f"{name} must be a whole number from {least}, not {value!r}")
     return name, int(value)
+
+
+def _parse_options(words: list[str]) -> dict[str, Any]:
+    options: dict[str, Any] = {}
+    for name, value in map(_parse_option, words):
+        adds_up = name in options and name in ("arguments", "environment", "launch")
+        options[name] = f"{options[name]} {value}" if adds_up else value
+    return options
 
 
 def parse_run(text: str) -> Run:
@@ -163,8 +226,12 @@ def parse_run(text: str) -> Run:
     _choose("workload", workload, PROGRAMS)
     _choose(f"{workload} contender", contender, ["unprotected", *PROGRAMS[workload]])
     _choose("fault schedule", faults, WEATHERS)
-    options = SIZES[size] | dict(map(_parse_option, words[4:]))
-    run = Run(contender, size, workload, faults, **options)
+    given = _parse_options(words[4:])
+    options = SIZES[size] | given
+    options.setdefault("ranks", options["cores"])
+    if contender == "nested" and "shape" not in given:  # a pod for each machine
+        options["shape"] = f"{options['machines']}x{options['ranks']}"
+    run = Run(contender, size, workload, faults, text=text, **options)
     _choose("MPI library", run.mpi, LIBRARIES)
     if not all(part.isdecimal() and int(part) for part in run.shape.split("x")):
         raise UsageError(f"{run.shape!r} is not a shape; write one like 4x6")

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .record import Mark, Record
-from .runs import Run
+from .runs import STEPLESS, Run
 
 
 @dataclass(frozen=True)
@@ -35,6 +35,13 @@ class Site:
     def coordinates(self) -> bool:
         """The last host does, because it is a spare and so has time for it."""
         return self.index in (None, len(self.hosts) - 1)
+
+    @property
+    def host(self) -> str:
+        return self.hosts[self.index or 0]
+
+    def programs_of(self, run: Run) -> Path:
+        return Path(run.build, "bin").resolve() if run.build else self.programs
 
 
 @dataclass(frozen=True)
@@ -106,8 +113,8 @@ class Team(abc.ABC):
     def now_s(self) -> float:
         return round(time.time() - self._started, 3)
 
-    def mark(self, pod: int, step: int, rollbacks: int, job_superstep: int = 0) -> None:
-        self.record.marks.append(Mark(self.now_s(), pod, step, rollbacks, job_superstep))
+    def mark(self, pod: int, step: int, rollbacks: int) -> None:
+        self.record.marks.append(Mark(self.now_s(), pod, step, rollbacks))
 
     def fail(self, reason: str) -> None:
         self.record.errors.append(reason)
@@ -115,7 +122,26 @@ class Team(abc.ABC):
 
     def program(self) -> list[str]:
         name, *arguments = self.run.program()
-        return [str(self.site.programs / name), *arguments]
+        return [str(self.site.programs_of(self.run) / name), *arguments]
+
+    def environment(self) -> dict[str, str]:
+        own = dict(word.split("=", 1) for word in self.run.environment.split())
+        if self.run.build:
+            libraries = [str(Path(self.run.build, "lib").resolve()), os.getenv("LD_LIBRARY_PATH")]
+            own["LD_LIBRARY_PATH"] = ":".join(filter(None, libraries))
+        return {**os.environ, **own, "POLDER_BENCH_BADGE": self._badge}
+
+    async def end_if_stalled(self) -> None:
+        """The host of the first seat does this, so that a hang does not last until the limit."""
+        seen, since_s = None, self.now_s()
+        while self.run.workload not in STEPLESS and self.now_s() - since_s < self.run.stall:
+            await asyncio.sleep(1)
+            first = self.machine_in(0)
+            progress = next((m[2:] for m in reversed(self.record.marks) if m.pod == 0), None)
+            if not first or first.group in self.crashed or (first, progress) != seen:
+                seen, since_s = (first, progress), self.now_s()
+        if seen:
+            self.fail(f"no progress for {self.run.stall} s")
 
     async def spawn(self, name: str, command: list[str]) -> int:
         """Starts a process group of its own, logs its lines, and returns its id."""
@@ -125,7 +151,7 @@ class Team(abc.ABC):
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             start_new_session=True,
-            env={**os.environ, "POLDER_BENCH_BADGE": self._badge},
+            env=self.environment(),
         )
         self._tasks.append(asyncio.create_task(self._follow(name, process)))
         return process.pid
@@ -156,4 +182,4 @@ class Team(abc.ABC):
                 self.hear(process.pid, line)
         status = await process.wait()
         if status and process.pid not in self.crashed and not self.ended.is_set():
-            self.fail(f"{name} exited with status {status}: {line}")
+            self.fail(f"{name} on {self.site.host} exited with status {status}: {line}")

@@ -8,6 +8,8 @@ import socket
 from typing import Any, AsyncIterator, Awaitable, Callable
 
 Message = dict[str, Any]
+# Some networks forget an idle path, and take seconds to find it again.
+KEEP_WARM_S = 10.0
 _LONGEST_LINE_BYTES = 1 << 24
 _SIOCGIFADDR = 0x8915
 
@@ -32,6 +34,11 @@ class Link:
                 yield json.loads(line)
         except (OSError, ValueError):
             return
+
+    async def beat(self, every_s: float) -> None:
+        while True:
+            self.send(encode())
+            await asyncio.sleep(every_s)
 
     def close(self) -> None:
         self._writer.close()

@@ -24,7 +24,7 @@ struct Options {
   Index cells = 0;
   Index steps = 0;
   std::uint64_t seed = flood::kDefaultSeed;
-  Index exchange_every = 500;
+  Index exchange_every = 32;
   bool flat = false;
   double crash_gap_s = 0;
   std::string checkpoint_folder;

@@ -20,6 +20,7 @@ Json pods_json(const JobStatus& job) {
   for (const PodStatus& pod : job.pods) {
     pods.push_back({{"id", pods.size()},
                     {"superstep", superstep_at(pod.position, job.shape.pod_level())},
+                    {"job_superstep", superstep_at(pod.position, kJobLevel)},
                     {"saved", superstep_at(pod.saved, job.shape.pod_level())},
                     {"rollbacks", pod.view.rollbacks},
                     {"protected", pod.is_protected},

@@ -2,11 +2,13 @@
 
 import pytest
 
-from harness.cli import parse_hosts, with_references
+from harness.cli import parse_hosts
 from harness.record import Crash, Mark, Record
 from harness.report import CrashCost, compare, crash_cost, measure
+from harness.rounds import in_rounds, with_references
 from harness.runs import UsageError, parse_run
 from harness.schedule import CALM_START_S
+from harness.table import as_table
 
 
 def test_every_contender_gets_the_same_faults_however_long_it_may_run():
@@ -47,7 +49,23 @@ def test_hosts_may_be_ranges():
 
 def test_runs_of_one_job_share_a_reference():
     runs = [parse_run(f"{name},box,wet,storm") for name in ("polder", "flat")]
-    assert with_references(runs) == [parse_run("unprotected,box,wet,none"), *runs]
+    assert with_references(runs) == [parse_run("unprotected,box,wet,none,rounds=1"), *runs]
+
+
+def test_programs_get_their_defaults_and_what_a_run_adds():
+    flood = "--synthetic wet --cells 17000 --steps 5000"
+    assert parse_run("polder,quarter,wet,none").program() == f"polder-flood {flood}".split()
+    run = parse_run("polder,quarter,wet,none,exchange=500,--seed=3,-v,A=b=c")
+    assert run.program() == f"polder-flood {flood} --exchange-every 500 --seed=3 -v".split()
+    assert run.environment == "A=b=c"
+    assert parse_run("nested,quarter,wet,none,ranks=1").pods == 48
+
+
+def test_rounds_reverse_the_order_and_share_a_new_seed():
+    texts = ["polder,box,wet,storm,seed=7", "nested,box,wet,storm,seed=7"]
+    runs = [parse_run(text) for text in [*texts, "flat,box,wet,storm,seed=7,rounds=1"]]
+    order = " ".join(f"{run.contender}{run.seed}" for run in in_rounds(runs, 2, 1))
+    assert order == "roofline1 polder7 nested7 flat7 roofline1 nested8 polder8 roofline1"
 
 
 def test_a_crash_costs_the_time_until_its_pod_is_back_where_it_was():
@@ -64,22 +82,51 @@ def test_a_late_report_from_another_machine_does_not_end_a_recovery():
     assert crash_cost(Crash(10, 1), marks) == CrashCost(10, 1, 4, 9)
 
 
-def test_goodput_is_against_the_fastest_bare_run_and_digests_are_checked():
+def test_digests_are_checked_against_calm_runs_or_other_contenders():
     seen = {
-        "unprotected,box,wet,none": ("aa", 100),
-        "nested,box,wet,none": ("aa", 90),
-        "flat,box,wet,none": ("aa", 50),
-        "polder,box,wet,storm": ("aa", 120),
-        "flat,box,wet,storm": ("bb", 120),
-        "nested,box,wet,storm,steps=2500": ("cc", 90),
-        "polder,box,wet,kestrel": ("", 0),
+        "unprotected,box,wet,none": ("aa", "right"),
+        "nested,box,wet,none": ("aa", "right"),
+        "polder,box,wet,storm": ("aa", "right"),
+        "flat,box,wet,storm": ("bb", "WRONG"),
+        "nested,box,wet,storm,steps=2500": ("cc", "unchecked"),
+        "polder,box,wet,kestrel": ("", "FAILED"),
+        "polder,box,wet,storm,build=old": ("dd", "unchecked"),
+        "polder,box,basin,storm": ("ee", "right"),
+        "nested,box,basin,storm": ("ee", "right"),
+        "polder,box,basin,storm,steps=9": ("ff", "WRONG"),
+        "polder,box,basin,storm,steps=9,seed=2": ("00", "WRONG"),
     }
-    results = [measure(parse_run(text), Record(*end)) for text, end in seen.items()]
+    results = [measure(parse_run(text), Record(end[0], 9)) for text, end in seen.items()]
     compare(results)
-    verdicts = [result.verdict for result in results]
-    assert verdicts == ["right"] * 4 + ["WRONG", "unchecked", "FAILED"]
-    assert results[3].goodput == 0.75
-    assert (results[5].goodput, results[5].step_goodput) == (None, 0.5)
+    assert [result.verdict for result in results] == [end[1] for end in seen.values()]
+
+
+def test_each_round_has_its_own_lead_share_and_goodput():
+    texts = [f"{name},box,wet,storm,cells=1000" for name in ("polder", "nested", "flat")]
+    texts.append("unprotected,box,wet,none,cells=1000,steps=1000,rounds=1")
+    records = iter(
+        [Record(kernel_rates=[0.4e9, 0.4e9])]
+        + [Record("aa", 10), Record("aa", 15), Record("aa", 30), Record("bb", 1.5)]
+        + [Record(kernel_rates=[0.6e9, 0.6e9])]
+        + [Record("aa", 22), Record("aa", 40), Record("aa", 20)]
+        + [Record(kernel_rates=[0.1e9, 0.7e9])]
+    )
+    results = [measure(run, next(records)) for run in in_rounds([*map(parse_run, texts)], 2, 1)]
+    compare(results)
+    rows = [" ".join(line.split()) for line in as_table(results)]
+    assert rows[2:7] == [
+        "wall,s start step,ms lead by wall roof,ms share goodput digest",
+        "polder,storm #1 10.0 0.0 2.000 1.50 1.50 1.00 50% 75% aa right 0 pauses, 0 crashes",
+        "polder,storm #2 20.0 0.0 4.000 1.10 1.10 1.00 25% 38% aa right 0 pauses, 0 crashes",
+        "median 15.0 0.0 3.000 1.30 1.30 1.00 38% 56%",
+        "worst 20.0 0.0 4.000 1.10 1.10 1.00 25% 38%",
+    ]
+
+
+def test_polders_supersteps_are_not_taken_for_steps():
+    marks = [Mark(0.9, 0, 0, 0), Mark(1, 0, 0, 0), Mark(1.1, 0, 3, 0), Mark(9, 0, 40, 0)]
+    result = measure(parse_run("polder,box,wet,none"), Record("aa", 11, marks=marks))
+    assert (result.start_s, result.step_ms) == (1, 2)
 
 
 @pytest.mark.parametrize("last_seen_s, step_ms", [(59, 58), (30, 59)])

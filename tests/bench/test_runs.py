@@ -13,6 +13,7 @@ import pytest
 
 from harness.injector import Injector
 from harness.mpi_team import MpiTeam
+from harness.polder_team import PolderTeam
 from harness.runs import parse_run
 from harness.schedule import Fault
 from harness.team import Machine, Site, group_lives
@@ -28,7 +29,8 @@ def needs(library):
 
 
 def play_here(tmp_path, *runs):
-    done = run(BENCH, "local", PROGRAMS, f"--data={tmp_path}", f"--out={tmp_path / 'out'}", *runs)
+    folders = f"--data={tmp_path}", f"--out={tmp_path / 'out'}"
+    done = run(BENCH, "local", PROGRAMS, "--roofline=0.05", *folders, *runs)
     assert done.status == 0, done.stdout + done.stderr
     return json.loads((tmp_path / "out" / "results.json").read_text())
 
@@ -39,6 +41,7 @@ def test_the_mpi_floods_have_polders_digest(tmp_path, mpi):
     peers = [f"flat,{job}", *(f"nested,{job},exchange={steps}" for steps in (1, 37, 500))]
     results = play_here(tmp_path, f"unprotected,{job}", *peers)
     assert [result["verdict"] for result in results] == ["right"] * 5
+    assert all(result["kernel_rate"] > 0 for result in results)
 
 
 @needs("openmpi")
@@ -75,6 +78,17 @@ def test_mpi_goes_on_from_a_partners_checkpoint(tmp_path):
     record = asyncio.run(asyncio.wait_for(crash_once(), PATIENCE_SECONDS))
     assert record.digest == calm["digest"]
     assert min(mark.step for mark in record.marks if mark.rollbacks == 1) > 0
+
+
+def test_a_run_that_stalls_is_ended(tmp_path):
+    async def stall():
+        site = Site(BUILD / "bin", tmp_path, tmp_path)
+        team = PolderTeam(parse_run("polder,tiny,wet,none,stall=1"), site, 0, asyncio.Event())
+        team.machine_in = lambda _: Machine(1, tmp_path, pod=0)
+        await team.end_if_stalled()
+        return team.record.errors, team.ended.is_set()
+
+    assert asyncio.run(stall()) == (["no progress for 1 s"], True)
 
 
 def test_a_crashed_machine_is_replaced_only_once_its_processes_have_ended(tmp_path, monkeypatch):
@@ -120,4 +134,5 @@ def test_machines_play_their_parts_of_a_run_with_a_crash(tmp_path):
     assert struck["verdict"] == "right"
     cost = struck["crashes"][0]
     assert 0 < cost["until_stepping_s"] <= cost["lost_s"]
+    assert merged.stdout == (tmp_path / "out" / "6" / "report.txt").read_text()
     assert not any((tmp_path / "data").iterdir())

@@ -68,6 +68,7 @@ class Schedule : Observer {
   // Blank machines that make a full set before the others come start a new job. From then on that
   // is the user's job, and what is left of the old one is cleared away.
   void on_commit(const StoreEntry& entry) override {
+    was_cut_at_end_ = was_cut_at_end_ || (ledger_.has_finished() && world_.network.is_cut());
     if (entry.key != keys::kPlan || ledger_.plan()->run > 1) return;
     for (Host& host : world_.hosts) host.disk = {.full = host.disk.full};
   }

@@ -99,6 +99,9 @@ void Ledger::on_commit(const StoreEntry& entry) {
     install(keys::pod_in(entry.key), decode<PodView>(entry.value));
   } else if (entry.key == keys::kEnding) {
     is_over_ = true;
+    if (!finished_at_ && decode<Ending>(entry.value).outcome == Outcome::kFinished) {
+      finished_at_ = world_.clock.now();
+    }
   }
 }
 

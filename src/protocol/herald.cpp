@@ -1,8 +1,5 @@
 #include "protocol/herald.hpp"
 
-#include "model/codec.hpp"
-#include "protocol/keys.hpp"
-
 namespace polder {
 namespace {
 
@@ -25,22 +22,10 @@ std::vector<Member> relays_of(const PodView& view) {
 Herald::Herald(Context& context, Ending ending)
     : context_(context), ending_(std::move(ending)), began_(context.now) {}
 
-bool Herald::is_relay(Pod own) const {
-  return includes(relays_of(context_.roster->view(own)), context_.self.id);
-}
-
-// A machine that has been replaced without its knowledge may not halt the job. That the job has
-// finished is true whoever says it.
-void Herald::tell_store(Pod own) {
-  unrecorded_ = {.expect = {{keys::kEnding, 0}}, .put = {{keys::kEnding, encode(ending_).header}}};
-  if (ending_.outcome == Outcome::kFinished) return;
-  unrecorded_->expect[context_.directory.view_key(own)] = index(context_.roster->view(own).number);
-}
-
 void Herald::tell_pods(Pod own, const std::vector<Pod>& neighbours) {
   const PodView& view = context_.roster->view(own);
   for (const Member& relay : relays_of(view)) tell(relay);
-  if (!context_.verdict && !is_relay(own)) return;
+  if (!context_.verdict && !includes(relays_of(view), context_.self.id)) return;
   for (const Member& member : view.seats) tell(member);
   if (view.leaving) tell(*view.leaving);
   for (const Pod pod : neighbours) {
@@ -60,9 +45,8 @@ bool Herald::think() {
   });
   if (repeating_.allows(context_.now, kPatience)) {
     for (const auto& [id, listener] : untold_) context_.post.ask(listener, ending_);
-    if (unrecorded_) context_.emit(effect::Transact{*unrecorded_});
   }
-  return (untold_.empty() && !unrecorded_) || context_.now - began_ >= kLastWord;
+  return untold_.empty() || context_.now - began_ >= kLastWord;
 }
 
 }  // namespace polder

@@ -1,5 +1,5 @@
-// Spreads the news that the job has ended, before this machine exits. It goes by the store and
-// along the tree of pods, since either may be what has failed, and is repeated until it is heard.
+// Spreads the news that the job has ended, before this machine exits. The store goes down with its
+// keepers, so the news also travels along the tree of pods, and is repeated until it is heard.
 #pragma once
 
 #include "protocol/context.hpp"
@@ -14,11 +14,8 @@ class Herald {
 
   void tell(const Contact& listener) { untold_.emplace(listener.id, listener); }
   void tell_pods(Pod own, const std::vector<Pod>& neighbours);
-  void tell_store(Pod own);
-  bool is_relay(Pod own) const;
 
   void receive(const Letter& letter);
-  void note_store_answered() { unrecorded_.reset(); }
 
   // True once all have heard, or have had their time.
   bool think();
@@ -28,7 +25,6 @@ class Herald {
   Ending ending_;
   Time began_;
   std::map<MachineId, Contact> untold_;
-  std::optional<Transaction> unrecorded_;
   Throttle repeating_;
 };
 

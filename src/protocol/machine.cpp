@@ -5,6 +5,7 @@
 
 #include "model/codec.hpp"
 #include "protocol/applicant.hpp"
+#include "protocol/ending_proposal.hpp"
 #include "protocol/herald.hpp"
 #include "protocol/keys.hpp"
 #include "protocol/lender.hpp"
@@ -50,7 +51,7 @@ class Machine::Parts {
 
   void think();
   void check_silence();
-  void announce_verdict();
+  void propose_verdict();
   void end(Ending ending);
   void leave(std::optional<Ending> ending);
 
@@ -69,6 +70,7 @@ class Machine::Parts {
 
   std::optional<Time> draining_since_;
   Stopwatch leaving_;
+  std::optional<EndingProposal> proposal_;
   std::optional<Herald> herald_;  // once the job has ended
   bool exited_ = false;
 
@@ -87,8 +89,7 @@ void Machine::Parts::handle(Input input, Time now) {
   keep_time(now);
   if (std::holds_alternative<input::StoreAnswered>(input)) {
     applicant_.note_store_answered();
-    if (herald_) herald_->note_store_answered();
-    if (station_) context_.directory.doubt(station_->pod());  // it had proposed a view
+    if (station_) context_.directory.doubt(station_->pod());  // it had proposed something
   }
   const bool is_from_peer = std::holds_alternative<input::Received>(input) ||
                             std::holds_alternative<input::Refused>(input);
@@ -161,10 +162,6 @@ void Machine::Parts::receive(Letter letter) {
     if (context_.roster && !context_.roster->pod_of(sender)) return;
     end(*ending);
     herald_->receive(letter);
-    // The finder may die before it tells the store, on which spares and newcomers depend.
-    if (station_ && station_->pod() == Pod{0} && herald_->is_relay(Pod{0})) {
-      herald_->tell_store(Pod{0});
-    }
   } else if (station_) {
     station_->receive(std::move(letter));
   } else if (const auto* bulletin = std::get_if<Bulletin>(&letter.message)) {
@@ -303,14 +300,15 @@ std::vector<Effect> Machine::Parts::advance(Time now) {
   if (thinking_.allows(context_.now, turn_of(context_.settings) - 1ms)) context_.stirred = true;
   for (bool busy = true; busy && !herald_ && !exited_;) {
     if (std::exchange(context_.stirred, false)) think();
-    if (station_ && !exited_) station_->deliver();
+    if (station_ && !proposal_ && !exited_) station_->deliver();
     busy = context_.stirred;
     while (std::optional<Letter> own = context_.post.take_own()) {
       if (!herald_ && !exited_) receive(std::move(*own));
       busy = true;
     }
-    if (context_.verdict && !herald_ && !exited_) announce_verdict();
+    if (context_.verdict && !proposal_ && !herald_ && !exited_) propose_verdict();
   }
+  if (proposal_ && !herald_ && !exited_ && !proposal_->think()) end(proposal_->ending());
   if (herald_ && !exited_ && herald_->think()) leave(herald_->ending());
   return std::exchange(context_.effects, {});
 }
@@ -319,6 +317,7 @@ void Machine::Parts::think() {
   witness_.think(station_ ? &station_->vault() : nullptr);
   if (checking_.allows(context_.now, kHeartbeat)) check_silence();
   context_.directory.think();
+  if (proposal_) return;
   if (!station_) return applicant_.think();
   station_->think();
   patron_.tell_of_job_save();
@@ -354,7 +353,7 @@ void Machine::Parts::check_silence() {
   context_.post.forget_idle_peers();
 }
 
-void Machine::Parts::announce_verdict() {
+void Machine::Parts::propose_verdict() {
   Ending ending = *context_.verdict;
   ending.job_save = context_.directions.named_by_a_halt();
   // A machine that hears nobody is the one at fault. It goes quietly, so that it can be replaced.
@@ -367,15 +366,17 @@ void Machine::Parts::announce_verdict() {
     return leave(ending);
   }
 
-  const char* kind = ending.outcome == Outcome::kFinished ? "finish"
-                     : ending.outcome == Outcome::kFailed ? "fail"
-                                                          : "halt";
-  context_.emit(effect::Note{kind, ending.reason, {}, {{"job_save", index(ending.job_save)}}});
-  end(ending);
-  herald_->tell_store(station_->pod());
+  station_->stop_workers();
+  proposal_.emplace(context_, station_->pod(), std::move(ending));
 }
 
 void Machine::Parts::end(Ending ending) {
+  if (proposal_ && proposal_->ending().reason == ending.reason) {
+    const char* kind = ending.outcome == Outcome::kFinished ? "finish"
+                       : ending.outcome == Outcome::kFailed ? "fail"
+                                                            : "halt";
+    context_.emit(effect::Note{kind, ending.reason, {}, {{"job_save", index(ending.job_save)}}});
+  }
   ending.job_save = std::max(ending.job_save, context_.directions.named_by_a_halt());
   context_.directions.merge({.job_save = ending.job_save});
   herald_.emplace(context_, ending);

@@ -80,6 +80,15 @@ class OneMachine : public testing::Test {
       hear(first + 2, Offer{Item::image(seat(2), line.point), encode(Image{line}).header});
   }
 
+  std::optional<std::string> proposed_ending() const {
+    const std::optional<effect::Transact> transact = did<effect::Transact>();
+    if (!transact || !transact->transaction.put.contains(keys::kEnding)) return std::nullopt;
+    return transact->transaction.put.at(keys::kEnding);
+  }
+  void commit_ending() {
+    take(input::StoreChanged{{.key = keys::kEnding, .value = proposed_ending().value()}});
+  }
+
   void list_spares(std::initializer_list<int> numbers) {
     input::StoreListed listing{keys::kSpares};
     for (const int number : numbers)
@@ -158,7 +167,7 @@ TEST_F(OneMachine, DoesNotTakeTwoSilencesOfAPodForOne) {
       for (const int asked : {4, 5}) {
         if (!is_silent && sent_to<Pulse>(asked)) speakers.push_back(asked);
       }
-      if (sent_to<Ending>(1)) return false;
+      if (proposed_ending()) return false;
     }
     return true;
   };
@@ -188,10 +197,29 @@ TEST_F(OneMachine, StaysIfTheJobIsStoppingBeforeItHasThePlan) {
   EXPECT_TRUE(did<effect::Exit>());
 }
 
-TEST_F(OneMachine, RecordsTheEndForARootThatMayHaveDied) {
+TEST_F(OneMachine, TellsNobodyOfAnEndingBeforeTheStoreHasIt) {
   join(1);
-  hear(0, Ending{Outcome::kFinished});
-  EXPECT_TRUE(did<effect::Transact>().value().transaction.put.contains(keys::kEnding));
+  hear(kSpare, StandingBy{});
+  take(input::DiskFailed{"no space"});
+  ASSERT_TRUE(proposed_ending());
+  EXPECT_FALSE(sent_to<Ending>(0) || sent_to<Ending>(kSpare) || did<effect::WriteRecord>());
+  commit_ending();
+  EXPECT_TRUE(sent_to<Ending>(0) && sent_to<Ending>(kSpare) && did<effect::WriteRecord>());
+}
+
+TEST_F(OneMachine, GivesUpItsOwnEndingForTheOneThatTheStoreHas) {
+  join(1);
+  take(input::DiskFailed{"no space"});
+  take(input::StoreChanged{
+      {.key = keys::kEnding, .value = encode(Ending{Outcome::kFinished}).header}});
+  EXPECT_EQ(sent_to<Ending>(0).value().outcome, Outcome::kFinished);
+}
+
+TEST_F(OneMachine, SpreadsAHaltIfTheStoreNeverAnswers) {
+  join(1);
+  take(input::DiskFailed{"no space"});
+  for (int turn = 0; turn < 10; ++turn) hear(0, Pulse{});
+  EXPECT_EQ(sent_to<Ending>(0).value().outcome, Outcome::kHalted);
 }
 
 TEST_F(OneMachine, StrikesItsSeatFromItsRecordWhenEvicted) {
@@ -359,6 +387,7 @@ TEST_F(UnrecordedSave, IsNamedByAHaltOnlyIfEveryRecordNamesAnEarlierOne) {
   for (const std::uint64_t before : {0, 4}) {
     write_copies(Superstep{before});
     take(input::DiskFailed{"no space"});
+    commit_ending();
     EXPECT_EQ(sent_to<Ending>(1).value().job_save, before == 0 ? Superstep{} : kSave);
     EXPECT_EQ(did<effect::WriteRecord>().value().record.job_save, kSave);
   }
@@ -379,6 +408,7 @@ TEST_F(OneMachine, HasTheLastWordAsRootOnlyIfItHearsItsWholePod) {
     hear(1, Pulse{});
     if (hears_all) hear(2, Pulse{});
     take(input::DiskFailed{"no space"});
+    commit_ending();
     EXPECT_EQ(did<effect::WriteRecord>().value().record.last_word, hears_all);
   }
 }
@@ -391,6 +421,7 @@ TEST_F(OneMachine, HasNoLastWordAsANewRootWhileItsPredecessorMayHaveCountedAJobS
     report(2, 1);
     hear(2, Pulse{});
     take(input::DiskFailed{"no space"});
+    commit_ending();
     EXPECT_EQ(did<effect::WriteRecord>().value().record.last_word, storing == 0);
   }
 }

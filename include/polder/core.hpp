@@ -3,7 +3,9 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -129,6 +131,35 @@ inline Box<3> widen(std::size_t dimensions, const Index* begin, const Index* end
   return wide;
 }
 
+// Private state that a library holds in memory of its own, and puts into bytes only for a save.
+class Keepsake {
+ public:
+  virtual ~Keepsake() = default;
+  virtual std::vector<Bytes> save() = 0;  // parts of one string, good until the next call
+  virtual void load(Bytes saved) = 0;
+};
+
+// What one worker gives another in a swap. `rank` is the other's.
+struct Packet {
+  int rank = 0;
+  std::vector<Bytes> parts;
+};
+
+// Where the time of a worker that steps a stencil has gone, for `--summary`.
+struct Effort {
+  std::int64_t useful_cells = 0;
+  std::int64_t repeated_cells = 0;  // which their owner steps too
+  std::chrono::nanoseconds stepping{};
+  std::chrono::nanoseconds packing{};
+  std::chrono::nanoseconds planning{};
+  std::chrono::nanoseconds waiting{};
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(useful_cells, repeated_cells, stepping, packing, planning, waiting);
+  }
+};
+
 class Worker {
  public:
   virtual ~Worker() = default;
@@ -136,12 +167,17 @@ class Worker {
   virtual int rank() const = 0;
   virtual std::span<const std::uint32_t> shape() const = 0;
   virtual int group_size(int level) = 0;
+  // The first rank of each run of ranks that always share a machine.
+  virtual std::vector<int> seat_starts() const = 0;
+  virtual Effort& effort() = 0;
 
   virtual ArrayId declare_array(const ArraySpec& spec) = 0;
   virtual void declare_transfer(int level, const TransferEnd& from, const TransferEnd& to) = 0;
   // A list starts empty. Any other state is one element, which starts as `initial`.
   virtual StateId declare_state(std::string_view name, Element element, Bytes initial) = 0;
   virtual MailboxId declare_mailbox(std::string_view name, Element element, Access access) = 0;
+  // The worker shares in its ownership, since a save may come at any later superstep.
+  virtual void declare_keepsake(std::string_view name, std::shared_ptr<Keepsake> keepsake) = 0;
   virtual void declare_input(const std::string& path) = 0;
 
   virtual ArrayInfo info(ArrayId array) = 0;
@@ -156,11 +192,22 @@ class Worker {
   virtual void arrive(StepId step) = 0;
   virtual void arrive_with(StepId step, ArrayId array, std::span<const Box<3>> boxes) = 0;
   virtual void wait(StepId step) = 0;
+
+  // A boundary that also carries packets, between pairs of members who both know of them in
+  // advance. So, like one with halos, it waits only for its sources. All members swap in the same
+  // superstep, and open no loop before its end. `end_swap` gives each source's packet, in order of
+  // rank, good until the next swap.
+  virtual void begin_swap(StepId step, std::span<const Packet> packets,
+                          std::span<const int> sources) = 0;
+  virtual std::vector<Bytes> end_swap(StepId step) = 0;
+
   virtual void finish() = 0;
   [[noreturn]] virtual void fail(std::string_view message) = 0;
 
   virtual RawView view(StepId step, ArrayId array, ViewMode mode,
                        std::span<const Box<3>> boxes) = 0;
+  // This superstep is about to use a keepsake's memory, to which the rules of a view apply.
+  virtual void view_keepsake(StepId step) = 0;
   [[noreturn]] virtual void refuse_view(ArrayId array, const RawView& view, Point<3> point) = 0;
 
   // `points` holds one index for each of the array's own dimensions, point after point.

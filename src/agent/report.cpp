@@ -83,6 +83,12 @@ void add(TimeSpent& sum, const TimeSpent& more, int times) {
   sum.saving += times * more.saving;
   sum.restoring += times * more.restoring;
   sum.total += times * more.total;
+  sum.effort.useful_cells += times * more.effort.useful_cells;
+  sum.effort.repeated_cells += times * more.effort.repeated_cells;
+  sum.effort.stepping += times * more.effort.stepping;
+  sum.effort.packing += times * more.effort.packing;
+  sum.effort.planning += times * more.effort.planning;
+  sum.effort.waiting += times * more.effort.waiting;
 }
 
 bool is_resumable(const Ending& ending) {

@@ -13,6 +13,7 @@
 #include "model/shape.hpp"
 #include "model/tally.hpp"
 #include "model/version.hpp"
+#include "polder/core.hpp"
 
 namespace polder {
 
@@ -41,7 +42,8 @@ struct TimeSpent {
   Duration saving{};
   Duration restoring{};
   Duration total{};
-  POLDER_FIELDS(waiting, reading, saving, restoring, total)
+  core::Effort effort;
+  POLDER_FIELDS(waiting, reading, saving, restoring, total, effort)
 };
 
 namespace from_worker {
@@ -121,7 +123,8 @@ struct Start {
   std::map<Level, std::uint64_t> save_every;  // save at each multiple of these supersteps
   bool crowded = false;                       // this host has more workers than cores
   std::uint64_t edition = 0;                  // changes whenever the program's files do
-  POLDER_FIELDS(shape, rank, state, save_every, crowded, edition)
+  std::vector<Rank> seat_starts{Rank{}};      // the first rank of each seat
+  POLDER_FIELDS(shape, rank, state, save_every, crowded, edition, seat_starts)
 };
 
 // Comes as soon as it is complete, which may be long before the worker waits for it. A worker that

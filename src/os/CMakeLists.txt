@@ -19,7 +19,6 @@ add_library(
   process.cpp
   shelf.cpp
   spawn.cpp
-  squeeze.cpp
   stripes.cpp
   switchboard.cpp
   tls.cpp

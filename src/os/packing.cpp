@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "os/squeeze.hpp"
+#include "model/squeeze.hpp"
 
 namespace polder {
 namespace {

@@ -41,9 +41,11 @@ void Crew::stop() {
 
 void Crew::start(Image image, const Orders& orders) {
   const Settings& settings = context_.settings;
+  const std::vector<Rank> seat_starts = context_.seating.first_ranks();
   for (const Rank rank : ranks_) {
     to_worker::Start start{.shape = settings.shape, .rank = rank, .crowded = settings.crowded};
     start.edition = edition_of(context_.plan->fingerprint);
+    start.seat_starts = seat_starts;
     if (settings.protect) start.save_every = settings.save_every;
     if (!image.states.empty()) start.state = std::move(image.states.at(rank));
     context_.emit(effect::StartWorker{rank});

@@ -49,6 +49,12 @@ Range<Rank> Seating::ranks(Seat seat) const {
   return {static_cast<Rank>(index(pod) * size + first), end - first};
 }
 
+std::vector<Rank> Seating::first_ranks() const {
+  std::vector<Rank> firsts;
+  for (const Seat seat : seats()) firsts.push_back(ranks(seat).first);
+  return firsts;
+}
+
 Pod Seating::pod_of(Seat seat) const {
   return static_cast<Pod>(part_holding(index(seat), shape_.pod_count(), seat_count_));
 }

@@ -18,6 +18,7 @@ class Seating {
   Range<Seat> seats(Pod pod) const;
   Range<Seat> group(Level level, Seat member) const;
   Range<Rank> ranks(Seat seat) const;
+  std::vector<Rank> first_ranks() const;  // of all seats
 
   Pod pod_of(Seat seat) const;
   Seat seat_of(Rank rank) const;

@@ -17,6 +17,7 @@ class AgentLine {
 
   const Shape& shape() const { return start_.shape; }
   Rank rank() const { return start_.rank; }
+  const std::vector<Rank>& seat_starts() const { return start_.seat_starts; }
   std::uint64_t edition() const { return start_.edition; }
   std::optional<Snapshot> take_saved_state() { return std::exchange(start_.state, std::nullopt); }
   Allocator& allocator() { return port_; }

@@ -68,6 +68,29 @@ void Boundaries::pass_last(const std::string& doing) {
   receive(kJobLevel, doing);
 }
 
+void Boundaries::begin_swap(Level level, std::span<const core::Packet> packets,
+                            std::span<const int> sources) {
+  for (const core::Packet& packet : packets) {
+    for (const Bytes part : packet.parts) {
+      control_.outbox.post(level, static_cast<Rank>(packet.rank), kPacketTarget, 1, part,
+                           agent_.allocator());
+    }
+  }
+  Packets old = std::exchange(packets_, {});  // whose memory is warm
+  for (const int source : sources) {
+    const auto rank = static_cast<Rank>(source);
+    (packets_[rank] = std::move(old[rank])).clear();
+  }
+  swapping_ = level;
+}
+
+std::vector<Bytes> Boundaries::end_swap() {
+  swapping_.reset();
+  std::vector<Bytes> packets;
+  for (const auto& [source, bytes] : packets_) packets.push_back(bytes_in(bytes));
+  return packets;
+}
+
 SavePoint Boundaries::count_superstep(Level level) {
   Superstep& finished = control_.position[level].superstep;
   finished = finished + 1;
@@ -111,7 +134,11 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
     return !last && (!route.halo || changed.contains(route.array));  // nobody reads after the last
   };
   send(level, doing, {{}, batch.wrote, std::move(collectives), std::move(batch.lines)},
-       {.carries = carries, .records = std::move(batch.records), .excerpt = excerpt}, closed);
+       {.carries = carries,
+        .records = std::move(batch.records),
+        .has_packets = swapping_ == level,
+        .excerpt = excerpt},
+       closed);
   changed.clear();
 }
 
@@ -148,7 +175,7 @@ void Boundaries::show_changes(Level level, const std::string& doing) {
 
 bool Boundaries::may_close(Level level) const {
   const Traffic& traffic = catalog_.traffic(level);
-  return traffic.declared && !traffic.undeclared;
+  return (traffic.declared || swapping_) && !traffic.undeclared;
 }
 
 void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo cargo,
@@ -159,13 +186,18 @@ void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo 
   control_.position[level].sent = control_.position[level].sent + 1;
   cargo.even_if_empty = closed;
   const bool is_at_table = closed && level == agent_.shape().pod_level() && agent_.place() &&
-                           !catalog_.has_bulky_pod_traffic();
+                           swapping_ != level && !catalog_.has_bulky_pod_traffic();
   in_flight_[index(level)].is_at_table = is_at_table;
   if (is_at_table) return post(*agent_.place(), doing, tally, cargo);
 
   tally.claim = {agent_.rank(), doing};
   from_worker::Send message{.level = level, .position = position(), .tally = std::move(tally)};
-  if (closed) message.sources.emplace(traffic.sources.begin(), traffic.sources.end());
+  if (closed) {
+    message.sources.emplace(traffic.sources.begin(), traffic.sources.end());
+    if (cargo.has_packets) {
+      for (const auto& [source, bytes] : packets_) message.sources->push_back(source);
+    }
+  }
 
   for (const core::ArrayId id : traffic.watched) {
     // Writes cause a second round, and nobody reads what the first one published.
@@ -224,7 +256,7 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   if (!own.empty()) parcels_.push_back({agent_.rank(), BlobReader(own)});
 
   written_.clear();
-  unpack(catalog_, traffic, parcels_, in_flight.frozen, written_);
+  unpack(catalog_, traffic, parcels_, in_flight.frozen, written_, packets_);
   for (const core::ArrayId array : written_) mark_changed(array);
   progress.passed = progress.sent;
   control_.published[index(level)] = catalog_.arrays().size();

@@ -27,6 +27,10 @@ class Boundaries {
   void wait(Level level, const std::string& doing);
   void pass_last(const std::string& doing);
 
+  // Around the two halves of one boundary. See core::Worker.
+  void begin_swap(Level level, std::span<const core::Packet> packets, std::span<const int> sources);
+  std::vector<Bytes> end_swap();
+
   const Position& position() const { return control_.position; }
   bool split(Level level) const { return position()[level].sent != position()[level].passed; }
   bool published(core::ArrayId array, Level level) const {
@@ -73,6 +77,8 @@ class Boundaries {
   Level changed_at_;  // the outermost level whose changes inner ones have yet to be shown
   IdSet<core::ArrayId> written_;     // in the last round that was received
   std::vector<OpenParcel> parcels_;  // kept for its capacity
+  std::optional<Level> swapping_;
+  Packets packets_;  // of the newest swap, with an entry for each source
   std::uint64_t view_clock_ = 0;
 };
 

@@ -95,8 +95,8 @@ Blob pack_parcel(Catalog& catalog, Rank peer, Routes routes, const Cargo& cargo,
 
 class Unpacker {
  public:
-  Unpacker(Catalog& catalog, FrozenTiles& frozen, IdSet<core::ArrayId>& written)
-      : catalog_(catalog), frozen_(frozen), written_(written) {}
+  Unpacker(Catalog& catalog, FrozenTiles& frozen, IdSet<core::ArrayId>& written, Packets& packets)
+      : catalog_(catalog), frozen_(frozen), written_(written), packets_(packets) {}
 
   void route(const Route& route, BlobReader& reader) {
     const auto presence = reader.read<Presence>();
@@ -140,6 +140,11 @@ class Unpacker {
   }
 
   void deliver(Rank sender, const WriteHeader& header, BlobReader& reader) {
+    if (core::MailboxId{header.target} == kPacketTarget) {
+      std::string& packet = packets_.at(sender);
+      return reader.consume(header.size, 1,
+                            [&](std::size_t, Bytes part) { packet += chars_in(part); });
+    }
     Slot& mailbox = catalog_[core::MailboxId{header.target}];
     std::string& held = mailbox.edit();
     const std::size_t size = mailbox.element().size;
@@ -152,6 +157,7 @@ class Unpacker {
   Catalog& catalog_;
   FrozenTiles& frozen_;
   IdSet<core::ArrayId>& written_;
+  Packets& packets_;
 };
 
 }  // namespace
@@ -193,9 +199,9 @@ Blob pack_onto(Tray& tray, Catalog& catalog, const Traffic& traffic, const Cargo
 }
 
 void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
-            FrozenTiles& frozen, IdSet<core::ArrayId>& written) {
+            FrozenTiles& frozen, IdSet<core::ArrayId>& written, Packets& packets) {
   std::ranges::sort(parcels, {}, &OpenParcel::from);
-  Unpacker unpacker(catalog, frozen, written);
+  Unpacker unpacker(catalog, frozen, written, packets);
   for (const Route& route : traffic.incoming) {
     const auto parcel = std::ranges::lower_bound(parcels, route.peer, {}, &OpenParcel::from);
     if (parcel != parcels.end() && parcel->from == route.peer)

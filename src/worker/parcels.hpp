@@ -15,6 +15,11 @@ namespace polder::worker {
 
 using FrozenTiles = std::map<core::ArrayId, FrozenTile>;
 
+using Packets = std::map<Rank, std::string>;  // by sender
+
+// A swap's packets travel as messages to this mailbox, which no declaration gives.
+inline constexpr core::MailboxId kPacketTarget{};
+
 // The only cells of one array that transfers are to read.
 struct Excerpt {
   core::ArrayId array{};  // none by default
@@ -26,6 +31,7 @@ struct Cargo {
   std::map<Rank, Records> records;
   FrozenTiles* frozen = nullptr;  // read in place of the live tiles
   bool even_if_empty = false;     // for a closed round
+  bool has_packets = false;       // this is the round of a swap
   Excerpt excerpt;
 };
 
@@ -47,7 +53,7 @@ struct OpenParcel {
 // order. Writes go to the live tile, and to the frozen one if there is any. Adds the arrays
 // whose own cells were written to `written`.
 void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
-            FrozenTiles& frozen, IdSet<core::ArrayId>& written);
+            FrozenTiles& frozen, IdSet<core::ArrayId>& written, Packets& packets);
 
 // A mailbox holds messages as they came. This puts them in order of sender, and empties it.
 std::string take_messages(Slot& mailbox);

@@ -9,6 +9,9 @@
 
 namespace polder::worker {
 
+// What store_string() would make of the parts, with no earlier chain to share pages with.
+Chain chain_of(std::span<const Bytes> parts, Allocator& allocator);
+
 class Slot {
  public:
   Slot(std::string_view name, core::Element element, Bytes initial)
@@ -22,11 +25,16 @@ class Slot {
     return bytes_;
   }
 
-  const Chain& snapshot(Allocator& allocator) {
+  // From now on the bytes are the keepsake's, and exist only in saves.
+  void stand_for(std::shared_ptr<core::Keepsake> keepsake) { keepsake_ = std::move(keepsake); }
+
+  Chain snapshot(Allocator& allocator) {
+    if (keepsake_) return chain_of(keepsake_->save(), allocator);
     if (std::exchange(dirty_, false)) store_string(chain_, bytes_, allocator);
     return chain_;
   }
   void restore(Chain chain) {
+    if (keepsake_) return keepsake_->load(bytes_in(load_string(chain)));
     chain_ = std::move(chain);
     bytes_ = load_string(chain_);
     dirty_ = false;
@@ -38,6 +46,7 @@ class Slot {
   std::string bytes_;
   bool dirty_ = true;
   Chain chain_;
+  std::shared_ptr<core::Keepsake> keepsake_;
 };
 
 }  // namespace polder::worker

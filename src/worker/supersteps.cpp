@@ -68,6 +68,13 @@ void Supersteps::arrive(LoopFrame& frame, const Excerpt& excerpt) {
   frame.phase = Phase::kArrived;
 }
 
+void Supersteps::begin_swap(LoopFrame& frame, std::span<const core::Packet> packets,
+                            std::span<const int> sources) {
+  complete_splits(frame.level);
+  boundaries_.begin_swap(frame.level, packets, sources);
+  arrive(frame);
+}
+
 void Supersteps::wait(LoopFrame& frame) {
   if (frame.phase == Phase::kPassed) return;
   complete_splits(frame.level, &frame);

@@ -14,6 +14,8 @@ class Supersteps {
   core::Iteration open_loop(Level level, Index count, core::Site site);
   core::Iteration end_superstep(core::StepId step, bool leave_loop);
   void arrive(LoopFrame& frame, const Excerpt& excerpt = {});
+  void begin_swap(LoopFrame& frame, std::span<const core::Packet> packets,
+                  std::span<const int> sources);
   void wait(LoopFrame& frame);
   void finish();
 

@@ -113,6 +113,12 @@ int Worker::group_size(int level) {
   return checked([&] { return static_cast<int>(agent_.shape().group_size(to_level(level))); });
 }
 
+std::vector<int> Worker::seat_starts() const {
+  std::vector<int> starts;
+  for (const Rank rank : agent_.seat_starts()) starts.push_back(static_cast<int>(rank));
+  return starts;
+}
+
 ArrayId Worker::declare_array(const core::ArraySpec& spec) {
   return declaration([&] { return catalog_.add_array(spec); });
 }
@@ -131,6 +137,11 @@ StateId Worker::declare_state(std::string_view name, core::Element element, Byte
 
 MailboxId Worker::declare_mailbox(std::string_view name, core::Element element, Access access) {
   return declaration([&] { return catalog_.add_mailbox(name, element, access); });
+}
+
+void Worker::declare_keepsake(std::string_view name, std::shared_ptr<core::Keepsake> keepsake) {
+  const StateId state = declare_state(name, core::element_of<std::byte>(), {});
+  catalog_[state].stand_for(std::move(keepsake));
 }
 
 void Worker::declare_input(const std::string& path) {
@@ -188,6 +199,20 @@ void Worker::wait(StepId step) {
   effect(step, [&](LoopFrame& frame) { supersteps_.wait(frame); });
 }
 
+void Worker::begin_swap(StepId step, std::span<const core::Packet> packets,
+                        std::span<const int> sources) {
+  view_keepsake(step);
+  effect(step, [&](LoopFrame& frame) {
+    POLDER_ASSERT(frame.phase == LoopFrame::Phase::kRunning);
+    supersteps_.begin_swap(frame, packets, sources);
+  });
+}
+
+std::vector<Bytes> Worker::end_swap(StepId step) {
+  wait(step);
+  return boundaries_.end_swap();
+}
+
 void Worker::finish() {
   if (status_ == Status::kFinished) return;
   running([&] { supersteps_.finish(); });
@@ -223,6 +248,11 @@ core::RawView Worker::view(StepId step, ArrayId id, core::ViewMode mode,
           format.row_bytes,
           &clock,
           clock};
+}
+
+void Worker::view_keepsake(StepId step) {
+  effect(step, [&](LoopFrame&) { loops_.innermost().viewed = true; });
+  checked([&] { loops_.require_arrived(); });
 }
 
 void Worker::refuse_view(ArrayId id, const core::RawView& view, Point3 point) {

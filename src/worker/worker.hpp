@@ -16,6 +16,8 @@ class Worker : public core::Worker {
   int rank() const override { return static_cast<int>(agent_.rank()); }
   std::span<const std::uint32_t> shape() const override { return agent_.shape().sizes; }
   int group_size(int level) override;
+  std::vector<int> seat_starts() const override;
+  core::Effort& effort() override { return agent_.spent().effort; }
 
   core::ArrayId declare_array(const core::ArraySpec& spec) override;
   void declare_transfer(int level, const core::TransferEnd& from,
@@ -23,6 +25,7 @@ class Worker : public core::Worker {
   core::StateId declare_state(std::string_view name, core::Element element, Bytes initial) override;
   core::MailboxId declare_mailbox(std::string_view name, core::Element element,
                                   Access access) override;
+  void declare_keepsake(std::string_view name, std::shared_ptr<core::Keepsake> keepsake) override;
   void declare_input(const std::string& path) override;
 
   core::ArrayInfo info(core::ArrayId array) override;
@@ -36,11 +39,15 @@ class Worker : public core::Worker {
   void arrive(core::StepId step) override;
   void arrive_with(core::StepId step, core::ArrayId array, std::span<const Box3> boxes) override;
   void wait(core::StepId step) override;
+  void begin_swap(core::StepId step, std::span<const core::Packet> packets,
+                  std::span<const int> sources) override;
+  std::vector<Bytes> end_swap(core::StepId step) override;
   void finish() override;
   [[noreturn]] void fail(std::string_view message) final;
 
   core::RawView view(core::StepId step, core::ArrayId array, core::ViewMode mode,
                      std::span<const Box3> boxes) override;
+  void view_keepsake(core::StepId step) override;
   [[noreturn]] void refuse_view(core::ArrayId array, const core::RawView& view,
                                 Point3 point) override;
   void gather(core::StepId step, core::ArrayId array, std::span<const Index> points,

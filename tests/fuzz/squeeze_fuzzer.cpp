@@ -4,7 +4,7 @@
 #include <limits>
 
 #include "model/errors.hpp"
-#include "os/squeeze.hpp"
+#include "model/squeeze.hpp"
 
 using namespace polder;
 

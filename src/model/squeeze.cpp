@@ -2,7 +2,7 @@
 // that byte n holds bit n of each, and the planes above its width are zero and are dropped.
 // The form is a Grain, the plain bytes before the first block and after the last, each block's
 // width, the planes of all blocks, and padding.
-#include "os/squeeze.hpp"
+#include "model/squeeze.hpp"
 
 #include <emmintrin.h>
 

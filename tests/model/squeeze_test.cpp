@@ -1,4 +1,4 @@
-#include "os/squeeze.hpp"
+#include "model/squeeze.hpp"
 
 #include <gtest/gtest.h>
 

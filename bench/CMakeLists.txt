@@ -1,8 +1,9 @@
 find_package(CLI11 REQUIRED)
+pkg_check_modules(HWY REQUIRED IMPORTED_TARGET libhwy)
 
-add_library(bench_common INTERFACE)
-target_include_directories(bench_common INTERFACE .)
-target_link_libraries(bench_common INTERFACE flood_core CLI11::CLI11)
+add_library(bench_common STATIC common/heat.cpp)
+target_include_directories(bench_common PUBLIC .)
+target_link_libraries(bench_common PUBLIC flood_core CLI11::CLI11 PRIVATE PkgConfig::HWY)
 
 foreach(folder IN ITEMS languages micro mpi network programs)
   add_subdirectory(${folder})

@@ -32,6 +32,10 @@ _OPERATIONS = "--steps {steps} --mebibytes {region} --only {only}"
 PROGRAMS = {
     "wet": _FLOOD,
     "basin": _FLOOD,
+    "heat3d": {
+        "polder": "example-heat3d {cells} {steps}",
+        "nested": "mpi-heat3d.{mpi} --cells {cells} --steps {steps} --pods {pods}",
+    },
     "paced": {"polder": "bench-paced --steps {steps}"},
     "paced-all": {"polder": "bench-paced --steps {steps} --wait-for-all"},
     "paced-flat": {"polder": "bench-paced --steps {steps} --flat"},
@@ -54,7 +58,7 @@ PROGRAMS = {
 }
 STEPLESS = ("barrier", "operations")  # their steps differ, so only their own timings count
 # The kernel that sets each workload's roofline.
-KERNELS = {"wet": "flood", "basin": "flood"}
+KERNELS = {"wet": "flood", "basin": "flood", "heat3d": "heat"}
 ROOFLINE = "roofline"  # stands in the place of a contender while kernel rates are measured
 LIBRARIES = ("mpich", "openmpi")
 
@@ -137,7 +141,7 @@ class Run:
 
     @property
     def cell_count(self) -> int:
-        return self.cells**2
+        return self.cells ** (3 if self.workload == "heat3d" else 2)
 
     @property
     def counts_steps(self) -> bool:
@@ -229,6 +233,8 @@ def parse_run(text: str) -> Run:
     given = _parse_options(words[4:])
     options = SIZES[size] | given
     options.setdefault("ranks", options["cores"])
+    if workload == "heat3d" and "cells" not in given:  # the same load on each core as in `trial`
+        options["cells"] = round(1024 * (options["machines"] * options["cores"] / 24) ** (1 / 3))
     if contender == "nested" and "shape" not in given:  # a pod for each machine
         options["shape"] = f"{options['machines']}x{options['ranks']}"
     run = Run(contender, size, workload, faults, text=text, **options)

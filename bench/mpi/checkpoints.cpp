@@ -75,7 +75,7 @@ std::int64_t Checkpoints::restore(const Copy& load) {
   first_step_ = saved_step_ = whole_step(held[newest_]);
   if (saved_step_ > 0) {
     repair(slots_[newest_], held[newest_], saved_step_);
-    load(slots_[newest_].own->values());
+    load(saved_step_, slots_[newest_].own->values());
   }
   working_since_ = Clock::now();
   return saved_step_;
@@ -121,7 +121,7 @@ void Checkpoints::save_if_due(std::int64_t step, std::int64_t stride, const Copy
   const auto start = Clock::now();
   own->set_step(0);
   ward->set_step(0);
-  store(own->values());
+  store(step, own->values());
   own->set_step(step);
   MPI_Sendrecv(own->values().data(), count_of(*own), MPI_FLOAT, partner_of(world_.rank), kTag,
                ward->values().data(), count_of(*ward), MPI_FLOAT, ward_, kTag, MPI_COMM_WORLD,

@@ -33,7 +33,7 @@ class Image {
 // the rank in the same place on the machine before. Two slots take turns, so one is always whole.
 class Checkpoints {
  public:
-  using Copy = std::function<void(std::span<float> values)>;
+  using Copy = std::function<void(std::int64_t step, std::span<float> values)>;
 
   // Collective, as are all calls.
   Checkpoints(const World& world, const std::filesystem::path& folder, std::size_t value_count,

@@ -8,14 +8,14 @@ using flood::Index;
 using flood::Water;
 using flood::Window;
 
-void Exchange::add_peer(int peer, const Window& own_block, const Window& own_offer,
-                        const Window& peer_block, const Window& peer_offer) {
+void OldExchange::add_peer(int peer, const Window& own_block, const Window& own_offer,
+                           const Window& peer_block, const Window& peer_offer) {
   add(incoming_, peer, own_block, peer_offer);
   add(outgoing_, peer, peer_block, own_offer);
 }
 
-void Exchange::add(std::vector<Message>& messages, int peer, const Window& block,
-                   const Window& offer) {
+void OldExchange::add(std::vector<Message>& messages, int peer, const Window& block,
+                      const Window& offer) {
   const Window south = flood::with_halo(block);
   Window others = south;
   ++others.top;  // of the outermost row, a step reads only the flow to the south
@@ -25,7 +25,7 @@ void Exchange::add(std::vector<Message>& messages, int peer, const Window& block
 }
 
 template <class Visit>
-int Exchange::for_each_row(Message& message, const Water& water, Visit visit) const {
+int OldExchange::for_each_row(Message& message, const Water& water, Visit visit) const {
   Index offset = 0;
   for (std::size_t plane = 0; plane < Water::kPlaneCount; ++plane) {
     const Window window = message.windows[plane] & limit_;
@@ -37,7 +37,7 @@ int Exchange::for_each_row(Message& message, const Water& water, Visit visit) co
   return static_cast<int>(offset);
 }
 
-void Exchange::start(const Water& water, const Window& limit) {
+void OldExchange::start(const Water& water, const Window& limit) {
   limit_ = limit;
   for (Message& message : incoming_) {
     MPI_Irecv(message.values.data(), static_cast<int>(message.values.size()), MPI_FLOAT,
@@ -52,7 +52,7 @@ void Exchange::start(const Water& water, const Window& limit) {
   }
 }
 
-void Exchange::finish(const Water& water) {
+void OldExchange::finish(const Water& water) {
   MPI_Waitall(static_cast<int>(requests_.size()), requests_.data(), MPI_STATUSES_IGNORE);
   requests_.clear();
   for (Message& message : incoming_) {

@@ -9,9 +9,9 @@
 namespace bench {
 
 // A standing, non-blocking exchange of cells with other ranks, in one message to each.
-class Exchange {
+class OldExchange {
  public:
-  Exchange(MPI_Comm communicator, int tag) : communicator_(communicator), tag_(tag) {}
+  OldExchange(MPI_Comm communicator, int tag) : communicator_(communicator), tag_(tag) {}
 
   // Each side needs the halo of its block, and offers cells. The peer makes the mirrored call.
   void add_peer(int peer, const flood::Window& own_block, const flood::Window& own_offer,

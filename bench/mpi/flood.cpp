@@ -119,7 +119,7 @@ class Forecast {
     const Window owned = own_.owned();
     checkpoints_.emplace(world_, options_.checkpoint_folder, Water::kPlaneCount * owned.size(),
                          options_.crash_gap_s);
-    const Index step = checkpoints_->restore([&](std::span<float> values) {
+    const Index step = checkpoints_->restore([&](Index, std::span<float> values) {
       flood::copy(Water::packed(values.data(), owned), water_, owned);
     });
     halo_.start(water_, own_.pod.owned());
@@ -129,7 +129,7 @@ class Forecast {
   }
 
   void save_if_due(Index step) {
-    checkpoints_->save_if_due(step, span_, [&](std::span<float> values) {
+    checkpoints_->save_if_due(step, span_, [&](Index, std::span<float> values) {
       flood::copy(water_, Water::packed(values.data(), own_.owned()), own_.owned());
     });
   }
@@ -144,8 +144,8 @@ class Forecast {
   Water water_;
   flood::Stepper stepper_;
   std::vector<float> batch_seams_;
-  Exchange halo_;
-  Exchange ring_;
+  OldExchange halo_;
+  OldExchange ring_;
   std::optional<Checkpoints> checkpoints_;
 };
 

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <functional>
 
+#include "common/heat.hpp"
 #include "common/timing.hpp"
 #include "core/stepper.hpp"
 #include "core/synthetic.hpp"
@@ -35,6 +36,16 @@ double flood_rate(double seconds) {
   });
 }
 
+double heat_rate(double seconds) {
+  const Box box{{}, {8, 8, 512}};
+  const HeatBlock block(box);
+  // The same step again and again, or the heat would decay into slow denormal numbers.
+  return cells_per_second(seconds, [&] {
+    block.step(box, 0);
+    return static_cast<double>(box.size());
+  });
+}
+
 }  // namespace
 }  // namespace bench
 
@@ -42,8 +53,8 @@ int main(int argc, char** argv) {
   CLI::App app("Prints the cells a second that one core can step");
   std::string kernel;
   double seconds = 2;
-  app.add_option("--kernel", kernel)->required()->check(CLI::IsMember({"flood"}));
+  app.add_option("--kernel", kernel)->required()->check(CLI::IsMember({"flood", "heat"}));
   app.add_option("--seconds", seconds)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
-  fmt::print("rate {:.0f}\n", bench::flood_rate(seconds));
+  fmt::print("rate {:.0f}\n", (kernel == "flood" ? bench::flood_rate : bench::heat_rate)(seconds));
 }

@@ -9,6 +9,7 @@ import sys
 import time
 from unittest.mock import AsyncMock, Mock
 
+import numpy as np
 import pytest
 
 from harness.injector import Injector
@@ -42,6 +43,25 @@ def test_the_mpi_floods_have_polders_digest(tmp_path, mpi):
     results = play_here(tmp_path, f"unprotected,{job}", *peers)
     assert [result["verdict"] for result in results] == ["right"] * 5
     assert all(result["kernel_rate"] > 0 for result in results)
+
+
+def heat_digest(side, steps):
+    z, y, x = np.indices((side,) * 3)
+    heat = (1 + (z // 16 + y // 24 + x // 40) % 5).astype(np.float32)
+    for _ in range(steps):
+        cells, inner = np.pad(heat, 1), np.s_[1:-1]
+        pairs = [np.roll(cells, 1, axis) + np.roll(cells, -1, axis) for axis in (2, 1, 0)]
+        heat = heat / 4 + (pairs[0] + pairs[1] + pairs[2])[inner, inner, inner] / 8
+    weights = 2 * np.arange(side**3, dtype=np.uint64) + 1
+    return f"{(heat.view(np.uint32).ravel() * weights).sum():016x}"
+
+
+@needs("mpich")
+def test_mpi_heat_has_the_bits_of_an_undivided_run(tmp_path):
+    job = "nested,tiny,heat3d,none,cells=45,steps=37,mpi=mpich"
+    settings = ["exchange=1", "exchange=20", "--no-overlap", "--tile=3x5x7"]
+    results = play_here(tmp_path, *(f"{job},{setting}" for setting in settings))
+    assert [result["digest"] for result in results] == [heat_digest(45, 37)] * 4
 
 
 @needs("openmpi")

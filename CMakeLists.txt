@@ -30,7 +30,7 @@ find_package(fmt REQUIRED)
 find_package(cereal REQUIRED)
 
 # Each folder uses only those before it.
-set(folders src/model src/protocol src/os src/worker src/c src/zarr src/control src/agent src/cli)
+set(folders src/model src/protocol src/os src/worker src/stencil src/c src/zarr src/control src/agent src/cli)
 if(POLDER_BUILD_EXTRAS)
   list(APPEND folders apps/flood python)
 endif()

@@ -1,0 +1,195 @@
+// Stencils: a kernel says how a box of cells follows from the step before, and the result has the
+// bits of one undivided run. Who holds which cells, and when they are exchanged, is planned here.
+#pragma once
+
+#include "polder/job.hpp"
+#include "polder/stencil_core.hpp"
+
+namespace polder {
+
+// Takes a new value at every step. It starts as zeros, and is zero beyond the grid.
+template <Plain T>
+struct Field {
+  std::size_t id = 0;
+};
+
+// Never changes, so it is loaded where it is needed, and is neither sent nor saved.
+template <Plain T>
+struct Constant {
+  std::size_t id = 0;
+};
+
+// What the kernel notes about a cell, such as its greatest value so far. It starts as zeros, is
+// changed in place, and no other cell may depend on it.
+template <Plain T>
+struct Record {
+  std::size_t id = 0;
+};
+
+// A field's cells by global index, unchecked. A row is contiguous, and a vector load may run up to
+// 64 bytes past the cells that may be read.
+template <class T, std::size_t N>
+class FieldView {
+ public:
+  FieldView(std::byte* cells, const core::Addressing& addressing)
+      : cells_(reinterpret_cast<T*>(cells)), addressing_(addressing) {}
+
+  template <std::integral... I>
+  T& operator()(I... indices) const {
+    return cells_[addressing_.offset(core::widen(Point<N>(indices...)))];
+  }
+
+  // In elements, and the same for all of a stencil's fields.
+  Index row_stride() const { return addressing_.row_stride; }
+  Index plane_stride() const { return addressing_.plane_stride; }
+
+ private:
+  T* cells_;
+  core::Addressing addressing_;
+};
+
+// A box of cells, as a callback gets it.
+template <std::size_t N>
+class Slice {
+ public:
+  explicit Slice(const core::RawSlice& raw) : raw_(raw) {}
+
+  Box<N> box() const { return core::narrow<N>(raw_.box); }
+  Index step() const { return raw_.step; }  // from 0 in each advance()
+
+  // Cells near a machine's edge are stepped by its neighbour too. This part of the box is where
+  // each cell and step comes up once in the whole job, so count and record only here.
+  Box<N> owned() const { return core::narrow<N>(raw_.owned); }
+
+  // A kernel may read within the stencil's reach of the box, and must write all of the box.
+  template <class T>
+  FieldView<const T, N> read(Field<T> field) const {
+    return {raw_.now[field.id], raw_.addressing};
+  }
+  template <class T>
+  FieldView<const T, N> read(Constant<T> constant) const {
+    return {raw_.now[constant.id], raw_.addressing};
+  }
+  template <class T>
+  FieldView<T, N> write(Field<T> field) const {
+    return {raw_.next[field.id], raw_.addressing};
+  }
+  template <class T>
+  FieldView<T, N> update(Record<T> record) const {  // within owned()
+    return {raw_.now[record.id], raw_.addressing};
+  }
+
+ private:
+  core::RawSlice raw_;
+};
+
+// What advance() calls. All but the kernel are optional. Those that take a Slice are called from
+// several threads at once, in any order that the cells' dependencies allow.
+template <std::size_t N>
+struct Rules {
+  std::function<void(const Slice<N>&)> kernel;
+
+  // Whether all cells of the box are at rest, judged by those cells alone. A cell that has only
+  // such cells in reach must keep its values, unless it is stirred. It is then not stepped.
+  std::function<bool(const Slice<N>&)> rests;
+
+  // Comes before this worker takes the steps [first, end) anywhere in `cells`. Returns the boxes
+  // that those steps stir: where cells may change although all around them rests.
+  std::function<std::vector<Box<N>>(const Box<N>& cells, Index first, Index end)> prepare;
+
+  // After each step that it `watches`, `watch` may read the new values of every cell once, also of
+  // those that rest.
+  std::function<bool(Index step)> watches;
+  std::function<void(const Slice<N>&)> watch;
+
+  // Ends each superstep in which this worker was prepared. A save may follow, so this is where to
+  // move what the other callbacks have counted into private state.
+  std::function<void(const Step&)> settle;
+};
+
+// A grid of two or three dimensions. Every worker declares it and its fields alike, outside all
+// loops, and makes the same calls.
+template <std::size_t N>
+class Stencil {
+ public:
+  static_assert(N == 2 || N == 3, "a stencil has two or three dimensions");
+
+  // A cell's next value depends on cells at most `reach` away in each dimension.
+  Stencil(Job& job, std::string_view name, const Point<N>& extents, Index reach,
+          const StencilOptions& options = {})
+      : worker_(&job.untyped()),
+        core_(core::Stencil::declare(*worker_, name, N, core::widen(Box<N>{{}, extents}), reach,
+                                     options)) {}
+
+  template <Plain T>
+  Field<T> field() {
+    return {core_->add_field({core::FieldKind::kStepped, std::vector<std::byte>(sizeof(T))})};
+  }
+  template <Plain T>
+  Record<T> record() {
+    return {core_->add_field({core::FieldKind::kRecord, std::vector<std::byte>(sizeof(T))})};
+  }
+  // `load` sets the cells of a box in the grid, always to the same values. It is called from the
+  // program's own thread, whenever this worker comes to need more cells.
+  template <Plain T>
+  Constant<T> constant(std::function<void(const Box<N>&, const FieldView<T, N>&)> load,
+                       const Value<T>& outside = {}) {
+    const core::Bytes bytes = core::bytes_of(outside);
+    const auto raw_load = [load = std::move(load)](const core::RawSlice& raw) {
+      load(core::narrow<N>(raw.box), {raw.next[0], raw.addressing});
+    };
+    return {core_->add_field({core::FieldKind::kConstant, {bytes.begin(), bytes.end()}, raw_load})};
+  }
+
+  // The cells that this worker holds now, to set or to read in place. The workers' boxes tile the
+  // grid, and many are empty. They move with the machines' speeds, so let no result depend on them.
+  // The rules of a view apply: no inner loop may follow in this superstep.
+  Slice<N> own(const Step& step) const { return Slice<N>(core_->own(step.step_id())); }
+
+  // Takes so many steps, in supersteps of the job and of its pods. Call it where a loop of the job
+  // could stand.
+  void advance(Index steps, const Rules<N>& rules,
+               Group::Site site = Group::Site::current()) const {
+    core_->advance(steps, untyped(rules), {site.file_name(), site.line()});
+  }
+  void advance(Index steps, std::function<void(const Slice<N>&)> kernel,
+               Group::Site site = Group::Site::current()) const {
+    advance(steps, Rules<N>{std::move(kernel)}, site);
+  }
+
+  // Keeps one copy of all fields and records, and goes back to it, as when a time step has proved
+  // too long. All workers call them between the same two advances. The rules of a view apply.
+  void keep(const Step& step) const { core_->keep(step.step_id()); }
+  void revert(const Step& step) const { core_->revert(step.step_id()); }
+
+ private:
+  template <class Result>
+  static std::function<Result(const core::RawSlice&)> untyped(
+      const std::function<Result(const Slice<N>&)>& call) {
+    if (!call) return {};
+    return [&call](const core::RawSlice& raw) { return call(Slice<N>(raw)); };
+  }
+
+  core::RawRules untyped(const Rules<N>& rules) const {
+    core::RawRules raw{
+        untyped(rules.kernel), untyped(rules.rests), {}, rules.watches, untyped(rules.watch)};
+    if (rules.prepare) {
+      raw.prepare = [&rules](const Box<3>& cells, Index first, Index end) {
+        std::vector<Box<3>> stirred;
+        for (const Box<N>& box : rules.prepare(core::narrow<N>(cells), first, end)) {
+          stirred.push_back(core::widen(box));
+        }
+        return stirred;
+      };
+    }
+    if (rules.settle) {
+      raw.settle = [this, &rules](core::Iteration at) { rules.settle(Step(*worker_, at)); };
+    }
+    return raw;
+  }
+
+  core::Worker* worker_;
+  std::shared_ptr<core::Stencil> core_;
+};
+
+}  // namespace polder

@@ -1,0 +1,83 @@
+// The untyped stencil beneath polder/stencil.hpp, which documents it, and beneath bindings.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <source_location>
+
+#include "polder/core.hpp"
+
+namespace polder {
+
+// None of these changes a result.
+struct StencilOptions {
+  // About how long the kernel takes for one cell on one core. The plan weighs cells that are
+  // stepped twice against waiting by it.
+  std::chrono::duration<double, std::nano> cell_time{1};
+
+  // Steps between exchanges among pods. Each pod then steps a ring that deep, and needs no other
+  // pod in between. By default pods exchange as often as machines do, which is fastest.
+  std::optional<Index> exchange_every;
+
+  // One worker of each machine holds its cells, and the others lend it their cores as threads.
+  // Without this every worker holds cells, and steps a ring around them.
+  bool threads = true;
+};
+
+}  // namespace polder
+
+namespace polder::core {
+
+enum class FieldKind : std::uint8_t { kStepped, kConstant, kRecord };
+
+// Where a cell lies in each field's memory, in elements.
+struct Addressing {
+  Point<3> corner;
+  Index plane_stride = 0;
+  Index row_stride = 0;
+
+  Index offset(const Point<3>& point) const {
+    return (point[0] - corner[0]) * plane_stride + (point[1] - corner[1]) * row_stride +
+           (point[2] - corner[2]);
+  }
+};
+
+struct RawSlice {
+  Box<3> box;
+  Box<3> owned;
+  Index step = 0;
+  Addressing addressing;
+  std::span<std::byte* const> now;   // by field
+  std::span<std::byte* const> next;  // differs from `now` for stepped fields alone
+};
+
+struct FieldSpec {
+  FieldKind kind = FieldKind::kStepped;
+  std::vector<std::byte> outside;  // one element: the value of cells beyond the grid
+  std::function<void(const RawSlice&)> load;
+};
+
+struct RawRules {
+  std::function<void(const RawSlice&)> kernel;
+  std::function<bool(const RawSlice&)> rests;
+  std::function<std::vector<Box<3>>(const Box<3>& cells, Index first, Index end)> prepare;
+  std::function<bool(Index step)> watches;
+  std::function<void(const RawSlice&)> watch;
+  std::function<void(Iteration)> settle;
+};
+
+class Stencil {
+ public:
+  static std::shared_ptr<Stencil> declare(Worker& worker, std::string_view name,
+                                          std::size_t dimensions, const Box<3>& grid, Index reach,
+                                          const StencilOptions& options);
+  virtual ~Stencil() = default;
+
+  virtual std::size_t add_field(FieldSpec spec) = 0;
+  virtual RawSlice own(StepId step) = 0;
+  virtual void advance(Index steps, const RawRules& rules, Site site) = 0;
+  virtual void keep(StepId step) = 0;
+  virtual void revert(StepId step) = 0;
+};
+
+}  // namespace polder::core

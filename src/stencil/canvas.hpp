@@ -1,0 +1,74 @@
+// The memory of a team's cells: a window on the grid that can slide, and grow a little, in place.
+#pragma once
+
+#include <memory>
+
+#include "polder/stencil_core.hpp"
+#include "stencil/grid.hpp"
+#include "stencil/threads.hpp"
+
+namespace polder::stencil {
+
+class Canvas {
+ public:
+  // If the window `may_move`, memory is laid out with room for that.
+  Canvas(const Grid& grid, std::span<const core::FieldSpec> fields, bool may_move, Threads& threads)
+      : grid_(grid), fields_(fields), may_move_(may_move), threads_(threads) {}
+
+  // Makes these the cells that it holds, and loads their constants. Those that it held before keep
+  // their present values. Returns false if they lost the values of the step before.
+  bool hold(const Box3& cells);
+  const Box3& cells() const { return cells_; }
+  bool is_laid_out() const { return frame_.memory != nullptr; }
+
+  // A stepped field has two buffers. The step that is so many after the present reads `now` and
+  // writes `next`.
+  core::RawSlice slice(const Box3& box, Index steps_ahead = 0) const;
+  void pass(Index steps) { present_ = (present_ + steps) % 2; }
+
+  // Gives the other buffer the present values.
+  void mirror(const Box3& box) const;
+
+  std::span<const core::FieldSpec> fields() const { return fields_; }
+  std::size_t element_bytes(std::size_t field) const { return fields_[field].outside.size(); }
+
+ private:
+  struct Unmap {
+    std::size_t bytes;
+    void operator()(std::byte* memory) const;
+  };
+
+  // A cell's place depends only on the strides, so a window can slide along a row without end: it
+  // only must not be wider than one.
+  struct Frame {
+    core::Addressing addressing;
+    Index capacity = 0;    // elements of each buffer
+    Index first_size = 0;  // of the window that it was made for
+    std::unique_ptr<std::byte, Unmap> memory{nullptr, Unmap{0}};
+    std::array<std::vector<std::byte*>, 2> buffers;  // by field
+
+    bool fits(const Box3& window) const;
+  };
+
+  Box3 window_of(const Box3& cells) const;
+  Frame frame_for(const Box3& window) const;
+  void copy_into(const Frame& frame, const Box3& box) const;
+  void set_outside(const Box3& box) const;
+  void load_constants(const Box3& box) const;
+
+  Grid grid_;
+  std::span<const core::FieldSpec> fields_;
+  bool may_move_;
+  Threads& threads_;
+  Box3 cells_;
+  Frame frame_;
+  Index present_ = 0;
+};
+
+// Reading a page that was never written takes no memory, so ground that stays zero takes none.
+void copy_if_different(const std::byte* from, std::byte* to, std::size_t bytes);
+
+// Cuts a box across its outer dimensions into parts of about so many cells, or single rows.
+std::vector<Box3> bands_of(const Box3& box, Index cells);
+
+}  // namespace polder::stencil

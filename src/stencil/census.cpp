@@ -1,0 +1,141 @@
+#include "stencil/census.hpp"
+
+#include <cmath>
+#include <cstring>
+#include <numeric>
+
+namespace polder::stencil {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr std::size_t kMostRadix = 8;
+constexpr Seconds kShortestPeriod{0.4};
+constexpr Seconds kMeterMemory{1.5};
+
+// A cell at rest costs next to nothing, but this keeps a team's memory within reason.
+constexpr double kWeightAtRest = 1.0 / 32;
+
+// A team gets this much of the usual team's work, whatever it reports.
+constexpr double kLeastShare = 0.25;
+constexpr double kMostShare = 2;
+
+constexpr double kFull = std::numeric_limits<std::uint8_t>::max();
+
+Box3 part_of(const Grid& grid, const Box3& box, Index number) {
+  const Index across = grid.first_axis == 0 ? 4 : 8;
+  Box3 part = box;
+  for (std::size_t axis = grid.first_axis; axis < 3; ++axis, number /= across) {
+    part.begin[axis] = box.begin[axis] + box.extent(axis) * (number % across) / across;
+    part.end[axis] = box.begin[axis] + box.extent(axis) * (number % across + 1) / across;
+  }
+  return part;
+}
+
+void add_loads(const Grid& grid, const Report& report, std::vector<Load>& loads) {
+  const auto weight = [&](Index part) {
+    return kWeightAtRest + (1 - kWeightAtRest) * report.moving.at(part) / kFull;
+  };
+  if (report.box.empty()) return;
+  if (std::ranges::count(report.moving, report.moving[0]) == Report::kParts) {
+    return loads.push_back({report.box, weight(0)});
+  }
+  for (Index part = 0; part < Report::kParts; ++part) {
+    const Box3 box = part_of(grid, report.box, part);
+    if (!box.empty()) loads.push_back({box, weight(part)});
+  }
+}
+
+void fill_in_and_bound(std::vector<double>& speeds) {
+  std::vector<double> known;
+  std::ranges::copy_if(speeds, std::back_inserter(known), [](double speed) { return speed > 0; });
+  std::ranges::sort(known);
+  const double usual = known.empty() ? 1 : known[known.size() / 2];
+  for (double& speed : speeds) {
+    speed = speed > 0 ? std::clamp(speed / usual, kLeastShare, kMostShare) : 1;
+  }
+}
+
+}  // namespace
+
+Report make_report(const Grid& grid, const Box3& box, const RestMap& rest_map, double speed) {
+  Report report{box};
+  for (Index part = 0; part < Report::kParts; ++part) {
+    const double share = rest_map.moving_share(part_of(grid, box, part));
+    report.moving.at(part) = static_cast<std::uint8_t>(std::lround(share * kFull));
+  }
+  // The time of a team whose cells nearly all rest says little about its speed.
+  if (rest_map.moving_share(box) >= kWeightAtRest) report.speed = speed;
+  return report;
+}
+
+void SpeedMeter::count(Index cells, Seconds busy) {
+  // One pause says nothing about the time to come, while a lasting change soon gets through.
+  constexpr double kMostSurprise = 1.4;
+  const auto stepped = static_cast<double>(cells);
+  if (cells == 0) return;
+  if (speed() > 0) busy = std::min(busy, Seconds(kMostSurprise * stepped / speed()));
+  const double kept = std::exp(-busy / kMeterMemory);
+  cells_ = cells_ * kept + stepped;
+  seconds_ = seconds_ * kept + busy.count();
+}
+
+Census::Census(const Grid& grid, std::size_t teams, std::size_t own, Seconds epoch_time)
+    : grid_(grid), teams_(teams), own_(own) {
+  const auto strides_by = [&](std::size_t radix) {
+    std::vector<std::size_t> strides;
+    for (std::size_t stride = 1; stride < teams; stride *= radix) strides.push_back(stride);
+    return strides;
+  };
+  radix_ = 2;
+  while (strides_by(radix_).size() > strides_by(kMostRadix).size()) ++radix_;
+  strides_ = strides_by(radix_);
+  period_ =
+      std::max(std::ssize(strides_), static_cast<Index>(std::ceil(kShortestPeriod / epoch_time)));
+}
+
+void Census::begin_exchange(Cuts& cuts, const std::function<Report()>& own_report) {
+  if (strides_.empty()) return;
+  if (progress_.exchanges == std::ssize(strides_)) move_cuts(cuts);
+  if (progress_.exchanges >= period_) progress_.exchanges = 0;
+  if (progress_.exchanges == 0) progress_.reports = {own_report()};
+}
+
+void Census::move_cuts(Cuts& cuts) const {
+  std::vector<Load> loads;
+  std::vector<double> speeds;
+  for (std::size_t team = 0; team < teams_; ++team) {
+    const Report& report = progress_.reports.at((own_ + teams_ - team) % teams_);
+    add_loads(grid_, report, loads);
+    speeds.push_back(report.speed);
+  }
+  fill_in_and_bound(speeds);
+  cuts.follow(std::move(loads), speeds);
+}
+
+std::size_t Census::reports_over(std::size_t from, std::size_t to) const {
+  if (progress_.exchanges >= std::ssize(strides_)) return 0;
+  const std::size_t stride = strides_[progress_.exchanges];
+  const std::size_t distance = (to + teams_ - from) % teams_;
+  if (distance == 0 || distance % stride != 0 || distance / stride >= radix_) return 0;
+  return std::min(stride, teams_ - distance);
+}
+
+core::Bytes Census::reports_for(std::size_t team) const {
+  return std::as_bytes(std::span(progress_.reports).first(reports_over(own_, team)));
+}
+
+std::size_t Census::bytes_from(std::size_t team) const {
+  return reports_over(team, own_) * sizeof(Report);
+}
+
+void Census::receive(std::size_t team, core::Bytes reports) {
+  if (reports.empty()) return;
+  const std::size_t distance = (own_ + teams_ - team) % teams_;
+  const std::size_t end = distance + reports.size() / sizeof(Report);
+  if (progress_.reports.size() < end) progress_.reports.resize(end);
+  core::copy_bytes(reports,
+                   std::as_writable_bytes(std::span(progress_.reports).subspan(distance)).data());
+}
+
+}  // namespace polder::stencil

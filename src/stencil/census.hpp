@@ -1,0 +1,73 @@
+// How every team learns each other's speed and work, with no barrier. The reports spread in a few
+// stages, each of which rides on one exchange among pods: a team passes all that it has to a few
+// others, further away at each stage (Bruck's all-gather).
+#pragma once
+
+#include "stencil/cuts.hpp"
+#include "stencil/rest_map.hpp"
+
+namespace polder::stencil {
+
+struct Report {
+  static constexpr Index kParts = 64;
+
+  Box3 box;
+  double speed = 0;                           // cells a second, or 0 if it had too few to tell
+  std::array<std::uint8_t, kParts> moving{};  // how much of each part of the box is stepped
+  POLDER_FIELDS(box.begin.at, box.end.at, speed, moving)
+};
+static_assert(sizeof(Report) == sizeof(Box3) + sizeof(double) + Report::kParts,
+              "it travels as bytes");
+
+Report make_report(const Grid& grid, const Box3& box, const RestMap& rest_map, double speed);
+
+// A team's speed of late, all its overheads included. It is not saved: a report carries it as an
+// observed value.
+class SpeedMeter {
+ public:
+  void count(Index cells, std::chrono::duration<double> busy);
+  double speed() const { return seconds_ > 0 ? cells_ / seconds_ : 0; }
+
+ private:
+  double cells_ = 0;
+  double seconds_ = 0;
+};
+
+class Census {
+ public:
+  // What a save holds.
+  struct Progress {
+    Index exchanges = 0;          // since this census began
+    std::vector<Report> reports;  // this team's, and then those of the teams before it in turn
+    POLDER_FIELDS(exchanges, reports)
+  };
+
+  Census(const Grid& grid, std::size_t teams, std::size_t own,
+         std::chrono::duration<double> epoch_time);
+
+  // At the start of an exchange among pods: moves the cuts if the last census is complete, and
+  // begins the next when it is due.
+  void begin_exchange(Cuts& cuts, const std::function<Report()>& own_report);
+
+  // The reports that this exchange takes to a team, and the bytes of those that it brings from one.
+  core::Bytes reports_for(std::size_t team) const;
+  std::size_t bytes_from(std::size_t team) const;
+  void receive(std::size_t team, core::Bytes reports);
+  void end_exchange() { ++progress_.exchanges; }
+
+  Progress& progress() { return progress_; }
+
+ private:
+  std::size_t reports_over(std::size_t from, std::size_t to) const;
+  void move_cuts(Cuts& cuts) const;
+
+  Grid grid_;
+  std::size_t teams_;
+  std::size_t own_;
+  std::vector<std::size_t> strides_;  // by stage
+  std::size_t radix_ = 1;
+  Index period_;  // in exchanges
+  Progress progress_;
+};
+
+}  // namespace polder::stencil

@@ -1,0 +1,144 @@
+#include "stencil/cuts.hpp"
+
+#include <cmath>
+#include <numeric>
+
+#include "model/errors.hpp"
+
+namespace polder::stencil {
+namespace {
+
+// A move costs bytes, and cannot gain more than the error that it mends.
+constexpr double kTolerableError = 0.01;
+
+// Turning a cut moves half of its cells, so it is done only for a much better shape.
+constexpr double kWorthTurning = 2.5;
+
+// Long rows step fastest. In three dimensions they are short enough for that to outweigh the ring.
+constexpr std::array kRowPreference{2.0, 1.1};
+
+// The work that comes before each place along the axis, from the box's begin to its end.
+std::vector<double> work_before(const Box3& box, std::size_t axis, std::span<const Load> loads) {
+  std::vector<double> work(box.extent(axis) + 2);
+  for (const Load& load : loads) {
+    const Index cross_section = load.box.size() / load.box.extent(axis);
+    const double slab = load.weight * static_cast<double>(cross_section);
+    work[load.box.begin[axis] - box.begin[axis] + 1] += slab;
+    work[load.box.end[axis] - box.begin[axis] + 1] -= slab;
+  }
+  work.pop_back();
+  std::partial_sum(work.begin(), work.end(), work.begin());
+  std::partial_sum(work.begin(), work.end(), work.begin());
+  return work;
+}
+
+std::vector<Load> loads_in(const Box3& box, std::span<const Load> loads) {
+  std::vector<Load> inside;
+  for (const Load& load : loads) {
+    const Box3 part = intersection(box, load.box);
+    if (!part.empty()) inside.push_back({part, load.weight});
+  }
+  return inside;
+}
+
+}  // namespace
+
+Cuts::Cuts(const Grid& grid, const Teams& teams)
+    : grid_(grid),
+      teams_(&teams),
+      cuts_(teams.count()),
+      boxes_(teams.count()),
+      pod_boxes_(teams.pod_count()) {
+  follow({{grid.bounds}}, std::vector<double>(teams.count(), 1));
+}
+
+void Cuts::follow(std::vector<Load> loads, std::span<const double> speeds) {
+  place(root(), std::move(loads), speeds);
+  share_out(root());
+}
+
+void Cuts::restore(std::vector<Cut> cuts) {
+  POLDER_ASSERT(cuts.size() == cuts_.size());
+  cuts_ = std::move(cuts);
+  share_out(root());
+}
+
+std::size_t Cuts::middle_of(const Branch& branch) const {
+  const int first_pod = teams_->pod(branch.first);
+  const int pods = teams_->pod(branch.end - 1) + 1 - first_pod;
+  if (pods == 1) return std::midpoint(branch.first, branch.end);
+  std::size_t middle = branch.first;
+  while (teams_->pod(middle) < first_pod + pods / 2) ++middle;
+  return middle;
+}
+
+std::array<Cuts::Branch, 2> Cuts::halves(const Branch& branch) const {
+  const std::size_t middle = middle_of(branch);
+  std::array halves{Branch{branch.first, middle, branch.box},
+                    Branch{middle, branch.end, branch.box}};
+  halves[0].box.end[cuts_[middle].axis] = cuts_[middle].at;
+  halves[1].box.begin[cuts_[middle].axis] = cuts_[middle].at;
+  for (Branch& half : halves) half.box = overlap(half.box, branch.box);
+  return halves;
+}
+
+std::size_t Cuts::choose_axis(const Box3& box, const Cut& old) const {
+  const auto appeal = [&](std::size_t axis) {
+    return static_cast<double>(box.extent(axis)) *
+           (old.at >= 0 && axis == old.axis ? kWorthTurning : 1) /
+           (axis == 2 ? kRowPreference.at(grid_.first_axis) : 1);
+  };
+  std::size_t best = grid_.first_axis;
+  for (std::size_t axis = best + 1; axis < 3; ++axis) {
+    if (appeal(axis) > appeal(best)) best = axis;
+  }
+  return best;
+}
+
+void Cuts::place(const Branch& branch, std::vector<Load> loads, std::span<const double> speeds) {
+  if (branch.end - branch.first == 1 || branch.box.empty()) return;
+  const std::size_t middle = middle_of(branch);
+  const auto speed_until = [&](std::size_t end) {
+    return std::accumulate(speeds.data() + branch.first, speeds.data() + end, 0.0);
+  };
+  Cut& cut = cuts_[middle];
+  const std::size_t axis = choose_axis(branch.box, cut);
+  const std::vector<double> work = work_before(branch.box, axis, loads);
+  const double due = work.back() * speed_until(middle) / speed_until(branch.end);
+  const auto error = [&](double before) { return std::abs(before - due); };
+
+  const Index old = cut.at - branch.box.begin[axis];
+  if (axis != cut.axis || old < 0 || old >= std::ssize(work) ||
+      error(work[old]) > kTolerableError * std::min(due, work.back() - due)) {
+    cut = {axis,
+           branch.box.begin[axis] + (std::ranges::min_element(work, {}, error) - work.begin())};
+  }
+  for (const Branch& half : halves(branch)) place(half, loads_in(half.box, loads), speeds);
+}
+
+void Cuts::share_out(const Branch& branch) {
+  const int pod = teams_->pod(branch.first);
+  const bool is_whole_pod = teams_->pod(branch.end - 1) == pod &&
+                            (branch.first == 0 || teams_->pod(branch.first - 1) != pod) &&
+                            (branch.end == teams_->count() || teams_->pod(branch.end) != pod);
+  if (is_whole_pod) pod_boxes_[pod] = branch.box;
+  if (branch.end - branch.first == 1) {
+    boxes_[branch.first] = branch.box;
+    return;
+  }
+  for (const Branch& half : halves(branch)) share_out(half);
+}
+
+Box3 Cuts::with_pod_ring(std::size_t team, Index steps) const {
+  Box3 box = boxes_[team];
+  if (box.empty() || steps == 0) return box;
+  const Box3& pod = pod_boxes_[teams_->pod(team)];
+  const Box3 ring = grid_.origin_of(pod, steps);
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    if (box.begin[axis] == pod.begin[axis]) box.begin[axis] = ring.begin[axis];
+    if (box.end[axis] == pod.end[axis]) box.end[axis] = ring.end[axis];
+  }
+  return box;
+}
+
+}  // namespace polder::stencil

@@ -1,0 +1,40 @@
+// The cells of a stencil, and arithmetic on boxes within them.
+#pragma once
+
+#include "model/boxes.hpp"
+
+namespace polder::stencil {
+
+inline Index ceiling_of(Index amount, Index unit) { return (amount + unit - 1) / unit; }
+
+// All empty boxes are the same one, so that equal plans compare equal.
+inline Box3 overlap(const Box3& a, const Box3& b) {
+  const Box3 common = intersection(a, b);
+  return common.empty() ? Box3{} : common;
+}
+
+// Visits each point, in row-major order.
+template <class Visit>
+void for_each_point(const Box3& box, Visit visit) {
+  for_each_row(box, [&](Point3 point) {
+    for (; point[2] < box.end[2]; ++point[2]) visit(point);
+  });
+}
+
+struct Grid {
+  Box3 bounds;                 // from 0
+  std::size_t first_axis = 0;  // a grid of two dimensions has one plane, and this is 1
+  Index reach = 1;
+
+  // How far a change can travel in so many steps.
+  Point3 travel(Index steps) const {
+    return {first_axis == 0 ? steps * reach : 0, steps * reach, steps * reach};
+  }
+
+  // The cells from which those of `box` follow in so many steps.
+  Box3 origin_of(const Box3& box, Index steps) const {
+    return overlap(grown(box, travel(steps), travel(steps)), bounds);
+  }
+};
+
+}  // namespace polder::stencil

@@ -1,0 +1,174 @@
+// The loops of a stencil, which all workers run, and what it gives to saves.
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "model/errors.hpp"
+#include "model/operations.hpp"
+#include "stencil/captain.hpp"
+
+namespace polder::stencil {
+namespace {
+
+constexpr Index kMostExtent = Index{1} << 20;  // so that no count of cells overflows
+constexpr Index kMostReach = 1024;
+
+// The copy of keep().
+class Spare : public core::Keepsake {
+ public:
+  std::vector<Bytes> save() override { return {bytes_in(bytes)}; }
+  void load(Bytes saved) override { bytes = chars_in(saved); }
+
+  std::string bytes;
+};
+
+// As polder::Loop, which needs a source_location.
+template <class Body>
+void run_loop(core::Worker& worker, int level, Index count, core::Site site, Body body) {
+  for (core::Iteration at = worker.open_loop(level, count, site); at.step != core::StepId{};
+       at = worker.end_superstep(at.step, false)) {
+    try {
+      body(at);
+    } catch (...) {
+      worker.abandon(at.step);
+      throw;
+    }
+  }
+}
+
+class Stencil : public core::Stencil, public core::Keepsake {
+ public:
+  Stencil(core::Worker& worker, const Grid& grid, const StencilOptions& options,
+          std::shared_ptr<Spare> spare)
+      : worker_(worker),
+        grid_(grid),
+        teams_(worker, options.threads),
+        rhythm_(grid, teams_, options),
+        spare_(std::move(spare)) {}
+
+  std::size_t add_field(core::FieldSpec spec) override {
+    if (is_in_use_) worker_.fail("a stencil's fields must be declared before it is first used");
+    // A state of that name makes all workers, and a save, agree on the fields.
+    worker_.declare_state(
+        fmt::format("stencil field {} of kind {}", fields_.size(), static_cast<int>(spec.kind)),
+        {core::Type::kPlain, spec.outside.size()}, spec.outside);
+    fields_.push_back(std::move(spec));
+    nowhere_.push_back(nullptr);
+    return fields_.size() - 1;
+  }
+
+  core::RawSlice own(core::StepId step) override {
+    worker_.view_keepsake(step);
+    return captain() ? captain()->own() : core::RawSlice{.now = nowhere_, .next = nowhere_};
+  }
+
+  void advance(Index steps, const core::RawRules& rules, core::Site site) override {
+    if (steps < 0 || !rules.kernel ||
+        static_cast<bool>(rules.watches) != static_cast<bool>(rules.watch)) {
+      worker_.fail(
+          "advance() needs no fewer than 0 steps, a kernel, and `watch` and `watches` together or "
+          "neither");
+    }
+    const int pod_level = static_cast<int>(worker_.shape().size()) - 1;
+    run_loop(worker_, 0, rhythm_.epochs(steps), site, [&](core::Iteration epoch) {
+      const auto take_leg = [&](core::Iteration at, Index number) {
+        take(at, rhythm_.leg(steps, epoch.number, number),
+             rhythm_.leg(steps, epoch.number, number + 1), rules);
+      };
+      const Index in_pod = rhythm_.legs(steps, epoch.number) - 1;
+      if (in_pod > 0) {
+        run_loop(worker_, pod_level, in_pod, site,
+                 [&](core::Iteration at) { take_leg(at, at.number); });
+      }
+      take_leg(epoch, in_pod);
+    });
+  }
+
+  void keep(core::StepId step) override {
+    own(step);
+    spare_->bytes.clear();
+    for (const Bytes part : save()) spare_->bytes += chars_in(part);
+  }
+
+  void revert(core::StepId step) override {
+    worker_.view_keepsake(step);
+    if (captain() && spare_->bytes.empty()) worker_.fail("revert() must follow a keep()");
+    load(bytes_in(spare_->bytes));
+  }
+
+  std::vector<Bytes> save() override {
+    return captain_ ? captain_->save(packer_, saved_header_) : std::vector<Bytes>{};
+  }
+
+  void load(Bytes saved) override {
+    if (!saved.empty()) captain()->load(saved);
+  }
+
+ private:
+  // Null on a worker that only lends its core.
+  Captain* captain() {
+    const int rank = worker_.rank();
+    if (!std::exchange(is_in_use_, true) && teams_.captain(teams_.team_of(rank)) == rank) {
+      captain_ = std::make_unique<Captain>(worker_, grid_, teams_, rhythm_, fields_);
+    }
+    return captain_.get();
+  }
+
+  void take(core::Iteration at, const Leg& leg, const Leg& next, const core::RawRules& rules) {
+    worker_.view_keepsake(at.step);
+    if (captain()) {
+      captain()->take(at.step, leg, next, rules);
+      if (rules.settle) rules.settle(at);
+    } else {
+      worker_.begin_swap(at.step, {}, {});
+      worker_.end_swap(at.step);
+    }
+  }
+
+  core::Worker& worker_;
+  Grid grid_;
+  Teams teams_;
+  Rhythm rhythm_;
+  std::shared_ptr<Spare> spare_;
+  std::vector<core::FieldSpec> fields_;
+  std::vector<std::byte*> nowhere_;  // by field
+  bool is_in_use_ = false;
+  std::unique_ptr<Captain> captain_;
+  Packer packer_;
+  std::string saved_header_;
+};
+
+}  // namespace
+}  // namespace polder::stencil
+
+namespace polder::core {
+
+std::shared_ptr<Stencil> Stencil::declare(Worker& worker, std::string_view name,
+                                          std::size_t dimensions, const Box<3>& grid, Index reach,
+                                          const StencilOptions& options) {
+  const auto refuse = [&](std::string_view why) {
+    worker.fail(fmt::format("cannot declare stencil '{}': {}", name, why));
+  };
+  if (dimensions != 2 && dimensions != 3) refuse("it needs two or three dimensions");
+  if (grid.empty() || std::ranges::max(grid.end.at) > stencil::kMostExtent) {
+    refuse(fmt::format("each extent must be from 1 to {}", stencil::kMostExtent));
+  }
+  if (reach < 1 || reach > stencil::kMostReach) {
+    refuse(fmt::format("its reach must be from 1 to {}", stencil::kMostReach));
+  }
+  if (options.exchange_every.value_or(1) < 1 || !(options.cell_time.count() > 0)) {
+    refuse("exchange_every and cell_time must be positive");
+  }
+  const auto spare = std::make_shared<stencil::Spare>();
+  const auto declared = std::make_shared<stencil::Stencil>(
+      worker, stencil::Grid{grid, 3 - dimensions, reach}, options, spare);
+  // The name holds all that the plan follows from, so that workers and saves must agree on it.
+  worker.declare_keepsake(
+      fmt::format("stencil {} {} {} {} {} {}", name, describe(grid, dimensions), reach,
+                  options.cell_time.count(), options.exchange_every.value_or(0), options.threads),
+      declared);
+  worker.declare_keepsake(fmt::format("kept copy of stencil {}", name), spare);
+  return declared;
+}
+
+}  // namespace polder::core

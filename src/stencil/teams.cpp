@@ -1,0 +1,24 @@
+#include "stencil/teams.hpp"
+
+#include <numeric>
+
+namespace polder::stencil {
+
+Teams::Teams(core::Worker& worker, bool threads)
+    : ranks_(worker.group_size(0)),
+      pod_size_(static_cast<int>(worker.shape().back())),
+      captains_(worker.seat_starts()) {
+  if (threads) return;
+  captains_.resize(ranks_);
+  std::iota(captains_.begin(), captains_.end(), 0);
+}
+
+int Teams::size(std::size_t team) const {
+  return (team + 1 < count() ? captains_[team + 1] : ranks_) - captains_[team];
+}
+
+std::size_t Teams::team_of(int rank) const {
+  return std::ranges::upper_bound(captains_, rank) - captains_.begin() - 1;
+}
+
+}  // namespace polder::stencil

@@ -63,6 +63,7 @@ void Worker::send(FromWorker message) {
   World& world = agent_.world();
   if (std::holds_alternative<from_worker::Account>(message)) return;
   if (std::holds_alternative<from_worker::Hint>(message)) return;
+  if (std::holds_alternative<from_worker::Footprint>(message)) return;
   if (auto* saved = std::get_if<from_worker::Saved>(&message)) {
     saved->stall = world.weather.round / 4;
   } else if (std::holds_alternative<from_worker::Send>(message)) {

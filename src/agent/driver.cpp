@@ -313,7 +313,9 @@ void Driver::perform(effect::StopWorker effect) {
   workers_.stop(effect.rank);
 }
 
-void Driver::perform(effect::TellWorker effect) { workers_.tell(effect.rank, effect.message); }
+void Driver::perform(effect::TellWorker effect) {
+  workers_.tell(effect.rank, std::move(effect.message));
+}
 
 void Driver::perform(effect::Transact effect) {
   control_->transact(std::move(effect.transaction),

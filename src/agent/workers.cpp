@@ -18,6 +18,7 @@ constexpr int kCrowdedNiceness = 10;
 
 constexpr std::size_t kErrorLinesKept = 5;
 constexpr std::size_t kMaxHints = 16;
+constexpr std::size_t kFootprintsKept = 1024;  // of each rank: a minute or two
 
 }  // namespace
 
@@ -113,10 +114,13 @@ void Workers::stop_all() {
   while (!running_.empty()) stop(running_.begin()->first);
 }
 
-void Workers::tell(Rank rank, const ToWorker& message) {
+void Workers::tell(Rank rank, ToWorker message) {
   const auto found = running_.find(rank);
   if (found == running_.end()) return;
   Worker& worker = found->second;
+  if (auto* start = std::get_if<to_worker::Start>(&message)) {
+    start->footprints.assign(footprints_[rank].begin(), footprints_[rank].end());
+  }
   if (worker.table && worker.table->porter().carry(rank, message)) return;
   worker.process ? worker.process->send(message) : worker.unsent.push_back(message);
 }
@@ -170,6 +174,10 @@ void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {
       furthest_ = {*account->fraction_done, std::chrono::steady_clock::now()};
       if (!first_) first_ = furthest_;
     }
+    return;
+  } else if (auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
+    footprints_[rank].push_back(std::move(*footprint));
+    if (footprints_[rank].size() > kFootprintsKept) footprints_[rank].pop_front();
     return;
   } else if (const auto* hint = std::get_if<from_worker::Hint>(&message)) {
     if (hints_.size() < kMaxHints) hints_.insert(hint->text);

@@ -24,7 +24,7 @@ class Workers {
   void start(Rank rank);
   void stop(Rank rank);
   void stop_all();
-  void tell(Rank rank, const ToWorker& message);
+  void tell(Rank rank, ToWorker message);
 
   // As in Porter, for the tables of all seats.
   void collect();
@@ -79,6 +79,7 @@ class Workers {
   Seating seating_{options_.settings.shape, options_.settings.machines};
   ProgramGuard program_{options_.program.front()};
   std::map<Rank, Worker> running_;
+  std::map<Rank, std::deque<from_worker::Footprint>> footprints_;  // they outlive rollbacks
   std::map<Seat, std::weak_ptr<SeatTable>> tables_;
   std::size_t cores_ = usable_cores();
   bool is_launching_ = false;

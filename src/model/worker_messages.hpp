@@ -86,6 +86,13 @@ struct Account {
   POLDER_FIELDS(spent, fraction_done)
 };
 
+// Digests of the worker's arrays and states at the end of a superstep. Not for the protocol.
+struct Footprint {
+  std::uint64_t ordinal = 0;  // of its position
+  std::vector<std::uint64_t> digests;
+  POLDER_FIELDS(ordinal, digests)
+};
+
 // Advice for the user, such as an array that could be closed.
 struct Hint {
   std::string text;
@@ -124,7 +131,8 @@ struct Start {
   bool crowded = false;                       // this host has more workers than cores
   std::uint64_t edition = 0;                  // changes whenever the program's files do
   std::vector<Rank> seat_starts{Rank{}};      // the first rank of each seat
-  POLDER_FIELDS(shape, rank, state, save_every, crowded, edition, seat_starts)
+  std::vector<from_worker::Footprint> footprints;  // that this rank has left here, oldest first
+  POLDER_FIELDS(shape, rank, state, save_every, crowded, edition, seat_starts, footprints)
 };
 
 // Comes as soon as it is complete, which may be long before the worker waits for it. A worker that
@@ -159,9 +167,9 @@ struct RoomToSave {
 
 }  // namespace to_worker
 
-using FromWorker =
-    std::variant<from_worker::Send, from_worker::Read, from_worker::Saved, from_worker::Account,
-                 from_worker::Hint, from_worker::Fail, from_worker::Done, from_worker::Ahead>;
+using FromWorker = std::variant<from_worker::Send, from_worker::Read, from_worker::Saved,
+                                from_worker::Account, from_worker::Hint, from_worker::Fail,
+                                from_worker::Done, from_worker::Ahead, from_worker::Footprint>;
 using ToWorker = std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found,
                               to_worker::SaveAt, to_worker::RoomToSave>;
 

@@ -51,6 +51,7 @@ class Catalog {
   Slot& operator[](core::MailboxId id);
 
   std::deque<SharedArray>& arrays() { return arrays_; }
+  const std::vector<Slot>& states() const { return states_; }
   const Traffic& traffic(Level level) const { return traffic_[index(level)]; }
   bool has_bulky_pod_traffic() const;  // the same on every worker of the pod
   bool mailbox_open_at(core::MailboxId id, Level level) const;

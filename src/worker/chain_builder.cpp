@@ -17,11 +17,6 @@ constexpr std::size_t kPagesAtOnce = 8;
 constexpr std::array<std::byte, kPageBytes> kZeroPage{};
 constexpr std::size_t kMinStreamedPages = 8192;  // more than any cache would keep
 
-const std::byte* bytes_of_page(const Chain& chain, std::uint64_t number) {
-  const auto held = find_page(chain, number);
-  return held.empty() ? kZeroPage.data() : held.data();
-}
-
 void drop_unchanged(const Chain& chain, std::vector<PageRef>& pages) {
   // A changed page mostly differs in its first bytes, so the time goes into waiting for those.
   const std::size_t groups = (pages.size() + kPagesAtOnce - 1) / kPagesAtOnce;
@@ -101,6 +96,15 @@ std::uint64_t stored_length(const Chain& chain) {
 }
 
 }  // namespace
+
+const std::byte* bytes_of_page(const Chain& chain, std::uint64_t number) {
+  const auto held = find_page(chain, number);
+  return held.empty() ? kZeroPage.data() : held.data();
+}
+
+bool is_all_zero(std::span<const std::byte> bytes) {
+  return std::memcmp(bytes.data(), kZeroPage.data(), bytes.size()) == 0;
+}
 
 std::vector<PageRef> pages_of(const Segment& segment) {
   std::vector<PageRef> pages;

@@ -16,6 +16,11 @@ struct PageRef {
 // A publication is read at once, so it should stay in the cache. A large save should not.
 enum class Purpose : bool { kPublication, kSave };
 
+// Zeros if no segment holds it.
+const std::byte* bytes_of_page(const Chain& chain, std::uint64_t number);
+
+bool is_all_zero(std::span<const std::byte> bytes);  // of a page at most
+
 // In order. The bytes are the segment's own.
 std::vector<PageRef> pages_of(const Segment& segment);
 

@@ -9,7 +9,7 @@
 #include <cstring>
 
 #include "model/errors.hpp"
-#include "model/snapshot.hpp"
+#include "worker/chain_builder.hpp"
 
 namespace polder::worker {
 namespace {
@@ -32,6 +32,22 @@ SparseMemory::SparseMemory(std::size_t size) : bytes_(nullptr, {size}) {
   if (size >= kHugePageBytes) madvise(bytes, size, MADV_NOHUGEPAGE);
 }
 
+std::vector<std::uint64_t> SparseMemory::resident_pages() const {
+  const std::uint64_t count = bytes_.get_deleter().size / kPageBytes;
+  std::vector<std::uint64_t> pages;
+  std::array<unsigned char, kPageBytes> flags{};
+  for (std::uint64_t first = 0; first < count; first += flags.size()) {
+    const auto part = std::span(flags).first(std::min(count - first, flags.size()));
+    const int status = mincore(data() + first * kPageBytes, part.size() * kPageBytes, part.data());
+    POLDER_ASSERT(status == 0);
+    if (is_all_zero(std::as_bytes(part))) continue;
+    for (std::size_t at = 0; at < part.size(); ++at) {
+      if ((part[at] & 1) != 0) pages.push_back(first + at);
+    }
+  }
+  return pages;
+}
+
 void SparseMemory::expect_dense() const {
   const std::size_t size = bytes_.get_deleter().size;
   if (size >= kHugePageBytes) madvise(data(), size, MADV_HUGEPAGE);
@@ -51,6 +67,11 @@ void PageSet::add_bytes(std::uint64_t offset, std::uint64_t size) {
     if ((bits & ~held) != 0) size_ += std::popcount(bits & ~held);
     held |= bits;
   }
+}
+
+bool PageSet::contains(std::uint64_t page) const {
+  const auto word = words_.find(page / 64);
+  return word != words_.end() && (word->second >> page % 64 & 1) != 0;
 }
 
 std::vector<std::uint64_t> PageSet::sorted() const {

@@ -16,6 +16,9 @@ class SparseMemory {
 
   std::byte* data() const { return bytes_.get(); }
 
+  // Those that have been touched, in order.
+  std::vector<std::uint64_t> resident_pages() const;
+
   // Most of it will be written, so huge pages waste nothing.
   void expect_dense() const;
 
@@ -30,6 +33,7 @@ class SparseMemory {
 class PageSet {
  public:
   void add_bytes(std::uint64_t offset, std::uint64_t size);
+  bool contains(std::uint64_t page) const;
   std::vector<std::uint64_t> sorted() const;
   std::size_t size() const { return size_; }
 

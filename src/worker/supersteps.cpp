@@ -52,6 +52,7 @@ core::Iteration Supersteps::end_superstep(core::StepId step, bool leave_loop) {
   complete_splits(frame.level);
   boundaries_.expire_views();
   const SavePoint point = boundaries_.count_superstep(frame.level);
+  replay_check_.pass(boundaries_.position());
   loops_.advance(leave_loop);
 
   if (agent_.take_save_order(point)) save(point);
@@ -98,6 +99,7 @@ void Supersteps::complete_splits(Level outermost, const LoopFrame* except) {
 void Supersteps::finish() {
   loops_.require_arrived();
   if (!loops_.outside_loops()) throw UsageError("finish() must come after all loops");
+  refuse_stray_writes();
   claim_ = "finishing the job";
   boundaries_.pass_last(sign_claim());
   agent_.send_account(1.0);
@@ -137,6 +139,17 @@ void Supersteps::check_declaration() const {
       declared.what));
 }
 
+void Supersteps::refuse_stray_writes() {
+  for (SharedArray& array : catalog_.arrays()) {
+    const std::optional<Point3> cell = array.tile().find_stray_write();
+    if (!cell) continue;
+    throw UsageError(fmt::format(
+        "cell {} of array '{}' was changed through a view whose boxes did not hold it, here or in "
+        "an earlier superstep. Name every box that a view changes",
+        describe(*cell, array.dimensions()), array.name()));
+  }
+}
+
 void Supersteps::prepare_save() {
   std::uint64_t bytes = 0;
   for (SharedArray& array : catalog_.arrays()) bytes += array.tile().dirty_bytes();
@@ -145,6 +158,7 @@ void Supersteps::prepare_save() {
 
 void Supersteps::save(const SavePoint& point) {
   const Stopwatch stopwatch(agent_.spent().saving);
+  refuse_stray_writes();
   Snapshot state;
   catalog_.save(state, agent_.stockpile());
   agent_.stockpile().clear();

@@ -3,6 +3,7 @@
 
 #include "worker/boundaries.hpp"
 #include "worker/loop_stack.hpp"
+#include "worker/replay_check.hpp"
 
 namespace polder::worker {
 
@@ -37,6 +38,7 @@ class Supersteps {
   const std::string& sign_claim();
 
   void complete_splits(Level outermost, const LoopFrame* except = nullptr);
+  void refuse_stray_writes();
   void prepare_save();
   void save(const SavePoint& point);
   void restore();
@@ -46,6 +48,7 @@ class Supersteps {
   Catalog& catalog_;
   Boundaries& boundaries_;
   LoopStack& loops_;
+  ReplayCheck replay_check_{agent_, catalog_};
   Chain control_chain_;
   std::string claim_;
   std::string signature_;  // of the first `signed_` declarations

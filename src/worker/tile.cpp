@@ -1,5 +1,7 @@
 #include "worker/tile.hpp"
 
+#include <utility>
+
 #include "worker/parallel.hpp"
 
 namespace polder::worker {
@@ -32,6 +34,7 @@ std::byte* Tile::open_view(core::ViewMode mode, std::span<const Box3> boxes) {
 
   Index cells = 0;
   for (const Box3& box : boxes) cells += box.size();
+  may_have_strayed_ |= std::ranges::find(boxes, format_.tile) == boxes.end();
   if (!dense_ && cells > format_.tile.size() / 2) expect_dense();
   if (!in_place && !back_) create_back();
   if (mode == core::ViewMode::kWrite) refresh_back(boxes);
@@ -51,6 +54,35 @@ void Tile::commit() {
   }
   written_.clear();
   if (in_place_ && stale_.size() > kMaxStaleBoxes) refresh_all_of_back();
+}
+
+std::optional<Point3> Tile::find_stray_write() {
+  if (has_writable_view() || !std::exchange(may_have_strayed_, false)) return std::nullopt;
+  for (const std::uint64_t page : front_.resident_pages()) {
+    if (dirty_.contains(page)) continue;
+    if (const auto cell = find_difference(page, bytes_of_page(chain_, page))) return cell;
+  }
+  if (!back_) return std::nullopt;
+  refresh_all_of_back();
+  for (const SparseMemory* buffer : {&front_, &*back_}) {
+    for (const std::uint64_t page : buffer->resident_pages()) {
+      if (const auto cell = find_difference(page, back_->data() + page * kPageBytes)) return cell;
+    }
+  }
+  return std::nullopt;
+}
+
+// Between a page of the front buffer and `other`. Halos and padding do not count.
+std::optional<Point3> Tile::find_difference(std::uint64_t page, const std::byte* other) const {
+  const std::uint64_t start = page * kPageBytes;
+  std::optional<Point3> cell;
+  if (std::memcmp(front() + start, other, kPageBytes) == 0) return cell;
+  format_.for_each_span_in_page(page, [&](std::uint64_t offset, std::uint64_t size) {
+    const std::byte* end = front() + offset + size;
+    const std::byte* at = std::mismatch(front() + offset, end, other + (offset - start)).first;
+    if (at != end && !cell) cell = format_.cell_at(at - front());
+  });
+  return cell;
 }
 
 const std::byte* Tile::newest(const Box3& box) {

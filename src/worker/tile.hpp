@@ -26,6 +26,15 @@ class Tile {
   bool has_writable_view() const { return !written_.empty(); }
   void commit();
 
+  // A cell that a view has changed outside its boxes, if a save taken now would not restore the
+  // tile as it is. It reads all touched pages that no view has named since the last snapshot.
+  std::optional<Point3> find_stray_write();
+
+  // If not, the page is all zeros.
+  bool has_touched(std::uint64_t page) const {
+    return dirty_.contains(page) || !find_page(chain_, page).empty();
+  }
+
   // The buffer in which `box` has its newest values, those of open views included.
   const std::byte* newest(const Box3& box);
 
@@ -45,6 +54,7 @@ class Tile {
 
  private:
   bool writing_back() const { return has_writable_view() && !in_place_; }
+  std::optional<Point3> find_difference(std::uint64_t page, const std::byte* other) const;
   void create_back();
   void refresh_back(std::span<const Box3> boxes);
   void refresh_all_of_back();
@@ -60,9 +70,10 @@ class Tile {
   SparseMemory front_;
   std::optional<SparseMemory> back_;
   bool dense_ = false;
-  std::vector<Box3> stale_;    // where the back buffer is behind the front
-  std::vector<Box3> written_;  // what open views may change
-  bool in_place_ = false;      // open views write to the front
+  std::vector<Box3> stale_;        // where the back buffer is behind the front
+  std::vector<Box3> written_;      // what open views may change
+  bool in_place_ = false;          // open views write to the front
+  bool may_have_strayed_ = false;  // a view has named less than the tile, since the last search
   Chain chain_;
   PageSet dirty_;  // where the front may differ from the chain
 

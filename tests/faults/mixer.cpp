@@ -75,6 +75,7 @@ class Mixer {
       for (Index cell = 0; cell < kCellsEach; ++cell) hash += tile(tile.tile().begin[0] + cell);
       step.set(hash_, hash);
       step.set(steps_done_, step.get(steps_done_) + 1);
+      if (options_.flaw == "unsent") step.set(unsent_, ++hidden_);
       if (options_.diary) write_diary(step.get(steps_done_));
     }
   }
@@ -112,6 +113,7 @@ class Mixer {
   const State<Word> hash_ = job_.state<Word>("hash", job_.rank());
   const State<Word> total_ = job_.state<Word>("total");
   const State<Index> steps_done_ = job_.state<Index>("steps done");
+  const State<Word> unsent_ = job_.state<Word>("unsent");
   Word hidden_ = 0;
 };
 
@@ -127,7 +129,8 @@ int main(int count, char** words) {
   app.add_option("--burst-cells", options.burst_cells, "Added to another pod in each epoch");
   app.add_flag("--diary", options.diary);
   app.add_option("--input", options.input);
-  app.add_option("--flaw", options.flaw)->check(CLI::IsMember({"hidden-state", "random"}));
+  app.add_option("--flaw", options.flaw)
+      ->check(CLI::IsMember({"hidden-state", "random", "unsent"}));
   CLI11_PARSE(app, count, words);
   Mixer(options).run();
 }

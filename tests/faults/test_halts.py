@@ -258,7 +258,7 @@ def test_a_halt_names_its_cause_although_no_new_file_can_be_made(start_mixer):
     assert result.status == HALTED and "asked to stop" in result.stderr.splitlines()[-1]
 
 
-@pytest.mark.parametrize("flaw", ["random", "hidden-state"])
+@pytest.mark.parametrize("flaw", ["random", "hidden-state", "unsent"])
 def test_a_program_that_replays_differently_fails(start_mixer, flaw):
     options = "--spares 1 --save-every job=10000 --save-every pod=100"
     _, job = start_mixer("2x3", options, "--flaw", flaw)

@@ -76,7 +76,8 @@ class Hub::ReplayLine : public HeapPort {
  public:
   ReplayLine(Hub& hub, Rank rank, const from_worker::Saved& save)
       : hub_(hub), past_(hub.workers[index(rank)]) {
-    inbox_.push_back(to_worker::Start{hub.shape, rank, save.state});
+    inbox_.push_back(to_worker::Start{
+        .shape = hub.shape, .rank = rank, .state = save.state, .footprints = past_.footprints});
     for (const Level level : hub.shape.levels()) {
       const Progress& at = save.position[level];
       if (at.sent != at.passed) inbox_.push_back(past_.delivered.at({level, at.sent}));
@@ -164,6 +165,8 @@ void Hub::take(Rank rank, FromWorker message) {
     worker.inbox.push_back(answer(*read));
   } else if (auto* saved = std::get_if<from_worker::Saved>(&message)) {
     worker.saves.push_back(std::move(*saved));
+  } else if (auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
+    worker.footprints.push_back(std::move(*footprint));
   } else if (const auto* hint = std::get_if<from_worker::Hint>(&message)) {
     worker.hints.push_back(hint->text);
   } else if (const auto* failure = std::get_if<from_worker::Fail>(&message)) {

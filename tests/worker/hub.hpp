@@ -31,6 +31,7 @@ class Hub {
     std::map<std::pair<Level, Round>, to_worker::Deliver> delivered;
     std::vector<from_worker::Saved> saves;
     std::vector<std::string> hints;
+    std::vector<from_worker::Footprint> footprints;
     std::size_t reads = 0;
   };
 

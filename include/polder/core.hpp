@@ -137,6 +137,8 @@ class Keepsake {
   virtual ~Keepsake() = default;
   virtual std::vector<Bytes> save() = 0;  // parts of one string, good until the next call
   virtual void load(Bytes saved) = 0;
+  // Of 128 KiB or so that the seed picks, and that a right replay computes alike.
+  virtual std::uint64_t digest_of_sample(std::uint64_t /*seed*/) const { return 0; }
 };
 
 // What one worker gives another in a swap. `rank` is the other's.

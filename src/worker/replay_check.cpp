@@ -44,6 +44,7 @@ std::uint64_t sample(const Tile& tile, std::uint64_t seed) {
 }
 
 std::uint64_t sample(const Slot& state, std::uint64_t seed) {
+  if (state.keepsake() != nullptr) return state.keepsake()->digest_of_sample(seed);
   const std::string_view bytes = chars_in(state.bytes());
   return sum_over_pages(bytes.size() / kPageBytes + 1, seed, [&](std::uint64_t page) {
     return mix(bytes.size() + page, bytes.substr(page * kPageBytes, kPageBytes));

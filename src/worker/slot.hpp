@@ -27,6 +27,7 @@ class Slot {
 
   // From now on the bytes are the keepsake's, and exist only in saves.
   void stand_for(std::shared_ptr<core::Keepsake> keepsake) { keepsake_ = std::move(keepsake); }
+  const core::Keepsake* keepsake() const { return keepsake_.get(); }
 
   Chain snapshot(Allocator& allocator) {
     if (keepsake_) return chain_of(keepsake_->save(), allocator);

@@ -19,13 +19,9 @@ every scenario has a raster. A run with a scenario still pays this time at each 
 ## Refuse rather than guess
 
 A misread terrain or series gives a plausible, wrong flood. So a form with one meaning is read, and a
-form with two stops the run. GDAL's leniency is the main hazard, which is why ASCII grids are scanned
-apart from GDAL, and Zarr chunks are looked for before they are read. Chunks are checked by window,
-because listing a whole store from thousands of workers would not scale.
-
-We rewrote two series, a grid and a scenario in 125 ways that spreadsheets, editors and typing mistakes
-produce. None was misread. Two faults showed: a column of remarks was refused, and a broken first row was
-taken for a title, so that the message spoke of a late start and named no line. Both were mended.
+form with two stops the run. [flood-inputs.md](flood-inputs.md) has how a file's meaning is found. Zarr chunks
+are looked for before they are read. They are checked by window, because listing a whole store from
+thousands of workers would not scale.
 
 ## Changed inputs
 

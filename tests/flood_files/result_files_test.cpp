@@ -53,7 +53,7 @@ TEST_F(ResultFiles, HoldEveryCellInItsPlace) {
   write_all_but_finish(37)->finish();
   const std::vector<double> expected(values_.begin(), values_.end());
   for (const char* name : {"final_depth.tif", "results.zarr/final_depth"}) {
-    const Raster raster(folder_ / name);
+    const Raster raster({folder_ / name}, Raster::Holds::kNumbers);
     EXPECT_TRUE(raster.read(raster.grid()) == expected) << name;
   }
 }

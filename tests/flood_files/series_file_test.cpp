@@ -14,11 +14,12 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-class SeriesFile : public ScratchFolder {
+class ReadSeries : public ScratchFolder {
  protected:
   Series read(std::string_view text, const Quantity& quantity = kDischarge) {
     std::ofstream(folder_ / "series.csv") << text;
-    return read_series(folder_ / "series.csv", quantity, 3600);
+    file_.path = folder_ / "series.csv";
+    return read_series(file_, quantity, 3600);
   }
 
   void expect_refusal(std::string_view text, const std::string& message,
@@ -26,9 +27,21 @@ class SeriesFile : public ScratchFolder {
     EXPECT_THAT([&] { read(text, quantity); }, ThrowsMessage<InputError>(HasSubstr(message)))
         << text;
   }
+
+  void expect_hour(std::string_view text, double first = 1.5,
+                   const Quantity& quantity = kDischarge) {
+    Series series;
+    ASSERT_NO_THROW(series = read(text, quantity)) << text;
+    EXPECT_THAT(series.times, ElementsAre(0, 3600)) << text;
+    EXPECT_NEAR(series.values[0], first, first * 1e-7) << text;
+  }
+
+  void start_at(const char* text) { file_.start = DateReader("", "").read(text, "", "start"); }
+
+  SeriesFile file_;
 };
 
-TEST_F(SeriesFile, ReadsEveryCommonSpelling) {
+TEST_F(ReadSeries, ReadsEveryCommonSpelling) {
   for (const char* text : {
            "0,1.5\n3600,20",
            "time,discharge\n0,1.5\n3600,20\n",
@@ -48,6 +61,18 @@ TEST_F(SeriesFile, ReadsEveryCommonSpelling) {
            "time,q,,\n0,1.5,,\n3600,20,,\n",
            "time,q,remark\n0,1.5,checked\n3600,20,\n",
            "discharge,time\n1.5,0\n20,3600\n",
+           "0 1,5\n3600 20",
+           "sec,Q(t)\n0,1.5\n3600,20\n",
+           "time,q,remark\n0,1.5,start; dry\n3600,20,end\n",
+           "time,q,quality\n0,1.5,A\n3600,20,M\n",
+           "Zeit (s);Abfluss Mühlbach\n0;1,5\n3600;20\n",
+           "Zeit;Abfluss M\xfchlbach [m\xb3/s]\n0;1,5\n3600;20\n",
+           "A 24 hour storm at Foot Bridge, km 12\n\ntime,flow in Gill Beck\n0,1.5\n3600,20\n",
+           "time,flow (observed)\n0,1.5\n3600,20\n",
+           "time_s,q_m3_s\n0,1.5\n3600,20\n",
+           "# time (s), flow (cumecs)\n0 1.5\n3600 20\n",
+           ",time,,q\n,0,,1.5\n,3600,,20\n",
+           "time,station,q\n0,weir,1.5\n3600,weir,20\n",
            "0.0,+1.5\n3.6E+03,2e1\n",
        }) {
     const Series series = read(text);
@@ -56,24 +81,31 @@ TEST_F(SeriesFile, ReadsEveryCommonSpelling) {
   }
 }
 
-TEST_F(SeriesFile, NamesTheLineOfAMistake) {
+TEST_F(ReadSeries, NamesTheLineOfAMistake) {
   expect_refusal("t,q\n0,1\n60,n/a\n3600,1", "series.csv:3: \"n/a\" is not a number");
   expect_refusal("t,q\n0,l.5\n3600,1", "series.csv:2: \"l.5\" is not a number");
   expect_refusal("0,1\n60,nan\n3600,1", "series.csv:2: \"nan\" is not a number");
-  expect_refusal("0,1\n60,\n3600,1", "series.csv:2: expected two columns");
-  expect_refusal("0 1,5\n3600 20", "series.csv:1: \"0 1\" is not a number");
-  expect_refusal("0,1,5\n3600,1,5", "series.csv:1: expected two columns");
+  expect_refusal("0,1\n60,\n3600,1", "series.csv:2: this row has no discharge");
+  expect_refusal("t,q,flag\n0,1,\n60,,255\n3600,1,", "series.csv:3: this row has no discharge");
+  expect_refusal("t,q,flag\n0,,7\n3600,,7", "series.csv:2: this row has no discharge");
+  expect_refusal("0\t1\t\n60\t\t255\n3600\t1\t", "series.csv:2: this row has no discharge");
+  expect_refusal("0,1,5\n3600,1,5", "series.csv:1: more than one number");
+  expect_refusal("0,1\n60,1,250\n3600,1", "series.csv:2: more than one number");
+  expect_refusal("0,1\n60,-1\n3600,1", "series.csv:2: a discharge cannot be negative");
   expect_refusal("0,1\n60,1\n60,2\n3600,1", "series.csv:3: times must rise");
   expect_refusal("0,1\n3600,1\nTotal,2", "series.csv:3: \"Total\" is not a number");
 }
 
-TEST_F(SeriesFile, NamesWhatItCannotRead) {
-  expect_refusal("", "no row of two numbers");
-  expect_refusal("2007-06-08 00:00,1\n2007-06-08 01:00,2", "not dates or clock times");
+TEST_F(ReadSeries, NamesWhatItCannotRead) {
+  expect_refusal("", "the file is empty");
+  expect_refusal("t,q\n0,1 l/s\n3600,2 l/s", R"(as a plain number, up to "3600,2 l/s")");
+  expect_refusal("t,q\n0,#N/A\n60,1\n3600,2", "series.csv:2: this row has no discharge");
+  expect_refusal("2007-06-08 00:00,1\n2007-06-08 01:00,2", "must say when the run begins");
+  expect_refusal("00:00,1\n01:00,2", "A clock time needs its date");
   expect_refusal("\xff\xfet", "UTF-16");
 }
 
-TEST_F(SeriesFile, DoesNotGuessBetweenThousandsAndDecimals) {
+TEST_F(ReadSeries, DoesNotGuessBetweenThousandsAndDecimals) {
   expect_refusal("0\t1,250\n3600\t900", "thousands or decimals");
   expect_refusal("0;1.250\n3600;900", "thousands or decimals");
   expect_refusal("0\t1.250\n3600\t0,5", "thousands or decimals");
@@ -81,7 +113,7 @@ TEST_F(SeriesFile, DoesNotGuessBetweenThousandsAndDecimals) {
   EXPECT_EQ(read("0,1.250\n3600,900").values[0], 1.25);
 }
 
-TEST_F(SeriesFile, MustCoverTheRun) {
+TEST_F(ReadSeries, MustCoverTheRun) {
   expect_refusal("60,1\n3600,1", "starts at 60 s");
   expect_refusal("0,1\n1800,0", "ends at 1800 s");
   expect_refusal("0,1\n1800,5", "ends at 1800 s", kRainRate);
@@ -89,19 +121,149 @@ TEST_F(SeriesFile, MustCoverTheRun) {
   EXPECT_EQ(read("-3600,0\n7200,3").at(0), 1);
 }
 
-TEST_F(SeriesFile, RefusesAHeaderInAnotherUnit) {
+TEST_F(ReadSeries, ConvertsAUnitThatALabelStates) {
   const std::string rows = "\n0,1\n3600,1";
-  expect_refusal("time (h),q" + rows, "must be in seconds");
-  expect_refusal("time,flow_cfs" + rows, "must be in m3/s");
-  expect_refusal("0 1 cfs\n3600 1 cfs", "must be in m3/s");
-  expect_refusal("time,stage (ft)" + rows, "must be in m.", kLevel);
-  for (const char* header : {"time,mm/day", "time,rain (mm)", "time,m/s", "time,in/h"}) {
-    expect_refusal(header + rows, "must be in mm/h", kRainRate);
+  const double cfs = 0.3048 * 0.3048 * 0.3048;
+  const std::vector<std::pair<std::string, double>> flows{{"cfs", cfs},
+                                                          {"CFS", cfs},
+                                                          {"kcfs", 1000 * cfs},
+                                                          {"cusecs", cfs},
+                                                          {"ft^3/s", cfs},
+                                                          {"ft³/sec", cfs},
+                                                          {"cubic feet per second", cfs},
+                                                          {"cu. ft/s", cfs},
+                                                          {"m3/h", 1. / 3600},
+                                                          {"m³/day", 1. / 86400},
+                                                          {"LPS", 1e-3},
+                                                          {"litres/second", 1e-3},
+                                                          {"L/S", 1e-3},
+                                                          {"ML/d", 1000. / 86400},
+                                                          {"1000 m3/s", 1000},
+                                                          {"m³ s⁻¹", 1},
+                                                          {"M3/S", 1},
+                                                          {"m**3 s-1", 1},
+                                                          {"in m3/s", 1}};
+  for (const auto& [unit, size] : flows) expect_hour("time,flow (" + unit + ")" + rows, size);
+  const std::vector<std::pair<std::string, double>> levels{{"US survey foot", 1200. / 3937},
+                                                           {"ftUS", 1200. / 3937},
+                                                           {"ftNAVD88", 0.3048},
+                                                           {"centimetres", 0.01},
+                                                           {"dm", 0.1},
+                                                           {"in", 0.0254},
+                                                           {"m", 1},
+                                                           {"mAOD", 1},
+                                                           {"m a.s.l.", 1},
+                                                           {"m ü. NN", 1},
+                                                           {"cm+NAP", 0.01},
+                                                           {"metres above datum", 1}};
+  for (const auto& [unit, size] : levels) expect_hour("t,h [" + unit + "]" + rows, size, kLevel);
+  const std::vector<std::pair<std::string, double>> rates{
+      {"mm/day", 1. / 24}, {"in/hr", 25.4}, {"m/s", 3.6e6}, {"mm/15min", 4}, {"mm per 5 min", 12}};
+  for (const auto& [unit, size] : rates)
+    expect_hour("t,rain (" + unit + ")" + rows, size, kRainRate);
+
+  expect_hour("time (s) flow (cfs)\n0 1\n3600 1", cfs);
+  expect_hour("time,flow\ns,cfs" + rows, cfs);
+  expect_hour("time,flow (mean) (cfs)" + rows, cfs);
+  expect_hour("# time (h), rain (mm/h)\n0 1\n1 1", 1, kRainRate);
+  expect_hour("minutes,q\n0,1\n60,1", 1);
+  expect_hour("q,time [h]\n2,0\n2,1", 2);
+  for (const char* header : {"t,rain in mm/h", "time_s,mm_per_hour", "time,mm h-1", "t,i_mmh"}) {
+    expect_hour(header + rows, 1, kRainRate);
   }
-  for (const char* header : {"t,rain in mm/h", "time_s,mm_per_hour", "time,mm h-1"}) {
-    EXPECT_EQ(read(header + rows, kRainRate).at(0), 1) << header;
+  for (const char* header : {"t,h", "t,level in m", "Zeit,Pegel am Wehr", "t,level at Dam"}) {
+    expect_hour(header + rows, 1, kLevel);
   }
-  EXPECT_EQ(read("t,h (m)" + rows, kLevel).at(0), 1);
+}
+
+TEST_F(ReadSeries, AsksAboutAUnitThatIsUnknownOrUncertain) {
+  const std::string rows = "\n0,1\n3600,1";
+  const std::string ask = "State the unit in the scenario";
+  for (const char* header :
+       {"time,flow_cfs", "time,flow_l_s", "time,FlowLPS", "time,q in litres per second",
+        "time,Q MGD", "time,q (MGD)", "time,q (Sekundenliter)", "time,q (m3/s x 1000)",
+        "time,q (m3)", "time,q (m)", "time,q_Tm3/d", "time,rain_mm/h", "time_h,q",
+        "time in hours,q", "time (weekdays),q", "# Discharge, cubic feet per second\ntime,q",
+        "Units: cfs\n\ntime,q", "# times in minutes"}) {
+    expect_refusal(header + rows, ask);
+  }
+  expect_refusal("0 1 cfs\n3600 1 cfs", ask);
+  expect_refusal("time,value,unit\n0,1,l/s\n3600,1,l/s", ask);
+  for (const char* header :
+       {"t,stage_ft", "t,level ftNAVD88", "t,Foot Bridge", "t,h (m below ground)"}) {
+    expect_refusal(header + rows, ask, kLevel);
+  }
+  for (const char* header : {"t,rain (mm)", "t,rain_mm", "t,rain_in", "t,pr (kg m-2 s-1)"}) {
+    expect_refusal(header + rows, ask, kRainRate);
+  }
+  expect_refusal("0,10\n0.25,30\n0.5,0", "time_unit", kRainRate);
+
+  file_.unit = 2;
+  file_.time_unit = 60;
+  expect_hour("time (weekdays),q (Sekundenliter)\n0,1\n60,1", 2);
+}
+
+TEST_F(ReadSeries, RefusesMarksForMissingData) {
+  for (const char* mark : {"-99", "999", "-9.99", "99.99", "-9999", "-32768", "-500"}) {
+    expect_refusal(std::string("0,1\n900,") + mark + "\n3600,2", "series.csv:2: ", kLevel);
+  }
+  expect_refusal("0,351\n900,0\n3600,352", "series.csv:2: the level jumps", kLevel);
+  expect_refusal("0,1\n900,9999\n3600,2", "series.csv:2: 9999 looks like a mark");
+  expect_refusal("0,1\n900,999.9\n3600,0", "series.csv:2: 999.9 looks like a mark", kRainRate);
+  EXPECT_EQ(read("0,998\n900,999\n3600,1000", kLevel).at(900), 999);
+  EXPECT_EQ(read("0,0\n900,99\n3600,0").at(900), 99);
+}
+
+TEST_F(ReadSeries, TakesTheChosenColumn) {
+  file_.column = std::size_t{3};
+  expect_hour("  0.0  1.0  1.5\n3600.0  3.0  3.1\n");
+  expect_refusal("0 1 2 3\n60 1 3\n3600 1 2 3", "series.csv:2: this row has fewer columns");
+  expect_refusal("0,1,2\n60,1,5,3\n3600,1,2", "series.csv:2: this row has more columns");
+  file_.column = "Flow";
+  expect_hour("time,stage (ft),flow (l/s)\n0,7,1500\n3600,,20\n");
+  expect_refusal("time,a,b\n0,1,2\n3600,1,2", R"(one of "time", "a", "b")");
+}
+
+TEST_F(ReadSeries, CountsDatesFromTheStart) {
+  start_at("2024-07-01T11:00:00Z");
+  expect_hour(
+      "dateTime,measure,value\n2024-07-01T11:00:00Z,a-15_min,1.5\n2024-07-01T12:00:00Z,a,2");
+  expect_hour("2024-07-01T13:00+02:00,1.5\n2024-07-01 06:30:00.0 -0530,2");
+  expect_hour("Date Time (GMT),q\n2024-07-01 11:00,1.5\n2024-07-01 12:00,2");
+  expect_refusal("2024-07-01 12:00,1.5\n2024-07-01 13:00,2", "State its time_zone");
+
+  file_.time_zone = "Europe/London";
+  expect_hour("2024-07-01 12:00,1.5\n2024-07-01 13:00,2");
+  expect_hour("2024/07/01 12:00 1.5\n2024/07/01 13:00 2");
+  expect_hour("Datum;Zeit;Abfluss\n01.07.2024;12:00;1,5\n01.07.2024;13:00;2");
+  expect_hour("01-Jul-2024 12:00:00\t1.5\n01-Jul-2024 13:00:00\t2");
+  expect_refusal("2024-07-01 12:00 EDT,1.5\n2024-07-01 13:00 EDT,2", "was then on BST");
+  expect_refusal("2024-02-30 12:00,1.5\n2024-07-01 13:00,2", "is not a date");
+  expect_refusal("01/07/2024 12:00,1.5\n01/07/2024 13:00,2", "date_format");
+  file_.date_format = "%d/%m/%Y %H:%M";
+  expect_hour("01/07/2024 12:00,1.5\n01/07/2024 13:00,2");
+  file_.date_format = "%m/%d/%Y %I:%M %p";
+  expect_hour("7/1/2024 12:00 PM,1.5\n7/1/2024 1:00 PM,2");
+}
+
+TEST_F(ReadSeries, FollowsTheClocksAsTheyChange) {
+  file_.time_zone = "America/New_York";
+  start_at("2024-03-10T01:30:00-05:00");
+  expect_hour("2024-03-10 01:30,1.5\n2024-03-10 03:30,2");
+  expect_refusal("2024-03-10 01:30,1.5\n2024-03-10 02:30,2", "skipped this time");
+  start_at("2024-11-03T01:30:00-04:00");
+  expect_hour("2024-11-03 01:30,1.5\n2024-11-03 01:30,2");
+
+  const std::string export_with_zones =
+      "# Discharge, cubic feet per second\nagency\tsite\tdatetime\ttz\t1_60\tcode\n"
+      "5s\t15s\t20d\t6s\t14n\t10s\nA\t001\t2024-11-03 01:30\tEDT\t3\tP\nA\t001\t2024-11-03 "
+      "01:30\tEST\t4\tP\n";
+  file_.column = "1_60";
+  expect_refusal(export_with_zones, "State the unit");
+  file_.unit = 0.5;
+  expect_hour(export_with_zones);
+  file_.time_zone = "-04:00";
+  expect_refusal(export_with_zones, "this time is in EST");
 }
 
 }  // namespace

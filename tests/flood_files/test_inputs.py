@@ -7,49 +7,7 @@ from osgeo import gdal
 
 from flood_scenarios import CELL, NODATA, NORTH, NORTH_UP, UTM, WEST
 from flood_scenarios import final_balance, gauge_series, read_raster, read_table, write_raster
-from local_cluster import program, run
-
-# Eight rows of twelve cells with no symmetry, and one wall.
-GROUND = np.random.default_rng(1).integers(0, 64, (8, 12)) / 64
-GROUND[2, 9] = NODATA
-SOUTH = NORTH - 8 * CELL
-
-SETTINGS = {"terrain": '"dem.tif"', "manning": 0.04, "duration": 60, "gauge_every": 20}
-INFLOW = f"[[inflow]]\nx = {WEST + 25}\ny = {NORTH - 15}\nradius = 12\ndischarge = 50\n"
-
-
-def gauge(name='"a"', x=WEST + 31, y=NORTH - 19):
-    return f"[[gauge]]\nname = {name}\nx = {x}\ny = {y}\n"
-
-
-def ascii_grid(values=GROUND, x=f"xllcorner {WEST}", y=f"yllcorner {SOUTH}"):
-    header = f"ncols 12\nnrows 8\n{x}\n{y}\ncellsize {CELL}\nNODATA_value {NODATA}\n"
-    return header + "".join(" ".join(map(str, row)) + "\n" for row in values)
-
-
-class Folder:
-    def __init__(self, path):
-        self.path = path
-        self.out = path / "out"
-        write_raster(path / "dem.tif", GROUND)
-
-    def run(self, sections=INFLOW, **changes):
-        settings = {**SETTINGS, **changes}
-        lines = [f"{key} = {value}\n" for key, value in settings.items() if value is not None]
-        (self.path / "scenario.toml").write_text("".join(lines) + sections)
-        return run(program("polder-flood-serial"), self.path / "scenario.toml", "--out", self.out)
-
-    def outcome(self, sections=INFLOW + gauge(), **changes):
-        """The final state, the gauge's readings and the position of the results."""
-        digest = self.run(sections, **changes).digest
-        position = gdal.Open(str(self.out / "final_depth.tif")).GetGeoTransform()
-        return digest, (self.out / "gauges.csv").read_text(), position
-
-    def refusal(self, sections=INFLOW, **changes):
-        result = self.run(sections, **changes)
-        assert result.status in (1, 2) and "digest" not in result.stdout
-        assert len(result.stderr.splitlines()) == 1, result.stderr
-        return result.stderr
+from small_flood import GROUND, INFLOW, SOUTH, Folder, ascii_grid, gauge
 
 
 @pytest.fixture
@@ -64,6 +22,10 @@ def test_every_form_of_one_terrain_gives_one_result(folder):
     (path / "wrapped.asc").write_text(ascii_grid(GROUND.reshape(16, 6)))
     centres = ascii_grid(x=f"xllcenter {WEST + 5}", y=f"yllcenter {SOUTH + 5}")
     (path / "centre.asc").write_text(centres)
+    (path / "marked.asc").write_text("\ufeff" + ascii_grid(), newline="\r")
+    grass = f"north: {NORTH}\nsouth: {SOUTH}\neast: {WEST + 120}\nwest: {WEST}\nrows: 8\ncols: 12\n"
+    (path / "grass.asc").write_text(grass + ascii_grid().split("\n", 6)[6].replace("-9999.0", "*"))
+    write_raster(path / "mirrored.tif", GROUND[:, ::-1], (WEST + 120, -CELL, 0, NORTH, 0, -CELL))
     write_raster(path / "south-up.tif", GROUND[::-1], (WEST, CELL, 0, SOUTH, 0, CELL))
     write_raster(path / "nan.tif", np.where(GROUND == NODATA, np.nan, GROUND), nodata=None)
     write_raster(path / "dem.zarr", GROUND, driver="Zarr")
@@ -77,7 +39,14 @@ def test_every_form_of_one_terrain_gives_one_result(folder):
     expected = folder.outcome()
     assert expected[2] == NORTH_UP
     names = "corner.asc windows.asc wrapped.asc centre.asc south-up.tif nan.tif dem.zarr dem.nc"
-    for name in [*names.split(), "scaled.vrt", "point.tif"]:
+    for name in [
+        *names.split(),
+        "scaled.vrt",
+        "point.tif",
+        "marked.asc",
+        "grass.asc",
+        "mirrored.tif",
+    ]:
         assert folder.outcome(terrain=f'"{name}"') == expected, name
 
 
@@ -97,12 +66,15 @@ def test_a_lake_fills_the_ground_but_not_nodata_even_in_the_mountains(folder):
     [
         ({"transform": (4, 0.1, 0, 52, 0, -0.1), "epsg": 4326}, "in degrees"),
         ({"transform": (4, 0.001, 0, 52, 0, -0.001), "epsg": None}, "look like degrees"),
-        ({"epsg": 2263}, "US survey foot"),
-        ({"epsg": 3857}, "Web Mercator"),
+        (
+            {"epsg": 2263, "transform": (1e6, 10, 0, 2e5, 0, -10)},
+            "does not say what its heights are in",
+        ),
+        ({"epsg": 3857}, "Pseudo-Mercator, a metre is 0.70"),
         ({"transform": (WEST, 10, 1, NORTH, 1, -10)}, "rotated"),
         ({"transform": (WEST, 10, 0, NORTH, 0, -12)}, "not square"),
         ({"transform": None}, "no position"),
-        ({"nodata": None}, "-9999 at x = 500095, y = 5700055 is not a height"),
+        ({"nodata": None}, "-9999 at x = 500095, y = 5700055 looks like a mark"),
     ],
 )
 def test_a_terrain_that_would_be_misread_is_refused(folder, raster, cause):
@@ -114,7 +86,10 @@ def test_a_terrain_that_would_be_misread_is_refused(folder, raster, cause):
     "text, cause",
     [
         (ascii_grid().replace("-9999.0", "n/a"), 'dem.asc:9: "n/a" is not a number'),
-        (ascii_grid().replace("-9999.0", "1 2"), "dem.asc:9, with 13"),
+        (
+            ascii_grid().replace("-9999.0", "1 2"),
+            "dem.asc:9: the header promises rows of 12 values, but this has 13",
+        ),
         (ascii_grid() + "1 2 3\n", "99 values"),
         (ascii_grid(GROUND[:7]), "84 values"),
         (ascii_grid(GROUND.T), "96 values on 12 lines"),
@@ -158,7 +133,7 @@ def test_a_second_raster_may_be_larger_and_have_nodata_under_walls(folder):
     "value, transform, cause",
     [
         (0.04, (WEST + 5, CELL, 0, NORTH + 5, 0, -CELL), "shifted 0.5 cells east and 0.5 north"),
-        (0.04, (WEST, 20, 0, NORTH, 0, -20), "20 m wide and the terrain's 10 m"),
+        (0.04, (WEST, 20, 0, NORTH, 0, -20), "20 by 20 and the terrain's 10 by 10"),
         (0.04, (WEST + 10, CELL, 0, NORTH, 0, -CELL), "does not cover"),
         (NODATA, NORTH_UP, "NODATA at x = 500005, y = 5700075 is not a Manning's n"),
     ],
@@ -265,6 +240,32 @@ def test_a_gauge_name_stays_text(folder):
     folder.outcome("".join(map(gauge, quoted)))
     written = [row["gauge"] for row in read_table(folder.out / "gauges.csv")]
     assert written == (names[:3] + ["'" + name for name in names[3:]]) * 4
+
+
+def test_a_new_forecast_leaves_nothing_that_shows_the_last(folder):
+    folder.outcome()
+    path = str(folder.out / "greatest_depth.tif")
+    gdal.Open(path).BuildOverviews("nearest", [2])
+    gdal.Info(path, stats=True)
+    assert (folder.out / "greatest_depth.tif.ovr").exists()
+    (folder.out / "frames.zarr" / "depth").mkdir(parents=True)
+    mine = {"greatest_depth.qml", "other.tif.ovr", "final_depth.tif.bak"}
+    for name in [*mine, "final_depth.aux", "final_depth.tif.msk.OVR", "map.png.aux.xml"]:
+        (folder.out / name).touch()
+    folder.outcome(gauge())
+    results = "gauges.csv balance.csv final_depth.tif greatest_depth.tif arrival_time.tif map.png"
+    assert {file.name for file in folder.out.iterdir()} == {*results.split(), "results.zarr", *mine}
+
+
+def test_a_dated_series_counts_from_the_start_of_the_scenario(folder):
+    rows = (
+        "when,stage,flow (l/s)\n2024-07-01 11:00,9,0\n2024-07-01 12:00,9,2000\n2024-07-01 12:01,9,0"
+    )
+    (folder.path / "q.csv").write_text(rows)
+    inflow = INFLOW.replace("= 50\n", "= { file = 'q.csv', column = 'flow' }\n")
+    for start in ["2024-07-01T10:00:00Z", "2024-07-01 12:00:00", "'2024-07-01 12:00'"]:
+        folder.outcome(inflow, start=start, time_zone="'Europe/Berlin'")
+        assert final_balance(folder.out)["stored"] == pytest.approx(60, rel=1e-4)
 
 
 def test_a_results_folder_that_cannot_be_made_is_named(folder):

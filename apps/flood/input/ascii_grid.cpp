@@ -1,98 +1,104 @@
 #include "input/ascii_grid.hpp"
 
-#include <algorithm>
-#include <array>
-#include <map>
+#include <gdal_pam.h>
 
-#include "input/refuse.hpp"
-#include "input/text.hpp"
+#include "core/problem.hpp"
+#include "input/ascii_rows.hpp"
 
 namespace flood {
 namespace {
 
-constexpr auto kHeaderKeys = std::to_array<std::string_view>(
-    {"ncols", "nrows", "xllcorner", "yllcorner", "xllcenter", "yllcenter", "cellsize", "dx", "dy",
-     "nodata_value", "north", "south", "east", "west", "rows", "cols", "null", "type"});
+// GDAL's callers expect no exceptions.
+template <class Action>
+bool succeeds(Action action) try {
+  action();
+  return true;
+} catch (const InputError& error) {
+  CPLError(CE_Failure, CPLE_AppDefined, "%s", error.what());
+  return false;
+}
 
-class Checker {
+class Band final : public GDALPamRasterBand {
  public:
-  explicit Checker(const std::string& path) : path_(path), reader_(path) {}
+  Band(GDALDataset& dataset, const AsciiRows& rows) : rows_(rows) {
+    poDS = &dataset;
+    nBand = 1;
+    eDataType = GDT_Float64;  // or heights are rounded to floats before the datum is taken off
+    nBlockXSize = dataset.GetRasterXSize();
+    nBlockYSize = 1;
+  }
 
-  void run() {
-    while (const auto line = reader_.next()) {
-      if (values_ > 0 || !read_header(*line)) read_values(*line);
-    }
-    check_registration();
-    check_counts();
+  double GetNoDataValue(int* found) override {
+    if (!rows_.nodata()) return GDALPamRasterBand::GetNoDataValue(found);
+    if (found != nullptr) *found = TRUE;
+    return *rows_.nodata();
   }
 
  private:
-  bool read_header(std::string_view line) {
-    const auto words = split(line, " \t:");
-    if (words.size() < 2) return false;
-    const std::string key = lower_case(words[0]);
-    if (std::ranges::find(kHeaderKeys, key) == kHeaderKeys.end()) return false;
-    if (key != "type") check_number(words[1]);
-    header_[key] = parse_number(words[1]).value_or(0);
-    return true;
+  CPLErr IReadBlock(int /*column*/, int row, void* values) override {
+    return succeeds([&] { rows_.read(row, static_cast<double*>(values)); }) ? CE_None : CE_Failure;
   }
 
-  void read_values(std::string_view line) {
-    const auto words = split(line, " \t");
-    if (words.empty()) return;
-    for (const std::string_view word : words) check_number(word);
-    const auto count = static_cast<Index>(words.size());
-    values_ += count;
-    ++lines_;
-    if (count != columns() && odd_line_.empty()) {
-      odd_line_ =
-          fmt::format(" The first line of another length is {}, with {}.", reader_.place(), count);
-    }
-  }
-
-  void check_number(std::string_view word) const {
-    if (parse_number(word) || word == "nan" || word == "NaN") return;
-    refuse(reader_.place(),
-           "\"{:.40}\" is not a number. Use the grid's NODATA value for a cell without one.", word);
-  }
-
-  void check_registration() const {
-    const auto both = [&](const char* x, const char* y) {
-      return header_.contains(x) && header_.contains(y);
-    };
-    if (both("xllcorner", "yllcorner") || both("xllcenter", "yllcenter") || both("west", "south")) {
-      return;
-    }
-    refuse(path_, "the header needs xllcorner with yllcorner, or xllcenter with yllcenter");
-  }
-
-  // Rows may be wrapped over several lines. But one line for each row, or for each column, means
-  // that they are not, and then every line must be a whole row.
-  void check_counts() const {
-    const bool unwrapped = lines_ == rows() || lines_ == columns();
-    if (values_ == rows() * columns() && (odd_line_.empty() || !unwrapped)) return;
-    refuse(path_,
-           "the header promises {} rows of {} values, but there are {} values on {} lines.{}",
-           rows(), columns(), values_, lines_, odd_line_);
-  }
-
-  Index size(const char* esri_key, const char* grass_key) const {
-    const auto found = header_.find(header_.contains(esri_key) ? esri_key : grass_key);
-    return found == header_.end() ? 0 : static_cast<Index>(found->second);
-  }
-  Index rows() const { return size("nrows", "rows"); }
-  Index columns() const { return size("ncols", "cols"); }
-
-  const std::string& path_;
-  LineReader reader_;
-  std::map<std::string, double> header_;
-  Index values_ = 0;
-  Index lines_ = 0;
-  std::string odd_line_;
+  const AsciiRows& rows_;
 };
+
+class Dataset final : public GDALPamDataset {
+ public:
+  explicit Dataset(const char* path) : rows_(path) {
+    nRasterXSize = static_cast<int>(rows_.columns());
+    nRasterYSize = static_cast<int>(rows_.rows());
+    SetBand(1, new Band(*this, rows_));
+    SetDescription(path);
+    TryLoadXML();
+    for (const char* extension : {"prj", "PRJ"}) {
+      CPLStringList lines(CSLLoad2(CPLResetExtension(path, extension), -1, -1, kQuietly.data()));
+      if (!lines.empty()) crs_.importFromESRI(lines.List());
+    }
+    crs_.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
+    if (rows_.is_grass()) {
+      // Not GDALPamDataset's, which would write it to a file beside the grid.
+      oMDMD.SetMetadataItem(kBeforeGdalTools,
+                            "Replace any * in it by -9999, with a header line \"null: -9999\". ",
+                            "");
+    }
+  }
+
+  CPLErr GetGeoTransform(double* transform) override {
+    std::ranges::copy(rows_.transform(), transform);
+    return CE_None;
+  }
+
+  const OGRSpatialReference* GetSpatialRef() const override {
+    return crs_.IsEmpty() ? GDALPamDataset::GetSpatialRef() : &crs_;
+  }
+
+ private:
+  static constexpr std::array<const char*, 2> kQuietly{"EMIT_ERROR_IF_CANNOT_OPEN_FILE=NO",
+                                                       nullptr};
+
+  AsciiRows rows_;
+  OGRSpatialReference crs_;
+};
+
+int identify(GDALOpenInfo* file) {
+  const std::string_view start(reinterpret_cast<const char*>(file->pabyHeader), file->nHeaderBytes);
+  return static_cast<int>(AsciiRows::begins_one(start));
+}
+
+GDALDataset* open(GDALOpenInfo* file) {
+  GDALDataset* dataset = nullptr;
+  if (identify(file) != 0) succeeds([&] { dataset = new Dataset(file->pszFilename); });
+  return dataset;
+}
 
 }  // namespace
 
-void check_ascii_grid(const std::string& path) { Checker(path).run(); }
+void replace_ascii_grid_drivers() {
+  for (const char* name : {"AAIGrid", "GRASSASCIIGrid"}) {
+    GDALDriver& driver = *GetGDALDriverManager()->GetDriverByName(name);
+    driver.pfnIdentify = identify;
+    driver.pfnOpen = open;
+  }
+}
 
 }  // namespace flood

@@ -2,20 +2,25 @@
 
 #include <gdal_priv.h>
 
+#include <string>
+
 namespace flood {
 
-// Call before any use of GDAL. Its errors are then silent until CPLGetLastErrorMsg() is asked.
-inline void start_gdal() {
-  [[maybe_unused]] static const bool started = [] {
-    CPLSetErrorHandler(CPLQuietErrorHandler);
-    // The default is 5% of the machine's memory, for each of its many workers.
-    GDALSetCacheMax64(64 << 20);
-    // Or heights in an ASCII grid are rounded to floats before the datum is taken off.
-    CPLSetConfigOption("AAIGRID_DATATYPE", "Float64");
-    CPLSetConfigOption("GRASSASCIIGRID_DATATYPE", "Float64");
-    GDALAllRegister();
-    return true;
-  }();
-}
+// Call before any use of GDAL. Its errors are then silent until they are asked for.
+void start_gdal();
+
+// Notes this thread's failures in GDAL while it lives. The first is the cause of the rest.
+class GdalErrors {
+ public:
+  GdalErrors();
+  ~GdalErrors();
+  GdalErrors(const GdalErrors&) = delete;
+  GdalErrors& operator=(const GdalErrors&) = delete;
+
+  const std::string& first() const { return first_; }  // empty if there was none
+
+ private:
+  mutable std::string first_;
+};
 
 }  // namespace flood

@@ -48,7 +48,8 @@ Window centres_in(const Box& box, const Terrain& terrain) {
 std::vector<Window> circle_cells(const Section& section, const Terrain& terrain) {
   const double x = section.number("x");
   const double y = section.number("y");
-  const double radius = section.has("radius") ? section.positive("radius") : 0;
+  const double radius =
+      section.has("radius") ? section.positive("radius") / terrain.placement().metres_per_unit : 0;
   const Window bounds = centres_in({x - radius, y - radius, x + radius, y + radius}, terrain);
   std::vector<Window> rows;
   for (Index row = bounds.top; row < bounds.bottom; ++row) {

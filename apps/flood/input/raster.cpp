@@ -3,147 +3,225 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <filesystem>
+#include <regex>
 
 #include "input/ascii_grid.hpp"
+#include "input/missing_marks.hpp"
 #include "input/refuse.hpp"
-#include "input/text.hpp"
+#include "input/units.hpp"
 
 namespace flood {
 namespace {
 
-constexpr const char* kReproject = "Reproject it, as with: gdalwarp -t_srs EPSG:CODE -tr SIZE SIZE";
+// In metres. A customary mark for missing data is taken for one if it is this far from all other
+// values around it. In a file of centimetres that declares no NODATA, less will do.
+constexpr double kCliff = 50;
+constexpr double kLeastCliff = 5;
+constexpr double kCliffInStoredSteps = 500;
 
-bool is_ascii_grid(const std::string& path) {
-  const std::array<const char*, 3> drivers{"AAIGrid", "GRASSASCIIGrid", nullptr};
-  return GDALIdentifyDriverEx(path.c_str(), GDAL_OF_RASTER, drivers.data(), nullptr) != nullptr;
+template <class T>
+std::vector<T> cells_of(GDALRasterBand& band, GDALDataType type, const Window& window,
+                        const std::string& path) {
+  std::vector<T> cells(window.size());
+  const auto columns = static_cast<int>(window.columns());
+  const auto rows = static_cast<int>(window.rows());
+  const GdalErrors errors;
+  const CPLErr status =
+      band.RasterIO(GF_Read, static_cast<int>(window.left), static_cast<int>(window.top), columns,
+                    rows, cells.data(), columns, rows, type, 0, 0, nullptr);
+  // A mosaic that lacks a tile reports the failure and still returns success.
+  if (status != CE_None || !errors.first().empty()) {
+    refuse(path, "it cannot be read: {}", errors.first());
+  }
+  return cells;
+}
+
+std::string for_shell(const std::string& word) {
+  static const std::regex plain(R"([\w./:+][-\w./:+,=]*)");
+  if (std::regex_match(word, plain)) return word;
+  return "'" + std::regex_replace(word, std::regex("'"), R"('\'')") + "'";
+}
+
+// The name of a new file, which must not lie inside a Zarr store.
+std::string beside(const std::string& path, const char* ending) {
+  std::filesystem::path file = (std::filesystem::path(path) / "").parent_path();
+  if (file.parent_path().extension() == ".zarr") file = file.parent_path();
+  return file.replace_extension().concat(ending);
 }
 
 }  // namespace
 
-Raster::Raster(std::string path) : path_(std::move(path)) {
-  open();
-  // A mosaic's tiles are among its files.
-  for (const std::string& file : files()) {
-    if (is_ascii_grid(file)) check_ascii_grid(file);
-  }
+Raster::Raster(RasterFile file, Holds holds)
+    : file_(std::move(file)),
+      holds_(holds),
+      band_(open_band(file_)),
+      values_(*band_.dataset->GetRasterBand(1)),
+      mosaic_(*band_.dataset) {
+  // A depth of water is positive, whichever way its file counts.
+  if (holds_ == Holds::kDepths) file_.downwards = false;
+  if (!band_.array_name.empty()) values_.SetDescription(band_.array_name.c_str());
+  if (holds_ != Holds::kNumbers) heights_ = heights_of(*band_.dataset, band_.crs, file_);
   place();
-  check_units();
-}
-
-void Raster::open() {
-  start_gdal();
-  dataset_.reset(GDALDataset::Open(path_.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR));
-  if (!dataset_) refuse(path_, "GDAL cannot read this as a raster: {}", CPLGetLastErrorMsg());
-  if (dataset_->GetDriverName() == std::string_view("Zarr")) chunks_.emplace(path_);
-
-  const int bands = dataset_->GetRasterCount();
-  if (bands == 0) {
-    refuse(path_,
-           "it holds several rasters. List them with gdalinfo, and extract one with "
-           "gdal_translate.");
-  }
-  if (bands > 1 &&
-      (bands > 2 || dataset_->GetRasterBand(2)->GetColorInterpretation() != GCI_AlphaBand)) {
-    refuse(path_, "it has {} bands. Extract one, as with: gdal_translate -b 1", bands);
-  }
-  band_ = dataset_->GetRasterBand(1);
 }
 
 void Raster::place() {
-  // GDAL has already moved the origin of a centre-registered file to the corner.
-  std::array<double, 6> transform{};
-  if (dataset_->GetGeoTransform(transform.data()) != CE_None) {
-    refuse(path_, "it has no position or cell size. Set them, as with: gdal_translate -a_ullr");
+  // Axes in kilometres may come with a coordinate system in metres.
+  const auto axis_unit = unit_size(band_.axis_unit, kDistances);
+  if (axis_unit && band_.crs.IsProjected() && !same_size(*axis_unit, band_.crs.GetLinearUnits())) {
+    for (double& term : band_.transform) term *= *axis_unit / band_.crs.GetLinearUnits();
   }
-  const auto [west, width, row_skew, first_y, column_skew, y_step] = transform;
-  const double height = std::abs(y_step);
-  const double skew_cells = (std::abs(row_skew) * static_cast<double>(grid().rows()) +
-                             std::abs(column_skew) * static_cast<double>(grid().columns())) /
-                            width;
-  if (!(width > 0 && height > 0 && skew_cells < 0.01)) {
-    refuse(path_,
-           "it is rotated or mirrored, or its cells have no size. Make it north-up with "
-           "gdalwarp.");
+  const auto [x, x_step, row_skew, y, column_skew, y_step] = band_.transform;
+  placement_ = {.west = std::min(x, x + x_step * static_cast<double>(grid().columns())),
+                .north = std::max(y, y + y_step * static_cast<double>(grid().rows())),
+                .cell_width = std::abs(x_step),
+                .cell_height = std::abs(y_step)};
+  if (char* text = nullptr; !band_.crs.IsEmpty() && band_.crs.exportToWkt(&text) == OGRERR_NONE) {
+    placement_.crs_wkt = text;
+    CPLFree(text);
   }
-  south_up_ = y_step > 0;
-  const double north = south_up_ ? first_y + height * static_cast<double>(grid().rows()) : first_y;
-  placement_ = {west, north, width, height, dataset_->GetProjectionRef()};
 }
 
-void Raster::check_units() const {
-  const Placement& at = placement_;
-  if (const OGRSpatialReference* crs = dataset_->GetSpatialRef()) {
-    if (crs->IsGeographic()) refuse(path_, "it is in degrees, not metres. {}", kReproject);
-    const char* unit = nullptr;
-    if (crs->GetLinearUnits(&unit) != 1) {
-      refuse(path_, "its coordinates are in {}, not metres. {}", unit, kReproject);
-    }
-    const char* code = crs->GetAuthorityCode(nullptr);
-    if (code != nullptr && code == std::string_view("3857")) {
-      refuse(path_, "it is in Web Mercator, whose metres are not the ground's. {}", kReproject);
-    }
-  } else if (at.cell_width < 0.02 && std::abs(at.west) <= 360 && std::abs(at.north) <= 90) {
-    refuse(
-        path_,
-        "it has no coordinate system, and cells of {} look like degrees, not metres. {}. If they "
-        "are metres, say so with: gdal_translate -a_srs",
-        at.cell_width, kReproject);
-  }
-  if (std::abs(at.cell_width / at.cell_height - 1) > 1e-3) {
-    refuse(path_,
-           "its cells of {} by {} m are not square. Resample it with: gdalwarp -tr SIZE SIZE",
-           at.cell_width, at.cell_height);
-  }
-  const std::string unit = lower_case(band_->GetUnitType());
-  if (unit == "cm" || unit == "mm" || unit.ends_with("ft") || unit.ends_with("feet") ||
-      unit.ends_with("foot")) {
-    refuse(path_, "its values are in {}. Convert them to metres.", unit);
-  }
+bool Raster::is_rotated() const {
+  const double skew = std::abs(band_.transform[2]) * static_cast<double>(grid().rows()) +
+                      std::abs(band_.transform[4]) * static_cast<double>(grid().columns());
+  return !(skew < 0.01 * std::min(placement_.cell_width, placement_.cell_height));
 }
 
 std::vector<double> Raster::read(const Window& window) const {
   if (window.empty()) return {};
+  const bool mirrored = band_.transform[1] < 0;
+  const bool south_up = band_.transform[5] > 0;
   Window stored = window;
-  if (south_up_) {
+  if (south_up) {
     stored.top = grid().bottom - window.bottom;
     stored.bottom = grid().bottom - window.top;
   }
-  if (chunks_) chunks_->require(stored);
-
-  const auto fetch = [&]<class T>(GDALRasterBand* band, GDALDataType type, std::vector<T>& into) {
-    const auto columns = static_cast<int>(stored.columns());
-    const auto rows = static_cast<int>(stored.rows());
-    CPLErrorReset();
-    const CPLErr status =
-        band->RasterIO(GF_Read, static_cast<int>(stored.left), static_cast<int>(stored.top),
-                       columns, rows, into.data(), columns, rows, type, 0, 0, nullptr);
-    // A mosaic that lacks a tile reports the failure and still returns success.
-    if (status != CE_None || CPLGetLastErrorType() >= CE_Failure) {
-      refuse(path_, "it cannot be read: {}", CPLGetLastErrorMsg());
-    }
-  };
-  std::vector<double> values(window.size());
-  std::vector<std::uint8_t> valid(window.size());
-  fetch(band_, GDT_Float64, values);
-  fetch(band_->GetMaskBand(), GDT_Byte, valid);
-  const double scale = band_->GetScale();
-  const double offset = band_->GetOffset();
-  for (std::size_t cell = 0; cell < values.size(); ++cell) {
-    values[cell] = valid[cell] != 0 ? values[cell] * scale + offset : std::nan("");
+  if (mirrored) {
+    stored.left = grid().right - window.right;
+    stored.right = grid().right - window.left;
   }
-  if (south_up_) {
-    const Plane<double> plane{values.data(), window};
-    for (Index top = window.top, bottom = window.bottom - 1; top < bottom; ++top, --bottom) {
-      std::swap_ranges(plane.at(top, window.left), plane.at(top, window.right),
-                       plane.at(bottom, window.left));
-    }
+  std::vector<double> values = fetch(stored);
+  if (holds_ != Holds::kNumbers) {
+    mosaic_.require(heights_, stored, file_);
+    if (!file_.nodata) refuse_marks({values.data(), stored});
+  }
+  const double scale = values_.GetScale();
+  const double offset = values_.GetOffset();
+  const double factor = heights_.factor();
+  // Adding 0 leaves no -0, which would have other bits than the same terrain counted upwards.
+  for (double& value : values) value = (value * scale + offset) * factor + 0.0;
+
+  if (south_up) std::ranges::reverse(values);
+  for (auto row = values.begin(); south_up != mirrored && row != values.end();) {
+    std::reverse(row, row + window.columns());
+    row += window.columns();
   }
   return values;
 }
 
+double Raster::as_stored(double value) const {
+  return (value / heights_.factor() - values_.GetOffset()) / values_.GetScale();
+}
+
+// Stored values, with NaN for whatever is declared to be missing.
+std::vector<double> Raster::fetch(const Window& stored) const {
+  if (band_.chunks) band_.chunks->require(stored);
+  std::vector<double> values = cells_of<double>(values_, GDT_Float64, stored, file_.path);
+  const auto blank_where_zero = [&](GDALRasterBand& mask) {
+    const auto valid = cells_of<float>(mask, GDT_Float32, stored, file_.path);
+    for (std::size_t cell = 0; cell < values.size(); ++cell) {
+      if (!(valid[cell] > 0)) values[cell] = std::nan("");
+    }
+  };
+  if (band_.validity) {
+    blank_where_zero(*band_.validity->GetRasterBand(1));
+  } else if (values_.GetMaskFlags() != GMF_ALL_VALID) {
+    blank_where_zero(*values_.GetMaskBand());
+  }
+  // GDAL's mask follows an alpha band only if that holds integers, and there is no NODATA.
+  if (band_.dataset->GetRasterCount() == 2) blank_where_zero(*band_.dataset->GetRasterBand(2));
+  mosaic_.blank_gaps({values.data(), stored});
+  for (const double mark : file_.nodata.value_or(std::vector<double>())) {
+    const auto is_mark = [&](double value) {
+      return std::abs(value - mark) <= 2e-7 * std::abs(mark);
+    };
+    std::ranges::replace_if(values, is_mark, std::nan(""));
+  }
+  return values;
+}
+
+void Raster::refuse_marks(const Plane<const double>& stored) const {
+  const double step_metres = std::abs(values_.GetScale() * heights_.factor());
+  int declares_nodata = 0;
+  values_.GetNoDataValue(&declares_nodata);
+  const double cliff = std::clamp(kCliffInStoredSteps * step_metres,
+                                  declares_nodata != 0 ? kCliff : kLeastCliff, kCliff) /
+                       step_metres;
+  const auto compare = [&](Index row, Index column, Index other_row, Index other_column) {
+    const double one = *stored.at(row, column);
+    const double other = *stored.at(other_row, other_column);
+    if (!(std::abs(one - other) > cliff)) return;
+    if (is_customary_mark(one)) refuse_if_alone(one, row, column, cliff);
+    if (is_customary_mark(other)) refuse_if_alone(other, other_row, other_column, cliff);
+  };
+  const Window& window = stored.window;
+  for (Index row = window.top; row < window.bottom; ++row) {
+    for (Index column = window.left; column < window.right; ++column) {
+      if (column > window.left) compare(row, column - 1, row, column);
+      if (row > window.top) compare(row - 1, column, row, column);
+    }
+  }
+}
+
+void Raster::refuse_if_alone(double mark, Index row, Index column, double cliff) const {
+  const auto is_near = [&](double value) {
+    return value != mark && std::abs(value - mark) <= cliff;
+  };
+  if (std::ranges::any_of(fetch(Window{row, column, row + 1, column + 1}.grown(1, 1) & grid()),
+                          is_near)) {
+    return;
+  }
+  const auto [x, x_step, row_skew, y, column_skew, y_step] = band_.transform;
+  refuse(
+      file_.path,
+      "the value {:.8g} at x = {:.10g}, y = {:.10g} looks like a mark for missing data. If it is, "
+      "state {}. If it is real, state nodata = [].",
+      mark, x + x_step * (static_cast<double>(column) + 0.5),
+      y + y_step * (static_cast<double>(row) + 0.5),
+      file_.stating(fmt::format("nodata = {:.8g}", mark)));
+}
+
+// The nearest cell is taken, so that no undeclared mark is blended into a likely height. The values
+// pass unchanged, and the scenario's new line says what they mean, since gdalwarp forgets.
+std::string Raster::warp_remedy(const std::string& options) const {
+  std::string commands;
+  std::string source = for_shell(file_.path);
+  if (!band_.array_name.empty()) {
+    const std::string plain = for_shell(beside(file_.path, "-plain.tif"));
+    const std::string array =
+        "name=" + band_.array_name + (band_.transposed ? ",transpose=[1,0]" : "");
+    commands =
+        fmt::format("gdalmdimtranslate -array {} {} {} && ", for_shell(array), source, plain);
+    source = plain;
+  }
+  commands +=
+      fmt::format("gdalwarp {}{}-novshift -ot Float64 -dstnodata nan {} {}", options,
+                  options.empty() ? "" : " ", source, for_shell(beside(file_.path, "-new.tif")));
+
+  std::vector statements{fmt::format("file = {:?}", beside(file_.as_written, "-new.tif"))};
+  if (heights_.unit || heights_.downwards) statements.push_back(heights_.statement());
+  if (file_.nodata)
+    statements.push_back(fmt::format("nodata = [{}]", fmt::join(*file_.nodata, ", ")));
+  const char* first = band_.dataset->GetMetadataItem(kBeforeGdalTools);
+  return fmt::format("{}Run `{}` and write `{} = {{ {} }}`", first != nullptr ? first : "",
+                     commands, file_.key, fmt::join(statements, ", "));
+}
+
 std::vector<std::string> Raster::files() const {
-  if (chunks_) return chunks_->sample(1024);
-  const CPLStringList all(dataset_->GetFileList());
+  if (band_.chunks) return band_.chunks->sample(1024);
+  if (!band_.array_name.empty()) return {file_.path};
+  const CPLStringList all(band_.dataset->GetFileList());
   std::vector<std::string> files;
   for (int index = 0; index < all.size(); ++index) {
     // Merely looking at a raster in QGIS adds statistics and overviews beside it.
@@ -155,7 +233,8 @@ std::vector<std::string> Raster::files() const {
 
 void Raster::add_to(Fingerprint& fingerprint) const {
   fingerprint.add(std::array{placement_.west, placement_.north, placement_.cell_width,
-                             band_->GetNoDataValue(), band_->GetScale(), band_->GetOffset()});
+                             values_.GetNoDataValue(), values_.GetScale() * heights_.factor(),
+                             values_.GetOffset()});
   fingerprint.add_files(files());
 }
 

@@ -1,43 +1,61 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "input/fingerprint.hpp"
-#include "input/gdal.hpp"
+#include "input/heights.hpp"
+#include "input/mosaic.hpp"
+#include "input/raster_file.hpp"
 #include "input/scenario.hpp"
-#include "input/zarr_chunks.hpp"
 
 namespace flood {
 
-// One band of a file that GDAL reads, as a north-up grid of square cells measured in metres.
-// Whatever cannot be taken so throws InputError.
+// One band of a file that GDAL reads, turned so that north is up and east is to the right. Only one
+// thread at a time may use it.
 class Raster {
  public:
-  explicit Raster(std::string path);
+  enum class Holds { kHeights, kDepths, kNumbers };
 
-  const std::string& path() const { return path_; }
+  // Throws InputError, as reading does.
+  Raster(RasterFile file, Holds holds);
+
+  const RasterFile& file() const { return file_; }
+  const StoredBand& band() const { return band_; }
+  const Heights& heights() const { return heights_; }
+  Window grid() const {
+    return {0, 0, band_.dataset->GetRasterYSize(), band_.dataset->GetRasterXSize()};
+  }
+
+  // The placement of a rotated raster means nothing. It is in the map's units, whatever they are.
+  bool is_rotated() const;
   const Placement& placement() const { return placement_; }
-  Window grid() const { return {0, 0, dataset_->GetRasterYSize(), dataset_->GetRasterXSize()}; }
 
-  // The values of a window inside the grid, scaled as the file says, with NaN for NODATA.
+  // The values of a window inside the grid, with NaN for NODATA. Heights and depths are in metres.
   std::vector<double> read(const Window& window) const;
+
+  // A value that read() gave, as the file holds it.
+  double as_stored(double value) const;
+
+  // What to run and to write so that a copy which gdalwarp made with `options` takes its place.
+  std::string warp_remedy(const std::string& options) const;
 
   void add_to(Fingerprint& fingerprint) const;
 
  private:
-  void open();
   void place();
-  void check_units() const;
+  std::vector<double> fetch(const Window& stored) const;
+  void refuse_marks(const Plane<const double>& stored) const;
+  void refuse_if_alone(double mark, Index row, Index column, double cliff) const;
   std::vector<std::string> files() const;
 
-  std::string path_;
-  GDALDatasetUniquePtr dataset_;
-  GDALRasterBand* band_ = nullptr;
-  std::optional<ZarrChunks> chunks_;
+  RasterFile file_;
+  Holds holds_;
+  StoredBand band_;
+  GDALRasterBand& values_;
+  mutable Mosaic mosaic_;
+  Heights heights_;
   Placement placement_;
-  bool south_up_ = false;
 };
 
 }  // namespace flood

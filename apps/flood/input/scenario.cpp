@@ -5,6 +5,7 @@
 #include <set>
 #include <sstream>
 
+#include "input/named_files.hpp"
 #include "input/places.hpp"
 #include "input/refuse.hpp"
 #include "input/series_file.hpp"
@@ -37,10 +38,10 @@ class Reader {
  public:
   Reader(const toml::table& table, const std::filesystem::path& file)
       : top_(table, file, "a scenario",
-             {"terrain", "manning", "initial_level", "initial_depth", "duration", "time_step",
-              "dry_depth", "gauge_every", "frame_every", "inflow", "level", "outflow", "rain",
-              "gauge"}),
-        terrain_(raster(top_, "terrain")) {
+             {"terrain", "manning", "initial_level", "initial_depth", "duration", "start",
+              "time_zone", "time_step", "dry_depth", "gauge_every", "frame_every", "inflow",
+              "level", "outflow", "rain", "gauge"}),
+        terrain_(raster(top_, "terrain", Raster::Holds::kHeights)) {
     // As parsed, so that comments and layout do not count.
     fingerprint_.add((std::ostringstream() << table).str());
   }
@@ -90,11 +91,12 @@ class Reader {
   void read_ground() {
     problem_.rows = terrain_.grid().rows();
     problem_.columns = terrain_.grid().columns();
-    problem_.cell_size = (terrain_.placement().cell_width + terrain_.placement().cell_height) / 2;
+    const Placement& map = terrain_.placement();
+    problem_.cell_size = (map.cell_width + map.cell_height) / 2 * map.metres_per_unit;
     problem_.bed = terrain_.bed();
-    if (top_.has_text("manning")) {
-      problem_.manning_field = terrain_.manning(raster(top_, "manning"));
-    } else if (top_.positive("manning") <= kGreatestManning) {
+    if (top_.names_file("manning")) {
+      problem_.manning_field = terrain_.manning(raster(top_, "manning", Raster::Holds::kNumbers));
+    } else if (top_.positive("manning") < 1) {
       problem_.manning = static_cast<float>(top_.number("manning"));
     } else {
       refuse(top_.place("manning"), "manning is Manning's n, such as 0.04, not its inverse");
@@ -105,9 +107,12 @@ class Reader {
           static_cast<float>(above_datum(top_.number("initial_level"), top_, "initial_level"));
     }
     if (top_.has("initial_depth")) {
-      problem_.initial_depth = terrain_.initial_depth(raster(top_, "initial_depth"));
+      problem_.initial_depth =
+          terrain_.initial_depth(raster(top_, "initial_depth", Raster::Holds::kDepths));
     }
     if (top_.has("dry_depth")) problem_.dry_depth = static_cast<float>(top_.positive("dry_depth"));
+    if (problem_.dry_depth >= 1)
+      refuse(top_.place("dry_depth"), "dry_depth is in metres, such as 0.001");
   }
 
   Level level(const Section& section) {
@@ -115,7 +120,7 @@ class Reader {
     Level level{.level = series(section, "level", kLevel)};
     for (double& value : level.level.values) value = above_datum(value, section, "level");
     if (section.has("mask")) {
-      level.mask = terrain_.mask(raster(section, "mask"));
+      level.mask = terrain_.mask(raster(section, "mask", Raster::Holds::kNumbers));
     } else {
       level.edge = claim_edge(section);
     }
@@ -156,19 +161,21 @@ class Reader {
   }
 
   double above_datum(double level, const Section& section, std::string_view key) const {
-    if (!is_height(level)) refuse(section.place(key), "{} is not a water level in metres", level);
+    if (!is_height(level) || level == -999)
+      refuse(section.place(key), "{} is not a water level in metres", level);
     return level - terrain_.datum();
   }
 
-  std::shared_ptr<const Raster> raster(const Section& section, std::string_view key) {
-    auto raster = std::make_shared<const Raster>(section.path(key));
+  std::shared_ptr<const Raster> raster(const Section& section, std::string_view key,
+                                       Raster::Holds holds) {
+    auto raster = std::make_shared<const Raster>(raster_file(section, key, holds), holds);
     raster->add_to(fingerprint_);
     return raster;
   }
 
   Series series(const Section& section, std::string_view key, const Quantity& quantity) {
-    if (!section.has_text(key)) return Series::constant(section.number(key));
-    Series series = read_series(section.path(key), quantity, problem_.duration);
+    if (!section.names_file(key)) return Series::constant(section.number(key));
+    Series series = read_series(series_file(section, quantity, top_), quantity, problem_.duration);
     fingerprint_.add(series.times);
     fingerprint_.add(series.values);
     return series;
@@ -177,11 +184,7 @@ class Reader {
   // A series of water that enters.
   Series amount(const Section& section, std::string_view key, const Quantity& quantity) {
     Series amount = series(section, key, quantity);
-    const auto least = std::ranges::min_element(amount.values);
-    if (*least < 0) {
-      refuse(section.place(key), "a {} cannot be negative, but it is {} at {} s", quantity.name,
-             *least, amount.times[least - amount.values.begin()]);
-    }
+    if (amount.values[0] < 0) refuse(section.place(key), "a {} cannot be negative", quantity.name);
     return amount;
   }
 

@@ -7,13 +7,14 @@
 
 namespace flood {
 
-// Where a north-up grid lies on the map, in metres.
+// Where a north-up grid lies on the map, in the map's unit.
 struct Placement {
   double west = 0;  // the outer edges of the corner cell, not its centre
   double north = 0;
   double cell_width = 1;
   double cell_height = 1;
   std::string crs_wkt;  // empty if unknown
+  double metres_per_unit = 1;
 
   // Columns and rows are fractional here: a cell's centre is at its index plus a half.
   double x(double column) const { return west + column * cell_width; }

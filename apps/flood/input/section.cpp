@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <sstream>
 
 #include "input/refuse.hpp"
 
@@ -42,6 +43,7 @@ double Section::positive(std::string_view key) const {
 
 std::vector<double> Section::numbers(std::string_view key) const {
   const toml::array* array = get(key).as_array();
+  if (get(key).is_number()) return {number(key)};
   if (array == nullptr) refuse(place(key), "{} must be a list of numbers in [ ]", key);
   std::vector<double> values;
   for (const toml::node& node : *array) values.push_back(to_number(node, key));
@@ -64,6 +66,18 @@ std::string Section::path(std::string_view key) const {
   return path;
 }
 
+std::string Section::date(std::string_view key) const {
+  if (has_text(key)) return text(key);
+  if (!get(key).is_date_time() && !get(key).is_date()) {
+    refuse(place(key), "{} must be a date and time, such as 2024-01-31T18:00:00Z", key);
+  }
+  return (std::ostringstream() << table_[key]).str();
+}
+
+Section Section::table(std::string_view key, Keys known) const {
+  return {*get(key).as_table(), file_, std::string(key), known};
+}
+
 std::vector<Section> Section::sections(std::string_view key, Keys known) const {
   std::vector<Section> sections;
   if (!has(key)) return sections;
@@ -74,6 +88,14 @@ std::vector<Section> Section::sections(std::string_view key, Keys known) const {
   }
   for (const toml::node& node : *array) sections.emplace_back(*node.as_table(), file_, name, known);
   return sections;
+}
+
+std::map<std::string, std::string> Section::as_text() const {
+  std::map<std::string, std::string> values;
+  for (const auto& [key, value] : table_) {
+    values.emplace(key, (std::ostringstream() << table_[key]).str());
+  }
+  return values;
 }
 
 std::string Section::place(std::string_view key) const {

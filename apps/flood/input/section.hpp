@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <initializer_list>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,14 +21,20 @@ class Section {
 
   bool has(std::string_view key) const { return table_.contains(key); }
   bool has_text(std::string_view key) const { return table_[key].is_string(); }
+  bool has_table(std::string_view key) const { return table_[key].is_table(); }
+  bool names_file(std::string_view key) const { return has_text(key) || has_table(key); }
   void require_at_most_one(std::string_view key, std::string_view other) const;
 
   double number(std::string_view key) const;
   double positive(std::string_view key) const;
-  std::vector<double> numbers(std::string_view key) const;
+  std::vector<double> numbers(std::string_view key) const;  // a list, or one
   std::string text(std::string_view key) const;
   std::string path(std::string_view key) const;  // of something that exists
+  std::string date(std::string_view key) const;  // as text, whether it has quotes or not
+  Section table(std::string_view key, Keys known) const;
   std::vector<Section> sections(std::string_view key, Keys known) const;
+
+  std::map<std::string, std::string> as_text() const;  // each key's value, in TOML
 
   // "file:line" of a key, or of the section if it has no such key.
   std::string place(std::string_view key = {}) const;

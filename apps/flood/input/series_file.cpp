@@ -1,139 +1,188 @@
 #include "input/series_file.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <regex>
 
+#include "input/column_units.hpp"
+#include "input/missing_marks.hpp"
 #include "input/refuse.hpp"
+#include "input/table_file.hpp"
 #include "input/text.hpp"
 
 namespace flood {
 namespace {
 
-struct Row {
-  std::string place;
-  char separator = ',';
-  std::vector<std::string> cells;
-};
+// In metres. The greatest tide has half this range.
+constexpr double kGreatestLevelJump = 30;
 
-bool mentions(const std::string& text, const std::string& pattern) {
-  return std::regex_search(lower_case(text), std::regex(pattern));
-}
-
-bool has_word(const std::string& text, const std::string& words) {
-  return mentions(text, fmt::format("(^|[^a-z])({})($|[^a-z])", words));
-}
-
-// Cuts a line at the strongest separator outside quotes, so that "60;1,5" has a decimal comma.
-Row cut(std::string_view line, std::string place) {
-  constexpr std::string_view kSeparators = ";\t, ";
-  constexpr std::string_view kPadding = " \t\"";
-  const auto trimmed = [](std::string_view text, std::string_view padding) {
-    text.remove_prefix(std::min(text.find_first_not_of(padding), text.size()));
-    return text.substr(0, text.find_last_not_of(padding) + 1);
-  };
-  line = trimmed(line.substr(0, line.find('#')), " \t");
-
-  std::string unquoted(line);
-  bool quoted = false;
-  for (char& letter : unquoted) {
-    quoted = quoted != (letter == '"');
-    if (quoted) letter = '"';
+class SeriesReader {
+ public:
+  SeriesReader(const SeriesFile& file, const Quantity& quantity)
+      : file_(file), quantity_(quantity), table_(read_table(file.path)), rows_(table_.rows) {
+    if (rows_.empty() && table_.notes.empty()) refuse(file.path, "the file is empty");
+    if (rows_.empty()) {
+      refuse(table_.notes[0].place,
+             "found no row with a time and a {} as a plain number, up to \"{:.60}\". A time is a "
+             "number of seconds from the start, or "
+             "a date such as 2024-01-31 18:00. A clock time needs its date.",
+             quantity.name, table_.notes[0].cell(0));
+    }
+    column_ = choose_column();
   }
-  const auto found = std::ranges::find_first_of(kSeparators, unquoted);
-  Row row{std::move(place), found == kSeparators.end() ? ' ' : *found};
-  for (const std::string_view part : split(unquoted, {&row.separator, 1})) {
-    const auto cell = trimmed(line.substr(part.data() - unquoted.data(), part.size()), kPadding);
-    if (!cell.empty()) row.cells.emplace_back(cell);
-  }
-  return row;
-}
 
-// A title may start with a year, and a row of data may hold a typing mistake.
-bool starts_data(const Row& row) {
-  if (row.cells.size() < 2) return false;
-  const bool starts_with_digit = std::isdigit(row.cells[0][0] & 0xff) != 0;
-  const bool has_time = parse_number(row.cells[0]).has_value();
-  return parse_number(row.cells[1]) ? has_time || starts_with_digit
-                                    : has_time && row.separator != ' ';
-}
+  Series read(double duration) const {
+    Series series{.between = quantity_.between};
+    DateReader dates(file_.time_zone, file_.date_format);
+    for (const Row& row : rows_) {
+      series.times.push_back(table_.dated ? seconds_in(row, dates)
+                                          : number_in(row, table_.time_column, "time"));
+      series.values.push_back(number_in(row, column_, quantity_.name));
+      check_other_cells(row);
+    }
+    refuse_thousands();
+    refuse_marks(series.values);
 
-void refuse_foreign_unit(const std::string& cell, const Row& row, const Quantity& quantity) {
-  if (has_word(cell, "mm|cm|m|km|ft|feet|inch|inches|in/hr?|cfs|l/s|ml|kg") &&
-      !mentions(cell, quantity.unit_pattern)) {
-    refuse(row.place, "\"{}\" names another unit. A {} must be in {}.", cell, quantity.name,
-           quantity.unit);
+    const auto unit = file_.unit ? file_.unit : value_unit(table_, column_, quantity_);
+    for (double& value : series.values) value *= unit.value_or(1);
+    std::optional<double> seconds = table_.dated ? 1 : file_.time_unit;
+    if (!seconds) seconds = time_unit(table_, quantity_);
+    // To the microsecond, so that 0.1 h is 360 s and no less.
+    for (double& time : series.times) {
+      if (seconds.value_or(1) != 1) time = std::round(time * *seconds * 1e6) / 1e6;
+    }
+    check_rows(series);
+    check_span(series, duration, seconds.has_value());
+    return series;
   }
-}
 
-// Puts the header's word on the order of the columns into effect, and refuses foreign units.
-void obey_header(Row header, std::vector<Row>& rows, const Quantity& quantity) {
-  if (header.cells.size() < 2 || (header.separator == ' ' && header.cells.size() > 2)) return;
-  const std::string time_words = "t|time|seconds";
-  if (has_word(header.cells[1], time_words) && !has_word(header.cells[0], time_words)) {
-    std::swap(header.cells[0], header.cells[1]);
-    for (Row& row : rows) std::ranges::reverse(row.cells);
+ private:
+  std::size_t choose_column() const {
+    if (const auto* label = std::get_if<std::string>(&file_.column)) return find_label(*label);
+    if (const auto* number = std::get_if<std::size_t>(&file_.column)) {
+      if (*number - 1 == table_.time_column) {
+        refuse(rows_[0].place, "column {} holds the times. Columns count from 1.", *number);
+      }
+      return *number - 1;
+    }
+    // The next that is in use, and not one of text with a label or beside a date.
+    for (std::size_t column = table_.time_column + 1; column < width(); ++column) {
+      const auto holds_number = [&](const Row& row) { return !!parse_number(row.cell(column)); };
+      const auto is_filled = [&](const Row& row) { return !row.cell(column).empty(); };
+      const bool labelled = std::ranges::any_of(table_.headers, is_filled);
+      const bool filled = std::ranges::any_of(rows_, is_filled);
+      const bool is_text = filled && std::ranges::none_of(rows_, holds_number);
+      if (is_text ? !(labelled || table_.dated) : labelled || filled) return column;
+    }
+    return table_.time_column > 0 ? table_.time_column - 1 : 1;
   }
-  const std::string& time = header.cells[0];
-  if (has_word(time, "ms|mins?|minutes?|h|hrs?|hours?|d|days?")) {
-    refuse(header.place, "\"{}\" names another unit. Times must be in seconds.", time);
-  }
-  refuse_foreign_unit(header.cells[1], header, quantity);
-}
 
-// Drops remarks after the value. A third number could be the value, or the decimals of one.
-void keep_two_columns(Row& row, std::string_view line, const Quantity& quantity) {
-  while (row.cells.size() > 2 && !parse_number(row.cells.back())) {
-    refuse_foreign_unit(row.cells.back(), row, quantity);
-    row.cells.pop_back();
+  std::size_t width() const {
+    return std::ranges::max(rows_, {}, [](const Row& row) { return row.cells.size(); })
+        .cells.size();
   }
-  if (row.cells.size() != 2) {
-    refuse(row.place, "expected two columns, a time and a {}, but found \"{:.60}\"", quantity.name,
-           line);
-  }
-}
 
-std::vector<Row> read_rows(const std::string& path, const Quantity& quantity) {
-  Row header;
-  std::vector<Row> rows;
-  LineReader reader(path);
-  while (const auto line = reader.next()) {
-    Row row = cut(*line, reader.place());
-    if (row.cells.empty()) continue;
-    if (rows.empty() && !starts_data(row)) {
-      header = std::move(row);
-    } else {
-      keep_two_columns(row, *line, quantity);
-      rows.push_back(std::move(row));
+  std::size_t find_label(const std::string& wanted) const {
+    const auto is_wanted = [&](const std::string& label) {
+      const std::string name = label.substr(0, label.find_first_of("(["));
+      return label == wanted ||
+             (!name.empty() && words_of(lower_case(name)) == words_of(lower_case(wanted)));
+    };
+    for (const Row& header : table_.headers) {
+      const auto count = std::ranges::count_if(header.cells, is_wanted);
+      if (count > 1) refuse(header.place, "several columns are \"{}\". Give its number.", wanted);
+      if (count == 1) return std::ranges::find_if(header.cells, is_wanted) - header.cells.begin();
+    }
+    refuse(file_.path, "no column is labelled \"{}\". {}", wanted, choices());
+  }
+
+  std::string choices() const {
+    if (table_.headers.empty()) return "Give its number, counted from 1.";
+    return fmt::format("Give its number, counted from 1, or one of \"{:.200}\".",
+                       fmt::to_string(fmt::join(table_.headers[0].cells, "\", \"")));
+  }
+
+  // A further number could be the value, or the decimals of one.
+  void check_other_cells(const Row& row) const {
+    const bool chosen = file_.column.index() != 0;
+    const std::size_t usual = table_.headers.empty() || table_.separator == ' '
+                                  ? rows_[0].cells.size()
+                                  : table_.headers[0].cells.size();
+    if (chosen && table_.separator == ' ' && row.cells.size() < usual) {
+      refuse(row.place, "this row has fewer columns than the first, so they may have moved up");
+    }
+    for (std::size_t column = chosen ? usual : 0; column < row.cells.size(); ++column) {
+      if (column == column_ || column == table_.time_column || !parse_number(row.cells[column])) {
+        continue;
+      }
+      if (chosen) refuse(row.place, "this row has more columns than the first");
+      refuse(row.place,
+             "more than one number here could be the {}. Unless a comma has split one, choose the "
+             R"(column in the scenario, as in {} = {{ file = "...", column = {} }}. {})",
+             quantity_.name, quantity_.key, std::max(column_, table_.time_column + 1) + 1,
+             choices());
     }
   }
-  if (rows.empty()) {
-    refuse(path,
-           "found no row of two numbers. Each row needs a time in seconds from the start (not a "
-           "date or a clock time) and a {} in {}.",
-           quantity.name, quantity.unit);
-  }
-  obey_header(std::move(header), rows, quantity);
-  return rows;
-}
 
-// "1,250" is 1250 to some and 1.25 to others, and so is "1.250" among semicolons. Such a number is
-// taken only if another in the file shows that its mark is the decimal one.
-void refuse_thousands(const std::vector<Row>& rows) {
-  const std::regex grouped(R"([-+]?[1-9]\d{0,2}[.,]\d{3})");
-  const auto is_decimal_mark = [&](char mark) {
-    return std::ranges::any_of(rows, [&](const Row& row) {
-      return std::ranges::any_of(row.cells, [&](const std::string& cell) {
-        return cell.find(mark) != std::string::npos && !std::regex_match(cell, grouped);
+  static double number_in(const Row& row, std::size_t column, std::string_view name) {
+    const std::string& cell = row.cell(column);
+    if (cell.empty()) refuse(row.place, "this row has no {}. Fill it in, or delete the row.", name);
+    const auto number = parse_number(cell);
+    if (!number) {
+      refuse(row.place,
+             "\"{:.60}\" is not a number. Leave out units, thousands separators and rows without a "
+             "reading.",
+             cell);
+    }
+    return *number;
+  }
+
+  // The clock time and the zone may have columns of their own, and the zone may be in the label.
+  double seconds_in(const Row& row, DateReader& dates) const {
+    if (!file_.start) {
+      refuse(row.place,
+             "this series has dates, so the scenario must say when the run begins, as in "
+             "start = 2024-01-31T18:00:00Z");
+    }
+    std::size_t column = table_.time_column;
+    std::string text = row.cell(column);
+    if (looks_like_clock_time(row.cell(column + 1))) text += " " + row.cell(++column);
+    const std::string zone =
+        looks_like_zone(row.cell(column + 1)) ? row.cell(column + 1) : zone_in_label(column);
+    const Instant instant = dates.read(text, zone, row.place);
+    return std::chrono::duration<double>(instant - *file_.start).count();
+  }
+
+  std::string zone_in_label(std::size_t column) const {
+    for (const Row& header : table_.headers) {
+      for (const std::string_view word : split(header.cell(column), " _()[]")) {
+        if (looks_like_zone(word)) return std::string(word);
+      }
+    }
+    return {};
+  }
+
+  // "1,250" is 1250 to some and 1.25 to others, and so is "1.250" among semicolons. Such a number
+  // is taken only if another in the file shows that its mark is the decimal one.
+  void refuse_thousands() const {
+    static const std::regex grouped(R"([-+]?[1-9]\d{0,2}[.,]\d{3})");
+    std::vector columns{column_};
+    if (!table_.dated) columns.push_back(table_.time_column);
+    const auto is_decimal_mark = [&](char mark) {
+      return std::ranges::any_of(rows_, [&](const Row& row) {
+        return std::ranges::any_of(columns, [&](std::size_t column) {
+          const std::string& cell = row.cell(column);
+          return cell.find(mark) != std::string::npos && !std::regex_match(cell, grouped);
+        });
       });
-    });
-  };
-  const bool comma_is_decimal = is_decimal_mark(',');
-  const bool point_is_decimal = is_decimal_mark('.');
-  for (const Row& row : rows) {
-    const bool point_is_safe = point_is_decimal || (row.separator != ';' && !comma_is_decimal);
-    for (const std::string& cell : row.cells) {
-      const bool safe = cell.find(',') != std::string::npos ? comma_is_decimal : point_is_safe;
-      if (!safe && std::regex_match(cell, grouped)) {
+    };
+    const bool comma_is_safe = is_decimal_mark(',');
+    const bool point_is_safe = is_decimal_mark('.') || (table_.separator != ';' && !comma_is_safe);
+    for (const Row& row : rows_) {
+      for (const std::size_t column : columns) {
+        const std::string& cell = row.cell(column);
+        const bool safe = cell.find(',') != std::string::npos ? comma_is_safe : point_is_safe;
+        if (safe || !std::regex_match(cell, grouped)) continue;
         refuse(row.place,
                "\"{}\" could be thousands or decimals. Leave out thousands separators, or add a "
                "fourth decimal.",
@@ -141,52 +190,86 @@ void refuse_thousands(const std::vector<Row>& rows) {
       }
     }
   }
-}
 
-double number_in(const Row& row, std::size_t column) {
-  const auto number = parse_number(row.cells[column]);
-  if (!number) {
-    refuse(row.place, "\"{:.60}\" is not a number.{}", row.cells[column],
-           column == 0 ? " Times are seconds from the start, not dates or clock times." : "");
+  // A customary mark that lies far outside the range of the other values. Floods rise from nothing,
+  // so a discharge or a rain rate must be further out than a level.
+  void refuse_marks(const std::vector<double>& values) const {
+    std::vector<double> readings = values;
+    std::erase_if(readings, is_customary_mark);
+    if (readings.size() == values.size()) return;
+    if (readings.empty()) readings = {0};
+    const auto [least, most] = std::ranges::minmax(readings);
+    const double margin = &quantity_ == &kLevel ? std::max(most - least, 5.0) : 10 * most + 300;
+    for (std::size_t row = 0; row < values.size(); ++row) {
+      if (values[row] >= least - margin && values[row] <= most + margin) continue;
+      refuse(rows_[row].place,
+             "{} looks like a mark for missing data. Delete the row, or if it is a real {}, change "
+             "its last digit.",
+             values[row], quantity_.name);
+    }
   }
-  return *number;
-}
 
-void check_span(const std::vector<Row>& rows, const Series& series, double duration) {
-  if (series.times.front() > 0) {
-    refuse(rows.front().place,
-           "the series starts at {} s, after the start of the run. This is its first row of two "
-           "numbers: mend the line above, or add a row for time 0.",
-           series.times.front());
+  void check_rows(const Series& series) const {
+    for (std::size_t row = 0; row < rows_.size(); ++row) {
+      const std::string& place = rows_[row].place;
+      const double value = series.values[row];
+      if (&quantity_ != &kLevel && value < 0) {
+        refuse(place, "a {} cannot be negative. If this marks missing data, delete the row.",
+               quantity_.name);
+      }
+      if (row == 0) continue;
+      if (series.times[row] <= series.times[row - 1]) {
+        refuse(place, "times must rise, but {} follows {}", rows_[row].cell(table_.time_column),
+               rows_[row - 1].cell(table_.time_column));
+      }
+      if (&quantity_ == &kLevel && std::abs(value - series.values[row - 1]) > kGreatestLevelJump) {
+        refuse(
+            place,
+            "the level jumps from {} to {} m. Delete a row that marks missing data, or check the "
+            "unit. If the jump is real, add rows so that none is over {} m from the last.",
+            series.values[row - 1], value, kGreatestLevelJump);
+      }
+    }
   }
-  // Rain that has stopped needs no further row.
-  const bool stopped = series.between == Series::Between::kHeld && series.values.back() == 0;
-  if (series.times.back() < duration && !stopped) {
-    refuse(rows.back().place,
-           "the series ends at {} s, before the end of the run at {} s. Add a row for that time, "
-           "or check that the times are in seconds.",
-           series.times.back(), duration);
+
+  void check_span(const Series& series, double duration, bool knows_time_unit) const {
+    if (series.times.front() > 0) {
+      refuse(rows_.front().place,
+             "the series starts at {} s, after the start of the run. This is its first row with a "
+             "time and a number: mend the line above, or add a row for time 0.{}",
+             series.times.front(),
+             file_.start && !table_.dated
+                 ? " A spreadsheet must save its dates as text, not as numbers."
+                 : "");
+    }
+    const double end = series.times.back();
+    if (end >= duration) return;
+    const std::string on_units =
+        knows_time_unit
+            ? ""
+            : fmt::format(R"( If times are not in seconds, state their unit, as in {} = )"
+                          R"({{ file = "...", time_unit = "h" }}.)",
+                          quantity_.key);
+    // Rain that has stopped needs no further row, unless it is over in what could be minutes.
+    const bool stopped = series.between == Series::Between::kHeld && series.values.back() == 0;
+    const bool hasty = end * 30 < duration && end < 30 * static_cast<double>(rows_.size() - 1);
+    if (stopped && (knows_time_unit || !hasty) && (!table_.dated || end > 0)) return;
+    refuse(rows_.back().place,
+           "the series ends at {} s, before the end of the run at {} s. Add a row for that time.{}",
+           end, duration, on_units);
   }
-}
+
+  const SeriesFile& file_;
+  const Quantity& quantity_;
+  Table table_;
+  const std::vector<Row>& rows_;
+  std::size_t column_ = 1;
+};
 
 }  // namespace
 
-Series read_series(const std::string& path, const Quantity& quantity, double duration) {
-  const std::vector<Row> rows = read_rows(path, quantity);
-  Series series{.between = quantity.between};
-  for (const Row& row : rows) {
-    series.times.push_back(number_in(row, 0));
-    series.values.push_back(number_in(row, 1));
-  }
-  refuse_thousands(rows);
-  for (std::size_t row = 1; row < rows.size(); ++row) {
-    if (series.times[row] <= series.times[row - 1]) {
-      refuse(rows[row].place, "times must rise, but {} follows {}", series.times[row],
-             series.times[row - 1]);
-    }
-  }
-  check_span(rows, series, duration);
-  return series;
+Series read_series(const SeriesFile& file, const Quantity& quantity, double duration) {
+  return SeriesReader(file, quantity).read(duration);
 }
 
 }  // namespace flood

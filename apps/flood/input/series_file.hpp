@@ -1,26 +1,40 @@
 #pragma once
 
+#include <optional>
 #include <string>
+#include <variant>
 
 #include "core/series.hpp"
+#include "input/dates.hpp"
+#include "input/units.hpp"
 
 namespace flood {
 
 // What a series measures.
 struct Quantity {
   const char* name;
-  const char* unit;
-  const char* unit_pattern;  // how a header in lower case may spell that unit
+  const char* key;  // in a scenario
+  const Measure& measure;
   Series::Between between = Series::Between::kLinear;
 };
 
-inline constexpr Quantity kDischarge{"discharge", "m3/s", R"(m(\^?3|³|\xb3)|cumec)"};
-inline constexpr Quantity kLevel{"level", "m", "(^|[^a-z])m($|[^a-z])"};
-inline constexpr Quantity kRainRate{"rain rate", "mm/h", "mm[ _/]*(per[ _])?h",
-                                    Series::Between::kHeld};
+inline constexpr Quantity kDischarge{"discharge", "discharge", kFlows};
+inline constexpr Quantity kLevel{"level", "level", kHeights};
+inline constexpr Quantity kRainRate{"rain rate", "rate", kRainRates, Series::Between::kHeld};
 
-// Reads rows of time and value as people and spreadsheets write them. The rows must cover the time
-// from 0 to `duration`. Throws InputError rather than guess.
-Series read_series(const std::string& path, const Quantity& quantity, double duration);
+// A file, and what a scenario states about it. That counts above what the file says.
+struct SeriesFile {
+  std::string path;
+  std::variant<std::monostate, std::string, std::size_t> column;  // a label, or counted from 1
+  std::optional<double> unit;                                     // sizes, as unit_size() gives
+  std::optional<double> time_unit;
+  std::optional<Instant> start;
+  std::string time_zone;
+  std::string date_format;
+};
+
+// Reads a series in seconds and in its measure's unit. The rows must cover the time from 0 to
+// `duration`. Throws InputError rather than guess.
+Series read_series(const SeriesFile& file, const Quantity& quantity, double duration);
 
 }  // namespace flood

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
+#include "input/map_units.hpp"
 #include "input/refuse.hpp"
 
 namespace flood {
@@ -17,10 +19,18 @@ struct Sample {
   const Placement& grid;
 
   [[noreturn]] void reject(std::string_view reason) const {
-    refuse(raster.path(), "{} at x = {:.10g}, y = {:.10g} {}",
-           std::isnan(value) ? "NODATA" : fmt::format("the value {:.8g}", value),
+    refuse(raster.file().path, "{} at x = {:.10g}, y = {:.10g} {}",
+           std::isnan(value) ? "NODATA" : fmt::format("the value {:.8g}", raster.as_stored(value)),
            grid.x(static_cast<double>(column) + 0.5), grid.y(static_cast<double>(row) + 0.5),
            reason);
+  }
+
+  [[noreturn]] void reject_unless_missing(std::string_view reason) const {
+    std::vector<double> marks = raster.file().nodata.value_or(std::vector<double>());
+    marks.push_back(raster.as_stored(value));
+    const std::string statement = fmt::format("nodata = [{:.8g}]", fmt::join(marks, ", "));
+    reject(fmt::format("{}. If it marks missing data, state {}", reason,
+                       raster.file().stating(statement)));
   }
 };
 
@@ -52,25 +62,29 @@ Window locate(const Raster& terrain, const Raster& other) {
   const double left = theirs.column(ours.west);
   const auto is_zero = [](double cells) { return std::abs(cells) < 0.01; };
 
-  const std::string fix =
-      fmt::format("Resample it with: gdalwarp -te {} {} {} {} -ts {} {}", ours.west, ours.y(rows),
-                  ours.x(columns), ours.north, columns, rows);
+  const auto fix = [&] {
+    return other.warp_remedy(fmt::format("{}-te {} {} {} {} -ts {} {}",
+                                         same_crs_options(other, terrain), ours.west, ours.y(rows),
+                                         ours.x(columns), ours.north, columns, rows));
+  };
+  if (other.is_rotated()) refuse(other.file().path, "it is rotated. {}.", fix());
   if (!is_zero(theirs.row(ours.y(rows)) - top - rows) ||
       !is_zero(theirs.column(ours.x(columns)) - left - columns)) {
-    refuse(other.path(), "its cells are {} m wide and the terrain's {} m. {}", theirs.cell_width,
-           ours.cell_width, fix);
+    refuse(other.file().path,
+           "its cells are {:.6g} by {:.6g} and the terrain's {:.6g} by {:.6g}. {}.",
+           theirs.cell_width, theirs.cell_height, ours.cell_width, ours.cell_height, fix());
   }
   const Window window{std::llround(top), std::llround(left), std::llround(top + rows),
                       std::llround(left + columns)};
   if (!is_zero(std::remainder(top, 1)) || !is_zero(std::remainder(left, 1))) {
     refuse(
-        other.path(),
+        other.file().path,
         "it is shifted {:.3g} cells east and {:.3g} north of the terrain. Half a cell means that "
-        "one file gives a corner where it should give a centre. {}",
-        0 - left, top, fix);
+        "one file gives a corner where it should give a centre. {}.",
+        0 - left, top, fix());
   }
   if ((window & other.grid()) != window) {
-    refuse(other.path(), "it does not cover the whole terrain. {}", fix);
+    refuse(other.file().path, "it does not cover the whole terrain. {}.", fix());
   }
   return window;
 }
@@ -78,7 +92,40 @@ Window locate(const Raster& terrain, const Raster& other) {
 }  // namespace
 
 Terrain::Terrain(std::shared_ptr<const Raster> raster)
-    : raster_(std::move(raster)), datum_(choose_datum(*raster_)) {}
+    : raster_(std::move(raster)),
+      placement_(place_on_ground(*raster_)),
+      datum_(choose_datum(*raster_)) {
+  if (misses_ground(
+          [](const Window& /*window*/, std::span<float> ones) { std::ranges::fill(ones, 1); })) {
+    refuse(raster_->file().path, "it is all NODATA, so there is no ground to flood");
+  }
+}
+
+// Every worker does this at every start, so the pieces are taken in a scattered order, in which the
+// first few usually settle it.
+bool Terrain::misses_ground(const Field& field) const {
+  constexpr Index kPieceRows = 16;
+  constexpr Index kPieceColumns = 1024;
+  constexpr Index kMostPieces = 4096;
+  const Index across = (grid().columns() + kPieceColumns - 1) / kPieceColumns;
+  const Index count = across * ((grid().rows() + kPieceRows - 1) / kPieceRows);
+  Index stride = count * 5 / 8 + 1;
+  while (std::gcd(stride, count) != 1) ++stride;
+  for (Index turn = 0; turn < std::min(count, kMostPieces); ++turn) {
+    const Index piece = (count / 2 + turn * stride) % count;
+    const Index top = piece / across * kPieceRows;
+    const Index left = piece % across * kPieceColumns;
+    const Window window = grid() & Window{top, left, top + kPieceRows, left + kPieceColumns};
+    std::vector<float> values(window.size());
+    field(window, values);
+    if (std::ranges::count(values, 0) == std::ssize(values)) continue;
+    const std::vector<bool> is_ground = ground(window);
+    for (std::size_t cell = 0; cell < values.size(); ++cell) {
+      if (values[cell] != 0 && is_ground[cell]) return false;
+    }
+  }
+  return count <= kMostPieces;
+}
 
 template <class Convert>
 Field Terrain::field(std::shared_ptr<const Raster> raster, Convert convert) const {
@@ -106,13 +153,17 @@ Field Terrain::bed() const {
   return field(raster_, [datum = datum_](const Sample& cell) -> double {
     if (std::isnan(cell.value)) return kWall;
     if (is_height(cell.value)) return cell.value - datum;
-    cell.reject(
-        "is not a height in metres. If it marks missing data, declare it as NODATA, as "
-        "with: gdal_translate -a_nodata");
+    cell.reject_unless_missing("is not a height on Earth");
   });
 }
 
 Field Terrain::manning(std::shared_ptr<const Raster> raster) const {
+  // Buildings may have an n of several, but some ground is smoother.
+  if (misses_ground(field(raster, [](const Sample& cell) { return !(cell.value >= 1); }))) {
+    refuse(raster->file().path,
+           "all its values are 1 or more, like classes of land use. Replace each by its Manning's "
+           "n, such as 0.04.");
+  }
   // Half of a coastal grid may be NODATA in both rasters, so the terrain is read a run at a time.
   auto has_ground = [terrain = *this, run = Window(), ground = std::vector<bool>()](
                         Index row, Index column) mutable -> bool {
@@ -133,15 +184,22 @@ Field Terrain::initial_depth(std::shared_ptr<const Raster> raster) const {
   return field(std::move(raster), [](const Sample& cell) {
     if (std::isnan(cell.value)) return 0.0;
     if (cell.value >= 0 && cell.value <= kGreatestHeight) return cell.value;
-    cell.reject("is not a depth in metres. A dry cell holds 0 or NODATA.");
+    cell.reject_unless_missing("is not a depth of water");
   });
 }
 
 Field Terrain::mask(std::shared_ptr<const Raster> raster) const {
-  return field(std::move(raster), [](const Sample& cell) {
-    if (cell.value < 0) cell.reject("is negative. A mask holds 0 or NODATA outside, and 1 inside.");
+  Field mask = field(raster, [](const Sample& cell) {
+    if (cell.value < 0)
+      cell.reject_unless_missing("is negative, and a mask holds 0 outside and 1 inside");
     return cell.value > 0;
   });
+  if (misses_ground(mask)) {
+    refuse(raster->file().path,
+           "it has no cell above 0 where the terrain has ground, so it would hold no water. NODATA "
+           "in the terrain is wall: give the sea a bed.");
+  }
+  return mask;
 }
 
 std::vector<bool> Terrain::ground(const Window& window) const {

@@ -13,7 +13,7 @@ class Terrain {
  public:
   explicit Terrain(std::shared_ptr<const Raster> raster);
 
-  const Placement& placement() const { return raster_->placement(); }
+  const Placement& placement() const { return placement_; }
   Window grid() const { return raster_->grid(); }
   double datum() const { return datum_; }
 
@@ -29,16 +29,19 @@ class Terrain {
   template <class Convert>
   Field field(std::shared_ptr<const Raster> raster, Convert convert) const;
 
+  // Whether the field is 0 wherever there is ground. False for a grid too large to search.
+  bool misses_ground(const Field& field) const;
+
   std::shared_ptr<const Raster> raster_;
+  Placement placement_;
   double datum_;
 };
 
 inline constexpr double kGreatestHeight = 9000;
 inline constexpr double kGreatestManning = 10;
 
-// Rules out the customary marks for missing data, in files that do not declare theirs.
 inline bool is_height(double metres) {
-  return metres >= -kGreatestHeight && metres <= kGreatestHeight && metres != -999;
+  return metres >= -kGreatestHeight && metres <= kGreatestHeight;
 }
 
 }  // namespace flood

@@ -37,6 +37,12 @@ std::optional<double> parse_number(std::string_view text) {
   return value;
 }
 
+void refuse_utf16(std::string_view start, const std::string& path) {
+  if (start.starts_with("\xff\xfe") || start.starts_with("\xfe\xff")) {
+    refuse(path, "this is UTF-16 text. Save it as UTF-8.");
+  }
+}
+
 LineReader::LineReader(std::string path)
     : path_(std::move(path)), file_(VSIFOpenL(path_.c_str(), "rb")) {
   if (file_ == nullptr) refuse(path_, "{}", std::strerror(errno));
@@ -49,10 +55,8 @@ std::optional<std::string_view> LineReader::next() {
   if (start == nullptr) return std::nullopt;
   std::string_view line = start;
   if (++line_ == 1) {
-    if (line.starts_with("\xff\xfe") || line.starts_with("\xfe\xff")) {
-      refuse(path_, "this is UTF-16 text. Save it as UTF-8.");
-    }
-    if (line.starts_with("\xef\xbb\xbf")) line.remove_prefix(3);
+    refuse_utf16(line, path_);
+    if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
   }
   return line;
 }

@@ -16,6 +16,11 @@ std::string lower_case(std::string_view text);
 // The finite number that is all of `text`, with a decimal point or a decimal comma.
 std::optional<double> parse_number(std::string_view text);
 
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+// Throws InputError if a file that begins so is in UTF-16.
+void refuse_utf16(std::string_view start, const std::string& path);
+
 // Reads a text file line by line, whatever its line ends, and drops a byte-order mark.
 class LineReader {
  public:

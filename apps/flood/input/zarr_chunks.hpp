@@ -8,12 +8,12 @@
 
 namespace flood {
 
-// The files of a two-dimensional Zarr array. Readers take a missing one for the fill value, so a
-// half-copied terrain would pass for one with holes.
+// The files of a Zarr array that holds one grid. Readers take a missing one for the fill value, so
+// a half-copied terrain would pass for one with holes.
 class ZarrChunks {
  public:
-  // `store` is the array's folder, or a group with only one such array.
-  explicit ZarrChunks(const std::filesystem::path& store);
+  // `x` and `y` are the dimensions along which the columns and the rows count.
+  ZarrChunks(std::filesystem::path folder, std::size_t x, std::size_t y);
 
   // Throws InputError if a chunk of these cells, in the array's own order, is missing.
   void require(const Window& window) const;
@@ -25,7 +25,10 @@ class ZarrChunks {
   std::filesystem::path file(Index chunk_row, Index chunk_column) const;
 
   std::filesystem::path folder_;
-  char separator_ = '.';
+  std::size_t x_;
+  std::size_t y_;
+  std::size_t dimensions_ = 2;
+  const char* separator_ = ".";
   Index chunk_rows_ = 1;
   Index chunk_columns_ = 1;
   Index chunks_down_ = 0;

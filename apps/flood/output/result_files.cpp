@@ -22,6 +22,7 @@ class ResultFiles final : public Results {
  public:
   ResultFiles(const Scenario& scenario, const std::filesystem::path& folder)
       : scenario_(scenario),
+        frames_(folder / "frames.zarr"),
         staging_(folder),
         zarr_(staging_.path() / "results.zarr", scenario, kLayers),
         overview_(scenario.problem.grid()),
@@ -57,10 +58,22 @@ class ResultFiles final : public Results {
     draw_map(staging_.path() / "map.png", scenario_, overview_, reports_);
     await_strip();
     for (GeoTiff& tiff : tiffs_) tiff.close();
+    clear_old_frames();
     staging_.publish();
   }
 
  private:
+  // Frames are written in place, and not by every forecast.
+  void clear_old_frames() const {
+    remove_side_files(frames_);
+    if (!std::filesystem::exists(frames_ / kFrameLayer)) return;
+    if (scenario_.problem.frame_every > 0) {
+      for (const char* name : {"pam", kFrameLayer}) remove_side_files(frames_ / name);
+    } else {
+      std::filesystem::remove_all(frames_);
+    }
+  }
+
   Window strip_at(Index top) const {
     const Problem& problem = scenario_.problem;
     return problem.grid() & Window{top, 0, top + strip_rows(problem.columns), problem.columns};
@@ -87,6 +100,7 @@ class ResultFiles final : public Results {
   }
 
   const Scenario& scenario_;
+  std::filesystem::path frames_;
   Staging staging_;
   ZarrStore zarr_;
   std::vector<GeoTiff> tiffs_;

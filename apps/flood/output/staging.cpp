@@ -6,6 +6,7 @@
 
 #include <cstring>
 #include <fstream>
+#include <regex>
 #include <vector>
 
 #include "core/problem.hpp"
@@ -51,18 +52,30 @@ Staging::~Staging() {
 
 void Staging::publish() {
   for (const auto& entry : fs::recursive_directory_iterator(path_)) sync(entry.path());
+  for (const fs::path& file : entries(path_)) remove_side_files(folder_ / file.filename());
   for (const fs::path& file : entries(path_)) {
     const fs::path target = folder_ / file.filename();
     // A rename cannot replace a folder that has files in it.
     if (fs::is_directory(file) && fs::exists(target)) fs::rename(target, file.string() + ".old");
-    // QGIS would go on colouring the new raster by the statistics that it noted of the old one.
-    fs::remove(target.string() + ".aux.xml");
     fs::rename(file, target);
   }
   sync(folder_);
   for (const fs::path& entry : entries(folder_)) {
     std::error_code ignored;
     if (entry.filename().string().starts_with(kPrefix)) fs::remove_all(entry, ignored);
+  }
+}
+
+void remove_side_files(const fs::path& file) {
+  // Those of GDAL, ArcGIS and Erdas, and theirs in turn. Styles and notes are the user's own work.
+  static const std::regex ending(R"((\.(ovr|aux|aux\.xml|msk|rrd|vat\.dbf|vat\.cpg|gmac))+)",
+                                 std::regex::icase);
+  for (const fs::path& entry : entries(file.parent_path())) {
+    const std::string name = entry.filename();
+    for (const std::string base : {file.filename(), file.stem()}) {
+      if (name.starts_with(base) && std::regex_match(name.substr(base.size()), ending))
+        fs::remove(entry);
+    }
   }
 }
 

@@ -27,6 +27,10 @@ class Staging {
   std::filesystem::path path_;
 };
 
+// Removes the overviews, masks and statistics that a GIS keeps beside a file. It would go on
+// showing those in place of a new file's own values.
+void remove_side_files(const std::filesystem::path& file);
+
 void write_file(const std::filesystem::path& path, std::string_view bytes);
 
 [[noreturn]] void cannot_write(const std::filesystem::path& path, std::string_view reason);

@@ -90,10 +90,11 @@ class Catalog {
       centres[cell] = coordinate(static_cast<double>(cell) + 0.5);
     }
     chunks_.emplace_back(name + "/0", compress(centres));
-    describe(name, array_of("<f8", {count}, {count}),
-             {{"_ARRAY_DIMENSIONS", {name}},
-              {"standard_name", fmt::format("projection_{}_coordinate", name)},
-              {"units", "m"}});
+    describe(
+        name, array_of("<f8", {count}, {count}),
+        {{"_ARRAY_DIMENSIONS", {name}},
+         {"standard_name", fmt::format("projection_{}_coordinate", name)},
+         {"units", map_.metres_per_unit == 1 ? "m" : fmt::format("{} m", map_.metres_per_unit)}});
   }
 
   const Placement& map_;

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace flood {
+
+using Instant = std::chrono::sys_time<std::chrono::milliseconds>;
+
+// Whether `text` begins as dates do. It need not be one that can be read.
+bool looks_like_date(std::string_view text);
+
+bool looks_like_clock_time(std::string_view text);
+
+// Such as "UTC" or "EDT".
+bool looks_like_zone(std::string_view text);
+
+// Turns the dates of one file, in their order, into instants. Throws InputError rather than guess.
+class DateReader {
+ public:
+  // `zone` is for dates that give no offset: a name such as "Europe/London", or "+01:00". `format`
+  // is that of strptime. Either may be empty.
+  DateReader(std::string zone, std::string format);
+
+  // `text` may end in an offset from UTC, or in the abbreviation of a zone. If it does not, the one
+  // that the file gives elsewhere counts.
+  Instant read(const std::string& text, const std::string& zone_beside, const std::string& place);
+
+ private:
+  using Local = std::chrono::milliseconds;  // since 1970 began, by the clock on the wall
+
+  Local local_time(const std::string& text, const std::string& place) const;
+  Instant in_zone(Local local, const std::string& abbreviation, const std::string& place);
+
+  std::string zone_;
+  std::string format_;
+  std::optional<Instant> previous_;
+  std::optional<std::string> first_abbreviation_;
+};
+
+}  // namespace flood

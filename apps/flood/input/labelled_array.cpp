@@ -1,0 +1,180 @@
+#include "input/labelled_array.hpp"
+
+#include <cmath>
+#include <filesystem>
+#include <regex>
+
+#include "input/refuse.hpp"
+#include "input/text.hpp"
+
+namespace flood {
+namespace {
+
+namespace fs = std::filesystem;
+using Array = std::shared_ptr<GDALMDArray>;
+
+// Coordinates are often floats, which resolve half a metre of a northing.
+constexpr double kUnevenCells = 0.05;
+
+std::string attribute(const GDALIHasAttribute& owner, const char* name) {
+  const auto found = owner.GetAttribute(name);
+  const char* text = found ? found->ReadAsString() : nullptr;
+  return text != nullptr ? text : "";
+}
+
+Array choose_array(const GDALGroup& group, const RasterFile& file, const std::string& name) {
+  if (!name.empty()) {
+    if (Array array = group.OpenMDArrayFromFullname(name.starts_with('/') ? name : "/" + name)) {
+      return array;
+    }
+  }
+  static const std::regex coordinates(R"(lat(itude)?|lon(gitude)?|.*_(bnds|bounds))");
+  std::vector<std::string> grids = group.GetMDArrayNames();
+  std::erase_if(grids, [&](const std::string& grid) {
+    const Array array = group.OpenMDArray(grid);
+    return !array || array->GetDimensionCount() < 2 || std::regex_match(grid, coordinates);
+  });
+  if (grids.empty()) refuse(file.path, "it holds no array of two dimensions");
+  if (grids.size() > 1 || !name.empty()) {
+    refuse(file.path, "its arrays are {:.200}. Choose one in the scenario: {}",
+           fmt::to_string(fmt::join(grids, ", ")),
+           file.stating(fmt::format("variable = {:?}", grids[0])));
+  }
+  return group.OpenMDArray(grids[0]);
+}
+
+std::optional<std::size_t> find_axis(const GDALMDArray& array, const char* type,
+                                     const char* names) {
+  const std::regex pattern(names, std::regex::icase);
+  const auto& dimensions = array.GetDimensions();
+  const auto found = std::ranges::find_if(dimensions, [&](const auto& dimension) {
+    const bool horizontal = dimension->GetType().starts_with("HORIZONTAL");
+    return horizontal ? dimension->GetType() == type
+                      : std::regex_match(dimension->GetName(), pattern);
+  });
+  if (found == dimensions.end()) return std::nullopt;
+  return found - dimensions.begin();
+}
+
+struct Axis {
+  double edge;  // of the first cell
+  double step;
+  std::string unit;
+};
+
+Axis read_axis(const GDALDimension& dimension, const std::string& path) {
+  const Array variable = dimension.GetIndexingVariable();
+  std::vector<double> centres(dimension.GetSize());
+  const GUInt64 first = 0;
+  const std::size_t count = centres.size();
+  if (!variable || variable->GetDimensionCount() != 1 || count < 2 ||
+      !variable->Read(&first, &count, nullptr, nullptr, GDALExtendedDataType::Create(GDT_Float64),
+                      centres.data())) {
+    refuse(
+        path,
+        "it has no position or cell size. Give its dimension \"{}\" a variable of the same name, "
+        "with the coordinates of at least two cells' centres.",
+        dimension.GetName());
+  }
+  const double step = (centres.back() - centres.front()) / static_cast<double>(count - 1);
+  for (std::size_t cell = 0; cell < count; ++cell) {
+    const double off = centres[cell] - (centres.front() + step * static_cast<double>(cell));
+    if (std::abs(off) < kUnevenCells * std::abs(step)) continue;
+    refuse(
+        path,
+        "its coordinates \"{}\" are not evenly spaced, as at {}. Interpolate it to a regular grid.",
+        dimension.GetName(), centres[cell]);
+  }
+  return {centres.front() - step / 2, step, variable->GetUnit()};
+}
+
+// GDAL knows its own attribute, and netCDF's grid mappings. The rest are rioxarray's.
+OGRSpatialReference find_crs(const GDALGroup& group, const GDALMDArray& array,
+                             const RasterFile& file) {
+  const std::string named = attribute(array, "grid_mapping");
+  for (const std::string& name : {named, std::string("spatial_ref"), std::string("crs")}) {
+    const Array mapping = name.empty() ? nullptr : group.OpenMDArray(name);
+    if (!mapping) continue;
+    for (const char* key : {"crs_wkt", "spatial_ref"}) {
+      const std::string text = attribute(*mapping, key);
+      if (!text.empty()) return parse_crs(text, file.path);
+    }
+  }
+  if (const auto crs = array.GetSpatialRef()) return *crs;
+  for (const std::string& text : {attribute(array, "crs"), attribute(group, "crs")}) {
+    if (!text.empty()) return parse_crs(text, file.path);
+  }
+  if (!named.empty() && group.OpenMDArray(named) && !file.map_unit) {
+    refuse(file.path, "its grid mapping \"{}\" has no crs_wkt. State its coordinate system: {}",
+           named, file.stating(R"(crs = "EPSG:CODE")"));
+  }
+  return OGRSpatialReference();
+}
+
+void refuse_zarr_3(const fs::path& store) {
+  if (!fs::exists(store / "zarr.json")) return;
+  refuse(store.string(),
+         "this is Zarr format 3, and only format 2 can be read. Write it again, as with xarray's "
+         "to_zarr(\"new.zarr\", zarr_format=2).");
+}
+
+}  // namespace
+
+bool holds_labelled_arrays(const std::string& path) {
+  refuse_zarr_3(path);
+  const std::array<const char*, 3> drivers{"netCDF", "Zarr", nullptr};
+  return GDALIdentifyDriverEx(path.c_str(), GDAL_OF_RASTER, drivers.data(), nullptr) != nullptr;
+}
+
+StoredBand open_labelled_array(const RasterFile& file) {
+  // The coordinate system of an array that is named by its folder lies in the group around it.
+  fs::path store = (fs::absolute(file.path) / "").lexically_normal().parent_path();
+  std::string name = file.variable;
+  if (fs::exists(store / ".zarray") && fs::exists(store.parent_path() / ".zgroup")) {
+    name = store.filename();
+    store = store.parent_path();
+  }
+  const GdalErrors errors;
+  const GDALDatasetUniquePtr container(
+      GDALDataset::Open(store.c_str(), GDAL_OF_MULTIDIM_RASTER | GDAL_OF_VERBOSE_ERROR));
+  const auto group = container ? container->GetRootGroup() : nullptr;
+  if (!group) refuse(file.path, "cannot read this as a raster: {}", errors.first());
+  const Array array = choose_array(*group, file, name);
+
+  const auto x =
+      find_axis(*array, GDAL_DIM_TYPE_HORIZONTAL_X, "x.?|x_.*|lon(gitude)?|e(ast(ing)?s?)?");
+  const auto y =
+      find_axis(*array, GDAL_DIM_TYPE_HORIZONTAL_Y, "y.?|y_.*|lat(itude)?|n(orth(ing)?s?)?");
+  if (!x || !y) {
+    refuse(file.path,
+           "it does not say which dimensions of \"{}\" run east and north. Name them x and y.",
+           array->GetName());
+  }
+  const auto& dimensions = array->GetDimensions();
+  for (std::size_t other = 0; other < dimensions.size(); ++other) {
+    if (other == x || other == y || dimensions[other]->GetSize() == 1) continue;
+    refuse(file.path, "it has {} grids along \"{}\". Extract one.", dimensions[other]->GetSize(),
+           dimensions[other]->GetName());
+  }
+  const Axis east = read_axis(*dimensions[*x], file.path);
+  const Axis north = read_axis(*dimensions[*y], file.path);
+
+  // Through the cache of blocks, so that a thin window does not unpack the same chunks again.
+  const CPLConfigOptionSetter cached("GDAL_FORCE_CACHING", "YES", false);
+  StoredBand band{.dataset = GDALDatasetUniquePtr(array->AsClassicDataset(*x, *y)),
+                  .transform = {east.edge, east.step, 0, north.edge, 0, north.step},
+                  .axis_unit = east.unit,
+                  .array_name = array->GetName(),
+                  .transposed = x < y};
+  const Array mask = array->GetMask(nullptr);
+  if (!band.dataset || !mask) refuse(file.path, "cannot read this as a raster: {}", errors.first());
+  band.validity.reset(mask->AsClassicDataset(*x, *y));
+  if (file.crs.empty()) band.crs = find_crs(*group, *array, file);
+  if (fs::is_directory(store)) {
+    band.chunks.emplace(fs::exists(store / ".zarray") ? store : store.concat(array->GetFullName()),
+                        *x, *y);
+  }
+  return band;
+}
+
+}  // namespace flood

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "input/raster.hpp"
+
+namespace flood {
+
+// The placement of a terrain, with the length on the ground of its map's unit. Throws InputError
+// unless its cells are squares on the ground, with their sides along the map's axes.
+Placement place_on_ground(const Raster& terrain);
+
+// The options that tell gdalwarp to turn `raster` into the coordinate system of `terrain`.
+std::string same_crs_options(const Raster& raster, const Raster& terrain);
+
+}  // namespace flood

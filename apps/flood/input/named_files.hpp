@@ -1,0 +1,17 @@
+#pragma once
+
+#include "input/raster.hpp"
+#include "input/section.hpp"
+#include "input/series_file.hpp"
+
+namespace flood {
+
+// A scenario names a file as "dem.tif", or as { file = "dem.tif", unit = "ft" } to state what the
+// file does not.
+
+RasterFile raster_file(const Section& section, std::string_view key, Raster::Holds holds);
+
+// `scenario` has the start of the run, and the time zone of all that state none.
+SeriesFile series_file(const Section& section, const Quantity& quantity, const Section& scenario);
+
+}  // namespace flood

@@ -1,0 +1,76 @@
+#include "input/raster_file.hpp"
+
+#include <filesystem>
+
+#include "input/labelled_array.hpp"
+#include "input/refuse.hpp"
+
+namespace flood {
+namespace {
+
+StoredBand open_image(const RasterFile& file) {
+  const GdalErrors errors;
+  StoredBand band;
+  band.dataset.reset(GDALDataset::Open(file.path.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR));
+  if (!band.dataset) refuse(file.path, "cannot read this as a raster: {}", errors.first());
+  if (!file.variable.empty()) refuse(file.path, "only netCDF and Zarr have variables");
+
+  const int bands = band.dataset->GetRasterCount();
+  if (bands == 0) {
+    refuse(file.path,
+           "it holds several rasters. List them with gdalinfo, and extract one with "
+           "gdal_translate.");
+  }
+  const bool has_alpha =
+      bands == 2 && band.dataset->GetRasterBand(2)->GetColorInterpretation() == GCI_AlphaBand;
+  if (bands > 1 && !has_alpha) {
+    refuse(file.path,
+           "it has {} bands. If it is no picture, extract one, as with: gdal_translate -b 1",
+           bands);
+  }
+  // GDAL has already moved the origin of a centre-registered file to the corner.
+  if (band.dataset->GetGeoTransform(band.transform.data()) != CE_None) {
+    refuse(file.path,
+           "it has no position or cell size. If its first row is the northernmost, set them with: "
+           "gdal_translate -a_ullr WEST NORTH EAST SOUTH");
+  }
+  if (const OGRSpatialReference* crs = band.dataset->GetSpatialRef()) band.crs = *crs;
+  return band;
+}
+
+}  // namespace
+
+std::string RasterFile::stating(std::string_view statement) const {
+  std::string line = fmt::format("{} = {{ file = {:?}, ", key, as_written);
+  for (const auto& [name, value] : statements) {
+    if (name == "file" ||
+        fmt::format(" {}", statement).find(" " + name + " =") != std::string::npos)
+      continue;
+    line += fmt::format("{} = {}, ", name, value);
+  }
+  return fmt::format("{}{} }}", line, statement);
+}
+
+StoredBand open_band(const RasterFile& file) {
+  start_gdal();
+  if (std::error_code error; std::filesystem::is_empty(file.path, error))
+    refuse(file.path, "it is empty");
+  StoredBand band = holds_labelled_arrays(file.path) ? open_labelled_array(file) : open_image(file);
+  if (!file.crs.empty()) band.crs = parse_crs(file.crs, file.path);
+  band.crs.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
+  return band;
+}
+
+OGRSpatialReference parse_crs(const std::string& text, std::string_view place) {
+  OGRSpatialReference crs;
+  // Or GDAL would take the text for the name of a file or a URL.
+  if (crs.SetFromUserInput(text.c_str(),
+                           OGRSpatialReference::SET_FROM_USER_INPUT_LIMITATIONS_get()) !=
+      OGRERR_NONE) {
+    refuse(place, R"("{:.60}" is no known coordinate system. State one as crs = "EPSG:27700".)",
+           text);
+  }
+  return crs;
+}
+
+}  // namespace flood

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "input/gdal.hpp"
+#include "input/zarr_chunks.hpp"
+
+namespace flood {
+
+// A file, and what a scenario states about it. That counts above what the file says.
+struct RasterFile {
+  std::string path;
+  std::string key = "terrain";                    // under which the scenario names it
+  std::string as_written;                         // the path, relative to the scenario
+  std::map<std::string, std::string> statements;  // all of the below, as TOML
+  std::string variable;
+  std::string crs;
+  std::optional<double> map_unit;  // sizes in metres
+  std::optional<double> unit;
+  std::optional<bool> downwards;
+  std::optional<std::vector<double>> nodata;  // stored values, beside the file's own NODATA
+
+  // The scenario's line for this file with more statements, for messages.
+  std::string stating(std::string_view statement) const;
+};
+
+// One band as it is stored, with all that its file says of its position.
+struct StoredBand {
+  GDALDatasetUniquePtr dataset;
+  GDALDatasetUniquePtr validity;  // of an array, whose conventions GDAL's mask band does not know
+  std::array<double, 6> transform{};  // as GDAL's, from the corner of the first cell
+  OGRSpatialReference crs{nullptr};   // empty if unknown
+  std::string axis_unit;              // if the coordinates have one of their own
+  std::string array_name;             // empty unless it is netCDF or Zarr
+  bool transposed = false;            // the array, but not the dataset, has x before y
+  std::optional<ZarrChunks> chunks;
+};
+
+// Throws InputError.
+StoredBand open_band(const RasterFile& file);
+
+// Throws InputError if `text`, such as "EPSG:27700" or some WKT, is no coordinate system.
+OGRSpatialReference parse_crs(const std::string& text, std::string_view place);
+
+}  // namespace flood

@@ -1,0 +1,179 @@
+#include "input/units.hpp"
+
+#include <fmt/format.h>
+#include <udunits2.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <memory>
+#include <regex>
+#include <span>
+
+#include "input/refuse.hpp"
+#include "input/text.hpp"
+
+namespace flood {
+namespace {
+
+using Words = std::span<const std::string>;
+using Unit = std::unique_ptr<ut_unit, decltype(&ut_free)>;
+
+constexpr std::size_t kMostWordsInUnit = 4;
+constexpr std::size_t kMostLetters = 1000;  // std::regex recurses for each
+
+struct Respelling {
+  std::regex pattern;
+  const char* replacement;
+};
+
+Respelling respelling(const char* pattern, const char* replacement) {
+  return {std::regex(pattern, std::regex::icase), replacement};
+}
+
+std::string respelt(std::string text, std::span<const Respelling> rules) {
+  for (const auto& [pattern, replacement] : rules) {
+    text = std::regex_replace(text, pattern, replacement);
+  }
+  return text;
+}
+
+// The trade's abbreviations, in the grammar of UDUNITS.
+std::string for_udunits(Words words) {
+  static const std::array rules{
+      respelling(R"(\busfoot)", "US_survey_foot"),
+      respelling(R"(\b(cfs|cusecs?|ft3s)\b)", "(ft3/s)"),
+      respelling(R"(\bkcfs\b)", "(1000 ft3/s)"),
+      respelling(R"(\b(cms|cumecs?|m3s|m3ps)\b)", "(m3/s)"),
+      respelling(R"(\bcfm\b)", "(ft3/min)"),
+      respelling(R"(\b(cmh|m3h)\b)", "(m3/h)"),
+      respelling(R"(\b(cmd|m3d)\b)", "(m3/d)"),
+      respelling(R"(\blps\b)", "(l/s)"),
+      respelling(R"(\blpm\b)", "(l/min)"),
+      respelling(R"(\bmld\b)", "(1000 m3/d)"),
+      respelling(R"(\bgpm\b)", "(gallon/min)"),
+      respelling(R"(\bgpd\b)", "(gallon/d)"),
+      respelling(R"(\bmgd\b)", "(1e6 gallon/d)"),
+      respelling(R"(\bmgal\b)", "(1e6 gallon)"),
+      respelling(R"(\bgal\b)", "gallon"),
+      respelling(R"(\b(afd\b|(af|ac ft)/(d|day)\b))", "(acre_foot/d)"),
+      respelling(R"(\bmm(p?hr?)\b)", "(mm/h)"),
+      respelling(R"(\bmm(d|day)\b)", "(mm/d)"),
+      respelling(R"(\b(hrs|std|stunden?|heures?|horas?|uur)\b)", "h"),
+      respelling(R"(\b(mins|minuten|minutos)\b)", "min"),
+      respelling(R"(\b(secs|sek|sekunden?|seconde[sn]?|segundos)\b)", "s"),
+      respelling(R"(^(m|cm|ft)(a?m?sl|aod|ahd|navd\d*|ngvd\d*|nap|nh?n|ü)$)", "$1"),
+      respelling(R"(/(\d+) ?([a-z]+))", "/($1 $2)")};
+  return respelt(fmt::to_string(fmt::join(words, " ")), rules);
+}
+
+Unit parse(const std::string& text) {
+  static const ut_system* const system = [] {
+    ut_set_error_message_handler(ut_ignore);
+    const ut_system* const loaded = ut_read_xml(nullptr);
+    if (loaded == nullptr) refuse("UDUNITS", "its database is missing. Install libudunits2-data.");
+    return loaded;
+  }();
+  return {ut_parse(system, text.c_str(), UT_UTF8), ut_free};
+}
+
+std::optional<double> size_as_spelt(const std::string& text, const Measure& measure) {
+  if (text == measure.unit) return 1;
+  const Unit unit = parse(text);
+  if (!unit) return std::nullopt;
+  // Not by a converter, which would also turn a frequency into a time.
+  const Unit ratio(ut_divide(unit.get(), parse(measure.unit).get()), ut_free);
+  if (!ratio || ut_is_dimensionless(ratio.get()) == 0) return std::nullopt;
+  const std::unique_ptr<cv_converter, decltype(&cv_free)> converter(
+      ut_get_converter(ratio.get(), parse("1").get()), cv_free);
+  if (!converter || cv_convert_double(converter.get(), 0) != 0) return std::nullopt;
+  const double size = cv_convert_double(converter.get(), 1);
+  if (size < measure.least * 0.999 || size > measure.most) return std::nullopt;
+  return std::abs(size - 1) < 1e-12 ? 1 : size;
+}
+
+// Capitals count first, for "ML/d". The last word may be a divisor, as in "flow_l_s".
+std::optional<double> size_of(Words words, const Measure& measure) {
+  std::vector spellings{for_udunits(words)};
+  if (words.size() > 1) {
+    spellings.push_back(for_udunits(words.first(words.size() - 1)) + "/" +
+                        for_udunits(words.last(1)));
+  }
+  for (const std::string& text : spellings) {
+    if (const auto size = size_as_spelt(text, measure)) return size;
+    if (const auto size = size_as_spelt(lower_case(text), measure)) return size;
+  }
+  return std::nullopt;
+}
+
+struct Leading {
+  std::size_t words;
+  double size;
+};
+
+// The longest unit with which the words begin.
+std::optional<Leading> leading_unit(Words words, const Measure& measure) {
+  const std::string first = for_udunits(words.first(1));
+  if (words.size() == 1 && first == measure.unit) return Leading{1, 1};
+  if (lower_case(first) != "ac" && !parse(first) && !parse(lower_case(first))) return std::nullopt;
+  for (std::size_t count = std::min(words.size(), kMostWordsInUnit); count > 0; --count) {
+    // This is the preposition, and not the inch.
+    if (count == 1 && words.size() > 1 && lower_case(words[0]) == "in") break;
+    if (const auto size = size_of(words.first(count), measure)) return Leading{count, *size};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<std::string> words_of(std::string_view text) {
+  static const std::array rules{
+      respelling("\xc2?\xb3", "3"),
+      respelling("\xc2?\xb2", "2"),
+      respelling("\xe2\x81\xbb\xc2\xb9", "-1"),
+      respelling(R"(\xc2\xb7|\xc2\xa0|[_,;:=+"'\s()\[\]{}]|[-.](?!\d))", " "),
+      respelling(R"(\b(u ?s *(survey *)?(ft|foot|feet)|(ft|foot|feet) *us)\b)", "usfoot"),
+      respelling(R"(\b(cubic|cu) +([a-z]+))", "$2^3"),
+      respelling(R"( +per +| */ *)", "/"),
+      Respelling{std::regex(R"(([a-z]|ü)([A-Z]))"), "$1 $2"}};
+  const std::string spaced = respelt(std::string(text.substr(0, kMostLetters)), rules);
+  const auto words = split(spaced, " ");
+  return {words.begin(), words.end()};
+}
+
+std::optional<double> unit_size(std::string_view text, const Measure& measure) {
+  if (text == measure.unit) return 1;
+  const std::vector<std::string> all = words_of(text);
+  Words words = all;
+  if (words.empty()) return std::nullopt;
+  auto unit = leading_unit(words, measure);
+  if (!unit && words.size() > 1 && lower_case(words[0]) == "in") {
+    words = words.subspan(1);
+    unit = leading_unit(words, measure);
+  }
+  // What follows may name a datum, but must not change the size or the direction.
+  static const std::regex arithmetic(R"(.*[/*^].*|.*-\d|(x|×)?10+|below|thousands?|millions?)");
+  const auto is_arithmetic = [](const std::string& word) {
+    return std::regex_match(word, arithmetic);
+  };
+  if (!unit || std::ranges::any_of(words.subspan(unit->words), is_arithmetic)) return std::nullopt;
+  return unit->size;
+}
+
+std::vector<Mention> units_in(std::string_view text, const Measure& measure) {
+  const std::vector<std::string> all = words_of(text);
+  std::vector<Mention> mentions;
+  for (Words words = all; !words.empty();) {
+    std::size_t taken = 1;
+    if (const auto unit = leading_unit(words, measure)) {
+      taken = unit->words;
+      mentions.push_back({fmt::to_string(fmt::join(words.first(taken), " ")), unit->size});
+    }
+    words = words.subspan(taken);
+  }
+  return mentions;
+}
+
+bool same_size(double one, double other) { return std::abs(one / other - 1) < 1e-5; }
+
+}  // namespace flood

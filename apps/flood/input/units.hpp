@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace flood {
+
+// A kind of quantity. UDUNITS reads "am" as attometres and "dam" as decametres, so a unit counts
+// only if its size is one that people use.
+struct Measure {
+  const char* unit;  // sizes are in this
+  double least;
+  double most;
+};
+
+inline constexpr Measure kTimes{"s", 1e-3, 1e6};
+inline constexpr Measure kHeights{"m", 1e-3, 2};
+inline constexpr Measure kDistances{"m", 1e-3, 2000};
+inline constexpr Measure kFlows{"m3/s", 1e-8, 1e6};
+inline constexpr Measure kRainRates{"mm/h", 1e-3, 1e7};
+
+// The size of the unit that `text` states, such as "cfs", "mm per day" or "ft above NAVD88".
+std::optional<double> unit_size(std::string_view text, const Measure& measure);
+
+struct Mention {
+  std::string text;
+  double size;
+};
+
+// Whatever reads as such a unit anywhere in `text`. It may be a mere word, as in "Foot Bridge".
+std::vector<Mention> units_in(std::string_view text, const Measure& measure);
+
+// Cuts "flow_l/s" and "levelFt" into their words.
+std::vector<std::string> words_of(std::string_view text);
+
+// The two kinds of foot differ by two in a million, and count as one unit here.
+bool same_size(double one, double other);
+
+}  // namespace flood

@@ -33,35 +33,39 @@ DiskRecord combine(DiskRecord archived, const std::optional<DiskRecord>& own) {
   return archived;
 }
 
-}  // namespace
-
-Archive::Archive(const fs::path& directory, Range<Seat> seats)
-    : directory_(directory), saves_(directory), seats_(seats) {
-  create_directories_durably(saves_.path());
-}
-
-std::vector<SaveFile> Archive::newest_whole_save(JobId job) const {
+std::vector<SaveFile> newest_whole_save(const std::vector<SaveFile>& files, JobId job,
+                                        std::size_t seats) {
   std::map<Superstep, std::vector<SaveFile>> saves;
-  for (const SaveFile& file : saves_.labelled_files()) {
+  for (const SaveFile& file : files) {
     if (file.job == job) saves[file.save.point.superstep].push_back(file);
   }
-  for (const auto& [superstep, files] : std::views::reverse(saves)) {
-    if (files.size() == seats_.count) return files;
+  for (const auto& [superstep, parts] : std::views::reverse(saves)) {
+    if (parts.size() == seats) return parts;
   }
   return {};
+}
+
+}  // namespace
+
+Archive::Archive(const fs::path& directory, Range<Seat> seats, bool may_discard)
+    : directory_(directory), saves_(directory), seats_(seats), may_discard_(may_discard) {
+  create_directories_durably(saves_.path());
 }
 
 // The founders' word is enough for a plan, and every list would have to pass through the store. A
 // machine with no saves of its own reads the archive too, so that the founders need not serve all.
 void Archive::offer_to(Volunteer& self) const {
   if (!self.founder && !self.files.empty()) return;
-  std::optional<DiskRecord> record = read_record(directory_);
+  auto [record, loss] = read_record(directory_);
+  if (self.founder && self.lost_record.empty()) self.lost_record = loss;
   if (!record) return;
-  const std::vector<SaveFile> files = newest_whole_save(record->job);
+  const SaveListing listing = saves_.labelled_files();
+  const std::vector<SaveFile> files = newest_whole_save(listing.files, record->job, seats_.count);
   if (!self.founder) {
     self.unlisted_files = files;
     return;
   }
+  if (self.unread_file.empty()) self.unread_file = listing.unread;
   for (const SaveFile& file : files) {
     record->seats.insert(file.seat);
     if (std::ranges::count(self.files, file) == 0) self.files.push_back(file);
@@ -75,44 +79,66 @@ void Archive::keep(const SaveFile& file, const Frame& image) const {
 
 void Archive::follow(const DiskRecord& record, const SaveFolder& disk) {
   if (std::exchange(own_seats_, record.seats) != record.seats) {
-    for (const SaveFile& file : disk.labelled_files()) {
+    for (const SaveFile& file : disk.labelled_files().files) {
       const bool is_needed = own_seats_.contains(file.seat) && file.job == record.job &&
                              file.save.point.superstep >= record.job_save;
       if (!is_needed || fs::exists(saves_.path_of(file))) continue;
-      if (const auto image = disk.read(file, heap())) keep(file, *image);
+      if (const auto image = if_sound([&] { return disk.read(file, heap()); })) keep(file, *image);
     }
   }
   if (!own_seats_.contains(seats_.first)) return;
+  if (!keeps_record_ && !may_discard_) require_no_other_job(record.job);
+  keeps_record_ = true;
   replace(directory_ / kRecordFile, kRecordFile, encode(record));
   if (record.finished || record.job_save > tidied_for_) delete_old_saves(record);
 }
 
+void Archive::require_no_other_job(JobId job) const {
+  const RecordReading found = read_record(directory_);
+  const auto is_at_stake = [&](const SaveFile& file) {
+    if (file.job == job) return false;
+    const std::optional<DiskRecord>& record = found.record;
+    return !record ||
+           (file.job == record->job && record->job_save > Superstep{} && !record->finished);
+  };
+  if (std::ranges::none_of(saves_.labelled_files().files, is_at_stake)) return;
+  throw std::system_error(
+      std::make_error_code(std::errc::file_exists),
+      fmt::format("--archive {} holds another job's save. Give this job an archive of its own",
+                  directory_.string()));
+}
+
 // A save that counts on the disks may not be whole here yet, just after a seat has moved.
 void Archive::delete_old_saves(const DiskRecord& record) {
-  const std::string newest = save_prefix(record.job, record.job_save);
-  if (!record.finished && saves_.labelled_files(newest).size() < seats_.count) return;
-  std::set<std::string> old;
-  for (const SaveFile& file : saves_.labelled_files()) {
-    const Superstep superstep = file.save.point.superstep;
-    if (record.finished || file.job != record.job || superstep < record.job_save) {
-      old.insert(save_prefix(file.job, superstep));
-    }
-  }
-  for (const fs::path& path : fs::directory_iterator(saves_.path())) {
-    const auto starts_name = [&](auto& text) { return path.filename().native().starts_with(text); };
-    if (std::ranges::any_of(old, starts_name)) fs::remove(path);
-  }
+  const auto is_of_newest = [&](const SaveFile& file) {
+    return file.job == record.job && file.save.point.superstep == record.job_save;
+  };
+  const std::size_t parts = std::ranges::count_if(saves_.labelled_files().files, is_of_newest);
+  if (!record.finished && parts < seats_.count) return;
+  // A job that failed before its first save has finished too, and is no reason to drop another's.
+  const bool replaces_others = record.job_save > Superstep{} || may_discard_;
+  saves_.remove_if([&](JobId job, Superstep superstep) {
+    return job == record.job ? record.finished || superstep < record.job_save : replaces_others;
+  });
   tidied_for_ = record.job_save;
 }
 
 std::optional<Frame> Archive::read(const SaveFile& file, Allocator& allocator) const {
-  if (auto image = saves_.read(file, allocator)) return image;
   const fs::path path = saves_.path_of(file);
-  std::error_code missing;
-  fs::rename(path, fs::path(path) += ".corrupt", missing);
-  if (missing) return std::nullopt;
-  throw std::system_error(std::make_error_code(std::errc::bad_message),
-                          path.string() + " is corrupt, and has been set aside");
+  try {
+    return saves_.read(file, allocator);
+  } catch (const OtherFormat& error) {
+    throw std::system_error(std::make_error_code(std::errc::not_supported), error.what());
+  } catch (const Malformed&) {
+    std::error_code missing;
+    fs::rename(path, fs::path(path) += ".corrupt", missing);
+    if (missing) return std::nullopt;
+    throw std::system_error(std::make_error_code(std::errc::bad_message),
+                            path.string() + " is corrupt, and has been set aside");
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::no_such_file_or_directory) return std::nullopt;
+    throw;
+  }
 }
 
 }  // namespace polder

@@ -9,7 +9,8 @@ namespace polder {
 
 class Archive {
  public:
-  Archive(const std::filesystem::path& directory, Range<Seat> seats);
+  // Unless it `may_discard` another job's save, one that it finds there is an error.
+  Archive(const std::filesystem::path& directory, Range<Seat> seats, bool may_discard = false);
 
   // Adds the newest whole save to what `self` offers. No file is verified until it is read.
   void offer_to(Volunteer& self) const;
@@ -20,16 +21,19 @@ class Archive {
   // Takes note of this machine's new record, and copies from `disk` what its new seats lack.
   void follow(const DiskRecord& record, const SaveFolder& disk);
 
-  // None if it is missing. A corrupt file is set aside, and throws.
+  // None if it is missing. A corrupt file is set aside and throws, and an unreadable one only
+  // throws.
   std::optional<Frame> read(const SaveFile& file, Allocator& allocator) const;
 
  private:
-  std::vector<SaveFile> newest_whole_save(JobId job) const;
+  void require_no_other_job(JobId job) const;
   void delete_old_saves(const DiskRecord& record);
 
   std::filesystem::path directory_;
   SaveFolder saves_;
   Range<Seat> seats_;
+  bool may_discard_;
+  bool keeps_record_ = false;
   std::set<Seat> own_seats_;
   Superstep tidied_for_{};
 };

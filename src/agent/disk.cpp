@@ -19,18 +19,19 @@ Disk::Disk(asio::io_context& loop, fs::path directory, Allocator& allocator,
       allocator_(allocator),
       on_input_(std::move(on_input)) {
   create_directories_durably(saves_.path());
-  for (const fs::path& path : fs::directory_iterator(saves_.path())) {
-    if (path.native().ends_with(kTemporarySuffix)) fs::remove(path);
-  }
+  saves_.remove_drafts();
 }
 
-std::vector<SaveFile> Disk::verified_files() {
-  std::vector<SaveFile> files = saves_.labelled_files();
-  std::erase_if(files, [&](const SaveFile& file) { return !saves_.map(file); });
-  return files;
+void Disk::offer_to(Volunteer& self) const {
+  RecordReading reading = read_record(directory_);
+  SaveListing listing = saves_.verified_files();
+  self.record = std::move(reading.record);
+  self.lost_record = std::move(reading.loss);
+  self.files = std::move(listing.files);
+  self.unread_file = std::move(listing.unread);
 }
 
-void Disk::set_files_aside() { set_aside_ = saves_.labelled_files(); }
+void Disk::set_files_aside() { set_aside_ = saves_.labelled_files().files; }
 
 void Disk::offer_archive_to(Volunteer& self) const {
   if (archive_) archive_->offer_to(self);
@@ -47,7 +48,8 @@ void Disk::perform(effect::WriteFile effect) {
 
 void Disk::perform(effect::ReadFile effect) {
   enqueue([this, file = std::move(effect.file), in_place = effect.in_place] {
-    std::optional<Frame> image = in_place ? saves_.map(file) : saves_.read(file, allocator_);
+    std::optional<Frame> image =
+        if_sound([&] { return in_place ? saves_.map(file) : saves_.read(file, allocator_); });
     if (!image && archive_) image = archive_->read(file, allocator_);
     answer(input::FileRead{file, std::move(image)});
   });
@@ -80,7 +82,7 @@ void Disk::enqueue(std::function<void()> task) {
   asio::post(thread_, [this, task = std::move(task)] {
     try {
       task();
-    } catch (const std::system_error& error) {
+    } catch (const std::runtime_error& error) {
       answer(input::DiskFailed{error.what()});
     }
   });

@@ -21,7 +21,7 @@ class Disk {
 
   // Call one of these before any effect. The first blocks while it verifies every file. The second
   // keeps the files out of the run, and deletes them once the job has a newer save.
-  std::vector<SaveFile> verified_files();
+  void offer_to(Volunteer& self) const;
   void set_files_aside();
 
   // Also before any effect.

@@ -49,7 +49,8 @@ bool leads_a_pod(const Status& status, MachineId id) {
 std::optional<Archive> archive_of(const AgentOptions& options) {
   if (options.archive.empty()) return std::nullopt;
   return Archive(options.archive,
-                 Seating(options.settings.shape, options.settings.machines).seats());
+                 Seating(options.settings.shape, options.settings.machines).seats(),
+                 options.settings.start_over);
 }
 
 }  // namespace
@@ -63,6 +64,7 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
       gauge_(gauge),
       disk_(loop_, options.directory, arena_, std::bind_front(&Driver::on_input, this),
             archive_of(options)),
+      output_(loop_, options, scribe, std::bind_front(&Driver::on_input, this)),
       workers_(loop_, arena_, options, scribe, std::bind_front(&Driver::on_input, this),
                std::bind_front(&Driver::on_ring, this)) {
   publish(clock());
@@ -70,8 +72,7 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
   if (evicted) {
     disk_.set_files_aside();
   } else {
-    self_.record = read_record(options.directory);
-    self_.files = disk_.verified_files();
+    disk_.offer_to(self_);
   }
   connect();
 }
@@ -125,6 +126,8 @@ std::optional<Ending> Driver::run() {
   asio::post(loop_, [this] { on_turn(); });
   set_time_slice(0, kTimeSlice);
   loop_.run();
+  if (once_printed_ && output_.has_printed_all())
+    disk_.perform(effect::WriteRecord{*once_printed_});
   disk_.finish();
   publish(clock());
   return ending_;
@@ -247,7 +250,7 @@ void Driver::give_up_if_the_run_is_gone() {
 }
 
 bool Driver::may_exit(Time now) const {
-  if (!exit_began_) return false;
+  if (!exit_began_ || (output_.is_busy() && !signals().kill)) return false;
   if (options_.join.empty()) return true;
   // An overload can get two live keepers evicted, and the store must outlast both.
   const bool hands_over = !ending_ && (drain_was_asked_ || !signals().terminate);
@@ -280,6 +283,7 @@ void Driver::publish(Time now) {
       .ending = ending_,
       .seats = Seating(options_.settings.shape, options_.settings.machines).seats().count,
       .archive_folder = options_.archive};
+  report.has_lines_to_write = output_.is_busy() || scribe_.has_lines_to_write();
   if (machine_) report.status = machine_->status();
   for (PodStatus& pod : report.status.pods) pod.is_protected &= !awaits_keepers(pod.view);
   for (const Lane lane : {Lane::kStep, Lane::kBulk}) {
@@ -335,13 +339,6 @@ void Driver::perform(effect::ChooseKeepers effect) {
   control_->choose_keepers(std::move(effect.keepers));
 }
 
-void Driver::perform(effect::Print effect) {
-  std::string text = ::isatty(STDOUT_FILENO) ? "\x1b[K" : "";  // erases the progress line
-  for (const Line& line : effect.lines) text.append(line.text).push_back('\n');
-  write_fully(STDOUT_FILENO, text);
-  asio::post(loop_, [this] { on_input(input::Printed{}); });
-}
-
 void Driver::perform(effect::Note effect) {
   has_news_ = true;
   if (effect.kind == "view") protected_note_.reset();
@@ -359,7 +356,8 @@ void Driver::perform(effect::Exit effect) {
   ending_ = std::move(effect.ending);
   has_news_ = true;
   workers_.stop_all();
-  if (effect.once_printed) disk_.perform(effect::WriteRecord{*effect.once_printed});
+  once_printed_ = std::move(effect.once_printed);
+  if (!ending_) output_.abandon();  // the next root prints them
   if (ending_) control_->close_to_newcomers();
 }
 

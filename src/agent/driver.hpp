@@ -5,6 +5,7 @@
 
 #include "agent/disk.hpp"
 #include "agent/gauge.hpp"
+#include "agent/program_output.hpp"
 #include "agent/weather.hpp"
 #include "agent/workers.hpp"
 #include "control/control.hpp"
@@ -54,7 +55,7 @@ class Driver {
   void perform(effect::Transact effect);
   void perform(effect::ListStore effect);
   void perform(effect::ChooseKeepers effect);
-  void perform(effect::Print effect);
+  void perform(effect::Print effect) { output_.perform(std::move(effect)); }
   void perform(effect::Note effect);
   void perform(effect::Exit effect);
   void perform(auto disk_effect) { disk_.perform(std::move(disk_effect)); }
@@ -69,6 +70,7 @@ class Driver {
   asio::io_context loop_{1};
   asio::steady_timer turn_{loop_};
   Disk disk_;
+  ProgramOutput output_;
   Workers workers_;
   std::optional<Network> network_;
   std::optional<WeatherFilter> weather_;  // only in a drill
@@ -93,6 +95,7 @@ class Driver {
   Time trim_due_;
   std::optional<Time> exit_began_;
   std::optional<Ending> ending_;
+  std::optional<DiskRecord> once_printed_;
 };
 
 }  // namespace polder

@@ -6,13 +6,12 @@
 #include <chrono>
 #include <thread>
 
+#include "agent/folder.hpp"
 #include "model/errors.hpp"
 #include "os/files.hpp"
 
 namespace polder {
 namespace {
-
-constexpr const char* kLockFile = "lock";
 
 constexpr std::chrono::seconds kExitTime{2};
 constexpr std::chrono::milliseconds kLookGap{20};

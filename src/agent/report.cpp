@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "agent/folder.hpp"
 #include "model/codec.hpp"
 #include "os/files.hpp"
 
@@ -22,8 +23,6 @@ void serialize(Archive& archive, Status& status) {
 
 namespace {
 
-constexpr const char* kReportFile = "status";
-
 std::string checksum_of(std::string_view content) {
   return encode(digest_of(std::as_bytes(std::span(content)))).header;
 }
@@ -31,7 +30,7 @@ std::string checksum_of(std::string_view content) {
 }  // namespace
 
 bool write_report(const std::filesystem::path& directory, const AgentReport& report) {
-  const std::filesystem::path draft = directory / "status.new";
+  const std::filesystem::path draft = directory / kReportDraftFile;
   const std::filesystem::path path = directory / kReportFile;
   std::string content = encode(report).header;
   content.insert(0, checksum_of(content));
@@ -71,7 +70,7 @@ std::optional<AgentReport> parse_report(std::string_view file) {
 
 void remove_report(const std::filesystem::path& directory) {
   std::error_code ignored;
-  std::filesystem::remove(directory / kReportFile, ignored);
+  if (read_report(directory)) std::filesystem::remove(directory / kReportFile, ignored);
 }
 
 void add(TimeSpent& sum, const TimeSpent& more, int times) {

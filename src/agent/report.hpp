@@ -43,20 +43,21 @@ struct AgentReport {
   std::uint64_t bytes_sent = 0;
   bool left = false;  // it has exited, or is about to
   std::optional<Ending> ending;
-  std::uint64_t seats = 0;  // of the whole job
+  bool has_lines_to_write = false;  // and it will not exit before their reader has taken them
+  std::uint64_t seats = 0;          // of the whole job
   std::string archive_folder;
   // Only in the copy that a stand-in keeps: where the agent runs, and so where `group` and the
   // workers are. `host` and `pid` are then the stand-in's, and `written` is by its clock.
   std::string remote_host;
   POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, status, workers, spent,
-                forecast, hints, shared_memory_bytes, bytes_sent, left, ending, seats,
-                archive_folder, remote_host)
+                forecast, hints, shared_memory_bytes, bytes_sent, left, ending, has_lines_to_write,
+                seats, archive_folder, remote_host)
 };
 
 // Readers see the old report or the new one. Not synced. False if the disk refused.
 bool write_report(const std::filesystem::path& directory, const AgentReport& report);
 std::optional<AgentReport> read_report(const std::filesystem::path& directory);
-void remove_report(const std::filesystem::path& directory);
+void remove_report(const std::filesystem::path& directory);  // but no other file of that name
 
 // The two halves of read_report. The first gives an empty text if there is no file.
 std::string read_report_file(const std::filesystem::path& directory);

@@ -2,7 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <regex>
+
 #include "model/codec.hpp"
+#include "os/files.hpp"
 #include "os/frame_file.hpp"
 
 namespace polder {
@@ -10,26 +14,37 @@ namespace {
 
 namespace fs = std::filesystem;
 
-template <class Open>
-std::optional<Frame> if_sound(const SaveFile& file, const fs::path& path, Open open) {
-  try {
-    if (decode<SaveFile>(read_frame_label(path)) != file) return std::nullopt;
-    return open(path);
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
-  }
+struct SaveName {
+  JobId job{};
+  Superstep superstep{};
+  std::string suffix;  // of a draft, or of a file that was set aside
+};
+
+// None for a file that Polder did not name, such as a user's copy of a save.
+std::optional<SaveName> parse_name(const fs::path& path) {
+  static const std::regex kForm(
+      R"(job-([0-9a-f]{16})-superstep-(\d{1,19})-seat-\d+((\.draft-[0-9a-f]{8})?(\.partial|\.corrupt)?))");
+  const std::string name = path.filename();
+  std::smatch parts;
+  if (!std::regex_match(name, parts, kForm)) return std::nullopt;
+  return SaveName{JobId{std::stoull(parts[1], nullptr, 16)}, Superstep{std::stoull(parts[2])},
+                  parts[3]};
 }
 
 }  // namespace
 
-std::optional<DiskRecord> read_record(const fs::path& directory) {
+RecordReading read_record(const fs::path& directory) {
+  const fs::path path = directory / kRecordFile;
   try {
-    return decode<DiskRecord>(read_frame_file(directory / kRecordFile));
+    if (fs::exists(fs::symlink_status(path))) return {decode<DiskRecord>(read_frame_file(path))};
+    if (!SaveFolder(directory).holds_anything()) return {};
+    return {.loss =
+                fmt::format("{} is missing, although there are saves beside it", path.string())};
   } catch (const OtherFormat& error) {
     throw UsageError(fmt::format(
         "{}. Resume with the release that wrote it, or use another directory", error.what()));
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
+  } catch (const std::runtime_error& error) {
+    return {.loss = error.what()};
   }
 }
 
@@ -41,39 +56,79 @@ Bequest read_bequest(const fs::path& directory) {
   }
 }
 
-std::string save_prefix(JobId job, Superstep superstep) {
-  return fmt::format("job-{:016x}-superstep-{}-seat-", index(job), index(superstep));
-}
-
-SaveFolder::SaveFolder(const fs::path& directory) : path_(directory / "saves") {}
+SaveFolder::SaveFolder(const fs::path& directory) : path_(directory / kSavesFolder) {}
 
 fs::path SaveFolder::path_of(const SaveFile& file) const {
-  return path_ /
-         fmt::format("{}{}", save_prefix(file.job, file.save.point.superstep), index(file.seat));
+  return path_ / fmt::format("job-{:016x}-superstep-{}-seat-{}", index(file.job),
+                             index(file.save.point.superstep), index(file.seat));
 }
 
-std::vector<SaveFile> SaveFolder::labelled_files(std::string_view prefix) const {
-  std::vector<SaveFile> files;
-  std::error_code missing;
-  for (const fs::path& path : fs::directory_iterator(path_, missing)) {
-    if (!path.filename().native().starts_with(prefix)) continue;
+SaveListing SaveFolder::list(bool verify) const {
+  SaveListing listing;
+  for (const fs::path& path : list_directory(path_)) {
+    const std::optional<SaveName> name = parse_name(path);
+    if (!name || !name->suffix.empty()) continue;
     try {
       auto file = decode<SaveFile>(read_frame_label(path));
-      if (path_of(file) == path) files.push_back(std::move(file));
-    } catch (const std::runtime_error&) {
-      continue;  // of no use, but it may be all that is left of something, so it stays
+      if (path_of(file) != path) throw Malformed(path.string() + " holds another save");
+      if (verify) map_frame_file(path);
+      listing.files.push_back(std::move(file));
+    } catch (const std::runtime_error& error) {
+      if (listing.unread.empty()) listing.unread = error.what();
     }
   }
-  return files;
+  return listing;
 }
 
-std::optional<Frame> SaveFolder::read(const SaveFile& file, Allocator& allocator) const {
-  return if_sound(file, path_of(file),
-                  [&](const fs::path& path) { return read_frame_file(path, allocator); });
+SaveListing SaveFolder::labelled_files() const { return list(false); }
+
+SaveListing SaveFolder::verified_files() const { return list(true); }
+
+bool SaveFolder::holds_anything() const {
+  return std::ranges::any_of(list_directory(path_),
+                             [](const fs::path& path) { return parse_name(path).has_value(); });
 }
 
-std::optional<Frame> SaveFolder::map(const SaveFile& file) const {
-  return if_sound(file, path_of(file), map_frame_file);
+void SaveFolder::check_label(const SaveFile& file) const {
+  if (decode<SaveFile>(read_frame_label(path_of(file))) != file) {
+    throw Malformed(path_of(file).string() + " holds another save");
+  }
+}
+
+Frame SaveFolder::read(const SaveFile& file, Allocator& allocator) const {
+  check_label(file);
+  return read_frame_file(path_of(file), allocator);
+}
+
+Frame SaveFolder::map(const SaveFile& file) const {
+  check_label(file);
+  return map_frame_file(path_of(file));
+}
+
+void SaveFolder::remove_if(const std::function<bool(JobId, Superstep)>& is_old) const {
+  for (const fs::path& path : list_directory(path_)) {
+    const std::optional<SaveName> name = parse_name(path);
+    if (name && is_old(name->job, name->superstep)) fs::remove(path);
+  }
+}
+
+void SaveFolder::remove_all() const {
+  remove_if([](JobId, Superstep) { return true; });
+}
+
+void SaveFolder::remove_drafts() const {
+  for (const fs::path& path : list_directory(path_)) {
+    const std::optional<SaveName> name = parse_name(path);
+    if (name && name->suffix == kTemporarySuffix) fs::remove(path);
+  }
+}
+
+std::optional<Frame> if_sound(const std::function<Frame()>& read) {
+  try {
+    return read();
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
 }
 
 }  // namespace polder

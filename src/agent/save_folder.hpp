@@ -1,25 +1,31 @@
-// A folder of job save files. All calls block.
+// A folder of job save files, and the record beside it. All calls block.
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
+#include "agent/folder.hpp"
 #include "model/frame.hpp"
 #include "protocol/records.hpp"
 
 namespace polder {
 
-inline constexpr const char* kRecordFile = "record";
-inline constexpr const char* kBequestFile = "bequest";
+// With neither a record nor a loss, the folder is known to hold no job.
+struct RecordReading {
+  std::optional<DiskRecord> record;
+  std::string loss;  // why there is none: it is damaged, unreadable, or missing beside save files
+};
 
-// None if it is missing or corrupt. Throws UsageError if it is in another release's format, because
-// a run that took it for missing would start anew and overwrite it.
-std::optional<DiskRecord> read_record(const std::filesystem::path& directory);
+// Throws UsageError if it is in another release's format, because any run would overwrite it.
+RecordReading read_record(const std::filesystem::path& directory);
 
-// Empty if it is missing or corrupt.
+// Empty if it cannot be read, which only makes a resume wait for more disks.
 Bequest read_bequest(const std::filesystem::path& directory);
 
-// The start of the names of all files of one job save.
-std::string save_prefix(JobId job, Superstep superstep);
+struct SaveListing {
+  std::vector<SaveFile> files;
+  std::string unread;  // what is wrong with the first file that was left out
+};
 
 class SaveFolder {
  public:
@@ -28,16 +34,27 @@ class SaveFolder {
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path path_of(const SaveFile& file) const;
 
-  // Of the files whose names start with `prefix`. Their content is not verified.
-  std::vector<SaveFile> labelled_files(std::string_view prefix = "") const;
+  SaveListing labelled_files() const;  // their content is not verified
+  SaveListing verified_files() const;
+  bool holds_anything() const;  // with the name of a save, sound or not
 
-  // None if it is missing or corrupt.
-  std::optional<Frame> read(const SaveFile& file, Allocator& allocator) const;
-  // The same, but its pieces stay on the disk.
-  std::optional<Frame> map(const SaveFile& file) const;
+  // These throw Malformed if it is corrupt, and std::system_error if it is missing or unreadable.
+  Frame read(const SaveFile& file, Allocator& allocator) const;
+  Frame map(const SaveFile& file) const;  // its pieces stay on the disk
+
+  // Deletes by name, with drafts and files that were set aside.
+  void remove_if(const std::function<bool(JobId, Superstep)>& is_old) const;
+  void remove_all() const;
+  void remove_drafts() const;  // only while nobody writes here
 
  private:
+  SaveListing list(bool verify) const;
+  void check_label(const SaveFile& file) const;
+
   std::filesystem::path path_;
 };
+
+// For a copy that others have too: what `read` gives, or nothing if it throws.
+std::optional<Frame> if_sound(const std::function<Frame()>& read);
 
 }  // namespace polder

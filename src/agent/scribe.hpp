@@ -7,11 +7,11 @@
 #include <functional>
 
 #include "agent/echo_filter.hpp"
+#include "agent/folder.hpp"
 #include "agent/report.hpp"
+#include "os/line_sink.hpp"
 
 namespace polder {
-
-inline constexpr const char* kHistoryFile = "events.jsonl";
 
 class Scribe {
  public:
@@ -22,6 +22,10 @@ class Scribe {
   void say(const std::string& message);
   void relay(Pod pod, Rank rank, std::string_view line);
 
+  // None is dropped, so whoever has many to relay must wait while it is backed up.
+  bool has_lines_to_write() const { return unwritten_bytes_ > 0; }
+  bool is_backed_up() const;
+
   void record(effect::Note note, std::string machine);
   void publish(AgentReport report);
 
@@ -29,29 +33,28 @@ class Scribe {
   bool memory_is_short() const { return memory_is_short_; }
 
  private:
-  // Runs tasks in order, drops new ones when far behind, and finishes the rest when destroyed.
+  // Runs tasks in order, and finishes them when destroyed.
   class Queue {
    public:
     ~Queue() { thread_.join(); }
     void add(std::function<void()> task);
 
    private:
-    std::atomic<std::size_t> waiting_ = 0;
     asio::thread_pool thread_{1};
   };
 
   void show(std::string line);
+  void write(std::string line);
 
   std::filesystem::path directory_;
   std::filesystem::path history_;
   EchoFilter echoes_;
   std::atomic<std::uint64_t> newest_report_ = 0;
   std::atomic<bool> memory_is_short_ = false;
+  std::atomic<std::size_t> unwritten_bytes_ = 0;
+  LineSink messages_;
   Queue terminal_;
   Queue disk_;
 };
-
-// Writes all of `text`, waiting if need be. Gives up if nobody will ever take it.
-void write_fully(int descriptor, std::string_view text);
 
 }  // namespace polder

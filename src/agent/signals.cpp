@@ -1,6 +1,7 @@
 #include "agent/signals.hpp"
 
 #include <csignal>
+#include <initializer_list>
 
 namespace polder {
 namespace {
@@ -17,7 +18,7 @@ void on_signal(int number) {
 
 void catch_signals() {
   for (const int number : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2}) std::signal(number, on_signal);
-  std::signal(SIGPIPE, SIG_IGN);
+  for (const int number : {SIGPIPE, SIGXFSZ}) std::signal(number, SIG_IGN);
 }
 
 const Signals& signals() { return caught; }

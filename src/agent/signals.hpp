@@ -11,7 +11,7 @@ struct Signals {
   std::atomic<bool> kill = false;       // a second SIGINT, or SIGUSR2
 };
 
-// Also ignores SIGPIPE: a reader that went away must not end a job.
+// Also ignores SIGPIPE and SIGXFSZ, so that a write which cannot be made fails with an error.
 void catch_signals();
 
 const Signals& signals();

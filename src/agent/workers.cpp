@@ -91,7 +91,8 @@ void Workers::launch(Rank rank, Worker& worker) {
         Process::Handlers{
             .on_end = [=, this, &worker](ProcessEnd end) { on_end(rank, worker, end); },
             .on_output = [=, this](std::string_view line) { scribe_.relay(pod, rank, line); },
-            .on_error = [=, this, &worker](auto line) { on_error_line(rank, worker, line); }},
+            .on_error = [=, this, &worker](auto line) { on_error_line(rank, worker, line); },
+            .is_backed_up = [this] { return scribe_.is_backed_up(); }},
         worker.table ? &worker.table->table() : nullptr);
     offer_to_out_of_memory_killer(worker.process->pid());
   } catch (const std::runtime_error& error) {
@@ -107,7 +108,10 @@ void Workers::give_up(Rank rank, const std::exception& error) {
 }
 
 void Workers::stop(Rank rank) {
-  if (const auto ended = running_.extract(rank)) add(spent_by_ended_, ended.mapped().spent);
+  const auto ended = running_.extract(rank);
+  if (!ended) return;
+  if (ended.mapped().process) ended.mapped().process->flush_lines();
+  add(spent_by_ended_, ended.mapped().spent);
 }
 
 void Workers::stop_all() {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -11,7 +12,6 @@
 
 #include "cli/detach.hpp"
 #include "cli/terminal.hpp"
-#include "os/spawn.hpp"
 
 namespace polder {
 namespace {
@@ -20,6 +20,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReapGap = 10ms;
 constexpr Duration kDyingTime = 5s;
+constexpr std::size_t kMessagesAtOnce = 64;
+constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 10;
 
 bool has_children() {
   siginfo_t ignored;
@@ -28,12 +30,15 @@ bool has_children() {
 
 }  // namespace
 
-AgentProcesses::AgentProcesses(bool one_group) : one_group_(one_group) {
+AgentProcesses::AgentProcesses(bool one_group) : one_group_(one_group), buffer_(kMaxMessageBytes) {
   // A dead agent's workers become our children, so that we can tell when they are gone.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
-  auto [read_end, write_end] = make_pipe();
-  messages_in_ = std::move(read_end);
-  messages_out_ = std::move(write_end);
+  // A pipe would mix the long lines of several agents. Here each write arrives whole.
+  std::array<int, 2> ends{};
+  checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),
+          "cannot make a socket for messages");
+  messages_in_ = Descriptor(ends[0]);
+  messages_out_ = Descriptor(ends[1]);
   ::fcntl(messages_in_.get(), F_SETFL, O_NONBLOCK);
 }
 
@@ -41,7 +46,7 @@ AgentProcesses::~AgentProcesses() {
   for (const auto& [agent, group] : groups_) ::killpg(group, SIGKILL);
   const auto deadline = std::chrono::steady_clock::now() + kDyingTime;
   while (has_children() && std::chrono::steady_clock::now() < deadline) wait(kReapGap);
-  relay_messages();
+  while (relay_messages()) continue;
 }
 
 pid_t AgentProcesses::start(const std::vector<std::string>& command) {
@@ -61,15 +66,15 @@ std::map<pid_t, ProcessEnd> AgentProcesses::wait(Duration patience) {
     pollfd readable{.fd = messages_in_.get(), .events = POLLIN};
     ::poll(&readable, 1, kReapGap / 1ms);
     ended = reap();
-    relay_messages();
+    for (std::size_t count = 0; count < kMessagesAtOnce && relay_messages();) ++count;
   }
   return ended;
 }
 
-void AgentProcesses::relay_messages() {
-  std::array<char, 65536> buffer{};
-  const ssize_t size = ::read(messages_in_.get(), buffer.data(), buffer.size());
-  for (const char letter : std::string_view(buffer.data(), std::max<ssize_t>(size, 0))) {
+// False if there were none.
+bool AgentProcesses::relay_messages() {
+  const ssize_t size = ::read(messages_in_.get(), buffer_.data(), buffer_.size());
+  for (const char letter : std::string_view(buffer_.data(), std::max<ssize_t>(size, 0))) {
     if (letter != '\n') {
       partial_line_ += letter;
       continue;
@@ -77,6 +82,7 @@ void AgentProcesses::relay_messages() {
     const std::string line = std::exchange(partial_line_, "");
     if (echoes_.admits(line, std::chrono::steady_clock::now())) terminal().show(line);
   }
+  return size > 0;
 }
 
 std::map<pid_t, ProcessEnd> AgentProcesses::reap() {

@@ -29,13 +29,14 @@ class AgentProcesses {
   std::map<pid_t, ProcessEnd> wait(Duration patience);
 
  private:
-  void relay_messages();
+  bool relay_messages();
   std::map<pid_t, ProcessEnd> reap();
 
   bool one_group_;
   std::map<pid_t, pid_t> groups_;  // by agent
   Descriptor messages_in_;
   Descriptor messages_out_;
+  std::vector<char> buffer_;
   std::string partial_line_;
   EchoFilter echoes_;
 };

@@ -4,7 +4,6 @@
 #include <sysexits.h>
 
 #include <algorithm>
-#include <charconv>
 #include <ranges>
 
 #include "agent/host.hpp"
@@ -41,6 +40,11 @@ std::optional<Holder> holder_of(const fs::path& directory) {
   return Holder{*pid, state};
 }
 
+Duration silence_of(const AgentReport& report) {
+  return report.remote_host.empty() ? Duration()
+                                    : std::chrono::system_clock::now() - report.written;
+}
+
 std::optional<Sighting> sight(const fs::path& directory) {
   // In this order, an agent that exits just now is never taken for one that died without a word.
   const std::optional<Holder> holder = holder_of(directory);
@@ -53,8 +57,7 @@ std::optional<Sighting> sight(const fs::path& directory) {
   const auto state = is_held && report->host == host_name() ? holder->state : ProcessState::kUnseen;
   const bool is_stopped = state == ProcessState::kStopped;
   const bool is_over = report->left || state == ProcessState::kDying;
-  const Duration silence =
-      report->remote_host.empty() ? Duration() : std::chrono::system_clock::now() - report->written;
+  const Duration silence = silence_of(*report);
   const bool present = is_held && !is_over && silence < kAbsentSilence;
   return Sighting{.directory = fs::absolute(directory).lexically_normal(),
                   .report = std::move(*report),
@@ -244,18 +247,6 @@ std::vector<Rank> find_late_ranks(const JobStatus& job) {
 
 }  // namespace
 
-std::map<unsigned, fs::path> machine_directories(const fs::path& job) {
-  std::map<unsigned, fs::path> found;
-  std::error_code missing;
-  for (const fs::path& path : fs::directory_iterator(job, missing)) {
-    const std::string name = path.filename();
-    unsigned number = 0;
-    std::from_chars(name.data() + 1, name.data() + name.size(), number);
-    if (name == fmt::format("m{}", number)) found[number] = path;
-  }
-  return found;
-}
-
 JobStatus merge(std::vector<Sighting> machines, bool is_local, bool is_held) {
   JobStatus job{.machines = std::move(machines)};
   for (const Sighting& machine : job.machines) {
@@ -307,6 +298,11 @@ Superstep superstep_at(const Position& position, Level level) {
 
 bool is_winding_up(const Sighting& machine) {
   return machine.exiting || (machine.live && !machine.paused && machine.report.status.pod);
+}
+
+bool is_still_writing(const Sighting& machine) {
+  return is_winding_up(machine) && machine.report.has_lines_to_write &&
+         silence_of(machine.report) <= kAbsentSilence;
 }
 
 bool is_seated(const JobStatus& job, MachineId machine) {

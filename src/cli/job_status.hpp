@@ -1,6 +1,7 @@
 // One picture of a job, merged from the reports that its machines keep in a directory.
 #pragma once
 
+#include "agent/folder.hpp"
 #include "agent/report.hpp"
 
 namespace polder {
@@ -32,9 +33,6 @@ struct JobStatus {
   bool has_ended() const { return state != JobState::kStarting && state != JobState::kRunning; }
 };
 
-// The folders m0, m1 and so on of a `--local` job, by number.
-std::map<unsigned, std::filesystem::path> machine_directories(const std::filesystem::path& job);
-
 // `is_local`: all machines of the job are in sight. `is_held`: a `polder run` has the directory.
 JobStatus merge(std::vector<Sighting> machines, bool is_local, bool is_held);
 
@@ -47,6 +45,9 @@ Superstep superstep_at(const Position& position, Level level);
 
 // Whether a job that has ended should wait for this machine, before it says what is left.
 bool is_winding_up(const Sighting& machine);
+
+// And whether for as long as a slow reader takes.
+bool is_still_writing(const Sighting& machine);
 
 bool is_seated(const JobStatus& job, MachineId machine);
 

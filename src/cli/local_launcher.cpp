@@ -34,6 +34,8 @@ constexpr std::size_t kHints = 8;
 
 Time clock() { return std::chrono::steady_clock::now(); }
 
+std::string name_of(unsigned number) { return fmt::format("m{}", number); }
+
 struct LocalMachine {
   unsigned number = 0;
   bool standby = false;
@@ -43,8 +45,9 @@ struct LocalMachine {
   std::optional<Time> lost;
   MachineId id{};
   bool keeper = false;
+  bool has_joined = false;  // so the run has taken account of its disk
 
-  std::string name() const { return fmt::format("m{}", number); }
+  std::string name() const { return name_of(number); }
   std::string address() const { return fmt::format("{}:{}", kLoopback, ports.first()); }
 };
 
@@ -71,7 +74,7 @@ class LocalRun {
   const RunOptions& options_;
   const Settings& settings_;
   const fs::path executable_ = fs::read_symlink("/proc/self/exe");
-  const fs::path key_file_ = options_.directory / "key";
+  const fs::path key_file_ = options_.directory / kKeyFile;
   std::list<LocalMachine> machines_;
   std::vector<std::string> founders_;
   unsigned next_number_ = 0;
@@ -90,9 +93,8 @@ fs::path LocalRun::directory_of(const LocalMachine& machine) const {
 void LocalRun::choose_machines() {
   std::vector<std::pair<unsigned, DiskRecord>> disks;
   for (const auto& [number, path] : machine_directories(options_.directory)) {
-    std::error_code missing;
-    const std::optional<DiskRecord> record = read_record(path);
-    if (!record && (fs::is_empty(path / "saves", missing) || missing)) continue;
+    const auto [record, loss] = read_record(path);
+    if (!record && loss.empty()) continue;
     disks.emplace_back(number, record.value_or(DiskRecord()));
     next_number_ = number + 1;
   }
@@ -113,6 +115,7 @@ void LocalRun::choose_machines() {
 }
 
 void LocalRun::start(LocalMachine& machine) {
+  mark_machine_folder(directory_of(machine));
   std::vector<std::string> command{executable_,
                                    "run",
                                    "--name=" + machine.name(),
@@ -167,6 +170,7 @@ void LocalRun::note_sightings(const JobStatus& job) {
     if (sighting) {
       machine.id = sighting->report.member.id;
       machine.keeper = sighting->report.keeper;
+      machine.has_joined |= sighting->report.status.started;
     }
     // Without a report, it is either still starting or its disk is gone.
     const bool is_lost = sighting ? sighting->paused && !sighting->live
@@ -214,6 +218,8 @@ void LocalRun::replace_lost_machines(const JobStatus& job) {
   }
   std::size_t count = std::ranges::count_if(machines_, std::logical_not(), &LocalMachine::lost);
   for (; count < settings_.machines + options_.spares; ++count) {
+    while (fs::exists(fs::symlink_status(options_.directory / name_of(next_number_))))
+      ++next_number_;
     start(machines_.emplace_back(LocalMachine{.number = next_number_++, .standby = true}));
   }
 }
@@ -232,18 +238,18 @@ void LocalRun::clear_away_lost_machines(const JobStatus& job) {
   machines_.remove_if([&](const LocalMachine& machine) {
     if (machine.pid != 0 || !is_repaired || is_seated(job, machine.id)) return false;
     if (clock() < machine.lost.value() + kLostDiskTime) return false;
-    std::error_code ignored;
-    fs::remove_all(directory_of(machine), ignored);
+    remove_machine_folder(directory_of(machine), machine.has_joined);
     return !machine.founder;  // newcomers still ask at its ports, so no other job may get them
   });
 }
 
 // Those that are paused, or that never heard of the run, will not exit by themselves.
 void LocalRun::let_agents_exit() {
-  const Time deadline = clock() + kExitTime;
-  while (!processes_.empty() && clock() < deadline && !signals().kill) {
+  for (Time deadline = clock() + kExitTime; !processes_.empty() && !signals().kill;) {
     const std::optional<JobStatus> job = read_job_status(options_.directory);
     if (!job || std::ranges::none_of(job->machines, is_winding_up)) return;
+    if (std::ranges::any_of(job->machines, is_still_writing)) deadline = clock() + kExitTime;
+    if (clock() > deadline) return;
     processes_.wait(kLookGap);
   }
 }

@@ -8,8 +8,11 @@
 #include "cli/remote/relay.hpp"
 #include "cli/remote/stand_in.hpp"
 #include "cli/run.hpp"
+#include "cli/terminal.hpp"
 #include "model/errors.hpp"
+#include "os/descriptor.hpp"
 #include "os/key.hpp"
+#include "os/line_sink.hpp"
 
 namespace polder {
 namespace {
@@ -115,13 +118,16 @@ int dispatch(int count, char** words) {
 int main(int count, char** words) {
   using polder::Outcome;
   try {
-    return polder::dispatch(count, words);
+    polder::reserve_standard_streams();
+    const int status = polder::dispatch(count, words);
+    polder::checked(std::fflush(stdout), "cannot write to standard output");
+    return status;
   } catch (const polder::UsageError& error) {
-    fmt::print(stderr, "polder: {}\n", error.what());
+    polder::terminal().say(error.what());
     return polder::exit_status(Outcome::kRefused);
   } catch (const std::exception& error) {
     // This host let us down, as with a full disk. What the job has saved is still there.
-    fmt::print(stderr, "polder: {}\n", error.what());
+    polder::terminal().say(error.what());
     return polder::exit_status(Outcome::kHalted);
   }
 }

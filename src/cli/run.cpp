@@ -94,20 +94,35 @@ void prepare_archive(const RunOptions& options) {
     throw UsageError(fmt::format("{} does not see --archive {}. Give a folder that all hosts share",
                                  options.name, archive.string()));
   }
-  try {
-    create_directories_durably(archive);
-    checked(::access(archive.c_str(), W_OK | X_OK), "");
-  } catch (const std::system_error& error) {
-    throw UsageError(
-        fmt::format("cannot use {} as --archive: {}", archive.string(), error.code().message()));
+  claim_folder(archive, FolderUse::kArchive);
+  if (::access(archive.c_str(), W_OK | X_OK) != 0) {
+    throw UsageError(fmt::format("cannot use {} as --archive: {}", archive.string(),
+                                 std::generic_category().message(errno)));
   }
+}
+
+// A job whose lines did not all reach its standard output has not done what it was asked to.
+std::optional<Ending> checking_output(const std::filesystem::path& directory,
+                                      const std::function<std::optional<Ending>()>& run) {
+  const std::filesystem::path refuge = directory / kUnreadOutputFile;
+  std::error_code missing;
+  const std::uintmax_t before = std::filesystem::file_size(refuge, missing);
+  std::optional<Ending> ending = run();
+  if (!ending || ending->outcome != Outcome::kFinished) return ending;
+  if (std::filesystem::file_size(refuge, missing) == before) return ending;
+  return Ending{Outcome::kFailed,
+                fmt::format("the program finished, but standard output did not take all its lines. "
+                            "The rest are in {}",
+                            refuge.string())};
 }
 
 // Launches the job, and again after each halt that --resume-attempts covers.
 Ending launch(const RunOptions& options, Settings settings, const std::optional<Fleet>& fleet) {
   for (unsigned attempts = options.resume_attempts;; --attempts) {
     Ending ending =
-        fleet ? run_remotely(options, settings, *fleet) : run_locally(options, settings);
+        checking_output(options.directory, [&] {
+          return fleet ? run_remotely(options, settings, *fleet) : run_locally(options, settings);
+        }).value();
     if (attempts == 0 || !is_resumable(ending) || signals().stop || signals().terminate) {
       return ending;
     }
@@ -145,12 +160,16 @@ int run_job(RunOptions options) {
   }
 
   const std::string opening = fleet ? describe(*fleet) : memory_budget(options, settings);
+  claim_folder(options.directory, agent ? FolderUse::kMachine : FolderUse::kJob);
   const DirectoryLock lock(options.directory);
+  terminal().set_refuge(options.directory / kUnreadMessagesFile);
   take_over(options.directory);
   Watcher watcher(options, settings);
   terminal().say(opening);
   watcher.start();
-  const std::optional<Ending> ending = agent ? run_agent(*agent) : launch(options, settings, fleet);
+  const std::optional<Ending> ending =
+      agent ? checking_output(options.directory, [&] { return run_agent(*agent); })
+            : launch(options, settings, fleet);
   watcher.finish();
   terminal().say(ending ? describe(*ending) : "drained: the job goes on without this machine");
   return exit_status(ending);

@@ -3,15 +3,13 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
-#include "agent/scribe.hpp"
-
 namespace polder {
 
 void Terminal::say(const std::string& message) { show("polder: " + message); }
 
 void Terminal::show(std::string_view line) {
   const std::scoped_lock lock(mutex_);
-  write_fully(STDERR_FILENO, erase_progress().append(line) + '\n');
+  sink_.write(std::string(line) + '\n');
   progress_.clear();
 }
 
@@ -26,12 +24,15 @@ void Terminal::set_progress(std::string line) {
   }
   const Time now = std::chrono::steady_clock::now();
   if (line.empty() || now < printed_ + print_gap_) return;
-  write_fully(STDERR_FILENO, "polder: " + line + '\n');
+  sink_.write("polder: " + line + '\n');
   printed_ = now;
   print_gap_ = std::min<Duration>(print_gap_ * 5 / 4, std::chrono::minutes(1));
 }
 
-std::string Terminal::erase_progress() const { return progress_.empty() ? "" : "\x1b[K"; }
+void Terminal::set_refuge(const std::filesystem::path& file) {
+  const std::scoped_lock lock(mutex_);
+  sink_ = LineSink(STDERR_FILENO, file, LineSink::Divert::kOnAnyFailure);
+}
 
 Terminal& terminal() {
   static Terminal instance;

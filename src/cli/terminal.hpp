@@ -1,9 +1,12 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <mutex>
 #include <string>
 
 #include "model/ids.hpp"
+#include "os/line_sink.hpp"
 
 namespace polder {
 
@@ -13,13 +16,15 @@ class Terminal {
   void say(const std::string& message);  // as polder
   void show(std::string_view line);      // as it is
 
+  // Where lines go from now on if standard error fails.
+  void set_refuge(const std::filesystem::path& file);
+
   // Where it cannot be overwritten, it is printed now and then. An empty one removes it.
   void set_progress(std::string line);
 
  private:
-  std::string erase_progress() const;
-
   std::mutex mutex_;
+  LineSink sink_{STDERR_FILENO, {}, LineSink::Divert::kOnAnyFailure};
   std::string progress_;  // on the screen now
   Time printed_;
   Duration print_gap_ = std::chrono::seconds(2);

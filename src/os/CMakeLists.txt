@@ -13,6 +13,7 @@ add_library(
   frame_file.cpp
   framing.cpp
   key.cpp
+  line_sink.cpp
   link.cpp
   network.cpp
   packing.cpp

@@ -152,4 +152,13 @@ std::string read_file(const fs::path& path) {
   return content;
 }
 
+std::vector<fs::path> list_directory(const fs::path& path) {
+  std::error_code error;
+  const fs::directory_iterator entries(path, error);
+  if (error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory)
+    return {};
+  if (error) throw std::system_error(error, "cannot list " + path.string());
+  return {entries, fs::directory_iterator()};
+}
+
 }  // namespace polder

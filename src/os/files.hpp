@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "model/bytes.hpp"
 
@@ -41,5 +42,8 @@ class MappedFile {
 Blob copy_to_disk(const std::filesystem::path& directory, const Blob& pieces);
 
 std::string read_file(const std::filesystem::path& path);
+
+// Empty if there is no such directory. One that cannot be read is an error.
+std::vector<std::filesystem::path> list_directory(const std::filesystem::path& path);
 
 }  // namespace polder

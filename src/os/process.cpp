@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 
 #include <asio/posix/stream_descriptor.hpp>
+#include <asio/steady_timer.hpp>
 #include <csignal>
 #include <cstring>
 
@@ -17,18 +18,28 @@ namespace polder {
 namespace {
 
 constexpr std::size_t kMaxLineBytes = std::size_t{64} * 1024;
+constexpr std::chrono::milliseconds kBackedUpRest{5};
 constexpr auto kReadable = asio::posix::descriptor_base::wait_read;
 
 // Hands over a pipe's bytes as lines.
 class LineReader : public std::enable_shared_from_this<LineReader> {
  public:
-  LineReader(asio::io_context& loop, Descriptor pipe, LineHandler on_line)
-      : pipe_(loop, pipe.release()), on_line_(std::move(on_line)) {
+  LineReader(asio::io_context& loop, Descriptor pipe, LineHandler on_line,
+             std::function<bool()> is_backed_up)
+      : pipe_(loop, pipe.release()),
+        rest_(loop),
+        on_line_(std::move(on_line)),
+        is_backed_up_(std::move(is_backed_up)) {
     pipe_.non_blocking(true);
   }
 
   void await_input() {
     if (!pipe_.is_open()) return;
+    if (is_backed_up_ && is_backed_up_()) {
+      rest_.expires_after(kBackedUpRest);
+      return rest_.async_wait(
+          [self = shared_from_this()](std::error_code) { self->await_input(); });
+    }
     pipe_.async_wait(kReadable, [self = shared_from_this()](std::error_code) {
       if (self->read(kMaxLineBytes) == 0) self->finish();
       self->await_input();
@@ -65,7 +76,9 @@ class LineReader : public std::enable_shared_from_this<LineReader> {
   }
 
   asio::posix::stream_descriptor pipe_;
+  asio::steady_timer rest_;
   LineHandler on_line_;
+  std::function<bool()> is_backed_up_;
   std::string text_;
 };
 
@@ -75,7 +88,10 @@ class LineReader : public std::enable_shared_from_this<LineReader> {
 class Process::Watch : public std::enable_shared_from_this<Watch> {
  public:
   Watch(asio::io_context& loop, Command command, Handlers handlers)
-      : on_end_(std::move(handlers.on_end)), own_group_(command.own_group), pidfd_(loop) {
+      : on_end_(std::move(handlers.on_end)),
+        is_backed_up_(std::move(handlers.is_backed_up)),
+        own_group_(command.own_group),
+        pidfd_(loop) {
     const Descriptor null(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "/dev/null"));
     command.descriptors.emplace(STDIN_FILENO, null.get());
     const Descriptor output = capture(loop, STDOUT_FILENO, std::move(handlers.on_output), command);
@@ -101,6 +117,10 @@ class Process::Watch : public std::enable_shared_from_this<Watch> {
     if (!reaped_) ::kill(own_group_ ? -pid_ : pid_, number);
   }
 
+  void flush_lines() {
+    for (const auto& reader : readers_) reader->finish();
+  }
+
   pid_t pid() const { return pid_; }
 
  private:
@@ -109,8 +129,8 @@ class Process::Watch : public std::enable_shared_from_this<Watch> {
     if (!on_line) return {};
     Pipe pipe = make_pipe();
     command.descriptors[stream] = pipe.writing.get();
-    readers_.push_back(
-        std::make_shared<LineReader>(loop, std::move(pipe.reading), std::move(on_line)));
+    readers_.push_back(std::make_shared<LineReader>(loop, std::move(pipe.reading),
+                                                    std::move(on_line), is_backed_up_));
     return std::move(pipe.writing);
   }
 
@@ -119,13 +139,14 @@ class Process::Watch : public std::enable_shared_from_this<Watch> {
     while (::waitpid(pid_, &status, 0) < 0 && errno == EINTR) continue;
     reaped_ = true;
     pidfd_.close();
-    for (const auto& reader : readers_) reader->finish();
+    flush_lines();
     if (abandoned_ || !on_end_) return;
     on_end_(WIFSIGNALED(status) ? ProcessEnd{.signal = WTERMSIG(status)}
                                 : ProcessEnd{.status = WEXITSTATUS(status)});
   }
 
   std::function<void(ProcessEnd)> on_end_;
+  std::function<bool()> is_backed_up_;
   bool own_group_;
   asio::posix::stream_descriptor pidfd_;
   std::vector<std::shared_ptr<LineReader>> readers_;
@@ -141,6 +162,7 @@ Process::Process(asio::io_context& loop, const Command& command, Handlers handle
 
 Process::~Process() { watch_->abandon(); }
 pid_t Process::pid() const { return watch_->pid(); }
+void Process::flush_lines() { watch_->flush_lines(); }
 void Process::signal(int number) { watch_->signal(number); }
 
 std::string ProcessEnd::describe() const {

@@ -43,6 +43,7 @@ class Process {
     std::function<void(ProcessEnd)> on_end;  // after the last of its lines
     LineHandler on_output;                   // if empty, the child shares our standard output
     LineHandler on_error;                    // likewise for standard error
+    std::function<bool()> is_backed_up;      // optional. While it is, the child's writes wait
   };
 
   // Throws UsageError if the program cannot be executed.
@@ -53,6 +54,9 @@ class Process {
 
   pid_t pid() const;
   void signal(int number);  // does nothing once the child has ended
+
+  // Hands over the lines that the child has written so far, inside this call, and takes no more.
+  void flush_lines();
 
  private:
   class Watch;

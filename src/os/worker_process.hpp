@@ -26,6 +26,7 @@ class WorkerProcess {
   // Never blocks. Attachments outside the arena are copied into it.
   void send(const ToWorker& message);
 
+  void flush_lines() { process_->flush_lines(); }
   pid_t pid() const { return process_->pid(); }
 
  private:

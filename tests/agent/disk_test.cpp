@@ -37,9 +37,9 @@ class DiskTest : public testing::Test {
   }
 
   std::vector<SaveFile> verified() {
-    std::vector<SaveFile> files;
-    with_disk([&](Disk& disk) { files = disk.verified_files(); });
-    return files;
+    Volunteer self;
+    with_disk([&](Disk& disk) { disk.offer_to(self); });
+    return self.files;
   }
 
   const fs::path directory_ = testing::TempDir() + "polder-disk-" + std::to_string(::getpid());
@@ -117,19 +117,20 @@ TEST_F(DiskTest, KeepsFilesSetAsideUntilThereIsANewerJobSave) {
       disk.set_files_aside();
       disk.perform(effect::WriteRecord{record});
     });
-    EXPECT_EQ(read_record(directory_), record);
+    EXPECT_EQ(read_record(directory_).record, record);
     EXPECT_EQ(verified().size(), newest == 4 ? 1 : 0);
   }
 }
 
-TEST_F(DiskTest, RefusesTheRecordOfAnotherReleaseButIgnoresACorruptOne) {
+TEST_F(DiskTest, RefusesTheRecordOfAnotherReleaseAndNamesACorruptOne) {
   constexpr std::size_t kVersionAt = 8;  // see docs/formats.md
   constexpr std::size_t kChecksumAt = 88;
   with_disk([](Disk& disk) { disk.perform(effect::WriteRecord{}); });
   std::string content = read_file(directory_ / kRecordFile);
   ++content[kVersionAt];
   write_durably(directory_ / kRecordFile, content);
-  EXPECT_FALSE(read_record(directory_));
+  EXPECT_FALSE(read_record(directory_).record);
+  EXPECT_TRUE(read_record(directory_).loss.ends_with("record: it is corrupt"));
 
   const Digest checksum = digest_of(std::as_bytes(std::span(content).first(kChecksumAt)));
   std::memcpy(&content[kChecksumAt], &checksum, sizeof checksum);

@@ -6,3 +6,6 @@ target_link_libraries(dawdler PRIVATE polder::polder)
 add_library(slow_cores MODULE slow_cores.cpp)
 target_compile_options(slow_cores PRIVATE -fno-sanitize=all)
 set_target_properties(slow_cores PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+
+add_executable(chatter chatter.cpp)
+target_link_libraries(chatter PRIVATE polder::polder)

@@ -84,7 +84,7 @@ Errands::Errands(const RunOptions& options, const Settings& settings, const Flee
           .environment = environment_for(options),
           .working_directory = fs::current_path(),
           .scratch = fs::absolute(options.scratch.empty() ? options.directory : options.scratch),
-          .key = new_key(options.directory / "key")} {
+          .key = new_key(options.directory / kKeyFile)} {
   for (const Berth& berth : std::span(fleet.berths).first(founders_for(settings))) {
     const std::string host = fleet.is_lone      ? kLoopback
                              : fleet.uses_slurm ? berth.host.address

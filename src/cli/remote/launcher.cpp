@@ -158,8 +158,9 @@ std::optional<Ending> RemoteRun::find_ending(const JobStatus& job) const {
 // A stand-in stays for as long as results keep arriving, unless the user is out of patience.
 JobStatus RemoteRun::let_agents_exit() {
   JobStatus job = look(kLookGap);
-  for (const Time deadline = clock() + kExitTime; clock() < deadline && !signals().kill;) {
-    if (std::ranges::none_of(job.machines, is_winding_up)) break;
+  for (Time deadline = clock() + kExitTime; !signals().kill;) {
+    if (std::ranges::any_of(job.machines, is_still_writing)) deadline = clock() + kExitTime;
+    if (clock() > deadline || std::ranges::none_of(job.machines, is_winding_up)) break;
     job = look(kLookGap);
   }
   signal_all(SIGUSR2);

@@ -46,6 +46,18 @@ struct Signal {
   POLDER_FIELDS(number)
 };
 
+// To the relay, as lines are written, and every second. It sends only so much beyond `handled`.
+struct Delivery {
+  std::array<std::uint64_t, kStreamFiles.size()> handled{};
+  std::uint64_t printed_bytes = 0;  // as in Receipt
+  int error = 0;
+
+  bool operator==(const Delivery&) const = default;
+  POLDER_FIELDS(handled, printed_bytes, error)
+};
+
+using Request = std::variant<Signal, Delivery>;
+
 // From the relay, before the agent starts, so that none can run unknown to its stand-in.
 struct Placed {
   std::string disk;

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "agent/host.hpp"
+#include "agent/receipt.hpp"
 #include "cli/detach.hpp"
 #include "cli/remote/collect.hpp"
 #include "cli/remote/wire.hpp"
@@ -19,11 +20,12 @@ namespace {
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-// Lines are lost if their host dies before they are passed on, so this is short.
+// No save counts before the lines ahead of it are passed on, so this is short.
 constexpr Duration kLookGap = 10ms;
 constexpr Duration kReportGap = 100ms;
 constexpr Duration kCollectGap = 2s;
 constexpr std::size_t kMaxLinesBytes = std::size_t{256} << 10;
+constexpr std::uint64_t kMaxUnhandledBytes = 8 * kMaxLinesBytes;
 
 Time clock() { return std::chrono::steady_clock::now(); }
 
@@ -44,7 +46,11 @@ class Relay {
   void start_agent();
   void find_agent();
   bool agent_is_alive();
-  void heed_signals(Duration patience);
+  void heed_requests(Duration patience);
+  void take(const Signal& signal) const;
+  void take(const Delivery& delivery);
+  bool is_backed_up(Stream stream) const;
+  void show_life();
   bool pass_on_lines(Stream stream, bool to_the_end);
   void pass_on_report();
   void pass_on_files();
@@ -55,6 +61,8 @@ class Relay {
   fs::path disk_;
   std::optional<DirectoryLock> claim_;
   pid_t agent_ = 0;  // zero once it has ended
+  std::optional<ReceiptFile> receipts_;
+  Delivery delivery_;
   std::optional<FileSender> files_;
   std::string report_;
   Time report_due_;
@@ -66,6 +74,8 @@ class Relay {
 void Relay::claim_disk() {
   for (unsigned number = 0; !claim_; ++number) {
     disk_ = fs::path(order_.scratch) / fmt::format("disk{}", number);
+    if (!is_free_for_a_machine(disk_)) continue;
+    mark_machine_folder(disk_);
     claim_ = DirectoryLock::try_take(disk_ / "claim");
     if (DirectoryLock::is_held(disk_)) claim_.reset();  // by an agent that has lost its relay
   }
@@ -80,9 +90,10 @@ void Relay::start_agent() {
   }
   claim_disk();
   remove_report(disk_);
-  write_durably(disk_ / "key", order_.key);
+  write_durably(disk_ / kKeyFile, order_.key);
   std::vector<Descriptor> streams;
   for (const char* name : kStreamFiles) streams.push_back(start_afresh(disk_ / name));
+  receipts_.emplace(disk_).write({.heard = clock()});
   for (const auto& [name, value] : order_.environment) ::setenv(name.c_str(), value.c_str(), 1);
 
   std::vector<std::string> command{fs::read_symlink("/proc/self/exe"),
@@ -90,7 +101,7 @@ void Relay::start_agent() {
                                    "--name=" + order_.name,
                                    "--dir=" + disk_.string(),
                                    "--job-dir=" + disk_.string(),
-                                   "--key=" + (disk_ / "key").string()};
+                                   "--key=" + (disk_ / kKeyFile).string()};
   if (order_.workers_on_host > usable_cores()) command.emplace_back("--crowded");
   command.insert(command.end(), order_.flags.begin(), order_.flags.end());
   command.emplace_back("--");
@@ -106,7 +117,9 @@ void Relay::find_agent() {
   if (report && report->member.name != order_.name) {
     throw UsageError("it was lost, and its folder is in other use");
   }
-  if (report && DirectoryLock::is_held(disk_)) agent_ = report->pid;
+  if (!report || !DirectoryLock::is_held(disk_)) return;
+  agent_ = report->pid;
+  receipts_.emplace(disk_);
 }
 
 bool Relay::agent_is_alive() {
@@ -119,11 +132,29 @@ bool Relay::agent_is_alive() {
   return false;
 }
 
-void Relay::heed_signals(Duration patience) {
+void Relay::heed_requests(Duration patience) {
   for (const std::string& message : wire_.receive(patience).messages) {
-    const int number = decode<Signal>(message).number;
-    if (agent_ != 0) ::kill(number == SIGKILL ? -agent_ : agent_, number);
+    std::visit([this](const auto& request) { take(request); }, decode<Request>(message));
   }
+}
+
+void Relay::take(const Signal& signal) const {
+  if (agent_ != 0) ::kill(signal.number == SIGKILL ? -agent_ : agent_, signal.number);
+}
+
+void Relay::take(const Delivery& delivery) {
+  delivery_ = delivery;
+  if (agent_ != 0) receipts_.value().write({delivery.printed_bytes, delivery.error, clock()});
+}
+
+bool Relay::is_backed_up(Stream stream) const {
+  return order_.offsets.at(index(stream)) >
+         delivery_.handled.at(index(stream)) + kMaxUnhandledBytes;
+}
+
+void Relay::show_life() {
+  wire_.send(News(Lines{Stream::kMessages, ""}));
+  heed_requests(kReportGap);
 }
 
 // Whole lines, if it can, so that those of several machines never mix. False if there were none.
@@ -163,7 +194,9 @@ void Relay::pass_on_files() {
 
 void Relay::pass_on_the_rest() {
   for (const Stream stream : Range<Stream>{{}, kStreamFiles.size()}) {
-    while (pass_on_lines(stream, true)) continue;
+    while (!wire_.is_closed() && (is_backed_up(stream) || pass_on_lines(stream, true))) {
+      if (is_backed_up(stream)) show_life();
+    }
   }
   pass_on_report();
   // A round that began before the agent ended may have missed its last files.
@@ -172,8 +205,7 @@ void Relay::pass_on_the_rest() {
     if (files_->is_in_round()) {
       pass_on_files();
     } else {
-      wire_.send(News(Lines{Stream::kMessages, ""}));  // a sign of life, until it is our turn
-      heed_signals(kReportGap);
+      show_life();  // until it is our turn
     }
   }
 }
@@ -187,11 +219,11 @@ void Relay::run() {
   while (agent_is_alive() && !wire_.is_closed()) {
     bool is_busy = false;
     for (const Stream stream : Range<Stream>{{}, kStreamFiles.size()}) {
-      is_busy |= pass_on_lines(stream, false);
+      is_busy |= !is_backed_up(stream) && pass_on_lines(stream, false);
     }
     if (clock() >= report_due_) pass_on_report();
     if (files_) pass_on_files();
-    heed_signals(is_busy || (files_ && files_->is_in_round()) ? 0ms : kLookGap);
+    heed_requests(is_busy || (files_ && files_->is_in_round()) ? 0ms : kLookGap);
   }
   if (wire_.is_closed()) return;
   pass_on_the_rest();

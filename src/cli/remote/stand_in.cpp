@@ -1,15 +1,16 @@
 #include "cli/remote/stand_in.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <thread>
 
+#include "agent/program_output.hpp"
 #include "agent/signals.hpp"
 #include "cli/detach.hpp"
 #include "cli/remote/collect.hpp"
+#include "cli/remote/stream_writer.hpp"
 #include "cli/remote/wire.hpp"
 #include "cli/terminal.hpp"
 #include "os/address.hpp"
@@ -22,8 +23,9 @@ namespace {
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-constexpr const char* kErrandFile = "errand";
 constexpr Duration kLookGap = 50ms;
+constexpr Duration kWritingLookGap = 2ms;
+constexpr Duration kDeliveryGap = 1s;
 constexpr Duration kFirstCallGap = 200ms;
 constexpr Duration kLongestCallGap = 30s;
 constexpr unsigned kCallsToStart = 3;  // a busy sshd drops some
@@ -72,6 +74,8 @@ class StandIn {
  private:
   void call();
   void pass_on_signals(Wire& wire, std::set<int>& sent) const;
+  void print(std::string_view lines);
+  void report_delivery(Wire& wire);
   bool gives_up() const;
   void take(const Placed& placed) { errand_.order.disk = placed.disk; }
   void take(const Lines& lines);
@@ -82,31 +86,60 @@ class StandIn {
   fs::path directory_;
   DirectoryLock lock_;
   Errand errand_;
-  Descriptor events_;
   std::optional<FileReceiver> files_;
   Time heard_ = clock();
   bool has_reported_ = false;
   bool has_lost_files_ = false;
   bool has_ended_ = false;
   std::string complaint_;  // the last, from the relay or from what runs it
+
+  const fs::path job_ = directory_.parent_path();
+  LineSink output_{STDOUT_FILENO, job_ / kUnreadOutputFile, LineSink::Divert::kIfUnread};
+  LineSink messages_{STDERR_FILENO, job_ / kUnreadMessagesFile, LineSink::Divert::kOnAnyFailure};
+  std::atomic<std::uint64_t> printed_bytes_ = 0;
+  std::atomic<int> print_error_ = 0;
+  Delivery delivery_;  // as the relay knows it
+  Time delivery_due_;
+  std::array<StreamWriter, kStreamFiles.size()> writers_{
+      StreamWriter([this](std::string_view lines) { print(lines); }),
+      StreamWriter([this](std::string_view lines) { messages_.write(lines); }),
+      StreamWriter([this](std::string_view lines) { append_lines(job_ / kHistoryFile, lines); })};
 };
 
 StandIn::StandIn(const fs::path& directory)
     : directory_(directory),
       lock_(directory),
-      errand_(decode<Errand>(read_file(directory / kErrandFile))),
-      events_(::open((directory.parent_path() / kHistoryFile).c_str(),
-                     O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644)) {
+      errand_(decode<Errand>(read_file(directory / kErrandFile))) {
   fs::remove(directory / kErrandFile);
   if (!errand_.order.collect.empty()) files_.emplace(errand_.order.collect, directory.filename());
 }
 
+// The agent halts when it hears of a failure, and a resume prints those lines. But it may have gone
+// on while it could not hear, so they are also kept.
+void StandIn::print(std::string_view lines) {
+  const bool was_diverted = output_.is_diverted();
+  if (print_error_ == 0) print_error_ = output_.write(lines).value();
+  if (print_error_ != 0) {
+    append_lines(output_.refuge(), lines);
+    return;
+  }
+  printed_bytes_ += lines.size();
+  if (output_.is_diverted() && !was_diverted) terminal().say(describe_diversion(output_));
+}
+
 void StandIn::take(const Lines& lines) {
-  const std::array<int, kStreamFiles.size()> targets{STDOUT_FILENO, STDERR_FILENO, events_.get()};
-  const int target = targets.at(index(lines.stream));
-  if (::isatty(target)) write_fully(target, "\x1b[K");  // erases the progress line
-  write_fully(target, lines.text);
+  writers_.at(index(lines.stream)).add(lines.text);
   errand_.order.offsets.at(index(lines.stream)) += lines.text.size();
+}
+
+void StandIn::report_delivery(Wire& wire) {
+  Delivery delivery{.error = print_error_};
+  delivery.printed_bytes = printed_bytes_;  // after the error, which makes it final
+  std::ranges::transform(writers_, delivery.handled.begin(), &StreamWriter::handled_bytes);
+  if (delivery == delivery_ && clock() < delivery_due_) return;
+  wire.send(Request(delivery));
+  delivery_ = delivery;
+  delivery_due_ = clock() + kDeliveryGap;
 }
 
 void StandIn::take(const FilePart& part) {
@@ -136,7 +169,7 @@ void StandIn::take(const Ended& ended) {
 // An agent that has not reported yet may not have its signal handlers either.
 void StandIn::pass_on_signals(Wire& wire, std::set<int>& sent) const {
   const auto pass_on = [&](bool is_due, int number) {
-    if (is_due && sent.insert(number).second) wire.send(Signal{number});
+    if (is_due && sent.insert(number).second) wire.send(Request(Signal{number}));
   };
   pass_on(signals().stop && has_reported_, SIGUSR1);
   pass_on(signals().terminate && has_reported_, SIGTERM);
@@ -146,7 +179,7 @@ void StandIn::pass_on_signals(Wire& wire, std::set<int>& sent) const {
 bool StandIn::gives_up() const {
   const Duration silence = clock() - heard_;
   return (signals().kill && silence > kLastSilence) ||
-         (silence > kOrphanSilence && !DirectoryLock::is_held(directory_.parent_path()));
+         (silence > kOrphanSilence && !DirectoryLock::is_held(job_));
 }
 
 void StandIn::call() {
@@ -159,8 +192,13 @@ void StandIn::call() {
   while (!has_ended_ && !wire.is_closed() && clock() < std::max(began, heard_) + kCallSilence) {
     if (signals().kill) killed = killed.value_or(clock());
     if (gives_up() && clock() > killed.value_or(Time()) + kLastSilence) return;
-    if (heard_ > began) pass_on_signals(wire, sent);
-    for (const std::string& message : wire.receive(kLookGap).messages) {
+    if (heard_ > began) {
+      pass_on_signals(wire, sent);
+      report_delivery(wire);
+    }
+    const bool is_writing = delivery_.handled != errand_.order.offsets;
+    for (const std::string& message :
+         wire.receive(is_writing ? kWritingLookGap : kLookGap).messages) {
       std::visit([this](const auto& news) { take(news); }, decode<News>(message));
       heard_ = clock();
     }
@@ -196,7 +234,7 @@ Parting StandIn::run() {
 }  // namespace
 
 void leave_errand(const fs::path& directory, const Errand& errand) {
-  create_directories_durably(directory);
+  mark_machine_folder(directory);
   remove_report(directory);
   write_durably(directory / kErrandFile, encode(errand).header);
 }

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <random>
 #include <thread>
 
 #include "model/errors.hpp"
@@ -16,20 +17,24 @@ int main(int argc, char** argv) try {
   std::uint64_t supersteps = 20;
   std::uint32_t pause_ms = 0;
   std::string expected_shape;
+  sim::Features features;
   app.add_option("seed", seed)->required();
   app.add_option("--supersteps", supersteps, "About how many the job runs")->capture_default_str();
   app.add_option("--pause-ms", pause_ms, "Sleep in each superstep, so that faults can land");
   app.add_option("--expected-output", expected_shape, "Only print what a job of this shape must");
+  app.add_flag("--observe", features.observes, "Observe values that differ in every execution");
   CLI11_PARSE(app, argc, argv);
 
   if (!expected_shape.empty()) {
-    const sim::Script script = sim::random_script(seed, Shape::parse(expected_shape), supersteps);
+    const sim::Script script =
+        sim::random_script(seed, Shape::parse(expected_shape), supersteps, features);
     for (const std::string& line : script.lines) fmt::print("{}\n", line);
     return 0;
   }
   Job job;
   const Shape shape{{job.shape().begin(), job.shape().end()}};
-  sim::play(job, sim::random_script(seed, shape, supersteps),
+  std::mt19937_64 noise(std::random_device{}());
+  sim::play(job, sim::random_script(seed, shape, supersteps, features), std::ref(noise),
             [&] { std::this_thread::sleep_for(std::chrono::milliseconds(pause_ms)); });
 } catch (const std::exception& error) {
   fmt::print(stderr, "polder-random-program: {}\n", error.what());

@@ -15,14 +15,20 @@
 namespace polder::sim {
 namespace {
 
+Features features_of(std::uint64_t seed, const Scenario& scenario) {
+  Random random(mix(seed, 3));
+  return {.observes = random.percent(35) && scenario.within_promise};
+}
+
 class Schedule : Observer {
  public:
   Schedule(std::uint64_t seed, Verbosity verbosity, Plant plant,
            const std::vector<FaultKind>& favoured)
       : scenario_(random_scenario(seed, favoured)),
-        script_(random_script(seed, scenario_.settings.shape, scenario_.job_supersteps)),
+        script_(random_script(seed, scenario_.settings.shape, scenario_.job_supersteps,
+                              features_of(seed, scenario_))),
         world_(mix(seed, 2), scenario_.settings, scenario_.weather,
-               [this](Port& port) { play(port, script_); }),
+               [this](Port& port) { play(port, script_, [this] { return mix(0, ++looks_); }); }),
         trace_(world_, verbosity),
         saboteur_(world_, plant) {
     world_.observers = {&saboteur_, &trace_, &ledger_,   &copies_, &output_,  &restarts_,
@@ -48,6 +54,7 @@ class Schedule : Observer {
       all_hosts = was_refused || world_.random.percent(70);
     }
     output_.require_complete();
+    if (looks_ > script_.tokens.size()) ++coverage_["observed a value afresh"];
     if (logs_.needed_third_superstep()) ++coverage_["a log needed its third superstep"];
     if (logs_.needed_lead()) ++coverage_["a log needed another pod's lead"];
     ++coverage_[scenario_.within_promise ? "within the promise" : "beyond the promise"];
@@ -178,6 +185,7 @@ class Schedule : Observer {
   Nemesis nemesis_{world_, faults_, scenario_.faults};
   Coverage coverage_;
   std::size_t booting_ = 0;
+  std::uint64_t looks_ = 0;  // that programs have taken, to observe something
 
   bool was_cut_at_end_ = false;  // so some could not be told that the job had finished
   bool was_faulted_ = false;     // in this run

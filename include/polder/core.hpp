@@ -162,6 +162,8 @@ struct Effort {
   }
 };
 
+using Observation = std::function<std::vector<std::byte>()>;
+
 class Worker {
  public:
   virtual ~Worker() = default;
@@ -230,6 +232,8 @@ class Worker {
   virtual void all_gather(StepId step, StateId result, Bytes values) = 0;
   virtual void send(StepId step, MailboxId mailbox, int rank, Bytes values) = 0;
   virtual Bytes receive(StepId step, MailboxId mailbox) = 0;  // each: an int32 sender, an element
+  // A `size` other than 0 is that of every value that `look` can return.
+  virtual Bytes observe(StepId step, const Observation& look, std::size_t size) = 0;
   virtual void print(StepId step, std::string_view line) = 0;
 };
 

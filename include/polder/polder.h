@@ -130,7 +130,7 @@ void polder_arrive_with(polder_step step, polder_array array, const polder_box* 
                         size_t count) POLDER_NOEXCEPT;
 void polder_wait(polder_step step) POLDER_NOEXCEPT;
 
-// The calls that only read, and polder_printf, also take this in place of a step.
+// The calls that only read, polder_observe and polder_printf also take this in place of a step.
 polder_step polder_job(void) POLDER_NOEXCEPT;
 
 // A writable view may change `boxes`, or the whole tile if that is NULL.
@@ -169,6 +169,11 @@ void polder_send(polder_step step, polder_mailbox mailbox, int rank, const void*
 void polder_receive(polder_step step, polder_mailbox mailbox,
                     void (*handle)(int from, const void* value, void* context),
                     void* context) POLDER_NOEXCEPT;
+
+// For what a program cannot compute again. `look` writes at most `capacity` bytes to `out`, and
+// returns how many. A replay gets the same bytes and count without a call of `look`.
+size_t polder_observe(polder_step step, size_t (*look)(void* out, size_t capacity, void* context),
+                      void* context, void* out, size_t capacity) POLDER_NOEXCEPT;
 
 // Prints one line (give no newline).
 __attribute__((format(printf, 2, 3))) void polder_printf(polder_step step, const char* format,

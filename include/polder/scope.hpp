@@ -104,10 +104,7 @@ class Scope {
   }
   template <class T>
   std::vector<T> get(List<T> list) const {
-    const core::Bytes bytes = worker_->get_state(id_, list.id);
-    std::vector<T> values(bytes.size() / sizeof(T));
-    core::copy_bytes(bytes, reinterpret_cast<std::byte*>(values.data()));
-    return values;
+    return elements_of<T>(worker_->get_state(id_, list.id));
   }
 
   // Takes all messages that boundaries have delivered so far, by sender and then in the order sent.
@@ -122,6 +119,25 @@ class Scope {
       next += sizeof(int) + sizeof(T);
     }
     return messages;
+  }
+
+  // The one way in for what a program cannot compute again, such as a measured speed. Returns what
+  // `look` returns: a plain value, or a std::vector of them. A replay gets that value back without
+  // a call of `look`, which therefore may not call Polder or change anything. It does not wait for
+  // the value's second copy, but this machine's next round does.
+  template <std::invocable Look>
+  auto observe(Look look) const {
+    using Value = std::remove_cvref_t<std::invoke_result_t<Look&>>;
+    if constexpr (Plain<Value>) {
+      Value value;
+      std::memcpy(&value, observe_bytes([&] { return std::array{look()}; }, sizeof value).data(),
+                  sizeof value);
+      return value;
+    } else {
+      using Element = typename Value::value_type;
+      static_assert(Plain<Element> && std::is_same_v<Value, std::vector<Element>>);
+      return elements_of<Element>(observe_bytes(look, 0));
+    }
   }
 
   // Prints a line (give no newline) once, at the job's next boundary, in order of rank.
@@ -142,6 +158,25 @@ class Scope {
 
   core::Worker* worker_;
   core::StepId id_;
+
+ private:
+  template <class T>
+  static std::vector<T> elements_of(core::Bytes bytes) {
+    std::vector<T> values(bytes.size() / sizeof(T));
+    core::copy_bytes(bytes.first(values.size() * sizeof(T)),
+                     reinterpret_cast<std::byte*>(values.data()));
+    return values;
+  }
+
+  template <class Look>
+  core::Bytes observe_bytes(Look&& look, std::size_t size) const {
+    const auto as_bytes = [&] {
+      const auto values = look();
+      const core::Bytes bytes = std::as_bytes(std::span(values));
+      return std::vector(bytes.begin(), bytes.end());
+    };
+    return worker_->observe(id_, as_bytes, size);
+  }
 };
 
 }  // namespace polder

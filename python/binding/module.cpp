@@ -285,6 +285,14 @@ void bind_states(py::class_<Worker>& type) {
                       const py::array& values) {
     self.core().send(StepId{step}, MailboxId{mailbox}, rank, bytes_of(values));
   });
+  type.def("observe", [](Worker& self, std::uint64_t step, const py::function& look) {
+    const auto look_once = [&] {
+      const py::array values = look();
+      const core::Bytes bytes = bytes_of(values);
+      return std::vector(bytes.begin(), bytes.end());
+    };
+    return copy_of(self.core().observe(StepId{step}, look_once, 0));
+  });
   type.def("receive", [](Worker& self, std::uint64_t step, std::uint32_t mailbox) {
     return copy_of(self.core().receive(StepId{step}, MailboxId{mailbox}));
   });

@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import functools
+import io
 import sys
-from typing import Any, Iterator, NoReturn, Optional, Union, overload
+from typing import Any, Callable, Iterator, NoReturn, Optional, Union, overload
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -135,6 +136,16 @@ class Scope:
         data = self._worker.receive(self._id, mailbox.id)
         messages = np.frombuffer(data, [("from", np.int32), ("value", mailbox.dtype)])
         return messages["from"].copy(), messages["value"].copy()
+
+    def observe(self, look: Callable[[], ArrayLike]) -> Any:
+        """What `look` returns, as a NumPy scalar or array. A replay gets it back with no call."""
+
+        def look_once() -> NDArray[np.uint8]:
+            file = io.BytesIO()
+            np.save(file, look(), allow_pickle=False)
+            return np.frombuffer(file.getbuffer(), np.uint8)
+
+        return np.load(io.BytesIO(self._worker.observe(self._id, look_once)))[()]
 
     def print(self, *words: object) -> None:
         """Prints a line once, at the job's next boundary, in order of rank."""

@@ -18,9 +18,24 @@ Cells cells_of(const Box<3>& box) { return {points_of(box), box}; }
 }  // namespace
 
 void Actor::act(Rank rank, const Licence& licence, Block& block) {
+  maybe_observe(block);
   for (auto count = random_.below(5); count > 0; --count) {
     if (auto op = random_op(rank, licence)) block.push_back(std::move(*op));
   }
+}
+
+void Actor::maybe_observe(Block& block) {
+  token_.reset();
+  if (!script_.features.observes || !random_.percent(25)) return;
+  token_ = to_bits(from_bits<Triple>(random_.next())) | Bits{1} << 47;
+  script_.tokens.insert(*token_);
+  const std::size_t padding = random_.below(300) == 0 ? 40'000 : random_.below(3);
+  block.push_back(op::Observe{*token_, padding});
+}
+
+std::vector<Bits> Actor::with_observed(std::vector<Bits> values) {
+  if (token_ && !values.empty()) values[random_.below(values.size())] = *token_;
+  return values;
 }
 
 std::optional<Op> Actor::random_op(Rank rank, const Licence& licence) {
@@ -34,7 +49,7 @@ std::optional<Op> Actor::random_op(Rank rank, const Licence& licence) {
     return op::Collect{interpreter_.collect(rank)};
   }
   if (!licence.in_superstep) return std::nullopt;
-  if (roll < 42) return give(rank, kJobLevel, 0, rank);
+  if (roll < 42) return gift(rank, kJobLevel, 0, rank);
   if (roll < 48) return post(rank);
   if (roll < 64) return write(rank, array);
   if (roll < 82 && has_tile && licence.may_look) {
@@ -72,7 +87,7 @@ std::optional<Op> Actor::post(Rank rank) {
   const Level level = script_.mailbox == Access::kOpen ? kJobLevel : script_.shape.pod_level();
   const Range<Rank> group = script_.shape.group(level, rank);
   const op::Post post{group.first + random_.below(group.count),
-                      values(Type::kInt64, random_.between(1, 3))};
+                      with_observed(values(Type::kInt64, random_.between(1, 3)))};
   for (const Bits value : post.values) interpreter_.post(rank, post.to, value);
   return post;
 }
@@ -98,7 +113,12 @@ Op Actor::paint(Rank rank, std::size_t array, const Licence& licence) {
   return paint;
 }
 
-Op Actor::give(Rank rank, Level level, std::size_t state, Rank root) {
+void Actor::give(Rank rank, Level level, std::size_t state, Rank root, Block& block) {
+  maybe_observe(block);
+  block.push_back(gift(rank, level, state, root));
+}
+
+Op Actor::gift(Rank rank, Level level, std::size_t state, Rank root) {
   const Source source = script_.states[state];
   const std::size_t count = random_.between(source >= Source::kGather ? 0 : 1, 3);
   op::Give gift{state, values(Type::kInt64, count), root, random_.percent(70)};
@@ -108,6 +128,7 @@ Op Actor::give(Rank rank, Level level, std::size_t state, Rank root) {
       value = to_bits(std::ldexp(whole, random_.below(40)));
     }
   }
+  if (source >= Source::kGather) gift.values = with_observed(std::move(gift.values));
   interpreter_.give(rank, level, gift);
   return gift;
 }
@@ -191,7 +212,7 @@ std::vector<Bits> Actor::values(Type type, std::size_t count) {
       }
     });
   }
-  return made;
+  return type == Type::kPlain ? with_observed(std::move(made)) : made;
 }
 
 Cell Actor::cell(Rank rank, std::size_t array, const Point<3>& point) const {

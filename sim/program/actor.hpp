@@ -25,7 +25,7 @@ class Actor {
 
   void act(Rank rank, const Licence& licence, Block& block);
 
-  Op give(Rank rank, Level level, std::size_t state, Rank root);
+  void give(Rank rank, Level level, std::size_t state, Rank root, Block& block);
   Op recall(Rank rank, std::size_t state) const;
   Op print(Rank rank);
 
@@ -33,6 +33,8 @@ class Actor {
   void audit(Rank rank, Block& block);
 
  private:
+  void maybe_observe(Block& block);
+  Op gift(Rank rank, Level level, std::size_t state, Rank root);
   std::optional<Op> random_op(Rank rank, const Licence& licence);
   std::optional<Op> get(Rank rank, std::size_t array, const Licence& licence);
   std::optional<Op> write(Rank rank, std::size_t array);
@@ -44,6 +46,7 @@ class Actor {
   Box<3> with_halo(Rank rank, std::size_t array) const;
   std::vector<Bits> read(Rank rank, std::size_t array, const Cells& cells);
   std::vector<Bits> values(core::Type type, std::size_t count);
+  std::vector<Bits> with_observed(std::vector<Bits> values);
   Cell cell(Rank rank, std::size_t array, const Point<3>& point) const;
 
   Random& random_;
@@ -51,6 +54,7 @@ class Actor {
   const Atlas& atlas_;
   Interpreter& interpreter_;
   Bits last_read_ = 0;
+  std::optional<Bits> token_;  // of what the acting rank has just observed
   std::uint64_t lines_ = 0;
 };
 

@@ -50,6 +50,8 @@ ArrayPlan random_array(Random& random, const Script& script, Access widest) {
                       {Type::kInt32, Type::kInt64, Type::kFloat, Type::kDouble, Type::kPlain}),
                   .dimensions = random.between(1, 3),
                   .per_pod = random.percent(25)};
+  // Only plain cells can hold an observed value, since they take no arithmetic.
+  if (script.features.observes && random.percent(50)) array.type = Type::kPlain;
   if (!script.arrays.empty() && random.percent(40)) {  // so that transfers can join the two
     array.type = script.arrays.back().type;
     array.dimensions = script.arrays.back().dimensions;
@@ -110,11 +112,11 @@ Box<3> random_box(Random& random, const Box<3>& bounds, Index longest) {
   return box;
 }
 
-Script random_declarations(Random& random, const Shape& shape) {
+Script random_declarations(Random& random, const Shape& shape, Features features) {
   // One open array makes every round open, so closed rounds need programs that have none.
   const Access widest =
       random.one_of({Access::kOpen, Access::kOpen, Access::kOpenInPod, Access::kClosed});
-  Script script{.shape = shape, .mailbox = random_access(random, widest)};
+  Script script{.shape = shape, .features = features, .mailbox = random_access(random, widest)};
   for (auto count = random.between(1, 3); count > 0; --count) {
     script.arrays.push_back(random_array(random, script, widest));
   }

@@ -6,7 +6,7 @@
 namespace polder::sim {
 
 // A script with random arrays, transfers and a mailbox, and no supersteps yet.
-Script random_declarations(Random& random, const Shape& shape);
+Script random_declarations(Random& random, const Shape& shape, Features features);
 
 // Not empty, inside `bounds`, and at most `longest` cells along each dimension.
 Box<3> random_box(Random& random, const Box<3>& bounds, Index longest);

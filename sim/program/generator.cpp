@@ -10,8 +10,8 @@ namespace {
 // each with its own loops: the semantics say that their order cannot matter.
 class Generator {
  public:
-  Generator(std::uint64_t seed, const Shape& shape)
-      : random_(seed), script_(random_declarations(random_, shape)) {
+  Generator(std::uint64_t seed, const Shape& shape, Features features)
+      : random_(seed), script_(random_declarations(random_, shape, features)) {
     script_.ranks.resize(shape.rank_count());
     for (Block& block : script_.ranks) blocks_.push_back(&block);
     state_for(Source::kOwn, 0);
@@ -159,9 +159,7 @@ class Generator {
       if (!random_.percent(collective_percent_)) continue;
       const std::size_t state = results.emplace_back(state_for(source, place.nesting));
       const Rank root = place.first + random_.below(ranks(place).count);
-      for (const Rank rank : ranks(place)) {
-        block(rank).push_back(actor_.give(rank, place.level, state, root));
-      }
+      for (const Rank rank : ranks(place)) actor_.give(rank, place.level, state, root, block(rank));
     }
     return results;
   }
@@ -181,6 +179,7 @@ class Generator {
     in_superstep(job, [&] { interpreter_.boundary(kJobLevel, job.first); });
     in_superstep(job, [&] {
       for (const Rank rank : ranks(job)) actor_.audit(rank, block(rank));
+      if (script_.features.observes) tell_all(job, op::Reconcile{});
       interpreter_.boundary(kJobLevel, job.first);
     });
   }
@@ -197,8 +196,9 @@ class Generator {
 
 }  // namespace
 
-Script random_script(std::uint64_t seed, const Shape& shape, std::uint64_t job_supersteps) {
-  return Generator(seed, shape).write(job_supersteps);
+Script random_script(std::uint64_t seed, const Shape& shape, std::uint64_t job_supersteps,
+                     Features features) {
+  return Generator(seed, shape, features).write(job_supersteps);
 }
 
 }  // namespace polder::sim

@@ -3,14 +3,16 @@
 #include <fmt/core.h>
 
 #include "program/array_player.hpp"
+#include "program/sightings.hpp"
 
 namespace polder::sim {
 namespace {
 
 class Player {
  public:
-  Player(Job& job, const Script& script, const std::function<void()>& pace)
-      : job_(job), script_(script), pace_(pace) {
+  Player(Job& job, const Script& script, const std::function<Bits()>& look,
+         const std::function<void()>& pace)
+      : job_(job), script_(script), pace_(pace), sightings_(job, script, look) {
     for (const ArrayPlan& plan : script.arrays) {
       arrays_.push_back(ArrayPlayer::declare(job, fmt::format("a{}", arrays_.size()), plan));
     }
@@ -40,8 +42,9 @@ class Player {
     return step ? static_cast<const Scope&>(*step) : job_;
   }
 
-  void expect(std::string_view what, std::size_t which, const std::vector<Bits>& seen,
-              const std::vector<Bits>& expected) const {
+  void expect(std::string_view what, std::size_t which, std::vector<Bits> seen,
+              const std::vector<Bits>& expected, const Step* step) const {
+    seen = sightings_.note(std::move(seen), expected, step);
     if (seen == expected) return;
     const auto [got, wanted] = std::ranges::mismatch(seen, expected);
     const auto show = [](auto at, auto end) {
@@ -54,22 +57,27 @@ class Player {
 
   void play(const op::Get& get, const Step* step) {
     expect("a get of array", get.array, arrays_[get.array]->get(scope(step), get.cells),
-           get.expected);
+           get.expected, step);
   }
 
   void play(const op::Look& look, const Step* step) {
     expect("a read view of array", look.array, arrays_[look.array]->look(*step, look.cells),
-           look.expected);
+           look.expected, step);
   }
 
-  void play(const op::Paint& paint, const Step* step) {
+  void play(op::Paint paint, const Step* step) {
+    paint.values = sightings_.in_place_of_tokens(std::move(paint.values));
     expect("a writable view of array", paint.array, arrays_[paint.array]->paint(*step, paint),
-           paint.expected);
+           paint.expected, step);
   }
 
-  void play(const op::Write& write, const Step* step) { arrays_[write.array]->write(*step, write); }
+  void play(op::Write write, const Step* step) {
+    write.values = sightings_.in_place_of_tokens(std::move(write.values));
+    arrays_[write.array]->write(*step, write);
+  }
 
-  void play(const op::Give& gift, const Step* step) {
+  void play(op::Give gift, const Step* step) {
+    gift.values = sightings_.in_place_of_tokens(std::move(gift.values));
     const AnyState& state = states_[gift.state];
     const auto each = [&](auto give) { std::ranges::for_each(gift.values, give); };
     switch (script_.states[gift.state]) {
@@ -97,11 +105,11 @@ class Player {
         return std::vector{to_bits(scope(step).get(handle))};
       }
     };
-    expect("state", recall.state, std::visit(read, states_[recall.state]), recall.expected);
+    expect("state", recall.state, std::visit(read, states_[recall.state]), recall.expected, step);
   }
 
   void play(const op::Post& post, const Step* step) {
-    step->send(mailbox_, index(post.to), post.values);
+    step->send(mailbox_, index(post.to), sightings_.in_place_of_tokens(post.values));
   }
 
   void play(const op::Collect& collect, const Step* step) {
@@ -109,10 +117,12 @@ class Player {
     for (const Message<Bits>& message : scope(step).receive(mailbox_)) {
       seen.insert(seen.end(), {static_cast<Bits>(message.from), message.value});
     }
-    expect("mailbox", 0, seen, collect.expected);
+    expect("mailbox", 0, seen, collect.expected, step);
   }
 
   void play(const op::Print& print, const Step* step) { scope(step).print(print.line); }
+  void play(const op::Observe& observe, const Step* step) { sightings_.observe(observe, step); }
+  void play(const op::Reconcile&, const Step* step) { sightings_.reconcile(*step); }
   void play(const op::Arrive&, const Step* step) { step->arrive(); }
   void play(const op::Wait&, const Step* step) { step->wait(); }
 
@@ -129,6 +139,7 @@ class Player {
   Job& job_;
   const Script& script_;
   const std::function<void()>& pace_;
+  Sightings sightings_;
   std::vector<std::unique_ptr<ArrayPlayer>> arrays_;
   std::vector<AnyState> states_;
   Mailbox<Bits> mailbox_;
@@ -136,12 +147,13 @@ class Player {
 
 }  // namespace
 
-void play(Job& job, const Script& script, const std::function<void()>& pace) {
-  Player(job, script, pace).play(script.ranks.at(job.rank()), nullptr);
+void play(Job& job, const Script& script, const std::function<Bits()>& look,
+          const std::function<void()>& pace) {
+  Player(job, script, look, pace).play(script.ranks.at(job.rank()), nullptr);
 }
 
-void play(Port& port, const Script& script) {
-  if (run(port, [&](Job& job) { play(job, script, [] {}); })) return;
+void play(Port& port, const Script& script, const std::function<Bits()>& look) {
+  if (run(port, [&](Job& job) { play(job, script, look, [] {}); })) return;
   throw std::runtime_error("the program failed");
 }
 

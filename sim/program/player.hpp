@@ -13,10 +13,11 @@ class Port;
 
 namespace polder::sim {
 
-// `pace` is called at the start of each superstep.
-void play(Job& job, const Script& script, const std::function<void()>& pace);
+// `look` gives what the program observes, and `pace` is called at the start of each superstep.
+void play(Job& job, const Script& script, const std::function<Bits()>& look,
+          const std::function<void()>& pace);
 
 // As a whole simulated process.
-void play(Port& port, const Script& script);
+void play(Port& port, const Script& script, const std::function<Bits()>& look);
 
 }  // namespace polder::sim

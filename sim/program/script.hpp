@@ -5,6 +5,7 @@
 
 #include <cstring>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -138,6 +139,16 @@ struct Print {
   std::string line;
 };
 
+// The value is new in every execution, so the script holds a token in its place. The ops that
+// follow may write that token, and reads may expect it.
+struct Observe {
+  Bits token;
+  std::size_t padding;  // further words of the value
+};
+
+// All ranks compare what they have found in place of each token.
+struct Reconcile {};
+
 struct Arrive {};
 struct Wait {};
 struct Loop;
@@ -145,7 +156,8 @@ struct Loop;
 }  // namespace op
 
 using Op = std::variant<op::Get, op::Look, op::Paint, op::Write, op::Give, op::Recall, op::Post,
-                        op::Collect, op::Print, op::Arrive, op::Wait, op::Loop>;
+                        op::Collect, op::Print, op::Observe, op::Reconcile, op::Arrive, op::Wait,
+                        op::Loop>;
 using Block = std::vector<Op>;
 
 struct op::Loop {
@@ -154,12 +166,19 @@ struct op::Loop {
   std::vector<Block> supersteps;
 };
 
+// What only some programs use, so that the protocol also runs without.
+struct Features {
+  bool observes = false;
+};
+
 struct Script {
   Shape shape;
+  Features features;
   std::vector<ArrayPlan> arrays;
   std::vector<TransferPlan> transfers;
   std::vector<Source> states;
   Access mailbox = Access::kClosed;  // closed means that there is none
+  std::set<Bits> tokens;
   std::vector<Block> ranks;
   std::vector<std::string> lines;  // the job's output, all distinct
   std::uint64_t job_supersteps = 0;

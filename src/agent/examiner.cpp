@@ -7,6 +7,7 @@
 
 #include "model/codec.hpp"
 #include "model/spaces.hpp"
+#include "os/frame_file.hpp"
 
 namespace polder {
 namespace {
@@ -62,7 +63,7 @@ std::vector<Evidence> read_evidence(const std::filesystem::path& folder) {
 }
 
 Examiner::Examiner(const std::filesystem::path& file, std::uint64_t rollback_gap)
-    : rollback_gap_(rollback_gap) {
+    : runs_(file.parent_path().parent_path()), rollback_gap_(rollback_gap) {
   file_.exceptions(std::ios::failbit | std::ios::badbit);
   file_.open(file, std::ios::app);
 }
@@ -72,7 +73,26 @@ void Examiner::note(const Evidence& one) {
         << std::quoted(one.doing) << ' ' << one.decisive << ' ' << one.digest << std::endl;
 }
 
+std::filesystem::path Examiner::observed_file(Rank rank, std::size_t number) const {
+  return runs_ / "observed" / fmt::format("rank-{}-value-{}", index(rank), number);
+}
+
+void Examiner::amend(to_worker::Start& start) {
+  start.keeps_observed = true;
+  start.observed.clear();
+  std::size_t& count = observed_[start.rank];
+  for (count = 0; exists(observed_file(start.rank, count)); ++count) {
+    start.observed.push_back(
+        decode<from_worker::Observed>(read_frame_file(observed_file(start.rank, count))));
+  }
+}
+
 bool Examiner::examine(Rank rank, const FromWorker& message) {
+  if (const auto* observed = std::get_if<from_worker::Observed>(&message)) {
+    const std::filesystem::path path = observed_file(rank, observed_[rank]++);
+    create_directories(path.parent_path());
+    write_frame_file(path, "observed", encode(*observed));
+  }
   if (const auto* saved = std::get_if<from_worker::Saved>(&message)) {
     for (const auto& [space, chain] : saved->state) {
       const bool is_state = kind_of(space) == SpaceKind::kState;

@@ -32,12 +32,19 @@ class Examiner {
  public:
   Examiner(const std::filesystem::path& file, std::uint64_t rollback_gap);
 
+  // Has the worker observe what it did in the first run, so that the runs can be compared.
+  void amend(to_worker::Start& start);
+
   // Returns whether to kill the worker, once it has said this.
   bool examine(Rank rank, const FromWorker& message);
 
  private:
   void note(const Evidence& evidence);
 
+  std::filesystem::path observed_file(Rank rank, std::size_t number) const;
+
+  std::filesystem::path runs_;            // the folder of all runs
+  std::map<Rank, std::size_t> observed_;  // how many values each has
   std::ofstream file_;
   std::uint64_t rollback_gap_;
   std::uint64_t last_kill_ = 0;

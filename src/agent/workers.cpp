@@ -123,7 +123,13 @@ void Workers::tell(Rank rank, ToWorker message) {
   if (found == running_.end()) return;
   Worker& worker = found->second;
   if (auto* start = std::get_if<to_worker::Start>(&message)) {
-    start->footprints.assign(footprints_[rank].begin(), footprints_[rank].end());
+    Trail& trail = trails_[rank];
+    std::erase_if(trail.footprints, [&](const auto& one) { return one.ordinal > trail.settled; });
+    start->footprints.assign(trail.footprints.begin(), trail.footprints.end());
+    if (examiner_) examiner_->amend(*start);
+  } else if (const auto* delivery = std::get_if<to_worker::Deliver>(&message);
+             delivery != nullptr && delivery->level == options_.settings.shape.pod_level()) {
+    trails_[rank].settled = std::max(trails_[rank].settled, worker.ordinal);
   }
   if (worker.table && worker.table->porter().carry(rank, message)) return;
   worker.process ? worker.process->send(message) : worker.unsent.push_back(message);
@@ -180,8 +186,9 @@ void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {
     }
     return;
   } else if (auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
-    footprints_[rank].push_back(std::move(*footprint));
-    if (footprints_[rank].size() > kFootprintsKept) footprints_[rank].pop_front();
+    auto& footprints = trails_[rank].footprints;
+    footprints.push_back(std::move(*footprint));
+    if (footprints.size() > kFootprintsKept) footprints.pop_front();
     return;
   } else if (const auto* hint = std::get_if<from_worker::Hint>(&message)) {
     if (hints_.size() < kMaxHints) hints_.insert(hint->text);

@@ -318,6 +318,21 @@ void polder_receive(polder_step step, polder_mailbox mailbox,
   }
 }
 
+size_t polder_observe(polder_step step, size_t (*look)(void* out, size_t capacity, void* context),
+                      void* context, void* out, size_t capacity) noexcept {
+  const auto require_fit = [&](std::size_t size) {
+    if (size > capacity) polder_fail("an observed value is larger than the capacity given for it");
+    return size;
+  };
+  const auto look_once = [&] {
+    const core::Bytes bytes = bytes_at(out, require_fit(look(out, capacity, context)));
+    return std::vector(bytes.begin(), bytes.end());
+  };
+  const core::Bytes value = worker().observe(id(step), look_once, 0);
+  std::copy_n(value.data(), require_fit(value.size()), static_cast<std::byte*>(out));
+  return value.size();
+}
+
 void polder_printf(polder_step step, const char* format, ...) noexcept {
   va_list arguments;
   va_start(arguments, format);

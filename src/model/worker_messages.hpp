@@ -79,6 +79,13 @@ struct Saved {
   POLDER_FIELDS(point, position, state, stall)
 };
 
+// A value that the worker could not compute again. It goes on at once.
+struct Observed {
+  std::uint64_t ordinal = 0;  // of its position
+  Blob value;
+  POLDER_FIELDS(ordinal, value)
+};
+
 // For people, not for the protocol. Sent about twice a second, and before Done.
 struct Account {
   TimeSpent spent;
@@ -132,7 +139,11 @@ struct Start {
   std::uint64_t edition = 0;                  // changes whenever the program's files do
   std::vector<Rank> seat_starts{Rank{}};      // the first rank of each seat
   std::vector<from_worker::Footprint> footprints;  // that this rank has left here, oldest first
-  POLDER_FIELDS(shape, rank, state, save_every, crowded, edition, seat_starts, footprints)
+  bool keeps_observed = false;                     // the agent wants to hear of what it observes
+  // What earlier executions observed, in order. Some may be from before the state.
+  std::vector<from_worker::Observed> observed;
+  POLDER_FIELDS(shape, rank, state, save_every, crowded, edition, seat_starts, footprints,
+                keeps_observed, observed)
 };
 
 // Comes as soon as it is complete, which may be long before the worker waits for it. A worker that
@@ -167,16 +178,18 @@ struct RoomToSave {
 
 }  // namespace to_worker
 
-using FromWorker = std::variant<from_worker::Send, from_worker::Read, from_worker::Saved,
-                                from_worker::Account, from_worker::Hint, from_worker::Fail,
-                                from_worker::Done, from_worker::Ahead, from_worker::Footprint>;
+using FromWorker =
+    std::variant<from_worker::Send, from_worker::Read, from_worker::Saved, from_worker::Account,
+                 from_worker::Hint, from_worker::Fail, from_worker::Done, from_worker::Ahead,
+                 from_worker::Footprint, from_worker::Observed>;
 using ToWorker = std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found,
                               to_worker::SaveAt, to_worker::RoomToSave>;
 
 // Whether the agent must hear the message in order with the worker's trays.
 inline bool keeps_its_turn(const FromWorker& message) {
   return std::holds_alternative<from_worker::Send>(message) ||
-         std::holds_alternative<from_worker::Saved>(message);
+         std::holds_alternative<from_worker::Saved>(message) ||
+         std::holds_alternative<from_worker::Observed>(message);
 }
 
 // A large message of an open round goes over the line, where its pieces are not copied.

@@ -39,7 +39,7 @@ void Crew::stop() {
       std::make_unique<Exchange>(context_, library_, seat_, context_.settings.shape.pod_level());
 }
 
-void Crew::start(Image image, const Orders& orders) {
+void Crew::start(Image image, const Orders& orders, ObservedByRank observed) {
   const Settings& settings = context_.settings;
   const std::vector<Rank> seat_starts = context_.seating.first_ranks();
   for (const Rank rank : ranks_) {
@@ -47,6 +47,8 @@ void Crew::start(Image image, const Orders& orders) {
     start.edition = edition_of(context_.plan->fingerprint);
     start.seat_starts = seat_starts;
     if (settings.protect) start.save_every = settings.save_every;
+    start.keeps_observed = settings.protect;
+    start.observed = std::move(observed[rank]);
     if (!image.states.empty()) start.state = std::move(image.states.at(rank));
     context_.emit(effect::StartWorker{rank});
     context_.emit(effect::TellWorker{rank, std::move(start)});

@@ -13,7 +13,7 @@ class Crew {
   Crew(Context& context, Library& library, Spillway& spillway, Seat seat);
 
   void stop();
-  void start(Image image, const Orders& orders);
+  void start(Image image, const Orders& orders, ObservedByRank observed = {});
   bool is_started() const { return !workers_.empty(); }
 
   // Returns the seat's image when the last worker has saved.

@@ -3,14 +3,15 @@
 #include "model/frame.hpp"
 #include "protocol/control_messages.hpp"
 #include "protocol/copy_messages.hpp"
+#include "protocol/observations/messages.hpp"
 #include "protocol/round_messages.hpp"
 #include "protocol/seating.hpp"
 
 namespace polder {
 
-using LetterBody =
-    std::variant<RoundMessage, Query, Answer, WantImage, Offer, Fetch, Pieces, Mirrored, Report,
-                 Orders, Bulletin, ViewNews, Pulse, StandingBy, Gone, Probe, AlsoSilent, Ending>;
+using LetterBody = std::variant<RoundMessage, Query, Answer, WantImage, Offer, Fetch, Pieces,
+                                Mirrored, Report, Orders, Bulletin, ViewNews, Pulse, StandingBy,
+                                Gone, Probe, AlsoSilent, Ending, ObservationMessage>;
 
 // Enough of a machine to send to it.
 struct Contact {

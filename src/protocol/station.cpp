@@ -51,6 +51,7 @@ void Station::enter_view() {
   orders_.limits.back() = {};  // the pod's own rounds start afresh
   term_.emplace(context_, pod_, vault_);
   library_.note_new_view();
+  observations_.enter_view();
   registrar_.write(record());
 
   const bool leads = view().seats.front().id == context_.self.id;
@@ -97,6 +98,7 @@ void Station::receive(Letter letter) {
                  },
                  [&](Pieces& pieces) { intake_.receive(from, pieces); },
                  [&](Mirrored& mirrored) { library_.note_mirrored(mirrored.item, from.id); },
+                 [&](ObservationMessage& word) { observations_.receive(from, std::move(word)); },
                  [&](Report& report) {
                    learn(report.directions);
                    if (term_->leader && !term_->steward.may_have_evicted_several() &&
@@ -141,6 +143,7 @@ void Station::obey(Orders orders) {
     voucher_.note_first_orders(orders_.standing, view());
   }
   for (auto& [seat, crew] : crews_) crew.obey(orders_);
+  observations_.trim(orders_.standing.base, orders_.standing.copies_whole);
   for (const Level level : context_.settings.shape.levels()) {
     for (const Seat seat : context_.seating.seats(pod_)) {
       library_.trim(seat, level, orders_.limits.at(index(level)).floor);
@@ -155,6 +158,10 @@ bool Station::is_running(Rank rank) const {
 }
 
 void Station::take(Rank rank, FromWorker message) {
+  if (is_running(rank) && !observations_.takes(rank, message)) pass_on(rank, std::move(message));
+}
+
+void Station::pass_on(Rank rank, FromWorker message) {
   const Seat seat = context_.seating.seat_of(rank);
   if (!is_running(rank)) return;
   if (auto* read = std::get_if<from_worker::Read>(&message)) {
@@ -186,6 +193,7 @@ bool Station::directs() const {
 }
 
 void Station::deliver() {
+  while (auto said = observations_.release()) pass_on(said->rank, std::move(said->message));
   if (!printer_.is_backed_up()) {
     for (auto& [seat, crew] : crews_) crew.deliver(orders_);
   }
@@ -211,9 +219,10 @@ bool Station::start_crews() {
   bool all = true;
   for (auto& [seat, crew] : crews_) {
     if (crew.is_started()) continue;
-    if (std::optional<Image> image =
-            vault_.fetch(seat, *orders_.standing.start, orders_.standing)) {
-      crew.start(std::move(*image), orders_);
+    std::optional<Image> image = vault_.fetch(seat, *orders_.standing.start, orders_.standing);
+    std::optional<ObservedByRank> observed = observations_.recall(seat, *orders_.standing.start);
+    if (image && observed) {
+      crew.start(std::move(*image), orders_, std::move(*observed));
     } else {
       all = false;
     }
@@ -231,6 +240,7 @@ void Station::think() {
   if (term_->has_orders && start_crews()) vault_.follow(orders_.standing);
   for (auto& [seat, crew] : crews_) crew.chase();
   reads_.chase();
+  observations_.think();
   if (orders_.standing.all_running && term_->has_orders) library_.keep_mirrored();
   courier_.sweep();
   report();
@@ -245,7 +255,8 @@ void Station::report() {
                              vault_.holdings(orders_.standing.base)}};
   Report::Standing& standing = report.standing;
   standing.base = orders_.standing.base;
-  standing.has_handed_on = term_->reported.has_handed_on || library_.has_handed_on();
+  standing.has_handed_on =
+      term_->reported.has_handed_on || (library_.has_handed_on() && observations_.is_whole());
   for (const auto& [seat, crew] : crews_) {
     standing.running = standing.running && crew.is_started();
     standing.condition.include(crew.condition());
@@ -297,6 +308,7 @@ void Station::change_view_if_needed() {
   if (!includes(view().seats, context_.self.id)) return;
   if (term_->has_orders && orders_.standing.copies_whole) steward.note_copies_whole();
   const std::vector<Member> lost = term_->watch.think([this] { return inventory(); });
+  if (observations_.pleads_for(lost)) return;
   if (!lost.empty()) {
     const std::string fault = fmt::format("lost {}", names_of(lost));
     if (context_.settings.protect) return steward.propose({.evicted = lost, .fault = fault}, base);

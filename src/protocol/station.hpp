@@ -7,6 +7,7 @@
 #include "protocol/intake.hpp"
 #include "protocol/leader.hpp"
 #include "protocol/mover.hpp"
+#include "protocol/observations/observations.hpp"
 #include "protocol/printer.hpp"
 #include "protocol/reads.hpp"
 #include "protocol/registrar.hpp"
@@ -72,6 +73,7 @@ class Station {
   void route(RoundMessage message);
   bool directs() const;
   bool is_running(Rank rank) const;
+  void pass_on(Rank rank, FromWorker message);
   bool start_crews();
   void print_lines();
   void report();
@@ -91,6 +93,7 @@ class Station {
   Spillway spillway_{context_};
   Reads reads_{context_};
   Printer printer_{context_};
+  Observations observations_{context_, pod_};
   Vault vault_;
   Voucher voucher_{vault_, view().number > ViewNumber{}};
   Board board_{context_, pod_};

@@ -21,6 +21,8 @@ class AgentLine {
   std::uint64_t edition() const { return start_.edition; }
   std::span<const from_worker::Footprint> footprints() const { return start_.footprints; }
   std::optional<Snapshot> take_saved_state() { return std::exchange(start_.state, std::nullopt); }
+  std::vector<from_worker::Observed> take_observed() { return std::exchange(start_.observed, {}); }
+  bool keeps_observed() const { return start_.keeps_observed; }
   Allocator& allocator() { return port_; }
   Stockpile& stockpile() { return stockpile_; }
   TimeSpent& spent() { return spent_; }

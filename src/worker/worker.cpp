@@ -18,7 +18,9 @@ std::uint64_t source_of(SpaceKind kind, T id, std::size_t size = 0) {
   return size << 20 | index(kind) << 16 | index(id);
 }
 
-struct Observed {
+constexpr std::uint64_t kObservedSource = 0xf << 16;  // of no SpaceKind
+
+struct Got {
   Bytes bytes;
   Blob pieces;  // the same bytes, if they are at hand in a form that will not change
 };
@@ -61,6 +63,11 @@ auto Worker::checked(Call call) {
 template <class Call>
 auto Worker::running(Call call) {
   if (status_ == Status::kFinished) fail("the job was used after finish()");
+  if (status_ == Status::kObserving) {
+    fail(
+        "the function given to observe() called Polder. A replay skips it, so make the call "
+        "outside");
+  }
   if (status_ != Status::kRunning) {
     fail("an exception left this superstep before its boundary. Catch it inside the loop's body");
   }
@@ -87,11 +94,11 @@ void Worker::effect(StepId step, Call call) {
 }
 
 template <class Call>
-Bytes Worker::observation(StepId step, std::uint64_t source, Call call) {
+Bytes Worker::journalled(StepId step, std::uint64_t source, Call call) {
   return running([&] {
     loops_.find(step);
     if (loops_.reentering()) return loops_.replay(source);
-    const Observed value{call()};
+    const Got value{call()};
     value.pieces.empty() ? loops_.record(source, value.bytes) : loops_.record(source, value.pieces);
     return value.bytes;
   });
@@ -272,12 +279,12 @@ void Worker::gather(StepId step, ArrayId array, std::span<const Index> points,
     reader_.gather(catalog_[array], points, out);
     return out;
   };
-  copy_unless_same(observation(step, source_of(SpaceKind::kArray, array, out.size()), read), out);
+  copy_unless_same(journalled(step, source_of(SpaceKind::kArray, array, out.size()), read), out);
 }
 
 void Worker::read_box(StepId step, ArrayId array, const Box3& box, std::span<std::byte> out) {
-  const auto read = [&] { return Observed{out, reader_.read_box(catalog_[array], box, out)}; };
-  copy_unless_same(observation(step, source_of(SpaceKind::kArray, array, out.size()), read), out);
+  const auto read = [&] { return Got{out, reader_.read_box(catalog_[array], box, out)}; };
+  copy_unless_same(journalled(step, source_of(SpaceKind::kArray, array, out.size()), read), out);
 }
 
 void Worker::scatter(StepId step, ArrayId array, Operation operation, std::span<const Index> points,
@@ -295,8 +302,8 @@ void Worker::write_box(StepId step, ArrayId array, Operation operation, const Bo
 }
 
 Bytes Worker::get_state(StepId step, StateId state) {
-  return observation(step, source_of(SpaceKind::kState, state),
-                     [&] { return catalog_[state].bytes(); });
+  return journalled(step, source_of(SpaceKind::kState, state),
+                    [&] { return catalog_[state].bytes(); });
 }
 
 void Worker::set_state(StepId step, StateId state, Bytes value, bool append) {
@@ -361,9 +368,35 @@ void Worker::send(StepId step, MailboxId id, int rank, Bytes values) {
 }
 
 Bytes Worker::receive(StepId step, MailboxId mailbox) {
-  return observation(step, source_of(SpaceKind::kMailbox, mailbox), [&] {
+  return journalled(step, source_of(SpaceKind::kMailbox, mailbox), [&] {
     messages_ = take_messages(catalog_[mailbox]);
     return bytes_in(messages_);
+  });
+}
+
+Bytes Worker::observe(StepId step, const core::Observation& look, std::size_t size) {
+  // A replay could not throw the same, so an exception must end the job even if it is caught.
+  const auto guarded = [&] {
+    status_ = Status::kObserving;
+    std::exception_ptr thrown;
+    std::string what = "an exception";
+    try {
+      std::vector<std::byte> value = look();
+      if (status_ == Status::kObserving) status_ = Status::kRunning;
+      return value;
+    } catch (const std::exception& error) {
+      what = error.what();
+      thrown = std::current_exception();
+    } catch (...) {
+      thrown = std::current_exception();
+    }
+    report(fmt::format("the function given to observe() threw: {}", what));
+    std::rethrow_exception(thrown);
+  };
+  return journalled(step, size << 20 | kObservedSource, [&] {
+    const Bytes value = observer_.observe(boundaries_.position(), guarded);
+    if (size == 0 || value.size() == size) return value;
+    throw UsageError("the program is not deterministic: a replay observes a value of another size");
   });
 }
 

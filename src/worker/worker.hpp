@@ -1,6 +1,7 @@
 // The untyped core of the API. It checks each call, and hands it to the part that does the work.
 #pragma once
 
+#include "worker/observer.hpp"
 #include "worker/reader.hpp"
 #include "worker/supersteps.hpp"
 
@@ -66,10 +67,11 @@ class Worker : public core::Worker {
   void all_gather(core::StepId step, core::StateId result, Bytes values) override;
   void send(core::StepId step, core::MailboxId mailbox, int rank, Bytes values) override;
   Bytes receive(core::StepId step, core::MailboxId mailbox) override;
+  Bytes observe(core::StepId step, const core::Observation& look, std::size_t size) override;
   void print(core::StepId step, std::string_view line) override;
 
  private:
-  enum class Status : std::uint8_t { kRunning, kAbandoned, kFinished, kFailed };
+  enum class Status : std::uint8_t { kRunning, kObserving, kAbandoned, kFinished, kFailed };
 
   // Every call goes through one of these, which turn a UsageError into the job's failure.
   template <class Call>
@@ -81,7 +83,8 @@ class Worker : public core::Worker {
   template <class Call>
   void effect(core::StepId step, Call call);  // skipped on the way back in
   template <class Call>
-  Bytes observation(core::StepId step, std::uint64_t source, Call call);  // journalled
+  Bytes journalled(core::StepId step, std::uint64_t source,
+                   Call call);  // handed back on the way in
 
   Level to_level(int level) const;
   Rank to_rank(int rank) const;
@@ -92,6 +95,7 @@ class Worker : public core::Worker {
   Catalog catalog_;
   Boundaries boundaries_;
   Reader reader_;
+  Observer observer_{agent_};
   LoopStack loops_;
   Supersteps supersteps_;
   Status status_ = Status::kRunning;

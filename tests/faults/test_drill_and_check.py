@@ -29,6 +29,12 @@ def test_check_names_the_flaw_and_its_place(tmp_path, flaw, verdict):
     assert re.search(r"rank \d differs in .* superstep \d+ of mixer.cpp:\d+", result.stdout)
 
 
+def test_check_gives_every_run_what_the_first_observed():
+    check = [program("polder"), "check", "--shape", "2x2", "--rollbacks", 5, "--"]
+    result = run(*check, program("polder-random-program"), 3, "--observe", "--supersteps", 6)
+    assert result.status == 0, result
+
+
 def test_check_compares_result_files(tmp_path):
     out = tmp_path / "out"
     check = [program("polder"), "check", "--shape", "2x2", "--rollbacks", 10, "--result", out, "--"]

@@ -35,6 +35,20 @@ def test_random_programs_with_crashes(start_job, seed):
     assert min(rollbacks(job.status())) >= 1
 
 
+@pytest.mark.parametrize("seed", range(120, 124))
+def test_observed_values_outlive_crashes(start_job, seed):
+    """Each execution would observe other values, and in the end all ranks compare what they saw."""
+    options = "--observe", "--supersteps", 120, "--pause-ms", 20
+    job, expected = start_random_program(start_job, seed, *options)
+    chance = random.Random(seed)
+    status = wait_until_protected(job)
+    time.sleep(chance.uniform(0.3, 0.8))
+    crash([chance.choice(members(status, pod["id"])[1:]) for pod in status["pods"]])
+    result = job.finish()
+    assert result.status == 0 and result.stdout.splitlines() == expected, result.stderr
+    assert min(rollbacks(job.status())) >= 1
+
+
 def test_one_pod_that_runs_100_times_slower_changes_nothing(start_job):
     job, expected = start_random_program(start_job, 7, "--supersteps", 60, "--pause-ms", 10)
     status = wait_until_whole(job)

@@ -112,6 +112,29 @@ def test_break_and_return_pass_the_boundary_through_a_crash(start_job, tmp_path)
     assert lines == [*map(str, range(100)), "605000" + " 5000" * 5]
 
 
+def test_observed_values_come_back_after_a_crash(start_job, tmp_path):
+    body = """
+        import os
+        mine, total = job.state("mine", np.int64), job.state("total", np.int64)
+        heard = job.state("heard", np.int64)
+        for epoch in job.supersteps(100):
+            noise = epoch.observe(lambda: np.frombuffer(os.urandom(6), np.uint16).reshape(1, 3))
+            assert noise.shape == (1, 3) and epoch.observe(lambda: 1.5) == 1.5
+            for step in epoch.pod.supersteps(50):
+                step.set(mine, step.get(mine) + noise.sum(dtype=np.int64))
+            epoch.sum(total, 50 * noise.sum(dtype=np.int64))
+            epoch.wait()
+            epoch.set(heard, epoch.get(heard) + epoch.get(total))
+            if job.rank == 0:
+                epoch.print(epoch.number)
+        for step in job.once():
+            step.sum(total, step.get(mine))
+        job.print(job.get(total) == job.get(heard))
+    """
+    job = start_job(PROTECTED + " --save-every pod=1037", *script(tmp_path, body), env=PYTHON_ENV)
+    assert finish_through_a_crash(job).stdout.splitlines()[100:] == ["True"] * 6
+
+
 def test_an_exception_ends_the_job_with_its_traceback(run_script):
     result = run_script(
         """

@@ -59,6 +59,12 @@ static void count_message(int from, const void* value, void* count) {
   ++*(int64_t*)count;
 }
 
+static size_t copy_word(void* out, size_t capacity, void* word) {
+  EXPECT(capacity == 3 * sizeof(int64_t));
+  *(int64_t*)out = *(const int64_t*)word;
+  return sizeof(int64_t);
+}
+
 static void tour_states(int64_t rank, int64_t ranks) {
   const polder_state total = polder_declare_state("total", kWhole, NULL);
   const polder_state chosen = polder_declare_state("chosen", kWhole, &kFar);
@@ -80,6 +86,8 @@ static void tour_states(int64_t rank, int64_t ranks) {
     EXPECT(polder_get(step, chosen, got, 1) == 1 && got[0] == 1);
     EXPECT(polder_get(step, all, got, 3) == (size_t)ranks && got[2] == 2);
   }
+  EXPECT(polder_observe(polder_job(), copy_word, &ranks, got, sizeof got) == sizeof ranks);
+  EXPECT(got[0] == ranks);
   int64_t messages = 0;
   polder_receive(polder_job(), mail, count_message, &messages);
   EXPECT(messages == (rank == 0 ? ranks : 0));

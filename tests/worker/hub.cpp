@@ -76,8 +76,11 @@ class Hub::ReplayLine : public HeapPort {
  public:
   ReplayLine(Hub& hub, Rank rank, const from_worker::Saved& save)
       : hub_(hub), past_(hub.workers[index(rank)]) {
-    inbox_.push_back(to_worker::Start{
-        .shape = hub.shape, .rank = rank, .state = save.state, .footprints = past_.footprints});
+    inbox_.push_back(to_worker::Start{.shape = hub.shape,
+                                      .rank = rank,
+                                      .state = save.state,
+                                      .footprints = past_.footprints,
+                                      .observed = past_.observed});
     for (const Level level : hub.shape.levels()) {
       const Progress& at = save.position[level];
       if (at.sent != at.passed) inbox_.push_back(past_.delivered.at({level, at.sent}));
@@ -121,7 +124,8 @@ std::string Hub::run(const Program& program) {
   const auto ranks = shape.group(kJobLevel, {});
   for (const Rank rank : ranks) {
     auto& inbox = workers[index(rank)].inbox;
-    inbox.push_back(to_worker::Start{shape, rank, {}, save_every});
+    inbox.push_back(to_worker::Start{
+        .shape = shape, .rank = rank, .save_every = save_every, .keeps_observed = true});
     inbox.insert(inbox.end(), orders.begin(), orders.end());
   }
   std::vector<std::jthread> threads;
@@ -167,6 +171,8 @@ void Hub::take(Rank rank, FromWorker message) {
     worker.saves.push_back(std::move(*saved));
   } else if (auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
     worker.footprints.push_back(std::move(*footprint));
+  } else if (auto* observed = std::get_if<from_worker::Observed>(&message)) {
+    worker.observed.push_back(std::move(*observed));
   } else if (const auto* hint = std::get_if<from_worker::Hint>(&message)) {
     worker.hints.push_back(hint->text);
   } else if (const auto* failure = std::get_if<from_worker::Fail>(&message)) {

@@ -30,6 +30,7 @@ class Hub {
     std::map<std::pair<Level, Round>, from_worker::Send> sent;
     std::map<std::pair<Level, Round>, to_worker::Deliver> delivered;
     std::vector<from_worker::Saved> saves;
+    std::vector<from_worker::Observed> observed;
     std::vector<std::string> hints;
     std::vector<from_worker::Footprint> footprints;
     std::size_t reads = 0;

@@ -1,0 +1,113 @@
+#include "protocol/observations/log_arbiter.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+namespace polder {
+namespace {
+
+using Testimonies = std::map<MachineId, LogTestimony>;
+
+// A value leaves its seat only once both holders have it. So a later view has added nothing that
+// matters if one of its holders is here, and has no log of that view.
+bool is_last_log(Seat seat, ViewNumber view, const HolderHistory& history,
+                 const Testimonies& present) {
+  if (history.empty() || history.begin()->first > view + 1) return false;
+  const auto is_present = [&](MachineId holder) { return present.contains(holder); };
+  const ViewNumber now = history.rbegin()->first;
+  return std::ranges::all_of(history, [&](const auto& entry) {
+    const auto& [number, holders] = entry;
+    if (number <= view || number == now) return true;
+    return holders.contains(seat) && std::ranges::any_of(holders.at(seat), is_present);
+  });
+}
+
+}  // namespace
+
+std::optional<std::map<Seat, MachineId>> find_logs(const Testimonies& testimonies,
+                                                   const std::vector<Member>& seated,
+                                                   Range<Seat> seats) {
+  std::map<Seat, MachineId> sources;
+  for (const Member& member : seated) {
+    const LogTestimony& testimony = testimonies.at(member.id);
+    if (testimony.is_informed && !testimony.observes) return sources;
+  }
+  for (const Seat seat : seats) {
+    // Any log of the newest view will do. The occupant's need not travel, and nobody watches a
+    // machine that has no seat.
+    std::optional<std::tuple<ViewNumber, bool, bool, MachineId>> best;
+    for (const auto& [id, testimony] : testimonies) {
+      const auto log = testimony.logs.find(seat);
+      if (log == testimony.logs.end()) continue;
+      best = std::max(
+          best, {{log->second, id == seated[seats.offset(seat)].id, includes(seated, id), id}});
+    }
+    const auto confirms = [&](const Member& witness) {
+      return is_last_log(seat, std::get<ViewNumber>(*best), testimonies.at(witness.id).history,
+                         testimonies);
+    };
+    if (!best || std::ranges::none_of(seated, confirms)) return std::nullopt;
+    sources[seat] = std::get<MachineId>(*best);
+  }
+  return sources;
+}
+
+LogArbiter::LogArbiter(Context& context, Pod pod)
+    : context_(context), pod_(pod), view_(context.roster->view(pod)) {
+  if (view_.number == ViewNumber{}) ruling_.emplace();
+}
+
+void LogArbiter::receive(const Contact& from, LogTestimony testimony) {
+  history_.insert(testimony.history.begin(), testimony.history.end());
+  LogTestimony& known = testimonies_[from.id];
+  if (testimony.observes || !known.observes) known = std::move(testimony);
+  const std::optional<LogRuling> before = ruling_;
+  rule();
+  const bool was_told = ruling_ != before && includes(view_.seats, from.id);
+  if (ruling_ && !was_told) tell(from);
+}
+
+bool LogArbiter::has_heard_all() const {
+  return std::ranges::all_of(view_.seats,
+                             [&](const Member& m) { return testimonies_.contains(m.id); });
+}
+
+bool LogArbiter::knows(const Member& machine) const {
+  const auto found = testimonies_.find(machine.id);
+  return found != testimonies_.end() && found->second.observes;
+}
+
+void LogArbiter::rule() {
+  const std::optional<LogRuling> before = ruling_;
+  if (!ruling_) {
+    if (!has_heard_all()) return;
+    if (auto sources = find_logs(testimonies_, view_.seats, context_.seating.seats(pod_))) {
+      ruling_ = {.sources = std::move(*sources)};
+    } else if (searching_.held(context_.now, true) > context_.settings.cut_off / 4) {
+      ruling_ = {.is_lost = true};  // until now, a machine that is leaving might have brought it
+    } else {
+      return;
+    }
+  }
+  ruling_->observes =
+      std::ranges::any_of(testimonies_, [](const auto& entry) { return entry.second.observes; });
+  ruling_->all_know = std::ranges::all_of(view_.seats, [&](const Member& m) { return knows(m); });
+  if (ruling_ == before) return;
+  for (const Member& machine : machines_of(view_)) tell(machine);
+  reminding_.hold_until(context_.now + kPatience);
+}
+
+void LogArbiter::think() {
+  if (!ruling_) return rule();
+  if (!ruling_->observes || ruling_->all_know || !reminding_.allows(context_.now, kPatience))
+    return;
+  for (const Member& machine : machines_of(view_)) {
+    if (!knows(machine)) tell(machine);
+  }
+}
+
+void LogArbiter::tell(const Contact& to) {
+  context_.post.send(to, ObservationMessage{view_.number, *ruling_});
+}
+
+}  // namespace polder

@@ -1,0 +1,245 @@
+#include "protocol/observations/observations.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace polder {
+
+void Observations::enter_view() {
+  if (!context_.settings.protect) return;
+  const PodView& view = context_.roster->view(pod_);
+  view_ = view.number;
+  duties_.clear();
+  arbiter_.reset();
+  ruling_.reset();
+  feeds_.clear();
+  waiting_.clear();
+  testifying_.release();
+  pleading_ = {};
+  for (const Seat seat : context_.seating.seats(pod_)) {
+    for (const Member& holder : context_.roster->holders(seat)) {
+      history_[view_][seat].push_back(holder.id);
+      if (holder.id == context_.self.id) duties_.push_back(seat);
+    }
+  }
+  // A view cannot run without a seated machine, but one that is leaving may miss anything.
+  if (!includes(view.seats, context_.self.id)) {
+    history_.clear();
+    is_informed_ = false;
+  }
+  if (view.seats.front().id == context_.self.id) arbiter_.emplace(context_, pod_);
+  if (view_ == ViewNumber{}) obey({});
+}
+
+void Observations::receive(const Contact& from, ObservationMessage message) {
+  if (!context_.settings.protect || message.view != view_) return;
+  std::visit(Overloaded{[&](LogShipment& shipment) { keep(from, std::move(shipment)); },
+                        [&](LogReceipt& receipt) {
+                          const auto feed = feeds_.find(receipt.seat);
+                          if (feed != feeds_.end()) feed->second.receive(receipt);
+                        },
+                        [&](LogTestimony& testimony) {
+                          if (arbiter_) arbiter_->receive(from, std::move(testimony));
+                        },
+                        [&](LogRuling& ruling) { obey(ruling); }},
+             message.body);
+  ship();
+}
+
+void Observations::think() {
+  if (!context_.settings.protect) return;
+  testify();
+  if (arbiter_) arbiter_->think();
+  ship();
+}
+
+// If the program observes, a later view must not take a lost log for an empty one. So every machine
+// hears of that before the first value leaves its seat.
+void Observations::note_observing() {
+  if (std::exchange(observes_, true)) return;
+  testifying_.release();
+  testify();
+}
+
+void Observations::testify() {
+  const bool is_settled = ruling_ && (!observes_ || ruling_->all_know);
+  if (is_settled || !testifying_.allows(context_.now, kPatience)) return;
+  LogTestimony testimony{observes_, is_informed_};
+  if (observes_ && !ruling_) {
+    for (const auto& [seat, log] : logs_) testimony.logs[seat] = log.view;
+    testimony.history = history_;
+  }
+  context_.post.send(context_.roster->leader(pod_),
+                     ObservationMessage{view_, std::move(testimony)});
+}
+
+void Observations::obey(const LogRuling& ruling) {
+  if (!ruling_) {
+    ruling_ = ruling;
+    if (!ruling.is_lost) adopt(ruling);
+    is_informed_ = is_informed_ || (!ruling.is_lost && !history_.empty());
+    context_.stirred = true;
+  }
+  if (ruling.observes) note_observing();
+  ruling_->all_know = ruling_->all_know || ruling.all_know;
+}
+
+void Observations::adopt(const LogRuling& ruling) {
+  if (ruling.sources.empty()) {
+    logs_.clear();
+    for (const Seat seat : duties_) {
+      logs_[seat].view = view_;
+      feed_partner(seat, 0);
+    }
+  }
+  for (const auto& [seat, source] : ruling.sources) {
+    if (source != context_.self.id || !logs_.contains(seat)) continue;
+    if (occupies(seat)) {
+      logs_[seat].view = view_;
+      feed_partner(seat, std::nullopt);
+    } else {
+      feeds_.try_emplace(seat, context_, view_, seat, context_.roster->occupant(seat),
+                         std::nullopt);
+    }
+  }
+}
+
+void Observations::feed_partner(Seat seat, std::optional<std::uint64_t> held) {
+  const std::vector<Member> holders = context_.roster->holders(seat);
+  if (!occupies(seat) || holders.size() < 2) return;
+  feeds_.try_emplace(seat, context_, view_, seat, holders.back(), held);
+}
+
+void Observations::ship() {
+  for (auto& [seat, feed] : feeds_) {
+    if (const auto log = logs_.find(seat); log != logs_.end()) feed.ship(log->second);
+  }
+}
+
+void Observations::keep(const Contact& from, LogShipment shipment) {
+  const Seat seat = shipment.seat;
+  if (std::ranges::count(duties_, seat) == 0) return;
+  ObservationLog& part = shipment.part;
+  if (shipment.is_whole && (!has_log(seat) || logs_[seat].end() < part.first)) {
+    part.view = view_;
+    logs_[seat] = std::move(part);
+    feed_partner(seat, std::nullopt);
+    context_.stirred = true;
+  } else if (has_log(seat)) {
+    ObservationLog& log = logs_[seat];
+    while (part.first <= log.end() && log.end() < part.end()) {
+      log.entries.push_back(std::move(part.entries[log.end() - part.first]));
+    }
+  } else if (!ruling_) {
+    return;  // which may yet give it an empty log
+  }
+  LogReceipt receipt{seat, shipment.attempt};
+  if (has_log(seat)) receipt.end = logs_[seat].end();
+  context_.post.send(from, ObservationMessage{view_, receipt});
+}
+
+bool Observations::has_log(Seat seat) const {
+  const auto log = logs_.find(seat);
+  return log != logs_.end() && log->second.view == view_;
+}
+
+bool Observations::is_whole() const {
+  if (!context_.settings.protect) return true;
+  return ruling_ && std::ranges::all_of(duties_, [&](Seat seat) { return has_log(seat); });
+}
+
+bool Observations::endangers(const std::vector<MachineId>& holders,
+                             const std::vector<Member>& silent) {
+  const Post& post = context_.post;
+  const auto may_return = [&](MachineId id) { return includes(silent, id) && !post.is_gone(id); };
+  const auto lives = [&](MachineId id) {
+    return !includes(silent, id) && post.heard_within(id, 3 * kHeartbeat);
+  };
+  return std::ranges::any_of(holders, may_return) && std::ranges::none_of(holders, lives);
+}
+
+// The next ruling will need a holder from each view since the copies were last whole.
+bool Observations::pleads_for(const std::vector<Member>& silent) {
+  bool is_at_risk = false;
+  if (!silent.empty()) {
+    HolderHistory history = arbiter_ ? arbiter_->history() : HolderHistory{};
+    if (observes_) history.insert(history_.begin(), history_.end());
+    for (const auto& [view, seats] : history) {
+      for (const auto& [seat, holders] : seats) is_at_risk |= endangers(holders, silent);
+    }
+  }
+  if (is_at_risk && calling_.allows(context_.now, kPatience)) {
+    const PodView& view = context_.roster->view(pod_);
+    for (const Member& machine : machines_of(view)) context_.post.ask(machine, Pulse{});
+    if (view.leaving) context_.post.ask(*view.leaving, Pulse{});
+  }
+  return pleading_.held(context_.now, is_at_risk) < context_.settings.cut_off / 2 && is_at_risk;
+}
+
+void Observations::trim(const Save& base, bool copies_whole) {
+  if (copies_whole) {
+    std::erase_if(logs_, [&](const auto& entry) { return entry.second.view < view_; });
+    if (arbiter_) arbiter_->forget_history();
+    history_.erase(history_.begin(), history_.lower_bound(view_));
+  }
+  for (auto& [seat, log] : logs_) {
+    const auto kept = std::ranges::find_if(log.entries, [&](const ObservationLog::Entry& entry) {
+      return entry.observed.ordinal >= ordinal(base);
+    });
+    if (kept == log.entries.begin()) continue;
+    log.first += static_cast<std::uint64_t>(kept - log.entries.begin());
+    log.floor = ordinal(base);
+    log.entries.erase(log.entries.begin(), kept);
+  }
+}
+
+std::optional<ObservedByRank> Observations::recall(Seat seat, const Save& start) {
+  if (!context_.settings.protect) return ObservedByRank{};
+  if (ruling_ && ruling_->is_lost) {
+    context_.conclude(
+        Outcome::kHalted,
+        fmt::format("pod {} lost both copies of what it may have observed", index(pod_)));
+  }
+  // Above the floor, a line has come to count since, and the pod is about to jump ahead to it.
+  if (!ruling_ || !has_log(seat) || logs_[seat].floor > ordinal(start)) return std::nullopt;
+  ObservedByRank values;
+  for (const auto& [rank, observed] : logs_[seat].entries) values[rank].push_back(observed);
+  return values;
+}
+
+bool Observations::is_held(Seat seat, std::uint64_t log_end) const {
+  if (log_end <= logs_.at(seat).first) return true;
+  const auto feed = feeds_.find(seat);
+  return ruling_->all_know && (feed == feeds_.end() || feed->second.held() >= log_end);
+}
+
+bool Observations::takes(Rank rank, FromWorker& message) {
+  auto* observed = std::get_if<from_worker::Observed>(&message);
+  if (!context_.settings.protect) return observed != nullptr;
+  const Seat seat = context_.seating.seat_of(rank);
+  if (observed != nullptr) {
+    logs_.at(seat).entries.push_back({rank, std::move(*observed)});
+    note_observing();
+    ship();
+    return true;
+  }
+  if (!observes_ || !keeps_its_turn(message)) return false;
+  const std::uint64_t log_end = logs_.at(seat).end();
+  if (!waiting_.contains(seat) && is_held(seat, log_end)) return false;
+  waiting_[seat].push_back({{rank, std::move(message)}, log_end});
+  return true;
+}
+
+std::optional<input::WorkerSaid> Observations::release() {
+  for (auto& [seat, queue] : waiting_) {
+    if (!is_held(seat, queue.front().log_end)) continue;
+    input::WorkerSaid said = std::move(queue.front().said);
+    queue.pop_front();
+    if (queue.empty()) waiting_.erase(Seat(seat));
+    return said;
+  }
+  return std::nullopt;
+}
+
+}  // namespace polder

@@ -1,0 +1,81 @@
+// The values that this machine's workers have observed, and those that it keeps as a partner.
+//
+// A seat's rounds and saves wait here until the partner has all that was observed before them. So
+// nothing outside the seat depends on a value that one crash can take, and a new view may go on
+// from either holder's log. See journal/observed-values.md.
+#pragma once
+
+#include <deque>
+
+#include "protocol/observations/log_arbiter.hpp"
+#include "protocol/observations/log_feed.hpp"
+
+namespace polder {
+
+class Observations {
+ public:
+  Observations(Context& context, Pod pod) : context_(context), pod_(pod) {}
+
+  void enter_view();
+  void receive(const Contact& from, ObservationMessage message);
+  void think();
+
+  // The pod will never start from before `base`. Once its copies are whole, earlier views no longer
+  // matter.
+  void trim(const Save& base, bool copies_whole);
+
+  // What the seat's workers must get back when they start from that save. None until it is here.
+  std::optional<ObservedByRank> recall(Seat seat, const Save& start);
+
+  // Every message of a running worker comes by here. If it is taken, release() returns it later,
+  // unless it is an observation.
+  bool takes(Rank rank, FromWorker& message);
+  std::optional<input::WorkerSaid> release();
+
+  // This machine has every log that it should hold in this view.
+  bool is_whole() const;
+
+  // True on every seated machine of the pod before any value leaves a seat.
+  bool has_observed() const { return observes_; }
+
+  // Whether to wait before these silent machines are evicted, since one may have a log's last copy.
+  bool pleads_for(const std::vector<Member>& silent);
+
+ private:
+  struct Waiting {
+    input::WorkerSaid said;
+    std::uint64_t log_end = 0;  // when it came
+  };
+
+  void obey(const LogRuling& ruling);
+  void adopt(const LogRuling& ruling);
+  void keep(const Contact& from, LogShipment shipment);
+  void feed_partner(Seat seat, std::optional<std::uint64_t> held);
+  void note_observing();
+  void testify();
+  void ship();
+  bool is_held(Seat seat, std::uint64_t log_end) const;
+  bool endangers(const std::vector<MachineId>& holders, const std::vector<Member>& silent);
+  bool has_log(Seat seat) const;
+  bool occupies(Seat seat) const { return context_.roster->occupant(seat).id == context_.self.id; }
+
+  Context& context_;
+  Pod pod_;
+  std::map<Seat, ObservationLog> logs_;
+  HolderHistory history_;
+  bool observes_ = false;
+  bool is_informed_ = false;
+
+  // These last for one view.
+  ViewNumber view_{};
+  std::vector<Seat> duties_;
+  std::optional<LogArbiter> arbiter_;  // with the leader
+  std::optional<LogRuling> ruling_;
+  std::map<Seat, LogFeed> feeds_;
+  std::map<Seat, std::deque<Waiting>> waiting_;
+  Throttle testifying_;
+  Throttle calling_;
+  Stopwatch pleading_;
+};
+
+}  // namespace polder

@@ -205,6 +205,8 @@ void Driver::on_turn() {
   const Time now = clock();
   if (may_exit(now)) return loop_.stop();
 
+  const std::pair store_health(control_->is_healed(), control_->is_down());
+  has_news_ |= std::exchange(store_health_, store_health) != store_health;
   if (protected_note_ && control_->is_healed()) perform(*std::exchange(protected_note_, {}));
   const bool is_report_due = now >= (has_news_ ? published_ + kLeastReportGap : report_due_);
   if (is_report_due && !workers_.is_launching()) publish(now);
@@ -278,6 +280,7 @@ void Driver::publish(Time now) {
       .written = std::chrono::system_clock::now(),
       .holdup = holdup_,
       .keeper = control_ && control_->keeps_store(),
+      .store_is_down = control_ && control_->is_down(),
       .shared_memory_bytes = arena_.bytes_in_use(),
       .left = exit_began_.has_value(),
       .ending = ending_,

@@ -85,6 +85,7 @@ class Driver {
   std::vector<Member> keepers_;
   std::vector<Member> former_keepers_;          // who may vote until the store has healed
   std::optional<effect::Note> protected_note_;  // held back until the store has healed too
+  std::pair<bool, bool> store_health_;          // whether it was healed, and down, at the last turn
   bool has_news_ = true;  // the status has changed in a way that should show at once
   Lap lap_{};             // as the protocol knows it
   Duration unjoined_{};   // counted in turns, so that a pause adds nothing

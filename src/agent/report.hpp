@@ -34,6 +34,7 @@ struct AgentReport {
   WallTime written;
   std::string holdup;  // why it has not joined a run yet
   bool keeper = false;
+  bool store_is_down = false;
   Status status;
   std::vector<WorkerReport> workers;
   TimeSpent spent;  // by all workers that it has run
@@ -49,9 +50,9 @@ struct AgentReport {
   // Only in the copy that a stand-in keeps: where the agent runs, and so where `group` and the
   // workers are. `host` and `pid` are then the stand-in's, and `written` is by its clock.
   std::string remote_host;
-  POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, status, workers, spent,
-                forecast, hints, shared_memory_bytes, bytes_sent, left, ending, has_lines_to_write,
-                seats, archive_folder, remote_host)
+  POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, store_is_down, status,
+                workers, spent, forecast, hints, shared_memory_bytes, bytes_sent, left, ending,
+                has_lines_to_write, seats, archive_folder, remote_host)
 };
 
 // Readers see the old report or the new one. Not synced. False if the disk refused.

@@ -70,9 +70,12 @@ class Control {
   // notice, until it is not. At the end of a run, keepers should leave a moment after the rest.
   virtual bool keeps_store() const = 0;
 
-  // Whether the chosen keepers, and no others, have a vote. Until then, losing one more of them may
-  // cost the store its quorum.
+  // Whether the chosen keepers, and no others, have a vote, and on a keeper whether they all
+  // answer. Until then, losing one more of them may cost the store its quorum.
   virtual bool is_healed() const = 0;
+
+  // Whether the store is known to take no transaction now, so that no pod could recover.
+  virtual bool is_down() const = 0;
 };
 
 // Starts looking for the live run's store, and founds one if there is none. Throws UsageError for

@@ -44,6 +44,7 @@ class EtcdControl final : public Control {
 
   bool keeps_store() const override { return keeps_store_; }
   bool is_healed() const override { return is_healed_; }
+  bool is_down() const override { return is_down_; }
 
  private:
   template <class Argument>
@@ -56,6 +57,7 @@ class EtcdControl final : public Control {
       while (loop_.run_one() > 0) {
         keeps_store_ = session_.keeps_store();
         is_healed_ = session_.is_healed();
+        is_down_ = session_.is_down();
       }
     } catch (const std::exception& error) {
       failed(std::string("lost contact with the control store: ") + error.what());
@@ -67,6 +69,7 @@ class EtcdControl final : public Control {
   control::Session session_;
   std::atomic<bool> keeps_store_ = false;
   std::atomic<bool> is_healed_ = false;
+  std::atomic<bool> is_down_ = false;
   std::thread thread_;
 };
 

@@ -18,7 +18,8 @@ constexpr const char* kTuning[] = {
     "--heartbeat-interval=50",
     "--election-timeout=350",
     "--pre-vote",
-    // No member ever reads its disk again, and a sync behind a job save would stall heartbeats.
+    // A sync behind a job save would stall heartbeats. A member is revived only by the agent that
+    // started it, so its host has stayed up and still has all that it wrote.
     "--unsafe-no-fsync",
     // The check forbids changes for 5 s after each new member. healing.hpp guards the quorum.
     "--strict-reconfig-check=false",
@@ -78,30 +79,48 @@ void Keeper::follow(StoreId store, const Roster& roster) {
   }
 }
 
+// Process does not wait, but the ports and files must be free before anything else uses them.
+void Keeper::kill() {
+  if (!process_) return;
+  const pid_t pid = process_->pid();
+  process_.reset();
+  while (::waitpid(pid, nullptr, 0) < 0 && errno == EINTR) continue;
+}
+
 void Keeper::stop() {
   probe_.reset();
   next_probe_.cancel();
-  if (process_) {
-    // Process does not wait, but the ports and files must be free before anything else uses them.
-    const pid_t pid = process_->pid();
-    process_.reset();
-    while (::waitpid(pid, nullptr, 0) < 0 && errno == EINTR) continue;
-  }
+  kill();
+  command_.reset();
   std::error_code ignored;
   std::filesystem::remove_all(options_.directory, ignored);
 }
 
 void Keeper::start(StoreId store, const std::vector<std::string>& members, std::string_view state) {
   stop();
+  command_ = command(store, members, state);
+  launch();
+}
+
+void Keeper::revive() {
+  std::error_code missing;
+  if (!command_ || std::filesystem::is_empty(options_.directory / "member/wal", missing) ||
+      missing) {
+    return;
+  }
+  kill();
+  launch();
+}
+
+void Keeper::launch() {
   complaint_.clear();
   last_line_.clear();
   const auto on_line = [this](std::string_view line) { last_line_ = line; };
   const auto on_end = [this](ProcessEnd end) {
     complaint_ = fmt::format("etcd {}: {}", end.describe(), last_line_);
     process_.reset();
-    stop();
   };
-  process_ = std::make_unique<Process>(http_.loop(), command(store, members, state),
+  process_ = std::make_unique<Process>(http_.loop(), command_.value(),
                                        Process::Handlers{on_end, on_line, on_line});
 }
 

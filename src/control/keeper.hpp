@@ -7,7 +7,7 @@
 
 namespace polder::control {
 
-// Every start has a new identity and an empty directory. A member that has stopped stays stopped.
+// Every start has a new identity and an empty directory, and no member outlives its agent.
 class Keeper {
  public:
   struct Options {
@@ -27,6 +27,10 @@ class Keeper {
   // Starts a member if the roster invites this machine, and stops one that is no longer on it.
   void follow(StoreId store, const Roster& roster);
 
+  // Starts the last member again from its data, after killing it if it still runs. Does nothing
+  // without that data, as the member would then have forgotten its votes.
+  void revive();
+
   // Returns once the process is gone and its data is wiped.
   void stop();
 
@@ -38,11 +42,14 @@ class Keeper {
  private:
   void found_after(const std::string& predecessor, const Charter& charter, Time deadline);
   void start(StoreId store, const std::vector<std::string>& members, std::string_view state);
+  void launch();
+  void kill();
   Command command(StoreId store, const std::vector<std::string>& members,
                   std::string_view state) const;
 
   HttpClient& http_;
   Options options_;
+  std::optional<Command> command_;  // of the member whose data is in the directory
   std::unique_ptr<Process> process_;
   EtcdMemberId last_invited_{};
   std::string last_line_;

@@ -30,6 +30,7 @@ class MemoryControl final : public Control {
   void close_to_newcomers() override {}
   bool keeps_store() const override { return false; }
   bool is_healed() const override { return true; }
+  bool is_down() const override { return false; }
 
  private:
   control::Mailbox mailbox_;

@@ -121,9 +121,12 @@ void Session::choose_keepers(std::vector<Member> keepers) {
 }
 
 bool Session::is_healed() const {
-  return joined() && std::ranges::is_permutation(own_.location->roster.voters, wanted_, {}, {},
-                                                 &Member::address);
+  return guard_ && guard_->are_all_sound() &&
+         std::ranges::is_permutation(own_.location->roster.voters, wanted_, {}, {},
+                                     &Member::address);
 }
+
+bool Session::is_down() const { return guard_ && (guard_->lacks_quorum() || watch_->is_lost()); }
 
 void Session::close_to_newcomers() {
   if (joined()) own_.phase = Phase::kClosed;
@@ -151,6 +154,7 @@ void Session::join() {
   obey_roster();
   healer_.emplace(http_, beacon_, keeper_, own_.address, own_.location->store);
   healer_->choose(wanted_);
+  guard_.emplace(http_, keeper_, own_.address, own_.location->roster);
   call_on_join_hosts();
   handlers_.joined(own_.charter && std::ranges::count(own_.charter->founders, own_.address) > 0);
 }

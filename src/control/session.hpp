@@ -5,6 +5,7 @@
 #include "control/control.hpp"
 #include "control/finder.hpp"
 #include "control/healer.hpp"
+#include "control/quorum_guard.hpp"
 #include "control/store_watch.hpp"
 
 namespace polder::control {
@@ -22,6 +23,7 @@ class Session {
   void close_to_newcomers();
   bool keeps_store() const { return keeper_.running(); }
   bool is_healed() const;
+  bool is_down() const;
 
  private:
   void try_store(const std::optional<Location>& location);
@@ -49,6 +51,7 @@ class Session {
   std::optional<StoreClient> client_;
   std::optional<StoreWatch> watch_;
   std::optional<Healer> healer_;
+  std::optional<QuorumGuard> guard_;
   std::map<std::string, HttpClient::Request> calls_;
   Timer next_calls_;
   Time last_search_;

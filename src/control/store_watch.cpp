@@ -17,6 +17,7 @@ constexpr Duration kOpenLimit = 5s;
 constexpr Duration kSilenceLimit = 25s;  // etcd is told to send progress every 10 s
 constexpr Duration kRetryStep = 100ms;
 constexpr std::size_t kMaxRetrySteps = 10;
+constexpr std::size_t kLostAfterFailures = 6;
 
 }  // namespace
 
@@ -116,6 +117,11 @@ void StoreWatch::fail(Stream& stream) {
 }
 
 bool StoreWatch::any_open() const { return std::ranges::any_of(streams_, &Stream::open); }
+
+bool StoreWatch::is_lost() const {
+  return !any_open() &&
+         std::ranges::max(streams_[0].failures, streams_[1].failures) >= kLostAfterFailures;
+}
 
 // A stream leaves no gaps and never splits a revision, so one mark serves both streams.
 void StoreWatch::deliver(std::vector<Change> changes) {

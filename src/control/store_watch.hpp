@@ -27,6 +27,9 @@ class StoreWatch {
   // Reads what has changed, without waiting to be told.
   void catch_up();
 
+  // No keeper with a leader has been heard for longer than an election takes.
+  bool is_lost() const;
+
  private:
   struct Stream {
     explicit Stream(asio::io_context& loop) : timer(loop) {}

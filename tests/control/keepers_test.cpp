@@ -78,6 +78,32 @@ TEST_F(Keepers, AMemberThatDiesUnderALiveAgentComesBackAsANewOne) {
   step(1);
 }
 
+TEST_F(Keepers, MembersThatAllDieUnderLiveAgentsComeBackWithEveryWrite) {
+  start({0, 1, 2, 3});
+  choose({0, 1, 2});
+  for (const Machines& victims : {Machines{0, 2}, Machines{0, 1, 2}}) {
+    step(3);
+    for (int machine : victims) signal_etcd(machine, SIGKILL);
+    await("the loss to show", [&] { return agents_[1].control->is_down(); });
+    await("the store", [&] {
+      return all(
+          [](Agent& agent) { return agent.control->is_healed() && !agent.control->is_down(); });
+    });
+  }
+  step(3);
+}
+
+TEST_F(Keepers, AMemberWhoseDataIsGoneIsNeverRevived) {
+  start({0, 1, 2});
+  choose({0, 1, 2});
+  for (int machine : {0, 1}) std::filesystem::remove_all(directory(machine) / "control/etcd");
+  for (int machine : {0, 1}) signal_etcd(machine, SIGKILL);
+  await("the loss to show", [&] { return agents_[0].control->is_down(); });
+  loop_.run_for(1s);
+  EXPECT_EQ(etcd_pid(0), 0);
+  EXPECT_TRUE(agents_[2].control->is_down());
+}
+
 TEST_F(Keepers, AreReplacedInTurnByMachinesThatComeBackWiped) {
   start({0, 1, 2, 3, 4});
   constexpr int kRing = 4;

@@ -18,7 +18,7 @@ from faults.injuries import (
     wait_until_protected,
     wait_until_whole,
 )
-from local_cluster import Json, wait_until
+from local_cluster import Json, has_exited, run, signal_processes, wait_until
 
 
 @pytest.mark.parametrize("lose", [crash, vanish])
@@ -160,6 +160,22 @@ def test_two_keepers_that_are_evicted_alive_cost_no_halt(start_mixer):
     signal_all(keepers, signal.SIGCONT)
     crash(victims := [members(wait_until_whole(job, 4, without=keepers[1:]), 1)[0]])
     wait_until_whole(job, 4, without=victims)
+    mixer.finish(job)
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_store_that_loses_its_quorum_under_live_agents_heals(start_mixer, number):
+    mixer, job = start_mixer("2x3", "--spares 1")
+    keepers = [m for m in wait_until_whole(job)["machines"] if m["keeper"]]
+    stores = [int(run("pgrep", "-x", "-P", m["pid"], "etcd").stdout) for m in keepers[:2]]
+    with job.held():
+        signal_processes(stores, number)
+        if number == signal.SIGSTOP:  # the killed are back too soon for a status to be sure to tell
+            job.wait_for(lambda status: not any(pod["protected"] for pod in status["pods"]))
+        wait_until(lambda: all(map(has_exited, stores)), "the members to be replaced")
+        status = wait_until_whole(job)
+    crash(victims := members(status, 1)[:1])
+    assert rollbacks(wait_until_whole(job, without=victims)) == [0, 1]
     mixer.finish(job)
 
 

@@ -124,6 +124,26 @@ crash took a keeper:
 The store serves throughout, but cannot survive a second keeper's crash until it is whole. In a large
 fleet few crashes hit a keeper, so only the first row matters there.
 
+## Members that die while their agents live
+
+The healer needs a quorum to add a member. Two killed etcd processes therefore left a dead store for good. Nothing noticed,
+since a calm job makes no call, and `protected` only compared the roster with the wish. The next crash halted the job.
+
+| option | verdict |
+|---|---|
+| `--force-new-cluster` on the survivor | Its log may lack a write that the other two had committed, and a lost view would seat one spare twice. |
+| Found a new store and refill it from the agents | The same doubt, and a second founding protocol. |
+| Always start a dead member again from its data | Works, but changes the common case, which the healer handles with no trust in old data. |
+| The same, but only without a quorum | Chosen. It is the ordinary restart of a raft member. |
+
+Members run with `--unsafe-no-fsync`, so their data is whole only while the host has stayed up. A live agent proves that.
+A member whose log has been deleted is never started: it would have forgotten its votes.
+
+Each voter's agent asks all voters for their status four times a second. Other agents do not, as a fleet's probes would be the
+store's main load. They go by their watches, which etcd ends when it has no leader. A member that is stopped answers nothing,
+and is killed after 8 s. That is long because a store that a thousand starting agents overload looks the same, and a restart would
+only add to its work. We did not measure that case again.
+
 ## What the code assumes of etcd
 
 | assumption | checked against |
@@ -135,5 +155,5 @@ fleet few crashes hit a keeper, so only the first row matters there.
 | Watch events are ordered, have no gaps, and never split a revision. | [A summary of the watch API](https://juejin.cn/post/7220962923735564348); `EachRaceHasOneWinner` |
 | A watch from a compacted revision is cancelled. | `AWatchThatFellBehindACompactionGetsTheNewest` |
 | Transactions nest, and a comparison of values fails for an absent key. | `ACopyOfATransactionRepeatsItsOutcomeAndNothingElse` |
-| `--unsafe-no-fsync` risks only what is read back from disk, which no member here ever does. | the `UnsafeNoFsync` comment in etcd's source; Debian's build accepts the flag but does not list it |
+| `--unsafe-no-fsync` still writes the log, so it outlives the process if not the host. | `MembersThatAllDieUnderLiveAgentsComeBackWithEveryWrite`; Debian's build accepts the flag but does not list it |
 | The member list is local, so it needs a linearizable read before it. Founders that start together wait on each other. | not confirmed; the code is safe either way |

@@ -1,5 +1,6 @@
 #include "stencil/captain.hpp"
 
+#include <random>
 #include <utility>
 
 #include "model/codec.hpp"
@@ -189,6 +190,27 @@ void Captain::load(Bytes saved) {
   const Manifest cells{valid_, cuts_.box(team_)};
   const Bytes cargo = saved.subspan(sizeof size + size);
   unpack(canvas_, {&cells, 1}, {&cargo, 1}, threads_);
+}
+
+std::uint64_t Captain::digest_of_sample(std::uint64_t seed) const {
+  constexpr int kRows = 8;
+  constexpr Index kMostColumns = 1024;
+  const Box3& box = cuts_.box(team_);
+  if (!canvas_.is_laid_out() || box.empty()) return 0;
+  const core::RawSlice cells = canvas_.slice(box);
+  const Index columns = std::min(box.extent(2), kMostColumns);
+  std::mt19937_64 random(seed);
+  const auto draw = [&](Index choices) { return static_cast<Index>(random() % choices); };
+  std::uint64_t sum = 0;
+  for (int row = 0; row < kRows; ++row) {
+    const Point3 first{draw(box.extent(0)), draw(box.extent(1)), draw(box.extent(2) - columns + 1)};
+    for (std::size_t field = 0; field < cells.now.size(); ++field) {
+      const std::size_t size = canvas_.element_bytes(field);
+      const Index at = cells.addressing.offset(plus(box.begin, first));
+      sum += digest_of({cells.now[field] + at * size, columns * size})[0];
+    }
+  }
+  return sum;
 }
 
 }  // namespace polder::stencil

@@ -20,6 +20,7 @@ class Captain {
   // The bytes last until the packer's next use.
   std::vector<core::Bytes> save(Packer& packer, std::string& header);
   void load(core::Bytes saved);
+  std::uint64_t digest_of_sample(std::uint64_t seed) const;
 
  private:
   // The other teams that an exchange has to do with, and their cells.

@@ -104,6 +104,10 @@ class Stencil : public core::Stencil, public core::Keepsake {
     if (!saved.empty()) captain()->load(saved);
   }
 
+  std::uint64_t digest_of_sample(std::uint64_t seed) const override {
+    return captain_ ? captain_->digest_of_sample(seed) : 0;
+  }
+
  private:
   // Null on a worker that only lends its core.
   Captain* captain() {

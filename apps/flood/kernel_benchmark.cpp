@@ -14,7 +14,7 @@ void step_whole_grid(benchmark::State& state, const char* terrain, const std::st
   WaterBuffer buffer(with_halo(grid));
   Stepper stepper(problem, grid, grid);
   stepper.fill_initial(buffer.water());
-  Clock clock(problem, 0);
+  Clock clock(problem);
   std::vector<float> seams(Batch::store_size(grid));
   const Index steps = Batch::most_tasks(grid);
   const auto take_batch = [&] {

@@ -27,7 +27,7 @@ double flood_rate(double seconds) {
   const WaterBuffer buffer(with_halo(grid));
   Stepper stepper(problem, grid, grid);
   stepper.fill_initial(buffer.water());
-  flood::Clock clock(problem, 0);
+  flood::Clock clock(problem);
   std::vector<float> seams(Batch::store_size(grid));
   return cells_per_second(seconds, [&] {
     const std::vector<Task> tasks{{clock.next(problem), grid}};

@@ -61,6 +61,8 @@ class Output {
   State<Index> written_;
 };
 
+class Writer;
+
 // Frames of a raster of floats that is no single array, in a store that the program describes.
 class Mosaic {
  public:
@@ -79,11 +81,39 @@ class Mosaic {
   void write(const Cells& cells, const Describe& describe) const;
 
  private:
+  friend class Drafts;
+
+  Writer writer(Index frame, bool is_draft) const;
+  void write_tile(const Step& step, const Writer& writer, const Cells& cells) const;
+  void publish(Index frame, const Describe& describe) const;
+
   Group group_;
   Box<3> bounds_;
   std::vector<Box<3>> tiles_;
   std::filesystem::path folder_;
   State<Index> written_;
+};
+
+// Frames that may yet be taken back. They wait on disk, where no reader sees them.
+class Drafts {
+ public:
+  using Describe =
+      std::function<Mosaic::Files(Index frame, double label, const std::string& zarray)>;
+
+  // A declaration. The mosaic must outlive this, and have a frame before the first draft.
+  Drafts(Job& job, const Mosaic& mosaic);
+
+  // Each stands where a loop of the job may. `label` is the program's own, such as a time.
+  void add(const Mosaic::Cells& cells, double label) const;
+  void publish(const Describe& describe) const;  // makes all drafts the mosaic's next frames
+  void discard() const { publish({}); }
+
+  bool empty(const Step& step) const { return step.get(labels_).empty(); }
+
+ private:
+  const Mosaic& mosaic_;
+  State<Index> added_;  // ever, so that a replay cannot write an old draft over a newer one
+  List<double> labels_;
 };
 
 }  // namespace polder::zarr

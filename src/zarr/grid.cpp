@@ -28,7 +28,7 @@ std::string Grid::file_of(const Box<3>& box) const {
   for (std::size_t d = 3 - dimensions; d < 3; ++d) {
     numbers.push_back((box.begin[d] - bounds.begin[d]) / chunk[d]);
   }
-  return fmt::to_string(fmt::join(numbers, separator));
+  return fmt::format("{}{}", is_draft ? ".draft-" : "", fmt::join(numbers, separator));
 }
 
 std::vector<Index> Grid::extents_of(const Box<3>& box) const {

@@ -16,6 +16,7 @@ struct Grid {
   std::size_t dimensions = 1;
   std::optional<Index> frame;
   std::string separator = ".";
+  bool is_draft = false;  // if so, `frame` counts drafts
 
   std::vector<Box<3>> chunks_in(const Box<3>& box) const;
   std::string file_of(const Box<3>& chunk) const;

@@ -24,32 +24,81 @@ Mosaic::Mosaic(Job& job, const Point<2>& extents, const std::vector<Box<2>>& til
   }
 }
 
-void Mosaic::write(const Cells& cells, const Describe& describe) const {
-  const fs::path store = folder_.parent_path();
+Writer Mosaic::writer(Index frame, bool is_draft) const {
+  const Grid grid{.bounds = bounds_, .dimensions = 2, .frame = frame, .is_draft = is_draft};
+  return {folder_, grid, tiles_, group_.member(), sizeof(float)};
+}
+
+void Mosaic::write_tile(const Step& step, const Writer& writer, const Cells& cells) const {
   const Box<3>& tile = tiles_[group_.member()];
-  const auto writer_for = [&](Index frame) {
-    const Grid grid{.bounds = bounds_, .dimensions = 2, .frame = frame};
-    return Writer(folder_, grid, tiles_, group_.member(), sizeof(float));
-  };
+  if (tile.empty()) return;
+  std::vector<float> values(tile.size());
+  cells(step, values);
+  writer.write_tile(
+      {std::span(reinterpret_cast<char*>(values.data()), values.size() * sizeof(float)), tile,
+       sizeof(float)});
+}
+
+void Mosaic::publish(Index frame, const Describe& describe) const {
+  const std::string zarray = writer(frame, false).description(dtype_of<float>());
+  for (const auto& [name, bytes] : describe(frame, zarray)) {
+    replace_file(folder_.parent_path() / name, bytes);
+  }
+}
+
+void Mosaic::write(const Cells& cells, const Describe& describe) const {
   const auto withdraw = [&](Index frame) {
     if (frame > 0) return;
-    remove_file(store / ".zmetadata");
+    remove_file(folder_.parent_path() / ".zmetadata");
     remove_file(folder_ / ".zarray");
   };
+  write_in_phases(group_, written_, folder_,
+                  {[&](Index frame) { return writer(frame, false); }, withdraw,
+                   [&](const Step& step, const Writer& to) { write_tile(step, to, cells); },
+                   [&](Index frame, const Writer&) { publish(frame, describe); }});
+}
+
+Drafts::Drafts(Job& job, const Mosaic& mosaic)
+    : mosaic_(mosaic),
+      added_(job.state<Index>(fmt::format("drafts of '{}'", mosaic.folder_.filename().string()))),
+      labels_(job.list<double>(fmt::format("labels of '{}'", mosaic.folder_.filename().string()))) {
+}
+
+void Drafts::add(const Mosaic::Cells& cells, double label) const {
   const auto write_tile = [&](const Step& step, const Writer& writer) {
-    if (tile.empty()) return;
-    std::vector<float> values(tile.size());
-    cells(step, values);
-    writer.write_tile(
-        {std::span(reinterpret_cast<char*>(values.data()), values.size() * sizeof(float)), tile,
-         sizeof(float)});
+    mosaic_.write_tile(step, writer, cells);
+    step.append(labels_, label);
   };
-  const auto publish = [&](Index frame, const Writer& writer) {
-    for (const auto& [name, bytes] : describe(frame, writer.description(dtype_of<float>()))) {
-      replace_file(store / name, bytes);
+  write_in_phases(mosaic_.group_, added_, mosaic_.folder_,
+                  {[&](Index draft) { return mosaic_.writer(draft, true); }, [](Index) {},
+                   write_tile, [](Index, const Writer&) {}});
+}
+
+void Drafts::publish(const Describe& describe) const {
+  enum Phase { kMove, kShow, kPhases };
+  for (const Step& step : mosaic_.group_.supersteps(kPhases)) {
+    const std::vector<double> labels = step.get(labels_);
+    const Index first_draft = step.get(added_) - std::ssize(labels);
+    const Index first_frame = step.get(mosaic_.written_);
+    try {
+      for (Index at = 0; at < std::ssize(labels); ++at) {
+        if (step.number() == kMove) {
+          mosaic_.writer(first_draft + at, true)
+              .settle_draft(describe ? std::optional(first_frame + at) : std::nullopt);
+        } else if (describe && step.rank() == 0) {
+          mosaic_.publish(first_frame + at, [&](Index frame, const std::string& zarray) {
+            return describe(frame, labels[at], zarray);
+          });
+        }
+      }
+    } catch (const std::runtime_error& error) {
+      fail_to_write(step, mosaic_.folder_, error);
     }
-  };
-  write_in_phases(group_, written_, folder_, {writer_for, withdraw, write_tile, publish});
+    if (step.number() == kShow) step.set(labels_, {});
+    // As a collective, this also makes the boundary wait for everybody.
+    const bool shown = step.number() == kShow && describe;
+    step.max(mosaic_.written_, first_frame + (shown ? std::ssize(labels) : 0));
+  }
 }
 
 }  // namespace polder::zarr

@@ -48,6 +48,22 @@ void Writer::remove_pieces() const {
   }
 }
 
+void Writer::settle_draft(std::optional<Index> frame) const {
+  Grid shown = grid_;
+  shown.frame = frame;
+  shown.is_draft = false;
+  for (const Box<3>& chunk : own_chunks()) {
+    if (!tiles_[member_].contains(chunk.begin)) continue;
+    const fs::path draft = folder_ / grid_.file_of(chunk);
+    if (!frame) {
+      fs::remove(draft);
+    } else if (const fs::path path = folder_ / shown.file_of(chunk);
+               fs::exists(draft) || !fs::exists(path)) {
+      fs::rename(draft, path);  // unless a replay finds it moved
+    }
+  }
+}
+
 std::string Writer::description(const std::string& dtype) const {
   std::vector<Index> shape = grid_.extents_of(grid_.bounds);
   std::vector<Index> chunks = grid_.extents_of({{}, grid_.chunk});
@@ -90,7 +106,8 @@ void Writer::join(const Box<3>& chunk) const {
     if (box.empty()) continue;
     const fs::path source = piece_path(chunk, member);
     auto piece = read_file(source);
-    if (!piece && fs::exists(path)) return;  // a replay: pieces go only once they are joined
+    // A replay: pieces go only once they are joined. A draft may have gone since.
+    if (!piece && (grid_.is_draft || fs::exists(path))) return;
     if (piece) piece = decompress("blosc", std::move(*piece), box.size() * element_size_);
     if (!piece) {
       throw std::runtime_error(fmt::format(
@@ -120,11 +137,15 @@ void write_in_phases(const Group& group, State<Index> written, const fs::path& f
         if (leads) phases.publish(earlier, writer);
       }
     } catch (const std::runtime_error& error) {
-      step.fail(fmt::format("cannot write Zarr array '{}': {}", folder.string(), error.what()));
+      fail_to_write(step, folder, error);
     }
     // A collective makes the boundary wait for everybody, even if all arrays are closed.
     step.max(written, step.number() == kPublish ? earlier + 1 : earlier);
   }
+}
+
+void fail_to_write(const Step& step, const fs::path& folder, const std::exception& error) {
+  step.fail(fmt::format("cannot write Zarr array '{}': {}", folder.string(), error.what()));
 }
 
 }  // namespace polder::zarr

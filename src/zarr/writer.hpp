@@ -21,6 +21,9 @@ class Writer {
   void join_pieces() const;
   void remove_pieces() const;
 
+  // Moves the chunks that this member has joined or written into a frame, or else removes them.
+  void settle_draft(std::optional<Index> frame) const;
+
   // The text of .zarray, up to this frame.
   std::string description(const std::string& dtype) const;
 
@@ -51,5 +54,8 @@ struct Phases {
 // after the others have finished all of them. Each is harmless then.
 void write_in_phases(const Group& group, State<Index> written, const std::filesystem::path& folder,
                      const Phases& phases);
+
+void fail_to_write(const Step& step, const std::filesystem::path& folder,
+                   const std::exception& error);
 
 }  // namespace polder::zarr

@@ -2,7 +2,9 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <numbers>
 
+#include "core/clock.hpp"
 #include "core/serial.hpp"
 #include "problems.hpp"
 
@@ -10,12 +12,15 @@ namespace flood {
 namespace {
 
 struct Outcome : Results {
-  explicit Outcome(const Problem& problem) { run_serial(problem, this); }
+  explicit Outcome(const Problem& problem) { summary = run_serial(problem, this); }
 
   void write_reports(std::span<const Report> all) override {
     reports.assign(all.begin(), all.end());
   }
-  void write_band(const Band& band) override { depth.assign(band.depth.begin(), band.depth.end()); }
+  void write_band(const Band& band) override {
+    depth.assign(band.depth.begin(), band.depth.end());
+    greatest.assign(band.greatest_depth.begin(), band.greatest_depth.end());
+  }
   void finish() override {}
 
   double imbalance() const {
@@ -26,17 +31,33 @@ struct Outcome : Results {
 
   std::vector<Report> reports;
   std::vector<float> depth;
+  std::vector<float> greatest;
+  Summary summary;
 };
 
 double bumps(Index row, Index column) { return std::sin(0.4 * row) * std::cos(0.3 * column); }
 
-TEST(Analytic, ALakeAtRestStaysAtRest) {
+double flat(Index, Index) { return 0; }
+
+// Each runs with a step of its own, and with a chosen one.
+class Analytic : public testing::TestWithParam<bool> {
+ protected:
+  static std::optional<double> step(double given) {
+    return GetParam() ? std::optional(given) : std::nullopt;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Step, Analytic, testing::Bool(),
+                         [](const auto& given) { return given.param ? "Given" : "Chosen"; });
+
+TEST_P(Analytic, ALakeAtRestStaysAtRest) {
   const Problem lake{.rows = 40,
                      .columns = 50,
                      .cell_size = 2,
                      .bed = field_of(bumps),
                      .initial_level = 0.3F,
-                     .duration = 300};
+                     .duration = 300,
+                     .time_step = step(0.2)};
   const Outcome outcome(lake);
   for (Index cell = 0; cell < lake.rows * lake.columns; ++cell) {
     const double bed = bumps(cell / lake.columns, cell % lake.columns);
@@ -44,7 +65,7 @@ TEST(Analytic, ALakeAtRestStaysAtRest) {
   }
 }
 
-TEST(Analytic, SteadyFlowOnASlopeHasManningsDepth) {
+TEST_P(Analytic, SteadyFlowOnASlopeHasManningsDepth) {
   constexpr double kSlope = 0.002;
   constexpr double kFlow = 0.5;
   const Outcome outcome({.rows = 3,
@@ -53,6 +74,7 @@ TEST(Analytic, SteadyFlowOnASlopeHasManningsDepth) {
                          .bed = field_of([](Index, Index column) { return -kSlope * 5 * column; }),
                          .manning = 0.03F,
                          .duration = 6000,
+                         .time_step = step(0.5),
                          .inflows = {{{{0, 0, 3, 1}}, Series::constant(kFlow * 15)}},
                          .outflows = {Edge::kEast}});
   const double expected = std::pow(0.03 * kFlow / std::sqrt(kSlope), 0.6);
@@ -62,7 +84,7 @@ TEST(Analytic, SteadyFlowOnASlopeHasManningsDepth) {
   EXPECT_NEAR(outcome.imbalance(), 0, 1e-4);
 }
 
-TEST(Analytic, HuntersWaveAdvancesOverAPlain) {
+TEST_P(Analytic, HuntersWaveAdvancesOverAPlain) {
   const auto exact = [](double x, double time) {
     return std::pow(7.0 / 3 * 0.03 * 0.03 * std::max(time - x, 0.0), 3.0 / 7);
   };
@@ -74,15 +96,92 @@ TEST(Analytic, HuntersWaveAdvancesOverAPlain) {
   const Outcome outcome({.rows = 1,
                          .columns = 100,
                          .cell_size = 50,
-                         .bed = field_of([](Index, Index) { return 0; }),
+                         .bed = field_of(flat),
                          .manning = 0.03F,
                          .duration = 3600,
+                         .time_step = step(2),
                          .levels = {{.edge = Edge::kWest, .level = level}}});
   double squares = 0;
   for (int column = 0; column < 100; ++column) {
     squares += std::pow(outcome.depth[column] - exact(50.0 * column, 3600), 2);
   }
   EXPECT_LT(std::sqrt(squares / 100), 0.05);
+}
+
+// A face's cap would hold back this flow at a step that suits its waves.
+TEST_P(Analytic, FastFlowHasManningsDepth) {
+  const Outcome outcome({.rows = 200,
+                         .columns = 1,
+                         .cell_size = 5,
+                         .bed = field_of([](Index row, Index) { return 0.05 * row; }),
+                         .duration = 3000,
+                         .time_step = step(0.25),
+                         .inflows = {{{{199, 0, 200, 1}}, Series::constant(2.5)}},
+                         .outflows = {Edge::kNorth}});
+  const double expected = std::pow(0.03 * 0.5 / std::sqrt(0.01), 0.6);  // Froude's number is 0.88
+  for (Index row = 20; row < 180; ++row) ASSERT_NEAR(outcome.depth[row] / expected, 1, 0.01) << row;
+}
+
+// Friction that lags a step behind the flow swings by a quarter here.
+TEST_P(Analytic, RainRunsSteadilyDownASteepHill) {
+  constexpr double kRate = 0.05 / 3600;
+  const Outcome outcome({.rows = 1,
+                         .columns = 100,
+                         .cell_size = 10,
+                         .bed = field_of([](Index, Index column) { return -column; }),
+                         .manning = 0.05F,
+                         .duration = 20'000,
+                         .time_step = step(3),
+                         .outflows = {Edge::kEast},
+                         .rains = {{{0, 0, 1, 100}, Series::constant(kRate)}}});
+  for (Index column = 10; column < 90; ++column) {
+    const double expected = std::pow(0.05 * kRate * 10 * (column + 1) / std::sqrt(0.1), 0.6);
+    ASSERT_NEAR(outcome.depth[column] / expected, 1, 0.01) << column;
+    ASSERT_NEAR(outcome.greatest[column] / expected, 1, 0.01) << column;
+  }
+}
+
+TEST_P(Analytic, AWaveThatEntersAtAHeldLevelKeepsItsHeight) {
+  constexpr double kHeight = 0.05;
+  constexpr Index kLength = 100;  // cells
+  const double period = kLength * 10 / std::sqrt(9.81 * 5);
+  Series level;
+  for (double time = 0; time <= 4 * period; time += period / 200) {
+    level.times.push_back(time);
+    level.values.push_back(5 + kHeight * std::sin(2 * std::numbers::pi * time / period));
+  }
+  const Outcome outcome({.rows = 1,
+                         .columns = 5 * kLength,
+                         .cell_size = 10,
+                         .bed = field_of(flat),
+                         .manning = 0.01F,
+                         .initial_level = 5.0F,
+                         .duration = 4 * period,
+                         .time_step = step(0.1),
+                         .levels = {{.edge = Edge::kWest, .level = level}}});
+  for (Index column = 0; column <= 3 * kLength; ++column) {
+    ASSERT_NEAR((outcome.greatest[column] - 5) / kHeight, 1, 0.02) << column;
+  }
+}
+
+// With no lead in the flows, ripples of 6 mm stay all over this pond.
+TEST_P(Analytic, LowFrictionBringsNoChequerboard) {
+  constexpr Index kSide = 60;
+  const Outcome outcome({.rows = kSide,
+                         .columns = kSide,
+                         .cell_size = 5,
+                         .bed = field_of(flat),
+                         .manning = 0.01F,
+                         .initial_level = 1.0F,
+                         .duration = 1000,
+                         .time_step = step(0.5),
+                         .inflows = {{{{20, 20, 21, 21}}, Series::constant(20)}}});
+  for (Index row = 25; row < kSide; ++row) {
+    for (Index column = 1; column + 1 < kSide; ++column) {
+      const float* depth = &outcome.depth[row * kSide + column];
+      ASSERT_NEAR(depth[0], (depth[-1] + depth[1]) / 2, 5e-4) << row << ", " << column;
+    }
+  }
 }
 
 TEST(Balance, HoldsWithEveryKindOfForcing) {
@@ -96,7 +195,7 @@ TEST(Balance, DrizzleOnDeepWaterIsNotRoundedAway) {
   constexpr double kRate = 0.001 / 3600;  // a step's rain is a twentieth of a float's spacing
   const Outcome outcome({.rows = 4,
                          .columns = 4,
-                         .bed = field_of([](Index, Index) { return 0; }),
+                         .bed = field_of(flat),
                          .initial_level = 5.0F,
                          .duration = 3600,
                          .time_step = 0.05,
@@ -120,6 +219,36 @@ TEST(Clock, ChoosesStableStepsForRainOnDryHills) {
   EXPECT_EQ(outcome.reports[6].time, 3600);
   EXPECT_NEAR(outcome.reports[6].balance.rain, 0.1 * 600 * 600, 1);
   EXPECT_NEAR(outcome.imbalance(), 0, 1e-4);
+}
+
+// No guess from the dry plain could foresee how deep the shaft gets.
+TEST(Clock, TakesAPeriodAgainRatherThanFail) {
+  const auto shaft = [](Index row, Index column) { return row == 5 && column == 9 ? -500 : 0; };
+  const Outcome outcome({.rows = 10,
+                         .columns = 12,
+                         .cell_size = 2,
+                         .bed = field_of(shaft),
+                         .duration = 400,
+                         .gauge_every = 10,
+                         .inflows = {{{{5, 1, 6, 2}}, {{0, 200, 201}, {0, 0, 12}}}}});
+  EXPECT_GT(outcome.summary.steps_taken_back, 0);
+  EXPECT_LT(outcome.summary.steps_taken_back, outcome.summary.steps / 4);
+  EXPECT_GT(outcome.depth[5 * 12 + 9], 500);
+  EXPECT_NEAR(outcome.reports.back().balance.inflow, 12 * 199.5, 1e-3);
+  EXPECT_NEAR(outcome.imbalance(), 0, 1e-4);
+}
+
+TEST(Clock, ReviewsSteadyWaterSeldomAndNearTheLimit) {
+  const Problem sea{.cell_size = 10, .duration = 10'000};
+  const Survey steady{.deepest = 10};
+  Clock clock(sea, steady);
+  Index reviews = 0;
+  for (; !clock.finished(sea); ++reviews) {
+    while (!clock.awaits_review()) ASSERT_GT(stable_depth(sea, clock.next(sea).length), 10);
+    ASSERT_TRUE(clock.review(sea, steady));
+  }
+  EXPECT_LT(clock.steps(), 10'000 / (0.64 * 10 / std::sqrt(9.81 * 10)));
+  EXPECT_GT(clock.steps() / reviews, 800);
 }
 
 }  // namespace

@@ -114,6 +114,20 @@ TEST(Forecast, ChoosesTheSameTimeStepsForAnyCut) {
   expect_serial_results(problem, "2x2", {700, 9}, false);
 }
 
+TEST(Forecast, TakesAPeriodAgainWithAllItsResults) {
+  Problem problem = crowded_basin(41, 600);
+  problem.time_step.reset();
+  problem.gauge_every = 7;
+  problem.inflows[0].discharge = {{0, 60, 61}, {0, 0, 4000}};
+  ASSERT_GT(run_serial(problem, nullptr).steps_taken_back, 32);
+  expect_serial_results(problem, "3", {500, 150}, false);
+  expect_serial_results(problem, "4x2", {7, 2}, false);
+  problem.duration = 10;
+  problem.inflows[0].discharge = {{0, 3, 4}, {0, 0, 40'000}};
+  ASSERT_GT(run_serial(problem, nullptr).steps_taken_back, 0);
+  expect_serial_results(problem, "2x1", {11, 2}, true);
+}
+
 TEST(Forecast, NeedsNoCellForEachWorker) {
   for (const Index cells : {1, 2, 5}) {
     expect_serial_results(crowded_basin(cells, 20), "4x6", {3, 1}, false);
@@ -163,15 +177,6 @@ TEST(Forecast, SendsBordersOnlyBetweenEpochs) {
     }
   }
   EXPECT_EQ(rings, 2);
-}
-
-// Otherwise saves from earlier releases are refused. This strip had batches of five tasks in those.
-TEST(Forecast, DeclaresWhatItAlwaysHas) {
-  polder::testing::Hub hub("1");
-  const Problem problem = synthetic_problem("wet", 130, 1, 1);
-  ASSERT_EQ(hub.run([&](polder::Job& job) { run_forecast(job, problem, {5, 0}, {}); }), "");
-  EXPECT_THAT(hub.workers[0].sent.rbegin()->second.tally.claim.doing,
-              testing::HasSubstr("declarations and inputs e0b9d7cb"));
 }
 
 TEST(Forecast, GoesOnFromASaveInTheMiddleOfABatch) {

@@ -79,16 +79,6 @@ TEST(Rehearsal, NobodyOwnsMuchMoreThanTwiceAnEvenShare) {
   EXPECT_LT(most, 2.1 * 4000 * 4000 / 48);
 }
 
-TEST(Rehearsal, GuessesWetWhereItIsUnstable) {
-  Problem problem = pit(400);
-  problem.bed = field_of([](Index row, Index column) {
-    return std::max(row, column) < 16 ? -8000 : std::max(row, column) < 200 ? 0 : 100;
-  });
-  problem.initial_depth =
-      field_of([](Index row, Index column) { return std::max(row, column) < 200 ? 2 : 0; });
-  EXPECT_GT(guessed(problem).wetness(399, 399), 0.9);
-}
-
 TEST(Rehearsal, GivesUpOnAForecastOfCenturies) {
   Problem problem = pit(400);
   problem.duration = 1e10;

@@ -23,7 +23,7 @@ std::uint64_t stepped_digest(const Problem& problem) {
   Stepper stepper(problem, grid, grid);
   stepper.fill_initial(water);
   Index size = 0;
-  for (Clock clock(problem, 0); !clock.finished(problem);) {
+  for (Clock clock(problem); !clock.finished(problem);) {
     size = size % Batch::most_tasks(grid) + 1;
     std::vector<Task> tasks;
     while (std::ssize(tasks) < size && !clock.finished(problem)) {
@@ -64,7 +64,7 @@ TEST(Stepper, GivesTheReferenceBitsWithTheThinnestBands) {
 std::uint64_t staged_digest(const Problem& problem, const Territory& territory, Index slack) {
   const Window grid = problem.grid();
   std::vector<Tick> ticks;
-  for (Clock clock(problem, 0); !clock.finished(problem);) ticks.push_back(clock.next(problem));
+  for (Clock clock(problem); !clock.finished(problem);) ticks.push_back(clock.next(problem));
   const Index ahead = territory.steps_ahead(std::ssize(ticks), slack);
   const Seams seams(territory, grid, ahead);
   std::vector<float> slack_store(seams.size());
@@ -96,7 +96,7 @@ TEST(Stepper, GivesTheReferenceBitsWhereverAHoleMeetsACut) {
   for (const Problem& problem :
        {synthetic_problem("wet", kRows, 12, 3), puddles(kRows, kRows, 12)}) {
     Reference reference(problem);
-    for (Clock clock(problem, 0); !clock.finished(problem);) reference.step(clock.next(problem));
+    for (Clock clock(problem); !clock.finished(problem);) reference.step(clock.next(problem));
     for (Index row = 1; row < kRows - 40; ++row) {
       for (const Window& owned : {Window{row, 20, kRows, 100}, Window{0, 0, kRows - row, 90},
                                   Window{row, 0, row + 40, kRows}}) {
@@ -137,8 +137,8 @@ TEST(Stepper, RefusesAnUnstableStepAndNamesOneThatDoes) {
 }
 
 TEST(Scheme, PowerIsAccurateForEveryDepth) {
-  for (float depth = 1e-6F; depth < 1e4F; depth *= 1.001F) {
-    ASSERT_NEAR(scheme::power_minus_seven_thirds(depth) / std::pow(depth, -7.0 / 3), 1, 2e-5);
+  for (float x = 1e-6F; x < 1e4F; x *= 1.0001F) {
+    ASSERT_NEAR(scheme::scaled_power(x) / scheme::kPowerScale / std::pow(x, 7.0 / 3), 1, 2.3e-3);
   }
 }
 

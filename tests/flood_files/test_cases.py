@@ -13,6 +13,8 @@ from local_cluster import program, run
 
 pytestmark = pytest.mark.parametrize("time_step", ["given", "left out"])
 
+CLUSTER = "--shape 2x3 --local 6"
+
 
 @pytest.fixture
 def cases(request):
@@ -23,29 +25,36 @@ def cases(request):
 
 
 @pytest.fixture
-def forecast(tmp_path, start_job, cases, time_step):
-    """Runs a case in one process and on a cluster, and returns the results once the two agree."""
-
-    def run_case(name):
+def scenario_of(tmp_path, cases, time_step):
+    def write(name):
         for file in (cases / name).iterdir():
             (tmp_path / file.name).symlink_to(file)
         text = (cases / name / "scenario.toml").read_text()
         scenario = tmp_path / f"{name}.toml"
         scenario.write_text(text if time_step == "given" else re.sub(r"time_step.*", "", text))
+        return scenario
 
+    return write
+
+
+@pytest.fixture
+def forecast(tmp_path, start_job, scenario_of):
+    """Runs a case in one process and on a cluster. Once they agree, returns results and steps."""
+
+    def run_case(name):
         alone, cluster = tmp_path / "alone", tmp_path / "cluster"
-        options = [scenario, "--exchange-every", 50, "--out"]
+        options = [scenario_of(name), "--exchange-every", 50, "--out"]
         digest = run(program("polder-flood"), *options, alone).digest
-        job = start_job("--shape 2x3 --local 6", program("polder-flood"), *options, cluster)
-        assert job.finish().digest == digest
+        job = start_job(CLUSTER, program("polder-flood"), *options, cluster)
+        result = job.finish()
+        assert result.digest == digest
         assert (cluster / "gauges.csv").read_text() == (alone / "gauges.csv").read_text()
-        return cluster
+        return cluster, int(result.stdout.split()[1])
 
     return run_case
 
 
-def test_merewether(forecast, cases):
-    out = forecast("merewether")
+def check_merewether(out, cases):
     points = np.loadtxt(cases / "merewether" / "ObservationPoints.csv", delimiter=",", skiprows=1)
     levels = {f"p{point[2]:.0f}": point[4:] for point in points}
     for name in ["p0", "p1", "p4"]:
@@ -56,8 +65,24 @@ def test_merewether(forecast, cases):
     assert final_balance(out)["inflow"] == pytest.approx(19_700, rel=1e-4)
 
 
-def test_environment_agency_test_4(forecast, cases):
-    out = forecast("ea-test4")
+def test_merewether(forecast, cases):
+    check_merewether(forecast("merewether")[0], cases)
+
+
+def test_merewether_has_the_scalar_digest_through_a_crash(tmp_path, start_job, cases, scenario_of):
+    arguments = [scenario_of("merewether"), "--exchange-every", 50, "--out"]
+    job = start_job(f"{CLUSTER} --spares 1", program("polder-flood"), *arguments, tmp_path / "out")
+    job.wait_for_superstep(40)
+    job.crash_in_pod(1)
+    serial = run(program("polder-flood-serial"), *arguments, tmp_path / "serial")
+    assert job.finish().digest == serial.digest
+    assert job.status()["pods"][1]["rollbacks"] > 0
+    check_merewether(tmp_path / "out", cases)
+
+
+def test_environment_agency_test_4(forecast, cases, time_step):
+    out, steps = forecast("ea-test4")
+    assert steps == 36_000 if time_step == "given" else steps <= 16_500
     peaks = np.loadtxt(cases / "ea-test4" / "gauges.csv", delimiter=",", skiprows=1, usecols=3)
     reference = np.loadtxt(
         cases / "ea-test4" / "reference-acc-1m-every-600s.csv", delimiter=",", skiprows=1

@@ -5,7 +5,17 @@ import pytest
 import xarray
 from osgeo import gdal
 
-from flood_scenarios import CELL, NODATA, NORTH, NORTH_UP, UTM, WEST, read_raster, write_raster
+from flood_scenarios import (
+    CELL,
+    NODATA,
+    NORTH,
+    NORTH_UP,
+    UTM,
+    WEST,
+    gauge_series,
+    read_raster,
+    write_raster,
+)
 from local_cluster import program, run
 
 CLUSTER = "--shape 2x3 --local 6 --spares 1"
@@ -72,6 +82,19 @@ def test_a_reader_sees_only_whole_frames_through_a_crash(tmp_path, start_job, po
     assert job.status()["pods"][pod]["rollbacks"] > 0
     assert frames_shown() == 30
     assert not list((tmp_path / "rough").rglob(".piece-*"))
+    assert not list((tmp_path / "rough").rglob(".draft-*"))
+
+
+def test_frames_of_steps_that_are_taken_back_are_dropped(tmp_path, start_job):
+    (tmp_path / "burst.csv").write_text("0,0\n300,0\n301,500\n400,500\n")
+    inflow = f'inflow = [{{x = {WEST + 95}, y = {NORTH - 95}, discharge = "burst.csv"}}]'
+    keys = f"duration = 400\ngauge_every = 20\nframe_every = 20\n{inflow}\n"
+    keys += f'gauge = [{{name = "a", x = {WEST + 115}, y = {NORTH - 95}}}]'
+    assert start_job(CLUSTER, *forecast(tmp_path, "out", keys)).finish().status == 0
+    times, depths = gauge_series(tmp_path / "out", "a", "depth")
+    shown = frames(tmp_path / "out")[:, 9, 11]
+    assert list(shown.time) == list(times)
+    assert shown.values == pytest.approx(depths, abs=1e-4)
 
 
 def test_a_new_run_hides_the_old_frames(tmp_path):

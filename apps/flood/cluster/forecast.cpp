@@ -15,9 +15,8 @@ constexpr int kPrinter = 0;
 // pods reached the same step, as a frame needs.
 std::vector<Tick> next_epoch(const Problem& problem, Index most_steps, Clock& clock) {
   std::vector<Tick> ticks;
-  while (!clock.finished(problem) && std::ssize(ticks) < most_steps) {
+  while (!clock.finished(problem) && !clock.awaits_review() && std::ssize(ticks) < most_steps) {
     ticks.push_back(clock.next(problem));
-    if (!problem.time_step && clock.starts_period()) break;
     if (ends_frame(problem, ticks.back())) break;
   }
   return ticks;
@@ -27,7 +26,7 @@ std::vector<Tick> next_epoch(const Problem& problem, Index most_steps, Clock& cl
 Index epoch_count(const Problem& problem, Index most_steps) {
   if (problem.frame_every <= 0) return (fixed_step_count(problem) + most_steps - 1) / most_steps;
   Index count = 0;
-  for (Clock clock(problem, 0); !clock.finished(problem); ++count)
+  for (Clock clock(problem); !clock.finished(problem); ++count)
     next_epoch(problem, most_steps, clock);
   return count;
 }
@@ -43,26 +42,24 @@ class Forecast {
         recorder_(keeps_results ? std::make_unique<Recorder>(job, problem, pods_) : nullptr),
         strip_(job, problem, pods_, rhythm, recorder_.get()),
         clock_(job.state<Clock>("clock")),
-        deepest_here_(job.state<float>("deepest here")),
-        deepest_(job.state<float>("deepest")) {
+        deepest_(job.state<float>("deepest")),
+        fastest_(job.state<float>("fastest")) {
     if (problem.frame_every > 0) frames_.emplace(job, problem, pods_, frame_store);
   }
 
   void start() {
     for (const polder::Step& step : job_.pod().once()) strip_.start(step);
     if (frames_) frames_->write(strip_, 0);
-    if (problem_.time_step) return;
-    for (const polder::Step& step : job_.once()) {
-      step.max(deepest_, strip_.deepest(step));
-      strip_.arrive_without_borders(step);
-    }
+    if (!problem_.time_step) take_survey();
   }
 
   void run_epochs() {
-    const Clock first(problem_, job_.get(deepest_));
+    const Clock first(problem_, {job_.get(deepest_), job_.get(fastest_)});
     for (const polder::Step& epoch : epochs()) {
       Clock clock = epoch.number() == 0 ? first : epoch.get(clock_);
+      if (clock.starts_period()) keep_start(epoch, clock);
       run_epoch(epoch, clock);
+      if (clock.awaits_review()) review(epoch, clock);
       epoch.set(clock_, clock);
       if (clock.finished(problem_)) break;
     }
@@ -92,15 +89,34 @@ class Forecast {
     return job_.supersteps(epoch_count(problem_, rhythm_.exchange_every));
   }
 
+  void take_survey() {
+    for (const polder::Step& step : job_.once()) {
+      const Survey found = strip_.survey(step);
+      step.max(deepest_, found.deepest);
+      step.max(fastest_, found.fastest);
+      strip_.arrive_without_borders(step);
+    }
+  }
+
+  void keep_start(const polder::Step& epoch, const Clock& clock) {
+    for (const polder::Step& step : epoch.pod().once()) {
+      strip_.keep_start(step, clock.next_report());
+    }
+  }
+
+  void review(const polder::Step& epoch, Clock& clock) {
+    for (const polder::Step& step : job_.once()) step.arrive();  // the survey needs the borders
+    take_survey();
+    const bool stands = clock.review(problem_, {epoch.get(deepest_), epoch.get(fastest_)});
+    if (frames_) frames_->settle(epoch, stands);
+    if (stands) return;
+    for (const polder::Step& step : epoch.pod().once()) {
+      strip_.go_back(step, clock.next_report());
+    }
+  }
+
   // The borders leave at the start of the epoch, and are needed once the stages ahead are done.
   void run_epoch(const polder::Step& epoch, Clock& clock) {
-    const bool measures = !problem_.time_step && clock.starts_period();
-    if (measures) {
-      for (const polder::Step& step : epoch.pod().once()) {
-        step.set(deepest_here_, strip_.deepest(step));
-      }
-      epoch.max(deepest_, epoch.get(deepest_here_));
-    }
     const std::vector<Tick> ticks = next_epoch(problem_, rhythm_.exchange_every, clock);
     const Territory& territory = pods_[epoch.pod().index()].territory;
     const std::vector<Stage> stages = territory.stages(std::ssize(ticks), rhythm_.slack);
@@ -114,7 +130,6 @@ class Forecast {
     epoch.number() == 0 ? strip_.arrive_without_borders(epoch) : epoch.arrive();
     if (ahead > 0) take_stages(0, ahead);
     epoch.wait();
-    if (measures) clock.observe(epoch.get(deepest_));
     take_stages(ahead, std::ssize(stages));
     if (ends_frame(problem_, ticks.back())) frames_->write(strip_, clock.time());
   }
@@ -126,8 +141,8 @@ class Forecast {
   std::unique_ptr<Recorder> recorder_;
   Strip strip_;
   polder::State<Clock> clock_;  // at the start of the epoch
-  polder::State<float> deepest_here_;
   polder::State<float> deepest_;
+  polder::State<float> fastest_;
   std::optional<Frames> frames_;
 };
 

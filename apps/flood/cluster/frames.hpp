@@ -23,9 +23,13 @@ class Frames {
   // All workers call this, between two epochs' steps.
   void write(const Strip& strip, double time) const;
 
+  // Frames of chosen time steps are shown once their period stands.
+  void settle(const polder::Step& epoch, bool stands) const;
+
  private:
   FrameStore store_;
   polder::zarr::Mosaic mosaic_;
+  std::optional<polder::zarr::Drafts> drafts_;
 };
 
 }  // namespace flood

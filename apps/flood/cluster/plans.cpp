@@ -47,11 +47,10 @@ std::optional<polder::List<float>> gather_sample(polder::Job& job, const Problem
 std::vector<PodPlan> settle_plans(polder::Job& job, const Problem& problem, const Rhythm& rhythm,
                                   bool keeps_results) {
   const polder::Group pod = job.pod();
-  // Saved state comes back as it was. Release 0.1.0, which saved no plan, did not mix this again.
+  // Saved state comes back as it was.
   const std::uint64_t inputs =
       mix(mix(mix(problem.fingerprint) + rhythm.exchange_every) + rhythm.slack) + keeps_results;
   const std::uint64_t begun_with = job.get(job.state("inputs", mix(inputs)));
-  if (begun_with == inputs) return plain_partition(problem, pod.count(), pod.size(), rhythm);
   if (begun_with != mix(inputs)) {
     throw InputError(
         "the scenario, a file that it names, or an option has changed since this job began, or "

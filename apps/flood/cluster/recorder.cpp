@@ -89,7 +89,12 @@ void pack(const Water& water, const Peaks& peaks, const Window& owned, FinalCell
 Recorder::Recorder(polder::Job& job, const Problem& problem, const std::vector<PodPlan>& pods)
     : problem_(problem),
       peaks_(job, "peaks", 2, [&](int pod, int worker) { return pods[pod].owned_by(worker); }),
-      gauge_entries_(job.list<GaugeEntry>("gauge entries")) {
+      gauge_entries_(job.list<GaugeEntry>("gauge entries")),
+      account_at_start_(job.state<Account>("account at the period's start")) {
+  if (!problem.time_step) {
+    peaks_at_start_.emplace(job, "peaks at the period's start", 2,
+                            [&](int pod, int worker) { return pods[pod].owned_by(worker); });
+  }
   for (const PodPlan& pod : pods) {
     for (int worker = 0; worker < job.pod().size(); ++worker)
       owned_.push_back(pod.owned_by(worker));
@@ -112,6 +117,21 @@ void Recorder::record(const polder::Step& step, Stepper& stepper, const Water& w
   if (!tick.ends_report) return;
   account.stored += stored_volume(water, region);
   step.append(gauge_entries_, read_gauges(problem_, stepper.ground(), water, region, tick.report));
+}
+
+void Recorder::keep_start(const polder::Step& step, std::size_t next_report) const {
+  peaks_.copy_to(step, *peaks_at_start_);
+  step.set(account_at_start_, step.read(accounts_).row()[next_report]);
+}
+
+void Recorder::go_back(const polder::Step& step, std::size_t next_report) const {
+  peaks_at_start_->copy_to(step, peaks_);
+  const std::span accounts(step.update(accounts_).row(), report_count(problem_));
+  std::ranges::fill(accounts.subspan(next_report), Account{});
+  accounts[next_report] = step.get(account_at_start_);
+  std::vector<GaugeEntry> entries = step.get(gauge_entries_);
+  std::erase_if(entries, [&](const GaugeEntry& entry) { return entry.report >= next_report; });
+  step.set(gauge_entries_, entries);
 }
 
 // Open arrays make every boundary wait for the whole job, so these are declared only now.

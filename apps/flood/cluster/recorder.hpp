@@ -27,6 +27,10 @@ class Recorder {
   void record(const polder::Step& step, Stepper& stepper, const Water& water, const Tick& tick,
               const Region& region) const;
 
+  // For a period of chosen time steps.
+  void keep_start(const polder::Step& step, std::size_t next_report) const;
+  void go_back(const polder::Step& step, std::size_t next_report) const;
+
   // Brings everything to rank 0, which alone calls `open`. All workers call this, outside all
   // loops.
   void deliver(polder::Job& job, const Strip& strip, const OpenResults& open) const;
@@ -37,6 +41,8 @@ class Recorder {
   Sheets peaks_;
   polder::Array<Account> accounts_;  // each worker has one for each report
   polder::List<GaugeEntry> gauge_entries_;
+  std::optional<Sheets> peaks_at_start_;
+  polder::State<Account> account_at_start_;  // for the next report
 };
 
 }  // namespace flood

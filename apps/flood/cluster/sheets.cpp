@@ -54,6 +54,18 @@ std::vector<Plane<float>> Sheets::update(const polder::Step& step,
   return planes;
 }
 
+void Sheets::copy_to(const polder::Step& step, const Sheets& other) const {
+  const Window& window = sheets_[step.rank()].window;
+  const std::vector<Plane<float>> from = update(step, {});
+  const std::vector<Plane<float>> to = other.update(step, {&window, 1});
+  for (Index row = window.top; row < window.bottom; ++row) {
+    for (Index plane = 0; plane < planes_; ++plane) {
+      std::copy_n(from[plane].at(row, window.left), window.columns(),
+                  to[plane].at(row, window.left));
+    }
+  }
+}
+
 polder::Layout<1> tiles_of(const std::vector<Index>& lengths) {
   polder::Layout<1> layout;
   for (const Index length : lengths) {

@@ -26,6 +26,9 @@ class Sheets {
   // This worker's planes, in which `changed` may be written.
   std::vector<Plane<float>> update(const polder::Step& step, std::span<const Window> changed) const;
 
+  // `other` has the same planes and windows.
+  void copy_to(const polder::Step& step, const Sheets& other) const;
+
   // Arrives, and this level's transfers carry only these cells.
   void arrive_with(const polder::Step& step, std::span<const Window> cells) const;
 

@@ -23,12 +23,6 @@ polder::Array<float> declare_store(
                                  {.access = polder::Access::kClosed});
 }
 
-// Saves are checked against an array's size, and older ones have room for batches of five tasks.
-Index saved_batch_size(const Window& block) {
-  const Index tasks = std::clamp<Index>(block.rows() / 24, 1, 5);
-  return tasks * (1 + 24 * with_halo(block).columns());
-}
-
 // Calls `action(worker, cells)` for each of the blocks that has some of `wanted`.
 template <class Action>
 void for_each_share(const std::vector<Window>& blocks, const Window& wanted, Action action) {
@@ -68,20 +62,27 @@ std::pair<Index, Index> batch_around(std::span<const Stage> stages, std::span<co
 
 Strip::Strip(polder::Job& job, const Problem& problem, const std::vector<PodPlan>& pods,
              const Rhythm& rhythm, Recorder* recorder)
-    : block_(pods[job.pod().index()].blocks[job.pod().member()]),
+    : problem_(problem),
+      block_(pods[job.pod().index()].blocks[job.pod().member()]),
       owned_(pods[job.pod().index()].owned_by(job.pod().member())),
       pod_owned_(pods[job.pod().index()].territory.owned()),
       stepper_(problem, block_, owned_),
       seams_(seams_of(pods[job.pod().index()], job.pod().member(), rhythm)),
       water_(job, "water", Water::kPlaneCount,
              [&](int pod, int worker) { return with_halo(pods[pod].blocks[worker]); }),
+      deepest_(job.state<float>("deepest here")),
       recorder_(recorder) {
+  if (!problem.time_step) {
+    water_at_start_.emplace(
+        job, "water at the period's start", Water::kPlaneCount,
+        [&](int pod, int worker) { return with_halo(pods[pod].blocks[worker]); });
+  }
   slack_seams_ = declare_store(job, "slack seams", pods, [&](const PodPlan& pod) {
     return Seams::sizes(pod.territory, pod.blocks, most_ahead(pod, rhythm));
   });
   batch_seams_ = declare_store(job, "batch seams", pods, [](const PodPlan& pod) {
     std::vector<Index> sizes;
-    std::ranges::transform(pod.blocks, std::back_inserter(sizes), saved_batch_size);
+    std::ranges::transform(pod.blocks, std::back_inserter(sizes), Batch::store_size);
     return sizes;
   });
   declare_halos(job, pods);
@@ -160,9 +161,11 @@ void Strip::advance(const polder::Step& step, std::span<const Stage> stages,
   if (follows_the_ring(stages[number])) stepper_.forget_dry_ring();
 
   const Index turn = number - first;
+  stepper_.deepest() = step.get(deepest_);
   stepper_.step_edges(state, batch, turn);
   water_.arrive_with(step, tasks[turn].region.parts());
   stepper_.step_band(state, batch, turn);
+  step.set(deepest_, stepper_.deepest());
   if (recorder_) {
     recorder_->record(step, stepper_, state, tasks[turn].tick, tasks[turn].region & owned_);
   }
@@ -190,8 +193,21 @@ void Strip::discard_leftovers(const polder::Step& step, const Water& state) cons
   std::fill_n(open_store(step, batch_seams_, 0, size), size, 0.0F);
 }
 
-float Strip::deepest(const polder::Step& step) {
-  return std::max(deepest_water(water(step), owned_), stepper_.forcing().deepest_level());
+void Strip::keep_start(const polder::Step& step, std::size_t next_report) {
+  water_.copy_to(step, *water_at_start_);
+  step.set(deepest_, 0.0F);
+  if (recorder_) recorder_->keep_start(step, next_report);
+}
+
+void Strip::go_back(const polder::Step& step, std::size_t next_report) {
+  water_at_start_->copy_to(step, water_);
+  stepper_.forget_dry_cells();
+  if (recorder_) recorder_->go_back(step, next_report);
+}
+
+Survey Strip::survey(const polder::Step& step) const {
+  const Survey now = flood::survey(water(step), owned_, problem_.dry_depth);
+  return {std::max(now.deepest, step.get(deepest_)), now.fastest};
 }
 
 void Strip::copy_depth(const polder::Step& step, std::span<float> values) const {

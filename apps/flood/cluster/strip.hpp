@@ -27,8 +27,12 @@ class Strip {
   // Arrives at a boundary of the job after which nobody needs new borders.
   void arrive_without_borders(const polder::Step& step) const { water_.arrive_with(step, {}); }
 
+  // For a period of chosen time steps.
+  void keep_start(const polder::Step& step, std::size_t next_report);
+  void go_back(const polder::Step& step, std::size_t next_report);
+
   // Of the cells that this worker owns.
-  float deepest(const polder::Step& step);
+  Survey survey(const polder::Step& step) const;
   std::uint64_t digest(const polder::Step& step) const;
   void copy_depth(const polder::Step& step, std::span<float> values) const;  // walls are kNoData
   Water water(const polder::Step& step, std::span<const Window> changed = {}) const;
@@ -40,12 +44,15 @@ class Strip {
   Seam seam(const polder::Step& step, const Stage& stage) const;
   void discard_leftovers(const polder::Step& step, const Water& state) const;
 
+  const Problem& problem_;
   Window block_;
   Window owned_;
   Window pod_owned_;
   Stepper stepper_;
   Seams seams_;
   Sheets water_;
+  std::optional<Sheets> water_at_start_;
+  polder::State<float> deepest_;  // in the period so far
   polder::Array<float> slack_seams_;
   polder::Array<float> batch_seams_;
   Recorder* recorder_;

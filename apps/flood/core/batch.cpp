@@ -107,13 +107,6 @@ void Batch::join(Pass& pass, Index task, Index number, bool is_upper) const {
   const Seam::Use use = upper_is_first == is_upper ? Seam::Use::kKeep : Seam::Use::kBorrow;
   const Index row = cut(task, number);
   const Region region = tasks_[task].region & block_;
-  // The row after the next reads the flows above the cut too.
-  if (region.spans(row - 1) == region.spans(row) && region.spans(row) == region.spans(row + 1)) {
-    const Window line = with_halo(block_).rows_between(row - 1, row);
-    (is_upper ? pass.below : pass.above) = {{store, line}, use};
-    return;
-  }
-  // The cut runs beside an edge of the region, or of its hole.
   const Window read = with_halo(region.window);
   pass.seams.emplace_back(upper_is_first ? read.rows_between(row - kReachBefore, row)
                                          : read.rows_between(row, row + kReachAfter),

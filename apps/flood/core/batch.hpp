@@ -27,7 +27,7 @@ struct Task {
 //   task 1   111|00000000000000|111111111111111|22222222222222222|1111
 //   task 0   0|00000000000000000|111111111111111|22222222222222|000000
 //
-// The cuts and their joints are in `store`. Between turns, it and the water hold the whole state.
+// The cuts and their seams are in `store`. Between turns, it and the water hold the whole state.
 // After the last turn the water alone does, just as if the tasks had been taken one by one.
 class Batch {
  public:

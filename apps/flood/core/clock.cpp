@@ -19,50 +19,31 @@ Index steps_to(const Problem& problem, std::size_t report, double from, double l
   return static_cast<Index>(whole_parts(report_time(problem, report) - from, longest_step));
 }
 
-double stable_step(const Problem& problem, double depth) {
-  return scheme::kCourant * problem.cell_size / std::sqrt(scheme::kGravity * depth);
-}
+// A period's end makes all machines wait for each other, so periods grow while the water allows.
+constexpr Index kLeastPeriod = 32;
+constexpr Index kMostPeriod = 1024;
+constexpr Index kPeriodGrowth = 4;
+constexpr double kMostRise = 0.2;  // of the pace, that one period should see
 
-// How much an inflow can deepen its cells in `seconds`. It does not pile up without end: above the
-// depth of a channel, and a few critical depths more, it spills as fast as it comes. Needlessly
-// short steps are not harmless, because each one smooths the flow a little.
-double pile(const Problem& problem, const Inflow& inflow, double discharge, double seconds) {
-  constexpr double kChannelDepth = 8;
-  const double area = area_of(inflow, problem);
-  const double whole_area =
-      static_cast<double>(problem.grid().size()) * problem.cell_size * problem.cell_size;
-  // Critical depth is the cube root of this. Square roots bound it, and round alike everywhere.
-  const double critical_cubed = discharge * discharge / (scheme::kGravity * area);
-  const double root = std::sqrt(std::sqrt(std::max(critical_cubed, 1.0)));
-  const double spilling = kChannelDepth + 3 * root * std::sqrt(root);
-  return std::min(discharge * seconds / area, spilling + discharge * seconds / whole_area);
-}
+// The shares of the scheme's two limits that a guess aims at, and that a period may use. The cap
+// keeps every flow under its limit, so one that comes near is taken to have been held back.
+struct Shares {
+  double wave;
+  double flow;
+};
+constexpr Shares kAim{0.95, 0.88};
+constexpr Shares kAllowed{1, 0.98};
 
-// The most that inflows and rain, as strong as in [from, to], can deepen a cell in `seconds`.
-double greatest_rise(const Problem& problem, double from, double to, double seconds) {
-  constexpr double kRainGathering = 100;  // a hollow collects the rain of the slopes around it
-  double rise = 0;
-  for (const Inflow& inflow : problem.inflows) {
-    rise = std::max(rise, pile(problem, inflow, inflow.discharge.greatest(from, to), seconds));
-  }
-  for (const Rain& rain : problem.rains) {
-    rise += kRainGathering * rain.rate.greatest(from, to) * seconds;
-  }
-  return rise;
-}
-
-// A step that should stay stable for two periods, if the forcing is as strong as in [from, to].
-double cautious_step(const Problem& problem, double deepest, double from, double to) {
-  // Water also deepens by moving: a bore doubles at a wall, and a front falls into a ditch.
-  const double moved = 2.0 * deepest + 1;
-  double safe = 0;
-  double unsafe = stable_step(problem, moved);
-  for (int halving = 0; halving < 40; ++halving) {
-    const double step = (safe + unsafe) / 2;
-    const double rise = greatest_rise(problem, from, to, 2 * Clock::kPeriod * step);
-    (step <= stable_step(problem, moved + rise) ? safe : unsafe) = step;
-  }
-  return safe;
+// The steps a second that water needs.
+double pace_for(const Problem& problem, const Survey& water, Shares shares) {
+  constexpr float kLeastDepth = 0.1F;  // dry ground would allow any step
+  constexpr double kMostFroude = 4;    // the equations say nothing of faster water
+  const double wave =
+      std::sqrt(scheme::kGravity * std::max({water.deepest, kLeastDepth, problem.dry_depth}));
+  const double flow = std::min<double>(water.fastest, kMostFroude * wave);
+  return std::max(wave / (shares.wave * scheme::kWaveLimit),
+                  flow / (shares.flow * scheme::kFlowLimit)) /
+         problem.cell_size;
 }
 
 }  // namespace
@@ -96,36 +77,77 @@ Index fixed_step_count(const Problem& problem) {
   return steps;
 }
 
-Clock::Clock(const Problem& problem, float deepest)
-    : longest_step_(problem.time_step.value_or(0)), deepest_(deepest) {}
+Clock::Clock(const Problem& problem, const Survey& initial)
+    : longest_step_(problem.time_step.value_or(0)) {
+  if (problem.time_step) return;
+  needed_pace_ = pace_for(problem, initial, kAim);
+  begin_period(needed_pace_, kLeastPeriod);
+}
+
+bool Clock::finished(const Problem& problem) const {
+  return !awaits_review_ && now_.next_report == report_count(problem);
+}
 
 Tick Clock::next(const Problem& problem) {
-  if (!problem.time_step && starts_period()) {
-    const double from = time_ - kPeriod * longest_step_;
-    const double to = time_ + kPeriod * stable_step(problem, 2.0 * deepest_ + 1);
-    longest_step_ = cautious_step(problem, deepest_, from, to);
-    steps_to_report_ = 0;
-  }
   // Equal steps up to the next report, which then falls exactly on the end of one.
-  if (steps_to_report_ == 0)
-    steps_to_report_ = steps_to(problem, next_report_, time_, longest_step_);
-  const double due = report_time(problem, next_report_);
-  const double length = (due - time_) / static_cast<double>(steps_to_report_);
-  const Tick tick{time_, length, next_report_, --steps_to_report_ == 0};
-  if (tick.ends_report) ++next_report_;
-  time_ = tick.ends_report ? due : tick.end();
-  ++steps_;
+  if (steps_to_report_ == 0) {
+    steps_to_report_ = steps_to(problem, now_.next_report, now_.time, longest_step_);
+  }
+  const double due = report_time(problem, now_.next_report);
+  const double length = (due - now_.time) / static_cast<double>(steps_to_report_);
+  const Tick tick{now_.time, length, now_.next_report, --steps_to_report_ == 0};
+  if (tick.ends_report) ++now_.next_report;
+  now_.time = tick.ends_report ? due : tick.end();
+  ++now_.steps;
+  longest_taken_ = std::max(longest_taken_, length);
+  awaits_review_ =
+      period_steps_ > 0 && (now_.steps - start_.steps == period_steps_ || finished(problem));
   return tick;
+}
+
+bool Clock::review(const Problem& problem, const Survey& found) {
+  const double pace = 1 / longest_taken_;
+  const double needed = pace_for(problem, found, kAim);
+  if (pace_for(problem, found, kAllowed) > pace) {
+    steps_taken_back_ += now_.steps - start_.steps;
+    doubted_until_ = now_.time;
+    now_ = start_;
+    // An unstable step exaggerates the need, and a flow that is held back hides it.
+    begin_period(std::clamp(needed, 1.25 * pace, 2 * pace), period_steps_ / kPeriodGrowth);
+    return false;
+  }
+  // The need is expected to rise by as much in each step as it just has.
+  const double rise = std::max(needed - needed_pace_, 0.0) / static_cast<double>(period_steps_);
+  Index steps = std::min(kPeriodGrowth * period_steps_, kMostPeriod);
+  while (steps > kLeastPeriod && rise * static_cast<double>(steps) > kMostRise * needed) steps /= 2;
+  needed_pace_ = needed;
+  const double least = now_.time < doubted_until_ ? 1 / longest_step_ : 0;
+  begin_period(std::max(needed + rise * static_cast<double>(steps), least), steps);
+  return true;
+}
+
+void Clock::begin_period(double pace, Index steps) {
+  start_ = now_;
+  longest_step_ = 1 / pace;
+  longest_taken_ = 0;
+  period_steps_ = std::max(steps, kLeastPeriod);
+  steps_to_report_ = 0;
+  awaits_review_ = false;
+}
+
+float stable_depth(const Problem& problem, double step) {
+  const double wave = scheme::kWaveLimit * problem.cell_size / step;
+  return static_cast<float>(wave * wave / scheme::kGravity);
 }
 
 void refuse_unstable(const Problem& problem, const Tick& tick, float depth, Index row,
                      Index column) {
+  // Water also deepens by moving: a bore doubles at a wall, and a front falls into a ditch.
+  const double advice = 1 / pace_for(problem, {.deepest = 2 * depth + 1}, kAim);
   throw InputError(fmt::format(
       "a time step of {:.3g} s is unstable at {:.6g} s, where the water in row {}, column {} is "
-      "{:.3g} m deep: set time_step = {:.2g}{}",
-      tick.length, tick.start, row, column, depth,
-      cautious_step(problem, depth, 0, problem.duration),
-      problem.time_step ? ", or leave it out" : ""));
+      "{:.3g} m deep: set time_step = {:.2g}, or leave it out",
+      tick.length, tick.start, row, column, depth, advice));
 }
 
 }  // namespace flood

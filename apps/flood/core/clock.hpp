@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "core/problem.hpp"
+#include "core/survey.hpp"
 
 namespace flood {
 
@@ -33,35 +34,58 @@ Index fixed_step_count(const Problem& problem);
 
 // Cuts the run into steps. A plain value, so that it can be saved.
 //
-// A time step that is not given is chosen for a period of kPeriod steps at once, from the deepest
-// water at the start of the period before. So a pod knows its steps before it hears from the
-// others, and the steps depend neither on the shape nor on how often pods exchange.
+// A time step that is not given is guessed for a period of steps at once. At the period's end, one
+// survey of the whole grid says whether the guess held. If it did not, the period is taken again
+// from its start with a shorter step. So the steps depend on the scenario alone.
 class Clock {
  public:
-  static constexpr Index kPeriod = 500;
+  Clock() = default;  // only to be assigned to
+  // `initial` is the survey at time 0. It is not needed if the time step is given.
+  explicit Clock(const Problem& problem, const Survey& initial = {});
 
-  Clock() = default;
-  Clock(const Problem& problem, float deepest);
+  bool finished(const Problem& problem) const;
 
-  bool finished(const Problem& problem) const { return next_report_ == report_count(problem); }
+  // Not while the clock awaits a review.
   Tick next(const Problem& problem);
 
-  double time() const { return time_; }
-  Index steps() const { return steps_; }
-  bool starts_period() const { return steps_ % kPeriod == 0; }
+  // Both are always false if the time step is given.
+  bool starts_period() const { return period_steps_ > 0 && now_.steps == start_.steps; }
+  bool awaits_review() const { return awaits_review_; }
 
-  // The deepest water at the start of this period. It is given after the period's first step has
-  // been taken from the clock, and before the next period's.
-  void observe(float deepest) { deepest_ = deepest; }
+  // `found` has the deepest water in any state of the period, and the fastest in its last. Returns
+  // whether the period stands. If not, the clock is back at its start, and all else must follow.
+  bool review(const Problem& problem, const Survey& found);
+
+  // Of the steps that have not been taken back.
+  double time() const { return now_.time; }
+  Index steps() const { return now_.steps; }
+  std::size_t next_report() const { return now_.next_report; }
+
+  Index steps_taken_back() const { return steps_taken_back_; }
 
  private:
-  double time_ = 0;
-  double longest_step_ = 0;
-  Index steps_ = 0;
+  struct Moment {
+    double time = 0;
+    Index steps = 0;
+    std::size_t next_report = 1;
+  };
+
+  void begin_period(double pace, Index steps);
+
+  Moment now_;
+  Moment start_;               // of the period
+  double longest_step_ = 0;    // that the period may take
+  double longest_taken_ = 0;   // in the period, which reports may have made shorter
+  double needed_pace_ = 0;     // by the period before, in steps a second
+  double doubted_until_ = 0;   // the end of the last failed period: no step lengthens before
+  Index period_steps_ = 0;     // 0 if the time step is given
   Index steps_to_report_ = 0;  // 0 if they must be counted again
-  std::size_t next_report_ = 1;
-  double deepest_ = 0;
+  Index steps_taken_back_ = 0;
+  bool awaits_review_ = false;
 };
+
+// The deepest water in which a step of this length is stable.
+float stable_depth(const Problem& problem, double step);
 
 // Throws InputError, naming a time step that would do, if a step is too long for this depth.
 [[noreturn]] void refuse_unstable(const Problem& problem, const Tick& tick, float depth, Index row,

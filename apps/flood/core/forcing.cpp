@@ -102,7 +102,8 @@ float Forcing::drained(const Source& outflow, float continuity, float depth, Ind
                          ? 0
                          : *bed.at(inner_row, inner_column) - *bed.at(row, column);
   const float slope = std::max(fall / static_cast<float>(problem_.cell_size), kLeastOutflowSlope);
-  const float five_thirds = depth * depth * depth * depth * scheme::power_minus_seven_thirds(depth);
+  const float five_thirds = depth * depth * depth * depth *
+                            static_cast<float>(scheme::kPowerScale) / scheme::scaled_power(depth);
   const float flow = five_thirds * std::sqrt(slope / ground_.roughness_at(row, column));
   // The flow belongs to the depth that is left, or a longer step would draw the edge down. This is
   // one Newton step towards that.
@@ -142,24 +143,5 @@ void Forcing::apply(const Dose& dose, const Plane<float>& depth, Index row, Span
 }
 
 Volumes Forcing::take_volumes() { return std::exchange(moved_, {}); }
-
-float Forcing::deepest_level() const {
-  std::vector<float> lowest_bed(sources_.size(), kWall);
-  for (Index row = block_.top; row < block_.bottom; ++row) {
-    for (const Run& run : runs_[row - block_.top]) {
-      const Span cells = run.span & span_of(owned_, row);
-      if (cells.empty() || sources_[run.source].kind != Kind::kLevel) continue;
-      const std::span bed(ground_.bed().at(row, cells.left), cells.size());
-      lowest_bed[run.source] = std::min(lowest_bed[run.source], std::ranges::min(bed));
-    }
-  }
-  float deepest = 0;
-  for (std::size_t source = 0; source < sources_.size(); ++source) {
-    if (lowest_bed[source] >= kWall) continue;
-    const double highest = sources_[source].series->greatest(0, problem_.duration);
-    deepest = std::max(deepest, static_cast<float>(highest) - lowest_bed[source]);
-  }
-  return deepest;
-}
 
 }  // namespace flood

@@ -37,9 +37,6 @@ class Forcing {
   // What was moved since the last call.
   Volumes take_volumes();
 
-  // The deepest that a held level will ever make an owned cell.
-  float deepest_level() const;
-
  private:
   enum class Kind { kInflow, kRain, kOutflow, kLevel };
 

@@ -11,65 +11,26 @@
 
 #include "core/problem.hpp"
 
-// Highway compiles this file once for each instruction set.
+// Highway compiles this file once for each instruction set. Those with vectors but no fused
+// multiply-add could not give the same bits.
+#define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4)
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "core/kernel.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "core/scheme-inl.hpp"
+
 HWY_BEFORE_NAMESPACE();
 namespace flood::kernel::HWY_NAMESPACE {
 
-namespace hn = hwy::HWY_NAMESPACE;
-using Wide = hn::CappedTag<float, kLineCells>;
 using Single = hn::CappedTag<float, 1>;
-using Vector = hn::Vec<Wide>;
 
-HWY_INLINE Index lanes() { return static_cast<Index>(hn::Lanes(Wide())); }
-HWY_INLINE Vector all(float value) { return hn::Set(Wide(), value); }
-
-// Only operations that IEEE 754 rounds exactly appear here: no fused multiply-add, and no
-// approximate reciprocal, whose bits differ between processors.
-
-HWY_INLINE Vector power_minus_seven_thirds(Vector x) {
-  const hn::RebindToSigned<Wide> bits;
-  const auto third = hn::ShiftRight<16>(hn::BitCast(bits, x)) * hn::Set(bits, scheme::kThird);
-  const Vector root = hn::BitCast(Wide(), hn::Set(bits, scheme::kCubeRootBits) - third);
-  const Vector square = root * root;
-  const Vector e = all(1) - square * (x * root);
-  const auto c = [&](std::size_t power) HWY_ATTR { return all(scheme::kCorrection[power]); };
-  const Vector correction = (c(0) + c(1) * e) + (e * e) * ((c(2) + c(3) * e) + c(4) * (e * e));
-  return (square * square) * (square * root) * correction;
-}
-
-// The new flow from a cell to the next. `neighbours` is the sum of the flows before and after the
-// face, and `crossing` that of the four nearest flows at right angles to it.
-HWY_INLINE Vector face_flow(const scheme::Coefficients& step, Vector bed, Vector next_bed,
-                            Vector depth, Vector next_depth, Vector flow, Vector neighbours,
-                            Vector crossing, Vector friction) {
-  const Vector level = bed + depth;
-  const Vector next_level = next_bed + next_depth;
-  // Rounding could make a face deeper than both its cells, and skipping dry cells inexact.
-  const Vector face =
-      hn::Min(hn::Max(level, next_level) - hn::Max(bed, next_bed), hn::Max(depth, next_depth));
-  const Vector mixed = all(scheme::kOwnWeight) * flow + all(scheme::kNeighbourWeight) * neighbours;
-  const Vector across = crossing * all(0.25F);
-  const Vector speed = hn::Sqrt(flow * flow + across * across);
-  const Vector pushed = mixed - all(step.gravity) * face * (next_level - level);
-  // At a dry face the quotient may be no number at all.
-  const Vector slowed =
-      hn::IfThenElseZero(face >= all(step.dry_depth),
-                         pushed / (all(1) + friction * speed * power_minus_seven_thirds(face)));
-  const Vector capped =
-      hn::Min(hn::Max(slowed, next_depth * all(-step.cap)), depth * all(step.cap));
-  return hn::IfThenElseZero(hn::Abs(capped) >= all(scheme::kLeastFlow), capped);
-}
-
-// The time goes with the number of instructions, loads included, so the common cases have loops of
-// their own.
-template <bool kUniform, bool kAtOpenEdge>
+// The time goes with the number of instructions, loads included, so the common case has a loop of
+// its own.
+template <bool kUniform>
 HWY_INLINE bool flows_over(const scheme::Coefficients step, const Surroundings old, Index count,
-                           float* HWY_RESTRICT new_east, float* HWY_RESTRICT new_south) {
+                           const Faces faces, float deepest) {
   auto too_deep = hn::FirstN(Wide(), 0);
   for (Index at = 0; at < count; at += lanes()) {
     const auto ground = [&](const float* plane, Index down, Index right) HWY_ATTR {
@@ -79,11 +40,10 @@ HWY_INLINE bool flows_over(const scheme::Coefficients step, const Surroundings o
       return hn::LoadU(Wide(), plane + down * old.water_stride + right + at);
     };
     const auto friction = [&](Index down, Index right) HWY_ATTR {
-      if constexpr (kUniform) return all(old.uniform_roughness * step.friction);
-      return (ground(old.roughness, 0, 0) + ground(old.roughness, down, right)) * all(0.5F) *
+      if constexpr (kUniform) return all(2 * old.uniform_roughness * step.friction);
+      return (ground(old.roughness, 0, 0) + ground(old.roughness, down, right)) *
              all(step.friction);
     };
-    const auto away = [](bool open) { return kAtOpenEdge && open ? 0 : 1; };
     // Rows are too short for the processor to notice them in time, so fetch the next one's.
     hwy::Prefetch(old.bed + old.next_new_row * old.ground_stride + at);
     for (const float* plane : {old.depth, old.east, old.south}) {
@@ -93,40 +53,40 @@ HWY_INLINE bool flows_over(const scheme::Coefficients step, const Surroundings o
     const Vector depth = water(old.depth, 0, 0);
     const Vector east = water(old.east, 0, 0);
     const Vector south = water(old.south, 0, 0);
-    const Vector north = water(old.north, 0, 0);
-    const Vector east_flow = face_flow(
-        step, bed, ground(old.bed, 0, 1), depth, water(old.depth, 0, 1), east,
-        water(old.east, 0, -away(old.open.west)) + water(old.east, 0, away(old.open.east)),
-        (north + south) + (water(old.north, 0, 1) + water(old.south, 0, 1)), friction(0, 1));
-    const Vector south_flow = face_flow(
-        step, bed, ground(old.bed, 1, 0), depth, water(old.depth, 1, 0), south,
-        (away(old.open.north) ? north : south) + water(old.south, away(old.open.south), 0),
+    Vector new_east = east;
+    Vector new_south = south;
+    const Vector moved_east = step_face(
+        step, new_east, bed, ground(old.bed, 0, 1), depth, water(old.depth, 0, 1),
+        (water(old.south, -1, 0) + south) + (water(old.south, -1, 1) + water(old.south, 0, 1)),
+        friction(0, 1));
+    const Vector moved_south = step_face(
+        step, new_south, bed, ground(old.bed, 1, 0), depth, water(old.depth, 1, 0),
         (water(old.east, 0, -1) + east) + (water(old.east, 1, -1) + water(old.east, 1, 0)),
         friction(1, 0));
-    hn::StoreU(east_flow, Wide(), new_east + at);
-    hn::StoreU(south_flow, Wide(), new_south + at);
-    too_deep = hn::Or(too_deep, depth > all(step.deepest));
+    hn::StoreU(new_east, Wide(), faces.east + at);
+    hn::StoreU(new_south, Wide(), faces.south + at);
+    hn::StoreU(moved_east, Wide(), faces.moved_east + at);
+    hn::StoreU(moved_south, Wide(), faces.moved_south + at);
+    too_deep = hn::Or(too_deep, depth > all(deepest));
   }
   return !hn::AllFalse(Wide(), too_deep);
 }
 
 template <class D>
-HWY_INLINE float move_over(D d, float continuity, const Flows flows, Index count, float* depth,
-                           float* east, float* south) {
+HWY_INLINE float move_over(D d, const Faces faces, const float* moved_north, Index count,
+                           float* depth, float* east, float* south) {
   auto least = hn::Set(d, std::numeric_limits<float>::max());
-  const auto moved = [&](const float* flow) HWY_ATTR {
-    return hn::LoadU(d, flow) * hn::Set(d, continuity) + hn::Set(d, scheme::kGrainRounder);
-  };
   const auto new_depth = [&](Index at) HWY_ATTR {
-    const auto gain = (moved(flows.east + at - 1) - moved(flows.east + at)) +
-                      (moved(flows.north + at) - moved(flows.south + at));
+    const auto gain =
+        (hn::LoadU(d, faces.moved_east + at - 1) - hn::LoadU(d, faces.moved_east + at)) +
+        (hn::LoadU(d, moved_north + at) - hn::LoadU(d, faces.moved_south + at));
     const auto after = hn::Max(hn::LoadU(d, depth + at) + gain, hn::Zero(d));
     least = hn::Min(least, after);
     return after;
   };
   const auto store = [&](Index at, hn::Vec<D> value) HWY_ATTR {
-    const auto new_east = hn::LoadU(d, flows.east + at);
-    const auto new_south = hn::LoadU(d, flows.south + at);
+    const auto new_east = hn::LoadU(d, faces.east + at);
+    const auto new_south = hn::LoadU(d, faces.south + at);
     hn::StoreU(value, d, depth + at);
     hn::StoreU(new_east, d, east + at);
     hn::StoreU(new_south, d, south + at);
@@ -165,19 +125,16 @@ HWY_INLINE void peaks_over(D d, const float* depth, Index count, float dry_depth
 bool fills_a_vector(Index count) { return count >= lanes(); }
 
 bool ComputeFlows(const scheme::Coefficients& step, const Surroundings& old, Index count,
-                  float* east, float* south) {
-  if (old.open != Sides{}) {
-    return old.roughness ? flows_over<false, true>(step, old, count, east, south)
-                         : flows_over<true, true>(step, old, count, east, south);
-  }
-  return old.roughness ? flows_over<false, false>(step, old, count, east, south)
-                       : flows_over<true, false>(step, old, count, east, south);
+                  const Faces& faces, float depth) {
+  return old.roughness ? flows_over<false>(step, old, count, faces, depth)
+                       : flows_over<true>(step, old, count, faces, depth);
 }
 
-float MoveWater(float continuity, const Flows& flows, Index count, float* depth, float* east,
-                float* south) {
-  if (fills_a_vector(count)) return move_over(Wide(), continuity, flows, count, depth, east, south);
-  return move_over(Single(), continuity, flows, count, depth, east, south);
+float MoveWater(const Faces& faces, const float* moved_north, Index count, float* depth,
+                float* east, float* south) {
+  if (fills_a_vector(count))
+    return move_over(Wide(), faces, moved_north, count, depth, east, south);
+  return move_over(Single(), faces, moved_north, count, depth, east, south);
 }
 
 std::uint64_t FindWet(const float* depth, const float* east, const float* south, float dry_depth,
@@ -227,13 +184,13 @@ HWY_EXPORT(Swap);
 HWY_EXPORT(RecordPeaks);
 
 bool compute_flows(const scheme::Coefficients& step, const Surroundings& old, Index count,
-                   float* east, float* south) {
-  return HWY_DYNAMIC_DISPATCH(ComputeFlows)(step, old, count, east, south);
+                   const Faces& faces, float depth) {
+  return HWY_DYNAMIC_DISPATCH(ComputeFlows)(step, old, count, faces, depth);
 }
 
-float move_water(const scheme::Coefficients& step, const Flows& flows, Index count, float* depth,
+float move_water(const Faces& faces, const float* moved_north, Index count, float* depth,
                  float* east, float* south) {
-  return HWY_DYNAMIC_DISPATCH(MoveWater)(step.continuity, flows, count, depth, east, south);
+  return HWY_DYNAMIC_DISPATCH(MoveWater)(faces, moved_north, count, depth, east, south);
 }
 
 std::uint64_t find_wet(const float* depth, const float* east, const float* south, float dry_depth,

@@ -11,15 +11,6 @@
 // The vector loops over a run of cells in one row. Every width gives the same bits.
 namespace flood::kernel {
 
-struct Sides {
-  bool north = false;
-  bool south = false;
-  bool west = false;
-  bool east = false;
-
-  bool operator==(const Sides&) const = default;
-};
-
 // The old state at a run's first cell. Planes must be padded as in a PlaneBuffer.
 struct Surroundings {
   const float* bed = nullptr;
@@ -29,27 +20,26 @@ struct Surroundings {
   const float* depth = nullptr;
   const float* east = nullptr;
   const float* south = nullptr;
-  const float* north = nullptr;  // `south` of the row before, which may be kept elsewhere
   Index water_stride = 0;
-  Sides open;  // where the next face is an open edge of the grid, for which a face stands in itself
   Index next_new_row = 0;  // rows from here to the one that the caller is about to need
 };
 
-// New flows. `east[-1]` is the flow through the first cell's west face.
-struct Flows {
-  const float* east = nullptr;
-  const float* south = nullptr;
-  const float* north = nullptr;
+// What a step does at the east and south faces of a run of cells. See scheme::Face.
+struct Faces {
+  float* east = nullptr;
+  float* south = nullptr;
+  float* moved_east = nullptr;
+  float* moved_south = nullptr;
 };
 
-// Writes the new flows through the east and south faces of `count` cells, and goes on to the end of
-// a vector. Returns whether any of all those is too deep for the step.
+// Steps the faces of `count` cells, and goes on to the end of a vector. Returns whether any of all
+// those is deeper than `depth`.
 bool compute_flows(const scheme::Coefficients& step, const Surroundings& old, Index count,
-                   float* east, float* south);
+                   const Faces& faces, float depth);
 
-// Updates `depth` from the flows, and stores those in `east` and `south`. Returns the least new
-// depth.
-float move_water(const scheme::Coefficients& step, const Flows& flows, Index count, float* depth,
+// Updates `depth` from the faces, and stores their flows in `east` and `south`. It also reads the
+// face before the first, and `moved_north`. Returns the least new depth.
+float move_water(const Faces& faces, const float* moved_north, Index count, float* depth,
                  float* east, float* south);
 
 // Bit n of `lines` stands for the line that is n lines east of these cells. Returns those of them

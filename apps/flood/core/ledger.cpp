@@ -18,16 +18,6 @@ Volume stored_volume(const Water& water, const Region& region) {
   return total;
 }
 
-float deepest_water(const Water& water, const Window& window) {
-  float deepest = 0;
-  for (Index row = window.top; row < window.bottom; ++row) {
-    for (const float depth : std::span(water.depth.at(row, window.left), window.columns())) {
-      deepest = std::max(deepest, depth);
-    }
-  }
-  return deepest;
-}
-
 std::vector<GaugeEntry> read_gauges(const Problem& problem, const Ground& ground,
                                     const Water& water, const Region& region, std::size_t report) {
   std::vector<GaugeEntry> entries;

@@ -24,7 +24,6 @@ struct GaugeEntry {
 };
 
 Volume stored_volume(const Water& water, const Region& region);
-float deepest_water(const Water& water, const Window& window);
 
 // An entry for each gauge in the region.
 std::vector<GaugeEntry> read_gauges(const Problem& problem, const Ground& ground,

@@ -92,10 +92,4 @@ inline double area_of(const Inflow& inflow, const Problem& problem) {
   return static_cast<double>(cells) * problem.cell_size * problem.cell_size;
 }
 
-// Whether water can cross that side of the grid.
-inline bool is_open(const Problem& problem, Edge edge) {
-  return std::ranges::count(problem.outflows, edge) > 0 ||
-         std::ranges::count(problem.levels, edge, &Level::edge) > 0;
-}
-
 }  // namespace flood

@@ -13,15 +13,16 @@ class Reference {
  public:
   explicit Reference(const Problem& problem);
 
-  void step(const Tick& tick);
+  // Returns the deepest water before the step.
+  float step(const Tick& tick);
 
   Water water() { return now_.water(); }
   const Ground& ground() const { return ground_; }
   Forcing& forcing() { return forcing_; }
 
  private:
-  float face_flow(const scheme::Coefficients& step, const Water& old, Index row, Index column,
-                  bool southward) const;
+  scheme::Face step_face(const scheme::Coefficients& step, const Water& old, Index row,
+                         Index column, bool southward) const;
 
   const Problem& problem_;
   Ground ground_;

@@ -1,21 +1,32 @@
 #pragma once
 
-#include <array>
+#include <algorithm>
 #include <bit>
+#include <cmath>
 #include <cstdint>
 
-// The constants of the local inertial scheme (Bates 2010; de Almeida 2012). The vector kernel and
-// the plain reference both use them, in the same order of operations, and so give the same bits.
+// The local inertial scheme (Bates 2010), one face at a time. The vector kernel repeats these
+// operations in this order. Each is exactly rounded, so all processors give the same bits.
+// journal/flood-scheme.md has the alternatives and their costs.
 namespace flood::scheme {
 
 inline constexpr double kGravity = 9.81;
-inline constexpr double kCourant = 0.5;  // stable up to sqrt(theta / 2); the usual 0.7 is not
 
-inline constexpr float kOwnWeight = 0.8F;        // theta
-inline constexpr float kNeighbourWeight = 0.1F;  // (1 - theta) / 2
+// The flow that moves the water runs ahead of the flow that is kept, by this share of its change in
+// the step. That damps ripples a few cells long, and leaves a steady flow exactly as it is.
+inline constexpr double kLead = 1.0 / 32;
+inline constexpr float kNewShare = static_cast<float>(1 / (1 + kLead));
+inline constexpr float kOldShare = 1 - kNewShare;
 
-// Smaller flows become +0, so that still water never decays into slow denormal arithmetic.
-inline constexpr float kLeastFlow = 1e-12F;
+// Waves are stable while they cross at most (2 + 4 kLead)^(-1/2) of a cell in a step.
+inline constexpr double kWaveLimit = 0.68;
+
+// A face takes at most this much of a cell's water in a step, so no depth can fall below zero.
+inline constexpr double kFlowLimit = 0.25;
+
+// Adding this and taking it away rounds a small flow to a multiple of 2^-40, so that still water
+// never decays into slow denormal arithmetic, and no flow is -0.
+inline constexpr float kFlowRounder = 0x1.8p-17F;
 
 // Water moves between cells, and enters them, in whole grains of depth. Up to a depth of 8 m that
 // is exact. Otherwise a steady gain of less than the spacing of floats is rounded away at every
@@ -23,41 +34,73 @@ inline constexpr float kLeastFlow = 1e-12F;
 inline constexpr double kGrain = 0x1p-21;
 inline constexpr float kGrainRounder = 6;  // floats near it are one grain apart
 
-// x^(-7/3) with no library call and no division. The bits of r = kCubeRootBits - bits(x) / 3 are
-// within 4% of x^(-1/3), and x^(-7/3) = r^7 (1 - e)^(-7/3) with e = 1 - x r^3. The last factor is
-// this polynomial in e, lowest power first. The result is within 2e-5.
-inline constexpr std::int32_t kCubeRootBits = 0x54a1b000;
-inline constexpr std::int32_t kThird = (1 << 16) / 3;
-inline constexpr std::array<float, 5> kCorrection = {0.99999991F, 2.3329736F, 3.8885532F,
-                                                     5.7487042F, 7.6375584F};
+// The friction's power starts from a guess at x^(-1/3) that is made of the float's bits, and takes
+// one step of Newton's method. Its scale is the one that saves a multiplication.
+inline constexpr std::int32_t kCubeRootBits = 0x5468d000;
+inline constexpr std::int16_t kThird = (1 << 16) / 3;
+inline constexpr double kPowerScale = 0.3250125;
 
-inline float power_minus_seven_thirds(float x) {
-  const auto root =
+// kPowerScale x^(7/3), within 0.23%. That moves a steady depth by 0.07%.
+inline float scaled_power(float x) {
+  const auto guess =
       std::bit_cast<float>(kCubeRootBits - (std::bit_cast<std::int32_t>(x) >> 16) * kThird);
-  const float square = root * root;
-  const float e = 1.0F - square * (x * root);
-  const auto& c = kCorrection;
-  const float correction = (c[0] + c[1] * e) + (e * e) * ((c[2] + c[3] * e) + c[4] * (e * e));
-  return (square * square) * (square * root) * correction;
+  const float two_thirds = x * guess;
+  const float four_thirds = two_thirds * two_thirds;
+  return four_thirds * std::fma(-four_thirds, guess, x);
 }
 
 // What a time step's length makes of the equations.
 struct Coefficients {
   Coefficients(double time_step, double cell_size, float dry_depth)
       : dry_depth(dry_depth),
-        gravity(static_cast<float>(kGravity * time_step / cell_size)),
-        friction(static_cast<float>(kGravity * time_step)),
-        cap(static_cast<float>(cell_size / (4 * time_step))),
-        continuity(static_cast<float>(time_step / cell_size)),
-        deepest(static_cast<float>(kCourant * kCourant * cell_size * cell_size /
-                                   (kGravity * time_step * time_step))) {}
+        gravity(static_cast<float>((1 + kLead) * kGravity * time_step / cell_size)),
+        friction(static_cast<float>(cell_size / 2 * kPowerScale)),
+        cap(static_cast<float>(kFlowLimit * cell_size / time_step)),
+        continuity(static_cast<float>(time_step / cell_size)) {}
 
   float dry_depth;
-  float gravity;     // g dt / dx
-  float friction;    // g dt
-  float cap;         // dx / (4 dt): a face takes at most a quarter of a cell's water
+  float gravity;     // g dt / dx, with the lead
+  float friction;    // dx / 2, in the scale of the power
+  float cap;         // the most flow for each metre of depth
   float continuity;  // dt / dx
-  float deepest;     // the greatest depth at which this step is stable
 };
+
+// The old state on one side of a face.
+struct Side {
+  float bed = 0;
+  float depth = 0;
+  float roughness = 0;  // Manning's n squared
+  float crossing = 0;   // the sum of the cell's two flows at right angles to the face's
+};
+
+// What a step does at a face.
+struct Face {
+  float flow = 0;               // m2/s, for the next step
+  float moved = kGrainRounder;  // m, in whole grains, plus kGrainRounder
+};
+
+// `flow` is the old flow from `here` to `next`.
+//
+// Friction is implicit, by one step of Newton's method from the old flow. So a steady flow does not
+// depend on the time step, and a thin, fast one does not swing from step to step.
+inline Face step_face(const Coefficients& step, float flow, const Side& here, const Side& next) {
+  const float level = here.bed + here.depth;
+  const float next_level = next.bed + next.depth;
+  // Rounding could make a face deeper than both its cells, and skipping dry cells inexact.
+  const float face = std::min(std::max(level, next_level) - std::max(here.bed, next.bed),
+                              std::max(here.depth, next.depth));
+  if (face < step.dry_depth) return {};
+
+  const float crossing = here.crossing + next.crossing;
+  const float speed = std::sqrt(std::fma(crossing * 0.0625F, crossing, flow * flow));
+  const float drag = speed * ((here.roughness + next.roughness) * step.friction);
+  const float power = scaled_power(face);
+  const float force = std::fma(face * (next_level - level), power, drag * flow) /
+                      std::fma(drag, 2 * step.gravity, power);
+  const float capped = std::clamp(std::fma(-step.gravity, force, flow), -(next.depth * step.cap),
+                                  here.depth * step.cap);
+  const float kept = std::fma(capped, kNewShare, std::fma(flow, kOldShare, kFlowRounder));
+  return {kept - kFlowRounder, std::fma(capped, step.continuity, kGrainRounder)};
+}
 
 }  // namespace flood::scheme

@@ -37,16 +37,4 @@ class Seam {
   Use use_ = Use::kKeep;
 };
 
-// Two parts that lie one above the other, with the same columns, need far less than a seam: one
-// line of flows through the faces between them. If the upper part goes first it keeps the old
-// flows, and leaves the new ones in the water. If the lower goes first it keeps the new flows.
-struct Joint {
-  Plane<float> flows;  // over the upper part's last row
-  Seam::Use use = Seam::Use::kKeep;
-
-  bool keeps(Index row) const { return flows.window.contains_row(row) && !is_borrowed(); }
-  bool lends(Index row) const { return flows.window.contains_row(row) && is_borrowed(); }
-  bool is_borrowed() const { return use == Seam::Use::kBorrow; }
-};
-
 }  // namespace flood

@@ -12,16 +12,15 @@ namespace {
 // All that a run hands to Results.
 class Record {
  public:
-  Record(const Problem& problem, Reference& model)
+  explicit Record(const Problem& problem)
       : problem_(problem),
-        model_(model),
         accounts_(report_count(problem)),
         depth_(problem.grid().size()),
         greatest_(depth_.size()),
         arrival_(depth_.size(), kNever) {}
 
-  void after(const Tick& tick) {
-    const Water water = model_.water();
+  void after(const Tick& tick, Reference& model) {
+    const Water water = model.water();
     std::size_t cell = 0;
     for (Index row = 0; row < problem_.rows; ++row) {
       for (Index column = 0; column < problem_.columns; ++column, ++cell) {
@@ -32,10 +31,11 @@ class Record {
         }
       }
     }
+    accounts_[tick.report].moved += model.forcing().take_volumes();
     if (!tick.ends_report) return;
     const Window grid = problem_.grid();
-    accounts_[tick.report] = {stored_volume(water, grid), model_.forcing().take_volumes()};
-    std::ranges::copy(read_gauges(problem_, model_.ground(), water, grid, tick.report),
+    accounts_[tick.report].stored = stored_volume(water, grid);
+    std::ranges::copy(read_gauges(problem_, model.ground(), water, grid, tick.report),
                       std::back_inserter(entries_));
   }
 
@@ -49,7 +49,6 @@ class Record {
 
  private:
   const Problem& problem_;
-  Reference& model_;
   std::vector<Account> accounts_;
   std::vector<GaugeEntry> entries_;
   std::vector<float> depth_;
@@ -62,21 +61,28 @@ class Record {
 Summary run_serial(const Problem& problem, Results* results) {
   Reference model(problem);
   std::optional<Record> record;
-  if (results) record.emplace(problem, model).after(kStart);
+  if (results) record.emplace(problem).after(kStart, model);
 
-  const auto deepest = [&] {
-    return std::max(deepest_water(model.water(), problem.grid()), model.forcing().deepest_level());
-  };
-  Clock clock(problem, deepest());
+  const Window grid = problem.grid();
+  Clock clock(problem, survey(model.water(), grid, problem.dry_depth));
+  const WaterBuffer at_start(grid);
   while (!clock.finished(problem)) {
-    const bool starts_period = clock.starts_period();
-    const Tick tick = clock.next(problem);
-    if (starts_period) clock.observe(deepest());
-    model.step(tick);
-    if (record) record->after(tick);
+    copy(model.water(), at_start.water(), grid);
+    const std::optional<Record> record_at_start = record;
+    float deepest = 0;
+    while (!clock.finished(problem) && !clock.awaits_review()) {
+      const Tick tick = clock.next(problem);
+      deepest = std::max(deepest, model.step(tick));
+      if (record) record->after(tick, model);
+    }
+    if (problem.time_step) break;
+    const Survey end = survey(model.water(), grid, problem.dry_depth);
+    if (clock.review(problem, {std::max(deepest, end.deepest), end.fastest})) continue;
+    copy(at_start.water(), model.water(), grid);
+    if (record) record.emplace(*record_at_start);
   }
   if (record) record->write(*results);
-  return {clock.steps(), digest(model.water(), problem.grid())};
+  return {clock.steps(), clock.steps_taken_back(), digest(model.water(), problem.grid())};
 }
 
 }  // namespace flood

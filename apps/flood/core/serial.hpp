@@ -9,6 +9,7 @@ namespace flood {
 
 struct Summary {
   Index steps = 0;
+  Index steps_taken_back = 0;  // besides those
   std::uint64_t digest = 0;
 };
 

@@ -31,12 +31,4 @@ double Series::integral(double from, double to) const {
   return total;
 }
 
-double Series::greatest(double from, double to) const {
-  double result = std::max(at(from), at(to));
-  for (std::size_t row = first_after(times, from); row < times.size() && times[row] < to; ++row) {
-    result = std::max(result, values[row]);
-  }
-  return result;
-}
-
 }  // namespace flood

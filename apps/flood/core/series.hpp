@@ -17,7 +17,6 @@ struct Series {
 
   double at(double time) const;
   double integral(double from, double to) const;
-  double greatest(double from, double to) const;
 };
 
 }  // namespace flood

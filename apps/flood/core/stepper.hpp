@@ -31,7 +31,7 @@ class Stepper {
   // below need (the block's first kReachAfter and last kReachBefore), so that those can travel
   // during the second. The halo must keep its old values until the end of the second.
   //
-  // Both throw InputError if a step is too long for the depth of an owned cell.
+  // Both throw InputError if a given time step is too long for the depth of an owned cell.
   void step_edges(const Water& water, const Batch& batch, Index turn);
   void step_band(const Water& water, const Batch& batch, Index turn);
 
@@ -42,6 +42,9 @@ class Stepper {
   // second is for cells that are not owned.
   void forget_dry_cells() { site_->wet.mark(with_halo(site_->block)); }
   void forget_dry_ring() { site_->wet.mark({with_halo(site_->block), site_->owned}); }
+
+  // Chosen time steps raise this to the depth of each owned cell that they start from.
+  float& deepest() { return site_->deepest; }
 
   const Ground& ground() const { return site_->ground; }
   Forcing& forcing() { return site_->forcing; }

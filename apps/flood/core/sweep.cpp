@@ -12,9 +12,7 @@ Site::Site(const Problem& problem, const Window& block, const Window& owned)
       owned(owned & block),
       ground(problem, with_halo(block)),
       forcing(problem, ground, block, owned & block),
-      wet(with_halo(block), problem.dry_depth),
-      open{is_open(problem, Edge::kNorth), is_open(problem, Edge::kSouth),
-           is_open(problem, Edge::kWest), is_open(problem, Edge::kEast)} {}
+      wet(with_halo(block), problem.dry_depth) {}
 
 void Site::record_peaks(const Water& water, double time, Index row, Span span) const {
   const Span cells = span & span_of(owned, row);
@@ -27,15 +25,14 @@ void Site::record_peaks(const Water& water, double time, Index row, Span span) c
 Sweep::Sweep(Site& site)
     : site_(site),
       step_(1, site.problem.cell_size, site.problem.dry_depth),
-      lines_({0, with_halo(site.block).left, kLineRows, with_halo(site.block).right}, 2) {}
+      lines_({0, with_halo(site.block).left, kLineRows, with_halo(site.block).right}, 4) {}
 
 void Sweep::begin(const Water& water, Pass pass) {
   water_ = water;
   pass_ = std::move(pass);
   reach_ = with_halo(pass_.part);
-  if (pass_.above.is_borrowed()) reach_.top = pass_.part.top;
-  if (pass_.below.is_borrowed()) reach_.bottom = pass_.part.bottom;
   step_ = {pass_.tick.length, site_.problem.cell_size, site_.problem.dry_depth};
+  stable_depth_ = stable_depth(site_.problem, pass_.tick.length);
   dose_ = site_.forcing.dose(pass_.tick);
   for (std::vector<Span>& spans : spans_) spans.clear();
 }
@@ -52,7 +49,6 @@ void Sweep::enter(Index row) {
   for (const Seam& seam : pass_.seams) {
     if (seam.crosses(row)) move_seam(seam, row);
   }
-  if (row + 1 == pass_.part.bottom) open_joint_below(row);
   const Window& window = pass_.region.window;
   if (window.contains_row(row)) {
     site_.forcing.for_each_forced(
@@ -77,40 +73,13 @@ void Sweep::move_seam(const Seam& seam, Index row) {
   for (const Span& span : moved) site_.wet.mark_if_wet(water_, row, span);
 }
 
-void Sweep::open_joint_below(Index row) {
-  const Joint& joint = pass_.below;
-  for (const Span& span : pass_.region.spans(row)) {
-    if (span.empty()) continue;
-    if (joint.keeps(row)) {
-      // The faces at the span's ends read the flows beyond them.
-      const Index first = span.left - 1;
-      std::copy_n(water_.south.at(row, first), span.size() + 2, joint.flows.at(row, first));
-    } else if (joint.lends(row)) {
-      // The row below may have dried since it sent this water.
-      site_.wet.mark_if_wet({joint.flows, joint.flows, joint.flows}, row, span);
-    }
-  }
-}
-
-// Nothing flows into the cells that the sweep skips.
-void Sweep::keep_new_flows(Index row) {
-  const Plane<float>& kept = pass_.above.flows;
-  for (const Span& span : pass_.region.spans(row + 1)) {
-    if (!span.empty()) std::fill_n(kept.at(row, span.left), span.size(), 0.0F);
-  }
-  for (const Span& span : spans(row + 1)) {
-    std::copy_n(new_south(row, span.left), span.size(), kept.at(row, span.left));
-  }
-}
-
 void Sweep::step_row(Index row) {
   const Index next = pass_.heading > 0 ? row + 1 : row;
   spans(next).clear();
   for (const Span& span : pass_.region.spans(next)) {
     site_.wet.find_near_water(next - 1, next + 2, span, spans(next));
   }
-  if (!pass_.above.lends(row) && compute_row_flows(row)) check_stability(row);
-  if (pass_.above.keeps(row)) keep_new_flows(row);
+  if (compute_row_flows(row)) note_deepest(row);
   const Index passed = row - pass_.heading;
   for (const Span& span : spans(passed)) move_water(passed, span);
 }
@@ -125,16 +94,13 @@ kernel::Surroundings Sweep::surroundings(Index row, Index column) const {
       .depth = water_.depth.at(row, column),
       .east = water_.east.at(row, column),
       .south = water_.south.at(row, column),
-      .north = (pass_.above.lends(row - 1) ? pass_.above.flows : water_.south).at(row - 1, column),
       .water_stride = water_.depth.stride,
-      .open = {.north = site_.open.north && row == 0,
-               .south = site_.open.south && row == site_.problem.rows - 2},
       .next_new_row = pass_.leads ? 2 * pass_.heading : 0,
   };
 }
 
 // Fills a line for this row's spans and, because the row below needs its south flows, for that
-// row's too. Returns whether it may have met a cell that is too deep.
+// row's too. Returns whether it may have met a cell whose depth is to be noted.
 bool Sweep::compute_row_flows(Index row) {
   flow_spans_.clear();
   std::ranges::merge(spans(row), spans(row + 1), std::back_inserter(flow_spans_), {}, &Span::left,
@@ -149,46 +115,37 @@ bool Sweep::compute_row_flows(Index row) {
       joined.right = std::max(joined.right, next->right);
     }
     too_deep |= kernel::compute_flows(step_, surroundings(row, joined.left), joined.size(),
-                                      new_east(row, joined.left), new_south(row, joined.left));
-    if (site_.open.west || site_.open.east) mend_open_edges(row, joined);
+                                      faces(row, joined.left), depth_to_note());
   }
   return too_deep;
 }
 
-// The face next to an open edge would be dragged by the zero flow stored for the edge itself.
-void Sweep::mend_open_edges(Index row, Span span) {
-  const Index last_face = site_.problem.columns - 2;
-  for (const Index column : {Index{0}, last_face}) {
-    const bool first = site_.open.west && column == 0;
-    const bool last = site_.open.east && column == last_face;
-    if (!(first || last) || column < span.left || column >= span.right) continue;
-    kernel::Surroundings old = surroundings(row, column);
-    old.open = {.west = first, .east = last};
-    std::array<float, kLineCells> east;
-    std::array<float, kLineCells> south;
-    kernel::compute_flows(step_, old, 1, east.data(), south.data());
-    *new_east(row, column) = east[0];
-  }
+kernel::Faces Sweep::faces(Index row, Index column) const {
+  const auto at = [&](Index plane) { return lines_.plane(plane).at(line(row), column); };
+  return {at(0), at(1), at(2), at(3)};
 }
 
-void Sweep::check_stability(Index row) {
+float Sweep::depth_to_note() const {
+  return site_.problem.time_step ? stable_depth_ : site_.deepest;
+}
+
+void Sweep::note_deepest(Index row) {
   for (const Span& span : spans(row)) {
     const Span cells = span & span_of(site_.owned, row);
     for (Index column = cells.left; column < cells.right; ++column) {
       const float depth = *water_.depth.at(row, column);
-      if (depth > step_.deepest) refuse_unstable(site_.problem, pass_.tick, depth, row, column);
+      if (depth <= depth_to_note()) continue;
+      if (site_.problem.time_step) refuse_unstable(site_.problem, pass_.tick, depth, row, column);
+      site_.deepest = depth;
     }
   }
 }
 
 void Sweep::move_water(Index row, Span span) {
-  kernel::Flows flows{new_east(row, span.left), new_south(row, span.left),
-                      new_south(row - 1, span.left)};
-  if (pass_.above.lends(row - 1)) flows.north = water_.south.at(row - 1, span.left);
-  if (pass_.below.lends(row)) flows.south = pass_.below.flows.at(row, span.left);
   const float shallowest =
-      kernel::move_water(step_, flows, span.size(), water_.depth.at(row, span.left),
-                         water_.east.at(row, span.left), water_.south.at(row, span.left));
+      kernel::move_water(faces(row, span.left), faces(row - 1, span.left).moved_south, span.size(),
+                         water_.depth.at(row, span.left), water_.east.at(row, span.left),
+                         water_.south.at(row, span.left));
   site_.forcing.apply(dose_, water_.depth, row, span);
   site_.record_peaks(water_, pass_.tick.end(), row, span);
 

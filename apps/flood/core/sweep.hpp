@@ -33,7 +33,7 @@ struct Site {
   Forcing forcing;
   WetMap wet;
   Peaks peaks;
-  kernel::Sides open;
+  float deepest = 0;  // the deepest owned cell that a chosen time step has met
 };
 
 // One step of one part of a block.
@@ -42,10 +42,8 @@ struct Pass {
   Window part;
   Region region;            // the cells of `part` that take the step
   std::vector<Seam> seams;  // opened in this order
-  Joint above;
-  Joint below;
-  Index heading = 1;  // south, or -1 for north
-  bool leads = true;  // finds its rows in memory, rather than in cache
+  Index heading = 1;        // south, or -1 for north
+  bool leads = true;        // finds its rows in memory, rather than in cache
 };
 
 // Takes a pass in place, one row at a time. A row's old values are read for its own new flows and
@@ -70,18 +68,15 @@ class Sweep {
   void enter(Index row);
   void leave(Index row);
   void move_seam(const Seam& seam, Index row);
-  void open_joint_below(Index row);
-  void keep_new_flows(Index row);
   void step_row(Index row);
   bool compute_row_flows(Index row);
-  void mend_open_edges(Index row, Span span);
-  void check_stability(Index row);
+  void note_deepest(Index row);
   void move_water(Index row, Span span);
   kernel::Surroundings surroundings(Index row, Index column) const;
 
   std::vector<Span>& spans(Index row) { return spans_[static_cast<std::size_t>(row) % 4]; }
-  float* new_east(Index row, Index column) const { return lines_.plane(0).at(line(row), column); }
-  float* new_south(Index row, Index column) const { return lines_.plane(1).at(line(row), column); }
+  kernel::Faces faces(Index row, Index column) const;
+  float depth_to_note() const;
   Index line(Index row) const { return (row - site_.block.top + kReachBefore) % kLineRows; }
 
   Site& site_;
@@ -89,6 +84,7 @@ class Sweep {
   Pass pass_;
   Window reach_;  // what the pass may read
   scheme::Coefficients step_;
+  float stable_depth_ = 0;
   Forcing::Dose dose_;
   PlaneBuffer lines_;                       // new flows of the rows around the sweep
   std::array<std::vector<Span>, 4> spans_;  // the cells of those rows that take the step

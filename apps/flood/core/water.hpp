@@ -6,8 +6,8 @@
 
 namespace flood {
 
-// A cell stores its east and south faces, so a step reads further to the north and west. Of the
-// second row before it needs only `south`, and of the second column only `east`.
+// A cell stores its east and south faces, so a sweep steps the faces of the row and column before
+// its cells, and reads around those.
 inline constexpr Index kReachBefore = 2;
 inline constexpr Index kReachAfter = 1;
 

@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "core/ledger.hpp"
 #include "core/stepper.hpp"
 #include "plan/miniature.hpp"
 
@@ -13,6 +12,7 @@ constexpr Index kMostSide = 128;
 constexpr Index kLeastSpacing = 4;  // so that it costs about 1/64 of a small forecast
 constexpr Index kMostThinning = 8;  // of the sample, for a long forecast
 constexpr Index kStepsPerLook = 16;
+constexpr float kLikelyDepth = 5;  // of a flood that has yet to come
 
 // In steps of one cell. A rehearsal is made small enough to expect this, and stops at twice it.
 constexpr double kBudget = 6e7;
@@ -31,30 +31,34 @@ class Rehearsal {
         buffer_(with_halo(problem_.grid())),
         store_(Batch::store_size(problem_.grid())) {
     stepper_.fill_initial(buffer_.water());
-    clock_ = Clock(problem_, deepest());
+    clock_ = Clock(problem_, look());
   }
 
   const Problem& problem() const { return problem_; }
 
   bool is_affordable() const {
-    return problem_.duration / Clock(clock_).next(problem_).length <= affordable_steps();
+    Clock flooded(problem_, {.deepest = std::max(look().deepest, kLikelyDepth)});
+    return problem_.duration / flooded.next(problem_).length <= affordable_steps();
   }
 
   // For each cell, the part of the forecast in which it is wet. A time that the rehearsal does not
   // reach counts as wet everywhere, which leads back to even cuts.
   std::vector<double> run() {
     std::vector<double> wetness(problem_.grid().size(), 1);
+    const WaterBuffer at_start(problem_.grid());
     while (!clock_.finished(problem_) &&
-           static_cast<double>(clock_.steps()) < 2 * affordable_steps()) {
-      const double since = clock_.time();
-      if (!take_steps()) break;
-      const double part = (clock_.time() - since) / problem_.duration;
-      const Plane<float> depth = buffer_.water().depth;
-      auto cell = wetness.begin();
-      for (Index row = 0; row < problem_.rows; ++row) {
-        for (const float value : std::span(depth.at(row, 0), problem_.columns)) {
-          *cell++ -= value < problem_.dry_depth ? part : 0;
-        }
+           static_cast<double>(clock_.steps() + clock_.steps_taken_back()) <
+               2 * affordable_steps()) {
+      copy(buffer_.water(), at_start.water(), problem_.grid());
+      std::vector<double> after = wetness;
+      stepper_.deepest() = 0;
+      while (!clock_.awaits_review()) take_steps(after);
+      const Survey end = look();
+      if (clock_.review(problem_, {std::max(stepper_.deepest(), end.deepest), end.fastest})) {
+        wetness = std::move(after);
+      } else {
+        copy(at_start.water(), buffer_.water(), problem_.grid());
+        stepper_.forget_dry_cells();
       }
     }
     return wetness;
@@ -65,25 +69,23 @@ class Rehearsal {
     return kBudget / static_cast<double>(problem_.rows * (problem_.columns + kRowCost));
   }
 
-  float deepest() {
-    return std::max(deepest_water(buffer_.water(), problem_.grid()),
-                    stepper_.forcing().deepest_level());
-  }
+  Survey look() const { return survey(buffer_.water(), problem_.grid(), problem_.dry_depth); }
 
-  // Returns false if a step was unstable. That says nothing about the forecast itself: a coarse
-  // terrain has dams and pits that the real one lacks.
-  bool take_steps() {
+  // Takes a few steps, and their time off the wetness of the cells that end dry.
+  void take_steps(std::vector<double>& wetness) {
     const Window grid = problem_.grid();
-    try {
-      for (Index step = 0; step < kStepsPerLook && !clock_.finished(problem_); ++step) {
-        if (clock_.starts_period()) clock_.observe(deepest());
-        const Batch batch(grid, {{clock_.next(problem_), grid}}, store_.data());
-        stepper_.step_alone(buffer_.water(), batch);
-      }
-    } catch (const InputError&) {
-      return false;
+    const double since = clock_.time();
+    for (Index step = 0; step < kStepsPerLook && !clock_.awaits_review(); ++step) {
+      const Batch batch(grid, {{clock_.next(problem_), grid}}, store_.data());
+      stepper_.step_alone(buffer_.water(), batch);
     }
-    return true;
+    const double part = (clock_.time() - since) / problem_.duration;
+    auto cell = wetness.begin();
+    for (Index row = 0; row < problem_.rows; ++row) {
+      for (const float depth : std::span(buffer_.water().depth.at(row, 0), problem_.columns)) {
+        *cell++ -= depth < problem_.dry_depth ? part : 0;
+      }
+    }
   }
 
   Problem problem_;

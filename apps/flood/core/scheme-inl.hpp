@@ -1,0 +1,84 @@
+// scheme.hpp in vectors. Highway includes this once for each instruction set.
+#if defined(FLOOD_SCHEME_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef FLOOD_SCHEME_INL
+#undef FLOOD_SCHEME_INL
+#else
+#define FLOOD_SCHEME_INL
+#endif
+
+#include <hwy/highway.h>
+
+#include "core/plane_buffer.hpp"
+#include "core/scheme.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace flood::kernel::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+// Without the instruction, Highway's MulAdd rounds twice. Such processors take a cell at a time.
+using Wide = hn::CappedTag<float, HWY_NATIVE_FMA ? kLineCells : 1>;
+using Vector = hn::Vec<Wide>;
+
+HWY_INLINE Index lanes() { return static_cast<Index>(hn::Lanes(Wide())); }
+HWY_INLINE Vector all(float value) { return hn::Set(Wide(), value); }
+
+#if HWY_NATIVE_FMA
+
+HWY_INLINE Vector fused(Vector a, Vector b, Vector c) { return hn::MulAdd(a, b, c); }
+HWY_INLINE Vector fused_minus(Vector a, Vector b, Vector c) { return hn::NegMulAdd(a, b, c); }
+
+HWY_INLINE Vector scaled_power(Vector x) {
+  const hn::RebindToSigned<Wide> bits;
+  const hn::Repartition<std::int16_t, Wide> halves;
+  // One instruction multiplies each upper half by -kThird, and each lower half by 0.
+  const auto factors = hn::BitCast(halves, hn::Set(bits, -scheme::kThird * (1 << 16)));
+  auto more = hn::Zero(bits);
+  const auto third =
+      hn::ReorderWidenMulAccumulate(bits, hn::BitCast(halves, x), factors, hn::Zero(bits), more);
+  const Vector guess = hn::BitCast(
+      Wide(), hn::RearrangeToOddPlusEven(third, more) + hn::Set(bits, scheme::kCubeRootBits));
+  const Vector two_thirds = x * guess;
+  const Vector four_thirds = two_thirds * two_thirds;
+  return four_thirds * fused_minus(four_thirds, guess, x);
+}
+
+#else
+
+HWY_INLINE Vector fused(Vector a, Vector b, Vector c) {
+  return all(std::fma(hn::GetLane(a), hn::GetLane(b), hn::GetLane(c)));
+}
+HWY_INLINE Vector fused_minus(Vector a, Vector b, Vector c) { return fused(hn::Neg(a), b, c); }
+HWY_INLINE Vector scaled_power(Vector x) { return all(scheme::scaled_power(hn::GetLane(x))); }
+
+#endif
+
+// Replaces `flow`, and returns what is moved. `crossing` is the sum of both sides', and `friction`
+// that of their roughness, times the step's.
+HWY_INLINE Vector step_face(const scheme::Coefficients& step, Vector& flow, Vector bed,
+                            Vector next_bed, Vector depth, Vector next_depth, Vector crossing,
+                            Vector friction) {
+  const Vector level = bed + depth;
+  const Vector next_level = next_bed + next_depth;
+  const Vector face =
+      hn::Min(hn::Max(level, next_level) - hn::Max(bed, next_bed), hn::Max(depth, next_depth));
+  const auto wet = face >= all(step.dry_depth);
+  const Vector drag = hn::Sqrt(fused(crossing * all(0.0625F), crossing, flow * flow)) * friction;
+  const Vector power = scaled_power(face);
+  // At a dry face the quotient may be no number at all.
+  const Vector force = fused(face * (next_level - level), power, drag * flow) /
+                       fused(drag, all(2 * step.gravity), power);
+  const Vector capped = hn::IfThenElseZero(
+      wet,
+      hn::Min(hn::Max(fused_minus(all(step.gravity), force, flow), next_depth * all(-step.cap)),
+              depth * all(step.cap)));
+  const Vector kept = fused(capped, all(scheme::kNewShare),
+                            fused(flow, all(scheme::kOldShare), all(scheme::kFlowRounder)));
+  flow = hn::IfThenElseZero(wet, kept - all(scheme::kFlowRounder));
+  return fused(capped, all(step.continuity), all(scheme::kGrainRounder));
+}
+
+}  // namespace flood::kernel::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

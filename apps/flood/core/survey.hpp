@@ -1,0 +1,20 @@
+#pragma once
+
+#include "core/water.hpp"
+
+namespace flood {
+
+// What limits the time step. The survey of a grid is the greatest of its parts' in each member.
+struct Survey {
+  float deepest = 0;  // m
+  float fastest = 0;  // m/s
+};
+
+// Of the cells in `window`. It reads one cell beyond them.
+//
+// A speed is that of the flow through a cell and both its neighbours along a row or a column. So it
+// tells of a river or a slope, and not of the film on the brink of a wall, which no step could
+// follow, and which passes on what it gets whatever its depth.
+Survey survey(const Water& water, const Window& window, float dry_depth);
+
+}  // namespace flood

@@ -22,6 +22,9 @@ LOOSE_WATCH_S = 3.0
 LONGEST_RECOVERY_S = 60.0
 JOIN_HOSTS = 3
 SUMMARY_ROW = re.compile(r" +(\D+?) +[\d.]+ s +([\d.]+)%")
+# A job that steps a stencil prints a table instead. Of many machines it gives the median.
+STENCIL_TITLES = re.compile(r" +machine +(useful .*)")
+STENCIL_ROW = re.compile(r" +(?:\S+|median of \d+)((?: +\d+\.\d+){2,})$")
 
 
 class PolderTeam(Team):
@@ -32,6 +35,7 @@ class PolderTeam(Team):
         self._polder = str(site.programs_of(run) / "polder")
         self._lives = 0
         self._group = 0
+        self._titles: list[str] = []
         self._holders: dict[int, Machine] = {}  # by rank
         self._crashes = [fault for fault in run.schedule() if fault.kind == "crash"]
         self._pod_seats = max(run.machines // run.pods, 1)
@@ -65,9 +69,16 @@ class PolderTeam(Team):
             await self.start()
 
     def hear(self, group: int, line: str) -> None:
-        row = SUMMARY_ROW.match(line)
-        if row and self._holders and self._lives == 1:  # a spare's time would say nothing
-            self.record.summary.setdefault(row[1], []).append(float(row[2]))
+        figures = {}
+        if row := SUMMARY_ROW.match(line):
+            figures = {row[1]: row[2]}
+        elif row := STENCIL_TITLES.match(line):
+            self._titles = row[1].split()
+        elif row := STENCIL_ROW.match(line):
+            figures = dict(zip(self._titles, row[1].split()))
+        if self._holders and self._lives == 1:  # a spare's time would say nothing
+            for name, figure in figures.items():
+                self.record.summary.setdefault(name, []).append(float(figure))
         super().hear(group, line)
 
     async def stop(self) -> None:

@@ -27,7 +27,7 @@ class Record:
     marks: list[Mark] = field(default_factory=list)
     timings: list[str] = field(default_factory=list)  # lines from programs that time themselves
     kernel_rates: list[float] = field(default_factory=list)  # cells a second, for each core
-    summary: dict[str, list[float]] = field(default_factory=dict)  # each machine's percentages
+    summary: dict[str, list[float]] = field(default_factory=dict)  # by name, for each machine
     errors: list[str] = field(default_factory=list)
 
     def absorb(self, other: dict[str, Any]) -> None:

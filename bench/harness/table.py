@@ -25,6 +25,9 @@ COLUMNS = [
     Column("goodput", "goodput", ".0%", min),
 ]
 
+# The figures of `--summary` that are no percentages, with their forms.
+AMOUNTS = {"agent,s": ".2f", "sent,MB": ".0f", "cell,ns": ".3f"}
+
 
 def _figures(column: Column, results: list[Result]) -> list[float]:
     return [value for result in results if (value := getattr(result, column.figure)) is not None]
@@ -63,8 +66,11 @@ def _notes(results: list[Result]) -> list[str]:
     for result in results:
         for activity, percentages in result.summary.items():
             shares.setdefault(activity, []).extend(percentages)
-    if parts := [f"{name} {_spread(s, '.0f')}" for name, s in shares.items() if max(s) >= 1]:
-        notes.append("% of a machine's time: " + "; ".join(parts))
+    amounts = {name: shares.pop(name) for name in AMOUNTS if name in shares}
+    if parts := [f"{name} {_spread(s, '.1f')}" for name, s in shares.items() if max(s) >= 0.5]:
+        notes.append("% of a machine's time, median (least-most): " + "; ".join(parts))
+    if parts := [f"{name} {_spread(s, AMOUNTS[name])}" for name, s in amounts.items()]:
+        notes.append("for each machine: " + "; ".join(parts))
     for result in results:
         notes += result.timings + [f"error: {error[:300]}" for error in result.errors[:2]]
     return notes

@@ -11,6 +11,7 @@
 #include "os/address.hpp"
 #include "os/spawn.hpp"
 #include "os/stripes.hpp"
+#include "os/thread_time.hpp"
 #include "protocol/seating.hpp"
 
 namespace polder {
@@ -281,6 +282,7 @@ void Driver::publish(Time now) {
       .holdup = holdup_,
       .keeper = control_ && control_->keeps_store(),
       .store_is_down = control_ && control_->is_down(),
+      .agent_cpu = process_cpu_time(),
       .shared_memory_bytes = arena_.bytes_in_use(),
       .left = exit_began_.has_value(),
       .ending = ending_,

@@ -85,6 +85,8 @@ void add(TimeSpent& sum, const TimeSpent& more, int times) {
   sum.effort.useful_cells += times * more.effort.useful_cells;
   sum.effort.repeated_cells += times * more.effort.repeated_cells;
   sum.effort.stepping += times * more.effort.stepping;
+  sum.effort.stepping_cores += times * more.effort.stepping_cores;
+  sum.effort.stepping_cpu += times * more.effort.stepping_cpu;
   sum.effort.packing += times * more.effort.packing;
   sum.effort.planning += times * more.effort.planning;
   sum.effort.waiting += times * more.effort.waiting;

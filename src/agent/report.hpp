@@ -37,7 +37,11 @@ struct AgentReport {
   bool store_is_down = false;
   Status status;
   std::vector<WorkerReport> workers;
-  TimeSpent spent;  // by all workers that it has run
+  // By all workers that it has run, or by the `cell_holders` alone if it has any: the others then
+  // only lend their cores to a stencil.
+  TimeSpent spent;
+  std::uint32_t cell_holders = 0;
+  Duration agent_cpu{};
   std::optional<Forecast> forecast;
   std::set<std::string> hints;
   std::uint64_t shared_memory_bytes = 0;
@@ -52,7 +56,7 @@ struct AgentReport {
   std::string remote_host;
   POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, store_is_down, status,
                 workers, spent, forecast, hints, shared_memory_bytes, bytes_sent, left, ending,
-                has_lines_to_write, seats, archive_folder, remote_host)
+                has_lines_to_write, seats, archive_folder, remote_host, cell_holders, agent_cpu)
 };
 
 // Readers see the old report or the new one. Not synced. False if the disk refused.

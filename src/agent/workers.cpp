@@ -111,7 +111,7 @@ void Workers::stop(Rank rank) {
   const auto ended = running_.extract(rank);
   if (!ended) return;
   if (ended.mapped().process) ended.mapped().process->flush_lines();
-  add(spent_by_ended_, ended.mapped().spent);
+  add(spent_by_ended_[rank], ended.mapped().spent);
 }
 
 void Workers::stop_all() {
@@ -238,12 +238,19 @@ std::optional<Forecast> Workers::forecast() const {
 }
 
 void Workers::describe(AgentReport& report, Time now) {
-  report.spent = spent_by_ended_;
+  std::map<Rank, TimeSpent> spent = spent_by_ended_;
   for (auto& [rank, worker] : running_) {
     const bool has_moved = std::exchange(worker.reported_ordinal, worker.ordinal) != worker.ordinal;
     if (has_moved || worker.moved == Time()) worker.moved = now;
-    add(report.spent, worker.spent);
+    add(spent[rank], worker.spent);
     report.workers.push_back({rank, worker.process->pid(), worker.ordinal, now - worker.moved});
+  }
+  const auto holds_cells = [](const auto& rank) {
+    return rank.second.effort.stepping > Duration();
+  };
+  report.cell_holders = static_cast<std::uint32_t>(std::ranges::count_if(spent, holds_cells));
+  for (const auto& rank : spent) {
+    if (report.cell_holders == 0 || holds_cells(rank)) add(report.spent, rank.second);
   }
   report.forecast = forecast();
   report.hints = hints_;

@@ -91,7 +91,7 @@ class Workers {
   std::map<Seat, std::weak_ptr<SeatTable>> tables_;
   std::size_t cores_ = usable_cores();
   bool is_launching_ = false;
-  TimeSpent spent_by_ended_;
+  std::map<Rank, TimeSpent> spent_by_ended_;
   std::set<std::string> hints_;
   std::optional<Milestone> first_;
   Milestone furthest_;

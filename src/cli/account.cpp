@@ -52,6 +52,7 @@ void TimeAccount::observe(const JobStatus& job, WallTime now) {
   pods_.resize(std::max(pods_.size(), job.pods.size()));
   for (const Sighting& machine : job.machines) {
     const AgentReport& report = machine.report;
+    stencil_.observe(report);
     if (!report.status.pod) continue;
     const TimeSpent before = std::exchange(counted_[report.member.id], report.spent);
     add(pods_.at(index(*report.status.pod)).spent, difference(report.spent, before));
@@ -98,10 +99,9 @@ std::array<std::pair<const char*, Duration>, 3> TimeAccount::phases(const Outage
            {"replay", outage.replayed.value_or(now_) - restored}}};
 }
 
-std::string TimeAccount::summary() const {
+std::string TimeAccount::average_worker(Duration elapsed) const {
   TimeSpent spent;
   for (const PodAccount& pod : pods_) add(spent, pod.spent);
-  const Duration elapsed = now_ - began_;
   std::string text = fmt::format("where the average worker's {:.1f} s went:", seconds(elapsed));
   Duration rest = elapsed;
   const auto add_row = [&](std::string_view name, Duration part) {
@@ -111,6 +111,12 @@ std::string TimeAccount::summary() const {
   };
   for (const auto& [activity, part] : activities(spent)) add_row(activity, part / workers_);
   add_row("starting, ending, lost", std::max(rest, Duration()));
+  return text;
+}
+
+std::string TimeAccount::summary() const {
+  const Duration elapsed = now_ - began_;
+  std::string text = stencil_.empty() ? average_worker(elapsed) : stencil_.table(elapsed);
   if (outages_.empty()) return text;
 
   std::size_t rollbacks = 0;

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "cli/status_json.hpp"
+#include "cli/stencil_account.hpp"
 #include "protocol/timer.hpp"
 
 namespace polder {
@@ -50,6 +51,7 @@ class TimeAccount {
 
   void follow(Pod pod, const PodStatus& status);
   void sample();
+  std::string average_worker(Duration elapsed) const;
   std::array<std::pair<const char*, Duration>, 3> phases(const Outage& outage) const;
   void trace_shares(Json& events) const;
   double microseconds(WallTime time) const;
@@ -60,6 +62,7 @@ class TimeAccount {
   std::optional<WallTime> started_;
   std::vector<PodAccount> pods_;
   std::map<MachineId, TimeSpent> counted_;
+  StencilAccount stencil_;
   std::vector<Outage> outages_;
   std::vector<Sample> samples_;
   Duration sample_gap_ = std::chrono::seconds(1);

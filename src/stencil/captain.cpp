@@ -6,11 +6,10 @@
 #include "model/codec.hpp"
 #include "model/operations.hpp"
 #include "stencil/sweep.hpp"
+#include "stencil/timekeeper.hpp"
 
 namespace polder::stencil {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 // Comes first in a save, after its size in 4 bytes. The cells follow as cargo.
 struct SavedHeader {
@@ -19,18 +18,6 @@ struct SavedHeader {
   Census::Progress census;
   Box3 valid;
   POLDER_FIELDS(version, cuts, census, valid.begin.at, valid.end.at)
-};
-
-// Gives each stretch of time to one account.
-class Timekeeper {
- public:
-  void book(std::chrono::nanoseconds& account) {
-    const Clock::time_point now = Clock::now();
-    account += now - std::exchange(last_, now);
-  }
-
- private:
-  Clock::time_point last_ = Clock::now();
 };
 
 std::chrono::nanoseconds busy_time(const core::Effort& effort) {
@@ -99,7 +86,7 @@ void Captain::take(core::StepId step, const Leg& leg, const Leg& next,
                    const core::RawRules& rules) {
   core::Effort& effort = worker_.effort();
   const std::chrono::nanoseconds busy_before = busy_time(effort);
-  Timekeeper time;
+  Timekeeper time(effort, threads_.count());
   const bool among_pods = leg.rest_of_epoch == 0;
   if (leg.steps == 0) own();  // the rules are new, and may see rest elsewhere
 
@@ -118,14 +105,14 @@ void Captain::take(core::StepId step, const Leg& leg, const Leg& next,
               {leg, target, clear_of(target, awaited), cuts_.box(team_)});
   time.book(effort.planning);
 
-  sweep.step_rim(threads_);
-  time.book(effort.stepping);
+  time.step([&] { sweep.step_rim(threads_); });
   auto cargo = packer_.pack(canvas_, leg.steps, exchange.out.manifests, threads_);
   time.book(effort.packing);
-  sweep.step_core(threads_,
-                  [&] { send(step, exchange.out, among_pods, std::move(cargo), exchange.in); });
+  const auto dispatch = [&] {
+    send(step, exchange.out, among_pods, std::move(cargo), exchange.in);
+  };
+  time.step([&] { sweep.step_core(threads_, [&] { time.step_aside(effort.packing, dispatch); }); });
   canvas_.pass(leg.steps);
-  time.book(effort.stepping);
 
   // A pod's ring comes back at each epoch, so its constants stay.
   const bool has_moved = next_cuts.box(team_) != cuts_.box(team_);

@@ -18,6 +18,8 @@ class Threads {
   explicit Threads(int count);  // the caller's own included
   ~Threads();
 
+  int count() const { return static_cast<int>(helpers_.size()) + 1; }
+
   // Runs `job` on the caller's thread, after `errand`, and on all others that wake in time. Returns
   // when all have ended, and throws what any of them threw.
   void run(const std::function<void()>& job, const std::function<void()>& errand = {});

@@ -160,5 +160,46 @@ TEST_F(Merging, TheAccountSplitsAnOutageIntoItsPhases) {
   EXPECT_THAT(to_text(account.trace({})), HasSubstr(R"("name":"replay","pid":3)"));
 }
 
+// Of two workers that hold cells with two threads each, in a run of 10 s.
+AgentReport stencil_report(unsigned machine, Duration packing) {
+  AgentReport report{.spent = {.saving = 600ms,
+                               .restoring = 200ms,
+                               .total = 18s,
+                               .effort = {.useful_cells = 24'000'000'000,
+                                          .repeated_cells = 8'000'000'000,
+                                          .stepping = 10s,
+                                          .stepping_cores = 20s,
+                                          .stepping_cpu = 16s,
+                                          .packing = packing,
+                                          .planning = 400ms,
+                                          .waiting = 4s - packing}},
+                     .cell_holders = 2,
+                     .agent_cpu = 250ms,
+                     .bytes_sent = 7'000'000};
+  report.member.id = MachineId{machine};
+  report.member.name = "m" + std::to_string(machine);
+  return report;
+}
+
+TEST(StencilAccount, SplitsEachMachinesTime) {
+  StencilAccount account;
+  account.observe({.spent = {.total = 10s}});
+  EXPECT_TRUE(account.empty());
+  account.observe(stencil_report(3, 1s));
+  EXPECT_THAT(account.table(10s),
+              testing::ContainsRegex(
+                  "m3 +30.0 +10.0 +10.0 +5.0 +2.0 +15.0 +3.0 +1.0 +14.0 +10.0 +0.25 +7.0 +0.500"));
+}
+
+TEST(StencilAccount, GivesTheMedianAndTheSlowestOfMany) {
+  StencilAccount account;
+  for (unsigned machine = 0; machine < 21; ++machine) {
+    account.observe(stencil_report(machine, machine * 100ms));
+  }
+  const std::string table = account.table(10s);
+  EXPECT_THAT(table, testing::ContainsRegex("median of 21 +30.0 +10.0 +10.0 +5.0 .*m20 .*m16 "));
+  EXPECT_THAT(table, testing::Not(HasSubstr("m15 ")));
+}
+
 }  // namespace
 }  // namespace polder

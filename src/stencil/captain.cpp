@@ -53,8 +53,13 @@ core::RawSlice Captain::own() {
   return slice;
 }
 
-Report Captain::observe_report(core::StepId) {
-  return make_report(grid_, cuts_.box(team_), rest_map_, 0);
+Report Captain::observe_report(core::StepId step) {
+  const auto look = [&] {
+    const Report report = make_report(grid_, cuts_.box(team_), rest_map_, meter_.speed());
+    const Bytes bytes = core::bytes_of(report);
+    return std::vector(bytes.begin(), bytes.end());
+  };
+  return load_unaligned<Report>(worker_.observe(step, look, sizeof(Report)).data());
 }
 
 // Within an epoch a pod lives on its own cells and its ring.

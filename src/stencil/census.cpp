@@ -11,7 +11,6 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr std::size_t kMostRadix = 8;
 constexpr Seconds kShortestPeriod{0.4};
-constexpr Seconds kMeterMemory{1.5};
 
 // A cell at rest costs next to nothing, but this keeps a team's memory within reason.
 constexpr double kWeightAtRest = 1.0 / 32;
@@ -75,10 +74,15 @@ void SpeedMeter::count(Index cells, Seconds busy) {
   const auto stepped = static_cast<double>(cells);
   if (cells == 0) return;
   if (speed() > 0) busy = std::min(busy, Seconds(kMostSurprise * stepped / speed()));
-  const double kept = std::exp(-busy / kMeterMemory);
-  cells_ = cells_ * kept + stepped;
-  seconds_ = seconds_ * kept + busy.count();
+  for (Average* average : {&recent_, &lasting_}) {
+    const double kept = std::exp(-busy / average->memory);
+    average->cells = average->cells * kept + stepped;
+    average->busy = average->busy * kept + busy;
+  }
 }
+
+// By the time that a report moves a cut, part of a recent change has gone again.
+double SpeedMeter::speed() const { return std::lerp(lasting_.speed(), recent_.speed(), 0.6); }
 
 Census::Census(const Grid& grid, std::size_t teams, std::size_t own, Seconds epoch_time)
     : grid_(grid), teams_(teams), own_(own) {

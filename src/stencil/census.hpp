@@ -26,11 +26,20 @@ Report make_report(const Grid& grid, const Box3& box, const RestMap& rest_map, d
 class SpeedMeter {
  public:
   void count(Index cells, std::chrono::duration<double> busy);
-  double speed() const { return seconds_ > 0 ? cells_ / seconds_ : 0; }
+  double speed() const;
 
  private:
-  double cells_ = 0;
-  double seconds_ = 0;
+  // Sums in which older legs fade.
+  struct Average {
+    std::chrono::duration<double> memory;
+    double cells = 0;
+    std::chrono::duration<double> busy{};
+
+    double speed() const { return cells > 0 ? cells / busy.count() : 0; }
+  };
+
+  Average recent_{std::chrono::milliseconds(700)};
+  Average lasting_{std::chrono::seconds(8)};
 };
 
 class Census {

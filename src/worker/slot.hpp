@@ -26,16 +26,16 @@ class Slot {
   }
 
   // From now on the bytes are the keepsake's, and exist only in saves.
-  void stand_for(std::shared_ptr<core::Keepsake> keepsake) { keepsake_ = std::move(keepsake); }
-  const core::Keepsake* keepsake() const { return keepsake_.get(); }
+  void stand_for(std::weak_ptr<core::Keepsake> keepsake) { keepsake_ = std::move(keepsake); }
+  std::shared_ptr<const core::Keepsake> keepsake() const { return keepsake_.lock(); }
 
   Chain snapshot(Allocator& allocator) {
-    if (keepsake_) return chain_of(keepsake_->save(), allocator);
+    if (const auto keepsake = keepsake_.lock()) return chain_of(keepsake->save(), allocator);
     if (std::exchange(dirty_, false)) store_string(chain_, bytes_, allocator);
     return chain_;
   }
   void restore(Chain chain) {
-    if (keepsake_) return keepsake_->load(bytes_in(load_string(chain)));
+    if (const auto keepsake = keepsake_.lock()) return keepsake->load(bytes_in(load_string(chain)));
     chain_ = std::move(chain);
     bytes_ = load_string(chain_);
     dirty_ = false;
@@ -47,7 +47,7 @@ class Slot {
   std::string bytes_;
   bool dirty_ = true;
   Chain chain_;
-  std::shared_ptr<core::Keepsake> keepsake_;
+  std::weak_ptr<core::Keepsake> keepsake_;
 };
 
 }  // namespace polder::worker

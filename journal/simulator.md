@@ -112,15 +112,10 @@ elsewhere, so a new job's workers now wait for the record. A replacement's do no
 
 ## What it found that we left
 
-- **Not fixed yet.** A crash in every pod came just as the root announced the finish (seed 526498 at `f5c7e51`). One pod had two
-  machines before it, and the only spare heard of the finish and left. The job then halted for want of a spare, with all its workers done.
-  We did not trace why the survivors missed the news.
 - A root that prints a line and is then evicted across a cut has that line printed again (seed 188242).
   Its pod cannot tell it from a root that crashed before printing, so the choice is between a repeat and a
   loss. The check was wrong. It was wrong in the same way when that root printed second, from the letters that the
   cut had held up (seed 3173802).
-- If the root is lost in a halt, a resume may take a newer save than the halt named. The root may have
-  reported that save just before it died, and going back would then lose a saved superstep.
 - If blank machines make a full set before any machine with a record has come, they start a new job.
   They have no way to know of the old one. A machine that holds its save refuses to join them, so
   nothing is deleted.
@@ -131,6 +126,6 @@ elsewhere, so a new job's workers now wait for the record. A replacement's do no
 
 The checker in `tests/promises`, which knows only the promises, found two things that the simulator's
 checks allowed. A resume could start from a save that had been written but never counted, after a halt
-that had named an older one (seed 8902). The root now marks its record as it halts, and such a halt is
-resumed where it said. And a pod whose machines had all been replaced started again from nothing, and
+that had named an older one (seed 8902). The root then marked its record as it halted, until
+[halts began to write newer saves on purpose](endings.md). And a pod whose machines had all been replaced started again from nothing, and
 called itself protected, before it halted (seed 8901). Each view now carries the pod's base.

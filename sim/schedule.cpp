@@ -40,6 +40,8 @@ class Schedule : Observer {
       progress_.allow_more_time();
       if (!hits_machines_singly(kind)) stalls_.excuse();
       was_faulted_ = true;
+      faults_in_run_.insert(kind);
+      copies_.expect_nothing();
       was_cut_at_end_ = was_cut_at_end_ || (ledger_.has_finished() && world_.network.is_cut());
     };
     trace_.say("", describe(scenario_));
@@ -52,6 +54,10 @@ class Schedule : Observer {
       if (has_finished()) break;
       const bool was_refused = prepare_resume(all_hosts);
       all_hosts = was_refused || world_.random.percent(70);
+      if (all_hosts && !was_refused && halted_whole()) {
+        copies_.expect_to_resume_from_memory();
+        ++coverage_["halted with every copy"];
+      }
     }
     output_.require_complete();
     if (looks_ > script_.tokens.size()) ++coverage_["observed a value afresh"];
@@ -64,6 +70,8 @@ class Schedule : Observer {
  private:
   void on_effect(Agent&, Effect& effect) override {
     if (std::holds_alternative<effect::Spill>(effect)) coverage_["spilled a log"] = 1;
+    const auto* exit = std::get_if<effect::Exit>(&effect);
+    has_evicted_ = has_evicted_ || (exit && !exit->ending);
     const auto* note = std::get_if<effect::Note>(&effect);
     if (!note) return;
 
@@ -83,6 +91,8 @@ class Schedule : Observer {
   void run_once(bool all_hosts) {
     trace_.say("", "a run begins");
     was_faulted_ = false;
+    faults_in_run_.clear();
+    has_evicted_ = false;
     world_.network.heal();
     world_.begin_run();
     boot(all_hosts);
@@ -141,6 +151,16 @@ class Schedule : Observer {
     return finished;
   }
 
+  // By a cut, after faults that lose no machine for good before the pod has its copies again.
+  bool halted_whole() const {
+    using enum FaultKind;
+    const auto loses_nothing = [](FaultKind kind) {
+      return kind <= kKillWorker || kind == kCutPod || kind == kLongCut;
+    };
+    return !has_evicted_ && faults_in_run_.contains(kLongCut) &&
+           std::ranges::all_of(faults_in_run_, loses_nothing);
+  }
+
   // Does what a user would, and only what the refusal asks for. True if there was one.
   bool prepare_resume(bool had_all_hosts) {
     const auto& farewells = ledger_.farewells();
@@ -184,6 +204,8 @@ class Schedule : Observer {
   Faults faults_{world_, ledger_, scenario_};
   Nemesis nemesis_{world_, faults_, scenario_.faults};
   Coverage coverage_;
+  std::set<FaultKind> faults_in_run_;
+  bool has_evicted_ = false;
   std::size_t booting_ = 0;
   std::uint64_t looks_ = 0;  // that programs have taken, to observe something
 

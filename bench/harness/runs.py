@@ -39,6 +39,7 @@ PROGRAMS = {
     "paced": {"polder": "bench-paced --steps {steps}"},
     "paced-all": {"polder": "bench-paced --steps {steps} --wait-for-all"},
     "paced-flat": {"polder": "bench-paced --steps {steps} --flat"},
+    "swaps": {"polder": "bench-swaps --steps {steps}"},
     "churn": {"polder": "bench-heavy --steps {steps} --mebibytes {mebibytes} --percent 100"},
     "noise": {"polder": "bench-heavy --steps {steps} --mebibytes {mebibytes} --noise"},
     "trickle": {"polder": "bench-heavy --steps {steps} --mebibytes {mebibytes} --percent 2"},
@@ -146,7 +147,7 @@ class Run:
     @property
     def counts_steps(self) -> bool:
         """Whether its progress is in steps. The stencil library chooses its own supersteps."""
-        return not (self.is_polder and self.workload in KERNELS)
+        return not (self.is_polder and self.workload in (*KERNELS, "swaps"))
 
     @property
     def seats(self) -> tuple[object, ...]:

@@ -56,11 +56,16 @@ void CopyCheck::begin(const Plan& plan) {
       knows_the_job = knows_the_job || (record && record->job == job_);
     }
   }
-  saved_ = plan.origins.front().point.superstep;
+  require(plan.superstep >= std::exchange(due_after_halt_, {}),
+          "the job resumed from superstep {}, although its halt lost no copy of {}",
+          index(plan.superstep), index(saved_));
+  saved_ = plan.superstep;
   require(saved_ >= job_save_ || !knows_the_job || !job_save_survives(),
           "the job resumed from superstep {}, although job save {} was reported", index(saved_),
           index(job_save_));
   job_ = plan.job;
+  origins_ = plan.origins;
+  origin_superstep_ = plan.superstep;
   job_save_ = claimed_ = saved_;
   recorded_.assign(Seating(world_.settings.shape, world_.settings.machines).seats().count, saved_);
 }
@@ -140,12 +145,13 @@ void CopyCheck::hear_saves(const Agent& reporter, const Status& status) {
     if (ordinal > reported && pods_[index(pod)].saves[ordinal].is_line)
       pods_[index(pod)].reported_line = ordinal;
     reported = std::max(reported, ordinal);
-    require(status.saved <= saved_ || is_held(pod,
-                                              [&](const Position& at) {
-                                                return at[kJobLevel].superstep >= status.saved;
-                                              }),
-            "{} reports superstep {} as saved, but pod {} lacks a copy", reporter.member().name,
-            index(status.saved), index(pod));
+    const Superstep origin = job_superstep(origins_[index(pod)]);
+    require(
+        status.saved <= std::max(saved_, origin) ||
+            is_held(pod,
+                    [&](const Position& at) { return at[kJobLevel].superstep >= status.saved; }),
+        "{} reports superstep {} as saved, but pod {} lacks a copy", reporter.member().name,
+        index(status.saved), index(pod));
   }
   saved_ = std::max(saved_, status.saved);
 }
@@ -217,16 +223,21 @@ std::size_t CopyCheck::domains_holding(const Versions& versions) const {
 
 bool CopyCheck::is_on_disks(Superstep oldest, const std::vector<const Host*>& hosts,
                             std::size_t copies, bool corrupt) const {
-  std::map<std::pair<JobId, Superstep>, std::map<Seat, std::set<std::string_view>>> saves;
+  const Seating seating(world_.settings.shape, world_.settings.machines);
+  std::map<std::tuple<JobId, std::uint64_t, Superstep>, std::map<Seat, std::set<std::string_view>>>
+      saves;
   for (const Host* host : hosts) {
     for (const auto& [name, image, is_corrupt] : host->disk.files) {
-      if (name.save.point.superstep < oldest || (is_corrupt && !corrupt)) continue;
-      saves[{name.job, name.save.point.superstep}][name.seat].insert(host->domain);
+      const bool is_origin =
+          !origins_.empty() && name.save == origins_[index(seating.pod_of(name.seat))];
+      const Superstep superstep = is_origin ? origin_superstep_ : name.save.point.superstep;
+      if ((!is_origin && !is_line(name.save)) || superstep < oldest || (is_corrupt && !corrupt))
+        continue;
+      saves[{name.job, name.run, superstep}][name.seat].insert(host->domain);
     }
   }
-  const Range<Seat> seats = Seating(world_.settings.shape, world_.settings.machines).seats();
   return std::ranges::any_of(saves, [&](const auto& save) {
-    return save.first.first == job_ && save.second.size() == seats.count &&
+    return std::get<JobId>(save.first) == job_ && save.second.size() == seating.seats().count &&
            std::ranges::all_of(save.second,
                                [&](auto& seat) { return seat.second.size() >= copies; });
   });

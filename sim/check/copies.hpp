@@ -16,6 +16,10 @@ class CopyCheck : public Observer {
   // of a later one.
   bool job_save_survives() const;
 
+  // The run has halted with all its memories and disks, and the next has all those disks.
+  void expect_to_resume_from_memory() { due_after_halt_ = saved_; }
+  void expect_nothing() { due_after_halt_ = {}; }  // a fault has come first
+
   void on_run() override;
   void on_input(Agent& agent, Input& input) override;
   void on_effect(Agent& agent, Effect& effect) override;
@@ -58,7 +62,10 @@ class CopyCheck : public Observer {
   std::vector<PodRecord> pods_;
   std::map<std::pair<Rank, Digest>, std::uint64_t> ordinals_;  // of whole states
   JobId job_{};
+  std::vector<Save> origins_;
+  Superstep origin_superstep_{};
   Superstep saved_{};
+  Superstep due_after_halt_{};
   Superstep job_save_{};             // the newest that was reported
   Superstep claimed_{};              // or that was put in a record, which comes first
   std::vector<Superstep> recorded_;  // by seat: the newest job save that a disk with it has named

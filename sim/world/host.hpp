@@ -24,8 +24,13 @@ struct Disk {
     const auto file = std::ranges::find(files, name, &File::name);
     return file == files.end() || file->corrupt ? nullptr : &*file;
   }
+  // On a real disk, a line has one name in all runs.
   void erase(const SaveFile& name) {
-    std::erase_if(files, [&](const File& file) { return file.name == name; });
+    std::erase_if(files, [&](const File& file) {
+      const SaveFile& other = file.name;
+      return other.job == name.job && other.seat == name.seat && other.save == name.save &&
+             (is_line(name.save) || other.run == name.run);
+    });
   }
 
   std::vector<File> files;

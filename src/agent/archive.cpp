@@ -35,11 +35,11 @@ DiskRecord combine(DiskRecord archived, const std::optional<DiskRecord>& own) {
 
 std::vector<SaveFile> newest_whole_save(const std::vector<SaveFile>& files, JobId job,
                                         std::size_t seats) {
-  std::map<Superstep, std::vector<SaveFile>> saves;
+  std::map<std::pair<Superstep, std::uint64_t>, std::vector<SaveFile>> saves;
   for (const SaveFile& file : files) {
-    if (file.job == job) saves[file.save.point.superstep].push_back(file);
+    if (file.job == job) saves[{file.save.point.superstep, file.run}].push_back(file);
   }
-  for (const auto& [superstep, parts] : std::views::reverse(saves)) {
+  for (const auto& [superstep_and_run, parts] : std::views::reverse(saves)) {
     if (parts.size() == seats) return parts;
   }
   return {};
@@ -74,7 +74,8 @@ void Archive::offer_to(Volunteer& self) const {
 }
 
 void Archive::keep(const SaveFile& file, const Frame& image) const {
-  if (own_seats_.contains(file.seat)) replace(saves_.path_of(file), encode(file).header, image);
+  if (is_line(file.save) && own_seats_.contains(file.seat))
+    replace(saves_.path_of(file), encode(file).header, image);
 }
 
 void Archive::follow(const DiskRecord& record, const SaveFolder& disk) {
@@ -110,11 +111,9 @@ void Archive::require_no_other_job(JobId job) const {
 
 // A save that counts on the disks may not be whole here yet, just after a seat has moved.
 void Archive::delete_old_saves(const DiskRecord& record) {
-  const auto is_of_newest = [&](const SaveFile& file) {
-    return file.job == record.job && file.save.point.superstep == record.job_save;
-  };
-  const std::size_t parts = std::ranges::count_if(saves_.labelled_files().files, is_of_newest);
-  if (!record.finished && parts < seats_.count) return;
+  const auto newest = newest_whole_save(saves_.labelled_files().files, record.job, seats_.count);
+  if (!record.finished && (newest.empty() || job_superstep(newest.front().save) < record.job_save))
+    return;
   // A job that failed before its first save has finished too, and is no reason to drop another's.
   const bool replaces_others = record.job_save > Superstep{} || may_discard_;
   saves_.remove_if([&](JobId job, Superstep superstep) {

@@ -65,7 +65,7 @@ void Disk::perform(effect::WriteRecord effect) {
     write_frame_file(directory_ / kRecordFile, kRecordFile, encode(record));
     if (archive_) archive_->follow(record, saves_);
     std::erase_if(set_aside_, [&](const SaveFile& file) {
-      return file.job == record.job && file.save.point.superstep < record.job_save &&
+      return file.job == record.job && job_superstep(file.save) < record.job_save &&
              fs::remove(saves_.path_of(file));
     });
     answer(input::RecordWritten{record});

@@ -23,7 +23,8 @@ struct SaveName {
 // None for a file that Polder did not name, such as a user's copy of a save.
 std::optional<SaveName> parse_name(const fs::path& path) {
   static const std::regex kForm(
-      R"(job-([0-9a-f]{16})-superstep-(\d{1,19})-seat-\d+((\.draft-[0-9a-f]{8})?(\.partial|\.corrupt)?))");
+      R"(job-([0-9a-f]{16})-superstep-(\d{1,19})-seat-\d+(?:-run-\d+-at-\d+)?)"
+      R"(((\.draft-[0-9a-f]{8})?(\.partial|\.corrupt)?))");
   const std::string name = path.filename();
   std::smatch parts;
   if (!std::regex_match(name, parts, kForm)) return std::nullopt;
@@ -59,8 +60,13 @@ Bequest read_bequest(const fs::path& directory) {
 SaveFolder::SaveFolder(const fs::path& directory) : path_(directory / kSavesFolder) {}
 
 fs::path SaveFolder::path_of(const SaveFile& file) const {
-  return path_ / fmt::format("job-{:016x}-superstep-{}-seat-{}", index(file.job),
-                             index(file.save.point.superstep), index(file.seat));
+  const Save& save = file.save;
+  if (is_line(save)) {
+    return path_ / fmt::format("job-{:016x}-superstep-{}-seat-{}", index(file.job),
+                               index(save.point.superstep), index(file.seat));
+  }
+  return path_ / fmt::format("job-{:016x}-superstep-{}-seat-{}-run-{}-at-{}", index(file.job),
+                             index(job_superstep(save)), index(file.seat), file.run, ordinal(save));
 }
 
 SaveListing SaveFolder::list(bool verify) const {

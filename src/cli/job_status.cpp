@@ -194,8 +194,8 @@ void settle_state(JobStatus& job, bool is_local, bool is_held) {
 }
 
 // The disks may have been lost. Or a halt came after one copy of every piece was written, and
-// before the job knew of it: if the root was lost too, a resume uses that save all the same. But
-// until the last agent has exited, the root's last word may be on its way to a disk.
+// before the job knew of it: a resume uses that save all the same. And until the last agent has
+// exited, the saves in its memory may be on their way to its disk.
 void account_for_disks(JobStatus& job, const fs::path& directory) {
   if (std::ranges::any_of(job.machines, &Sighting::exiting)) return;
   const auto seen = std::ranges::find_if(job.machines, [](const Sighting& machine) {
@@ -203,7 +203,8 @@ void account_for_disks(JobStatus& job, const fs::path& directory) {
   });
   if (seen == job.machines.end()) return;
   Ending halt = job.ending.value_or(Ending{.job_save = job.job_save});
-  check_against_disks(halt, directory, seen->report.archive_folder, seen->report.seats);
+  check_against_disks(halt, directory, seen->report.archive_folder, seen->report.shape,
+                      seen->report.seats);
   job.job_save = halt.job_save;
   if (job.ending) job.ending = halt;
 }

@@ -287,7 +287,7 @@ Ending run_locally(const RunOptions& options, Settings settings) {
   if (ending.outcome != Outcome::kHalted) return ending;
   // Only now is no agent left that could change the disks.
   ending.job_save = std::max(ending.job_save, last_job_save(options.directory));
-  check_against_disks(ending, options.directory, options.archive,
+  check_against_disks(ending, options.directory, options.archive, settings.shape,
                       Seating(settings.shape, settings.machines).seats().count);
   return ending;
 }

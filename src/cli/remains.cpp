@@ -9,7 +9,8 @@
 namespace polder {
 
 void check_against_disks(Ending& halt, const std::filesystem::path& directory,
-                         const std::filesystem::path& archive, std::size_t seats) {
+                         const std::filesystem::path& archive, const Shape& shape,
+                         std::size_t seats) {
   std::vector<Volunteer> disks;
   for (const auto& [number, path] : machine_directories(directory)) {
     const auto [record, loss] = read_record(path);
@@ -24,7 +25,7 @@ void check_against_disks(Ending& halt, const std::filesystem::path& directory,
     disks.emplace_back().founder = true;
     Archive(archive, {Seat{0}, seats}).offer_to(disks.back());
   }
-  const std::optional<Superstep> origin = resume_point(disks, seats);
+  const std::optional<Superstep> origin = resume_point(disks, shape, seats);
   const auto is_in_doubt = [](const Volunteer& disk) {
     return !disk.lost_record.empty() || !disk.unread_file.empty();
   };
@@ -37,7 +38,7 @@ void check_against_disks(Ending& halt, const std::filesystem::path& directory,
   halt.remains = !origin                              ? Remains::kParts
                  : was_saved && origin == Superstep{} ? Remains::kNothing
                                                       : Remains::kSave;
-  halt.job_save = origin.value_or(Superstep{});
+  halt.job_save = halt.in_memory = origin.value_or(Superstep{});
 }
 
 }  // namespace polder

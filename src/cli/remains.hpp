@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "model/shape.hpp"
 #include "protocol/records.hpp"
 
 namespace polder {
@@ -10,6 +11,7 @@ namespace polder {
 // Makes a halt name what the same command will find on the disks in `directory` and in the archive,
 // which may be empty.
 void check_against_disks(Ending& halt, const std::filesystem::path& directory,
-                         const std::filesystem::path& archive, std::size_t seats);
+                         const std::filesystem::path& archive, const Shape& shape,
+                         std::size_t seats);
 
 }  // namespace polder

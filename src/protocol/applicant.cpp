@@ -78,7 +78,7 @@ void Applicant::disclaim_old_seats() {
   const std::optional<DiskRecord>& record = registrar_.record();
   const Superstep job_save = context_.directions.job_save;
   if (!record || record->job != context_.plan->job || record->seats.empty() ||
-      job_save <= context_.plan->origins.front().point.superstep) {
+      job_save <= context_.plan->superstep) {
     return;
   }
   DiskRecord seatless = registrar_.draft();

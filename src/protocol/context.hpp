@@ -72,8 +72,14 @@ struct Context {
     return Superstep{interval == 0 ? 0 : superstep - superstep % interval};
   }
 
-  bool is_job_save(const Save& save) const {
-    return save.point == SavePoint{kJobLevel, directions.job_save};
+  // A pod's part of the job save at that superstep. Only the one that the run began with may be no
+  // line.
+  SavePoint part_of(Superstep job_save, Pod pod) const {
+    return job_save == plan->superstep ? directory.origin(pod).point
+                                       : SavePoint{kJobLevel, job_save};
+  }
+  bool is_job_save(const Save& save, Pod pod) const {
+    return save.point == part_of(directions.job_save, pod);
   }
 
   // Whether a line is, or may yet be, wanted on disks.
@@ -85,7 +91,7 @@ struct Context {
 
   // Whether a pod with that base must keep a save in memory.
   bool must_keep(const Save& save, const Save& base) const {
-    return save.position.ordinal() >= base.position.ordinal() || is_for_disks(save.point);
+    return ordinal(save) >= ordinal(base) || is_for_disks(save.point);
   }
 
   // The copies that a save needs before it counts.

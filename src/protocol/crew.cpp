@@ -100,8 +100,7 @@ void Crew::obey(const Orders& orders) {
   std::erase_if(ordered_, [&](const auto& order) { return is_behind(order.point); });
   std::erase_if(forming_, [&](const auto& entry) { return is_behind(entry.first); });
   std::erase_if(taken_, [&](const Save& save) {
-    return save.position.ordinal() < orders.standing.base.position.ordinal() ||
-           save.point == orders.standing.torn;
+    return ordinal(save) < ordinal(orders.standing.base) || save.point == orders.standing.torn;
   });
   if (context_.settings.protect && !room_is_known_) tell_of_room(orders.standing);
 }
@@ -117,9 +116,7 @@ void Crew::tell_of_room(const Orders::Standing& orders) {
   // The program's start takes no memory, so the first save may have its place.
   const bool at_start = orders.base.point.superstep == Superstep{};
   const Save& held = at_start && !taken_.empty() ? taken_.front() : orders.base;
-  const auto is_newer = [&](const Save& save) {
-    return save.position.ordinal() > held.position.ordinal();
-  };
+  const auto is_newer = [&](const Save& save) { return ordinal(save) > ordinal(held); };
   if (!forming_.empty() || std::ranges::any_of(taken_, is_newer) ||
       std::ranges::any_of(orders.stock, is_newer, &Stock::save)) {
     return;

@@ -19,10 +19,9 @@ Director::Director(Context& context, const Board& board)
       board_(board),
       directions_(context.directions),
       named_(context.now),
-      stored_(context.now),
-      knows_every_job_save_(context.roster->view(Pod{0}).number == ViewNumber{}) {
+      stored_(context.now) {
   // A successor cannot tell how old the job save is. If each waited afresh, none might ever come.
-  if (!knows_every_job_save_) stored_ -= kLongestJobSaveGap;
+  if (context.roster->view(Pod{0}).number > ViewNumber{}) stored_ -= kLongestJobSaveGap;
 }
 
 bool Director::all_pods(const auto& predicate) const {
@@ -118,7 +117,6 @@ void Director::complete_job_save() {
     directions_.job_save = line;
     stored_ = context_.now;
   }
-  if (line <= directions_.job_save) knows_every_job_save_ = true;
   if (context_.save_interval(kJobLevel) > 0 && (line == directions_.job_save || was_missed(line))) {
     directions_.storing = std::max(line, directions_.committed);
   }

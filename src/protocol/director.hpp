@@ -13,9 +13,6 @@ class Director {
 
   void think();
 
-  // False while a predecessor may have reported a job save that this root has not counted.
-  bool knows_every_job_save() const { return knows_every_job_save_; }
-
  private:
   bool all_pods(const auto& predicate) const;
   bool was_missed(Superstep line) const;
@@ -35,7 +32,6 @@ class Director {
   Aim aim_;
   Time named_;
   Time stored_;
-  bool knows_every_job_save_;
   bool hurried_ = false;
   std::optional<Superstep> stop_after_;
 };

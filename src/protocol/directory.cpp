@@ -43,9 +43,9 @@ std::map<std::string, std::string> entries_of(Plan plan, const Seating& seating,
 void Directory::begin(Plan& plan) {
   watched_pods_ = plan.views.size();
   watched_origins_ = plan.origins;
-  common_origin_ = plan.origins.front();
-  std::vector<Progress>& levels = common_origin_.position.levels;
-  std::fill(levels.begin() + 1, levels.end(), Progress{});
+  common_origin_ = {{kJobLevel, plan.superstep},
+                    {std::vector<Progress>(context_.settings.shape.depth())}};
+  common_origin_.position[kJobLevel].superstep = plan.superstep;
   context_.roster.emplace(context_.seating, std::exchange(plan.views, {}));
   appointment_ = context_.roster->pod_of(context_.self.id);
   has_read_roll_ = appointment_ || watches_all();

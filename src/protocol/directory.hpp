@@ -33,7 +33,7 @@ class Directory {
   bool knows(Pod pod) { return watches(pod) || follow(pod); }
   bool knows_all();
 
-  // Where the pod starts in this run. Of one that it does not know, only the job level's progress.
+  // Where the pod starts in this run. Of one that it does not know, only the job's superstep.
   const Save& origin(Pod pod) const;
 
   // To whoever fills the seat, once that is known.

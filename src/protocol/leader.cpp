@@ -45,7 +45,7 @@ void Leader::think() {
   }
   spread_ = *spread;
   scheduler_.observe();
-  if (!restart_ && spread_.slowest.ordinal() > ordinal(*orders_.start))
+  if (!restart_ && spread_.slowest.ordinal() > orders_.start->position.ordinal())
     restart_ = context_.now - began_;
 
   if (context_.settings.protect) {
@@ -86,6 +86,10 @@ bool Leader::has_its_copies(const Stock& stock) const {
   });
 }
 
+bool Leader::has_reached(const Save& save) const {
+  return save.position.ordinal() <= spread_.slowest.ordinal();
+}
+
 void Leader::halt(const std::string& why) {
   context_.conclude(Outcome::kHalted, fmt::format("pod {} {}", index(pod_), why));
 }
@@ -94,7 +98,7 @@ std::optional<Save> Leader::newest_start() const {
   // A job save, like the program's start, can be had without being in memory.
   std::optional<Save> start;
   const Save& base = orders_.base;
-  if (context_.is_job_save(base)) start = base;
+  if (context_.is_job_save(base, pod_)) start = base;
   for (const Stock& stock : orders_.stock) {
     const bool counts =
         !is_line(stock.save) || stock.save.point.superstep <= context_.directions.committed;
@@ -139,13 +143,24 @@ void Leader::choose_start() {
     if (stock.was_promised) promised_.insert(ordinal(stock.save));
   }
   measured_ = orders_.stock.empty() ? ordinal(orders_.base) : ordinal(orders_.stock.back().save);
-  if (view_.number == ViewNumber{}) return;
+  if (view_.number == ViewNumber{}) return catch_up_with_other_origins();
   const Superstep superstep = orders_.start->position.levels.back().superstep;
   context_.emit(effect::Note{
       view_.fault.empty() ? "restart" : "rollback",
       fmt::format("pod {} goes on from its superstep {}", index(pod_), index(superstep)),
       pod_,
       {{"view", index(view_.number)}, {"superstep", index(superstep)}}});
+}
+
+// Or it would wait in each round for batches that were sent in the last run.
+void Leader::catch_up_with_other_origins() {
+  for (const Level level : Range<Level>{kJobLevel, limits_.size() - 1}) {
+    for (const Summary& pod : board_.group(level)) {
+      const Round sent = context_.directory.origin(pod.pod).position[level].sent;
+      if (sent <= orders_.start->position[level].passed) continue;
+      limits_[index(level)].horizon = std::max(limits_[index(level)].horizon, sent);
+    }
+  }
 }
 
 void Leader::measure_save_cost() {
@@ -163,8 +178,7 @@ void Leader::advance_base() {
   for (const Stock& stock : std::views::reverse(orders_.stock)) {
     if (ordinal(stock.save) <= ordinal(orders_.base)) return;
     const bool counts = is_line(stock.save) ? stock.save.point.superstep == committed
-                                            : has_its_copies(stock) &&
-                                                  ordinal(stock.save) <= spread_.slowest.ordinal();
+                                            : has_its_copies(stock) && has_reached(stock.save);
     if (counts) orders_.base = stock.save;
   }
 }
@@ -179,7 +193,7 @@ void Leader::announce_save() {
       if (ordinal(known) < ordinal(*save)) save = &known;
     }
   }
-  if (ordinal(*save) <= saved_.ordinal() || must_jump_ahead()) return;
+  if (save->position.ordinal() <= saved_.ordinal() || must_jump_ahead()) return;
   saved_ = save->position;
   const Superstep superstep = saved_.levels.back().superstep;
   context_.emit(
@@ -197,9 +211,7 @@ std::optional<Duration> Leader::cost_of_a_move() const {
   return *restart_ + scheduler_.timer().cost();
 }
 
-bool Leader::must_jump_ahead() const {
-  return orders_.start && ordinal(orders_.base) > spread_.slowest.ordinal();
-}
+bool Leader::must_jump_ahead() const { return orders_.start && !has_reached(orders_.base); }
 
 // Only a pod that lost more than one machine can find itself behind what the others have dropped.
 void Leader::check_logs_remain() {
@@ -254,7 +266,7 @@ void Leader::summarize() {
     const bool copied = has_its_copies(stock);
     if (!copied && (&stock == base || !noted_protected_)) orders_.copies_whole = false;
     if (copied && is_line(stock.save) && stock.save.point.superstep > directions.committed &&
-        ordinal(stock.save) <= spread_.slowest.ordinal()) {
+        has_reached(stock.save)) {
       standing.lines.push_back(stock.save);
     }
   }

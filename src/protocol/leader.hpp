@@ -37,9 +37,11 @@ class Leader {
  private:
   void take_stock();
   bool has_its_copies(const Stock& stock) const;
+  bool has_reached(const Save& save) const;
   std::optional<Save> newest_start() const;
   bool may_find_better_than(const std::optional<Save>& start) const;
   void choose_start();
+  void catch_up_with_other_origins();
   void advance_base();
   void announce_save();
   void measure_save_cost();

@@ -15,13 +15,21 @@ class Inspector : public cereal::OutputArchive<Inspector> {
   void check(Rank rank) const { require(index(rank) < shape_.rank_count()); }
   void check(Seat seat) const { require(seating_.seats().contains(seat)); }
   void check(Pod pod) const { require(seating_.pods().contains(pod)); }
-  void check(Level level) const { require(shape_.levels().contains(level)); }
+  void check(Level level) const { require(shape_.levels().contains(level) || level == kDetached); }
   void check(const Position& position) const { by_level(position.levels); }
   void check(const Save& save) const {  // only the program's start needs no state
     require(save.point.superstep > Superstep{} || save.position.ordinal() == 0);
   }
   void check(const Summary& summary) const { by_level(summary.floors); }
-  void check(const Orders& orders) const { by_level(orders.limits); }
+  void check(const Orders& orders) const {
+    by_level(orders.limits);
+    if (orders.standing.save_at) in_shape(orders.standing.save_at->level);
+    for (const SavePoint point : orders.standing.relief_at) in_shape(point.level);
+  }
+  void check(const Lookup& lookup) const { in_shape(lookup.level); }
+  void check(const Item& item) const {
+    if (item.kind != Item::Kind::kImage) in_shape(item.level);
+  }
   void check(const Report& report) const {
     by_level(report.floors);
     by_level(report.logged);
@@ -30,6 +38,7 @@ class Inspector : public cereal::OutputArchive<Inspector> {
     require(news.view.seats.size() == seating_.machine_count(news.pod));
   }
   void check(const RoundMessage& message) const {
+    in_shape(message.level);
     const auto* batch = std::get_if<Batch>(&message.body);
     if (batch == nullptr) return;
     check(message.to);
@@ -41,6 +50,7 @@ class Inspector : public cereal::OutputArchive<Inspector> {
   static void require(bool holds) {
     if (!holds) throw Malformed("a letter does not fit this job");
   }
+  void in_shape(Level level) const { require(level != kDetached); }
   void by_level(const auto& values) const { require(values.size() == shape_.depth()); }
 
   const Shape& shape_;

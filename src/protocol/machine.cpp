@@ -203,7 +203,7 @@ void Machine::Parts::begin(Plan plan) {
                "this disk holds a saved job, but the other machines started a new one "
                "without it. Stop them and start this machine first, or pass --start-over"});
   }
-  const Superstep origin = plan.origins.front().point.superstep;
+  const Superstep origin = plan.superstep;
   context_.directions.merge({.next_line = {0, origin},
                              .committed = origin,
                              .storing = origin,
@@ -356,12 +356,13 @@ void Machine::Parts::check_silence() {
 void Machine::Parts::propose_verdict() {
   Ending ending = *context_.verdict;
   ending.job_save = context_.directions.named_by_a_halt();
+  if (station_ && !ending.was_asked) ending.in_memory = context_.directions.saved;
   // A machine that hears nobody is the one at fault. It goes quietly, so that it can be replaced.
   const bool deaf =
       context_.settings.machines > 1 && ending.outcome == Outcome::kHalted &&
       context_.now - context_.post.last_heard_anybody() > context_.settings.cut_off / 2;
   if (deaf || !station_) {
-    if (station_) station_->close(ending.outcome);
+    if (station_) station_->close(ending);
     if (!station_) ending.remains = Remains::kUnseen;
     return leave(ending);
   }
@@ -383,7 +384,7 @@ void Machine::Parts::end(Ending ending) {
   for (const Contact& spare : patron_.spares()) herald_->tell(spare);
   if (!station_) return;
   herald_->tell_pods(station_->pod(), station_->board().neighbours());
-  station_->close(ending.outcome);
+  station_->close(ending);
 }
 
 void Machine::Parts::leave(std::optional<Ending> ending) {

@@ -6,6 +6,7 @@
 #include <list>
 #include <ranges>
 
+#include "protocol/origins.hpp"
 #include "protocol/roster.hpp"
 #include "protocol/timer.hpp"
 
@@ -15,15 +16,12 @@ namespace {
 // How long to wait for machines that would make a better plan, once there are enough for one.
 constexpr Duration kStragglers = 3s;
 
-using Holders = std::map<Seat, std::vector<std::pair<Member, Save>>>;
-
 // What the disks say of the job that ran last.
 struct Past {
   std::optional<DiskRecord> last;  // none if there is nothing to go on with
   std::uint64_t runs = 0;
-  std::set<Seat> seats;   // of the last run, whose disks are here
-  std::set<Seat> moving;  // and those that were on their way from one of these disks to another
-  std::map<Superstep, Holders> saves;
+  std::set<Seat> seats;     // of the last run, whose disks are here
+  std::set<Seat> moving;    // and those that were on their way from one of these disks to another
   std::string unread_file;  // as in Volunteer, from any of them
 };
 
@@ -66,15 +64,9 @@ Past recall(const std::vector<Volunteer>& volunteers, bool start_over) {
   DiskRecord& last = *past.last;
   for (const Volunteer& volunteer : volunteers) {
     if (past.unread_file.empty()) past.unread_file = volunteer.unread_file;
-    for (const SaveFile& file : volunteer.files) {
-      if (file.job != last.job) continue;
-      past.saves[file.save.point.superstep][file.seat].emplace_back(volunteer.member, file.save);
-    }
     if (!volunteer.record || volunteer.record->job != last.job) continue;
     const DiskRecord& record = *volunteer.record;
     last.finished = last.finished || record.finished;
-    // A last word that another disk contradicts came from a root that had been replaced.
-    last.last_word = last.last_word || (record.last_word && age(record) == age(last));
     last.job_save = std::max(last.job_save, record.job_save);
     last.printed = std::max(last.printed, record.printed);
     if (is_recent(record, past)) past.seats.insert(record.seats.begin(), record.seats.end());
@@ -193,44 +185,41 @@ std::optional<Ending> refuse_change(const Settings& settings, const Fingerprint&
                 "--accept-changed-program to go on with it. ");
 }
 
-// The job save to go on from, or 0 for the start. None if there was one, and none is whole. A halt
-// is resumed where it said. Otherwise the files decide: these disks may have left the job between
-// writing a save and recording it, and others gone on to report it.
-std::optional<Superstep> newest_usable(const Past& past, std::size_t seats) {
-  if (!past.last) return Superstep{};
-  const DiskRecord& last = *past.last;
-  const bool was_saved = last.job_save > Superstep{};
-  const auto is_whole = [&](const auto& save) { return save.second.size() == seats; };
-  const auto named = past.saves.find(last.job_save);
-  const bool stands = !was_saved || (named != past.saves.end() && is_whole(*named));
-  // A minority cannot rule out a later run, which may have gone on from a newer save.
-  if (last.last_word && stands && has_majority(past.seats.size(), seats)) return last.job_save;
-  const auto whole = std::find_if(past.saves.rbegin(), past.saves.rend(), is_whole);
-  if (whole != past.saves.rend()) return whole->first;
-  return was_saved ? std::nullopt : std::optional(Superstep{});
+// None if there was a job save, and none is whole. The files decide, not the records: a halt writes
+// newer saves than it names, and these disks may have left the job before they recorded one.
+std::optional<Origins> newest_usable(const Settings& settings, const Past& past,
+                                     const std::vector<Volunteer>& disks, Usable usable) {
+  const DiskRecord last = past.last.value_or(DiskRecord{});
+  Origins origins = find_origins(past.last ? disks : std::vector<Volunteer>(), last, settings.shape,
+                                 settings.machines, usable);
+  if (origins.superstep() == Superstep{} && last.job_save > Superstep{}) return std::nullopt;
+  return origins;
 }
 
 // Fills in where the plan starts from, or says why it cannot.
-std::optional<Ending> choose_origin(const Settings& settings, const Past& past, Plan& plan) {
+std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
+                                    const std::vector<Volunteer>& disks, Plan& plan) {
   const Seating seating(settings.shape, settings.machines);
   const Save start{{}, {std::vector<Progress>(settings.shape.depth())}};
   plan.origins.assign(seating.pods().count, start);
   if (!past.last) return std::nullopt;
   const DiskRecord& last = *past.last;
-  const std::optional<Superstep> origin = newest_usable(past, seating.seats().count);
-  const bool was_saved = origin != Superstep{};
+  std::optional<Origins> origins = newest_usable(settings, past, disks, Usable::kAllSaves);
+  const bool was_saved = !origins || origins->superstep() > Superstep{};
   if (difference(last.fingerprint, plan.fingerprint)) {
     if (!was_saved) return std::nullopt;
     if (auto ending = refuse_change(settings, last.fingerprint, plan.fingerprint)) return ending;
+    // A changed program need not send what the logs of the old one hold.
+    origins = newest_usable(settings, past, disks, Usable::kOnlyLines);
   }
 
-  if (!origin && !past.unread_file.empty()) {
+  if (!origins && !past.unread_file.empty()) {
     return refusal(fmt::format(
         "parts of the job save at superstep {} have no sound copy here: {}. Nothing was deleted. "
         "Mend that, start the machines that hold other copies, or pass --start-over",
         index(last.job_save), past.unread_file));
   }
-  if (!origin) {
+  if (!origins) {
     return refusal(
         fmt::format("parts of the job save at superstep {} are on none of these disks. "
                     "Start the machines that hold them, or pass --start-over",
@@ -245,14 +234,13 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past, 
   }
   plan.job = last.job;
   plan.printed = last.printed;
-  if (origin == Superstep{}) return std::nullopt;
-  for (const auto& [seat, copies] : past.saves.at(*origin)) {
-    for (const auto& [member, save] : copies) {
-      plan.origin_holders[seat].push_back(member);
-      plan.origins[index(seating.pod_of(seat))] = save;
-    }
+  plan.superstep = origins->superstep();
+  plan.origin_run = origins->run;
+  plan.origins = std::move(origins->saves);
+  plan.origin_holders = std::move(origins->holders);
+  for (const Save& origin : plan.origins) {
+    if (is_line(origin)) plan.printed = std::max(plan.printed, origin.position[kJobLevel].passed);
   }
-  plan.printed = std::max(plan.printed, plan.origins.front().position[kJobLevel].passed);
   return std::nullopt;
 }
 
@@ -270,8 +258,11 @@ std::optional<Ending> refuse_to_start_anew(const std::vector<Volunteer>& volunte
 
 }  // namespace
 
-std::optional<Superstep> resume_point(const std::vector<Volunteer>& disks, std::size_t seats) {
-  return newest_usable(recall(disks, false), seats);
+std::optional<Superstep> resume_point(const std::vector<Volunteer>& disks, const Shape& shape,
+                                      std::size_t machines) {
+  const auto origins = newest_usable({.shape = shape, .machines = machines}, recall(disks, false),
+                                     disks, Usable::kAllSaves);
+  return origins ? std::optional(origins->superstep()) : std::nullopt;
 }
 
 bool would_discard(const Plan& plan, const Volunteer& disk, const Settings& settings) {
@@ -311,16 +302,24 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
   const Seating seating(settings.shape, settings.machines);
   const Past past = recall(volunteers, settings.start_over);
   Plan plan{.job = fresh, .run = past.runs + 1, .fingerprint = first.fingerprint};
-  std::optional<Ending> obstacle = choose_origin(settings, past, plan);
-  const Superstep origin = plan.origins.front().point.superstep;
-  if (!obstacle && origin == Superstep{} && !settings.start_over) {
+  std::optional<Ending> obstacle = choose_origin(settings, past, volunteers, plan);
+  if (!obstacle && plan.superstep == Superstep{} && !settings.start_over) {
     obstacle = refuse_to_start_anew(volunteers);
   }
+  // Any disk that is missing may have the rest of a newer save that a halt wrote.
+  const auto has_newer = [&](const Volunteer& disk) {
+    return std::ranges::any_of(disk.files, [&](const SaveFile& file) {
+      return file.job == plan.job && job_superstep(file.save) > plan.superstep;
+    });
+  };
+  const std::size_t seats = seating.seats().count;
   // Disks that know of no save may be those of machines that left before there was one. And a
   // minority of the disks may be from before the newest save.
-  const bool falls_short = settings.protect && past.last && plan.job == past.last->job &&
-                           (origin < std::max(past.last->job_save, Superstep{1}) ||
-                            !has_majority(past.seats.size(), seating.seats().count));
+  const bool falls_short =
+      settings.protect && past.last && plan.job == past.last->job &&
+      (plan.superstep < std::max(past.last->job_save, Superstep{1}) ||
+       !has_majority(past.seats.size(), seats) ||
+       (past.seats.size() < seats && std::ranges::any_of(volunteers, has_newer)));
   if (patient && (obstacle || falls_short)) return KeepWaiting{};
   if (obstacle) return *obstacle;
 

@@ -16,7 +16,8 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
                                                      Duration quiet, JobId fresh);
 
 // The job save that these disks resume from, or 0 for the start. None if parts of it are missing.
-std::optional<Superstep> resume_point(const std::vector<Volunteer>& disks, std::size_t seats);
+std::optional<Superstep> resume_point(const std::vector<Volunteer>& disks, const Shape& shape,
+                                      std::size_t machines);
 
 // Whether the plan was drawn without knowing of the job save on that disk.
 bool would_discard(const Plan& plan, const Volunteer& disk, const Settings& settings);

@@ -36,17 +36,40 @@ struct Save {
   POLDER_FIELDS(point, position)
 };
 
-inline std::uint64_t ordinal(const Save& save) { return save.position.ordinal(); }
-inline bool is_line(const Save& save) { return save.point.level == kJobLevel; }
+// A pod can make its part of a line a save of its own, which needs no other pod's part. That has
+// the same position and states, this in place of a level, and comes just after the line.
+inline constexpr Level kDetached{255};
 
-// One seat's part of a job save, as a file on some disk.
+inline bool is_line(const Save& save) { return save.point.level == kJobLevel; }
+inline Save detached(const Save& line) {
+  return {{kDetached, line.point.superstep}, line.position};
+}
+inline Superstep job_superstep(const Save& save) { return save.position[kJobLevel].superstep; }
+// Orders the saves of one pod.
+inline std::uint64_t ordinal(const Save& save) {
+  return save.position.ordinal() + (save.point.level == kDetached ? 1 : 0);
+}
+
+// One seat's part of a save, as a file on some disk.
 struct SaveFile {
   JobId job{};
   Seat seat{};
   Save save;
+  std::uint64_t run = 0;  // in which it was saved. A resume takes all its files from one
+  // Unless it is a line: by level, the last round that its log can no longer give to another pod.
+  std::vector<Round> floors;
+  // Whether its pod would send again what it sent after this save, so that others may start later.
+  bool can_replay = false;
 
   bool operator==(const SaveFile&) const = default;
-  POLDER_FIELDS(job, seat, save)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(job, seat, save);
+    if constexpr (requires { archive.at_end(); }) {
+      if (archive.at_end()) return;  // a label of release 0.1.0
+    }
+    archive(run, floors, can_replay);
+  }
 };
 
 // What a disk knows of the last run that it took part in.
@@ -58,10 +81,10 @@ struct DiskRecord {
   Superstep job_save{};
   Round printed{};
   bool finished = false;
-  bool last_word = false;  // the root wrote it as it halted, so no later save came to count
+  bool reserved = false;
 
   bool operator==(const DiskRecord&) const = default;
-  POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, last_word)
+  POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, reserved)
 };
 
 // Where the seats went that a disk has struck from its record.
@@ -125,10 +148,13 @@ struct Plan {
   std::uint64_t run = 0;
   Fingerprint fingerprint;
   std::vector<PodView> views;  // by pod
-  std::vector<Save> origins;   // by pod: the job save that it resumes from, or the program's start
+  std::vector<Save> origins;   // by pod: the save that it resumes from, or the program's start
   std::map<Seat, std::vector<Member>> origin_holders;
   Round printed{};
-  POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed)
+  Superstep superstep{};         // of the origins, the earliest. Together they are that job save
+  std::uint64_t origin_run = 0;  // as in their files
+  POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep,
+                origin_run)
 };
 
 // The same for one pod that the plan in the store does not cover.
@@ -163,7 +189,9 @@ struct Ending {
   Superstep job_save{};    // the newest that is known
   bool was_asked = false;  // the user stopped it
   Remains remains = Remains::kSave;
-  POLDER_FIELDS(outcome, reason, job_save, was_asked, remains)
+  Superstep
+      in_memory{};  // a halt writes this to the disks too. The resume needs those of every pod
+  POLDER_FIELDS(outcome, reason, job_save, was_asked, remains, in_memory)
 };
 
 }  // namespace polder

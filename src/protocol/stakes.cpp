@@ -5,7 +5,7 @@
 namespace polder {
 
 bool Inventory::may_omit_a_save_on(MachineId suspect) const {
-  const auto is_older = [&](const Save& save) { return save.position.ordinal() < vouched; };
+  const auto is_older = [&](const Save& save) { return ordinal(save) < vouched; };
   return includes(unheard, suspect) && is_older(base) &&
          std::ranges::all_of(stock, is_older, &Stock::save);
 }
@@ -19,7 +19,7 @@ std::vector<Stake> stakes_in(MachineId suspect, const Inventory& inventory, cons
   const auto is_suspect = [&](const Member& member) { return member.id == suspect; };
   std::vector<Stake> stakes;
   for (const Stock& stock : inventory.stock) {
-    if (stock.save.position.ordinal() < inventory.base.position.ordinal()) continue;
+    if (ordinal(stock.save) < ordinal(inventory.base)) continue;
     for (const auto& [seat, ids] : stock.holders) {
       Stake stake{{seat, stock.save}};
       std::ranges::copy_if(machines, std::back_inserter(stake.sureties),
@@ -29,7 +29,7 @@ std::vector<Stake> stakes_in(MachineId suspect, const Inventory& inventory, cons
       // A save from this view is promised only once its partner has it. So if that lives, either
       // the copy has come, or the save will not be missed.
       const std::vector<Member> due =
-          context.is_job_save(stock.save) ? roster.file_holders(seat) : roster.holders(seat);
+          context.is_job_save(stock.save, pod) ? roster.file_holders(seat) : roster.holders(seat);
       if (stock.save != inventory.base && !stock.was_promised) {
         std::ranges::copy(due, std::back_inserter(stake.sureties));
       }
@@ -40,7 +40,7 @@ std::vector<Stake> stakes_in(MachineId suspect, const Inventory& inventory, cons
     }
   }
   // The previous pod may have given up its own copies on the strength of the third.
-  if (!inventory.lent || !context.is_job_save(*inventory.lent)) return stakes;
+  if (!inventory.lent || !context.is_job_save(*inventory.lent, roster.previous(pod))) return stakes;
   for (const Seat seat : context.seating.seats(roster.previous(pod))) {
     std::vector<Member> holders = roster.file_holders(seat);
     if (std::erase_if(holders, is_suspect) > 0)
@@ -53,7 +53,7 @@ void Voucher::note_first_orders(const Orders::Standing& orders, const PodView& v
   veterans_ = machines_of(view);
   newest_ = 0;
   for (const Stock& stock : orders.stock) {
-    if (stock.was_promised) newest_ = stock.save.position.ordinal();
+    if (stock.was_promised) newest_ = ordinal(stock.save);
   }
   vouch();
 }
@@ -66,7 +66,7 @@ std::uint64_t Voucher::vouch() {
 Inventory Voucher::recall(const Orders::Standing& orders) const {
   Inventory inventory{.base = orders.base, .unheard = veterans_, .vouched = newest_};
   for (const Stock& stock : orders.stock) {
-    if (stock.save == orders.base || stock.save.position.ordinal() <= newest_) {
+    if (stock.save == orders.base || ordinal(stock.save) <= newest_) {
       inventory.stock.push_back({stock.save, stock.holders, true});
     }
   }

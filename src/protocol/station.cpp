@@ -356,23 +356,17 @@ void Station::stop_workers() {
 
 void Station::resign() { registrar_.write(registrar_.draft()); }
 
-// A pod-mate that it has not heard of late may have evicted it, and gone on to later job saves.
-bool Station::may_have_been_replaced() const {
-  return std::ranges::any_of(view().seats, [&](const Member& mate) {
-    const std::optional<Time> heard = context_.post.last_heard(mate.id);
-    return !heard || context_.now - *heard > context_.settings.dead_after;
-  });
-}
-
-void Station::close(Outcome outcome) {
+void Station::close(const Ending& ending) {
+  const Outcome outcome = ending.outcome;
   stop_workers();
   const bool nothing_to_resume = context_.directions.job_save == Superstep{};
   DiskRecord last = record();
   last.finished =
       outcome == Outcome::kFinished || (outcome == Outcome::kFailed && nothing_to_resume);
-  last.last_word = is_root() && director_->knows_every_job_save() && !may_have_been_replaced();
   registrar_.write(std::move(last));
   if (outcome == Outcome::kFinished) vault_.delete_files();
+  if (outcome == Outcome::kHalted && !ending.was_asked)
+    vault_.write_own_saves(orders_.standing.base, !observations_.has_observed());
 }
 
 std::optional<DiskRecord> Station::record_once_printed() const {

@@ -40,7 +40,7 @@ class Station {
   bool has_left() const;
   void stop_workers();
   void resign();  // its seats are another's, so its disk must not count for them in a resume
-  void close(Outcome outcome);
+  void close(const Ending& ending);
   std::optional<DiskRecord> record_once_printed()
       const;  // after `close`, if lines are on their way
 
@@ -80,7 +80,6 @@ class Station {
   void lead();
   std::optional<Inventory> inventory() const;
   void change_view_if_needed();
-  bool may_have_been_replaced() const;
   DiskRecord record() const;
   void keep_record();
   const PodView& view() const { return context_.roster->view(pod_); }

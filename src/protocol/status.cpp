@@ -9,7 +9,7 @@ Status status_of(const Context& context, const Station* station) {
                 .saved = context.directions.saved,
                 .job_save = context.directions.recorded};
   if (!context.plan) return status;
-  const Superstep origin = context.plan->origins.front().point.superstep;
+  const Superstep origin = context.plan->superstep;
   if (origin > Superstep{}) status.resumed_from = origin;
   if (!station) return status;
 

@@ -215,7 +215,7 @@ void Steward::propose(const Change& change, const Save& base) {
 
   const PodView& view = context_.roster->view(pod_);
   PodView next = draft(change);
-  const bool is_behind = view.base && view.base->position.ordinal() > base.position.ordinal();
+  const bool is_behind = view.base && ordinal(*view.base) > ordinal(base);
   next.base = is_behind ? view.base : base;
   const std::string key = context_.directory.view_key(pod_);
   Transaction transaction{{{key, index(view.number)}}, {{key, encode(next).header}}, {}};

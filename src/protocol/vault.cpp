@@ -26,7 +26,16 @@ bool wake_some(const Blob& pieces) {
   return true;
 }
 
-Item line_item(Seat seat, Superstep line) { return Item::image(seat, {kJobLevel, line}); }
+// A log may have a gap, where its pod jumped ahead to a line.
+std::vector<Round> floors_of(const Image& image, const Shape& shape) {
+  std::vector<Round> floors(shape.depth());
+  for (const Level level : Range<Level>{kJobLevel, std::max<std::size_t>(shape.depth() - 1, 1)}) {
+    Round& floor = floors[index(level)] = image.save.position[level].passed;
+    const auto log = image.logs.find(level);
+    while (log != image.logs.end() && log->second.contains(floor)) floor = Round{index(floor) - 1};
+  }
+  return floors;
+}
 
 }  // namespace
 
@@ -34,13 +43,31 @@ Vault::Vault(Context& context, Courier& courier, std::optional<Pod> pod,
              const std::vector<SaveFile>& files)
     : context_(context), courier_(courier), pod_(pod) {
   for (const SaveFile& file : files) {
-    if (file.job == context.plan->job) {
+    if (is_of_this_history(file)) {
       files_[Item::image(file.seat, file.save.point)] = {file, true};
+    } else if (pod && file.job == context.plan->job && !is_line(file.save) &&
+               file.run >= context.plan->origin_run) {
+      context.emit(effect::DeleteFile{file});  // the job has gone on without it, perhaps changed
     } else {
       foreign_files_.push_back(file);
     }
   }
   if (pod) note_new_view();
+}
+
+// What an earlier run saved beyond this run's start, this one need not compute again.
+bool Vault::is_of_this_history(const SaveFile& file) const {
+  const Plan& plan = *context_.plan;
+  if (file.job != plan.job || !context_.seating.seats().contains(file.seat)) return false;
+  if (file.run != plan.origin_run) return file.run == plan.run;
+  if (is_line(file.save)) return file.save.point.superstep <= plan.superstep;
+  const Pod pod = context_.seating.pod_of(file.seat);
+  return !context_.roster->has(pod) ||
+         ordinal(file.save) <= ordinal(context_.directory.origin(pod));
+}
+
+Item Vault::file_item(Seat seat, Superstep job_save) const {
+  return Item::image(seat, context_.part_of(job_save, context_.seating.pod_of(seat)));
 }
 
 void Vault::note_new_view() {
@@ -103,7 +130,7 @@ std::vector<Member> Vault::sources(const Item& item, const Orders::Standing& ord
     return found;
   }
   const Plan& plan = *context_.plan;
-  if (item == Item::image(item.seat, plan.origins.front().point)) {
+  if (item == file_item(item.seat, plan.superstep)) {
     std::ranges::for_each(plan.origin_holders.at(item.seat), add);
   }
   std::ranges::for_each(roster.file_holders(item.seat), add);
@@ -127,7 +154,7 @@ bool Vault::is_seeking(const Item& item) const {
 bool Vault::waits_its_turn(const Item& item, const Search& search) const {
   const Superstep line = context_.directions.job_save;
   return search.is_only_repair && std::ranges::any_of(file_duties_, [&](Seat seat) {
-           const Item other = line_item(seat, line);
+           const Item other = file_item(seat, line);
            return other != item && !has_synced(seat, line) &&
                   (courier_.is_receiving(other) || images_.contains(other) ||
                    files_.contains(other));
@@ -143,7 +170,7 @@ void Vault::seek(const Item& item, const Orders::Standing& orders, bool is_repai
   }
   if (courier_.is_receiving(item) || waits_its_turn(item, search)) return;
   if (!search.asking.allows(context_.now, kHeartbeat)) return;
-  const bool widens = item == line_item(item.seat, context_.directions.job_save) &&
+  const bool widens = item == file_item(item.seat, context_.directions.job_save) &&
                       search.tries > kTriesAtDueHolders + search.strangers_tried;
   const std::vector<Member> holders = widens ? strangers(item.seat) : sources(item, orders);
   std::size_t& tries = widens ? search.strangers_tried : search.tries;
@@ -161,7 +188,7 @@ void Vault::read(File& file) {
 bool Vault::is_only_lent(const SaveFile& file) const {
   if (!pod_) return false;  // a spare may yet be seated anywhere
   return context_.seating.pod_of(file.seat) != pod_ ||
-         (context_.is_job_save(file.save) && file.save.position.ordinal() < base_.ordinal());
+         (context_.is_job_save(file.save, *pod_) && file.save.position.ordinal() < base_.ordinal());
 }
 
 void Vault::serve(const Contact& asker, const Item& item) {
@@ -229,12 +256,13 @@ void Vault::store(Superstep line, const Orders::Standing& orders) {
   const bool is_new = line > context_.directions.job_save;
   bool lacks_third = false;
   for (const Seat seat : file_duties_) {
-    const Item item = line_item(seat, line);
+    const Item item = file_item(seat, line);
     if (files_.contains(item) || (is_new && lacks_third && !is_third(seat))) continue;
     if (const auto held = images_.find(item); held != images_.end()) {
-      const SaveFile name{context_.plan->job, seat, held->second.save};
-      files_[item] = {name};
-      context_.emit(effect::WriteFile{name, held->second.frame});
+      const Plan& plan = *context_.plan;
+      const Save& save = held->second.save;
+      const std::uint64_t run = line == plan.superstep ? plan.origin_run : plan.run;
+      write({plan.job, seat, save, run, {}, !is_line(save)}, held->second.frame);
     } else {
       seek(item, orders, !is_new);
       lacks_third = lacks_third || is_third(seat);
@@ -242,10 +270,40 @@ void Vault::store(Superstep line, const Orders::Standing& orders) {
   }
 }
 
+void Vault::write(SaveFile name, const Frame& frame) {
+  if (!is_line(name.save)) name.floors = floors_of(decode<Image>(frame), context_.settings.shape);
+  // A line of an earlier run has the same place on the disk.
+  std::erase_if(foreign_files_, [&](const SaveFile& file) {
+    return is_line(file.save) && file.job == name.job && file.seat == name.seat &&
+           file.save.point == name.save.point;
+  });
+  files_[Item::image(name.seat, name.save.point)] = {name};
+  context_.emit(effect::WriteFile{std::move(name), frame});
+}
+
+// A line that has not counted here may have counted elsewhere, and another pod then has nothing
+// older. Its output may not be printed, so it is written as a save of the pod's own, with no log.
+void Vault::write_own_saves(const Save& base, bool can_replay) {
+  const Plan& plan = *context_.plan;
+  for (const auto& [seat, save] : holdings(base)) {
+    const Item item = Item::image(seat, save.point);
+    const Frame& frame = images_.at(item).frame;
+    const bool is_on_disk = files_.contains(item) && files_.at(item).name.run == plan.run &&
+                            context_.is_job_save(save, *pod_);
+    if (!is_line(save)) {
+      write({plan.job, seat, save, plan.run, {}, can_replay}, frame);
+    } else if (!is_on_disk && !images_.contains(Item::image(seat, detached(save).point))) {
+      auto image = decode<Image>(frame);
+      image.save = detached(save);
+      write({plan.job, seat, image.save, plan.run, {}, can_replay}, encode(image));
+    }
+  }
+}
+
 bool Vault::is_third(Seat seat) const { return std::ranges::count(memory_duties_, seat) == 0; }
 
 bool Vault::has_synced(Seat seat, Superstep line) const {
-  const auto file = files_.find(line_item(seat, line));
+  const auto file = files_.find(file_item(seat, line));
   return line == Superstep{} || (file != files_.end() && file->second.synced);
 }
 
@@ -271,7 +329,7 @@ void Vault::drop_torn(const Orders::Standing& orders) {
   std::erase_if(images_, [&](const auto& entry) {
     const Save& save = entry.second.save;
     return context_.seating.pod_of(entry.first.seat) == pod_ &&
-           save.position.ordinal() > orders.start->position.ordinal() &&
+           ordinal(save) > ordinal(*orders.start) &&
            std::ranges::count(orders.stock, save, &Stock::save) == 0;
   });
 }
@@ -289,12 +347,12 @@ void Vault::drop_unneeded(const Orders::Standing& orders) {
                 [&](const auto& entry) { return context_.now - entry.second.renewed > 1s; });
 
   const Superstep job_save = context_.directions.job_save;
+  if (job_save == context_.plan->superstep) return;  // that may not have its third copies yet
   std::erase_if(files_, [&](const auto& entry) {
-    const bool old = entry.second.name.save.point.superstep < job_save;
+    const bool old = job_superstep(entry.second.name.save) < job_save;
     if (old) context_.emit(effect::DeleteFile{entry.second.name});
     return old;
   });
-  if (job_save == Superstep{}) return;
   for (const SaveFile& file : std::exchange(foreign_files_, {})) {
     context_.emit(effect::DeleteFile{file});
   }
@@ -318,7 +376,7 @@ std::vector<Holding> Vault::holdings(const Save& base) const {
 std::vector<Holding> Vault::copies() const {
   std::vector<Holding> copies = holdings({});
   for (const auto& [item, file] : files_) {
-    if (file.synced && context_.is_job_save(file.name.save)) {
+    if (file.synced && item == file_item(item.seat, context_.directions.job_save)) {
       copies.push_back({item.seat, file.name.save});
     }
   }
@@ -333,7 +391,7 @@ std::optional<std::uint64_t> Vault::newest_complete() const {
       return images_.contains(Item::image(seat, point));
     };
     if (item.seat == memory_duties_.front() && std::ranges::all_of(memory_duties_, has)) {
-      newest = std::max(newest, held.save.position.ordinal());
+      newest = std::max(newest, ordinal(held.save));
     }
   }
   return newest;

@@ -34,6 +34,8 @@ class Vault {
   void note_written(const SaveFile& file);
   void note_read(input::FileRead read);
   void delete_files();
+  // As the job halts: what it holds of its pod, from the base on. This needs no other machine.
+  void write_own_saves(const Save& base, bool can_replay);
 
   std::vector<Holding> holdings(const Save& base) const;
   std::vector<Holding> copies() const;  // its pod's images in memory, and the job save's files
@@ -65,6 +67,9 @@ class Vault {
     Throttle asking;
   };
 
+  bool is_of_this_history(const SaveFile& file) const;
+  Item file_item(Seat seat, Superstep job_save) const;
+  void write(SaveFile name, const Frame& frame);
   void hold(const Item& item, Save save, Frame frame);
   void seek(const Item& item, const Orders::Standing& orders, bool is_repair = false);
   bool waits_its_turn(const Item& item, const Search& search) const;
@@ -88,7 +93,7 @@ class Vault {
   std::vector<Seat> file_duties_;  // third copies first
   std::map<Item, Held> images_;
   std::map<Item, File> files_;
-  std::vector<SaveFile> foreign_files_;  // of earlier jobs
+  std::vector<SaveFile> foreign_files_;  // of earlier jobs, or that this run has left behind
   std::map<Item, Search> searches_;
 };
 

@@ -55,7 +55,8 @@ class Sighted : public testing::Test {
     const SaveFolder saves(machine_);
     create_directories_durably(saves.path());
     for (const Superstep superstep : {Superstep{6}, Superstep{9}}) {
-      const SaveFile file{record_.job, Seat{0}, {{kJobLevel, superstep}}};
+      const SaveFile file{
+          record_.job, Seat{0}, {{kJobLevel, superstep}, {{{.superstep = superstep}}}}};
       write_frame_file(saves.path_of(file), encode(file).header, encode(file));
     }
     write_record();
@@ -82,13 +83,10 @@ TEST_F(Sighted, TheDisksDecideOnlyOnceTheAgentsHaveWrittenAll) {
   report_.left = true;
   report_.ending = {Outcome::kHalted, "why", Superstep{6}};
   write_report(machine_, report_);
-  EXPECT_EQ(status().job_save, Superstep{6}) << "the root has yet to write its last word";
+  EXPECT_EQ(status().job_save, Superstep{6}) << "the agent may still be writing";
 
   lock.reset();
-  EXPECT_EQ(status().job_save, Superstep{9}) << "it died without one";
-  record_.last_word = true;
-  write_record();
-  EXPECT_EQ(status().job_save, Superstep{6});
+  EXPECT_EQ(status().job_save, Superstep{9});
 }
 
 TEST_F(Sighted, TheNextRunsLockDoesNotReviveAReport) {

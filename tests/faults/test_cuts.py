@@ -103,6 +103,20 @@ def test_a_long_cut_halts_both_sides_at_the_last_job_save(make_cluster, network,
     )  # if that was written
 
 
+def test_a_long_cut_loses_no_save_that_counted_in_memory(make_cluster, network):
+    cluster = make_cluster("--cut-off-after 5 --crash-every 1")
+    agents = cluster.start(cluster.hosts)
+    status = agents[0].wait_for(lambda now: now["saved_in_memory"] > now["saved"] > 0)
+    network.cut(*cluster.pods)
+    for agent in agents:
+        wait_for_halt(agent)
+
+    network.heal()
+    agents = cluster.start(cluster.hosts)
+    cluster.finish(agents)
+    assert agents[0].status()["resumed_from"] >= status["saved_in_memory"]
+
+
 def test_two_sides_of_a_cut_never_both_resume(make_cluster, network):
     """Each side has every piece of the job save, and gets fresh machines to fill its gaps."""
     cluster = make_cluster("--save-every job=10 --cut-off-after 5")

@@ -166,7 +166,8 @@ class Checker:
             yield "no status says that the job finished"
 
     def resumes(self) -> Iterator[str]:
-        """A resume starts at the last job save, which is the one that the halt named."""
+        """A resume starts at the last job save, which is the one that the halt named, or at the
+        newer save that the halt wrote from memory. After a plain cut it must be that."""
         for halted, run in itertools.pairwise(self.history.runs):
             running = [sample for sample in run.samples if sample.state == "running"]
             starts = {sample.resumed_from or 0 for sample in running}
@@ -180,13 +181,19 @@ class Checker:
                 for sample in halted.samples
                 if sample.state == "halted" and halted.exits.get(sample.machine) == HALTED
             }
+            kinds = {fault.kind for fault in halted.faults}
+            in_memory = max((sample.saved for sample in halted.samples), default=0)
+            if start < in_memory and "cut" in kinds and kinds <= {"cut", "pause", "kill-worker"}:
+                yield f"run {run.number} resumed from {start}, but no copy of {in_memory} was lost"
+            newest = max((sample.job_save or 0 for sample in halted.samples), default=0)
+            from_memory = start >= in_memory and not kinds & {"stop", "power-cut"}
+            due = min(start, newest) if from_memory else start
             for machine, sample in named.items():
                 save = sample.job_save or 0
-                if save < start and is_out_of_touch(halted, sample):
+                if save < due and is_out_of_touch(halted, sample):
                     self.counts["older saves named"] += 1
-                elif save != start:
+                elif save != due:
                     yield f"run {run.number} resumed from {start}, but {machine} named {save}"
-            newest = max((sample.job_save or 0 for sample in halted.samples), default=0)
             if start < newest:
                 yield f"run {run.number} resumed from {start}, but job save {newest} was reported"
             for worker in run.incarnations:

@@ -212,7 +212,8 @@ class ThirdCopies : public testing::Test {
  protected:
   ThirdCopies() {
     const Save start = save_at(kJobLevel, 0);
-    Plan plan{.views = {view_of({0, 1, 2}), view_of({3, 4, 5})}, .origins = {start, start}};
+    Plan plan{
+        .run = 1, .views = {view_of({0, 1, 2}), view_of({3, 4, 5})}, .origins = {start, start}};
     context_.directory.begin(plan);
     context_.plan = plan;
     context_.directions.committed = context_.directions.job_save = job_save_.point.superstep;
@@ -246,7 +247,7 @@ TEST_F(ThirdCopies, AreSoughtWhereAnEarlierViewMayHavePutThem) {
 
 TEST_F(ThirdCopies, AreLentFromTheirFiles) {
   Courier courier(context_);
-  Vault vault(context_, courier, Pod{1}, {{context_.plan->job, Seat{0}, job_save_}});
+  Vault vault(context_, courier, Pod{1}, {{context_.plan->job, Seat{0}, job_save_, 1}});
   vault.serve({}, Item::image(Seat{0}, job_save_.point));
   EXPECT_TRUE(std::get<effect::ReadFile>(context_.effects.at(0)).in_place);
 }

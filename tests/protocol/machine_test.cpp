@@ -402,29 +402,5 @@ TEST_F(OneMachine, StrikesItsOldSeatAsASpareOnceThereIsANewerJobSave) {
             std::tuple(2, 0, Superstep{8}));
 }
 
-TEST_F(OneMachine, HasTheLastWordAsRootOnlyIfItHearsItsWholePod) {
-  for (const bool hears_all : {true, false}) {
-    join(0);
-    hear(1, Pulse{});
-    if (hears_all) hear(2, Pulse{});
-    take(input::DiskFailed{"no space"});
-    commit_ending();
-    EXPECT_EQ(did<effect::WriteRecord>().value().record.last_word, hears_all);
-  }
-}
-
-TEST_F(OneMachine, HasNoLastWordAsANewRootWhileItsPredecessorMayHaveCountedAJobSave) {
-  for (const std::uint64_t storing : {0, 4}) {
-    join(1);
-    hear(3, Bulletin{{}, {.storing = Superstep{storing}}});
-    hear(2, ViewNews{Pod{0}, numbered(1, view_of({1, 1, 2}))});
-    report(2, 1);
-    hear(2, Pulse{});
-    take(input::DiskFailed{"no space"});
-    commit_ending();
-    EXPECT_EQ(did<effect::WriteRecord>().value().record.last_word, storing == 0);
-  }
-}
-
 }  // namespace
 }  // namespace polder

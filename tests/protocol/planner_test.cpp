@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "fixtures.hpp"
 #include "protocol/roster.hpp"
 #include "protocol/timer.hpp"
@@ -22,15 +24,33 @@ class Planner : public testing::Test {
     }
   }
 
+  // Each superstep takes one round.
+  static Save line_at(std::uint64_t superstep) {
+    Save line = save_at(kJobLevel, superstep);
+    line.position[kJobLevel].sent = line.position[kJobLevel].passed = Round{superstep};
+    return line;
+  }
   // Every machine has its own seat's file and its neighbour's.
   void save_job_at(std::uint64_t superstep) {
     for (std::uint32_t seat = 0; seat < 6; ++seat) {
       Volunteer& disk = volunteers[seat];
       disk.record = {kOldJob, 3, disk.fingerprint, {Seat{seat}}, Superstep{superstep}};
-      const Save save{{kJobLevel, Superstep{superstep}}, {std::vector<Progress>(2)}};
+      const Save save = line_at(superstep);
       disk.files.push_back({kOldJob, Seat{seat}, save});
       disk.files.push_back({kOldJob, Seat{(seat + 1) % 6}, save});
     }
+  }
+  void halt_at(Pod pod, std::uint64_t superstep, std::uint64_t floor) {
+    for (const Seat seat : Range<Seat>{Seat{3 * index(pod)}, 3}) {
+      Volunteer& disk = volunteers[index(seat)];
+      disk.record->printed = Round{100};
+      disk.files.push_back(
+          {kOldJob, seat, detached(line_at(superstep)), 0, {Round{floor}, Round{}}, true});
+    }
+  }
+  std::vector<std::uint64_t> origins() const {
+    const Plan plan = std::get<Plan>(draw());
+    return {index(job_superstep(plan.origins[0])), index(job_superstep(plan.origins[1]))};
   }
   void wipe(std::initializer_list<int> numbers) {
     for (const int number : numbers) {
@@ -38,7 +58,7 @@ class Planner : public testing::Test {
       volunteers[number].files.clear();
     }
   }
-  auto draw(Duration quiet = 10s) const {
+  std::variant<KeepWaiting, Plan, Ending> draw(Duration quiet = 10s) const {
     return draw_up_plan(settings, volunteers, quiet, kNewJob);
   }
   std::string refusal() const { return std::get<Ending>(draw()).reason; }
@@ -50,11 +70,11 @@ class Planner : public testing::Test {
 TEST_F(Planner, NeedsAMajorityForAJobSaveThatNoRecordNamesYet) {
   save_job_at(10);
   for (Volunteer& disk : volunteers) disk.record->job_save = {};
-  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
   wipe({1, 3, 5});
   EXPECT_THAT(refusal(), HasSubstr("--without-majority"));
   wipe({2});  // and so no save is whole
-  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{});
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{});
 }
 
 TEST_F(Planner, KeepsSuchASaveFromAChangedProgram) {
@@ -99,43 +119,59 @@ TEST_F(Planner, ResumesFromTheNewestSaveThatIsWhole) {
   volunteers[1].files.resize(2);
   EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
   const Plan plan = std::get<Plan>(draw());
-  EXPECT_EQ(plan.origins.front().point.superstep, Superstep{10});
+  EXPECT_EQ(plan.superstep, Superstep{10});
   EXPECT_EQ(plan.job, kOldJob);
   EXPECT_EQ(plan.run, 4U);
 }
 
-TEST_F(Planner, ResumesAHaltWhereItSaid) {
+TEST_F(Planner, ResumesEachPodFromWhatItsHaltWrote) {
+  save_job_at(10);
+  halt_at(Pod{0}, 25, 18);
+  halt_at(Pod{1}, 18, 18);
+  EXPECT_EQ(origins(), (std::vector<std::uint64_t>{25, 18}));
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{18});
+}
+
+TEST_F(Planner, StartsNoPodBeyondWhatItsLogCanGiveTheOthers) {
+  save_job_at(10);
+  halt_at(Pod{0}, 25, 19);
+  halt_at(Pod{1}, 18, 18);
+  EXPECT_EQ(origins(), (std::vector<std::uint64_t>{10, 10}));
+  halt_at(Pod{0}, 20, 15);
+  EXPECT_EQ(origins(), (std::vector<std::uint64_t>{20, 18}));
+}
+
+TEST_F(Planner, StartsNoPodAheadOfOneThatCannotReplay) {
+  save_job_at(10);
+  halt_at(Pod{0}, 25, 10);
+  EXPECT_EQ(origins(), (std::vector<std::uint64_t>{10, 10}));
+  halt_at(Pod{1}, 18, 10);
+  volunteers[4].files.back().can_replay = false;
+  EXPECT_EQ(origins(), (std::vector<std::uint64_t>{10, 10}));
+}
+
+TEST_F(Planner, SkipsNoOutputThatAHaltHadNotPrinted) {
+  save_job_at(10);
+  for (const Pod pod : {Pod{0}, Pod{1}}) halt_at(pod, 18, 18);
+  for (Volunteer& disk : volunteers) disk.record->printed = Round{17};
+  EXPECT_EQ(origins(), (std::vector<std::uint64_t>{10, 10}));
+}
+
+TEST_F(Planner, GivesAChangedProgramOnlyAJobSave) {
+  save_job_at(10);
+  for (const Pod pod : {Pod{0}, Pod{1}}) halt_at(pod, 18, 18);
+  for (Volunteer& disk : volunteers) disk.fingerprint = {{"program", "b"}};
+  settings.accept_changed_program = true;
+  EXPECT_EQ(origins(), (std::vector<std::uint64_t>{10, 10}));
+}
+
+TEST_F(Planner, TakesAllFilesFromOneRun) {
+  save_job_at(10);
   save_job_at(20);
-  save_job_at(10);
-  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{20});
-  volunteers[0].record->last_word = true;
-  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
-}
-
-TEST_F(Planner, IgnoresALastWordThatAnotherDiskContradicts) {
-  for (const int superstep : {30, 10, 20}) save_job_at(superstep);
-  volunteers[0].record->job_save = Superstep{10};
-  volunteers[0].record->last_word = true;
-  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{30});
-}
-
-TEST_F(Planner, TakesTheWordThatNothingWasSavedOnlyFromAMajority) {
-  save_job_at(10);
-  for (Volunteer& disk : volunteers) disk.record->job_save = Superstep{};
-  volunteers[0].record->last_word = true;
-  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{});
-  wipe({1, 3, 5});
-  settings.without_majority = true;
-  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
-}
-
-TEST_F(Planner, TakesALastWordOnlyFromAMajority) {
-  save_job_at(20);
-  save_job_at(10);
-  volunteers[0].record->last_word = true;
-  wipe({1, 3, 5});
-  settings.without_majority = true;
-  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{20});
+  for (const int number : {0, 1}) {
+    for (SaveFile& file : volunteers[number].files | std::views::drop(2)) file.run = 2;
+  }
+  EXPECT_EQ(origins(), (std::vector<std::uint64_t>{10, 10}));
 }
 
 TEST_F(Planner, WaitsForStragglersBeforeItResumesWithoutAMajority) {
@@ -143,7 +179,7 @@ TEST_F(Planner, WaitsForStragglersBeforeItResumesWithoutAMajority) {
   wipe({1, 3, 5});
   settings.without_majority = true;
   EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
-  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
 }
 
 TEST_F(Planner, NeverStartsFromScratchOverAJobSave) {
@@ -159,7 +195,7 @@ TEST_F(Planner, NeedsAMajorityOfTheLastRun) {
   wipe({0, 2, 4});
   EXPECT_THAT(refusal(), HasSubstr("only 3 of the last run's 6"));
   settings.without_majority = true;
-  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
 }
 
 TEST_F(Planner, CountsASeatThatWasMovingBetweenTwoOfTheseDisks) {
@@ -168,7 +204,7 @@ TEST_F(Planner, CountsASeatThatWasMovingBetweenTwoOfTheseDisks) {
   EXPECT_THAT(refusal(), HasSubstr("only 3 of"));
   volunteers[0].bequest = {kOldJob, Superstep{10}, {{Seat{0}, machine(2).address}}};
   EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
-  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
 }
 
 TEST_F(Planner, CountsNoSeatThatMayBeOnAnotherSideOfACut) {
@@ -204,7 +240,7 @@ TEST_F(Planner, NeverTakesARecordThatCannotBeReadForNoSave) {
   save_job_at(10);
   volunteers[2].record.reset();
   const Plan resumed = std::get<Plan>(draw());
-  EXPECT_EQ(resumed.origins.front().point.superstep, Superstep{10});
+  EXPECT_EQ(resumed.superstep, Superstep{10});
   EXPECT_FALSE(would_discard(resumed, volunteers[2], settings));
   EXPECT_TRUE(would_discard(blank, volunteers[2], settings));
 }
@@ -220,7 +256,7 @@ TEST_F(Planner, AcceptsChangedCodeOnlyWhenAskedAndNoOtherChange) {
   for (Volunteer& volunteer : volunteers) volunteer.fingerprint["script a.py"] = std::string("b");
   EXPECT_THAT(refusal(), HasSubstr("--accept-changed-program"));
   settings.accept_changed_program = true;
-  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{10});
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
   for (Volunteer& volunteer : volunteers) volunteer.fingerprint["file a.toml"] = std::string("b");
   EXPECT_THAT(refusal(), HasSubstr("file a.toml changed"));
 }
@@ -228,7 +264,7 @@ TEST_F(Planner, AcceptsChangedCodeOnlyWhenAskedAndNoOtherChange) {
 TEST_F(Planner, StartsAnewAfterAFinishedJob) {
   save_job_at(10);
   volunteers[4].record->finished = true;
-  EXPECT_EQ(std::get<Plan>(draw()).origins.front().point.superstep, Superstep{});
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{});
 }
 
 }  // namespace

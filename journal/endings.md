@@ -1,0 +1,40 @@
+# An ending is committed first, and a halt writes what is in memory
+
+## The ending
+
+Seed 526498 halted a job whose work was done. The trace: the root told its spare of the finish, and a crash in every pod took the
+root before it had told the store or its pod. The spare went home. A pod that was down to one machine then waited for it in vain.
+
+Three earlier faults of this kind had each been met by one more way for the news to travel. Now a finding goes to the store, and
+machines act only on what the store announces, or on a peer that has heard it. A finding that dies with its finder has had no effect,
+and is found again. The relays of pod 0 no longer record an ending for others.
+
+The store may be what has failed. So a halt is spread anyway after 1 s, and a finish after half the cut-off time. We weighed
+letting such a machine exit alone. The loss of pod 0, which keeps the store, would then cost every other machine its whole cut-off.
+
+## The halt
+
+Eight of nine halts in trials went back behind `saved_in_memory`, although a cut loses no copy. No third copy can cross a cut, and no
+root can count one. So each machine writes what it holds to its own disk, and the resume works out what fits.
+
+| what a halt writes | verdict |
+|---|---|
+| The last line that counted | A pod that has saved by itself since has dropped that line |
+| The same, and pods keep that line until the next counts | A third save in memory, where `heavy` allows two |
+| The same, and a pod writes the line to its disk before it drops it | A synced write of every line, for a halt that may never come |
+| Every save from the pod's base on, with its log (chosen) | Pods resume at different supersteps, as after one crash in every pod |
+
+Only the last was built. Each file says where its log begins. The planner starts every pod at its newest whole save, and steps back any
+whose log does not reach another's start. A job save is the case with no logs, so one search serves both.
+
+- A line that this machine does not know to count is written too. Another pod may know, and have dropped the save before. It is
+  written as a pod's own save, which is used only if the records show that its output was printed.
+- The files of a resume come from one run, since two runs need not compute alike beyond their common start.
+- A halt on a cluster cannot tell a cut from a lost pod. It names both supersteps.
+
+With that, "a halt is resumed where it said" could not stay. It had needed the root's last word in its record, and two guesses at whether
+a root had been replaced. All three are gone, and a resume is promised at or after the save named.
+
+The simulator now demands the last save in memory after a cut that lost nothing. Of 15,000 schedules from seed 10,000 that favoured
+cuts, power cuts and lost disks, four failed. Two were the check's fault: it looked in memory for a start that was still on disks. In
+two, the cut had got machines evicted alive, and they had left with their copies.

@@ -78,14 +78,19 @@ Index fixed_step_count(const Problem& problem) {
 }
 
 Clock::Clock(const Problem& problem, const Survey& initial)
-    : longest_step_(problem.time_step.value_or(0)) {
+    : longest_step_(problem.time_step.value_or(0)), reports_(report_count(problem)) {
   if (problem.time_step) return;
   needed_pace_ = pace_for(problem, initial, kAim);
   begin_period(needed_pace_, kLeastPeriod);
 }
 
 bool Clock::finished(const Problem& problem) const {
-  return !awaits_review_ && now_.next_report == report_count(problem);
+  return !awaits_review() && now_.next_report == report_count(problem);
+}
+
+bool Clock::awaits_review() const {
+  const Index taken = now_.steps - start_.steps;
+  return period_steps_ > 0 && taken > 0 && (taken == period_steps_ || now_.next_report == reports_);
 }
 
 Tick Clock::next(const Problem& problem) {
@@ -100,8 +105,6 @@ Tick Clock::next(const Problem& problem) {
   now_.time = tick.ends_report ? due : tick.end();
   ++now_.steps;
   longest_taken_ = std::max(longest_taken_, length);
-  awaits_review_ =
-      period_steps_ > 0 && (now_.steps - start_.steps == period_steps_ || finished(problem));
   return tick;
 }
 
@@ -132,7 +135,6 @@ void Clock::begin_period(double pace, Index steps) {
   longest_taken_ = 0;
   period_steps_ = std::max(steps, kLeastPeriod);
   steps_to_report_ = 0;
-  awaits_review_ = false;
 }
 
 float stable_depth(const Problem& problem, double step) {

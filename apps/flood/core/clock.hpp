@@ -32,7 +32,7 @@ bool ends_frame(const Problem& problem, const Tick& tick);
 // The steps in a run whose time step is given.
 Index fixed_step_count(const Problem& problem);
 
-// Cuts the run into steps. A plain value, so that it can be saved.
+// Cuts the run into steps. A plain value with no padding, so that it can be saved.
 //
 // A time step that is not given is guessed for a period of steps at once. At the period's end, one
 // survey of the whole grid says whether the guess held. If it did not, the period is taken again
@@ -50,7 +50,7 @@ class Clock {
 
   // Both are always false if the time step is given.
   bool starts_period() const { return period_steps_ > 0 && now_.steps == start_.steps; }
-  bool awaits_review() const { return awaits_review_; }
+  bool awaits_review() const;
 
   // `found` has the deepest water in any state of the period, and the fastest in its last. Returns
   // whether the period stands. If not, the clock is back at its start, and all else must follow.
@@ -81,7 +81,7 @@ class Clock {
   Index period_steps_ = 0;     // 0 if the time step is given
   Index steps_to_report_ = 0;  // 0 if they must be counted again
   Index steps_taken_back_ = 0;
-  bool awaits_review_ = false;
+  std::size_t reports_ = 0;
 };
 
 // The deepest water in which a step of this length is stable.

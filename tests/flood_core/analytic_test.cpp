@@ -6,22 +6,23 @@
 
 #include "core/clock.hpp"
 #include "core/serial.hpp"
+#include "kept_results.hpp"
 #include "problems.hpp"
 
 namespace flood {
 namespace {
 
-struct Outcome : Results {
-  explicit Outcome(const Problem& problem) { summary = run_serial(problem, this); }
-
-  void write_reports(std::span<const Report> all) override {
-    reports.assign(all.begin(), all.end());
+struct Outcome {
+  explicit Outcome(const Problem& problem) {
+    Kept kept = room_for(problem);
+    KeptResults results(problem, kept);
+    summary = run_serial(problem, &results);
+    reports = kept.reports;
+    for (const FinalCell& cell : kept.cells) {
+      depth.push_back(cell.depth);
+      greatest.push_back(cell.greatest_depth);
+    }
   }
-  void write_band(const Band& band) override {
-    depth.assign(band.depth.begin(), band.depth.end());
-    greatest.assign(band.greatest_depth.begin(), band.greatest_depth.end());
-  }
-  void finish() override {}
 
   double imbalance() const {
     const Balance& end = reports.back().balance;

@@ -9,51 +9,36 @@
 #include "core/digest.hpp"
 #include "core/mix.hpp"
 #include "core/serial.hpp"
+#include "kept_results.hpp"
 #include "problems.hpp"
 
 namespace flood {
 namespace {
 
-// Every number that is handed over, whatever the bands.
-struct Numbers {
-  std::vector<double> reports;
-  std::vector<float> cells;
-  bool operator==(const Numbers&) const = default;
-};
-
-class Collector : public Results {
- public:
-  explicit Collector(Numbers& numbers) : numbers_(numbers = {}) {}
-
-  void write_reports(std::span<const Report> reports) override {
-    for (const auto& [time, gauges, sums] : reports) {
-      std::vector<double>& all = numbers_.reports;
-      all.insert(all.end(), {time, sums.stored, sums.inflow, sums.rain, sums.level, sums.outflow});
-      for (const GaugeReading& gauge : gauges) all.insert(all.end(), {gauge.depth, gauge.level});
-    }
+// Every number that is handed over.
+std::vector<double> numbers_of(const Kept& kept) {
+  std::vector<double> all;
+  for (const auto& [time, gauges, sums] : kept.reports) {
+    all.insert(all.end(), {time, sums.stored, sums.inflow, sums.rain, sums.level, sums.outflow});
+    for (const GaugeReading& gauge : gauges) all.insert(all.end(), {gauge.depth, gauge.level});
   }
-  void write_band(const Band& band) override {
-    for (std::size_t at = 0; at < band.window.size(); ++at) {
-      numbers_.cells.insert(numbers_.cells.end(), {band.bed[at], band.depth[at],
-                                                   band.greatest_depth[at], band.arrival_time[at]});
-    }
+  for (const FinalCell& cell : kept.cells) {
+    all.insert(all.end(), {cell.bed, cell.depth, cell.greatest_depth, cell.arrival_time});
   }
-  void finish() override {}
-
- private:
-  Numbers& numbers_;
-};
+  return all;
+}
 
 void expect_serial_results(const Problem& problem, const char* shape, Rhythm rhythm, bool replay) {
   SCOPED_TRACE(testing::Message() << shape << ", every " << rhythm.exchange_every << ", slack "
                                   << rhythm.slack);
-  Numbers expected;
-  Collector collector(expected);
+  Kept expected = room_for(problem);
+  KeptResults collector(problem, expected);
   const std::string digest = digest_line(run_serial(problem, &collector).digest);
 
-  Numbers numbers;
+  Kept kept = room_for(problem);
   const auto program = [&](polder::Job& job) {
-    run_forecast(job, problem, rhythm, [&] { return std::make_unique<Collector>(numbers); });
+    run_forecast(job, problem, rhythm,
+                 [&] { return std::make_unique<KeptResults>(problem, kept); });
   };
   std::unique_ptr<polder::testing::Hub> hub;
   if (replay) {
@@ -65,7 +50,7 @@ void expect_serial_results(const Problem& problem, const char* shape, Rhythm rhy
   }
   ASSERT_FALSE(hub->lines.empty());
   EXPECT_EQ(hub->lines.back(), digest);
-  EXPECT_TRUE(numbers == expected);
+  EXPECT_TRUE(numbers_of(kept) == numbers_of(expected));
 }
 
 TEST(Forecast, HasTheSerialResultsForAnyCut) {
@@ -166,8 +151,8 @@ TEST(Forecast, SendsBordersOnlyBetweenEpochs) {
   const Problem problem = crowded_basin(60, 30);
   polder::testing::Hub hub("2x1");
   hub.save_every.clear();
-  Numbers numbers;
-  const auto open = [&] { return std::make_unique<Collector>(numbers); };
+  Kept kept = room_for(problem);
+  const auto open = [&] { return std::make_unique<KeptResults>(problem, kept); };
   ASSERT_EQ(hub.run([&](polder::Job& job) { run_forecast(job, problem, {10, 3}, open); }), "");
   constexpr std::size_t kRingBytes = std::size_t{60} * 10 * Water::kPlaneCount * sizeof(float);
   int rings = 0;

@@ -2,18 +2,11 @@
 
 #include <bit>
 
+#include "cluster/result_writer.hpp"
 #include "cluster/strip.hpp"
 
 namespace flood {
 namespace {
-
-constexpr Index kBandCells = 1 << 21;  // bounds rank 0's memory
-
-struct FinalCell {
-  float depth = 0;
-  float greatest_depth = 0;
-  float arrival_time = 0;
-};
 
 // Workers add their accounts up in 64-bit integers, so each volume is split into two.
 constexpr int kLowBits = 40;
@@ -38,50 +31,6 @@ std::vector<Account> accounts_of(const std::vector<std::int64_t>& limbs) {
     accounts.push_back(std::bit_cast<Account>(volumes));
   }
   return accounts;
-}
-
-// `cells` holds each rank's own cells in its tile, row by row.
-void write_band(const polder::Step& step, const Problem& problem, polder::Array<FinalCell> cells,
-                std::span<const Window> owned, const Window& band, Results& results) {
-  std::vector<float> depth(band.size());
-  std::vector<float> greatest(band.size());
-  std::vector<float> arrival(band.size());
-  for (int rank = 0; rank < step.ranks(); ++rank) {
-    const Window part = owned[rank] & band;
-    if (part.empty()) continue;
-    const Index first =
-        step.tile(cells, rank).begin[0] + (part.top - owned[rank].top) * part.columns();
-    const std::vector<FinalCell> values = step.get_box(cells, {first, first + part.size()});
-    auto value = values.begin();
-    for (Index row = part.top; row < part.bottom; ++row) {
-      for (Index column = part.left; column < part.right; ++column, ++value) {
-        const Index at = (row - band.top) * band.columns() + column;
-        depth[at] = value->depth;
-        greatest[at] = value->greatest_depth;
-        arrival[at] = value->greatest_depth >= problem.dry_depth ? value->arrival_time : kNever;
-      }
-    }
-  }
-  const std::vector<float> bed = read_field(problem.bed, problem.grid(), band, kWall);
-  results.write_band({band, bed, depth, greatest, arrival});
-}
-
-void write_cells(const polder::Step& step, const Problem& problem, polder::Array<FinalCell> cells,
-                 std::span<const Window> owned, Results& results) {
-  const Index band_rows = kBandCells / problem.columns + 1;
-  for (Index top = 0; top < problem.rows; top += band_rows) {
-    const Window band = problem.grid().rows_between(top, top + band_rows);
-    write_band(step, problem, cells, owned, band, results);
-  }
-}
-
-void pack(const Water& water, const Peaks& peaks, const Window& owned, FinalCell* cell) {
-  for (Index row = owned.top; row < owned.bottom; ++row) {
-    for (Index column = owned.left; column < owned.right; ++column) {
-      *cell++ = {*water.depth.at(row, column), *peaks.greatest_depth.at(row, column),
-                 *peaks.arrival_time.at(row, column)};
-    }
-  }
 }
 
 }  // namespace
@@ -136,16 +85,11 @@ void Recorder::go_back(const polder::Step& step, std::size_t next_report) const 
 
 // Open arrays make every boundary wait for the whole job, so these are declared only now.
 void Recorder::deliver(polder::Job& job, const Strip& strip, const OpenResults& open) const {
-  std::vector<Index> sizes;
-  for (const Window& window : owned_) sizes.push_back(static_cast<Index>(window.size()));
-  const auto cells = job.array<FinalCell>("final cells", tiles_of(sizes));
   const Index limb_count = kLimbsPerAccount * static_cast<Index>(report_count(problem_));
   const auto totals = job.array<std::int64_t>("total accounts", {limb_count});
   const auto all_entries = job.list<GaugeEntry>("all gauge entries");
 
   for (const polder::Step& step : job.once()) {
-    const Window& owned = owned_[step.rank()];
-    if (!owned.empty()) pack(strip.water(step), peaks(step, {}), owned, step.update(cells).row());
     std::vector<std::int64_t> limbs;
     for (const Account& account : std::span(step.read(accounts_).row(), report_count(problem_))) {
       append_limbs(account, limbs);
@@ -155,17 +99,26 @@ void Recorder::deliver(polder::Job& job, const Strip& strip, const OpenResults& 
     strip.arrive_without_borders(step);
   }
 
-  // One superstep, so that a rollback starts the files again from their beginning.
-  for (const polder::Step& step : job.once()) {
-    if (step.rank() == 0) {
-      const std::unique_ptr<Results> results = open();
-      const std::vector<Account> accounts = accounts_of(step.get_box(totals, step.bounds(totals)));
-      results->write_reports(make_reports(problem_, accounts, step.get(all_entries)));
-      write_cells(step, problem_, cells, owned_, *results);
-      results->finish();
+  const auto fill = [&](const polder::Step& step, const Plane<FinalCell>& cells) {
+    const Window& window = cells.window;
+    const std::vector<float> beds = read_field(problem_.bed, problem_.grid(), window, kWall);
+    const Water water = strip.water(step);
+    const Peaks peak = peaks(step, {});
+    auto bed = beds.begin();
+    for (Index row = window.top; row < window.bottom; ++row) {
+      for (Index column = window.left; column < window.right; ++column) {
+        *cells.at(row, column) = {*bed++, *water.depth.at(row, column),
+                                  *peak.greatest_depth.at(row, column),
+                                  *peak.arrival_time.at(row, column)};
+      }
     }
-    strip.arrive_without_borders(step);
-  }
+  };
+  const auto reports = [&](const polder::Step& step) {
+    return make_reports(problem_, accounts_of(step.get_box(totals, step.bounds(totals))),
+                        step.get(all_entries));
+  };
+  write_results(job, *open(), owned_, fill, reports,
+                [&](const polder::Step& step) { strip.arrive_without_borders(step); });
 }
 
 }  // namespace flood

@@ -31,8 +31,7 @@ class Recorder {
   void keep_start(const polder::Step& step, std::size_t next_report) const;
   void go_back(const polder::Step& step, std::size_t next_report) const;
 
-  // Brings everything to rank 0, which alone calls `open`. All workers call this, outside all
-  // loops.
+  // Writes the results. All workers call this, outside all loops.
   void deliver(polder::Job& job, const Strip& strip, const OpenResults& open) const;
 
  private:

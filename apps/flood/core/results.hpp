@@ -1,5 +1,9 @@
 #pragma once
 
+#include <array>
+#include <functional>
+#include <memory>
+#include <numeric>
 #include <span>
 #include <string>
 #include <vector>
@@ -31,16 +35,12 @@ struct Report {
   Balance balance;
 };
 
-// Whole rows of the final rasters, row-major.
-struct Band {
-  Window window;
-  std::span<const float> bed;  // kWall where there is no ground
-  std::span<const float> depth;
-  std::span<const float> greatest_depth;
-  std::span<const float> arrival_time;  // when a cell first reached `dry_depth`, or kNever
+struct FinalCell {
+  float bed = 0;  // kWall where there is no ground
+  float depth = 0;
+  float greatest_depth = 0;
+  float arrival_time = 0;  // when it first reached `dry_depth`, if it ever did
 };
-
-inline constexpr float kNever = -1;
 
 // Marks walls, and in the arrival time also cells that stayed dry.
 inline constexpr float kNoData = -9999;
@@ -50,15 +50,76 @@ using StoreFiles = std::vector<std::pair<std::string, std::string>>;
 
 inline constexpr const char* kFrameLayer = "depth";
 
-// Where a forecast leaves the model. One process makes all of these calls after the last step, in
-// this order. If its machine is lost meanwhile, another starts again with a new Results.
+// Results are compressed in square blocks, which depend on the grid alone. So the files have the
+// same bytes whoever holds the cells. Blocks count row by row, and those at an edge are cut short.
+class Blocks {
+ public:
+  explicit Blocks(const Window& grid);
+
+  Index side() const { return side_; }
+  Index count() const { return down_ * across_; }
+  Window window(Index block) const;
+  std::vector<Index> touching(const Window& cells) const;
+
+ private:
+  Window grid_;
+  Index side_;
+  Index down_;
+  Index across_;
+};
+
+// In bytes. From those of all blocks, each writer knows where its own go.
+struct BlockSizes {
+  std::uint32_t summary = 0;
+  std::array<std::uint32_t, 6> parts{};  // of the body
+
+  Index body() const { return std::reduce(parts.begin(), parts.end(), Index{0}); }
+  bool operator==(const BlockSizes&) const = default;
+};
+
+struct PackedBlock {
+  BlockSizes sizes;
+  std::string summary;  // the little that the map and the files' indexes need
+  std::string body;
+};
+
+// Files that nobody sees yet. Any number of threads and machines may write at once, and writing
+// anything twice is harmless. What a call has written is on disk when it returns.
+class Draft {
+ public:
+  virtual ~Draft() = default;
+
+  virtual void write_block(Index block, std::string_view body) const = 0;
+  virtual void write_rest(std::span<const Report> reports,
+                          std::span<const std::string> summaries) const = 0;
+
+  // Once all is written. False if it has been tried before, and a new draft must take its place.
+  virtual bool publish() const = 0;
+};
+
+// Where a forecast leaves the model. Failures throw InputError.
 class Results {
  public:
   virtual ~Results() = default;
 
-  virtual void write_reports(std::span<const Report> reports) = 0;  // all of them, once
-  virtual void write_band(const Band& band) = 0;                    // from north to south
-  virtual void finish() = 0;
+  virtual const Blocks& blocks() const = 0;
+  virtual PackedBlock pack(const Plane<const FinalCell>& block) const = 0;  // on any thread
+
+  // Returns the number by which others open it.
+  virtual std::uint64_t begin_draft() const = 0;
+
+  // Null if this machine does not see it, or it is too late.
+  virtual std::unique_ptr<Draft> open_draft(std::uint64_t number,
+                                            std::span<const BlockSizes> sizes) const = 0;
 };
+
+// Writes and publishes all blocks from this process, and asks for each one's body once.
+void write_alone(const Results& results, std::span<const Report> reports,
+                 std::span<const BlockSizes> sizes, std::span<const std::string> summaries,
+                 const std::function<std::string(Index block)>& body);
+
+// The same, from the cells of the whole grid.
+void write_alone(const Results& results, std::span<const Report> reports,
+                 const Plane<const FinalCell>& cells);
 
 }  // namespace flood

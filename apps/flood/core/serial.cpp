@@ -13,22 +13,18 @@ namespace {
 class Record {
  public:
   explicit Record(const Problem& problem)
-      : problem_(problem),
-        accounts_(report_count(problem)),
-        depth_(problem.grid().size()),
-        greatest_(depth_.size()),
-        arrival_(depth_.size(), kNever) {}
+      : problem_(problem), accounts_(report_count(problem)), cells_(problem.grid().size()) {}
 
   void after(const Tick& tick, Reference& model) {
     const Water water = model.water();
-    std::size_t cell = 0;
+    const Plane<FinalCell> cells{cells_.data(), problem_.grid()};
     for (Index row = 0; row < problem_.rows; ++row) {
-      for (Index column = 0; column < problem_.columns; ++column, ++cell) {
-        depth_[cell] = *water.depth.at(row, column);
-        greatest_[cell] = std::max(greatest_[cell], depth_[cell]);
-        if (arrival_[cell] == kNever && depth_[cell] >= problem_.dry_depth) {
-          arrival_[cell] = static_cast<float>(tick.end());
-        }
+      for (Index column = 0; column < problem_.columns; ++column) {
+        FinalCell& cell = *cells.at(row, column);
+        cell.depth = *water.depth.at(row, column);
+        if (cell.greatest_depth < problem_.dry_depth)
+          cell.arrival_time = static_cast<float>(tick.end());
+        cell.greatest_depth = std::max(cell.greatest_depth, cell.depth);
       }
     }
     accounts_[tick.report].moved += model.forcing().take_volumes();
@@ -39,21 +35,18 @@ class Record {
                       std::back_inserter(entries_));
   }
 
-  void write(Results& results) const {
+  void write(const Results& results) {
     const Window grid = problem_.grid();
-    results.write_reports(make_reports(problem_, accounts_, entries_));
     const std::vector<float> bed = read_field(problem_.bed, grid, grid, kWall);
-    results.write_band({grid, bed, depth_, greatest_, arrival_});
-    results.finish();
+    for (std::size_t cell = 0; cell < bed.size(); ++cell) cells_[cell].bed = bed[cell];
+    write_alone(results, make_reports(problem_, accounts_, entries_), {cells_.data(), grid});
   }
 
  private:
   const Problem& problem_;
   std::vector<Account> accounts_;
   std::vector<GaugeEntry> entries_;
-  std::vector<float> depth_;
-  std::vector<float> greatest_;
-  std::vector<float> arrival_;
+  std::vector<FinalCell> cells_;
 };
 
 }  // namespace

@@ -98,11 +98,18 @@ void Canvas::picture(const Frame& frame, const Picture& picture, double scale) {
   cairo_surface_destroy(source);
 }
 
-void Canvas::save_png(const std::filesystem::path& path) {
+std::string Canvas::png() const {
+  std::string bytes;
+  const auto append = [](void* to, const unsigned char* data, unsigned size) {
+    static_cast<std::string*>(to)->append(reinterpret_cast<const char*>(data), size);
+    return CAIRO_STATUS_SUCCESS;
+  };
   for (const cairo_status_t status :
-       {cairo_status(pen_.get()), cairo_surface_write_to_png(surface_.get(), path.c_str())}) {
-    if (status != CAIRO_STATUS_SUCCESS) cannot_write(path, cairo_status_to_string(status));
+       {cairo_status(pen_.get()),
+        cairo_surface_write_to_png_stream(surface_.get(), append, &bytes)}) {
+    if (status != CAIRO_STATUS_SUCCESS) cannot_write("map.png", cairo_status_to_string(status));
   }
+  return bytes;
 }
 
 }  // namespace flood

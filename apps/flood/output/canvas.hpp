@@ -65,7 +65,7 @@ class Canvas {
   // Draws each pixel `scale` wide from the frame's top left, and cuts off what does not fit.
   void picture(const Frame& frame, const Picture& picture, double scale);
 
-  void save_png(const std::filesystem::path& path);
+  std::string png() const;
 
  private:
   void use(const Colour& colour);

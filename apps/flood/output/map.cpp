@@ -66,7 +66,7 @@ class Page {
                 static_cast<int>(has_chart() ? chart_.bottom() + 50 : map_.bottom() + kKeyHeight)) {
   }
 
-  void draw(const Overview& overview, const std::filesystem::path& path) {
+  std::string draw(const Overview& overview) {
     draw_heading(overview);
     canvas_.picture(map_, paint_relief(overview, problem_.cell_size),
                     cell_pixels_ * static_cast<double>(overview.cells_per_patch()));
@@ -75,7 +75,7 @@ class Page {
     draw_key();
     draw_scale_bar();
     if (has_chart()) draw_chart();
-    canvas_.save_png(path);
+    return canvas_.png();
   }
 
  private:
@@ -101,13 +101,14 @@ class Page {
 
   void draw_coordinates() {
     const Placement& place = scenario_.placement;
+    const double gap = 110 * pixel_metres() / place.metres_per_unit;
     canvas_.outline(map_, kFaintInk);
-    for (const double east : ticks(place.west, place.x(columns()), 110 * pixel_metres())) {
+    for (const double east : ticks(place.west, place.x(columns()), gap)) {
       const double x = map_.left + place.column(east) * cell_pixels_;
       canvas_.fill({std::round(x), map_.bottom(), 1, 6}, kFaintInk);
       canvas_.text({x, map_.bottom() + 22}, label(east), {.size = 13, .anchor = 0.5});
     }
-    for (const double north : ticks(place.y(rows()), place.north, 110 * pixel_metres())) {
+    for (const double north : ticks(place.y(rows()), place.north, gap)) {
       const double y = map_.top + place.row(north) * cell_pixels_;
       canvas_.fill({map_.left - 6, std::round(y), 6, 1}, kFaintInk);
       canvas_.text({map_.left - 10, y + 5}, label(north), {.size = 13, .anchor = 1});
@@ -203,9 +204,9 @@ class Page {
 
 }  // namespace
 
-void draw_map(const std::filesystem::path& path, const Scenario& scenario, const Overview& overview,
-              std::span<const Report> reports) {
-  Page(scenario, reports).draw(overview, path);
+std::string draw_map(const Scenario& scenario, const Overview& overview,
+                     std::span<const Report> reports) {
+  return Page(scenario, reports).draw(overview);
 }
 
 }  // namespace flood

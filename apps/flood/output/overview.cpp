@@ -1,5 +1,7 @@
 #include "output/overview.hpp"
 
+#include <cstring>
+
 #include "core/problem.hpp"
 
 namespace flood {
@@ -9,23 +11,56 @@ Index divide_up(Index count, Index divisor) { return (count + divisor - 1) / div
 
 }  // namespace
 
-Overview::Overview(const Window& grid)
+Overview::Overview(const Window& grid, const Window& cells)
     : cells_per_patch_(divide_up(std::max(grid.rows(), grid.columns()), kLongestSide)),
-      window_{0, 0, divide_up(grid.rows(), cells_per_patch_),
-              divide_up(grid.columns(), cells_per_patch_)},
+      window_(patches_of(cells)),
       patches_(window_.size()) {}
 
-void Overview::add(const Band& band) {
-  std::size_t cell = 0;
-  for (Index row = band.window.top; row < band.window.bottom; ++row) {
-    Patch* patches = &patches_[row / cells_per_patch_ * window_.right];
-    for (Index column = 0; column < band.window.right; ++column, ++cell) {
-      if (band.bed[cell] == kWall) continue;
-      Patch& patch = patches[column / cells_per_patch_];
-      patch.bed_sum += band.bed[cell];
-      ++patch.ground_cells;
-      patch.depth = std::max(patch.depth, band.greatest_depth[cell]);
-      flooded_cells_ += band.greatest_depth[cell] >= kLeastShownDepth ? 1 : 0;
+Window Overview::patches_of(const Window& cells) const {
+  return {cells.top / cells_per_patch_, cells.left / cells_per_patch_,
+          divide_up(cells.bottom, cells_per_patch_), divide_up(cells.right, cells_per_patch_)};
+}
+
+void Overview::add(const Plane<const FinalCell>& cells) {
+  const Plane<Patch> patches{patches_.data(), window_};
+  const Window& window = cells.window;
+  for (Index row = window.top; row < window.bottom; ++row) {
+    for (Index column = window.left; column < window.right;) {
+      Patch& patch = *patches.at(row / cells_per_patch_, column / cells_per_patch_);
+      const Index end = std::min((column / cells_per_patch_ + 1) * cells_per_patch_, window.right);
+      for (; column < end; ++column) {
+        const FinalCell& cell = *cells.at(row, column);
+        if (cell.bed == kWall) continue;
+        patch.bed_sum += cell.bed;
+        ++patch.ground_cells;
+        patch.depth = std::max(patch.depth, cell.greatest_depth);
+        flooded_cells_ += cell.greatest_depth >= kLeastShownDepth ? 1 : 0;
+      }
+    }
+  }
+}
+
+std::string Overview::bytes() const {
+  std::string bytes(reinterpret_cast<const char*>(&flooded_cells_), sizeof flooded_cells_);
+  return bytes.append(reinterpret_cast<const char*>(patches_.data()),
+                      patches_.size() * sizeof(Patch));
+}
+
+void Overview::add(const Window& cells, std::string_view bytes) {
+  const auto take = [&]<class T>(T value) {
+    std::memcpy(&value, bytes.data(), sizeof value);
+    bytes.remove_prefix(sizeof value);
+    return value;
+  };
+  flooded_cells_ += take(Index());
+  const Plane<Patch> patches{patches_.data(), window_};
+  const Window window = patches_of(cells);
+  for (Index row = window.top; row < window.bottom; ++row) {
+    for (Index column = window.left; column < window.right; ++column) {
+      const Patch part = take(Patch());
+      Patch& patch = *patches.at(row, column);
+      patch = {patch.bed_sum + part.bed_sum, patch.ground_cells + part.ground_cells,
+               std::max(patch.depth, part.depth)};
     }
   }
 }

@@ -1,8 +1,7 @@
 #include "output/result_files.hpp"
 
 #include <array>
-#include <future>
-#include <utility>
+#include <cstring>
 
 #include "output/geotiff.hpp"
 #include "output/map.hpp"
@@ -11,111 +10,216 @@
 #include "output/tables.hpp"
 #include "output/zarr_store.hpp"
 
+// A block's body has two parts for each layer: its Zarr chunk, and then its TIFF tiles. Its summary
+// has the sizes of those tiles, and then its part of the overview.
+
 namespace flood {
 namespace {
+
+namespace fs = std::filesystem;
 
 constexpr std::array kLayers{Layer{"final_depth", "Depth at the end", "m"},
                              Layer{"greatest_depth", "Greatest depth", "m"},
                              Layer{"arrival_time", "Time at which the water arrived", "s"}};
+static_assert(2 * kLayers.size() == BlockSizes().parts.size());
 
-class ResultFiles final : public Results {
+constexpr const char* kStore = "results.zarr";
+
+// No two blocks share a page of a file: on NFS, a host may write back all of a page that it
+// changed.
+std::uint64_t to_next_page(std::uint64_t offset) {
+  constexpr std::uint64_t kPageBytes = 4096;
+  return (offset + kPageBytes - 1) / kPageBytes * kPageBytes;
+}
+
+std::vector<Window> tiles_of(const Window& block) {
+  std::vector<Window> tiles;
+  for (Index top = block.top; top < block.bottom; top += kTileSide) {
+    for (Index left = block.left; left < block.right; left += kTileSide) {
+      tiles.push_back({top, left, top + kTileSide, left + kTileSide});
+    }
+  }
+  return tiles;
+}
+
+void copy_layer(const Plane<const FinalCell>& cells, std::size_t layer, float dry_depth,
+                const Plane<float>& values) {
+  constexpr std::array kMembers{&FinalCell::depth, &FinalCell::greatest_depth,
+                                &FinalCell::arrival_time};
+  const auto member = kMembers[layer];
+  const float least_depth = member == &FinalCell::arrival_time ? dry_depth : 0;
+  for (Index row = cells.window.top; row < cells.window.bottom; ++row) {
+    std::ranges::transform(std::span(cells.at(row, cells.window.left), cells.window.columns()),
+                           values.at(row, cells.window.left), [&](const FinalCell& cell) {
+                             const bool blank =
+                                 cell.bed == kWall || cell.greatest_depth < least_depth;
+                             return blank ? kNoData : cell.*member;
+                           });
+  }
+}
+
+class DraftFiles final : public Draft {
  public:
-  ResultFiles(const Scenario& scenario, const std::filesystem::path& folder)
+  DraftFiles(const Scenario& scenario, Staging staging, std::span<const BlockSizes> sizes)
       : scenario_(scenario),
-        frames_(folder / "frames.zarr"),
-        staging_(folder),
-        zarr_(staging_.path() / "results.zarr", scenario, kLayers),
-        overview_(scenario.problem.grid()),
-        strip_(strip_at(0)) {
-    for (const Layer& layer : kLayers) {
-      tiffs_.emplace_back((staging_.path() / layer.name).concat(".tif"), scenario, layer);
-    }
-  }
-
-  void write_reports(std::span<const Report> reports) override {
-    write_file(staging_.path() / "gauges.csv", gauge_table(scenario_, reports));
-    write_file(staging_.path() / "balance.csv", balance_table(reports));
-    reports_.assign(reports.begin(), reports.end());
-  }
-
-  void write_band(const Band& band) override {
-    overview_.add(band);
-    const auto columns = static_cast<std::size_t>(band.window.columns());
-    for (std::size_t start = 0; start < band.window.size(); start += columns) {
-      for (std::size_t cell = start; cell < start + columns; ++cell) {
-        const bool wall = band.bed[cell] == kWall;
-        const bool stayed_dry = band.arrival_time[cell] == kNever;
-        values_[0].push_back(wall ? kNoData : band.depth[cell]);
-        values_[1].push_back(wall ? kNoData : band.greatest_depth[cell]);
-        values_[2].push_back(wall || stayed_dry ? kNoData : band.arrival_time[cell]);
+        blocks_(scenario.problem.grid()),
+        staging_(std::move(staging)),
+        sizes_(sizes.begin(), sizes.end()) {
+    for (std::size_t layer = 0; layer < kLayers.size(); ++layer) {
+      std::uint64_t end = header_room(scenario);
+      for (const BlockSizes& block : sizes) {
+        offsets_[layer].push_back(to_next_page(end));
+        end = offsets_[layer].back() + block.parts[2 * layer + 1];
       }
-      if (values_[0].size() == strip_.size()) write_strip();
     }
   }
 
-  void finish() override {
-    if (!strip_.empty()) throw std::logic_error("the results lack some rows of the grid");
-    draw_map(staging_.path() / "map.png", scenario_, overview_, reports_);
-    await_strip();
-    for (GeoTiff& tiff : tiffs_) tiff.close();
-    clear_old_frames();
-    staging_.publish();
+  void write_block(Index block, std::string_view body) const override {
+    if (std::ssize(body) != sizes_[block].body()) {
+      cannot_write(staging_.path(),
+                   "the machines compress differently. Install the same libraries on all.");
+    }
+    const auto take = [&](std::size_t part) {
+      const std::string_view bytes = body.substr(0, sizes_[block].parts[part]);
+      body.remove_prefix(bytes.size());
+      return bytes;
+    };
+    for (std::size_t layer = 0; layer < kLayers.size(); ++layer) {
+      const std::string chunk = chunk_name(kLayers[layer], blocks_.window(block), blocks_.side());
+      write_file(staging_.path() / kStore / chunk, take(2 * layer));
+      write_file(tiff_path(layer), take(2 * layer + 1), offsets_[layer][block]);
+    }
+  }
+
+  void write_rest(std::span<const Report> reports,
+                  std::span<const std::string> summaries) const override {
+    const fs::path& folder = staging_.path();
+    write_file(folder / "gauges.csv", gauge_table(scenario_, reports));
+    write_file(folder / "balance.csv", balance_table(reports));
+    for (const auto& [name, bytes] : describe_results(scenario_, kLayers, blocks_.side())) {
+      write_file(folder / kStore / name, bytes);
+    }
+    std::vector<std::string_view> unread(summaries.begin(), summaries.end());
+    for (std::size_t layer = 0; layer < kLayers.size(); ++layer) {
+      write_header(tiff_path(layer), scenario_, kLayers[layer], take_tile_places(layer, unread));
+    }
+    Overview overview(scenario_.problem.grid(), scenario_.problem.grid());
+    for (Index block = 0; block < blocks_.count(); ++block) {
+      overview.add(blocks_.window(block), unread[block]);
+    }
+    write_file(folder / "map.png", draw_map(scenario_, overview, reports));
+  }
+
+  bool publish() const override {
+    clear_old_frames(staging_.path().parent_path() / "frames.zarr");
+    return staging_.publish();
   }
 
  private:
+  fs::path tiff_path(std::size_t layer) const {
+    return (staging_.path() / kLayers[layer].name).concat(".tif");
+  }
+
+  std::vector<TilePlace> take_tile_places(std::size_t layer,
+                                          std::span<std::string_view> summaries) const {
+    const Index across = tiles_along(scenario_.problem.columns);
+    std::vector<TilePlace> places(tiles_along(scenario_.problem.rows) * across);
+    for (Index block = 0; block < blocks_.count(); ++block) {
+      std::uint64_t offset = offsets_[layer][block];
+      for (const Window& tile : tiles_of(blocks_.window(block))) {
+        std::uint32_t size = 0;
+        std::memcpy(&size, summaries[block].data(), sizeof size);
+        summaries[block].remove_prefix(sizeof size);
+        places[tile.top / kTileSide * across + tile.left / kTileSide] = {offset, size};
+        offset += size;
+      }
+    }
+    return places;
+  }
+
   // Frames are written in place, and not by every forecast.
-  void clear_old_frames() const {
-    remove_side_files(frames_);
-    if (!std::filesystem::exists(frames_ / kFrameLayer)) return;
+  void clear_old_frames(const fs::path& frames) const {
+    remove_side_files(frames);
+    if (!fs::exists(frames / kFrameLayer)) return;
     if (scenario_.problem.frame_every > 0) {
-      for (const char* name : {"pam", kFrameLayer}) remove_side_files(frames_ / name);
+      for (const char* name : {"pam", kFrameLayer}) remove_side_files(frames / name);
     } else {
-      std::filesystem::remove_all(frames_);
+      fs::remove_all(frames);
     }
-  }
-
-  Window strip_at(Index top) const {
-    const Problem& problem = scenario_.problem;
-    return problem.grid() & Window{top, 0, top + strip_rows(problem.columns), problem.columns};
-  }
-
-  // The other workers are idle by now, so each raster gets a thread to compress this strip, while
-  // the caller fetches the next.
-  void write_strip() {
-    await_strip();
-    std::swap(values_, leaving_);
-    for (std::size_t layer = 0; layer < kLayers.size(); ++layer) {
-      const std::span<const float> values = leaving_[layer];
-      writes_.push_back(
-          std::async(std::launch::async, &GeoTiff::write_strip, &tiffs_[layer], strip_, values));
-      writes_.push_back(std::async(std::launch::async, &ZarrStore::write_strip, &zarr_,
-                                   kLayers[layer], strip_, values));
-      values_[layer].clear();
-    }
-    strip_ = strip_at(strip_.bottom);
-  }
-
-  void await_strip() {
-    for (std::future<void>& write : std::exchange(writes_, {})) write.get();
   }
 
   const Scenario& scenario_;
-  std::filesystem::path frames_;
+  Blocks blocks_;
   Staging staging_;
-  ZarrStore zarr_;
-  std::vector<GeoTiff> tiffs_;
-  Overview overview_;
-  std::vector<Report> reports_;
-  Window strip_;
-  std::array<std::vector<float>, kLayers.size()> values_;   // the rows of the strip so far
-  std::array<std::vector<float>, kLayers.size()> leaving_;  // the strip before it
-  std::vector<std::future<void>> writes_;  // last, so that they end before what they use
+  std::vector<BlockSizes> sizes_;
+  std::array<std::vector<std::uint64_t>, kLayers.size()> offsets_;  // of each block, in each TIFF
+};
+
+class ResultFiles final : public Results {
+ public:
+  ResultFiles(const Scenario& scenario, fs::path folder)
+      : scenario_(scenario), blocks_(scenario.problem.grid()), folder_(std::move(folder)) {}
+
+  const Blocks& blocks() const override { return blocks_; }
+
+  PackedBlock pack(const Plane<const FinalCell>& cells) const override {
+    const Window& block = cells.window;
+    const Window square{block.top, block.left, block.top + blocks_.side(),
+                        block.left + blocks_.side()};
+    std::vector<float> values(square.size(), kNoData);
+    const Plane<float> plane{values.data(), square};
+    PackedBlock packed;
+    const auto append = [&](std::size_t part, const std::string& bytes) {
+      const auto size = static_cast<std::uint32_t>(bytes.size());
+      packed.body += bytes;
+      packed.sizes.parts[part] += size;
+      return size;
+    };
+    for (std::size_t layer = 0; layer < kLayers.size(); ++layer) {
+      copy_layer(cells, layer, scenario_.problem.dry_depth, plane);
+      append(2 * layer, pack_chunk(values));
+      for (const Window& tile : tiles_of(block)) {
+        const std::uint32_t size =
+            append(2 * layer + 1, pack_tile({plane.at(tile.top, tile.left), tile, plane.stride}));
+        packed.summary.append(reinterpret_cast<const char*>(&size), sizeof size);
+      }
+    }
+    packed.body.shrink_to_fit();
+    Overview overview(scenario_.problem.grid(), block);
+    overview.add(cells);
+    packed.summary += overview.bytes();
+    packed.sizes.summary = static_cast<std::uint32_t>(packed.summary.size());
+    return packed;
+  }
+
+  // Writers make no folders, so none can bring back a draft that has been published.
+  std::uint64_t begin_draft() const override {
+    const std::uint64_t number = Staging::create(folder_);
+    const fs::path draft = Staging(folder_, number).path();
+    for (const char* axis : {"x", "y"}) prepare_folder(draft / kStore / axis);
+    for (const Layer& layer : kLayers) {
+      prepare_folder(draft / kStore / layer.name);
+      write_file((draft / layer.name).concat(".tif"), "");
+    }
+    return number;
+  }
+
+  std::unique_ptr<Draft> open_draft(std::uint64_t number,
+                                    std::span<const BlockSizes> sizes) const override {
+    Staging staging(folder_, number);
+    if (!staging.is_open()) return nullptr;
+    return std::make_unique<DraftFiles>(scenario_, std::move(staging), sizes);
+  }
+
+ private:
+  const Scenario& scenario_;
+  Blocks blocks_;
+  fs::path folder_;
 };
 
 }  // namespace
 
-std::unique_ptr<Results> open_result_files(const Scenario& scenario,
-                                           const std::filesystem::path& folder) {
+std::unique_ptr<Results> open_result_files(const Scenario& scenario, const fs::path& folder) {
   return std::make_unique<ResultFiles>(scenario, folder);
 }
 

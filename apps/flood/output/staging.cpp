@@ -5,7 +5,7 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <fstream>
+#include <random>
 #include <regex>
 #include <vector>
 
@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kPrefix = ".polder-partial-";
+constexpr const char* kOpenMark = ".open";
 
 void sync(const fs::path& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
@@ -38,20 +39,29 @@ void prepare_folder(const fs::path& folder) {
   if (access(folder.c_str(), W_OK | X_OK) != 0) cannot_write(folder, std::strerror(errno));
 }
 
-Staging::Staging(fs::path folder) : folder_(std::move(folder)) {
-  prepare_folder(folder_);
-  std::string name = folder_ / fmt::format("{}XXXXXX", kPrefix);
-  if (mkdtemp(name.data()) == nullptr) cannot_write(folder_, std::strerror(errno));
-  path_ = name;
+std::uint64_t Staging::create(const fs::path& folder) {
+  std::random_device random;
+  const std::uint64_t number = std::uint64_t{random()} << 32 | random();
+  const Staging staging(folder, number);
+  prepare_folder(staging.path_);
+  write_file(staging.path_ / kOpenMark, "");
+  return number;
 }
 
-Staging::~Staging() {
-  std::error_code ignored;
-  fs::remove_all(path_, ignored);
+Staging::Staging(fs::path folder, std::uint64_t number)
+    : folder_(std::move(folder)), path_(folder_ / fmt::format("{}{:016x}", kPrefix, number)) {}
+
+bool Staging::is_open() const {
+  std::error_code unreachable;
+  return fs::exists(path_ / kOpenMark, unreachable);
 }
 
-void Staging::publish() {
-  for (const auto& entry : fs::recursive_directory_iterator(path_)) sync(entry.path());
+bool Staging::publish() const {
+  // Only one can remove the mark, so no later attempt takes half of the files for all of them.
+  if (!fs::remove(path_ / kOpenMark)) return false;
+  for (const auto& entry : fs::recursive_directory_iterator(path_)) {
+    if (entry.is_directory()) sync(entry.path());
+  }
   for (const fs::path& file : entries(path_)) remove_side_files(folder_ / file.filename());
   for (const fs::path& file : entries(path_)) {
     const fs::path target = folder_ / file.filename();
@@ -64,6 +74,7 @@ void Staging::publish() {
     std::error_code ignored;
     if (entry.filename().string().starts_with(kPrefix)) fs::remove_all(entry, ignored);
   }
+  return true;
 }
 
 void remove_side_files(const fs::path& file) {
@@ -79,11 +90,20 @@ void remove_side_files(const fs::path& file) {
   }
 }
 
-void write_file(const fs::path& path, std::string_view bytes) {
-  std::ofstream file(path, std::ios::binary);
-  file << bytes;
-  file.close();
-  if (!file) cannot_write(path, std::strerror(errno));
+void write_file(const fs::path& path, std::string_view bytes, std::uint64_t offset) {
+  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666);
+  if (descriptor < 0) cannot_write(path, std::strerror(errno));
+  int error = 0;
+  while (!bytes.empty() && error == 0) {
+    const ssize_t count =
+        pwrite(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count < 0 && errno != EINTR) error = errno;
+    bytes.remove_prefix(std::max<ssize_t>(count, 0));
+    offset += std::max<ssize_t>(count, 0);
+  }
+  if (error == 0 && fsync(descriptor) != 0) error = errno;
+  close(descriptor);
+  if (error != 0) cannot_write(path, std::strerror(error));
 }
 
 void cannot_write(const fs::path& path, std::string_view reason) {

@@ -1,42 +1,43 @@
 #include "output/zarr_store.hpp"
 
-#include <cpl_conv.h>
+#include <blosc.h>
 #include <fmt/format.h>
 
 #include <bit>
 #include <nlohmann/json.hpp>
 
-#include "output/staging.hpp"
-
 namespace flood {
 namespace {
 
-namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr int kCompressionLevel = 1;
+constexpr int kCompressionLevel = 5;
 
-template <class T>
-std::string compress(const std::vector<T>& values) {
-  std::size_t size = 0;
-  const std::unique_ptr<void, decltype(&VSIFree)> packed(
-      CPLZLibDeflate(values.data(), values.size() * sizeof(T), kCompressionLevel, nullptr, 0,
-                     &size),
-      VSIFree);
-  if (!packed) throw std::bad_alloc();
-  return {static_cast<const char*>(packed.get()), size};
+template <class Values>
+std::string compress(const Values& values) {
+  const std::size_t bytes = std::span(values).size_bytes();
+  std::string packed(bytes + BLOSC_MAX_OVERHEAD, '\0');
+  const int size = blosc_compress_ctx(kCompressionLevel, BLOSC_SHUFFLE, sizeof(values[0]), bytes,
+                                      values.data(), packed.data(), packed.size(), "lz4", 0, 1);
+  if (size <= 0) throw std::bad_alloc();
+  packed.resize(size);
+  return packed;
 }
 
 // The .zarray of an array whose chunks come from compress().
 Json array_of(const char* dtype, const std::vector<Index>& shape, const std::vector<Index>& chunks,
               const Json& fill_value = nullptr) {
-  return {
-      {"zarr_format", 2},         {"dtype", dtype},
-      {"shape", shape},           {"chunks", chunks},
-      {"fill_value", fill_value}, {"order", "C"},
-      {"filters", nullptr},       {"compressor", {{"id", "zlib"}, {"level", kCompressionLevel}}}};
+  return {{"zarr_format", 2},
+          {"dtype", dtype},
+          {"shape", shape},
+          {"chunks", chunks},
+          {"fill_value", fill_value},
+          {"order", "C"},
+          {"filters", nullptr},
+          {"compressor",
+           {{"id", "blosc"}, {"cname", "lz4"}, {"clevel", kCompressionLevel}, {"shuffle", 1}}}};
 }
 
 // All of a store but its layers' chunks.
@@ -122,27 +123,18 @@ StoreFiles describe_frames(const Scenario& scenario, Index frame, double time,
   return files;
 }
 
-ZarrStore::ZarrStore(fs::path folder, const Scenario& scenario, std::span<const Layer> layers)
-    : folder_(std::move(folder)),
-      chunk_rows_(strip_rows(scenario.problem.columns)),
-      chunk_columns_(std::min(scenario.problem.columns, (Index{1} << 20) / chunk_rows_)) {
-  const Json array = array_of("<f4", {scenario.problem.rows, scenario.problem.columns},
-                              {chunk_rows_, chunk_columns_}, kNoData);
+StoreFiles describe_results(const Scenario& scenario, std::span<const Layer> layers, Index side) {
+  const Json array =
+      array_of("<f4", {scenario.problem.rows, scenario.problem.columns}, {side, side}, kNoData);
   Catalog catalog(scenario);
   for (const Layer& layer : layers) catalog.add_layer(layer, array, {"y", "x"});
-  for (const auto& [name, bytes] : catalog.files()) {
-    fs::create_directories((folder_ / name).parent_path());
-    write_file(folder_ / name, bytes);
-  }
+  return catalog.files();
 }
 
-void ZarrStore::write_strip(const Layer& layer, const Window& strip,
-                            std::span<const float> values) const {
-  for (Index left = 0; left < strip.right; left += chunk_columns_) {
-    const auto chunk = tile_of({values.data(), strip}, left, chunk_rows_, chunk_columns_);
-    const auto name = fmt::format("{}.{}", strip.top / chunk_rows_, left / chunk_columns_);
-    write_file(folder_ / layer.name / name, compress(chunk));
-  }
+std::string chunk_name(const Layer& layer, const Window& block, Index side) {
+  return fmt::format("{}/{}.{}", layer.name, block.top / side, block.left / side);
 }
+
+std::string pack_chunk(std::span<const float> values) { return compress(values); }
 
 }  // namespace flood

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <span>
 
 #include "input/scenario.hpp"
@@ -8,19 +7,17 @@
 
 namespace flood {
 
-// A Zarr (format 2) group of layers with their coordinates, as xarray and GDAL expect them. Empty
-// chunks are written too, or nobody could tell a whole store from half of one.
-class ZarrStore {
- public:
-  ZarrStore(std::filesystem::path folder, const Scenario& scenario, std::span<const Layer> layers);
+// A Zarr (format 2) group of layers with their coordinates, as xarray and GDAL expect them. Each
+// block is a chunk. Empty ones are written too, or nobody could tell a whole store from half of
+// one.
 
-  void write_strip(const Layer& layer, const Window& strip, std::span<const float> values) const;
+// All of its files but the chunks.
+StoreFiles describe_results(const Scenario& scenario, std::span<const Layer> layers, Index side);
 
- private:
-  std::filesystem::path folder_;
-  Index chunk_rows_;
-  Index chunk_columns_;
-};
+std::string chunk_name(const Layer& layer, const Window& block, Index side);
+
+// `values` has all of a block's square, also beyond the grid.
+std::string pack_chunk(std::span<const float> values);
 
 // The files that add a frame of depths to a store, once its chunks are there. `zarray` describes
 // those chunks.

@@ -1,0 +1,80 @@
+#include "core/results.hpp"
+
+#include <bit>
+
+#include "core/problem.hpp"
+#include "core/task_queue.hpp"
+
+namespace flood {
+namespace {
+
+// Each block is a file of each layer, which argues for large ones. But a block that several
+// machines hold must be brought together, and each thread needs a few.
+Index block_side(const Window& grid) {
+  constexpr Index kBlocksAlong = 16;
+  const auto side =
+      static_cast<std::uint64_t>(std::min(grid.rows(), grid.columns()) / kBlocksAlong);
+  return std::clamp<Index>(static_cast<Index>(std::bit_floor(side)), 256, 2048);
+}
+
+}  // namespace
+
+Blocks::Blocks(const Window& grid)
+    : grid_(grid),
+      side_(block_side(grid)),
+      down_((grid.rows() + side_ - 1) / side_),
+      across_((grid.columns() + side_ - 1) / side_) {}
+
+Window Blocks::window(Index block) const {
+  const Index top = block / across_ * side_;
+  const Index left = block % across_ * side_;
+  return grid_ & Window{top, left, top + side_, left + side_};
+}
+
+std::vector<Index> Blocks::touching(const Window& cells) const {
+  std::vector<Index> blocks;
+  if (cells.empty()) return blocks;
+  for (Index row = cells.top / side_; row * side_ < cells.bottom; ++row) {
+    for (Index column = cells.left / side_; column * side_ < cells.right; ++column) {
+      blocks.push_back(row * across_ + column);
+    }
+  }
+  return blocks;
+}
+
+void write_alone(const Results& results, std::span<const Report> reports,
+                 std::span<const BlockSizes> sizes, std::span<const std::string> summaries,
+                 const std::function<std::string(Index block)>& body) {
+  const std::unique_ptr<Draft> draft = results.open_draft(results.begin_draft(), sizes);
+  if (draft) {
+    TaskQueue writes(kWritesAtOnce);
+    auto rest = std::async(std::launch::async, [&] { draft->write_rest(reports, summaries); });
+    for (Index block = 0; block < std::ssize(sizes); ++block) {
+      writes.add([&draft, block, bytes = body(block)] { draft->write_block(block, bytes); });
+    }
+    writes.finish();
+    rest.get();
+  }
+  if (!draft || !draft->publish()) {
+    throw InputError(
+        "the results were removed before they were whole. Give each forecast its own --out.");
+  }
+}
+
+void write_alone(const Results& results, std::span<const Report> reports,
+                 const Plane<const FinalCell>& cells) {
+  std::vector<BlockSizes> sizes;
+  std::vector<std::string> summaries;
+  std::vector<std::string> bodies;
+  for (Index block = 0; block < results.blocks().count(); ++block) {
+    const Window window = results.blocks().window(block);
+    PackedBlock packed = results.pack({cells.at(window.top, window.left), window, cells.stride});
+    sizes.push_back(packed.sizes);
+    summaries.push_back(std::move(packed.summary));
+    bodies.push_back(std::move(packed.body));
+  }
+  write_alone(results, reports, sizes, summaries,
+              [&](Index block) { return std::move(bodies[block]); });
+}
+
+}  // namespace flood

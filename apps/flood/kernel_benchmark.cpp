@@ -1,31 +1,34 @@
-// The time for one core to step one cell, for each instruction set.
+// The time for one core to step one cell in its cache, for each instruction set and width of box.
 #include <benchmark/benchmark.h>
 
-#include "core/stepper.hpp"
+#include "core/kernel.hpp"
+#include "core/model.hpp"
 #include "core/synthetic.hpp"
 
 namespace flood {
 namespace {
 
-void step_whole_grid(benchmark::State& state, const char* terrain, const std::string& vectors) {
+constexpr Index kSide = 512;
+constexpr Index kRows = 46;
+
+void step_a_box(benchmark::State& state, const char* terrain, const std::string& vectors) {
   kernel::use_instruction_set(vectors);
-  const Problem problem = synthetic_problem(terrain, state.range(0), 1'000'000, kDefaultSeed);
-  const Window grid = problem.grid();
-  WaterBuffer buffer(with_halo(grid));
-  Stepper stepper(problem, grid, grid);
-  stepper.fill_initial(buffer.water());
-  Clock clock(problem);
-  std::vector<float> seams(Batch::store_size(grid));
-  const Index steps = Batch::most_tasks(grid);
-  const auto take_batch = [&] {
-    std::vector<Task> tasks;
-    while (std::ssize(tasks) < steps) tasks.push_back({clock.next(problem), grid});
-    stepper.step_alone(buffer.water(), Batch(grid, tasks, seams.data()));
-  };
-  take_batch();  // finds the dry cells
-  while (state.KeepRunningBatch(steps)) take_batch();
+  const Problem problem = synthetic_problem(terrain, kSide, 1, kDefaultSeed);
+  const Ground ground(problem, problem.grid());
+  const WaterBuffer old(problem.grid());
+  const WaterBuffer next(problem.grid());
+  ground.fill_initial(problem, old.water());
+  const Model model(problem);
+  const Model::Terms terms = model.terms(Clock(problem).next(problem));
+  const Index top = kSide * 2 / 5;  // across the basin's river
+  Index left = 1;
+  while (state.KeepRunning()) {
+    left = left % kLineCells + 1;
+    const Window box{top, left, top + kRows, left + state.range(0)};
+    model.step(terms, ground.view(), old.water(), next.water(), box);
+  }
   state.counters["per_cell"] = {
-      static_cast<double>(grid.size()),
+      static_cast<double>(kRows * state.range(0)),
       benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
 }
 
@@ -36,10 +39,9 @@ int main(int argc, char** argv) {
   for (const char* terrain : {"wet", "basin"}) {
     for (const std::string& vectors : flood::kernel::instruction_sets()) {
       const std::string name = terrain + ("/" + vectors);
-      benchmark::RegisterBenchmark(name.c_str(), flood::step_whole_grid, terrain, vectors)
-          ->Arg(870)
-          ->Arg(3584)
-          ->Unit(benchmark::kMillisecond);
+      benchmark::RegisterBenchmark(name.c_str(), flood::step_a_box, terrain, vectors)
+          ->Arg(96)
+          ->Arg(384);
     }
   }
   benchmark::Initialize(&argc, argv);

@@ -8,11 +8,11 @@
 
 namespace flood {
 
-std::uint64_t digest(const Water& water, const Window& window) {
+std::uint64_t digest(const WaterView& water, const Window& window) {
   std::uint64_t sum = 0;
   for (Index row = window.top; row < window.bottom; ++row) {
     for (Index column = window.left; column < window.right; ++column) {
-      const auto bits = [&](const Plane<float>& plane) {
+      const auto bits = [&](const Plane<const float>& plane) {
         return std::bit_cast<std::uint32_t>(*plane.at(row, column));
       };
       const std::uint64_t place =

@@ -5,74 +5,54 @@
 
 #include "core/clock.hpp"
 #include "core/ground.hpp"
-#include "core/region.hpp"
 #include "core/volume.hpp"
 
 namespace flood {
 
-// Inflows, rain, outflows and held levels over one block, applied in that order after the water has
-// moved. Each looks at one cell's depth alone, so none widens a step's reach.
+// Inflows, rain, outflows and held levels, applied in that order after the water has moved. Each
+// looks at one cell's depth alone, so none widens a step's reach.
 class Forcing {
  public:
-  // `ground` covers with_halo(block). Volumes are counted in `owned` only.
-  Forcing(const Problem& problem, const Ground& ground, const Window& block, const Window& owned);
+  explicit Forcing(const Problem& problem);
 
   // What the sources do in one tick.
   struct Dose {
-    float continuity = 0;        // dt / dx
-    std::vector<float> amounts;  // for each source: the depth that it adds, or its level
+    float continuity = 0;       // dt / dx
+    std::vector<float> depths;  // that each inflow and then each rain adds
+    std::vector<float> levels;
   };
   Dose dose(const Tick& tick) const;
 
-  // Calls `action(span)` for the cells of a row that the dose may change.
-  template <class Action>
-  void for_each_forced(const Dose& dose, Index row, Action action) const {
-    for (const Run& run : runs_[row - block_.top]) {
-      if (acts(dose, run)) action(run.span);
-    }
-  }
+  // Changes the depth in `box`, and returns what it has moved there.
+  Volumes apply(const Dose& dose, const GroundView& ground, const Plane<float>& depth,
+                const Window& box) const;
 
-  void apply(const Dose& dose, const Plane<float>& depth, Index row, Span span);
-
-  // What was moved since the last call.
-  Volumes take_volumes();
+  // The windows in which these doses may change a dry cell that is under no mask.
+  std::vector<Window> stirred(std::span<const Dose> doses) const;
 
  private:
-  enum class Kind { kInflow, kRain, kOutflow, kLevel };
-
-  struct Source {
-    Kind kind;
-    const Series* series = nullptr;
-    double area = 1;             // that the series is spread over
-    std::vector<double> totals;  // the series' integral from 0 to each of its times
-    Edge edge{};                 // of an outflow
+  // An inflow or a rain.
+  struct Supply {
+    Supply(Volume Volumes::*account, const Series& series, double area,
+           std::span<const Window> cells);
 
     double depth_until(double time) const;
+
+    Volume Volumes::*account;
+    const Series* series;
+    double area;  // that the series is spread over
+    std::span<const Window> cells;
+    Window bounds;
+    std::vector<double> totals;  // the series' integral from 0 to each of its times
   };
 
-  // Cells of one row, none of them a wall.
-  struct Run {
-    Span span;
-    std::size_t source = 0;
-  };
-
-  bool acts(const Dose& dose, const Run& run) const {
-    const Kind kind = sources_[run.source].kind;
-    return dose.amounts[run.source] > 0 || kind == Kind::kOutflow || kind == Kind::kLevel;
-  }
-  void add_supply(Kind kind, const Series& series, double area, std::span<const Window> cells);
-  void add_level(const Level& level);
-  void add_runs(const Window& window, const Plane<const float>& mask = {});
-  float drained(const Source& outflow, float continuity, float depth, Index row,
-                Index column) const;
+  Volume drain(Edge edge, float continuity, const GroundView& ground, const Plane<float>& depth,
+               const Window& box) const;
+  Volume hold_levels(const Dose& dose, const GroundView& ground, const Plane<float>& depth,
+                     const Window& box) const;
 
   const Problem& problem_;
-  const Ground& ground_;
-  Window block_;
-  Window owned_;
-  std::vector<Source> sources_;
-  std::vector<std::vector<Run>> runs_;  // for each row of the block, in the order of their sources
-  Volumes moved_;
+  std::vector<Supply> supplies_;
 };
 
 }  // namespace flood

@@ -1,72 +1,111 @@
 #include "core/ground.hpp"
 
 #include <algorithm>
-#include <cstring>
-
-#include "core/region.hpp"
 
 namespace flood {
 namespace {
 
-Plane<const float> read_only(const Plane<float>& plane) {
-  return {plane.data, plane.window, plane.stride};
+// Calls `action(row, a row of the field's values)` for a window inside the grid, in little memory.
+template <class Action>
+void for_each_row(const Field& field, const Window& window, Action action) {
+  constexpr Index kCellsAtOnce = 1 << 18;
+  if (window.empty()) return;
+  const Index rows = std::min(kCellsAtOnce / window.columns() + 1, window.rows());
+  std::vector<float> values(rows * window.columns());
+  for (Index top = window.top; top < window.bottom; top += rows) {
+    const Plane<float> band{values.data(), window.rows_between(top, top + rows)};
+    field(band.window, {band.data, band.window.size()});
+    for (Index row = top; row < band.window.bottom; ++row) {
+      action(row, std::span<const float>(band.at(row, window.left), window.columns()));
+    }
+  }
 }
 
-// The memory between the plane's rows is overwritten too.
-void read_into(const Plane<float>& plane, const Field& field, const Window& grid, float outside) {
-  const Window inside = plane.window & grid;
-  if (!inside.empty()) field(inside, {plane.data, inside.size()});
-  // Spread the rows out in place, the last one first.
-  const Plane<float> packed{plane.data, inside};
-  for (Index row = inside.bottom - 1; row >= inside.top; --row) {
-    std::memmove(plane.at(row, inside.left), packed.at(row, inside.left),
-                 inside.columns() * sizeof(float));
-  }
-  for (const Window& part : Region(plane.window, inside).parts()) {
-    for (Index row = part.top; row < part.bottom; ++row) {
-      std::fill_n(plane.at(row, part.left), part.columns(), outside);
-    }
+void read_into(const Plane<float>& plane, const Field& field) {
+  for_each_row(field, plane.window, [&](Index row, std::span<const float> values) {
+    std::ranges::copy(values, plane.at(row, plane.window.left));
+  });
+}
+
+template <class T>
+void fill(const Plane<T>& plane, T value) {
+  for (Index row = plane.window.top; row < plane.window.bottom; ++row) {
+    std::fill_n(plane.at(row, plane.window.left), plane.window.columns(), value);
   }
 }
 
 }  // namespace
 
+bool GroundView::has_mask_in(const Window& window) const {
+  if (!masks.data) return false;
+  MaskNumber any = 0;
+  for_each_cell(window, [&](Index row, Index column) { any |= *masks.at(row, column); });
+  return any != 0;
+}
+
+bool has_masks(const Problem& problem) {
+  return std::ranges::any_of(problem.levels, [](const Level& level) { return !level.edge; });
+}
+
+void read_bed(const Problem& problem, const Plane<float>& bed) { read_into(bed, problem.bed); }
+
+void read_roughness(const Problem& problem, const Plane<float>& roughness) {
+  for_each_row(problem.manning_field, roughness.window,
+               [&](Index row, std::span<const float> values) {
+                 std::ranges::transform(values, roughness.at(row, roughness.window.left),
+                                        [](float manning) { return manning * manning; });
+               });
+}
+
+void read_masks(const Problem& problem, const Plane<MaskNumber>& masks) {
+  fill(masks, MaskNumber{0});
+  for (MaskNumber number = 1; number <= problem.levels.size(); ++number) {
+    const Level& level = problem.levels[number - 1];
+    if (level.edge) continue;
+    for_each_row(level.mask, masks.window, [&](Index row, std::span<const float> values) {
+      MaskNumber* const line = masks.at(row, masks.window.left);
+      std::transform(values.begin(), values.end(), line, line,
+                     [number](float value, MaskNumber old) { return value != 0 ? number : old; });
+    });
+  }
+}
+
+void read_initial_depth(const Problem& problem, const Plane<const float>& bed,
+                        const Plane<float>& depth) {
+  problem.initial_depth ? read_into(depth, problem.initial_depth) : fill(depth, 0.0F);
+  const std::optional<float> level = problem.initial_level;
+  for_each_cell(depth.window, [&](Index row, Index column) {
+    const float height = *bed.at(row, column);
+    float& value = *depth.at(row, column);
+    value = height >= kWall ? 0 : std::max(0.0F, level ? *level - height : value);
+  });
+}
+
 std::vector<float> read_field(const Field& field, const Window& grid, const Window& window,
                               float outside) {
-  std::vector<float> values(window.size());
-  read_into({values.data(), window}, field, grid, outside);
+  std::vector<float> values(window.size(), outside);
+  read_into(Plane<float>{values.data(), window}.part(grid), field);
   return values;
 }
 
 Ground::Ground(const Problem& problem, const Window& window)
     : bed_buffer_(window, 1),
       roughness_buffer_(problem.manning_field ? window : Window{}, 1),
-      bed_(read_only(bed_buffer_.plane(0))),
-      uniform_roughness_(problem.manning * problem.manning) {
-  read_into(bed_buffer_.plane(0), problem.bed, problem.grid(), kWall);
+      bed_(bed_buffer_.plane(0)),
+      uniform_roughness_(problem.manning * problem.manning),
+      masks_(has_masks(problem) ? window.size() : 0) {
+  const Window grid = problem.grid();
+  fill(bed_buffer_.plane(0), kWall);
+  read_bed(problem, bed_buffer_.plane(0).part(grid));
+  if (!masks_.empty()) read_masks(problem, Plane<MaskNumber>{masks_.data(), window}.part(grid));
   if (!problem.manning_field) return;
-  const Plane<float> roughness = roughness_buffer_.plane(0);
-  read_into(roughness, problem.manning_field, problem.grid(), problem.manning);
-  for (Index row = window.top; row < window.bottom; ++row) {
-    for (float& value : std::span(roughness.at(row, window.left), window.columns())) value *= value;
-  }
-  roughness_ = read_only(roughness);
+  read_roughness(problem, roughness_buffer_.plane(0).part(grid));
+  roughness_ = roughness_buffer_.plane(0);
 }
 
 void Ground::fill_initial(const Problem& problem, const Water& water) const {
-  const Window& window = bed_.window;
-  const PlaneBuffer given(window, 1);
-  if (problem.initial_depth) read_into(given.plane(0), problem.initial_depth, problem.grid(), 0);
-  const std::optional<float> level = problem.initial_level;
-  for (Index row = window.top; row < window.bottom; ++row) {
-    const float* bed = bed_.at(row, window.left);
-    std::transform(bed, bed + window.columns(), given.plane(0).at(row, window.left),
-                   water.depth.at(row, window.left), [level](float height, float depth) {
-                     return height >= kWall ? 0 : std::max(0.0F, level ? *level - height : depth);
-                   });
-    std::fill_n(water.east.at(row, window.left), window.columns(), 0.0F);
-    std::fill_n(water.south.at(row, window.left), window.columns(), 0.0F);
-  }
+  for (const Plane<float>& plane : water.planes()) fill(plane.part(bed_.window), 0.0F);
+  read_initial_depth(problem, bed_, water.depth.part(bed_.window & problem.grid()));
 }
 
 }  // namespace flood

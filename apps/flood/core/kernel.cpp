@@ -3,17 +3,14 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <hwy/cache_control.h>
-
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <limits>
 
-#include "core/problem.hpp"
-
-// Highway compiles this file once for each instruction set. Those with vectors but no fused
-// multiply-add could not give the same bits.
-#define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4)
+// Highway compiles this file once for each instruction set. Those without fused multiply-add could
+// not give the same bits, and vectors of unknown size cannot be members.
+#define HWY_DISABLED_TARGETS \
+  (HWY_SSSE3 | HWY_SSE4 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128)
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "core/kernel.cpp"
 #include <hwy/foreach_target.h>
@@ -24,151 +21,222 @@
 HWY_BEFORE_NAMESPACE();
 namespace flood::kernel::HWY_NAMESPACE {
 
-using Single = hn::CappedTag<float, 1>;
+constexpr Index kLanes = hn::MaxLanes(Wide());
+constexpr Index kPanelColumns = 2048;  // a wider box is stepped in parts
 
-// The time goes with the number of instructions, loads included, so the common case has a loop of
-// its own.
+HWY_INLINE Vector load(const float* cells) { return hn::LoadU(Wide(), cells); }
+
+// The lanes of a vector that lie wholly in a box.
+struct AllLanes {
+  static HWY_INLINE Vector keep(Vector values) { return values; }
+  static HWY_INLINE void store(Vector values, float* cells) { hn::StoreU(values, Wide(), cells); }
+};
+
+// The same at the end of a row. Another thread may be writing the cells beyond it.
+struct SomeLanes {
+  HWY_INLINE SomeLanes(Index first, Index end)
+      : mask(hn::AndNot(hn::FirstN(Wide(), std::clamp<Index>(first, 0, kLanes)),
+                        hn::FirstN(Wide(), std::clamp<Index>(end, 0, kLanes)))) {}
+
+  HWY_INLINE Vector keep(Vector values) const { return hn::IfThenElseZero(mask, values); }
+  HWY_INLINE void store(Vector values, float* cells) const {
+#if HWY_ARCH_X86
+    hn::BlendedStore(values, mask, Wide(), cells);
+#else  // where BlendedStore writes the other lanes back
+    std::array<float, kLanes> lanes;
+    std::array<float, kLanes> chosen;
+    hn::StoreU(values, Wide(), lanes.data());
+    hn::StoreU(keep(all(1)), Wide(), chosen.data());
+    for (Index lane = 0; lane < kLanes; ++lane) {
+      if (chosen[lane] != 0) cells[lane] = lanes[lane];
+    }
+#endif
+  }
+
+  hn::Mask<Wide> mask;
+};
+
+// The aligned vectors that cover a box's columns, and `before` more to the west.
+struct Columns {
+  HWY_INLINE Columns(const Plane<const float>& plane, const Window& box, Index before)
+      : first(
+            box.left - before -
+            static_cast<Index>(std::bit_cast<std::uintptr_t>(plane.at(box.top, box.left - before)) /
+                               sizeof(float) % kLanes)),
+        last((box.right - 1 - first) / kLanes * kLanes),
+        head(box.left - first, box.right - first),
+        tail(0, box.right - first - last) {}
+
+  // Calls `action(columns from the first, lanes)` from west to east.
+  template <class Action>
+  HWY_INLINE void for_each(Action action) const {
+    action(0, head);
+    for (Index at = kLanes; at < last; at += kLanes) action(at, AllLanes());
+    if (last > 0) action(last, tail);
+  }
+
+  Index first;
+  Index last;
+  SomeLanes head;
+  SomeLanes tail;
+};
+
+// A row's old values from one column on, and the faces of its cells.
 template <bool kUniform>
-HWY_INLINE bool flows_over(const scheme::Coefficients step, const Surroundings old, Index count,
-                           const Faces faces, float deepest) {
-  auto too_deep = hn::FirstN(Wide(), 0);
-  for (Index at = 0; at < count; at += lanes()) {
-    const auto ground = [&](const float* plane, Index down, Index right) HWY_ATTR {
-      return hn::LoadU(Wide(), plane + down * old.ground_stride + right + at);
-    };
-    const auto water = [&](const float* plane, Index down, Index right) HWY_ATTR {
-      return hn::LoadU(Wide(), plane + down * old.water_stride + right + at);
-    };
-    const auto friction = [&](Index down, Index right) HWY_ATTR {
-      if constexpr (kUniform) return all(2 * old.uniform_roughness * step.friction);
-      return (ground(old.roughness, 0, 0) + ground(old.roughness, down, right)) *
-             all(step.friction);
-    };
-    // Rows are too short for the processor to notice them in time, so fetch the next one's.
-    hwy::Prefetch(old.bed + old.next_new_row * old.ground_stride + at);
-    for (const float* plane : {old.depth, old.east, old.south}) {
-      hwy::Prefetch(plane + old.next_new_row * old.water_stride + at);
+class Row {
+ public:
+  HWY_INLINE Row(const GroundView& ground, const WaterView& old, Index row, Index column)
+      : bed_(ground.bed.at(row, column)),
+        roughness_(kUniform ? nullptr : ground.roughness.at(row, column)),
+        uniform_roughness_(ground.uniform_roughness),
+        ground_stride_(ground.bed.stride),
+        depth_(old.depth.at(row, column)),
+        east_(old.east.at(row, column)),
+        south_(old.south.at(row, column)),
+        stride_(old.depth.stride) {}
+
+  HWY_INLINE Vector depth(Index at) const { return load(depth_ + at); }
+
+  HWY_INLINE bool has_only_dry_faces(const scheme::Coefficients& step, Index at) const {
+    const Vector deepest =
+        hn::Max(hn::Max(depth(at), depth(at + 1)), hn::Max(depth(at), depth(at + stride_)));
+    return hn::AllFalse(Wide(), deepest >= all(step.dry_depth));
+  }
+
+  HWY_INLINE Faces east(const scheme::Coefficients& step, Index at) const {
+    const float* north = south_ - stride_;
+    const Vector crossing =
+        (load(north + at) + load(south_ + at)) + (load(north + at + 1) + load(south_ + at + 1));
+    return step_faces(step, load(east_ + at), load(bed_ + at), load(bed_ + at + 1), depth(at),
+                      depth(at + 1), crossing, friction(step, at, 1));
+  }
+
+  HWY_INLINE Faces south(const scheme::Coefficients& step, Index at) const {
+    const float* below = east_ + stride_;
+    const Vector crossing =
+        (load(east_ + at - 1) + load(east_ + at)) + (load(below + at - 1) + load(below + at));
+    return step_faces(step, load(south_ + at), load(bed_ + at), load(bed_ + ground_stride_ + at),
+                      depth(at), depth(at + stride_), crossing, friction(step, at, ground_stride_));
+  }
+
+ private:
+  HWY_INLINE Vector friction(const scheme::Coefficients& step, Index at, Index to_next) const {
+    if constexpr (kUniform) return all(2 * uniform_roughness_ * step.friction);
+    return (load(roughness_ + at) + load(roughness_ + at + to_next)) * all(step.friction);
+  }
+
+  const float* bed_;
+  const float* roughness_;
+  float uniform_roughness_;
+  Index ground_stride_;
+  const float* depth_;
+  const float* east_;
+  const float* south_;
+  Index stride_;
+};
+
+// One pass, in which each vector hands its last east face to the next, and each row its south
+// faces. The time goes with the number of instructions, so the common cases have loops of their
+// own.
+template <bool kUniform, bool kSkipsDry>
+HWY_NOINLINE float move_over(const scheme::Coefficients step, const GroundView& ground,
+                             const WaterView& old, const Water& next, const Window box) {
+  const Columns columns(old.depth, box, 1);
+  const Faces closed{all(0), all(scheme::kGrainRounder)};
+  alignas(HWY_MAX_BYTES) std::array<float, kPanelColumns + 2 * kLanes> moved_north;
+  const Row<kUniform> above(ground, old, box.top - 1, columns.first);
+  for (Index at = 0; at <= columns.last; at += kLanes) {
+    hn::Store(above.south(step, at).moved, Wide(), &moved_north[at]);
+  }
+
+  Vector deepest = all(0);
+  for (Index row = box.top; row < box.bottom; ++row) {
+    const Row<kUniform> cells(ground, old, row, columns.first);
+    float* const new_depth = next.depth.at(row, columns.first);
+    float* const new_east = next.east.at(row, columns.first);
+    float* const new_south = next.south.at(row, columns.first);
+    Vector carried = closed.moved;
+    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR __attribute__((always_inline)) {
+      Faces east = closed;
+      Faces south = closed;
+      if (!kSkipsDry || !cells.has_only_dry_faces(step, at)) {
+        east = cells.east(step, at);
+        south = cells.south(step, at);
+      }
+      const Vector rotated = rotate_up(east.moved);
+      const Vector moved_west = hn::IfThenElse(hn::FirstN(Wide(), 1), carried, rotated);
+      const Vector gain = (moved_west - east.moved) + (load(&moved_north[at]) - south.moved);
+      const Vector depth = cells.depth(at);
+      carried = rotated;
+      deepest = hn::Max(deepest, lanes.keep(depth));
+      hn::Store(south.moved, Wide(), &moved_north[at]);
+      lanes.store(hn::Max(depth + gain, all(0)), new_depth + at);
+      lanes.store(east.flow, new_east + at);
+      lanes.store(south.flow, new_south + at);
+    });
+  }
+  return hn::GetLane(hn::MaxOfLanes(Wide(), deepest));
+}
+
+// Looking for dry vectors costs 3% where there are none, and halves the time where all are.
+bool looks_wet(const Plane<const float>& depth, const Window& box, float dry_depth) {
+  for (const Index row : {box.top, (box.top + box.bottom) / 2, box.bottom - 1}) {
+    for (const Index column : {box.left, (box.left + box.right) / 2, box.right - 1}) {
+      if (*depth.at(row, column) < dry_depth) return false;
     }
-    const Vector bed = ground(old.bed, 0, 0);
-    const Vector depth = water(old.depth, 0, 0);
-    const Vector east = water(old.east, 0, 0);
-    const Vector south = water(old.south, 0, 0);
-    Vector new_east = east;
-    Vector new_south = south;
-    const Vector moved_east = step_face(
-        step, new_east, bed, ground(old.bed, 0, 1), depth, water(old.depth, 0, 1),
-        (water(old.south, -1, 0) + south) + (water(old.south, -1, 1) + water(old.south, 0, 1)),
-        friction(0, 1));
-    const Vector moved_south = step_face(
-        step, new_south, bed, ground(old.bed, 1, 0), depth, water(old.depth, 1, 0),
-        (water(old.east, 0, -1) + east) + (water(old.east, 1, -1) + water(old.east, 1, 0)),
-        friction(1, 0));
-    hn::StoreU(new_east, Wide(), faces.east + at);
-    hn::StoreU(new_south, Wide(), faces.south + at);
-    hn::StoreU(moved_east, Wide(), faces.moved_east + at);
-    hn::StoreU(moved_south, Wide(), faces.moved_south + at);
-    too_deep = hn::Or(too_deep, depth > all(deepest));
   }
-  return !hn::AllFalse(Wide(), too_deep);
+  return true;
 }
 
-template <class D>
-HWY_INLINE float move_over(D d, const Faces faces, const float* moved_north, Index count,
-                           float* depth, float* east, float* south) {
-  auto least = hn::Set(d, std::numeric_limits<float>::max());
-  const auto new_depth = [&](Index at) HWY_ATTR {
-    const auto gain =
-        (hn::LoadU(d, faces.moved_east + at - 1) - hn::LoadU(d, faces.moved_east + at)) +
-        (hn::LoadU(d, moved_north + at) - hn::LoadU(d, faces.moved_south + at));
-    const auto after = hn::Max(hn::LoadU(d, depth + at) + gain, hn::Zero(d));
-    least = hn::Min(least, after);
-    return after;
-  };
-  const auto store = [&](Index at, hn::Vec<D> value) HWY_ATTR {
-    const auto new_east = hn::LoadU(d, faces.east + at);
-    const auto new_south = hn::LoadU(d, faces.south + at);
-    hn::StoreU(value, d, depth + at);
-    hn::StoreU(new_east, d, east + at);
-    hn::StoreU(new_south, d, south + at);
-  };
-  // The first and last vectors overlap the aligned ones, so they are computed first and stored
-  // last.
-  const auto width = static_cast<Index>(hn::Lanes(d));
-  const auto head = new_depth(0);
-  const auto tail = new_depth(count - width);
-  const auto past =
-      static_cast<Index>(std::bit_cast<std::uintptr_t>(depth) / sizeof(float)) % width;
-  for (Index at = width - past; at < count - width; at += width) store(at, new_depth(at));
-  store(0, head);
-  store(count - width, tail);
-  return hn::GetLane(hn::MinOfLanes(d, least));
-}
-
-template <class D>
-HWY_INLINE void peaks_over(D d, const float* depth, Index count, float dry_depth, float time,
-                           float* greatest, float* arrival) {
-  const auto lanes = static_cast<Index>(hn::Lanes(d));
-  const auto dry = hn::Set(d, dry_depth);
-  for (Index next = 0; next < count; next += lanes) {
-    const Index at = std::min(next, count - lanes);
-    const auto now = hn::LoadU(d, depth + at);
-    const auto peak = hn::LoadU(d, greatest + at);
-    if (hn::AllFalse(d, now > peak)) continue;
-    hn::StoreU(hn::Max(now, peak), d, greatest + at);
-    const auto arrived = hn::And(peak < dry, now >= dry);
-    if (hn::AllFalse(d, arrived)) continue;
-    hn::StoreU(hn::IfThenElse(arrived, hn::Set(d, time), hn::LoadU(d, arrival + at)), d,
-               arrival + at);
+float MoveWater(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
+                const Water& next, const Window& box) {
+  float deepest = 0;
+  for (Index left = box.left; left < box.right; left += kPanelColumns) {
+    const Window panel{box.top, left, box.bottom, std::min(left + kPanelColumns, box.right)};
+    const bool wet = looks_wet(old.depth, panel, step.dry_depth);
+    const auto move = ground.is_uniform()
+                          ? (wet ? move_over<true, false> : move_over<true, true>)
+                          : (wet ? move_over<false, false> : move_over<false, true>);
+    deepest = std::max(deepest, move(step, ground, old, next, panel));
   }
+  return deepest;
 }
 
-bool fills_a_vector(Index count) { return count >= lanes(); }
-
-bool ComputeFlows(const scheme::Coefficients& step, const Surroundings& old, Index count,
-                  const Faces& faces, float depth) {
-  return old.roughness ? flows_over<false>(step, old, count, faces, depth)
-                       : flows_over<true>(step, old, count, faces, depth);
-}
-
-float MoveWater(const Faces& faces, const float* moved_north, Index count, float* depth,
-                float* east, float* south) {
-  if (fills_a_vector(count))
-    return move_over(Wide(), faces, moved_north, count, depth, east, south);
-  return move_over(Single(), faces, moved_north, count, depth, east, south);
-}
-
-std::uint64_t FindWet(const float* depth, const float* east, const float* south, float dry_depth,
-                      std::uint64_t lines) {
-  std::uint64_t wet = 0;
-  for (; lines != 0; lines &= lines - 1) {
-    const Index line = std::countr_zero(lines);
-    auto alive = hn::FirstN(Wide(), 0);
-    for (Index at = line * kLineCells; at < (line + 1) * kLineCells; at += lanes()) {
-      const Vector flows = hn::Or(hn::LoadU(Wide(), east + at), hn::LoadU(Wide(), south + at));
-      const auto deep = hn::LoadU(Wide(), depth + at) >= all(dry_depth);
-      alive = hn::Or(alive, hn::Or(deep, hn::Not(flows == all(0))));
-    }
-    wet |= std::uint64_t{!hn::AllFalse(Wide(), alive)} << line;
+bool IsStill(const WaterView& water, const Window& box, float dry_depth) {
+  const Columns columns(water.depth, box, 0);
+  for (Index row = box.top; row < box.bottom; ++row) {
+    Vector deepest = all(0);
+    Vector fastest = all(0);
+    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
+      const auto value = [&](const Plane<const float>& plane) HWY_ATTR {
+        return hn::Abs(lanes.keep(load(plane.at(row, columns.first + at))));
+      };
+      deepest = hn::Max(deepest, value(water.depth));
+      fastest = hn::Max(fastest, hn::Max(value(water.east), value(water.south)));
+    });
+    if (!hn::AllFalse(Wide(), hn::Or(deepest >= all(dry_depth), fastest > all(0)))) return false;
   }
-  return wet;
+  return true;
 }
 
-void Swap(float* one, float* other, Index count) {
-  Index at = 0;
-  for (; at + lanes() <= count; at += lanes()) {
-    const Vector kept = hn::LoadU(Wide(), one + at);
-    hn::StoreU(hn::LoadU(Wide(), other + at), Wide(), one + at);
-    hn::StoreU(kept, Wide(), other + at);
+// It writes only what changes, so that quiet cells cost no memory traffic.
+void RecordPeaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
+                 float dry_depth, float time) {
+  const Columns columns(depth, box, 0);
+  for (Index row = box.top; row < box.bottom; ++row) {
+    const float* const depths = depth.at(row, columns.first);
+    float* const greatest = peaks.greatest_depth.at(row, columns.first);
+    float* const arrival = peaks.arrival_time.at(row, columns.first);
+    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
+      const Vector now = lanes.keep(load(depths + at));
+      const Vector peak = load(greatest + at);
+      if (hn::AllFalse(Wide(), now > peak)) return;
+      lanes.store(hn::Max(now, peak), greatest + at);
+      const auto arrived = hn::And(peak < all(dry_depth), now >= all(dry_depth));
+      if (hn::AllFalse(Wide(), arrived)) return;
+      lanes.store(hn::IfThenElse(arrived, all(time), load(arrival + at)), arrival + at);
+    });
   }
-  std::swap_ranges(one + at, one + count, other + at);
-}
-
-void RecordPeaks(const float* depth, Index count, float dry_depth, float time, float* greatest,
-                 float* arrival) {
-  if (fills_a_vector(count)) {
-    return peaks_over(Wide(), depth, count, dry_depth, time, greatest, arrival);
-  }
-  peaks_over(Single(), depth, count, dry_depth, time, greatest, arrival);
 }
 
 }  // namespace flood::kernel::HWY_NAMESPACE
@@ -177,32 +245,22 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace flood::kernel {
 
-HWY_EXPORT(ComputeFlows);
 HWY_EXPORT(MoveWater);
-HWY_EXPORT(FindWet);
-HWY_EXPORT(Swap);
+HWY_EXPORT(IsStill);
 HWY_EXPORT(RecordPeaks);
 
-bool compute_flows(const scheme::Coefficients& step, const Surroundings& old, Index count,
-                   const Faces& faces, float depth) {
-  return HWY_DYNAMIC_DISPATCH(ComputeFlows)(step, old, count, faces, depth);
+float move_water(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
+                 const Water& next, const Window& box) {
+  return box.empty() ? 0 : HWY_DYNAMIC_DISPATCH(MoveWater)(step, ground, old, next, box);
 }
 
-float move_water(const Faces& faces, const float* moved_north, Index count, float* depth,
-                 float* east, float* south) {
-  return HWY_DYNAMIC_DISPATCH(MoveWater)(faces, moved_north, count, depth, east, south);
+bool is_still(const WaterView& water, const Window& box, float dry_depth) {
+  return box.empty() || HWY_DYNAMIC_DISPATCH(IsStill)(water, box, dry_depth);
 }
 
-std::uint64_t find_wet(const float* depth, const float* east, const float* south, float dry_depth,
-                       std::uint64_t lines) {
-  return HWY_DYNAMIC_DISPATCH(FindWet)(depth, east, south, dry_depth, lines);
-}
-
-void swap(float* one, float* other, Index count) { HWY_DYNAMIC_DISPATCH(Swap)(one, other, count); }
-
-void record_peaks(const float* depth, Index count, float dry_depth, float time, float* greatest,
-                  float* arrival) {
-  HWY_DYNAMIC_DISPATCH(RecordPeaks)(depth, count, dry_depth, time, greatest, arrival);
+void record_peaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
+                  float dry_depth, float time) {
+  if (!box.empty()) HWY_DYNAMIC_DISPATCH(RecordPeaks)(depth, peaks, box, dry_depth, time);
 }
 
 namespace {

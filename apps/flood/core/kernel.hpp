@@ -1,59 +1,27 @@
 #pragma once
 
-#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "core/plane_buffer.hpp"
+#include "core/ground.hpp"
 #include "core/scheme.hpp"
 
-// The vector loops over a run of cells in one row. Every width gives the same bits.
+// The vector loops over a box of cells. Every width gives the same bits. They write nothing beyond
+// the box, but may load up to a line of the cache beyond either end of the rows that they read.
 namespace flood::kernel {
 
-// The old state at a run's first cell. Planes must be padded as in a PlaneBuffer.
-struct Surroundings {
-  const float* bed = nullptr;
-  const float* roughness = nullptr;  // Manning's n squared, or null for `uniform_roughness`
-  float uniform_roughness = 0;
-  Index ground_stride = 0;  // from row to row
-  const float* depth = nullptr;
-  const float* east = nullptr;
-  const float* south = nullptr;
-  Index water_stride = 0;
-  Index next_new_row = 0;  // rows from here to the one that the caller is about to need
-};
+// Sets the box in `next` from the cells within one of it in `old`, and returns its greatest old
+// depth.
+float move_water(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
+                 const Water& next, const Window& box);
 
-// What a step does at the east and south faces of a run of cells. See scheme::Face.
-struct Faces {
-  float* east = nullptr;
-  float* south = nullptr;
-  float* moved_east = nullptr;
-  float* moved_south = nullptr;
-};
+// Whether the box has no flow, and no cell as deep as `dry_depth`.
+bool is_still(const WaterView& water, const Window& box, float dry_depth);
 
-// Steps the faces of `count` cells, and goes on to the end of a vector. Returns whether any of all
-// those is deeper than `depth`.
-bool compute_flows(const scheme::Coefficients& step, const Surroundings& old, Index count,
-                   const Faces& faces, float depth);
-
-// Updates `depth` from the faces, and stores their flows in `east` and `south`. It also reads the
-// face before the first, and `moved_north`. Returns the least new depth.
-float move_water(const Faces& faces, const float* moved_north, Index count, float* depth,
-                 float* east, float* south);
-
-// Bit n of `lines` stands for the line that is n lines east of these cells. Returns those of them
-// that have a flow, or a cell as deep as `dry_depth`.
-std::uint64_t find_wet(const float* depth, const float* east, const float* south, float dry_depth,
-                       std::uint64_t lines);
-
-// Exchanges `count` values.
-void swap(float* one, float* other, Index count);
-
-// Raises `greatest` to `depth`, and sets `arrival` where a cell first reaches `dry_depth`. It
-// writes only what changes, so that quiet cells cost no memory traffic and no saves.
-void record_peaks(const float* depth, Index count, float dry_depth, float time, float* greatest,
-                  float* arrival);
+// Raises the peaks to the depth at `time`.
+void record_peaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
+                  float dry_depth, float time);
 
 // The instruction sets that this processor can run, the widest first. That one is the default.
 std::vector<std::string> instruction_sets();

@@ -6,7 +6,7 @@
 
 namespace flood {
 
-Volume stored_volume(const Water& water, const Region& region) {
+Volume stored_volume(const WaterView& water, const Region& region) {
   Volume total = 0;
   for (const Window& part : region.parts()) {
     for (Index row = part.top; row < part.bottom; ++row) {
@@ -19,7 +19,8 @@ Volume stored_volume(const Water& water, const Region& region) {
 }
 
 std::vector<GaugeEntry> read_gauges(const Problem& problem, const Ground& ground,
-                                    const Water& water, const Region& region, std::size_t report) {
+                                    const WaterView& water, const Region& region,
+                                    std::size_t report) {
   std::vector<GaugeEntry> entries;
   for (std::uint32_t gauge = 0; gauge < problem.gauges.size(); ++gauge) {
     const Index row = problem.gauges[gauge].row;

@@ -23,11 +23,12 @@ struct GaugeEntry {
   GaugeReading reading;
 };
 
-Volume stored_volume(const Water& water, const Region& region);
+Volume stored_volume(const WaterView& water, const Region& region);
 
 // An entry for each gauge in the region.
 std::vector<GaugeEntry> read_gauges(const Problem& problem, const Ground& ground,
-                                    const Water& water, const Region& region, std::size_t report);
+                                    const WaterView& water, const Region& region,
+                                    std::size_t report);
 
 // `accounts` has one for each report, and `entries` may be in any order.
 std::vector<Report> make_reports(const Problem& problem, std::span<const Account> accounts,

@@ -8,7 +8,7 @@ namespace flood {
 Reference::Reference(const Problem& problem)
     : problem_(problem),
       ground_(problem, with_halo(problem.grid())),
-      forcing_(problem, ground_, problem.grid(), problem.grid()),
+      forcing_(problem),
       now_(with_halo(problem.grid())),
       before_(with_halo(problem.grid())) {
   ground_.fill_initial(problem, now_.water());
@@ -27,13 +27,12 @@ scheme::Face Reference::step_face(const scheme::Coefficients& step, const Water&
                            southward ? side(row + 1, column) : side(row, column + 1));
 }
 
-float Reference::step(const Tick& tick) {
+Model::Outcome Reference::step(const Tick& tick) {
   const scheme::Coefficients step(tick.length, problem_.cell_size, problem_.dry_depth);
   const float limit = problem_.time_step ? stable_depth(problem_, tick.length) : kWall;
   std::swap(now_, before_);
   const Water old = before_.water();
   const Water now = now_.water();
-  const Forcing::Dose dose = forcing_.dose(tick);
   float deepest = 0;
   std::vector<scheme::Face> north(problem_.columns);
   for (Index row = 0; row < problem_.rows; ++row) {
@@ -51,9 +50,8 @@ float Reference::step(const Tick& tick) {
       north[column] = south;
       *now.depth.at(row, column) = std::max(0.0F, depth + gain);
     }
-    forcing_.apply(dose, now.depth, row, {0, problem_.columns});
   }
-  return deepest;
+  return {deepest, forcing_.apply(forcing_.dose(tick), ground_.view(), now.depth, problem_.grid())};
 }
 
 }  // namespace flood

@@ -1,9 +1,6 @@
 #pragma once
 
-#include "core/clock.hpp"
-#include "core/forcing.hpp"
-#include "core/ground.hpp"
-#include "core/scheme.hpp"
+#include "core/model.hpp"
 
 namespace flood {
 
@@ -13,12 +10,11 @@ class Reference {
  public:
   explicit Reference(const Problem& problem);
 
-  // Returns the deepest water before the step.
-  float step(const Tick& tick);
+  // As Model::step, for the whole grid.
+  Model::Outcome step(const Tick& tick);
 
   Water water() { return now_.water(); }
   const Ground& ground() const { return ground_; }
-  Forcing& forcing() { return forcing_; }
 
  private:
   scheme::Face step_face(const scheme::Coefficients& step, const Water& old, Index row,

@@ -28,6 +28,13 @@ HWY_INLINE Vector all(float value) { return hn::Set(Wide(), value); }
 HWY_INLINE Vector fused(Vector a, Vector b, Vector c) { return hn::MulAdd(a, b, c); }
 HWY_INLINE Vector fused_minus(Vector a, Vector b, Vector c) { return hn::NegMulAdd(a, b, c); }
 
+// Each lane moves to the next, and the last to the first.
+HWY_INLINE Vector rotate_up(Vector values) {
+  const hn::RebindToSigned<Wide> bits;
+  const auto sources = hn::Iota(bits, -1) & hn::Set(bits, hn::MaxLanes(Wide()) - 1);
+  return hn::TableLookupLanes(values, hn::IndicesFromVec(Wide(), sources));
+}
+
 HWY_INLINE Vector scaled_power(Vector x) {
   const hn::RebindToSigned<Wide> bits;
   const hn::Repartition<std::int16_t, Wide> halves;
@@ -49,13 +56,20 @@ HWY_INLINE Vector fused(Vector a, Vector b, Vector c) {
   return all(std::fma(hn::GetLane(a), hn::GetLane(b), hn::GetLane(c)));
 }
 HWY_INLINE Vector fused_minus(Vector a, Vector b, Vector c) { return fused(hn::Neg(a), b, c); }
+HWY_INLINE Vector rotate_up(Vector values) { return values; }
 HWY_INLINE Vector scaled_power(Vector x) { return all(scheme::scaled_power(hn::GetLane(x))); }
 
 #endif
 
-// Replaces `flow`, and returns what is moved. `crossing` is the sum of both sides', and `friction`
+// As scheme::Face.
+struct Faces {
+  Vector flow;
+  Vector moved;
+};
+
+// `crossing` is the sum of both sides', and `friction`
 // that of their roughness, times the step's.
-HWY_INLINE Vector step_face(const scheme::Coefficients& step, Vector& flow, Vector bed,
+HWY_INLINE Faces step_faces(const scheme::Coefficients& step, Vector flow, Vector bed,
                             Vector next_bed, Vector depth, Vector next_depth, Vector crossing,
                             Vector friction) {
   const Vector level = bed + depth;
@@ -74,8 +88,8 @@ HWY_INLINE Vector step_face(const scheme::Coefficients& step, Vector& flow, Vect
               depth * all(step.cap)));
   const Vector kept = fused(capped, all(scheme::kNewShare),
                             fused(flow, all(scheme::kOldShare), all(scheme::kFlowRounder)));
-  flow = hn::IfThenElseZero(wet, kept - all(scheme::kFlowRounder));
-  return fused(capped, all(step.continuity), all(scheme::kGrainRounder));
+  return {hn::IfThenElseZero(wet, kept - all(scheme::kFlowRounder)),
+          fused(capped, all(step.continuity), all(scheme::kGrainRounder))};
 }
 
 }  // namespace flood::kernel::HWY_NAMESPACE

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/kernel.hpp"
+#include "core/row_kernel.hpp"
 
 namespace flood {
 namespace {

@@ -15,7 +15,7 @@ class Record {
   explicit Record(const Problem& problem)
       : problem_(problem), accounts_(report_count(problem)), cells_(problem.grid().size()) {}
 
-  void after(const Tick& tick, Reference& model) {
+  void after(const Tick& tick, const Volumes& moved, Reference& model) {
     const Water water = model.water();
     const Plane<FinalCell> cells{cells_.data(), problem_.grid()};
     for (Index row = 0; row < problem_.rows; ++row) {
@@ -27,7 +27,7 @@ class Record {
         cell.greatest_depth = std::max(cell.greatest_depth, cell.depth);
       }
     }
-    accounts_[tick.report].moved += model.forcing().take_volumes();
+    accounts_[tick.report].moved += moved;
     if (!tick.ends_report) return;
     const Window grid = problem_.grid();
     accounts_[tick.report].stored = stored_volume(water, grid);
@@ -54,7 +54,7 @@ class Record {
 Summary run_serial(const Problem& problem, Results* results) {
   Reference model(problem);
   std::optional<Record> record;
-  if (results) record.emplace(problem).after(kStart, model);
+  if (results) record.emplace(problem).after(kStart, {}, model);
 
   const Window grid = problem.grid();
   Clock clock(problem, survey(model.water(), grid, problem.dry_depth));
@@ -65,8 +65,9 @@ Summary run_serial(const Problem& problem, Results* results) {
     float deepest = 0;
     while (!clock.finished(problem) && !clock.awaits_review()) {
       const Tick tick = clock.next(problem);
-      deepest = std::max(deepest, model.step(tick));
-      if (record) record->after(tick, model);
+      const Model::Outcome outcome = model.step(tick);
+      deepest = std::max(deepest, outcome.deepest);
+      if (record) record->after(tick, outcome.moved, model);
     }
     if (problem.time_step) break;
     const Survey end = survey(model.water(), grid, problem.dry_depth);

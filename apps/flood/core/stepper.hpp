@@ -47,7 +47,7 @@ class Stepper {
   float& deepest() { return site_->deepest; }
 
   const Ground& ground() const { return site_->ground; }
-  Forcing& forcing() { return site_->forcing; }
+  RowForcing& forcing() { return site_->forcing; }
 
  private:
   void sweep_alone(const Water& water, Pass pass);

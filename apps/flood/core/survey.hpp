@@ -15,6 +15,6 @@ struct Survey {
 // A speed is that of the flow through a cell and both its neighbours along a row or a column. So it
 // tells of a river or a slope, and not of the film on the brink of a wall, which no step could
 // follow, and which passes on what it gets whatever its depth.
-Survey survey(const Water& water, const Window& window, float dry_depth);
+Survey survey(const WaterView& water, const Window& window, float dry_depth);
 
 }  // namespace flood

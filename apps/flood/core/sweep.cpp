@@ -120,7 +120,7 @@ bool Sweep::compute_row_flows(Index row) {
   return too_deep;
 }
 
-kernel::Faces Sweep::faces(Index row, Index column) const {
+kernel::RowFaces Sweep::faces(Index row, Index column) const {
   const auto at = [&](Index plane) { return lines_.plane(plane).at(line(row), column); };
   return {at(0), at(1), at(2), at(3)};
 }

@@ -4,20 +4,13 @@
 #include <vector>
 
 #include "core/clock.hpp"
-#include "core/forcing.hpp"
 #include "core/ground.hpp"
-#include "core/kernel.hpp"
+#include "core/row_forcing.hpp"
+#include "core/row_kernel.hpp"
 #include "core/seam.hpp"
 #include "core/wet_map.hpp"
 
 namespace flood {
-
-// Each cell's greatest depth so far, and the time at which it first reached the dry depth. Both
-// start as zeros, so that cells which stay dry cost nothing to save.
-struct Peaks {
-  Plane<float> greatest_depth;
-  Plane<float> arrival_time;
-};
 
 // What all sweeps over one block share.
 struct Site {
@@ -30,7 +23,7 @@ struct Site {
   Window block;
   Window owned;
   Ground ground;
-  Forcing forcing;
+  RowForcing forcing;
   WetMap wet;
   Peaks peaks;
   float deepest = 0;  // the deepest owned cell that a chosen time step has met
@@ -75,7 +68,7 @@ class Sweep {
   kernel::Surroundings surroundings(Index row, Index column) const;
 
   std::vector<Span>& spans(Index row) { return spans_[static_cast<std::size_t>(row) % 4]; }
-  kernel::Faces faces(Index row, Index column) const;
+  kernel::RowFaces faces(Index row, Index column) const;
   float depth_to_note() const;
   Index line(Index row) const { return (row - site_.block.top + kReachBefore) % kLineRows; }
 
@@ -85,7 +78,7 @@ class Sweep {
   Window reach_;  // what the pass may read
   scheme::Coefficients step_;
   float stable_depth_ = 0;
-  Forcing::Dose dose_;
+  RowForcing::Dose dose_;
   PlaneBuffer lines_;                       // new flows of the rows around the sweep
   std::array<std::vector<Span>, 4> spans_;  // the cells of those rows that take the step
   std::vector<Span> flow_spans_;

@@ -4,7 +4,7 @@
 
 namespace flood {
 
-void copy(const Water& from, const Water& to, const Window& window) {
+void copy(const WaterView& from, const Water& to, const Window& window) {
   if (window.empty()) return;
   for (std::size_t plane = 0; plane < Water::kPlaneCount; ++plane) {
     for (Index row = window.top; row < window.bottom; ++row) {

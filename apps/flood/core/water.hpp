@@ -30,7 +30,28 @@ struct Water {
   }
 };
 
-void copy(const Water& from, const Water& to, const Window& window);
+// The same, to be read only.
+struct WaterView {
+  WaterView(const Plane<const float>& depth, const Plane<const float>& east,
+            const Plane<const float>& south)
+      : depth(depth), east(east), south(south) {}
+  WaterView(const Water& water) : WaterView(water.depth, water.east, water.south) {}
+
+  std::array<Plane<const float>, Water::kPlaneCount> planes() const { return {depth, east, south}; }
+
+  Plane<const float> depth;
+  Plane<const float> east;
+  Plane<const float> south;
+};
+
+// Each cell's greatest depth so far, and the time at which it first reached the dry depth. Both
+// start as zeros, so that cells which stay dry cost nothing to save.
+struct Peaks {
+  Plane<float> greatest_depth;
+  Plane<float> arrival_time;
+};
+
+void copy(const WaterView& from, const Water& to, const Window& window);
 
 // Owns the memory of a Water, which starts as zeros.
 class WaterBuffer {

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "core/kernel.hpp"
+#include "core/row_kernel.hpp"
 
 namespace flood {
 namespace {

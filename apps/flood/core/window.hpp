@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -52,8 +53,24 @@ struct Window {
 
   Window rows_between(Index from, Index to) const { return *this & Window{from, left, to, right}; }
 
+  // The parts above, left of, right of and below a hole. Any may be empty.
+  std::array<Window, 4> around(const Window& hole) const {
+    const Window gap = hole & *this;
+    if (gap.empty()) return {*this};
+    return {Window{top, left, gap.top, right}, Window{gap.top, left, gap.bottom, gap.left},
+            Window{gap.top, gap.right, gap.bottom, right}, Window{gap.bottom, left, bottom, right}};
+  }
+
   bool operator==(const Window&) const = default;
 };
+
+// Calls `action(row, column)` for each cell, row by row.
+template <class Action>
+void for_each_cell(const Window& window, Action action) {
+  for (Index row = window.top; row < window.bottom; ++row) {
+    for (Index column = window.left; column < window.right; ++column) action(row, column);
+  }
+}
 
 // Somebody else's row-major values for a window, addressed by the grid's own rows and columns.
 template <class T>
@@ -65,6 +82,13 @@ struct Plane {
   T* at(Index row, Index column) const {
     return data + (row - window.top) * stride + (column - window.left);
   }
+
+  Plane part(const Window& cells) const {
+    const Window common = window & cells;
+    return {common.empty() ? data : at(common.top, common.left), common, stride};
+  }
+
+  operator Plane<const T>() const requires(!std::is_const_v<T>) { return {data, window, stride}; }
 };
 
 }  // namespace flood

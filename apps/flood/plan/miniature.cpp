@@ -26,7 +26,7 @@ float value_at(const Field& field, const Cell& cell) {
 }
 
 template <class Action>
-void for_each_cell(const Window& window, Action action) {
+void for_each_place(const Window& window, Action action) {
   for (Index row = window.top; row < window.bottom; ++row) {
     for (Index column = window.left; column < window.right; ++column) action(Cell{row, column});
   }
@@ -36,7 +36,7 @@ template <class Value>
 Field field_of(Value value) {
   return [value](const Window& window, std::span<float> values) {
     auto next = values.begin();
-    for_each_cell(window, [&](const Cell& cell) { *next++ = value(cell); });
+    for_each_place(window, [&](const Cell& cell) { *next++ = value(cell); });
   };
 }
 
@@ -50,7 +50,7 @@ Window covering(const Window& window, Index spacing) {
 std::map<Cell, Cell> mouths_of(const Inflow& inflow, Index spacing) {
   std::map<Cell, Cell> mouths;
   for (const Window& window : inflow.cells) {
-    for_each_cell(covering(window, spacing), [&](const Cell& cell) {
+    for_each_place(covering(window, spacing), [&](const Cell& cell) {
       mouths[cell] = {std::max(window.top, cell.first * spacing),
                       std::max(window.left, cell.second * spacing)};
     });

@@ -1,0 +1,35 @@
+#include "core/model.hpp"
+
+#include "core/kernel.hpp"
+
+namespace flood {
+
+Model::Terms Model::terms(const Tick& tick) const {
+  return {tick, {tick.length, problem_.cell_size, problem_.dry_depth}, forcing_.dose(tick)};
+}
+
+Model::Outcome Model::step(const Terms& terms, const GroundView& ground, const WaterView& old,
+                           const Water& next, const Window& box, const Window& counted) const {
+  const float deepest = kernel::move_water(terms.coefficients, ground, old, next, box);
+  if (problem_.time_step && deepest > stable_depth(problem_, terms.tick.length)) {
+    for_each_cell(box, [&](Index row, Index column) {
+      if (*old.depth.at(row, column) < deepest) return;
+      refuse_unstable(problem_, terms.tick, deepest, row, column);
+    });
+  }
+  for (const Window& part : box.around(counted))
+    forcing_.apply(terms.dose, ground, next.depth, part);
+  return {deepest, forcing_.apply(terms.dose, ground, next.depth, counted)};
+}
+
+bool Model::rests(const GroundView& ground, const WaterView& water, const Window& box) const {
+  return kernel::is_still(water, box, problem_.dry_depth) && !ground.has_mask_in(box);
+}
+
+std::vector<Window> Model::stirred(std::span<const Terms> steps) const {
+  std::vector<Forcing::Dose> doses;
+  for (const Terms& terms : steps) doses.push_back(terms.dose);
+  return forcing_.stirred(doses);
+}
+
+}  // namespace flood

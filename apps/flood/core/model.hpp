@@ -1,0 +1,42 @@
+#pragma once
+
+#include "core/forcing.hpp"
+#include "core/scheme.hpp"
+
+namespace flood {
+
+// Steps boxes of the grid with the vector kernel, from an old copy of the water to a new one. It
+// holds no cells, and any number of threads may call it at once.
+class Model {
+ public:
+  // The problem must outlive the model.
+  explicit Model(const Problem& problem) : problem_(problem), forcing_(problem) {}
+
+  // What all boxes share in one step.
+  struct Terms {
+    Tick tick;
+    scheme::Coefficients coefficients;
+    Forcing::Dose dose;
+  };
+  Terms terms(const Tick& tick) const;
+
+  struct Outcome {
+    float deepest = 0;  // in the box, before the step
+    Volumes moved;      // in `counted`
+  };
+
+  // Sets `box` in `next` from the cells within one of it. `counted` is part of the box. Throws
+  // InputError if a given time step is too long for the box's depths.
+  Outcome step(const Terms& terms, const GroundView& ground, const WaterView& old,
+               const Water& next, const Window& box, const Window& counted = {}) const;
+
+  // A cell that has only resting cells around it keeps its values, unless a step stirs it.
+  bool rests(const GroundView& ground, const WaterView& water, const Window& box) const;
+  std::vector<Window> stirred(std::span<const Terms> steps) const;
+
+ private:
+  const Problem& problem_;
+  Forcing forcing_;
+};
+
+}  // namespace flood

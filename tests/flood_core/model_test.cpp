@@ -1,0 +1,90 @@
+#include "core/model.hpp"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "core/digest.hpp"
+#include "core/kernel.hpp"
+#include "core/mix.hpp"
+#include "core/serial.hpp"
+#include "problems.hpp"
+
+namespace flood {
+namespace {
+
+// In boxes that are cut anew at each step. Those with nothing but rest around them are copied.
+std::uint64_t stepped_digest(const Problem& problem, Index most_columns = 70) {
+  const Window grid = problem.grid();
+  const Ground ground(problem, grid.grown(1, 1));
+  const std::array buffers{WaterBuffer(grid.grown(1, 1)), WaterBuffer(grid.grown(1, 1))};
+  Water old = buffers[0].water();
+  Water next = buffers[1].water();
+  ground.fill_initial(problem, old);
+  const Model model(problem);
+  std::uint64_t draws = 0;
+  const auto draw = [&](Index most) { return 1 + static_cast<Index>(mix(++draws) % most); };
+  for (Clock clock(problem); !clock.finished(problem); std::swap(old, next)) {
+    const std::array terms{model.terms(clock.next(problem))};
+    const std::vector<Window> stirred = model.stirred(terms);
+    for (Window box; box.bottom < grid.bottom;) {
+      // From east to west, so that a write beyond either end of a row would show.
+      box = {box.bottom, grid.right, std::min(box.bottom + draw(20), grid.bottom), grid.right};
+      while (box.left > 0) {
+        box.right = std::exchange(box.left, std::max<Index>(box.left - draw(most_columns), 0));
+        const auto misses = [&](const Window& window) { return (window & box).empty(); };
+        if (model.rests(ground.view(), old, box.grown(1, 1)) &&
+            std::ranges::all_of(stirred, misses)) {
+          copy(old, next, box);
+        } else {
+          model.step(terms[0], ground.view(), old, next, box,
+                     {box.top + 1, box.left + 2, box.bottom, box.right});
+        }
+      }
+    }
+  }
+  return digest(old, grid);
+}
+
+TEST(Model, GivesTheReferenceBitsAtEveryVectorWidth) {
+  for (const Problem& problem :
+       {synthetic_problem("wet", 67, 150, 1), synthetic_problem("basin", 203, 200, 2),
+        crowded_basin(131, 400), puddles(60, 300, 40)}) {
+    const std::uint64_t expected = run_serial(problem, nullptr).digest;
+    for (const std::string& name : kernel::instruction_sets()) {
+      kernel::use_instruction_set(name);
+      EXPECT_EQ(stepped_digest(problem), expected) << name;
+    }
+  }
+  kernel::use_instruction_set(kernel::instruction_sets().front());
+}
+
+TEST(Model, GivesTheReferenceBitsOnGridsNarrowerThanAVector) {
+  for (Index cells = 1; cells <= 18; ++cells) {
+    const Problem problem = crowded_basin(cells, 60);
+    EXPECT_EQ(stepped_digest(problem), run_serial(problem, nullptr).digest) << cells;
+  }
+}
+
+TEST(Model, GivesTheReferenceBitsOnWideBoxes) {
+  const Problem problem = puddles(40, 7001, 20);
+  EXPECT_EQ(stepped_digest(problem, 9000), run_serial(problem, nullptr).digest);
+}
+
+TEST(Model, RefusesAnUnstableStepAndNamesOneThatDoes) {
+  Problem problem = synthetic_problem("wet", 40, 100, 1);
+  problem.time_step = 1;
+  try {
+    stepped_digest(problem);
+    FAIL() << "the step was taken";
+  } catch (const InputError& error) {
+    const std::string message = error.what();
+    const std::string advice = "time_step = ";
+    ASSERT_THAT(message, testing::HasSubstr(advice));
+    problem.time_step = std::stod(message.substr(message.find(advice) + advice.size()));
+  }
+  EXPECT_NO_THROW(stepped_digest(problem));
+}
+
+}  // namespace
+}  // namespace flood

@@ -23,6 +23,7 @@ int main(int argc, char** argv) try {
   app.add_option("--pause-ms", pause_ms, "Sleep in each superstep, so that faults can land");
   app.add_option("--expected-output", expected_shape, "Only print what a job of this shape must");
   app.add_flag("--observe", features.observes, "Observe values that differ in every execution");
+  app.add_flag("--relayout", features.relayouts, "Change the arrays' layouts now and then");
   CLI11_PARSE(app, argc, argv);
 
   if (!expected_shape.empty()) {

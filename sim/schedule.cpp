@@ -17,7 +17,8 @@ namespace {
 
 Features features_of(std::uint64_t seed, const Scenario& scenario) {
   Random random(mix(seed, 3));
-  return {.observes = random.percent(35) && scenario.within_promise};
+  return {.observes = random.percent(35) && scenario.within_promise,
+          .relayouts = random.percent(25)};
 }
 
 class Schedule : Observer {

@@ -81,12 +81,14 @@ constexpr Box<N> narrow(const Box<3>& wide) {
   return box;
 }
 
+using LayoutOfPod = std::function<Layout<3>(int pod)>;
+
 struct ArraySpec {
   std::string name;
   Element element;
   std::size_t dimensions = 1;
   bool per_pod = false;
-  std::function<Layout<3>(int pod)> layout;  // called for each pod if per_pod, else for pod 0
+  LayoutOfPod layout;  // called for each pod if per_pod, else for pod 0
   ArrayOptions options;
 };
 
@@ -191,6 +193,9 @@ class Worker {
   virtual Box<3> bounds(ArrayId array) = 0;
   virtual Box<3> tile(ArrayId array, int rank) = 0;
   virtual int owner(ArrayId array, const Point<3>& point) = 0;
+
+  // `layout` is called for each pod of the step's group, or for pod 0 if the array is the job's.
+  virtual void relayout(StepId step, ArrayId array, const LayoutOfPod& layout) = 0;
 
   // A negative count makes the loop open-ended.
   virtual Iteration open_loop(int level, Index count, Site site) = 0;

@@ -114,6 +114,10 @@ polder_box polder_bounds(polder_array array) POLDER_NOEXCEPT;
 polder_box polder_tile(polder_array array, int rank) POLDER_NOEXCEPT;
 int polder_owner(polder_array array, const int64_t* point) POLDER_NOEXCEPT;
 
+// At this superstep's boundary. `layouts` has one entry, or for a pod array one for each pod of the job.
+void polder_relayout(polder_step step, polder_array array, const polder_layout* layouts,
+                     size_t count) POLDER_NOEXCEPT;
+
 // A loop of `count` supersteps at `level`. With POLDER_UNTIL_BREAK it is open-ended. Leaving it by
 // `break`, `return` or `goto` passes the boundary.
 #define POLDER_FOR(step, level, count)                           \

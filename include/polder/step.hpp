@@ -163,6 +163,21 @@ class Step : public Scope {
     worker_->broadcast(id_, result.id, std::as_bytes(values), root);
   }
 
+  // Gives an array other cuts within the same bounds, at this superstep's boundary and after its
+  // writes. Values stay as they are, and halos, transfers and levels of access follow the new
+  // owners. Every member gives the same layout. The group must hold all of the array and of its
+  // transfers. No arrive() may follow, nor an inner loop before wait(). Costs the cells that change
+  // owners and are not zero, and a second tile for the moment.
+  template <class T, std::size_t N>
+  void relayout(Array<T, N> array, const Value<Layout<N>>& layout) const {
+    relayout(array, [&](int) { return layout; });
+  }
+  // For a pod array: the function is called for each pod of the group, before this call returns.
+  template <class T, std::size_t N>
+  void relayout(Array<T, N> array, const std::invocable<int> auto& layout) const {
+    worker_->relayout(id_, array.id, [&](int pod) { return core::widen(Layout<N>(layout(pod))); });
+  }
+
   // Delivered at the next boundary of the smallest group that holds both workers.
   template <class T>
   void send(Mailbox<T> mailbox, int rank, const Some<Value<T>>& values) const {

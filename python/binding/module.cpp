@@ -16,6 +16,7 @@ using core::StateId;
 using core::StepId;
 using Indices = std::vector<Index>;
 using Corners = std::pair<Indices, Indices>;
+using Cut = std::pair<Corners, std::vector<Indices>>;  // a layout
 using Points = py::array_t<Index, py::array::c_style>;
 
 struct Worker {
@@ -122,6 +123,16 @@ Box<3> widen(const Corners& box) {
   return core::widen(begin.size(), begin.data(), end.data());
 }
 
+Layout<3> widen_layout(const Cut& given, std::size_t dimensions) {
+  const auto& [bounds, cuts] = given;
+  Layout<3> layout{widen(bounds)};
+  if (bounds.first.size() != dimensions || (!cuts.empty() && cuts.size() != dimensions)) {
+    throw py::value_error("bounds and cuts need one entry for each dimension");
+  }
+  std::ranges::copy(cuts, layout.cuts.end() - dimensions);
+  return layout;
+}
+
 py::tuple slices_of(Worker& worker, std::uint32_t array, const Box<3>& box) {
   const std::size_t dimensions = worker.core().info(ArrayId{array}).dimensions;
   const Box<3> plain = box.empty() ? Box<3>{} : box;
@@ -151,20 +162,11 @@ py::bytearray copy_of(core::Bytes bytes) {
 }
 
 void bind_declarations(py::class_<Worker>& type) {
-  using Layouts = std::vector<std::pair<Corners, std::vector<Indices>>>;
   using End = std::tuple<std::uint32_t, int, Corners>;
   type.def("declare_array", [](Worker& self, std::string name, const py::dtype& dtype, bool per_pod,
-                               const Layouts& layouts, const Corners& halo, int access) {
+                               const std::vector<Cut>& layouts, const Corners& halo, int access) {
     const std::size_t dimensions = layouts.at(0).first.first.size();
-    const auto layout_of = [&](int pod) {
-      const auto& [bounds, cuts] = layouts.at(pod);
-      Layout<3> layout{widen(bounds)};
-      if (bounds.first.size() != dimensions || (!cuts.empty() && cuts.size() != dimensions)) {
-        throw py::value_error("bounds and cuts need one entry for each dimension");
-      }
-      std::ranges::copy(cuts, layout.cuts.end() - dimensions);
-      return layout;
-    };
+    const auto layout_of = [&](int pod) { return widen_layout(layouts.at(pod), dimensions); };
     const ArrayOptions options{{halo.first, halo.second}, static_cast<Access>(access)};
     return static_cast<std::uint32_t>(self.core().declare_array(
         {std::move(name), element_of(dtype), dimensions, per_pod, layout_of, options}));
@@ -226,6 +228,12 @@ void bind_arrays(py::class_<Worker>& type) {
   });
   type.def("owner", [](Worker& self, std::uint32_t array, const Indices& point) {
     return self.core().owner(ArrayId{array}, widen({point, point}).begin);
+  });
+  type.def("relayout", [](Worker& self, std::uint64_t step, std::uint32_t array,
+                          const py::function& layout) {
+    const std::size_t dimensions = self.core().info(ArrayId{array}).dimensions;
+    self.core().relayout(StepId{step}, ArrayId{array},
+                         [&](int pod) { return widen_layout(layout(pod).cast<Cut>(), dimensions); });
   });
   type.def("view", [](Worker& self, std::uint64_t step, std::uint32_t id, const py::dtype& dtype,
                       int mode, const std::optional<std::vector<Corners>>& boxes) {

@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 _T = TypeVar("_T")
 _Values = NDArray[Any]
 _Corners = tuple[Sequence[int], Sequence[int]]
+_Cut = tuple[_Corners, Sequence[Sequence[int]]]
 _End = tuple[int, int, _Corners]
 
 class Error(RuntimeError): ...
@@ -19,7 +20,7 @@ class Worker:
         name: str,
         dtype: np.dtype[Any],
         per_pod: bool,
-        layouts: Sequence[tuple[_Corners, Sequence[Sequence[int]]]],
+        layouts: Sequence[_Cut],
         halo: _Corners,
         access: int,
         /,
@@ -37,6 +38,7 @@ class Worker:
     def bounds(self, array: int, /) -> tuple[slice, ...]: ...
     def tile(self, array: int, rank: int, /) -> tuple[slice, ...]: ...
     def owner(self, array: int, point: Sequence[int], /) -> int: ...
+    def relayout(self, step: int, array: int, layout: Callable[[int], _Cut], /) -> None: ...
     def view(
         self,
         step: int,

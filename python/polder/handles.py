@@ -33,6 +33,9 @@ class Layout:
     cuts: Sequence[Sequence[int]] = ()
 
 
+Extents = Union[int, Sequence[int], Layout]
+
+
 @dataclass(frozen=True)
 class Part:
     """One end of a transfer."""
@@ -108,6 +111,14 @@ def convert(values: Any, dtype: np.dtype[T]) -> NDArray[T]:
         if given.dtype.kind not in "iub" and given.size > 0:
             raise TypeError(f"expected integers, not {given.dtype}")
     return np.asarray(values, dtype, order="C")
+
+
+def layout_of(extents: Extents) -> tuple[Corners, Sequence[Sequence[int]]]:
+    if isinstance(extents, Layout):
+        begin = [span.start or 0 for span in extents.bounds]
+        return (begin, [span.stop for span in extents.bounds]), extents.cuts
+    end = np.atleast_1d(extents).tolist()
+    return ([0] * len(end), end), ()
 
 
 def is_box(where: object) -> bool:

@@ -12,12 +12,12 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from polder import _core
-from polder.handles import Access, Array, Layout, List, Mailbox, Part, State, T, convert
+from polder.handles import Access, Array, Extents, List, Mailbox, Part, State, T
+from polder.handles import convert, layout_of
 from polder.scope import Loop, Scope
 
 Path = Union[str, "os.PathLike[str]"]
 Element = Union[type[T], np.dtype[T]]
-Extents = Union[int, Sequence[int], Layout]
 # One width all round, or for each dimension one width or a pair (before, after).
 Halo = Union[int, Sequence[Union[int, tuple[int, int]]]]
 
@@ -117,7 +117,7 @@ class Job(Scope):
         access: Access,
     ) -> Array[T]:
         plain = _plain(dtype)
-        layouts = [_layout(each) for each in extents]
+        layouts = [layout_of(each) for each in extents]
         number = self._worker.declare_array(
             name, plain, per_pod, layouts, _halo(halo), Access(access)
         )
@@ -129,14 +129,6 @@ def _plain(element: Element[T]) -> np.dtype[T]:
     if dtype.hasobject or not dtype.isnative or dtype.shape or dtype.itemsize == 0:
         raise TypeError(f"{dtype} cannot be saved as bytes. Use a number or a record of numbers")
     return dtype
-
-
-def _layout(extents: Extents) -> tuple[tuple[list[int], list[int]], Sequence[Sequence[int]]]:
-    if isinstance(extents, Layout):
-        begin = [span.start or 0 for span in extents.bounds]
-        return (begin, [span.stop for span in extents.bounds]), extents.cuts
-    end = np.atleast_1d(extents).tolist()
-    return ([0] * len(end), end), ()
 
 
 def _halo(halo: Halo) -> tuple[list[int], list[int]]:

@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from polder import _core
 from polder.handles import Array, Box, Boxes, Handle, List, Mailbox, Point, State, T
-from polder.handles import Corners, extents_of, is_box
+from polder.handles import Corners, Extents, extents_of, is_box, layout_of
 
 # As in polder/core.hpp.
 _PUT, _ADD, _MIN, _MAX = range(4)
@@ -223,6 +223,13 @@ class Step(Scope):
         """Sends each value as a message."""
         _require(mailbox, Mailbox)
         self._worker.send(self._id, mailbox.id, rank, mailbox._values(values))
+
+    def relayout(self, array: Array[T], layout: Union[Extents, Callable[[int], Extents]]) -> None:
+        """Gives the array other cuts at this boundary. `layout` may be a function of the pod."""
+        _require(array, Array)
+        self._worker.relayout(
+            self._id, array.id, lambda pod: layout_of(layout(pod) if callable(layout) else layout)
+        )
 
     def arrive(self) -> None:
         """The first half of this superstep's boundary."""

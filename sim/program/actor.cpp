@@ -19,6 +19,7 @@ Cells cells_of(const Box<3>& box) { return {points_of(box), box}; }
 
 void Actor::act(Rank rank, const Licence& licence, Block& block) {
   maybe_observe(block);
+  if (script_.features.relayouts && random_.percent(40)) block.push_back(locate(rank));
   for (auto count = random_.below(5); count > 0; --count) {
     if (auto op = random_op(rank, licence)) block.push_back(std::move(*op));
   }
@@ -90,6 +91,14 @@ std::optional<Op> Actor::post(Rank rank) {
                       with_observed(values(Type::kInt64, random_.between(1, 3)))};
   for (const Bits value : post.values) interpreter_.post(rank, post.to, value);
   return post;
+}
+
+Op Actor::locate(Rank rank) {
+  const std::size_t array = random_.below(script_.arrays.size());
+  const Box<3>& bounds = atlas_.bounds(array, script_.shape.pod_of(rank));
+  const Point<3> point = random_box(random_, bounds, 1).begin;
+  const Rank owner = cell(rank, array, point).owner;
+  return op::Locate{array, point, owner, atlas_.tile(array, owner)};
 }
 
 Op Actor::look(Rank rank, std::size_t array, const Box<3>& box) {

@@ -39,6 +39,7 @@ class Actor {
   std::optional<Op> get(Rank rank, std::size_t array, const Licence& licence);
   std::optional<Op> write(Rank rank, std::size_t array);
   std::optional<Op> post(Rank rank);
+  Op locate(Rank rank);
   Op look(Rank rank, std::size_t array, const Box<3>& box);
   Op paint(Rank rank, std::size_t array, const Licence& licence);
 

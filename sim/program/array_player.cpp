@@ -10,12 +10,7 @@ template <class T, std::size_t N>
 class TypedPlayer : public ArrayPlayer {
  public:
   TypedPlayer(Job& job, std::string name, const ArrayPlan& plan) : per_pod_(plan.per_pod) {
-    const auto layout = [&](int pod) {
-      const Layout<3>& wide = plan.layouts[pod];
-      Layout<N> narrow{core::narrow<N>(wide.bounds)};
-      std::copy(wide.cuts.end() - N, wide.cuts.end(), narrow.cuts.begin());
-      return narrow;
-    };
+    const auto layout = [&](int pod) { return narrow(plan.layouts[pod]); };
     array_ = per_pod_ ? job.pod_array<T, N>(std::move(name), layout, plan.options)
                       : job.array<T>(std::move(name), layout(0), plan.options);
   }
@@ -61,7 +56,24 @@ class TypedPlayer : public ArrayPlayer {
     }
   }
 
+  void relayout(const Step& step, const op::Relayout& relayout) const override {
+    if (!per_pod_) return step.relayout(array_, narrow(relayout.layouts.front()));
+    step.relayout(array_, [&](int pod) { return narrow(relayout.layouts[pod]); });
+  }
+
+  bool finds(const Scope& scope, const op::Locate& locate) const override {
+    const int owner = scope.owner(array_, narrow(locate.point));
+    return static_cast<Rank>(owner) == locate.owner &&
+           scope.tile(array_, owner) == core::narrow<N>(locate.tile);
+  }
+
  private:
+  static Layout<N> narrow(const Layout<3>& wide) {
+    Layout<N> layout{core::narrow<N>(wide.bounds)};
+    std::copy(wide.cuts.end() - N, wide.cuts.end(), layout.cuts.begin());
+    return layout;
+  }
+
   Part<T, N> part(const Region& region) const {
     const Box<N> box = core::narrow<N>(region.box);
     return per_pod_ ? array_.part(index(region.pod), box) : array_.part(box);

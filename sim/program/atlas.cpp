@@ -30,16 +30,31 @@ std::vector<Point<3>> points_of(const Box<3>& box) {
 }
 
 Atlas::Atlas(const Shape& shape, const std::vector<ArrayPlan>& arrays)
-    : shape_(shape), arrays_(arrays) {
+    : shape_(shape),
+      arrays_(arrays),
+      tiles_(shape.rank_count()),
+      cells_by_rank_(shape.rank_count()) {
   for (const Rank rank : shape.group(kJobLevel, Rank{})) {
-    std::vector<Tile>& tiles = tiles_.emplace_back();
-    std::size_t& cells = cells_by_rank_.emplace_back();
     for (std::size_t array = 0; array < arrays.size(); ++array) {
-      const Level level = arrays[array].per_pod ? shape.pod_level() : kJobLevel;
-      const std::size_t number = shape.group(level, rank).offset(rank);
-      tiles.push_back({nth_tile(layout(array, shape.pod_of(rank)), number), cells});
-      cells += tiles.back().box.size();
+      tiles_[index(rank)].push_back(new_tile(array, rank));
     }
+  }
+}
+
+Atlas::Tile Atlas::new_tile(std::size_t array, Rank rank) {
+  const Level level = arrays_[array].per_pod ? shape_.pod_level() : kJobLevel;
+  const std::size_t number = shape_.group(level, rank).offset(rank);
+  std::size_t& cells = cells_by_rank_[index(rank)];
+  const Tile tile{nth_tile(layout(array, shape_.pod_of(rank)), number), cells};
+  cells += tile.box.size();
+  return tile;
+}
+
+void Atlas::relayout(std::size_t array, Pod pod, const Layout<3>& layout) {
+  const bool per_pod = arrays_[array].per_pod;
+  arrays_[array].layouts[per_pod ? index(pod) : 0] = layout;
+  for (const Rank rank : shape_.group(kJobLevel, Rank{})) {
+    if (!per_pod || shape_.pod_of(rank) == pod) tiles_[index(rank)][array] = new_tile(array, rank);
   }
 }
 

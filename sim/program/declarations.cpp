@@ -2,8 +2,6 @@
 
 #include <set>
 
-#include "program/atlas.hpp"
-
 namespace polder::sim {
 namespace {
 
@@ -88,19 +86,39 @@ std::optional<TransferPlan> random_transfer(Random& random, const Script& script
     to.box.end[d] = to.box.begin[d] + from.box.extent(d);
   }
 
-  Level deepest = script.shape.pod_level();
-  const std::vector<Point<3>> sources = points_of(from.box);
-  const std::vector<Point<3>> targets = points_of(to.box);
-  for (std::size_t i = 0; i < sources.size(); ++i) {
-    const Rank source = atlas.cell(from.array, from.pod, sources[i]).owner;
-    const Rank target = atlas.cell(to.array, to.pod, targets[i]).owner;
-    deepest = std::min(deepest, script.shape.level_between(source, target));
-  }
+  const Level deepest = deepest_level(script.shape, atlas, from, to);
   const auto any = static_cast<Level>(random.between(0, index(deepest)));
   return TransferPlan{random.percent(70) ? deepest : any, from, to};
 }
 
 }  // namespace
+
+Level deepest_level(const Shape& shape, const Atlas& atlas, const Region& from, const Region& to) {
+  Level deepest = shape.pod_level();
+  const std::vector<Point<3>> sources = points_of(from.box);
+  const std::vector<Point<3>> targets = points_of(to.box);
+  for (std::size_t i = 0; i < sources.size(); ++i) {
+    const Rank source = atlas.cell(from.array, from.pod, sources[i]).owner;
+    const Rank target = atlas.cell(to.array, to.pod, targets[i]).owner;
+    deepest = std::min(deepest, shape.level_between(source, target));
+  }
+  return deepest;
+}
+
+Layout<3> random_recut(Random& random, const Layout<3>& layout, std::size_t dimensions,
+                       std::size_t workers) {
+  Layout<3> recut{layout.bounds};
+  for (std::size_t d = 3 - dimensions; d < 3; ++d) {
+    std::size_t parts = d == 2 ? workers : random.between(1, std::min<std::size_t>(workers, 4));
+    if (parts > 2 && random.percent(20)) --parts;
+    while (recut.cuts[d].size() + 1 < parts) {
+      recut.cuts[d].push_back(layout.bounds.begin[d] + random.between(0, layout.bounds.extent(d)));
+    }
+    std::ranges::sort(recut.cuts[d]);
+    workers /= parts;
+  }
+  return recut;
+}
 
 Box<3> random_box(Random& random, const Box<3>& bounds, Index longest) {
   Box<3> box;

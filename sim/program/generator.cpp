@@ -15,14 +15,7 @@ class Generator {
     script_.ranks.resize(shape.rank_count());
     for (Block& block : script_.ranks) blocks_.push_back(&block);
     state_for(Source::kOwn, 0);
-    for (const auto& [level, from, to] : script_.transfers) {
-      const std::vector<Point<3>> sources = points_of(from.box);
-      const std::vector<Point<3>> targets = points_of(to.box);
-      for (std::size_t i = 0; i < sources.size(); ++i) {
-        interpreter_.declare_transfer(level, atlas_.cell(from.array, from.pod, sources[i]),
-                                      atlas_.cell(to.array, to.pod, targets[i]));
-      }
-    }
+    declare_transfers();
   }
 
   Script write(std::uint64_t job_supersteps) && {
@@ -51,6 +44,18 @@ class Generator {
     return script_.shape.group(place.level, place.first);
   }
   Block& block(Rank rank) { return *blocks_[index(rank)]; }
+
+  void declare_transfers() {
+    interpreter_.forget_transfers();
+    for (const auto& [level, from, to] : script_.transfers) {
+      const std::vector<Point<3>> sources = points_of(from.box);
+      const std::vector<Point<3>> targets = points_of(to.box);
+      for (std::size_t i = 0; i < sources.size(); ++i) {
+        interpreter_.declare_transfer(level, atlas_.cell(from.array, from.pod, sources[i]),
+                                      atlas_.cell(to.array, to.pod, targets[i]));
+      }
+    }
+  }
 
   void act(const Place& place) {
     for (const Rank rank : ranks(place)) actor_.act(rank, place.licence, block(rank));
@@ -95,13 +100,56 @@ class Generator {
     }
     Licence& licence = place.licence;
     licence.may_look = !loops_in_split && !loops_after_wait;
+    if (script_.features.relayouts && !splits) licence.may_look = random_.percent(70);
     licence.may_paint = licence.may_overwrite = licence.may_look;
     act(place);
     if (splits) {
       split(place, loops_in_split, loops_after_wait, results);
     } else {
       interpreter_.boundary(place.level, place.first);
+      if (script_.features.relayouts) maybe_relayout(place);
     }
+  }
+
+  // The calls come last before the boundary that the interpreter has just passed.
+  void maybe_relayout(Place place) {
+    bool has_moved = false;
+    for (std::size_t array = 0; array < script_.arrays.size(); ++array) {
+      if (random_.percent(place.level == kJobLevel ? 30 : 10)) has_moved |= relayout(place, array);
+    }
+    if (!has_moved || place.licence.may_look == random_.percent(70)) return;
+    tell_all(place, op::Wait{});
+    place.licence.may_paint = false;
+    act(place);
+    if (!place.licence.may_look) inner_loops(place);
+  }
+
+  // False if the rules do not allow it.
+  bool relayout(const Place& place, std::size_t array) {
+    const Shape& shape = script_.shape;
+    const ArrayPlan& plan = script_.arrays[array];
+    if (!plan.per_pod && place.level != kJobLevel) return false;
+    const Range<Pod> pods =
+        plan.per_pod ? shape.pods(place.level, shape.pod_of(place.first)) : Range<Pod>{Pod{0}, 1};
+    const std::size_t workers = plan.per_pod ? shape.sizes.back() : shape.rank_count();
+    Atlas next = atlas_;
+    for (const Pod pod : pods) {
+      const Layout<3> old = atlas_.layouts(array)[index(pod)];
+      next.relayout(array, pod, random_recut(random_, old, plan.dimensions, workers));
+    }
+    for (const auto& [level, from, to] : script_.transfers) {
+      if (from.array != array && to.array != array) continue;
+      if (level < place.level || level > deepest_level(shape, next, from, to)) return false;
+    }
+    for (const Pod pod : pods) {
+      for (const Point<3>& point : points_of(atlas_.bounds(array, pod))) {
+        interpreter_.move(atlas_.cell(array, pod, point), next.cell(array, pod, point));
+      }
+    }
+    atlas_ = std::move(next);
+    declare_transfers();
+    tell_all(place, op::Relayout{array, atlas_.layouts(array)});
+    return true;
   }
 
   void split(Place place, bool loops_inside, bool loops_after,

@@ -51,6 +51,26 @@ void Interpreter::declare_transfer(Level level, Cell from, Cell to) {
   tier(to.owner, level).transfers.emplace_back(from, to);
 }
 
+void Interpreter::forget_transfers() {
+  for (Member& each : members_) {
+    for (Tier& level : each.tiers) level.transfers.clear();
+  }
+}
+
+void Interpreter::move(Cell from, Cell to) {
+  const auto set = [&, value = draft(from)](Memory& memory) {
+    memory.resize(std::max(memory.size(), to.slot + 1));
+    memory[to.slot] = value;
+  };
+  Member& owner = member(to.owner);
+  set(owner.own);
+  set(owner.draft);
+  for (Tier& level : owner.tiers) {
+    set(level.seen);
+    set(level.published);
+  }
+}
+
 std::size_t Interpreter::declare_state(Source source) {
   const bool is_list = source >= Source::kGather;
   for (Member& each : members_) each.states.emplace_back(is_list ? 0 : 1);

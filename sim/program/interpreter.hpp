@@ -19,7 +19,11 @@ class Interpreter {
   Interpreter(Shape shape, const std::vector<std::size_t>& cells_by_rank);
 
   void declare_transfer(Level level, Cell from, Cell to);
+  void forget_transfers();
   std::size_t declare_state(Source source);
+
+  // Right after a boundary of a group that holds both cells. The second must be new.
+  void move(Cell from, Cell to);
 
   Bits read(Rank reader, Cell cell) const;
   void write(Rank writer, core::Operation operation, Cell cell, Bits value);

@@ -123,6 +123,13 @@ class Player {
   void play(const op::Print& print, const Step* step) { scope(step).print(print.line); }
   void play(const op::Observe& observe, const Step* step) { sightings_.observe(observe, step); }
   void play(const op::Reconcile&, const Step* step) { sightings_.reconcile(*step); }
+  void play(const op::Relayout& relayout, const Step* step) {
+    arrays_[relayout.array]->relayout(*step, relayout);
+  }
+  void play(const op::Locate& locate, const Step* step) {
+    if (arrays_[locate.array]->finds(scope(step), locate)) return;
+    job_.fail(fmt::format("wrong read: another owner or tile in array {}", locate.array));
+  }
   void play(const op::Arrive&, const Step* step) { step->arrive(); }
   void play(const op::Wait&, const Step* step) { step->wait(); }
 

@@ -149,6 +149,19 @@ struct Observe {
 // All ranks compare what they have found in place of each token.
 struct Reconcile {};
 
+struct Relayout {
+  std::size_t array;
+  std::vector<Layout<3>> layouts;  // as in ArrayPlan
+};
+
+// Asks who owns what.
+struct Locate {
+  std::size_t array;
+  Point<3> point;
+  Rank owner;
+  Box<3> tile;  // of that owner
+};
+
 struct Arrive {};
 struct Wait {};
 struct Loop;
@@ -156,8 +169,8 @@ struct Loop;
 }  // namespace op
 
 using Op = std::variant<op::Get, op::Look, op::Paint, op::Write, op::Give, op::Recall, op::Post,
-                        op::Collect, op::Print, op::Observe, op::Reconcile, op::Arrive, op::Wait,
-                        op::Loop>;
+                        op::Collect, op::Print, op::Observe, op::Reconcile, op::Relayout,
+                        op::Locate, op::Arrive, op::Wait, op::Loop>;
 using Block = std::vector<Op>;
 
 struct op::Loop {
@@ -169,6 +182,7 @@ struct op::Loop {
 // What only some programs use, so that the protocol also runs without.
 struct Features {
   bool observes = false;
+  bool relayouts = false;
 };
 
 struct Script {

@@ -61,6 +61,14 @@ Point<3> widen(std::size_t dimensions, const std::int64_t* point) {
   return core::widen(dimensions, point, point).begin;
 }
 
+polder::Layout<3> widen(std::size_t dimensions, const polder_layout& given) {
+  polder::Layout<3> layout{widen(dimensions, given.bounds)};
+  for (std::size_t d = 0; d < dimensions; ++d) {
+    layout.cuts[3 - dimensions + d].assign(given.cuts[d], given.cuts[d] + given.cut_counts[d]);
+  }
+  return layout;
+}
+
 polder_box narrow(std::size_t dimensions, const Box<3>& wide) {
   polder_box box{};
   if (wide.empty()) return box;
@@ -80,12 +88,7 @@ polder_array declare_array(const polder_array_spec& spec, bool per_pod,
   }
   const auto dimensions = static_cast<std::size_t>(spec.dimensions);
   const auto layout_of = [&](int pod) {
-    const polder_layout& given = layouts == nullptr ? spec.layout : layouts[pod];
-    polder::Layout<3> layout{widen(dimensions, given.bounds)};
-    for (std::size_t d = 0; d < dimensions; ++d) {
-      layout.cuts[3 - dimensions + d].assign(given.cuts[d], given.cuts[d] + given.cut_counts[d]);
-    }
-    return layout;
+    return widen(dimensions, layouts == nullptr ? spec.layout : layouts[pod]);
   };
   const polder::Halo halo{{spec.halo_before, spec.halo_before + dimensions},
                           {spec.halo_after, spec.halo_after + dimensions}};
@@ -179,6 +182,17 @@ polder_box polder_tile(polder_array array, int rank) noexcept {
 
 int polder_owner(polder_array array, const int64_t* point) noexcept {
   return worker().owner(id(array), widen(info(array).dimensions, point));
+}
+
+void polder_relayout(polder_step step, polder_array array, const polder_layout* layouts,
+                     size_t count) noexcept {
+  const std::size_t pods = polder_group_size(0) / polder_group_size(polder_levels() - 1);
+  if (count != 1 && (count != pods || !info(array).per_pod)) {
+    polder_fail("polder_relayout needs one layout, or for a pod array one for each pod");
+  }
+  worker().relayout(id(step), id(array), [&](int pod) {
+    return widen(info(array).dimensions, layouts[count == 1 ? 0 : pod]);
+  });
 }
 
 polder_step polder_open_loop(int level, int64_t count, const char* file, int line) noexcept {

@@ -2,6 +2,8 @@
 // transfers, and one at each level on the way back in, if the outer ones changed what it shows.
 #include "worker/boundaries.hpp"
 
+#include <ranges>
+
 #include "model/codec.hpp"
 #include "model/spaces.hpp"
 
@@ -66,6 +68,28 @@ void Boundaries::pass_last(const std::string& doing) {
   pass_inner_outward(kJobLevel, doing);
   send_outward(kJobLevel, doing, {}, {}, true);
   receive(kJobLevel, doing);
+}
+
+// Each cell travels at the level between its two owners, so only those that change pods are logged.
+void Boundaries::relayout(Level level, const std::string& doing,
+                          std::span<const Relayout> changes) {
+  std::vector<Tile> old = catalog_.relayout(changes);
+  for (const Relayout& change : std::views::reverse(changes)) {
+    control_.outbox.hand_over(catalog_[change.array], old.back(), agent_.allocator());
+    old.pop_back();
+    mark_changed(change.array);
+  }
+  for (std::size_t at = agent_.shape().depth(); at-- > index(level);) {
+    const auto inner = static_cast<Level>(at);
+    if (!has_peers(inner)) continue;
+    Batch batch = control_.outbox.take(inner);
+    const auto no_route = [](const Route&) { return false; };
+    send(inner, doing, {.wrote = true}, {no_route, std::move(batch.records)}, false);
+    receive(inner, doing);
+  }
+  if (has_peers(level)) show_changes(level, doing);
+  changed_at_ = level;
+  pass_inward(doing);
 }
 
 void Boundaries::begin_swap(Level level, std::span<const core::Packet> packets,

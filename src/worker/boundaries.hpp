@@ -27,6 +27,9 @@ class Boundaries {
   void wait(Level level, const std::string& doing);
   void pass_last(const std::string& doing);
 
+  // Right after pass() at that level.
+  void relayout(Level level, const std::string& doing, std::span<const Relayout> changes);
+
   // Around the two halves of one boundary. See core::Worker.
   void begin_swap(Level level, std::span<const core::Packet> packets, std::span<const int> sources);
   std::vector<Bytes> end_swap();

@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 #include <fmt/core.h>
 
+#include "model/codec.hpp"
 #include "model/spaces.hpp"
 #include "worker/fingerprint.hpp"
 
@@ -72,6 +73,7 @@ core::ArrayId Catalog::add_array(const core::ArraySpec& spec) {
   }
   SharedArray& array = arrays_.back();
   record(fmt::format("array '{}'", spec.name), spec.name + array.signature());
+  routed_.emplace_back(id);
   route_halo(array);
   for (const Level level : shape_.levels()) {
     Traffic& traffic = traffic_[index(level)];
@@ -127,7 +129,15 @@ void Catalog::add_transfer(Level level, const core::TransferEnd& from,
                            const core::TransferEnd& to) {
   SharedArray& source = (*this)[from.array];
   SharedArray& target = (*this)[to.array];
-  const std::string what = fmt::format("transfer from '{}' to '{}'", source.name(), target.name());
+  const Transfer transfer{level, from, to};
+  const std::string what = name_of(transfer);
+  for (const SharedArray* array : {&source, &target}) {
+    if (!array->relayouts() || array->relayouts()->level <= level) continue;
+    throw UsageError(
+        fmt::format("the {} is at level {}, but the layout of '{}' was last changed further in. "
+                    "Declare it first",
+                    what, index(level), array->name()));
+  }
   source.require_inside(pod_of(from), from.box);
   target.require_inside(pod_of(to), to.box);
   const bool same_extents = minus(from.box.end, from.box.begin) == minus(to.box.end, to.box.begin);
@@ -141,25 +151,38 @@ void Catalog::add_transfer(Level level, const core::TransferEnd& from,
 
   Traffic& traffic = traffic_[index(level)];
   traffic.declared = true;
-  if (level == shape_.pod_level() && pod_of(from) == shape_.pod_of(self_)) {
-    pod_traffic_bytes_ += bytes_of(source, from.box.size());
-  }
   if (target.open_at(level) || target.has_halo_at(level)) {
     traffic.watched.insert(to.array);
     traffic.transfers_show = true;
   }
   const Level pod_level = shape_.pod_level();
   traffic.transfers_show_inside |= target.open_at(pod_level) || target.has_halo_at(pod_level);
-  for (const Route& route : route_transfer(level, from, to)) add_outgoing(traffic, route);
-  for (const Route& route : route_transfer(level, to, from)) add_incoming(traffic, route);
+  routed_.emplace_back(transfer);
+  route(transfer);
+}
+
+std::string Catalog::name_of(const Transfer& transfer) {
+  return fmt::format("transfer from '{}' to '{}'", (*this)[transfer.from.array].name(),
+                     (*this)[transfer.to.array].name());
+}
+
+void Catalog::route(const Transfer& transfer) {
+  const auto& [level, from, to] = transfer;
+  if (level == shape_.pod_level() && pod_of(from) == shape_.pod_of(self_)) {
+    pod_traffic_bytes_ += bytes_of((*this)[from.array], from.box.size());
+  }
+  Traffic& traffic = traffic_[index(level)];
+  for (const Route& part : route_end(transfer, from, to)) add_outgoing(traffic, part);
+  for (const Route& part : route_end(transfer, to, from)) add_incoming(traffic, part);
 }
 
 // Cuts this worker's share of the `near` end by the tiles of the `far` end.
-std::vector<Route> Catalog::route_transfer(Level level, const core::TransferEnd& near,
-                                           const core::TransferEnd& far) {
+std::vector<Route> Catalog::route_end(const Transfer& transfer, const core::TransferEnd& near,
+                                      const core::TransferEnd& far) {
   if (pod_of(near) != shape_.pod_of(self_)) return {};
   const Box3 own = intersection(near.box, (*this)[near.array].tile().format().tile);
   if (own.empty()) return {};
+  const Level level = transfer.level;
   std::vector<Route> routes;
   const Box3 opposite = shifted(own, minus(far.box.begin, near.box.begin));
   for (const auto& [peer, box] : (*this)[far.array].shares(pod_of(far), opposite)) {
@@ -167,12 +190,58 @@ std::vector<Route> Catalog::route_transfer(Level level, const core::TransferEnd&
       throw UsageError(fmt::format(
           "the {} reaches rank {}, which is outside this worker's group at level {}. Declare it at "
           "level {}",
-          declarations_.back().what, index(peer), index(level),
-          index(shape_.level_between(self_, peer))));
+          name_of(transfer), index(peer), index(level), index(shape_.level_between(self_, peer))));
     }
     routes.push_back({near.array, shifted(box, minus(near.box.begin, far.box.begin)), peer});
   }
   return routes;
+}
+
+Relayout Catalog::plan_relayout(core::ArrayId id, Level level, const core::LayoutOfPod& layout) {
+  const SharedArray& array = (*this)[id];
+  try {
+    Relayout change = array.plan_relayout(level, layout);
+    for (const auto& routed : routed_) {
+      const auto* transfer = std::get_if<Transfer>(&routed);
+      if (transfer == nullptr || transfer->level >= level) continue;
+      if (transfer->from.array != id && transfer->to.array != id) continue;
+      throw UsageError(fmt::format("the {} is at level {}, so do that in a superstep of that level",
+                                   name_of(*transfer), index(transfer->level)));
+    }
+    return change;
+  } catch (const UsageError& error) {
+    throw UsageError(
+        fmt::format("cannot change the layout of array '{}': {}", array.name(), error.what()));
+  }
+}
+
+std::vector<Tile> Catalog::relayout(std::span<const Relayout> changes) {
+  ++relayout_count_;
+  std::vector<Tile> old;
+  for (const Relayout& change : changes) old.push_back((*this)[change.array].relayout(change));
+  pod_traffic_bytes_ = 0;
+  for (Traffic& traffic : traffic_) {
+    traffic.outgoing.clear();
+    traffic.incoming.clear();
+    traffic.sources.clear();
+  }
+  for (const auto& routed : routed_) {
+    const auto* transfer = std::get_if<Transfer>(&routed);
+    transfer ? route(*transfer) : route_halo((*this)[std::get<core::ArrayId>(routed)]);
+  }
+  return old;
+}
+
+std::string Catalog::save_layouts() const {
+  std::vector<Relayout> changes;
+  for (const SharedArray& array : arrays_) {
+    if (array.relayouts()) changes.push_back(*array.relayouts());
+  }
+  return encode(changes).header;
+}
+
+void Catalog::restore_layouts(std::string_view saved) {
+  relayout(decode<std::vector<Relayout>>(saved));
 }
 
 core::StateId Catalog::add_state(std::string_view name, core::Element element, Bytes initial) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <variant>
 
 #include "worker/id_set.hpp"
 #include "worker/shared_array.hpp"
@@ -45,6 +46,14 @@ class Catalog {
   core::MailboxId add_mailbox(std::string_view name, core::Element element, Access access);
   void add_input(const std::string& path);
 
+  Relayout plan_relayout(core::ArrayId id, Level level, const core::LayoutOfPod& layout);
+  // Returns the arrays' old tiles. The new ones are all zeros.
+  std::vector<Tile> relayout(std::span<const Relayout> changes);
+  std::uint64_t relayout_count() const { return relayout_count_; }
+  // All layouts that differ from the declared ones. They can be restored only before the tiles.
+  std::string save_layouts() const;
+  void restore_layouts(std::string_view saved);
+
   // These throw UsageError for a handle that was never declared.
   SharedArray& operator[](core::ArrayId id);
   Slot& operator[](core::StateId id);
@@ -62,10 +71,18 @@ class Catalog {
   void restore(Snapshot& state);
 
  private:
+  struct Transfer {
+    Level level{};
+    core::TransferEnd from;
+    core::TransferEnd to;
+  };
+
   void record(std::string what, std::string_view details);
   void route_halo(SharedArray& array);
-  std::vector<Route> route_transfer(Level level, const core::TransferEnd& near,
-                                    const core::TransferEnd& far);
+  void route(const Transfer& transfer);
+  std::vector<Route> route_end(const Transfer& transfer, const core::TransferEnd& near,
+                               const core::TransferEnd& far);
+  std::string name_of(const Transfer& transfer);
   Pod pod_of(const core::TransferEnd& end);
   void add_incoming(Traffic& traffic, const Route& route) const;
 
@@ -76,6 +93,8 @@ class Catalog {
   std::vector<Slot> mailboxes_;
   std::vector<Access> mailbox_access_;
   std::vector<Traffic> traffic_;
+  std::vector<std::variant<core::ArrayId, Transfer>> routed_;  // as declared
+  std::uint64_t relayout_count_ = 0;
   std::vector<Declaration> declarations_;
   std::uint64_t fingerprint_ = 0;
   double pod_traffic_bytes_ = 0;  // of the whole pod's halos and transfers in one round, at most

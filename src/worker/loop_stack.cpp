@@ -56,6 +56,12 @@ bool LoopStack::open(Level level, Index count, core::Site site) {
         "for (auto& s : step.pod().once()) {{ ... }}",
         where));
   }
+  if (!outer.relayouts.empty()) {
+    throw UsageError(fmt::format(
+        "this superstep called relayout() before its inner loop at {}. Call it after the loop, or "
+        "pass the boundary first with wait()",
+        where));
+  }
   const std::string signature = fmt::format("{} {}", index(level), count);
   if (reentering()) return reopen(signature, std::move(where));
   for (const Piece& piece : std::exchange(outer.uncopied, {})) {
@@ -87,8 +93,12 @@ void LoopStack::advance(bool leave) {
   const Index next = frame.number + 1;
   std::string journal = std::move(frame.journal);  // large reads would fault its memory in again
   journal.clear();
-  frame = {frame.level, std::move(frame.site), leave ? next : frame.count, next};
-  frame.journal = std::move(journal);
+  frame = {.level = frame.level,
+           .site = std::move(frame.site),
+           .count = leave ? next : frame.count,
+           .number = next,
+           .journal = std::move(journal),
+           .relayouts_before = frame.relayouts_before};
 }
 
 core::Iteration LoopStack::yield() {
@@ -124,11 +134,17 @@ void LoopStack::record(std::uint64_t source, const Blob& value) {
 }
 
 Bytes LoopStack::replay(std::uint64_t source) {
-  const Bytes rest = bytes_in(innermost().journal).subspan(way_in_->journal_at);
-  if (rest.empty()) refuse_way_in();
+  const std::optional<Bytes> value = replay_if_next(source);
+  if (!value) refuse_way_in();
+  return *value;
+}
+
+std::optional<Bytes> LoopStack::replay_if_next(std::uint64_t source) {
+  const Bytes rest = bytes_in(innermost().journal).subspan(way_in_ ? way_in_->journal_at : 0);
+  if (rest.empty()) return std::nullopt;
   const auto header = load_unaligned<EntryHeader>(rest.data());
-  if (header.source != source) refuse_way_in();
-  way_in_->journal_at += sizeof header + header.size;
+  if (header.source != source) return std::nullopt;
+  if (way_in_) way_in_->journal_at += sizeof header + header.size;
   return rest.subspan(sizeof header, header.size);
 }
 

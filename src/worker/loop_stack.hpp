@@ -8,8 +8,17 @@
 #include "model/bytes.hpp"
 #include "model/collectives.hpp"
 #include "model/operations.hpp"
+#include "worker/layouts.hpp"
 
 namespace polder::worker {
+
+// Where a value in a journal came from. Saves hold these numbers.
+enum class ValueKind : std::uint8_t { kArray, kState = 2, kMailbox, kLayouts = 14, kObserved };
+
+// `detail` is the value's size, wherever the caller has fixed that.
+inline std::uint64_t source_of_value(ValueKind kind, std::size_t number, std::uint64_t detail = 0) {
+  return detail << 20 | index(kind) << 16 | number;
+}
 
 // One open loop, in its current superstep. The outermost frame stands for the job itself.
 struct LoopFrame {
@@ -31,6 +40,8 @@ struct LoopFrame {
   // is kept as the pieces that it came in.
   Blob uncopied;
   core::StepId id{};
+  std::vector<Relayout> relayouts;     // for the boundary, before which no inner loop may then come
+  std::uint64_t relayouts_before = 0;  // the catalog's count when this loop opened
   bool viewed = false;  // then no inner loop may follow, and so no save falls in this superstep
 };
 
@@ -60,6 +71,11 @@ class LoopStack {
   void record(std::uint64_t source, Bytes value);
   void record(std::uint64_t source, const Blob& value);
   Bytes replay(std::uint64_t source);
+  // The same if the next value is from that source. On arrival, the next is the frame's first.
+  std::optional<Bytes> replay_if_next(std::uint64_t source);
+  std::uint64_t loops_opened() {
+    return way_in_ ? way_in_->loops_opened : innermost().loops_opened;
+  }
 
   std::string describe() const;
   std::optional<double> fraction_done() const;

@@ -59,6 +59,37 @@ void Outbox::write_box(SharedArray& array, Operation operation, const Box3& box,
   }
 }
 
+// A new tile starts as zeros. Which pages were touched can differ in a replay, so the values decide
+// what is left out. A page may end inside an element.
+void Outbox::hand_over(SharedArray& array, const Tile& old, Allocator& allocator) {
+  const TileFormat& from = old.format();
+  if (old.is_dense()) array.tile().expect_dense();
+  const auto hand_over_span = [&](std::uint64_t offset, std::uint64_t size) {
+    for (Bytes rest(old.front() + offset, size); !rest.empty();) {
+      const Index at = rest.data() - old.front();
+      const Point3 cell = from.cell_at(at);
+      const Index within = at - static_cast<Index>(from.offset(cell));
+      const Rank owner = array.owner(cell);
+      const TileFormat& to = array.format_of(owner);
+      const Index room = (to.tile.end[2] - cell[2]) * to.element_bytes - within;
+      const Bytes values = rest.first(std::min<std::size_t>(rest.size(), room));
+      rest = rest.subspan(values.size());
+      if (is_all_zero(values)) continue;
+      const std::uint64_t target = to.offset(cell) + within;
+      if (owner == array.self()) {
+        array.tile().apply(Operation::kPut, {target, values});
+      } else {
+        const WriteHeader header{.offset = target,
+                                 .target = static_cast<std::uint16_t>(array.id())};
+        append(batches_[index(array.level_of(owner))].records[owner], header, 1, values, allocator);
+      }
+    }
+  };
+  for (const std::uint64_t page : old.touched_pages()) {
+    from.for_each_span_in_page(page, hand_over_span);
+  }
+}
+
 void Outbox::post(Level level, Rank to, core::MailboxId mailbox, std::size_t element_size,
                   Bytes values, Allocator& allocator) {
   const WriteHeader header{.target = static_cast<std::uint16_t>(mailbox), .message = true};

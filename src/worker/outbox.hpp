@@ -37,6 +37,8 @@ class Outbox {
                Allocator& allocator);
   void write_box(SharedArray& array, Operation operation, const Box3& box, Bytes values,
                  Allocator& allocator);
+  // Gives the cells of this worker's old tile to their new owners. Those that stay land at once.
+  void hand_over(SharedArray& array, const Tile& old, Allocator& allocator);
   void post(Level level, Rank to, core::MailboxId mailbox, std::size_t element_size, Bytes values,
             Allocator& allocator);
   void print(Line line) { batches_[index(kJobLevel)].lines.push_back(std::move(line)); }

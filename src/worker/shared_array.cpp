@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 namespace polder::worker {
 namespace {
 
@@ -20,14 +22,17 @@ Point3 halo_widths(const std::vector<Index>& given, std::size_t dimensions) {
   return widths;
 }
 
+std::span<const std::uint32_t> sizes_of_owners(const Shape& shape, bool per_pod) {
+  return std::span(shape.sizes).last(per_pod ? 1 : shape.depth());
+}
+
 // Also adds each layout to `signature`.
 std::vector<Distribution> distribute(const core::ArraySpec& spec, const Shape& shape,
                                      std::string& signature) {
-  const auto sizes = std::span(shape.sizes).last(spec.per_pod ? 1 : shape.depth());
   std::vector<Distribution> distributions;
   for (std::size_t pod = 0; pod < (spec.per_pod ? shape.pod_count() : 1); ++pod) {
     const Layout<3> layout = spec.layout(static_cast<int>(pod));
-    distributions.emplace_back(layout, sizes);
+    distributions.emplace_back(layout, sizes_of_owners(shape, spec.per_pod));
     signature += describe(layout.bounds, 3);
     for (const auto& cuts : layout.cuts) signature += fmt::format("({})", fmt::join(cuts, ","));
   }
@@ -99,6 +104,36 @@ const SharedArray::Peer& SharedArray::peer(Rank owner) {
 }
 
 const TileFormat& SharedArray::format_of(Rank owner) { return peer(owner).format; }
+
+Relayout SharedArray::plan_relayout(Level level, const core::LayoutOfPod& layout) const {
+  if (!per_pod_ && level != kJobLevel) {
+    throw UsageError("it is a job array, so do that in a superstep of the job");
+  }
+  Relayout change{id_, level};
+  for (const Pod pod : per_pod_ ? shape_.pods(level, pod_) : Range<Pod>{Pod{0}, 1}) {
+    Layout<3> given = layout(static_cast<int>(pod));
+    if (given.bounds != bounds(pod)) {
+      throw UsageError(fmt::format("its bounds must stay {}, and not become {}",
+                                   describe(bounds(pod), dimensions_),
+                                   describe(given.bounds, dimensions_)));
+    }
+    std::ignore = Distribution(given, sizes_of_owners(shape_, per_pod_));  // refuses wrong cuts now
+    change.cuts[pod] = std::move(given.cuts);
+  }
+  return change;
+}
+
+Tile SharedArray::relayout(const Relayout& change) {
+  if (!relayouts_) relayouts_.emplace(id_);
+  relayouts_->level = change.level;
+  for (const auto& [pod, cuts] : change.cuts) {
+    distributions_.at(index(pod)) =
+        Distribution({bounds(pod), cuts}, sizes_of_owners(shape_, per_pod_));
+    relayouts_->cuts[pod] = cuts;
+  }
+  peers_.clear();
+  return std::exchange(tile_, Tile(make_format(self_), element_.type));
+}
 
 Point3 SharedArray::point_at(std::span<const Index> indices, std::size_t at) const {
   Point3 point;

@@ -5,6 +5,7 @@
 
 #include "model/distribution.hpp"
 #include "model/shape.hpp"
+#include "worker/layouts.hpp"
 #include "worker/tile.hpp"
 
 namespace polder::worker {
@@ -41,12 +42,21 @@ class SharedArray {
   Rank owner(const Point3& point) const;
   const TileFormat& format_of(Rank owner);
 
+  // Asks the program for a layout of each copy that the group at `level` holds.
+  Relayout plan_relayout(Level level, const core::LayoutOfPod& layout) const;
+  // This worker's new tile is all zeros. Returns the old one.
+  Tile relayout(const Relayout& change);
+  const std::optional<Relayout>& relayouts() const { return relayouts_; }  // all of them in one
+
   // The point that starts at `indices[at]`, in a list with this array's own dimensions.
   Point3 point_at(std::span<const Index> indices, std::size_t at) const;
   void require_inside(Pod pod, const Box3& box) const;
   void require_inside(const Box3& box) const { require_inside(pod_, box); }
   void require_owned(const Box3& box) const;
   void require_values(std::size_t bytes, Index cells) const;
+
+  Rank self() const { return self_; }
+  Level level_of(Rank owner) { return peer(owner).level; }
 
   // The level of an undeclared access, which must be allowed.
   Level access_level(Rank owner);
@@ -73,6 +83,7 @@ class SharedArray {
   Pod pod_;
   std::string signature_;
   std::vector<Distribution> distributions_;
+  std::optional<Relayout> relayouts_;
   Tile tile_;
 
   struct Peer {

@@ -6,10 +6,12 @@
 
 #include "model/codec.hpp"
 #include "model/spaces.hpp"
+#include "worker/fingerprint.hpp"
 
 namespace polder::worker {
 namespace {
 
+using Moment = LayoutJournal::Moment;
 using Phase = LoopFrame::Phase;
 
 // By then a program has shown how it uses its arrays.
@@ -35,13 +37,25 @@ Supersteps::Supersteps(AgentLine& agent, Catalog& catalog, Boundaries& boundarie
 
 core::Iteration Supersteps::open_loop(Level level, Index count, core::Site site) {
   const bool was_reentering = loops_.reentering();
-  if (!loops_.open(level, count, site)) return {};
-  if (!was_reentering) {
-    complete_splits(level);
-  } else if (!loops_.reentering()) {
-    restore();
+  if (!loops_.open(level, count, site)) {
+    layouts_.replay(Moment::kAfterInnerLoop);
+    return {};
   }
-  return loops_.yield();
+  loops_.innermost().relayouts_before = catalog_.relayout_count();
+  if (was_reentering) {
+    layouts_.replay(Moment::kStart);
+    if (!loops_.reentering()) restore();
+  } else {
+    complete_splits(level);
+  }
+  return yield();
+}
+
+core::Iteration Supersteps::yield() {
+  const std::uint64_t before = loops_.innermost().relayouts_before;
+  const core::Iteration next = loops_.yield();
+  if (next.step == core::StepId{}) layouts_.record(Moment::kAfterInnerLoop, before);
+  return next;
 }
 
 core::Iteration Supersteps::end_superstep(core::StepId step, bool leave_loop) {
@@ -54,16 +68,20 @@ core::Iteration Supersteps::end_superstep(core::StepId step, bool leave_loop) {
   const SavePoint point = boundaries_.count_superstep(frame.level);
   replay_check_.pass(boundaries_.position());
   loops_.advance(leave_loop);
+  layouts_.record(Moment::kStart, frame.relayouts_before);
 
   if (agent_.take_save_order(point)) save(point);
   if (agent_.expects_save()) prepare_save();
   if (agent_.account_due()) agent_.send_account(loops_.fraction_done());
   if (point == SavePoint{agent_.shape().pod_level(), kAdviseAt}) advise();
-  return loops_.yield();
+  return yield();
 }
 
 void Supersteps::arrive(LoopFrame& frame, const Excerpt& excerpt) {
   if (frame.phase != Phase::kRunning) return;
+  if (!frame.relayouts.empty()) {
+    throw UsageError("a boundary that changes a layout cannot be split. Leave out arrive()");
+  }
   complete_splits(frame.level);
   boundaries_.arrive(frame.level, claim(frame), frame.collectives, excerpt);
   frame.phase = Phase::kArrived;
@@ -87,6 +105,18 @@ void Supersteps::wait(LoopFrame& frame) {
   }
   frame.collectives = {};
   frame.phase = Phase::kPassed;
+  if (!frame.relayouts.empty()) relayout(frame, doing);
+}
+
+void Supersteps::relayout(LoopFrame& frame, const std::string& doing) {
+  refuse_stray_writes();
+  const std::uint64_t before = catalog_.relayout_count();
+  boundaries_.relayout(frame.level, doing, std::exchange(frame.relayouts, {}));
+  layouts_.record(Moment::kAfterWait, before);
+}
+
+void Supersteps::skip_wait(const LoopFrame& frame) {
+  if (&frame == &loops_.innermost()) layouts_.replay(Moment::kAfterWait);
 }
 
 // A level has one round in flight at a time, and a boundary takes rounds at all levels inside it.
@@ -114,6 +144,11 @@ const std::string& Supersteps::claim(const LoopFrame& frame) {
   claim_.append(" of ").append(frame.site);
   for (const auto& [state, collective] : frame.collectives.by_result) {
     claim_ += fmt::format(", with {} into '{}'", name_of(collective), catalog_[state].name());
+  }
+  for (const Relayout& change : frame.relayouts) {
+    claim_ += fmt::format(", with the layout {:08x} for '{}'",
+                          static_cast<std::uint32_t>(mix(0, encode(change).header)),
+                          catalog_[change.array].name());
   }
   return sign_claim();
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "worker/boundaries.hpp"
-#include "worker/loop_stack.hpp"
+#include "worker/layout_journal.hpp"
 #include "worker/replay_check.hpp"
 
 namespace polder::worker {
@@ -18,6 +18,7 @@ class Supersteps {
   void begin_swap(LoopFrame& frame, std::span<const core::Packet> packets,
                   std::span<const int> sources);
   void wait(LoopFrame& frame);
+  void skip_wait(const LoopFrame& frame);  // on the way back in
   void finish();
 
   // On the way back in, the newest declaration must be the one that the save has.
@@ -37,6 +38,8 @@ class Supersteps {
   const std::string& claim(const LoopFrame& frame);
   const std::string& sign_claim();
 
+  core::Iteration yield();
+  void relayout(LoopFrame& frame, const std::string& doing);
   void complete_splits(Level outermost, const LoopFrame* except = nullptr);
   void refuse_stray_writes();
   void prepare_save();
@@ -49,6 +52,7 @@ class Supersteps {
   Boundaries& boundaries_;
   LoopStack& loops_;
   ReplayCheck replay_check_{agent_, catalog_};
+  LayoutJournal layouts_{catalog_, loops_};
   Chain control_chain_;
   std::string claim_;
   std::string signature_;  // of the first `signed_` declarations

@@ -155,16 +155,20 @@ void Tile::restore(Chain chain) {
   }
 }
 
-void Tile::create_back() {
-  back_.emplace(format_.bytes);
-  if (dense_) back_->expect_dense();
+std::vector<std::uint64_t> Tile::touched_pages() const {
   PageSet used = dirty_;
   for (const Segment& segment : chain_) {
     for (const PageRun& run : segment.runs) {
       used.add_bytes(run.first * kPageBytes, run.count * kPageBytes);
     }
   }
-  for (const std::uint64_t page : used.sorted()) {
+  return used.sorted();
+}
+
+void Tile::create_back() {
+  back_.emplace(format_.bytes);
+  if (dense_) back_->expect_dense();
+  for (const std::uint64_t page : touched_pages()) {
     std::memcpy(back_->data() + page * kPageBytes, front_.data() + page * kPageBytes, kPageBytes);
   }
 }

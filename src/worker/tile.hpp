@@ -30,6 +30,12 @@ class Tile {
   // tile as it is. It reads all touched pages that no view has named since the last snapshot.
   std::optional<Point3> find_stray_write();
 
+  // Most of it will be written.
+  bool is_dense() const { return dense_; }
+  void expect_dense();
+
+  // All other pages are zeros.
+  std::vector<std::uint64_t> touched_pages() const;  // in order
   // If not, the page is all zeros.
   bool has_touched(std::uint64_t page) const {
     return dirty_.contains(page) || !find_page(chain_, page).empty();
@@ -63,7 +69,6 @@ class Tile {
   void combine(Operation operation, const Write& write) const;
   void mark_written(const Write& write);
   std::size_t patched_words() const;
-  void expect_dense();
 
   TileFormat format_;
   core::Type type_;

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "model/spaces.hpp"
-
 namespace polder::worker {
 namespace {
 
@@ -11,14 +9,6 @@ using core::ArrayId;
 using core::MailboxId;
 using core::StateId;
 using core::StepId;
-
-// Equal sources give values of equal size, wherever the caller has fixed the size.
-template <Id T>
-std::uint64_t source_of(SpaceKind kind, T id, std::size_t size = 0) {
-  return size << 20 | index(kind) << 16 | index(id);
-}
-
-constexpr std::uint64_t kObservedSource = 0xf << 16;  // of no SpaceKind
 
 struct Got {
   Bytes bytes;
@@ -178,6 +168,20 @@ int Worker::owner(ArrayId array, const Point3& point) {
   return checked([&] { return static_cast<int>(catalog_[array].owner(point)); });
 }
 
+void Worker::relayout(StepId step, ArrayId array, const core::LayoutOfPod& layout) {
+  effect(step, [&](LoopFrame& frame) {
+    const std::string& name = catalog_[array].name();
+    if (frame.phase != LoopFrame::Phase::kRunning || &frame != &loops_.innermost()) {
+      throw UsageError(fmt::format(
+          "relayout() of array '{}' must come before arrive() and wait(), and outside inner loops",
+          name));
+    }
+    Relayout change = catalog_.plan_relayout(array, frame.level, layout);
+    std::erase_if(frame.relayouts, [&](const Relayout& other) { return other.array == array; });
+    frame.relayouts.push_back(std::move(change));
+  });
+}
+
 core::Iteration Worker::open_loop(int level, Index count, core::Site site) {
   return running([&] { return supersteps_.open_loop(to_level(level), count, site); });
 }
@@ -204,6 +208,7 @@ void Worker::arrive_with(StepId step, ArrayId array, std::span<const Box3> boxes
 
 void Worker::wait(StepId step) {
   effect(step, [&](LoopFrame& frame) { supersteps_.wait(frame); });
+  if (loops_.reentering()) checked([&] { supersteps_.skip_wait(loops_.find(step)); });
 }
 
 void Worker::begin_swap(StepId step, std::span<const core::Packet> packets,
@@ -279,12 +284,14 @@ void Worker::gather(StepId step, ArrayId array, std::span<const Index> points,
     reader_.gather(catalog_[array], points, out);
     return out;
   };
-  copy_unless_same(journalled(step, source_of(SpaceKind::kArray, array, out.size()), read), out);
+  copy_unless_same(
+      journalled(step, source_of_value(ValueKind::kArray, index(array), out.size()), read), out);
 }
 
 void Worker::read_box(StepId step, ArrayId array, const Box3& box, std::span<std::byte> out) {
   const auto read = [&] { return Got{out, reader_.read_box(catalog_[array], box, out)}; };
-  copy_unless_same(journalled(step, source_of(SpaceKind::kArray, array, out.size()), read), out);
+  copy_unless_same(
+      journalled(step, source_of_value(ValueKind::kArray, index(array), out.size()), read), out);
 }
 
 void Worker::scatter(StepId step, ArrayId array, Operation operation, std::span<const Index> points,
@@ -302,7 +309,7 @@ void Worker::write_box(StepId step, ArrayId array, Operation operation, const Bo
 }
 
 Bytes Worker::get_state(StepId step, StateId state) {
-  return journalled(step, source_of(SpaceKind::kState, state),
+  return journalled(step, source_of_value(ValueKind::kState, index(state)),
                     [&] { return catalog_[state].bytes(); });
 }
 
@@ -368,7 +375,7 @@ void Worker::send(StepId step, MailboxId id, int rank, Bytes values) {
 }
 
 Bytes Worker::receive(StepId step, MailboxId mailbox) {
-  return journalled(step, source_of(SpaceKind::kMailbox, mailbox), [&] {
+  return journalled(step, source_of_value(ValueKind::kMailbox, index(mailbox)), [&] {
     messages_ = take_messages(catalog_[mailbox]);
     return bytes_in(messages_);
   });
@@ -393,7 +400,7 @@ Bytes Worker::observe(StepId step, const core::Observation& look, std::size_t si
     report(fmt::format("the function given to observe() threw: {}", what));
     std::rethrow_exception(thrown);
   };
-  return journalled(step, size << 20 | kObservedSource, [&] {
+  return journalled(step, source_of_value(ValueKind::kObserved, 0, size), [&] {
     const Bytes value = observer_.observe(boundaries_.position(), guarded);
     if (size == 0 || value.size() == size) return value;
     throw UsageError("the program is not deterministic: a replay observes a value of another size");

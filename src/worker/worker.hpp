@@ -34,6 +34,8 @@ class Worker : public core::Worker {
   Box3 tile(core::ArrayId array, int rank) override;
   int owner(core::ArrayId array, const Point3& point) override;
 
+  void relayout(core::StepId step, core::ArrayId array, const core::LayoutOfPod& layout) override;
+
   core::Iteration open_loop(int level, Index count, core::Site site) override;
   core::Iteration end_superstep(core::StepId step, bool leave_loop) override;
   void abandon(core::StepId step) noexcept override;

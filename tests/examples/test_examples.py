@@ -139,3 +139,4 @@ def test_particles(same_everywhere):
         inertia += ((32 + offsets) ** 2).sum()
     last = same_everywhere(program("example-particles"), count, steps)[-1]
     assert float(last.split()[1]) == pytest.approx(inertia, rel=1e-9)
+    assert int(last.split()[3]) == count * steps // 100

@@ -49,6 +49,33 @@ def test_observed_values_outlive_crashes(start_job, seed):
     assert min(rollbacks(job.status())) >= 1
 
 
+@pytest.mark.parametrize("seed", [130, 134, 135])
+def test_layouts_change_through_crashes(start_job, seed):
+    job, expected = start_random_program(
+        start_job, seed, "--relayout", "--supersteps", 120, "--pause-ms", 20
+    )
+    chance = random.Random(seed)
+    status = wait_until_protected(job)
+    time.sleep(chance.uniform(0.3, 0.8))
+    crash([chance.choice(members(status, pod["id"])[1:]) for pod in status["pods"]])
+    result = job.finish()
+    assert result.status == 0 and result.stdout.splitlines() == expected, result.stderr
+    assert min(rollbacks(job.status())) >= 1
+
+
+def test_crashes_in_the_middle_of_moves(start_job, tmp_path):
+    """The job does nothing but move all its cells from pod to pod and back."""
+    job = start_job("--shape 2x3 --local 6 --spares 1", program("shuttle"), tmp_path)
+    status = wait_until_whole(job, saved=2)
+    victims = [members(status, pod)[1] for pod in (0, 1)]
+    crash(victims)
+    status = wait_until_whole(job, without=victims, saved=status["saved"] + 4)
+    name_last_epoch(tmp_path, job.status()["superstep"] + 20)
+    result = job.finish()
+    assert (result.status, result.stdout) == (0, "all cells are right\n"), result.stderr
+    assert rollbacks(status) == [1, 1]
+
+
 def test_one_pod_that_runs_100_times_slower_changes_nothing(start_job):
     job, expected = start_random_program(start_job, 7, "--supersteps", 60, "--pause-ms", 10)
     status = wait_until_whole(job)

@@ -54,6 +54,24 @@ def test_arriving_with_some_cells_transfers_only_those(run_script):
     assert result.stdout == "1 4 1 1\n", result.stderr
 
 
+def test_a_new_layout_keeps_the_values(run_script):
+    result = run_script(
+        """
+        grid = job.array("grid", (6, 8), np.int32)
+        own = job.pod_array("own", 4, np.int32)
+        expected = np.arange(48).reshape(6, 8)
+        for step in job.once():
+            step.overwrite(grid)[...] = expected[job.tile(grid)]
+            step.relayout(grid, polder.Layout(grid.bounds, [[], np.array([1, 2, 7])]))
+            step.relayout(own, lambda pod: polder.Layout(own.bounds, [[pod + 1]]))
+        for step in job.once():
+            assert np.array_equal(step.read(grid), expected[job.tile(grid)])
+            step.print(step.read(grid).shape, step.read(own).shape)
+        """
+    )
+    assert result.stdout == "(6, 1) (1,)\n(6, 1) (3,)\n(6, 5) (2,)\n(6, 1) (2,)\n", result.stderr
+
+
 def test_collectives_messages_and_transfers(run_script):
     result = run_script(
         """

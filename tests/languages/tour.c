@@ -52,6 +52,14 @@ static void tour_pods(int64_t rank) {
   }
   polder_gather(polder_job(), own, (int64_t[]){0, 0}, 1, &got);
   EXPECT(rank > 0 || got == 5 * (polder_group_size(pod) + 1L));
+
+  const int64_t before = got;
+  const polder_layout last_takes_all = {
+      .bounds.end = {2, 3}, .cuts = {(int64_t[]){0}}, .cut_counts = {1}};
+  POLDER_FOR(step, 0, 1) polder_relayout(step, own, &last_takes_all, 1);
+  EXPECT(polder_owner(own, (int64_t[]){0, 0}) == rank / 2 * 2 + 1);
+  polder_gather(polder_job(), own, (int64_t[]){0, 0}, 1, &got);
+  EXPECT(got == before);
 }
 
 static void count_message(int from, const void* value, void* count) {

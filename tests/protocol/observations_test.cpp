@@ -1,0 +1,60 @@
+#include <gtest/gtest.h>
+
+#include "fixtures.hpp"
+#include "protocol/observations/log_arbiter.hpp"
+
+namespace polder {
+namespace {
+
+// A pod of one seat. Each of `views` names its two holders.
+class Logs {
+ public:
+  explicit Logs(const std::vector<std::pair<int, int>>& views) {
+    for (const auto& [occupant, partner] : views) {
+      const ViewNumber number{history_.size()};
+      history_[number][Seat{0}] = {machine(occupant).id, machine(partner).id};
+    }
+  }
+
+  Logs& veteran(int number, std::optional<std::uint64_t> log, bool observes = true) {
+    LogTestimony& testimony = testimonies_[machine(number).id] = {observes, true, {}, history_};
+    if (log) testimony.logs[Seat{0}] = ViewNumber{*log};
+    return *this;
+  }
+  Logs& newcomer(int number) {
+    testimonies_[machine(number).id] = {};
+    return *this;
+  }
+
+  std::string source(std::initializer_list<int> seated) const {
+    const auto sources = find_logs(testimonies_, view_of(seated).seats, {Seat{0}, 1});
+    if (!sources) return "lost";
+    return sources->empty() ? "empty" : fmt::format("m{}", index(sources->at(Seat{0})) - 1);
+  }
+
+ private:
+  HolderHistory history_;
+  std::map<MachineId, LogTestimony> testimonies_;
+};
+
+TEST(ObservationLogs, ComeFromThePartnerAfterACrash) {
+  EXPECT_EQ(Logs({{0, 1}, {3, 1}}).newcomer(3).veteran(1, 0).veteran(2, {}).source({3, 1, 2}), "m1");
+}
+
+TEST(ObservationLogs, AreLostWithBothHoldersOnlyIfTheProgramObserves) {
+  const auto after_two = [] { return Logs({{0, 1}, {3, 2}}).newcomer(3); };
+  EXPECT_EQ(after_two().veteran(2, {}).source({3, 2}), "lost");
+  EXPECT_EQ(after_two().veteran(2, {}, false).source({3, 2}), "empty");
+}
+
+// m0 gave its seat to m3 in view 1, and is still leaving.
+TEST(ObservationLogs, OfAnOlderViewCountOnlyIfAHolderOfEachLaterOneIsHere) {
+  const auto moved = [](int occupant) {
+    return Logs({{0, 1}, {3, 1}, {occupant, 2}}).veteran(0, 0).veteran(2, {}).newcomer(occupant);
+  };
+  EXPECT_EQ(moved(3).source({3, 2}), "m0");
+  EXPECT_EQ(moved(4).source({4, 2}), "lost");
+}
+
+}  // namespace
+}  // namespace polder

@@ -114,7 +114,8 @@ polder_box polder_bounds(polder_array array) POLDER_NOEXCEPT;
 polder_box polder_tile(polder_array array, int rank) POLDER_NOEXCEPT;
 int polder_owner(polder_array array, const int64_t* point) POLDER_NOEXCEPT;
 
-// At this superstep's boundary. `layouts` has one entry, or for a pod array one for each pod of the job.
+// At this superstep's boundary. `layouts` has one entry, or for a pod array one for each pod of the
+// job.
 void polder_relayout(polder_step step, polder_array array, const polder_layout* layouts,
                      size_t count) POLDER_NOEXCEPT;
 

@@ -229,12 +229,13 @@ void bind_arrays(py::class_<Worker>& type) {
   type.def("owner", [](Worker& self, std::uint32_t array, const Indices& point) {
     return self.core().owner(ArrayId{array}, widen({point, point}).begin);
   });
-  type.def("relayout", [](Worker& self, std::uint64_t step, std::uint32_t array,
-                          const py::function& layout) {
-    const std::size_t dimensions = self.core().info(ArrayId{array}).dimensions;
-    self.core().relayout(StepId{step}, ArrayId{array},
-                         [&](int pod) { return widen_layout(layout(pod).cast<Cut>(), dimensions); });
-  });
+  type.def("relayout",
+           [](Worker& self, std::uint64_t step, std::uint32_t array, const py::function& layout) {
+             const std::size_t dimensions = self.core().info(ArrayId{array}).dimensions;
+             self.core().relayout(StepId{step}, ArrayId{array}, [&](int pod) {
+               return widen_layout(layout(pod).cast<Cut>(), dimensions);
+             });
+           });
   type.def("view", [](Worker& self, std::uint64_t step, std::uint32_t id, const py::dtype& dtype,
                       int mode, const std::optional<std::vector<Corners>>& boxes) {
     const ArrayId array{id};

@@ -38,7 +38,8 @@ class Logs {
 };
 
 TEST(ObservationLogs, ComeFromThePartnerAfterACrash) {
-  EXPECT_EQ(Logs({{0, 1}, {3, 1}}).newcomer(3).veteran(1, 0).veteran(2, {}).source({3, 1, 2}), "m1");
+  EXPECT_EQ(Logs({{0, 1}, {3, 1}}).newcomer(3).veteran(1, 0).veteran(2, {}).source({3, 1, 2}),
+            "m1");
 }
 
 TEST(ObservationLogs, AreLostWithBothHoldersOnlyIfTheProgramObserves) {

@@ -54,7 +54,9 @@ std::string misuse(const std::function<void(Job&, const Step&, Array<int>)>& bod
 const Layout<1> kOther{{0, 8}, {{{1, 2, 3}}}};
 
 TEST(Relayout, NamesEachMisuse) {
-  EXPECT_THAT(misuse([](Job&, auto& step, auto cells) { step.relayout(cells, Layout<1>{{0, 9}}); }),
+  EXPECT_THAT(misuse([](Job&, auto& step, auto cells) {
+                step.relayout(cells, Layout<1>{{0, 9}});
+              }),
               HasSubstr("its bounds must stay"));
   EXPECT_THAT(misuse([](Job& job, auto& step, auto cells) {
                 step.relayout(cells, Layout<1>{{0, 8}, {{{job.rank()}}}});
@@ -90,7 +92,8 @@ TEST(Relayout, APodCannotMoveWhatOtherPodsTransferFrom) {
       for (auto& step : job.pod().once()) step.relayout(cells, {{0, 8}, {{{1}}}});
       declare();
     };
-    EXPECT_THAT(Hub("2x2").run(program), HasSubstr("transfer from 'cells' to 'cells' is at level 0"));
+    EXPECT_THAT(Hub("2x2").run(program),
+                HasSubstr("transfer from 'cells' to 'cells' is at level 0"));
   }
 }
 

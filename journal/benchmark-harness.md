@@ -33,4 +33,21 @@ from the crash until the pod is back at the step that it had reached. The others
 
 Fixed time slots would need no coordination, but would idle every machine for the rest of each slot.
 Machines instead tell the last host when they are ready and when a run has ended, and it answers with
-a time of day. A run that reaches its limit still reports its step time.
+a time of day. A run that reaches its limit still reports its step time, if its program counts steps.
+
+At first each machine kept its own record, and all had to be copied to one place before any figure was known. Each now sends
+its record with the word that it is ready, so the last host has the table as soon as a run ends.
+
+## Ratios within a round
+
+The first reports set each run against the fastest calm run of the day. The machines' drift, a quarter within half an hour,
+then went into the ratio: two runs of one commit had goodputs of 96% and 87%. The peer also had Polder's shape and exchange interval,
+which made it look 1.2 to 1.3 times as slow as Polder, where its best setting was up to 1.75 times as fast. So now contenders take turns,
+every second round runs backwards, each lead is over the fastest MPI run of its own round, and the kernel's rate is measured on all
+cores between rounds. A share of that roofline cannot be raised by a poor peer, nor by being slow when calm.
+
+## Following a program that chooses its own supersteps
+
+The flood model once took one step in each superstep of a pod, so `polder status` gave its steps. On the stencil library a superstep is the
+job's, and holds any number of steps. The step time is therefore the time from the end of the first superstep, which sets up, to the digest,
+over all the steps. The start is the last look that still showed it unfinished, so a late sight counts against Polder.

@@ -4,13 +4,13 @@ function(add_mpi_peers library package)
   if(NOT ${library}_FOUND)
     return()
   endif()
-  add_library(bench_${library} STATIC checkpoints.cpp exchange.cpp world.cpp
+  add_library(bench_${library} STATIC checkpoints.cpp world.cpp flood/expected_work.cpp flood/models.cpp flood/wet_chunks.cpp
     stencil/cuts.cpp stencil/exchange.cpp stencil/stencil.cpp)
   target_compile_definitions(bench_${library} PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
   target_link_libraries(bench_${library} PUBLIC bench_common PkgConfig::${library})
   foreach(name IN ITEMS barrier flood heat3d hot operations)
     add_executable(mpi-${name}.${library} ${name}.cpp)
-    target_link_libraries(mpi-${name}.${library} PRIVATE bench_${library} flood_plan)
+    target_link_libraries(mpi-${name}.${library} PRIVATE bench_${library})
   endforeach()
 endfunction()
 

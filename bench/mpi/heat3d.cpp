@@ -33,7 +33,7 @@ void run(World& world, Index side, const Schedule& schedule) {
 int main(int argc, char** argv) {
   CLI::App app("Heat in a block, in MPI");
   bench::Index side = 0;
-  bench::Schedule schedule{.exchange_every = 8, .tile = {32, 4, 1024}, .skew = {1, 1, 1}};
+  bench::Schedule schedule{.exchange_every = 8, .tile = {32, 4, 1024}};
   app.add_option("--cells", side, "On a side")->required()->check(CLI::PositiveNumber);
   schedule.declare(app);
   return bench::run_mpi(app, argc, argv,

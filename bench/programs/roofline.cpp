@@ -4,7 +4,7 @@
 
 #include "common/heat.hpp"
 #include "common/timing.hpp"
-#include "core/stepper.hpp"
+#include "core/model.hpp"
 #include "core/synthetic.hpp"
 
 namespace bench {
@@ -20,19 +20,17 @@ double cells_per_second(double seconds, const std::function<double()>& step) {
 }
 
 double flood_rate(double seconds) {
-  using namespace flood;
-  Problem problem = synthetic_problem("wet", 1024, 1'000'000'000, kDefaultSeed);
-  problem.rows = 40;
-  const Window grid = problem.grid();
-  const WaterBuffer buffer(with_halo(grid));
-  Stepper stepper(problem, grid, grid);
-  stepper.fill_initial(buffer.water());
-  flood::Clock clock(problem);
-  std::vector<float> seams(Batch::store_size(grid));
+  const flood::Window box{1, 1, 33, 512};  // whole vectors, with the face to the west
+  const flood::Problem problem = flood::synthetic_problem("wet", 1024, 1, flood::kDefaultSeed);
+  const flood::Ground ground(problem, box.grown(1, 1));
+  const flood::WaterBuffer old(box.grown(1, 1));
+  const flood::WaterBuffer next(box.grown(1, 1));
+  ground.fill_initial(problem, old.water());
+  const flood::Model model(problem);
+  const flood::Model::Terms terms = model.terms(flood::Clock(problem).next(problem));
   return cells_per_second(seconds, [&] {
-    const std::vector<Task> tasks{{clock.next(problem), grid}};
-    stepper.step_alone(buffer.water(), Batch(grid, tasks, seams.data()));
-    return static_cast<double>(grid.size());
+    model.step(terms, ground.view(), old.water(), next.water(), box);
+    return static_cast<double>(box.size());
   });
 }
 

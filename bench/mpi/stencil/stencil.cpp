@@ -48,10 +48,11 @@ class Rank {
       outer.push_back({block_.grown(count - done) & grid_, inner.back().box});
     }
     exchange_.start(model_.fields(first));
-    if (schedule_.reduce) {
+    if (schedule_.flat) {
       double time_step = 1;
       MPI_Allreduce(MPI_IN_PLACE, &time_step, 1, MPI_DOUBLE, MPI_MIN, MPI_COMM_WORLD);
     }
+    model_.prepare(first, count);
     sweep(first, inner);
     exchange_.finish(model_.fields(first), [&](const Box& box) { model_.note_set(box, first); });
     sweep(first, outer);
@@ -67,19 +68,20 @@ class Rank {
     return box;
   }
 
+  Index skew(std::size_t axis) const { return grid_.extent(axis) > 1 ? 1 : 0; }
+
   // Each tile takes all the steps before the next tile begins. It moves back as it goes, so it
   // reads only cells that it, or a tile before it, has stepped. No region may outgrow the first.
   void sweep(Index first, std::span<const Region> regions) {
     const Box& all = regions.front().box;
     if (all.empty()) return;
     const Triple& size = schedule_.tile;
-    const Triple& skew = schedule_.skew;
     const auto end = [&](std::size_t axis) {
-      return all.end[axis] + skew[axis] * (std::ssize(regions) - 1);
+      return all.end[axis] + skew(axis) * (std::ssize(regions) - 1);
     };
     for (Index z = all.begin[0]; z < end(0); z += size[0]) {
       for (Index y = all.begin[1]; y < end(1); y += size[1]) {
-        for (Index x = all.begin[2] / skew[2] * skew[2]; x < end(2); x += size[2]) {
+        for (Index x = all.begin[2]; x < end(2); x += size[2]) {
           step_tile({{z, y, x}, {z + size[0], y + size[1], x + size[2]}}, first, regions);
         }
       }
@@ -94,8 +96,8 @@ class Rank {
       });
       ++step;
       for (std::size_t axis = 0; axis < kAxes; ++axis) {
-        tile.begin[axis] -= schedule_.skew[axis];
-        tile.end[axis] -= schedule_.skew[axis];
+        tile.begin[axis] -= skew(axis);
+        tile.end[axis] -= skew(axis);
       }
     }
   }
@@ -135,7 +137,6 @@ void Schedule::declare(CLI::App& options) {
   options.add_option("--tile", tile, "Planes, rows and columns, as in 1x32x512")
       ->delimiter('x')
       ->check(CLI::PositiveNumber);
-  options.add_option("--skew", skew)->delimiter('x');
   options.add_flag("--overlap,!--no-overlap", overlap, "Step the interior during an exchange");
   auto* folder = options.add_option("--checkpoints", checkpoint_folder, "This machine's folder")
                      ->envname("CHECKPOINT_FOLDER");

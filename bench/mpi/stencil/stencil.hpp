@@ -10,10 +10,13 @@
 
 namespace bench {
 
-// One rank's cells, in two buffers that take turns.
+// One rank's cells. A step must leave the values before it, unless it comes as one box.
 class Model {
  public:
   virtual ~Model() = default;
+
+  // Comes before these steps are taken anywhere.
+  virtual void prepare(Index /*first*/, Index /*count*/) {}
 
   // Those that the step with this number reads.
   virtual std::span<const Field> fields(Index step) const = 0;
@@ -27,9 +30,8 @@ struct Schedule {
   Index steps = 0;
   Index exchange_every = 0;
   Triple tile{};        // which should fit the cache
-  Triple skew{};        // by which a tile moves back in a step: at least 1 on each axis that is cut
   bool overlap = true;  // steps what needs no ring while the ring travels
-  bool reduce = false;  // makes an all-reduce at each exchange, as for a time step
+  bool flat = false;    // makes an all-reduce at each exchange, as for a time step
   double crash_gap_s = 0;
   std::string checkpoint_folder;
 

@@ -148,16 +148,27 @@ core::RawSlice Canvas::slice(const Box3& box, Index steps_ahead) const {
   return {box, box, 0, frame_.addressing, frame_.buffers.at(now), frame_.buffers.at(1 - now)};
 }
 
-void Canvas::mirror(const Box3& box) const {
+// Visits the row in both buffers, with its length.
+void Canvas::for_each_stepped_row(const Box3& box, auto visit) const {
   const core::RawSlice cells = slice(box);
   for (std::size_t field = 0; field < fields_.size(); ++field) {
     if (fields_[field].kind != core::FieldKind::kStepped) continue;
     const std::size_t size = element_bytes(field);
     for_each_row(box, [&](const Point3& first) {
       const std::size_t at = cells.addressing.offset(first) * size;
-      copy_if_different(cells.now[field] + at, cells.next[field] + at, box.extent(2) * size);
+      visit(cells.now[field] + at, cells.next[field] + at, box.extent(2) * size);
     });
   }
+}
+
+void Canvas::mirror(const Box3& box) const { for_each_stepped_row(box, copy_if_different); }
+
+bool Canvas::is_mirrored(const Box3& box) const {
+  bool is_same = true;
+  for_each_stepped_row(box, [&](const std::byte* now, const std::byte* next, std::size_t bytes) {
+    is_same = is_same && std::memcmp(now, next, bytes) == 0;
+  });
+  return is_same;
 }
 
 }  // namespace polder::stencil

@@ -28,6 +28,7 @@ class Canvas {
 
   // Gives the other buffer the present values.
   void mirror(const Box3& box) const;
+  bool is_mirrored(const Box3& box) const;
 
   std::span<const core::FieldSpec> fields() const { return fields_; }
   std::size_t element_bytes(std::size_t field) const { return fields_[field].outside.size(); }
@@ -50,6 +51,7 @@ class Canvas {
     bool fits(const Box3& window) const;
   };
 
+  void for_each_stepped_row(const Box3& box, auto visit) const;
   Box3 window_of(const Box3& cells) const;
   Frame frame_for(const Box3& window) const;
   void copy_into(const Frame& frame, const Box3& box) const;

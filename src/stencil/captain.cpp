@@ -14,10 +14,9 @@ namespace {
 // Comes first in a save, after its size in 4 bytes. The cells follow as cargo.
 struct SavedHeader {
   std::uint32_t version = 1;
-  std::vector<Cuts::Cut> cuts;
+  Cuts::State cuts;
   Census::Progress census;
-  Box3 valid;
-  POLDER_FIELDS(version, cuts, census, valid.begin.at, valid.end.at)
+  POLDER_FIELDS(version, cuts, census)
 };
 
 std::chrono::nanoseconds busy_time(const core::Effort& effort) {
@@ -34,21 +33,24 @@ Captain::Captain(core::Worker& worker, const Grid& grid, const Teams& teams, con
       team_(teams.team_of(worker.rank())),
       threads_(std::min(teams.size(team_), usable_cores())),
       cuts_(grid, teams),
-      census_(grid, teams.count(), team_, rhythm.epoch_time()),
+      census_(grid, teams.count(), team_, rhythm.leg_time()),
       canvas_(grid, fields, teams.count() > 1, threads_),
       rest_map_(grid),
-      valid_(cuts_.box(team_)) {}
+      margin_steps_(rhythm.leg_steps()) {}
 
-void Captain::hold(const Box3& cells) {
+// Cuts swing back, so a margin saves loading the same constants again and again.
+void Captain::hold(const Box3& needed, const Box3& soon) {
+  if (canvas_.is_laid_out() && canvas_.cells().covers(needed)) return;
+  const Box3 cells = hull(needed, grid_.origin_of(soon, margin_steps_));
   const bool has_both_buffers = canvas_.hold(cells);
   rest_map_.cover(cells);
   if (!has_both_buffers) rest_map_.forget(cells);
 }
 
 core::RawSlice Captain::own() {
-  if (!canvas_.is_laid_out()) hold(valid_);
-  rest_map_.forget(valid_);
-  core::RawSlice slice = canvas_.slice(cuts_.box(team_));
+  hold(box(), box());
+  rest_map_.forget(box());
+  core::RawSlice slice = canvas_.slice(box());
   slice.next = slice.now;
   return slice;
 }
@@ -62,84 +64,81 @@ Report Captain::observe_report(core::StepId step) {
   return load_unaligned<Report>(worker_.observe(step, look, sizeof(Report)).data());
 }
 
-// Within an epoch a pod lives on its own cells and its ring.
-Captain::Exchange Captain::plan_exchange(const Leg& leg, const Leg& next,
-                                         const Cuts& next_cuts) const {
-  const bool among_pods = leg.rest_of_epoch == 0;
-  const auto needed_by = [&](std::size_t team) {
-    return grid_.origin_of(next_cuts.with_pod_ring(team, next.rest_of_epoch), next.steps);
-  };
-  const auto manifest = [&](std::size_t from, std::size_t to) {
-    return Manifest{overlap(cuts_.with_pod_ring(from, leg.rest_of_epoch), needed_by(to)),
-                    overlap(cuts_.box(from), next_cuts.box(to))};
-  };
-  Exchange exchange{.needed = needed_by(team_)};
+std::array<Captain::Dealings, 2> Captain::plan_out_and_in(const Zones& zones,
+                                                          const Cuts& next) const {
+  Dealings out;
+  Dealings in{.boxes = {box()}};
   for (std::size_t other = 0; other < teams_.count(); ++other) {
-    if (other == team_ || !(among_pods || teams_.pod(other) == teams_.pod(team_))) continue;
-    const auto add = [&](Dealings& dealings, const Manifest& cells, bool has_reports) {
-      if (cells.empty() && !(among_pods && has_reports)) return;
+    if (other == team_) continue;
+    const auto add = [&](Dealings& dealings, Manifest cells, const Box3& box, bool has_reports) {
+      if (!cells.empty()) dealings.boxes.push_back(box);
+      if (cells.empty() && !has_reports) return;
       dealings.teams.push_back(other);
-      dealings.manifests.push_back(cells);
+      dealings.manifests.push_back(std::move(cells));
     };
-    add(exchange.out, manifest(team_, other), !census_.reports_for(other).empty());
-    add(exchange.in, manifest(other, team_), census_.bytes_from(other) > 0);
+    add(out, zones.manifest(box(), next.box(other)), next.box(other),
+        !census_.reports_for(other).empty());
+    add(in, zones.manifest(cuts_.box(other), next.box(team_)), cuts_.box(other),
+        census_.bytes_from(other) > 0);
   }
-  return exchange;
+  return {out, in};
 }
 
-void Captain::take(core::StepId step, const Leg& leg, const Leg& next,
-                   const core::RawRules& rules) {
+void Captain::take(core::StepId step, const Leg& leg, const core::RawRules& rules) {
   core::Effort& effort = worker_.effort();
   const std::chrono::nanoseconds busy_before = busy_time(effort);
   Timekeeper time(effort, threads_.count());
-  const bool among_pods = leg.rest_of_epoch == 0;
-  if (leg.steps == 0) own();  // the rules are new, and may see rest elsewhere
 
-  std::vector<Box3> stirred;
-  if (rules.prepare && !valid_.empty())
-    stirred = rules.prepare(valid_, leg.first, leg.first + leg.steps);
-  rest_map_.survey(canvas_, valid_, leg.steps, rules, stirred, threads_);
-  Cuts next_cuts = cuts_;
-  if (among_pods) census_.begin_exchange(next_cuts, [&] { return observe_report(step); });
-  const Exchange exchange = plan_exchange(leg, next, next_cuts);
+  census_.aim_if_complete(cuts_);
+  Cuts next = cuts_;
+  next.swing(leg.steps * grid_.reach);
+  const Box3 needed = hull(box(), grid_.origin_of(next.box(team_), leg.steps));
+  hold(needed, hull(box(), next.box(team_)));
+  RestMap::Survey survey{canvas_, rules, leg.steps};
+  if (rules.prepare && !needed.empty()) {
+    survey.stirred = rules.prepare(needed, leg.first, leg.first + leg.steps);
+  }
+  rest_map_.survey_box(survey, box(), threads_);
+  census_.begin_if_due([&] { return observe_report(step); });
 
-  const Box3 target = cuts_.with_pod_ring(team_, leg.rest_of_epoch);
-  std::vector<Box3> awaited;
-  for (const Manifest& cells : exchange.out.manifests) awaited.push_back(cells.stepped);
-  Sweep sweep(grid_, canvas_, rest_map_, rules,
-              {leg, target, clear_of(target, awaited), cuts_.box(team_)});
+  const Zones zones(grid_, leg.steps);
+  const auto dealings = plan_out_and_in(zones, next);
+  const Dealings& out = dealings[0];
+  const Dealings& in = dealings[1];
+  const std::array<Zone, 2> rim_and_core = zones.rim_and_core(box(), out.boxes);
+  // Or what is sent of the other buffer would depend on the past, and differ in a replay.
+  for (const Box3& cells : zones.lowest_stair(box())) canvas_.mirror(cells);
+  Sweep sweep(grid_, canvas_, rest_map_, rules, leg);
   time.book(effort.planning);
 
-  time.step([&] { sweep.step_rim(threads_); });
-  auto cargo = packer_.pack(canvas_, leg.steps, exchange.out.manifests, threads_);
+  time.step([&] { sweep.step(rim_and_core[0], threads_); });
+  auto cargo = packer_.pack(canvas_, leg.steps, out.manifests, threads_);
   time.book(effort.packing);
   const auto dispatch = [&] {
-    send(step, exchange.out, among_pods, std::move(cargo), exchange.in);
+    time.step_aside(effort.packing, [&] { send(step, out, std::move(cargo), in); });
   };
-  time.step([&] { sweep.step_core(threads_, [&] { time.step_aside(effort.packing, dispatch); }); });
-  canvas_.pass(leg.steps);
+  time.step([&] { sweep.step(rim_and_core[1], threads_, dispatch); });
 
-  // A pod's ring comes back at each epoch, so its constants stay.
-  const bool has_moved = next_cuts.box(team_) != cuts_.box(team_);
-  if (has_moved || !canvas_.cells().covers(exchange.needed)) hold(exchange.needed);
-  cuts_ = std::move(next_cuts);
-  valid_ = exchange.needed;
-  time.book(effort.planning);
   std::vector<Bytes> packets = worker_.end_swap(step);
   time.book(effort.waiting);
-  receive(exchange.in, among_pods, std::move(packets));
+  receive(in, leg.steps, std::move(packets));
   time.book(effort.packing);
+  rest_map_.survey_staircases(survey, zones.under_gaps(in.boxes, next.box(team_)), threads_);
+  time.book(effort.planning);
+  time.step([&] { sweep.step(zones.gaps(in.boxes, next.box(team_)), threads_); });
+  canvas_.pass(leg.steps);
+  cuts_ = std::move(next);
 
   effort.useful_cells += sweep.useful_cells();
   effort.repeated_cells += sweep.repeated_cells();
   meter_.count(sweep.useful_cells(), busy_time(effort) - busy_before);
 }
 
-void Captain::send(core::StepId step, const Dealings& out, bool with_reports,
-                   std::vector<std::vector<Bytes>> cargo, const Dealings& in) {
+void Captain::send(core::StepId step, const Dealings& out, std::vector<std::vector<Bytes>> cargo,
+                   const Dealings& in) {
   std::vector<core::Packet> packets;
   for (std::size_t at = 0; at < out.teams.size(); ++at) {
-    if (with_reports) cargo[at].push_back(census_.reports_for(out.teams[at]));
+    cargo[at].push_back(census_.reports_for(out.teams[at]));
     packets.push_back({teams_.captain(out.teams[at]), std::move(cargo[at])});
   }
   std::vector<int> sources;
@@ -147,25 +146,25 @@ void Captain::send(core::StepId step, const Dealings& out, bool with_reports,
   worker_.begin_swap(step, packets, sources);
 }
 
-void Captain::receive(const Dealings& in, bool with_reports, std::vector<Bytes> packets) {
+void Captain::receive(const Dealings& in, Index steps, std::vector<Bytes> packets) {
   for (std::size_t at = 0; at < in.teams.size(); ++at) {
-    const std::size_t report_bytes = with_reports ? census_.bytes_from(in.teams[at]) : 0;
+    const std::size_t report_bytes = census_.bytes_from(in.teams[at]);
     POLDER_ASSERT(packets[at].size() >= report_bytes);
     census_.receive(in.teams[at], packets[at].last(report_bytes));
     packets[at] = packets[at].first(packets[at].size() - report_bytes);
-    rest_map_.forget(in.manifests[at].stepped);
+    rest_map_.forget(in.manifests[at].flat);
+    for (const Box3& flight : in.manifests[at].staircase) rest_map_.forget(flight);
   }
-  if (with_reports) census_.end_exchange();
-  unpack(canvas_, in.manifests, packets, threads_);
+  census_.end_exchange();
+  unpack(canvas_, steps, in.manifests, packets, threads_);
 }
 
 std::vector<Bytes> Captain::save(Packer& packer, std::string& header) {
   if (!canvas_.is_laid_out()) return {};
-  const std::string fields =
-      encode(SavedHeader{1, cuts_.cuts(), census_.progress(), valid_}).header;
+  const std::string fields = encode(SavedHeader{1, cuts_.state(), census_.progress()}).header;
   header = chars_in(core::bytes_of(static_cast<std::uint32_t>(fields.size())));
   header += fields;
-  const Manifest cells{valid_, cuts_.box(team_)};
+  const Manifest cells{{}, box(), box()};
   std::vector<Bytes> parts = std::move(packer.pack(canvas_, 0, {&cells, 1}, threads_).front());
   parts.insert(parts.begin(), bytes_in(header));
   return parts;
@@ -176,12 +175,10 @@ void Captain::load(Bytes saved) {
   auto header = decode<SavedHeader>(chars_in(saved.subspan(sizeof size, size)));
   cuts_.restore(std::move(header.cuts));
   census_.progress() = std::move(header.census);
-  valid_ = header.valid;
-  hold(valid_);
-  rest_map_.forget(valid_);
-  const Manifest cells{valid_, cuts_.box(team_)};
+  own();
+  const Manifest cells{{}, box(), box()};
   const Bytes cargo = saved.subspan(sizeof size + size);
-  unpack(canvas_, {&cells, 1}, {&cargo, 1}, threads_);
+  unpack(canvas_, 0, {&cells, 1}, {&cargo, 1}, threads_);
 }
 
 std::uint64_t Captain::digest_of_sample(std::uint64_t seed) const {

@@ -14,8 +14,11 @@ class Captain {
 
   core::RawSlice own();
 
-  // All of a superstep, its boundary included. Afterwards it has the cells that `next` needs.
-  void take(core::StepId step, const Leg& leg, const Leg& next, const core::RawRules& rules);
+  // The next rules may see rest elsewhere.
+  void forget_rest() { rest_map_.forget(canvas_.cells()); }
+
+  // All of a superstep, its boundary included.
+  void take(core::StepId step, const Leg& leg, const core::RawRules& rules);
 
   // The bytes last until the packer's next use.
   std::vector<core::Bytes> save(Packer& packer, std::string& header);
@@ -23,23 +26,20 @@ class Captain {
   std::uint64_t digest_of_sample(std::uint64_t seed) const;
 
  private:
-  // The other teams that an exchange has to do with, and their cells.
+  // The other teams that a leg sends to, or hears from.
   struct Dealings {
     std::vector<std::size_t> teams;
     std::vector<Manifest> manifests;
+    std::vector<Box3>
+        boxes;  // of those that deal in cells: their next if they take, else their present
   };
 
-  struct Exchange {
-    Dealings out;
-    Dealings in;
-    Box3 needed;  // by this team, afterwards
-  };
-
-  Exchange plan_exchange(const Leg& leg, const Leg& next, const Cuts& next_cuts) const;
-  void send(core::StepId step, const Dealings& out, bool with_reports,
-            std::vector<std::vector<core::Bytes>> cargo, const Dealings& in);
-  void receive(const Dealings& in, bool with_reports, std::vector<core::Bytes> packets);
-  void hold(const Box3& cells);
+  const Box3& box() const { return cuts_.box(team_); }
+  std::array<Dealings, 2> plan_out_and_in(const Zones& zones, const Cuts& next) const;
+  void send(core::StepId step, const Dealings& out, std::vector<std::vector<core::Bytes>> cargo,
+            const Dealings& in);
+  void receive(const Dealings& in, Index steps, std::vector<core::Bytes> packets);
+  void hold(const Box3& needed, const Box3& soon);
   Report observe_report(core::StepId step);
 
   core::Worker& worker_;
@@ -53,7 +53,7 @@ class Captain {
   Canvas canvas_;
   RestMap rest_map_;
   Packer packer_;
-  Box3 valid_;  // the cells whose present values it has
+  Index margin_steps_;
 };
 
 }  // namespace polder::stencil

@@ -2,15 +2,9 @@
 #pragma once
 
 #include "stencil/canvas.hpp"
+#include "stencil/zones.hpp"
 
 namespace polder::stencil {
-
-struct Manifest {
-  Box3 stepped;   // these cells of every stepped field
-  Box3 recorded;  // and these of every record
-
-  bool empty() const { return stepped.empty() && recorded.empty(); }
-};
 
 class Packer {
  public:
@@ -23,8 +17,7 @@ class Packer {
   std::vector<std::vector<std::byte>> chunks_;
 };
 
-// Makes them the present values.
-void unpack(const Canvas& canvas, std::span<const Manifest> manifests,
+void unpack(const Canvas& canvas, Index steps_ahead, std::span<const Manifest> manifests,
             std::span<const core::Bytes> packed, Threads& threads);
 
 }  // namespace polder::stencil

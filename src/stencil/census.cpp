@@ -45,6 +45,12 @@ void add_loads(const Grid& grid, const Report& report, std::vector<Load>& loads)
   }
 }
 
+std::vector<std::size_t> strides_by(std::size_t radix, std::size_t teams) {
+  std::vector<std::size_t> strides;
+  for (std::size_t stride = 1; stride < teams; stride *= radix) strides.push_back(stride);
+  return strides;
+}
+
 void fill_in_and_bound(std::vector<double>& speeds) {
   std::vector<double> known;
   std::ranges::copy_if(speeds, std::back_inserter(known), [](double speed) { return speed > 0; });
@@ -84,28 +90,25 @@ void SpeedMeter::count(Index cells, Seconds busy) {
 // By the time that a report moves a cut, part of a recent change has gone again.
 double SpeedMeter::speed() const { return std::lerp(lasting_.speed(), recent_.speed(), 0.6); }
 
-Census::Census(const Grid& grid, std::size_t teams, std::size_t own, Seconds epoch_time)
+Census::Census(const Grid& grid, std::size_t teams, std::size_t own, Seconds leg_time)
     : grid_(grid), teams_(teams), own_(own) {
-  const auto strides_by = [&](std::size_t radix) {
-    std::vector<std::size_t> strides;
-    for (std::size_t stride = 1; stride < teams; stride *= radix) strides.push_back(stride);
-    return strides;
-  };
-  radix_ = 2;
-  while (strides_by(radix_).size() > strides_by(kMostRadix).size()) ++radix_;
-  strides_ = strides_by(radix_);
+  while (strides_by(radix_, teams).size() > strides_by(kMostRadix, teams).size()) ++radix_;
+  strides_ = strides_by(radix_, teams);
   period_ =
-      std::max(std::ssize(strides_), static_cast<Index>(std::ceil(kShortestPeriod / epoch_time)));
+      std::max(std::ssize(strides_), static_cast<Index>(std::ceil(kShortestPeriod / leg_time)));
 }
 
-void Census::begin_exchange(Cuts& cuts, const std::function<Report()>& own_report) {
-  if (strides_.empty()) return;
-  if (progress_.exchanges == std::ssize(strides_)) move_cuts(cuts);
+Index Census::legs_to_act(std::size_t teams) {
+  return teams == 1 ? 0 : std::ssize(strides_by(kMostRadix, teams)) + 1;
+}
+
+void Census::begin_if_due(const std::function<Report()>& own_report) {
   if (progress_.exchanges >= period_) progress_.exchanges = 0;
-  if (progress_.exchanges == 0) progress_.reports = {own_report()};
+  if (progress_.exchanges == 0 && teams_ > 1) progress_.reports = {own_report()};
 }
 
-void Census::move_cuts(Cuts& cuts) const {
+void Census::aim_if_complete(Cuts& cuts) const {
+  if (teams_ == 1 || progress_.exchanges != std::ssize(strides_)) return;
   std::vector<Load> loads;
   std::vector<double> speeds;
   for (std::size_t team = 0; team < teams_; ++team) {
@@ -114,7 +117,7 @@ void Census::move_cuts(Cuts& cuts) const {
     speeds.push_back(report.speed);
   }
   fill_in_and_bound(speeds);
-  cuts.follow(std::move(loads), speeds);
+  cuts.aim(std::move(loads), speeds);
 }
 
 std::size_t Census::reports_over(std::size_t from, std::size_t to) const {

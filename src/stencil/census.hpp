@@ -1,5 +1,5 @@
 // How every team learns each other's speed and work, with no barrier. The reports spread in a few
-// stages, each of which rides on one exchange among pods: a team passes all that it has to a few
+// stages, each of which rides on one exchange: a team passes all that it has to a few
 // others, further away at each stage (Bruck's all-gather).
 #pragma once
 
@@ -52,11 +52,11 @@ class Census {
   };
 
   Census(const Grid& grid, std::size_t teams, std::size_t own,
-         std::chrono::duration<double> epoch_time);
+         std::chrono::duration<double> leg_time);
 
-  // At the start of an exchange among pods: moves the cuts if the last census is complete, and
-  // begins the next when it is due.
-  void begin_exchange(Cuts& cuts, const std::function<Report()>& own_report);
+  // Both come before each exchange, in this order.
+  void aim_if_complete(Cuts& cuts) const;
+  void begin_if_due(const std::function<Report()>& own_report);
 
   // The reports that this exchange takes to a team, and the bytes of those that it brings from one.
   core::Bytes reports_for(std::size_t team) const;
@@ -64,17 +64,19 @@ class Census {
   void receive(std::size_t team, core::Bytes reports);
   void end_exchange() { ++progress_.exchanges; }
 
+  // From a report until the cuts follow it.
+  static Index legs_to_act(std::size_t teams);
+
   Progress& progress() { return progress_; }
 
  private:
   std::size_t reports_over(std::size_t from, std::size_t to) const;
-  void move_cuts(Cuts& cuts) const;
 
   Grid grid_;
   std::size_t teams_;
   std::size_t own_;
   std::vector<std::size_t> strides_;  // by stage
-  std::size_t radix_ = 1;
+  std::size_t radix_ = 2;
   Index period_;  // in exchanges
   Progress progress_;
 };

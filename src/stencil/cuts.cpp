@@ -44,22 +44,37 @@ std::vector<Load> loads_in(const Box3& box, std::span<const Load> loads) {
 }  // namespace
 
 Cuts::Cuts(const Grid& grid, const Teams& teams)
-    : grid_(grid),
-      teams_(&teams),
-      cuts_(teams.count()),
-      boxes_(teams.count()),
-      pod_boxes_(teams.pod_count()) {
-  follow({{grid.bounds}}, std::vector<double>(teams.count(), 1));
-}
-
-void Cuts::follow(std::vector<Load> loads, std::span<const double> speeds) {
-  place(root(), std::move(loads), speeds);
+    : grid_(grid), teams_(&teams), boxes_(teams.count()) {
+  state_.aims.resize(teams.count());
+  aim({{grid.bounds}}, std::vector<double>(teams.count(), 1));
+  state_.cuts = state_.aims;
   share_out(root());
 }
 
-void Cuts::restore(std::vector<Cut> cuts) {
-  POLDER_ASSERT(cuts.size() == cuts_.size());
-  cuts_ = std::move(cuts);
+void Cuts::aim(std::vector<Load> loads, std::span<const double> speeds) {
+  place(root(), std::move(loads), speeds);
+}
+
+void Cuts::swing(Index distance) {
+  for (std::size_t team = 1; team < teams_->count(); ++team) {
+    const Cut& aim = state_.aims[team];
+    Cut& cut = state_.cuts[team];
+    const Index low = aim.at - distance / 2;
+    const Index high = low + distance;
+    if (cut.axis != aim.axis || std::abs(cut.at - aim.at) > 2 * distance) {
+      cut = {aim.axis, state_.swings_forward ? high : low};
+    } else {
+      cut.at = state_.swings_forward ? std::max(cut.at + distance, high)
+                                     : std::min(cut.at - distance, low);
+    }
+  }
+  state_.swings_forward = !state_.swings_forward;
+  share_out(root());
+}
+
+void Cuts::restore(State state) {
+  POLDER_ASSERT(state.cuts.size() == teams_->count() && state.aims.size() == teams_->count());
+  state_ = std::move(state);
   share_out(root());
 }
 
@@ -72,12 +87,12 @@ std::size_t Cuts::middle_of(const Branch& branch) const {
   return middle;
 }
 
-std::array<Cuts::Branch, 2> Cuts::halves(const Branch& branch) const {
+std::array<Cuts::Branch, 2> Cuts::halves(const Branch& branch, std::span<const Cut> cuts) const {
   const std::size_t middle = middle_of(branch);
   std::array halves{Branch{branch.first, middle, branch.box},
                     Branch{middle, branch.end, branch.box}};
-  halves[0].box.end[cuts_[middle].axis] = cuts_[middle].at;
-  halves[1].box.begin[cuts_[middle].axis] = cuts_[middle].at;
+  halves[0].box.end[cuts[middle].axis] = cuts[middle].at;
+  halves[1].box.begin[cuts[middle].axis] = cuts[middle].at;
   for (Branch& half : halves) half.box = overlap(half.box, branch.box);
   return halves;
 }
@@ -101,7 +116,7 @@ void Cuts::place(const Branch& branch, std::vector<Load> loads, std::span<const 
   const auto speed_until = [&](std::size_t end) {
     return std::accumulate(speeds.data() + branch.first, speeds.data() + end, 0.0);
   };
-  Cut& cut = cuts_[middle];
+  Cut& cut = state_.aims[middle];
   const std::size_t axis = choose_axis(branch.box, cut);
   const std::vector<double> work = work_before(branch.box, axis, loads);
   const double due = work.back() * speed_until(middle) / speed_until(branch.end);
@@ -113,32 +128,16 @@ void Cuts::place(const Branch& branch, std::vector<Load> loads, std::span<const 
     cut = {axis,
            branch.box.begin[axis] + (std::ranges::min_element(work, {}, error) - work.begin())};
   }
-  for (const Branch& half : halves(branch)) place(half, loads_in(half.box, loads), speeds);
+  for (const Branch& half : halves(branch, state_.aims))
+    place(half, loads_in(half.box, loads), speeds);
 }
 
 void Cuts::share_out(const Branch& branch) {
-  const int pod = teams_->pod(branch.first);
-  const bool is_whole_pod = teams_->pod(branch.end - 1) == pod &&
-                            (branch.first == 0 || teams_->pod(branch.first - 1) != pod) &&
-                            (branch.end == teams_->count() || teams_->pod(branch.end) != pod);
-  if (is_whole_pod) pod_boxes_[pod] = branch.box;
   if (branch.end - branch.first == 1) {
     boxes_[branch.first] = branch.box;
     return;
   }
-  for (const Branch& half : halves(branch)) share_out(half);
-}
-
-Box3 Cuts::with_pod_ring(std::size_t team, Index steps) const {
-  Box3 box = boxes_[team];
-  if (box.empty() || steps == 0) return box;
-  const Box3& pod = pod_boxes_[teams_->pod(team)];
-  const Box3 ring = grid_.origin_of(pod, steps);
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    if (box.begin[axis] == pod.begin[axis]) box.begin[axis] = ring.begin[axis];
-    if (box.end[axis] == pod.end[axis]) box.end[axis] = ring.end[axis];
-  }
-  return box;
+  for (const Branch& half : halves(branch, state_.cuts)) share_out(half);
 }
 
 }  // namespace polder::stencil

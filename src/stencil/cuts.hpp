@@ -27,19 +27,28 @@ class Cuts {
     POLDER_FIELDS(axis, at)
   };
 
+  // What a save holds. Each cut comes before the team of its number.
+  struct State {
+    std::vector<Cut> aims;
+    std::vector<Cut> cuts;
+    bool swings_forward = false;  // next
+    POLDER_FIELDS(aims, cuts, swings_forward)
+  };
+
   // Into equal areas.
   Cuts(const Grid& grid, const Teams& teams);
 
-  // Gives each team work in proportion to its speed, and moves no cut that is nearly right.
-  void follow(std::vector<Load> loads, std::span<const double> speeds);
+  // Aims at work in proportion to each team's speed, but leaves alone an aim that is nearly right.
+  void aim(std::vector<Load> loads, std::span<const double> speeds);
+
+  // Moves every cut by at least `distance`, so that it swings about its aim. All go the same way,
+  // unless they are far from their aims.
+  void swing(Index distance);
 
   const Box3& box(std::size_t team) const { return boxes_[team]; }  // may be empty
 
-  // The box, and beyond its pod's edge the cells that it needs to last so many steps there.
-  Box3 with_pod_ring(std::size_t team, Index steps) const;
-
-  const std::vector<Cut>& cuts() const { return cuts_; }
-  void restore(std::vector<Cut> cuts);
+  const State& state() const { return state_; }
+  void restore(State state);
 
  private:
   // The teams [first, end), which share a box.
@@ -51,16 +60,15 @@ class Cuts {
 
   Branch root() const { return {0, teams_->count(), grid_.bounds}; }
   std::size_t middle_of(const Branch& branch) const;
-  std::array<Branch, 2> halves(const Branch& branch) const;
+  std::array<Branch, 2> halves(const Branch& branch, std::span<const Cut> cuts) const;
   std::size_t choose_axis(const Box3& box, const Cut& old) const;
   void place(const Branch& branch, std::vector<Load> loads, std::span<const double> speeds);
   void share_out(const Branch& branch);
 
   Grid grid_;
   const Teams* teams_;
-  std::vector<Cut> cuts_;  // each comes before the team of its number
+  State state_;
   std::vector<Box3> boxes_;
-  std::vector<Box3> pod_boxes_;
 };
 
 }  // namespace polder::stencil

@@ -1,5 +1,7 @@
 #include "stencil/rest_map.hpp"
 
+#include <ranges>
+
 namespace polder::stencil {
 
 RestMap::RestMap(const Grid& grid)
@@ -39,36 +41,57 @@ void RestMap::forget(const Box3& cells) {
                  [&](const Point3& block) { (*this)[block].is_known_to_rest = false; });
 }
 
-void RestMap::survey(const Canvas& canvas, const Box3& valid, Index steps,
-                     const core::RawRules& rules, std::span<const Box3> stirred, Threads& threads) {
-  steps_ = steps;
-  all_move_ = !rules.rests;
-  if (all_move_) return;
-
-  constexpr Index kBlocksTogether = 256;
+// Whether any cell can rest.
+bool RestMap::begin(const Survey& survey) {
+  steps_ = survey.steps;
+  all_move_ = !survey.rules.rests;
   for (Block& block : blocks_) block.onset = kNever;
-  const std::vector<Box3> bands = bands_of(blocks_over(valid), kBlocksTogether);
+  return !all_move_;
+}
+
+void RestMap::survey_box(const Survey& survey, const Box3& box, Threads& threads) {
+  constexpr Index kBlocksTogether = 256;
+  if (!begin(survey)) return;
+  const std::vector<Box3> bands = bands_of(blocks_over(box), kBlocksTogether);
   threads.for_each(bands.size(), [&](std::size_t band) {
     for_each_point(bands[band], [&](const Point3& at) {
       Block& block = (*this)[at];
       if (block.is_known_to_rest) return;
-      const Box3 cells = intersection(valid, cells_of({at, plus(at, {1, 1, 1})}));
-      block.is_known_to_rest = rules.rests(canvas.slice(cells));
-      block.is_known_to_rest ? canvas.mirror(cells) : static_cast<void>(block.onset = 0);
+      const Box3 cells = intersection(box, cells_of({at, plus(at, {1, 1, 1})}));
+      block.is_known_to_rest = survey.rules.rests(survey.canvas.slice(cells));
+      block.is_known_to_rest ? survey.canvas.mirror(cells) : static_cast<void>(block.onset = 0);
     });
   });
-  for (const Box3& box : stirred) {
-    for_each_point(blocks_over(overlap(box, valid)),
+  finish(survey);
+}
+
+// Flights share blocks, so each first gathers its own findings.
+void RestMap::survey_staircases(const Survey& survey, std::span<const Box3> flights,
+                                Threads& threads) {
+  if (!begin(survey)) return;
+  std::vector<std::vector<Point3>> moving(flights.size());
+  threads.for_each(flights.size(), [&](std::size_t flight) {
+    for_each_point(blocks_over(flights[flight]), [&](const Point3& at) {
+      const Box3 cells = intersection(flights[flight], cells_of({at, plus(at, {1, 1, 1})}));
+      if ((*this)[at].is_known_to_rest) return;
+      if (survey.rules.rests(survey.canvas.slice(cells)) && survey.canvas.is_mirrored(cells))
+        return;
+      moving[flight].push_back(at);
+    });
+  });
+  for (const Point3& at : std::views::join(moving)) (*this)[at].onset = 0;
+  finish(survey);
+}
+
+void RestMap::finish(const Survey& survey) {
+  for (const Box3& box : survey.stirred) {
+    for_each_point(blocks_over(overlap(box, survey.canvas.cells())),
                    [&](const Point3& at) { (*this)[at].onset = 0; });
   }
   for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) spread_onsets(axis);
-
-  all_move_ = true;
-  for_each_point(blocks_over(valid), [&](const Point3& at) {
-    Block& block = (*this)[at];
-    if (block.onset < steps) block.is_known_to_rest = false;
-    all_move_ &= block.onset == 0;
-  });
+  for (Block& block : blocks_) {
+    if (block.onset < steps_) block.is_known_to_rest = false;
+  }
 }
 
 // A change needs as many steps as its longest way along any one axis.

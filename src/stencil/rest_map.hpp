@@ -18,10 +18,16 @@ class RestMap {
   // These cells have been written to.
   void forget(const Box3& cells);
 
-  // Works out when each block can first change in the next steps, from the present values of
-  // `valid`. Until then a block has the same values in both buffers.
-  void survey(const Canvas& canvas, const Box3& valid, Index steps, const core::RawRules& rules,
-              std::span<const Box3> stirred, Threads& threads);
+  // These work out when each block can first change in the next steps. Until then it has the same
+  // values in both buffers. The first is for a team's pyramid, and the second for the gaps.
+  struct Survey {
+    const Canvas& canvas;
+    const core::RawRules& rules;
+    Index steps = 0;
+    std::vector<Box3> stirred;
+  };
+  void survey_box(const Survey& survey, const Box3& box, Threads& threads);
+  void survey_staircases(const Survey& survey, std::span<const Box3> flights, Threads& threads);
 
   // The parts of `box` that take that step of the surveyed ones.
   void find_moving(const Box3& box, Index step, std::vector<Box3>& parts) const;
@@ -43,6 +49,8 @@ class RestMap {
   const Block& operator[](const Point3& block) const {
     return blocks_[ordinal_in(covered_, block)];
   }
+  bool begin(const Survey& survey);
+  void finish(const Survey& survey);
   void spread_onsets(std::size_t axis);
 
   Grid grid_;

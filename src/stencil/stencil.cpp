@@ -22,10 +22,10 @@ class Spare : public core::Keepsake {
   std::string bytes;
 };
 
-// As polder::Loop, which needs a source_location.
+// A loop of the job, as polder::Loop, which needs a source_location.
 template <class Body>
-void run_loop(core::Worker& worker, int level, Index count, core::Site site, Body body) {
-  for (core::Iteration at = worker.open_loop(level, count, site); at.step != core::StepId{};
+void run_loop(core::Worker& worker, Index count, core::Site site, Body body) {
+  for (core::Iteration at = worker.open_loop(0, count, site); at.step != core::StepId{};
        at = worker.end_superstep(at.step, false)) {
     try {
       body(at);
@@ -44,7 +44,9 @@ class Stencil : public core::Stencil, public core::Keepsake {
         grid_(grid),
         teams_(worker, options.threads),
         rhythm_(grid, teams_, options),
-        spare_(std::move(spare)) {}
+        spare_(std::move(spare)),
+        has_advanced_(worker.declare_state("stencil has advanced", core::element_of<bool>(),
+                                           core::bytes_of(false))) {}
 
   std::size_t add_field(core::FieldSpec spec) override {
     if (is_in_use_) worker_.fail("a stencil's fields must be declared before it is first used");
@@ -69,18 +71,15 @@ class Stencil : public core::Stencil, public core::Keepsake {
           "advance() needs no fewer than 0 steps, a kernel, and `watch` and `watches` together or "
           "neither");
     }
-    const int pod_level = static_cast<int>(worker_.shape().size()) - 1;
-    run_loop(worker_, 0, rhythm_.epochs(steps), site, [&](core::Iteration epoch) {
-      const auto take_leg = [&](core::Iteration at, Index number) {
-        take(at, rhythm_.leg(steps, epoch.number, number),
-             rhythm_.leg(steps, epoch.number, number + 1), rules);
-      };
-      const Index in_pod = rhythm_.legs(steps, epoch.number) - 1;
-      if (in_pod > 0) {
-        run_loop(worker_, pod_level, in_pod, site,
-                 [&](core::Iteration at) { take_leg(at, at.number); });
-      }
-      take_leg(epoch, in_pod);
+    // Legs of no steps take the cuts to the cells that move, before any are stepped unevenly.
+    const bool is_first = worker_.get_state({}, has_advanced_).front() == std::byte{};
+    const Index opening = is_first && rules.rests ? Census::legs_to_act(teams_.count()) : 0;
+    bool has_new_rules = true;
+    run_loop(worker_, opening + rhythm_.legs(steps), site, [&](core::Iteration at) {
+      worker_.view_keepsake(at.step);
+      worker_.set_state(at.step, has_advanced_, core::bytes_of(true), false);
+      if (captain() && std::exchange(has_new_rules, false)) captain()->forget_rest();
+      take(at, at.number < opening ? Leg{} : rhythm_.leg(steps, at.number - opening), rules);
     });
   }
 
@@ -118,10 +117,9 @@ class Stencil : public core::Stencil, public core::Keepsake {
     return captain_.get();
   }
 
-  void take(core::Iteration at, const Leg& leg, const Leg& next, const core::RawRules& rules) {
-    worker_.view_keepsake(at.step);
+  void take(core::Iteration at, const Leg& leg, const core::RawRules& rules) {
     if (captain()) {
-      captain()->take(at.step, leg, next, rules);
+      captain()->take(at.step, leg, rules);
       if (rules.settle) rules.settle(at);
     } else {
       worker_.begin_swap(at.step, {}, {});
@@ -134,6 +132,7 @@ class Stencil : public core::Stencil, public core::Keepsake {
   Teams teams_;
   Rhythm rhythm_;
   std::shared_ptr<Spare> spare_;
+  core::StateId has_advanced_;
   std::vector<core::FieldSpec> fields_;
   std::vector<std::byte*> nowhere_;  // by field
   bool is_in_use_ = false;

@@ -10,125 +10,93 @@ constexpr Index kTileBytes = 512 << 10;
 constexpr Index kTileColumns = 384;
 constexpr Index kVectorCells = 16;
 
-// Few enough that several threads find work in a small box.
-constexpr Index kStepsTogether = 4;
-
-// Visits the parts of `box` around `hole`.
-void for_each_part_around(Box3 box, const Box3& hole, auto visit) {
-  if (intersection(box, hole).empty()) return visit(box);
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    Box3 before = box;
-    Box3 after = box;
-    before.end[axis] = box.begin[axis] = std::max(box.begin[axis], hole.begin[axis]);
-    after.begin[axis] = box.end[axis] = std::min(box.end[axis], hole.end[axis]);
-    visit(before);
-    visit(after);
-  }
-}
+// A thread takes so many steps of a tile at once. Where tiles are few, short runs let threads
+// follow each other through the same ones.
+constexpr Index kLongRun = 32;
+constexpr Index kShortRun = 4;
+constexpr Index kManyTilesForEachThread = 32;
 
 }  // namespace
 
-Box3 clear_of(Box3 box, std::span<const Box3> taken) {
-  for (const Box3& other : taken) {
-    if (intersection(box, other).empty()) continue;
-    Box3 best;
-    for (std::size_t axis = 0; axis < 3; ++axis) {
-      std::array sides{box, box};
-      sides[0].end[axis] = other.begin[axis];
-      sides[1].begin[axis] = other.end[axis];
-      for (const Box3& side : sides) {
-        if (side.size() > best.size()) best = side;
-      }
-    }
-    box = best;
-  }
-  return box;
-}
-
 Sweep::Sweep(const Grid& grid, const Canvas& canvas, const RestMap& rest_map,
-             const core::RawRules& rules, const Plan& plan)
-    : grid_(grid), canvas_(canvas), rest_map_(rest_map), rules_(rules), plan_(plan) {
-  for (Index step = 0; step < plan.leg.steps; ++step) {
-    watched_.push_back(rules.watches && rules.watches(plan.leg.first + step));
+             const core::RawRules& rules, const Leg& leg)
+    : grid_(grid), canvas_(canvas), rest_map_(rest_map), rules_(rules), leg_(leg) {
+  for (Index step = 0; step < leg.steps; ++step) {
+    watched_.push_back(rules.watches && rules.watches(leg.first + step));
   }
-  if (plan.leg.steps > 0 && !plan.target.empty()) plan_tiles();
 }
 
-void Sweep::plan_tiles() {
+std::optional<Sweep::Tiling> Sweep::tile(const Zone& zone, int threads) const {
+  Box3 covered;  // by the tiles, at the first step
+  for (Index step = 0; step < leg_.steps; ++step) {
+    covered = hull(covered, shifted(zone.outline_at(step), grid_.travel(step)));
+  }
+  if (covered.empty()) return std::nullopt;
+
   Index cell_bytes = 0;
   for (const core::FieldSpec& field : canvas_.fields()) {
     cell_bytes += std::ssize(field.outside) * (field.kind == core::FieldKind::kStepped ? 2 : 1);
   }
-  origin_ = outline_at(0).begin;
-  const Point3 span = minus(plus(plan_.target.end, grid_.travel(plan_.leg.steps - 1)), origin_);
+  Tiling tiling{covered.begin};
+  Index tiles = 1;
   const auto cut = [&](std::size_t axis, Index most, Index unit) {
-    const Index even = ceiling_of(span[axis], ceiling_of(span[axis], std::max<Index>(most, 1)));
-    tile_size_[axis] = ceiling_of(even, unit) * unit;
-    lattice_.at(2 - axis) = ceiling_of(span[axis], tile_size_[axis]);
+    const Index extent = covered.extent(axis);
+    const Index even = ceiling_of(extent, ceiling_of(extent, std::max<Index>(most, 1)));
+    tiling.size[axis] = ceiling_of(even, unit) * unit;
+    tiles *= tiling.counts.at(2 - axis) = ceiling_of(extent, tiling.size[axis]);
   };
   cut(2, kTileColumns, kVectorCells);
-  const Index rows = kTileBytes / cell_bytes / std::max(tile_size_[2], kTileColumns / 2);
+  const Index rows =
+      kTileBytes / std::max<Index>(cell_bytes, 1) / std::max(tiling.size[2], kTileColumns / 2);
   cut(1, grid_.first_axis == 0 ? static_cast<Index>(std::sqrt(rows)) : rows, 1);
-  cut(0, rows / tile_size_[1], 1);
-  lattice_[3] = ceiling_of(plan_.leg.steps, kStepsTogether);
+  cut(0, rows / tiling.size[1], 1);
+  tiling.steps_together = tiles >= kManyTilesForEachThread * threads ? kLongRun : kShortRun;
+  tiling.counts[3] = ceiling_of(leg_.steps, tiling.steps_together);
+  return tiling;
 }
 
-Box3 Sweep::outline_at(Index step) const {
-  return grid_.origin_of(plan_.target, plan_.leg.steps - 1 - step);
-}
-
-// It grows into the room that the rim leaves, except where there is no rim.
-Box3 Sweep::core_at(Index step) const {
-  if (plan_.core.empty()) return {};
-  const Point3 inset = grid_.travel(plan_.leg.steps - 1 - step);
-  Box3 core = outline_at(step);
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    if (plan_.core.begin[axis] != plan_.target.begin[axis]) {
-      core.begin[axis] = plan_.core.begin[axis] + inset[axis];
-    }
-    if (plan_.core.end[axis] != plan_.target.end[axis]) {
-      core.end[axis] = plan_.core.end[axis] - inset[axis];
-    }
+void Sweep::step(const Zone& zone, Threads& threads, const std::function<void()>& errand) {
+  if (const std::optional<Tiling> tiling = tile(zone, threads.count())) {
+    const auto task = [&](const LatticePoint& point) { step_tile(zone, *tiling, point); };
+    run_wavefront(tiling->counts, task, threads, errand);
+  } else if (errand) {
+    errand();
   }
-  return core;
 }
 
-void Sweep::step_rim(Threads& threads) {
-  if (lattice_[3] == 0 || plan_.core == plan_.target) return;
-  run_wavefront(lattice_, [&](const LatticePoint& point) { step_tile(Part::kRim, point); }, threads,
-                {});
-}
-
-void Sweep::step_core(Threads& threads, const std::function<void()>& errand) {
-  if (lattice_[3] == 0 || plan_.core.empty()) return errand();
-  run_wavefront(
-      lattice_, [&](const LatticePoint& point) { step_tile(Part::kCore, point); }, threads, errand);
-}
-
-void Sweep::step_tile(Part part, const LatticePoint& point) {
+void Sweep::step_tile(const Zone& zone, const Tiling& tiling, const LatticePoint& point) {
   Point3 corner;
   for (std::size_t axis = 0; axis < 3; ++axis) {
-    corner[axis] = origin_[axis] + point.at(2 - axis) * tile_size_[axis];
+    corner[axis] = tiling.origin[axis] + point.at(2 - axis) * tiling.size[axis];
   }
-  const Index first = point[3] * kStepsTogether;
-  for (Index step = first; step < std::min(first + kStepsTogether, plan_.leg.steps); ++step) {
+  const Index first = point[3] * tiling.steps_together;
+  for (Index step = first; step < std::min(first + tiling.steps_together, leg_.steps); ++step) {
     const Point3 begin = minus(corner, grid_.travel(step));
-    const Box3 tile{begin, plus(begin, tile_size_)};
-    const auto step_part = [&](const Box3& box) { step_box(box, step); };
-    if (part == Part::kCore) {
-      step_part(intersection(tile, core_at(step)));
-    } else {
-      for_each_part_around(intersection(tile, outline_at(step)), core_at(step), step_part);
-    }
+    step_around(intersection({begin, plus(begin, tiling.size)}, zone.outline_at(step)),
+                zone.without, zone.owned, step);
   }
 }
 
-void Sweep::step_box(const Box3& box, Index step) {
+void Sweep::step_around(Box3 box, std::span<const Frustum> holes, const Box3& owned, Index step) {
   if (box.empty()) return;
+  if (holes.empty()) return step_box(box, owned, step);
+  const Box3 hole = holes.front().at(step);
+  if (intersection(box, hole).empty()) return step_around(box, holes.subspan(1), owned, step);
+  for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
+    Box3 before = box;
+    Box3 after = box;
+    before.end[axis] = box.begin[axis] = std::max(box.begin[axis], hole.begin[axis]);
+    after.begin[axis] = box.end[axis] = std::min(box.end[axis], hole.end[axis]);
+    step_around(before, holes.subspan(1), owned, step);
+    step_around(after, holes.subspan(1), owned, step);
+  }
+}
+
+void Sweep::step_box(const Box3& box, const Box3& owned, Index step) {
   const auto slice_of = [&](const Box3& cells, Index steps_ahead) {
     core::RawSlice slice = canvas_.slice(cells, steps_ahead);
-    slice.owned = overlap(cells, plan_.owned);
-    slice.step = plan_.leg.first + step;
+    slice.owned = overlap(cells, owned);
+    slice.step = leg_.first + step;
     return slice;
   };
   thread_local std::vector<Box3> parts;
@@ -139,8 +107,8 @@ void Sweep::step_box(const Box3& box, Index step) {
     useful_cells_.fetch_add(slice.owned.size(), std::memory_order_relaxed);
     repeated_cells_.fetch_add(part.size() - slice.owned.size(), std::memory_order_relaxed);
   }
-  if (const Box3 owned = overlap(box, plan_.owned); watched_[step] && !owned.empty()) {
-    rules_.watch(slice_of(owned, step + 1));
+  if (const Box3 seen = overlap(box, owned); watched_[step] && !seen.empty()) {
+    rules_.watch(slice_of(seen, step + 1));
   }
 }
 

@@ -1,0 +1,73 @@
+// The geometry of a leg, which is split tiling. A team first steps its pyramid: the cells that
+// follow from its own box alone, which shrink by the reach at each step. Between the pyramids lie
+// gaps. Each team fills what it needs of those to end the leg with its next box.
+//
+//   steps   +-----------+-----------+---------+   <- the next cut is at the edge of a pyramid's
+//   top,
+//     ^     |  core  \ rim \  gap  /  core    |      so one team fills the whole gap, and no cell
+//     is |     +----------------+----------------+      stepped twice except where cuts meet
+//
+// A pyramid leaves a staircase in the two buffers: a cell has the last step that it took in one,
+// and the step before in the other. That is all that a gap needs of it.
+#pragma once
+
+#include <vector>
+
+#include "stencil/grid.hpp"
+
+namespace polder::stencil {
+
+// A box whose sides each move evenly with the step.
+struct Frustum {
+  Box3 first;
+  Box3 drift;
+
+  Box3 at(Index step) const;
+};
+
+// The cells that take each step, in one part of a leg.
+struct Zone {
+  std::array<Frustum, 2> within;
+  std::vector<Frustum> without;
+  Box3 owned;
+
+  Box3 outline_at(Index step) const { return intersection(within[0].at(step), within[1].at(step)); }
+};
+
+// What one team sends another in a leg.
+struct Manifest {
+  std::vector<Box3> staircase;  // both buffers of every stepped field
+  Box3 flat;                    // only the one with the last step
+  Box3 recorded;                // every record
+
+  bool empty() const { return staircase.empty() && flat.empty() && recorded.empty(); }
+};
+
+class Zones {
+ public:
+  Zones(const Grid& grid, Index steps);
+
+  // From the team that begins with `box` to the one that ends with `next`.
+  Manifest manifest(const Box3& box, const Box3& next) const;
+
+  // A pyramid's rim ends in all that goes to the teams with these next boxes. Its core is the rest.
+  std::array<Zone, 2> rim_and_core(const Box3& box, std::span<const Box3> others_next) const;
+
+  // `boxes` are those that teams begin with, and must include all that send to this one, and its
+  // own.
+  Zone gaps(std::span<const Box3> boxes, const Box3& next) const;
+  std::vector<Box3> under_gaps(std::span<const Box3> boxes, const Box3& next) const;
+
+  // The cells that take no step of their pyramid.
+  std::vector<Box3> lowest_stair(const Box3& box) const;
+
+ private:
+  Frustum pyramid(const Box3& box) const;
+  Box3 above_stairs(const Box3& box) const;
+
+  Grid grid_;
+  Index steps_;
+  Index flight_;  // stairs that travel together
+};
+
+}  // namespace polder::stencil

@@ -85,8 +85,9 @@ class Job : public Scope {
     return {worker_->declare_mailbox(name, core::element_of<T>(), access)};
   }
 
-  // Declares a file or folder that the program reads. The job fails if workers see different
-  // contents, or if they have changed since the save that a worker starts from.
+  // Declares a file or folder that the program reads. All workers then read one version of it, in
+  // every replay and resume: the job's copy if it is small, and otherwise the job fails if it has
+  // changed. For a large file of which a worker reads only a part, see InputInParts.
   void input(const std::filesystem::path& path) { worker_->declare_input(path.string()); }
 
  private:

@@ -3,6 +3,7 @@
 
 #include "polder/geometry.hpp"
 #include "polder/handles.hpp"
+#include "polder/input.hpp"
 #include "polder/job.hpp"
 #include "polder/loop.hpp"
 #include "polder/scope.hpp"

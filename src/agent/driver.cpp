@@ -66,7 +66,9 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
       disk_(loop_, options.directory, arena_, std::bind_front(&Driver::on_input, this),
             archive_of(options)),
       output_(loop_, options, scribe, std::bind_front(&Driver::on_input, this)),
-      workers_(loop_, arena_, options, scribe, std::bind_front(&Driver::on_input, this),
+      inputs_(loop_, options, control_, std::bind_front(&Driver::on_input, this)),
+      workers_(loop_, arena_, options, inputs_.environment(), scribe,
+               std::bind_front(&inputs::Guard::pass, &inputs_),
                std::bind_front(&Driver::on_ring, this)) {
   publish(clock());
   self_.bequest = read_bequest(options.directory);
@@ -84,6 +86,7 @@ void Driver::connect() {
       .changed =
           [this](StoreEntry entry) {
             has_news_ = true;
+            inputs_.hear(entry);
             on_input(input::StoreChanged{std::move(entry)});
           },
       .waiting =
@@ -202,6 +205,7 @@ void Driver::on_turn() {
     on_input(input::Lapped{lap});
   }
   workers_.tick(clock());
+  if (inputs_.failure()) workers_.fail(*inputs_.failure());
   if (!advance_is_due_) advance();
   const Time now = clock();
   if (may_exit(now)) return loop_.stop();
@@ -295,6 +299,7 @@ void Driver::publish(Time now) {
     if (network_) report.bytes_sent += network_->traffic(lane).bytes_sent;
   }
   workers_.describe(report, now);
+  report.hints.insert(inputs_.hints().begin(), inputs_.hints().end());
 
   const bool is_main_source = !is_local || leads_a_pod(report.status, self_.member.id);
   has_news_ = false;
@@ -320,9 +325,11 @@ void Driver::perform(effect::StartWorker effect) {
 void Driver::perform(effect::StopWorker effect) {
   has_news_ = true;
   workers_.stop(effect.rank);
+  inputs_.forget(effect.rank);
 }
 
 void Driver::perform(effect::TellWorker effect) {
+  if (auto* start = std::get_if<to_worker::Start>(&effect.message)) inputs_.prepare(*start);
   workers_.tell(effect.rank, std::move(effect.message));
 }
 

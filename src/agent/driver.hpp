@@ -5,6 +5,7 @@
 
 #include "agent/disk.hpp"
 #include "agent/gauge.hpp"
+#include "agent/inputs/guard.hpp"
 #include "agent/program_output.hpp"
 #include "agent/weather.hpp"
 #include "agent/workers.hpp"
@@ -71,6 +72,7 @@ class Driver {
   asio::steady_timer turn_{loop_};
   Disk disk_;
   ProgramOutput output_;
+  inputs::Guard inputs_;
   Workers workers_;
   std::optional<Network> network_;
   std::optional<WeatherFilter> weather_;  // only in a drill

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <ranges>
 
 #include "model/bytes.hpp"
@@ -18,17 +17,13 @@ std::string digest_of_file(const std::filesystem::path& path) {
   return fmt::format("{:016x}", digest_of(std::as_bytes(std::span(content))).front());
 }
 
-// Other files among the arguments may be the program's output, which changes between runs.
-constexpr std::array kScripts{".py", ".sh"};
-constexpr std::array kSettings{".toml", ".yaml", ".yml"};
-
-bool is_file_among(std::span<const char* const> extensions, const std::filesystem::path& path) {
-  std::error_code ignored;
-  return std::ranges::count(extensions, path.extension().string()) > 0 &&
-         std::filesystem::is_regular_file(path, ignored);
-}
-
 }  // namespace
+
+bool is_script(std::string_view name) { return name.ends_with(".py") || name.ends_with(".sh"); }
+
+bool is_settings(std::string_view name) {
+  return name.ends_with(".toml") || name.ends_with(".yaml") || name.ends_with(".yml");
+}
 
 Fingerprint fingerprint_of(const std::vector<std::string>& program, const Settings& settings) {
   const auto arguments = program | std::views::drop(1);
@@ -37,10 +32,12 @@ Fingerprint fingerprint_of(const std::vector<std::string>& program, const Settin
                           {"shape", settings.shape.text()},
                           {"machines", std::to_string(settings.machines)}};
   for (const std::string& argument : arguments) {
-    if (is_file_among(kScripts, argument)) {
+    std::error_code ignored;
+    if (!std::filesystem::is_regular_file(argument, ignored)) continue;
+    if (is_script(argument)) {
       fingerprint[kScriptFact + argument] = digest_of_file(argument);
-    } else if (is_file_among(kSettings, argument)) {
-      fingerprint["file " + argument] = digest_of_file(argument);
+    } else if (is_settings(argument)) {
+      fingerprint[kSettingsFact + argument] = digest_of_file(argument);
     }
   }
   return fingerprint;

@@ -7,6 +7,10 @@
 
 namespace polder {
 
+// Files that people edit. Others among a program's arguments may be its output.
+bool is_script(std::string_view name);
+bool is_settings(std::string_view name);
+
 // What must be the same on every machine and in every resume. Throws UsageError if the program
 // cannot be run.
 Fingerprint fingerprint_of(const std::vector<std::string>& program, const Settings& settings);

@@ -22,11 +22,13 @@ constexpr std::size_t kFootprintsKept = 1024;  // of each rank: a minute or two
 
 }  // namespace
 
-Workers::Workers(asio::io_context& loop, Arena& arena, const AgentOptions& options, Scribe& scribe,
+Workers::Workers(asio::io_context& loop, Arena& arena, const AgentOptions& options,
+                 std::map<std::string, std::string> environment, Scribe& scribe,
                  std::function<void(Input)> on_input, std::function<void()> on_ring)
     : loop_(loop),
       arena_(arena),
       options_(options),
+      environment_(std::move(environment)),
       scribe_(scribe),
       on_input_(std::move(on_input)),
       on_ring_(std::move(on_ring)),
@@ -83,7 +85,8 @@ void Workers::launch(Rank rank, Worker& worker) {
   try {
     program_.check();
     worker.process = std::make_unique<WorkerProcess>(
-        loop_, arena_, Command{.arguments = options_.program, .niceness = niceness},
+        loop_, arena_,
+        Command{.arguments = options_.program, .environment = environment_, .niceness = niceness},
         [=, this, &worker](FromWorker message) {
           if (worker.table) worker.table->porter().note(rank, message);
           on_message(rank, worker, std::move(message));

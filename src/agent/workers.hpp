@@ -18,7 +18,8 @@ namespace polder {
 class Workers {
  public:
   // After `on_ring`, and after any input, there may be something to collect.
-  Workers(asio::io_context& loop, Arena& arena, const AgentOptions& options, Scribe& scribe,
+  Workers(asio::io_context& loop, Arena& arena, const AgentOptions& options,
+          std::map<std::string, std::string> environment, Scribe& scribe,
           std::function<void(Input)> on_input, std::function<void()> on_ring);
 
   void start(Rank rank);
@@ -81,6 +82,7 @@ class Workers {
   asio::io_context& loop_;
   Arena& arena_;
   const AgentOptions& options_;
+  std::map<std::string, std::string> environment_;  // of workers, on top of the agent's
   Scribe& scribe_;
   std::function<void(Input)> on_input_;
   std::function<void()> on_ring_;

@@ -14,6 +14,13 @@ Fingerprint without_code(Fingerprint fingerprint) {
   return fingerprint;
 }
 
+Fingerprint without_files(Fingerprint fingerprint) {
+  std::erase_if(fingerprint, [](const auto& fact) {
+    return fact.first.starts_with(kScriptFact) || fact.first.starts_with(kSettingsFact);
+  });
+  return fingerprint;
+}
+
 std::optional<std::string> difference(const Fingerprint& before, const Fingerprint& now) {
   for (const auto& [name, value] : now) {
     const auto old = before.find(name);

@@ -15,7 +15,12 @@ using Fingerprint = std::map<std::string, std::string>;
 inline constexpr const char* kProgramFact = "program";
 inline constexpr const char* kScriptFact = "script ";
 
+inline constexpr const char* kSettingsFact = "file ";  // then its path
+
 Fingerprint without_code(Fingerprint fingerprint);
+
+// A machine that joins a run may have other scripts and settings, since the run has copies.
+Fingerprint without_files(Fingerprint fingerprint);
 
 // Says which fact of `now` is new or has changed, if any.
 std::optional<std::string> difference(const Fingerprint& before, const Fingerprint& now);

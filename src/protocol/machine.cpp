@@ -194,7 +194,7 @@ void Machine::Parts::learn(const StoreEntry& entry) {
 }
 
 void Machine::Parts::begin(Plan plan) {
-  if (const auto changed = difference(plan.fingerprint, self_.fingerprint)) {
+  if (const auto changed = difference(plan.fingerprint, without_files(self_.fingerprint))) {
     return leave(Ending{Outcome::kRefused, "this is not the job that is running: " + *changed});
   }
   if (would_discard(plan, self_, context_.settings)) {

@@ -269,7 +269,7 @@ bool Catalog::mailbox_open_at(core::MailboxId id, Level level) const {
 }
 
 void Catalog::add_input(const std::string& path) {
-  record(fmt::format("input '{}'", path), std::to_string(fingerprint_of_input(path)));
+  record(fmt::format("input '{}'", path), version_of_input(path));
 }
 
 void Catalog::save(Snapshot& state, Allocator& allocator) {

@@ -3,14 +3,15 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 #include <string_view>
 
 namespace polder::worker {
 
 std::uint64_t mix(std::uint64_t fingerprint, std::string_view more);
 
-// Of a file, or of all files under a folder. Every worker does this at every start, so an input of
-// over 32 MiB counts by its names, its sizes and evenly spread samples. Throws UsageError.
-std::uint64_t fingerprint_of_input(const std::filesystem::path& path);
+// Declares an input to the agent. Returns a digest of the version that the job goes by, if it is a
+// file and there is an agent. Throws UsageError.
+std::string version_of_input(const std::filesystem::path& path);
 
 }  // namespace polder::worker

@@ -5,6 +5,7 @@
 #include <exception>
 
 #include "os/channel.hpp"
+#include "os/input_line.hpp"
 #include "worker/solo_port.hpp"
 #include "worker/worker.hpp"
 
@@ -27,6 +28,7 @@ void warn_if_one_of_many() {
 // A base class, so that the port outlives the worker.
 struct Connection {
   Connection() : port(connect_to_agent()) {
+    input_line::report_start();
     if (port) return;
     warn_if_one_of_many();
     port = std::make_unique<SoloPort>();

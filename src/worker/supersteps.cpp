@@ -7,6 +7,8 @@
 #include "model/codec.hpp"
 #include "model/spaces.hpp"
 #include "worker/fingerprint.hpp"
+#include "os/input_line.hpp"
+#include "worker/format_1.hpp"
 
 namespace polder::worker {
 namespace {
@@ -62,6 +64,7 @@ core::Iteration Supersteps::end_superstep(core::StepId step, bool leave_loop) {
   loops_.require_arrived();
   LoopFrame& frame = loops_.find(step);
   if (&frame != &loops_.innermost()) throw UsageError("a superstep ended before its inner loop");
+  input_line::report_loaded_code();
   wait(frame);
   complete_splits(frame.level);
   boundaries_.expire_views();
@@ -130,6 +133,7 @@ void Supersteps::finish() {
   loops_.require_arrived();
   if (!loops_.outside_loops()) throw UsageError("finish() must come after all loops");
   refuse_stray_writes();
+  input_line::report_loaded_code();
   claim_ = "finishing the job";
   boundaries_.pass_last(sign_claim());
   agent_.send_account(1.0);
@@ -168,6 +172,7 @@ void Supersteps::check_declaration() const {
   const Declaration& declared = catalog_.declarations()[at];
   const auto& saved = saved_control_.declarations;
   if (at < saved.size() && saved[at].fingerprint == declared.fingerprint) return;
+  if (at < saved.size() && format_1::is_same_input(saved[at], declared)) return;
   throw UsageError(fmt::format(
       "{} has changed since the save that this worker starts from. Put back what the job started "
       "with, or start it anew in another directory",

@@ -177,7 +177,8 @@ def test_a_resume_never_starts_from_scratch_unasked(start_mixer):
 
 def test_a_resume_refuses_a_changed_program_shape_or_input(start_job, start_mixer, tmp_path):
     rain = tmp_path / "rain.dat"
-    rain.write_text("drizzle")
+    drizzle = "drizzle" * 1_000_000  # too much for the job to keep a copy
+    rain.write_text(drizzle)
     mixer, job = start_mixer("2x3", "", "--input", rain)
     saved = stop(job)
 
@@ -192,9 +193,9 @@ def test_a_resume_refuses_a_changed_program_shape_or_input(start_job, start_mixe
         file.write(b"\0")
     assert "program changed" in refusal("--shape 2x3 --local 6", rebuilt, *mixer.command[1:])
     assert "shape changed" in refusal("--shape 2x4 --local 6", *mixer.command)
-    rain.write_text("downpour")
+    rain.write_text(drizzle[:-1] + "!")
     assert "rain.dat" in refusal("--shape 2x3 --local 6", *mixer.command)
-    rain.write_text("drizzle")
+    rain.write_text(drizzle)
     resume(mixer, job, saved)
 
 

@@ -105,18 +105,8 @@ TEST(Reentry, RefusesTheSameLoopAtAnotherSite) {
               HasSubstr("took another path"));
 }
 
-TEST(Reentry, RefusesAChangedInput) {
-  const auto path = ::testing::TempDir() + "polder-input-" + std::to_string(getpid());
-  const Program program = [&](Job& job) {
-    job.input(path);
-    for (auto& step : job.supersteps(2)) step.print("step");
-  };
-  std::ofstream(path) << "rain";
-  const auto hub = run_and_replay("2", program);
-  std::ofstream(path) << "snow";
-  EXPECT_THAT(hub->replay({}, hub->workers[0].saves.at(0), program),
-              HasSubstr("input '" + path + "' has changed"));
-  std::filesystem::remove(path);
+TEST(Inputs, MustBeReadable) {
+  const Program program = [](Job& job) { job.input(::testing::TempDir() + "no such input"); };
   EXPECT_THAT(Hub("1").run(program), HasSubstr("cannot read input"));
 }
 

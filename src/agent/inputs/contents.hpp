@@ -1,0 +1,66 @@
+// Reads the files that a job depends on, and holds its copies of the small ones. All calls block.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "os/descriptor.hpp"
+
+namespace polder::inputs {
+
+// What shows that a file has changed, without reading it.
+struct Stamp {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t size = 0;
+  std::int64_t modified_ns = 0;
+  std::int64_t changed_ns = 0;  // which no program can set back
+  bool is_file = false;
+  bool is_folder = false;
+
+  bool is_same_file(const Stamp& other) const {
+    return device == other.device && inode == other.inode;
+  }
+  bool operator==(const Stamp&) const = default;
+};
+
+std::optional<Stamp> stamp_of(const std::filesystem::path& path);
+std::int64_t now_ns();
+
+std::uint64_t digest_of_text(std::string_view text);
+
+// Memory that the agent's children can open by a path, but not change.
+class SealedFile {
+ public:
+  explicit SealedFile(std::string_view content);  // throws std::system_error
+  std::string path() const;
+  int descriptor() const { return file_.get(); }
+
+ private:
+  Descriptor file_;
+};
+
+class Contents {
+ public:
+  static constexpr std::uint64_t kLargestCopyBytes = 4 << 20;
+
+  // Of every byte, which are read again only if the file's stamp has changed. None if it cannot be
+  // read.
+  std::optional<std::uint64_t> digest_of(const std::filesystem::path& path);
+
+  bool has_room_for(std::uint64_t bytes) const;
+  std::uint64_t keep(std::string_view content);  // returns its digest
+  bool has_copy(std::uint64_t digest) const { return copies_.contains(digest); }
+  std::size_t copy_count() const { return copies_.size(); }
+  std::string path_of_copy(std::uint64_t digest) const { return copies_.at(digest).path(); }
+  std::string read_copy(std::uint64_t digest) const;
+
+ private:
+  std::map<std::filesystem::path, std::pair<Stamp, std::uint64_t>> digests_;
+  std::map<std::uint64_t, SealedFile> copies_;
+  std::uint64_t copied_bytes_ = 0;
+};
+
+}  // namespace polder::inputs

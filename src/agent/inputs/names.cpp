@@ -1,0 +1,56 @@
+#include "agent/inputs/names.hpp"
+
+#include <algorithm>
+#include <optional>
+
+namespace polder::inputs {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path real_path(const fs::path& path) {
+  std::error_code ignored;
+  return fs::weakly_canonical(path, ignored);
+}
+
+// Unlike lexically_normal, this keeps "..", whose meaning depends on links.
+fs::path joined(fs::path start, fs::path::iterator part, fs::path::iterator end) {
+  for (; part != end; ++part) {
+    if (!part->empty() && *part != ".") start = start == "." ? *part : start / *part;
+  }
+  return start;
+}
+
+// None if `path` is neither `folder` nor in it.
+std::optional<fs::path> rebased(const fs::path& path, const fs::path& folder, const fs::path& onto) {
+  const auto [rest, unmatched] = std::ranges::mismatch(path, folder);
+  if (unmatched != folder.end()) return std::nullopt;
+  return joined(onto, rest, path.end());
+}
+
+}  // namespace
+
+std::string Names::of(const fs::path& path) const {
+  const fs::path full = working_directory_ / path;
+  const fs::path plain = joined({}, full.begin(), full.end());
+  const fs::path name = rebased(plain, working_directory_, ".").value_or(plain);
+  if (adopted_.empty()) return name;
+
+  std::optional<fs::path> other;
+  const fs::path real = real_path(plain);
+  for (const auto& [target, adopted] : adopted_) {
+    if (rebased(name, adopted, adopted)) return name;
+    if (!other) other = rebased(real, target, adopted);
+  }
+  return other.value_or(name);
+}
+
+std::string Names::adopt(const fs::path& path) {
+  std::string name = of(path);
+  if (fs::path real = real_path(working_directory_ / path); !real.empty()) {
+    adopted_.try_emplace(std::move(real), name);
+  }
+  return name;
+}
+
+}  // namespace polder::inputs

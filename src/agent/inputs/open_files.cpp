@@ -1,0 +1,54 @@
+#include "agent/inputs/open_files.hpp"
+
+#include <fmt/core.h>
+
+#include <fstream>
+#include <limits>
+
+namespace polder::inputs {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Of all that the process has open or mapped.
+std::set<std::uint64_t> inodes_of(pid_t process) {
+  std::set<std::uint64_t> inodes;
+  std::error_code gone;
+  for (fs::directory_iterator at(fmt::format("/proc/{}/fd", process), gone), end; at != end;
+       at.increment(gone)) {
+    if (const std::optional<Stamp> stamp = stamp_of(at->path())) inodes.insert(stamp->inode);
+  }
+  std::ifstream maps(fmt::format("/proc/{}/maps", process));
+  std::string field;
+  for (std::uint64_t inode = 0; maps >> field >> field >> field >> field >> inode;
+       maps.ignore(std::numeric_limits<int>::max(), '\n')) {
+    inodes.insert(inode);
+  }
+  return inodes;
+}
+
+}  // namespace
+
+void OpenFiles::add(pid_t process, const std::string& path, std::uint64_t digest) {
+  if (const std::optional<Stamp> stamp = stamp_of(path)) files_[process][path] = {*stamp, digest};
+}
+
+std::optional<std::string> OpenFiles::find_overwritten(Contents& contents) {
+  for (auto& [process, files] : files_) {
+    const auto inodes = process == kForGood ? std::nullopt : std::optional(inodes_of(process));
+    for (const auto& [path, version] : files) {
+      const std::optional<Stamp> now = stamp_of(path);
+      if (now && now->is_same_file(version.stamp) && now != version.stamp &&
+          contents.digest_of(path) != version.digest) {
+        return path;
+      }
+    }
+    std::erase_if(files, [&](const auto& file) {
+      return inodes && !inodes->contains(file.second.stamp.inode);
+    });
+  }
+  std::erase_if(files_, [](const auto& entry) { return entry.second.empty(); });
+  return std::nullopt;
+}
+
+}  // namespace polder::inputs

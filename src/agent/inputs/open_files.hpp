@@ -1,0 +1,34 @@
+// Files that were checked when a worker opened them, and that could be overwritten under it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <set>
+
+#include "agent/inputs/contents.hpp"
+
+namespace polder::inputs {
+
+class OpenFiles {
+ public:
+  // Stands for a process that never closes the file, as with a library.
+  static constexpr pid_t kForGood = 0;
+
+  void add(pid_t process, const std::string& path, std::uint64_t digest);
+
+  bool has_any_to_close() const { return files_.size() > files_.count(kForGood); }
+
+  // Returns one whose content has changed while it may have been open, and forgets those that are
+  // closed. A file that was renamed over it does no harm, since the reader keeps the old one.
+  std::optional<std::string> find_overwritten(Contents& contents);
+
+ private:
+  struct Version {
+    Stamp stamp;
+    std::uint64_t digest = 0;
+  };
+
+  std::map<pid_t, std::map<std::string, Version>> files_;
+};
+
+}  // namespace polder::inputs

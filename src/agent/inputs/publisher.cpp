@@ -1,0 +1,109 @@
+#include "agent/inputs/publisher.hpp"
+
+#include <fmt/core.h>
+
+#include "model/codec.hpp"
+
+namespace polder::inputs {
+namespace {
+
+using namespace std::chrono_literals;
+
+const std::string kRecords = std::string(kWatchedPrefix) + "inputs/";
+
+// All machines read the same files at the start. Each waits at random for up to this much for each
+// machine, so that most hear of a file before they would tell.
+constexpr Duration kDelayForEachMachine = 1ms;
+constexpr Duration kRetry = 1s;
+
+// etcd takes 1.5 MiB and 128 keys in one request.
+constexpr std::size_t kChunkBytes = 256 << 10;
+constexpr std::size_t kMostKeys = 64;
+constexpr std::size_t kMostRecords = 2048;
+constexpr std::size_t kMostParts = 16384;
+
+std::string prefix_of_copy(std::uint64_t digest) { return fmt::format("copy/{:016x}/", digest); }
+
+Ledger first_batch_of(const Ledger& records) {
+  Ledger batch;
+  std::size_t room = kMostParts;
+  for (auto next = records.begin(); next != records.end() && batch.size() < kMostRecords; ++next) {
+    auto& parts = batch.insert(*next).first->second.parts;
+    if (parts.size() > room) parts.erase(std::next(parts.begin(), room), parts.end());
+    room -= parts.size();
+  }
+  return batch;
+}
+
+}  // namespace
+
+bool holds_records(const StoreEntry& entry) { return entry.key.starts_with(kRecords); }
+
+Publisher::Publisher(asio::io_context& loop, Store store, Contents& contents, std::size_t machines)
+    : store_(std::move(store)),
+      contents_(contents),
+      timer_(loop),
+      longest_delay_(kDelayForEachMachine * machines) {}
+
+void Publisher::add(Ledger news) {
+  if (news.empty()) return;
+  const bool was_settled = is_settled();
+  merge(unheard_, news);
+  subtract(unheard_, heard_);
+  if (was_settled) send_after(Duration(random_() % longest_delay_.count()));
+}
+
+void Publisher::hear(const Ledger& records) {
+  merge(heard_, records);
+  subtract(unheard_, records);
+}
+
+void Publisher::send_after(Duration delay) {
+  timer_.expires_after(delay);
+  timer_.async_wait([this](std::error_code cancelled) {
+    if (!cancelled && !is_settled()) send();
+  });
+}
+
+void Publisher::send() {
+  send_after(kRetry);
+  if (send_copies()) return;
+  const std::string key = fmt::format("{}{:016x}", kRecords, random_());
+  store_.transact({.put = {{key, encode(first_batch_of(unheard_)).header}}},
+                  [this] { send_after(std::max<Duration>(longest_delay_, 20ms)); });
+}
+
+// False if the store has them all.
+bool Publisher::send_copies() {
+  Transaction transaction;
+  std::size_t bytes = 0;
+  const auto has_room = [&] { return bytes < kChunkBytes && transaction.put.size() < kMostKeys; };
+  for (const auto& [name, record] : unheard_) {
+    if (!record.copied || !has_room()) continue;
+    const std::size_t size = stamp_of(contents_.path_of_copy(record.digest)).value().size;
+    for (std::size_t at = 0; at <= size && has_room(); at += kChunkBytes) {
+      const std::string key = fmt::format("{}{:010}", prefix_of_copy(record.digest), at);
+      if (stored_.contains(key)) continue;
+      transaction.put[key] = contents_.read_copy(record.digest).substr(at, kChunkBytes);
+      bytes += transaction.put[key].size();
+    }
+  }
+  if (transaction.put.empty()) return false;
+  store_.transact(transaction, [this, put = transaction.put] {
+    for (const auto& [key, value] : put) stored_.insert(key);
+    send_after({});
+  });
+  return true;
+}
+
+void Publisher::fetch(std::uint64_t digest, std::function<void()> kept) {
+  store_.list(prefix_of_copy(digest), [=, this](const std::vector<StoreEntry>& chunks) {
+    std::string content;
+    for (const StoreEntry& chunk : chunks) content += chunk.value;
+    if (digest_of_text(content) != digest) return;
+    contents_.keep(content);
+    kept();
+  });
+}
+
+}  // namespace polder::inputs

@@ -1,0 +1,54 @@
+// Shares what this machine has read with all others, through the control store.
+//
+// Records go under a watched key that is never put again, so every agent hears of all of them, in
+// one order. Of two machines that read different versions, the later finds out before its own
+// record comes back. A copy is stored before the record that names it, and fetched only by a
+// machine whose own file has changed.
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <functional>
+#include <random>
+#include <set>
+
+#include "agent/inputs/contents.hpp"
+#include "agent/inputs/ledger.hpp"
+#include "model/store.hpp"
+
+namespace polder::inputs {
+
+// As in Control.
+struct Store {
+  std::function<void(Transaction, std::function<void()> answered)> transact;
+  std::function<void(std::string prefix, std::function<void(std::vector<StoreEntry>)>)> list;
+};
+
+bool holds_records(const StoreEntry& entry);
+
+class Publisher {
+ public:
+  Publisher(asio::io_context& loop, Store store, Contents& contents, std::size_t machines);
+
+  void add(Ledger news);
+  void hear(const Ledger& records);
+  bool is_settled() const { return unheard_.empty(); }
+
+  // Calls `kept` if the store has it, and `contents` then does.
+  void fetch(std::uint64_t digest, std::function<void()> kept);
+
+ private:
+  void send_after(Duration delay);
+  void send();
+  bool send_copies();
+
+  Store store_;
+  Contents& contents_;
+  asio::steady_timer timer_;
+  Duration longest_delay_;
+  std::mt19937_64 random_{std::random_device()()};
+  Ledger heard_;
+  Ledger unheard_;
+  std::set<std::string> stored_;  // keys of copies
+};
+
+}  // namespace polder::inputs

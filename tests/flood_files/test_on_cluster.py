@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from flood_scenarios import NORTH, WEST, final_balance, write_raster
+from flood_scenarios import NORTH, WEST, final_balance, read_raster, write_raster
 from local_cluster import program, run
 
 CLUSTER = "--shape 2x3 --local 6 --spares 1"
@@ -62,11 +62,37 @@ def test_no_row_is_lost_or_doubled_when_the_writer_dies(tmp_path, start_job):
     assert [pod["rollbacks"] > 0 for pod in job.status()["pods"]] == [True, False]
 
 
-def test_a_restart_with_changed_input_is_refused(tmp_path, start_job):
-    scenario = write_scenario(tmp_path, rows=40, duration=20_000)
+def start_until_saved(start_job, scenario):
     job = start_job(f"{CLUSTER} --save-every pod=100", *forecast(scenario))
     job.wait_for(lambda status: status["pods"] and status["pods"][1]["saved"], "a save")
-    (tmp_path / "q.csv").write_text("0,0\n20000,5\n")
+    return job
+
+
+def test_a_restart_goes_on_with_copies_of_small_inputs(tmp_path, start_job):
+    scenario = write_scenario(tmp_path, rows=40, duration=10_000)
+    expected = run(program("polder-flood-serial"), scenario, "--out", tmp_path / "calm").digest
+    job = start_until_saved(start_job, scenario)
+    with job.held():
+        (tmp_path / "q.csv").write_text("0,0\n20000,5\n")
+        write_raster(tmp_path / "dem.tif", np.zeros((40, 40)))
+        scenario.write_text("half an edit")
+        job.crash_in_pod(1)
+    assert job.finish().digest == expected
+    assert job.status()["pods"][1]["rollbacks"] > 0
+
+
+@pytest.mark.parametrize("terrain", ["dem.tif", "mosaic.vrt"])
+def test_a_restart_with_one_changed_cell_of_a_large_terrain_is_refused(
+    tmp_path, start_job, terrain
+):
+    scenario = write_scenario(tmp_path, rows=15_000, duration=1_000_000)
+    scenario.write_text(scenario.read_text().replace("dem.tif", terrain))
+    heights = read_raster(tmp_path / "dem.tif")
+    run("gdalbuildvrt", tmp_path / "mosaic.vrt", tmp_path / "dem.tif")
+    job = start_until_saved(start_job, scenario)
+    heights[-3, 7] += 1
+    write_raster(tmp_path / "new.tif", heights)
+    (tmp_path / "new.tif").rename(tmp_path / "dem.tif")
     job.crash_in_pod(1)
     result = job.finish()
-    assert result.status == 1 and "changed" in result.stderr
+    assert result.status == 1 and f"{terrain} has changed" in result.stderr

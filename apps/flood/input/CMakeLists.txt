@@ -6,6 +6,6 @@ pkg_check_modules(TOML REQUIRED IMPORTED_TARGET tomlplusplus)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(flood_input STATIC ${sources})
-target_link_libraries(flood_input PUBLIC flood_core PkgConfig::GDAL
+target_link_libraries(flood_input PUBLIC flood_core polder::polder PkgConfig::GDAL
                       PRIVATE date::date-tz nlohmann_json::nlohmann_json PkgConfig::TOML
                               PkgConfig::UDUNITS PkgConfig::xxhash)

@@ -20,6 +20,8 @@ constexpr double kCliff = 50;
 constexpr double kLeastCliff = 5;
 constexpr double kCliffInStoredSteps = 500;
 
+constexpr int kMostSideFiles = 64;
+
 template <class T>
 std::vector<T> cells_of(GDALRasterBand& band, GDALDataType type, const Window& window,
                         const std::string& path) {
@@ -55,9 +57,11 @@ std::string beside(const std::string& path, const char* ending) {
 Raster::Raster(RasterFile file, Holds holds)
     : file_(std::move(file)),
       holds_(holds),
+      blocks_(file_.path, file_.stating("")),
       band_(open_band(file_)),
       values_(*band_.dataset->GetRasterBand(1)),
       mosaic_(*band_.dataset) {
+  declare_side_files();
   // A depth of water is positive, whichever way its file counts.
   if (holds_ == Holds::kDepths) file_.downwards = false;
   if (!band_.array_name.empty()) values_.SetDescription(band_.array_name.c_str());
@@ -126,6 +130,10 @@ double Raster::as_stored(double value) const {
 
 // Stored values, with NaN for whatever is declared to be missing.
 std::vector<double> Raster::fetch(const Window& stored) const {
+  return blocks_.read(stored, grid(), std::bind_front(&Raster::decode, this));
+}
+
+std::vector<double> Raster::decode(const Window& stored) const {
   if (band_.chunks) band_.chunks->require(stored);
   std::vector<double> values = cells_of<double>(values_, GDT_Float64, stored, file_.path);
   const auto blank_where_zero = [&](GDALRasterBand& mask) {
@@ -218,24 +226,20 @@ std::string Raster::warp_remedy(const std::string& options) const {
                      commands, file_.key, fmt::join(statements, ", "));
 }
 
-std::vector<std::string> Raster::files() const {
-  if (band_.chunks) return band_.chunks->sample(1024);
-  if (!band_.array_name.empty()) return {file_.path};
+// The job copies those that are small. The cells are checked in any case, as of a large mosaic.
+void Raster::declare_side_files() const {
   const CPLStringList all(band_.dataset->GetFileList());
-  std::vector<std::string> files;
-  for (int index = 0; index < all.size(); ++index) {
+  for (int index = 0; index < all.size() && all.size() <= kMostSideFiles; ++index) {
     // Merely looking at a raster in QGIS adds statistics and overviews beside it.
     const std::string file = all[index];
-    if (!file.ends_with(".aux.xml") && !file.ends_with(".ovr")) files.push_back(file);
+    if (!file.ends_with(".aux.xml") && !file.ends_with(".ovr")) polder::InputInParts{file};
   }
-  return files;
 }
 
 void Raster::add_to(Fingerprint& fingerprint) const {
   fingerprint.add(std::array{placement_.west, placement_.north, placement_.cell_width,
                              values_.GetNoDataValue(), values_.GetScale() * heights_.factor(),
                              values_.GetOffset()});
-  fingerprint.add_files(files());
 }
 
 }  // namespace flood

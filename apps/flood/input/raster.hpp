@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "input/checked_blocks.hpp"
 #include "input/fingerprint.hpp"
 #include "input/heights.hpp"
 #include "input/mosaic.hpp"
@@ -45,12 +46,14 @@ class Raster {
  private:
   void place();
   std::vector<double> fetch(const Window& stored) const;
+  std::vector<double> decode(const Window& stored) const;
   void refuse_marks(const Plane<const double>& stored) const;
   void refuse_if_alone(double mark, Index row, Index column, double cliff) const;
-  std::vector<std::string> files() const;
+  void declare_side_files() const;
 
   RasterFile file_;
   Holds holds_;
+  mutable CheckedBlocks blocks_;
   StoredBand band_;
   GDALRasterBand& values_;
   mutable Mosaic mosaic_;

@@ -23,6 +23,7 @@ constexpr double kLightestRain = 0.01;
 constexpr double kHeaviestRain = 2500;
 
 toml::table parse(const std::filesystem::path& file) {
+  polder::declare_input(file);
   std::error_code error;
   if (!std::filesystem::is_regular_file(file, error))
     refuse(file.string(), "no such scenario file");
@@ -175,7 +176,9 @@ class Reader {
 
   Series series(const Section& section, std::string_view key, const Quantity& quantity) {
     if (!section.names_file(key)) return Series::constant(section.number(key));
-    Series series = read_series(series_file(section, quantity, top_), quantity, problem_.duration);
+    const SeriesFile file = series_file(section, quantity, top_);
+    polder::declare_input(file.path);
+    Series series = read_series(file, quantity, problem_.duration);
     fingerprint_.add(series.times);
     fingerprint_.add(series.values);
     return series;

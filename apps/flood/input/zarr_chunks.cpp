@@ -17,8 +17,6 @@ ZarrChunks::ZarrChunks(fs::path folder, std::size_t x, std::size_t y)
   dimensions_ = array["chunks"].size();
   chunk_rows_ = array["chunks"][y];
   chunk_columns_ = array["chunks"][x];
-  chunks_down_ = (array["shape"][y].get<Index>() + chunk_rows_ - 1) / chunk_rows_;
-  chunks_across_ = (array["shape"][x].get<Index>() + chunk_columns_ - 1) / chunk_columns_;
 }
 
 fs::path ZarrChunks::file(Index chunk_row, Index chunk_column) const {
@@ -38,15 +36,6 @@ void ZarrChunks::require(const Window& window) const {
              "it is empty, write the array again with write_empty_chunks=True.");
     }
   }
-}
-
-std::vector<std::string> ZarrChunks::sample(Index limit) const {
-  const Index count = chunks_down_ * chunks_across_;
-  std::vector<std::string> files;
-  for (Index chunk = 0; chunk < count; chunk += (count + limit - 1) / limit) {
-    files.push_back(file(chunk / chunks_across_, chunk % chunks_across_));
-  }
-  return files;
 }
 
 }  // namespace flood

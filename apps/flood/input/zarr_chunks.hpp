@@ -18,9 +18,6 @@ class ZarrChunks {
   // Throws InputError if a chunk of these cells, in the array's own order, is missing.
   void require(const Window& window) const;
 
-  // All of the chunks' files, or about `limit` of them evenly spread.
-  std::vector<std::string> sample(Index limit) const;
-
  private:
   std::filesystem::path file(Index chunk_row, Index chunk_column) const;
 
@@ -31,8 +28,6 @@ class ZarrChunks {
   const char* separator_ = ".";
   Index chunk_rows_ = 1;
   Index chunk_columns_ = 1;
-  Index chunks_down_ = 0;
-  Index chunks_across_ = 0;
 };
 
 }  // namespace flood

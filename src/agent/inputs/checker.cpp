@@ -306,8 +306,9 @@ void Checker::check_whole_folder(const std::string& name) {
 
 void Checker::read_parts(const std::string& name, std::span<const input_line::Part> parts) {
   const Record* record = find(name);
-  if (!record || record->kind != Kind::kInParts) return;
-  const std::optional<Stamp> stamp = stamp_of(name);
+  if (!record) return;
+  // A small file's parts count too, since it may be the index of a mosaic.
+  const auto stamp = record->kind == Kind::kInParts ? stamp_of(name) : std::nullopt;
   note_parts(name, parts,
              stamp && stamp->changed_ns > record->first_seen_ns &&
                  stamp->modified_ns != record->modified_ns);

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <polder/input.hpp>
+#include <string>
+#include <vector>
+
+#include "core/window.hpp"
+
+namespace flood {
+
+// Reads a raster in fixed blocks, each of which the job checks against the first time that any of
+// its workers read it. So windows may move, and a worker pays only for what lies around its own.
+class CheckedBlocks {
+ public:
+  using Decode = std::function<std::vector<double>(const Window&)>;
+
+  // `reading` tells apart the ways in which one file can be decoded.
+  CheckedBlocks(const std::string& path, std::string_view reading);
+
+  std::vector<double> read(const Window& window, const Window& grid, const Decode& decode);
+
+ private:
+  void load(const Window& window, const Window& grid, const Decode& decode);
+
+  polder::InputInParts input_;
+  std::uint64_t first_number_;
+  Window held_;  // whole blocks, since the next window often lies in the same ones
+  std::vector<double> values_;
+};
+
+}  // namespace flood

@@ -209,7 +209,10 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
   if (difference(last.fingerprint, plan.fingerprint)) {
     if (!was_saved) return std::nullopt;
     if (auto ending = refuse_change(settings, last.fingerprint, plan.fingerprint)) return ending;
-    // A changed program need not send what the logs of the old one hold.
+  }
+  // A changed program need not send what the logs of the old one hold. The fingerprint does not
+  // show a change in its modules or libraries.
+  if (settings.accept_changed_program) {
     origins = newest_usable(settings, past, disks, Usable::kOnlyLines);
   }
 

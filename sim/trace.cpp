@@ -46,8 +46,9 @@ void Trace::on_effect(Agent& agent, Effect& effect) {
                  },
                  [](const effect::WriteFile& write) { return "writes " + describe(write.file); },
                  [](const effect::Print& print) {
-                   return fmt::format("prints {} lines, from '{}'", print.lines.size(),
-                                      print.lines[0].text);
+                   const std::string text = text_of(print.lines);
+                   return fmt::format("prints {} bytes, from '{}'", text.size(),
+                                      text.substr(0, text.find('\n')));
                  },
                  [](const effect::Note& note) { return note.kind + ": " + note.text; },
                  [](const effect::Exit& exit) {

@@ -42,7 +42,7 @@ void LogCheck::on_input(Agent&, Input& input) {
   flow.now.parcels += parcels;
   flow.now.publications += publication;
   flow.now.charged += parcels + publication + kRoundBytes + polder::size_of(send->tally.lines) +
-                      polder::size_of(send->tally.collectives);
+                      gathered_bytes(send->tally);
   flow.most = {std::max(flow.most.parcels, flow.now.parcels),
                std::max(flow.most.publications, flow.now.publications),
                std::max(flow.most.charged, flow.now.charged)};
@@ -68,7 +68,7 @@ void LogCheck::on_effect(Agent& agent, Effect& effect) {
     if (delivery->level == world_.settings.shape.pod_level()) return;
     occupant.restored.erase(tell->rank);
     Flow& flow = flows_[tell->rank][delivery->level];
-    if (delivery->total) flow.now.charged += polder::size_of(delivery->total->collectives);
+    if (delivery->total) flow.now.charged += gathered_bytes(*delivery->total);
     flow.most.charged = std::max(flow.most.charged, flow.now.charged);
   }
 }

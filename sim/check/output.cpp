@@ -1,5 +1,7 @@
 #include "check/output.hpp"
 
+#include <sstream>
+
 #include "check/violation.hpp"
 #include "protocol/keys.hpp"
 
@@ -39,10 +41,11 @@ void OutputCheck::on_commit(const StoreEntry& entry) {
 void OutputCheck::on_effect(Agent& agent, Effect& effect) {
   const auto* print = std::get_if<effect::Print>(&effect);
   if (!print) return;
-  for (const Line& line : print->lines) {
-    const auto place = places_.find(line.text);
+  std::istringstream text(text_of(print->lines));
+  for (std::string line; std::getline(text, line);) {
+    const auto place = places_.find(line);
     require(place != places_.end() && place->second <= printings_.size(),
-            "'{}' was printed out of order", line.text);
+            "'{}' was printed out of order", line);
     const Printing printing{&agent, world_.clock.now(), ledger_.plan()->run, is_cut_off(agent)};
     if (place->second == printings_.size()) {
       printings_.push_back(printing);
@@ -52,7 +55,7 @@ void OutputCheck::on_effect(Agent& agent, Effect& effect) {
     // The root that is lost may also be the second to print, before it hears of its eviction.
     const bool is_lost = agent.struck_at || !ledger_.pod_of(agent);
     require(first.by != &agent && (was_lost(first) || is_lost),
-            "'{}' was printed by {} and again by {}", line.text, first.by->member().name,
+            "'{}' was printed by {} and again by {}", line, first.by->member().name,
             agent.member().name);
   }
 }

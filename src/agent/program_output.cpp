@@ -45,10 +45,8 @@ void ProgramOutput::perform(effect::Print effect) {
 
 void ProgramOutput::print(const effect::Print& effect) {
   if (has_stopped_) return;
-  std::string text;
-  for (const Line& line : effect.lines) text.append(line.text).push_back('\n');
   const bool was_diverted = sink_.is_diverted();
-  if (const std::error_code error = sink_.write(text)) {
+  if (const std::error_code error = sink_.write(text_of(effect.lines))) {
     await_receipts();
     return fail(error);
   }

@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
+
+#include "model/operations.hpp"
 
 namespace polder {
 namespace {
@@ -12,6 +15,10 @@ std::string_view without_shared_remark(std::string_view doing, std::string_view 
   const std::size_t start = doing.rfind(" (");
   return start != doing.npos && other.ends_with(doing.substr(start)) ? doing.substr(0, start)
                                                                      : doing;
+}
+
+void append(std::string& text, const Blob& blob) {
+  for (const Piece& piece : blob) text += chars_in(piece->bytes());
 }
 
 }  // namespace
@@ -26,16 +33,59 @@ std::optional<std::string> mismatch(const Claim& a, const Claim& b) {
       without_shared_remark(b.doing, a.doing));
 }
 
-std::size_t size_of(const std::vector<Line>& lines) {
+Tally make_tally(bool wrote, Collectives collectives, const std::vector<Line>& lines,
+                 std::size_t group_size, Allocator& allocator) {
+  Tally tally{.wrote = wrote, .collectives = std::move(collectives)};
+  for (auto& [state, collective] : tally.collectives.by_result) {
+    // Small parts stay in the message itself, which is quicker as long as the total fits a tray.
+    const std::size_t senders = collective.kind == Collective::Kind::kGather ? group_size : 1;
+    for (auto& [rank, part] : collective.parts) {
+      if (part.size() * senders <= kMaxPieceBytes) continue;
+      tally.large_parts[state][rank] = to_blob(bytes_in(std::exchange(part, {})), allocator);
+    }
+  }
+  if (lines.empty()) return tally;
+  std::string text;
+  for (const Line& line : lines) text.append(line.text).push_back('\n');
+  tally.lines.push_back({lines.front().rank, to_blob(bytes_in(text), allocator)});
+  return tally;
+}
+
+std::string result_of(const Tally& total, core::StateId state) {
+  const Collective& collective = total.collectives.by_result.at(state);
+  const auto large = total.large_parts.find(state);
+  if (large == total.large_parts.end()) return collective.result();
   std::size_t size = 0;
-  for (const Line& line : lines) size += line.text.size();
+  for (const auto& [rank, part] : collective.parts) size += part.size();
+  for (const auto& [rank, part] : large->second) size += size_of(part);
+  std::string joined;
+  joined.reserve(size);
+  for (const auto& [rank, part] : collective.parts) {
+    joined += part;
+    if (large->second.contains(rank)) append(joined, large->second.at(rank));
+  }
+  return joined;
+}
+
+std::string text_of(const std::vector<Printout>& lines) {
+  std::string text;
+  for (const Printout& printout : lines) append(text, printout.text);
+  return text;
+}
+
+std::size_t size_of(const std::vector<Printout>& lines) {
+  std::size_t size = 0;
+  for (const Printout& printout : lines) size += size_of(printout.text);
   return size;
 }
 
-std::size_t size_of(const Collectives& collectives) {
+std::size_t gathered_bytes(const Tally& tally) {
   std::size_t size = 0;
-  for (const auto& [result, collective] : collectives.by_result) {
+  for (const auto& [state, collective] : tally.collectives.by_result) {
     for (const auto& [rank, part] : collective.parts) size += part.size();
+  }
+  for (const auto& [state, parts] : tally.large_parts) {
+    for (const auto& [rank, part] : parts) size += size_of(part);
   }
   return size;
 }
@@ -45,7 +95,10 @@ void merge(Tally& into, const Tally& other) {
   into.wrote = into.wrote || other.wrote;
   merge(into.collectives, other.collectives);
   const auto added = into.lines.insert(into.lines.end(), other.lines.begin(), other.lines.end());
-  std::ranges::inplace_merge(into.lines, added, {}, &Line::rank);
+  std::ranges::inplace_merge(into.lines, added, {}, &Printout::rank);
+  for (const auto& [state, parts] : other.large_parts) {
+    into.large_parts[state].insert(parts.begin(), parts.end());
+  }
 }
 
 }  // namespace polder

@@ -20,6 +20,7 @@ Barrier::Barrier(Context& context, Seat seat, Level level)
     : context_(context),
       post_(context, seat, level),
       seat_(seat),
+      in_pod_(level == context.settings.shape.pod_level()),
       group_(context.seating.group(level, seat)),
       shape_(context.settings.barrier) {
   const std::size_t place = group_.offset(seat);
@@ -32,7 +33,9 @@ Barrier::Barrier(Context& context, Seat seat, Level level)
 // Lines go only to the first seat, and a receiver's senders only down its own branch. With all of
 // them, every seat's traffic and memory would grow with the group.
 Count Barrier::share_of(Seat branch, const Count& count) const {
-  Count share{{count.tally.claim, count.tally.wrote, count.tally.collectives, {}}, {}};
+  Count share{
+      {count.tally.claim, count.tally.wrote, count.tally.collectives, {}, count.tally.large_parts},
+      {}};
   if (branch == group_.first) share.tally.lines = count.tally.lines;
   for (const auto& entry : count.senders) {
     if (is_within(group_.offset(entry.first), group_.offset(branch), shape_))
@@ -99,22 +102,50 @@ void Barrier::finish(Round round, Count total) {
   std::optional<Count>& kept = rounds_[round].total;
   if (kept) return;
   kept = std::move(total);
-  for (const Seat child : children_) post_.send(child, round, Total{share_of(child, *kept)});
+  for (const Seat child : children_) send_total(child, round);
 }
 
-void Barrier::send_subtotal(Seat to, Round round) {
+template <class Message>
+void Barrier::send(Seat to, Round round, Count count, WantCount want) {
+  const std::size_t bytes = gathered_bytes(count.tally) + size_of(count.tally.lines);
+  const Lane lane = lane_for_round(bytes, in_pod_);
+  if (want.again || lane_for(bytes) == Lane::kStep) {
+    post_.send(to, round, Message{std::move(count)}, lane);
+  } else {
+    post_.send(to, round, CountWasSent{want.attempt}, lane);
+  }
+}
+
+void Barrier::send_total(Seat child, Round round, WantCount want) {
+  send<Total>(child, round, share_of(child, *rounds_[round].total), want);
+}
+
+void Barrier::send_subtotal(Seat to, Round round, WantCount want) {
   const Count& count = *rounds_[round].below.count;
-  post_.send(to, round, Subtotal{parent_ ? count : share_of(to, count)});
+  send<Subtotal>(to, round, parent_ ? count : share_of(to, count), want);
 }
 
-void Barrier::answer(Seat asker, Round round) {
+void Barrier::answer(Seat asker, Round round, WantCount wanted) {
   const State& state = rounds_[round];
   if (children_.contains(asker)) {
-    if (state.total) return post_.send(asker, round, Total{share_of(asker, *state.total)});
+    if (state.total) return send_total(asker, round, wanted);
   } else if (is_complete(state.below)) {
-    return send_subtotal(asker, round);
+    return send_subtotal(asker, round, wanted);
   }
   want(round, Duration::zero());
+}
+
+bool Barrier::lacks(const State& state, Seat from) const {
+  if (children_.contains(from)) return !state.below.seats.contains(from);
+  return !state.total && !state.top.seats.contains(from);
+}
+
+void Barrier::ask(Seat whom, Round round, bool again) {
+  State& state = rounds_[round];
+  if (whom == seat_ || !lacks(state, whom)) return;
+  std::uint32_t& attempt = state.attempts[whom];
+  attempt += again ? 1 : 0;
+  post_.ask(whom, round, WantCount{attempt, again});
 }
 
 void Barrier::receive(const RoundMessage& message) {
@@ -127,8 +158,11 @@ void Barrier::receive(const RoundMessage& message) {
     }
   } else if (const auto* total = std::get_if<Total>(&message.body)) {
     finish(message.round, total->count);
+  } else if (const auto* notice = std::get_if<CountWasSent>(&message.body)) {
+    const bool is_fresh = notice->attempt == rounds_[message.round].attempts[message.from];
+    if (is_fresh) ask(message.from, message.round, true);
   } else {
-    answer(message.from, message.round);
+    answer(message.from, message.round, std::get<WantCount>(message.body));
   }
 }
 
@@ -139,17 +173,8 @@ void Barrier::chase() {
   for (const Round round : wanted_) {
     State& state = rounds_[round];
     if (!state.asking.allows(context_.now, kHeartbeat)) continue;
-    for (const Seat child : children_) {
-      if (!state.below.seats.contains(child)) post_.ask(child, round, WantCount{});
-    }
-    if (state.total) continue;
-    if (parent_) {
-      post_.ask(*parent_, round, WantCount{});
-      continue;
-    }
-    for (const Seat peer : top_) {
-      if (peer != seat_ && !state.top.seats.contains(peer)) post_.ask(peer, round, WantCount{});
-    }
+    for (const Seat child : children_) ask(child, round);
+    for (const Seat above : parent_ ? Range<Seat>{*parent_, 1} : top_) ask(above, round);
   }
 }
 

@@ -53,6 +53,8 @@ class Barrier {
   void trim(Round floor);
 
  private:
+  static constexpr WantCount kUnasked{.again = true};
+
   struct Sum {
     std::optional<Count> count;
     std::set<Seat> seats;  // whose parts are in it
@@ -63,6 +65,7 @@ class Barrier {
     Sum top;    // the subtotals of the top seats
     std::optional<Count> total;
     Throttle asking;
+    std::map<Seat, std::uint32_t> attempts;  // at getting a large count again
   };
 
   Count share_of(Seat branch, const Count& count) const;
@@ -71,12 +74,18 @@ class Barrier {
   void add_below(Round round, Seat from, const Count& count);
   void add_top(Round round, Seat from, const Count& count);
   void finish(Round round, Count total);
-  void send_subtotal(Seat to, Round round);
-  void answer(Seat asker, Round round);
+  void send_total(Seat child, Round round, WantCount want = kUnasked);
+  void send_subtotal(Seat to, Round round, WantCount want = kUnasked);
+  template <class Message>
+  void send(Seat to, Round round, Count count, WantCount want);
+  void answer(Seat asker, Round round, WantCount want);
+  bool lacks(const State& state, Seat from) const;
+  void ask(Seat whom, Round round, bool again = false);
 
   Context& context_;
   RoundPost post_;
   Seat seat_;
+  bool in_pod_;
   Range<Seat> group_;
   BarrierShape shape_;
   Range<Seat> top_;

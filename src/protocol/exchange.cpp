@@ -18,23 +18,21 @@ std::size_t size_of(const Batch& batch) {
   return size;
 }
 
-// A pod's halos must not wait behind a save, but a region is worth the bulk lane's stripes.
-Lane lane_of(const Batch& batch, bool in_pod) {
-  const std::size_t size = size_of(batch);
-  return in_pod && size <= kMaxUnstripedBytes ? Lane::kStep : lane_for(size);
+Lane lane_of(const Batch& batch, bool in_pod) { return lane_for_round(size_of(batch), in_pod); }
+
+bool same_pieces(const Blob& a, const Blob& b) {
+  return std::ranges::equal(
+      a, b, [](const Piece& x, const Piece& y) { return x->digest() == y->digest(); });
 }
 
 bool same_parcel(const Parcel& a, const Parcel& b) {
-  return a.from == b.from && a.to == b.to &&
-         std::ranges::equal(a.body, b.body, [](const Piece& x, const Piece& y) {
-           return x->digest() == y->digest();
-         });
+  return a.from == b.from && a.to == b.to && same_pieces(a.body, b.body);
 }
 
 bool same_traffic(const LogEntry& a, const LogEntry& b) {
   return a.count.tally.claim.doing == b.count.tally.claim.doing &&
-         std::ranges::equal(a.count.tally.lines, b.count.tally.lines, {}, &Line::text,
-                            &Line::text) &&
+         std::ranges::equal(a.count.tally.lines, b.count.tally.lines, same_pieces, &Printout::text,
+                            &Printout::text) &&
          std::ranges::equal(a.batches, b.batches, [](const auto& x, const auto& y) {
            return std::ranges::equal(x.second.parcels, y.second.parcels, same_parcel);
          });
@@ -154,7 +152,7 @@ void Exchange::seal_round() {
 void Exchange::record(Round round, LogEntry entry) {
   log_bytes_ += entry.bytes;
   largest_entry_bytes_ = std::max(largest_entry_bytes_, entry.bytes);
-  charge_tally(round, log_.emplace(round, std::move(entry)).first->second.count.tally.collectives);
+  charge_tally(round, log_.emplace(round, std::move(entry)).first->second.count.tally);
   if (const auto askers = askers_.extract(round)) {
     for (const Seat asker : askers.mapped()) send_batch(asker, round);
   }
@@ -162,11 +160,10 @@ void Exchange::record(Round round, LogEntry entry) {
 }
 
 // The barrier keeps a round's lines and gathered values for as long as the log keeps its entry.
-void Exchange::charge_tally(Round round, const Collectives& collectives) {
+void Exchange::charge_tally(Round round, const Tally& gathered) {
   if (in_pod_) return;
   const LogEntry& entry = log_.at(round);
-  const std::uint64_t bytes =
-      polder::size_of(entry.count.tally.lines) + polder::size_of(collectives);
+  const std::uint64_t bytes = polder::size_of(entry.count.tally.lines) + gathered_bytes(gathered);
   if (bytes == 0) return;
   log_bytes_ -= std::exchange(tally_bytes_[round], bytes);
   log_bytes_ += bytes;
@@ -293,11 +290,11 @@ void Exchange::deliver(const LogEntry& entry) {
     to_worker::Deliver& delivery = deliveries[ranks_.offset(rank)];
     if (open) {
       const Tally& total = barrier_.total(sent_)->tally;
-      delivery.total = Tally{total.claim, total.wrote, total.collectives, {}};
+      delivery.total = Tally{total.claim, total.wrote, total.collectives, {}, total.large_parts};
     }
     context_.emit(effect::TellWorker{rank, std::move(delivery)});
   }
-  if (open) charge_tally(sent_, barrier_.total(sent_)->tally.collectives);
+  if (open) charge_tally(sent_, barrier_.total(sent_)->tally);
   delivered_ = sent_;
   inbox_.erase(delivered_);
   // All of the group has sent this round, so it has passed the one before.

@@ -45,7 +45,7 @@ class Exchange {
   std::optional<LogEntry> combine_parts();
   void seal_round();
   void record(Round round, LogEntry entry);
-  void charge_tally(Round round, const Collectives& collectives);
+  void charge_tally(Round round, const Tally& gathered);
   void await_round();
   void contribute_if_due(Round round);
   void send_batch(Seat to, Round round);

@@ -164,7 +164,7 @@ struct Spill {
 
 // To standard output, in order. It may take any time.
 struct Print {
-  std::vector<Line> lines;
+  std::vector<Printout> lines;
 };
 
 // For the job's history. `kind` is one of plan, fault, slow, view, rollback, restart, save,

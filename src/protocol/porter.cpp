@@ -135,7 +135,7 @@ from_worker::Send Porter::read_part(Rank rank, Tray tray) const {
     part.tally.claim = {rank, std::string(chars_in(*claim))};
   }
   if (const auto lines = tray.find(Label::kLines)) {
-    part.tally.lines = decode<std::vector<Line>>(chars_in(*lines));
+    part.tally.lines = {{rank, to_blob(*lines, allocator_)}};
   }
   if (tray.find(Label::kSources)) part.sources.emplace();
   read_traffic(rank, tray, part);

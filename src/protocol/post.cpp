@@ -16,6 +16,10 @@ constexpr Duration kPeerIdle = 60s;
 
 Lane lane_for(std::size_t bytes) { return bytes > kBulkBytes ? Lane::kBulk : Lane::kStep; }
 
+Lane lane_for_round(std::size_t bytes, bool in_pod) {
+  return in_pod && bytes <= kMaxUnstripedBytes ? Lane::kStep : lane_for(bytes);
+}
+
 Post::Peer& Post::peer(const Contact& contact) {
   Peer& peer = peers_[contact.id];
   if (peer.contact.address.empty()) peer.contact = contact;

@@ -13,6 +13,9 @@ namespace polder {
 // Small messages stay out of the bulk lane, where they could wait behind a save.
 Lane lane_for(std::size_t bytes);
 
+// A pod's halos must not wait behind a save, but a region is worth the bulk lane's stripes.
+Lane lane_for_round(std::size_t bytes, bool in_pod);
+
 class Post {
  public:
   Post(const Member& self, const Time& now, std::vector<Effect>& effects)

@@ -10,7 +10,7 @@ constexpr std::uint64_t kMaxPendingBytes = std::uint64_t{1} << 20;
 
 }  // namespace
 
-void Printer::print_next_round(const std::vector<Line>& lines) {
+void Printer::print_next_round(const std::vector<Printout>& lines) {
   handed_over_ = handed_over() + 1;
   if (!lines.empty()) {
     on_their_way_.push_back({handed_over_, size_of(lines)});

@@ -16,7 +16,7 @@ class Printer {
   // The last round that is printed, or on its way.
   Round handed_over() const { return std::max(handed_over_, context_.directions.printed); }
 
-  void print_next_round(const std::vector<Line>& lines);
+  void print_next_round(const std::vector<Printout>& lines);
   void note_printed();  // the oldest round that was on its way
 
   bool is_idle() const { return on_their_way_.empty(); }

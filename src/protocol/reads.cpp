@@ -2,19 +2,33 @@
 
 #include <algorithm>
 
+#include "model/read_size.hpp"
+
 namespace polder {
 namespace {
 
 // A read of fewer seats has too little to gain from waiting for others.
 constexpr std::size_t kWideSeats = 4;
 
+constexpr Duration kPatiencePerByte = 20ns;
+constexpr Duration kPatiencePerSpan = 1us;
+
 // A large answer gets the time that it would take on a slow link, before it is asked for again.
+// That doubles with each try, or the repeats of many readers would keep the link from ever catching
+// up.
 Duration patience_for(const Query& query, std::size_t tries) {
-  std::uint64_t bytes = 0;
-  for (const Lookup& lookup : query.lookups) {
-    for (const ByteSpan& span : lookup.spans) bytes += span.size;
-  }
-  return kPatience * std::min<std::size_t>(tries, 4) + Duration(bytes * 20);
+  const ReadSize size = size_of(query.lookups);
+  const Duration transfer = kPatiencePerByte * size.bytes + kPatiencePerSpan * size.spans;
+  return kPatience * std::min<std::size_t>(tries, 4) +
+         transfer * (1 << std::min<std::size_t>(tries - 1, 4));
+}
+
+// A long list of spans must not stand before the heartbeats.
+void send_query(Post& post, const Member& holder, const Query& query, bool wants_reply) {
+  const Lane lane = lane_for(size_of(query.lookups).spans * sizeof(ByteSpan));
+  if (wants_reply && lane == Lane::kStep) return post.ask(holder, query);
+  if (wants_reply) post.ask(holder, Pulse{});
+  post.send(holder, query, lane);
 }
 
 }  // namespace
@@ -56,12 +70,12 @@ void Reads::try_next_holder(Part& part) {
   const bool goes_first_to_occupant = part.tries == 0 && !occupant_is_silent;
   part.is_with_partner = mirrored && !goes_first_to_occupant && !part.is_with_partner;
   if (goes_first_to_occupant) {
-    context_.post.send(occupant, part.query);
+    send_query(context_.post, occupant, part.query, false);
   } else if (part.is_with_partner) {
     context_.post.ask(occupant, Pulse{});
-    context_.post.ask(context_.roster->holders(part.seat).back(), part.query);
+    send_query(context_.post, context_.roster->holders(part.seat).back(), part.query, true);
   } else {
-    context_.post.ask(occupant, part.query);
+    send_query(context_.post, occupant, part.query, true);
   }
   part.due = context_.now + patience_for(part.query, ++part.tries);
 }

@@ -48,13 +48,23 @@ struct Total {
   POLDER_FIELDS(count)
 };
 
-// From a child this asks for the total, and from any other seat for the subtotal.
+// From a child this asks for the total, and from any other seat for the subtotal. Without `again`,
+// a large one is not sent, but only said to have been.
 struct WantCount {
-  POLDER_NO_FIELDS
+  std::uint32_t attempt = 0;
+  bool again = false;
+  POLDER_FIELDS(attempt, again)
+};
+
+// As BatchWasSent.
+struct CountWasSent {
+  std::uint32_t attempt = 0;
+  POLDER_FIELDS(attempt)
 };
 
 struct RoundMessage {
-  using Body = std::variant<Batch, WantBatch, BatchWasSent, Subtotal, Total, WantCount>;
+  using Body =
+      std::variant<Batch, WantBatch, BatchWasSent, Subtotal, Total, WantCount, CountWasSent>;
 
   Seat from{};
   Seat to{};

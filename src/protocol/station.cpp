@@ -82,13 +82,7 @@ void Station::receive(Letter letter) {
   };
   std::visit(
       Overloaded{[&](RoundMessage& message) { route(std::move(message)); },
-                 [&](Query& query) {
-                   Answer answer = library_.answer(query);
-                   std::size_t bytes = 0;
-                   for (const Blob& blob : answer.answers.value_or(std::vector<Blob>{}))
-                     bytes += size_of(blob);
-                   context_.post.send(from, std::move(answer), lane_for(bytes));
-                 },
+                 [&](Query& query) { read_server_.receive(from, std::move(query)); },
                  [&](Answer& answer) { reads_.receive(std::move(answer)); },
                  [&](WantImage& want) { vault_.serve(from, want.item); },
                  [&](Offer& offer) { intake_.receive(from, std::move(offer)); },
@@ -193,6 +187,7 @@ bool Station::directs() const {
 }
 
 void Station::deliver() {
+  read_server_.work();
   while (auto said = observations_.release()) pass_on(said->rank, std::move(said->message));
   if (!printer_.is_backed_up()) {
     for (auto& [seat, crew] : crews_) crew.deliver(orders_);

@@ -9,6 +9,7 @@
 #include "protocol/mover.hpp"
 #include "protocol/observations/observations.hpp"
 #include "protocol/printer.hpp"
+#include "protocol/read_server.hpp"
 #include "protocol/reads.hpp"
 #include "protocol/registrar.hpp"
 #include "protocol/steward.hpp"
@@ -91,6 +92,7 @@ class Station {
   Library library_{context_, courier_};
   Spillway spillway_{context_};
   Reads reads_{context_};
+  ReadServer read_server_{context_, library_};
   Printer printer_{context_};
   Observations observations_{context_, pod_};
   Vault vault_;

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "model/codec.hpp"
+#include "model/read_size.hpp"
 
 namespace polder::worker {
 namespace {
@@ -71,6 +72,18 @@ to_worker::Deliver AgentLine::await_delivery(Level level, Round round) {
 
 std::vector<Blob> AgentLine::look_up(std::vector<Lookup> lookups) {
   const Stopwatch stopwatch(spent_.reading);
+  if (size_of(lookups).fits(kLargestRead)) return read(std::move(lookups));
+  std::vector<Blob> answers(lookups.size());
+  for (Instalment& instalment : cut_into_instalments(lookups)) {
+    auto place = instalment.places.begin();
+    for (Blob& part : read(std::move(instalment.lookups))) {
+      std::ranges::move(part, std::back_inserter(answers[*place++]));
+    }
+  }
+  return answers;
+}
+
+std::vector<Blob> AgentLine::read(std::vector<Lookup> lookups) {
   const std::size_t count = lookups.size();
   send(from_worker::Read{std::move(lookups)});
   while (!found_) receive_one();

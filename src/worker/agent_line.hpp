@@ -43,6 +43,7 @@ class AgentLine {
 
  private:
   bool post(const from_worker::Send& part);
+  std::vector<Blob> read(std::vector<Lookup> lookups);
   void receive_one();
   void receive_orders();
 

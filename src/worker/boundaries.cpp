@@ -157,7 +157,9 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
   const auto carries = [&](const Route& route) {
     return !last && (!route.halo || changed.contains(route.array));  // nobody reads after the last
   };
-  send(level, doing, {{}, batch.wrote, std::move(collectives), std::move(batch.lines)},
+  send(level, doing,
+       make_tally(batch.wrote, std::move(collectives), batch.lines,
+                  agent_.shape().group(level, agent_.rank()).count, agent_.allocator()),
        {.carries = carries,
         .records = std::move(batch.records),
         .has_packets = swapping_ == level,
@@ -171,7 +173,7 @@ void Boundaries::receive_outward(Level level, const std::string& doing, bool was
   FrozenTiles frozen = std::exchange(in_flight_[index(level)].frozen, {});
   if (total) {
     for (const auto& [state, collective] : total->collectives.by_result) {
-      catalog_[state].edit() = collective.result();
+      catalog_[state].edit() = result_of(*total, state);
     }
   }
   const bool wrote = total && total->wrote;
@@ -245,7 +247,7 @@ void Boundaries::post(Place& place, const std::string& doing, const Tally& tally
                       const Cargo& cargo) {
   const Level level = agent_.shape().pod_level();
   const Traffic& traffic = catalog_.traffic(level);
-  const std::string lines = tally.lines.empty() ? std::string() : encode(tally.lines).header;
+  const std::string lines = text_of(tally.lines);
   const Bytes sources = std::as_bytes(std::span(traffic.sources));
   Tray tray =
       place.begin(position(), Tray::room_for(doing.size()) + Tray::room_for(sources.size()) +

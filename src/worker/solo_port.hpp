@@ -5,6 +5,7 @@
 
 #include <cstdio>
 #include <deque>
+#include <system_error>
 #include <utility>
 
 #include "model/errors.hpp"
@@ -18,9 +19,7 @@ class SoloPort : public Port {
 
   void send(FromWorker message) override {
     if (auto* round = std::get_if<from_worker::Send>(&message)) {
-      const std::vector<Line> lines = std::exchange(round->tally.lines, {});
-      for (const Line& line : lines) fmt::print("{}\n", line.text);
-      if (!lines.empty()) std::fflush(stdout);
+      print(text_of(std::exchange(round->tally.lines, {})));
       replies_.push_back(to_worker::Deliver{
           round->level, round->position[round->level].sent, {}, std::move(round->tally)});
     } else if (const auto* failure = std::get_if<from_worker::Fail>(&message)) {
@@ -36,6 +35,13 @@ class SoloPort : public Port {
   }
 
  private:
+  static void print(std::string_view text) {
+    if (text.empty()) return;
+    if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0)
+      return;
+    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+  }
+
   std::deque<ToWorker> replies_{to_worker::Start{}};
 };
 

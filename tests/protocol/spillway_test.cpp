@@ -125,7 +125,7 @@ TEST(Log, CountsLinesAndGatheredValuesOnceUntilTheyAreTrimmed) {
   Library library(context, courier);
   Exchange exchange(context, library, Seat{0}, kJobLevel);
   from_worker::Send send{.position = {{{.sent = Round{1}}, {}}}};
-  send.tally.lines = {{Rank{0}, std::string(100'000, 'x')}};
+  send.tally.lines = {{Rank{0}, to_blob(std::vector<std::byte>(100'000))}};
   send.tally.collectives.by_result[{}].parts[Rank{0}] = std::string(200'000, 'x');
   for (int replays = 0; replays < 2; ++replays) {
     exchange.start({}, {}, {});

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <sstream>
 #include <thread>
 
 #include "model/codec.hpp"
@@ -207,8 +208,9 @@ void Hub::try_delivery(Rank rank, Level level, Round round) {
     merge(total, send.tally);
   }
   if (!complete) return;
-  for (const auto& line : std::exchange(total.lines, {})) {
-    if (line.rank == rank) lines.push_back(line.text);
+  for (const Printout& printout : std::exchange(total.lines, {})) {
+    std::istringstream text(printout.rank == rank ? text_of({printout}) : "");
+    for (std::string line; std::getline(text, line);) lines.push_back(line);
   }
   if (!own.sources) delivery.total = std::move(total);
   worker.delivered[key] = delivery;

@@ -1,0 +1,45 @@
+#include "model/read_size.hpp"
+
+#include <algorithm>
+
+namespace polder {
+
+ReadSize size_of(const std::vector<Lookup>& lookups) {
+  ReadSize size;
+  for (const Lookup& lookup : lookups) {
+    size.spans += lookup.spans.size();
+    for (const ByteSpan& span : lookup.spans) size.bytes += span.size;
+  }
+  return size;
+}
+
+std::vector<Instalment> cut_into_instalments(const std::vector<Lookup>& lookups) {
+  const ReadSize share{std::max(kLargestRead.bytes / lookups.size(), kMaxPieceBytes),
+                       kLargestRead.spans / lookups.size() + 1};
+  std::vector<Instalment> instalments;
+  for (std::size_t place = 0; place < lookups.size(); ++place) {
+    const Lookup& whole = lookups[place];
+    std::size_t begun = 0;
+    ReadSize taken = share;  // so that the first span begins an instalment
+    for (ByteSpan rest : whole.spans) {
+      while (rest.size > 0) {
+        // A span is cut where stored pieces end, so that they can be sent as they are.
+        const std::uint64_t end = (rest.offset + share.bytes) / kMaxPieceBytes * kMaxPieceBytes;
+        const ByteSpan part{rest.offset, std::min(rest.size, end - rest.offset)};
+        rest = {rest.offset + part.size, rest.size - part.size};
+        taken = {taken.bytes + part.size, taken.spans + 1};
+        if (!taken.fits(share)) {
+          taken = {part.size, 1};
+          instalments.resize(std::max(instalments.size(), ++begun));
+          instalments[begun - 1].lookups.push_back(
+              {whole.owner, whole.level, whole.round, whole.space});
+          instalments[begun - 1].places.push_back(place);
+        }
+        instalments[begun - 1].lookups.back().spans.push_back(part);
+      }
+    }
+  }
+  return instalments;
+}
+
+}  // namespace polder

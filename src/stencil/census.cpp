@@ -10,7 +10,9 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr std::size_t kMostRadix = 8;
-constexpr Seconds kShortestPeriod{0.4};
+
+// A census ties distant teams together, so that one pause reaches them all.
+constexpr Seconds kShortestPeriod{1.2};
 
 // A cell at rest costs next to nothing, but this keeps a team's memory within reason.
 constexpr double kWeightAtRest = 1.0 / 32;

@@ -14,7 +14,7 @@ constexpr double kTolerableError = 0.01;
 // Turning a cut moves half of its cells, so it is done only for a much better shape.
 constexpr double kWorthTurning = 2.5;
 
-// Long rows step fastest. In three dimensions they are short enough for that to outweigh the ring.
+// Long rows step fastest. In three dimensions they are short enough for that to outweigh the bytes.
 constexpr std::array kRowPreference{2.0, 1.1};
 
 // The work that comes before each place along the axis, from the box's begin to its end.
@@ -97,10 +97,13 @@ std::array<Cuts::Branch, 2> Cuts::halves(const Branch& branch, std::span<const C
   return halves;
 }
 
-std::size_t Cuts::choose_axis(const Box3& box, const Cut& old) const {
+// A cut goes across the length of the work, which may be a river in a wide, dry box.
+std::size_t Cuts::choose_axis(const Profiles& profiles, const Cut& old) const {
   const auto appeal = [&](std::size_t axis) {
-    return static_cast<double>(box.extent(axis)) *
-           (old.at >= 0 && axis == old.axis ? kWorthTurning : 1) /
+    const std::vector<double>& work = profiles.at(axis);
+    const auto length = std::ranges::upper_bound(work, 0.8 * work.back()) -
+                        std::ranges::upper_bound(work, 0.2 * work.back());
+    return static_cast<double>(length) * (old.at >= 0 && axis == old.axis ? kWorthTurning : 1) /
            (axis == 2 ? kRowPreference.at(grid_.first_axis) : 1);
   };
   std::size_t best = grid_.first_axis;
@@ -117,8 +120,12 @@ void Cuts::place(const Branch& branch, std::vector<Load> loads, std::span<const 
     return std::accumulate(speeds.data() + branch.first, speeds.data() + end, 0.0);
   };
   Cut& cut = state_.aims[middle];
-  const std::size_t axis = choose_axis(branch.box, cut);
-  const std::vector<double> work = work_before(branch.box, axis, loads);
+  Profiles profiles;
+  for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
+    profiles.at(axis) = work_before(branch.box, axis, loads);
+  }
+  const std::size_t axis = choose_axis(profiles, cut);
+  const std::vector<double>& work = profiles.at(axis);
   const double due = work.back() * speed_until(middle) / speed_until(branch.end);
   const auto error = [&](double before) { return std::abs(before - due); };
 

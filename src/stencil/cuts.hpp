@@ -58,10 +58,12 @@ class Cuts {
     Box3 box;
   };
 
+  using Profiles = std::array<std::vector<double>, 3>;  // of the work along each axis
+
   Branch root() const { return {0, teams_->count(), grid_.bounds}; }
   std::size_t middle_of(const Branch& branch) const;
   std::array<Branch, 2> halves(const Branch& branch, std::span<const Cut> cuts) const;
-  std::size_t choose_axis(const Box3& box, const Cut& old) const;
+  std::size_t choose_axis(const Profiles& profiles, const Cut& old) const;
   void place(const Branch& branch, std::vector<Load> loads, std::span<const double> speeds);
   void share_out(const Branch& branch);
 

@@ -8,6 +8,11 @@ namespace {
 // Half of a small second-level cache, since another thread may share it.
 constexpr Index kTileBytes = 512 << 10;
 constexpr Index kTileColumns = 384;
+
+// With a third side, a tile of that size would bring in a sixth of its cells at each step.
+constexpr Index kSolidTileBytes = 2 << 20;
+constexpr Index kSolidTileColumns = 1024;
+
 constexpr Index kVectorCells = 16;
 
 // A thread takes so many steps of a tile at once. Where tiles are few, short runs let threads
@@ -45,10 +50,11 @@ std::optional<Sweep::Tiling> Sweep::tile(const Zone& zone, int threads) const {
     tiling.size[axis] = ceiling_of(even, unit) * unit;
     tiles *= tiling.counts.at(2 - axis) = ceiling_of(extent, tiling.size[axis]);
   };
-  cut(2, kTileColumns, kVectorCells);
-  const Index rows =
-      kTileBytes / std::max<Index>(cell_bytes, 1) / std::max(tiling.size[2], kTileColumns / 2);
-  cut(1, grid_.first_axis == 0 ? static_cast<Index>(std::sqrt(rows)) : rows, 1);
+  const bool is_solid = grid_.first_axis == 0;
+  cut(2, is_solid ? kSolidTileColumns : kTileColumns, kVectorCells);
+  const Index rows = (is_solid ? kSolidTileBytes : kTileBytes) / std::max<Index>(cell_bytes, 1) /
+                     std::max(tiling.size[2], kTileColumns / 2);
+  cut(1, is_solid ? static_cast<Index>(std::sqrt(rows)) : rows, 1);
   cut(0, rows / tiling.size[1], 1);
   tiling.steps_together = tiles >= kManyTilesForEachThread * threads ? kLongRun : kShortRun;
   tiling.counts[3] = ceiling_of(leg_.steps, tiling.steps_together);

@@ -15,10 +15,9 @@
 namespace polder::sim {
 namespace {
 
-Features features_of(std::uint64_t seed, const Scenario& scenario) {
+Features features_of(std::uint64_t seed) {
   Random random(mix(seed, 3));
-  return {.observes = random.percent(35) && scenario.within_promise,
-          .relayouts = random.percent(25)};
+  return {.observes = random.percent(35), .relayouts = random.percent(25)};
 }
 
 class Schedule : Observer {
@@ -27,7 +26,7 @@ class Schedule : Observer {
            const std::vector<FaultKind>& favoured)
       : scenario_(random_scenario(seed, favoured)),
         script_(random_script(seed, scenario_.settings.shape, scenario_.job_supersteps,
-                              features_of(seed, scenario_))),
+                              features_of(seed))),
         world_(mix(seed, 2), scenario_.settings, scenario_.weather,
                [this](Port& port) { play(port, script_, [this] { return mix(0, ++looks_); }); }),
         trace_(world_, verbosity),
@@ -158,7 +157,8 @@ class Schedule : Observer {
     const auto loses_nothing = [](FaultKind kind) {
       return kind <= kKillWorker || kind == kCutPod || kind == kLongCut;
     };
-    return !has_evicted_ && faults_in_run_.contains(kLongCut) &&
+    // No pod may resume ahead of one that would observe afresh.
+    return !script_.features.observes && !has_evicted_ && faults_in_run_.contains(kLongCut) &&
            std::ranges::all_of(faults_in_run_, loses_nothing);
   }
 

@@ -185,11 +185,11 @@ void Observations::trim(const Save& base, bool copies_whole) {
   }
   for (auto& [seat, log] : logs_) {
     const auto kept = std::ranges::find_if(log.entries, [&](const ObservationLog::Entry& entry) {
-      return entry.observed.ordinal >= ordinal(base);
+      return entry.observed.ordinal >= base.position.ordinal();
     });
     if (kept == log.entries.begin()) continue;
     log.first += static_cast<std::uint64_t>(kept - log.entries.begin());
-    log.floor = ordinal(base);
+    log.floor = base.position.ordinal();
     log.entries.erase(log.entries.begin(), kept);
   }
 }
@@ -202,7 +202,8 @@ std::optional<ObservedByRank> Observations::recall(Seat seat, const Save& start)
         fmt::format("pod {} lost both copies of what it may have observed", index(pod_)));
   }
   // Above the floor, a line has come to count since, and the pod is about to jump ahead to it.
-  if (!ruling_ || !has_log(seat) || logs_[seat].floor > ordinal(start)) return std::nullopt;
+  if (!ruling_ || !has_log(seat) || logs_[seat].floor > start.position.ordinal())
+    return std::nullopt;
   ObservedByRank values;
   for (const auto& [rank, observed] : logs_[seat].entries) values[rank].push_back(observed);
   return values;

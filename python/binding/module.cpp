@@ -5,7 +5,9 @@
 
 #include "polder/error.hpp"
 #include "polder/zarr.hpp"
-#include "views.hpp"
+#include "stencil.hpp"
+#include "values.hpp"
+#include "worker.hpp"
 
 namespace polder::python {
 namespace {
@@ -14,25 +16,8 @@ using core::ArrayId;
 using core::MailboxId;
 using core::StateId;
 using core::StepId;
-using Indices = std::vector<Index>;
-using Corners = std::pair<Indices, Indices>;
 using Cut = std::pair<Corners, std::vector<Indices>>;  // a layout
 using Points = py::array_t<Index, py::array::c_style>;
-
-struct Worker {
-  core::Worker& core() { return job->untyped(); }
-
-  void retire_views() {
-    if (views.retire_expired()) return;
-    job->fail(
-        "a slice of a view outlived the last superstep, in a list, an attribute or a return value. "
-        "Keep a copy() instead");
-  }
-
-  // Never destroyed: that would finish the job, even after an exception.
-  Job* job = new Job;
-  Views views;
-};
 
 // The iterator of a `for` statement, which drops it at `break`, at `return` and at an exception.
 class Loop {
@@ -115,14 +100,6 @@ core::Element element_of(const py::dtype& dtype) {
   return {core::Type::kPlain, size};
 }
 
-Box<3> widen(const Corners& box) {
-  const auto& [begin, end] = box;
-  if (begin.empty() || begin.size() > 3 || end.size() != begin.size()) {
-    throw py::value_error("arrays have one to three dimensions");
-  }
-  return core::widen(begin.size(), begin.data(), end.data());
-}
-
 Layout<3> widen_layout(const Cut& given, std::size_t dimensions) {
   const auto& [bounds, cuts] = given;
   Layout<3> layout{widen(bounds)};
@@ -134,19 +111,7 @@ Layout<3> widen_layout(const Cut& given, std::size_t dimensions) {
 }
 
 py::tuple slices_of(Worker& worker, std::uint32_t array, const Box<3>& box) {
-  const std::size_t dimensions = worker.core().info(ArrayId{array}).dimensions;
-  const Box<3> plain = box.empty() ? Box<3>{} : box;
-  py::tuple slices(dimensions);
-  for (std::size_t d = 0; d < dimensions; ++d) {
-    const std::size_t wide = 3 - dimensions + d;
-    slices[d] = py::slice(py::int_(plain.begin[wide]), py::int_(plain.end[wide]), py::none());
-  }
-  return slices;
-}
-
-core::Bytes bytes_of(const py::array& values) {
-  if ((values.flags() & py::array::c_style) == 0) throw py::value_error("not contiguous");
-  return {static_cast<const std::byte*>(values.data()), static_cast<std::size_t>(values.nbytes())};
+  return python::slices_of(box, worker.core().info(ArrayId{array}).dimensions);
 }
 
 std::span<std::byte> room_in(py::array& out) {
@@ -334,6 +299,7 @@ PYBIND11_MODULE(_core, module) {
   bind_arrays(worker);
   bind_states(worker);
   bind_zarr(module);
+  bind_stencil(module);
   py::class_<Loop>(module, "Loop", py::custom_type_setup(set_loop_slots))
       .def(py::init<Worker&, int, Index, std::string, std::uint32_t, py::function>(),
            py::keep_alive<1, 2>());

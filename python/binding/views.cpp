@@ -16,9 +16,16 @@ py::dtype expired_dtype() {
   return py::dtype::from_args(fields);
 }
 
-}  // namespace
+void retire(py::handle array) {
+  static const py::handle expired = expired_dtype().release();
+  auto& fields = *array_proxy(array.ptr());
+  std::fill_n(fields.dimensions, fields.nd, 0);
+  fields.flags &= ~npy_api::NPY_ARRAY_WRITEABLE_;
+  Py_DECREF(std::exchange(fields.descr, expired.inc_ref().ptr()));
+  Py_XDECREF(std::exchange(fields.base, py::none().release().ptr()));
+}
 
-Views::Views() : expired_(expired_dtype()) {}
+}  // namespace
 
 py::array Views::wrap(const core::RawView& raw, std::size_t dimensions, const py::dtype& dtype,
                       bool writable) {
@@ -30,17 +37,21 @@ py::array Views::wrap(const core::RawView& raw, std::size_t dimensions, const py
     shape[d + dimensions - 3] = raw.reach.extent(d);
     first -= (raw.tile.begin[d] - raw.reach.begin[d]) * all_strides[d];
   }
-  py::array anchor(dtype, shape, strides, first, py::none());  // tiles last as long as the process
-  if (!writable) array_proxy(anchor.ptr())->flags &= ~npy_api::NPY_ARRAY_WRITEABLE_;
-  py::array view(dtype, std::move(shape), std::move(strides), first, anchor);
   clock_ = raw.clock;
   taken_at_ = raw.taken_at;
+  return wrap(dtype, std::move(shape), std::move(strides), first, writable);
+}
+
+py::array Views::wrap(const py::dtype& dtype, std::vector<py::ssize_t> shape,
+                      std::vector<py::ssize_t> strides, std::byte* first, bool writable) {
+  py::array anchor(dtype, shape, strides, first, py::none());
+  if (!writable) array_proxy(anchor.ptr())->flags &= ~npy_api::NPY_ARRAY_WRITEABLE_;
+  py::array view(dtype, std::move(shape), std::move(strides), first, anchor);
   taken_.push_back({std::move(anchor), view});
   return view;
 }
 
-bool Views::retire_expired() {
-  if (taken_.empty() || *clock_ == taken_at_) return true;
+bool Views::retire_all() {
   for (const Taken& taken : taken_) retire(taken.view);
   auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
   for (; frame && !frame.is_none() && any_left(); frame = frame.attr("f_back")) {
@@ -51,14 +62,6 @@ bool Views::retire_expired() {
   const bool all_retired = !any_left();
   taken_.clear();
   return all_retired;
-}
-
-void Views::retire(py::handle array) const {
-  auto& fields = *array_proxy(array.ptr());
-  std::fill_n(fields.dimensions, fields.nd, 0);
-  fields.flags &= ~npy_api::NPY_ARRAY_WRITEABLE_;
-  Py_DECREF(std::exchange(fields.descr, expired_.inc_ref().ptr()));
-  Py_XDECREF(std::exchange(fields.base, py::none().release().ptr()));
 }
 
 void Views::retire_among(const py::object& variables) const {

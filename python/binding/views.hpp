@@ -10,18 +10,21 @@ namespace polder::python {
 
 namespace py = pybind11;
 
-// The NumPy arrays that point into tiles. They are plain arrays, so they cost a stencil nothing,
+// The NumPy arrays that point into Polder's memory. They are plain arrays, so they cost a stencil nothing,
 // and NumPy checks no clock. Instead each is emptied when its time is up.
 class Views {
  public:
-  Views();
-
   py::array wrap(const core::RawView& raw, std::size_t dimensions, const py::dtype& dtype,
                  bool writable);
 
-  // Empties the views that have expired, and the slices of them that variables hold. Returns false
-  // if a slice lives on somewhere else.
-  bool retire_expired();
+  // One that has no clock, and lasts until retire_all().
+  py::array wrap(const py::dtype& dtype, std::vector<py::ssize_t> shape,
+                 std::vector<py::ssize_t> strides, std::byte* first, bool writable);
+
+  // Empties the views, and the slices of them that variables hold. Returns false if a slice lives
+  // on somewhere else.
+  bool retire_all();
+  bool retire_expired() { return taken_.empty() || *clock_ == taken_at_ || retire_all(); }
 
  private:
   struct Taken {
@@ -29,11 +32,9 @@ class Views {
     py::array view;
   };
 
-  void retire(py::handle array) const;
   void retire_among(const py::object& variables) const;
   bool any_left() const;
 
-  py::dtype expired_;
   std::vector<Taken> taken_;
   const std::uint64_t* clock_ = nullptr;
   std::uint64_t taken_at_ = 0;

@@ -8,12 +8,15 @@ from polder._core import Error
 from polder.handles import Access, Array, Box, Layout, List, Mailbox, Part, State
 from polder.job import Job
 from polder.scope import Group, Loop, Scope, Step
+from polder.stencil import Constant, Field, Record, Slice, Stencil
 
 __all__ = [
     "Access",
     "Array",
     "Box",
+    "Constant",
     "Error",
+    "Field",
     "Group",
     "Job",
     "Layout",
@@ -21,8 +24,11 @@ __all__ = [
     "Loop",
     "Mailbox",
     "Part",
+    "Record",
     "Scope",
+    "Slice",
     "State",
+    "Stencil",
     "Step",
     "zarr",
 ]

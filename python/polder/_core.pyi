@@ -79,6 +79,46 @@ class Loop(Generic[_T]):
     def __iter__(self) -> Loop[_T]: ...
     def __next__(self) -> _T: ...
 
+class Slice:
+    def box(self) -> tuple[slice, ...]: ...
+    def owned(self) -> tuple[slice, ...]: ...
+    def step(self) -> int: ...
+    def read(self, field: int, /) -> _Values: ...
+    def write(self, field: int, /) -> _Values: ...
+    def update(self, field: int, /) -> _Values: ...
+
+class Stencil:
+    def __init__(
+        self,
+        worker: Worker,
+        name: str,
+        extents: Sequence[int],
+        reach: int,
+        cell_time_ns: float,
+        exchange_every: Optional[int],
+        threads: bool,
+        /,
+    ) -> None: ...
+    def add_field(
+        self, kind: int, outside: _Values, load: Optional[Callable[[Slice], object]], /
+    ) -> int: ...
+    def own(self, step: int, /) -> Slice: ...
+    def advance(
+        self,
+        steps: int,
+        kernel: Callable[[Slice], object],
+        rests: Optional[Callable[[Slice], bool]],
+        prepare: Optional[Callable[[tuple[slice, ...], int, int], Sequence[_Corners]]],
+        watches: Optional[Callable[[int], bool]],
+        watch: Optional[Callable[[Slice], object]],
+        settle: Optional[Callable[[int, int], object]],
+        file: str,
+        line: int,
+        /,
+    ) -> None: ...
+    def keep(self, step: int, /) -> None: ...
+    def revert(self, step: int, /) -> None: ...
+
 class ZarrOutput:
     def __init__(
         self, worker: Worker, array: int, dtype: str, store: str, dimensions: Sequence[str], /

@@ -15,6 +15,7 @@ Box = tuple[slice, ...]
 Boxes = Union[slice, Box]
 Point = Union[int, np.integer[Any], tuple[int, ...]]
 Corners = tuple[list[int], list[int]]
+Element = Union[type[T], np.dtype[T]]
 
 
 class Access(enum.IntEnum):
@@ -64,16 +65,7 @@ class Array(Handle[T]):
         return Part((self.id, -1 if pod is None else pod, self._corners(box)))
 
     def _corners(self, box: Boxes) -> Corners:
-        spans = box if isinstance(box, tuple) else (box,)
-        if len(spans) != len(self.bounds):
-            raise IndexError(f"a box of array '{self.name}' has {len(self.bounds)} slices")
-        begin, end = [], []
-        for span, bound in zip(spans, self.bounds):
-            if type(span) is not slice or span.step not in (None, 1):
-                raise IndexError(f"a box is made of slices with no step, not {span!r}")
-            begin.append(bound.start if span.start is None else span.start)
-            end.append(bound.stop if span.stop is None else span.stop)
-        return begin, end
+        return corners_of(box, self.bounds, self.name)
 
     def _points(self, points: ArrayLike) -> tuple[NDArray[np.int64], tuple[int, ...]]:
         """The indices, and the shape of the values that go with them."""
@@ -104,6 +96,13 @@ class Mailbox(Handle[T]):
 INDEX = np.dtype(np.int64)
 
 
+def plain_dtype(element: Element[T]) -> np.dtype[T]:
+    dtype: np.dtype[Any] = np.dtype(element)
+    if dtype.hasobject or not dtype.isnative or dtype.shape or dtype.itemsize == 0:
+        raise TypeError(f"{dtype} cannot be saved as bytes. Use a number or a record of numbers")
+    return dtype
+
+
 def convert(values: Any, dtype: np.dtype[T]) -> NDArray[T]:
     """Contiguous values of `dtype`, copied only if need be. Fractions are never cut off."""
     if dtype.kind in "iu":
@@ -123,6 +122,19 @@ def layout_of(extents: Extents) -> tuple[Corners, Sequence[Sequence[int]]]:
 
 def is_box(where: object) -> bool:
     return type(where) is slice or (type(where) is tuple and slice in map(type, where))
+
+
+def corners_of(box: Boxes, bounds: Box, name: str) -> Corners:
+    spans = box if isinstance(box, tuple) else (box,)
+    if len(spans) != len(bounds):
+        raise IndexError(f"a box of '{name}' has {len(bounds)} slices")
+    begin, end = [], []
+    for span, bound in zip(spans, bounds):
+        if type(span) is not slice or span.step not in (None, 1):
+            raise IndexError(f"a box is made of slices with no step, not {span!r}")
+        begin.append(bound.start if span.start is None else span.start)
+        end.append(bound.stop if span.stop is None else span.stop)
+    return begin, end
 
 
 def extents_of(corners: Corners) -> tuple[int, ...]:

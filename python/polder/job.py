@@ -6,18 +6,17 @@ import contextlib
 import os
 import traceback
 from types import TracebackType
-from typing import Any, Callable, NoReturn, Optional, Sequence, Union, cast
+from typing import Callable, NoReturn, Optional, Sequence, Union, cast
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from polder import _core
 from polder.handles import Access, Array, Extents, List, Mailbox, Part, State, T
-from polder.handles import convert, layout_of
+from polder.handles import Element, convert, layout_of, plain_dtype
 from polder.scope import Loop, Scope
 
 Path = Union[str, "os.PathLike[str]"]
-Element = Union[type[T], np.dtype[T]]
 # One width all round, or for each dimension one width or a pair (before, after).
 Halo = Union[int, Sequence[Union[int, tuple[int, int]]]]
 
@@ -91,16 +90,16 @@ class Job(Scope):
         self._worker.declare_transfer(level, source.end, target.end)
 
     def state(self, name: str, dtype: Element[T], initial: Optional[ArrayLike] = None) -> State[T]:
-        plain = _plain(dtype)
+        plain = plain_dtype(dtype)
         value = np.zeros((), plain) if initial is None else convert(initial, plain).reshape(())
         return State(name, self._worker.declare_state(name, value), plain)
 
     def list(self, name: str, dtype: Element[T]) -> List[T]:
-        plain = _plain(dtype)
+        plain = plain_dtype(dtype)
         return List(name, self._worker.declare_state(name, np.empty(0, plain)), plain)
 
     def mailbox(self, name: str, dtype: Element[T], access: Access = Access.OPEN) -> Mailbox[T]:
-        plain = _plain(dtype)
+        plain = plain_dtype(dtype)
         return Mailbox(name, self._worker.declare_mailbox(name, plain, Access(access)), plain)
 
     def input(self, path: Path) -> None:
@@ -116,19 +115,12 @@ class Job(Scope):
         halo: Halo,
         access: Access,
     ) -> Array[T]:
-        plain = _plain(dtype)
+        plain = plain_dtype(dtype)
         layouts = [layout_of(each) for each in extents]
         number = self._worker.declare_array(
             name, plain, per_pod, layouts, _halo(halo), Access(access)
         )
         return Array(name, number, plain, self._worker.bounds(number))
-
-
-def _plain(element: Element[T]) -> np.dtype[T]:
-    dtype: np.dtype[Any] = np.dtype(element)
-    if dtype.hasobject or not dtype.isnative or dtype.shape or dtype.itemsize == 0:
-        raise TypeError(f"{dtype} cannot be saved as bytes. Use a number or a record of numbers")
-    return dtype
 
 
 def _halo(halo: Halo) -> tuple[list[int], list[int]]:

@@ -1,0 +1,138 @@
+#include "stencil.hpp"
+
+#include <pybind11/stl.h>
+
+#include "polder/error.hpp"
+#include "values.hpp"
+#include "worker.hpp"
+
+namespace polder::python {
+namespace {
+
+using Use = Slice::Use;
+using Rule = std::optional<py::function>;
+
+// Never destroyed. Saves hold a stencil for as long as it lives, which must not be up to the
+// garbage collector, and a traceback may still show views of its memory.
+class Stencil {
+ public:
+  Stencil(Worker& worker, std::string_view name, const Indices& extents, Index reach,
+          double cell_time_ns, std::optional<Index> exchange_every, bool threads)
+      : worker_(worker), form_{extents.size(), reach} {
+    const StencilOptions options{std::chrono::duration<double, std::nano>(cell_time_ns),
+                                 exchange_every, threads};
+    const bool is_a_box = !extents.empty() && extents.size() <= 3;  // or the core refuses it
+    const Box<3> grid = is_a_box ? widen({Indices(extents.size()), extents}) : Box<3>{};
+    core_ = core::Stencil::declare(worker.core(), name, extents.size(), grid, reach, options);
+  }
+
+  std::size_t add_field(int kind, const py::array& outside, const Rule& load) {
+    const core::Bytes bytes = bytes_of(outside);
+    core::FieldSpec spec{static_cast<core::FieldKind>(kind), {bytes.begin(), bytes.end()}};
+    if (load) spec.load = with_slice(loaders_.emplace_back(*load), Use::kLoad);
+    const std::size_t id = core_->add_field(std::move(spec));
+    form_.fields.push_back({static_cast<core::FieldKind>(kind), outside.dtype()});
+    return id;
+  }
+
+  std::shared_ptr<Slice> own(std::uint64_t step) {
+    const core::RawSlice raw = core_->own(core::StepId{step});
+    return worker_.own_slices.emplace_back(std::make_shared<Slice>(form_, raw, Use::kOwn));
+  }
+
+  void advance(Index steps, const py::function& kernel, const Rule& rests, const Rule& prepare,
+               const Rule& watches, const Rule& watch, const Rule& settle, const std::string& file,
+               std::uint32_t line) {
+    core::RawRules rules{with_slice(kernel, Use::kKernel)};
+    if (rests) rules.rests = with_slice(*rests, Use::kRests);
+    if (watch) rules.watch = with_slice(*watch, Use::kWatch);
+    if (watches) {
+      rules.watches = [&](Index step) {
+        const py::gil_scoped_acquire lock;
+        return (*watches)(step).cast<bool>();
+      };
+    }
+    if (prepare) {
+      rules.prepare = [&](const Box<3>& cells, Index first, Index end) {
+        const py::gil_scoped_acquire lock;
+        const py::object boxes = (*prepare)(slices_of(cells, form_.dimensions), first, end);
+        std::vector<Box<3>> stirred;
+        for (const py::handle box : boxes) stirred.push_back(widen(box.cast<Corners>()));
+        return stirred;
+      };
+    }
+    if (settle) {
+      rules.settle = [&](core::Iteration at) {
+        const py::gil_scoped_acquire lock;
+        (*settle)(static_cast<std::uint64_t>(at.step), at.number);
+        worker_.retire_own_slices();
+      };
+    }
+    worker_.retire_own_slices();
+    {
+      const py::gil_scoped_release unlock;
+      core_->advance(steps, rules, {file, line});
+    }
+    worker_.retire_views();
+  }
+
+  void keep(std::uint64_t step) { core_->keep(core::StepId{step}); }
+
+  void revert(std::uint64_t step) {
+    worker_.retire_own_slices();  // the cells may move
+    core_->revert(core::StepId{step});
+  }
+
+ private:
+  // Any thread may call the result. Its value is whether `function` returned True.
+  std::function<bool(const core::RawSlice&)> with_slice(py::handle function, Use use) const {
+    return [this, function, use](const core::RawSlice& raw) {
+      const py::gil_scoped_acquire lock;
+      const auto slice = std::make_shared<Slice>(form_, raw, use);
+      bool result = false;
+      try {
+        result = function(slice).ptr() == Py_True;
+      } catch (...) {
+        slice->expire();
+        throw;
+      }
+      if (!slice->expire()) {
+        throw UsageError(
+            "a slice of a view outlived its callback, in a list or an attribute. Keep a copy() "
+            "instead");
+      }
+      if (use == Use::kKernel && !slice->has_written_all_fields()) {
+        throw UsageError("a kernel must write every field of its stencil, at every step");
+      }
+      return result;
+    };
+  }
+
+  Worker& worker_;
+  StencilForm form_;
+  std::vector<py::function> loaders_;
+  std::shared_ptr<core::Stencil> core_;
+};
+
+}  // namespace
+
+void bind_stencil(py::module_& module) {
+  py::class_<Slice, std::shared_ptr<Slice>>(module, "Slice")
+      .def("box", &Slice::box)
+      .def("owned", &Slice::owned)
+      .def("step", &Slice::step)
+      .def("read", &Slice::read)
+      .def("write", &Slice::write)
+      .def("update", &Slice::update);
+  py::class_<Stencil, std::unique_ptr<Stencil, py::nodelete>>(module, "Stencil")
+      .def(py::init<Worker&, std::string_view, const Indices&, Index, double, std::optional<Index>,
+                    bool>(),
+           py::keep_alive<1, 2>())
+      .def("add_field", &Stencil::add_field)
+      .def("own", &Stencil::own)
+      .def("advance", &Stencil::advance)
+      .def("keep", &Stencil::keep)
+      .def("revert", &Stencil::revert);
+}
+
+}  // namespace polder::python

@@ -1,0 +1,38 @@
+// Boxes and bytes, between Python's form and the core's.
+#pragma once
+
+#include <pybind11/numpy.h>
+
+#include "polder/core.hpp"
+
+namespace polder::python {
+
+namespace py = pybind11;
+
+using Indices = std::vector<Index>;
+using Corners = std::pair<Indices, Indices>;
+
+inline Box<3> widen(const Corners& box) {
+  const auto& [begin, end] = box;
+  if (begin.empty() || begin.size() > 3 || end.size() != begin.size()) {
+    throw py::value_error("arrays have one to three dimensions");
+  }
+  return core::widen(begin.size(), begin.data(), end.data());
+}
+
+inline py::tuple slices_of(const Box<3>& box, std::size_t dimensions) {
+  const Box<3> plain = box.empty() ? Box<3>{} : box;
+  py::tuple slices(dimensions);
+  for (std::size_t d = 0; d < dimensions; ++d) {
+    const std::size_t wide = 3 - dimensions + d;
+    slices[d] = py::slice(py::int_(plain.begin[wide]), py::int_(plain.end[wide]), py::none());
+  }
+  return slices;
+}
+
+inline core::Bytes bytes_of(const py::array& values) {
+  if ((values.flags() & py::array::c_style) == 0) throw py::value_error("not contiguous");
+  return {static_cast<const std::byte*>(values.data()), static_cast<std::size_t>(values.nbytes())};
+}
+
+}  // namespace polder::python

@@ -1,0 +1,184 @@
+"""Stencils with the bits of one undivided run. docs/stencil.md explains them."""
+
+from __future__ import annotations
+
+import sys
+from dataclasses import dataclass
+from typing import Any, Callable, Generic, Iterable, Optional, Sequence, Union
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from polder import _core
+from polder.handles import Box, Corners, Element, T, convert, corners_of, plain_dtype
+from polder.job import Job
+from polder.scope import Step, _require
+
+# As in polder/stencil_core.hpp.
+_STEPPED, _CONSTANT, _RECORD = range(3)
+
+
+@dataclass(frozen=True)
+class _Cells(Generic[T]):
+    stencil: Stencil
+    id: int
+    dtype: np.dtype[T]
+
+
+class Field(_Cells[T]):
+    """Takes a new value at every step. It starts as zeros, and is zero beyond the grid."""
+
+
+class Constant(_Cells[T]):
+    """Never changes, so it is loaded where it is needed, and is neither sent nor saved."""
+
+
+class Record(_Cells[T]):
+    """What the kernel notes about a cell. It starts as zeros, and no field may depend on it."""
+
+
+class Slice:
+    """A box of cells. Its views are indexed from 0, and end with its callback or superstep."""
+
+    __slots__ = ("_stencil", "_raw")
+
+    def __init__(self, stencil: Stencil, raw: _core.Slice):
+        self._stencil = stencil
+        self._raw = raw
+
+    @property
+    def box(self) -> Box:
+        return self._raw.box()
+
+    @property
+    def step(self) -> int:
+        """From 0 in each advance()."""
+        return self._raw.step()
+
+    @property
+    def owned(self) -> Box:
+        """The part of the box where each cell and step comes up once in the whole job."""
+        return self._raw.owned()
+
+    @property
+    def owned_in_box(self) -> Box:
+        """The same cells, as an index into a view of the box."""
+        return tuple(
+            slice(max(part.start - whole.start, 0), max(part.stop - whole.start, 0))
+            for part, whole in zip(self.owned, self.box)
+        )
+
+    def read(self, field: Union[Field[T], Constant[T]]) -> NDArray[T]:
+        """The box. A kernel gets it with the stencil's reach all round."""
+        return self._raw.read(self._id_of(field, (Field, Constant)))
+
+    def write(self, field: Field[T]) -> NDArray[T]:
+        """The box. A kernel must set all of it, for every field."""
+        return self._raw.write(self._id_of(field, Field))
+
+    def update(self, record: Record[T]) -> NDArray[T]:
+        """The owned cells, to change in place."""
+        return self._raw.update(self._id_of(record, Record))
+
+    def _id_of(self, cells: _Cells[T], kind: Union[type, tuple[type, ...]]) -> int:
+        _require(cells, kind)
+        if cells.stencil is not self._stencil:
+            raise ValueError(f"that handle is not one of stencil '{self._stencil.name}'")
+        return cells.id
+
+
+class Stencil:
+    """A grid of two or three dimensions, whose cells depend on those at most `reach` away.
+
+    Every worker declares it and its fields alike, outside all loops, and makes the same calls.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        name: str,
+        extents: Sequence[int],
+        reach: int,
+        *,
+        cell_time_ns: float = 4,
+        exchange_every: Optional[int] = None,
+        # Threads step fewer cells twice than workers do, but take turns at the interpreter lock.
+        # Turn them on for a kernel that runs without it. See journal/stencil-in-python.md.
+        threads: bool = False,
+    ):
+        self.name = name
+        self.bounds: Box = tuple(slice(0, extent) for extent in extents)
+        self._worker = job._worker
+        self._worker.rank()  # refuses a job that has not been entered
+        self._core = _core.Stencil(
+            self._worker, name, extents, reach, cell_time_ns, exchange_every, threads
+        )
+
+    def field(self, dtype: Element[T]) -> Field[T]:
+        plain = plain_dtype(dtype)
+        return Field(self, self._core.add_field(_STEPPED, np.zeros((), plain), None), plain)
+
+    def record(self, dtype: Element[T]) -> Record[T]:
+        plain = plain_dtype(dtype)
+        return Record(self, self._core.add_field(_RECORD, np.zeros((), plain), None), plain)
+
+    def constant(
+        self,
+        dtype: Element[T],
+        load: Callable[[Box], ArrayLike],
+        outside: Optional[ArrayLike] = None,
+    ) -> Constant[T]:
+        """`load` returns the values of a box, always the same. `outside` is beyond the grid."""
+        plain = plain_dtype(dtype)
+
+        def fill(raw: _core.Slice) -> None:
+            raw.write(number)[...] = convert(load(raw.box()), plain)
+
+        beyond = np.zeros((), plain) if outside is None else convert(outside, plain).reshape(())
+        number = self._core.add_field(_CONSTANT, beyond, fill)
+        return Constant(self, number, plain)
+
+    def own(self, step: Step) -> Slice:
+        """The cells that this worker holds now, to set or to read in place. They may be none."""
+        return Slice(self, self._core.own(step._id))
+
+    def advance(
+        self,
+        steps: int,
+        kernel: Callable[[Slice], object],
+        *,
+        rests: Optional[Callable[[Slice], Union[bool, np.bool_]]] = None,
+        prepare: Optional[Callable[[Box, int, int], Optional[Iterable[Box]]]] = None,
+        watches: Optional[Callable[[int], Union[bool, np.bool_]]] = None,
+        watch: Optional[Callable[[Slice], object]] = None,
+        settle: Optional[Callable[[Step], object]] = None,
+    ) -> None:
+        """Takes so many steps. Call it where a loop of the job could stand."""
+
+        def sliced(rule: Callable[[Slice], object]) -> Callable[[_core.Slice], Any]:
+            return lambda raw: rule(Slice(self, raw))
+
+        def stirred(cells: Box, first: int, end: int) -> list[Corners]:
+            boxes = prepare(cells, first, end) if prepare else None
+            return [corners_of(box, self.bounds, self.name) for box in boxes or ()]
+
+        caller = sys._getframe(1)
+        self._core.advance(
+            steps,
+            sliced(kernel),
+            sliced(lambda cells: bool(rests(cells))) if rests else None,
+            stirred if prepare else None,
+            (lambda step: bool(watches(step))) if watches else None,
+            sliced(watch) if watch else None,
+            (lambda step, number: settle(Step(self._worker, step, number))) if settle else None,
+            caller.f_code.co_filename,
+            caller.f_lineno,
+        )
+
+    def keep(self, step: Step) -> None:
+        """Keeps one copy of all fields and records."""
+        self._core.keep(step._id)
+
+    def revert(self, step: Step) -> None:
+        """Goes back to the kept copy. It ends the slices that own() has given."""
+        self._core.revert(step._id)

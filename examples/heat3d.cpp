@@ -8,21 +8,15 @@
 
 using polder::Index;
 
-void for_each_row(const polder::Box<3>& box, auto visit) {
-  for (Index z = box.begin[0]; z < box.end[0]; ++z) {
-    for (Index y = box.begin[1]; y < box.end[1]; ++y) visit(z, y, box.begin[2], box.end[2]);
-  }
-}
-
-[[gnu::target_clones("avx512f", "avx2", "default")]] void step_row(const float* now,
-                                                                   float* __restrict next,
-                                                                   Index count, Index row,
-                                                                   Index plane) {
-  for (Index x = 0; x < count; ++x) {
-    const float around = (now[x - 1] + now[x + 1]) + (now[x - row] + now[x + row]) +
-                         (now[x - plane] + now[x + plane]);
-    next[x] = 0.25F * now[x] + 0.125F * around;
-  }
+// Compiled, with all that it calls, for each of these instruction sets.
+[[gnu::target_clones("avx512f", "avx2", "default"), gnu::flatten]]  //
+void diffuse(const polder::Slice<3>& slice, polder::Field<float> heat) {
+  slice.set(heat, [now = slice.read(heat)](Index z, Index y, Index x) {
+    const float along_x = now(z, y, x - 1) + now(z, y, x + 1);
+    const float along_y = now(z, y - 1, x) + now(z, y + 1, x);
+    const float along_z = now(z - 1, y, x) + now(z + 1, y, x);
+    return 0.25F * now(z, y, x) + 0.125F * (along_x + along_y + along_z);
+  });
 }
 
 int main(int argc, char** argv) {
@@ -36,24 +30,19 @@ int main(int argc, char** argv) {
   const auto digest = job.state<std::uint64_t>("digest");
 
   for (auto& step : job.once()) {
-    const auto own = block.own(step);
-    for_each_row(own.box(), [&, cells = own.write(heat)](Index z, Index y, Index x, Index end) {
-      for (; x < end; ++x) cells(z, y, x) = static_cast<float>(1 + (z / 16 + y / 24 + x / 40) % 5);
+    block.own(step).set(heat, [](Index z, Index y, Index x) {
+      return static_cast<float>(1 + (z / 16 + y / 24 + x / 40) % 5);
     });
   }
-  block.advance(steps, [&](const polder::Slice<3>& slice) {
-    const auto now = slice.read(heat);
-    for_each_row(slice.box(), [&, next = slice.write(heat)](Index z, Index y, Index x, Index end) {
-      step_row(&now(z, y, x), &next(z, y, x), end - x, now.row_stride(), now.plane_stride());
-    });
-  });
+
+  block.advance(steps, [&](const polder::Slice<3>& slice) { diffuse(slice, heat); });
+
   for (auto& step : job.once()) {
     const auto own = block.own(step);
     std::uint64_t sum = 0;
-    for_each_row(own.box(), [&, cells = own.read(heat)](Index z, Index y, Index x, Index end) {
-      for (; x < end; ++x)
-        sum += std::bit_cast<std::uint32_t>(cells(z, y, x)) *
-               static_cast<std::uint64_t>(2 * ((z * size + y) * size + x) + 1);
+    own.for_each_cell([&, cells = own.read(heat)](Index z, Index y, Index x) {
+      const std::uint64_t weight = 2 * ((z * size + y) * size + x) + 1;
+      sum += weight * std::bit_cast<std::uint32_t>(cells(z, y, x));
     });
     step.sum(digest, sum);
   }

@@ -79,7 +79,41 @@ class Slice {
     return {raw_.now[record.id], raw_.addressing};
   }
 
+  // Sets each cell of the box to `formula(y, x)` or `formula(z, y, x)`, in loops that a compiler
+  // turns into whole vectors. Some cells come up twice, so the formula must not read what it sets.
+  template <class T, class Formula>
+  void set(Field<T> field, Formula formula) const {
+    const FieldView<T, N> cells = write(field);
+    const Index begin = raw_.box.begin[2];
+    const Index end = raw_.box.end[2];
+    for_each_row([&](auto... row) {
+      core::fill_row(&cells(row..., begin), end - begin,
+                     [&](Index at) { return formula(row..., begin + at); });
+    });
+  }
+
+  // Calls `visit(y, x)` or `visit(z, y, x)` for each cell of the box.
+  template <class Visit>
+  void for_each_cell(Visit visit) const {
+    for_each_row([&](auto... row) {
+      for (Index x = raw_.box.begin[2]; x < raw_.box.end[2]; ++x) visit(row..., x);
+    });
+  }
+
  private:
+  void for_each_row(auto visit) const {
+    const Box<3> box = raw_.box;
+    for (Index z = box.begin[0]; z < box.end[0] && !box.empty(); ++z) {
+      for (Index y = box.begin[1]; y < box.end[1]; ++y) {
+        if constexpr (N == 2) {
+          visit(y);
+        } else {
+          visit(z, y);
+        }
+      }
+    }
+  }
+
   core::RawSlice raw_;
 };
 

@@ -42,6 +42,28 @@ struct Addressing {
   }
 };
 
+// Sets row[at] to formula(at), a cache line at a time. The first and the last line's worth overlap
+// their neighbours, which is cheaper than a remainder, and leaves all others aligned.
+template <class T, class Formula>
+void fill_row(T* row, Index count, Formula formula) {
+  constexpr Index kLineBytes = 64;
+  constexpr Index kRun = std::max<Index>(kLineBytes / sizeof(T), 1);
+  if (count < kRun) {
+    for (Index at = 0; at < count; ++at) row[at] = formula(at);
+    return;
+  }
+  const auto fill_run = [&](Index first) {
+    std::array<T, kRun> values;  // no load can alias these
+#pragma GCC unroll 1
+    for (Index at = 0; at < kRun; ++at) values[at] = formula(first + at);
+    std::copy_n(values.begin(), kRun, row + first);
+  };
+  fill_run(0);
+  const auto skew = static_cast<Index>(reinterpret_cast<std::uintptr_t>(row) / sizeof(T) % kRun);
+  for (Index first = kRun - skew; first + kRun < count; first += kRun) fill_run(first);
+  fill_run(count - kRun);
+}
+
 struct RawSlice {
   Box<3> box;
   Box<3> owned;

@@ -10,8 +10,8 @@ namespace polder::python {
 
 namespace py = pybind11;
 
-// The NumPy arrays that point into Polder's memory. They are plain arrays, so they cost a stencil nothing,
-// and NumPy checks no clock. Instead each is emptied when its time is up.
+// The NumPy arrays that point into Polder's memory. They are plain arrays, so they cost a stencil
+// nothing, and NumPy checks no clock. Instead each is emptied when its time is up.
 class Views {
  public:
   py::array wrap(const core::RawView& raw, std::size_t dimensions, const py::dtype& dtype,

@@ -158,6 +158,12 @@ class Stencil:
         def sliced(rule: Callable[[Slice], object]) -> Callable[[_core.Slice], Any]:
             return lambda raw: rule(Slice(self, raw))
 
+        def judged(rule: Callable[[Any], object]) -> Callable[[Any], bool]:
+            return lambda argument: bool(rule(argument))
+
+        def stepped(rule: Callable[[Step], object]) -> Callable[[int, int], object]:
+            return lambda step, number: rule(Step(self._worker, step, number))
+
         def stirred(cells: Box, first: int, end: int) -> list[Corners]:
             boxes = prepare(cells, first, end) if prepare else None
             return [corners_of(box, self.bounds, self.name) for box in boxes or ()]
@@ -166,11 +172,11 @@ class Stencil:
         self._core.advance(
             steps,
             sliced(kernel),
-            sliced(lambda cells: bool(rests(cells))) if rests else None,
+            judged(sliced(rests)) if rests else None,
             stirred if prepare else None,
-            (lambda step: bool(watches(step))) if watches else None,
+            judged(watches) if watches else None,
             sliced(watch) if watch else None,
-            (lambda step, number: settle(Step(self._worker, step, number))) if settle else None,
+            stepped(settle) if settle else None,
             caller.f_code.co_filename,
             caller.f_lineno,
         )

@@ -80,6 +80,49 @@ def test_heat_frames_appear_whole_and_survive_a_crash(start_job, tmp_path, langu
     assert not list(store.glob("*/.piece*"))
 
 
+@functools.cache
+def heat3d_line(size, steps):
+    z, y, x = np.ogrid[:size, :size, :size]
+    block = (1 + (z // 16 + y // 24 + x // 40) % 5).astype(np.float32)
+    for _ in range(steps):
+        old = np.pad(block, 1)
+        along_x = old[1:-1, 1:-1, :-2] + old[1:-1, 1:-1, 2:]
+        along_y = old[1:-1, :-2, 1:-1] + old[1:-1, 2:, 1:-1]
+        along_z = old[:-2, 1:-1, 1:-1] + old[2:, 1:-1, 1:-1]
+        block = 0.25 * block + 0.125 * (along_x + along_y + along_z)
+    weights = np.arange(1, 2 * size**3, 2, dtype=np.uint64)
+    return f"digest {(block.view(np.uint32).ravel() * weights).sum():016x}\n"
+
+
+HEAT3D = {"c++": [program("example-heat3d")], "python": [*PYTHON, EXAMPLES / "heat3d.py"]}
+
+
+@pytest.mark.parametrize("language", HEAT3D)
+@pytest.mark.parametrize(
+    "shape, machines, size", [("1", 1, 7), ("5", 5, 53), ("2x2x2", 4, 53), ("3x2", 3, 2)]
+)
+def test_heat3d_on_any_shape(start_job, language, shape, machines, size):
+    options = f"--shape {shape} --local {machines} --protect off"
+    result = start_job(options, *HEAT3D[language], size, 37, env=PYTHON_ENV).finish()
+    assert result.stdout == heat3d_line(size, 37), result.stderr
+
+
+@pytest.mark.parametrize("language", HEAT3D)
+def test_heat3d_through_a_crash_with_its_summary(start_job, language):
+    size, steps = 53, {"c++": 8000, "python": 1500}[language]  # long enough to be caught at it
+    job = start_job(PROTECTED + " --summary", *HEAT3D[language], size, steps, env=PYTHON_ENV)
+    job.wait_for_superstep(2)
+    with job.held():
+        job.crash_in_pod(1)
+    result = job.finish()
+    assert result.stdout == heat3d_line(size, steps), result.stderr
+    assert job.status()["pods"][1]["rollbacks"] >= 1
+    rows = [row.split() for row in re.findall(r"^  m\d+ +(.*)", result.stderr, re.M)]
+    assert len(rows) >= 6
+    for row in rows:
+        assert sum(map(float, row[:10])) == pytest.approx(100, abs=1)
+
+
 def test_the_tutorial_starts_from_a_program_with_the_same_answer(tmp_path):
     built = tmp_path / "heat_mpi"
     compiler = ["mpicxx.mpich", "-O2", "-ffp-contract=off"]

@@ -18,7 +18,7 @@ void run(polder::Job& job, const Options& options) {
   const auto describe = [&](Index frame, double time, const std::string& zarray) {
     return gis().describe_frames(scenario, frame, time, zarray);
   };
-  run_forecast(job, scenario.problem, options.rhythm, open_results,
+  run_forecast(job, scenario.problem, options.exchange_every, open_results,
                {options.out / "frames.zarr", describe});
 }
 

@@ -11,17 +11,14 @@
 namespace flood {
 namespace {
 
-constexpr Index kDefaultExchangeEvery = 500;
 constexpr Index kMostExchangeEvery = 100'000;
 constexpr Index kMostCells = 1'000'000;
 constexpr Index kMostSteps = 1'000'000'000;
 
-Index default_slack(Index exchange_every) { return exchange_every * 3 / 10; }
-
 }  // namespace
 
 std::optional<Options> parse_options(int argc, char** argv) {
-  Options options{.seed = kDefaultSeed, .rhythm = {kDefaultExchangeEvery}};
+  Options options{.seed = kDefaultSeed};
   CLI::App app("Forecasts a river or coastal flood.");
   auto* scenario = app.add_option("scenario", options.scenario, "A scenario file");
   auto* out = app.add_option("--out", options.out, "The folder for gauges, rasters and the map");
@@ -32,14 +29,9 @@ std::optional<Options> parse_options(int argc, char** argv) {
   auto* steps = app.add_option("--steps", options.steps, "How many steps to take on it")
                     ->check(CLI::Range(Index{1}, kMostSteps));
   auto* seed = app.add_option("--seed", options.seed, "Which one")->capture_default_str();
-  app.add_option("--exchange-every", options.rhythm.exchange_every,
-                 "Steps between exchanges of borders among pods")
-      ->check(CLI::Range(Index{1}, kMostExchangeEvery))
-      ->capture_default_str();
-  auto* slack =
-      app.add_option("--slack", options.rhythm.slack,
-                     "Steps that a pod may start before the borders come (default: 30% of those)")
-          ->check(CLI::Range(Index{0}, kMostExchangeEvery));
+  app.add_option("--exchange-every", options.exchange_every,
+                 "Steps between exchanges of borders among pods (default: what is fastest)")
+      ->check(CLI::Range(Index{1}, kMostExchangeEvery));
   app.add_option("--instruction-set", options.instruction_set,
                  "The vectors to use (default: the widest); all give the same result")
       ->check(CLI::IsMember(kernel::instruction_sets()));
@@ -58,7 +50,6 @@ std::optional<Options> parse_options(int argc, char** argv) {
   if (options.scenario.empty() && options.synthetic.empty()) {
     throw InputError("give a scenario file and --out DIR, or --synthetic wet|basin");
   }
-  if (!*slack) options.rhythm.slack = default_slack(options.rhythm.exchange_every);
   return options;
 }
 

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "input/scenario.hpp"
-#include "plan/territory.hpp"
 
 namespace flood {
 
@@ -16,7 +15,7 @@ struct Options {
   Index steps = 0;
   std::uint64_t seed = 0;
   std::filesystem::path out;  // empty if no results are wanted
-  Rhythm rhythm;
+  std::optional<Index> exchange_every;
   std::string instruction_set;  // empty for the widest
 };
 

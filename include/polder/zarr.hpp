@@ -61,6 +61,7 @@ class Output {
   State<Index> written_;
 };
 
+struct Grid;
 class Writer;
 
 // Frames of a raster of floats that is no single array, in a store that the program describes.
@@ -77,18 +78,25 @@ class Mosaic {
   Mosaic(Job& job, const Point<2>& extents, const std::vector<Box<2>>& tiles,
          const std::filesystem::path& folder);
 
+  // For tiles that move: chunks have the given extents, and set_tiles() comes before each frame.
+  Mosaic(Job& job, const Point<2>& extents, const std::filesystem::path& folder,
+         const Point<2>& chunk);
+  void set_tiles(Job& job, const std::vector<Box<2>>& tiles);
+
   // Adds a frame, wherever a loop of the job may stand.
   void write(const Cells& cells, const Describe& describe) const;
 
  private:
   friend class Drafts;
 
+  Grid grid(Index frame, bool is_draft) const;
   Writer writer(Index frame, bool is_draft) const;
   void write_tile(const Step& step, const Writer& writer, const Cells& cells) const;
   void publish(Index frame, const Describe& describe) const;
 
   Group group_;
   Box<3> bounds_;
+  Point<3> chunk_;
   std::vector<Box<3>> tiles_;
   std::filesystem::path folder_;
   State<Index> written_;
@@ -108,12 +116,17 @@ class Drafts {
   void publish(const Describe& describe) const;  // makes all drafts the mosaic's next frames
   void discard() const { publish({}); }
 
-  bool empty(const Step& step) const { return step.get(labels_).empty(); }
+  bool empty(const Step& step) const { return step.get(waiting_).empty(); }
 
  private:
+  struct Draft {
+    double label = 0;
+    Box<3> tile;  // whose chunks this worker wrote
+  };
+
   const Mosaic& mosaic_;
   State<Index> added_;  // ever, so that a replay cannot write an old draft over a newer one
-  List<double> labels_;
+  List<Draft> waiting_;
 };
 
 }  // namespace polder::zarr

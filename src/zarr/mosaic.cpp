@@ -10,10 +10,20 @@ namespace fs = std::filesystem;
 
 Mosaic::Mosaic(Job& job, const Point<2>& extents, const std::vector<Box<2>>& tiles,
                const fs::path& folder)
+    : Mosaic(job, extents, folder, {1, 1}) {
+  set_tiles(job, tiles);
+  chunk_ = chunk_for(tiles_, sizeof(float));
+}
+
+Mosaic::Mosaic(Job& job, const Point<2>& extents, const fs::path& folder, const Point<2>& chunk)
     : group_(job.group(0)),
       bounds_{{}, {1, extents[0], extents[1]}},
+      chunk_{1, chunk[0], chunk[1]},
       folder_(fs::absolute(folder)),
-      written_(job.state<Index>(fmt::format("writes of '{}'", folder.filename().string()))) {
+      written_(job.state<Index>(fmt::format("writes of '{}'", folder.filename().string()))) {}
+
+void Mosaic::set_tiles(Job& job, const std::vector<Box<2>>& tiles) {
+  tiles_.clear();
   Index cells = 0;
   for (const Box<2>& tile : tiles) {
     tiles_.push_back({{0, tile.begin[0], tile.begin[1]}, {1, tile.end[0], tile.end[1]}});
@@ -24,9 +34,13 @@ Mosaic::Mosaic(Job& job, const Point<2>& extents, const std::vector<Box<2>>& til
   }
 }
 
+Grid Mosaic::grid(Index frame, bool is_draft) const {
+  return {
+      .bounds = bounds_, .chunk = chunk_, .dimensions = 2, .frame = frame, .is_draft = is_draft};
+}
+
 Writer Mosaic::writer(Index frame, bool is_draft) const {
-  const Grid grid{.bounds = bounds_, .dimensions = 2, .frame = frame, .is_draft = is_draft};
-  return {folder_, grid, tiles_, group_.member(), sizeof(float)};
+  return {folder_, grid(frame, is_draft), tiles_, group_.member(), sizeof(float)};
 }
 
 void Mosaic::write_tile(const Step& step, const Writer& writer, const Cells& cells) const {
@@ -61,13 +75,13 @@ void Mosaic::write(const Cells& cells, const Describe& describe) const {
 Drafts::Drafts(Job& job, const Mosaic& mosaic)
     : mosaic_(mosaic),
       added_(job.state<Index>(fmt::format("drafts of '{}'", mosaic.folder_.filename().string()))),
-      labels_(job.list<double>(fmt::format("labels of '{}'", mosaic.folder_.filename().string()))) {
-}
+      waiting_(job.list<Draft>(
+          fmt::format("waiting drafts of '{}'", mosaic.folder_.filename().string()))) {}
 
 void Drafts::add(const Mosaic::Cells& cells, double label) const {
   const auto write_tile = [&](const Step& step, const Writer& writer) {
     mosaic_.write_tile(step, writer, cells);
-    step.append(labels_, label);
+    step.append(waiting_, Draft{label, mosaic_.tiles_[step.rank()]});
   };
   write_in_phases(mosaic_.group_, added_, mosaic_.folder_,
                   {[&](Index draft) { return mosaic_.writer(draft, true); }, [](Index) {},
@@ -77,27 +91,28 @@ void Drafts::add(const Mosaic::Cells& cells, double label) const {
 void Drafts::publish(const Describe& describe) const {
   enum Phase { kMove, kShow, kPhases };
   for (const Step& step : mosaic_.group_.supersteps(kPhases)) {
-    const std::vector<double> labels = step.get(labels_);
-    const Index first_draft = step.get(added_) - std::ssize(labels);
+    const std::vector<Draft> drafts = step.get(waiting_);
+    const Index first_draft = step.get(added_) - std::ssize(drafts);
     const Index first_frame = step.get(mosaic_.written_);
     try {
-      for (Index at = 0; at < std::ssize(labels); ++at) {
+      for (Index at = 0; at < std::ssize(drafts); ++at) {
         if (step.number() == kMove) {
-          mosaic_.writer(first_draft + at, true)
+          Writer(mosaic_.folder_, mosaic_.grid(first_draft + at, true), {drafts[at].tile}, 0,
+                 sizeof(float))
               .settle_draft(describe ? std::optional(first_frame + at) : std::nullopt);
         } else if (describe && step.rank() == 0) {
           mosaic_.publish(first_frame + at, [&](Index frame, const std::string& zarray) {
-            return describe(frame, labels[at], zarray);
+            return describe(frame, drafts[at].label, zarray);
           });
         }
       }
     } catch (const std::runtime_error& error) {
       fail_to_write(step, mosaic_.folder_, error);
     }
-    if (step.number() == kShow) step.set(labels_, {});
+    if (step.number() == kShow) step.set(waiting_, {});
     // As a collective, this also makes the boundary wait for everybody.
     const bool shown = step.number() == kShow && describe;
-    step.max(mosaic_.written_, first_frame + (shown ? std::ssize(labels) : 0));
+    step.max(mosaic_.written_, first_frame + (shown ? std::ssize(drafts) : 0));
   }
 }
 

@@ -41,6 +41,7 @@ void Output::write() const {
       tiles.push_back(worker_->tile(array_, group_.first_rank() + member));
     }
     const Grid grid{.bounds = worker_->bounds(array_),
+                    .chunk = chunk_for(tiles, info.element.size),
                     .dimensions = info.dimensions,
                     .frame = framed ? std::optional(written) : std::nullopt};
     return Writer(folder_, grid, std::move(tiles), group_.member(), info.element.size);

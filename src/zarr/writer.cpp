@@ -22,9 +22,7 @@ Writer::Writer(fs::path folder, const Grid& grid, std::vector<Box<3>> tiles, int
       grid_(grid),
       tiles_(std::move(tiles)),
       member_(member),
-      element_size_(element_size) {
-  grid_.chunk = chunk_extents();
-}
+      element_size_(element_size) {}
 
 void Writer::write_tile(const Block& cells) const {
   for (const Box<3>& chunk : own_chunks()) {
@@ -78,12 +76,11 @@ std::string Writer::description(const std::string& dtype) const {
   return array.dump(2);
 }
 
-// Where tiles are even, these divide them, and no chunk is shared.
-Point<3> Writer::chunk_extents() const {
-  const Box<3> largest = std::ranges::max(tiles_, {}, &Box<3>::size);
+Point<3> chunk_for(std::span<const Box<3>> tiles, std::size_t element_size) {
+  const Box<3> largest = std::ranges::max(tiles, {}, &Box<3>::size);
   Box<3> chunk;
   for (int d = 0; d < 3; ++d) chunk.end[d] = std::max<Index>(largest.extent(d), 1);
-  while (chunk.size() > 1 && chunk.size() * static_cast<Index>(element_size_) > kMaxChunkBytes) {
+  while (chunk.size() > 1 && chunk.size() * static_cast<Index>(element_size) > kMaxChunkBytes) {
     Index& longest = *std::ranges::max_element(chunk.end.at);
     longest = (longest + 1) / 2;
   }

@@ -10,10 +10,13 @@
 
 namespace polder::zarr {
 
+// A chunk's extents. Where tiles are even, these divide them, and no chunk is shared.
+Point<3> chunk_for(std::span<const Box<3>> tiles, std::size_t element_size);
+
 // One member's part in bringing an array or frame to disk.
 class Writer {
  public:
-  // `tiles` are those of all members. The grid's chunks are chosen here.
+  // `tiles` are those of all members.
   Writer(std::filesystem::path folder, const Grid& grid, std::vector<Box<3>> tiles, int member,
          std::size_t element_size);
 
@@ -28,7 +31,6 @@ class Writer {
   std::string description(const std::string& dtype) const;
 
  private:
-  Point<3> chunk_extents() const;
   std::vector<Box<3>> own_chunks() const { return grid_.chunks_in(tiles_[member_]); }
   bool shared(const Box<3>& chunk) const;
   std::filesystem::path piece_path(const Box<3>& chunk, int member) const;

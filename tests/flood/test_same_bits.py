@@ -34,10 +34,9 @@ def test_any_shape_and_interval(cluster_digest, shape, every):
     assert cluster_digest(shape, *BASIN, "--exchange-every", every) == serial_digest(*BASIN)
 
 
-@pytest.mark.parametrize("slack", [0, 1, 19, 100])
-def test_any_slack_with_neighbours_on_all_sides(cluster_digest, slack):
-    digest = cluster_digest("9x2", *WET, "--exchange-every", 20, "--slack", slack)
-    assert digest == serial_digest(*WET)
+@pytest.mark.parametrize("options", [(), ("--exchange-every", 20)])
+def test_neighbours_on_all_sides(cluster_digest, options):
+    assert cluster_digest("9x2", *WET, *options) == serial_digest(*WET)
 
 
 @pytest.mark.parametrize("cells", [1, 3, 7])

@@ -86,5 +86,11 @@ TEST(Model, RefusesAnUnstableStepAndNamesOneThatDoes) {
   EXPECT_NO_THROW(stepped_digest(problem));
 }
 
+TEST(Scheme, PowerIsAccurateForEveryDepth) {
+  for (float x = 1e-6F; x < 1e4F; x *= 1.0001F) {
+    ASSERT_NEAR(scheme::scaled_power(x) / scheme::kPowerScale / std::pow(x, 7.0 / 3), 1, 2.3e-3);
+  }
+}
+
 }  // namespace
 }  // namespace flood

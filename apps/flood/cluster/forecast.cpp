@@ -2,159 +2,143 @@
 
 #include <numeric>
 
-#include "cluster/plans.hpp"
-#include "cluster/strip.hpp"
+#include "cluster/stretch.hpp"
 #include "core/digest.hpp"
+#include "core/mix.hpp"
 
 namespace flood {
 namespace {
 
 constexpr int kPrinter = 0;
 
-// The steps up to the next exchange. A chosen time step changes only there, and only there have all
-// pods reached the same step, as a frame needs.
-std::vector<Tick> next_epoch(const Problem& problem, Index most_steps, Clock& clock) {
-  std::vector<Tick> ticks;
-  while (!clock.finished(problem) && !clock.awaits_review() && std::ssize(ticks) < most_steps) {
-    ticks.push_back(clock.next(problem));
-    if (ends_frame(problem, ticks.back())) break;
-  }
-  return ticks;
-}
-
-// For a problem whose time step is given.
-Index epoch_count(const Problem& problem, Index most_steps) {
-  if (problem.frame_every <= 0) return (fixed_step_count(problem) + most_steps - 1) / most_steps;
-  Index count = 0;
-  for (Clock clock(problem); !clock.finished(problem); ++count)
-    next_epoch(problem, most_steps, clock);
-  return count;
+void check_inputs(polder::Job& job, const Problem& problem, bool keeps_results) {
+  // Saved state comes back as it was.
+  const std::uint64_t inputs = mix(mix(problem.fingerprint) + keeps_results);
+  if (job.get(job.state("inputs", inputs)) == inputs) return;
+  throw InputError(
+      "the scenario, a file that it names, or an option has changed since this job began, or "
+      "differs between machines: restore it, or start again with a new --dir");
 }
 
 class Forecast {
  public:
-  Forecast(polder::Job& job, const Problem& problem, const Rhythm& rhythm, bool keeps_results,
-           const FrameStore& frame_store)
+  Forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
+           bool keeps_results, const FrameStore& frame_store)
       : job_(job),
         problem_(problem),
-        rhythm_(rhythm),
-        pods_(settle_plans(job, problem, rhythm, keeps_results)),
-        recorder_(keeps_results ? std::make_unique<Recorder>(job, problem, pods_) : nullptr),
-        strip_(job, problem, pods_, rhythm, recorder_.get()),
+        fields_(job, problem, exchange_every, keeps_results),
+        recorder_(keeps_results ? std::make_unique<Recorder>(job, problem, fields_) : nullptr),
         clock_(job.state<Clock>("clock")),
+        found_here_(job.state<Survey>("survey here")),
         deepest_(job.state<float>("deepest")),
-        fastest_(job.state<float>("fastest")) {
-    if (problem.frame_every > 0) frames_.emplace(job, problem, pods_, frame_store);
+        fastest_(job.state<float>("fastest")),
+        stretch_(problem, fields_, recorder_.get(), found_here_) {
+    if (problem.frame_every > 0) frames_.emplace(job, problem, fields_, frame_store);
   }
 
   void start() {
-    for (const polder::Step& step : job_.pod().once()) strip_.start(step);
-    if (frames_) frames_->write(strip_, 0);
-    if (!problem_.time_step) take_survey();
+    for (const polder::Step& step : job_.once()) {
+      const Slice own = fields_.stencil().own(step);
+      const Water water = fields_.next_water(own);
+      read_initial_depth(problem_, fields_.ground(own).bed, water.depth);
+      if (recorder_) {
+        recorder_->record(own, water.depth, kStart, {});
+        recorder_->measure(own, kStart);
+        recorder_->settle(step, -1);
+      }
+      if (problem_.time_step) continue;
+      share(step, survey(water, window_of(own.box()), problem_.dry_depth));
+      fields_.stencil().keep(step);
+    }
+    if (frames_) frames_->write(0);
   }
 
-  void run_epochs() {
+  // Returns the number of steps.
+  Index run() {
     const Clock first(problem_, {job_.get(deepest_), job_.get(fastest_)});
-    for (const polder::Step& epoch : epochs()) {
-      Clock clock = epoch.number() == 0 ? first : epoch.get(clock_);
-      if (clock.starts_period()) keep_start(epoch, clock);
-      run_epoch(epoch, clock);
-      if (clock.awaits_review()) review(epoch, clock);
-      epoch.set(clock_, clock);
+    if (problem_.time_step && !frames_) {
+      // One counted loop, so that the runtime can tell the time left.
+      const Index steps = fixed_step_count(problem_);
+      stretch_.take(first, steps, false);
+      return steps;
+    }
+    for (const polder::Step& outer : job_.supersteps()) {
+      Clock clock = outer.number() == 0 ? first : outer.get(clock_);
+      take_stretch(clock);
+      if (clock.awaits_review()) review(outer, clock);
+      outer.set(clock_, clock);
       if (clock.finished(problem_)) break;
     }
+    return job_.get(clock_).steps();
   }
 
-  void finish(const OpenResults& open_results) {
+  void finish(Index steps, const OpenResults& open_results) {
     const auto digests = job_.list<std::uint64_t>("digests");
     for (const polder::Step& step : job_.once()) {
-      step.all_gather(digests, strip_.digest(step));
-      strip_.arrive_without_borders(step);
+      const Slice own = fields_.stencil().own(step);
+      step.all_gather(digests, digest(fields_.water(own), window_of(own.box())));
     }
-    if (recorder_) recorder_->deliver(job_, strip_, open_results);
+    if (recorder_) recorder_->deliver(job_, *open_results());
     for (const polder::Step& step : job_.once()) {
-      if (step.rank() == kPrinter) {
-        const std::vector<std::uint64_t> parts = step.get(digests);
-        step.print(size_line(problem_, step.get(clock_).steps()));
-        step.print(digest_line(std::reduce(parts.begin(), parts.end())));
-      }
-      strip_.arrive_without_borders(step);
+      if (step.rank() != kPrinter) continue;
+      const std::vector<std::uint64_t> parts = step.get(digests);
+      step.print(size_line(problem_, steps));
+      step.print(digest_line(std::reduce(parts.begin(), parts.end())));
     }
   }
 
  private:
-  // Counted where the count is known, so that the runtime can tell the time left.
-  polder::Loop epochs() const {
-    if (!problem_.time_step) return job_.supersteps();
-    return job_.supersteps(epoch_count(problem_, rhythm_.exchange_every));
+  // Up to the next frame or review, for which all machines must have reached the same step.
+  void take_stretch(Clock& clock) {
+    const Clock before = clock;
+    bool has_frame = false;
+    while (!has_frame && !clock.awaits_review() && !clock.finished(problem_)) {
+      has_frame = ends_frame(problem_, clock.next(problem_));
+    }
+    stretch_.take(before, clock.steps() - before.steps(), clock.awaits_review());
+    if (has_frame) frames_->write(clock.time());
   }
 
-  void take_survey() {
+  void share(const polder::Step& step, const Survey& found) const {
+    step.max(deepest_, found.deepest);
+    step.max(fastest_, found.fastest);
+  }
+
+  void review(const polder::Step& outer, Clock& clock) {
     for (const polder::Step& step : job_.once()) {
-      const Survey found = strip_.survey(step);
-      step.max(deepest_, found.deepest);
-      step.max(fastest_, found.fastest);
-      strip_.arrive_without_borders(step);
+      share(step, step.get(found_here_));
+      step.set(found_here_, {});
     }
-  }
-
-  void keep_start(const polder::Step& epoch, const Clock& clock) {
-    for (const polder::Step& step : epoch.pod().once()) {
-      strip_.keep_start(step, clock.next_report());
+    const bool stands = clock.review(problem_, {outer.get(deepest_), outer.get(fastest_)});
+    if (frames_) frames_->settle(outer, stands);
+    if (clock.finished(problem_)) return;
+    for (const polder::Step& step : outer.pod().once()) {
+      stands ? fields_.stencil().keep(step) : fields_.stencil().revert(step);
+      if (!stands && recorder_) recorder_->go_back(step, clock);
     }
-  }
-
-  void review(const polder::Step& epoch, Clock& clock) {
-    for (const polder::Step& step : job_.once()) step.arrive();  // the survey needs the borders
-    take_survey();
-    const bool stands = clock.review(problem_, {epoch.get(deepest_), epoch.get(fastest_)});
-    if (frames_) frames_->settle(epoch, stands);
-    if (stands) return;
-    for (const polder::Step& step : epoch.pod().once()) {
-      strip_.go_back(step, clock.next_report());
-    }
-  }
-
-  // The borders leave at the start of the epoch, and are needed once the stages ahead are done.
-  void run_epoch(const polder::Step& epoch, Clock& clock) {
-    const std::vector<Tick> ticks = next_epoch(problem_, rhythm_.exchange_every, clock);
-    const Territory& territory = pods_[epoch.pod().index()].territory;
-    const std::vector<Stage> stages = territory.stages(std::ssize(ticks), rhythm_.slack);
-    const auto take_stages = [&](Index first, Index end) {
-      for (const polder::Step& step : epoch.pod().supersteps(end - first)) {
-        strip_.advance(step, stages, ticks, first + step.number());
-      }
-    };
-    const Index ahead = territory.steps_ahead(std::ssize(ticks), rhythm_.slack);
-    // Each strip has worked out its first ring for itself.
-    epoch.number() == 0 ? strip_.arrive_without_borders(epoch) : epoch.arrive();
-    if (ahead > 0) take_stages(0, ahead);
-    epoch.wait();
-    take_stages(ahead, std::ssize(stages));
-    if (ends_frame(problem_, ticks.back())) frames_->write(strip_, clock.time());
   }
 
   polder::Job& job_;
   const Problem& problem_;
-  Rhythm rhythm_;
-  std::vector<PodPlan> pods_;
+  Fields fields_;
   std::unique_ptr<Recorder> recorder_;
-  Strip strip_;
-  polder::State<Clock> clock_;  // at the start of the epoch
+  polder::State<Clock> clock_;        // at the start of the stretch
+  polder::State<Survey> found_here_;  // in the period so far
   polder::State<float> deepest_;
   polder::State<float> fastest_;
+  Stretch stretch_;
   std::optional<Frames> frames_;
 };
 
 }  // namespace
 
-void run_forecast(polder::Job& job, const Problem& problem, const Rhythm& rhythm,
+void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
                   const OpenResults& open_results, const FrameStore& frame_store) {
   const bool keeps_results = static_cast<bool>(open_results);
-  Forecast forecast(job, problem, rhythm, keeps_results, frame_store);
+  check_inputs(job, problem, keeps_results);
+  Forecast forecast(job, problem, exchange_every, keeps_results, frame_store);
   forecast.start();
-  forecast.run_epochs();
-  forecast.finish(open_results);
+  forecast.finish(forecast.run(), open_results);
 }
 
 }  // namespace flood

@@ -1,18 +1,21 @@
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <polder/polder.hpp>
 
 #include "cluster/frames.hpp"
-#include "cluster/recorder.hpp"
 #include "core/problem.hpp"
-#include "plan/territory.hpp"
+#include "core/results.hpp"
 
 namespace flood {
+
+using OpenResults = std::function<std::unique_ptr<Results>()>;
 
 // Runs a whole forecast as one worker of `job`, and prints its summary. Without `open_results`, it
 // keeps nothing but the state. `frame_store` is used only if the problem asks for frames. Throws
 // InputError.
-void run_forecast(polder::Job& job, const Problem& problem, const Rhythm& rhythm,
+void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
                   const OpenResults& open_results, const FrameStore& frame_store = {});
 
 }  // namespace flood

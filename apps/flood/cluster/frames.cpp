@@ -3,30 +3,32 @@
 namespace flood {
 namespace {
 
-std::vector<polder::Box<2>> owned_tiles(const std::vector<PodPlan>& pods, int workers) {
-  std::vector<polder::Box<2>> tiles;
-  for (const PodPlan& pod : pods) {
-    for (int worker = 0; worker < workers; ++worker) {
-      const Window owned = pod.owned_by(worker);
-      tiles.push_back({{owned.top, owned.left}, {owned.bottom, owned.right}});
-    }
-  }
-  return tiles;
-}
+// Chunks that two machines share are written twice, but each file costs a sync.
+constexpr Index kChunkSide = 512;
 
 }  // namespace
 
-Frames::Frames(polder::Job& job, const Problem& problem, const std::vector<PodPlan>& pods,
-               FrameStore store)
-    : store_(std::move(store)),
-      mosaic_(job, {problem.rows, problem.columns}, owned_tiles(pods, job.pod().size()),
-              store_.folder / kFrameLayer) {
+Frames::Frames(polder::Job& job, const Problem& problem, const Fields& fields, FrameStore store)
+    : job_(job),
+      fields_(fields),
+      store_(std::move(store)),
+      mosaic_(job, {problem.rows, problem.columns}, store_.folder / kFrameLayer,
+              {std::min(problem.rows, kChunkSide), std::min(problem.columns, kChunkSide)}) {
   if (!problem.time_step) drafts_.emplace(job, mosaic_);
 }
 
-void Frames::write(const Strip& strip, double time) const {
+void Frames::write(double time) {
+  std::vector<polder::Box<2>> tiles;
+  for (const Window& window : fields_.gather_boxes(job_)) tiles.push_back(box_of(window));
+  mosaic_.set_tiles(job_, tiles);
   const auto cells = [&](const polder::Step& step, std::span<float> values) {
-    strip.copy_depth(step, values);
+    const Slice own = fields_.stencil().own(step);
+    const GroundView ground = fields_.ground(own);
+    const Plane<const float> depth = fields_.water(own).depth;
+    auto value = values.begin();
+    for_each_cell(depth.window, [&](Index row, Index column) {
+      *value++ = ground.is_wall(row, column) ? kNoData : *depth.at(row, column);
+    });
   };
   if (drafts_ && time > 0) return drafts_->add(cells, time);
   mosaic_.write(cells, [&](Index frame, const std::string& zarray) {
@@ -34,8 +36,8 @@ void Frames::write(const Strip& strip, double time) const {
   });
 }
 
-void Frames::settle(const polder::Step& epoch, bool stands) const {
-  if (!drafts_->empty(epoch)) stands ? drafts_->publish(store_.describe) : drafts_->discard();
+void Frames::settle(const polder::Step& outer, bool stands) const {
+  if (!drafts_->empty(outer)) stands ? drafts_->publish(store_.describe) : drafts_->discard();
 }
 
 }  // namespace flood

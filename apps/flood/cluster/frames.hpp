@@ -3,7 +3,8 @@
 #include <filesystem>
 #include <polder/zarr.hpp>
 
-#include "cluster/strip.hpp"
+#include "cluster/fields.hpp"
+#include "core/results.hpp"
 
 namespace flood {
 
@@ -17,16 +18,17 @@ struct FrameStore {
 // lie, so frames add nothing to saves or logs.
 class Frames {
  public:
-  Frames(polder::Job& job, const Problem& problem, const std::vector<PodPlan>& pods,
-         FrameStore store);
+  Frames(polder::Job& job, const Problem& problem, const Fields& fields, FrameStore store);
 
-  // All workers call this, between two epochs' steps.
-  void write(const Strip& strip, double time) const;
+  // All workers call this, between two stretches.
+  void write(double time);
 
   // Frames of chosen time steps are shown once their period stands.
-  void settle(const polder::Step& epoch, bool stands) const;
+  void settle(const polder::Step& outer, bool stands) const;
 
  private:
+  polder::Job& job_;
+  const Fields& fields_;
   FrameStore store_;
   polder::zarr::Mosaic mosaic_;
   std::optional<polder::zarr::Drafts> drafts_;

@@ -1,9 +1,10 @@
 #include "cluster/recorder.hpp"
 
 #include <bit>
+#include <utility>
 
 #include "cluster/result_writer.hpp"
-#include "cluster/strip.hpp"
+#include "core/kernel.hpp"
 
 namespace flood {
 namespace {
@@ -13,11 +14,13 @@ constexpr int kLowBits = 40;
 using Volumes128 = std::array<Volume, sizeof(Account) / sizeof(Volume)>;
 constexpr Index kLimbsPerAccount = 2 * std::tuple_size_v<Volumes128>;
 
-void append_limbs(const Account& account, std::vector<std::int64_t>& limbs) {
+std::vector<std::int64_t> limbs_of(const Account& account) {
+  std::vector<std::int64_t> limbs;
   for (const Volume volume : std::bit_cast<Volumes128>(account)) {
     limbs.push_back(static_cast<std::int64_t>(volume >> kLowBits));
     limbs.push_back(static_cast<std::int64_t>(volume & ((Volume{1} << kLowBits) - 1)));
   }
+  return limbs;
 }
 
 std::vector<Account> accounts_of(const std::vector<std::int64_t>& limbs) {
@@ -35,90 +38,87 @@ std::vector<Account> accounts_of(const std::vector<std::int64_t>& limbs) {
 
 }  // namespace
 
-Recorder::Recorder(polder::Job& job, const Problem& problem, const std::vector<PodPlan>& pods)
+Recorder::Recorder(polder::Job& job, const Problem& problem, const Fields& fields)
     : problem_(problem),
-      peaks_(job, "peaks", 2, [&](int pod, int worker) { return pods[pod].owned_by(worker); }),
-      gauge_entries_(job.list<GaugeEntry>("gauge entries")),
-      account_at_start_(job.state<Account>("account at the period's start")) {
-  if (!problem.time_step) {
-    peaks_at_start_.emplace(job, "peaks at the period's start", 2,
-                            [&](int pod, int worker) { return pods[pod].owned_by(worker); });
+      fields_(fields),
+      bookings_(job.list<Booking>("bookings")),
+      gauge_entries_(job.list<GaugeEntry>("gauge entries")) {}
+
+void Recorder::record(const Slice& slice, const Plane<const float>& depth, const Tick& tick,
+                      const Volumes& moved) {
+  kernel::record_peaks(depth, fields_.peaks(slice), window_of(slice.owned()), problem_.dry_depth,
+                       static_cast<float>(tick.end()));
+  if (moved == Volumes{}) return;
+  const std::scoped_lock lock(mutex_);
+  new_accounts_[tick.report].moved += moved;
+}
+
+void Recorder::measure(const Slice& slice, const Tick& tick) {
+  const Window owned = window_of(slice.owned());
+  const WaterView water = fields_.water(slice);
+  const Volume stored = stored_volume(water, owned);
+  const std::vector<GaugeEntry> entries =
+      read_gauges(problem_, fields_.ground(slice), water, owned, tick.report);
+  const std::scoped_lock lock(mutex_);
+  if (stored != 0) new_accounts_[tick.report].stored += stored;
+  new_entries_.insert(new_entries_.end(), entries.begin(), entries.end());
+}
+
+void Recorder::settle(const polder::Step& step, Index steps) {
+  for (const auto& [report, account] : std::exchange(new_accounts_, {})) {
+    step.append(bookings_, Booking{account, report, steps});
   }
-  for (const PodPlan& pod : pods) {
-    for (int worker = 0; worker < job.pod().size(); ++worker)
-      owned_.push_back(pod.owned_by(worker));
-  }
-  const std::vector<Index> reports(job.ranks(), static_cast<Index>(report_count(problem)));
-  accounts_ =
-      job.array<Account>("accounts", tiles_of(reports), {.access = polder::Access::kClosed});
+  // The threads' order must not reach the state.
+  std::ranges::sort(new_entries_, {},
+                    [](const GaugeEntry& entry) { return std::pair(entry.report, entry.gauge); });
+  step.append(gauge_entries_, std::exchange(new_entries_, {}));
 }
 
-Peaks Recorder::peaks(const polder::Step& step, std::span<const Window> changed) const {
-  const std::vector<Plane<float>> planes = peaks_.update(step, changed);
-  return {planes[0], planes[1]};
-}
-
-void Recorder::record(const polder::Step& step, Stepper& stepper, const Water& water,
-                      const Tick& tick, const Region& region) const {
-  const Index at = step.tile(accounts_).begin[0] + static_cast<Index>(tick.report);
-  Account& account = step.update(accounts_, polder::Box<1>{at, at + 1})(at);
-  account.moved += stepper.forcing().take_volumes();
-  if (!tick.ends_report) return;
-  account.stored += stored_volume(water, region);
-  step.append(gauge_entries_, read_gauges(problem_, stepper.ground(), water, region, tick.report));
-}
-
-void Recorder::keep_start(const polder::Step& step, std::size_t next_report) const {
-  peaks_.copy_to(step, *peaks_at_start_);
-  step.set(account_at_start_, step.read(accounts_).row()[next_report]);
-}
-
-void Recorder::go_back(const polder::Step& step, std::size_t next_report) const {
-  peaks_at_start_->copy_to(step, peaks_);
-  const std::span accounts(step.update(accounts_).row(), report_count(problem_));
-  std::ranges::fill(accounts.subspan(next_report), Account{});
-  accounts[next_report] = step.get(account_at_start_);
+void Recorder::go_back(const polder::Step& step, const Clock& clock) const {
+  std::vector<Booking> bookings = step.get(bookings_);
+  std::erase_if(bookings,
+                [&](const Booking& booking) { return booking.after_steps >= clock.steps(); });
+  step.set(bookings_, bookings);
   std::vector<GaugeEntry> entries = step.get(gauge_entries_);
-  std::erase_if(entries, [&](const GaugeEntry& entry) { return entry.report >= next_report; });
+  std::erase_if(entries,
+                [&](const GaugeEntry& entry) { return entry.report >= clock.next_report(); });
   step.set(gauge_entries_, entries);
 }
 
 // Open arrays make every boundary wait for the whole job, so these are declared only now.
-void Recorder::deliver(polder::Job& job, const Strip& strip, const OpenResults& open) const {
+void Recorder::deliver(polder::Job& job, const Results& results) const {
+  const std::vector<Window> boxes = fields_.gather_boxes(job);
   const Index limb_count = kLimbsPerAccount * static_cast<Index>(report_count(problem_));
   const auto totals = job.array<std::int64_t>("total accounts", {limb_count});
   const auto all_entries = job.list<GaugeEntry>("all gauge entries");
-
   for (const polder::Step& step : job.once()) {
-    std::vector<std::int64_t> limbs;
-    for (const Account& account : std::span(step.read(accounts_).row(), report_count(problem_))) {
-      append_limbs(account, limbs);
+    if (const std::vector<Booking> bookings = step.get(bookings_); !bookings.empty()) {
+      std::vector<std::int64_t> limbs(limb_count);
+      for (const Booking& booking : bookings) {
+        auto total = limbs.begin() + kLimbsPerAccount * static_cast<Index>(booking.report);
+        for (const std::int64_t limb : limbs_of(booking.account)) *total++ += limb;
+      }
+      step.add(totals, step.bounds(totals), limbs);
     }
-    step.add(totals, step.bounds(totals), limbs);
     step.all_gather(all_entries, step.get(gauge_entries_));
-    strip.arrive_without_borders(step);
   }
 
   const auto fill = [&](const polder::Step& step, const Plane<FinalCell>& cells) {
-    const Window& window = cells.window;
-    const std::vector<float> beds = read_field(problem_.bed, problem_.grid(), window, kWall);
-    const Water water = strip.water(step);
-    const Peaks peak = peaks(step, {});
-    auto bed = beds.begin();
-    for (Index row = window.top; row < window.bottom; ++row) {
-      for (Index column = window.left; column < window.right; ++column) {
-        *cells.at(row, column) = {*bed++, *water.depth.at(row, column),
-                                  *peak.greatest_depth.at(row, column),
-                                  *peak.arrival_time.at(row, column)};
-      }
-    }
+    const Slice own = fields_.stencil().own(step);
+    const Plane<const float> bed = fields_.ground(own).bed;
+    const Plane<const float> depth = fields_.water(own).depth;
+    const Peaks peaks = fields_.peaks(own);
+    for_each_cell(cells.window, [&](Index row, Index column) {
+      *cells.at(row, column) = {*bed.at(row, column), *depth.at(row, column),
+                                *peaks.greatest_depth.at(row, column),
+                                *peaks.arrival_time.at(row, column)};
+    });
   };
   const auto reports = [&](const polder::Step& step) {
     return make_reports(problem_, accounts_of(step.get_box(totals, step.bounds(totals))),
                         step.get(all_entries));
   };
-  write_results(job, *open(), owned_, fill, reports,
-                [&](const polder::Step& step) { strip.arrive_without_borders(step); });
+  write_results(job, results, boxes, fill, reports);
 }
 
 }  // namespace flood

@@ -1,47 +1,52 @@
 #pragma once
 
-#include <functional>
-#include <memory>
-#include <polder/polder.hpp>
+#include <map>
+#include <mutex>
 
-#include "cluster/sheets.hpp"
+#include "cluster/fields.hpp"
+#include "core/clock.hpp"
 #include "core/ledger.hpp"
-#include "core/stepper.hpp"
-#include "plan/partition.hpp"
 
 namespace flood {
 
-class Strip;
-
-using OpenResults = std::function<std::unique_ptr<Results>()>;
-
-// Keeps what a forecast's results need beyond its state. All of it is in arrays and private state,
-// so a rollback neither loses nor repeats a row, and none of it travels before the last step.
+// Keeps what a forecast's results need beyond its water. All of it is in the stencil and in private
+// state, so a rollback neither loses nor repeats a row, and none of it travels before the last
+// step. Which worker counts a cell depends on the machines' speeds, so every total is exact in any
+// order.
 class Recorder {
  public:
-  Recorder(polder::Job& job, const Problem& problem, const std::vector<PodPlan>& pods);
+  Recorder(polder::Job& job, const Problem& problem, const Fields& fields);
 
-  Peaks peaks(const polder::Step& step, std::span<const Window> changed) const;
+  // From any thread, for a slice's owned cells after `tick`. The second is for a tick that ends a
+  // report, and reads the slice's water.
+  void record(const Slice& slice, const Plane<const float>& depth, const Tick& tick,
+              const Volumes& moved);
+  void measure(const Slice& slice, const Tick& tick);
 
-  // After `tick` has been taken over `region`, which this worker owns.
-  void record(const polder::Step& step, Stepper& stepper, const Water& water, const Tick& tick,
-              const Region& region) const;
+  // Moves what those have noted into private state. It comes from steps after the first `steps`.
+  void settle(const polder::Step& step, Index steps);
 
-  // For a period of chosen time steps.
-  void keep_start(const polder::Step& step, std::size_t next_report) const;
-  void go_back(const polder::Step& step, std::size_t next_report) const;
+  // Forgets what the steps after the clock's gave.
+  void go_back(const polder::Step& step, const Clock& clock) const;
 
   // Writes the results. All workers call this, outside all loops.
-  void deliver(polder::Job& job, const Strip& strip, const OpenResults& open) const;
+  void deliver(polder::Job& job, const Results& results) const;
 
  private:
+  struct Booking {
+    Account account;
+    std::size_t report = 0;
+    Index after_steps = 0;
+  };
+
   const Problem& problem_;
-  std::vector<Window> owned_;  // by rank
-  Sheets peaks_;
-  polder::Array<Account> accounts_;  // each worker has one for each report
+  const Fields& fields_;
+  polder::List<Booking> bookings_;
   polder::List<GaugeEntry> gauge_entries_;
-  std::optional<Sheets> peaks_at_start_;
-  polder::State<Account> account_at_start_;  // for the next report
+
+  std::mutex mutex_;
+  std::map<std::size_t, Account> new_accounts_;  // by report
+  std::vector<GaugeEntry> new_entries_;
 };
 
 }  // namespace flood

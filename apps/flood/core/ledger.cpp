@@ -6,28 +6,23 @@
 
 namespace flood {
 
-Volume stored_volume(const WaterView& water, const Region& region) {
+Volume stored_volume(const WaterView& water, const Window& window) {
   Volume total = 0;
-  for (const Window& part : region.parts()) {
-    for (Index row = part.top; row < part.bottom; ++row) {
-      for (const float depth : std::span(water.depth.at(row, part.left), part.columns())) {
-        total += volume_of(depth);
-      }
-    }
-  }
+  for_each_cell(window,
+                [&](Index row, Index column) { total += volume_of(*water.depth.at(row, column)); });
   return total;
 }
 
-std::vector<GaugeEntry> read_gauges(const Problem& problem, const Ground& ground,
-                                    const WaterView& water, const Region& region,
+std::vector<GaugeEntry> read_gauges(const Problem& problem, const GroundView& ground,
+                                    const WaterView& water, const Window& window,
                                     std::size_t report) {
   std::vector<GaugeEntry> entries;
   for (std::uint32_t gauge = 0; gauge < problem.gauges.size(); ++gauge) {
     const Index row = problem.gauges[gauge].row;
     const Index column = problem.gauges[gauge].column;
-    if (!region.window.contains(row, column) || region.hole.contains(row, column)) continue;
+    if (!window.contains(row, column)) continue;
     const float depth = *water.depth.at(row, column);
-    const float level = *ground.bed().at(row, column) + depth;
+    const float level = *ground.bed.at(row, column) + depth;
     entries.push_back({static_cast<std::uint32_t>(report), gauge, {depth, level}});
   }
   return entries;

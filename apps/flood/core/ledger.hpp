@@ -4,11 +4,10 @@
 #include <vector>
 
 #include "core/ground.hpp"
-#include "core/region.hpp"
 #include "core/results.hpp"
 #include "core/volume.hpp"
 
-// What is measured for reports. Measurements of regions that tile the grid add up exactly.
+// What is measured for reports. Measurements of windows that tile the grid add up exactly.
 namespace flood {
 
 // One report's part of the water balance.
@@ -23,11 +22,11 @@ struct GaugeEntry {
   GaugeReading reading;
 };
 
-Volume stored_volume(const WaterView& water, const Region& region);
+Volume stored_volume(const WaterView& water, const Window& window);
 
-// An entry for each gauge in the region.
-std::vector<GaugeEntry> read_gauges(const Problem& problem, const Ground& ground,
-                                    const WaterView& water, const Region& region,
+// An entry for each gauge in the window.
+std::vector<GaugeEntry> read_gauges(const Problem& problem, const GroundView& ground,
+                                    const WaterView& water, const Window& window,
                                     std::size_t report);
 
 // `accounts` has one for each report, and `entries` may be in any order.

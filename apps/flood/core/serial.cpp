@@ -31,7 +31,7 @@ class Record {
     if (!tick.ends_report) return;
     const Window grid = problem_.grid();
     accounts_[tick.report].stored = stored_volume(water, grid);
-    std::ranges::copy(read_gauges(problem_, model.ground(), water, grid, tick.report),
+    std::ranges::copy(read_gauges(problem_, model.ground().view(), water, grid, tick.report),
                       std::back_inserter(entries_));
   }
 

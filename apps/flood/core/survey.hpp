@@ -4,10 +4,15 @@
 
 namespace flood {
 
-// What limits the time step. The survey of a grid is the greatest of its parts' in each member.
+// What limits the time step.
 struct Survey {
   float deepest = 0;  // m
   float fastest = 0;  // m/s
+
+  // The survey of two parts together.
+  Survey operator|(const Survey& other) const {
+    return {std::max(deepest, other.deepest), std::max(fastest, other.fastest)};
+  }
 };
 
 // Of the cells in `window`. It reads one cell beyond them.

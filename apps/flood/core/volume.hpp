@@ -25,6 +25,7 @@ struct Volumes {
   Volume level = 0;
   Volume outflow = 0;
 
+  bool operator==(const Volumes&) const = default;
   void operator+=(const Volumes& more) {
     inflow += more.inflow;
     rain += more.rain;

@@ -1,0 +1,78 @@
+#include "cluster/fields.hpp"
+
+namespace flood {
+namespace {
+
+constexpr std::chrono::nanoseconds kCellTime{1};  // on a core whose other thread is busy too
+
+template <class T>
+Plane<T> plane_of(const polder::FieldView<T, 2>& view, const polder::Box<2>& box) {
+  if (box.empty()) return {};
+  return {&view(box.begin[0], box.begin[1]), window_of(box), view.row_stride()};
+}
+
+template <class T>
+polder::Constant<T> declare_constant(polder::Stencil<2>& stencil, const Problem& problem,
+                                     void (*read)(const Problem&, const Plane<T>&),
+                                     T outside = {}) {
+  return stencil.constant<T>(
+      [&problem, read](const polder::Box<2>& box, const polder::FieldView<T, 2>& cells) {
+        read(problem, plane_of(cells, box));
+      },
+      outside);
+}
+
+}  // namespace
+
+Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
+               bool has_peaks)
+    : stencil_(job, "flood", {problem.rows, problem.columns}, 1,
+               {.cell_time = kCellTime, .exchange_every = exchange_every}),
+      depth_(stencil_.field<float>()),
+      east_(stencil_.field<float>()),
+      south_(stencil_.field<float>()),
+      bed_(declare_constant(stencil_, problem, read_bed, kWall)),
+      uniform_roughness_(problem.manning * problem.manning),
+      boxes_(job.list<Window>("boxes")) {
+  if (problem.manning_field) roughness_ = declare_constant(stencil_, problem, read_roughness);
+  if (has_masks(problem)) masks_ = declare_constant(stencil_, problem, read_masks);
+  if (!has_peaks) return;
+  greatest_depth_ = stencil_.record<float>();
+  arrival_time_ = stencil_.record<float>();
+}
+
+GroundView Fields::ground(const Slice& slice) const {
+  GroundView ground{.bed = plane_of(slice.read(bed_), slice.box()),
+                    .uniform_roughness = uniform_roughness_};
+  if (roughness_) ground.roughness = plane_of(slice.read(*roughness_), slice.box());
+  if (masks_) ground.masks = plane_of(slice.read(*masks_), slice.box());
+  return ground;
+}
+
+WaterView Fields::water(const Slice& slice) const {
+  const auto plane = [&](polder::Field<float> field) {
+    return plane_of(slice.read(field), slice.box());
+  };
+  return {plane(depth_), plane(east_), plane(south_)};
+}
+
+Water Fields::next_water(const Slice& slice) const {
+  const auto plane = [&](polder::Field<float> field) {
+    return plane_of(slice.write(field), slice.box());
+  };
+  return {plane(depth_), plane(east_), plane(south_)};
+}
+
+Peaks Fields::peaks(const Slice& slice) const {
+  return {plane_of(slice.update(greatest_depth_), slice.owned()),
+          plane_of(slice.update(arrival_time_), slice.owned())};
+}
+
+std::vector<Window> Fields::gather_boxes(const polder::Job& job) const {
+  for (const polder::Step& step : job.once()) {
+    step.all_gather(boxes_, window_of(stencil_.own(step).box()));
+  }
+  return job.get(boxes_);
+}
+
+}  // namespace flood

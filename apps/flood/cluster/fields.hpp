@@ -1,0 +1,49 @@
+#pragma once
+
+#include <polder/stencil.hpp>
+
+#include "core/ground.hpp"
+
+namespace flood {
+
+using Slice = polder::Slice<2>;
+
+inline Window window_of(const polder::Box<2>& box) {
+  return box.empty() ? Window{} : Window{box.begin[0], box.begin[1], box.end[0], box.end[1]};
+}
+
+inline polder::Box<2> box_of(const Window& window) {
+  return {{window.top, window.left}, {window.bottom, window.right}};
+}
+
+// The forecast's cells in a stencil, and a slice of them as the model's planes.
+class Fields {
+ public:
+  Fields(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
+         bool has_peaks);
+
+  const polder::Stencil<2>& stencil() const { return stencil_; }
+
+  GroundView ground(const Slice& slice) const;
+  WaterView water(const Slice& slice) const;
+  Water next_water(const Slice& slice) const;
+  Peaks peaks(const Slice& slice) const;
+
+  // Every worker's box, by rank. It stands where a loop of the job may.
+  std::vector<Window> gather_boxes(const polder::Job& job) const;
+
+ private:
+  polder::Stencil<2> stencil_;
+  polder::Field<float> depth_;
+  polder::Field<float> east_;
+  polder::Field<float> south_;
+  polder::Constant<float> bed_;
+  float uniform_roughness_;
+  std::optional<polder::Constant<float>> roughness_;
+  std::optional<polder::Constant<MaskNumber>> masks_;
+  polder::Record<float> greatest_depth_;
+  polder::Record<float> arrival_time_;
+  polder::List<Window> boxes_;
+};
+
+}  // namespace flood

@@ -1,0 +1,75 @@
+#include "cluster/stretch.hpp"
+
+#include <utility>
+
+namespace flood {
+
+Stretch::Stretch(const Problem& problem, const Fields& fields, Recorder* recorder,
+                 polder::State<Survey> found)
+    : problem_(problem), fields_(fields), recorder_(recorder), found_(found), model_(problem) {}
+
+void Stretch::take(const Clock& clock, Index steps, bool surveys) {
+  clock_ = clock;
+  origin_ = clock.steps();
+  steps_ = steps;
+  prepared_.clear();
+  const polder::Rules<2> rules{
+      .kernel = [&](const Slice& slice) { step_slice(slice); },
+      .rests =
+          [&](const Slice& slice) {
+            return model_.rests(fields_.ground(slice), fields_.water(slice),
+                                window_of(slice.box()));
+          },
+      .prepare = [&](const polder::Box<2>&, Index first, Index end) { return prepare(first, end); },
+      .watches =
+          [&](Index step) { return recorder_ && terms(step) && terms(step)->tick.ends_report; },
+      .watch = [&](const Slice& slice) { recorder_->measure(slice, terms(slice.step())->tick); },
+      .settle =
+          [&](const polder::Step& step) {
+            step.set(found_, step.get(found_) | std::exchange(noted_, {}));
+            if (recorder_) recorder_->settle(step, origin_);
+          }};
+  fields_.stencil().advance(steps + (surveys ? 1 : 0), rules);
+}
+
+// A worker that starts again in the middle of a stretch winds its clock forward.
+std::vector<polder::Box<2>> Stretch::prepare(Index first, Index end) {
+  while (clock_.steps() < origin_ + first) clock_.next(problem_);
+  first_prepared_ = first;
+  prepared_.clear();
+  while (clock_.steps() < origin_ + std::min(end, steps_)) {
+    prepared_.push_back(model_.terms(clock_.next(problem_)));
+  }
+  std::vector<polder::Box<2>> boxes;
+  for (const Window& window : model_.stirred(prepared_)) boxes.push_back(box_of(window));
+  return boxes;
+}
+
+// Null for the survey, and on a worker that has no cells.
+const Model::Terms* Stretch::terms(Index step) const {
+  const Index at = step - first_prepared_;
+  return at < std::ssize(prepared_) ? &prepared_[at] : nullptr;
+}
+
+void Stretch::step_slice(const Slice& slice) {
+  const Window box = window_of(slice.box());
+  const Window owned = window_of(slice.owned());
+  const WaterView old = fields_.water(slice);
+  const Water next = fields_.next_water(slice);
+  const Model::Terms* const step = terms(slice.step());
+  if (!step) {
+    copy(old, next, box);
+    return note(survey(old, owned, problem_.dry_depth));
+  }
+  const auto [deepest, moved] =
+      model_.step(*step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{});
+  if (!problem_.time_step) note({.deepest = deepest});
+  if (recorder_) recorder_->record(slice, next.depth, step->tick, moved);
+}
+
+void Stretch::note(const Survey& survey) {
+  const std::scoped_lock lock(mutex_);
+  noted_ = noted_ | survey;
+}
+
+}  // namespace flood

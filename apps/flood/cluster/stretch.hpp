@@ -1,0 +1,43 @@
+#pragma once
+
+#include <mutex>
+
+#include "cluster/recorder.hpp"
+#include "core/model.hpp"
+
+namespace flood {
+
+// Some steps in a row that need no word from the whole job: the model as the rules of a stencil.
+class Stretch {
+ public:
+  // `recorder` may be null. `found` is raised to what the clock's next review needs to know.
+  Stretch(const Problem& problem, const Fields& fields, Recorder* recorder,
+          polder::State<Survey> found);
+
+  // Takes the clock's next `steps` steps. With `surveys`, one more pass then looks at the water and
+  // leaves it as it is, since only a pass has the cells around a worker's own.
+  void take(const Clock& clock, Index steps, bool surveys);
+
+ private:
+  std::vector<polder::Box<2>> prepare(Index first, Index end);
+  const Model::Terms* terms(Index step) const;
+  void step_slice(const Slice& slice);
+  void note(const Survey& survey);
+
+  const Problem& problem_;
+  const Fields& fields_;
+  Recorder* recorder_;
+  polder::State<Survey> found_;
+  Model model_;
+
+  Clock clock_;       // after the last step that was prepared
+  Index origin_ = 0;  // the clock's count of steps when the stretch began
+  Index steps_ = 0;
+  Index first_prepared_ = 0;
+  std::vector<Model::Terms> prepared_;
+
+  std::mutex mutex_;
+  Survey noted_;  // in this superstep
+};
+
+}  // namespace flood

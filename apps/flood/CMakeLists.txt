@@ -2,7 +2,7 @@ find_package(benchmark REQUIRED)
 find_package(CLI11 REQUIRED)
 
 # Each folder uses only those before it.
-foreach(folder IN ITEMS core input output gis plan cluster)
+foreach(folder IN ITEMS core input output gis cluster)
   add_subdirectory(${folder})
 endforeach()
 

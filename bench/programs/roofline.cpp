@@ -22,9 +22,9 @@ double cells_per_second(double seconds, const std::function<double()>& step) {
 double flood_rate(double seconds) {
   const flood::Window box{1, 1, 33, 512};  // whole vectors, with the face to the west
   const flood::Problem problem = flood::synthetic_problem("wet", 1024, 1, flood::kDefaultSeed);
-  const flood::Ground ground(problem, box.grown(1, 1));
-  const flood::WaterBuffer old(box.grown(1, 1));
-  const flood::WaterBuffer next(box.grown(1, 1));
+  const flood::Ground ground(problem, box.grown(1));
+  const flood::WaterBuffer old(box.grown(1));
+  const flood::WaterBuffer next(box.grown(1));
   ground.fill_initial(problem, old.water());
   const flood::Model model(problem);
   const flood::Model::Terms terms = model.terms(flood::Clock(problem).next(problem));

@@ -16,8 +16,8 @@ namespace {
 // In boxes that are cut anew at each step. Those with nothing but rest around them are copied.
 std::uint64_t stepped_digest(const Problem& problem, Index most_columns = 70) {
   const Window grid = problem.grid();
-  const Ground ground(problem, grid.grown(1, 1));
-  const std::array buffers{WaterBuffer(grid.grown(1, 1)), WaterBuffer(grid.grown(1, 1))};
+  const Ground ground(problem, grid.grown(1));
+  const std::array buffers{WaterBuffer(grid.grown(1)), WaterBuffer(grid.grown(1))};
   Water old = buffers[0].water();
   Water next = buffers[1].water();
   ground.fill_initial(problem, old);
@@ -33,8 +33,7 @@ std::uint64_t stepped_digest(const Problem& problem, Index most_columns = 70) {
       while (box.left > 0) {
         box.right = std::exchange(box.left, std::max<Index>(box.left - draw(most_columns), 0));
         const auto misses = [&](const Window& window) { return (window & box).empty(); };
-        if (model.rests(ground.view(), old, box.grown(1, 1)) &&
-            std::ranges::all_of(stirred, misses)) {
+        if (model.rests(ground.view(), old, box.grown(1)) && std::ranges::all_of(stirred, misses)) {
           copy(old, next, box);
         } else {
           model.step(terms[0], ground.view(), old, next, box,

@@ -63,7 +63,7 @@ def test_no_row_is_lost_or_doubled_when_the_writer_dies(tmp_path, start_job):
 
 
 def start_until_saved(start_job, scenario):
-    job = start_job(f"{CLUSTER} --save-every pod=100", *forecast(scenario))
+    job = start_job(f"{CLUSTER} --save-every job=20", *forecast(scenario))
     job.wait_for(lambda status: status["pods"] and status["pods"][1]["saved"], "a save")
     return job
 

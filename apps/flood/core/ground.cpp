@@ -81,31 +81,28 @@ void read_initial_depth(const Problem& problem, const Plane<const float>& bed,
   });
 }
 
-std::vector<float> read_field(const Field& field, const Window& grid, const Window& window,
-                              float outside) {
-  std::vector<float> values(window.size(), outside);
-  read_into(Plane<float>{values.data(), window}.part(grid), field);
-  return values;
-}
-
 Ground::Ground(const Problem& problem, const Window& window)
-    : bed_buffer_(window, 1),
-      roughness_buffer_(problem.manning_field ? window : Window{}, 1),
-      bed_(bed_buffer_.plane(0)),
-      uniform_roughness_(problem.manning * problem.manning),
-      masks_(has_masks(problem) ? window.size() : 0) {
-  const Window grid = problem.grid();
-  fill(bed_buffer_.plane(0), kWall);
-  read_bed(problem, bed_buffer_.plane(0).part(grid));
-  if (!masks_.empty()) read_masks(problem, Plane<MaskNumber>{masks_.data(), window}.part(grid));
-  if (!problem.manning_field) return;
-  read_roughness(problem, roughness_buffer_.plane(0).part(grid));
-  roughness_ = roughness_buffer_.plane(0);
+    : bed_(window, 1),
+      roughness_(problem.manning_field ? window : Window{}, 1),
+      masks_(has_masks(problem) ? window.size() : 0),
+      view_{.bed = bed_.plane(0), .uniform_roughness = problem.manning * problem.manning} {
+  fill(bed_.plane(0), kWall);
+  read_bed(problem, bed_.plane(0).part(problem.grid()));
+  if (problem.manning_field) {
+    read_roughness(problem, roughness_.plane(0).part(problem.grid()));
+    view_.roughness = roughness_.plane(0);
+  }
+  if (has_masks(problem)) {
+    const Plane<MaskNumber> masks{masks_.data(), window};
+    read_masks(problem, masks.part(problem.grid()));
+    view_.masks = masks;
+  }
 }
 
 void Ground::fill_initial(const Problem& problem, const Water& water) const {
-  for (const Plane<float>& plane : water.planes()) fill(plane.part(bed_.window), 0.0F);
-  read_initial_depth(problem, bed_, water.depth.part(bed_.window & problem.grid()));
+  const Window& window = view_.bed.window;
+  for (const Plane<float>& plane : water.planes()) fill(plane.part(window), 0.0F);
+  read_initial_depth(problem, view_.bed, water.depth.part(window & problem.grid()));
 }
 
 }  // namespace flood

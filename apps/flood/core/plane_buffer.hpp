@@ -10,7 +10,7 @@ namespace flood {
 // The kernel works on whole lines of the cache, which hold this many cells.
 inline constexpr Index kLineCells = 16;
 
-// Owns some planes over a window, which start as zeros. They lie as in a tile of Polder's: their
+// Owns some planes over a window, which start as zeros. Their
 // rows take turns, and each row starts a line and has a line of padding on either side.
 class PlaneBuffer {
  public:

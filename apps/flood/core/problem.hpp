@@ -75,10 +75,6 @@ struct Problem {
   std::vector<Rain> rains;
   std::vector<Gauge> gauges;
 
-  // Optional: a cheap guess, from 0 to 1, of how much of the run a cell is wet. It only moves the
-  // cuts between workers, and never changes a result. Without it, a job makes its own guess.
-  std::function<float(Index row, Index column)> wetness;
-
   // A digest of the inputs, by which a resumed run notices that they have changed.
   std::uint64_t fingerprint = 0;
 

@@ -7,10 +7,10 @@ namespace flood {
 
 Reference::Reference(const Problem& problem)
     : problem_(problem),
-      ground_(problem, with_halo(problem.grid())),
+      ground_(problem, problem.grid().grown(1)),
       forcing_(problem),
-      now_(with_halo(problem.grid())),
-      before_(with_halo(problem.grid())) {
+      now_(problem.grid().grown(1)),
+      before_(problem.grid().grown(1)) {
   ground_.fill_initial(problem, now_.water());
 }
 
@@ -18,7 +18,7 @@ Reference::Reference(const Problem& problem)
 scheme::Face Reference::step_face(const scheme::Coefficients& step, const Water& old, Index row,
                                   Index column, bool southward) const {
   const auto side = [&](Index y, Index x) {
-    return scheme::Side{*ground_.bed().at(y, x), *old.depth.at(y, x), ground_.roughness_at(y, x),
+    return scheme::Side{*ground().bed.at(y, x), *old.depth.at(y, x), ground().roughness_at(y, x),
                         southward ? *old.east.at(y, x - 1) + *old.east.at(y, x)
                                   : *old.south.at(y - 1, x) + *old.south.at(y, x)};
   };
@@ -51,7 +51,7 @@ Model::Outcome Reference::step(const Tick& tick) {
       *now.depth.at(row, column) = std::max(0.0F, depth + gain);
     }
   }
-  return {deepest, forcing_.apply(forcing_.dose(tick), ground_.view(), now.depth, problem_.grid())};
+  return {deepest, forcing_.apply(forcing_.dose(tick), ground(), now.depth, problem_.grid())};
 }
 
 }  // namespace flood

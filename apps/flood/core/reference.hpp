@@ -14,7 +14,7 @@ class Reference {
   Model::Outcome step(const Tick& tick);
 
   Water water() { return now_.water(); }
-  const Ground& ground() const { return ground_; }
+  const GroundView& ground() const { return ground_.view(); }
 
  private:
   scheme::Face step_face(const scheme::Coefficients& step, const Water& old, Index row,

@@ -20,7 +20,6 @@ namespace hn = hwy::HWY_NAMESPACE;
 using Wide = hn::CappedTag<float, HWY_NATIVE_FMA ? kLineCells : 1>;
 using Vector = hn::Vec<Wide>;
 
-HWY_INLINE Index lanes() { return static_cast<Index>(hn::Lanes(Wide())); }
 HWY_INLINE Vector all(float value) { return hn::Set(Wide(), value); }
 
 #if HWY_NATIVE_FMA

@@ -31,13 +31,14 @@ class Record {
     if (!tick.ends_report) return;
     const Window grid = problem_.grid();
     accounts_[tick.report].stored = stored_volume(water, grid);
-    std::ranges::copy(read_gauges(problem_, model.ground().view(), water, grid, tick.report),
+    std::ranges::copy(read_gauges(problem_, model.ground(), water, grid, tick.report),
                       std::back_inserter(entries_));
   }
 
   void write(const Results& results) {
     const Window grid = problem_.grid();
-    const std::vector<float> bed = read_field(problem_.bed, grid, grid, kWall);
+    std::vector<float> bed(grid.size());
+    read_bed(problem_, {bed.data(), grid});
     for (std::size_t cell = 0; cell < bed.size(); ++cell) cells_[cell].bed = bed[cell];
     write_alone(results, make_reports(problem_, accounts_, entries_), {cells_.data(), grid});
   }

@@ -58,7 +58,6 @@ void make_wet(Problem& problem, std::uint64_t seed) {
     add_relief(seed, 90, -2, window, values);
     add_relief(seed + 1, 140, 1, window, values);
   };
-  problem.wetness = [](Index, Index) { return 1.0F; };
 }
 
 // A valley that winds from the west down to a sea in the east. Places are fractions of the side.
@@ -144,10 +143,6 @@ void make_basin(Problem& problem, std::uint64_t seed) {
     const Index row = basin.part(basin.river(column), 0, 0, 0).top;
     problem.gauges.push_back({name, row, column});
   }
-  problem.wetness = [basin, storm](Index row, Index column) {
-    const float bed = basin.smooth_bed(row, column, basin.river(column));
-    return storm.contains(row, column) || bed < basin.initial_level(column) + 0.1F ? 1.0F : 0.0F;
-  };
 }
 
 }  // namespace

@@ -6,14 +6,6 @@
 
 namespace flood {
 
-// A cell stores its east and south faces, so a sweep steps the faces of the row and column before
-// its cells, and reads around those.
-inline constexpr Index kReachBefore = 2;
-inline constexpr Index kReachAfter = 1;
-
-// The cells that a step of `window` reads.
-inline Window with_halo(const Window& window) { return window.grown(kReachBefore, kReachAfter); }
-
 // The state of the model over one window. Cells outside the grid hold zeros.
 struct Water {
   Plane<float> depth;  // m
@@ -22,12 +14,6 @@ struct Water {
 
   static constexpr std::size_t kPlaneCount = 3;
   std::array<Plane<float>, kPlaneCount> planes() const { return {depth, east, south}; }
-
-  // The three planes one after another, in kPlaneCount * window.size() values.
-  static Water packed(float* values, const Window& window) {
-    return {
-        {values, window}, {values + window.size(), window}, {values + 2 * window.size(), window}};
-  }
 };
 
 // The same, to be read only.

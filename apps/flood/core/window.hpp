@@ -9,20 +9,6 @@ namespace flood {
 
 using Index = std::int64_t;
 
-// The first index in [from, to] at which a rising condition holds, or `to`.
-template <class Condition>
-Index first_where(Index from, Index to, Condition holds) {
-  while (from < to) {
-    const Index middle = from + (to - from) / 2;
-    if (holds(middle)) {
-      to = middle;
-    } else {
-      from = middle + 1;
-    }
-  }
-  return from;
-}
-
 // A half-open rectangle of cells. Row 0 is the northernmost, and column 0 the westernmost.
 struct Window {
   Index top = 0;
@@ -35,14 +21,13 @@ struct Window {
   std::size_t size() const { return static_cast<std::size_t>(rows() * columns()); }
   bool empty() const { return bottom <= top || right <= left; }
 
-  bool contains_row(Index row) const { return row >= top && row < bottom; }
   bool contains(Index row, Index column) const {
-    return contains_row(row) && column >= left && column < right;
+    return row >= top && row < bottom && column >= left && column < right;
   }
 
-  // With `before` more cells to the north and west, and `after` more to the south and east.
-  Window grown(Index before, Index after) const {
-    return empty() ? Window{} : Window{top - before, left - before, bottom + after, right + after};
+  // With so many more cells on each side.
+  Window grown(Index cells) const {
+    return empty() ? Window{} : Window{top - cells, left - cells, bottom + cells, right + cells};
   }
 
   Window operator&(const Window& other) const {

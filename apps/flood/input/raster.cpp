@@ -186,7 +186,7 @@ void Raster::refuse_if_alone(double mark, Index row, Index column, double cliff)
   const auto is_near = [&](double value) {
     return value != mark && std::abs(value - mark) <= cliff;
   };
-  if (std::ranges::any_of(fetch(Window{row, column, row + 1, column + 1}.grown(1, 1) & grid()),
+  if (std::ranges::any_of(fetch(Window{row, column, row + 1, column + 1}.grown(1) & grid()),
                           is_near)) {
     return;
   }

@@ -25,7 +25,7 @@ struct Buffer {
 class Skipping : public Flood {
  public:
   Skipping(const flood::Problem& problem, const Window& cells)
-      : window_(cells.grown(1, 1)),
+      : window_(cells.grown(1)),
         first_(window_),
         wet_(window_),
         time_step_(problem.time_step.value()),

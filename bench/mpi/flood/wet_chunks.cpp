@@ -22,7 +22,7 @@ Window flagged(const flood::Plane<std::uint8_t>& flags, const Window& chunks, In
 }  // namespace
 
 WetChunks::WetChunks(const Window& window) : window_(window) {
-  const Window chunks = chunks_of(window).grown(1, 1);
+  const Window chunks = chunks_of(window).grown(1);
   memory_.resize(3 * chunks.size());
   dry_ = {memory_.data(), chunks};
   shore_ = {dry_.data + chunks.size(), chunks};

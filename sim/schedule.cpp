@@ -70,6 +70,8 @@ class Schedule : Observer {
  private:
   void on_effect(Agent&, Effect& effect) override {
     if (std::holds_alternative<effect::Spill>(effect)) coverage_["spilled a log"] = 1;
+    const auto* write = std::get_if<effect::WriteFile>(&effect);
+    if (write && !is_line(write->file.save)) coverage_["a halt wrote a pod's own save"] = 1;
     const auto* exit = std::get_if<effect::Exit>(&effect);
     has_evicted_ = has_evicted_ || (exit && !exit->ending);
     const auto* note = std::get_if<effect::Note>(&effect);

@@ -26,7 +26,9 @@ class RingWorker {
       return pod.first + (pod.offset(start_.rank) + ahead) % pod.count;
     };
     const std::uint64_t exchanges = index(position_[kJobLevel].superstep);
-    if (index(position_[kPodLevel].superstep) < (exchanges + 1) * kStepsPerExchange) {
+    if (audience_ == Audience::kNeighbours) {
+      superstep(kJobLevel, {mate(1), mate(pod.count - 1)});
+    } else if (index(position_[kPodLevel].superstep) < (exchanges + 1) * kStepsPerExchange) {
       superstep(kPodLevel, {mate(1), mate(pod.count - 1)});
     } else if (audience_ == Audience::kEverybody) {
       std::vector<Rank> all;
@@ -44,7 +46,7 @@ class RingWorker {
     progress.sent = progress.sent + 1;
     from_worker::Send send{.level = level, .position = position_};
     for (const Rank peer : peers) send.parcels.push_back({start_.rank, peer, to_blob(kEdge)});
-    if (level == kPodLevel) send.sources = peers;
+    if (level == kPodLevel || audience_ == Audience::kNeighbours) send.sources = peers;
     port_.send(std::move(send));
 
     ToWorker message = port_.receive();

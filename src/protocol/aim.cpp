@@ -2,38 +2,55 @@
 
 #include <algorithm>
 
+#include "model/shape.hpp"
+
 namespace polder {
 namespace {
 
-// About the age of a reported position, plus the time that an order takes to come back.
+// Positions are reported once in a heartbeat, so a shorter sample would be mostly chance.
 constexpr Duration kSample = 3 * kHeartbeat;
+constexpr double kTempoKept = 0.75;
 
 }  // namespace
 
 void Aim::observe(Time now, const Position& fastest) {
   if (latest_.levels.empty() || fastest.ordinal() < sampled_.ordinal()) {
     latest_ = sampled_ = fastest;
-    recent_.resize(fastest.levels.size());
-    observed_ = moved_ = now;
+    tempos_.resize(fastest.levels.size());
+    for (Tempo& tempo : tempos_) tempo.moved = tempo.sampled = now;
   }
-  if (fastest != latest_) moved_ = now;
-  if (now - moved_ < kSample) busy_ += now - observed_;
-  observed_ = now;
+  const Range<Level> levels{kJobLevel, tempos_.size()};
+  for (const Level level : levels) {
+    if (fastest[level] != latest_[level]) tempos_[index(level)].moved = now;
+  }
+  now_ = now;
   latest_ = fastest;
-
-  if (!sampling_.allows(now, kSample) || latest_ == sampled_) return;
-  for (std::size_t level = 0; level < recent_.size(); ++level) {
-    recent_[level] =
-        index(latest_.levels[level].superstep) - index(sampled_.levels[level].superstep);
-    if (recent_[level] > 0) active_level_ = static_cast<Level>(level);
+  if (!sampling_.allows(now, kSample)) return;
+  for (const Level level : levels) {
+    if (latest_[level].superstep <= sampled_[level].superstep) continue;
+    const std::uint64_t made = index(latest_[level].superstep) - index(sampled_[level].superstep);
+    Tempo& tempo = tempos_[index(level)];
+    // One superstep may have taken all the time since the last. Of several, most came in this
+    // sample.
+    const Duration took = made == 1 ? std::max(now - tempo.sampled, kSample) : kSample;
+    tempo.per_second =
+        std::max(static_cast<double>(made) / seconds(took), kTempoKept * tempo.per_second);
+    tempo.sampled = now;
+    active_level_ = level;
   }
   sampled_ = latest_;
 }
 
 SavePoint Aim::ahead(Level level, bool hurry) const {
   const std::uint64_t doubling = std::uint64_t{1} << std::min<std::size_t>(misses_, 20);
-  const std::uint64_t recent = recent_.at(index(level));
-  return {level, latest_[level].superstep + doubling + (hurry && misses_ < 2 ? 0 : recent)};
+  const Tempo& tempo = tempos_.at(index(level));
+  // A long superstep may be about to end.
+  const double under_way = std::min(1.0, tempo.per_second * seconds(now_ - tempo.moved));
+  // An agent hears that a round has ended only with the next one.
+  const double unseen = latest_[level].sent > latest_[level].passed ? 1 : 0;
+  const auto expected =
+      static_cast<std::uint64_t>(unseen + under_way + tempo.per_second * seconds(lead_));
+  return {level, latest_[level].superstep + doubling + (hurry && misses_ < 2 ? 0 : expected)};
 }
 
 }  // namespace polder

@@ -8,6 +8,9 @@ namespace polder {
 
 class Aim {
  public:
+  // `lead` covers the age of a reported position, and the time that an order takes to come back.
+  explicit Aim(Duration lead) : lead_(lead) {}
+
   void observe(Time now, const Position& fastest);
 
   // When in a hurry it aims closer, at the risk of a miss.
@@ -19,18 +22,20 @@ class Aim {
   // The innermost level that has been finishing supersteps.
   Level active_level() const { return active_level_; }
 
-  // Time in which the workers moved. A pod that stands waiting has nothing new to save.
-  Duration busy() const { return busy_; }
-
  private:
+  struct Tempo {
+    double per_second = 0;  // supersteps. It rises at once and falls slowly, as steps are uneven
+    Time sampled;           // the last sample that had any
+    Time moved;
+  };
+
+  Duration lead_;
+  Time now_;
   Position latest_;
   Position sampled_;
-  std::vector<std::uint64_t> recent_;  // supersteps in the last sample that had any, by level
+  std::vector<Tempo> tempos_;  // by level
   Throttle sampling_;
   Level active_level_{};
-  Time observed_;
-  Time moved_;
-  Duration busy_{};
   std::size_t misses_ = 0;
 };
 

@@ -20,6 +20,12 @@ void Spread::include(const Spread& other) {
   if (other.fastest.ordinal() > fastest.ordinal()) fastest = other.fastest;
 }
 
+void Burden::include(const Burden& other) {
+  stall = std::max(stall, other.stall);
+  save_bytes = std::max(save_bytes, other.save_bytes);
+  log_bytes = std::max(log_bytes, other.log_bytes);
+}
+
 void Condition::include(const Condition& other) {
   stored = std::min(stored, other.stored);
   recorded = std::min(recorded, other.recorded);
@@ -36,10 +42,11 @@ void Condition::include(const Condition& other) {
 bool Summary::Standing::has_room(const Directions& directions) const {
   const Superstep line = directions.storing;
   if (line <= directions.job_save || missed.contains(line)) return true;
-  if (line > directions.committed && base.position[kJobLevel].superstep < line) return true;
+  // Until the line counts it waits for other pods, and this one's saves must not.
+  if (line > directions.committed) return true;
   // The root knows that a later line counts before the pod's summary shows it.
   return base.point == SavePoint{kJobLevel, line} && directions.committed == line &&
-         !condition.owes_third;
+         !condition.owes_third && !saves_alone && directions.next_line.superstep <= line;
 }
 
 const Stock* Orders::Standing::find(SavePoint point) const {

@@ -73,6 +73,16 @@ struct Holding {
 // The ordinal of the newest promised save, by the word of a machine that cannot tell.
 inline constexpr std::uint64_t kAnySave = ~std::uint64_t{0};
 
+// What saving takes of a machine, or of the machine in a pod that it takes most of.
+struct Burden {
+  Duration stall{};  // of its workers, in their last save
+  std::uint64_t save_bytes = 0;
+  std::uint64_t log_bytes = 0;
+
+  void include(const Burden& other);
+  POLDER_FIELDS(stall, save_bytes, log_bytes)
+};
+
 // From a member to its leader.
 struct Report {
   // The part whose changes are sent at once.
@@ -93,10 +103,11 @@ struct Report {
   std::optional<Spread> spread;  // none without workers
   std::vector<Round> floors;
   std::vector<Round> logged;  // by level, the last round that it has ever sent
-  Duration stall{};           // of its workers, in their last save
+  Burden burden;
   Directions directions;
   std::uint64_t vouched = kAnySave;  // the pod has promised no save with a higher ordinal
-  POLDER_FIELDS(standing, spread, floors, logged, stall, directions, vouched)
+  bool waits = false;                // for a round above the pod
+  POLDER_FIELDS(standing, spread, floors, logged, burden, directions, vouched, waits)
 };
 
 // One pod as the other pods see it.
@@ -111,6 +122,7 @@ struct Summary {
     bool copies_whole = false;
     bool recovering = true;
     bool wants_line = false;
+    bool saves_alone = false;   // it has ordered a save of its own, which does not count yet
     bool awaits_files = false;  // it starts from the job save, of which its memory lacks a part
 
     // A line stays in memory until it is on all disks. That leaves room for one more save, once the
@@ -119,7 +131,7 @@ struct Summary {
 
     bool operator==(const Standing&) const = default;
     POLDER_FIELDS(base, saved, lines, missed, condition, copies_whole, recovering, wants_line,
-                  awaits_files)
+                  saves_alone, awaits_files)
   };
 
   Pod pod{};
@@ -174,6 +186,7 @@ struct Orders {
     std::vector<Stock> stock;
     std::optional<SavePoint> save_at;
     std::optional<SavePoint> torn;  // the last such order that some workers passed without saving
+    std::optional<Save> detach;     // add the logs to this line, which other pods are slow to reach
     std::set<SavePoint> relief_at;  // a log is filling up: save at each of these
     std::set<SavePoint> park_at;    // ranks are about to move: go no further than one of these
     std::optional<Save> lent;       // the previous pod awaits its files of this
@@ -184,8 +197,8 @@ struct Orders {
     const Stock* find(SavePoint point) const;  // null if it is not in stock
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(view, start, base, stock, save_at, torn, relief_at, park_at, lent, all_running,
-                  copies_whole, any_log_full)
+    POLDER_FIELDS(view, start, base, stock, save_at, torn, detach, relief_at, park_at, lent,
+                  all_running, copies_whole, any_log_full)
   };
 
   // Rounds of one level.

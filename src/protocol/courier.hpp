@@ -26,7 +26,9 @@ class Courier {
   // A transfer that has stalled is not: the next offer takes over from it.
   bool is_receiving(const Item& item) const;
 
-  void abandon(const Item& item) { transfers_.erase(item); }
+  void abandon_if(const auto& is_useless) {
+    std::erase_if(transfers_, [&](const auto& entry) { return is_useless(entry.first); });
+  }
   bool is_idle() const { return transfers_.empty(); }
   void sweep();
 

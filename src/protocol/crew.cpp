@@ -1,6 +1,7 @@
 #include "protocol/crew.hpp"
 
 #include <algorithm>
+#include "model/codec.hpp"
 
 namespace polder {
 namespace {
@@ -100,7 +101,8 @@ void Crew::obey(const Orders& orders) {
   std::erase_if(ordered_, [&](const auto& order) { return is_behind(order.point); });
   std::erase_if(forming_, [&](const auto& entry) { return is_behind(entry.first); });
   std::erase_if(taken_, [&](const Save& save) {
-    return ordinal(save) < ordinal(orders.standing.base) || save.point == orders.standing.torn;
+    return save.position.ordinal() < orders.standing.base.position.ordinal() ||
+           save.point == orders.standing.torn;
   });
   if (context_.settings.protect && !room_is_known_) tell_of_room(orders.standing);
 }
@@ -158,6 +160,7 @@ std::optional<Image> Crew::collect(Rank rank, from_worker::Saved saved) {
   Image image = std::move(forming_.extract(saved.point).mapped());
   attach_logs(image);
   taken_.push_back(image.save);
+  save_bytes_ = size_of(encode(image).attachments);
   return image;
 }
 
@@ -170,6 +173,24 @@ void Crew::attach_logs(Image& image) const {
     image.publications[level] =
         library_.collect(seat_, level, logged ? Round{} : progress.passed, progress.sent);
   }
+}
+
+std::optional<Image> Crew::detach(Image line) const {
+  if (!is_started() || spread().slowest.ordinal() < line.save.position.ordinal())
+    return std::nullopt;
+  line.save = detached(line.save);
+  // The library has let go of those within the pod.
+  auto publications = std::exchange(line.publications, {});
+  attach_logs(line);
+  for (auto& [level, rounds] : publications) line.publications[level].merge(rounds);
+  return line;
+}
+
+bool Crew::waits() const {
+  for (const Level level : outer_levels_) {
+    if (exchange(level).outstanding()) return true;
+  }
+  return !is_started();
 }
 
 std::optional<Position> Crew::note_end(const input::WorkerEnded& ended) {

@@ -19,6 +19,8 @@ class Crew {
   // Returns the seat's image when the last worker has saved.
   std::optional<Image> take(Rank rank, FromWorker message);
 
+  // The pod's own save at a line. None until the workers are there, since it needs their log.
+  std::optional<Image> detach(Image line) const;
   // Returns where the worker was, if it ended before its time.
   std::optional<Position> note_end(const input::WorkerEnded& ended);
 
@@ -31,7 +33,8 @@ class Crew {
 
   Spread spread() const;
   Condition condition() const;
-  Duration stall() const { return stall_; }
+  Burden burden() const { return {stall_, save_bytes_, log_bytes()}; }
+  bool waits() const;  // for a round above the pod, or to start
   std::uint64_t log_bytes() const;
   std::uint64_t log_memory_bytes() const;
   void replace_pieces(const Replacer& replace);
@@ -75,6 +78,7 @@ class Crew {
   std::vector<Save> taken_;     // since the base
   bool room_is_known_ = false;  // to the workers, since their last save
   Duration stall_{};
+  std::uint64_t save_bytes_ = 0;
   bool log_fits_ = false;  // known to fit in memory since it last grew
 };
 

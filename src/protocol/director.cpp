@@ -4,12 +4,17 @@
 
 #include <algorithm>
 
+#include "protocol/pod_tree.hpp"
+
 namespace polder {
 namespace {
 
-// A job save costs about three lines, and may take 1% of the run.
-constexpr int kJobSaveSpacing = 300;
-constexpr Duration kLongestJobSaveGap = 300s;
+// A job save costs about three lines, and may take half a percent of the run.
+constexpr int kJobSaveSpacing = 600;
+constexpr Duration kShortestJobSaveGap = 5s;
+// This leaves a minute to reach the line and write it, before the last job save is three minutes
+// old.
+constexpr Duration kLongestJobSaveGap = 120s;
 constexpr Duration kLongestStartUp = 30s;
 
 }  // namespace
@@ -18,8 +23,11 @@ Director::Director(Context& context, const Board& board)
     : context_(context),
       board_(board),
       directions_(context.directions),
+      // A position waits for a heartbeat at each level of the leaders' tree.
+      aim_((3 + tree_height(context.settings.shape)) * kHeartbeat),
       named_(context.now),
-      stored_(context.now) {
+      stored_(context.now),
+      storing_since_(context.now) {
   // A successor cannot tell how old the job save is. If each waited afresh, none might ever come.
   if (context.roster->view(Pod{0}).number > ViewNumber{}) stored_ -= kLongestJobSaveGap;
 }
@@ -115,7 +123,7 @@ void Director::complete_job_save() {
   if (context_.directory.knows_all() && line > directions_.job_save && line <= directions_.saved &&
       std::ranges::all_of(board_.summaries(), has_stored)) {
     directions_.job_save = line;
-    stored_ = context_.now;
+    stored_ = storing_since_;
   }
   if (context_.save_interval(kJobLevel) > 0 && (line == directions_.job_save || was_missed(line))) {
     directions_.storing = std::max(line, directions_.committed);
@@ -138,8 +146,11 @@ void Director::announce_job_save() {
 
 bool Director::is_job_save_due() const {
   if (directions_.storing > directions_.job_save) return was_missed(directions_.storing);
-  const Duration spacing =
-      std::clamp<Duration>(kJobSaveSpacing * board_.save_cost(), 5s, kLongestJobSaveGap);
+  // Until the first, a power cut would lose everything.
+  const Duration spacing = directions_.job_save == Superstep{}
+                               ? kShortestJobSaveGap
+                               : std::clamp<Duration>(kJobSaveSpacing * board_.save_cost(),
+                                                      kShortestJobSaveGap, kLongestJobSaveGap);
   return stop_after_ || context_.now - stored_ >= spacing;
 }
 
@@ -147,8 +158,10 @@ bool Director::is_line_due() const {
   if (context_.save_interval(kJobLevel) > 0) return was_missed(directions_.storing);
   // Pods that save at fixed intervals need lines only for the disks.
   if (!context_.settings.save_every.empty()) return is_job_save_due();
+  const bool are_disks_behind =
+      directions_.storing <= directions_.job_save && context_.now - stored_ >= kLongestJobSaveGap;
   return all_pods([&](const Summary::Standing& pod) { return pod.has_room(directions_); }) &&
-         context_.now - named_ >= board_.save_interval();
+         (are_disks_behind || context_.now - named_ >= board_.save_interval());
 }
 
 void Director::name_line() {
@@ -177,7 +190,10 @@ void Director::name_line() {
 
   const Superstep line = std::max(aim(), directions_.committed + 1);
   directions_.next_line = {directions_.next_line.serial + 1, line};
-  if (!fixed && is_job_save_due()) directions_.storing = std::max(directions_.storing, line);
+  if (!fixed && is_job_save_due()) {
+    directions_.storing = std::max(directions_.storing, line);
+    storing_since_ = context_.now;
+  }
   named_ = context_.now;
   hurried_ = hurry;
 }

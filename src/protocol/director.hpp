@@ -31,7 +31,8 @@ class Director {
   Directions& directions_;
   Aim aim_;
   Time named_;
-  Time stored_;
+  Time stored_;  // when the last job save's line was named
+  Time storing_since_;
   bool hurried_ = false;
   std::optional<Superstep> stop_after_;
 };

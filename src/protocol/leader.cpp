@@ -7,6 +7,18 @@
 
 namespace polder {
 
+namespace {
+
+// A program need not have any supersteps of its pods.
+std::string describe(const Position& position) {
+  const Superstep own = position.levels.back().superstep;
+  const Superstep of_job = position[kJobLevel].superstep;
+  return own == Superstep{} && of_job > own ? fmt::format("superstep {} of the job", index(of_job))
+                                            : fmt::format("its superstep {}", index(own));
+}
+
+}  // namespace
+
 Leader::Leader(Context& context, Board& board, Pod pod)
     : context_(context),
       board_(board),
@@ -44,7 +56,7 @@ void Leader::think() {
     if (!spread) spread = own;
   }
   spread_ = *spread;
-  scheduler_.observe();
+  scheduler_.observe(muster_.do_all_wait());
   if (!restart_ && spread_.slowest.ordinal() > orders_.start->position.ordinal())
     restart_ = context_.now - began_;
 
@@ -52,7 +64,7 @@ void Leader::think() {
     measure_save_cost();
     advance_base();
     announce_save();
-    scheduler_.think();
+    scheduler_.think(muster_.burden());
   }
   summarize();
   check_logs_remain();
@@ -147,9 +159,11 @@ void Leader::choose_start() {
   const Superstep superstep = orders_.start->position.levels.back().superstep;
   context_.emit(effect::Note{
       view_.fault.empty() ? "restart" : "rollback",
-      fmt::format("pod {} goes on from its superstep {}", index(pod_), index(superstep)),
+      fmt::format("pod {} goes on from {}", index(pod_), describe(orders_.start->position)),
       pod_,
-      {{"view", index(view_.number)}, {"superstep", index(superstep)}}});
+      {{"view", index(view_.number)},
+       {"superstep", index(superstep)},
+       {"job_superstep", index(job_superstep(*start))}}});
 }
 
 // Or it would wait in each round for batches that were sent in the last run.
@@ -166,11 +180,12 @@ void Leader::catch_up_with_other_origins() {
 void Leader::measure_save_cost() {
   if (!orders_.stock.empty() && ordinal(orders_.stock.back().save) > measured_) {
     measured_ = ordinal(orders_.stock.back().save);
-    scheduler_.timer().note_taken(orders_.stock.back().save.point);
+    const SavePoint point = orders_.stock.back().save.point;
+    if (point.level != kDetached) scheduler_.timer().note_taken(point);
   }
   const std::optional<SavePoint> copying = scheduler_.timer().copying();
   const Stock* stock = copying ? orders_.find(*copying) : nullptr;
-  if (stock != nullptr && has_its_copies(*stock)) scheduler_.timer().note_copied(muster_.stall());
+  if (stock != nullptr && has_its_copies(*stock)) scheduler_.timer().note_copied(muster_.burden());
 }
 
 void Leader::advance_base() {
@@ -196,14 +211,13 @@ void Leader::announce_save() {
   if (save->position.ordinal() <= saved_.ordinal() || must_jump_ahead()) return;
   saved_ = save->position;
   const Superstep superstep = saved_.levels.back().superstep;
-  context_.emit(
-      effect::Note{"save",
-                   fmt::format("pod {} saved its superstep {}", index(pod_), index(superstep)),
-                   pod_,
-                   {{"superstep", index(superstep)},
-                    {"job_superstep", index(saved_[kJobLevel].superstep)},
-                    {"stall_us", muster_.stall() / 1us},
-                    {"cost_us", scheduler_.timer().cost() / 1us}}});
+  context_.emit(effect::Note{"save",
+                             fmt::format("pod {} saved {}", index(pod_), describe(saved_)),
+                             pod_,
+                             {{"superstep", index(superstep)},
+                              {"job_superstep", index(saved_[kJobLevel].superstep)},
+                              {"stall_us", muster_.burden().stall / 1us},
+                              {"cost_us", scheduler_.timer().cost() / 1us}}});
 }
 
 std::optional<Duration> Leader::cost_of_a_move() const {
@@ -241,7 +255,8 @@ void Leader::summarize() {
               .saved = saved_,
               .condition = muster_.of(context_.self).standing.condition,
               .recovering = false,
-              .wants_line = scheduler_.wants_line()};
+              .wants_line = scheduler_.wants_line(),
+              .saves_alone = orders_.save_at.has_value()};
   bool is_mirrored = true;
   for (const Member& machine : machines_) {
     const Report& report = muster_.of(machine);

@@ -50,10 +50,14 @@ std::optional<Inventory> Muster::inventory(const Save& base) const {
   return inventory;
 }
 
-Duration Muster::stall() const {
-  Duration longest{};
-  for (const auto& [id, report] : reports_) longest = std::max(longest, report.stall);
-  return longest;
+Burden Muster::burden() const {
+  Burden burden;
+  for (const auto& [id, report] : reports_) burden.include(report.burden);
+  return burden;
+}
+
+bool Muster::do_all_wait() const {
+  return std::ranges::all_of(reports_, [](const auto& entry) { return entry.second.waits; });
 }
 
 std::optional<Member> Muster::draining_member() const {

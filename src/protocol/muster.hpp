@@ -24,7 +24,8 @@ class Muster {
   // None unless the reports are a majority.
   std::optional<Inventory> inventory(const Save& base) const;
 
-  Duration stall() const;  // of any worker, for its last save
+  Burden burden() const;
+  bool do_all_wait() const;
   std::optional<Member> draining_member() const;
 
  private:

@@ -23,6 +23,13 @@ bool is_in_branch(Pod pod, Pod branch) {
   return pod == branch;
 }
 
+int tree_height(const Shape& shape) {
+  int hops = 0;
+  for (auto pod = static_cast<Pod>(shape.pod_count() - 1); pod != Pod{0}; pod = parent_of(pod))
+    ++hops;
+  return hops;
+}
+
 std::set<Pod> surroundings(Pod pod, const Shape& shape) {
   std::set<Pod> pods{pod};
   const std::size_t count = shape.pod_count();

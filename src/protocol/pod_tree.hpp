@@ -11,6 +11,7 @@ namespace polder {
 // The parent first, if there is one.
 std::vector<Pod> tree_neighbours(Pod pod, const Shape& shape);
 bool is_in_branch(Pod pod, Pod branch);
+int tree_height(const Shape& shape);  // in hops
 
 // The pods that all members of a pod know: itself, and its neighbours in the ring and in the tree.
 std::set<Pod> surroundings(Pod pod, const Shape& shape);

@@ -5,37 +5,73 @@
 namespace polder {
 namespace {
 
+// The median of these is the cost, so one pause of a machine does not stretch the interval.
+constexpr std::size_t kCostsKept = 3;
+
+// The dearest network that we have measured takes this much of a core. A copy that lasts longer has
+// waited for round trips or given way to halos, which costs the steps nothing.
+constexpr Duration kMostForAByte = 10ns;
+
+// A line that only waits for the usual spread of the pods counts within this.
+constexpr Duration kLeastPatience = 5 * kHeartbeat;
+// A pod waits this many times as long as it would take to copy its log.
+constexpr int kPatienceForALog = 20;
+
 // Copying goes on behind the steps, and takes about this share of its duration away from them. With
 // cores to spare, it takes only memory bandwidth.
-double copying_share(const Settings& settings) { return settings.crowded ? 0.6 : 0.1; }
+Duration cost_of_copying(Duration took, const Settings& settings) {
+  return settings.crowded ? took * 6 / 10 : took / 10;
+}
 
 }  // namespace
+
+void SaveTimer::observe(const Spread& spread, bool waits) {
+  const Time now = context_.now;
+  // Inner supersteps may go on while a round above the pod is open.
+  if (std::exchange(fastest_, spread.fastest.ordinal()) != spread.fastest.ordinal()) moved_ = now;
+  if (!waits || now - moved_ < 3 * kHeartbeat) busy_ += now - observed_;
+  observed_ = now;
+
+  const Superstep of_job = spread.slowest[kJobLevel].superstep;
+  if (std::exchange(job_superstep_, of_job) == of_job) return;
+  last_job_superstep_ = busy_ - std::exchange(busy_at_job_superstep_, busy_);
+}
 
 void SaveTimer::note_taken(SavePoint point) {
   copying_ = point;
   taken_ = context_.now;
-  busy_at_save_ = aim_.busy();
+  busy_at_save_ = busy_;
 }
 
-void SaveTimer::note_copied(Duration stall) {
-  const auto copying = (context_.now - taken_) * copying_share(context_.settings);
-  cost_ = (cost_ + stall + std::chrono::duration_cast<Duration>(copying)) / 2;
+void SaveTimer::note_copied(const Burden& burden) {
+  const Duration took =
+      std::min<Duration>(context_.now - taken_, kMostForAByte * burden.save_bytes);
+  costs_.push_back(burden.stall + cost_of_copying(took, context_.settings));
+  if (costs_.size() > kCostsKept) costs_.pop_front();
   copying_.reset();
+  copied_ = context_.now;
 }
 
-void SaveTimer::observe(Superstep of_job) {
-  if (std::exchange(job_superstep_, of_job) == of_job) return;
-  last_job_superstep_ = aim_.busy() - std::exchange(busy_at_job_superstep_, aim_.busy());
+Duration SaveTimer::cost() const {
+  std::vector<Duration> sorted(costs_.begin(), costs_.end());
+  std::ranges::sort(sorted);
+  return (sorted[(sorted.size() - 1) / 2] + sorted[sorted.size() / 2]) / 2;
 }
 
 bool SaveTimer::has_long_supersteps(Duration interval) const {
-  return std::max(last_job_superstep_, aim_.busy() - busy_at_job_superstep_) > interval;
+  return std::max(last_job_superstep_, busy_ - busy_at_job_superstep_) > interval;
 }
 
 // Lines are cheaper, so a pod saves alone only where they are too far apart.
-bool SaveTimer::is_due(Duration interval) const {
-  return aim_.busy() - busy_at_save_ >
-         (has_long_supersteps(interval) ? interval : 2 * interval + 1s);
+bool SaveTimer::is_due(Duration interval, bool do_lines_come) const {
+  const bool can_wait = do_lines_come && !has_long_supersteps(interval);
+  return busy_ - busy_at_save_ > (can_wait ? 2 * interval + 1s : interval);
+}
+
+bool SaveTimer::is_tired_of_waiting(Duration interval, const Burden& burden) const {
+  const Duration price = cost_of_copying(kMostForAByte * burden.log_bytes, context_.settings);
+  return !copying_ &&
+         context_.now - copied_ > kLeastPatience + std::min(interval, kPatienceForALog * price);
 }
 
 }  // namespace polder

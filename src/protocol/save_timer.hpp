@@ -1,35 +1,44 @@
 // What a pod's saves cost, and whether it has worked long enough to take one by itself.
 #pragma once
 
-#include "protocol/aim.hpp"
+#include <deque>
+
 #include "protocol/context.hpp"
 
 namespace polder {
 
 class SaveTimer {
  public:
-  SaveTimer(const Context& context, const Aim& aim, Duration cost)
-      : context_(context), aim_(aim), cost_(cost) {}
+  SaveTimer(const Context& context, Duration cost) : context_(context), costs_{cost} {}
+
+  // Call it on every turn. The pod waits if all its seats lack something from a round above it.
+  void observe(const Spread& spread, bool waits);
 
   // Every seat has the save. It is `copying` until it also has its copies.
   void note_taken(SavePoint point);
-  void note_copied(Duration stall);
+  void note_copied(const Burden& burden);
   std::optional<SavePoint> copying() const { return copying_; }
-  Duration cost() const { return cost_; }
 
-  void observe(Superstep of_job);                     // that the whole pod has finished
+  Duration cost() const;
   bool has_long_supersteps(Duration interval) const;  // of the job
-  bool is_due(Duration interval) const;
+  bool is_due(Duration interval, bool do_lines_come) const;
+  // Whether the last save, a line, has waited so long for other pods that its log is worth copying.
+  bool is_tired_of_waiting(Duration interval, const Burden& burden) const;
 
  private:
   const Context& context_;
-  const Aim& aim_;
-  Duration cost_;
+  std::deque<Duration> costs_;  // of the last few
   std::optional<SavePoint> copying_;
   Time taken_;
+  Time copied_ = context_.now;
   Superstep job_superstep_{};
 
-  // These count only the time in which the workers moved.
+  Time observed_ = context_.now;
+  Time moved_ = context_.now;
+  std::uint64_t fastest_ = 0;
+
+  // These leave out the time in which the pod stood waiting, as that made nothing new to save.
+  Duration busy_{};
   Duration busy_at_save_{};
   Duration busy_at_job_superstep_{};
   Duration last_job_superstep_{};

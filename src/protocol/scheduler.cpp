@@ -11,19 +11,27 @@ constexpr Duration kLongestParking = 15s;
 
 }  // namespace
 
-void Scheduler::think() {
+void Scheduler::observe(bool waits) {
+  aim_.observe(context_.now, spread_.fastest);
+  timer_.observe(spread_, waits);
+}
+
+void Scheduler::think(const Burden& burden) {
+  if (!board_.own().standing.has_room(context_.directions)) full_ = context_.now;
   name_save();
+  detach_line(burden);
   relieve_logs();
   park();
 }
 
 void Scheduler::name_save() {
-  timer_.observe(spread_.slowest[kJobLevel].superstep);
   const Level level = aim_.active_level();
   if (const std::optional<SavePoint> named = orders_.save_at) {
     const bool passed = spread_.slowest[named->level].superstep >= named->superstep;
     if (orders_.base.position[named->level].superstep >= named->superstep) {
       aim_.note_hit();
+    } else if (ordinal(orders_.base) > base_when_named_ && !move_) {
+      // A line came first, and so the workers have dropped the order.
     } else if (passed && orders_.find(*named) == nullptr) {
       aim_.note_miss();
       orders_.torn = named;
@@ -32,17 +40,41 @@ void Scheduler::name_save() {
     }
     orders_.save_at.reset();
   }
-  if (level != kJobLevel && !is_ready_to_move() && ((move_ && !wants_line()) || is_save_due())) {
+  // With one level the pod is the job, and the root names its saves.
+  if (context_.settings.shape.depth() > 1 && !is_ready_to_move() &&
+      ((move_ && !wants_line()) || is_save_due())) {
     orders_.save_at = aim_.ahead(level, false);
+    base_when_named_ = ordinal(orders_.base);
   }
 }
 
 bool Scheduler::is_save_due() const {
   const auto& fixed = context_.settings.save_every;
   if (fixed.upper_bound(kJobLevel) != fixed.end()) return false;
-  // Memory has room for one save beside the base.
-  return pending_save() == nullptr && board_.own().standing.has_room(context_.directions) &&
-         timer_.is_due(board_.save_interval());
+  const Directions& directions = context_.directions;
+  const Superstep named = directions.next_line.superstep;
+  const bool do_lines_come = named <= directions.committed || named > job_superstep(orders_.base);
+  // Memory has room for one save beside the base. The root has the first claim on it, for a line.
+  return pending_save() == nullptr && context_.now - full_ > 2 * kHeartbeat &&
+         timer_.is_due(board_.save_interval(), do_lines_come);
+}
+
+// A line counts without a log once every pod has it, which is nearly always soon. If not, the pod
+// copies its log too, and so never goes back further because another pod is slow.
+void Scheduler::detach_line(const Burden& burden) {
+  const Directions& directions = context_.directions;
+  const Save* newest = orders_.stock.empty() ? nullptr : &orders_.stock.back().save;
+  orders_.detach.reset();
+  if (newest == nullptr || !is_line(*newest) || ordinal(*newest) <= ordinal(orders_.base) ||
+      newest->point.superstep <= directions.committed) {
+    return;
+  }
+  // The next line waits for the pod's own save, and no other pod is known to have this one.
+  const bool is_in_the_way =
+      newest->point == orders_.save_at && newest->point.superstep < directions.next_line.superstep;
+  if (is_in_the_way || timer_.is_tired_of_waiting(board_.save_interval(), burden)) {
+    orders_.detach = *newest;
+  }
 }
 
 const Save* Scheduler::pending_save() const {
@@ -101,7 +133,9 @@ void Scheduler::park() {
 
 bool Scheduler::is_ready_to_move() const {
   const bool is_overdue = move_ == Move::kNeeded && context_.now - moving_since_ > kLongestParking;
-  return move_ && (!orders_.start || orders_.park_at.contains(orders_.base.point) || is_overdue);
+  SavePoint saved = orders_.base.point;
+  if (saved.level == kDetached) saved.level = kJobLevel;
+  return move_ && (!orders_.start || orders_.park_at.contains(saved) || is_overdue);
 }
 
 }  // namespace polder

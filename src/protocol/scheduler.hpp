@@ -15,8 +15,8 @@ class Scheduler {
             const Spread& spread)
       : context_(context), board_(board), orders_(orders), spread_(spread) {}
 
-  void observe() { aim_.observe(context_.now, spread_.fastest); }
-  void think();
+  void observe(bool waits);
+  void think(const Burden& burden);
 
   SaveTimer& timer() { return timer_; }
   const SaveTimer& timer() const { return timer_; }
@@ -34,6 +34,7 @@ class Scheduler {
  private:
   void name_save();
   bool is_save_due() const;
+  void detach_line(const Burden& burden);
   void relieve_logs();
   void park();
 
@@ -41,10 +42,12 @@ class Scheduler {
   const Board& board_;
   Orders::Standing& orders_;
   const Spread& spread_;
-  Aim aim_;
-  SaveTimer timer_{context_, aim_, board_.own().save_cost};
+  Aim aim_{3 * kHeartbeat};
+  SaveTimer timer_{context_, board_.own().save_cost};
+  std::uint64_t base_when_named_ = 0;  // its ordinal, as `save_at` was set
   std::optional<Move> move_;
   Time moving_since_;
+  Time full_ = context_.now;  // when memory last had no room for a save
 };
 
 }  // namespace polder

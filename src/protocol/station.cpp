@@ -85,7 +85,11 @@ void Station::receive(Letter letter) {
                  [&](Query& query) { read_server_.receive(from, std::move(query)); },
                  [&](Answer& answer) { reads_.receive(std::move(answer)); },
                  [&](WantImage& want) { vault_.serve(from, want.item); },
-                 [&](Offer& offer) { intake_.receive(from, std::move(offer)); },
+                 [&](Offer& offer) {
+                   if (term_->has_orders && letter.postmark.view == view().number)
+                     vault_.expect(offer.item, from.id);
+                   intake_.receive(from, std::move(offer));
+                 },
                  [&](Fetch& fetch) {
                    vault_.note_use(fetch.item);
                    courier_.serve(from, fetch);
@@ -230,9 +234,18 @@ bool Station::start_crews() {
   return all;
 }
 
+void Station::detach(const Save& line) {
+  for (const auto& [seat, crew] : crews_) {
+    if (vault_.holds(Item::image(seat, detached(line).point))) continue;
+    const std::optional<Image> held = vault_.image(Item::image(seat, line.point));
+    if (const auto image = held ? crew.detach(*held) : std::nullopt) vault_.keep(seat, *image);
+  }
+}
+
 void Station::think() {
   // The workers come first: other copies are fetched beside their replay, never before it.
   if (term_->has_orders && start_crews()) vault_.follow(orders_.standing);
+  if (term_->has_orders && orders_.standing.detach) detach(*orders_.standing.detach);
   for (auto& [seat, crew] : crews_) crew.chase();
   reads_.chase();
   observations_.think();
@@ -263,6 +276,8 @@ void Station::report() {
   term_->reported = standing;
 
   report.vouched = voucher_.vouch();
+  report.waits =
+      std::ranges::all_of(crews_, [](const auto& entry) { return entry.second.waits(); });
   report.directions = context_.directions;
   report.logged.resize(orders_.limits.size());
   for (const Orders::Limits& limits : orders_.limits) report.floors.push_back(limits.floor);
@@ -274,7 +289,7 @@ void Station::report() {
     if (!crew.is_started()) continue;
     if (!report.spread) report.spread = crew.spread();
     report.spread->include(crew.spread());
-    report.stall = std::max(report.stall, crew.stall());
+    report.burden.include(crew.burden());
   }
   // The leader may be a spare that has not heard of this view, and may never hear from the store.
   if (!term_->has_orders && !term_->leader)

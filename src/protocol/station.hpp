@@ -76,6 +76,7 @@ class Station {
   bool is_running(Rank rank) const;
   void pass_on(Rank rank, FromWorker message);
   bool start_crews();
+  void detach(const Save& line);
   void print_lines();
   void report();
   void lead();

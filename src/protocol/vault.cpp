@@ -52,7 +52,9 @@ Vault::Vault(Context& context, Courier& courier, std::optional<Pod> pod,
       foreign_files_.push_back(file);
     }
   }
-  if (pod) note_new_view();
+  if (!pod) return;
+  base_ = context.directory.origin(*pod).position;
+  note_new_view();
 }
 
 // What an earlier run saved beyond this run's start, this one need not compute again.
@@ -91,7 +93,25 @@ void Vault::hold(const Item& item, Save save, Frame frame) {
 }
 
 void Vault::keep(Seat seat, const Image& image) {
-  hold(Item::image(seat, image.save.point), image.save, encode(image));
+  const Item item = Item::image(seat, image.save.point);
+  hold(item, image.save, encode(image));
+  for (const Member& holder : context_.roster->holders(seat)) {
+    if (holder.id != context_.self.id) serve(holder, item);
+  }
+}
+
+void Vault::expect(const Item& item, MachineId from) {
+  if (item.kind != Item::Kind::kImage || is_third(item.seat) || holds(item) ||
+      context_.roster->occupant(item.seat).id != from) {
+    return;
+  }
+  const Level level = item.level == kDetached ? kJobLevel : item.level;
+  if (Superstep{item.number} <= base_[level].superstep) return;
+  searches_[item] = {.is_only_repair = false, .renewed = context_.now};
+}
+
+std::optional<Image> Vault::image(const Item& item) const {
+  return holds(item) ? std::optional(decode<Image>(images_.at(item).frame)) : std::nullopt;
 }
 
 void Vault::keep(const Item& item, Frame frame) {
@@ -320,12 +340,13 @@ void Vault::follow(const Orders::Standing& orders) {
 }
 
 void Vault::drop_torn(const Orders::Standing& orders) {
-  for (const auto& [item, search] : searches_) {
-    const bool is_stocked = std::ranges::any_of(orders.stock, [&item = item](const Stock& stock) {
+  courier_.abandon_if([&](const Item& item) {
+    const auto is_of = [&](const Stock& stock) {
       return Item::image(item.seat, stock.save.point) == item;
-    });
-    if (!is_stocked && context_.seating.pod_of(item.seat) == pod_) courier_.abandon(item);
-  }
+    };
+    return item.kind == Item::Kind::kImage && context_.seating.pod_of(item.seat) == pod_ &&
+           std::ranges::none_of(orders.stock, is_of);
+  });
   std::erase_if(images_, [&](const auto& entry) {
     const Save& save = entry.second.save;
     return context_.seating.pod_of(entry.first.seat) == pod_ &&

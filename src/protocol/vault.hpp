@@ -14,9 +14,14 @@ class Vault {
   Vault(Context& context, Courier& courier, std::optional<Pod> pod,
         const std::vector<SaveFile>& files);
 
+  // A save that this machine has just taken. Its partner is offered it at once, and so need not
+  // wait for the pod's slowest seat, and then for the leader.
   void keep(Seat seat, const Image& image);
+  void expect(const Item& item, MachineId from);  // such an offer has come
   void keep(const Item& item, Frame frame);
-  bool is_seeking(const Item& item) const;  // and would take an offer of it now
+  bool holds(const Item& item) const { return images_.contains(item); }
+  std::optional<Image> image(const Item& item) const;  // if it is in memory
+  bool is_seeking(const Item& item) const;             // and would take an offer of it now
 
   // The image, or else nothing and a search for it has begun. Call it until it comes.
   std::optional<Image> fetch(Seat seat, const Save& save, const Orders::Standing& orders);

@@ -324,7 +324,7 @@ def evicted_machine_names_an_older_save(history):
     first = history.runs[0]
     first.faults.append(Fault("cut", "evicted", first.start))
     first.joined["evicted"], first.exits["evicted"] = first.start, 75
-    changes = {"machine": "evicted", "seated": False, "state": "halted", "job_save": 0}
+    changes = {"machine": "evicted", "seated": False, "state": "halted", "job_save": -1}
     first.samples.append(dataclasses.replace(first.samples[-1], **changes))
     return first.samples[-1]
 

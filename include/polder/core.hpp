@@ -185,8 +185,8 @@ class Worker {
   // A list starts empty. Any other state is one element, which starts as `initial`.
   virtual StateId declare_state(std::string_view name, Element element, Bytes initial) = 0;
   virtual MailboxId declare_mailbox(std::string_view name, Element element, Access access) = 0;
-  // The worker shares in its ownership, since a save may come at any later superstep.
-  virtual void declare_keepsake(std::string_view name, std::shared_ptr<Keepsake> keepsake) = 0;
+  // It is saved for as long as it lives.
+  virtual void declare_keepsake(std::string_view name, std::weak_ptr<Keepsake> keepsake) = 0;
   virtual void declare_input(const std::string& path) = 0;
 
   virtual ArrayInfo info(ArrayId array) = 0;

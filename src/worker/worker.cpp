@@ -136,7 +136,7 @@ MailboxId Worker::declare_mailbox(std::string_view name, core::Element element, 
   return declaration([&] { return catalog_.add_mailbox(name, element, access); });
 }
 
-void Worker::declare_keepsake(std::string_view name, std::shared_ptr<core::Keepsake> keepsake) {
+void Worker::declare_keepsake(std::string_view name, std::weak_ptr<core::Keepsake> keepsake) {
   const StateId state = declare_state(name, core::element_of<std::byte>(), {});
   catalog_[state].stand_for(std::move(keepsake));
 }

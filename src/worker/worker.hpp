@@ -26,7 +26,7 @@ class Worker : public core::Worker {
   core::StateId declare_state(std::string_view name, core::Element element, Bytes initial) override;
   core::MailboxId declare_mailbox(std::string_view name, core::Element element,
                                   Access access) override;
-  void declare_keepsake(std::string_view name, std::shared_ptr<core::Keepsake> keepsake) override;
+  void declare_keepsake(std::string_view name, std::weak_ptr<core::Keepsake> keepsake) override;
   void declare_input(const std::string& path) override;
 
   core::ArrayInfo info(core::ArrayId array) override;

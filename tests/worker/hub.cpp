@@ -80,6 +80,7 @@ class Hub::ReplayLine : public HeapPort {
     inbox_.push_back(to_worker::Start{.shape = hub.shape,
                                       .rank = rank,
                                       .state = save.state,
+                                      .seat_starts = hub.seat_starts,
                                       .footprints = past_.footprints,
                                       .observed = past_.observed});
     for (const Level level : hub.shape.levels()) {
@@ -119,14 +120,18 @@ class Hub::ReplayLine : public HeapPort {
 
 Hub::Hub(std::string_view text) : shape(Shape::parse(text)), workers(shape.rank_count()) {
   for (const Level level : shape.levels()) save_every[level] = 1;
+  for (const Rank rank : shape.group(kJobLevel, {})) seat_starts.push_back(rank);
 }
 
 std::string Hub::run(const Program& program) {
   const auto ranks = shape.group(kJobLevel, {});
   for (const Rank rank : ranks) {
     auto& inbox = workers[index(rank)].inbox;
-    inbox.push_back(to_worker::Start{
-        .shape = shape, .rank = rank, .save_every = save_every, .keeps_observed = true});
+    inbox.push_back(to_worker::Start{.shape = shape,
+                                     .rank = rank,
+                                     .save_every = save_every,
+                                     .seat_starts = seat_starts,
+                                     .keeps_observed = true});
     inbox.insert(inbox.end(), orders.begin(), orders.end());
   }
   std::vector<std::jthread> threads;

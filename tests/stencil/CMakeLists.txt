@@ -1,0 +1,3 @@
+polder_add_tests(stencil_tests polder_worker polder_channel polder_protocol Threads::Threads)
+target_sources(stencil_tests PRIVATE ../worker/hub.cpp)
+target_include_directories(stencil_tests PRIVATE ../worker)

@@ -1,0 +1,274 @@
+// A stencil in which every cell in reach matters, on random grids and shapes, against a plain loop.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <map>
+#include <random>
+#include <set>
+
+#include "hub.hpp"
+#include "polder/stencil.hpp"
+#include "stencil/grid.hpp"
+
+namespace polder::testing {
+namespace {
+
+using stencil::for_each_point;
+using Word = std::uint32_t;
+
+std::uint64_t hash_of(const Point3& point, std::uint64_t value) {
+  for (const Index index : point.at) value = (value ^ (value >> 29) ^ index) * 0x9e3779b97f4a7c15;
+  return value ^ (value >> 32);
+}
+
+// A blot starts at a cell when it is stirred, and spreads at full reach. Zeros are at rest.
+struct Blots {
+  Box3 grid;
+  Point3 reach;
+  std::vector<Index> advances;
+  std::multimap<Index, Point3> stirs;  // by step, counted through all advances
+  bool starts_blank = false;
+
+  Word ground(const Point3& point) const {
+    return grid.contains(point) ? hash_of(point, 1) | 1 : 7;
+  }
+  Word initial(const Point3& point) const { return starts_blank ? 0 : hash_of(point, 2); }
+  static bool is_watched(Index step) { return step % 7 == 3; }
+
+  Word next(const Point3& at, Index step, auto value, auto ground) const {
+    Word sum = 0;
+    for_each_point(grown({at, plus(at, {1, 1, 1})}, reach, reach), [&](const Point3& point) {
+      sum = sum * 31 + value(point) * ground(point) + (value(at) == 0 ? 0 : ground(point));
+    });
+    for (auto [stir, end] = stirs.equal_range(step); stir != end; ++stir) sum += stir->second == at;
+    return sum ^ (sum >> 15);
+  }
+};
+
+struct Outcome {
+  std::uint64_t cells = 0;
+  std::uint64_t watched = 0;
+  std::string text() const { return fmt::format("{:x} {:x}", cells, watched); }
+};
+
+Outcome undivided(const Blots& blots) {
+  std::vector<Word> now;
+  for_each_point(blots.grid, [&](const Point3& point) { now.push_back(blots.initial(point)); });
+  std::vector<std::uint64_t> totals(now.size());
+  const auto value = [&](const Point3& point) {
+    return blots.grid.contains(point) ? now[ordinal_in(blots.grid, point)] : 0;
+  };
+  Outcome outcome;
+  for (Index step = 0; step < std::reduce(blots.advances.begin(), blots.advances.end()); ++step) {
+    std::vector<Word> next;
+    for_each_point(blots.grid, [&](const Point3& at) {
+      const Word word =
+          blots.next(at, step, value, [&](const Point3& point) { return blots.ground(point); });
+      totals[next.size()] += word;
+      next.push_back(word);
+      if (Blots::is_watched(step)) outcome.watched += hash_of(at, word + step);
+    });
+    now = std::move(next);
+  }
+  for_each_point(blots.grid, [&](const Point3& at) {
+    outcome.cells += hash_of(at, value(at)) + hash_of(at, totals[ordinal_in(blots.grid, at)] + 1);
+  });
+  return outcome;
+}
+
+template <std::size_t N>
+class Divided {
+ public:
+  Divided(Job& job, const Blots& blots, const StencilOptions& options)
+      : job_(job),
+        blots_(blots),
+        stencil_(job, "blots", core::narrow<N>(blots.grid).end, blots.reach[2], options),
+        values_(stencil_.template field<Word>()),
+        totals_(stencil_.template record<std::uint64_t>()),
+        ground_(stencil_.template constant<Word>(
+            [&](const Box<N>& box, const FieldView<Word, N>& cells) {
+              each(box, [&](const Point3& point) { at(cells, point) = blots_.ground(point); });
+            },
+            blots.ground({-1, -1, -1}))),
+        watched_here_(job.state<std::uint64_t>("watched here")),
+        watched_(job.state<std::uint64_t>("watched")),
+        cells_(job.state<std::uint64_t>("cells")) {}
+
+  // Returns the boxes that this worker has held between advances.
+  std::set<std::string> run() {
+    for (const Step& step : job_.once()) {
+      const Slice<N> own = stencil_.own(step);
+      each(own.box(),
+           [&](const Point3& point) { at(own.write(values_), point) = blots_.initial(point); });
+    }
+    std::set<std::string> boxes;
+    Index first = 0;
+    for (const Index steps : blots_.advances) {
+      for (const Step& step : job_.once()) stencil_.keep(step);
+      stencil_.advance(steps / 2, rules(first + 1, false));  // a wrong turn
+      for (const Step& step : job_.once()) stencil_.revert(step);
+      stencil_.advance(steps, rules(first, true));
+      for (const Step& step : job_.once())
+        boxes.insert(describe(core::widen(stencil_.own(step).box()), N));
+      first += steps;
+    }
+    for (const Step& step : job_.once()) {
+      const Slice<N> own = stencil_.own(step);
+      std::uint64_t sum = 0;
+      each(own.box(), [&](const Point3& point) {
+        sum += hash_of(point, at(own.read(values_), point)) +
+               hash_of(point, at(own.update(totals_), point) + 1);
+      });
+      step.sum(cells_, sum);
+      step.sum(watched_, step.get(watched_here_));
+    }
+    if (job_.rank() == 0) job_.print(Outcome{job_.get(cells_), job_.get(watched_)}.text());
+    return boxes;
+  }
+
+ private:
+  static void each(const Box<N>& box, auto visit) { for_each_point(core::widen(box), visit); }
+  template <class T>
+  static T& at(const FieldView<T, N>& cells, const Point3& point) {
+    if constexpr (N == 2) {
+      return cells(point[1], point[2]);
+    } else {
+      return cells(point[0], point[1], point[2]);
+    }
+  }
+
+  void step(const Slice<N>& slice, Index first) const {
+    const auto value = [&](const Point3& point) { return at(slice.read(values_), point); };
+    const auto ground = [&](const Point3& point) { return at(slice.read(ground_), point); };
+    each(slice.box(), [&](const Point3& point) {
+      at(slice.write(values_), point) = blots_.next(point, first + slice.step(), value, ground);
+    });
+    each(slice.owned(), [&](const Point3& point) {
+      at(slice.update(totals_), point) += at(slice.write(values_), point);
+    });
+  }
+
+  Rules<N> rules(Index first, bool counts) {
+    return {
+        .kernel = [=, this](const Slice<N>& slice) { step(slice, first); },
+        .rests =
+            [this](const Slice<N>& slice) {
+              Word any = 0;
+              each(slice.box(),
+                   [&](const Point3& point) { any |= at(slice.read(values_), point); });
+              return any == 0;
+            },
+        .prepare =
+            [=, this](const Box<N>&, Index from, Index to) {
+              std::vector<Box<N>> stirred;
+              for (const auto& [step, point] : blots_.stirs) {
+                if (step < first + from || step >= first + to) continue;
+                stirred.push_back(core::narrow<N>({point, plus(point, {1, 1, 1})}));
+              }
+              return stirred;
+            },
+        .watches = [=](Index step) { return counts && Blots::is_watched(first + step); },
+        .watch =
+            [=, this](const Slice<N>& slice) {
+              each(slice.box(), [&](const Point3& point) {
+                unsettled_ += hash_of(point, at(slice.read(values_), point) + first + slice.step());
+              });
+            },
+        .settle =
+            [this](const Step& step) {
+              step.set(watched_here_, step.get(watched_here_) + unsettled_.exchange(0));
+            },
+    };
+  }
+
+  Job& job_;
+  const Blots& blots_;
+  Stencil<N> stencil_;
+  Field<Word> values_;
+  Record<std::uint64_t> totals_;
+  Constant<Word> ground_;
+  State<std::uint64_t> watched_here_;
+  State<std::uint64_t> watched_;
+  State<std::uint64_t> cells_;
+  std::atomic<std::uint64_t> unsettled_ = 0;
+};
+
+class SameBits : public ::testing::TestWithParam<int> {
+ protected:
+  Index draw(Index least, Index most) {
+    return least + static_cast<Index>(random_() % (most - least + 1));
+  }
+
+  Blots draw_blots(bool is_solid) {
+    const Index reach = draw(0, 3) == 0 ? 2 : 1;
+    const bool is_sliver = draw(0, 5) == 0;
+    Blots blots{is_solid    ? Box3{{}, {draw(1, 40), draw(1, 30), draw(1, 50 / reach / reach)}}
+                : is_sliver ? Box3{{}, {1, draw(1, 3), draw(1, 900)}}
+                            : Box3{{}, {1, draw(1, 300), draw(1, 500 / reach)}},
+                {is_solid ? reach : 0, reach, reach},
+                {draw(0, 25), draw(1, 30)}};
+    blots.starts_blank = draw(0, 2) > 0;
+    for (Index stir = draw(1, 3); stir > 0; --stir) {
+      const Point3& end = blots.grid.end;
+      blots.stirs.emplace(draw(0, 30),
+                          Point3{draw(0, end[0] - 1), draw(0, end[1] - 1), draw(0, end[2] - 1)});
+    }
+    return blots;
+  }
+
+  // From legs of one step with a census at each, to legs that are deeper than a box.
+  StencilOptions draw_options() {
+    StencilOptions options{.cell_time = std::chrono::nanoseconds(1 << draw(4, 17)),
+                           .threads = draw(0, 4) > 0};
+    if (draw(0, 1) == 0) options.exchange_every = draw(1, 20);
+    return options;
+  }
+
+  std::unique_ptr<Hub> draw_hub() {
+    constexpr std::array kShapes{"1", "4", "2x3", "3x4", "2x2x3", "11x1", "5x2"};
+    auto hub = std::make_unique<Hub>(kShapes.at(draw(0, std::ssize(kShapes) - 1)));
+    const Index seat_size = draw(1, 3);
+    std::erase_if(hub->seat_starts, [&](Rank rank) {
+      return index(rank) % hub->shape.sizes.back() % seat_size != 0;
+    });
+    return hub;
+  }
+
+  std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
+};
+
+TEST_P(SameBits, AsOneUndividedRunAndAgainFromSaves) {
+  const bool is_solid = GetParam() % 4 == 0;
+  const Blots blots = draw_blots(is_solid);
+  const StencilOptions options = draw_options();
+  const std::unique_ptr<Hub> hub = draw_hub();
+  const Program program = [&](Job& job) {
+    is_solid ? Divided<3>(job, blots, options).run() : Divided<2>(job, blots, options).run();
+  };
+  ASSERT_EQ(hub->run(program), "");
+  EXPECT_EQ(hub->lines, std::vector{undivided(blots).text()});
+  for (int replay = 0; replay < 4; ++replay) {
+    const auto rank =
+        static_cast<Rank>(hub->seat_starts.at(draw(0, std::ssize(hub->seat_starts) - 1)));
+    const auto& saves = hub->workers[index(rank)].saves;
+    EXPECT_EQ(hub->replay(rank, saves.at(draw(0, std::ssize(saves) - 1)), program), "");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SameBits, ::testing::Range(0, 60));
+
+TEST(Cuts, FollowTheCellsThatMove) {
+  const Blots blots{{{}, {1, 400, 400}}, {0, 1, 1}, {2, 12, 12}, {{0, {0, 20, 20}}}, true};
+  Hub hub("2x2");
+  std::atomic<int> moved = 0;
+  ASSERT_EQ(hub.run([&](Job& job) {
+    moved += Divided<2>(job, blots, {.cell_time = std::chrono::microseconds(10)}).run().size() > 1;
+  }),
+            "");
+  EXPECT_EQ(moved, 4);
+  EXPECT_EQ(hub.lines, std::vector{undivided(blots).text()});
+}
+
+}  // namespace
+}  // namespace polder::testing

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <hwy/cache_control.h>
 
 #include <algorithm>
 #include <array>
@@ -97,6 +98,14 @@ class Row {
 
   HWY_INLINE Vector depth(Index at) const { return load(depth_ + at); }
 
+  // What the next row will be the first to read. The processor does not foresee it in time.
+  HWY_INLINE void fetch_ahead(Index at) const {
+    hwy::Prefetch(bed_ + 2 * ground_stride_ + at);
+    hwy::Prefetch(depth_ + 2 * stride_ + at);
+    hwy::Prefetch(east_ + 2 * stride_ + at);
+    hwy::Prefetch(south_ + stride_ + at);
+  }
+
   HWY_INLINE bool has_only_dry_faces(const scheme::Coefficients& step, Index at) const {
     const Vector deepest =
         hn::Max(hn::Max(depth(at), depth(at + 1)), hn::Max(depth(at), depth(at + stride_)));
@@ -138,7 +147,7 @@ class Row {
 // One pass, in which each vector hands its last east face to the next, and each row its south
 // faces. The time goes with the number of instructions, so the common cases have loops of their
 // own.
-template <bool kUniform, bool kSkipsDry>
+template <bool kUniform, bool kSkipsDry, bool kFetches>
 HWY_NOINLINE float move_over(const scheme::Coefficients step, const GroundView& ground,
                              const WaterView& old, const Water& next, const Window box) {
   const Columns columns(old.depth, box, 1);
@@ -157,6 +166,7 @@ HWY_NOINLINE float move_over(const scheme::Coefficients step, const GroundView& 
     float* const new_south = next.south.at(row, columns.first);
     Vector carried = closed.moved;
     columns.for_each([&](Index at, const auto& lanes) HWY_ATTR __attribute__((always_inline)) {
+      if constexpr (kFetches) cells.fetch_ahead(at);
       Faces east = closed;
       Faces south = closed;
       if (!kSkipsDry || !cells.has_only_dry_faces(step, at)) {
@@ -188,15 +198,20 @@ bool looks_wet(const Plane<const float>& depth, const Window& box, float dry_dep
   return true;
 }
 
+template <bool kFetches>
+auto loop_for(bool uniform, bool wet) {
+  if (uniform) return wet ? move_over<true, false, kFetches> : move_over<true, true, kFetches>;
+  return wet ? move_over<false, false, kFetches> : move_over<false, true, kFetches>;
+}
+
 float MoveWater(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
-                const Water& next, const Window& box) {
+                const Water& next, const Window& box, Cells cells) {
   float deepest = 0;
   for (Index left = box.left; left < box.right; left += kPanelColumns) {
     const Window panel{box.top, left, box.bottom, std::min(left + kPanelColumns, box.right)};
     const bool wet = looks_wet(old.depth, panel, step.dry_depth);
-    const auto move = ground.is_uniform()
-                          ? (wet ? move_over<true, false> : move_over<true, true>)
-                          : (wet ? move_over<false, false> : move_over<false, true>);
+    const auto move =
+        (cells == Cells::kInCache ? loop_for<false> : loop_for<true>)(ground.is_uniform(), wet);
     deepest = std::max(deepest, move(step, ground, old, next, panel));
   }
   return deepest;
@@ -250,8 +265,8 @@ HWY_EXPORT(IsStill);
 HWY_EXPORT(RecordPeaks);
 
 float move_water(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
-                 const Water& next, const Window& box) {
-  return box.empty() ? 0 : HWY_DYNAMIC_DISPATCH(MoveWater)(step, ground, old, next, box);
+                 const Water& next, const Window& box, Cells cells) {
+  return box.empty() ? 0 : HWY_DYNAMIC_DISPATCH(MoveWater)(step, ground, old, next, box, cells);
 }
 
 bool is_still(const WaterView& water, const Window& box, float dry_depth) {

@@ -11,10 +11,14 @@
 // the box, but may load up to a line of the cache beyond either end of the rows that they read.
 namespace flood::kernel {
 
+// Fetching ahead makes a pass over memory 1.6 times as fast, and one in cache 6% slower. So it is
+// for callers that take one step at a time (journal/mpi-stencil-peers.md).
+enum class Cells { kInCache, kInMemory };
+
 // Sets the box in `next` from the cells within one of it in `old`, and returns its greatest old
 // depth.
 float move_water(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
-                 const Water& next, const Window& box);
+                 const Water& next, const Window& box, Cells cells = Cells::kInCache);
 
 // Whether the box has no flow, and no cell as deep as `dry_depth`.
 bool is_still(const WaterView& water, const Window& box, float dry_depth);

@@ -1,7 +1,5 @@
 #include "core/model.hpp"
 
-#include "core/kernel.hpp"
-
 namespace flood {
 
 Model::Terms Model::terms(const Tick& tick) const {
@@ -9,8 +7,9 @@ Model::Terms Model::terms(const Tick& tick) const {
 }
 
 Model::Outcome Model::step(const Terms& terms, const GroundView& ground, const WaterView& old,
-                           const Water& next, const Window& box, const Window& counted) const {
-  const float deepest = kernel::move_water(terms.coefficients, ground, old, next, box);
+                           const Water& next, const Window& box, const Window& counted,
+                           kernel::Cells cells) const {
+  const float deepest = kernel::move_water(terms.coefficients, ground, old, next, box, cells);
   if (problem_.time_step && deepest > stable_depth(problem_, terms.tick.length)) {
     for_each_cell(box, [&](Index row, Index column) {
       if (*old.depth.at(row, column) < deepest) return;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/forcing.hpp"
-#include "core/scheme.hpp"
+#include "core/kernel.hpp"
 
 namespace flood {
 
@@ -28,7 +28,8 @@ class Model {
   // Sets `box` in `next` from the cells within one of it. `counted` is part of the box. Throws
   // InputError if a given time step is too long for the box's depths.
   Outcome step(const Terms& terms, const GroundView& ground, const WaterView& old,
-               const Water& next, const Window& box, const Window& counted = {}) const;
+               const Water& next, const Window& box, const Window& counted = {},
+               kernel::Cells cells = kernel::Cells::kInCache) const;
 
   // A cell that has only resting cells around it keeps its values, unless a step stirs it.
   bool rests(const GroundView& ground, const WaterView& water, const Window& box) const;

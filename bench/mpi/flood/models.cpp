@@ -7,6 +7,7 @@ namespace {
 
 using flood::Water;
 using flood::Window;
+using flood::kernel::Cells;
 
 // Water, and the same as the fields that messages and checkpoints copy.
 struct Buffer {
@@ -45,8 +46,8 @@ class Skipping : public Flood {
   }
 
  protected:
-  void step_into(const Water& next, const Window& cells, Index step) const {
-    model_.step(terms_[step - terms_from_], ground_.view(), water(step), next, cells);
+  void step_into(const Water& next, const Window& part, Index step, Cells where) const {
+    model_.step(terms_[step - terms_from_], ground_.view(), water(step), next, part, {}, where);
   }
 
   WetChunks::Rests rests_in(const Water& water) const {
@@ -78,7 +79,7 @@ class TwoBuffers final : public Skipping {
 
   void step(const Box& box, Index step) override {
     wet_.for_each_active(window_of(box), [this, step](const Window& part) {
-      step_into(water(step + 1), part, step);
+      step_into(water(step + 1), part, step, Cells::kInCache);
       wet_.survey_shore(part, rests_in(water(step + 1)));
     });
   }
@@ -109,7 +110,7 @@ class InPlace final : public Skipping {
     std::vector<Window> stepped;
     for (Index top = band_top(cells.top); top < cells.bottom + kBandRows; top += kBandRows) {
       wet_.for_each_active(cells.rows_between(top, top + kBandRows), [&](const Window& part) {
-        step_into(scratch_for(part), part, step);
+        step_into(scratch_for(part), part, step, Cells::kInMemory);
         stepped.push_back(part);
       });
       for (const Window& part : waiting) {

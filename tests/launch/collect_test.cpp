@@ -54,6 +54,18 @@ TEST_F(CollectTest, SendsThisRunsFinishedFilesOnce) {
   EXPECT_GT(collect(), 2);
 }
 
+TEST_F(CollectTest, RemovesPreviewsOfTheFileThatItReplaces) {
+  for (const char* name : {"a.tif", "a.tif.ovr", "a.tif.aux.xml", "a.qml", "b.tif.ovr"}) {
+    write(here_ / name, "old", 1h);
+  }
+  write(there_ / "a.tif.msk", "new", 2s);
+  write(there_ / "a.tif", "new");
+  collect();
+  for (const char* name : {"a.tif.ovr", "a.tif.aux.xml"}) EXPECT_FALSE(fs::exists(here_ / name));
+  for (const char* name : {"a.tif.msk", "a.qml", "b.tif.ovr"})
+    EXPECT_TRUE(fs::exists(here_ / name));
+}
+
 TEST_F(CollectTest, KeepsWhatWasWrittenLast) {
   write(there_ / "file", "older", 5s);
   write(here_ / "file", "newer");

@@ -22,6 +22,18 @@ bool is_draft(const fs::path& path) {
   return name.starts_with(".draft-") || name.starts_with(".polder-");
 }
 
+// A GIS shows its overviews, masks and statistics of a file in place of the file. It made them on
+// this host, where the program that replaces the file cannot remove them.
+void remove_stale_previews(const fs::path& file, fs::file_time_type written) {
+  for (const char* ending : {".ovr", ".ovr.aux.xml", ".aux.xml", ".msk", ".msk.ovr"}) {
+    const fs::path preview = file.string() + ending;
+    std::error_code missing;
+    const auto made = fs::last_write_time(preview, missing);
+    // The program may have written one itself, a moment before the file.
+    if (!missing && made < written - kTimeSlack) fs::remove(preview);
+  }
+}
+
 }  // namespace
 
 FileSender::FileSender(const Order& order)
@@ -112,6 +124,7 @@ void FileReceiver::receive(const FilePart& part) {
   if (fs::last_write_time(target, missing) > part.written) return;
   fs::last_write_time(draft_, part.written);
   fs::create_directories(target.parent_path());
+  remove_stale_previews(target, part.written);
   fs::rename(draft_, target);
 }
 

@@ -68,6 +68,8 @@ TEST_F(ReadSeries, ReadsEveryCommonSpelling) {
            "Zeit (s);Abfluss Mühlbach\n0;1,5\n3600;20\n",
            "Zeit;Abfluss M\xfchlbach [m\xb3/s]\n0;1,5\n3600;20\n",
            "A 24 hour storm at Foot Bridge, km 12\n\ntime,flow in Gill Beck\n0,1.5\n3600,20\n",
+           "Storm of 3 days, time series\n0,1.5\n3600,20\n",
+           "t/s,Q/m3/s\n0,1.5\n3600,20\n",
            "time,flow (observed)\n0,1.5\n3600,20\n",
            "time_s,q_m3_s\n0,1.5\n3600,20\n",
            "# time (s), flow (cumecs)\n0 1.5\n3600 20\n",
@@ -187,10 +189,14 @@ TEST_F(ReadSeries, AsksAboutAUnitThatIsUnknownOrUncertain) {
         "Units: cfs\n\ntime,q", "# times in minutes"}) {
     expect_refusal(header + rows, ask);
   }
+  for (const char* header : {"t,flow/cfs", "t/min,q", "t,Q / l/s", "t,QCFS", "t,flow, cfs"}) {
+    expect_refusal(header + rows, ask);
+  }
+  expect_refusal("t,cumulative rain" + rows, "a running total", kRainRate);
+  expect_refusal("t,h (m below ground)" + rows, "to count downwards", kLevel);
   expect_refusal("0 1 cfs\n3600 1 cfs", ask);
   expect_refusal("time,value,unit\n0,1,l/s\n3600,1,l/s", ask);
-  for (const char* header :
-       {"t,stage_ft", "t,level ftNAVD88", "t,Foot Bridge", "t,h (m below ground)"}) {
+  for (const char* header : {"t,stage_ft", "t,level ftNAVD88", "t,Foot Bridge"}) {
     expect_refusal(header + rows, ask, kLevel);
   }
   for (const char* header : {"t,rain (mm)", "t,rain_mm", "t,rain_in", "t,pr (kg m-2 s-1)"}) {
@@ -208,6 +214,7 @@ TEST_F(ReadSeries, RefusesMarksForMissingData) {
     expect_refusal(std::string("0,1\n900,") + mark + "\n3600,2", "series.csv:2: ", kLevel);
   }
   expect_refusal("0,351\n900,0\n3600,352", "series.csv:2: the level jumps", kLevel);
+  expect_refusal("0,1\n900,1e20\n3600,2", "series.csv:2: 1e+20 is no discharge");
   expect_refusal("0,1\n900,9999\n3600,2", "series.csv:2: 9999 looks like a mark");
   expect_refusal("0,1\n900,999.9\n3600,0", "series.csv:2: 999.9 looks like a mark", kRainRate);
   EXPECT_EQ(read("0,998\n900,999\n3600,1000", kLevel).at(900), 999);

@@ -105,7 +105,8 @@ class UnitFinder {
         place, R"("{:.60}" is no known unit of {}.{} {})", text,
         &measure_ == &kTimes ? "time" : quantity_.name,
         depths ? " If each row is the depth that falls until the next, say how long that is." : "",
-        how_to_state(depths ? text + "/15min" : measure_.unit));
+        how_to_state(depths ? text + "/15min"
+                            : fmt::format("YOUR UNIT, such as {}", measure_.unit)));
   }
 
   std::string how_to_state(const std::string& unit) const {
@@ -123,6 +124,14 @@ class UnitFinder {
 }  // namespace
 
 std::optional<double> value_unit(const Table& table, std::size_t column, const Quantity& quantity) {
+  static const std::regex other_meaning(R"(cumul|\bbelow\b)", std::regex::icase);
+  for (const Row& header : table.headers) {
+    if (!std::regex_search(header.cell(column), other_meaning)) continue;
+    refuse(header.place,
+           "\"{:.60}\" seems to be a running total or to count downwards, which a {} does not. "
+           "Convert the values, or if they are right, state the unit in the scenario.",
+           header.cell(column), quantity.name);
+  }
   UnitFinder finder(quantity, quantity.measure, "unit");
   finder.read_labels(table, column);
   if (finder.size()) return finder.size();

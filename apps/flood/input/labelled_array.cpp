@@ -114,8 +114,9 @@ OGRSpatialReference find_crs(const GDALGroup& group, const GDALMDArray& array,
 void refuse_zarr_3(const fs::path& store) {
   if (!fs::exists(store / "zarr.json")) return;
   refuse(store.string(),
-         "this is Zarr format 3, and only format 2 can be read. Write it again, as with xarray's "
-         "to_zarr(\"new.zarr\", zarr_format=2).");
+         "this is Zarr format 3, and only format 2 can be read. Write it again with: "
+         "xarray.open_zarr(STORE).drop_encoding().to_zarr(\"new.zarr\", zarr_format=2, "
+         "write_empty_chunks=True)");
 }
 
 }  // namespace

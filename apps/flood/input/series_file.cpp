@@ -15,6 +15,7 @@ namespace {
 
 // In metres. The greatest tide has half this range.
 constexpr double kGreatestLevelJump = 30;
+constexpr double kGreatestReading = 1e8;
 
 class SeriesReader {
  public:
@@ -65,8 +66,9 @@ class SeriesReader {
       }
       return *number - 1;
     }
+    const std::size_t width = table_.width();
     // The next that is in use, and not one of text with a label or beside a date.
-    for (std::size_t column = table_.time_column + 1; column < width(); ++column) {
+    for (std::size_t column = table_.time_column + 1; column < width; ++column) {
       const auto holds_number = [&](const Row& row) { return !!parse_number(row.cell(column)); };
       const auto is_filled = [&](const Row& row) { return !row.cell(column).empty(); };
       const bool labelled = std::ranges::any_of(table_.headers, is_filled);
@@ -75,11 +77,6 @@ class SeriesReader {
       if (is_text ? !(labelled || table_.dated) : labelled || filled) return column;
     }
     return table_.time_column > 0 ? table_.time_column - 1 : 1;
-  }
-
-  std::size_t width() const {
-    return std::ranges::max(rows_, {}, [](const Row& row) { return row.cells.size(); })
-        .cells.size();
   }
 
   std::size_t find_label(const std::string& wanted) const {
@@ -215,6 +212,10 @@ class SeriesReader {
       const double value = series.values[row];
       if (&quantity_ != &kLevel && value < 0) {
         refuse(place, "a {} cannot be negative. If this marks missing data, delete the row.",
+               quantity_.name);
+      }
+      if (std::abs(value) > kGreatestReading) {
+        refuse(place, "{} is no {} on Earth. If it marks missing data, delete the row.", value,
                quantity_.name);
       }
       if (row == 0) continue;

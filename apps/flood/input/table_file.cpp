@@ -148,6 +148,10 @@ void read_preamble(std::span<const Line> lines, Table& table) {
     }
   }
   for (const Row& header : table.headers) {
+    // A comma may have split a label, as in "time,height, feet".
+    for (std::size_t column = table.width(); column < header.cells.size(); ++column) {
+      table.notes.push_back({header.place, {header.cells[column]}});
+    }
     const auto time = std::ranges::find_if(header.cells, labels_time);
     if (table.dated || time == header.cells.end()) continue;
     const auto column = static_cast<std::size_t>(time - header.cells.begin());
@@ -160,6 +164,12 @@ void read_preamble(std::span<const Line> lines, Table& table) {
 const std::string& Row::cell(std::size_t column) const {
   static const std::string empty;
   return column < cells.size() ? cells[column] : empty;
+}
+
+std::size_t Table::width() const {
+  std::size_t widest = 0;
+  for (const Row& row : rows) widest = std::max(widest, row.cells.size());
+  return widest;
 }
 
 std::vector<std::string> bracketed(const std::string& label) {
@@ -178,6 +188,7 @@ bool labels_time(const std::string& label) {
       "zeit|temps|tijd|tiempo|tempo",
       std::regex::icase);
   const std::vector<std::string> words = words_of(label);
+  if (words.size() > 1 && lower_case(words[1]) == "series") return false;  // a title
   return !words.empty() && std::regex_match(words[0].substr(0, words[0].find('/')), time);
 }
 

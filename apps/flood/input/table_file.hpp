@@ -22,6 +22,8 @@ struct Table {
       rows;  // none if no line holds a time and a number; the note is then the last line
   std::size_t time_column = 0;
   bool dated = false;  // or else times are numbers
+
+  std::size_t width() const;  // of the widest row
 };
 
 Table read_table(const std::string& path);

@@ -124,6 +124,16 @@ std::optional<Leading> leading_unit(Words words, const Measure& measure) {
   return std::nullopt;
 }
 
+// Physicists label a column "t/min" or "Q/l/s". But the "h" of "mm/h" is no such unit.
+std::optional<Mention> unit_after_symbol(const std::string& word, const Measure& measure) {
+  const std::size_t slash = word.find('/');
+  if (slash == std::string::npos || slash + 1 == word.size()) return std::nullopt;
+  if (size_of({&word, 1}, kFlows) || size_of({&word, 1}, kRainRates)) return std::nullopt;
+  const std::string divisor = word.substr(slash + 1);
+  const auto size = size_of({&divisor, 1}, measure);
+  return size ? std::optional(Mention{divisor, *size}) : std::nullopt;
+}
+
 }  // namespace
 
 std::vector<std::string> words_of(std::string_view text) {
@@ -134,6 +144,7 @@ std::vector<std::string> words_of(std::string_view text) {
       respelling(R"(\xc2\xb7|\xc2\xa0|[_,;:=+"'\s()\[\]{}]|[-.](?!\d))", " "),
       respelling(R"(\b(u ?s *(survey *)?(ft|foot|feet)|(ft|foot|feet) *us)\b)", "usfoot"),
       respelling(R"(\b(cubic|cu) +([a-z]+))", "$2^3"),
+      respelling(R"(\b(q|flow|discharge|level|stage|wl|rain|time)(?=[a-z]{2}))", "$1 "),
       respelling(R"( +per +| */ *)", "/"),
       Respelling{std::regex(R"(([a-z]|ü)([A-Z]))"), "$1 $2"}};
   const std::string spaced = respelt(std::string(text.substr(0, kMostLetters)), rules);
@@ -168,6 +179,8 @@ std::vector<Mention> units_in(std::string_view text, const Measure& measure) {
     if (const auto unit = leading_unit(words, measure)) {
       taken = unit->words;
       mentions.push_back({fmt::to_string(fmt::join(words.first(taken), " ")), unit->size});
+    } else if (const auto divisor = unit_after_symbol(words[0], measure)) {
+      mentions.push_back(*divisor);
     }
     words = words.subspan(taken);
   }

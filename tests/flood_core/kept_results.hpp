@@ -34,9 +34,7 @@ class KeptResults final : public Results {
     return packed;
   }
 
-  std::uint64_t begin_draft() const override { return 0; }
-
-  std::unique_ptr<Draft> open_draft(std::uint64_t, std::span<const BlockSizes>) const override {
+  std::unique_ptr<Draft> draft(std::uint64_t, std::span<const BlockSizes>) const override {
     return std::make_unique<Keeper>(*this);
   }
 
@@ -44,6 +42,12 @@ class KeptResults final : public Results {
   struct Keeper final : Draft {
     explicit Keeper(const KeptResults& results) : results(results) {}
 
+    void begin() const override {}
+    bool is_visible() const override { return true; }
+    bool contribute(int, const std::function<void()>& write) const override {
+      write();
+      return true;
+    }
     void write_block(Index block, std::string_view body) const override {
       const Window window = results.blocks_.window(block);
       const Plane<FinalCell> cells{results.kept_.cells.data(), results.problem_.grid()};
@@ -55,7 +59,7 @@ class KeptResults final : public Results {
     void write_rest(std::span<const Report> reports, std::span<const std::string>) const override {
       results.kept_.reports.assign(reports.begin(), reports.end());
     }
-    bool publish() const override { return true; }
+    bool publish(int) const override { return true; }
 
     const KeptResults& results;
   };

@@ -38,10 +38,22 @@ class ResultFiles : public ScratchFolder {
     }
   }
 
-  std::unique_ptr<Draft> write_backwards(std::uint64_t number) {
-    auto draft = results_->open_draft(number, sizes_);
-    for (Index block = std::ssize(bodies_); block-- > 0;) draft->write_block(block, bodies_[block]);
-    draft->write_rest(reports_, summaries_);
+  // The first of two writers has the first block, and the second has all else.
+  bool write_first(const Draft& draft) const {
+    return draft.contribute(0, [&] { draft.write_block(0, bodies_[0]); });
+  }
+  bool write_second(const Draft& draft) const {
+    return draft.contribute(1, [&] {
+      for (Index block = std::ssize(bodies_) - 1; block > 0; --block)
+        draft.write_block(block, bodies_[block]);
+      draft.write_rest(reports_, summaries_);
+    });
+  }
+
+  std::unique_ptr<Draft> whole_draft(std::uint64_t number) const {
+    auto draft = results_->draft(number, sizes_);
+    draft->begin();
+    EXPECT_TRUE(write_second(*draft) && write_first(*draft));
     return draft;
   }
 
@@ -73,7 +85,7 @@ class ResultFiles : public ScratchFolder {
 };
 
 TEST_F(ResultFiles, HoldEveryCellInItsPlace) {
-  ASSERT_TRUE(write_backwards(results_->begin_draft())->publish());
+  ASSERT_TRUE(whole_draft(1)->publish(2));
   expect_every_cell("final_depth.tif");
   expect_every_cell("arrival_time.tif");
   expect_every_cell("results.zarr/final_depth");
@@ -81,15 +93,12 @@ TEST_F(ResultFiles, HoldEveryCellInItsPlace) {
 
 // A block that claims gigabytes leaves a hole, which takes no room on the disk.
 TEST_F(ResultFiles, MayBeLargerThanAPlainTiffCanBe) {
-  const std::uint64_t number = results_->begin_draft();
-  const BlockSizes first = sizes_[0];
-  results_->open_draft(number, sizes_)->write_block(0, bodies_[0]);
-  sizes_[0].parts[1] = std::numeric_limits<std::uint32_t>::max() - first.parts[1];
-  const auto draft = results_->open_draft(number, sizes_);
-  for (Index block = 1; block < std::ssize(bodies_); ++block)
-    draft->write_block(block, bodies_[block]);
-  draft->write_rest(reports_, summaries_);
-  ASSERT_TRUE(draft->publish());
+  const auto draft = results_->draft(1, sizes_);
+  draft->begin();
+  write_first(*draft);
+  sizes_[0].parts[1] = std::numeric_limits<std::uint32_t>::max() - sizes_[0].parts[1];
+  write_second(*results_->draft(1, sizes_));
+  ASSERT_TRUE(draft->publish(2));
   EXPECT_GT(fs::file_size(folder_ / "final_depth.tif"), std::uint64_t{1} << 32);
   expect_every_cell("final_depth.tif");
 }
@@ -97,27 +106,39 @@ TEST_F(ResultFiles, MayBeLargerThanAPlainTiffCanBe) {
 TEST_F(ResultFiles, AreTheSameAfterAnInterruptedWriterAndASecondOne) {
   write_alone(*results_, reports_, {cells_.data(), kGrid});
   const auto first = file_hashes();
-  const auto interrupted = write_backwards(results_->begin_draft());
+  whole_draft(1);
   EXPECT_THAT(file_hashes(), testing::IsSupersetOf(first));
-  const std::uint64_t number = results_->begin_draft();
-  write_backwards(number);
-  ASSERT_TRUE(write_backwards(number)->publish());
+  whole_draft(2);
+  ASSERT_TRUE(whole_draft(2)->publish(2));
   EXPECT_EQ(file_hashes(), first);
 }
 
-TEST_F(ResultFiles, CannotBeHarmedByAWriterThatComesLate) {
-  const std::uint64_t number = results_->begin_draft();
-  const auto late = write_backwards(number);
-  ASSERT_TRUE(write_backwards(number)->publish());
+TEST_F(ResultFiles, CannotBeHarmedByAReplayOfOneWriter) {
+  const auto draft = whole_draft(1);
+  ASSERT_TRUE(draft->publish(2));
   const auto published = file_hashes();
-  EXPECT_EQ(results_->open_draft(number, sizes_), nullptr);
-  EXPECT_THROW(late->write_block(0, bodies_[0]), InputError);
-  EXPECT_FALSE(late->publish());
+  EXPECT_FALSE(write_first(*draft));
+  EXPECT_FALSE(draft->publish(2));
+  draft->begin();
+  EXPECT_TRUE(write_second(*draft));
+  EXPECT_FALSE(draft->publish(2));
   EXPECT_EQ(file_hashes(), published);
 }
 
+TEST_F(ResultFiles, DoNotCountAWriterWhoseDraftWasReplacedMeanwhile) {
+  const auto draft = whole_draft(1);
+  EXPECT_FALSE(draft->contribute(0, [&] {
+    draft->write_block(0, bodies_[0]);
+    ASSERT_TRUE(draft->publish(2));
+    draft->begin();
+    write_second(*draft);
+  }));
+  EXPECT_FALSE(draft->publish(2));
+  expect_every_cell("final_depth.tif");
+}
+
 TEST_F(ResultFiles, DoNotShowBeforeTheyAreWhole) {
-  const auto draft = write_backwards(results_->begin_draft());
+  whole_draft(1);
   for (const auto& entry : fs::directory_iterator(folder_)) {
     EXPECT_THAT(entry.path().filename().string(), testing::StartsWith("."));
   }

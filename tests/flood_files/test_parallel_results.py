@@ -32,7 +32,7 @@ def test_workers_that_share_no_folder_leave_it_all_to_one(tmp_path, start_job, e
 
 @pytest.mark.parametrize("rank", [0, 4])
 @pytest.mark.parametrize(
-    "sign", [".polder-*/.open", ".polder-*/results.zarr/final_depth/?.?", "*.*[fvgr]"]
+    "sign", [".polder-*", ".polder-*/results.zarr/final_depth/?.?", "*.*[fvgr]"]
 )
 def test_a_machine_may_die_while_they_are_written(tmp_path, start_job, expected, sign, rank):
     out = tmp_path / "out"

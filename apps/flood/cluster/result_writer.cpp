@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "cluster/block_owners.hpp"
-#include "core/problem.hpp"
 #include "core/task_queue.hpp"
 
 namespace flood {
@@ -36,12 +35,12 @@ int thread_count(std::span<const Window> boxes) {
 class ResultWriter {
  public:
   ResultWriter(polder::Job& job, const Results& results, std::span<const Window> boxes,
-               const FillCells& fill, const GetReports& reports, const Arrive& arrive)
+               const FillCells& fill, const GetReports& reports)
       : job_(job),
         results_(results),
         fill_(fill),
         reports_(reports),
-        arrive_(arrive),
+        edits_(job.rank() == kEditor),
         box_(boxes[job.rank()]),
         threads_(thread_count(boxes)),
         owners_(results.blocks(), boxes),
@@ -54,8 +53,10 @@ class ResultWriter {
     share_sizes();
     summaries_ = offer("summaries of blocks", &PackedBlock::summary,
                        [](const BlockSizes& sizes) -> Index { return sizes.summary; });
-    for (int attempt = 0; attempt < kMostDrafts && begin_shared_draft(); ++attempt) {
-      if (write_shared_draft()) return;
+    for (int attempt = 0; attempt < kMostDrafts; ++attempt) {
+      const std::unique_ptr<Draft> draft = begin_shared_draft();
+      if (!draft) break;
+      if (write_shared_draft(*draft)) return;
     }
     write_through_editor();
   }
@@ -78,7 +79,6 @@ class ResultWriter {
       FinalCell* shelf = step.update(pieces_).row();
       for (const auto& piece : owners_.pieces_of(step.rank()))
         fill_(step, {shelf + piece.start, piece.cells});
-      arrive_(step);
     }
   }
 
@@ -120,7 +120,6 @@ class ResultWriter {
       std::vector<BlockSizes> own;
       for (const PackedBlock& block : packed(step)) own.push_back(block.sizes);
       step.all_gather(list, own);
-      arrive_(step);
     }
     const std::vector<BlockSizes> by_rank = job_.get(list);
     auto next = by_rank.begin();
@@ -150,7 +149,6 @@ class ResultWriter {
         }
         shelf = std::ranges::copy(blocks[index].*part, shelf).out;
       }
-      arrive_(step);
     }
     return offer;
   }
@@ -175,79 +173,64 @@ class ResultWriter {
     return summaries;
   }
 
-  // What happens in the folder cannot be computed again, so each outcome is observed. A replay then
-  // skips the writing, which is on disk, and cannot publish a draft a second time.
-  bool begin_shared_draft() {
+  // Null unless all writers see it. The draft's number and the outcome of each step cannot be
+  // computed again, so they are observed. The steps themselves are repeated by a replay.
+  std::unique_ptr<Draft> begin_shared_draft() {
     for (const Step& step : job_.once()) {
-      const auto begin = [&] { return results_.begin_draft(); };
-      step.broadcast(draft_, step.rank() == kEditor ? step.observe(begin) : 0, kEditor);
-      arrive_(step);
+      const std::uint64_t number = edits_ ? step.observe(new_draft_number) : 0;
+      if (edits_) results_.draft(number, sizes_)->begin();
+      step.broadcast(draft_, number, kEditor);
     }
-    const std::uint64_t number = job_.get(draft_);
-    for (const Step& step : job_.once()) {
-      const auto sees_draft = [&] { return results_.open_draft(number, sizes_) != nullptr; };
-      vote(step, own_blocks_.empty() || step.observe(sees_draft));
-      arrive_(step);
-    }
-    return job_.get(all_agree_) != 0;
+    std::unique_ptr<Draft> draft = results_.draft(job_.get(draft_), sizes_);
+    for (const Step& step : job_.once()) vote(step, own_blocks_.empty() || draft->is_visible());
+    return job_.get(all_agree_) != 0 ? std::move(draft) : nullptr;
   }
 
   // Fails if a rank has moved to a machine that does not see the draft, or if the editor was lost
   // while it published.
-  bool write_shared_draft() {
-    const std::uint64_t number = job_.get(draft_);
-    for (const Step& step : job_.once()) {
-      const bool edits = step.rank() == kEditor;
-      const bool has_part = !packed(step).empty() || edits;
-      const auto reports = edits ? reports_(step) : std::vector<Report>();
-      const auto summaries = edits ? fetch_summaries(step) : std::vector<std::string>();
-      const auto write = [&] { return write_own_part(number, edits, reports, summaries); };
-      vote(step, !has_part || step.observe(write));
-      arrive_(step);
-    }
+  bool write_shared_draft(const Draft& draft) {
+    for (const Step& step : job_.once())
+      vote(step, !writes(step.rank()) || contribute(step, draft));
     if (job_.get(all_agree_) == 0) return false;
-    for (const Step& step : job_.once()) {
-      const auto publish = [&] {
-        const std::unique_ptr<Draft> draft = results_.open_draft(number, sizes_);
-        return draft && draft->publish();
-      };
-      vote(step, step.rank() != kEditor || step.observe(publish));
-      arrive_(step);
-    }
+    int writers = 0;
+    for (int rank = 0; rank < job_.ranks(); ++rank) writers += writes(rank) ? 1 : 0;
+    for (const Step& step : job_.once()) vote(step, !edits_ || draft.publish(writers));
     return job_.get(all_agree_) != 0;
   }
 
-  bool write_own_part(std::uint64_t number, bool edits, std::span<const Report> reports,
-                      std::span<const std::string> summaries) const try {
-    const std::unique_ptr<Draft> draft = results_.open_draft(number, sizes_);
-    if (!draft) return false;
-    TaskQueue rest(1);
-    if (edits) rest.add([&] { draft->write_rest(reports, summaries); });
-    TaskQueue writes(kWritesAtOnce);
-    for (std::size_t index = 0; index < packed_.size(); ++index) {
-      writes.add([&, index] { draft->write_block(own_blocks_[index], packed_[index].body); });
-    }
-    writes.finish();
-    rest.finish();
-    return true;
-  } catch (const InputError&) {
-    // An editor that was given up for lost may have swept the draft away.
-    if (results_.open_draft(number, sizes_)) throw;
-    return false;
+  bool writes(int rank) const { return rank == kEditor || !owners_.blocks_of(rank).empty(); }
+
+  // Its reads come first, so that they do not depend on the folder.
+  bool contribute(const Step& step, const Draft& draft) {
+    const std::vector<PackedBlock>& blocks = packed(step);
+    const auto reports = edits_ ? reports_(step) : std::vector<Report>();
+    const auto summaries = edits_ ? fetch_summaries(step) : std::vector<std::string>();
+    return draft.contribute(step.rank(), [&] {
+      TaskQueue rest(1);
+      if (edits_) rest.add([&] { draft.write_rest(reports, summaries); });
+      TaskQueue bodies(kWritesAtOnce);
+      for (std::size_t index = 0; index < blocks.size(); ++index) {
+        bodies.add([&, index] { draft.write_block(own_blocks_[index], blocks[index].body); });
+      }
+      bodies.finish();
+      rest.finish();
+    });
   }
 
-  void vote(const Step& step, bool agrees) const { step.min(all_agree_, agrees ? 1 : 0); }
+  void vote(const Step& step, bool agrees) const {
+    const bool observed = writes(step.rank()) ? step.observe([&] { return agrees; }) : true;
+    step.min(all_agree_, observed ? 1 : 0);
+  }
 
-  // One superstep, and not observed: files on the editor's own disk are lost with its machine.
+  // One superstep, so that a rollback starts the files again from their beginning.
   void write_through_editor() {
     const Offer bodies = offer("bodies of blocks", &PackedBlock::body, &BlockSizes::body);
     packed_ = {};
     for (const Step& step : job_.once()) {
-      if (step.rank() == kEditor) {
+      if (edits_) {
         write_alone(results_, reports_(step), sizes_, fetch_summaries(step),
                     [&](Index block) { return fetch(step, bodies, block); });
       }
-      arrive_(step);
     }
   }
 
@@ -255,7 +238,7 @@ class ResultWriter {
   const Results& results_;
   const FillCells& fill_;
   const GetReports& reports_;
-  const Arrive& arrive_;
+  bool edits_;
   Window box_;
   int threads_;
   BlockOwners owners_;
@@ -271,8 +254,8 @@ class ResultWriter {
 }  // namespace
 
 void write_results(polder::Job& job, const Results& results, std::span<const Window> boxes,
-                   const FillCells& fill, const GetReports& reports, const Arrive& arrive) {
-  ResultWriter(job, results, boxes, fill, reports, arrive).run();
+                   const FillCells& fill, const GetReports& reports) {
+  ResultWriter(job, results, boxes, fill, reports).run();
 }
 
 }  // namespace flood

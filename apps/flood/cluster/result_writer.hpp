@@ -13,15 +13,11 @@ using FillCells = std::function<void(const polder::Step& step, const Plane<Final
 // Called on rank 0 alone.
 using GetReports = std::function<std::vector<Report>(const polder::Step& step)>;
 
-// Ends each superstep, for a program whose transfers should rest meanwhile.
-using Arrive = std::function<void(const polder::Step& step)>;
-
 // The workers that hold the cells compress them, and write them too if they all see one folder.
 // Otherwise rank 0 writes what they have compressed. `boxes` are by rank, tile the grid, and may be
 // empty. All workers call this outside all loops. It declares open arrays, after which every
 // boundary waits for the whole job.
-void write_results(
-    polder::Job& job, const Results& results, std::span<const Window> boxes, const FillCells& fill,
-    const GetReports& reports, const Arrive& arrive = [](const polder::Step&) {});
+void write_results(polder::Job& job, const Results& results, std::span<const Window> boxes,
+                   const FillCells& fill, const GetReports& reports);
 
 }  // namespace flood

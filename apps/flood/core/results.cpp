@@ -1,6 +1,7 @@
 #include "core/results.hpp"
 
 #include <bit>
+#include <random>
 
 #include "core/problem.hpp"
 #include "core/task_queue.hpp"
@@ -42,11 +43,17 @@ std::vector<Index> Blocks::touching(const Window& cells) const {
   return blocks;
 }
 
+std::uint64_t new_draft_number() {
+  std::random_device random;
+  return std::uint64_t{random()} << 32 | random();
+}
+
 void write_alone(const Results& results, std::span<const Report> reports,
                  std::span<const BlockSizes> sizes, std::span<const std::string> summaries,
                  const std::function<std::string(Index block)>& body) {
-  const std::unique_ptr<Draft> draft = results.open_draft(results.begin_draft(), sizes);
-  if (draft) {
+  const std::unique_ptr<Draft> draft = results.draft(new_draft_number(), sizes);
+  draft->begin();
+  draft->contribute(0, [&] {
     TaskQueue writes(kWritesAtOnce);
     auto rest = std::async(std::launch::async, [&] { draft->write_rest(reports, summaries); });
     for (Index block = 0; block < std::ssize(sizes); ++block) {
@@ -54,8 +61,8 @@ void write_alone(const Results& results, std::span<const Report> reports,
     }
     writes.finish();
     rest.get();
-  }
-  if (!draft || !draft->publish()) {
+  });
+  if (!draft->publish(1)) {
     throw InputError(
         "the results were removed before they were whole. Give each forecast its own --out.");
   }

@@ -83,19 +83,27 @@ struct PackedBlock {
   std::string body;
 };
 
-// Files that nobody sees yet. Any number of threads and machines may write at once, and writing
-// anything twice is harmless. What a call has written is on disk when it returns.
+// Files that nobody sees yet. Any number of threads and machines may write at once, and any call
+// may be made again at any later time, as in a replay.
 class Draft {
  public:
   virtual ~Draft() = default;
 
+  virtual void begin() const = 0;       // by one writer, before the others
+  virtual bool is_visible() const = 0;  // on this machine
+
+  // Runs `write`, which makes the two calls below. True if all that it wrote is on disk in the
+  // draft.
+  virtual bool contribute(int writer, const std::function<void()>& write) const = 0;
   virtual void write_block(Index block, std::string_view body) const = 0;
   virtual void write_rest(std::span<const Report> reports,
                           std::span<const std::string> summaries) const = 0;
 
-  // Once all is written. False if it has been tried before, and a new draft must take its place.
-  virtual bool publish() const = 0;
+  // Ends the draft. False, and nothing is shown, unless so many writers have contributed to it.
+  virtual bool publish(int writers) const = 0;
 };
+
+std::uint64_t new_draft_number();  // at random
 
 // Where a forecast leaves the model. Failures throw InputError.
 class Results {
@@ -105,12 +113,9 @@ class Results {
   virtual const Blocks& blocks() const = 0;
   virtual PackedBlock pack(const Plane<const FinalCell>& block) const = 0;  // on any thread
 
-  // Returns the number by which others open it.
-  virtual std::uint64_t begin_draft() const = 0;
-
-  // Null if this machine does not see it, or it is too late.
-  virtual std::unique_ptr<Draft> open_draft(std::uint64_t number,
-                                            std::span<const BlockSizes> sizes) const = 0;
+  // Touches no file. All who give one number have the same draft.
+  virtual std::unique_ptr<Draft> draft(std::uint64_t number,
+                                       std::span<const BlockSizes> sizes) const = 0;
 };
 
 // Writes and publishes all blocks from this process, and asks for each one's body once.

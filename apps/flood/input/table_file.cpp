@@ -117,6 +117,7 @@ bool starts_data(const Line& line, const Row& row, const Table& table) {
 // A header may be a comment, and have another separator than its rows: numpy writes both.
 std::optional<Row> as_header(const Line& line, const Table& table, bool is_last) {
   const std::string_view text = trimmed(line.text, "#% ");
+  if (lower_case(text).find("time series") != std::string::npos) return std::nullopt;  // a title
   const bool is_comment = line.comment_start() == line.text.find_first_not_of(" \t");
   for (const char separator : table.separator + std::string(kSeparators)) {
     const Cells cells = cut(text, separator);
@@ -188,7 +189,6 @@ bool labels_time(const std::string& label) {
       "zeit|temps|tijd|tiempo|tempo",
       std::regex::icase);
   const std::vector<std::string> words = words_of(label);
-  if (words.size() > 1 && lower_case(words[1]) == "series") return false;  // a title
   return !words.empty() && std::regex_match(words[0].substr(0, words[0].find('/')), time);
 }
 

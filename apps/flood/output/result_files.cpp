@@ -74,6 +74,20 @@ class DraftFiles final : public Draft {
     }
   }
 
+  // Writers make no folders, so none can bring back a draft that has been published.
+  void begin() const override {
+    staging_.create([](const fs::path& folder) {
+      for (const char* axis : {"x", "y"}) prepare_folder(folder / kStore / axis);
+      for (const Layer& layer : kLayers) prepare_folder(folder / kStore / layer.name);
+    });
+  }
+
+  bool is_visible() const override { return staging_.exists(); }
+
+  bool contribute(int writer, const std::function<void()>& write) const override {
+    return staging_.contribute(writer, write);
+  }
+
   void write_block(Index block, std::string_view body) const override {
     if (std::ssize(body) != sizes_[block].body()) {
       cannot_write(staging_.path(),
@@ -110,9 +124,9 @@ class DraftFiles final : public Draft {
     write_file(folder / "map.png", draw_map(scenario_, overview, reports));
   }
 
-  bool publish() const override {
+  bool publish(int writers) const override {
     clear_old_frames(staging_.path().parent_path() / "frames.zarr");
-    return staging_.publish();
+    return staging_.publish(writers);
   }
 
  private:
@@ -192,23 +206,9 @@ class ResultFiles final : public Results {
     return packed;
   }
 
-  // Writers make no folders, so none can bring back a draft that has been published.
-  std::uint64_t begin_draft() const override {
-    const std::uint64_t number = Staging::create(folder_);
-    const fs::path draft = Staging(folder_, number).path();
-    for (const char* axis : {"x", "y"}) prepare_folder(draft / kStore / axis);
-    for (const Layer& layer : kLayers) {
-      prepare_folder(draft / kStore / layer.name);
-      write_file((draft / layer.name).concat(".tif"), "");
-    }
-    return number;
-  }
-
-  std::unique_ptr<Draft> open_draft(std::uint64_t number,
-                                    std::span<const BlockSizes> sizes) const override {
-    Staging staging(folder_, number);
-    if (!staging.is_open()) return nullptr;
-    return std::make_unique<DraftFiles>(scenario_, std::move(staging), sizes);
+  std::unique_ptr<Draft> draft(std::uint64_t number,
+                               std::span<const BlockSizes> sizes) const override {
+    return std::make_unique<DraftFiles>(scenario_, Staging(folder_, number), sizes);
   }
 
  private:

@@ -5,11 +5,11 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <random>
 #include <regex>
 #include <vector>
 
 #include "core/problem.hpp"
+#include "core/results.hpp"
 
 namespace flood {
 namespace {
@@ -17,7 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kPrefix = ".polder-partial-";
-constexpr const char* kOpenMark = ".open";
+constexpr std::string_view kSignature = ".signed-";
 
 void sync(const fs::path& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
@@ -30,6 +30,17 @@ std::vector<fs::path> entries(const fs::path& folder) {
   return {fs::directory_iterator(folder), fs::directory_iterator()};
 }
 
+fs::path unused_name(const fs::path& path) {
+  return fmt::format("{}-{:016x}", path.string(), new_draft_number());
+}
+
+std::vector<fs::path> entries_that_start(const fs::path& folder, std::string_view start) {
+  std::vector<fs::path> found = entries(folder);
+  std::erase_if(
+      found, [&](const fs::path& entry) { return !entry.filename().string().starts_with(start); });
+  return found;
+}
+
 }  // namespace
 
 void prepare_folder(const fs::path& folder) {
@@ -39,41 +50,62 @@ void prepare_folder(const fs::path& folder) {
   if (access(folder.c_str(), W_OK | X_OK) != 0) cannot_write(folder, std::strerror(errno));
 }
 
-std::uint64_t Staging::create(const fs::path& folder) {
-  std::random_device random;
-  const std::uint64_t number = std::uint64_t{random()} << 32 | random();
-  const Staging staging(folder, number);
-  prepare_folder(staging.path_);
-  write_file(staging.path_ / kOpenMark, "");
-  return number;
-}
-
 Staging::Staging(fs::path folder, std::uint64_t number)
     : folder_(std::move(folder)), path_(folder_ / fmt::format("{}{:016x}", kPrefix, number)) {}
 
-bool Staging::is_open() const {
-  std::error_code unreachable;
-  return fs::exists(path_ / kOpenMark, unreachable);
+void Staging::create(const std::function<void(const fs::path&)>& furnish) const {
+  if (exists()) return;
+  const fs::path unfinished = unused_name(path_);
+  prepare_folder(unfinished);
+  furnish(unfinished);
+  std::error_code another_was_first;
+  fs::rename(unfinished, path_, another_was_first);
 }
 
-bool Staging::publish() const {
-  // Only one can remove the mark, so no later attempt takes half of the files for all of them.
-  if (!fs::remove(path_ / kOpenMark)) return false;
-  for (const auto& entry : fs::recursive_directory_iterator(path_)) {
+bool Staging::exists() const {
+  std::error_code unreachable;
+  return fs::exists(path_, unreachable);
+}
+
+bool Staging::contribute(int writer, const std::function<void()>& write) const {
+  const fs::path mark = unused_name(path_ / ".writing");
+  std::error_code gone;
+  bool marked = false;
+  try {
+    write_file(mark, "");
+    marked = true;
+    write();
+  } catch (const InputError&) {
+    if (fs::exists(marked ? mark : path_, gone)) throw;
+    return false;
+  }
+  fs::rename(mark, path_ / fmt::format("{}{}", kSignature, writer), gone);
+  return !gone;
+}
+
+bool Staging::publish(int writers) const {
+  const fs::path claimed = unused_name(path_);
+  std::error_code ignored;
+  if (fs::rename(path_, claimed, ignored); ignored) return false;
+  if (std::ssize(entries_that_start(claimed, kSignature)) != writers) {
+    fs::remove_all(claimed, ignored);
+    return false;
+  }
+  std::vector<fs::path> files = entries(claimed);
+  std::erase_if(files,
+                [](const fs::path& file) { return file.filename().string().starts_with('.'); });
+  for (const auto& entry : fs::recursive_directory_iterator(claimed)) {
     if (entry.is_directory()) sync(entry.path());
   }
-  for (const fs::path& file : entries(path_)) remove_side_files(folder_ / file.filename());
-  for (const fs::path& file : entries(path_)) {
+  for (const fs::path& file : files) remove_side_files(folder_ / file.filename());
+  for (const fs::path& file : files) {
     const fs::path target = folder_ / file.filename();
     // A rename cannot replace a folder that has files in it.
     if (fs::is_directory(file) && fs::exists(target)) fs::rename(target, file.string() + ".old");
     fs::rename(file, target);
   }
   sync(folder_);
-  for (const fs::path& entry : entries(folder_)) {
-    std::error_code ignored;
-    if (entry.filename().string().starts_with(kPrefix)) fs::remove_all(entry, ignored);
-  }
+  for (const fs::path& entry : entries_that_start(folder_, kPrefix)) fs::remove_all(entry, ignored);
   return true;
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string_view>
 
 namespace flood {
@@ -10,21 +11,29 @@ namespace flood {
 void prepare_folder(const std::filesystem::path& folder);
 
 // A hidden folder inside the results folder, in which files are written before anybody sees them.
-// Each attempt has its own, because a machine that was given up for lost may still be writing.
+// Each attempt has its own number, because a machine that was given up for lost may still be
+// writing.
+//
+// A replay may make the folder again after it has been published, and fill only a part of it. So
+// each writer leaves a mark before it writes, and turns that into its signature afterwards. Only
+// a folder that all have signed is published, and it first loses its name, with the marks in it.
 class Staging {
  public:
-  // Makes one, and returns its number.
-  static std::uint64_t create(const std::filesystem::path& folder);
-
   Staging(std::filesystem::path folder, std::uint64_t number);
 
   const std::filesystem::path& path() const { return path_; }
 
-  // Whether this machine sees it, and nobody has begun to publish it.
-  bool is_open() const;
+  // Unless it exists. It appears with all that `furnish` has put into the folder that it is given.
+  void create(const std::function<void(const std::filesystem::path&)>& furnish) const;
 
-  // Renames everything here over the folder's entries of the same names. False if it is not open.
-  bool publish() const;
+  bool exists() const;  // as this machine sees it
+
+  // Runs `write` and signs. False if the folder is not there, or was not the same throughout.
+  bool contribute(int writer, const std::function<void()>& write) const;
+
+  // Renames its files over the folder's entries of the same names, if so many writers have signed.
+  // It is gone either way.
+  bool publish(int writers) const;
 
  private:
   std::filesystem::path folder_;

@@ -57,8 +57,9 @@ class Slice {
   Box<N> box() const { return core::narrow<N>(raw_.box); }
   Index step() const { return raw_.step; }  // from 0 in each advance()
 
-  // Cells near a machine's edge are stepped by its neighbour too. This part of the box is where
-  // each cell and step comes up once in the whole job, so count and record only here.
+  // Some cells, near the corners of a machine's region, are stepped by a neighbour too. This part
+  // of the box is where each cell and step comes up once in the whole job, so count and record only
+  // here.
   Box<N> owned() const { return core::narrow<N>(raw_.owned); }
 
   // A kernel may read within the stencil's reach of the box, and must write all of the box.
@@ -180,7 +181,7 @@ class Stencil {
   // The rules of a view apply: no inner loop may follow in this superstep.
   Slice<N> own(const Step& step) const { return Slice<N>(core_->own(step.step_id())); }
 
-  // Takes so many steps, in supersteps of the job and of its pods. Call it where a loop of the job
+  // Takes so many steps, in supersteps of the job. Call it where a loop of the job
   // could stand.
   void advance(Index steps, const Rules<N>& rules,
                Group::Site site = Group::Site::current()) const {

@@ -11,16 +11,15 @@ namespace polder {
 
 // None of these changes a result.
 struct StencilOptions {
-  // About how long the kernel takes for one cell on one core. The plan weighs cells that are
-  // stepped twice against waiting by it.
+  // About how long the kernel takes for one cell on one core. The plan tells by it how many steps
+  // between exchanges will outlast a late message.
   std::chrono::duration<double, std::nano> cell_time{1};
 
-  // Steps between exchanges among pods. Each pod then steps a ring that deep, and needs no other
-  // pod in between. By default pods exchange as often as machines do, which is fastest.
+  // Steps between exchanges, in a job of several pods. By default the plan chooses.
   std::optional<Index> exchange_every;
 
   // One worker of each machine holds its cells, and the others lend it their cores as threads.
-  // Without this every worker holds cells, and steps a ring around them.
+  // Without this every worker holds cells, and exchanges with the others as a machine would.
   bool threads = true;
 };
 

@@ -1,5 +1,6 @@
 #include "stencil.hpp"
 
+#include <malloc.h>
 #include <pybind11/stl.h>
 
 #include "polder/error.hpp"
@@ -11,6 +12,13 @@ namespace {
 
 using Use = Slice::Use;
 using Rule = std::optional<py::function>;
+
+// NumPy makes and frees temporaries in each call of a kernel. If malloc gave their pages back each
+// time, faults would take several times as long as the arithmetic.
+void keep_freed_memory() {
+  ::mallopt(M_MMAP_THRESHOLD, 32 << 20);  // the most that it allows
+  ::mallopt(M_TRIM_THRESHOLD, 128 << 20);
+}
 
 // Never destroyed. Saves hold a stencil for as long as it lives, which must not be up to the
 // garbage collector, and a traceback may still show views of its memory.
@@ -24,6 +32,7 @@ class Stencil {
     const bool is_a_box = !extents.empty() && extents.size() <= 3;  // or the core refuses it
     const Box<3> grid = is_a_box ? widen({Indices(extents.size()), extents}) : Box<3>{};
     core_ = core::Stencil::declare(worker.core(), name, extents.size(), grid, reach, options);
+    keep_freed_memory();
   }
 
   std::size_t add_field(int kind, const py::array& outside, const Rule& load) {

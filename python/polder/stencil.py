@@ -102,7 +102,7 @@ class Stencil:
         *,
         cell_time_ns: float = 4,
         exchange_every: Optional[int] = None,
-        # Threads step fewer cells twice than workers do, but take turns at the interpreter lock.
+        # Threads share a machine's cells with no exchanges, but take turns at the interpreter lock.
         # Turn them on for a kernel that runs without it. See journal/stencil-in-python.md.
         threads: bool = False,
     ):

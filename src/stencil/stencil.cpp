@@ -71,6 +71,13 @@ class Stencil : public core::Stencil, public core::Keepsake {
           "advance() needs no fewer than 0 steps, a kernel, and `watch` and `watches` together or "
           "neither");
     }
+    if (std::ranges::count(fields_, core::FieldKind::kStepped, &core::FieldSpec::kind) == 0) {
+      worker_.fail("advance() needs a field to step");
+    }
+    // Workers compare their loops' sites, and unequal steps could make equally many legs.
+    const std::string call =
+        fmt::format("advance({}) at {}", steps, site.file.substr(site.file.rfind('/') + 1));
+    site.file = call;
     // Legs of no steps take the cuts to the cells that move, before any are stepped unevenly.
     const bool is_first = worker_.get_state({}, has_advanced_).front() == std::byte{};
     const Index opening = is_first && rules.rests ? Census::legs_to_act(teams_.count()) : 0;

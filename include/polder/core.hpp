@@ -6,6 +6,7 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -169,6 +170,31 @@ struct Effort {
 
 using Observation = std::function<std::vector<std::byte>()>;
 
+// See Job::take_over.
+struct Predecessor {
+  // A loop that was open, at the end of a superstep of the innermost.
+  struct Loop {
+    Index count = 0;        // negative if open-ended
+    Index finished = 0;     // supersteps
+    Index inner_loops = 0;  // that the superstep under way had opened
+
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(count, finished, inner_loops);
+    }
+  };
+
+  std::vector<std::string> names;  // of the arrays and states that it had declared
+  std::vector<Loop> loops;         // from the outside in
+
+  bool declared(std::string_view name) const { return std::ranges::count(names, name) > 0; }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(names, loops);
+  }
+};
+
 class Worker {
  public:
   virtual ~Worker() = default;
@@ -188,6 +214,11 @@ class Worker {
   // It is saved for as long as it lives.
   virtual void declare_keepsake(std::string_view name, std::weak_ptr<Keepsake> keepsake) = 0;
   virtual void declare_input(const std::string& path) = 0;
+
+  virtual std::optional<Predecessor> take_over(std::string_view name) = 0;
+  virtual void inherit(ArrayId array) = 0;
+  virtual void inherit(StateId state) = 0;
+  virtual void discard(StepId step, ArrayId array) = 0;
 
   virtual ArrayInfo info(ArrayId array) = 0;
   virtual Box<3> bounds(ArrayId array) = 0;

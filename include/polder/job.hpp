@@ -90,6 +90,21 @@ class Job : public Scope {
   // changed. For a large file of which a worker reads only a part, see InputInParts.
   void input(const std::filesystem::path& path) { worker_->declare_input(path.string()); }
 
+  // For a program whose loops and declarations have changed since the save that a job resumes from.
+  // Call it before any declaration. If the save has an array or state of this name, which only the
+  // old program has, the new one runs from its first loop, and may inherit values on the way there.
+  // The answer is the same whenever a worker of this job starts again.
+  using Predecessor = core::Predecessor;
+  std::optional<Predecessor> take_over(std::string_view name) { return worker_->take_over(name); }
+
+  // Gives an array, a state or a list the values of the one that the predecessor declared alike,
+  // and returns it. Call it before the first loop. Others can read an array after a boundary.
+  template <class Handle>
+  Handle inherit(Handle handle) {
+    worker_->inherit(handle.id);
+    return handle;
+  }
+
  private:
   explicit Job(std::unique_ptr<core::Worker> worker);
 

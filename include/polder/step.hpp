@@ -82,6 +82,13 @@ class Step : public Scope {
     return update(array, tile(array));
   }
 
+  // Sets this worker's tile to zeros at once, and frees its memory. The array must be closed and
+  // have no halo. The rules of a view apply, and views of the array end here.
+  template <class T, std::size_t N>
+  void discard(Array<T, N> array) const {
+    worker_->discard(id_, array.id);
+  }
+
   // One-sided writes to an open array. Each takes effect at the next boundary of the smallest group
   // that holds this worker and the owner: after views, then inner levels before outer, then by the
   // writer's rank, then in program order. Integers wrap around.

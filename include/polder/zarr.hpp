@@ -83,6 +83,9 @@ class Mosaic {
          const Point<2>& chunk);
   void set_tiles(Job& job, const std::vector<Box<2>>& tiles);
 
+  // As Job::inherit. Returns how many frames the predecessor had added.
+  Index inherit(Job& job) const { return job.get(job.inherit(written_)); }
+
   // Adds a frame, wherever a loop of the job may stand.
   void write(const Cells& cells, const Describe& describe) const;
 

@@ -302,6 +302,17 @@ const Boundaries::Control& Boundaries::save(Snapshot& state) {
   return control_;
 }
 
+void Boundaries::take_over(Control control) {
+  control_.position = std::move(control.position);
+  for (const Level level : agent_.shape().levels()) {
+    Batch waiting = control.outbox.take(level);
+    if (split(level) || !waiting.records.empty()) {
+      throw UsageError("cannot take over a save that has writes or messages on their way");
+    }
+    for (Line& line : waiting.lines) control_.outbox.print(std::move(line));
+  }
+}
+
 void Boundaries::restore(Control control, Snapshot& state) {
   control_ = std::move(control);
   for (const Level level : agent_.shape().levels()) {

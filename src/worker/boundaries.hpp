@@ -48,6 +48,7 @@ class Boundaries {
 
   const Control& save(Snapshot& state);
   void restore(Control control, Snapshot& state);
+  void take_over(Control control);  // only its position and its lines
 
  private:
   // What a level keeps between sending a round and passing it.

@@ -21,11 +21,25 @@ std::string site_text(core::Site site) {
 
 }  // namespace
 
+bool has_value_of(ValueKind kind, const LoopFrame& frame) {
+  for (Bytes rest = bytes_in(frame.journal); !rest.empty();) {
+    const auto header = load_unaligned<EntryHeader>(rest.data());
+    if ((header.source >> 16 & 0xf) == index(kind)) return true;
+    rest = rest.subspan(sizeof header + header.size);
+  }
+  return false;
+}
+
 void LoopStack::reenter(std::vector<LoopFrame> saved, bool same_edition) {
   POLDER_ASSERT(saved.size() > 1);
   frames_ = std::move(saved);
   same_edition_ = same_edition;
   way_in_.emplace(WayIn{});
+}
+
+std::vector<LoopFrame> LoopStack::start_afresh() {
+  way_in_.reset();
+  return std::exchange(frames_, std::vector<LoopFrame>(1));
 }
 
 void LoopStack::require_arrived() const {

@@ -13,7 +13,14 @@
 namespace polder::worker {
 
 // Where a value in a journal came from. Saves hold these numbers.
-enum class ValueKind : std::uint8_t { kArray, kState = 2, kMailbox, kLayouts = 14, kObserved };
+enum class ValueKind : std::uint8_t {
+  kArray,
+  kState = 2,
+  kMailbox,
+  kPredecessor = 13,
+  kLayouts,
+  kObserved
+};
 
 // `detail` is the value's size, wherever the caller has fixed that.
 inline std::uint64_t source_of_value(ValueKind kind, std::size_t number, std::uint64_t detail = 0) {
@@ -45,6 +52,8 @@ struct LoopFrame {
   bool viewed = false;  // then no inner loop may follow, and so no save falls in this superstep
 };
 
+bool has_value_of(ValueKind kind, const LoopFrame& frame);  // in its journal
+
 // Its functions throw UsageError.
 class LoopStack {
  public:
@@ -55,6 +64,7 @@ class LoopStack {
   void reenter(std::vector<LoopFrame> saved, bool same_edition);
   bool reentering() const { return way_in_.has_value(); }
   void require_arrived() const;
+  std::vector<LoopFrame> start_afresh();  // instead, and returns the saved frames
 
   // Whether the loop has a frame, which is then the innermost. A finished loop has none.
   bool open(Level level, Index count, core::Site site);

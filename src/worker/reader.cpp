@@ -85,6 +85,10 @@ void Reader::request(Requests& requests, SharedArray& array, Rank owner, const P
     return;
   }
   if (!boundaries_.published(array.id(), level)) {
+    if (array.is_inherited()) {
+      throw UsageError(fmt::format(
+          "array '{}' is inherited, so others can read it only after a boundary", array.name()));
+    }
     std::memset(out.data(), 0, out.size());
     return;
   }

@@ -60,6 +60,18 @@ SharedArray::SharedArray(core::ArrayId id, const core::ArraySpec& spec, const Sh
       distributions_(distribute(spec, shape, signature_)),
       tile_(make_format(self), element_.type) {}
 
+void SharedArray::inherit(Chain chain) {
+  tile_.restore(std::move(chain));
+  is_inherited_ = true;
+}
+
+void SharedArray::discard() {
+  if (access_ != Access::kClosed || has_halo_at(shape_.pod_level())) {
+    throw UsageError(fmt::format("cannot discard array '{}', which others can see", name_));
+  }
+  tile_.clear();
+}
+
 bool SharedArray::open_at(Level level) const {
   if (level == shape_.pod_level()) return access_ != Access::kClosed;
   return access_ == Access::kOpen && !per_pod_;

@@ -28,6 +28,10 @@ class SharedArray {
   const std::string& signature() const { return signature_; }  // equal for equal declarations
   Tile& tile() { return tile_; }
 
+  void inherit(Chain chain);
+  bool is_inherited() const { return is_inherited_; }
+  void discard();
+
   bool open_at(Level level) const;
   bool has_halo_at(Level level) const;
   Box3 with_halo(const Box3& tile) const { return grown(tile, before_, after_); }
@@ -93,6 +97,7 @@ class SharedArray {
   const Peer& peer(Rank owner);
   std::vector<std::unique_ptr<Peer>> peers_;  // by rank, made at the first access
   bool ever_accessed_ = false;
+  bool is_inherited_ = false;
 };
 
 }  // namespace polder::worker

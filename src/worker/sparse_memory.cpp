@@ -32,6 +32,11 @@ SparseMemory::SparseMemory(std::size_t size) : bytes_(nullptr, {size}) {
   if (size >= kHugePageBytes) madvise(bytes, size, MADV_NOHUGEPAGE);
 }
 
+void SparseMemory::clear() const {
+  const int status = madvise(data(), bytes_.get_deleter().size, MADV_DONTNEED);
+  POLDER_ASSERT(status == 0);
+}
+
 std::vector<std::uint64_t> SparseMemory::resident_pages() const {
   const std::uint64_t count = bytes_.get_deleter().size / kPageBytes;
   std::vector<std::uint64_t> pages;

@@ -16,6 +16,8 @@ class SparseMemory {
 
   std::byte* data() const { return bytes_.get(); }
 
+  void clear() const;
+
   // Those that have been touched, in order.
   std::vector<std::uint64_t> resident_pages() const;
 

@@ -6,8 +6,8 @@
 
 #include "model/codec.hpp"
 #include "model/spaces.hpp"
-#include "worker/fingerprint.hpp"
 #include "os/input_line.hpp"
+#include "worker/fingerprint.hpp"
 #include "worker/format_1.hpp"
 
 namespace polder::worker {
@@ -37,7 +37,39 @@ Supersteps::Supersteps(AgentLine& agent, Catalog& catalog, Boundaries& boundarie
   loops.reenter(std::move(saved_control_.frames), saved_control_.edition == agent.edition());
 }
 
+std::optional<core::Predecessor> Supersteps::take_over(std::string_view name) {
+  if (!catalog_.declarations().empty() || loops_.loops_opened() > 0 || !loops_.outside_loops()) {
+    throw UsageError("take_over() must come before all declarations and loops");
+  }
+  if (!loops_.reentering()) return std::nullopt;
+  const std::uint64_t source = source_of_value(ValueKind::kPredecessor, 0, mix(0, name));
+  if (const auto known = loops_.replay_if_next(source)) {
+    return decode<core::Predecessor>(chars_in(*known));
+  }
+  core::Predecessor predecessor{names_in(saved_control_.declarations)};
+  if (!predecessor.declared(name)) return std::nullopt;
+
+  for (const LoopFrame& frame : loops_.start_afresh()) {
+    if (has_value_of(ValueKind::kLayouts, frame)) {
+      throw UsageError("cannot take over a save in which an array's layout has changed");
+    }
+    predecessor.loops.push_back(
+        {frame.count, frame.number, static_cast<Index>(frame.loops_opened)});
+  }
+  predecessor.loops.erase(predecessor.loops.begin());  // which stands for the job
+  boundaries_.take_over(std::move(saved_control_.boundaries));
+  inheritance_.emplace(std::move(saved_control_.declarations), std::exchange(saved_state_, {}));
+  loops_.record(source, bytes_in(encode(predecessor).header));
+  return predecessor;
+}
+
+Inheritance& Supersteps::inheritance() {
+  if (inheritance_) return *inheritance_;
+  throw UsageError("inherit() must come after a take_over() of a save, and before all loops");
+}
+
 core::Iteration Supersteps::open_loop(Level level, Index count, core::Site site) {
+  inheritance_.reset();
   const bool was_reentering = loops_.reentering();
   if (!loops_.open(level, count, site)) {
     layouts_.replay(Moment::kAfterInnerLoop);

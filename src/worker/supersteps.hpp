@@ -2,6 +2,7 @@
 #pragma once
 
 #include "worker/boundaries.hpp"
+#include "worker/inheritance.hpp"
 #include "worker/layout_journal.hpp"
 #include "worker/replay_check.hpp"
 
@@ -20,6 +21,9 @@ class Supersteps {
   void wait(LoopFrame& frame);
   void skip_wait(const LoopFrame& frame);  // on the way back in
   void finish();
+
+  std::optional<core::Predecessor> take_over(std::string_view name);
+  Inheritance& inheritance();
 
   // On the way back in, the newest declaration must be the one that the save has.
   void check_declaration() const;
@@ -61,6 +65,7 @@ class Supersteps {
   // Held until the program is back at the saved position.
   Snapshot saved_state_;
   Control saved_control_;
+  std::optional<Inheritance> inheritance_;  // from a take-over to the first loop
 };
 
 }  // namespace polder::worker

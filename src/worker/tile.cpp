@@ -165,6 +165,16 @@ std::vector<std::uint64_t> Tile::touched_pages() const {
   return used.sorted();
 }
 
+// The buffers stay where they are, since views may still point into them.
+void Tile::clear() {
+  front_.clear();
+  if (back_) back_->clear();
+  stale_.clear();
+  written_.clear();
+  chain_.clear();
+  dirty_ = {};
+}
+
 void Tile::create_back() {
   back_.emplace(format_.bytes);
   if (dense_) back_->expect_dense();

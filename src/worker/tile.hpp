@@ -57,6 +57,7 @@ class Tile {
   Version publish(Allocator& allocator);  // the same, but scattered writes copy no pages
   std::uint64_t dirty_bytes() const { return dirty_.size() * kPageBytes; }
   void restore(Chain chain);
+  void clear();  // to zeros, which take no memory
 
  private:
   bool writing_back() const { return has_writable_view() && !in_place_; }

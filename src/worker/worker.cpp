@@ -148,6 +148,27 @@ void Worker::declare_input(const std::string& path) {
   });
 }
 
+std::optional<core::Predecessor> Worker::take_over(std::string_view name) {
+  return running([&] { return supersteps_.take_over(name); });
+}
+
+void Worker::inherit(ArrayId array) {
+  running([&] {
+    if (!loops_.reentering()) supersteps_.inheritance().give(catalog_, array);
+  });
+}
+
+void Worker::inherit(StateId state) {
+  running([&] {
+    if (!loops_.reentering()) supersteps_.inheritance().give(catalog_, state);
+  });
+}
+
+void Worker::discard(StepId step, ArrayId array) {
+  view_keepsake(step);
+  effect(step, [&](LoopFrame&) { catalog_[array].discard(); });
+}
+
 core::ArrayInfo Worker::info(ArrayId id) {
   const SharedArray& array = *checked([&] { return &catalog_[id]; });
   return {array.name(), array.element(), array.dimensions(), array.per_pod()};

@@ -29,6 +29,11 @@ class Worker : public core::Worker {
   void declare_keepsake(std::string_view name, std::weak_ptr<core::Keepsake> keepsake) override;
   void declare_input(const std::string& path) override;
 
+  std::optional<core::Predecessor> take_over(std::string_view name) override;
+  void inherit(core::ArrayId array) override;
+  void inherit(core::StateId state) override;
+  void discard(core::StepId step, core::ArrayId array) override;
+
   core::ArrayInfo info(core::ArrayId array) override;
   Box3 bounds(core::ArrayId array) override;
   Box3 tile(core::ArrayId array, int rank) override;

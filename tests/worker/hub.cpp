@@ -132,6 +132,7 @@ std::string Hub::run(const Program& program) {
                                      .save_every = save_every,
                                      .seat_starts = seat_starts,
                                      .keeps_observed = true});
+    if (!origins.empty()) std::get<to_worker::Start>(inbox.back()).state = origins[index(rank)];
     inbox.insert(inbox.end(), orders.begin(), orders.end());
   }
   std::vector<std::jthread> threads;

@@ -40,6 +40,7 @@ class Hub {
   std::map<Level, std::uint64_t> save_every;
   std::vector<Rank> seat_starts;  // each rank has a seat of its own, unless a test says otherwise
   std::vector<to_worker::SaveAt> orders;
+  std::vector<Snapshot> origins;  // by rank, for a job that resumes
   std::vector<Worker> workers;
   std::vector<std::string> lines;
 

@@ -1,0 +1,89 @@
+// A changed program goes on from the values in its predecessor's save.
+#include <gmock/gmock.h>
+
+#include "hub.hpp"
+
+namespace polder::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+ArrayOptions closed() { return {.access = Access::kClosed}; }
+
+void old_program(Job& job) {
+  job.state<int>("unused");
+  const auto cells = job.array<int>("old cells", {8}, closed());
+  job.array<int>("open", {8});
+  const auto count = job.state<int>("count");
+  for (auto& step : job.supersteps(5)) {
+    step.update(cells)(step.tile(cells).begin[0]) += 10 + job.rank();
+    step.set(count, step.get(count) + 1);
+    step.wait();
+    step.print("old");
+  }
+}
+
+// Starts from the end of the old program's third superstep.
+Hub& resume(Hub& hub) {
+  Hub old("2");
+  EXPECT_EQ(old.run(old_program), "");
+  for (const Hub::Worker& worker : old.workers) hub.origins.push_back(worker.saves.at(2).state);
+  return hub;
+}
+
+void new_program(Job& job) {
+  const auto old = job.take_over("old cells");
+  const auto total = job.state<int>("total");
+  if (old) {
+    const auto count = job.inherit(job.state<int>("count"));
+    const auto cells = job.inherit(job.array<int>("old cells", {8}, closed()));
+    EXPECT_EQ(job.get(count), 3);
+    EXPECT_EQ(old->loops.at(0).finished, 3);
+    for (auto& step : job.supersteps(3)) {
+      if (step.number() == 2) step.discard(cells);
+      step.sum(total, step.read(cells)(step.tile(cells).begin[0]));
+      if (job.rank() == 0) step.print(std::to_string(step.get(total)));
+    }
+  }
+  for (auto& step : job.supersteps(2)) {
+    if (job.rank() == 0) step.print("new " + std::to_string(step.get(total)));
+  }
+}
+
+TEST(TakeOver, GivesTheSavedValuesAndTheSameAnswersAfterEveryRollback) {
+  Hub hub("2");
+  ASSERT_EQ(resume(hub).run(new_program), "");
+  std::ranges::sort(hub.lines);
+  EXPECT_THAT(hub.lines, ElementsAre("0", "63", "63", "new 0", "new 0", "old", "old"));
+  for (const auto& save : hub.workers[0].saves) EXPECT_EQ(hub.replay({}, save, new_program), "");
+}
+
+TEST(TakeOver, DoesNothingInAJobThatBeganWithThisProgram) {
+  EXPECT_THAT(run_and_replay("2", new_program)->lines, ElementsAre("new 0", "new 0"));
+}
+
+std::string refusal_of(const Program& after_taking_over) {
+  Hub hub("2");
+  return resume(hub).run([&](Job& job) {
+    job.take_over("count");
+    after_taking_over(job);
+  });
+}
+
+TEST(TakeOver, RefusesWhatWouldGiveWrongValues) {
+  EXPECT_THAT(refusal_of([](Job& job) { job.inherit(job.state<float>("count")); }),
+              HasSubstr("has no state 'count' to inherit"));
+  EXPECT_THAT(refusal_of([](Job& job) { job.inherit(job.array<int>("open", {9})); }),
+              HasSubstr("has no array 'open' to inherit"));
+  EXPECT_THAT(refusal_of([](Job& job) { job.get(job.inherit(job.array<int>("open", {8})), 7); }),
+              HasSubstr("only after a boundary"));
+  EXPECT_THAT(refusal_of([](Job& job) {
+                for (auto& step : job.once()) step.print("too soon");
+                job.inherit(job.state<int>("count"));
+              }),
+              HasSubstr("before all loops"));
+}
+
+}  // namespace
+}  // namespace polder::testing

@@ -29,12 +29,16 @@ HWY_INLINE Vector load(const float* cells) { return hn::LoadU(Wide(), cells); }
 
 // The lanes of a vector that lie wholly in a box.
 struct AllLanes {
+  static constexpr bool kIsInner = true;
+
   static HWY_INLINE Vector keep(Vector values) { return values; }
   static HWY_INLINE void store(Vector values, float* cells) { hn::StoreU(values, Wide(), cells); }
 };
 
 // The same at the end of a row. Another thread may be writing the cells beyond it.
 struct SomeLanes {
+  static constexpr bool kIsInner = false;
+
   HWY_INLINE SomeLanes(Index first, Index end)
       : mask(hn::AndNot(hn::FirstN(Wide(), std::clamp<Index>(first, 0, kLanes)),
                         hn::FirstN(Wide(), std::clamp<Index>(end, 0, kLanes)))) {}
@@ -112,20 +116,28 @@ class Row {
     return hn::AllFalse(Wide(), deepest >= all(step.dry_depth));
   }
 
-  HWY_INLINE Faces east(const scheme::Coefficients& step, Index at) const {
+  HWY_INLINE Forces east_forces(const scheme::Coefficients& step, Index at) const {
     const float* north = south_ - stride_;
     const Vector crossing =
         (load(north + at) + load(south_ + at)) + (load(north + at + 1) + load(south_ + at + 1));
-    return step_faces(step, load(east_ + at), load(bed_ + at), load(bed_ + at + 1), depth(at),
-                      depth(at + 1), crossing, friction(step, at, 1));
+    return forces_on(step, load(east_ + at), load(bed_ + at), load(bed_ + at + 1), depth(at),
+                     depth(at + 1), crossing, friction(step, at, 1));
   }
 
-  HWY_INLINE Faces south(const scheme::Coefficients& step, Index at) const {
+  HWY_INLINE Forces south_forces(const scheme::Coefficients& step, Index at) const {
     const float* below = east_ + stride_;
     const Vector crossing =
         (load(east_ + at - 1) + load(east_ + at)) + (load(below + at - 1) + load(below + at));
-    return step_faces(step, load(south_ + at), load(bed_ + at), load(bed_ + ground_stride_ + at),
-                      depth(at), depth(at + stride_), crossing, friction(step, at, ground_stride_));
+    return forces_on(step, load(south_ + at), load(bed_ + at), load(bed_ + ground_stride_ + at),
+                     depth(at), depth(at + stride_), crossing, friction(step, at, ground_stride_));
+  }
+
+  HWY_INLINE Faces east(const scheme::Coefficients& step, const Forces& forces, Index at) const {
+    return apply(step, forces, load(east_ + at), depth(at), depth(at + 1));
+  }
+
+  HWY_INLINE Faces south(const scheme::Coefficients& step, const Forces& forces, Index at) const {
+    return apply(step, forces, load(south_ + at), depth(at), depth(at + stride_));
   }
 
  private:
@@ -155,7 +167,7 @@ HWY_NOINLINE float move_over(const scheme::Coefficients step, const GroundView& 
   alignas(HWY_MAX_BYTES) std::array<float, kPanelColumns + 2 * kLanes> moved_north;
   const Row<kUniform> above(ground, old, box.top - 1, columns.first);
   for (Index at = 0; at <= columns.last; at += kLanes) {
-    hn::Store(above.south(step, at).moved, Wide(), &moved_north[at]);
+    hn::Store(above.south(step, above.south_forces(step, at), at).moved, Wide(), &moved_north[at]);
   }
 
   Vector deepest = all(0);
@@ -165,13 +177,21 @@ HWY_NOINLINE float move_over(const scheme::Coefficients step, const GroundView& 
     float* const new_east = next.east.at(row, columns.first);
     float* const new_south = next.south.at(row, columns.first);
     Vector carried = closed.moved;
+    const auto forces_at = [&](Index at) HWY_ATTR __attribute__((always_inline)) {
+      return std::pair(cells.east_forces(step, at), cells.south_forces(step, at));
+    };
+    auto forces = forces_at(0);
     columns.for_each([&](Index at, const auto& lanes) HWY_ATTR __attribute__((always_inline)) {
       if constexpr (kFetches) cells.fetch_ahead(at);
+      // The next vector's roots and quotients are under way while this one is finished.
+      auto own = forces;
+      if (!kSkipsDry && (lanes.kIsInner || at < columns.last)) forces = forces_at(at + kLanes);
       Faces east = closed;
       Faces south = closed;
       if (!kSkipsDry || !cells.has_only_dry_faces(step, at)) {
-        east = cells.east(step, at);
-        south = cells.south(step, at);
+        if constexpr (kSkipsDry) own = forces_at(at);
+        east = cells.east(step, own.first, at);
+        south = cells.south(step, own.second, at);
       }
       const Vector rotated = rotate_up(east.moved);
       const Vector moved_west = hn::IfThenElse(hn::FirstN(Wide(), 1), carried, rotated);

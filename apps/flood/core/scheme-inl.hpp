@@ -66,28 +66,35 @@ struct Faces {
   Vector moved;
 };
 
-// `crossing` is the sum of both sides', and `friction`
-// that of their roughness, times the step's.
-HWY_INLINE Faces step_faces(const scheme::Coefficients& step, Vector flow, Vector bed,
+// The first half of scheme::step_face, which ends in the division.
+struct Forces {
+  Vector force;  // may be no number at all where the face is dry
+  hn::Mask<Wide> wet;
+};
+
+// `crossing` is the sum of both sides', and `friction` that of their roughness, times the step's.
+HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vector bed,
                             Vector next_bed, Vector depth, Vector next_depth, Vector crossing,
                             Vector friction) {
   const Vector level = bed + depth;
   const Vector next_level = next_bed + next_depth;
   const Vector face =
       hn::Min(hn::Max(level, next_level) - hn::Max(bed, next_bed), hn::Max(depth, next_depth));
-  const auto wet = face >= all(step.dry_depth);
   const Vector drag = hn::Sqrt(fused(crossing * all(0.0625F), crossing, flow * flow)) * friction;
   const Vector power = scaled_power(face);
-  // At a dry face the quotient may be no number at all.
-  const Vector force = fused(face * (next_level - level), power, drag * flow) /
-                       fused(drag, all(2 * step.gravity), power);
+  return {fused(face * (next_level - level), power, drag * flow) /
+              fused(drag, all(2 * step.gravity), power),
+          face >= all(step.dry_depth)};
+}
+
+HWY_INLINE Faces apply(const scheme::Coefficients& step, const Forces& forces, Vector flow,
+                       Vector depth, Vector next_depth) {
+  const Vector pushed = fused_minus(all(step.gravity), forces.force, flow);
   const Vector capped = hn::IfThenElseZero(
-      wet,
-      hn::Min(hn::Max(fused_minus(all(step.gravity), force, flow), next_depth * all(-step.cap)),
-              depth * all(step.cap)));
+      forces.wet, hn::Min(hn::Max(pushed, next_depth * all(-step.cap)), depth * all(step.cap)));
   const Vector kept = fused(capped, all(scheme::kNewShare),
                             fused(flow, all(scheme::kOldShare), all(scheme::kFlowRounder)));
-  return {hn::IfThenElseZero(wet, kept - all(scheme::kFlowRounder)),
+  return {hn::IfThenElseZero(forces.wet, kept - all(scheme::kFlowRounder)),
           fused(capped, all(step.continuity), all(scheme::kGrainRounder))};
 }
 

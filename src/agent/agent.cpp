@@ -8,6 +8,7 @@
 #include "agent/fingerprint.hpp"
 #include "agent/signals.hpp"
 #include "model/errors.hpp"
+#include "os/shared_memory.hpp"
 
 namespace polder {
 namespace {
@@ -52,8 +53,9 @@ Ending ending_by_exception(const std::string& machine) {
   } catch (const UsageError& error) {
     return {Outcome::kRefused, error.what()};
   } catch (const std::bad_alloc&) {
-    return {Outcome::kFailed,
-            machine + " ran out of memory. Use more machines, or a smaller problem"};
+    return {Outcome::kFailed, machine +
+                                  " ran out of memory. Use more machines, or a smaller problem" +
+                                  describe_memory_limits()};
   } catch (const std::system_error& error) {
     const bool is_lasting = error.code() == std::errc::not_enough_memory;
     return {is_lasting ? Outcome::kFailed : Outcome::kHalted, machine + ": " + error.what()};

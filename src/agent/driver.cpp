@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "agent/host.hpp"
+#include "agent/inputs/finished_inputs.hpp"
 #include "agent/signals.hpp"
 #include "os/address.hpp"
 #include "os/spawn.hpp"
@@ -76,8 +77,29 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
     disk_.set_files_aside();
   } else {
     disk_.offer_to(self_);
+    forget_finish_if_inputs_changed();
   }
   connect();
+}
+
+void Driver::forget_finish_if_inputs_changed() {
+  if (!self_.record || !self_.record->finished || self_.record->fingerprint != self_.fingerprint)
+    return;
+  if (const auto name = inputs::find_changed_input(options_.directory)) {
+    scribe_.say(fmt::format("{} has changed since the job finished, so it runs again", *name));
+    self_.record->fingerprint.clear();
+  }
+}
+
+// Without this list, a later run would take the job for finished whatever had changed.
+void Driver::keep_finished_inputs() {
+  if (!ending_ || ending_->outcome != Outcome::kFinished || !machine_ || !machine_->status().pod)
+    return;
+  try {
+    inputs::keep_finished_inputs(options_.directory, inputs_.ledger());
+  } catch (const std::system_error& error) {
+    scribe_.say(error.what());
+  }
 }
 
 void Driver::connect() {
@@ -133,6 +155,7 @@ std::optional<Ending> Driver::run() {
   if (once_printed_ && output_.has_printed_all())
     disk_.perform(effect::WriteRecord{*once_printed_});
   disk_.finish();
+  keep_finished_inputs();
   publish(clock());
   return ending_;
 }

@@ -34,6 +34,8 @@ class Driver {
   Eviction eviction() const;  // if `run` gave no ending
 
  private:
+  void forget_finish_if_inputs_changed();
+  void keep_finished_inputs();
   void connect();
   void on_joined(bool founder);
   void on_input(Input input);

@@ -1,7 +1,6 @@
 #include "agent/host.hpp"
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <array>
 #include <csignal>
@@ -67,11 +66,6 @@ std::uint64_t room_in(const MemoryController& controller, fs::path group, std::u
 }
 
 }  // namespace
-
-std::size_t usable_cores() {
-  cpu_set_t cores;
-  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
-}
 
 std::uint64_t available_memory_bytes() {
   constexpr std::uint64_t kUnknownKiB = std::numeric_limits<std::uint32_t>::max();

@@ -6,9 +6,9 @@
 #include <cstdint>
 #include <string>
 
-namespace polder {
+#include "os/cores.hpp"
 
-std::size_t usable_cores();
+namespace polder {
 
 // What can still be taken before the kernel starts to kill. Reads a few files.
 std::uint64_t available_memory_bytes();

@@ -14,6 +14,7 @@
 #include "cli/status_text.hpp"
 #include "cli/terminal.hpp"
 #include "cli/watcher.hpp"
+#include "control/etcd_program.hpp"
 #include "model/errors.hpp"
 #include "os/address.hpp"
 #include "os/files.hpp"
@@ -145,6 +146,9 @@ int run_job(RunOptions options) {
   }
   const Settings settings = settings_of(options);
   find_program(options.program.front());
+  // Under `--local` the launcher checks for all its agents.
+  const bool is_local_agent = options.job_directory && options.job_directory != options.directory;
+  if (!settings.lone && !fleet && !is_local_agent) control::check_etcd(control::find_etcd());
   if (!options.archive.empty()) prepare_archive(options);
   raise_descriptor_limit();
   catch_signals();

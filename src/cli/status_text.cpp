@@ -66,7 +66,8 @@ std::string format_duration(Duration duration) {
 }
 
 std::string describe(const Ending& ending) {
-  if (ending.outcome == Outcome::kFinished) return "finished";
+  if (ending.outcome == Outcome::kFinished)
+    return ending.reason.empty() ? "finished" : ending.reason;
   if (ending.outcome == Outcome::kFailed) return "failed: " + ending.reason;
   if (ending.outcome == Outcome::kRefused) return ending.reason;
   if (ending.remains == Remains::kParts || ending.remains == Remains::kNothing) {

@@ -12,33 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// journal/etcd.md has the measurements behind these.
-constexpr const char* kTuning[] = {
-    // A leader's death is noticed after 300 to 650 ms, which is before any agent suspects it.
-    "--heartbeat-interval=50",
-    "--election-timeout=350",
-    "--pre-vote",
-    // A sync behind a job save would stall heartbeats. A member is revived only by the agent that
-    // started it, so its host has stayed up and still has all that it wrote.
-    "--unsafe-no-fsync",
-    // The check forbids changes for 5 s after each new member. healing.hpp guards the quorum.
-    "--strict-reconfig-check=false",
-    "--auto-compaction-mode=periodic",
-    "--auto-compaction-retention=1m",
-    // A member that starts from a snapshot often stalls for 5.7 s, and one that replays does not.
-    "--snapshot-count=100000",
-    "--max-snapshots=2",
-    "--max-wals=2",
-    "--max-txn-ops=65536",
-    "--max-request-bytes=10485760",
-    "--experimental-watch-progress-notify-interval=10s",
-    // A machine with several interfaces may call from an address that is not in its certificate.
-    "--experimental-peer-skip-client-san-verification",
-    "--logger=zap",
-    "--log-outputs=stderr",
-    "--log-level=error",
-};
-
 constexpr Duration kPredecessorLimit = 1s;
 
 }  // namespace
@@ -114,10 +87,14 @@ void Keeper::revive() {
 
 void Keeper::launch() {
   complaint_.clear();
-  last_line_.clear();
-  const auto on_line = [this](std::string_view line) { last_line_ = line; };
+  heard_ = {};
+  const auto on_line = [this](std::string_view line) { heard_.hear(line); };
   const auto on_end = [this](ProcessEnd end) {
-    complaint_ = fmt::format("etcd {}: {}", end.describe(), last_line_);
+    complaint_ = fmt::format("etcd {}: {}", end.describe(), heard_.text());
+    if (complaint_.ends_with("no space left on device") || complaint_.ends_with("file too large")) {
+      complaint_ +=
+          fmt::format(". It needs room for two files of 64 MB in {}", options_.directory.string());
+    }
     process_.reset();
   };
   process_ = std::make_unique<Process>(http_.loop(), command_.value(),
@@ -128,7 +105,8 @@ Command Keeper::command(StoreId store, const std::vector<std::string>& members,
                         std::string_view state) const {
   // The environment is cleared, as etcd would obey ETCD_* and proxy settings in it.
   Command command{.arguments = {"env", "-i", "GOMAXPROCS=4", options_.program}};
-  command.arguments.insert(command.arguments.end(), std::begin(kTuning), std::end(kTuning));
+  static const EtcdVersion kVersion = check_etcd(options_.program);
+  std::ranges::copy(tuning_flags(kVersion), std::back_inserter(command.arguments));
   const auto set = [&](const std::string& flag, std::string_view value) {
     command.arguments.push_back(fmt::format("--{}={}", flag, value));
   };

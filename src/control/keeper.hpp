@@ -1,6 +1,7 @@
 // This machine's etcd member, while it has one.
 #pragma once
 
+#include "control/etcd_program.hpp"
 #include "control/greeting.hpp"
 #include "control/http_client.hpp"
 #include "os/process.hpp"
@@ -52,7 +53,7 @@ class Keeper {
   std::optional<Command> command_;  // of the member whose data is in the directory
   std::unique_ptr<Process> process_;
   EtcdMemberId last_invited_{};
-  std::string last_line_;
+  EtcdComplaint heard_;
   std::string complaint_;
   HttpClient::Request probe_;
   Timer next_probe_;

@@ -30,6 +30,12 @@ ControlOptions completed(ControlOptions options) {
       throw UsageError(fmt::format("--join names {} twice. Name each host once.", address));
     }
   }
+  const auto is_local = [](const std::string& address) { return is_loopback(host_of(address)); };
+  if (std::ranges::any_of(options.join, is_local) && !std::ranges::all_of(options.join, is_local)) {
+    throw UsageError(fmt::format(
+        "--join names {}, which is another machine on each host. Give that host's own name.",
+        *std::ranges::find_if(options.join, is_local)));
+  }
   options.self.address = complete_address(options.self.address);
   options.directory = std::filesystem::absolute(options.directory / "control");
   return options;
@@ -52,19 +58,6 @@ asio::ip::tcp::acceptor claim_ports(asio::io_context& loop, const std::string& a
   listen_on(loop, address, Service::kEtcdClients);
   listen_on(loop, address, Service::kEtcdPeers);
   return beacon;
-}
-
-std::filesystem::path find_etcd() {
-  // An installation has its own copy, because Debian's package would start a service.
-  const auto prefix = std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
-  if (auto own = prefix / "lib/polder/etcd"; exists(own)) return own;
-  try {
-    return find_program("etcd");
-  } catch (const UsageError&) {
-    throw UsageError(
-        "a job on several machines needs etcd 3.4 on the PATH. Install Debian's etcd-server "
-        "package; its system service is not used, and can be disabled.");
-  }
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 # What a user's program links: no OpenSSL and no Asio.
-add_library(polder_channel STATIC channel.cpp envelope.cpp input_line.cpp shared_memory.cpp
+add_library(polder_channel STATIC channel.cpp cores.cpp envelope.cpp input_line.cpp shared_memory.cpp
                                   shared_table.cpp)
 target_link_libraries(polder_channel PUBLIC polder_model)
 

@@ -96,7 +96,7 @@ class Arena::Pool {
     return bytes;
   }
 
-  const Descriptor file = make_sparse_file("polder-arena");
+  const Descriptor file = make_sparse_file("polder-arena", 0.5);
   const Mapping mapping{file.get()};
 
  private:

@@ -11,7 +11,9 @@
 #include <asio/steady_timer.hpp>
 #include <csignal>
 #include <cstring>
+#include <optional>
 
+#include "model/errors.hpp"
 #include "os/spawn.hpp"
 
 namespace polder {
@@ -98,7 +100,10 @@ class Process::Watch : public std::enable_shared_from_this<Watch> {
     const Descriptor error = capture(loop, STDERR_FILENO, std::move(handlers.on_error), command);
     pid_ = spawn(command);
     const auto pidfd = static_cast<int>(::syscall(SYS_pidfd_open, pid_, 0));
+    const bool is_too_old = pidfd < 0 && errno == ENOSYS;
     if (pidfd < 0) signal(SIGKILL);
+    if (is_too_old)
+      throw UsageError("this kernel lacks pidfd_open. Polder needs Linux 5.3 or later");
     pidfd_.assign(checked(pidfd, "cannot watch a process"));
   }
 
@@ -170,6 +175,20 @@ std::string ProcessEnd::describe() const {
   const char* name = ::sigabbrev_np(signal);
   return name != nullptr ? fmt::format("was killed by SIG{}", name)
                          : fmt::format("was killed by signal {}", signal);
+}
+
+std::vector<std::string> output_of(const std::vector<std::string>& command) {
+  asio::io_context loop;
+  std::vector<std::string> lines;
+  std::string complaint;
+  std::optional<ProcessEnd> end;
+  const Process process(loop, {.arguments = command},
+                        {.on_end = [&](ProcessEnd how) { end = how; },
+                         .on_output = [&](std::string_view line) { lines.emplace_back(line); },
+                         .on_error = [&](std::string_view line) { complaint = line; }});
+  while (!end) loop.run_one();
+  if (end->success()) return lines;
+  throw UsageError(fmt::format("{} {}: {}", command.front(), end->describe(), complaint));
 }
 
 void raise_descriptor_limit() {

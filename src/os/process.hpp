@@ -66,6 +66,9 @@ class Process {
 // Where Process would find this program. Throws UsageError if it cannot be executed.
 std::filesystem::path find_program(const std::string& name);
 
+// Runs a command to its end. Throws UsageError if that fails.
+std::vector<std::string> output_of(const std::vector<std::string>& command);
+
 // Lets this process and its children open as many descriptors as the hard limit allows.
 void raise_descriptor_limit();
 

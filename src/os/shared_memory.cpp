@@ -1,6 +1,8 @@
 #include "os/shared_memory.hpp"
 
+#include <fmt/core.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include "model/errors.hpp"
@@ -9,7 +11,8 @@ namespace polder {
 namespace {
 
 // A slot keeps its size class for good, so the file must be larger than all that is ever in use.
-constexpr off_t kFileSizeInMemories = 4;
+constexpr std::uint64_t kFileSizeInMemories = 4;
+constexpr std::uint64_t kLeastFileBytes = std::uint64_t{1} << 20;
 
 constexpr std::size_t kFaultAroundBytes = std::size_t{64} * 1024;
 
@@ -22,13 +25,36 @@ void touch(std::span<const std::byte> bytes) {
   std::ignore = std::byte{data[bytes.size() - 1]};
 }
 
+std::uint64_t limit_on(int resource) {
+  rlimit limit{};
+  checked(::getrlimit(resource, &limit), "cannot read a limit");
+  return limit.rlim_cur;
+}
+
+std::uint64_t host_memory_bytes() { return ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE); }
+
 }  // namespace
 
-Descriptor make_sparse_file(const char* name) {
+Descriptor make_sparse_file(const char* name, double share_of_address_space) {
   Descriptor file(checked(::memfd_create(name, MFD_CLOEXEC), "cannot share memory"));
-  const off_t memory = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE);
-  checked(::ftruncate(file.get(), kFileSizeInMemories * memory), "cannot size the shared memory");
+  const auto share =
+      static_cast<std::uint64_t>(share_of_address_space * static_cast<double>(limit_on(RLIMIT_AS)));
+  const std::uint64_t size =
+      std::min({kFileSizeInMemories * host_memory_bytes(), limit_on(RLIMIT_FSIZE), share});
+  if (size < kLeastFileBytes)
+    throw UsageError("there is too little room for shared memory" + describe_memory_limits());
+  checked(::ftruncate(file.get(), static_cast<off_t>(size / kMinSlotBytes * kMinSlotBytes)),
+          "cannot size the shared memory");
   return file;
+}
+
+std::string describe_memory_limits() {
+  std::string text;
+  for (const auto& [resource, flag] : {std::pair(RLIMIT_AS, 'v'), std::pair(RLIMIT_FSIZE, 'f')}) {
+    if (limit_on(resource) >= kFileSizeInMemories * host_memory_bytes()) continue;
+    text += fmt::format(". `ulimit -{}` limits it to {} MiB", flag, limit_on(resource) >> 20);
+  }
+  return text;
 }
 
 Mapping::Mapping(int fd) {
@@ -36,7 +62,7 @@ Mapping::Mapping(int fd) {
   checked(::fstat(fd, &status), "cannot find the shared memory");
   const auto size = static_cast<std::size_t>(status.st_size);
   void* base = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, fd, 0);
-  checked(base == MAP_FAILED ? -1 : 0, "cannot map the shared memory (is `ulimit -v` set?)");
+  checked(base == MAP_FAILED ? -1 : 0, "cannot map the shared memory" + describe_memory_limits());
   ::madvise(base, size, MADV_DONTDUMP);  // a core dump would fill in every hole
   // Otherwise an exit marks each page as recently used, under a lock that the whole host shares.
   ::madvise(base, size, MADV_RANDOM);

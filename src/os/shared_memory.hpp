@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 
 #include "model/bytes.hpp"
 #include "model/ids.hpp"
@@ -30,8 +31,12 @@ struct Slot {
   POLDER_FIELDS(offset, size_class, fresh)
 };
 
-// Larger than the machine's memory, and all zeros.
-Descriptor make_sparse_file(const char* name);
+// All zeros, and larger than the machine's memory. But it is no larger than `ulimit -f` allows, or
+// than this share of `ulimit -v`.
+Descriptor make_sparse_file(const char* name, double share_of_address_space);
+
+// To follow a message about a lack of memory. Empty unless one of those limits is set that low.
+std::string describe_memory_limits();
 
 // A writable mapping of a whole file.
 class Mapping {

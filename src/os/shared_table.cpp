@@ -20,7 +20,8 @@ void futex(std::atomic<std::uint32_t>& word, int operation, std::uint32_t value)
 }  // namespace
 
 std::unique_ptr<SharedTable> SharedTable::create(Range<Rank> ranks) {
-  Descriptor file = make_sparse_file("polder-table");
+  // An agent may have several seats, and the tables of stopped workers linger for a moment.
+  Descriptor file = make_sparse_file("polder-table", 1.0 / 64);
   const Mapping mapping(file.get());
   lay(mapping.at(0, mapping.size()), ranks);
   Descriptor bell(checked(::eventfd(0, EFD_CLOEXEC), "cannot make a workers' bell"));

@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 #include <sstream>
@@ -75,10 +76,13 @@ bool prepare_child(const Launch& launch) {
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) < 0 || ::getppid() != launch.parent) return false;
   if (launch.own_group && ::setpgid(0, 0) < 0) return false;
   if (launch.directory != nullptr && ::chdir(launch.directory) < 0) return false;
-  if (::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) < 0) return false;
+  int unchecked = STDERR_FILENO + 1;
   for (const auto& [target, source] : launch.descriptors) {
+    for (; unchecked < target; ++unchecked) ::close(unchecked);
     if (::dup2(source.get(), target) < 0) return false;
+    unchecked = std::max(unchecked, target + 1);
   }
+  ::closefrom(unchecked);  // unlike close_range, this works before Linux 5.11
   reset_signals();
   return true;
 }

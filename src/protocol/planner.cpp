@@ -20,6 +20,7 @@ constexpr Duration kStragglers = 3s;
 struct Past {
   std::optional<DiskRecord> last;  // none if there is nothing to go on with
   std::uint64_t runs = 0;
+  std::optional<JobId> finished;
   std::set<Seat> seats;     // of the last run, whose disks are here
   std::set<Seat> moving;    // and those that were on their way from one of these disks to another
   std::string unread_file;  // as in Volunteer, from any of them
@@ -71,7 +72,8 @@ Past recall(const std::vector<Volunteer>& volunteers, bool start_over) {
     last.printed = std::max(last.printed, record.printed);
     if (is_recent(record, past)) past.seats.insert(record.seats.begin(), record.seats.end());
   }
-  if (last.finished || start_over) return {.runs = past.runs};
+  if (start_over) return {.runs = past.runs};
+  if (last.finished) return {.runs = past.runs, .finished = last.job};
   past.moving = moving_seats(past, volunteers);
   return past;
 }
@@ -247,6 +249,14 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
   return std::nullopt;
 }
 
+// Any disk may know that an input has changed, and then has no fingerprint.
+bool has_finished_before(const Past& past, const std::vector<Volunteer>& volunteers) {
+  return past.finished && std::ranges::none_of(volunteers, [&](const Volunteer& disk) {
+           return disk.record && disk.record->job == past.finished && disk.record->finished &&
+                  disk.record->fingerprint != disk.fingerprint;
+         });
+}
+
 // A record that cannot be read may name a job save, so it rules out a start from the beginning.
 std::optional<Ending> refuse_to_start_anew(const std::vector<Volunteer>& volunteers) {
   for (const Volunteer& volunteer : volunteers) {
@@ -308,6 +318,11 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
   std::optional<Ending> obstacle = choose_origin(settings, past, volunteers, plan);
   if (!obstacle && plan.superstep == Superstep{} && !settings.start_over) {
     obstacle = refuse_to_start_anew(volunteers);
+  }
+  if (!obstacle && has_finished_before(past, volunteers)) {
+    obstacle = {
+        Outcome::kFinished,
+        "this job has already finished, so nothing was run. Pass --start-over to run it again"};
   }
   // Any disk that is missing may have the rest of a newer save that a halt wrote.
   const auto has_newer = [&](const Volunteer& disk) {

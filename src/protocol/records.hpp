@@ -80,7 +80,7 @@ struct DiskRecord {
   std::set<Seat> seats;
   Superstep job_save{};
   Round printed{};
-  bool finished = false;
+  bool finished = false;  // with an empty fingerprint, it is over but may be run again
   bool reserved = false;
 
   bool operator==(const DiskRecord&) const = default;

@@ -373,6 +373,7 @@ void Station::close(const Ending& ending) {
   DiskRecord last = record();
   last.finished =
       outcome == Outcome::kFinished || (outcome == Outcome::kFailed && nothing_to_resume);
+  if (last.finished && outcome == Outcome::kFailed) last.fingerprint.clear();
   registrar_.write(std::move(last));
   if (outcome == Outcome::kFinished) vault_.delete_files();
   if (outcome == Outcome::kHalted && !ending.was_asked)

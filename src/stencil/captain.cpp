@@ -5,6 +5,7 @@
 
 #include "model/codec.hpp"
 #include "model/operations.hpp"
+#include "os/cores.hpp"
 #include "stencil/sweep.hpp"
 #include "stencil/timekeeper.hpp"
 
@@ -31,7 +32,7 @@ Captain::Captain(core::Worker& worker, const Grid& grid, const Teams& teams, con
       grid_(grid),
       teams_(teams),
       team_(teams.team_of(worker.rank())),
-      threads_(std::min(teams.size(team_), usable_cores())),
+      threads_(std::min(teams.size(team_), static_cast<int>(usable_cores()))),
       cuts_(grid, teams),
       census_(grid, teams.count(), team_, rhythm.leg_time()),
       canvas_(grid, fields, teams.count() > 1, threads_),

@@ -1,16 +1,9 @@
 #include "stencil/threads.hpp"
 
-#include <sched.h>
-
 #include <atomic>
 #include <utility>
 
 namespace polder::stencil {
-
-int usable_cores() {
-  cpu_set_t cores;
-  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
-}
 
 Threads::Threads(int count) {
   while (std::ssize(helpers_) + 1 < count) helpers_.emplace_back([this] { serve(); });

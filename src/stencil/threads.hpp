@@ -10,9 +10,6 @@
 
 namespace polder::stencil {
 
-// The cores that this process may run on.
-int usable_cores();
-
 class Threads {
  public:
   explicit Threads(int count);  // the caller's own included

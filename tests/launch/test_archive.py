@@ -32,7 +32,9 @@ def test_a_job_that_lost_a_machine_resumes_with_every_disk_gone(start, ticker, a
     assert ticker.finish(resumed)[-1] == "999"
     assert resumed.status()["resumed_from"] >= saved
     assert not list((archive / "saves").iterdir())
-    assert ticker.finish(start()) == ticker.LINES, "a finished job is not resumed"
+    shutil.rmtree(resumed.directory)
+    assert ticker.finish(start()) == [], "the archive knows that the job has finished"
+    assert ticker.finish(start("--start-over")) == ticker.LINES, "and does not resume it"
 
 
 def test_a_corrupt_file_is_named_and_never_used(start, archive):

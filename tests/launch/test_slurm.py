@@ -37,6 +37,7 @@ def test_a_batch_job_saves_when_warned_and_resumes_on_other_nodes(lab, slurm, ti
         script.write_text(
             "#!/bin/sh\n"
             "export SLURM_STDINMODE=none SLURM_UNBUFFEREDIO=1\n"  # meant for the user's own steps
+            "export SLURM_EXACT=1 SLURM_EXCLUSIVE= SLURM_LABELIO=1 SRUN_INPUT=none SRUN_OUTPUT=x\n"
             f"exec {program('polder')} run --shape 3 --dir job -- {ticker.command[0]} "
             f"{ticker.command[1]}\n"
         )

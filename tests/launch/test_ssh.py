@@ -181,3 +181,13 @@ def test_mistakes_are_named(lab, launch, ticker):
 
     unshared = launch("--shape 3 --archive archive", "a\nb\nd\n").finish()
     assert unshared.status == 2 and "does not see --archive" in unshared.stderr
+
+
+@pytest.mark.parametrize("hosts", ["localhost\nb\nc\n", "b\nc\nd\n127.0.0.1\n"])
+def test_localhost_among_other_hosts_is_the_launching_machine(lab, ssh, start_job, ticker, hosts):
+    (lab.shared / "hosts").write_text(hosts)
+    options = ["--shape", "4", "--hosts", lab.shared / "hosts", "--ssh", ssh.command]
+    job = start_job(options, *ticker.command, directory=lab.shared / "job", prefix=lab.on("a"))
+    machines = job.wait_for(is_protected)["machines"]
+    assert all(machine["address"].startswith("10.91.") for machine in machines)
+    assert ticker.finish(job) == ticker.LINES

@@ -226,6 +226,7 @@ TEST_F(Planner, ALateDiskIsNotDiscardedByBlankMachines) {
   EXPECT_TRUE(would_discard(blank, late, settings));
   EXPECT_FALSE(would_discard(std::get<Plan>(draw()), late, settings));
   volunteers[4].record->finished = true;
+  volunteers[4].record->fingerprint.clear();
   EXPECT_FALSE(would_discard(std::get<Plan>(draw()), late, settings));
 }
 
@@ -261,9 +262,11 @@ TEST_F(Planner, AcceptsChangedCodeOnlyWhenAskedAndNoOtherChange) {
   EXPECT_THAT(refusal(), HasSubstr("file a.toml changed"));
 }
 
-TEST_F(Planner, StartsAnewAfterAFinishedJob) {
+TEST_F(Planner, StartsAnewAfterAFinishedJobOnlyIfItIsAnother) {
   save_job_at(10);
   volunteers[4].record->finished = true;
+  EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kFinished);
+  for (Volunteer& disk : volunteers) disk.fingerprint["arguments"] = "other";
   EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{});
 }
 

@@ -1,6 +1,7 @@
 #include "agent/inputs/guard.hpp"
 
 #include <asio/post.hpp>
+#include <asio/use_future.hpp>
 
 #include "model/spaces.hpp"
 
@@ -52,7 +53,10 @@ Guard::Guard(asio::io_context& loop, const AgentOptions& options,
                          if (hints_.size() < kMaxHints) hints_.insert(hint);
                        }),
              posted_to(loop, [this](const std::string& why) { failure_ = why; })}),
-      thread_([this] { desk_loop_.run(); }) {}
+      thread_([this] {
+        const auto until_stopped = asio::make_work_guard(desk_loop_);
+        desk_loop_.run();
+      }) {}
 
 Guard::~Guard() {
   desk_loop_.stop();
@@ -132,6 +136,10 @@ void Guard::prepare(to_worker::Start& start) {
       desk_.restore(chain, edition);
     });
   }
+}
+
+Ledger Guard::ledger() {
+  return asio::post(desk_loop_, asio::use_future([this] { return desk_.ledger(); })).get();
 }
 
 void Guard::hear(const StoreEntry& entry) {

@@ -32,6 +32,8 @@ class Guard {
 
   void hear(const StoreEntry& entry);  // any entry
 
+  Ledger ledger();  // blocks
+
   const std::optional<std::string>& failure() const { return failure_; }
   const std::set<std::string>& hints() const { return hints_; }
 

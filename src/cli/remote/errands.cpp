@@ -84,12 +84,27 @@ Errands::Errands(const RunOptions& options, const Settings& settings, const Flee
           .environment = environment_for(options),
           .working_directory = fs::current_path(),
           .scratch = fs::absolute(options.scratch.empty() ? options.directory : options.scratch),
-          .key = new_key(options.directory / kKeyFile)} {
+          .key = new_key(options.directory / kKeyFile),
+          .run = fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()())} {
+  std::vector<std::string> hosts;
   for (const Berth& berth : std::span(fleet.berths).first(founders_for(settings))) {
-    const std::string host = fleet.is_lone      ? kLoopback
-                             : fleet.uses_slurm ? berth.host.address
-                                                : address_for_ssh(options.ssh, berth.host);
-    founders_.push_back(format_address({host, port_of(berth)}));
+    hosts.push_back(fleet.is_lone      ? kLoopback
+                    : fleet.uses_slurm ? berth.host.address
+                                       : address_for_ssh(options.ssh, berth.host));
+  }
+  // `localhost` is this host to the user, and would be each host to itself.
+  std::vector<std::string> others;
+  std::ranges::remove_copy_if(hosts, std::back_inserter(others), is_loopback);
+  const auto is_far = [](const Berth& berth) { return !is_loopback(berth.host.name); };
+  const auto far =
+      std::ranges::find_if(fleet.berths.begin() + std::ssize(hosts), fleet.berths.end(), is_far);
+  if (others.empty() && !fleet.is_lone && far != fleet.berths.end())
+    others.push_back(far->host.name);
+  spans_hosts_ = !others.empty();
+  for (std::size_t berth = 0; berth < hosts.size(); ++berth) {
+    const std::string host =
+        spans_hosts_ && is_loopback(hosts[berth]) ? ip_towards(others) : hosts[berth];
+    founders_.push_back(format_address({host, port_of(fleet.berths[berth])}));
   }
   if (!options.collect.empty()) mark_for_collecting(common_, options.collect);
 }
@@ -123,7 +138,7 @@ Errand Errands::make(const Berth& berth, Settings settings, bool standby) const 
   if (fleet_.berths.size() > 1) add(fmt::format("--join={}", fmt::join(founders_, ",")));
   if (fleet_.is_lone) {
     add(fmt::format("--address={}", kLoopback));
-  } else if (is_numeric(host.name)) {
+  } else if (is_numeric(host.name) && !(spans_hosts_ && is_loopback(host.name))) {
     add("--address=" + host.name);
   }
   if (!options_.archive.empty()) add("--archive=" + options_.archive.string());

@@ -30,6 +30,7 @@ class Errands {
   Time began_ = std::chrono::steady_clock::now();
   Order common_;
   std::vector<std::string> founders_;
+  bool spans_hosts_ = false;  // so that a loopback address is of no use
 };
 
 }  // namespace polder::remote

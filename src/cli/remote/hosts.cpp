@@ -44,20 +44,6 @@ std::optional<Host> parse_host(const std::vector<std::string>& words) {
   return host;
 }
 
-std::vector<std::string> output_of(const std::vector<std::string>& command) {
-  asio::io_context loop;
-  std::vector<std::string> lines;
-  std::string complaint;
-  std::optional<ProcessEnd> end;
-  const Process process(loop, {.arguments = command},
-                        {.on_end = [&](ProcessEnd how) { end = how; },
-                         .on_output = [&](std::string_view line) { lines.emplace_back(line); },
-                         .on_error = [&](std::string_view line) { complaint = line; }});
-  while (!end) loop.run_one();
-  if (end->success()) return lines;
-  throw UsageError(fmt::format("{} {}: {}", command.front(), end->describe(), complaint));
-}
-
 std::string own_path() { return fs::read_symlink("/proc/self/exe"); }
 
 std::vector<std::string> ssh_command(const std::string& ssh, const Host& host,
@@ -145,9 +131,12 @@ std::vector<std::string> relay_over_ssh(const std::string& ssh, const Host& host
 
 // A step for each agent, so that the loss of a node ends no step but its own.
 std::vector<std::string> relay_over_slurm(const Host& host) {
-  // These would send the relay's messages to a file, or echo them through a terminal.
+  // These are meant for the user's own steps. They would send the relay's messages to a file, label
+  // them or echo them through a terminal, or keep the agent from the whole node.
   std::vector<std::string> command = words_of(
-      "env -u SLURM_STDINMODE -u SLURM_STDOUTMODE -u SLURM_UNBUFFEREDIO "
+      "env -u SLURM_STDINMODE -u SLURM_STDOUTMODE -u SLURM_STDERRMODE -u SRUN_INPUT -u SRUN_OUTPUT "
+      "-u SRUN_ERROR -u SLURM_UNBUFFEREDIO -u SLURM_LABELIO -u SLURM_EXACT -u SLURM_EXCLUSIVE "
+      "-u SRUN_CPUS_PER_TASK "
       "srun --nodes=1 --ntasks=1 --ntasks-per-node=1 --overlap --whole --cpu-bind=none --mpi=none "
       "--export=ALL --job-name=polder");
   command.insert(command.end(), {"--nodelist=" + host.name, own_path(), "relay"});

@@ -28,6 +28,7 @@ struct Order {
   std::string working_directory;
   std::string scratch;  // holds the folders of the host's agents
   std::string key;
+  std::string run;  // random
   std::uint64_t workers_on_host = 0;
   std::string collect;  // empty for nothing
   std::string marker;   // a file in `collect`: a host that sees it shares that folder
@@ -36,8 +37,8 @@ struct Order {
   // After a broken connection: the agent's folder, and how much of each stream has arrived.
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
-  POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, key, workers_on_host,
-                collect, marker, run_age, disk, offsets)
+  POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, key, run,
+                workers_on_host, collect, marker, run_age, disk, offsets)
 };
 
 // To the relay, after the order: for the agent, or with SIGKILL for all its processes.

@@ -10,6 +10,7 @@
 #include "agent/receipt.hpp"
 #include "cli/detach.hpp"
 #include "cli/remote/collect.hpp"
+#include "cli/remote/disk_claim.hpp"
 #include "cli/remote/wire.hpp"
 #include "model/errors.hpp"
 #include "os/files.hpp"
@@ -42,7 +43,6 @@ class Relay {
   void run();
 
  private:
-  void claim_disk();
   void start_agent();
   void find_agent();
   bool agent_is_alive();
@@ -59,7 +59,7 @@ class Relay {
   Wire& wire_;
   Order order_;
   fs::path disk_;
-  std::optional<DirectoryLock> claim_;
+  std::optional<DiskClaim> claim_;
   pid_t agent_ = 0;  // zero once it has ended
   std::optional<ReceiptFile> receipts_;
   Delivery delivery_;
@@ -69,18 +69,6 @@ class Relay {
   Time files_due_;
 };
 
-// The first folder that is free. So each finds an agent again in a resume, whether the hosts have
-// disks of their own or share one, and in whatever order they are named.
-void Relay::claim_disk() {
-  for (unsigned number = 0; !claim_; ++number) {
-    disk_ = fs::path(order_.scratch) / fmt::format("disk{}", number);
-    if (!is_free_for_a_machine(disk_)) continue;
-    mark_machine_folder(disk_);
-    claim_ = DirectoryLock::try_take(disk_ / "claim");
-    if (DirectoryLock::is_held(disk_)) claim_.reset();  // by an agent that has lost its relay
-  }
-}
-
 void Relay::start_agent() {
   std::error_code error;
   fs::current_path(order_.working_directory, error);
@@ -88,7 +76,8 @@ void Relay::start_agent() {
     throw UsageError(fmt::format("cannot enter {}: {}. Start from a folder that every host has",
                                  order_.working_directory, error.message()));
   }
-  claim_disk();
+  claim_ = claim_disk(order_.scratch, order_.run, order_.name);
+  disk_ = claim_->folder;
   remove_report(disk_);
   write_durably(disk_ / kKeyFile, order_.key);
   std::vector<Descriptor> streams;

@@ -1,0 +1,72 @@
+"""Limits and programs that other people's hosts have."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from local_cluster import SANITIZER, program
+
+REFUSED = 2
+COMMAND = [program("chatter"), 3, 1, 1]
+
+
+def under(limit):
+    return ["bash", "-c", f'ulimit {limit} && exec "$@"', "-"]
+
+
+@pytest.mark.skipif(SANITIZER is not None, reason="sanitizers reserve terabytes")
+@pytest.mark.parametrize("limit", ["-v 256000000", "-v 8000000", "-f 200000"])
+def test_a_small_job_runs_within_a_limit(start_job, limit):
+    result = start_job("--shape 2x3 --local 6", *COMMAND, prefix=under(limit)).finish()
+    assert (result.status, result.stdout) == (0, "0 x\n1 x\n2 x\n"), result.stderr
+
+
+def test_a_limit_that_is_too_low_is_named(start_job):
+    large = [program("chatter"), 1, 1000, 20_000]
+    result = start_job("--shape 2", *large, prefix=under("-f 8000")).finish()
+    assert result.status == 1 and "ulimit -f" in result.stderr.splitlines()[-1]
+
+
+@pytest.fixture
+def with_etcd(tmp_path):
+    """The environment in which etcd is this shell script."""
+
+    def environment(body):
+        path = tmp_path / "bin/etcd"
+        path.parent.mkdir()
+        path.write_text(f"#!/bin/sh\n{body}\n")
+        path.chmod(0o755)
+        return {"PATH": f"{path.parent}:{os.environ['PATH']}"}
+
+    return environment
+
+
+def test_an_old_etcd_is_refused(start_job, with_etcd):
+    env = with_etcd("echo 'etcd Version: 3.4.16'")
+    result = start_job("--shape 3 --local 3", *COMMAND, env=env).finish()
+    assert result.status == REFUSED and "is etcd 3.4.16, and Polder needs 3.4.20" in result.stderr
+
+
+def test_a_new_etcd_gets_its_own_flags_and_its_complaint_is_shown(start_job, with_etcd):
+    body = (
+        f"""[ $1 = --version ] && echo 'etcd Version: 3.7.0' || exec {shutil.which("etcd")} "$@" """
+    )
+    result = start_job("--shape 3 --local 3", *COMMAND, env=with_etcd(body)).finish()
+    assert result.status == REFUSED
+    assert "not defined: -watch-progress-notify-interval" in result.stderr.splitlines()[-1]
+
+
+def test_a_disk_that_is_too_small_for_etcd_is_named(start_job, tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("mounting a small disk takes root")
+    disk = tmp_path / "small"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=20m", "tmpfs", disk], check=True)
+    try:
+        result = start_job("--shape 3 --local 3", *COMMAND, directory=disk).finish()
+    finally:
+        subprocess.run(["umount", "--lazy", disk], check=True)
+    assert result.status == REFUSED
+    assert "no space left on device. It needs room" in result.stderr.splitlines()[-1]

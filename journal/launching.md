@@ -49,3 +49,16 @@ machine deletes old saves, once it sees a newer one whole.
 
 Depending on `etcd-server` starts a service. Stopping it from an install script could stop one that the
 machine's owner wants. So the package carries a copy of the binary.
+
+## Folders on a file system whose locks stay on each host
+
+Relays took the first folder whose lock was free. On BeeGFS by default, every host finds `disk0` free. Naming folders after hosts would
+cure that, but a resume on other nodes would then not find the saves. So a relay also makes a directory named after the run inside the
+folder, which only one host can do, and leaves its machine's name there. The test drops each lock before the next claim. No real BeeGFS was tried.
+
+## The same command on a finished job
+
+It used to start anew, so a requeued batch script spent the whole run again. A refusal would be safest against stale results, but it would
+turn a finished job's status into `failed`, and fail that script. So it exits with 0. That is only right while the inputs are the same: a
+daily forecast gives the same command after a feed has replaced its rain. Each machine therefore keeps the list of what the job read, and any that
+finds a change makes it a new job. With only an `--archive` left there is no such list, and the job counts as finished.

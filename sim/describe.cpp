@@ -1,6 +1,7 @@
 #include "describe.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <boost/core/demangle.hpp>
 

@@ -1,6 +1,7 @@
 #include "agent/workers.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <asio/post.hpp>
 #include <csignal>

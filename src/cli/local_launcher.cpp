@@ -1,6 +1,7 @@
 #include "cli/local_launcher.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <csignal>

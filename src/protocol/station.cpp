@@ -1,6 +1,7 @@
 #include "protocol/station.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

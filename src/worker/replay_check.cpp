@@ -1,6 +1,7 @@
 #include "worker/replay_check.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "worker/fingerprint.hpp"
 

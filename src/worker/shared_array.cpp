@@ -1,6 +1,7 @@
 #include "worker/shared_array.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <utility>
 

@@ -1,6 +1,7 @@
 #include "zarr/grid.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <cstring>
 

@@ -1,6 +1,7 @@
 #include "input/units.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <udunits2.h>
 
 #include <algorithm>

@@ -1,6 +1,7 @@
 #include "cli/remote/errands.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <asio/ip/address.hpp>
 #include <fstream>

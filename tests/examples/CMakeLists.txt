@@ -1,9 +1,12 @@
-# The README's program, as it stands there.
-set(readme ${PROJECT_SOURCE_DIR}/README.md)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${readme})
-file(READ ${readme} text)
-string(REGEX REPLACE ".*```cpp\n([^`]*)```.*" "\\1" program "${text}")
-file(CONFIGURE OUTPUT visits.cpp CONTENT "@program@" @ONLY)
+# The first program of each of these pages, as it stands there.
+foreach(page IN ITEMS README docs/programming docs/stencil)
+  set(path ${PROJECT_SOURCE_DIR}/${page}.md)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
+  file(READ ${path} text)
+  string(REGEX MATCH "```cpp\n([^`]*)```" block "${text}")
+  cmake_path(GET page FILENAME name)
+  file(CONFIGURE OUTPUT ${name}.cpp CONTENT "@CMAKE_MATCH_1@" @ONLY)
 
-add_executable(readme-visits ${CMAKE_CURRENT_BINARY_DIR}/visits.cpp)
-target_link_libraries(readme-visits PRIVATE polder::polder)
+  add_executable(page-${name} ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
+  target_link_libraries(page-${name} PRIVATE polder::polder)
+endforeach()

@@ -143,9 +143,16 @@ def test_the_tutorial_quotes_the_examples():
 
 
 def test_the_program_in_the_readme(start_job):
-    result = start_job("--shape 2x3 --local 6", program("readme-visits")).finish()
-    # Each of 6 workers adds 1 to cell 0 in each of 10 epochs, and all 6 give that cell to the sum.
-    assert (result.status, result.stdout) == (0, f"{6 * 10 * 6}\n"), result.stderr
+    result = start_job("--shape 2x3 --local 6", program("page-README")).finish()
+    # 60 has 12 divisors, and there are 10 epochs.
+    assert (result.status, result.stdout) == (0, f"{12 * 10}\n"), result.stderr
+
+
+@pytest.mark.parametrize("page", ["programming", "stencil"])
+def test_the_program_of_a_page_does_not_depend_on_the_shape(start_job, page):
+    alone = run(program(f"page-{page}")).stdout
+    result = start_job("--shape 2x2 --local 2 --protect off", program(f"page-{page}")).finish()
+    assert float(alone) > 0 and result.stdout == alone, result.stderr
 
 
 def test_conjugate_gradients(same_everywhere):

@@ -79,6 +79,7 @@ def check_everything(user):
     user.run("cmake -G Ninja -B build && cmake --build build")
     user.run("cc heat.c -o heat-pc $(pkg-config --cflags --libs polder)")
     assert user.run("./heat-pc 16 2") == user.run("build/heat-c 16 2") != ""
+    assert user.run("build/heat3d 20 9") == user.run("/usr/bin/python3 heat3d.py 20 9") != ""
     check_programs(user, "build/heat", "/usr/bin/python3 heat.py")
 
 

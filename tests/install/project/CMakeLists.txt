@@ -13,5 +13,8 @@ find_package(fmt REQUIRED)
 add_executable(heat heat.cpp)
 target_link_libraries(heat PRIVATE polder::polder polder::zarr fmt::fmt)
 
+add_executable(heat3d heat3d.cpp)
+target_link_libraries(heat3d PRIVATE polder::polder fmt::fmt)
+
 add_executable(heat-c heat.c)
 target_link_libraries(heat-c PRIVATE polder::c)

@@ -7,7 +7,10 @@ an oblique channel a neighbour is a closed face, so the blend was a friction, an
 channel 4 cells wide whose normal depth is 2 m stood at 6.57 m, and at 8.83 m with steps of 0.25 s. Every analytic test
 ran along the grid, so none saw it. We had seen the symptom, and had blamed the step ([time-step-margin.md](time-step-margin.md)).
 
-All figures below are from the scalar loop, with a chosen step unless one is named.
+`cca1aed` is the commit that mended it, and later speed work is measured from there. Merewether without `time_step` has
+the digest `a2d8e440b25efe59`, from the scalar loop and from a local cluster that loses a machine.
+
+The scheme's figures below are from the scalar loop, with a chosen step unless one is named.
 
 ## No blend, and what that uncovers
 
@@ -43,8 +46,9 @@ in waves only. It costs two operations a face, and lowers the stable Courant num
 | Test 4's steps | 13,652 | 13,861 | 14,072 | 14,594 |
 
 We took 1/32. A ripple here is the greatest fourth difference along a row, over 16. No lead cures the wiggles of 1 to 2 cm
-just behind the front of Hunter's wave at n = 0.01 and 1 m/s, nor the surges of a deep flow at a Froude number of 1.8 or
-more. Those are roll waves of the equations themselves.
+just behind the front of Hunter's wave at n = 0.01 and 1 m/s, nor the surges of supercritical flow down a long, even slope. At
+Froude numbers of 1.2 to 2.4, depths there were off by up to 7 times, and by up to 5 times with the blend. Those are roll waves
+of the equations themselves.
 
 ## The arithmetic
 

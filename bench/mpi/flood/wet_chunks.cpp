@@ -8,15 +8,20 @@ namespace {
 using flood::Index;
 using flood::Window;
 
-// The first and the last column of a row that has its flag set, as a window of that row.
-Window flagged(const flood::Plane<std::uint8_t>& flags, const Window& chunks, Index row) {
-  const std::uint8_t* line = flags.at(row, chunks.left);
-  const auto column_of = [&](const void* flag) {
-    return chunks.left + (static_cast<const std::uint8_t*>(flag) - line);
+// Calls `visit` with each run of flags that are set in a row of `chunks`.
+void for_each_run(const flood::Plane<std::uint8_t>& flags, const Window& chunks, Index row,
+                  auto visit) {
+  const auto find = [&](int flag, Index from) {
+    const std::uint8_t* first = flags.at(row, from);
+    const void* found = std::memchr(first, flag, chunks.right - from);
+    return found != nullptr ? from + (static_cast<const std::uint8_t*>(found) - first)
+                            : chunks.right;
   };
-  const void* first = std::memchr(line, 1, chunks.columns());
-  if (first == nullptr) return {};
-  return {row, column_of(first), row + 1, column_of(memrchr(line, 1, chunks.columns())) + 1};
+  for (Index left = find(1, chunks.left); left < chunks.right;) {
+    const Index right = find(0, left);
+    visit(Window{row, left, row + 1, right});
+    left = find(1, right);
+  }
 }
 
 }  // namespace
@@ -67,28 +72,28 @@ void WetChunks::survey_shore(const Window& cells, const Rests& rests) {
 void WetChunks::survey_flagged(const Flags& flags, const Window& cells, const Rests& rests) {
   const Window chunks = chunks_of(cells);
   for (Index row = chunks.top; row < chunks.bottom; ++row) {
-    const Window run = flagged(flags, chunks, row);
-    for (Index column = run.left; column < run.right; ++column) {
-      const bool is_flagged = *flags.at(row, column) != 0;
-      if (is_flagged && !rests(cells_of({row, column, row + 1, column + 1}) & cells)) {
-        mark_chunk(row, column);
+    for_each_run(flags, chunks, row, [&](const Window& run) {
+      for (Index column = run.left; column < run.right; ++column) {
+        if (!rests(cells_of({row, column, row + 1, column + 1}) & cells)) mark_chunk(row, column);
       }
-    }
+    });
   }
 }
 
-void WetChunks::for_each_active(const Window& cells, const Visit& visit) const {
+// A run joins the box above it if their columns are the same, since each box costs a row of faces.
+void WetChunks::for_each_active(const Window& cells, const Visit& visit) {
   const Window chunks = chunks_of(cells);
-  Window gathered;
-  for (Index row = chunks.top; row <= chunks.bottom; ++row) {
-    const Window run = row < chunks.bottom ? flagged(active_, chunks, row) : Window{};
-    if (!run.empty() && run.left == gathered.left && run.right == gathered.right) {
-      gathered.bottom = run.bottom;
-      continue;
-    }
-    if (!gathered.empty()) visit(cells_of(gathered) & cells);
-    gathered = run;
+  boxes_.clear();
+  for (Index row = chunks.top; row < chunks.bottom; ++row) {
+    for_each_run(active_, chunks, row, [&](const Window& run) {
+      const auto above = std::ranges::find_if(boxes_, [&](const Window& box) {
+        return box.bottom == row && box.left == run.left && box.right == run.right;
+      });
+      if (above == boxes_.end()) return boxes_.push_back(run);
+      above->bottom = run.bottom;
+    });
   }
+  for (const Window& box : boxes_) visit(cells_of(box) & cells);
 }
 
 }  // namespace bench

@@ -23,8 +23,8 @@ class WetChunks {
   void survey(const flood::Window& cells, const Rests& rests);
   void survey_shore(const flood::Window& cells, const Rests& rests);
 
-  // Calls `visit` with a few boxes within `cells` that cover all its wet chunks and their shore.
-  void for_each_active(const flood::Window& cells, const Visit& visit) const;
+  // Calls `visit` with boxes that tile the wet chunks and their shore, within `cells`.
+  void for_each_active(const flood::Window& cells, const Visit& visit);
 
  private:
   static constexpr flood::Index kRows = 4;
@@ -43,6 +43,7 @@ class WetChunks {
   Flags dry_;
   Flags shore_;
   Flags active_;
+  std::vector<flood::Window> boxes_;  // scratch
 };
 
 }  // namespace bench

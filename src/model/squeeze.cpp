@@ -10,6 +10,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <limits>
 
 namespace polder {
 namespace {
@@ -22,6 +23,7 @@ constexpr std::size_t kSamples = 31;
 struct Grain {
   std::uint8_t word_bytes = 0;
   std::uint8_t offset_bytes = 0;
+  std::uint8_t order = kPredictors;  // of the differences. High ones magnify noise.
 
   std::size_t block_bytes() const { return kWordsInBlock * word_bytes; }
   std::size_t head_bytes() const { return offset_bytes + kPredictors * word_bytes; }
@@ -58,14 +60,16 @@ class Block {
  public:
   static constexpr std::size_t kBytes = kWordsInBlock * sizeof(Word);
 
-  // The errors are third differences, with the sign in the lowest bit.
-  static Block errors_at(const std::byte* words) {
+  // The errors are differences of that order, with the sign in the lowest bit.
+  static Block errors_at(const std::byte* words, std::size_t order) {
     Block block;
     for (Vector& errors : block.vectors_) {
       const auto back = [&](std::size_t count) {
         return load_unaligned<Vector>(words - count * sizeof(Word));
       };
-      errors = back(0) - back(3) + 3 * (back(2) - back(1));
+      errors = order == 1   ? back(0) - back(1)
+               : order == 2 ? back(0) + back(2) - 2 * back(1)
+                            : back(0) - back(3) + 3 * (back(2) - back(1));
       errors = (errors << 1) ^ -(errors >> (kBytes - 1));
       words += sizeof(Vector);
     }
@@ -136,8 +140,9 @@ std::size_t estimate_size(Bytes plain, Grain grain) {
   with_word(grain, [&]<class Word>(Word) {
     for (std::uint32_t sample = 1; sample <= kSamples; ++sample) {
       const std::size_t block = blocks * (sample * kGoldenRatio) >> 32;
-      widths +=
-          Block<Word>::errors_at(&plain[grain.head_bytes() + block * Block<Word>::kBytes]).width();
+      widths += Block<Word>::errors_at(&plain[grain.head_bytes() + block * Block<Word>::kBytes],
+                                       grain.order)
+                    .width();
     }
   });
   return grain.fixed_bytes(plain.size()) + widths * blocks / kSamples;
@@ -145,23 +150,28 @@ std::size_t estimate_size(Bytes plain, Grain grain) {
 
 std::optional<Grain> best_grain(Bytes plain, std::size_t most_bytes) {
   if (plain.size() < 2 * kPaddingBytes) return std::nullopt;
-  std::optional<Grain> best;
+  Grain best;
+  std::size_t least = std::numeric_limits<std::size_t>::max();
+  const auto consider = [&](Grain grain) {
+    const std::size_t size = estimate_size(plain, grain);
+    if (size < least) best = grain;
+    least = std::min(least, size);
+  };
   for (const std::uint8_t word_bytes : {4, 8}) {
     for (Grain grain{word_bytes}; grain.offset_bytes < word_bytes; ++grain.offset_bytes) {
-      const std::size_t size = estimate_size(plain, grain);
-      if (size < most_bytes) best = grain;
-      most_bytes = std::min(most_bytes, size);
+      consider(grain);
     }
   }
-  return best;
+  for (const std::uint8_t order : {2, 1}) consider({best.word_bytes, best.offset_bytes, order});
+  return least < most_bytes ? std::optional(best) : std::nullopt;
 }
 
 // Returns the end of the planes, which follow the widths.
 template <class Word>
-std::byte* squeeze_blocks(const std::byte* words, std::span<std::byte> widths) {
+std::byte* squeeze_blocks(const std::byte* words, std::size_t order, std::span<std::byte> widths) {
   std::byte* planes = widths.data() + widths.size();
   for (std::byte& width : widths) {
-    Block<Word> block = Block<Word>::errors_at(words);
+    Block<Word> block = Block<Word>::errors_at(words, order);
     const std::size_t bits = block.width();
     width = static_cast<std::byte>(bits);
     if (bits > 0) block.write_planes(planes);
@@ -171,7 +181,7 @@ std::byte* squeeze_blocks(const std::byte* words, std::span<std::byte> widths) {
   return planes;
 }
 
-template <class Word>
+template <class Word, std::size_t kOrder>
 void expand_blocks(Bytes widths, std::byte* words) {
   const auto back = [&](std::size_t count) {
     return load_unaligned<Word>(words - count * sizeof(Word));
@@ -185,7 +195,9 @@ void expand_blocks(Bytes widths, std::byte* words) {
     const Block<Word> errors = bits > 0 ? Block<Word>::from_planes(planes, bits) : Block<Word>{};
     planes += bits;
     for (std::size_t at = 0; at < kWordsInBlock; ++at, words += sizeof word) {
-      word += slope += bend += errors[at];
+      bend = errors[at] + (kOrder == 3 ? bend : 0);
+      slope = bend + (kOrder >= 2 ? slope : 0);
+      word += slope;
       std::memcpy(words, &word, sizeof word);
     }
   }
@@ -212,7 +224,8 @@ std::optional<Bytes> squeeze(Bytes plain, std::size_t most_bytes, std::span<std:
     next += part.size();
   }
   next = with_word(*grain, [&]<class Word>(Word) {
-    return squeeze_blocks<Word>(&plain[grain->head_bytes()], {next, grain->blocks(plain.size())});
+    return squeeze_blocks<Word>(&plain[grain->head_bytes()], grain->order,
+                                {next, grain->blocks(plain.size())});
   });
   const Bytes form(room.data(), std::fill_n(next, kPaddingBytes, std::byte{}));
   return form.size() < most_bytes ? std::optional(form) : std::nullopt;
@@ -222,6 +235,7 @@ bool is_squeezed_form(Bytes squeezed, std::size_t plain_size) {
   if (squeezed.size() < sizeof(Grain)) return false;
   const auto grain = load_unaligned<Grain>(squeezed.data());
   if (grain.word_bytes != 4 && grain.word_bytes != 8) return false;
+  if (grain.order < 1 || grain.order > kPredictors) return false;
   if (plain_size < grain.head_bytes()) return false;
   std::size_t size = grain.fixed_bytes(plain_size);
   if (squeezed.size() < size) return false;
@@ -240,7 +254,10 @@ void expand(Bytes squeezed, std::span<std::byte> plain) {
   copy_bytes(head, plain.data());
   copy_bytes(tail, plain.last(tail.size()).data());
   with_word(grain, [&]<class Word>(Word) {
-    expand_blocks<Word>(widths_in(squeezed, grain, plain.size()), plain.data() + head.size());
+    constexpr std::array kByOrder{expand_blocks<Word, 1>, expand_blocks<Word, 2>,
+                                  expand_blocks<Word, 3>};
+    kByOrder.at(grain.order - 1)(widths_in(squeezed, grain, plain.size()),
+                                 plain.data() + head.size());
   });
 }
 

@@ -1,5 +1,5 @@
 // A quick, exact code for arrays of numbers of 4 or 8 bytes, at any offset. It predicts each word
-// from the three before it, and keeps only as many bits as the errors need.
+// from up to three before it, and keeps only as many bits as the errors need.
 #pragma once
 
 #include <optional>

@@ -1,17 +1,12 @@
-// A manifest's fields follow each other, each cut into chunks. A chunk is its size in 4 bytes, and
-// then nothing if it is all zeros, its plain bytes if they cannot be squeezed, or the squeezed
-// form. Saves hold this, so it must stay. In a staircase, the other buffer follows as a second
-// chunk, less the first.
+// A manifest's fields follow each other, each cut into chunks. Saves hold this, so it must stay.
 #include "stencil/cargo.hpp"
 
 #include <utility>
 
-#include "model/squeeze.hpp"
+#include "stencil/chunk_code.hpp"
 
 namespace polder::stencil {
 namespace {
-
-using Size = std::uint32_t;
 
 constexpr Index kChunkCells = 1 << 15;
 
@@ -19,16 +14,35 @@ struct Chunk {
   std::size_t manifest = 0;
   std::size_t field = 0;
   Box3 box;
-  std::size_t buffers = 1;
+  ChunkShape shape;
 };
+
+// Each row is predicted from the one before, so a wide box is first cut into panels.
+std::vector<Box3> chunk_boxes(const Box3& cells) {
+  constexpr Index kMostColumns = 1024;
+  std::vector<Box3> boxes;
+  const Index panels = cells.empty() ? 0 : ceiling_of(cells.extent(2), kMostColumns);
+  for (Index number = 0; number < panels; ++number) {
+    Box3 panel = cells;
+    panel.begin[2] = cells.begin[2] + cells.extent(2) * number / panels;
+    panel.end[2] = cells.begin[2] + cells.extent(2) * (number + 1) / panels;
+    std::ranges::copy(bands_of(panel, kChunkCells), std::back_inserter(boxes));
+  }
+  return boxes;
+}
 
 std::vector<Chunk> chunks_of(const Canvas& canvas, std::span<const Manifest> manifests) {
   std::vector<Chunk> chunks;
   for (std::size_t at = 0; at < manifests.size(); ++at) {
     for (std::size_t field = 0; field < canvas.fields().size(); ++field) {
       const auto add = [&](const Box3& cells, std::size_t buffers) {
-        for (const Box3& box : bands_of(cells, kChunkCells))
-          chunks.push_back({at, field, box, buffers});
+        for (const Box3& box : chunk_boxes(cells)) {
+          const Index columns = box.extent(2);
+          chunks.push_back({at,
+                            field,
+                            box,
+                            {canvas.element_bytes(field), box.size() / columns, columns, buffers}});
+        }
       };
       const core::FieldKind kind = canvas.fields()[field].kind;
       if (kind == core::FieldKind::kRecord) add(manifests[at].recorded, 1);
@@ -40,158 +54,45 @@ std::vector<Chunk> chunks_of(const Canvas& canvas, std::span<const Manifest> man
   return chunks;
 }
 
-// Scratch memory, until this thread's next use of the same kind.
-enum class Use : std::uint8_t { kRows, kOtherRows, kColumns, kSqueezed };
-std::span<std::byte> scratch(Use use, std::size_t size) {
-  thread_local std::array<std::vector<std::byte>, 4> memory;
-  std::vector<std::byte>& bytes = memory.at(static_cast<std::size_t>(use));
-  if (bytes.size() < size) bytes.resize(size);
-  return std::span(bytes).first(size);
+// Until this thread's next call.
+std::span<std::byte> room_for(const Chunk& chunk) {
+  thread_local std::vector<std::byte> bytes;
+  if (bytes.size() < chunk.shape.bytes()) bytes.resize(chunk.shape.bytes());
+  return std::span(bytes).first(chunk.shape.bytes());
 }
 
-template <class Word>
-void transpose(const std::byte* from, Index rows, Index columns, std::byte* to) {
-  constexpr Index kTogether = 16;  // rows, so that both sides move whole lines
-  for (Index first = 0; first < rows; first += kTogether) {
-    const Index end = std::min(rows, first + kTogether);
-    for (Index column = 0; column < columns; ++column) {
-      for (Index row = first; row < end; ++row) {
-        std::memcpy(to + (column * rows + row) * sizeof(Word),
-                    from + (row * columns + column) * sizeof(Word), sizeof(Word));
-      }
-    }
-  }
-}
-
-// Each value is predicted from those before it, which fails at the start of a row. So a chunk with
-// short rows travels column by column.
-Bytes turned_if_tall(Bytes cells, const Box3& box, bool back) {
-  const std::size_t size = cells.size() / box.size();
-  Index columns = box.extent(2);
-  Index rows = box.size() / columns;
-  if (box.extent(1) <= columns || (size != 4 && size != 8)) return cells;
-  if (back) std::swap(rows, columns);
-  const std::span<std::byte> turned = scratch(Use::kColumns, cells.size());
-  (size == 4 ? transpose<std::uint32_t> : transpose<std::uint64_t>)(cells.data(), rows, columns,
-                                                                    turned.data());
-  return turned;
-}
-
-bool is_all_zeros(Bytes bytes) {
-  return bytes.front() == std::byte{} &&
-         std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
-}
-
-// Neighbouring steps have most of their noise in common.
-template <class Word>
-void add_words(std::span<std::byte> to, Bytes from, Word factor) {
-  for (std::size_t at = 0; at < to.size(); at += sizeof(Word)) {
-    const Word sum = load_unaligned<Word>(&to[at]) + factor * load_unaligned<Word>(&from[at]);
-    std::memcpy(&to[at], &sum, sizeof sum);
-  }
-}
-
-void add_cells(std::span<std::byte> to, Bytes from, const Box3& box, int sign) {
-  const std::size_t size = to.size() / box.size();
-  if (size == 4) add_words<std::uint32_t>(to, from, sign);
-  if (size == 8) add_words<std::uint64_t>(to, from, sign);
-}
-
-// The cells of one chunk, in the canvas and end to end.
-class Rows {
- public:
-  Rows(const Canvas& canvas, Index steps_ahead, const Chunk& chunk, std::size_t buffer)
-      : cells_(canvas.slice(chunk.box, steps_ahead + static_cast<Index>(buffer))),
-        field_(chunk.field),
-        size_(canvas.element_bytes(chunk.field)),
-        packed_(scratch(buffer == 0 ? Use::kRows : Use::kOtherRows, chunk.box.size() * size_)) {}
-
-  std::span<std::byte> packed() const { return packed_; }
-
-  void gather() const {
-    for_each([](std::byte* row, std::byte* packed, std::size_t size) {
-      std::memcpy(packed, row, size);
+// Visits each of the chunk's rows in the canvas, with its place in `cells` and its length.
+void for_each_run(const Canvas& canvas, Index steps_ahead, const Chunk& chunk, std::byte* cells,
+                  auto visit) {
+  const std::size_t size = chunk.shape.element_bytes;
+  const std::size_t length = chunk.box.extent(2) * size;
+  for (std::size_t buffer = 0; buffer < chunk.shape.buffers; ++buffer) {
+    const core::RawSlice slice = canvas.slice(chunk.box, steps_ahead + static_cast<Index>(buffer));
+    for_each_row(chunk.box, [&](const Point3& first) {
+      visit(slice.now[chunk.field] + slice.addressing.offset(first) * size,
+            std::exchange(cells, cells + length), length);
     });
   }
-  void scatter() const {
-    const bool may_be_untouched = is_all_zeros(packed_);
-    for_each([&](std::byte* row, std::byte* packed, std::size_t size) {
-      may_be_untouched ? copy_if_different(packed, row, size)
-                       : static_cast<void>(std::memcpy(row, packed, size));
-    });
-  }
-
- private:
-  void for_each(auto visit) const {
-    const std::size_t length = cells_.box.extent(2) * size_;
-    std::byte* packed = packed_.data();
-    for_each_row(cells_.box, [&](const Point3& first) {
-      visit(cells_.now[field_] + cells_.addressing.offset(first) * size_,
-            std::exchange(packed, packed + length), length);
-    });
-  }
-
-  core::RawSlice cells_;
-  std::size_t field_;
-  std::size_t size_;
-  std::span<std::byte> packed_;
-};
-
-void append_form(Bytes rows, const Box3& box, std::vector<std::byte>& packed) {
-  Bytes form;
-  if (!is_all_zeros(rows)) {
-    const Bytes plain = turned_if_tall(rows, box, false);
-    form = squeeze(plain, plain.size(), scratch(Use::kSqueezed, most_squeezed_size(plain.size())))
-               .value_or(plain);
-  }
-  const auto size = static_cast<Size>(form.size());
-  for (const Bytes part : {core::bytes_of(size), form})
-    packed.insert(packed.end(), part.begin(), part.end());
-}
-
-Bytes take_form(Bytes& packed) {
-  POLDER_ASSERT(packed.size() >= sizeof(Size));
-  const auto size = load_unaligned<Size>(packed.data());
-  POLDER_ASSERT(packed.size() >= sizeof(Size) + size);
-  return std::exchange(packed, packed.subspan(sizeof(Size) + size)).subspan(sizeof(Size), size);
-}
-
-void expand_form(Bytes form, const Box3& box, std::span<std::byte> rows) {
-  if (form.empty()) {
-    std::memset(rows.data(), 0, rows.size());
-    return;
-  }
-  if (form.size() != rows.size()) {
-    POLDER_ASSERT(is_squeezed_form(form, rows.size()));
-    const std::span<std::byte> plain = scratch(Use::kSqueezed, rows.size());
-    expand(form, plain);
-    form = plain;
-  }
-  copy_bytes(turned_if_tall(form, box, true), rows.data());
 }
 
 void pack_chunk(const Canvas& canvas, Index steps_ahead, const Chunk& chunk,
-                std::vector<std::byte>& packed) {
-  packed.clear();
-  const Rows first(canvas, steps_ahead, chunk, 0);
-  first.gather();
-  append_form(first.packed(), chunk.box, packed);
-  if (chunk.buffers == 1) return;
-  const Rows second(canvas, steps_ahead, chunk, 1);
-  second.gather();
-  add_cells(second.packed(), first.packed(), chunk.box, -1);
-  append_form(second.packed(), chunk.box, packed);
+                std::vector<std::byte>& form) {
+  const std::span<std::byte> cells = room_for(chunk);
+  for_each_run(
+      canvas, steps_ahead, chunk, cells.data(),
+      [](std::byte* row, std::byte* run, std::size_t size) { std::memcpy(run, row, size); });
+  encode_chunk(chunk.shape, cells, form);
 }
 
-void unpack_chunk(const Canvas& canvas, Index steps_ahead, const Chunk& chunk, Bytes packed) {
-  const Rows first(canvas, steps_ahead, chunk, 0);
-  expand_form(take_form(packed), chunk.box, first.packed());
-  first.scatter();
-  if (chunk.buffers == 1) return;
-  const Rows second(canvas, steps_ahead, chunk, 1);
-  expand_form(take_form(packed), chunk.box, second.packed());
-  add_cells(second.packed(), first.packed(), chunk.box, 1);
-  second.scatter();
+void unpack_chunk(const Canvas& canvas, Index steps_ahead, const Chunk& chunk, Bytes form) {
+  const std::span<std::byte> cells = room_for(chunk);
+  decode_chunk(chunk.shape, form, cells);
+  const bool may_be_untouched = is_all_zeros(cells);
+  for_each_run(canvas, steps_ahead, chunk, cells.data(),
+               [&](std::byte* row, std::byte* run, std::size_t size) {
+                 may_be_untouched ? copy_if_different(run, row, size)
+                                  : static_cast<void>(std::memcpy(row, run, size));
+               });
 }
 
 }  // namespace
@@ -200,13 +101,13 @@ std::vector<std::vector<Bytes>> Packer::pack(const Canvas& canvas, Index steps_a
                                              std::span<const Manifest> manifests,
                                              Threads& threads) {
   const std::vector<Chunk> chunks = chunks_of(canvas, manifests);
-  chunks_.resize(chunks.size());
+  forms_.resize(chunks.size());
   threads.for_each(chunks.size(), [&](std::size_t at) {
-    pack_chunk(canvas, steps_ahead, chunks[at], chunks_[at]);
+    pack_chunk(canvas, steps_ahead, chunks[at], forms_[at]);
   });
   std::vector<std::vector<Bytes>> packed(manifests.size());
   for (std::size_t at = 0; at < chunks.size(); ++at) {
-    packed[chunks[at].manifest].emplace_back(chunks_[at]);
+    packed[chunks[at].manifest].emplace_back(forms_[at]);
   }
   return packed;
 }
@@ -215,15 +116,15 @@ void unpack(const Canvas& canvas, Index steps_ahead, std::span<const Manifest> m
             std::span<const Bytes> packed, Threads& threads) {
   const std::vector<Chunk> chunks = chunks_of(canvas, manifests);
   std::vector<Bytes> unread(packed.begin(), packed.end());
-  std::vector<Bytes> starts;
+  std::vector<Bytes> forms;
   for (const Chunk& chunk : chunks) {
-    starts.push_back(unread[chunk.manifest]);
-    for (std::size_t buffer = 0; buffer < chunk.buffers; ++buffer)
-      take_form(unread[chunk.manifest]);
+    Bytes& rest = unread[chunk.manifest];
+    forms.push_back(rest.first(length_of_form(chunk.shape, rest)));
+    rest = rest.subspan(forms.back().size());
   }
   POLDER_ASSERT(std::ranges::all_of(unread, &Bytes::empty));
   threads.for_each(chunks.size(), [&](std::size_t at) {
-    unpack_chunk(canvas, steps_ahead, chunks[at], starts[at]);
+    unpack_chunk(canvas, steps_ahead, chunks[at], forms[at]);
   });
 }
 

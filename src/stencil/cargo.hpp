@@ -14,7 +14,7 @@ class Packer {
                                              std::span<const Manifest> manifests, Threads& threads);
 
  private:
-  std::vector<std::vector<std::byte>> chunks_;
+  std::vector<std::vector<std::byte>> forms_;  // by chunk
 };
 
 void unpack(const Canvas& canvas, Index steps_ahead, std::span<const Manifest> manifests,

@@ -1,18 +1,17 @@
 #include "stencil/canvas.hpp"
 
-#include <sys/mman.h>
-
 #include <cstring>
-#include <new>
-#include <ranges>
 
 namespace polder::stencil {
 namespace {
 
-constexpr Index kLineBytes = 64;
+constexpr std::size_t kStaggerBytes = 576;  // nine lines of the cache
 constexpr Index kAlignedCells = 16;
 constexpr Index kPaddingCells = 64;  // for vector loads, whatever the element's size
-constexpr Index kCopiedTogether = 1 << 16;
+
+// A window has room to move by one part in so many, before its rows must be laid out anew.
+constexpr Index kRoomShare = 12;
+constexpr Index kMostWaste = 2;
 
 // Strides of an odd number of lines keep a tile's rows out of each other's way in the cache.
 Index odd_lines(Index cells) { return (ceiling_of(cells, kAlignedCells) | 1) * kAlignedCells; }
@@ -22,7 +21,7 @@ Point3 last_of(const Box3& box) { return minus(box.end, {1, 1, 1}); }
 }  // namespace
 
 void copy_if_different(const std::byte* from, std::byte* to, std::size_t bytes) {
-  if (std::memcmp(from, to, bytes) != 0) std::memcpy(to, from, bytes);
+  if (std::memcmp(from, to, bytes) != 0) std::memmove(to, from, bytes);
 }
 
 std::vector<Box3> bands_of(const Box3& box, Index cells) {
@@ -39,96 +38,89 @@ std::vector<Box3> bands_of(const Box3& box, Index cells) {
   return bands;
 }
 
-void Canvas::Unmap::operator()(std::byte* memory) const { ::munmap(memory, bytes); }
-
 bool Canvas::Frame::fits(const Box3& window) const {
   return window.extent(2) <= addressing.row_stride &&
          window.extent(1) * addressing.row_stride <= addressing.plane_stride &&
-         addressing.offset(window.begin) >= 0 && addressing.offset(last_of(window)) < capacity &&
-         2 * window.size() >= first_size;  // or most of its memory would be wasted
-}
-
-// A kernel also reads the cells just beyond the grid.
-Box3 Canvas::window_of(const Box3& cells) const {
-  return grown(cells, grid_.travel(1), grid_.travel(1));
+         addressing.offset(window.begin) >= 0 && addressing.offset(last_of(window)) < capacity;
 }
 
 Canvas::Frame Canvas::frame_for(const Box3& window) const {
-  const auto room = [&](std::size_t axis) { return may_move_ ? window.extent(axis) / 4 : 0; };
-  Frame frame{.first_size = window.size()};
-  core::Addressing& at = frame.addressing;
-  at.corner = window.begin;
-  at.corner[grid_.first_axis] -= room(grid_.first_axis);
-  at.row_stride = odd_lines(window.extent(2) + room(2));
-  at.plane_stride = odd_lines(
-      at.row_stride * (window.extent(1) + (1 + static_cast<Index>(grid_.first_axis)) * room(1)));
-  frame.capacity = at.plane_stride * (window.extent(0) + 2 * room(0));
-
-  // Buffers start at different places in a page, or the same cell of each would share a cache set.
-  constexpr Index kPageBytes = 4096;
-  constexpr Index kStaggerBytes = 9 * kLineBytes;
-  std::array<std::vector<Index>, 2> starts;
-  Index bytes = 0;
-  const auto take = [&](std::size_t field) {
-    const auto size = static_cast<Index>(element_bytes(field));
-    const Index start = bytes + kPaddingCells * size;
-    bytes += ceiling_of((frame.capacity + 2 * kPaddingCells) * size, kPageBytes) * kPageBytes +
-             kStaggerBytes;
-    return start;
+  const auto room = [&](std::size_t axis) {
+    return may_move_ ? window.extent(axis) / kRoomShare * (axis == grid_.first_axis ? 2 : 1) : 0;
   };
-  for (std::size_t field = 0; field < fields_.size(); ++field) {
-    starts[0].push_back(take(field));
-    const bool is_stepped = fields_[field].kind == core::FieldKind::kStepped;
-    starts[1].push_back(is_stepped ? take(field) : starts[0].back());
-  }
-  bytes += kPageBytes;  // even with no fields
-  void* memory = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
-                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (memory == MAP_FAILED) throw std::bad_alloc();
-  ::madvise(memory, bytes, MADV_HUGEPAGE);  // each row of a tile is in another small page
-  frame.memory = {static_cast<std::byte*>(memory), Unmap{static_cast<std::size_t>(bytes)}};
-  for (const std::size_t side : {0, 1}) {
-    for (const Index start : starts.at(side)) {
-      frame.buffers.at(side).push_back(frame.memory.get() + start);
-    }
-  }
-  return frame;
+  core::Addressing at{window.begin};
+  at.corner[grid_.first_axis] -= room(grid_.first_axis) / 2;
+  at.row_stride = odd_lines(window.extent(2) + room(2));
+  at.plane_stride = odd_lines(at.row_stride * (window.extent(1) + room(1)));
+  return {at, at.plane_stride * (window.extent(0) + room(0))};
 }
 
 bool Canvas::hold(const Box3& cells) {
   const Box3 kept = overlap(cells, cells_);
-  const Box3 window = window_of(cells);
-  const bool stays = is_laid_out() && frame_.fits(window);
-  if (!stays) {
-    Frame frame = frame_for(window);
-    const std::vector<Box3> bands = bands_of(kept, kCopiedTogether);
-    threads_.for_each(bands.size(), [&](std::size_t band) { copy_into(frame, bands[band]); });
-    frame_ = std::move(frame);
-  }
+  const Box3 window = grown(cells, grid_.travel(1), grid_.travel(1));  // beyond the grid too
+  const Frame snug = frame_for(window);
+  const bool stays =
+      frame_ && frame_->fits(window) && frame_->capacity <= kMostWaste * snug.capacity;
+  if (!stays) reframe(snug, kept);
   cells_ = cells;
   for (const Box3& box : difference({&window, 1}, {&grid_.bounds, 1})) set_outside(box);
   for (const Box3& box : difference({&cells, 1}, {&kept, 1})) load_constants(box);
   return stays;
 }
 
-void Canvas::copy_into(const Frame& frame, const Box3& box) const {
-  for (std::size_t field = 0; field < fields_.size(); ++field) {
+// Rows keep their order, so none is overwritten if those that move back go first to last, and the
+// others last to first.
+void Canvas::reframe(const Frame& frame, const Box3& kept) {
+  fit_buffers(frame.capacity);
+  std::vector<std::pair<Index, Index>> back;
+  std::vector<std::pair<Index, Index>> forward;
+  for_each_row(kept, [&](const Point3& first) {
+    const Index from = frame_->addressing.offset(first);
+    const Index to = frame.addressing.offset(first);
+    (to < from ? back : forward).emplace_back(from, to);
+  });
+  back.insert(back.end(), forward.rbegin(), forward.rend());
+  threads_.for_each(fields_.size(), [&](std::size_t field) {
     const std::size_t size = element_bytes(field);
-    for_each_row(box, [&](const Point3& first) {
-      copy_if_different(frame_.buffers.at(present_)[field] + frame_.addressing.offset(first) * size,
-                        frame.buffers.at(present_)[field] + frame.addressing.offset(first) * size,
-                        box.extent(2) * size);
-    });
+    std::byte* cells = buffers_.at(present_)[field];
+    for (const auto& [from, to] : back) {
+      copy_if_different(cells + from * size, cells + to * size, kept.extent(2) * size);
+    }
+  });
+  const bool is_wasteful = kMostWaste * frame.capacity < capacity_;
+  frame_ = frame;
+  if (is_wasteful) {
+    capacity_ = 0;
+    fit_buffers(frame.capacity);
+  }
+}
+
+// Buffers start at different places in a page, or the same cell of each would share a cache set.
+void Canvas::fit_buffers(Index capacity) {
+  if (!pages_.empty() && capacity <= capacity_) return;
+  capacity_ = capacity;
+  std::size_t number = 0;
+  const auto take = [&](std::size_t field) {
+    if (number == pages_.size()) pages_.emplace_back();
+    const std::size_t start = number * kStaggerBytes + kPaddingCells * element_bytes(field);
+    pages_[number].resize(start + (capacity + kPaddingCells) * element_bytes(field));
+    return pages_[number++].data() + start;
+  };
+  buffers_ = {};
+  for (std::size_t field = 0; field < fields_.size(); ++field) {
+    buffers_[0].push_back(take(field));
+    const bool is_stepped = fields_[field].kind == core::FieldKind::kStepped;
+    buffers_[1].push_back(is_stepped ? take(field) : buffers_[0].back());
   }
 }
 
 void Canvas::set_outside(const Box3& box) const {
   for (std::size_t field = 0; field < fields_.size(); ++field) {
     const std::vector<std::byte>& value = fields_[field].outside;
-    for (const std::vector<std::byte*>& buffers : frame_.buffers) {
+    for (const std::vector<std::byte*>& buffers : buffers_) {
       for_each_point(box, [&](const Point3& point) {
         copy_if_different(value.data(),
-                          buffers[field] + frame_.addressing.offset(point) * value.size(),
+                          buffers[field] + frame_->addressing.offset(point) * value.size(),
                           value.size());
       });
     }
@@ -138,14 +130,14 @@ void Canvas::set_outside(const Box3& box) const {
 void Canvas::load_constants(const Box3& box) const {
   for (std::size_t field = 0; field < fields_.size(); ++field) {
     if (!fields_[field].load) continue;
-    const std::span buffer(&frame_.buffers[0][field], 1);
-    fields_[field].load({box, box, 0, frame_.addressing, buffer, buffer});
+    const std::span buffer(&buffers_[0][field], 1);
+    fields_[field].load({box, box, 0, frame_->addressing, buffer, buffer});
   }
 }
 
 core::RawSlice Canvas::slice(const Box3& box, Index steps_ahead) const {
   const Index now = (present_ + steps_ahead) % 2;
-  return {box, box, 0, frame_.addressing, frame_.buffers.at(now), frame_.buffers.at(1 - now)};
+  return {box, box, 0, frame_->addressing, buffers_.at(now), buffers_.at(1 - now)};
 }
 
 // Visits the row in both buffers, with its length.

@@ -1,10 +1,12 @@
-// The memory of a team's cells: a window on the grid that can slide, and grow a little, in place.
+// The memory of a team's cells: a window on the grid, which moves and changes its size in place.
+// A fresh page can cost a virtual machine 20 times as much as a copy into a used one.
 #pragma once
 
-#include <memory>
+#include <deque>
 
 #include "polder/stencil_core.hpp"
 #include "stencil/grid.hpp"
+#include "stencil/pages.hpp"
 #include "stencil/threads.hpp"
 
 namespace polder::stencil {
@@ -19,7 +21,7 @@ class Canvas {
   // their present values. Returns false if they lost the values of the step before.
   bool hold(const Box3& cells);
   const Box3& cells() const { return cells_; }
-  bool is_laid_out() const { return frame_.memory != nullptr; }
+  bool is_laid_out() const { return frame_.has_value(); }
 
   // A stepped field has two buffers. The step that is so many after the present reads `now` and
   // writes `next`.
@@ -34,27 +36,19 @@ class Canvas {
   std::size_t element_bytes(std::size_t field) const { return fields_[field].outside.size(); }
 
  private:
-  struct Unmap {
-    std::size_t bytes;
-    void operator()(std::byte* memory) const;
-  };
-
   // A cell's place depends only on the strides, so a window can slide along a row without end: it
   // only must not be wider than one.
   struct Frame {
     core::Addressing addressing;
-    Index capacity = 0;    // elements of each buffer
-    Index first_size = 0;  // of the window that it was made for
-    std::unique_ptr<std::byte, Unmap> memory{nullptr, Unmap{0}};
-    std::array<std::vector<std::byte*>, 2> buffers;  // by field
+    Index capacity = 0;  // elements of each buffer
 
     bool fits(const Box3& window) const;
   };
 
   void for_each_stepped_row(const Box3& box, auto visit) const;
-  Box3 window_of(const Box3& cells) const;
   Frame frame_for(const Box3& window) const;
-  void copy_into(const Frame& frame, const Box3& box) const;
+  void reframe(const Frame& frame, const Box3& kept);
+  void fit_buffers(Index capacity);
   void set_outside(const Box3& box) const;
   void load_constants(const Box3& box) const;
 
@@ -63,7 +57,10 @@ class Canvas {
   bool may_move_;
   Threads& threads_;
   Box3 cells_;
-  Frame frame_;
+  std::optional<Frame> frame_;
+  std::deque<Pages> pages_;
+  Index capacity_ = 0;                              // of each, in elements
+  std::array<std::vector<std::byte*>, 2> buffers_;  // by field
   Index present_ = 0;
 };
 

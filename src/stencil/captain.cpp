@@ -20,8 +20,9 @@ struct SavedHeader {
   POLDER_FIELDS(version, cuts, census)
 };
 
+// Without the moves, or a team that has just moved would look slow and move again.
 std::chrono::nanoseconds busy_time(const core::Effort& effort) {
-  return effort.stepping + effort.packing + effort.planning;
+  return effort.stepping + effort.packing;
 }
 
 }  // namespace

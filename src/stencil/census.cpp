@@ -3,6 +3,7 @@
 #include <cmath>
 #include <cstring>
 #include <numeric>
+#include <utility>
 
 namespace polder::stencil {
 namespace {
@@ -80,7 +81,8 @@ void SpeedMeter::count(Index cells, Seconds busy) {
   // One pause says nothing about the time to come, while a lasting change soon gets through.
   constexpr double kMostSurprise = 1.4;
   const auto stepped = static_cast<double>(cells);
-  if (cells == 0) return;
+  // The first steps mostly wait for memory that was never used.
+  if (cells == 0 || !std::exchange(is_warm_, true)) return;
   if (speed() > 0) busy = std::min(busy, Seconds(kMostSurprise * stepped / speed()));
   for (Average* average : {&recent_, &lasting_}) {
     const double kept = std::exp(-busy / average->memory);

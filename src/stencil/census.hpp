@@ -38,6 +38,7 @@ class SpeedMeter {
     double speed() const { return cells > 0 ? cells / busy.count() : 0; }
   };
 
+  bool is_warm_ = false;
   Average recent_{std::chrono::milliseconds(700)};
   Average lasting_{std::chrono::seconds(8)};
 };

@@ -1,0 +1,27 @@
+#include "stencil/pages.hpp"
+
+#include <sys/mman.h>
+
+#include <new>
+
+namespace polder::stencil {
+
+Pages::~Pages() {
+  if (data_ != nullptr) ::munmap(data_, size_);
+}
+
+void Pages::resize(std::size_t bytes) {
+  // Each row of a tile would be in another small page. Linux aligns a multiple of the huge ones.
+  constexpr std::size_t kHugePageBytes = 2 << 20;
+  if (bytes > kHugePageBytes)
+    bytes = (bytes + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
+  void* memory = data_ != nullptr ? ::mremap(data_, size_, bytes, MREMAP_MAYMOVE)
+                                  : ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
+                                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc();
+  ::madvise(memory, bytes, MADV_HUGEPAGE);
+  data_ = static_cast<std::byte*>(memory);
+  size_ = bytes;
+}
+
+}  // namespace polder::stencil

@@ -32,6 +32,8 @@ std::optional<Options> parse_options(int argc, char** argv) {
   app.add_option("--exchange-every", options.exchange_every,
                  "Steps between exchanges of borders among pods (default: what is fastest)")
       ->check(CLI::Range(Index{1}, kMostExchangeEvery));
+  // It does nothing, but a job save of format 1 resumes only with the arguments that it had.
+  app.add_option("--slack")->type_name("STEPS")->group("");
   app.add_option("--instruction-set", options.instruction_set,
                  "The vectors to use (default: the widest); all give the same result")
       ->check(CLI::IsMember(kernel::instruction_sets()));

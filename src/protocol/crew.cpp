@@ -46,6 +46,7 @@ void Crew::start(Image image, const Orders& orders, ObservedByRank observed) {
   for (const Rank rank : ranks_) {
     to_worker::Start start{.shape = settings.shape, .rank = rank, .crowded = settings.crowded};
     start.edition = edition_of(context_.plan->fingerprint);
+    start.printed = context_.plan->printed;
     start.seat_starts = seat_starts;
     if (settings.protect) start.save_every = settings.save_every;
     start.keeps_observed = settings.protect;

@@ -15,6 +15,7 @@ namespace {
 
 using Moment = LayoutJournal::Moment;
 using Phase = LoopFrame::Phase;
+using Succession = std::pair<core::Predecessor, Index>;  // and the idle supersteps
 
 // By then a program has shown how it uses its arrays.
 constexpr Superstep kAdviseAt{1000};
@@ -44,7 +45,9 @@ std::optional<core::Predecessor> Supersteps::take_over(std::string_view name) {
   if (!loops_.reentering()) return std::nullopt;
   const std::uint64_t source = source_of_value(ValueKind::kPredecessor, 0, mix(0, name));
   if (const auto known = loops_.replay_if_next(source)) {
-    return decode<core::Predecessor>(chars_in(*known));
+    core::Predecessor predecessor;
+    std::tie(predecessor, idle_supersteps_) = decode<Succession>(chars_in(*known));
+    return predecessor;
   }
   core::Predecessor predecessor{names_in(saved_control_.declarations)};
   if (!predecessor.declared(name)) return std::nullopt;
@@ -59,8 +62,19 @@ std::optional<core::Predecessor> Supersteps::take_over(std::string_view name) {
   predecessor.loops.erase(predecessor.loops.begin());  // which stands for the job
   boundaries_.take_over(std::move(saved_control_.boundaries));
   inheritance_.emplace(std::move(saved_control_.declarations), std::exchange(saved_state_, {}));
-  loops_.record(source, bytes_in(encode(predecessor).header));
+  const Round sent = boundaries_.position()[kJobLevel].sent;
+  idle_supersteps_ = static_cast<Index>(index(std::max(agent_.printed(), sent)) - index(sent));
+  loops_.record(source, bytes_in(encode(Succession{predecessor, idle_supersteps_}).header));
   return predecessor;
+}
+
+// The predecessor may have run on after its save, and no lines are printed for rounds that it has
+// had. So those pass idle.
+void Supersteps::end_take_over() {
+  inheritance_.reset();
+  if (idle_supersteps_ == 0) return;
+  core::Iteration at = open_loop(kJobLevel, std::exchange(idle_supersteps_, 0), {"take_over", 0});
+  while (at.step != core::StepId{}) at = end_superstep(at.step, false);
 }
 
 Inheritance& Supersteps::inheritance() {
@@ -69,7 +83,7 @@ Inheritance& Supersteps::inheritance() {
 }
 
 core::Iteration Supersteps::open_loop(Level level, Index count, core::Site site) {
-  inheritance_.reset();
+  end_take_over();
   const bool was_reentering = loops_.reentering();
   if (!loops_.open(level, count, site)) {
     layouts_.replay(Moment::kAfterInnerLoop);
@@ -162,6 +176,7 @@ void Supersteps::complete_splits(Level outermost, const LoopFrame* except) {
 }
 
 void Supersteps::finish() {
+  end_take_over();
   loops_.require_arrived();
   if (!loops_.outside_loops()) throw UsageError("finish() must come after all loops");
   refuse_stray_writes();

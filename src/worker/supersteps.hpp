@@ -42,6 +42,7 @@ class Supersteps {
   const std::string& claim(const LoopFrame& frame);
   const std::string& sign_claim();
 
+  void end_take_over();
   core::Iteration yield();
   void relayout(LoopFrame& frame, const std::string& doing);
   void complete_splits(Level outermost, const LoopFrame* except = nullptr);
@@ -66,6 +67,7 @@ class Supersteps {
   Snapshot saved_state_;
   Control saved_control_;
   std::optional<Inheritance> inheritance_;  // from a take-over to the first loop
+  Index idle_supersteps_ = 0;               // that must come before that loop
 };
 
 }  // namespace polder::worker

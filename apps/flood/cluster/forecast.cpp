@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "cluster/format_1/old_forecast.hpp"
 #include "cluster/stretch.hpp"
 #include "core/digest.hpp"
 #include "core/mix.hpp"
@@ -23,7 +24,8 @@ void check_inputs(polder::Job& job, const Problem& problem, bool keeps_results) 
 class Forecast {
  public:
   Forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
-           bool keeps_results, const FrameStore& frame_store)
+           bool keeps_results, const FrameStore& frame_store,
+           std::optional<polder::Point<2>> frame_chunk)
       : job_(job),
         problem_(problem),
         fields_(job, problem, exchange_every, keeps_results),
@@ -33,7 +35,7 @@ class Forecast {
         deepest_(job.state<float>("deepest")),
         fastest_(job.state<float>("fastest")),
         stretch_(problem, fields_, recorder_.get(), found_here_) {
-    if (problem.frame_every > 0) frames_.emplace(job, problem, fields_, frame_store);
+    if (problem.frame_every > 0) frames_.emplace(job, problem, fields_, frame_store, frame_chunk);
   }
 
   void start() {
@@ -50,16 +52,34 @@ class Forecast {
       share(step, survey(water, window_of(own.box()), problem_.dry_depth));
       fields_.stencil().keep(step);
     }
-    if (frames_) frames_->write(0);
+    if (frames_) frames_->write(0, true);
+  }
+
+  void start_from(const format_1::OldForecast& old) {
+    from_ = old.moment();
+    const bool owes_frame = frames_ && (frames_->inherit() == 0 || old.owes_frame());
+    old.hand_over(job_, fields_, recorder_.get());
+    if (owes_frame) frames_->write(from_.time, true);
+    if (problem_.time_step) return;
+    for (const polder::Step& step : job_.once()) {
+      // Speeds need the cells around a worker's own. The first review will see them.
+      const Plane<const float> depth = fields_.water(fields_.stencil().own(step)).depth;
+      Survey found;
+      for_each_cell(depth.window, [&](Index row, Index column) {
+        found.deepest = std::max(found.deepest, *depth.at(row, column));
+      });
+      share(step, found);
+      fields_.stencil().keep(step);
+    }
   }
 
   // Returns the number of steps.
   Index run() {
-    const Clock first(problem_, {job_.get(deepest_), job_.get(fastest_)});
+    const Clock first(problem_, {job_.get(deepest_), job_.get(fastest_)}, from_);
     if (problem_.time_step && !frames_) {
       // One counted loop, so that the runtime can tell the time left.
       const Index steps = fixed_step_count(problem_);
-      stretch_.take(first, steps, false);
+      stretch_.take(first, steps - first.steps(), false);
       return steps;
     }
     for (const polder::Step& outer : job_.supersteps()) {
@@ -96,7 +116,7 @@ class Forecast {
       has_frame = ends_frame(problem_, clock.next(problem_));
     }
     stretch_.take(before, clock.steps() - before.steps(), clock.awaits_review());
-    if (has_frame) frames_->write(clock.time());
+    if (has_frame) frames_->write(clock.time(), false);
   }
 
   void share(const polder::Step& step, const Survey& found) const {
@@ -126,6 +146,7 @@ class Forecast {
   polder::State<Survey> found_here_;  // in the period so far
   polder::State<float> deepest_;
   polder::State<float> fastest_;
+  Clock::Moment from_;
   Stretch stretch_;
   std::optional<Frames> frames_;
 };
@@ -135,9 +156,11 @@ class Forecast {
 void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
                   const OpenResults& open_results, const FrameStore& frame_store) {
   const bool keeps_results = static_cast<bool>(open_results);
+  const auto old = format_1::OldForecast::take_over(job, problem, exchange_every, keeps_results);
   check_inputs(job, problem, keeps_results);
-  Forecast forecast(job, problem, exchange_every, keeps_results, frame_store);
-  forecast.start();
+  Forecast forecast(job, problem, exchange_every, keeps_results, frame_store,
+                    old ? std::optional(old->frame_chunk()) : std::nullopt);
+  old ? forecast.start_from(*old) : forecast.start();
   forecast.finish(forecast.run(), open_results);
 }
 

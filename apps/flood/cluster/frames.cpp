@@ -8,16 +8,18 @@ constexpr Index kChunkSide = 512;
 
 }  // namespace
 
-Frames::Frames(polder::Job& job, const Problem& problem, const Fields& fields, FrameStore store)
+Frames::Frames(polder::Job& job, const Problem& problem, const Fields& fields, FrameStore store,
+               std::optional<polder::Point<2>> chunk)
     : job_(job),
       fields_(fields),
       store_(std::move(store)),
       mosaic_(job, {problem.rows, problem.columns}, store_.folder / kFrameLayer,
-              {std::min(problem.rows, kChunkSide), std::min(problem.columns, kChunkSide)}) {
+              chunk.value_or(polder::Point<2>{std::min(problem.rows, kChunkSide),
+                                              std::min(problem.columns, kChunkSide)})) {
   if (!problem.time_step) drafts_.emplace(job, mosaic_);
 }
 
-void Frames::write(double time) {
+void Frames::write(double time, bool stands) {
   std::vector<polder::Box<2>> tiles;
   for (const Window& window : fields_.gather_boxes(job_)) tiles.push_back(box_of(window));
   mosaic_.set_tiles(job_, tiles);
@@ -30,7 +32,7 @@ void Frames::write(double time) {
       *value++ = ground.is_wall(row, column) ? kNoData : *depth.at(row, column);
     });
   };
-  if (drafts_ && time > 0) return drafts_->add(cells, time);
+  if (drafts_ && !stands) return drafts_->add(cells, time);
   mosaic_.write(cells, [&](Index frame, const std::string& zarray) {
     return store_.describe(frame, time, zarray);
   });

@@ -18,10 +18,14 @@ struct FrameStore {
 // lie, so frames add nothing to saves or logs.
 class Frames {
  public:
-  Frames(polder::Job& job, const Problem& problem, const Fields& fields, FrameStore store);
+  Frames(polder::Job& job, const Problem& problem, const Fields& fields, FrameStore store,
+         std::optional<polder::Point<2>> chunk);
 
-  // All workers call this, between two stretches.
-  void write(double time);
+  // Goes on after the frames of the program whose save was taken over. Returns how many they are.
+  Index inherit() const { return mosaic_.inherit(job_); }
+
+  // All workers call this, between two stretches. A frame that `stands` cannot be taken back.
+  void write(double time, bool stands);
 
   // Frames of chosen time steps are shown once their period stands.
   void settle(const polder::Step& outer, bool stands) const;

@@ -74,6 +74,16 @@ void Recorder::settle(const polder::Step& step, Index steps) {
   step.append(gauge_entries_, std::exchange(new_entries_, {}));
 }
 
+void Recorder::adopt(const polder::Step& step, std::span<const Account> accounts,
+                     std::span<const GaugeEntry> entries) {
+  for (std::size_t report = 0; report < accounts.size(); ++report) {
+    const Account& account = accounts[report];
+    if (account.stored != 0 || account.moved != Volumes{}) new_accounts_[report] = account;
+  }
+  new_entries_.assign(entries.begin(), entries.end());
+  settle(step, -1);
+}
+
 void Recorder::go_back(const polder::Step& step, const Clock& clock) const {
   std::vector<Booking> bookings = step.get(bookings_);
   std::erase_if(bookings,

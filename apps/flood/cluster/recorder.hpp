@@ -26,6 +26,10 @@ class Recorder {
   // Moves what those have noted into private state. It comes from steps after the first `steps`.
   void settle(const polder::Step& step, Index steps);
 
+  // Takes on what was recorded before this run's first step. `accounts` is by report.
+  void adopt(const polder::Step& step, std::span<const Account> accounts,
+             std::span<const GaugeEntry> entries);
+
   // Forgets what the steps after the clock's gave.
   void go_back(const polder::Step& step, const Clock& clock) const;
 

@@ -77,10 +77,12 @@ Index fixed_step_count(const Problem& problem) {
   return steps;
 }
 
-Clock::Clock(const Problem& problem, const Survey& initial)
-    : longest_step_(problem.time_step.value_or(0)), reports_(report_count(problem)) {
+Clock::Clock(const Problem& problem, const Survey& initial) : Clock(problem, initial, {}) {}
+
+Clock::Clock(const Problem& problem, const Survey& water, const Moment& from)
+    : now_(from), longest_step_(problem.time_step.value_or(0)), reports_(report_count(problem)) {
   if (problem.time_step) return;
-  needed_pace_ = pace_for(problem, initial, kAim);
+  needed_pace_ = pace_for(problem, water, kAim);
   begin_period(needed_pace_, kLeastPeriod);
 }
 

@@ -39,9 +39,17 @@ Index fixed_step_count(const Problem& problem);
 // from its start with a shorter step. So the steps depend on the scenario alone.
 class Clock {
  public:
+  struct Moment {
+    double time = 0;
+    Index steps = 0;
+    std::size_t next_report = 1;
+  };
+
   Clock() = default;  // only to be assigned to
   // `initial` is the survey at time 0. It is not needed if the time step is given.
   explicit Clock(const Problem& problem, const Survey& initial = {});
+  // For a run that goes on from other water, at the end of some step.
+  Clock(const Problem& problem, const Survey& water, const Moment& from);
 
   bool finished(const Problem& problem) const;
 
@@ -64,12 +72,6 @@ class Clock {
   Index steps_taken_back() const { return steps_taken_back_; }
 
  private:
-  struct Moment {
-    double time = 0;
-    Index steps = 0;
-    std::size_t next_report = 1;
-  };
-
   void begin_period(double pace, Index steps);
 
   Moment now_;

@@ -1,6 +1,7 @@
 #include "output/zarr_store.hpp"
 
 #include <blosc.h>
+#include <cpl_conv.h>
 #include <fmt/format.h>
 
 #include <bit>
@@ -15,9 +16,8 @@ static_assert(std::endian::native == std::endian::little);
 
 constexpr int kCompressionLevel = 5;
 
-template <class Values>
-std::string compress(const Values& values) {
-  const std::size_t bytes = std::span(values).size_bytes();
+std::string compress(std::span<const float> values) {
+  const std::size_t bytes = values.size_bytes();
   std::string packed(bytes + BLOSC_MAX_OVERHEAD, '\0');
   const int size = blosc_compress_ctx(kCompressionLevel, BLOSC_SHUFFLE, sizeof(values[0]), bytes,
                                       values.data(), packed.data(), packed.size(), "lz4", 0, 1);
@@ -40,6 +40,21 @@ Json array_of(const char* dtype, const std::vector<Index>& shape, const std::vec
            {{"id", "blosc"}, {"cname", "lz4"}, {"clevel", kCompressionLevel}, {"shuffle", 1}}}};
 }
 
+// Coordinates have zlib, because a resumed forecast adds frames to a store that it has begun so.
+std::string pack_coordinates(const std::vector<double>& values) {
+  std::size_t size = 0;
+  const std::unique_ptr<void, void (*)(void*)> packed(
+      CPLZLibDeflate(values.data(), std::span(values).size_bytes(), 1, nullptr, 0, &size), VSIFree);
+  if (!packed) throw std::bad_alloc();
+  return {static_cast<const char*>(packed.get()), size};
+}
+
+Json coordinates_of(Index count, Index chunk) {
+  Json array = array_of("<f8", {count}, {chunk});
+  array["compressor"] = {{"id", "zlib"}, {"level", 1}};
+  return array;
+}
+
 // All of a store but its layers' chunks.
 class Catalog {
  public:
@@ -60,9 +75,9 @@ class Catalog {
 
   // Each time has a chunk to itself, so that a new frame changes nothing that a reader has seen.
   void add_time(Index frame, double time) {
-    chunks_.emplace_back(fmt::format("time/{}", frame), compress(std::vector{time}));
+    chunks_.emplace_back(fmt::format("time/{}", frame), pack_coordinates({time}));
     describe(
-        "time", array_of("<f8", {frame + 1}, {1}),
+        "time", coordinates_of(frame + 1, 1),
         {{"_ARRAY_DIMENSIONS", {"time"}}, {"long_name", "Time since the start"}, {"units", "s"}});
   }
 
@@ -90,9 +105,9 @@ class Catalog {
     for (Index cell = 0; cell < count; ++cell) {
       centres[cell] = coordinate(static_cast<double>(cell) + 0.5);
     }
-    chunks_.emplace_back(name + "/0", compress(centres));
+    chunks_.emplace_back(name + "/0", pack_coordinates(centres));
     describe(
-        name, array_of("<f8", {count}, {count}),
+        name, coordinates_of(count, count),
         {{"_ARRAY_DIMENSIONS", {name}},
          {"standard_name", fmt::format("projection_{}_coordinate", name)},
          {"units", map_.metres_per_unit == 1 ? "m" : fmt::format("{} m", map_.metres_per_unit)}});

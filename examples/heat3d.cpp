@@ -8,8 +8,8 @@
 
 using polder::Index;
 
-// Compiled, with all that it calls, for each of these instruction sets.
-[[gnu::target_clones("avx512f", "avx2", "default"), gnu::flatten]]  //
+// Compiled for each of these instruction sets.
+[[gnu::target_clones("avx512f", "avx2", "default")]]  //
 void diffuse(const polder::Slice<3>& slice, polder::Field<float> heat) {
   slice.set(heat, [now = slice.read(heat)](Index z, Index y, Index x) {
     const float along_x = now(z, y, x - 1) + now(z, y, x + 1);

@@ -82,39 +82,41 @@ class Slice {
 
   // Sets each cell of the box to `formula(y, x)` or `formula(z, y, x)`, in loops that a compiler
   // turns into whole vectors. Some cells come up twice, so the formula must not read what it sets.
+  // All of it is compiled into the caller, with the caller's instruction set.
   template <class T, class Formula>
-  void set(Field<T> field, Formula formula) const {
+  [[gnu::always_inline]] void set(Field<T> field, Formula formula) const {
     const FieldView<T, N> cells = write(field);
-    const Index begin = raw_.box.begin[2];
-    const Index end = raw_.box.end[2];
-    for_each_row([&](auto... row) {
-      core::fill_row(&cells(row..., begin), end - begin,
-                     [&](Index at) { return formula(row..., begin + at); });
-    });
-  }
-
-  // Calls `visit(y, x)` or `visit(z, y, x)` for each cell of the box.
-  template <class Visit>
-  void for_each_cell(Visit visit) const {
-    for_each_row([&](auto... row) {
-      for (Index x = raw_.box.begin[2]; x < raw_.box.end[2]; ++x) visit(row..., x);
-    });
-  }
-
- private:
-  void for_each_row(auto visit) const {
     const Box<3> box = raw_.box;
+    const Index x = box.begin[2];
     for (Index z = box.begin[0]; z < box.end[0] && !box.empty(); ++z) {
       for (Index y = box.begin[1]; y < box.end[1]; ++y) {
         if constexpr (N == 2) {
-          visit(y);
+          core::fill_row(&cells(y, x), x, box.extent(2), formula, y);
         } else {
-          visit(z, y);
+          core::fill_row(&cells(z, y, x), x, box.extent(2), formula, z, y);
         }
       }
     }
   }
 
+  // Calls `visit(y, x)` or `visit(z, y, x)` for each cell of the box.
+  template <class Visit>
+  void for_each_cell(Visit visit) const {
+    const Box<3> box = raw_.box;
+    for (Index z = box.begin[0]; z < box.end[0]; ++z) {
+      for (Index y = box.begin[1]; y < box.end[1]; ++y) {
+        for (Index x = box.begin[2]; x < box.end[2]; ++x) {
+          if constexpr (N == 2) {
+            visit(y, x);
+          } else {
+            visit(z, y, x);
+          }
+        }
+      }
+    }
+  }
+
+ private:
   core::RawSlice raw_;
 };
 

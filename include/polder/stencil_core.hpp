@@ -1,6 +1,7 @@
 // The untyped stencil beneath polder/stencil.hpp, which documents it, and beneath bindings.
 #pragma once
 
+#include <cstring>
 #include <memory>
 #include <optional>
 #include <source_location>
@@ -41,24 +42,25 @@ struct Addressing {
   }
 };
 
-// Sets row[at] to formula(at), a cache line at a time. The first and the last line's worth overlap
-// their neighbours, which is cheaper than a remainder, and leaves all others aligned.
+// Sets cells[at] to formula(row..., x + at), a cache line at a time. The first and the last line's
+// worth overlap their neighbours, which is cheaper than a remainder, and leaves all others aligned.
 template <class T, class Formula>
-void fill_row(T* row, Index count, Formula formula) {
+[[gnu::always_inline]] inline void fill_row(T* cells, Index x, Index count, Formula& formula,
+                                            auto... row) {
   constexpr Index kLineBytes = 64;
   constexpr Index kRun = std::max<Index>(kLineBytes / sizeof(T), 1);
   if (count < kRun) {
-    for (Index at = 0; at < count; ++at) row[at] = formula(at);
+    for (Index at = 0; at < count; ++at) cells[at] = formula(row..., x + at);
     return;
   }
-  const auto fill_run = [&](Index first) {
+  const auto fill_run = [&](Index first) __attribute__((always_inline)) {
     std::array<T, kRun> values;  // no load can alias these
 #pragma GCC unroll 1
-    for (Index at = 0; at < kRun; ++at) values[at] = formula(first + at);
-    std::copy_n(values.begin(), kRun, row + first);
+    for (Index at = 0; at < kRun; ++at) values[at] = formula(row..., x + first + at);
+    std::memcpy(cells + first, values.data(), sizeof values);
   };
   fill_run(0);
-  const auto skew = static_cast<Index>(reinterpret_cast<std::uintptr_t>(row) / sizeof(T) % kRun);
+  const auto skew = static_cast<Index>(reinterpret_cast<std::uintptr_t>(cells) / sizeof(T) % kRun);
   for (Index first = kRun - skew; first + kRun < count; first += kRun) fill_run(first);
   fill_run(count - kRun);
 }

@@ -56,14 +56,18 @@ const Count* Barrier::total(Round round) const {
   return found != rounds_.end() && found->second.total ? &*found->second.total : nullptr;
 }
 
-void Barrier::contribute(Round round, const Count& own) {
-  if (round > floor_) add_below(round, seat_, own);
+void Barrier::contribute(Round round, const Count& own, bool is_closed) {
+  if (round <= floor_) return;
+  rounds_[round].contributed = context_.now;
+  rounds_[round].is_closed = is_closed;
+  add_below(round, seat_, own);
 }
 
 void Barrier::want(Round round, Duration patience) {
   if (round <= floor_ || !wanted_.insert(round).second) return;
-  rounds_[round].asking.hold_until(context_.now + patience);
-  if (patience == Duration::zero()) chase();
+  const Time due = rounds_[round].contributed.value_or(context_.now) + patience;
+  rounds_[round].asking.hold_until(due);
+  if (due <= context_.now) chase();
 }
 
 bool Barrier::add(Sum& sum, Seat from, const Count& count) {
@@ -87,7 +91,7 @@ void Barrier::add_below(Round round, Seat from, const Count& count) {
   Sum& below = rounds_[round].below;
   if (!add(below, from, count) || !is_complete(below)) return;
   if (parent_) return send_subtotal(*parent_, round);
-  for (const Seat peer : top_) {
+  for (const Seat peer : rounds_[round].is_closed ? Range<Seat>{top_.first, 1} : top_) {
     if (peer != seat_) send_subtotal(peer, round);
   }
   add_top(round, seat_, share_of(seat_, *below.count));
@@ -102,6 +106,7 @@ void Barrier::finish(Round round, Count total) {
   std::optional<Count>& kept = rounds_[round].total;
   if (kept) return;
   kept = std::move(total);
+  if (rounds_[round].is_closed) return;
   for (const Seat child : children_) send_total(child, round);
 }
 

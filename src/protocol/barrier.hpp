@@ -40,12 +40,13 @@ class Barrier {
   // Whether another seat has started on this round, and still lacks this seat's count.
   bool awaits_own(Round round) const;
   bool has_own(Round round) const;
-  void contribute(Round round, const Count& own);
+  // In a closed round only the group's first seat needs the total, so no other gets it unasked.
+  void contribute(Round round, const Count& own, bool is_closed);
 
   // Only the group's first seat gets the lines. The senders are those to this seat and below it.
   const Count* total(Round round) const;
 
-  // Keep asking for what is missing until the total is here.
+  // Keep asking for what is missing until the total is here. Patience runs from the own count.
   void want(Round round, Duration patience);
 
   void receive(const RoundMessage& message);
@@ -64,6 +65,8 @@ class Barrier {
     Sum below;  // this seat and its children
     Sum top;    // the subtotals of the top seats
     std::optional<Count> total;
+    std::optional<Time> contributed;
+    bool is_closed = false;
     Throttle asking;
     std::map<Seat, std::uint32_t> attempts;  // at getting a large count again
   };

@@ -12,6 +12,9 @@ namespace {
 // What an entry costs beyond its parcels, roughly. It keeps a log of empty rounds bounded too.
 constexpr std::uint64_t kEntryOverheadBytes = 1024;
 
+// Seats that wait only for their neighbours may reach a round this far apart, with nothing lost.
+constexpr Duration kUsualSpread = 500ms;
+
 std::size_t size_of(const Batch& batch) {
   std::size_t size = 0;
   for (const Parcel& parcel : batch.parcels) size += polder::size_of(parcel.body);
@@ -185,7 +188,7 @@ void Exchange::contribute_if_due(Round round) {
   if (entry == log_.end() || barrier_.has_own(round)) return;
   if (entry->second.sources && level_ != kJobLevel && !barrier_.awaits_own(round)) return;
   if (library_.is_mirrored(seat_, level_, round)) {
-    barrier_.contribute(round, entry->second.count);
+    barrier_.contribute(round, entry->second.count, entry->second.sources.has_value());
   } else {
     unmirrored_.insert(round);
   }
@@ -312,7 +315,8 @@ void Exchange::release(Round round) {
 }
 
 const Count* Exchange::total(Round round) {
-  if (round <= last_logged()) barrier_.want(round, round < horizon_ ? Duration::zero() : kPatience);
+  if (round <= last_logged())
+    barrier_.want(round, round < horizon_ ? Duration::zero() : kUsualSpread);
   return barrier_.total(round);
 }
 

@@ -22,7 +22,7 @@ struct Side {
     Count count;
     count.tally.large_parts[{}][static_cast<Rank>(number)] =
         to_blob(std::vector<std::byte>(1 << 20));
-    barrier.contribute(kRound, count);
+    barrier.contribute(kRound, count, false);
   }
 
   std::vector<effect::Transmit> take_sent() {

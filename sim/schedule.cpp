@@ -72,8 +72,6 @@ class Schedule : Observer {
     if (std::holds_alternative<effect::Spill>(effect)) coverage_["spilled a log"] = 1;
     const auto* write = std::get_if<effect::WriteFile>(&effect);
     if (write && !is_line(write->file.save)) coverage_["a halt wrote a pod's own save"] = 1;
-    const auto* exit = std::get_if<effect::Exit>(&effect);
-    has_evicted_ = has_evicted_ || (exit && !exit->ending);
     const auto* note = std::get_if<effect::Note>(&effect);
     if (!note) return;
 
@@ -94,7 +92,6 @@ class Schedule : Observer {
     trace_.say("", "a run begins");
     was_faulted_ = false;
     faults_in_run_.clear();
-    has_evicted_ = false;
     world_.network.heal();
     world_.begin_run();
     boot(all_hosts);
@@ -160,7 +157,7 @@ class Schedule : Observer {
       return kind <= kKillWorker || kind == kCutPod || kind == kLongCut;
     };
     // No pod may resume ahead of one that would observe afresh.
-    return !script_.features.observes && !has_evicted_ && faults_in_run_.contains(kLongCut) &&
+    return !script_.features.observes && faults_in_run_.contains(kLongCut) &&
            std::ranges::all_of(faults_in_run_, loses_nothing);
   }
 
@@ -208,7 +205,6 @@ class Schedule : Observer {
   Nemesis nemesis_{world_, faults_, scenario_.faults};
   Coverage coverage_;
   std::set<FaultKind> faults_in_run_;
-  bool has_evicted_ = false;
   std::size_t booting_ = 0;
   std::uint64_t looks_ = 0;  // that programs have taken, to observe something
 

@@ -98,4 +98,9 @@ struct Context {
   std::size_t copies_needed() const { return settings.lone ? 1 : 2; }
 };
 
+// Too few domains are left for a save's copies, so the pod's workers wait for a spare.
+inline bool is_stranded(const Context& context, const PodView& view) {
+  return context.settings.protect && count_domains(view.seats) < context.copies_needed();
+}
+
 }  // namespace polder

@@ -122,8 +122,7 @@ struct Summary {
     bool copies_whole = false;
     bool recovering = true;
     bool wants_line = false;
-    bool saves_alone = false;   // it has ordered a save of its own, which does not count yet
-    bool awaits_files = false;  // it starts from the job save, of which its memory lacks a part
+    bool saves_alone = false;  // it has ordered a save of its own, which does not count yet
 
     // A line stays in memory until it is on all disks. That leaves room for one more save, once the
     // third copies have left.
@@ -131,7 +130,7 @@ struct Summary {
 
     bool operator==(const Standing&) const = default;
     POLDER_FIELDS(base, saved, lines, missed, condition, copies_whole, recovering, wants_line,
-                  saves_alone, awaits_files)
+                  saves_alone)
   };
 
   Pod pod{};
@@ -189,16 +188,16 @@ struct Orders {
     std::optional<Save> detach;     // add the logs to this line, which other pods are slow to reach
     std::set<SavePoint> relief_at;  // a log is filling up: save at each of these
     std::set<SavePoint> park_at;    // ranks are about to move: go no further than one of these
-    std::optional<Save> lent;       // the previous pod awaits its files of this
     bool all_running = false;
     bool copies_whole = false;
+    bool dismissed = false;     // former members have nothing that the seated ones lack
     bool any_log_full = false;  // in the whole job
 
     const Stock* find(SavePoint point) const;  // null if it is not in stock
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(view, start, base, stock, save_at, torn, detach, relief_at, park_at, lent,
-                  all_running, copies_whole, any_log_full)
+    POLDER_FIELDS(view, start, base, stock, save_at, torn, detach, relief_at, park_at, all_running,
+                  copies_whole, dismissed, any_log_full)
   };
 
   // Rounds of one level.
@@ -249,8 +248,7 @@ struct Probe {
 
 struct AlsoSilent {
   MachineId suspect{};
-  std::vector<Holding> copies;  // that the witness has, for a pod to start from
-  POLDER_FIELDS(suspect, copies)
+  POLDER_FIELDS(suspect)
 };
 
 }  // namespace polder

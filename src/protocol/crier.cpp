@@ -42,8 +42,9 @@ void Crier::send(const Orders::Standing& standing, const std::vector<Orders::Lim
     if (!reports.contains(machine.id)) context_.post.send(machine, ViewNews{pod_, view_});
     context_.post.send(machine, orders);
   }
-  if (view_.leaving && !context_.post.is_gone(view_.leaving->id)) {
-    context_.post.send(*view_.leaving, orders);
+  for (const Member& former : former_members(view_)) {
+    const bool matters = !standing.dismissed || reports.contains(former.id);
+    if (matters && !context_.post.is_gone(former.id)) context_.post.send(former, orders);
   }
 }
 

@@ -27,7 +27,9 @@ void Herald::tell_pods(Pod own, const std::vector<Pod>& neighbours) {
   for (const Member& relay : relays_of(view)) tell(relay);
   if (!context_.verdict && !includes(relays_of(view), context_.self.id)) return;
   for (const Member& member : view.seats) tell(member);
-  if (view.leaving) tell(*view.leaving);
+  for (const Member& former : former_members(view)) {
+    if (context_.post.heard_within(former.id, kLastWord)) tell(former);
+  }
   for (const Pod pod : neighbours) {
     for (const Member& relay : relays_of(context_.roster->view(pod))) tell(relay);
   }

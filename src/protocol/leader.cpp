@@ -44,6 +44,9 @@ void Leader::think() {
         .base = summary.standing.base, .saved = saved_, .condition = {.files_whole = false}};
     return board_.publish(std::move(summary));
   }
+  if (alone_.held(context_.now, is_stranded(context_, view_)) > context_.settings.cut_off) {
+    halt("is down to one machine, and no spare came");
+  }
   if (!orders_.start) choose_start();
   if (!orders_.start) return;
 
@@ -64,17 +67,17 @@ void Leader::think() {
     measure_save_cost();
     advance_base();
     announce_save();
-    scheduler_.think(muster_.burden());
+    if (is_running()) scheduler_.think(muster_.burden());
   }
   summarize();
   check_logs_remain();
 }
 
 void Leader::take_stock() {
-  // Nobody watches a machine that is leaving, so its copies count only while it speaks.
-  if (view_.leaving &&
-      !context_.post.heard_within(view_.leaving->id, context_.settings.dead_after)) {
-    muster_.forget(view_.leaving->id);
+  // Nobody watches a former member, so its copies count only while it speaks.
+  for (const Member& former : former_members(view_)) {
+    if (!context_.post.heard_within(former.id, context_.settings.dead_after))
+      muster_.forget(former.id);
   }
   for (const auto& [id, report] : muster_.reports()) {
     const Save& base = report.standing.base;
@@ -89,13 +92,15 @@ void Leader::take_stock() {
   }
 }
 
-bool Leader::has_its_copies(const Stock& stock) const {
+bool Leader::is_with_its_holders(const Stock& stock) const {
   return std::ranges::all_of(stock.holders, [&](const auto& entry) {
-    const std::vector<Member> holders = context_.roster->holders(entry.first);
-    return holders.size() >= context_.copies_needed() &&
-           std::ranges::all_of(holders,
+    return std::ranges::all_of(context_.roster->holders(entry.first),
                                [&](const Member& m) { return entry.second.contains(m.id); });
   });
+}
+
+bool Leader::has_its_copies(const Stock& stock) const {
+  return !is_stranded(context_, view_) && is_with_its_holders(stock);
 }
 
 bool Leader::has_reached(const Save& save) const {
@@ -119,29 +124,26 @@ std::optional<Save> Leader::newest_start() const {
   return start;
 }
 
-// The first orders drop every save that is not whole, and let a leaving machine go.
-bool Leader::may_find_better_than(const std::optional<Save>& start) const {
+// The first orders drop every save that is not whole, so this is the one wait for a lost copy.
+Duration Leader::patience_with(const std::optional<Save>& start) const {
   const std::uint64_t newest = std::max(
       ordinal(orders_.base), orders_.stock.empty() ? 0 : ordinal(orders_.stock.back().save));
+  const std::vector<Member> former = former_members(view_);
+  const auto may_wake = [&](const Member& member) {
+    return !context_.post.is_gone(member.id) && !muster_.reports().contains(member.id);
+  };
+  // A promised save had two copies, so one former member cannot have taken it along.
+  const bool may_lack_a_save = !start || (former.size() > 1 && muster_.vouched() > newest);
+  // What is left of the cut-off time is for the news of a halt.
+  if (may_lack_a_save && std::ranges::any_of(former, may_wake))
+    return context_.settings.cut_off * 3 / 4;
   // A whole line may count already, with the news still on its way to a new leader.
-  if (!start && newest > ordinal(orders_.base)) return true;
-  const bool awaits_leaver = view_.leaving && !context_.post.is_gone(view_.leaving->id) &&
-                             !muster_.reports().contains(view_.leaving->id);
-  return awaits_leaver && (!start || muster_.vouched() > newest);
+  return !start && newest > ordinal(orders_.base) ? context_.settings.cut_off / 4 : Duration();
 }
 
 void Leader::choose_start() {
-  if (context_.settings.protect && count_domains(machines_) < context_.copies_needed()) {
-    if (alone_.held(context_.now, true) > context_.settings.cut_off) {
-      halt("is down to one machine, and no spare came");
-    }
-    return;
-  }
   const std::optional<Save> start = newest_start();
-  if (may_find_better_than(start) &&
-      stranded_.held(context_.now, true) <= context_.settings.cut_off / 4) {
-    return;
-  }
+  if (choosing_.held(context_.now, true) < patience_with(start)) return;
   if (!start) return halt("lost both copies of a save");
   orders_.start = start;
 
@@ -156,6 +158,7 @@ void Leader::choose_start() {
   }
   measured_ = orders_.stock.empty() ? ordinal(orders_.base) : ordinal(orders_.stock.back().save);
   if (view_.number == ViewNumber{}) return catch_up_with_other_origins();
+  if (!is_running()) return;
   const Superstep superstep = orders_.start->position.levels.back().superstep;
   context_.emit(effect::Note{
       view_.fault.empty() ? "restart" : "rollback",
@@ -268,24 +271,23 @@ void Leader::summarize() {
     }
   }
 
+  // On one domain it can hold no part of a new job save.
+  if (!is_running()) standing.condition = {.files_whole = false};
   const bool at_start = orders_.base.point.superstep == Superstep{};
   const Stock* base = orders_.find(orders_.base.point);
-  orders_.copies_whole = context_.settings.protect && is_mirrored && (at_start || base != nullptr);
   orders_.all_running = !standing.recovering;
-  standing.awaits_files = standing.recovering && !at_start && base == nullptr;
-  const Summary& previous = *board_.find(context_.roster->previous(pod_));
-  orders_.lent.reset();
-  if (previous.pod != pod_ && previous.standing.awaits_files) orders_.lent = previous.standing.base;
+  orders_.dismissed = context_.settings.protect && is_mirrored && (at_start || base != nullptr);
   for (const Stock& stock : orders_.stock) {
     // A save taken in this view is not relied on until it has its copies. An older one may be.
-    const bool copied = has_its_copies(stock);
-    if (!copied && (&stock == base || !noted_protected_)) orders_.copies_whole = false;
-    if (copied && is_line(stock.save) && stock.save.point.superstep > directions.committed &&
-        has_reached(stock.save)) {
+    if (!is_with_its_holders(stock) && (&stock == base || !noted_protected_))
+      orders_.dismissed = false;
+    if (has_its_copies(stock) && is_line(stock.save) &&
+        stock.save.point.superstep > directions.committed && has_reached(stock.save)) {
       standing.lines.push_back(stock.save);
     }
   }
-  standing.copies_whole = orders_.copies_whole;
+  // A stranded pod lets its former members go all the same, as they come back as spares.
+  standing.copies_whole = orders_.copies_whole = orders_.dismissed && is_running();
   if (orders_.copies_whole && standing.condition.files_whole && !standing.recovering &&
       !std::exchange(noted_protected_, true)) {
     context_.emit(

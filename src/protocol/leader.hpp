@@ -20,12 +20,8 @@ class Leader {
 
   std::optional<Member> draining_member() const { return muster_.draining_member(); }
 
-  // Before the start, by the reports so far. None unless they are a majority.
-  std::optional<Inventory> inventory() const { return muster_.inventory(orders_.base); }
-
-  bool can_move() const {
-    return orders_.copies_whole || (muster_.is_complete() && !orders_.start);
-  }
+  bool is_running() const { return orders_.start && !is_stranded(context_, view_); }
+  bool can_move() const { return orders_.copies_whole || (muster_.is_complete() && !is_running()); }
 
   // A save and a restart. None until the pod is protected and has been seen to step in this view.
   std::optional<Duration> cost_of_a_move() const;
@@ -36,10 +32,11 @@ class Leader {
 
  private:
   void take_stock();
+  bool is_with_its_holders(const Stock& stock) const;
   bool has_its_copies(const Stock& stock) const;
   bool has_reached(const Save& save) const;
   std::optional<Save> newest_start() const;
-  bool may_find_better_than(const std::optional<Save>& start) const;
+  Duration patience_with(const std::optional<Save>& start) const;
   void choose_start();
   void catch_up_with_other_origins();
   void advance_base();
@@ -55,7 +52,7 @@ class Leader {
   Pod pod_;
   PodView view_;
   std::vector<Member> machines_;
-  Muster muster_{context_, pod_, machines_};
+  Muster muster_{context_, machines_};
 
   Orders::Standing orders_;
   std::vector<Orders::Limits> limits_;
@@ -68,7 +65,7 @@ class Leader {
   Time began_ = context_.now;
   std::optional<Duration> restart_;  // from then until the first progress
   Stopwatch alone_;
-  Stopwatch stranded_;
+  Stopwatch choosing_;
   std::optional<std::vector<Member>> unconfirmed_;  // have not reported since the pod seemed lost
   bool noted_protected_ = false;
   Crier crier_;

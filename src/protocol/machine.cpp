@@ -159,7 +159,8 @@ void Machine::Parts::receive(Letter letter) {
     patron_.receive(letter.from, *spare);
   } else if (auto* ending = std::get_if<Ending>(&letter.message)) {
     // A machine that was evicted for its silence has no say.
-    if (context_.roster && !context_.roster->pod_of(sender)) return;
+    const std::optional<Pod> pod = context_.roster ? context_.roster->pod_of(sender) : std::nullopt;
+    if (context_.roster && (!pod || includes(context_.roster->view(*pod).evicted, sender))) return;
     end(*ending);
     herald_->receive(letter);
   } else if (station_) {
@@ -233,7 +234,7 @@ void Machine::Parts::install(Pod pod, PodView view) {
     if (view.number > early.number) early = std::move(view);
     return;
   }
-  if (includes(view.seats, context_.self.id) || view.leaving == context_.self)
+  if (includes(view.seats, context_.self.id) || includes(former_members(view), context_.self.id))
     context_.directory.appoint(pod);
   if (context_.roster->install(pod, std::move(view))) {
     context_.stirred = true;
@@ -314,17 +315,19 @@ std::vector<Effect> Machine::Parts::advance(Time now) {
 }
 
 void Machine::Parts::think() {
-  witness_.think(station_ ? &station_->vault() : nullptr);
+  witness_.think();
   if (checking_.allows(context_.now, kHeartbeat)) check_silence();
   context_.directory.think();
   if (proposal_) return;
   if (!station_) return applicant_.think();
   station_->think();
   patron_.tell_of_job_save();
-  // Unasked, it is in no hurry, and its copies may be the last.
-  const Duration longest_farewell = kLongestDrain + context_.settings.cut_off;
+  // Its copies may be the last, so it takes them to its disk rather than away.
+  if (leaving_.held(context_.now, station_->is_leaving()) >
+      kLongestDrain + context_.settings.cut_off) {
+    context_.conclude(Outcome::kHalted, "this machine was replaced, and its pod did not recover");
+  }
   if (station_->has_left() ||
-      leaving_.held(context_.now, station_->is_leaving()) > longest_farewell ||
       (draining_since_ && context_.now - *draining_since_ > kLongestDrain)) {
     leave(std::nullopt);
   }
@@ -361,7 +364,7 @@ void Machine::Parts::propose_verdict() {
   const bool deaf =
       context_.settings.machines > 1 && ending.outcome == Outcome::kHalted &&
       context_.now - context_.post.last_heard_anybody() > context_.settings.cut_off / 2;
-  if (deaf || !station_) {
+  if (deaf || !station_ || station_->is_leaving()) {
     if (station_) station_->close(ending);
     if (!station_) ending.remains = Remains::kUnseen;
     return leave(ending);

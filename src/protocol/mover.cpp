@@ -7,7 +7,8 @@ void Mover::think(const Save& base, bool has_printed_all) {
   const Scheduler::Move move = change ? Scheduler::Move::kNeeded : Scheduler::Move::kWanted;
   if (!change) change = faster_seating();
   leader_.scheduler().set_moving(change ? std::optional(move) : std::nullopt);
-  if (has_printed_all && leader_.scheduler().is_ready_to_move()) steward_.propose(*change, base);
+  const bool is_ready = !leader_.is_running() || leader_.scheduler().is_ready_to_move();
+  if (change && is_ready && has_printed_all) steward_.propose(*change, base);
 }
 
 std::optional<Change> Mover::needed_move() {

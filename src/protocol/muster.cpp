@@ -35,21 +35,6 @@ std::uint64_t Muster::vouched() const {
   return vouched;
 }
 
-std::optional<Inventory> Muster::inventory(const Save& base) const {
-  if (2 * reports_.size() <= machines_.size()) return std::nullopt;
-  Inventory inventory{.base = base, .unheard = machines_, .vouched = vouched()};
-  std::erase_if(inventory.unheard, [&](const Member& m) { return reports_.contains(m.id); });
-  std::map<std::uint64_t, Stock> found = holdings(base);
-  if (ordinal(base) > 0) found[ordinal(base)].save = base;
-  for (auto& [order, stock] : found) {
-    if (order > std::max(inventory.vouched, ordinal(base))) break;
-    stock.was_promised = true;
-    for (const Seat seat : context_.seating.seats(pod_)) stock.holders.try_emplace(seat);
-    inventory.stock.push_back(std::move(stock));
-  }
-  return inventory;
-}
-
 Burden Muster::burden() const {
   Burden burden;
   for (const auto& [id, report] : reports_) burden.include(report.burden);

@@ -1,14 +1,14 @@
 // The latest reports of a pod's members in one view, and what they add up to.
 #pragma once
 
-#include "protocol/stakes.hpp"
+#include "protocol/context.hpp"
 
 namespace polder {
 
 class Muster {
  public:
-  Muster(Context& context, Pod pod, const std::vector<Member>& machines)
-      : context_(context), pod_(pod), machines_(machines) {}
+  Muster(Context& context, const std::vector<Member>& machines)
+      : context_(context), machines_(machines) {}
 
   void receive(MachineId from, Report report);
   void forget(MachineId machine) { reports_.erase(machine); }
@@ -21,16 +21,12 @@ class Muster {
   std::map<std::uint64_t, Stock> holdings(const Save& base) const;
   std::uint64_t vouched() const;
 
-  // None unless the reports are a majority.
-  std::optional<Inventory> inventory(const Save& base) const;
-
   Burden burden() const;
   bool do_all_wait() const;
   std::optional<Member> draining_member() const;
 
  private:
   Context& context_;
-  Pod pod_;
   const std::vector<Member>& machines_;
   std::map<MachineId, Report> reports_;
 };

@@ -139,7 +139,10 @@ struct PodView {
   std::string fault;         // what caused this view, if it was not planned
   std::optional<Save> base;  // as its proposer knew it, in case all who did are lost
   Swap swap;
-  POLDER_FIELDS(number, seats, leaving, rollbacks, casualty, fault, base, swap)
+  // Since the copies were last whole. They may only have stalled, and then hand out their copies
+  // too.
+  std::vector<Member> evicted;
+  POLDER_FIELDS(number, seats, leaving, evicted, rollbacks, casualty, fault, base, swap)
 };
 
 // How a run starts. Written once. In a large fleet's store it covers only the first few pods.

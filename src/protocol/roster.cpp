@@ -25,6 +25,12 @@ std::vector<Member> machines_of(const PodView& view) {
   return machines;
 }
 
+std::vector<Member> former_members(const PodView& view) {
+  std::vector<Member> former = view.evicted;
+  if (view.leaving) former.push_back(*view.leaving);
+  return former;
+}
+
 std::size_t count_domains(const std::vector<Member>& members) {
   std::set<std::string_view> domains;
   for (const Member& member : members) domains.insert(member.domain);
@@ -40,10 +46,10 @@ bool Roster::install(Pod pod, PodView view) {
   if (has(pod) && view.number <= this->view(pod).number) return false;
   PodView& current = views_[pod];
   for (const Member& member : current.seats) pods_.erase(member.id);
-  if (current.leaving) pods_.erase(current.leaving->id);
+  for (const Member& member : former_members(current)) pods_.erase(member.id);
   current = std::move(view);
   for (const Member& member : current.seats) pods_[member.id] = pod;
-  if (current.leaving) pods_[current.leaving->id] = pod;
+  for (const Member& member : former_members(current)) pods_[member.id] = pod;
   return true;
 }
 

@@ -10,6 +10,8 @@ namespace polder {
 
 // Each machine of the view once, in seat order, without the one that is leaving.
 std::vector<Member> machines_of(const PodView& view);
+// The one that is leaving, and those that were evicted.
+std::vector<Member> former_members(const PodView& view);
 std::size_t count_domains(const std::vector<Member>& members);
 bool includes(const std::vector<Member>& members, MachineId id);
 
@@ -26,7 +28,7 @@ class Roster {
   const PodView& view(Pod pod) const { return views_.at(pod); }
   const Member& leader(Pod pod) const { return view(pod).seats.front(); }
   const Member& occupant(Seat seat) const;
-  std::optional<Pod> pod_of(MachineId id) const;  // also of a machine that is leaving
+  std::optional<Pod> pod_of(MachineId id) const;  // also of a former member
 
   // The occupant, then its partner if there is one: the next failure domain in the pod's ring.
   std::vector<Member> holders(Seat seat) const;

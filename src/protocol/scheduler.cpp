@@ -135,7 +135,7 @@ bool Scheduler::is_ready_to_move() const {
   const bool is_overdue = move_ == Move::kNeeded && context_.now - moving_since_ > kLongestParking;
   SavePoint saved = orders_.base.point;
   if (saved.level == kDetached) saved.level = kJobLevel;
-  return move_ && (!orders_.start || orders_.park_at.contains(saved) || is_overdue);
+  return move_ && (orders_.park_at.contains(saved) || is_overdue);
 }
 
 }  // namespace polder

@@ -28,7 +28,7 @@ class Scheduler {
   // move that is needed is made all the same.
   enum class Move { kNeeded, kWanted };
   void set_moving(std::optional<Move> move);
-  bool is_ready_to_move() const;
+  bool is_ready_to_move() const;  // of a pod that runs
   bool wants_line() const;
 
  private:

@@ -50,7 +50,7 @@ void Station::enter_view() {
     }
   }
   orders_.limits.back() = {};  // the pod's own rounds start afresh
-  term_.emplace(context_, pod_, vault_);
+  term_.emplace(context_, pod_);
   library_.note_new_view();
   observations_.enter_view();
   registrar_.write(record());
@@ -100,8 +100,7 @@ void Station::receive(Letter letter) {
                  [&](ObservationMessage& word) { observations_.receive(from, std::move(word)); },
                  [&](Report& report) {
                    learn(report.directions);
-                   if (term_->leader && !term_->steward.may_have_evicted_several() &&
-                       context_.post.is_newest(letter)) {
+                   if (term_->leader && context_.post.is_newest(letter)) {
                      term_->leader->receive(from.id, std::move(report));
                    }
                  },
@@ -116,7 +115,7 @@ void Station::receive(Letter letter) {
                    board_.learn(std::move(bulletin));
                  },
                  [&](AlsoSilent& word) {
-                   term_->watch.confirm(from.id, std::move(word));
+                   term_->watch.confirm(word);
                    context_.stirred = true;
                  },
                  [](auto&) {}},
@@ -139,7 +138,7 @@ void Station::obey(Orders orders) {
   orders_ = std::move(orders);
   if (!std::exchange(term_->has_orders, true)) {
     vault_.drop_torn(orders_.standing);
-    voucher_.note_first_orders(orders_.standing, view());
+    voucher_.note_first_orders(orders_.standing);
   }
   for (auto& [seat, crew] : crews_) crew.obey(orders_);
   observations_.trim(orders_.standing.base, orders_.standing.copies_whole);
@@ -245,12 +244,13 @@ void Station::detach(const Save& line) {
 
 void Station::think() {
   // The workers come first: other copies are fetched beside their replay, never before it.
-  if (term_->has_orders && start_crews()) vault_.follow(orders_.standing);
+  const bool is_idle = is_stranded(context_, view());
+  if (term_->has_orders && (is_idle || start_crews())) vault_.follow(orders_.standing);
   if (term_->has_orders && orders_.standing.detach) detach(*orders_.standing.detach);
   for (auto& [seat, crew] : crews_) crew.chase();
   reads_.chase();
   observations_.think();
-  if (orders_.standing.all_running && term_->has_orders) library_.keep_mirrored();
+  if ((orders_.standing.all_running || is_idle) && term_->has_orders) library_.keep_mirrored();
   courier_.sweep();
   report();
   if (term_->leader) lead();
@@ -305,21 +305,12 @@ void Station::lead() {
   board_.circulate();
 }
 
-std::optional<Inventory> Station::inventory() const {
-  const Orders::Standing& last = orders_.standing;
-  if (term_->has_orders || view().number == ViewNumber{})
-    return Inventory{last.base, last.stock, {}, last.lent};
-  if (auto reported = term_->leader ? term_->leader->inventory() : std::nullopt) return reported;
-  return last.start ? std::optional(voucher_.recall(last)) : std::nullopt;
-}
-
 void Station::change_view_if_needed() {
   Steward& steward = term_->steward;
   const Save& base = orders_.standing.base;
-  if (!includes(view().seats, context_.self.id)) return;
+  if (is_leaving()) return;
   if (term_->has_orders && orders_.standing.copies_whole) steward.note_copies_whole();
-  const std::vector<Member> lost = term_->watch.think([this] { return inventory(); });
-  if (observations_.pleads_for(lost)) return;
+  const std::vector<Member> lost = term_->watch.think();
   if (!lost.empty()) {
     const std::string fault = fmt::format("lost {}", names_of(lost));
     if (context_.settings.protect) return steward.propose({.evicted = lost, .fault = fault}, base);
@@ -328,9 +319,6 @@ void Station::change_view_if_needed() {
   if (term_->watch.suspects_anybody()) steward.scout(kHeartbeat);
   if (term_->casualty) return steward.propose(*term_->casualty, base);
   if (!term_->leader) return;
-  if (steward.may_have_evicted_several()) {
-    return steward.propose({.fault = "several machines stalled"}, base);
-  }
   if (term_->leader->must_jump_ahead()) return steward.propose({}, base);
   term_->mover->think(base, printer_.is_idle());
 }
@@ -342,7 +330,7 @@ Position Station::position() const {
 }
 
 bool Station::has_left() const {
-  return is_leaving() && term_->has_orders && orders_.standing.copies_whole;
+  return is_leaving() && term_->has_orders && orders_.standing.dismissed;
 }
 
 DiskRecord Station::record() const {

@@ -14,6 +14,7 @@
 #include "protocol/registrar.hpp"
 #include "protocol/steward.hpp"
 #include "protocol/vault.hpp"
+#include "protocol/voucher.hpp"
 #include "protocol/watch.hpp"
 
 namespace polder {
@@ -37,7 +38,7 @@ class Station {
   void think();
 
   void drain() { draining_ = true; }
-  bool is_leaving() const { return view().leaving == context_.self; }
+  bool is_leaving() const { return !includes(view().seats, context_.self.id); }
   bool has_left() const;
   void stop_workers();
   void resign();  // its seats are another's, so its disk must not count for them in a resume
@@ -55,8 +56,7 @@ class Station {
  private:
   // What lasts for one view only.
   struct Term {
-    Term(Context& context, Pod pod, const Vault& vault)
-        : watch(context, pod, vault), steward(context, pod) {}
+    Term(Context& context, Pod pod) : watch(context, pod), steward(context, pod) {}
 
     Watch watch;
     Steward steward;
@@ -80,7 +80,6 @@ class Station {
   void print_lines();
   void report();
   void lead();
-  std::optional<Inventory> inventory() const;
   void change_view_if_needed();
   DiskRecord record() const;
   void keep_record();

@@ -72,6 +72,7 @@ PodView next_view(const PodView& view, const Change& change, std::vector<Spare> 
                view.rollbacks + (change.fault.empty() ? 0 : 1),
                change.casualty ? change.casualty : view.casualty,
                change.fault};
+  next.evicted = change.evicted;
   next.swap = change.swap.value_or(Swap{view.swap.in_a_row});
   std::vector<Member> staying = machines_of(view);
   std::erase_if(staying, [&](const Member& member) {
@@ -176,7 +177,10 @@ PodView Steward::draft(const Change& change) const {
   const Roster& roster = *context_.roster;
   const PodView& view = roster.view(pod_);
   PodView next = next_view(view, change, spares_for(change), roster.is_another_stranded(pod_));
-  if (!next.leaving && !has_been_whole_) next.leaving = view.leaving;
+  if (has_been_whole_) return next;
+  next.evicted.insert(next.evicted.end(), view.evicted.begin(), view.evicted.end());
+  if (next.leaving && view.leaving) next.evicted.push_back(*view.leaving);
+  if (!next.leaving) next.leaving = view.leaving;
   return next;
 }
 
@@ -227,7 +231,6 @@ void Steward::propose(const Change& change, const Save& base) {
   }
   context_.emit(effect::Transact{std::move(transaction)});
   tried_ = context_.now;
-  has_tried_several_ = has_tried_several_ || change.evicted.size() > 1;
   following_up_.hold_until(context_.now + kFollowUp);
 }
 

@@ -37,7 +37,7 @@ class Steward {
   // With as many machines and domains, and with enough to go on if one of them is lost.
   bool would_leave_it_whole(const Change& change) const;
 
-  // Until the members have all their copies, later views keep the machine that is leaving.
+  // Until the members have all their copies, later views keep the former members.
   void note_copies_whole() { has_been_whole_ = true; }
 
   // Call it until the view changes.
@@ -46,10 +46,6 @@ class Steward {
   // A proposal may have been committed although its answer was lost, and its cause has passed
   // since.
   void follow_up();
-
-  // A save that is made after such a proposal could lose both its copies to it. Only the next view
-  // can rule that out, since the store may commit a request however late it comes.
-  bool may_have_evicted_several() const { return has_tried_several_; }
 
  private:
   void put_own_choice_first(std::vector<Member>& spares) const;
@@ -67,7 +63,6 @@ class Steward {
   Time store_answered_;
   Time proposed_;
   std::optional<Time> tried_;
-  bool has_tried_several_ = false;
   bool has_been_whole_ = false;
   Stopwatch proposing_;
   Throttle listing_;

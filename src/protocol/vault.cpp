@@ -143,10 +143,11 @@ std::vector<Member> Vault::sources(const Item& item, const Orders::Standing& ord
       continue;
     }
     const PodView& view = roster.view(*pod_);
-    for (const Member& member : view.seats) {
-      if (stock.holders.at(item.seat).contains(member.id)) add(member);
+    for (const std::vector<Member>& members : {view.seats, former_members(view)}) {
+      for (const Member& member : members) {
+        if (stock.holders.at(item.seat).contains(member.id)) add(member);
+      }
     }
-    if (view.leaving && stock.holders.at(item.seat).contains(view.leaving->id)) add(*view.leaving);
     return found;
   }
   const Plan& plan = *context_.plan;
@@ -392,16 +393,6 @@ std::vector<Holding> Vault::holdings(const Save& base) const {
     }
   }
   return holdings;
-}
-
-std::vector<Holding> Vault::copies() const {
-  std::vector<Holding> copies = holdings({});
-  for (const auto& [item, file] : files_) {
-    if (file.synced && item == file_item(item.seat, context_.directions.job_save)) {
-      copies.push_back({item.seat, file.name.save});
-    }
-  }
-  return copies;
 }
 
 std::optional<std::uint64_t> Vault::newest_complete() const {

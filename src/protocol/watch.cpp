@@ -18,10 +18,9 @@ constexpr std::size_t kWitnessesFromEachPod = 2;
 
 }  // namespace
 
-Watch::Watch(Context& context, Pod pod, const Vault& vault)
+Watch::Watch(Context& context, Pod pod)
     : context_(context),
       pod_(pod),
-      vault_(vault),
       machines_(machines_of(context.roster->view(pod))),
       began_(context.now) {
   const bool leads = machines_.front().id == context.self.id;
@@ -37,21 +36,20 @@ Duration Watch::silence(const Member& member) const {
   return context_.now - began_ - (starting ? grace : context_.settings.dead_after);
 }
 
-std::vector<Member> Watch::think(const Stocktaking& take_stock) {
+std::vector<Member> Watch::think() {
   const Duration suspicious = context_.settings.dead_after - kTrial - kPatience;
   std::vector<Member> convicted;
   for (const Member& member : watched_) {
     if (!context_.post.is_gone(member.id) && silence(member) < suspicious) {
       cases_.erase(member.id);
-    } else if (convicts(member, take_stock())) {
+    } else if (convicts(member)) {
       convicted.push_back(member);
     }
   }
   return convicted;
 }
 
-std::vector<Member> Watch::witnesses(const Member& suspect,
-                                     const std::vector<Stake>& stakes) const {
+std::vector<Member> Watch::witnesses(const Member& suspect) const {
   std::vector<Member> chosen;
   const auto add_from = [&](const std::vector<Member>& members, std::size_t most) {
     for (const Member& member : members) {
@@ -64,50 +62,26 @@ std::vector<Member> Watch::witnesses(const Member& suspect,
       --most;
     }
   };
-  for (const Stake& stake : stakes) add_from(stake.witnesses, stake.witnesses.size());
   add_from(machines_, kWitnessesFromEachPod);
   add_from(context_.roster->view(context_.roster->next(pod_)).seats, kWitnessesFromEachPod);
   return chosen;
 }
 
-bool Watch::is_safe(const Stake& stake, const Case& trial) const {
-  const auto has_it = [&](const std::vector<Holding>& copies) {
-    return std::ranges::count(copies, stake.image) > 0;
-  };
-  const auto covers = [&](const Member& witness) {
-    const bool is_surety = includes(stake.sureties, witness.id);
-    if (witness.id == context_.self.id) return is_surety || has_it(vault_.copies());
-    const auto word = trial.confirmations.find(witness.id);
-    return word != trial.confirmations.end() && (is_surety || has_it(word->second.copies));
-  };
-  return std::ranges::any_of(stake.witnesses, covers);
-}
-
-bool Watch::convicts(const Member& suspect, const std::optional<Inventory>& inventory) {
+bool Watch::convicts(const Member& suspect) {
   Case& trial = cases_[suspect.id];
-  const std::vector<Stake> stakes =
-      inventory ? stakes_in(suspect.id, *inventory, context_, pod_) : std::vector<Stake>();
-  const std::vector<Member> asked = witnesses(suspect, stakes);
+  const std::vector<Member> asked = witnesses(suspect);
   if (trial.probing.allows(context_.now, kHeartbeat)) {
     context_.post.ask(suspect, Pulse{});
     for (const Member& witness : asked) context_.post.send(witness, Probe{suspect});
   }
-
-  std::erase_if(trial.confirmations,
-                [&](const auto& entry) { return context_.now - entry.second.came > kLapse; });
-  if (trial.confirmations.empty() && !asked.empty()) return false;
-  // What is known of the copies may be stale, so it is not allowed to run the job into its cut-off.
-  if (context_.post.is_gone(suspect.id) || silence(suspect) > context_.settings.cut_off * 3 / 4)
-    return true;
-  return inventory && !inventory->may_omit_a_save_on(suspect.id) &&
-         silence(suspect) >= context_.settings.dead_after &&
-         std::ranges::all_of(stakes, [&](const Stake& stake) { return is_safe(stake, trial); });
+  const bool is_confirmed = trial.confirmed && context_.now - *trial.confirmed <= kLapse;
+  return (is_confirmed || asked.empty()) &&
+         (context_.post.is_gone(suspect.id) || silence(suspect) >= context_.settings.dead_after);
 }
 
-void Watch::confirm(MachineId witness, AlsoSilent word) {
+void Watch::confirm(const AlsoSilent& word) {
   const auto found = cases_.find(word.suspect);
-  if (found == cases_.end()) return;
-  found->second.confirmations[witness] = {context_.now, std::move(word.copies)};
+  if (found != cases_.end()) found->second.confirmed = context_.now;
 }
 
 void Witness::receive(const Contact& accuser, const Probe& probe) {
@@ -115,7 +89,7 @@ void Witness::receive(const Contact& accuser, const Probe& probe) {
   errands_.try_emplace({accuser.id, probe.suspect.id}, fresh).first->second.renewed = context_.now;
 }
 
-void Witness::think(const Vault* vault) {
+void Witness::think() {
   std::erase_if(errands_,
                 [&](const auto& entry) { return context_.now - entry.second.renewed > kLapse; });
   for (auto& [key, errand] : errands_) {
@@ -125,8 +99,7 @@ void Witness::think(const Vault* vault) {
         context_.now - errand.began >= kTrial && !context_.post.heard_within(suspect, kTrial);
     if ((silent || context_.post.is_gone(suspect)) &&
         errand.answering.allows(context_.now, kHeartbeat)) {
-      context_.post.send(errand.accuser,
-                         AlsoSilent{suspect, vault ? vault->copies() : std::vector<Holding>()});
+      context_.post.send(errand.accuser, AlsoSilent{suspect});
     }
   }
 }

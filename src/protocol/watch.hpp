@@ -1,46 +1,34 @@
 // Failure detection. A leader watches its members and they watch it. Nobody is evicted on one
-// machine's word, and nobody while it may hold the last copy of a save that its pod needs.
+// machine's word. A mistake loses no copy, since an evicted machine still hands out what it has.
 #pragma once
 
-#include <functional>
-
-#include "protocol/stakes.hpp"
+#include "protocol/context.hpp"
 
 namespace polder {
 
 // The accuser's side, for one view.
 class Watch {
  public:
-  // None if this machine cannot tell what its pod holds.
-  using Stocktaking = std::function<std::optional<Inventory>()>;
+  Watch(Context& context, Pod pod);
 
-  Watch(Context& context, Pod pod, const Vault& vault);
-
-  // The machines that should be evicted. It takes stock only if one is suspected.
-  std::vector<Member> think(const Stocktaking& take_stock);
+  // The machines that should be evicted.
+  std::vector<Member> think();
   bool suspects_anybody() const { return !cases_.empty(); }
 
-  void confirm(MachineId witness, AlsoSilent word);
+  void confirm(const AlsoSilent& word);
 
  private:
-  struct Confirmation {
-    Time came;
-    std::vector<Holding> copies;
-  };
-
   struct Case {
-    std::map<MachineId, Confirmation> confirmations;
+    std::optional<Time> confirmed;  // by a witness, last
     Throttle probing;
   };
 
   Duration silence(const Member& member) const;
-  std::vector<Member> witnesses(const Member& suspect, const std::vector<Stake>& stakes) const;
-  bool is_safe(const Stake& stake, const Case& trial) const;
-  bool convicts(const Member& suspect, const std::optional<Inventory>& inventory);
+  std::vector<Member> witnesses(const Member& suspect) const;
+  bool convicts(const Member& suspect);
 
   Context& context_;
   Pod pod_;
-  const Vault& vault_;
   std::vector<Member> machines_;
   std::vector<Member> watched_;
   Time began_;
@@ -53,7 +41,7 @@ class Witness {
   explicit Witness(Context& context) : context_(context) {}
 
   void receive(const Contact& accuser, const Probe& probe);
-  void think(const Vault* vault);  // null without a seat
+  void think();
 
  private:
   struct Errand {

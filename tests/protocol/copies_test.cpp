@@ -6,7 +6,7 @@
 #include "protocol/director.hpp"
 #include "protocol/leader.hpp"
 #include "protocol/library.hpp"
-#include "protocol/watch.hpp"
+#include "protocol/vault.hpp"
 
 namespace polder {
 namespace {
@@ -14,26 +14,34 @@ namespace {
 // As m9, a spare that has just taken the first seat of a pod from m0.
 class Copies : public testing::Test {
  protected:
-  explicit Copies(std::optional<Member> leaving = {}) {
-    PodView view = view_of({9, 1, 2});
-    view.leaving = std::move(leaving);
-    view.number = ViewNumber{1};
-    Plan plan{.views = {view}, .origins = {save_at(kJobLevel, 0)}};
+  Copies() {
+    Plan plan{.views = {view_of({9, 1, 2})}, .origins = {save_at(kJobLevel, 0)}};
     context_.directory.begin(plan);
     context_.plan = plan;
+  }
+
+  Context context_{{.shape = Shape::parse("1x3"), .machines = 3}, machine(9), {}, heap()};
+  Courier courier_{context_};
+  Vault vault_{context_, courier_, std::nullopt, {}};
+};
+
+// As m9, a spare that leads a pod in which m1 and m2 are left of the old members.
+class NewLeader : public testing::Test {
+ protected:
+  void begin(std::optional<Member> leaving, std::vector<Member> evicted) {
+    PodView view = view_of({9, 1, 2});
+    view.leaving = std::move(leaving);
+    view.evicted = std::move(evicted);
+    view.number = ViewNumber{1};
+    Plan plan{.views = {view}, .origins = {start_}};
+    context_.directory.begin(plan);
+    context_.plan = plan;
+    context_.directions.committed = line_.point.superstep;
     leader_.emplace(context_, board_.emplace(context_, Pod{0}), Pod{0});
   }
 
-  // Of m1, which has long been silent, on the word of m2.
-  bool evicts(const std::optional<Inventory>& inventory, std::vector<Holding> testimony = {}) {
-    Watch watch(context_, Pod{0}, vault_);
-    context_.now += 5s;
-    watch.think([&] { return inventory; });
-    watch.confirm(machine(2).id, {machine(1).id, std::move(testimony)});
-    return names(watch.think([&] { return inventory; })) == "m1";
-  }
-
   void report(int from, const Save& base, std::vector<Holding> images, std::uint64_t vouched) {
+    context_.post.accept({machine(from), machine(9).id});
     leader_->receive(machine(from).id,
                      {.standing = {.view = ViewNumber{1}, .images = images, .base = base},
                       .floors = std::vector<Round>(2),
@@ -41,100 +49,81 @@ class Copies : public testing::Test {
                       .vouched = vouched});
     leader_->think();
   }
-
-  Context context_{{.shape = Shape::parse("1x3"), .machines = 3}, machine(9), {}, heap()};
-  Courier courier_{context_};
-  Vault vault_{context_, courier_, std::nullopt, {}};
-  std::optional<Board> board_;
-  std::optional<Leader> leader_;
-  const Save start_ = save_at(kJobLevel, 0);
-};
-
-TEST_F(Copies, TheLastHolderOfASaveIsWaitedForOnlyIfThatMayHaveBeenPromised) {
-  Inventory inventory{start_, {{save_at(Level{1}, 3), {{Seat{0}, {machine(1).id}}}, true}}};
-  EXPECT_FALSE(evicts(inventory));
-  inventory.stock.front().was_promised = false;
-  EXPECT_TRUE(evicts(inventory));
-}
-
-TEST_F(Copies, TheLastHolderOfALineBehindTheBaseIsNotWaitedFor) {
-  const Stock line{save_at(kJobLevel, 2), {{Seat{0}, {machine(1).id}}}, true};
-  EXPECT_TRUE(evicts({{save_at(Level{1}, 3), {line}}}));
-  EXPECT_FALSE(evicts({{line.save, {line}}}));
-}
-
-TEST_F(Copies, AJobSaveOnSilentMachinesIsNotAtHand) {
-  const Save job_save = save_at(kJobLevel, 4);
-  context_.directions.committed = context_.directions.job_save = Superstep{4};
-  report(9, job_save, {}, kAnySave);
-  EXPECT_FALSE(evicts(leader_->inventory()));
-  report(2, job_save, {{Seat{1}, job_save}, {Seat{2}, job_save}}, 4);
-  EXPECT_FALSE(evicts(leader_->inventory()));
-  EXPECT_TRUE(evicts(leader_->inventory(), {{Seat{0}, job_save}}));
-  report(9, job_save, {{Seat{0}, job_save}}, kAnySave);
-  EXPECT_TRUE(evicts(leader_->inventory()));
-}
-
-TEST_F(Copies, ANewLeaderWaitsForTheRestOfALineThatItsPredecessorMayHaveAnnounced) {
-  const Save line = save_at(kJobLevel, 3);
-  report(9, start_, {}, kAnySave);
-  report(2, start_, {{Seat{2}, line}}, 0);
-  EXPECT_TRUE(evicts(leader_->inventory()));
-  report(2, start_, {{Seat{1}, line}, {Seat{2}, line}}, 3);
-  EXPECT_FALSE(evicts(leader_->inventory()));
-}
-
-TEST_F(Copies, ANewLeaderWaitsIfNobodyThatItHearsCanRuleOutASaveThatTheyKnowNothingOf) {
-  report(9, start_, {}, kAnySave);
-  report(2, start_, {}, kAnySave);
-  EXPECT_FALSE(evicts(leader_->inventory()));
-  report(2, start_, {}, 3);  // it was told of that save, and has yet to copy any of it
-  EXPECT_FALSE(evicts(leader_->inventory()));
-  report(2, start_, {}, 0);
-  EXPECT_TRUE(evicts(leader_->inventory()));
-}
-
-TEST_F(Copies, AMemberWaitsIfASaveMayHaveBeenPromisedThatItsLastOrdersDoNotList) {
-  Voucher voucher(vault_, false);  // the vault has no duties, so it can rule out nothing
-  const Orders::Standing orders{.base = start_};
-  voucher.note_first_orders(orders, view_of({0, 1, 2}));
-  EXPECT_FALSE(evicts(voucher.recall(orders)));
-  voucher.note_first_orders(orders, view_of({0, 3, 2}));
-  EXPECT_TRUE(evicts(voucher.recall(orders)));
-}
-
-// The same, while m5 is still leaving the last seat, which m2 has taken.
-class Farewell : public Copies {
- protected:
-  Farewell() : Copies(machine(5)) { context_.directions.committed = line_.point.superstep; }
-
-  void report_all(std::uint64_t vouched) {
+  // They lack the last seat's image of the line.
+  void report_all(const Save& base, std::uint64_t vouched) {
     report(9, start_, {}, kAnySave);
     report(2, start_, {}, kAnySave);
-    report(1, start_, {{Seat{0}, line_}, {Seat{1}, line_}}, vouched);
+    report(1, base, {{Seat{0}, line_}, {Seat{1}, line_}}, vouched);
   }
-  bool has_started() const {
-    return std::ranges::any_of(context_.effects, [](const Effect& effect) {
-      const auto* note = std::get_if<effect::Note>(&effect);
-      return note && note->kind == "restart";
-    });
-  }
+  void wake(int number) { report(number, start_, {{Seat{1}, line_}, {Seat{2}, line_}}, 3); }
 
+  const Save start_ = save_at(kJobLevel, 0);
   const Save line_ = save_at(kJobLevel, 3);
+  Context context_{{.shape = Shape::parse("1x3"), .machines = 3}, machine(9), {}, heap()};
+  std::optional<Board> board_;
+  std::optional<Leader> leader_;
 };
 
-TEST_F(Farewell, IsWaitedForIfItMayHaveTheRestOfAPromisedSave) {
-  report_all(3);
-  EXPECT_FALSE(has_started());
-  context_.post.accept({machine(5), machine(9).id});
-  report(5, start_, {{Seat{1}, line_}, {Seat{2}, line_}}, 3);
-  EXPECT_TRUE(has_started());
+TEST_F(NewLeader, WaitsForALeaverThatMayHaveTheRestOfAPromisedSave) {
+  begin(machine(5), {machine(0)});
+  report_all(start_, 3);
+  EXPECT_FALSE(leader_->is_running());
+  wake(5);
   EXPECT_EQ(board_->own().spread.slowest, line_.position);
 }
 
-TEST_F(Farewell, IsNotWaitedForIfThatSaveWasNeverPromised) {
-  report_all(0);
-  EXPECT_TRUE(has_started());
+TEST_F(NewLeader, WaitsForEvictedMachinesThatHaveTheRestOfItsBase) {
+  begin({}, {machine(5), machine(0)});
+  report_all(line_, 3);
+  EXPECT_FALSE(leader_->is_running());
+  wake(5);
+  EXPECT_EQ(board_->own().spread.slowest, line_.position);
+}
+
+TEST_F(NewLeader, WaitsIfNobodyThatItHearsCanRuleOutASaveThatTheyKnowNothingOf) {
+  begin({}, {machine(5), machine(0)});
+  for (const int number : {9, 1, 2}) report(number, start_, {}, kAnySave);
+  EXPECT_FALSE(leader_->is_running());
+}
+
+TEST_F(NewLeader, DoesNotWaitForASaveThatWasNeverPromised) {
+  begin(machine(5), {machine(0)});
+  report_all(start_, 0);
+  EXPECT_TRUE(leader_->is_running());
+}
+
+TEST_F(NewLeader, NeverWaitsAfterASingleCrash) {
+  begin({}, {machine(0)});
+  report_all(start_, 3);
+  EXPECT_TRUE(leader_->is_running());
+}
+
+TEST_F(NewLeader, DoesNotWaitForAJobSave) {
+  begin({}, {machine(5), machine(0)});
+  context_.directions.job_save = line_.point.superstep;
+  report_all(line_, 3);
+  EXPECT_TRUE(leader_->is_running());
+}
+
+TEST_F(NewLeader, HaltsAtOnceIfThoseWithTheRestOfItsBaseAreGone) {
+  begin({}, {machine(5), machine(0)});
+  for (const int number : {5, 0}) {
+    context_.post.send(machine(number), Pulse{});
+    context_.post.mark_gone(machine(number).id);
+  }
+  report_all(line_, 3);
+  EXPECT_EQ(context_.verdict.value().outcome, Outcome::kHalted);
+}
+
+TEST_F(NewLeader, HaltsWithinTheCutOffIfTheyStaySilent) {
+  begin({}, {machine(5), machine(0)});
+  report_all(line_, 3);
+  context_.now += context_.settings.cut_off / 2;
+  leader_->think();
+  EXPECT_FALSE(context_.verdict);
+  context_.now += context_.settings.cut_off / 4;
+  leader_->think();
+  EXPECT_TRUE(context_.verdict);
 }
 
 // As the root of a job that saves every second superstep, and whose one pod has a pod save beyond
@@ -222,15 +211,6 @@ class ThirdCopies : public testing::Test {
   const Save job_save_ = save_at(kJobLevel, 4);
   Context context_{{.shape = Shape::parse("2x3"), .machines = 6}, machine(3), {}, heap()};
 };
-
-TEST_F(ThirdCopies, AreAtStakeWhileTheirPodAwaitsThem) {
-  EXPECT_TRUE(stakes_in(machine(4).id, {job_save_}, context_, Pod{1}).empty());
-  const auto stakes =
-      stakes_in(machine(4).id, {.base = job_save_, .lent = job_save_}, context_, Pod{1});
-  ASSERT_EQ(stakes.size(), 1);
-  EXPECT_EQ(stakes.front().image.seat, Seat{1});
-  EXPECT_EQ(names(stakes.front().witnesses), "m1 m2");
-}
 
 TEST_F(ThirdCopies, AreSoughtWhereAnEarlierViewMayHavePutThem) {
   Courier courier(context_);

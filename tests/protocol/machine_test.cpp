@@ -239,36 +239,43 @@ TEST_F(OneMachine, NamesTheHeirOfEachSeatThatItStrikes) {
             (Heirs{{Seat{1}, "m1:7400"}, {Seat{4}, "m5:7400"}}));
 }
 
-TEST_F(OneMachine, EvictsNoSecondMachineWithTheRestOfALineThatItHasAnnounced) {
-  for (const bool was_announced : {true, false}) {
+// As m3, which has saved a line and then learns that it was evicted.
+class EvictedAlive : public OneMachine {
+ protected:
+  EvictedAlive() {
     join(3);
-    save_line(3, save_at(kJobLevel, 3), was_announced);
-    hear(kSpare, ViewNews{Pod{1}, numbered(1, view_of({3, 4, kSpare}))});
-    bool evicts = false;
-    for (int turn = 0; turn < 10; ++turn) {
-      list_spares({});
-      report(kSpare, 1);
-      hear(kSpare, AlsoSilent{machine(4).id});
-      evicts = evicts || did<effect::Transact>();
-    }
-    EXPECT_EQ(evicts, !was_announced);
+    save_line(3, line_, true);
+    PodView view = numbered(1, view_of({kSpare, 4, 5}));
+    view.evicted = {machine(3)};
+    hear(4, ViewNews{Pod{1}, view});
   }
+
+  const Save line_ = save_at(kJobLevel, 3);
+};
+
+TEST_F(EvictedAlive, HandsOutItsCopiesUntilItIsDismissed) {
+  EXPECT_EQ(sent_to<Report>(kSpare).value().standing.images.size(), 2);
+  hear(kSpare, WantImage{Item::image(Seat{3}, line_.point)});
+  EXPECT_TRUE(sent_to<Offer>(kSpare));
+
+  Orders orders{{.view = ViewNumber{1}, .start = line_, .base = line_},
+                std::vector<Orders::Limits>(2)};
+  hear(kSpare, orders);
+  EXPECT_FALSE(did<effect::Exit>());
+  orders.standing.dismissed = true;
+  hear(kSpare, orders);
+  EXPECT_FALSE(did<effect::Exit>().value().ending);
 }
 
-TEST_F(OneMachine, AnnouncesNoLineOnceItMayHaveEvictedBothHoldersOfAnImage) {
-  join(3);
-  for (const int mate : {4, 5}) report(mate, 0);
-  for (int turn = 0; turn < 10; ++turn) {
-    list_spares({});
-    for (const int mate : {4, 5}) hear(0, AlsoSilent{machine(mate).id});
-  }
-  ASSERT_TRUE(did<effect::Transact>());
+TEST_F(EvictedAlive, WritesItsCopiesToItsDiskIfTheJobHalts) {
+  hear(4, Ending{Outcome::kHalted});
+  EXPECT_EQ(did<effect::WriteFile>().value().file.save, detached(line_));
+}
 
-  save_line(3, save_at(kJobLevel, 3), true);  // both wake, and the store has not answered
-  hear(4, Pulse{});
-  EXPECT_TRUE(sent_to<Bulletin>(0).value().summaries.at(0).standing.lines.empty());
-  const Transaction retry = did<effect::Transact>().value().transaction;
-  EXPECT_EQ(names(decode<PodView>(retry.put.begin()->second).seats), "m3 m4 m5");
+TEST_F(EvictedAlive, CannotHaltTheJob) {
+  take(input::DiskFailed{"no space"});
+  EXPECT_TRUE(did<effect::Exit>());
+  EXPECT_FALSE(proposed_ending());
 }
 
 // The root's pod has a line, and word that the other pod has it too is on its way.

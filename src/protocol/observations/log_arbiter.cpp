@@ -58,7 +58,6 @@ LogArbiter::LogArbiter(Context& context, Pod pod)
 }
 
 void LogArbiter::receive(const Contact& from, LogTestimony testimony) {
-  history_.insert(testimony.history.begin(), testimony.history.end());
   LogTestimony& known = testimonies_[from.id];
   if (testimony.observes || !known.observes) known = std::move(testimony);
   const std::optional<LogRuling> before = ruling_;
@@ -77,14 +76,22 @@ bool LogArbiter::knows(const Member& machine) const {
   return found != testimonies_.end() && found->second.observes;
 }
 
+Duration LogArbiter::patience() const {
+  const auto may_wake = [&](const Member& former) {
+    return !context_.post.is_gone(former.id) && !testimonies_.contains(former.id);
+  };
+  return std::ranges::any_of(former_members(view_), may_wake) ? context_.settings.cut_off * 3 / 4
+                                                              : Duration();
+}
+
 void LogArbiter::rule() {
   const std::optional<LogRuling> before = ruling_;
   if (!ruling_) {
     if (!has_heard_all()) return;
     if (auto sources = find_logs(testimonies_, view_.seats, context_.seating.seats(pod_))) {
       ruling_ = {.sources = std::move(*sources)};
-    } else if (searching_.held(context_.now, true) > context_.settings.cut_off / 4) {
-      ruling_ = {.is_lost = true};  // until now, a machine that is leaving might have brought it
+    } else if (searching_.held(context_.now, true) >= patience()) {
+      ruling_ = {.is_lost = true};  // until now, a former member might have brought it
     } else {
       return;
     }

@@ -17,14 +17,11 @@ class LogArbiter {
 
   void receive(const Contact& from, LogTestimony testimony);
   void think();
-  void forget_history() { history_.clear(); }
-
-  // All that machines have testified to. It is empty unless the program observes.
-  HolderHistory history() const { return history_; }
 
  private:
   bool has_heard_all() const;
   bool knows(const Member& machine) const;
+  Duration patience() const;  // for a log that no testimony has
   void rule();
   void tell(const Contact& to);
 
@@ -32,7 +29,6 @@ class LogArbiter {
   Pod pod_;
   PodView view_;
   std::map<MachineId, LogTestimony> testimonies_;
-  HolderHistory history_;
   std::optional<LogRuling> ruling_;
   Stopwatch searching_;
   Throttle reminding_;

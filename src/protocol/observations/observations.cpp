@@ -16,7 +16,6 @@ void Observations::enter_view() {
   feeds_.clear();
   waiting_.clear();
   testifying_.release();
-  pleading_ = {};
   for (const Seat seat : context_.seating.seats(pod_)) {
     for (const Member& holder : context_.roster->holders(seat)) {
       history_[view_][seat].push_back(holder.id);
@@ -149,38 +148,9 @@ bool Observations::is_whole() const {
   return ruling_ && std::ranges::all_of(duties_, [&](Seat seat) { return has_log(seat); });
 }
 
-bool Observations::endangers(const std::vector<MachineId>& holders,
-                             const std::vector<Member>& silent) {
-  const Post& post = context_.post;
-  const auto may_return = [&](MachineId id) { return includes(silent, id) && !post.is_gone(id); };
-  const auto lives = [&](MachineId id) {
-    return !includes(silent, id) && post.heard_within(id, 3 * kHeartbeat);
-  };
-  return std::ranges::any_of(holders, may_return) && std::ranges::none_of(holders, lives);
-}
-
-// The next ruling will need a holder from each view since the copies were last whole.
-bool Observations::pleads_for(const std::vector<Member>& silent) {
-  bool is_at_risk = false;
-  if (!silent.empty()) {
-    HolderHistory history = arbiter_ ? arbiter_->history() : HolderHistory{};
-    if (observes_) history.insert(history_.begin(), history_.end());
-    for (const auto& [view, seats] : history) {
-      for (const auto& [seat, holders] : seats) is_at_risk |= endangers(holders, silent);
-    }
-  }
-  if (is_at_risk && calling_.allows(context_.now, kPatience)) {
-    const PodView& view = context_.roster->view(pod_);
-    for (const Member& machine : machines_of(view)) context_.post.ask(machine, Pulse{});
-    if (view.leaving) context_.post.ask(*view.leaving, Pulse{});
-  }
-  return pleading_.held(context_.now, is_at_risk) < context_.settings.cut_off / 2 && is_at_risk;
-}
-
 void Observations::trim(const Save& base, bool copies_whole) {
   if (copies_whole) {
     std::erase_if(logs_, [&](const auto& entry) { return entry.second.view < view_; });
-    if (arbiter_) arbiter_->forget_history();
     history_.erase(history_.begin(), history_.lower_bound(view_));
   }
   for (auto& [seat, log] : logs_) {

@@ -38,9 +38,6 @@ class Observations {
   // True on every seated machine of the pod before any value leaves a seat.
   bool has_observed() const { return observes_; }
 
-  // Whether to wait before these silent machines are evicted, since one may have a log's last copy.
-  bool pleads_for(const std::vector<Member>& silent);
-
  private:
   struct Waiting {
     input::WorkerSaid said;
@@ -55,7 +52,6 @@ class Observations {
   void testify();
   void ship();
   bool is_held(Seat seat, std::uint64_t log_end) const;
-  bool endangers(const std::vector<MachineId>& holders, const std::vector<Member>& silent);
   bool has_log(Seat seat) const;
   bool occupies(Seat seat) const { return context_.roster->occupant(seat).id == context_.self.id; }
 
@@ -74,8 +70,6 @@ class Observations {
   std::map<Seat, LogFeed> feeds_;
   std::map<Seat, std::deque<Waiting>> waiting_;
   Throttle testifying_;
-  Throttle calling_;
-  Stopwatch pleading_;
 };
 
 }  // namespace polder

@@ -1,5 +1,6 @@
 """Many workers write the results, and the files have the bytes that one process gives them."""
 
+import glob
 import time
 
 import pytest
@@ -45,7 +46,7 @@ def test_a_machine_may_die_while_they_are_written(tmp_path, start_job, expected,
 
     [machine] = holder(job.wait_for(holder))
     deadline = time.monotonic() + PATIENCE_SECONDS
-    while not (any(out.glob(sign)) or (out / "map.png").exists()):
+    while not (glob.glob(sign, root_dir=out) or (out / "map.png").exists()):
         assert time.monotonic() < deadline
         time.sleep(0.001)
     job.signal_machine(machine)

@@ -35,7 +35,9 @@ Zarr writers commonly leave out chunks that hold only the fill value, and then a
 looks like a whole one. Format 2 is a few JSON files and compressed blocks, so we write every chunk
 ourselves, and the tests read the store back with GDAL and xarray.
 
-## Results are compressed on threads
+## Results were compressed on threads
+
+[flood-results.md](flood-results.md) has the design that replaced this.
 
 We timed 1,000 steps of 3,072 by 3,072 cells at 2x3, once each and on a busy host. `basin` took 3.5 s, and 5.9 s
 with `--out`. A scenario with a coast took 7.2 s, and 8.4 s with five frames. So the results were the largest

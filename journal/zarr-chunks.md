@@ -18,5 +18,5 @@ A frame is marked complete by the array's shape, which every reader already obey
 a replay from a new run into an old store. Keeping the larger shape would show an old run's frames as
 new, so the shape follows the writer, and steps back during a replay of rank 0.
 
-The flood model keeps its own writer. It also runs with no `Job`, writes all layers from one process
+The flood model keeps [its own writer](flood-results.md). It also runs with no `Job` or no shared folder, writes
 into a staging folder, and needs coordinates, a reference system and a no-data value.

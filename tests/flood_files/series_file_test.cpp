@@ -1,5 +1,6 @@
 #include "input/series_file.hpp"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -145,7 +146,8 @@ TEST_F(ReadSeries, ConvertsAUnitThatALabelStates) {
                                                           {"M3/S", 1},
                                                           {"m**3 s-1", 1},
                                                           {"in m3/s", 1}};
-  for (const auto& [unit, size] : flows) expect_hour("time,flow (" + unit + ")" + rows, size);
+  for (const auto& [unit, size] : flows)
+    expect_hour(fmt::format("time,flow ({}){}", unit, rows), size);
   const std::vector<std::pair<std::string, double>> levels{{"US survey foot", 1200. / 3937},
                                                            {"ftUS", 1200. / 3937},
                                                            {"ftNAVD88", 0.3048},
@@ -158,11 +160,12 @@ TEST_F(ReadSeries, ConvertsAUnitThatALabelStates) {
                                                            {"m ü. NN", 1},
                                                            {"cm+NAP", 0.01},
                                                            {"metres above datum", 1}};
-  for (const auto& [unit, size] : levels) expect_hour("t,h [" + unit + "]" + rows, size, kLevel);
+  for (const auto& [unit, size] : levels)
+    expect_hour(fmt::format("t,h [{}]{}", unit, rows), size, kLevel);
   const std::vector<std::pair<std::string, double>> rates{
       {"mm/day", 1. / 24}, {"in/hr", 25.4}, {"m/s", 3.6e6}, {"mm/15min", 4}, {"mm per 5 min", 12}};
   for (const auto& [unit, size] : rates)
-    expect_hour("t,rain (" + unit + ")" + rows, size, kRainRate);
+    expect_hour(fmt::format("t,rain ({}){}", unit, rows), size, kRainRate);
 
   expect_hour("time (s) flow (cfs)\n0 1\n3600 1", cfs);
   expect_hour("time,flow\ns,cfs" + rows, cfs);

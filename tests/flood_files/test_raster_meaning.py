@@ -59,7 +59,7 @@ def follow(message):
     """Runs a message's command, if it has one, and returns the value of its line of scenario."""
     if command := re.search("Run `(.*?)`", message):
         subprocess.run(command[1], shell=True, check=True, capture_output=True)
-    return re.search(r"\w+ = (\{ file.*?\})", message)[1]
+    return re.findall(r"\w+ = (\{ file.*?\})", message)[0]
 
 
 def test_heights_are_converted_to_metres_upwards(folder):

@@ -106,6 +106,7 @@ bool Staging::publish(int writers) const {
   }
   sync(folder_);
   for (const fs::path& entry : entries_that_start(folder_, kPrefix)) fs::remove_all(entry, ignored);
+  sync(folder_);
   return true;
 }
 

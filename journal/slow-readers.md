@@ -28,6 +28,12 @@ failed writes were ignored. It now writes each stream on a thread and says how f
 for which the agent waits. After 10 s without such word the agent goes on alone, as a job must outlive its launcher. This also
 closed a known gap: the last lines before a host died used to arrive late or never.
 
+## What else could block the loop
+
+Starting a worker waits until its `exec` is done, and so for the program's file system, after a check that may read the whole program. Both now
+run on a thread. Two things remain. A machine reads the archive's list on its loop, but before it has offered itself, when nobody waits for it.
+And a read or a replay that needs a spilled part of the log may wait for the local disk.
+
 ## Standard error
 
 Messages had a thread already, with a queue that dropped lines beyond 65,536, and a launcher killed its agents 5 s after the end

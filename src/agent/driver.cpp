@@ -23,6 +23,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLeastReportGap = 20ms;
 constexpr Duration kLeaderReportGap = 200ms;
 constexpr Duration kMemberReportGap = 500ms;
+constexpr Duration kLongestReportDelay = 1s;
 constexpr Duration kTrimGap = 60s;
 
 // How long queued frames get to leave, and how long a keeper stays so that all hear of the ending.
@@ -237,7 +238,8 @@ void Driver::on_turn() {
   has_news_ |= std::exchange(store_health_, store_health) != store_health;
   if (protected_note_ && control_->is_healed()) perform(*std::exchange(protected_note_, {}));
   const bool is_report_due = now >= (has_news_ ? published_ + kLeastReportGap : report_due_);
-  if (is_report_due && !workers_.is_launching()) publish(now);
+  const bool waits_for_workers = workers_.is_launching() && now < report_due_ + kLongestReportDelay;
+  if (is_report_due && !waits_for_workers) publish(now);
   if (now >= trim_due_) {
     arena_.trim();
     trim_due_ = now + kTrimGap;

@@ -62,13 +62,12 @@ void Workers::start(Rank rank) {
   try {
     running_[rank].table = examiner_ ? nullptr : table_for(rank);
   } catch (const std::runtime_error& error) {
-    return give_up(rank, error);
+    return give_up(rank, error.what());
   }
   if (!is_launching_) launch_soon();
 }
 
-// One in each turn of the loop. A launch waits for the child to get a core, and on a busy host the
-// silence of many in a row would pass for a crash.
+// One in each turn of the loop, as each is lent its whole state.
 void Workers::launch_soon() {
   is_launching_ = true;
   asio::post(loop_, [this] {
@@ -84,10 +83,12 @@ void Workers::launch(Rank rank, Worker& worker) {
   const Pod pod = options_.settings.shape.pod_of(rank);
   const int niceness = options_.settings.crowded ? kCrowdedNiceness : kNiceness;
   try {
-    program_.check();
     worker.process = std::make_unique<WorkerProcess>(
         loop_, arena_,
-        Command{.arguments = options_.program, .environment = environment_, .niceness = niceness},
+        Command{.arguments = options_.program,
+                .environment = environment_,
+                .niceness = niceness,
+                .starter = &starter_},
         [=, this, &worker](FromWorker message) {
           if (worker.table) worker.table->porter().note(rank, message);
           on_message(rank, worker, std::move(message));
@@ -96,18 +97,27 @@ void Workers::launch(Rank rank, Worker& worker) {
             .on_end = [=, this, &worker](ProcessEnd end) { on_end(rank, worker, end); },
             .on_output = [=, this](std::string_view line) { scribe_.relay(pod, rank, line); },
             .on_error = [=, this, &worker](auto line) { on_error_line(rank, worker, line); },
-            .is_backed_up = [this] { return scribe_.is_backed_up(); }},
+            .is_backed_up = [this] { return scribe_.is_backed_up(); },
+            .on_start = [=, this,
+                         &worker](const auto& failure) { on_start(rank, worker, failure); }},
         worker.table ? &worker.table->table() : nullptr);
-    offer_to_out_of_memory_killer(worker.process->pid());
   } catch (const std::runtime_error& error) {
-    return give_up(rank, error);
+    return give_up(rank, error.what());
   }
   for (const ToWorker& message : std::exchange(worker.unsent, {})) worker.process->send(message);
 }
 
-void Workers::give_up(Rank rank, const std::exception& error) {
+void Workers::on_start(Rank rank, const Worker& worker, const std::string& failure) {
+  failure.empty() ? offer_to_out_of_memory_killer(worker.process->pid()) : give_up(rank, failure);
+}
+
+bool Workers::is_launching() const {
+  return std::ranges::any_of(running_, [](const auto& one) { return !one.second.has_started(); });
+}
+
+void Workers::give_up(Rank rank, std::string_view why) {
   running_.erase(rank);
-  const from_worker::Fail failure{fmt::format("cannot start a worker: {}", error.what())};
+  const from_worker::Fail failure{fmt::format("cannot start a worker: {}", why)};
   asio::post(loop_, [=, this] { on_input_(input::WorkerSaid{rank, failure}); });
 }
 
@@ -244,6 +254,7 @@ std::optional<Forecast> Workers::forecast() const {
 void Workers::describe(AgentReport& report, Time now) {
   std::map<Rank, TimeSpent> spent = spent_by_ended_;
   for (auto& [rank, worker] : running_) {
+    if (!worker.has_started()) continue;
     const bool has_moved = std::exchange(worker.reported_ordinal, worker.ordinal) != worker.ordinal;
     if (has_moved || worker.moved == Time()) worker.moved = now;
     add(spent[rank], worker.spent);

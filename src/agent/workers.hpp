@@ -40,9 +40,10 @@ class Workers {
   // Ends the job as a failing worker would. Does nothing on a machine without workers.
   void fail(std::string message);
 
-  bool is_launching() const { return is_launching_; }
+  bool is_launching() const;
 
-  // Fills in the workers, their time, their forecast and their hints. Not while any is launching.
+  // Fills in the workers, their time, their forecast and their hints. It leaves out those not
+  // started yet.
   void describe(AgentReport& report, Time now);
 
  private:
@@ -63,6 +64,8 @@ class Workers {
     Time moved;  // when a report last found a new ordinal
     TimeSpent spent;
     std::deque<std::string> last_errors;
+
+    bool has_started() const { return process && process->pid() != 0; }
   };
 
   struct Milestone {
@@ -73,7 +76,8 @@ class Workers {
   std::shared_ptr<SeatTable> table_for(Rank rank);
   void launch_soon();
   void launch(Rank rank, Worker& worker);
-  void give_up(Rank rank, const std::exception& error);
+  void give_up(Rank rank, std::string_view why);
+  void on_start(Rank rank, const Worker& worker, const std::string& failure);
   void on_message(Rank rank, Worker& worker, FromWorker message);
   void on_error_line(Rank rank, Worker& worker, std::string_view line);
   void on_end(Rank rank, const Worker& worker, ProcessEnd end);
@@ -88,6 +92,7 @@ class Workers {
   std::function<void()> on_ring_;
   Seating seating_{options_.settings.shape, options_.settings.machines};
   ProgramGuard program_{options_.program.front()};
+  Starter starter_{[this] { program_.check(); }};
   std::map<Rank, Worker> running_;
   std::map<Rank, Trail> trails_;
   std::map<Seat, std::weak_ptr<SeatTable>> tables_;

@@ -8,7 +8,9 @@
 #include <sys/wait.h>
 
 #include <asio/posix/stream_descriptor.hpp>
+#include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
+#include <atomic>
 #include <csignal>
 #include <cstring>
 #include <optional>
@@ -22,6 +24,16 @@ namespace {
 constexpr std::size_t kMaxLineBytes = std::size_t{64} * 1024;
 constexpr std::chrono::milliseconds kBackedUpRest{5};
 constexpr auto kReadable = asio::posix::descriptor_base::wait_read;
+
+// Empty if the action does not throw.
+std::string failure_of(const std::function<void()>& action) {
+  try {
+    action();
+    return "";
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+}
 
 // Hands over a pipe's bytes as lines.
 class LineReader : public std::enable_shared_from_this<LineReader> {
@@ -90,26 +102,30 @@ class LineReader : public std::enable_shared_from_this<LineReader> {
 class Process::Watch : public std::enable_shared_from_this<Watch> {
  public:
   Watch(asio::io_context& loop, Command command, Handlers handlers)
-      : on_end_(std::move(handlers.on_end)),
+      : loop_(loop),
+        command_(std::move(command)),
+        on_start_(std::move(handlers.on_start)),
+        on_end_(std::move(handlers.on_end)),
         is_backed_up_(std::move(handlers.is_backed_up)),
-        own_group_(command.own_group),
         pidfd_(loop) {
-    const Descriptor null(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "/dev/null"));
-    command.descriptors.emplace(STDIN_FILENO, null.get());
-    const Descriptor output = capture(loop, STDOUT_FILENO, std::move(handlers.on_output), command);
-    const Descriptor error = capture(loop, STDERR_FILENO, std::move(handlers.on_error), command);
-    pid_ = spawn(command);
-    const auto pidfd = static_cast<int>(::syscall(SYS_pidfd_open, pid_, 0));
-    const bool is_too_old = pidfd < 0 && errno == ENOSYS;
-    if (pidfd < 0) signal(SIGKILL);
-    if (is_too_old)
-      throw UsageError("this kernel lacks pidfd_open. Polder needs Linux 5.3 or later");
-    pidfd_.assign(checked(pidfd, "cannot watch a process"));
+    for (auto& [number, ours] : command_.descriptors) {
+      ours = hold(Descriptor(checked(::fcntl(ours, F_DUPFD_CLOEXEC, 0), "cannot start a process")));
+    }
+    command_.descriptors.emplace(
+        STDIN_FILENO,
+        hold(Descriptor(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "/dev/null"))));
+    capture(STDOUT_FILENO, std::move(handlers.on_output));
+    capture(STDERR_FILENO, std::move(handlers.on_error));
   }
 
   void start() {
-    for (const auto& reader : readers_) reader->await_input();
-    pidfd_.async_wait(kReadable, [self = shared_from_this()](std::error_code) { self->reap(); });
+    if (command_.starter == nullptr) return watch(spawn(command_));
+    asio::post(command_.starter->thread, [self = shared_from_this()]() mutable {
+      pid_t pid = 0;
+      const std::string failure = failure_of([&] { pid = self->spawn_unless_abandoned(); });
+      asio::io_context& loop = self->loop_;
+      asio::post(loop, [self = std::move(self), pid, failure] { self->note_start(pid, failure); });
+    });
   }
 
   void abandon() {
@@ -119,7 +135,7 @@ class Process::Watch : public std::enable_shared_from_this<Watch> {
   }
 
   void signal(int number) const {
-    if (!reaped_) ::kill(own_group_ ? -pid_ : pid_, number);
+    if (pid_ != 0 && !reaped_) ::kill(command_.own_group ? -pid_ : pid_, number);
   }
 
   void flush_lines() {
@@ -129,14 +145,40 @@ class Process::Watch : public std::enable_shared_from_this<Watch> {
   pid_t pid() const { return pid_; }
 
  private:
-  // Returns the child's end, which must stay open until the child has started.
-  Descriptor capture(asio::io_context& loop, int stream, LineHandler on_line, Command& command) {
-    if (!on_line) return {};
+  int hold(Descriptor childs_end) { return childs_ends_.emplace_back(std::move(childs_end)).get(); }
+
+  void capture(int stream, LineHandler on_line) {
+    if (!on_line) return;
     Pipe pipe = make_pipe();
-    command.descriptors[stream] = pipe.writing.get();
-    readers_.push_back(std::make_shared<LineReader>(loop, std::move(pipe.reading),
+    command_.descriptors[stream] = hold(std::move(pipe.writing));
+    readers_.push_back(std::make_shared<LineReader>(loop_, std::move(pipe.reading),
                                                     std::move(on_line), is_backed_up_));
-    return std::move(pipe.writing);
+  }
+
+  // On the starter's thread.
+  pid_t spawn_unless_abandoned() const {
+    if (abandoned_) return 0;
+    command_.starter->check();
+    return spawn(command_);
+  }
+
+  void note_start(pid_t pid, std::string failure) {
+    if (pid != 0) failure = failure_of([&] { watch(pid); });
+    abandoned_ ? signal(SIGKILL) : on_start_(failure);
+  }
+
+  void watch(pid_t pid) {
+    pid_ = pid;
+    childs_ends_.clear();
+    const auto pidfd = static_cast<int>(::syscall(SYS_pidfd_open, pid_, 0));
+    const bool is_too_old = pidfd < 0 && errno == ENOSYS;
+    if (pidfd < 0) signal(SIGKILL);
+    if (is_too_old) {
+      throw UsageError("this kernel lacks pidfd_open. Polder needs Linux 5.3 or later");
+    }
+    pidfd_.assign(checked(pidfd, "cannot watch a process"));
+    for (const auto& reader : readers_) reader->await_input();
+    pidfd_.async_wait(kReadable, [self = shared_from_this()](std::error_code) { self->reap(); });
   }
 
   void reap() {
@@ -150,14 +192,17 @@ class Process::Watch : public std::enable_shared_from_this<Watch> {
                                 : ProcessEnd{.status = WEXITSTATUS(status)});
   }
 
+  asio::io_context& loop_;
+  Command command_;
+  std::vector<Descriptor> childs_ends_;  // open until it has started
+  std::function<void(const std::string&)> on_start_;
   std::function<void(ProcessEnd)> on_end_;
   std::function<bool()> is_backed_up_;
-  bool own_group_;
   asio::posix::stream_descriptor pidfd_;
   std::vector<std::shared_ptr<LineReader>> readers_;
   pid_t pid_ = 0;
   bool reaped_ = false;
-  bool abandoned_ = false;
+  std::atomic<bool> abandoned_ = false;
 };
 
 Process::Process(asio::io_context& loop, const Command& command, Handlers handlers)

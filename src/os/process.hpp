@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <asio/io_context.hpp>
+#include <asio/thread_pool.hpp>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -14,13 +15,23 @@
 
 namespace polder {
 
+// A start waits for the program's file system, and for the child to get a core. This does that on a
+// thread of its own, one child after another.
+struct Starter {
+  ~Starter() { thread.join(); }
+
+  std::function<void()> check;  // runs there before each start, and throws to forbid it
+  asio::thread_pool thread{1};
+};
+
 struct Command {
   std::vector<std::string> arguments;              // the first is the program, looked up on PATH
   std::map<std::string, std::string> environment;  // on top of this process's
   std::map<int, int> descriptors;                  // the child's number for each of ours
   std::filesystem::path directory;                 // empty for ours
   int niceness = 0;                                // added to ours
-  bool own_group = false;  // it leads a new process group, and signals go to all of that group
+  bool own_group = false;      // it leads a new process group, and signals go to all of that group
+  Starter* starter = nullptr;  // without one, the child has started when its Process is made
 };
 
 struct ProcessEnd {
@@ -44,6 +55,8 @@ class Process {
     LineHandler on_output;                   // if empty, the child shares our standard output
     LineHandler on_error;                    // likewise for standard error
     std::function<bool()> is_backed_up;      // optional. While it is, the child's writes wait
+    // Only with a starter, before all others. After a failure, which is not empty, none follows.
+    std::function<void(const std::string& failure)> on_start;
   };
 
   // Throws UsageError if the program cannot be executed.
@@ -52,7 +65,7 @@ class Process {
   Process& operator=(const Process&) = delete;
   ~Process();  // kills the child without waiting, and no handler runs afterwards
 
-  pid_t pid() const;
+  pid_t pid() const;        // 0 until it has started
   void signal(int number);  // does nothing once the child has ended
 
   // Hands over the lines that the child has written so far, inside this call, and takes no more.

@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 
+#include <asio/post.hpp>
 #include <csignal>
+#include <future>
 
 #include "model/errors.hpp"
 #include "os/files.hpp"
@@ -34,6 +36,27 @@ Outcome run(const Command& command) {
 }
 
 Command shell(const std::string& script) { return {.arguments = {"sh", "-c", script}}; }
+
+TEST(Process, AStartThatBlocksLeavesTheLoopFree) {
+  asio::io_context loop;
+  const auto work = asio::make_work_guard(loop);
+  std::promise<void> loop_ran;
+  Starter starter{[ran = loop_ran.get_future().share()] { ran.wait(); }};
+  std::vector<std::string> heard;
+  const auto start = [&](const std::string& program) {
+    return std::make_unique<Process>(
+        loop, Command{.arguments = {program}, .starter = &starter},
+        Process::Handlers{.on_end = [&](ProcessEnd end) { heard.push_back(end.describe()); },
+                          .on_start = [&](const std::string& why) { heard.push_back(why); }});
+  };
+  start("true").reset();
+  const auto missing = start("/no/such/program");
+  const auto kept = start("true");
+  EXPECT_EQ(kept->pid(), 0);
+  asio::post(loop, [&] { loop_ran.set_value(); });
+  while (heard.size() < 3) loop.run_one();
+  EXPECT_THAT(heard, ElementsAre(HasSubstr("cannot run"), "", "exited with status 0"));
+}
 
 TEST(Process, ReportsLinesAndThenTheEnd) {
   const Outcome outcome = run(shell("echo one; echo; echo bad >&2; printf two; exit 3"));

@@ -97,12 +97,12 @@ std::array<Cuts::Branch, 2> Cuts::halves(const Branch& branch, std::span<const C
   return halves;
 }
 
-// A cut goes across the length of the work, which may be a river in a wide, dry box.
+// A cut goes where the work is thinnest about its middle, as across a river in a wide, dry box.
 std::size_t Cuts::choose_axis(const Profiles& profiles, const Cut& old) const {
   const auto appeal = [&](std::size_t axis) {
     const std::vector<double>& work = profiles.at(axis);
-    const auto length = std::ranges::upper_bound(work, 0.8 * work.back()) -
-                        std::ranges::upper_bound(work, 0.2 * work.back());
+    const auto length = std::ranges::upper_bound(work, 0.6 * work.back()) -
+                        std::ranges::upper_bound(work, 0.4 * work.back());
     return static_cast<double>(length) * (old.at >= 0 && axis == old.axis ? kWorthTurning : 1) /
            (axis == 2 ? kRowPreference.at(grid_.first_axis) : 1);
   };

@@ -22,10 +22,10 @@ class Spare : public core::Keepsake {
   std::string bytes;
 };
 
-// A loop of the job, as polder::Loop, which needs a source_location.
+// As polder::Loop, which needs a source_location.
 template <class Body>
-void run_loop(core::Worker& worker, Index count, core::Site site, Body body) {
-  for (core::Iteration at = worker.open_loop(0, count, site); at.step != core::StepId{};
+void run_loop(core::Worker& worker, int level, Index count, core::Site site, Body body) {
+  for (core::Iteration at = worker.open_loop(level, count, site); at.step != core::StepId{};
        at = worker.end_superstep(at.step, false)) {
     try {
       body(at);
@@ -82,7 +82,8 @@ class Stencil : public core::Stencil, public core::Keepsake {
     const bool is_first = worker_.get_state({}, has_advanced_).front() == std::byte{};
     const Index opening = is_first && rules.rests ? Census::legs_to_act(teams_.count()) : 0;
     bool has_new_rules = true;
-    run_loop(worker_, opening + rhythm_.legs(steps), site, [&](core::Iteration at) {
+    run_loop(worker_, 0, opening + rhythm_.legs(steps), site, [&](core::Iteration at) {
+      count_in_pod(site);
       worker_.view_keepsake(at.step);
       worker_.set_state(at.step, has_advanced_, core::bytes_of(true), false);
       if (captain() && std::exchange(has_new_rules, false)) captain()->forget_rest();
@@ -129,9 +130,20 @@ class Stencil : public core::Stencil, public core::Keepsake {
       captain()->take(at.step, leg, rules);
       if (rules.settle) rules.settle(at);
     } else {
-      worker_.begin_swap(at.step, {}, {});
-      worker_.end_swap(at.step);
+      pass_alone(at);
     }
+  }
+
+  void pass_alone(core::Iteration at) {
+    worker_.begin_swap(at.step, {}, {});
+    worker_.end_swap(at.step);
+  }
+
+  // A leg counts as a superstep of the pod too, in its status and for `--save-every pod=N`.
+  void count_in_pod(core::Site site) {
+    const int pod_level = static_cast<int>(worker_.shape().size()) - 1;
+    if (pod_level > 0)
+      run_loop(worker_, pod_level, 1, site, [&](core::Iteration at) { pass_alone(at); });
   }
 
   core::Worker& worker_;

@@ -2,10 +2,15 @@
 // follow from its own box alone, which shrink by the reach at each step. Between the pyramids lie
 // gaps. Each team fills what it needs of those to end the leg with its next box.
 //
-//   steps   +-----------+-----------+---------+   <- the next cut is at the edge of a pyramid's
-//   top,
-//     ^     |  core  \ rim \  gap  /  core    |      so one team fills the whole gap, and no cell
-//     is |     +----------------+----------------+      stepped twice except where cuts meet
+//                  | cut after the leg
+//     +------------+-------+------------+
+//     |  core    /   \ gap /     core   |    ^ steps
+//     |        /  rim  \ /              |    |
+//     +-----------------+---------------+
+//                       | cut before the leg
+//
+// The next cut is at the edge of a pyramid's top. So one team fills the whole gap, and no cell is
+// stepped twice except where cuts meet.
 //
 // A pyramid leaves a staircase in the two buffers: a cell has the last step that it took in one,
 // and the step before in the other. That is all that a gap needs of it.

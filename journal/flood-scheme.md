@@ -7,8 +7,8 @@ an oblique channel a neighbour is a closed face, so the blend was a friction, an
 channel 4 cells wide whose normal depth is 2 m stood at 6.57 m, and at 8.83 m with steps of 0.25 s. Every analytic test
 ran along the grid, so none saw it. We had seen the symptom, and had blamed the step ([time-step-margin.md](time-step-margin.md)).
 
-`cca1aed` is the commit that mended it, and later speed work is measured from there. Merewether without `time_step` has
-the digest `a2d8e440b25efe59`, from the scalar loop and from a local cluster that loses a machine.
+`cca1aed` is the commit that mended it, and later speed work is measured from there. Merewether without `time_step` had
+the digest `a2d8e440b25efe59` there, from the scalar loop and from a local cluster that loses a machine.
 
 The scheme's figures below are from the scalar loop, with a chosen step unless one is named.
 
@@ -73,6 +73,23 @@ We had expected the integer guess to win, since the published timings of Intel's
 vector's two roots and two quotients, against about 48 for all the other work. We had no such machine, and on ours the
 instruction is faster, exact and simpler. Interleaving more chains gained nothing: with a busy sibling the loop is bound by
 its count of instructions. Processors without fused multiply-add take one cell at a time through `std::fma`.
+
+## Rounding the flows
+
+This came later, and changed the bits once more: Merewether's digest is now `cfe57ca418c07130`. On real machines a third of the
+bytes in halos were noise in the flows' low bits. The kernel already rounded each flow, to 2^-40 m²/s, so a coarser grain is free.
+But a slope that adds less than half a grain in a step moves nothing. A pond 2 cm deep and 200 m long starts with a tilt of 8 mm,
+and this is what is left after 20,000 s:
+
+| grain | mm at a step of 0.02 s | 0.05 s | 0.25 s |
+|---|---|---|---|
+| 2^-40 | 0.04 | 0.01 | 0.01 |
+| 2^-20 | 8.00 | | |
+| 2^-21 | 8.00 | 0.18 | 0.13 |
+| **2^-20, and finer in proportion under 0.25 s** | 0.07 | 0.20 | 0.24 |
+
+With a fixed 2^-20, sheets of rain about 1 cm deep were also up to 2.3 mm further off at short steps. With the last choice, eight such
+cases moved by at most 0.12 mm, and no gauge of the two benchmarks moved its error by 0.1 mm. Short steps squeeze less well for it.
 
 ## The time step
 

@@ -185,6 +185,20 @@ TEST_P(Analytic, LowFrictionBringsNoChequerboard) {
   }
 }
 
+// Flows are rounded, and a short step adds little to them.
+TEST(Rounding, AShallowPondLevelsOutAtAShortStep) {
+  const Outcome outcome(
+      {.rows = 1,
+       .columns = 100,
+       .cell_size = 2,
+       .bed = field_of(flat),
+       .manning = 0.05F,
+       .initial_depth = field_of([](Index, Index column) { return 0.016 + 8e-5 * column; }),
+       .duration = 10'000,
+       .time_step = 0.02});
+  EXPECT_NEAR(outcome.depth.front(), outcome.depth.back(), 0.002);  // from 0.008
+}
+
 TEST(Balance, HoldsWithEveryKindOfForcing) {
   const Outcome outcome(crowded_basin(90, 2000));
   const Balance& end = outcome.reports.back().balance;

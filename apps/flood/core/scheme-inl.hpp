@@ -92,9 +92,9 @@ HWY_INLINE Faces apply(const scheme::Coefficients& step, const Forces& forces, V
   const Vector pushed = fused_minus(all(step.gravity), forces.force, flow);
   const Vector capped = hn::IfThenElseZero(
       forces.wet, hn::Min(hn::Max(pushed, next_depth * all(-step.cap)), depth * all(step.cap)));
-  const Vector kept = fused(capped, all(scheme::kNewShare),
-                            fused(flow, all(scheme::kOldShare), all(scheme::kFlowRounder)));
-  return {hn::IfThenElseZero(forces.wet, kept - all(scheme::kFlowRounder)),
+  const Vector kept =
+      fused(capped, all(scheme::kNewShare), fused(flow, all(scheme::kOldShare), all(step.rounder)));
+  return {hn::IfThenElseZero(forces.wet, kept - all(step.rounder)),
           fused(capped, all(step.continuity), all(scheme::kGrainRounder))};
 }
 

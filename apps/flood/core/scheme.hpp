@@ -24,9 +24,15 @@ inline constexpr double kWaveLimit = 0.68;
 // A face takes at most this much of a cell's water in a step, so no depth can fall below zero.
 inline constexpr double kFlowLimit = 0.25;
 
-// Adding this and taking it away rounds a small flow to a multiple of 2^-40, so that still water
-// never decays into slow denormal arithmetic, and no flow is -0.
-inline constexpr float kFlowRounder = 0x1.8p-17F;
+// Adding this and taking it away rounds a flow to a multiple of 2^-20 m2/s. Finer bits are noise
+// that would cost a third of the bytes of halos and saves. Still water then never decays into slow
+// denormal arithmetic either, and no flow is -0.
+//
+// A slope that adds less than half of that in a step moves nothing. So steps under a quarter of a
+// second round as much finer as they are shorter.
+inline float flow_rounder(double time_step) {
+  return std::ldexp(12.0F, std::min(std::ilogb(4 * time_step), 0));
+}
 
 // Water moves between cells, and enters them, in whole grains of depth. Up to a depth of 8 m that
 // is exact. Otherwise a steady gain of less than the spacing of floats is rounded away at every
@@ -56,13 +62,15 @@ struct Coefficients {
         gravity(static_cast<float>((1 + kLead) * kGravity * time_step / cell_size)),
         friction(static_cast<float>(cell_size / 2 * kPowerScale)),
         cap(static_cast<float>(kFlowLimit * cell_size / time_step)),
-        continuity(static_cast<float>(time_step / cell_size)) {}
+        continuity(static_cast<float>(time_step / cell_size)),
+        rounder(flow_rounder(time_step)) {}
 
   float dry_depth;
   float gravity;     // g dt / dx, with the lead
   float friction;    // dx / 2, in the scale of the power
   float cap;         // the most flow for each metre of depth
   float continuity;  // dt / dx
+  float rounder;
 };
 
 // The old state on one side of a face.
@@ -99,8 +107,8 @@ inline Face step_face(const Coefficients& step, float flow, const Side& here, co
                       std::fma(drag, 2 * step.gravity, power);
   const float capped = std::clamp(std::fma(-step.gravity, force, flow), -(next.depth * step.cap),
                                   here.depth * step.cap);
-  const float kept = std::fma(capped, kNewShare, std::fma(flow, kOldShare, kFlowRounder));
-  return {kept - kFlowRounder, std::fma(capped, step.continuity, kGrainRounder)};
+  const float kept = std::fma(capped, kNewShare, std::fma(flow, kOldShare, step.rounder));
+  return {kept - step.rounder, std::fma(capped, step.continuity, kGrainRounder)};
 }
 
 }  // namespace flood::scheme

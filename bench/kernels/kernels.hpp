@@ -1,0 +1,102 @@
+// What the two versions of each kernel share: their arguments, their data and their last line.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+
+#include "common/hash.hpp"
+
+namespace bench {
+
+using Index = std::int64_t;
+
+// Steps before the clock starts.
+inline constexpr Index kWarmUp = 3;
+
+inline constexpr Index kTableCellsPerRank = Index{1} << 20;
+inline constexpr Index kEntriesPerRow = 16;
+
+struct Task {
+  std::string kernel;
+  Index size = 0;
+  Index steps = 0;
+  bool skewed = false;
+
+  void add_options(CLI::App& app) {
+    app.add_option("kernel", kernel)
+        ->required()
+        ->check(CLI::IsMember({"stencil", "transpose", "updates", "sparse"}));
+    app.add_option("size", size, "Cells on a side, updates of a rank in a step, or rows")
+        ->required();
+    app.add_option("steps", steps)->required();
+    app.add_flag("--skewed", skewed, "Random indices favour the first cells");
+  }
+
+  Index random_index(std::uint64_t key, Index cells) const {
+    const double even = static_cast<double>(mix(key) >> 11) / 0x1p53;
+    return static_cast<Index>((skewed ? even * even * even : even) * static_cast<double>(cells));
+  }
+};
+
+inline void smooth_row(const double* above, const double* row, const double* below,
+                       double* __restrict out, Index count) {
+  for (Index x = 0; x < count; ++x) {
+    out[x] = 0.2 * (row[x] + row[x - 1] + row[x + 1] + above[x] + below[x]);
+  }
+}
+
+// Adds a block of `rows` by `columns` cells to its mirror image, in squares that fit the cache.
+inline void add_transposed(const double* block, Index rows, Index columns, double* out,
+                           Index out_stride) {
+  constexpr Index kSide = 32;
+  for (Index top = 0; top < rows; top += kSide) {
+    for (Index left = 0; left < columns; left += kSide) {
+      for (Index x = left; x < std::min(left + kSide, columns); ++x) {
+        for (Index y = top; y < std::min(top + kSide, rows); ++y) {
+          out[x * out_stride + y] += block[y * columns + x];
+        }
+      }
+    }
+  }
+}
+
+// The rows [first, end) of a matrix whose entries are all equal.
+class SparseRows {
+ public:
+  SparseRows(const Task& task, Index first, Index end) {
+    for (Index entry = first * kEntriesPerRow; entry < end * kEntriesPerRow; ++entry) {
+      columns_.push_back(static_cast<std::int32_t>(task.random_index(entry, task.size)));
+    }
+  }
+
+  void multiply(const double* vector, std::span<double> out) const {
+    for (std::size_t row = 0; row < out.size(); ++row) {
+      double sum = 0;
+      for (Index k = 0; k < kEntriesPerRow; ++k) sum += vector[columns_[row * kEntriesPerRow + k]];
+      out[row] = sum / 4;
+    }
+  }
+
+ private:
+  std::vector<std::int32_t> columns_;
+};
+
+class StepClock {
+ public:
+  void begin_step(Index number) {
+    if (number == kWarmUp) start_ = std::chrono::steady_clock::now();
+  }
+  void stop() { elapsed_ = std::chrono::steady_clock::now() - start_; }
+  void report(const Task& task, std::uint64_t digest) const {
+    fmt::print(stderr, "ms_per_step {:.4f} digest {:016x}\n",
+               elapsed_.count() / static_cast<double>(task.steps), digest);
+  }
+
+ private:
+  std::chrono::steady_clock::time_point start_;
+  std::chrono::duration<double, std::milli> elapsed_{};
+};
+
+}  // namespace bench

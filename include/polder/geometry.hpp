@@ -95,7 +95,7 @@ inline Halo halo(Index width) { return {{width}, {width}}; }
 
 // Who may use get, put and their kin. Views, halos and transfers work on every array.
 enum class Access : std::uint8_t {
-  kOpen,       // any worker, at any index; each boundary then copies the pages that changed
+  kOpen,       // any worker, at any index; boundaries above the pod copy the pages that changed
   kOpenInPod,  // a worker, at the indices that its own pod holds
   kClosed,     // nobody, not even the owner
 };

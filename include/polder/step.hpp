@@ -61,7 +61,7 @@ class Step : public Scope {
   }
 
   // As write(), with no copy. The program must set every cell of the boxes before it reads it,
-  // and before the boundary: for cells in others' halos or in transfers, before arrive().
+  // and before the boundary: for cells that others read, halos and transfers too, before arrive().
   template <class T, std::size_t N>
   View<T, N> overwrite(Array<T, N> array, const Some<Value<Box<N>>>& boxes) const {
     return view<T, N>(array.id, core::ViewMode::kOverwrite, boxes.span());

@@ -27,8 +27,8 @@ SeatTable::SeatTable(Agent& agent, Range<Rank> ranks, Porter::Listener listener)
 
 SeatTable::~SeatTable() { ::munmap(memory_.data(), memory_.size()); }
 
-void SeatTable::View::await(Counter& counter, Turn turn) {
-  while (counter.turn < turn) {
+void SeatTable::View::await(Counter& counter, const Condition& is_done) {
+  while (!is_done()) {
     table_.sleepers_.emplace_back(&counter, worker_->weak_from_this());
     worker_->sleep();
   }

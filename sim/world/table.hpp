@@ -17,7 +17,7 @@ class SeatTable {
    public:
     View(SeatTable& table, Worker* worker) : Table(table.memory_), table_(table), worker_(worker) {}
 
-    void await(Counter& counter, Turn turn) override;
+    void await(Counter& counter, const Condition& is_done) override;
     void wake(Counter& counter) override;
     void ring() override;
 

@@ -312,7 +312,7 @@ void Driver::publish(Time now) {
       .keeper = control_ && control_->keeps_store(),
       .store_is_down = control_ && control_->is_down(),
       .agent_cpu = process_cpu_time(),
-      .shared_memory_bytes = arena_.bytes_in_use(),
+      .shared_memory_bytes = arena_.bytes_in_use() + arena_.bytes_free(),
       .left = exit_began_.has_value(),
       .ending = ending_,
       .seats = Seating(options_.settings.shape, options_.settings.machines).seats().count,

@@ -128,7 +128,8 @@ void add_machine_metrics(Metrics& metrics, const JobStatus& job) {
       [](const AgentReport& report) { return !report.status.pod; });
   sum("log_bytes", "Size of the logs on this host.",
       [](const AgentReport& report) { return report.status.log_bytes; });
-  sum("shared_memory_bytes", "Size of saves, logs and parcels on this host.",
+  sum("shared_memory_bytes",
+      "Memory for saves, logs and parcels on this host, in use or kept for reuse.",
       [](const AgentReport& report) { return report.shared_memory_bytes; });
   sum("sent_bytes", "What the live machines on this host have sent.",
       [](const AgentReport& report) { return report.bytes_sent; });

@@ -125,16 +125,6 @@ Box3 Distribution::tile(std::size_t member) const {
   return box.empty() ? Box3{} : box;
 }
 
-std::size_t Distribution::Axis::slice_of(Index index) const {
-  return std::ranges::upper_bound(edges, index) - edges.begin() - 1;
-}
-
-std::size_t Distribution::owner(const Point3& point) const {
-  std::size_t member = 0;
-  for (std::size_t d = 0; d < 3; ++d) member += axes_[d].weights[axes_[d].slice_of(point[d])];
-  return member;
-}
-
 std::vector<Distribution::Share> Distribution::shares(const Box3& box) const {
   const Box3 inside = intersection(box, bounds_);
   if (inside.empty()) return {};

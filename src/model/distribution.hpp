@@ -22,7 +22,11 @@ class Distribution {
 
   const Box3& bounds() const { return bounds_; }
   Box3 tile(std::size_t member) const;
-  std::size_t owner(const Point3& point) const;  // the point must be in bounds
+  std::size_t owner(const Point3& point) const {  // the point must be in bounds
+    std::size_t member = 0;
+    for (std::size_t d = 0; d < 3; ++d) member += axes_[d].weights[axes_[d].slice_of(point[d])];
+    return member;
+  }
 
   // The non-empty parts of `box` that lie in each tile.
   std::vector<Share> shares(const Box3& box) const;
@@ -32,7 +36,15 @@ class Distribution {
   struct Axis {
     std::vector<Index> edges;
     std::vector<std::size_t> weights{0};
-    std::size_t slice_of(Index index) const;
+
+    // Indices are often random, so this search takes no branch that depends on them.
+    std::size_t slice_of(Index index) const {
+      std::size_t first = 0;
+      for (std::size_t count = weights.size(); count > 1; count -= count / 2) {
+        first += edges[first + count / 2] <= index ? count / 2 : 0;
+      }
+      return first;
+    }
   };
   using Grid = std::array<std::size_t, 3>;
 

@@ -48,8 +48,44 @@ auto with_number_type(core::Type type, Visit visit) {
   throw UsageError("add, sum, min and max need 32- or 64-bit integers or floats");
 }
 
-// Applies each of `values` to the element at the same place after `cells`. Integers wrap around,
-// and min and max are std::min and std::max with the cell as their first argument.
+template <class T>
+T wrapping_sum(T a, T b) {
+  if constexpr (std::is_integral_v<T>) {
+    using Unsigned = std::make_unsigned_t<T>;
+    return static_cast<T>(static_cast<Unsigned>(a) + static_cast<Unsigned>(b));
+  } else {
+    return a + b;
+  }
+}
+
+// Calls `use` with a function that applies one value of `size` bytes to one cell. Integers wrap
+// around, and min and max are std::min and std::max with the cell as their first argument.
+template <class Use>
+void with_combiner(Operation operation, core::Type type, std::size_t size, Use use) {
+  if (type == core::Type::kPlain && operation == Operation::kPut) {
+    return use([size](std::byte* cell, const std::byte* value) { std::memcpy(cell, value, size); });
+  }
+  with_number_type(type, [&]<class T>(T) {
+    const auto use_rule = [&](auto rule) {
+      use([rule](std::byte* cell, const std::byte* value) {
+        const T result = rule(load_unaligned<T>(cell), load_unaligned<T>(value));
+        std::memcpy(cell, &result, sizeof result);
+      });
+    };
+    switch (operation) {
+      case Operation::kPut:
+        return use_rule([](T, T b) { return b; });
+      case Operation::kAdd:
+        return use_rule([](T a, T b) { return wrapping_sum(a, b); });
+      case Operation::kMin:
+        return use_rule([](T a, T b) { return std::min(a, b); });
+      case Operation::kMax:
+        return use_rule([](T a, T b) { return std::max(a, b); });
+    }
+  });
+}
+
+// Applies each of `values` to the element at the same place after `cells`.
 void apply_operation(Operation operation, core::Type type, std::byte* cells, Bytes values);
 
 }  // namespace polder

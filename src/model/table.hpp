@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <functional>
 #include <optional>
 #include <utility>
 
@@ -100,7 +101,7 @@ class Table {
 
   struct alignas(64) Desk {
     Counter posted;
-    std::atomic<std::uint64_t> save_orders;   // SaveAt and RoomToSave, sent to this worker
+    std::atomic<std::uint64_t> orders;        // SaveAt, RoomToSave and Demand, sent to this worker
     std::uint64_t delivery;                   // where the agent's tray for it is
     std::array<std::uint64_t, kTrays> trays;  // where its own are, by turn
   };
@@ -150,12 +151,14 @@ class Table {
     return tray_at(desk(rank).trays[index(turn) % kTrays]);
   }
 
-  // Keeps the core until the counter has come so far, or the time has. Simulated workers have none.
-  virtual void spin(const Counter&, Turn, Time /*until*/) {}
+  using Condition = std::function<bool()>;
 
-  virtual void await(Counter& counter, Turn turn) = 0;  // until it has come so far
-  virtual void wake(Counter& counter) = 0;              // those who await it, once it has moved
-  virtual void ring() = 0;                              // for the agent
+  // Keeps the core until the condition holds, or the time has come. Simulated workers have none.
+  virtual void spin(const Condition&, Time /*until*/) {}
+
+  virtual void await(Counter& counter, const Condition& is_done) = 0;
+  virtual void wake(Counter& counter) = 0;  // those who await it, to look again
+  virtual void ring() = 0;                  // for the agent
 
  private:
   struct alignas(64) Head {

@@ -64,6 +64,14 @@ struct Send {
   POLDER_FIELDS(level, position, parcels, sources, tally, publication, followers)
 };
 
+// What pod-mates may look up until they pass the round after this one. It follows the round, for a
+// boundary of the pod that is not split, and only if somebody may need it.
+struct Reveal {
+  Round round{};
+  Versions versions;
+  POLDER_FIELDS(round, versions)
+};
+
 // Answered by one Found. A worker has one Read outstanding at a time.
 struct Read {
   std::vector<Lookup> lookups;
@@ -177,14 +185,21 @@ struct RoomToSave {
   POLDER_NO_FIELDS
 };
 
+// A pod-mate waits to look up this space. Reveal it, unless the round is past.
+struct Demand {
+  Round round{};
+  SpaceId space{};
+  POLDER_FIELDS(round, space)
+};
+
 }  // namespace to_worker
 
 using FromWorker =
     std::variant<from_worker::Send, from_worker::Read, from_worker::Saved, from_worker::Account,
                  from_worker::Hint, from_worker::Fail, from_worker::Done, from_worker::Ahead,
-                 from_worker::Footprint, from_worker::Observed>;
+                 from_worker::Footprint, from_worker::Observed, from_worker::Reveal>;
 using ToWorker = std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found,
-                              to_worker::SaveAt, to_worker::RoomToSave>;
+                              to_worker::SaveAt, to_worker::RoomToSave, to_worker::Demand>;
 
 // Whether the agent must hear the message in order with the worker's trays.
 inline bool keeps_its_turn(const FromWorker& message) {

@@ -31,14 +31,14 @@ std::unique_ptr<SharedTable> SharedTable::create(Range<Rank> ranks) {
 SharedTable::SharedTable(Descriptor file, Descriptor bell)
     : Mapping(file.get()), Table(at(0, size())), file_(std::move(file)), bell_(std::move(bell)) {}
 
-void SharedTable::spin(const Counter& counter, Turn turn, Time until) {
-  while (counter.turn < turn && Time::clock::now() < until) ::sched_yield();
+void SharedTable::spin(const Condition& is_done, Time until) {
+  while (!is_done() && Time::clock::now() < until) ::sched_yield();
 }
 
-void SharedTable::await(Counter& counter, Turn turn) {
-  while (counter.turn < turn) {
+void SharedTable::await(Counter& counter, const Condition& is_done) {
+  while (!is_done()) {
     const std::uint32_t word = counter.sleepers |= kSomebodySleeps;
-    if (counter.turn < turn) futex(counter.sleepers, FUTEX_WAIT, word);
+    if (!is_done()) futex(counter.sleepers, FUTEX_WAIT, word);
   }
 }
 

@@ -16,8 +16,8 @@ class SharedTable : private Mapping, public Table {
   int file() const { return file_.get(); }
   int bell() const { return bell_.get(); }
 
-  void spin(const Counter& counter, Turn turn, Time until) override;
-  void await(Counter& counter, Turn turn) override;
+  void spin(const Condition& is_done, Time until) override;
+  void await(Counter& counter, const Condition& is_done) override;
   void wake(Counter& counter) override;
   void ring() override;
 

@@ -127,24 +127,28 @@ bool Library::has_later_than(Seat seat, Level level, Round round) const {
   return next != entries_.end() && next->first.seat == seat && next->first.level == level;
 }
 
-std::optional<Blob> Library::look_up(const Lookup& lookup) const {
+void Library::add(Rank owner, from_worker::Reveal reveal) {
+  const Item item = Item::publication(context_.seating.seat_of(owner),
+                                      context_.settings.shape.pod_level(), reveal.round);
+  entries_[item].publication[owner].merge(reveal.versions);
+}
+
+const Version* Library::find(const Lookup& lookup) const {
   const Seat seat = context_.seating.seat_of(lookup.owner);
   const auto entry = entries_.find(Item::publication(seat, lookup.level, lookup.round));
-  if (entry == entries_.end()) return std::nullopt;
+  if (entry == entries_.end()) return nullptr;
   const auto versions = entry->second.publication.find(lookup.owner);
-  if (versions == entry->second.publication.end()) return std::nullopt;
-  static const Version kUnwritten;
+  if (versions == entry->second.publication.end()) return nullptr;
   const auto version = versions->second.find(lookup.space);
-  return read_spans(version == versions->second.end() ? kUnwritten : version->second, lookup.spans,
-                    context_.allocator);
+  return version == versions->second.end() ? nullptr : &version->second;
 }
 
 Answer Library::answer(const Query& query) const {
   std::vector<Blob> answers;
   for (const Lookup& lookup : query.lookups) {
-    std::optional<Blob> found = look_up(lookup);
-    if (!found) return {query.ticket, std::nullopt};
-    answers.push_back(std::move(*found));
+    const Version* version = find(lookup);
+    if (version == nullptr) return {query.ticket, std::nullopt};
+    answers.push_back(read_spans(*version, lookup.spans, context_.allocator));
   }
   return {query.ticket, std::move(answers)};
 }

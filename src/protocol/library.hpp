@@ -15,6 +15,10 @@ class Library {
   // Returns how many of its bytes the seat's previous publication does not share.
   std::uint64_t publish(Seat seat, Level level, Round round, Publication publication);
 
+  // Adds to what the owner has published in a round of its pod, and replaces nothing.
+  void add(Rank owner, from_worker::Reveal reveal);
+  bool lacks(const Lookup& lookup) const { return find(lookup) == nullptr; }
+
   // True too if there is nothing to mirror, or nobody to do so.
   bool is_mirrored(Seat seat, Level level, Round round) const;
   void keep_mirrored();
@@ -59,7 +63,7 @@ class Library {
   std::uint64_t fresh_bytes(const Item& item) const;
   std::vector<Member> missing_mirrors(const Item& item, const Entry& entry) const;
   void offer_if_due(const Item& item, Entry& entry);
-  std::optional<Blob> look_up(const Lookup& lookup) const;
+  const Version* find(const Lookup& lookup) const;
 
   Context& context_;
   Courier& courier_;

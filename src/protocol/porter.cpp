@@ -43,7 +43,11 @@ void Porter::note(Rank rank, const FromWorker& message) {
 bool Porter::carry(Rank rank, const ToWorker& message) {
   if (std::holds_alternative<to_worker::SaveAt>(message) ||
       std::holds_alternative<to_worker::RoomToSave>(message)) {
-    ++table_.desk(rank).save_orders;
+    ++table_.desk(rank).orders;
+  }
+  if (std::holds_alternative<to_worker::Demand>(message)) {
+    ++table_.desk(rank).orders;
+    table_.wake(table_.delivered());  // the turn may be waiting for the one who demands
   }
   const auto* delivery = std::get_if<to_worker::Deliver>(&message);
   if (delivery == nullptr || delivery->level != shape_.pod_level()) return false;

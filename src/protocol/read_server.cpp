@@ -3,23 +3,55 @@
 #include <algorithm>
 
 namespace polder {
+namespace {
+
+// A query that still matters comes again, and is then demanded again.
+constexpr Duration kDemandLapses = 1s;
+
+}  // namespace
 
 void ReadServer::receive(const Contact& asker, Query query) {
-  const bool is_repeat = std::ranges::any_of(waiting_, [&](const Waiting& other) {
+  const auto is_same = [&](const Waiting& other) {
     return other.asker.id == asker.id && other.query.ticket == query.ticket;
+  };
+  if (std::ranges::any_of(demanding_, is_same)) return;
+  if (demand(query)) return demanding_.push_back({asker, std::move(query), context_.now});
+  if (std::ranges::none_of(waiting_, is_same)) waiting_.push_back({asker, std::move(query)});
+  answer_some();
+}
+
+bool ReadServer::demand(const Query& query) {
+  bool has_demanded = false;
+  for (const Lookup& lookup : query.lookups) {
+    if (lookup.level != context_.settings.shape.pod_level() || !library_.lacks(lookup)) continue;
+    if (!is_running_(lookup.owner)) return false;
+    context_.emit(effect::TellWorker{lookup.owner, to_worker::Demand{lookup.round, lookup.space}});
+    has_demanded = true;
+  }
+  return has_demanded;
+}
+
+void ReadServer::receive(Rank owner, from_worker::Reveal reveal) {
+  library_.add(owner, std::move(reveal));
+  const auto ready = std::ranges::stable_partition(demanding_, [&](const Waiting& one) {
+    return std::ranges::any_of(one.query.lookups,
+                               [&](const Lookup& lookup) { return library_.lacks(lookup); });
   });
-  if (!is_repeat) waiting_.push_back({asker, std::move(query)});
+  std::ranges::move(ready, std::back_inserter(waiting_));
+  demanding_.erase(ready.begin(), ready.end());
   answer_some();
 }
 
 void ReadServer::work() {
   if (std::exchange(turn_, context_.now) != context_.now) answered_ = {};
+  std::erase_if(demanding_,
+                [&](const Waiting& one) { return context_.now - one.came > kDemandLapses; });
   answer_some();
 }
 
 void ReadServer::answer_some() {
   for (; !waiting_.empty() && answered_.fits(kLargestRead); waiting_.pop_front()) {
-    const auto& [asker, query] = waiting_.front();
+    const auto& [asker, query, came] = waiting_.front();
     const ReadSize size = size_of(query.lookups);
     answered_.bytes += size.bytes;
     answered_.spans += size.spans;

@@ -1,5 +1,6 @@
 // Answers other workers' reads from the library. An answer is copied while the machine is silent,
-// so each turn makes only so many, and the rest wait.
+// so each turn makes only so many, and the rest wait. So does a read within the pod, until its
+// owners have revealed what it asks for.
 #pragma once
 
 #include <deque>
@@ -11,22 +12,28 @@ namespace polder {
 
 class ReadServer {
  public:
-  ReadServer(Context& context, const Library& library) : context_(context), library_(library) {}
+  ReadServer(Context& context, Library& library, std::function<bool(Rank)> is_running)
+      : context_(context), library_(library), is_running_(std::move(is_running)) {}
 
   void receive(const Contact& asker, Query query);
+  void receive(Rank owner, from_worker::Reveal reveal);
   void work();  // call it in every turn
 
  private:
   struct Waiting {
     Contact asker;
     Query query;
+    Time came;
   };
 
+  bool demand(const Query& query);
   void answer_some();
 
   Context& context_;
-  const Library& library_;
+  Library& library_;
+  std::function<bool(Rank)> is_running_;
   std::deque<Waiting> waiting_;
+  std::vector<Waiting> demanding_;
   ReadSize answered_;  // in this turn
   Time turn_;
 };

@@ -164,6 +164,8 @@ void Station::pass_on(Rank rank, FromWorker message) {
   if (!is_running(rank)) return;
   if (auto* read = std::get_if<from_worker::Read>(&message)) {
     reads_.begin(rank, std::move(*read));
+  } else if (auto* reveal = std::get_if<from_worker::Reveal>(&message)) {
+    read_server_.receive(rank, std::move(*reveal));
   } else if (const std::optional<Image> image = crews_.at(seat).take(rank, std::move(message))) {
     vault_.keep(seat, *image);
   }

@@ -92,7 +92,7 @@ class Station {
   Library library_{context_, courier_};
   Spillway spillway_{context_};
   Reads reads_{context_};
-  ReadServer read_server_{context_, library_};
+  ReadServer read_server_{context_, library_, [this](Rank rank) { return is_running(rank); }};
   Printer printer_{context_};
   Observations observations_{context_, pod_};
   Vault vault_;

@@ -18,8 +18,10 @@ AgentLine::AgentLine(Port& port)
       started_(Time::clock::now()),
       last_account_(started_) {
   spent_.waiting.resize(shape().depth());
-  if (Table* table = port.table())
+  if (Table* table = port.table()) {
     place_.emplace(*table, rank(), start_.crowded, spent_.waiting.back());
+    place_->on_orders = [this] { receive_orders(); };
+  }
 }
 
 void AgentLine::send(FromWorker message) {
@@ -49,6 +51,9 @@ void AgentLine::receive_one() {
     deliveries_[key] = std::move(*delivery);
   } else if (auto* found = std::get_if<to_worker::Found>(&message)) {
     found_ = std::move(*found);
+  } else if (const auto* demand = std::get_if<to_worker::Demand>(&message)) {
+    ++orders_received_;
+    on_demand(*demand);
   } else if (std::holds_alternative<to_worker::RoomToSave>(message)) {
     room_to_save_ = true;
     ++orders_received_;
@@ -92,7 +97,7 @@ std::vector<Blob> AgentLine::read(std::vector<Lookup> lookups) {
 }
 
 void AgentLine::receive_orders() {
-  while (place_ && orders_received_ < place_->save_orders()) receive_one();
+  while (place_ && orders_received_ < place_->orders()) receive_one();
 }
 
 bool AgentLine::take_save_order(const SavePoint& point) {

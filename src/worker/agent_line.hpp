@@ -30,6 +30,9 @@ class AgentLine {
 
   Place* place() { return place_ ? &*place_ : nullptr; }
 
+  // Called during any call that waits for the agent.
+  std::function<void(const to_worker::Demand&)> on_demand;
+
   void send(FromWorker message);
   to_worker::Deliver await_delivery(Level level, Round round);
   std::vector<Blob> look_up(std::vector<Lookup> lookups);

@@ -82,6 +82,10 @@ class BlobReader {
       out = out.subspan(part.size());
     }
   }
+  // The next bytes, as far as they lie together.
+  Bytes peek() { return available(), current_; }
+  void skip(std::size_t size) { take(size); }  // of those
+
   template <class T>
   T read() {
     T value;

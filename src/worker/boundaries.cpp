@@ -22,18 +22,23 @@ Boundaries::Boundaries(AgentLine& agent, Catalog& catalog)
 }
 
 void Boundaries::pass(Level level, const std::string& doing, Collectives collectives) {
+  has_passed_ = true;
   commit_views();
   pass_inner_outward(level, doing);
   send_outward(level, doing, std::move(collectives));
   receive_outward(level, doing, false);
   pass_inward(doing);
+  publisher_.reveal_popular();
 }
 
 // Sibling groups may differ in whether they split, so only the inner rounds' claims say so.
 void Boundaries::arrive(Level level, const std::string& doing, Collectives collectives,
                         const Excerpt& excerpt) {
   const bool in_pod = level == agent_.shape().pod_level();
+  splits_pod_ = in_pod;
+  has_split_pod_ |= in_pod;
   if (in_pod) {
+    publisher_.reveal_all();
     for (SharedArray& array : catalog_.arrays()) {
       if (array.tile().has_writable_view()) control_.changed[index(level)].insert(array.id());
     }
@@ -52,6 +57,7 @@ void Boundaries::arrive(Level level, const std::string& doing, Collectives colle
   }
   if (!in_pod) {
     pass_inward("arriving early, " + doing);
+    publisher_.reveal_popular();
   } else if (agent_.place()) {
     agent_.place()->make_way();
   }
@@ -62,6 +68,8 @@ void Boundaries::wait(Level level, const std::string& doing) {
   pass_inner_outward(level, doing);
   receive_outward(level, doing, true);
   pass_inward(doing);
+  splits_pod_ = false;
+  publisher_.reveal_popular();
 }
 
 void Boundaries::pass_last(const std::string& doing) {
@@ -73,6 +81,7 @@ void Boundaries::pass_last(const std::string& doing) {
 // Each cell travels at the level between its two owners, so only those that change pods are logged.
 void Boundaries::relayout(Level level, const std::string& doing,
                           std::span<const Relayout> changes) {
+  publisher_.withdraw();
   std::vector<Tile> old = catalog_.relayout(changes);
   for (const Relayout& change : std::views::reverse(changes)) {
     control_.outbox.hand_over(catalog_[change.array], old.back(), agent_.allocator());
@@ -90,6 +99,7 @@ void Boundaries::relayout(Level level, const std::string& doing,
   if (has_peers(level)) show_changes(level, doing);
   changed_at_ = level;
   pass_inward(doing);
+  publisher_.reveal_popular();
 }
 
 void Boundaries::begin_swap(Level level, std::span<const core::Packet> packets,
@@ -181,6 +191,7 @@ void Boundaries::receive_outward(Level level, const std::string& doing, bool was
   if (!has_peers(level) || !(wrote || catalog_.traffic(level).transfers_show)) return;
 
   // What the others have just been shown lacks this boundary's writes.
+  if (!publishes_with_rounds(level) && !catalog_.traffic(level).has_halos) return;
   if (!was_split) return show_changes(level, doing);
   const auto carries = [&](const Route& route) {
     return route.halo && written_.contains(route.array);
@@ -197,6 +208,11 @@ void Boundaries::show_changes(Level level, const std::string& doing) {
   send(level, doing, {}, {carries}, may_close(level));
   changed.clear();
   receive(level, doing);
+}
+
+// Other pods may replay a round, and a split boundary shows values that no tile keeps.
+bool Boundaries::publishes_with_rounds(Level level) const {
+  return level != agent_.shape().pod_level() || splits_pod_;
 }
 
 bool Boundaries::may_close(Level level) const {
@@ -227,7 +243,9 @@ void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo 
 
   for (const core::ArrayId id : traffic.watched) {
     // Writes cause a second round, and nobody reads what the first one published.
-    if (message.tally.wrote || !has_peers(level) || !catalog_[id].open_at(level)) continue;
+    if (message.tally.wrote || !has_peers(level) || !catalog_[id].open_at(level) ||
+        !publishes_with_rounds(level))
+      continue;
     message.publication[space_id(SpaceKind::kArray, index(id))] =
         cargo.frozen ? Version{cargo.frozen->at(id).snapshot(allocator)}
                      : catalog_[id].tile().publish(allocator);
@@ -281,11 +299,15 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   const Blob own = std::exchange(in_flight.own_parcel, {});
   if (!own.empty()) parcels_.push_back({agent_.rank(), BlobReader(own)});
 
+  if (level == agent_.shape().pod_level()) publisher_.withdraw();
   written_.clear();
   unpack(catalog_, traffic, parcels_, in_flight.frozen, written_, packets_);
   for (const core::ArrayId array : written_) mark_changed(array);
   progress.passed = progress.sent;
   control_.published[index(level)] = catalog_.arrays().size();
+  // A mate may be through an outer boundary, and read, while this worker still waits in it. If that
+  // boundary changes the tiles, it ends with a later round.
+  if (!publishes_with_rounds(level)) publisher_.offer(progress.passed);
   return std::move(delivery.total);
 }
 
@@ -326,6 +348,8 @@ void Boundaries::restore(Control control, Snapshot& state) {
                                    catalog_[id].element().type);
     }
   }
+  // If the pod's boundary was split, the agent has that round from the save, and keeps it.
+  publisher_.offer(position().levels.back().passed);
 }
 
 }  // namespace polder::worker

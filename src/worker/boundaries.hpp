@@ -3,6 +3,7 @@
 
 #include "worker/agent_line.hpp"
 #include "worker/parcels.hpp"
+#include "worker/publisher.hpp"
 
 namespace polder::worker {
 
@@ -39,6 +40,8 @@ class Boundaries {
   bool published(core::ArrayId array, Level level) const {
     return index(array) <= control_.published[index(level)];
   }
+  bool may_split_pod() const { return has_split_pod_ || !has_passed_; }
+  Publisher& publisher() { return publisher_; }
   Outbox& outbox() { return control_.outbox; }
   SavePoint count_superstep(Level level);
 
@@ -69,6 +72,7 @@ class Boundaries {
   // The tally's claim is still to be filled in.
   void send(Level level, const std::string& doing, Tally tally, Cargo cargo, bool closed);
   void post(Place& place, const std::string& doing, const Tally& tally, const Cargo& cargo);
+  bool publishes_with_rounds(Level level) const;
   bool may_close(Level level) const;
   bool has_peers(Level level) const { return agent_.shape().sizes[index(level)] > 1; }
 
@@ -76,11 +80,15 @@ class Boundaries {
 
   AgentLine& agent_;
   Catalog& catalog_;
+  Publisher publisher_{agent_, catalog_};
   Control control_;
   std::vector<InFlight> in_flight_;
   Level changed_at_;  // the outermost level whose changes inner ones have yet to be shown
   IdSet<core::ArrayId> written_;     // in the last round that was received
   std::vector<OpenParcel> parcels_;  // kept for its capacity
+  bool splits_pod_ = false;          // from arrive() to the end of wait(), at the pod's level
+  bool has_split_pod_ = false;       // like the next, since this process started
+  bool has_passed_ = false;
   std::optional<Level> swapping_;
   Packets packets_;  // of the newest swap, with an entry for each source
   std::uint64_t view_clock_ = 0;

@@ -78,6 +78,7 @@ core::ArrayId Catalog::add_array(const core::ArraySpec& spec) {
   for (const Level level : shape_.levels()) {
     Traffic& traffic = traffic_[index(level)];
     traffic.declared |= array.has_halo_at(level);
+    traffic.has_halos |= array.has_halo_at(level);
     traffic.undeclared |= array.open_at(level);
     if (array.open_at(level)) traffic.watched.insert(id);
   }

@@ -20,7 +20,8 @@ struct Route {
 
 // What one level's rounds carry. The flags are the same on every worker.
 struct Traffic {
-  bool declared = false;               // there are halos or transfers
+  bool declared = false;  // there are halos or transfers
+  bool has_halos = false;
   bool undeclared = false;             // there are open arrays or mailboxes
   IdSet<core::ArrayId> watched;        // arrays that others see, and that this level may write to
   bool transfers_show = false;         // a transfer lands in a watched array

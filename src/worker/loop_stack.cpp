@@ -10,6 +10,10 @@
 namespace polder::worker {
 namespace {
 
+// Less is cheaper to copy than to read twice, or to describe.
+constexpr std::size_t kMostCopiedBytes = std::size_t{1} << 20;
+constexpr std::size_t kLeastDeferredBytes = 512;
+
 struct EntryHeader {
   std::uint64_t source;
   std::uint64_t size;
@@ -78,9 +82,7 @@ bool LoopStack::open(Level level, Index count, core::Site site) {
   }
   const std::string signature = fmt::format("{} {}", index(level), count);
   if (reentering()) return reopen(signature, std::move(where));
-  for (const Piece& piece : std::exchange(outer.uncopied, {})) {
-    outer.journal += chars_in(piece->bytes());
-  }
+  settle();
   ++outer.loops_opened;
   outer.trail = mix(outer.trail, signature);
   outer.sites = mix(outer.sites, where);
@@ -132,19 +134,32 @@ LoopFrame& LoopStack::find(core::StepId step) {
   throw UsageError("a Step was used after its superstep had ended");
 }
 
-void LoopStack::record(std::uint64_t source, Bytes value) {
+void LoopStack::record(std::uint64_t source, Bytes value) { record(source, value, {}); }
+
+void LoopStack::record(std::uint64_t source, Bytes value, Reread reread) {
   LoopFrame& frame = innermost();
   if (frame.viewed) return;
-  if (!frame.uncopied.empty()) return record(source, to_blob(value));
-  frame.journal += chars_in(core::bytes_of(EntryHeader{source, value.size()}));
-  frame.journal += chars_in(value);
+  std::string& end = frame.deferred.empty() ? frame.journal : frame.after_deferred;
+  end += chars_in(core::bytes_of(EntryHeader{source, value.size()}));
+  if (reread && value.size() >= kLeastDeferredBytes &&
+      (!frame.deferred.empty() || end.size() + value.size() > kMostCopiedBytes)) {
+    frame.deferred.push_back(
+        {std::exchange(frame.after_deferred, {}), value.size(), std::move(reread)});
+  } else {
+    end += chars_in(value);
+  }
 }
 
-void LoopStack::record(std::uint64_t source, const Blob& value) {
+void LoopStack::settle() {
   LoopFrame& frame = innermost();
-  if (frame.viewed) return;
-  frame.uncopied.push_back(to_blob(core::bytes_of(EntryHeader{source, size_of(value)})).front());
-  frame.uncopied.insert(frame.uncopied.end(), value.begin(), value.end());
+  if (frame.deferred.empty() || frame.viewed) return;
+  std::string& journal = frame.journal;
+  for (const auto& [before, size, reread] : std::exchange(frame.deferred, {})) {
+    journal += before;
+    journal.resize(journal.size() + size);
+    reread(std::as_writable_bytes(std::span(journal)).last(size));
+  }
+  journal += std::exchange(frame.after_deferred, {});
 }
 
 Bytes LoopStack::replay(std::uint64_t source) {

@@ -27,6 +27,8 @@ inline std::uint64_t source_of_value(ValueKind kind, std::size_t number, std::ui
   return detail << 20 | index(kind) << 16 | number;
 }
 
+using Reread = std::function<void(std::span<std::byte> out)>;
+
 // One open loop, in its current superstep. The outermost frame stands for the job itself.
 struct LoopFrame {
   enum class Phase : std::uint8_t { kRunning, kArrived, kPassed };
@@ -43,9 +45,15 @@ struct LoopFrame {
   std::string journal;             // the values got in this superstep, outside its inner loops
   POLDER_FIELDS(level, site, count, number, phase, collectives, loops_opened, trail, sites, journal)
 
-  // The end of the journal. Only a save in an inner loop needs it, so until one opens, a large read
-  // is kept as the pieces that it came in.
-  Blob uncopied;
+  // The end of the journal. Only a save in an inner loop needs it. So until one opens, or the
+  // values can change, a large read is kept as the way to read it again.
+  struct Deferred {
+    std::string before;
+    std::size_t size = 0;
+    Reread reread;
+  };
+  std::vector<Deferred> deferred;
+  std::string after_deferred;
   core::StepId id{};
   std::vector<Relayout> relayouts;     // for the boundary, before which no inner loop may then come
   std::uint64_t relayouts_before = 0;  // the catalog's count when this loop opened
@@ -79,7 +87,8 @@ class LoopStack {
 
   // `source` says what a value came from, so that a different way in is noticed.
   void record(std::uint64_t source, Bytes value);
-  void record(std::uint64_t source, const Blob& value);
+  void record(std::uint64_t source, Bytes value, Reread reread);
+  void settle();  // before a boundary that an inner loop may follow
   Bytes replay(std::uint64_t source);
   // The same if the next value is from that source. On arrival, the next is the frame's first.
   std::optional<Bytes> replay_if_next(std::uint64_t source);

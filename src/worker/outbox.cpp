@@ -1,5 +1,7 @@
 #include "worker/outbox.hpp"
 
+#include "worker/by_owner.hpp"
+
 namespace polder::worker {
 namespace {
 
@@ -10,11 +12,15 @@ void append(Records& records, WriteHeader header, std::size_t element_size, Byte
   while (!values.empty()) {
     header.size = values.size() <= kMaxRecordBytes ? values.size()
                                                    : kMaxRecordBytes / element_size * element_size;
-    records.append(core::bytes_of(header), allocator);
-    records.append(values.first(header.size), allocator);
+    records.append(header, values.first(header.size), allocator);
     header.offset += header.size;
     values = values.subspan(header.size);
   }
+}
+
+WriteHeader header_for(const SharedArray& array, Operation operation, std::uint64_t offset) {
+  return {
+      .offset = offset, .target = static_cast<std::uint16_t>(array.id()), .operation = operation};
 }
 
 void require_operation(const SharedArray& array, Operation operation) {
@@ -23,26 +29,31 @@ void require_operation(const SharedArray& array, Operation operation) {
 
 }  // namespace
 
-void Outbox::write(SharedArray& array, Operation operation, Rank owner, const Point3& first,
-                   Bytes values, Allocator& allocator) {
+Records& Outbox::records_for(SharedArray& array, Rank owner) {
   Batch& batch = batches_[index(array.access_level(owner))];
   batch.wrote = true;
-  const WriteHeader header{.offset = array.format_of(owner).offset(first),
-                           .target = static_cast<std::uint16_t>(array.id()),
-                           .operation = operation};
-  append(batch.records[owner], header, array.element().size, values, allocator);
+  return batch.records[owner];
 }
 
 void Outbox::scatter(SharedArray& array, Operation operation, std::span<const Index> points,
                      Bytes values, Allocator& allocator) {
   require_operation(array, operation);
-  const std::size_t count = points.size() / array.dimensions();
-  array.require_values(values.size(), static_cast<Index>(count));
+  array.require_values(values.size(), static_cast<Index>(points.size() / array.dimensions()));
   const std::size_t size = array.element().size;
-  for (std::size_t i = 0; i < count; ++i) {
-    const Point3 point = array.point_at(points, i * array.dimensions());
-    write(array, operation, array.owner(point), point, values.subspan(i * size, size), allocator);
-  }
+  ByOwner<Records> records;
+  const auto find = [&](Rank owner) -> Records& { return records_for(array, owner); };
+  // With a size that the compiler knows, a record is three stores.
+  const auto write_each = [&](auto value_bytes) {
+    const auto target = static_cast<std::uint16_t>(array.id());
+    array.locate(points, [&](std::size_t number, Rank owner, std::uint64_t offset) {
+      const WriteHeader header{offset, value_bytes, target, operation};
+      records.at(owner, find)
+          .append(header, {&values[number * value_bytes], value_bytes}, allocator);
+    });
+  };
+  if (size == 4) return write_each(std::integral_constant<std::uint32_t, 4>{});
+  if (size == 8) return write_each(std::integral_constant<std::uint32_t, 8>{});
+  write_each(static_cast<std::uint32_t>(size));
 }
 
 void Outbox::write_box(SharedArray& array, Operation operation, const Box3& box, Bytes values,
@@ -52,9 +63,11 @@ void Outbox::write_box(SharedArray& array, Operation operation, const Box3& box,
   array.require_values(values.size(), box.size());
   const std::size_t size = array.element().size;
   for (const SharedArray::Share& share : array.shares(box)) {
+    Records& records = records_for(array, share.owner);
+    const TileFormat& format = array.format_of(share.owner);
     for_each_row(share.box, [&](const Point3& first) {
-      write(array, operation, share.owner, first,
-            values.subspan(ordinal_in(box, first) * size, share.box.extent(2) * size), allocator);
+      append(records, header_for(array, operation, format.offset(first)), size,
+             values.subspan(ordinal_in(box, first) * size, share.box.extent(2) * size), allocator);
     });
   }
 }
@@ -79,8 +92,7 @@ void Outbox::hand_over(SharedArray& array, const Tile& old, Allocator& allocator
       if (owner == array.self()) {
         array.tile().apply(Operation::kPut, {target, values});
       } else {
-        const WriteHeader header{.offset = target,
-                                 .target = static_cast<std::uint16_t>(array.id())};
+        const WriteHeader header = header_for(array, Operation::kPut, target);
         append(batches_[index(array.level_of(owner))].records[owner], header, 1, values, allocator);
       }
     }

@@ -48,8 +48,7 @@ class Outbox {
   POLDER_FIELDS(batches_)
 
  private:
-  void write(SharedArray& array, Operation operation, Rank owner, const Point3& first, Bytes values,
-             Allocator& allocator);
+  Records& records_for(SharedArray& array, Rank owner);
 
   std::vector<Batch> batches_;
 };

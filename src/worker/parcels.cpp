@@ -109,6 +109,37 @@ class Unpacker {
     }
   }
 
+  void records(Rank sender, BlobReader& reader) {
+    while (!reader.at_end()) {
+      if (!land_single_cells(reader)) record(sender, reader);
+    }
+  }
+
+ private:
+  // Takes a run of records that each do the same to one cell, so that their cache misses overlap.
+  bool land_single_cells(BlobReader& reader) {
+    const Bytes bytes = reader.peek();
+    if (bytes.size() < sizeof(WriteHeader)) return false;
+    const auto first = load_unaligned<WriteHeader>(bytes.data());
+    if (first.message || frozen_.contains(core::ArrayId{first.target})) return false;
+    SharedArray& array = catalog_[core::ArrayId{first.target}];
+    if (first.size != array.element().size) return false;
+
+    constexpr std::size_t kKindAt = offsetof(WriteHeader, size);
+    const auto kind = load_unaligned<std::uint64_t>(&bytes[kKindAt]);
+    const std::size_t stride = sizeof first + first.size;
+    std::size_t end = 0;
+    while (end + stride <= bytes.size() &&
+           load_unaligned<std::uint64_t>(&bytes[end + kKindAt]) == kind) {
+      end += stride;
+    }
+    if (end == 0) return false;
+    written_.insert(array.id());
+    array.tile().apply_to_cells(first.operation, bytes.first(end), sizeof first);
+    reader.skip(end);
+    return true;
+  }
+
   void record(Rank sender, BlobReader& reader) {
     const auto header = reader.read<WriteHeader>();
     if (header.message) return deliver(sender, header, reader);
@@ -117,7 +148,6 @@ class Unpacker {
     land(array, header.operation, {header.offset, header.size}, reader);
   }
 
- private:
   void fill(SharedArray& array, const Box3& box, BlobReader& reader) {
     array.tile().format().for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
       land(array, Operation::kPut, {offset, size}, reader);
@@ -207,9 +237,7 @@ void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parc
     if (parcel != parcels.end() && parcel->from == route.peer)
       unpacker.route(route, parcel->reader);
   }
-  for (auto& [sender, reader] : parcels) {
-    while (!reader.at_end()) unpacker.record(sender, reader);
-  }
+  for (auto& [sender, reader] : parcels) unpacker.records(sender, reader);
 }
 
 std::string take_messages(Slot& mailbox) {

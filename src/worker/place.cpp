@@ -97,16 +97,24 @@ void Place::await(Table::Counter& counter, Turn turn) {
   // The agent's clock is coarse, but right on average.
   const auto now = [this] { return crowded_ ? agent_clock() : Time::clock::now(); };
   const Time started = now();
-  if (!crowded_) spin(counter, turn, started);
-  table_.await(counter, turn);
+  const auto has_news = [&] { return counter.turn >= turn || desk_.orders != orders_seen_; };
+  const Table::Condition is_done = std::cref(has_news);
+  while (counter.turn < turn) {
+    if (!crowded_) spin(is_done);
+    table_.await(counter, is_done);
+    if (const std::uint64_t before = std::exchange(orders_seen_, desk_.orders);
+        before != orders_seen_)
+      on_orders();
+  }
   waiting_ += now() - started;
 }
 
-void Place::spin(const Table::Counter& counter, Turn turn, Time started) {
+void Place::spin(const Table::Condition& is_done) {
   const Duration used = thread_cpu_time();
   spin_budget_.earn(used - std::exchange(cpu_time_after_spin_, used));
   if (spin_budget_.left() == Duration()) return;
-  table_.spin(counter, turn, started + spin_budget_.left());
+  const Time started = Time::clock::now();
+  table_.spin(is_done, started + spin_budget_.left());
   spin_budget_.spend(Time::clock::now() - started);
   cpu_time_after_spin_ = thread_cpu_time();
 }

@@ -16,7 +16,10 @@ class Place {
 
   bool is_mate(Rank rank) const { return table_.ranks().contains(rank); }
   Time agent_clock() const { return table_.clock(); }
-  std::uint64_t save_orders() const { return desk_.save_orders; }
+  std::uint64_t orders() const { return desk_.orders; }
+
+  // Called when orders come while the worker waits here.
+  std::function<void()> on_orders = [] {};
 
   // `item_bytes` is the room for all that the caller will add.
   Tray begin(const Position& position, std::size_t item_bytes);
@@ -46,7 +49,7 @@ class Place {
 
   Table::Room& free_room(std::size_t size);
   void await(Table::Counter& counter, Turn turn);
-  void spin(const Table::Counter& counter, Turn turn, Time started);
+  void spin(const Table::Condition& is_done);
 
   Table& table_;
   Rank rank_;
@@ -58,6 +61,7 @@ class Place {
   Turn turn_{};
   Turn held_turn_{};
   std::uint64_t said_ = 0;
+  std::uint64_t orders_seen_ = 0;
   bool posted_last_ = false;
   std::size_t room_count_ = 0;
   std::array<UsedRoom, Table::kTrays> rooms_;  // the oldest first

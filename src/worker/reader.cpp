@@ -4,6 +4,7 @@
 
 #include "model/spaces.hpp"
 #include "worker/blob_stream.hpp"
+#include "worker/by_owner.hpp"
 
 namespace polder::worker {
 namespace {
@@ -16,28 +17,31 @@ constexpr std::size_t kMaxCacheBlocks = 16 * 1024;
 void Reader::gather(SharedArray& array, std::span<const Index> points, std::span<std::byte> out) {
   const std::size_t count = points.size() / array.dimensions();
   array.require_values(out.size(), static_cast<Index>(count));
-  if (count == 1) return read_one(array, array.point_at(points, 0), out);
+  if (count == 1) return read_one(array, array.point_at(points), out);
   const std::size_t size = array.element().size;
   Requests requests;
-  for (std::size_t i = 0; i < count; ++i) {
-    const Point3 point = array.point_at(points, i * array.dimensions());
-    request(requests, array, array.owner(point), point, out.subspan(i * size, size));
-  }
-  fetch(std::move(requests), out);
+  ByOwner<Request> by_owner;
+  const auto find = [&](Rank owner) -> Request& { return request_to(requests, array, owner); };
+  array.locate(points, [&](std::size_t number, Rank owner, std::uint64_t offset) {
+    ask(by_owner.at(owner, find), offset, out.subspan(number * size, size));
+  });
+  fetch(std::move(requests));
 }
 
-Blob Reader::read_box(SharedArray& array, const Box3& box, std::span<std::byte> out) {
+void Reader::read_box(SharedArray& array, const Box3& box, std::span<std::byte> out) {
   array.require_inside(box);
   array.require_values(out.size(), box.size());
   const std::size_t size = array.element().size;
   Requests requests;
   for (const SharedArray::Share& share : array.shares(box)) {
+    Request& request = request_to(requests, array, share.owner);
+    const TileFormat& format = array.format_of(share.owner);
     for_each_row(share.box, [&](const Point3& first) {
-      request(requests, array, share.owner, first,
-              out.subspan(ordinal_in(box, first) * size, share.box.extent(2) * size));
+      ask(request, format.offset(first),
+          out.subspan(ordinal_in(box, first) * size, share.box.extent(2) * size));
     });
   }
-  return fetch(std::move(requests), out);
+  fetch(std::move(requests));
 }
 
 Level Reader::readable_level(SharedArray& array, Rank owner) const {
@@ -76,28 +80,32 @@ void Reader::read_one(SharedArray& array, const Point3& point, std::span<std::by
   std::memcpy(out.data(), &block[within * out.size()], out.size());
 }
 
-void Reader::request(Requests& requests, SharedArray& array, Rank owner, const Point3& first,
-                     std::span<std::byte> out) {
+Reader::Request& Reader::request_to(Requests& requests, SharedArray& array, Rank owner) {
   const Level level = readable_level(array, owner);
-  const std::uint64_t offset = array.format_of(owner).offset(first);
-  if (owner == agent_.rank()) {
-    std::memcpy(out.data(), array.tile().front() + offset, out.size());
-    return;
+  Request& request = requests[owner];
+  request.lookup.owner = owner;
+  request.lookup.level = level;
+  request.lookup.round = boundaries_.position()[level].passed;
+  request.lookup.space = space_id(SpaceKind::kArray, index(array.id()));
+  if (owner == agent_.rank()) request.own_cells = array.tile().front();
+  request.is_blank = !boundaries_.published(array.id(), level);
+  if (request.is_blank && request.own_cells == nullptr && array.is_inherited()) {
+    throw UsageError(fmt::format(
+        "array '{}' is inherited, so others can read it only after a boundary", array.name()));
   }
-  if (!boundaries_.published(array.id(), level)) {
-    if (array.is_inherited()) {
-      throw UsageError(fmt::format(
-          "array '{}' is inherited, so others can read it only after a boundary", array.name()));
-    }
+  return request;
+}
+
+void Reader::ask(Request& request, std::uint64_t offset, std::span<std::byte> out) {
+  if (request.own_cells != nullptr)
+    return copy_bytes({request.own_cells + offset, out.size()}, out.data());
+  if (request.is_blank) {
     std::memset(out.data(), 0, out.size());
     return;
   }
-  const auto [found, is_new] = requests.try_emplace(owner);
-  auto& [lookup, destinations] = found->second;
-  if (is_new) {
-    lookup = {owner, level, boundaries_.position()[level].passed,
-              space_id(SpaceKind::kArray, index(array.id()))};
-  }
+  Lookup& lookup = request.lookup;
+  auto& destinations = request.destinations;
+  const bool is_new = destinations.empty();
   if (!is_new && lookup.spans.back().offset + lookup.spans.back().size == offset) {
     lookup.spans.back().size += out.size();
   } else {
@@ -111,24 +119,17 @@ void Reader::request(Requests& requests, SharedArray& array, Rank owner, const P
   }
 }
 
-Blob Reader::fetch(Requests requests, Bytes whole) {
-  if (requests.empty()) return {};
+void Reader::fetch(Requests requests) {
+  std::erase_if(requests, [](const auto& entry) { return entry.second.destinations.empty(); });
+  if (requests.empty()) return;
   std::vector<Lookup> lookups;
   for (auto& [owner, request] : requests) lookups.push_back(std::move(request.lookup));
   const std::vector<Blob> answers = agent_.look_up(std::move(lookups));
   auto answer = answers.begin();
-  const std::byte* in_order = whole.data();
   for (const auto& [owner, request] : requests) {
     BlobReader reader(*answer++);
-    for (const auto destination : request.destinations) {
-      reader.read(destination);
-      if (destination.data() == in_order) in_order += destination.size();
-    }
+    for (const auto destination : request.destinations) reader.read(destination);
   }
-  Blob pieces;
-  if (whole.size() < kMaxPieceBytes || in_order != std::to_address(whole.end())) return pieces;
-  for (const Blob& part : answers) pieces.insert(pieces.end(), part.begin(), part.end());
-  return pieces;
 }
 
 }  // namespace polder::worker

@@ -12,15 +12,15 @@ class Reader {
       : agent_(agent), boundaries_(boundaries), caches_(agent.shape().depth()) {}
 
   void gather(SharedArray& array, std::span<const Index> points, std::span<std::byte> out);
-
-  // Returns the same bytes as pieces, if they are many and came in this order. Else nothing.
-  Blob read_box(SharedArray& array, const Box3& box, std::span<std::byte> out);
+  void read_box(SharedArray& array, const Box3& box, std::span<std::byte> out);
 
  private:
   // What to ask of one owner, and where the answer's bytes belong.
   struct Request {
     Lookup lookup;
     std::vector<std::span<std::byte>> destinations;
+    const std::byte* own_cells = nullptr;  // if the owner is this worker
+    bool is_blank = false;                 // the array was declared after the last boundary
   };
   using Requests = std::map<Rank, Request>;
 
@@ -32,9 +32,9 @@ class Reader {
 
   Level readable_level(SharedArray& array, Rank owner) const;
   void read_one(SharedArray& array, const Point3& point, std::span<std::byte> out);
-  void request(Requests& requests, SharedArray& array, Rank owner, const Point3& first,
-               std::span<std::byte> out);
-  Blob fetch(Requests requests, Bytes whole);
+  Request& request_to(Requests& requests, SharedArray& array, Rank owner);
+  static void ask(Request& request, std::uint64_t offset, std::span<std::byte> out);
+  void fetch(Requests requests);
 
   AgentLine& agent_;
   const Boundaries& boundaries_;

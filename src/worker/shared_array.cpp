@@ -95,12 +95,14 @@ Box3 SharedArray::tile_of(Rank rank) const {
   return distribution(pod).tile(index(rank) - index(first_rank(pod)));
 }
 
+void SharedArray::refuse(const Point3& point) const {
+  throw UsageError(fmt::format("index {} is out of range for array '{}', which holds {}",
+                               describe(point, dimensions_), name_,
+                               describe(bounds(), dimensions_)));
+}
+
 Rank SharedArray::owner(const Point3& point) const {
-  if (!bounds().contains(point)) {
-    throw UsageError(fmt::format("index {} is out of range for array '{}', which holds {}",
-                                 describe(point, dimensions_), name_,
-                                 describe(bounds(), dimensions_)));
-  }
+  if (!bounds().contains(point)) refuse(point);
   return first_rank(pod_) + distribution(pod_).owner(point);
 }
 
@@ -109,10 +111,10 @@ TileFormat SharedArray::make_format(Rank owner) const {
   return {tile, with_halo(tile), element_.size};
 }
 
-const SharedArray::Peer& SharedArray::peer(Rank owner) {
+const SharedArray::Peer& SharedArray::meet(Rank owner) {
   if (peers_.size() <= index(owner)) peers_.resize(index(owner) + 1);
   auto& peer = peers_[index(owner)];
-  if (!peer) peer = std::make_unique<Peer>(make_format(owner), shape_.level_between(self_, owner));
+  peer = std::make_unique<Peer>(make_format(owner), shape_.level_between(self_, owner));
   return *peer;
 }
 
@@ -148,9 +150,9 @@ Tile SharedArray::relayout(const Relayout& change) {
   return std::exchange(tile_, Tile(make_format(self_), element_.type));
 }
 
-Point3 SharedArray::point_at(std::span<const Index> indices, std::size_t at) const {
+Point3 SharedArray::point_at(std::span<const Index> indices) const {
   Point3 point;
-  std::ranges::copy(indices.subspan(at, dimensions_), point.at.end() - dimensions_);
+  std::ranges::copy(indices.first(dimensions_), point.at.end() - dimensions_);
   return point;
 }
 

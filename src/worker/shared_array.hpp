@@ -52,8 +52,14 @@ class SharedArray {
   Tile relayout(const Relayout& change);
   const std::optional<Relayout>& relayouts() const { return relayouts_; }  // all of them in one
 
-  // The point that starts at `indices[at]`, in a list with this array's own dimensions.
-  Point3 point_at(std::span<const Index> indices, std::size_t at) const;
+  // Gives `visit` the number, the owner and the offset in that owner's tile of each point, in a
+  // list with this array's own dimensions.
+  template <class Visit>
+  void locate(std::span<const Index> indices, Visit visit) {
+    if (dimensions_ == 1) return locate<1>(indices, visit);
+    dimensions_ == 2 ? locate<2>(indices, visit) : locate<3>(indices, visit);
+  }
+  Point3 point_at(std::span<const Index> indices) const;  // the first of such a list
   void require_inside(Pod pod, const Box3& box) const;
   void require_inside(const Box3& box) const { require_inside(pod_, box); }
   void require_owned(const Box3& box) const;
@@ -71,6 +77,21 @@ class SharedArray {
     return distributions_[per_pod_ ? index(pod) : 0];
   }
   Rank first_rank(Pod pod) const { return Rank{} + (per_pod_ ? index(pod) : 0) * pod_size_; }
+  template <std::size_t N, class Visit>
+  void locate(std::span<const Index> indices, Visit& visit) {
+    const Distribution& cut = distribution(pod_);
+    const Box<N> inside = core::narrow<N>(cut.bounds());
+    const Rank first = first_rank(pod_);
+    for (std::size_t number = 0; number < indices.size() / N; ++number) {
+      Point<N> given;
+      for (std::size_t d = 0; d < N; ++d) given[d] = indices[number * N + d];
+      const Point3 point = core::widen(given);
+      if (!inside.contains(given)) refuse(point);
+      const Rank owner = first + cut.owner(point);
+      visit(number, owner, peer(owner).format.offset(point));
+    }
+  }
+  [[noreturn]] void refuse(const Point3& point) const;
   TileFormat make_format(Rank owner) const;
 
   core::ArrayId id_;
@@ -94,7 +115,11 @@ class SharedArray {
     TileFormat format;
     Level level;
   };
-  const Peer& peer(Rank owner);
+  const Peer& peer(Rank owner) {
+    return index(owner) < peers_.size() && peers_[index(owner)] ? *peers_[index(owner)]
+                                                                : meet(owner);
+  }
+  const Peer& meet(Rank owner);
   std::vector<std::unique_ptr<Peer>> peers_;  // by rank, made at the first access
   bool ever_accessed_ = false;
   bool is_inherited_ = false;

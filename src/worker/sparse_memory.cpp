@@ -60,32 +60,28 @@ void SparseMemory::expect_dense() const {
 
 void SparseMemory::Unmap::operator()(std::byte* bytes) const { munmap(bytes, size); }
 
-void PageSet::add_bytes(std::uint64_t offset, std::uint64_t size) {
-  if (size == 0) return;
-  const std::uint64_t first = offset / kPageBytes;
-  const std::uint64_t last = (offset + size - 1) / kPageBytes;
+void PageSet::add_pages(std::uint64_t first, std::uint64_t last) {
+  blocks_.resize(std::max(blocks_.size(), last / 64 / kWordsInBlock + 1));
   for (std::uint64_t word = first / 64; word <= last / 64; ++word) {
     std::uint64_t bits = ~std::uint64_t{0};
     if (word == last / 64) bits >>= 63 - last % 64;
     if (word == first / 64) bits &= ~std::uint64_t{0} << first % 64;
-    std::uint64_t& held = words_[word];
+    std::vector<std::uint64_t>& block = blocks_[word / kWordsInBlock];
+    block.resize(kWordsInBlock);
+    std::uint64_t& held = block[word % kWordsInBlock];
     if ((bits & ~held) != 0) size_ += std::popcount(bits & ~held);
     held |= bits;
   }
 }
 
-bool PageSet::contains(std::uint64_t page) const {
-  const auto word = words_.find(page / 64);
-  return word != words_.end() && (word->second >> page % 64 & 1) != 0;
-}
-
 std::vector<std::uint64_t> PageSet::sorted() const {
-  std::vector<std::pair<std::uint64_t, std::uint64_t>> words(words_.begin(), words_.end());
-  std::ranges::sort(words);
   std::vector<std::uint64_t> pages;
   pages.reserve(size_);
-  for (auto [word, bits] : words) {
-    for (; bits != 0; bits &= bits - 1) pages.push_back(word * 64 + std::countr_zero(bits));
+  for (std::size_t block = 0; block < blocks_.size(); ++block) {
+    for (std::uint64_t word = block * kWordsInBlock; std::uint64_t bits : blocks_[block]) {
+      for (; bits != 0; bits &= bits - 1) pages.push_back(word * 64 + std::countr_zero(bits));
+      ++word;
+    }
   }
   return pages;
 }

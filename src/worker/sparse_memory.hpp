@@ -4,8 +4,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <unordered_map>
 #include <vector>
+
+#include "model/snapshot.hpp"
 
 namespace polder::worker {
 
@@ -34,13 +35,25 @@ class SparseMemory {
 
 class PageSet {
  public:
-  void add_bytes(std::uint64_t offset, std::uint64_t size);
-  bool contains(std::uint64_t page) const;
+  void add_bytes(std::uint64_t offset, std::uint64_t size) {
+    const std::uint64_t first = offset / kPageBytes;
+    const std::uint64_t last = (offset + size - 1) / kPageBytes;
+    if (size > 0 && (first != last || !contains(first))) add_pages(first, last);
+  }
+  bool contains(std::uint64_t page) const {
+    const std::uint64_t block = page / 64 / kWordsInBlock;
+    return block < blocks_.size() && !blocks_[block].empty() &&
+           (blocks_[block][page / 64 % kWordsInBlock] >> page % 64 & 1) != 0;
+  }
   std::vector<std::uint64_t> sorted() const;
   std::size_t size() const { return size_; }
 
  private:
-  std::unordered_map<std::uint64_t, std::uint64_t> words_;  // one bit for each of 64 pages
+  static constexpr std::size_t kWordsInBlock = 512;  // a bit for each page of 128 MiB
+
+  void add_pages(std::uint64_t first, std::uint64_t last);
+
+  std::vector<std::vector<std::uint64_t>> blocks_;  // each is empty until it has a page
   std::size_t size_ = 0;
 };
 

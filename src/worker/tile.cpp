@@ -19,6 +19,8 @@ constexpr Index kMaxMarkedGapBytes = 8 * kPageBytes;
 constexpr std::size_t kMaxWordsInPage = 32;
 constexpr std::size_t kMaxPatchedWords = std::size_t{1} << 22;
 
+constexpr std::size_t kCellsFetchedAhead = 24;
+
 }  // namespace
 
 Tile::Tile(const TileFormat& format, core::Type type)
@@ -102,6 +104,30 @@ void Tile::apply_pieces(Operation operation, std::span<const Write> writes) {
   for (const Write& write : writes) mark_written(write);
 }
 
+void Tile::apply_to_cells(Operation operation, Bytes records, std::size_t value_at) {
+  const auto size = static_cast<std::size_t>(format_.element_bytes);
+  const std::size_t stride = value_at + size;
+  const auto offset_at = [&](std::size_t at) {
+    return load_unaligned<std::uint64_t>(&records[at]);
+  };
+  const std::size_t ahead = kCellsFetchedAhead * stride;
+  std::byte* const front = front_.data();
+  std::byte* const back = back_ ? back_->data() : nullptr;
+  with_combiner(operation, type_, size, [&](auto combine_cell) {
+    for (std::size_t at = 0; at < records.size(); at += stride) {
+      if (at + ahead < records.size()) __builtin_prefetch(front + offset_at(at + ahead), 1);
+      const std::uint64_t offset = offset_at(at);
+      POLDER_ASSERT(offset <= format_.bytes - size);
+      combine_cell(front + offset, &records[at + value_at]);
+      if (back != nullptr) std::memcpy(back + offset, front + offset, size);
+    }
+  });
+  for (std::size_t at = 0; at < records.size(); at += stride) {
+    mark_written({offset_at(at), records.subspan(at + value_at, size)});
+  }
+  if (!dense_ && dirty_bytes() > format_.bytes / 2) expect_dense();
+}
+
 void Tile::combine(Operation operation, const Write& write) const {
   const auto [offset, values] = write;
   POLDER_ASSERT(offset <= format_.bytes && values.size() <= format_.bytes - offset);
@@ -111,26 +137,36 @@ void Tile::combine(Operation operation, const Write& write) const {
 
 const Chain& Tile::snapshot(Allocator& allocator, Purpose purpose) {
   if (writing_back()) refresh_all_of_back();
-  const std::byte* buffer = writing_back() ? back_->data() : front_.data();
   mark_dirty(written_);
+  copy_dirty_pages(writing_back() ? back_->data() : front_.data(), allocator, purpose);
+  dirty_ = {};
+  patchable_ = true;
+  return chain_;
+}
+
+void Tile::copy_dirty_pages(const std::byte* buffer, Allocator& allocator, Purpose purpose) {
   std::vector<PageRef> pages;
   pages.reserve(dirty_.size());
   for (const std::uint64_t page : dirty_.sorted()) {
     pages.push_back({page, buffer + page * kPageBytes});
   }
   update_chain(chain_, std::move(pages), allocator, purpose);
-  dirty_ = {};
-  patchable_ = true;
   patches_.clear();
   unpatched_.clear();
-  return chain_;
+}
+
+Version Tile::publish_earlier(const std::byte* buffer, Allocator& allocator) {
+  if (buffer == front() && !has_writable_view()) return publish(allocator);
+  copy_dirty_pages(buffer, allocator, Purpose::kPublication);
+  patchable_ = false;
+  return {chain_};
 }
 
 Version Tile::publish(Allocator& allocator) {
   if (!patchable_ || has_writable_view()) return {snapshot(allocator, Purpose::kPublication)};
   std::ranges::sort(unpatched_);
   unpatched_.erase(std::unique(unpatched_.begin(), unpatched_.end()), unpatched_.end());
-  if (patched_words() > std::min(kMaxWordsInPage * dirty_.size(), kMaxPatchedWords)) {
+  if (patched_words() > most_patched_words()) {
     return {snapshot(allocator, Purpose::kPublication)};
   }
   std::vector<Word> words(unpatched_.size());
@@ -225,16 +261,20 @@ void Tile::mark_dirty(std::span<const Box3> boxes) {
   }
 }
 
-void Tile::mark_written(const Write& write) {
+inline void Tile::mark_written(const Write& write) {
   const std::uint64_t offset = write.offset;
   const std::uint64_t size = write.values.size();
   dirty_.add_bytes(offset, size);
-  if (size > kMaxWordsInPage * kWordBytes || unpatched_.size() >= kMaxPatchedWords) {
+  if (size > kMaxWordsInPage * kWordBytes || unpatched_.size() >= most_patched_words()) {
     patchable_ = false;
   }
   for (auto word = offset / kWordBytes; patchable_ && word * kWordBytes < offset + size; ++word) {
     unpatched_.push_back(word);
   }
+}
+
+std::size_t Tile::most_patched_words() const {
+  return std::min(kMaxWordsInPage * dirty_.size(), kMaxPatchedWords);
 }
 
 std::size_t Tile::patched_words() const {

@@ -52,9 +52,15 @@ class Tile {
   void apply(Operation operation, const Write& write);
   void apply_pieces(Operation operation, std::span<const Write> writes);  // that do not overlap
 
+  // Each record starts with a cell's offset in 8 bytes, and ends with a value from `value_at` on.
+  void apply_to_cells(Operation operation, Bytes records, std::size_t value_at);
+
   // Of the newest values. Saves and the publications of all levels share this one chain.
   const Chain& snapshot(Allocator& allocator, Purpose purpose);
   Version publish(Allocator& allocator);  // the same, but scattered writes copy no pages
+  // The same for what was front() at the last boundary. Since then there may have been views and a
+  // commit(), but no change in place, and no snapshot of newer values.
+  Version publish_earlier(const std::byte* buffer, Allocator& allocator);
   std::uint64_t dirty_bytes() const { return dirty_.size() * kPageBytes; }
   void restore(Chain chain);
   void clear();  // to zeros, which take no memory
@@ -62,6 +68,7 @@ class Tile {
  private:
   bool writing_back() const { return has_writable_view() && !in_place_; }
   std::optional<Point3> find_difference(std::uint64_t page, const std::byte* other) const;
+  void copy_dirty_pages(const std::byte* buffer, Allocator& allocator, Purpose purpose);
   void create_back();
   void refresh_back(std::span<const Box3> boxes);
   void refresh_all_of_back();
@@ -70,6 +77,7 @@ class Tile {
   void combine(Operation operation, const Write& write) const;
   void mark_written(const Write& write);
   std::size_t patched_words() const;
+  std::size_t most_patched_words() const;
 
   TileFormat format_;
   core::Type type_;

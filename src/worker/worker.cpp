@@ -10,11 +10,6 @@ using core::MailboxId;
 using core::StateId;
 using core::StepId;
 
-struct Got {
-  Bytes bytes;
-  Blob pieces;  // the same bytes, if they are at hand in a form that will not change
-};
-
 void copy_unless_same(Bytes value, std::span<std::byte> out) {
   if (value.data() != out.data()) copy_bytes(value, out.data());
 }
@@ -84,13 +79,13 @@ void Worker::effect(StepId step, Call call) {
 }
 
 template <class Call>
-Bytes Worker::journalled(StepId step, std::uint64_t source, Call call) {
+Bytes Worker::journalled(StepId step, std::uint64_t source, Call call, Reread reread) {
   return running([&] {
     loops_.find(step);
     if (loops_.reentering()) return loops_.replay(source);
-    const Got value{call()};
-    value.pieces.empty() ? loops_.record(source, value.bytes) : loops_.record(source, value.pieces);
-    return value.bytes;
+    const Bytes value = call();
+    loops_.record(source, value, std::move(reread));
+    return value;
   });
 }
 
@@ -217,18 +212,25 @@ void Worker::abandon(StepId) noexcept {
 }
 
 void Worker::arrive(StepId step) {
-  effect(step, [&](LoopFrame& frame) { supersteps_.arrive(frame); });
+  effect(step, [&](LoopFrame& frame) {
+    loops_.settle();
+    supersteps_.arrive(frame);
+  });
 }
 
 void Worker::arrive_with(StepId step, ArrayId array, std::span<const Box3> boxes) {
   effect(step, [&](LoopFrame& frame) {
     for (const Box3& box : boxes) catalog_[array].require_owned(box);
+    loops_.settle();
     supersteps_.arrive(frame, {catalog_[array].id(), boxes});
   });
 }
 
 void Worker::wait(StepId step) {
-  effect(step, [&](LoopFrame& frame) { supersteps_.wait(frame); });
+  effect(step, [&](LoopFrame& frame) {
+    loops_.settle();
+    supersteps_.wait(frame);
+  });
   if (loops_.reentering()) checked([&] { supersteps_.skip_wait(loops_.find(step)); });
 }
 
@@ -265,9 +267,12 @@ core::RawView Worker::view(StepId step, ArrayId id, core::ViewMode mode,
           array.name()));
     }
     for (const Box3& box : boxes) array.require_owned(box);
-    // A split boundary shows others the whole tile, so no cell may be left undefined.
-    const bool shown = catalog_.traffic(agent_.shape().pod_level()).watched.contains(id);
+    // A split boundary shows others the whole tile, with the cells that are yet to be set. They get
+    // their old values, unless this loop has shown that it does not split.
+    const bool shown = catalog_.traffic(agent_.shape().pod_level()).watched.contains(id) &&
+                       (loops_.innermost().number == 0 || boundaries_.may_split_pod());
     if (mode == core::ViewMode::kOverwrite && shown) mode = core::ViewMode::kWrite;
+    if (mode == core::ViewMode::kUpdate) boundaries_.publisher().reveal(id);
     buffer = array.tile().open_view(mode, boxes);
     loops_.innermost().viewed = true;
   });
@@ -310,9 +315,14 @@ void Worker::gather(StepId step, ArrayId array, std::span<const Index> points,
 }
 
 void Worker::read_box(StepId step, ArrayId array, const Box3& box, std::span<std::byte> out) {
-  const auto read = [&] { return Got{out, reader_.read_box(catalog_[array], box, out)}; };
-  copy_unless_same(
-      journalled(step, source_of_value(ValueKind::kArray, index(array), out.size()), read), out);
+  const auto read = [this, array, box](std::span<std::byte> room) {
+    reader_.read_box(catalog_[array], box, room);
+    return room;
+  };
+  const std::uint64_t source = source_of_value(ValueKind::kArray, index(array), out.size());
+  copy_unless_same(journalled(
+                       step, source, [&] { return read(out); }, read),
+                   out);
 }
 
 void Worker::scatter(StepId step, ArrayId array, Operation operation, std::span<const Index> points,

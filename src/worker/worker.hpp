@@ -90,8 +90,8 @@ class Worker : public core::Worker {
   template <class Call>
   void effect(core::StepId step, Call call);  // skipped on the way back in
   template <class Call>
-  Bytes journalled(core::StepId step, std::uint64_t source,
-                   Call call);  // handed back on the way in
+  Bytes journalled(core::StepId step, std::uint64_t source, Call call,
+                   Reread reread = {});  // handed back on the way in
 
   Level to_level(int level) const;
   Rank to_rank(int rank) const;

@@ -17,7 +17,7 @@ constexpr std::size_t kTurns = 3;
 class SleeplessTable : public Table {
  public:
   using Table::Table;
-  void await(Counter&, Turn) override {}
+  void await(Counter&, const Condition&) override {}
   void wake(Counter&) override {}
   void ring() override {}
 };

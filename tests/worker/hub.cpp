@@ -173,7 +173,15 @@ void Hub::take(Rank rank, FromWorker message) {
     for (const Rank member : shape.group(level, rank)) try_delivery(member, level, round);
   } else if (const auto* read = std::get_if<from_worker::Read>(&message)) {
     ++worker.reads;
-    worker.inbox.push_back(answer(*read));
+    worker.reading = *read;
+    for (const Lookup& lookup : read->lookups) {
+      if (find(lookup) != nullptr) continue;
+      workers[index(lookup.owner)].inbox.push_back(to_worker::Demand{lookup.round, lookup.space});
+    }
+    answer_readers();
+  } else if (auto* reveal = std::get_if<from_worker::Reveal>(&message)) {
+    worker.revealed[reveal->round].merge(reveal->versions);
+    answer_readers();
   } else if (auto* saved = std::get_if<from_worker::Saved>(&message)) {
     worker.saves.push_back(std::move(*saved));
   } else if (auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
@@ -223,11 +231,28 @@ void Hub::try_delivery(Rank rank, Level level, Round round) {
   worker.inbox.push_back(std::move(delivery));
 }
 
+const Version* Hub::find(const Lookup& lookup) const {
+  const Worker& owner = workers[index(lookup.owner)];
+  const Versions& sent = owner.sent.at({lookup.level, lookup.round}).publication;
+  if (sent.contains(lookup.space)) return &sent.at(lookup.space);
+  EXPECT_EQ(lookup.level, shape.pod_level());
+  const auto revealed = owner.revealed.find(lookup.round);
+  if (revealed == owner.revealed.end() || !revealed->second.contains(lookup.space)) return nullptr;
+  return &revealed->second.at(lookup.space);
+}
+
+void Hub::answer_readers() {
+  const auto is_there = [&](const Lookup& lookup) { return find(lookup) != nullptr; };
+  for (Worker& worker : workers) {
+    if (!worker.reading || !std::ranges::all_of(worker.reading->lookups, is_there)) continue;
+    worker.inbox.push_back(answer(*std::exchange(worker.reading, std::nullopt)));
+  }
+}
+
 to_worker::Found Hub::answer(const from_worker::Read& read) {
   to_worker::Found found;
   for (const Lookup& lookup : read.lookups) {
-    const auto& send = workers[index(lookup.owner)].sent.at({lookup.level, lookup.round});
-    found.answers.push_back(read_spans(send.publication.at(lookup.space), lookup.spans, heap()));
+    found.answers.push_back(read_spans(*find(lookup), lookup.spans, heap()));
   }
   return found;
 }

@@ -29,6 +29,8 @@ class Hub {
     std::deque<ToWorker> inbox;
     std::map<std::pair<Level, Round>, from_worker::Send> sent;
     std::map<std::pair<Level, Round>, to_worker::Deliver> delivered;
+    std::map<Round, Versions> revealed;
+    std::optional<from_worker::Read> reading;
     std::vector<from_worker::Saved> saves;
     std::vector<from_worker::Observed> observed;
     std::vector<std::string> hints;
@@ -50,6 +52,8 @@ class Hub {
 
   void take(Rank rank, FromWorker message);
   void try_delivery(Rank rank, Level level, Round round);
+  const Version* find(const Lookup& lookup) const;
+  void answer_readers();
   to_worker::Found answer(const from_worker::Read& read);
   void fail(const std::string& message);
 

@@ -174,6 +174,31 @@ TEST(Saves, OfAHugeSparseArrayFollowWhatWasWritten) {
   EXPECT_LT(bytes_not_in(hub->workers[1].saves.at(1)), 1.2 * kRun * sizeof(double));
 }
 
+TEST(Saves, HoldLargeReadsOnlyIfAnInnerLoopFollowsThem) {
+  constexpr Index kBand = 1 << 17;
+  for (const bool loops_after : {false, true}) {
+    const auto hub = run_and_replay("2", [&](Job& job) {
+      const auto cells = job.array<Index>("cells", {8 * kBand});
+      const auto count = job.state<Index>("count", 7);
+      for (auto& step : job.once()) step.put(cells, kBand + job.rank(), 5);
+      for (auto& step : job.once()) {
+        if (job.rank() == 1) {
+          for (Index band = 0; band < 4; ++band) {
+            EXPECT_EQ(step.get_box(cells, {band * kBand, (band + 1) * kBand})[1],
+                      band == 1 ? 5 : 0);
+            EXPECT_EQ(step.get(count), 7);
+          }
+        }
+        step.put(cells, kBand + 1, 6);
+        if (!loops_after) continue;
+        step.wait();
+        for (auto& inner : step.pod().once()) inner.set(count, 8);
+      }
+    });
+    EXPECT_EQ(hub->workers[1].reads, loops_after ? 8 : 4);
+  }
+}
+
 TEST(Hints, NameAnArrayThatCouldBeClosed) {
   Hub hub("2");
   hub.save_every.clear();

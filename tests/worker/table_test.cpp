@@ -13,7 +13,7 @@ struct WouldSleep {};
 class SleeplessTable : public Table {
  public:
   using Table::Table;
-  void await(Counter&, Turn) override { throw WouldSleep{}; }
+  void await(Counter&, const Condition&) override { throw WouldSleep{}; }
   void wake(Counter&) override {}
   void ring() override { ++rings; }
 

@@ -1,6 +1,7 @@
 #include "protocol/aim.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "model/shape.hpp"
 
@@ -9,9 +10,15 @@ namespace {
 
 // Positions are reported once in a heartbeat, so a shorter sample would be mostly chance.
 constexpr Duration kSample = 3 * kHeartbeat;
-constexpr double kTempoKept = 0.75;
+// A burst of short supersteps, as at a program's start, must not put a save far off.
+constexpr Duration kHalfLife = 500ms;
 
 }  // namespace
+
+double Aim::Tempo::faded(Time now) const {
+  const Duration idle = std::max(now - sampled - kSample, Duration());
+  return per_second * std::exp2(-seconds(idle) / seconds(kHalfLife));
+}
 
 void Aim::observe(Time now, const Position& fastest) {
   if (latest_.levels.empty() || fastest.ordinal() < sampled_.ordinal()) {
@@ -34,7 +41,7 @@ void Aim::observe(Time now, const Position& fastest) {
     // sample.
     const Duration took = made == 1 ? std::max(now - tempo.sampled, kSample) : kSample;
     tempo.per_second =
-        std::max(static_cast<double>(made) / seconds(took), kTempoKept * tempo.per_second);
+        std::max(static_cast<double>(made) / seconds(took), tempo.faded(now + kSample));
     tempo.sampled = now;
     active_level_ = level;
   }
@@ -49,7 +56,7 @@ SavePoint Aim::ahead(Level level, bool hurry) const {
   // An agent hears that a round has ended only with the next one.
   const double unseen = latest_[level].sent > latest_[level].passed ? 1 : 0;
   const auto expected =
-      static_cast<std::uint64_t>(unseen + under_way + tempo.per_second * seconds(lead_));
+      static_cast<std::uint64_t>(unseen + under_way + tempo.faded(now_) * seconds(lead_));
   return {level, latest_[level].superstep + doubling + (hurry && misses_ < 2 ? 0 : expected)};
 }
 

@@ -24,9 +24,11 @@ class Aim {
 
  private:
   struct Tempo {
-    double per_second = 0;  // supersteps. It rises at once and falls slowly, as steps are uneven
+    double per_second = 0;  // supersteps. It rises at once and fades, as steps are uneven
     Time sampled;           // the last sample that had any
     Time moved;
+
+    double faded(Time now) const;
   };
 
   Duration lead_;

@@ -16,7 +16,6 @@ constexpr Duration kFirstGuessAtSaveCost = 10ms;
 
 // With this interval a crash costs under 10 s, the restart included.
 constexpr Duration kShortReplay = 7s;
-constexpr Duration kLongReplay = 15s;
 
 }  // namespace
 
@@ -216,7 +215,7 @@ Duration Board::save_cost() const {
 Duration interval_between_saves(Duration cost, Duration crash_gap) {
   const auto best = std::chrono::duration_cast<Duration>(
       std::chrono::duration<double>(std::sqrt(2 * seconds(cost) * seconds(crash_gap))));
-  const Duration shortened = std::max(kShortReplay, best - 2 * (kLongReplay - best));
+  const Duration shortened = std::max(kShortReplay, best * 3 / 4);
   return std::clamp<Duration>(std::min(best, shortened), 500ms, 300s);
 }
 

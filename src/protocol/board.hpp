@@ -8,8 +8,8 @@
 
 namespace polder {
 
-// Young's interval, which loses the least time. The optimum is flat, so one of up to 15 s is cut
-// towards a short replay, which loses at most half as much again.
+// Young's interval, which loses the least time. The optimum is flat, so it is cut by up to a
+// quarter for a shorter replay, which loses 4% more.
 Duration interval_between_saves(Duration cost, Duration crash_gap);
 
 class Board {

@@ -187,6 +187,10 @@ std::optional<Image> Crew::detach(Image line) const {
   return line;
 }
 
+bool Crew::keeps_others_waiting() const {
+  return is_started() && std::ranges::any_of(exchanges_, &Exchange::is_behind);
+}
+
 bool Crew::waits() const {
   for (const Level level : outer_levels_) {
     if (exchange(level).outstanding()) return true;

@@ -34,7 +34,8 @@ class Crew {
   Spread spread() const;
   Condition condition() const;
   Burden burden() const { return {stall_, save_bytes_, log_bytes()}; }
-  bool waits() const;  // for a round above the pod, or to start
+  bool keeps_others_waiting() const;  // for its replay
+  bool waits() const;                 // for a round above the pod, or to start
   std::uint64_t log_bytes() const;
   std::uint64_t log_memory_bytes() const;
   void replace_pieces(const Replacer& replace);

@@ -146,11 +146,8 @@ void Director::announce_job_save() {
 
 bool Director::is_job_save_due() const {
   if (directions_.storing > directions_.job_save) return was_missed(directions_.storing);
-  // Until the first, a power cut would lose everything.
-  const Duration spacing = directions_.job_save == Superstep{}
-                               ? kShortestJobSaveGap
-                               : std::clamp<Duration>(kJobSaveSpacing * board_.save_cost(),
-                                                      kShortestJobSaveGap, kLongestJobSaveGap);
+  const Duration spacing = std::clamp<Duration>(kJobSaveSpacing * board_.save_cost(),
+                                                kShortestJobSaveGap, kLongestJobSaveGap);
   return stop_after_ || context_.now - stored_ >= spacing;
 }
 

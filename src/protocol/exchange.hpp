@@ -31,6 +31,7 @@ class Exchange {
   void chase();
   void trim(Round floor);
 
+  bool is_behind() const { return sent_ < horizon_; }  // others have long had its next round
   Round floor() const { return floor_; }
   Round last_logged() const { return log_.empty() ? floor_ : log_.rbegin()->first; }
   bool logs_before(Round round) const { return !log_.empty() && log_.begin()->first < round; }

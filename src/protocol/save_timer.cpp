@@ -8,9 +8,10 @@ namespace {
 // The median of these is the cost, so one pause of a machine does not stretch the interval.
 constexpr std::size_t kCostsKept = 3;
 
-// The dearest network that we have measured takes this much of a core. A copy that lasts longer has
-// waited for round trips or given way to halos, which costs the steps nothing.
-constexpr Duration kMostForAByte = 10ns;
+// The dearest network that we have measured takes this much of a core, at both ends together. A
+// copy that lasts longer has waited for round trips or given way to halos, which costs the steps
+// nothing.
+constexpr Duration kMostForAByte = 20ns;
 
 // A line that only waits for the usual spread of the pods counts within this.
 constexpr Duration kLeastPatience = 5 * kHeartbeat;
@@ -53,9 +54,10 @@ void SaveTimer::note_copied(const Burden& burden) {
 }
 
 Duration SaveTimer::cost() const {
+  if (costs_.empty()) return guess_;
   std::vector<Duration> sorted(costs_.begin(), costs_.end());
   std::ranges::sort(sorted);
-  return (sorted[(sorted.size() - 1) / 2] + sorted[sorted.size() / 2]) / 2;
+  return sorted[(sorted.size() - 1) / 2];
 }
 
 bool SaveTimer::has_long_supersteps(Duration interval) const {

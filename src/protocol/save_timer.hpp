@@ -9,7 +9,7 @@ namespace polder {
 
 class SaveTimer {
  public:
-  SaveTimer(const Context& context, Duration cost) : context_(context), costs_{cost} {}
+  SaveTimer(const Context& context, Duration guess) : context_(context), guess_(guess) {}
 
   // Call it on every turn. The pod waits if all its seats lack something from a round above it.
   void observe(const Spread& spread, bool waits);
@@ -27,6 +27,7 @@ class SaveTimer {
 
  private:
   const Context& context_;
+  Duration guess_;
   std::deque<Duration> costs_;  // of the last few
   std::optional<SavePoint> copying_;
   Time taken_;

@@ -8,6 +8,7 @@ namespace {
 // A pod that finishes no superstep in this time is moved with a rollback, because a spot machine
 // has only 30 s.
 constexpr Duration kLongestParking = 15s;
+constexpr std::uint64_t kLineIsNear = 2;  // supersteps
 
 }  // namespace
 
@@ -54,6 +55,11 @@ bool Scheduler::is_save_due() const {
   const Directions& directions = context_.directions;
   const Superstep named = directions.next_line.superstep;
   const bool do_lines_come = named <= directions.committed || named > job_superstep(orders_.base);
+  // A line that is about to come is as good, and needs no log.
+  if (aim_.active_level() == kJobLevel && named > spread_.slowest[kJobLevel].superstep &&
+      named <= aim_.ahead(kJobLevel, false).superstep + kLineIsNear) {
+    return false;
+  }
   // Memory has room for one save beside the base. The root has the first claim on it, for a line.
   return pending_save() == nullptr && context_.now - full_ > 2 * kHeartbeat &&
          timer_.is_due(board_.save_interval(), do_lines_come);

@@ -335,9 +335,13 @@ bool Vault::has_stored(Superstep line) const {
 void Vault::follow(const Orders::Standing& orders) {
   base_ = orders.base.position;
   copy_stock(orders);
-  store(context_.directions.job_save, orders);
-  store(context_.directions.storing, orders);
+  const Directions& directions = context_.directions;
+  if (directions.storing > directions.job_save) store(directions.storing, orders);
   drop_unneeded(orders);
+}
+
+void Vault::repair_files(const Orders::Standing& orders) {
+  store(context_.directions.job_save, orders);
 }
 
 void Vault::drop_torn(const Orders::Standing& orders) {

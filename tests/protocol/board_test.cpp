@@ -11,10 +11,9 @@ namespace {
 
 TEST(SaveInterval, IsYoungsUnlessAShorterOneBoundsTheReplay) {
   EXPECT_EQ(interval_between_saves(10ms, 200s) / 1ms, 2000);
-  EXPECT_EQ(interval_between_saves(160ms, 200s) / 1ms, 7000);   // Young's is 8 s
-  EXPECT_EQ(interval_between_saves(360ms, 200s) / 1ms, 7000);   // 12 s
-  EXPECT_EQ(interval_between_saves(490ms, 200s) / 1ms, 12000);  // 14 s
-  EXPECT_EQ(interval_between_saves(1s, 200s) / 1ms, 20'000);
+  EXPECT_EQ(interval_between_saves(160ms, 200s) / 1ms, 7000);  // Young's is 8 s
+  EXPECT_EQ(interval_between_saves(360ms, 200s) / 1ms, 9000);  // 12 s
+  EXPECT_EQ(interval_between_saves(1s, 200s) / 1ms, 15'000);   // 20 s
   EXPECT_EQ(interval_between_saves(1us, 200s), 500ms);
   EXPECT_EQ(interval_between_saves(100s, 1000h), 300s);
 }
@@ -28,11 +27,11 @@ TEST(SaveInterval, GrowsWithTheCostAndNeverJumps) {
   }
 }
 
-TEST(SaveInterval, LosesAtMostAFifthMoreThanYoungs) {
+TEST(SaveInterval, LosesAtMostATwentiethMoreThanYoungs) {
   for (Duration cost = 1ms; cost < 10s; cost += cost / 100) {
     const double interval = seconds(interval_between_saves(cost, 200s));
     const double loss = seconds(cost) / interval + interval / (2 * 200);
-    EXPECT_LE(loss, 1.2 * std::sqrt(2 * seconds(cost) / 200));
+    EXPECT_LE(loss, 1.05 * std::sqrt(2 * seconds(cost) / 200));
   }
 }
 

@@ -71,19 +71,20 @@ class Saves : public testing::Test, public Observer {
 };
 
 // A simulated save stalls for a quarter of a round.
-const double kInterval = seconds(interval_between_saves(200ms / 4, 200s));
+double interval_s(Duration round) { return seconds(interval_between_saves(round / 4, 200s)); }
 
+// Nothing ties these pods together, so only short supersteps keep them from drifting apart.
 TEST_F(Saves, CopyNoLogWhileAllPodsKeepUp) {
-  start(200s, {.round = 200ms});
+  start(200s, {.round = 10ms});
   run_for(20s);
-  EXPECT_LT(longest_gap_s("save", Pod{1}), kInterval + 1);
+  EXPECT_LT(longest_gap_s("save", Pod{1}), interval_s(10ms) + 2);
   EXPECT_FALSE(has_copied_a_log_);
 }
 
 TEST_F(Saves, GoOnInAPodThatLeavesAnotherFarBehind) {
   start(200s, {.round = 200ms, .slow_pod = Pod{2}});
   run_for(60s);
-  EXPECT_LT(longest_gap_s("save", Pod{1}), kInterval + 2);
+  EXPECT_LT(longest_gap_s("save", Pod{1}), interval_s(200ms) + 2);
 
   const std::int64_t saved = last_superstep("save", Pod{1});
   EXPECT_GT(saved, 300);

@@ -25,6 +25,10 @@ A third stage gains too little with AVX-512 for the special cases that it needs 
 cells, 32 turns each, two stages took 0.92 of the plain loop's CPU time (0.94 with the next vector begun last).
 Against those 0.94: fetching ahead 0.96, tiles of 256 KiB 1.03, and tiles twice as wide 0.94. The kernel is 93% of such a run.
 
+Carrying the rows' pointers along, rather than working them out for each row, gave 0.98 in 64 turns and again in 96, where a copy of the
+same program gave 1.00. Fetching each next row's first two vectors, and keeping the two stages going from one row into the next,
+each gave that gain back.
+
 Testing each vector for dry faces halves the time of a dry box, and cost a wet one 3%. So nine samples of a box choose
 between two loops. Storing every peak without first testing it gained nothing on Test 4 and lost 5% on Merewether.
 Peaks are 9 to 13% of those runs.

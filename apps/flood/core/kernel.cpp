@@ -100,6 +100,16 @@ class Row {
         south_(old.south.at(row, column)),
         stride_(old.depth.stride) {}
 
+  HWY_INLINE Row below() const {
+    Row row = *this;
+    row.bed_ += ground_stride_;
+    if constexpr (!kUniform) row.roughness_ += ground_stride_;
+    row.depth_ += stride_;
+    row.east_ += stride_;
+    row.south_ += stride_;
+    return row;
+  }
+
   HWY_INLINE Vector depth(Index at) const { return load(depth_ + at); }
 
   // What the next row will be the first to read. The processor does not foresee it in time.
@@ -171,11 +181,16 @@ HWY_NOINLINE float move_over(const scheme::Coefficients step, const GroundView& 
   }
 
   Vector deepest = all(0);
+  Row<kUniform> cells = above;
+  const Index stride = next.depth.stride;
+  float* new_depth = next.depth.at(box.top - 1, columns.first);
+  float* new_east = next.east.at(box.top - 1, columns.first);
+  float* new_south = next.south.at(box.top - 1, columns.first);
   for (Index row = box.top; row < box.bottom; ++row) {
-    const Row<kUniform> cells(ground, old, row, columns.first);
-    float* const new_depth = next.depth.at(row, columns.first);
-    float* const new_east = next.east.at(row, columns.first);
-    float* const new_south = next.south.at(row, columns.first);
+    cells = cells.below();
+    new_depth += stride;
+    new_east += stride;
+    new_south += stride;
     Vector carried = closed.moved;
     const auto forces_at = [&](Index at) HWY_ATTR __attribute__((always_inline)) {
       return std::pair(cells.east_forces(step, at), cells.south_forces(step, at));

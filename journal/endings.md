@@ -37,4 +37,4 @@ a root had been replaced. All three are gone, and a resume is promised at or aft
 
 The simulator now demands the last save in memory after a cut that lost nothing. Of 15,000 schedules from seed 10,000 that favoured
 cuts, power cuts and lost disks, four failed. Two were the check's fault: it looked in memory for a start that was still on disks. In
-two, the cut had got machines evicted alive, and they had left with their copies.
+two, the cut had got machines evicted alive, and they had left with their copies. [They now stay](evictions.md), and the check no longer excuses that.

@@ -1,5 +1,23 @@
 # Whom to wait for, and who gets a spare
 
+## An evicted machine keeps its copies
+
+The next section is how it was. All its rules served one guess, made before an eviction and from partial knowledge: whether the silent machine has
+the last copy of something. Observed values then needed a second such guess, and that failed in seed 529.
+
+Now a view lists the evicted until the copies are whole, and one that wakes serves them as a draining machine does. The detector asks only for silence
+and a witness. The next leader has every survivor's report, so it knows what it lacks, and only then waits. That took 183 lines out of the protocol: the three
+sources of inventory, the stakes, the witnesses' holdings, the wait for a lent third copy, the leader that stopped taking reports, and the plea for observed values.
+The members' word on what was promised stays.
+
+- **The price** is a rollback where two machines of a pod stall together. Before, the pod stood still until they woke, and lost nothing.
+- **A pod that is left on one machine** must let its former members go, since they may be the only spares to come. It first fetches what only they have.
+  Our first version let such a pod take part in a job save, with too few copies. Six of about 4,000 schedules that favoured overloads and cuts caught that.
+- **One former member is never waited for** unless the base is missing. Survivors can vouch for two different torn saves, and a single crash would then cost 45 s.
+
+Committing each save to the store would remove the members' word too. We did not build it: saves would stop while the store is down, and
+the guesses that it was meant to end are gone.
+
 ## The last copy
 
 A silent machine may be dead or stalled. Evicting a stalled one throws its memory away, and waiting for a dead one

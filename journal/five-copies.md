@@ -100,6 +100,8 @@ loses a fifth more than Young's.
 Pods also saved alone only after twice the interval, unless the current job superstep had already outlasted it. They now
 go by the last job superstep too.
 
+[The rule has changed again since.](when-to-save.md#the-interval)
+
 ## The first two saves
 
 The first line came right after the program's first superstep, with no memory warmed, and stalled for 380 ms. Its

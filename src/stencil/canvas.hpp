@@ -32,6 +32,9 @@ class Canvas {
   void mirror(const Box3& box) const;
   bool is_mirrored(const Box3& box) const;
 
+  // Starts to bring these cells of all buffers into the cache.
+  void fetch(const Box3& box) const;
+
   std::span<const core::FieldSpec> fields() const { return fields_; }
   std::size_t element_bytes(std::size_t field) const { return fields_[field].outside.size(); }
 

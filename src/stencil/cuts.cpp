@@ -14,8 +14,8 @@ constexpr double kTolerableError = 0.01;
 // Turning a cut moves half of its cells, so it is done only for a much better shape.
 constexpr double kWorthTurning = 2.5;
 
-// Long rows step fastest. In three dimensions they are short enough for that to outweigh the bytes.
-constexpr std::array kRowPreference{2.0, 1.1};
+// Long rows step fastest, which matters most in three dimensions, where they are short.
+constexpr std::array kRowPreference{1.4, 1.1};
 
 // The work that comes before each place along the axis, from the box's begin to its end.
 std::vector<double> work_before(const Box3& box, std::size_t axis, std::span<const Load> loads) {

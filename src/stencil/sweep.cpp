@@ -109,6 +109,10 @@ void Sweep::step_box(const Box3& box, const Box3& owned, Index step) {
   rest_map_.find_moving(box, step, parts);
   for (const Box3& part : parts) {
     const core::RawSlice slice = slice_of(part, step);
+    // The tile above has left the cache, and the next step reaches further into it.
+    Box3 ahead = shifted(part, {0, -2 * grid_.reach, 0});
+    ahead.end[1] = ahead.begin[1] + grid_.reach;
+    if (grid_.first_axis == 1) canvas_.fetch(overlap(ahead, canvas_.cells()));
     rules_.kernel(slice);
     useful_cells_.fetch_add(slice.owned.size(), std::memory_order_relaxed);
     repeated_cells_.fetch_add(part.size() - slice.owned.size(), std::memory_order_relaxed);

@@ -12,8 +12,8 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr std::size_t kMostRadix = 8;
 
-// A census ties distant teams together, so that one pause reaches them all.
-constexpr Seconds kShortestPeriod{1.2};
+// Shorter legs are timed too roughly to be worth a census each.
+constexpr Seconds kShortestPeriod{0.2};
 
 // A cell at rest costs next to nothing, but this keeps a team's memory within reason.
 constexpr double kWeightAtRest = 1.0 / 32;
@@ -78,21 +78,17 @@ Report make_report(const Grid& grid, const Box3& box, const RestMap& rest_map, d
 }
 
 void SpeedMeter::count(Index cells, Seconds busy) {
-  // One pause says nothing about the time to come, while a lasting change soon gets through.
-  constexpr double kMostSurprise = 1.4;
-  const auto stepped = static_cast<double>(cells);
   // The first steps mostly wait for memory that was never used.
   if (cells == 0 || !std::exchange(is_warm_, true)) return;
-  if (speed() > 0) busy = std::min(busy, Seconds(kMostSurprise * stepped / speed()));
   for (Average* average : {&recent_, &lasting_}) {
     const double kept = std::exp(-busy / average->memory);
-    average->cells = average->cells * kept + stepped;
+    average->cells = average->cells * kept + static_cast<double>(cells);
     average->busy = average->busy * kept + busy;
   }
 }
 
-// By the time that a report moves a cut, part of a recent change has gone again.
-double SpeedMeter::speed() const { return std::lerp(lasting_.speed(), recent_.speed(), 0.6); }
+// Too much work for one team holds up all, while too little costs only its own share.
+double SpeedMeter::speed() const { return std::min(lasting_.speed(), recent_.speed()); }
 
 Census::Census(const Grid& grid, std::size_t teams, std::size_t own, Seconds leg_time)
     : grid_(grid), teams_(teams), own_(own) {

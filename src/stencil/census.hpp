@@ -39,7 +39,7 @@ class SpeedMeter {
   };
 
   bool is_warm_ = false;
-  Average recent_{std::chrono::milliseconds(700)};
+  Average recent_{std::chrono::milliseconds(250)};
   Average lasting_{std::chrono::seconds(8)};
 };
 

@@ -41,7 +41,7 @@ class Planner : public testing::Test {
     }
   }
   void halt_at(Pod pod, std::uint64_t superstep, std::uint64_t floor) {
-    for (const Seat seat : Range<Seat>{Seat{3 * index(pod)}, 3}) {
+    for (const Seat seat : Range<Seat>{static_cast<Seat>(3 * index(pod)), 3}) {
       Volunteer& disk = volunteers[index(seat)];
       disk.record->printed = Round{100};
       disk.files.push_back(

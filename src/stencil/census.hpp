@@ -40,7 +40,7 @@ class SpeedMeter {
 
   bool is_warm_ = false;
   Average recent_{std::chrono::milliseconds(250)};
-  Average lasting_{std::chrono::seconds(8)};
+  Average lasting_{std::chrono::seconds(20)};
 };
 
 class Census {

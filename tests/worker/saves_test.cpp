@@ -6,6 +6,7 @@
 #include <set>
 
 #include "hub.hpp"
+#include "worker/format_1.hpp"
 
 namespace polder::testing {
 namespace {
@@ -108,6 +109,17 @@ TEST(Reentry, RefusesTheSameLoopAtAnotherSite) {
 TEST(Inputs, MustBeReadable) {
   const Program program = [](Job& job) { job.input(::testing::TempDir() + "no such input"); };
   EXPECT_THAT(Hub("1").run(program), HasSubstr("cannot read input"));
+}
+
+TEST(Inputs, AreComparedWithWhatASaveOfFormat1KnowsOfThem) {
+  const auto path = ::testing::TempDir() + "polder-input-" + std::to_string(getpid());
+  const worker::Declaration saved{"input '" + path + "'",
+                                  0x5f26af2c0393b6e2};  // from commit b48aecc
+  std::ofstream(path) << "rain";
+  EXPECT_TRUE(worker::format_1::is_same_input(saved, {saved.what}));
+  std::ofstream(path) << "snow";
+  EXPECT_FALSE(worker::format_1::is_same_input(saved, {saved.what}));
+  std::filesystem::remove(path);
 }
 
 TEST(Saves, AreTakenWhereOrdered) {

@@ -32,6 +32,10 @@ whose log does not reach another's start. A job save is the case with no logs, s
 - The files of a resume come from one run, since two runs need not compute alike beyond their common start.
 - A halt on a cluster cannot tell a cut from a lost pod. It names both supersteps.
 
+A pod that has observed values would not send the same again, so no pod may resume ahead of it. The independent checker then saw a stencil's cut go back to the
+job save (seed 41006): one pod had saved by itself during the cut, and dropped the line that the other was at. Observed values could go into the halt's files, but a machine
+that was evicted unawares would write a shorter log under the same name. So in a job that observes, pods keep the last line that all have, at the price of a third save.
+
 With that, "a halt is resumed where it said" could not stay. It had needed the root's last word in its record, and two guesses at whether
 a root had been replaced. All three are gone, and a resume is promised at or after the save named.
 

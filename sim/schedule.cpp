@@ -156,9 +156,7 @@ class Schedule : Observer {
     const auto loses_nothing = [](FaultKind kind) {
       return kind <= kKillWorker || kind == kCutPod || kind == kLongCut;
     };
-    // No pod may resume ahead of one that would observe afresh.
-    return !script_.features.observes && faults_in_run_.contains(kLongCut) &&
-           std::ranges::all_of(faults_in_run_, loses_nothing);
+    return faults_in_run_.contains(kLongCut) && std::ranges::all_of(faults_in_run_, loses_nothing);
   }
 
   // Does what a user would, and only what the refusal asks for. True if there was one.

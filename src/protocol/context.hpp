@@ -91,7 +91,10 @@ struct Context {
 
   // Whether a pod with that base must keep a save in memory.
   bool must_keep(const Save& save, const Save& base) const {
-    return ordinal(save) >= ordinal(base) || is_for_disks(save.point);
+    const Superstep at = save.point.superstep;
+    const bool is_for_a_halt = directions.observes && is_line(save) && at > directions.job_save &&
+                               (at == directions.shared || at == directions.next_line.superstep);
+    return ordinal(save) >= ordinal(base) || is_for_disks(save.point) || is_for_a_halt;
   }
 
   // The copies that a save needs before it counts.

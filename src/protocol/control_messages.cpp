@@ -13,6 +13,8 @@ void Directions::merge(const Directions& other) {
   stopping = stopping || other.stopping;
   saved = std::max(saved, other.saved);
   recorded = std::max(recorded, other.recorded);
+  observes = observes || other.observes;
+  shared = std::max(shared, other.shared);
 }
 
 void Spread::include(const Spread& other) {

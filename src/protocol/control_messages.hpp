@@ -26,6 +26,16 @@ struct Directions {
   Superstep saved{};  // the line that users are told of: every machine knows that it is committed
   Superstep recorded{};  // the job save that users are told of: every seat's record names it
 
+  // Pods that observe would not send the same again after a resume, so they can resume only from
+  // one superstep. In such a job all keep the newest line that all have, even past their own saves.
+  bool observes = false;
+  Superstep shared{};
+
+  // What a halt that loses no copy resumes from, at least.
+  Superstep in_memory() const {
+    return observes ? std::min(saved, std::max(shared, job_save)) : saved;
+  }
+
   void merge(const Directions& other);
 
   // A halt cannot wait for the records, and the save before may be deleted by then. It names none
@@ -33,7 +43,8 @@ struct Directions {
   Superstep named_by_a_halt() const { return recorded > Superstep{} ? job_save : Superstep{}; }
 
   bool operator==(const Directions&) const = default;
-  POLDER_FIELDS(next_line, committed, storing, job_save, printed, stopping, saved, recorded)
+  POLDER_FIELDS(next_line, committed, storing, job_save, printed, stopping, saved, recorded,
+                observes, shared)
 };
 
 // The slowest and the fastest of some workers.

@@ -85,13 +85,15 @@ void Director::commit_lines() {
     const Progress& progress = save.position[kJobLevel];
     if (progress.superstep <= directions_.committed || progress.passed > directions_.printed)
       return;
+    const auto has_it = [&](const Summary& pod) {
+      return !is_outdated(pod) &&
+             std::ranges::count(pod.standing.lines, progress.superstep, job_superstep) > 0;
+    };
     const auto agrees = [&](const Summary& pod) {
-      return pod.standing.base.position[kJobLevel].superstep >= progress.superstep ||
-             (!is_outdated(pod) && std::ranges::any_of(pod.standing.lines, [&](const Save& line) {
-               return line.point.superstep == progress.superstep;
-             }));
+      return job_superstep(pod.standing.base) >= progress.superstep || has_it(pod);
     };
     if (std::ranges::all_of(board_.summaries(), agrees)) directions_.committed = progress.superstep;
+    if (std::ranges::all_of(board_.summaries(), has_it)) directions_.shared = progress.superstep;
   };
   for (const Summary& pod : board_.summaries()) {
     std::ranges::for_each(pod.standing.lines, commit);

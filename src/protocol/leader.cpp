@@ -230,6 +230,12 @@ std::optional<Duration> Leader::cost_of_a_move() const {
 
 bool Leader::must_jump_ahead() const { return orders_.start && !has_reached(orders_.base); }
 
+bool Leader::has_lost_its_start() const {
+  const std::optional<Save>& start = orders_.start;
+  return start && !orders_.all_running && ordinal(*start) > ordinal(orders_.base) &&
+         orders_.find(start->point) == nullptr;
+}
+
 // Only a pod that lost more than one machine can find itself behind what the others have dropped.
 void Leader::check_logs_remain() {
   if (must_jump_ahead()) return;

@@ -29,6 +29,8 @@ class Leader {
 
   // A line counts that the workers have not reached, so others may have dropped what they need.
   bool must_jump_ahead() const;
+  // A former member had the only copy of a part of the start, and has fallen silent.
+  bool has_lost_its_start() const;
 
  private:
   void take_stock();

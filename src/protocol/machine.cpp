@@ -359,7 +359,7 @@ void Machine::Parts::check_silence() {
 void Machine::Parts::propose_verdict() {
   Ending ending = *context_.verdict;
   ending.job_save = context_.directions.named_by_a_halt();
-  if (station_ && !ending.was_asked) ending.in_memory = context_.directions.saved;
+  if (station_ && !ending.was_asked) ending.in_memory = context_.directions.in_memory();
   // A machine that hears nobody is the one at fault. It goes quietly, so that it can be replaced.
   const bool deaf =
       context_.settings.machines > 1 && ending.outcome == Outcome::kHalted &&

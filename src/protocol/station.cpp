@@ -258,6 +258,7 @@ void Station::think() {
   for (auto& [seat, crew] : crews_) crew.chase();
   reads_.chase();
   observations_.think();
+  context_.directions.observes = context_.directions.observes || observations_.has_observed();
   if ((orders_.standing.all_running || is_idle) && term_->has_orders) library_.keep_mirrored();
   courier_.sweep();
   report();
@@ -327,7 +328,8 @@ void Station::change_view_if_needed() {
   if (term_->watch.suspects_anybody()) steward.scout(kHeartbeat);
   if (term_->casualty) return steward.propose(*term_->casualty, base);
   if (!term_->leader) return;
-  if (term_->leader->must_jump_ahead()) return steward.propose({}, base);
+  if (term_->leader->must_jump_ahead() || term_->leader->has_lost_its_start())
+    return steward.propose({}, base);
   term_->mover->think(base, printer_.is_idle());
 }
 

@@ -6,7 +6,7 @@ namespace polder {
 
 Status status_of(const Context& context, const Station* station) {
   Status status{.started = context.plan.has_value(),
-                .saved = context.directions.saved,
+                .saved = context.directions.in_memory(),
                 .job_save = context.directions.recorded};
   if (!context.plan) return status;
   const Superstep origin = context.plan->superstep;

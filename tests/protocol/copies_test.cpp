@@ -80,6 +80,20 @@ TEST_F(NewLeader, WaitsForEvictedMachinesThatHaveTheRestOfItsBase) {
   EXPECT_EQ(board_->own().spread.slowest, line_.position);
 }
 
+TEST_F(NewLeader, ChoosesAgainIfItsStartGoesWithAFormerMember) {
+  begin({}, {machine(5), machine(0)});
+  context_.directions.committed = {};
+  const Save own = detached(line_);
+  report(5, start_, {{Seat{2}, own}}, 0);
+  for (const int number : {9, 2}) report(number, start_, {}, kAnySave);
+  report(1, start_, {{Seat{0}, own}, {Seat{1}, own}}, 0);
+  EXPECT_EQ(board_->own().spread.slowest, own.position);
+  EXPECT_FALSE(leader_->has_lost_its_start());
+  context_.post.mark_gone(machine(5).id);
+  leader_->think();
+  EXPECT_TRUE(leader_->has_lost_its_start());
+}
+
 TEST_F(NewLeader, WaitsIfNobodyThatItHearsCanRuleOutASaveThatTheyKnowNothingOf) {
   begin({}, {machine(5), machine(0)});
   for (const int number : {9, 1, 2}) report(number, start_, {}, kAnySave);

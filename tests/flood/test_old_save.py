@@ -1,7 +1,7 @@
 """A forecast that was saved in format 1 goes on, with all of its water and records.
 
-format-1.tar.xz is from commit b48aecc. Never make it again: users have saves just like these. It has
-a scenario, that release's results for all of it, and a folder for each place where a save could
+format-1.tar.xz is from commit b48aecc. Never make it again: users have saves just like these. It
+has a scenario, that release's results for all of it, and a folder for each place where a save could
 fall. Beside a save, `water` is the moment and the state that the release's scalar loop had there.
 """
 

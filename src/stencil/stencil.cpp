@@ -42,7 +42,8 @@ class Stencil : public core::Stencil, public core::Keepsake {
           std::shared_ptr<Spare> spare)
       : worker_(worker),
         grid_(grid),
-        teams_(worker, options.threads),
+        teams_(worker.group_size(0), static_cast<int>(worker.shape().back()), worker.seat_starts(),
+               options.threads),
         rhythm_(grid, teams_, options),
         spare_(std::move(spare)),
         has_advanced_(worker.declare_state("stencil has advanced", core::element_of<bool>(),

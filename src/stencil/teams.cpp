@@ -1,13 +1,12 @@
 #include "stencil/teams.hpp"
 
+#include <algorithm>
 #include <numeric>
 
 namespace polder::stencil {
 
-Teams::Teams(core::Worker& worker, bool threads)
-    : ranks_(worker.group_size(0)),
-      pod_size_(static_cast<int>(worker.shape().back())),
-      captains_(worker.seat_starts()) {
+Teams::Teams(int ranks, int pod_size, std::vector<int> seat_starts, bool threads)
+    : ranks_(ranks), pod_size_(pod_size), captains_(std::move(seat_starts)) {
   if (threads) return;
   captains_.resize(ranks_);
   std::iota(captains_.begin(), captains_.end(), 0);

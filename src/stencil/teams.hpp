@@ -1,16 +1,15 @@
 // A team is a run of ranks on one machine. Its first rank, the captain, holds all its cells.
 #pragma once
 
+#include <cstddef>
 #include <vector>
-
-#include "polder/core.hpp"
 
 namespace polder::stencil {
 
 class Teams {
  public:
-  // Without `threads`, each rank is a team of its own.
-  Teams(core::Worker& worker, bool threads);
+  // A team for each seat, or without `threads` for each rank.
+  Teams(int ranks, int pod_size, std::vector<int> seat_starts, bool threads);
 
   std::size_t count() const { return captains_.size(); }
   int captain(std::size_t team) const { return captains_[team]; }

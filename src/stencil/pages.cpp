@@ -15,9 +15,12 @@ void Pages::resize(std::size_t bytes) {
   constexpr std::size_t kHugePageBytes = 2 << 20;
   if (bytes > kHugePageBytes)
     bytes = (bytes + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
-  void* memory = data_ != nullptr ? ::mremap(data_, size_, bytes, MREMAP_MAYMOVE)
-                                  : ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
-                                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  void* memory = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
+                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  // Into a mapping of our own, since ThreadSanitizer does not see mremap hand out addresses.
+  if (memory != MAP_FAILED && data_ != nullptr) {
+    memory = ::mremap(data_, size_, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, memory);
+  }
   if (memory == MAP_FAILED) throw std::bad_alloc();
   ::madvise(memory, bytes, MADV_HUGEPAGE);
   data_ = static_cast<std::byte*>(memory);

@@ -100,14 +100,21 @@ void Agent::die() {
 }
 
 void Agent::tick() {
-  if (world_.clock.now() >= last_turn_ + Machine::kTurn) turn();
   for (const auto& table : tables()) table->porter().tell_lead();
-  after(last_turn_ + Machine::kTurn - world_.clock.now(), [this] { tick(); });
+  turn();
+  if (is_alive()) await_tick();
+}
+
+void Agent::await_tick() {
+  const Time due = tick_due_ = std::max(machine_->next_turn(), world_.clock.now());
+  after(due - world_.clock.now(), [this, number = ++ticks_] {
+    if (number == ticks_) tick();
+  });
 }
 
 // An observer may kill the agent between any two effects.
 void Agent::turn() {
-  last_turn_ = world_.clock.now();
+  const Time now = world_.clock.now();
   const bool was_due = std::exchange(turn_is_due_, true);  // this is it, for whatever is collected
   for (const auto& table : tables()) {
     if (table->porter().is_due()) table->porter().collect();
@@ -118,9 +125,9 @@ void Agent::turn() {
       observer->on_input(*this, input);
       if (!is_alive()) return;
     }
-    machine_->handle(std::move(input), last_turn_);
+    machine_->handle(std::move(input), now);
   }
-  for (Effect& effect : machine_->advance(last_turn_)) {
+  for (Effect& effect : machine_->advance(now)) {
     for (Observer* observer : world_.observers) {
       observer->on_effect(*this, effect);
       if (!is_alive()) return;
@@ -134,6 +141,7 @@ void Agent::turn() {
   for (const auto& table : tables()) {
     if (table->porter().is_behind()) stir();
   }
+  if (is_alive() && machine_->next_turn() < tick_due_) await_tick();
 }
 
 std::vector<std::shared_ptr<SeatTable>> Agent::tables() const {

@@ -50,6 +50,7 @@ class Agent {
 
  private:
   void tick();
+  void await_tick();
   void turn();
   std::vector<std::shared_ptr<SeatTable>> tables() const;
   void carry_out(effect::Transmit&);
@@ -82,7 +83,8 @@ class Agent {
   std::map<Seat, std::weak_ptr<SeatTable>> tables_;
   std::deque<Action> disk_queue_;
   std::vector<Action> put_off_;
-  Time last_turn_;
+  Time tick_due_;
+  std::uint64_t ticks_ = 0;  // only the last one that was awaited counts
   Time keeps_store_until_;
   bool turn_is_due_ = false;
   bool paused_ = false;

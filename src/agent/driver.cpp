@@ -14,6 +14,7 @@
 #include "os/stripes.hpp"
 #include "os/thread_time.hpp"
 #include "protocol/seating.hpp"
+#include "protocol/timer.hpp"
 
 namespace polder {
 namespace {
@@ -25,6 +26,7 @@ constexpr Duration kLeaderReportGap = 200ms;
 constexpr Duration kMemberReportGap = 500ms;
 constexpr Duration kLongestReportDelay = 1s;
 constexpr Duration kTrimGap = 60s;
+constexpr Duration kTurnSlack = 1ms;  // not worth setting the timer again
 
 // How long queued frames get to leave, and how long a keeper stays so that all hear of the ending.
 constexpr Duration kLinger = 100ms;
@@ -201,6 +203,20 @@ void Driver::advance() {
     std::visit([this](auto& one) { perform(std::move(one)); }, effect);
   }
   if (workers_.is_behind()) advance_soon();
+  if (const Time due = next_turn(); due + kTurnSlack < turn_.expiry()) await_turn(due);
+}
+
+Time Driver::next_turn() const {
+  const Time soon = clock() + Machine::turn_of(options_.settings);
+  if (!machine_ || exit_began_) return soon;
+  return has_news_ ? std::min(soon, machine_->next_turn()) : machine_->next_turn();
+}
+
+void Driver::await_turn(Time due) {
+  turn_.expires_at(due);
+  turn_.async_wait([this](std::error_code moved) {
+    if (!moved) on_turn();
+  });
 }
 
 void Driver::on_ring() {
@@ -250,8 +266,7 @@ void Driver::on_turn() {
         "a lower --log-budget",
         self_.member.name, format_bytes(arena_.bytes_in_use())));
   }
-  turn_.expires_after(Machine::turn_of(options_.settings));
-  turn_.async_wait([this](std::error_code) { on_turn(); });
+  await_turn(advance_is_due_ ? now + kTurnAtEase : next_turn());  // the advance brings it forward
 }
 
 void Driver::heed_signals() {

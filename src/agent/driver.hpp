@@ -43,6 +43,8 @@ class Driver {
   void advance();
   void on_ring();
   void stay_awake();
+  Time next_turn() const;
+  void await_turn(Time due);
   void on_turn();
   void transmit(effect::Transmit effect);
   void heed_signals();

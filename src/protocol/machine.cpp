@@ -17,8 +17,12 @@
 namespace polder {
 namespace {
 
-// A longer gap between two calls means that this machine was paused.
+// A longer gap between two calls, beyond a rest that was planned, means that this machine was
+// paused.
 constexpr Duration kLongestTurn = 100ms;
+
+// What follows from news, such as passing it on, may be held back for a few milliseconds.
+constexpr Duration kAlertAfterNews = 10ms;
 
 constexpr Duration kDaze = 3 * kHeartbeat;
 constexpr Duration kLongestDrain = 25s;
@@ -34,6 +38,7 @@ class Machine::Parts {
 
   void handle(Input input, Time now);
   std::vector<Effect> advance(Time now);
+  Time next_turn() const { return real_now_ + (thought_ + turn_ - context_.now); }
   Status status() const { return status_of(context_, station_ ? &*station_ : nullptr); }
 
  private:
@@ -49,6 +54,7 @@ class Machine::Parts {
   void receive(const input::StoreListed& listing);
   void drain();
 
+  Duration choose_turn() const;
   void think();
   void check_silence();
   void propose_verdict();
@@ -74,14 +80,17 @@ class Machine::Parts {
   std::optional<Herald> herald_;  // once the job has ended
   bool exited_ = false;
 
-  Throttle thinking_;
+  Duration turn_ = turn_of(context_.settings);
+  Time thought_ = context_.now - turn_;  // when the last turn began
+  Time alert_until_;
   Throttle checking_;
   Throttle comparing_views_;
 };
 
 void Machine::Parts::keep_time(Time now) {
   const Duration gap = now - std::exchange(real_now_, now);
-  context_.now += gap > kLongestTurn ? kTurn : gap;
+  const Duration rest = turn_ - turn_of(context_.settings);
+  context_.now += gap > rest + kLongestTurn ? rest + kTurn : gap;
   if (gap > context_.settings.dead_after / 2) context_.dazed_until = context_.now + kDaze;
 }
 
@@ -298,9 +307,13 @@ void Machine::Parts::drain() {
 
 std::vector<Effect> Machine::Parts::advance(Time now) {
   keep_time(now);
-  if (thinking_.allows(context_.now, turn_of(context_.settings) - 1ms)) context_.stirred = true;
+  turn_ = std::min(turn_, choose_turn());
+  bool is_due = context_.now >= thought_ + turn_;
+  if (is_due) thought_ = context_.now;
   for (bool busy = true; busy && !herald_ && !exited_;) {
-    if (std::exchange(context_.stirred, false)) think();
+    if (context_.stirred) alert_until_ = context_.now + kAlertAfterNews;
+    const bool is_stirred = std::exchange(context_.stirred, false);
+    if (std::exchange(is_due, false) || is_stirred) think();
     if (station_ && !proposal_ && !exited_) station_->deliver();
     busy = context_.stirred;
     while (std::optional<Letter> own = context_.post.take_own()) {
@@ -311,7 +324,15 @@ std::vector<Effect> Machine::Parts::advance(Time now) {
   }
   if (proposal_ && !herald_ && !exited_ && !proposal_->think()) end(proposal_->ending());
   if (herald_ && !exited_ && herald_->think()) leave(herald_->ending());
+  turn_ = choose_turn();
   return std::exchange(context_.effects, {});
+}
+
+Duration Machine::Parts::choose_turn() const {
+  const bool is_at_ease = station_ && !proposal_ && !herald_ && !exited_ &&
+                          context_.now >= alert_until_ && witness_.is_idle() &&
+                          station_->is_at_ease();
+  return std::max(turn_of(context_.settings), is_at_ease ? kTurnAtEase : kTurn);
 }
 
 void Machine::Parts::think() {
@@ -405,6 +426,8 @@ Machine::~Machine() = default;
 void Machine::handle(Input input, Time now) { parts_->handle(std::move(input), now); }
 
 std::vector<Effect> Machine::advance(Time now) { return parts_->advance(now); }
+
+Time Machine::next_turn() const { return parts_->next_turn(); }
 
 Status Machine::status() const { return parts_->status(); }
 

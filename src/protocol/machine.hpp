@@ -17,8 +17,10 @@ class Machine {
 
   void handle(Input input, Time now);
 
-  // Call after each batch of inputs, and at least once in each turn.
+  // Call after each batch of inputs, and no later than `next_turn` says after that.
   std::vector<Effect> advance(Time now);
+  Time next_turn() const;
+  // While anything is amiss or under way. A machine at ease takes longer turns.
   static constexpr Duration kTurn = std::chrono::milliseconds(10);
   static Duration turn_of(const Settings& settings) { return kTurn * settings.overload; }
 

@@ -15,6 +15,7 @@ class Reads {
   void receive(Answer answer);
   void chase();
   void forget_all();
+  bool is_idle() const { return parts_.empty(); }
 
  private:
   struct Part {

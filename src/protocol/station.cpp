@@ -268,6 +268,17 @@ void Station::think() {
   keep_record();
 }
 
+bool Station::is_at_ease() const {
+  const Orders::Standing& pod = orders_.standing;
+  const bool is_whole = pod.all_running && (pod.copies_whole || !context_.settings.protect);
+  const auto is_busy = [](const auto& entry) {
+    const Condition condition = entry.second.condition();
+    return condition.pressed || condition.done || entry.second.keeps_others_waiting();
+  };
+  return term_->has_orders && is_whole && !draining_ && !term_->casualty && reads_.is_idle() &&
+         term_->watch.is_at_ease() && std::ranges::none_of(crews_, is_busy);
+}
+
 void Station::report() {
   Report report{.standing = {view().number, term_->has_orders, draining_, vault_.condition(),
                              vault_.holdings(orders_.standing.base)}};

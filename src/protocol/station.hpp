@@ -34,8 +34,10 @@ class Station {
   // What the step path needs, after every input.
   void deliver();
 
-  // Everything else, every few milliseconds or when stirred.
+  // Everything else, in each turn or when stirred.
   void think();
+  // Whether the pod is whole and running, and nothing here waits for a short timer.
+  bool is_at_ease() const;
 
   void drain() { draining_ = true; }
   bool is_leaving() const { return !includes(view().seats, context_.self.id); }

@@ -36,6 +36,10 @@ class Stopwatch {
 // How often standing messages are repeated.
 inline constexpr Duration kHeartbeat = 100ms;
 
+// How long a machine sleeps when only heartbeats are due. Each wake-up takes a worker's core, and
+// finds its caches cold (journal/agent-cpu.md).
+inline constexpr Duration kTurnAtEase = kHeartbeat / 2;
+
 // How long a missing part of a round is waited for before it is first asked for.
 inline constexpr Duration kPatience = 50ms;
 

@@ -36,11 +36,20 @@ Duration Watch::silence(const Member& member) const {
   return context_.now - began_ - (starting ? grace : context_.settings.dead_after);
 }
 
+Duration Watch::suspicious_silence() const {
+  return context_.settings.dead_after - kTrial - kPatience;
+}
+
+bool Watch::is_at_ease() const {
+  return cases_.empty() && std::ranges::all_of(watched_, [&](const Member& member) {
+           return silence(member) + kTurnAtEase < suspicious_silence();
+         });
+}
+
 std::vector<Member> Watch::think() {
-  const Duration suspicious = context_.settings.dead_after - kTrial - kPatience;
   std::vector<Member> convicted;
   for (const Member& member : watched_) {
-    if (!context_.post.is_gone(member.id) && silence(member) < suspicious) {
+    if (!context_.post.is_gone(member.id) && silence(member) < suspicious_silence()) {
       cases_.erase(member.id);
     } else if (convicts(member)) {
       convicted.push_back(member);

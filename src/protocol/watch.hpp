@@ -14,6 +14,8 @@ class Watch {
   // The machines that should be evicted.
   std::vector<Member> think();
   bool suspects_anybody() const { return !cases_.empty(); }
+  // Whether nobody's silence can become suspicious within a turn at ease.
+  bool is_at_ease() const;
 
   void confirm(const AlsoSilent& word);
 
@@ -23,6 +25,7 @@ class Watch {
     Throttle probing;
   };
 
+  Duration suspicious_silence() const;
   Duration silence(const Member& member) const;
   std::vector<Member> witnesses(const Member& suspect) const;
   bool convicts(const Member& suspect);
@@ -42,6 +45,7 @@ class Witness {
 
   void receive(const Contact& accuser, const Probe& probe);
   void think();
+  bool is_idle() const { return errands_.empty(); }
 
  private:
   struct Errand {

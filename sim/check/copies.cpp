@@ -224,8 +224,9 @@ std::size_t CopyCheck::domains_holding(const Versions& versions) const {
 bool CopyCheck::is_on_disks(Superstep oldest, const std::vector<const Host*>& hosts,
                             std::size_t copies, bool corrupt) const {
   const Seating seating(world_.settings.shape, world_.settings.machines);
-  std::map<std::tuple<JobId, std::uint64_t, Superstep>, std::map<Seat, std::set<std::string_view>>>
-      saves;
+  // A pod may start from its origin or from a line, but all its seats start from the same.
+  using Domains = std::map<Seat, std::set<std::string_view>>;
+  std::map<std::tuple<JobId, std::uint64_t, Superstep>, std::map<std::uint64_t, Domains>> saves;
   for (const Host* host : hosts) {
     for (const auto& [name, image, is_corrupt] : host->disk.files) {
       const bool is_origin =
@@ -233,13 +234,19 @@ bool CopyCheck::is_on_disks(Superstep oldest, const std::vector<const Host*>& ho
       const Superstep superstep = is_origin ? origin_superstep_ : name.save.point.superstep;
       if ((!is_origin && !is_line(name.save)) || superstep < oldest || (is_corrupt && !corrupt))
         continue;
-      saves[{name.job, name.run, superstep}][name.seat].insert(host->domain);
+      saves[{name.job, name.run, superstep}][ordinal(name.save)][name.seat].insert(host->domain);
     }
   }
   return std::ranges::any_of(saves, [&](const auto& save) {
-    return std::get<JobId>(save.first) == job_ && save.second.size() == seating.seats().count &&
-           std::ranges::all_of(save.second,
-                               [&](auto& seat) { return seat.second.size() >= copies; });
+    std::set<Pod> whole;
+    for (const auto& [order, seats] : save.second) {
+      std::map<Pod, std::size_t> found;
+      for (const auto& [seat, domains] : seats) {
+        const Pod pod = seating.pod_of(seat);
+        if (domains.size() >= copies && ++found[pod] == seating.seats(pod).count) whole.insert(pod);
+      }
+    }
+    return std::get<JobId>(save.first) == job_ && whole.size() == seating.pods().count;
   });
 }
 

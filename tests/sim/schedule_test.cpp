@@ -74,12 +74,14 @@ TEST(Pool, CountsSeedsThatThrowOrDie) {
   EXPECT_EQ(score.coverage.at("sum"), 55 - 3 - 6);
 }
 
-std::string first_violation(Plant plant) {
+// The bug may do its `harm` in a schedule before the check that is meant for it has had a chance.
+std::string first_violation(Plant plant, const char* harm = nullptr) {
   for (std::uint64_t seed = 1; seed <= 1000; ++seed) {
     try {
       run_schedule(seed, Verbosity::kSilent, plant);
     } catch (const Violation& violation) {
-      return violation.what();
+      if (harm == nullptr || std::strstr(violation.what(), harm) == nullptr)
+        return violation.what();
     }
   }
   return "none";
@@ -106,7 +108,8 @@ TEST(PlantedBug, StaleVersion) {
 }
 
 TEST(PlantedBug, TwoCopiesInOneDomain) {
-  EXPECT_THAT(first_violation(Plant::kSharedDomain), ContainsRegex("lacks a copy"));
+  EXPECT_THAT(first_violation(Plant::kSharedDomain, "lost both copies"),
+              ContainsRegex("lacks a copy"));
 }
 
 TEST(Scale, FourTimesTheFleetCostsAMachineLittleMore) {

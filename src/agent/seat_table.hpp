@@ -17,7 +17,7 @@ class SeatTable : public std::enable_shared_from_this<SeatTable> {
   // Calls `on_ring` whenever the workers ring, for as long as this object lives.
   void listen(std::function<void()> on_ring);
 
-  const SharedTable& table() const { return *table_; }
+  SharedTable& table() const { return *table_; }
   Porter& porter() { return porter_; }
 
  private:

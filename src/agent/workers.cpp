@@ -100,7 +100,8 @@ void Workers::launch(Rank rank, Worker& worker) {
             .is_backed_up = [this] { return scribe_.is_backed_up(); },
             .on_start = [=, this,
                          &worker](const auto& failure) { on_start(rank, worker, failure); }},
-        worker.table ? &worker.table->table() : nullptr);
+        worker.table ? &worker.table->table() : nullptr,
+        worker.table && options_.settings.crowded ? std::optional(rank) : std::nullopt);
   } catch (const std::runtime_error& error) {
     return give_up(rank, error.what());
   }
@@ -150,6 +151,9 @@ void Workers::tell(Rank rank, ToWorker message) {
 }
 
 void Workers::collect() {
+  for (auto& [rank, worker] : running_) {
+    if (worker.process) worker.process->collect();
+  }
   for (const auto& [seat, weak] : tables_) {
     const auto table = weak.lock();
     if (table && table->porter().is_due()) table->porter().collect();

@@ -13,7 +13,6 @@ namespace polder {
 namespace {
 
 constexpr std::size_t kMaxRanks = std::size_t{1} << 20;
-constexpr std::size_t kMaxDepth = 32;
 
 }  // namespace
 

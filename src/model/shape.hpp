@@ -8,6 +8,8 @@
 
 namespace polder {
 
+inline constexpr std::size_t kMaxDepth = 32;  // levels
+
 // A run of consecutive ids.
 template <Id T>
 struct Range {

@@ -104,6 +104,10 @@ class Table {
     std::atomic<std::uint64_t> orders;        // SaveAt, RoomToSave and Demand, sent to this worker
     std::uint64_t delivery;                   // where the agent's tray for it is
     std::array<std::uint64_t, kTrays> trays;  // where its own are, by turn
+
+    // For a channel that the agent does not watch: see os/envelope.hpp.
+    std::atomic<bool> has_written;
+    std::array<std::atomic<Round>, kMaxDepth> sent;  // over the channel, by level
   };
 
   // Where trays go.

@@ -1,5 +1,6 @@
 #include "os/agent_end.hpp"
 
+#include <fcntl.h>
 #include <sys/socket.h>
 
 #include "model/codec.hpp"
@@ -23,9 +24,16 @@ AgentEnd::AgentEnd(asio::io_context& loop, Arena& arena, Descriptors descriptors
     : arena_(arena),
       handlers_(std::move(handlers)),
       to_worker_(loop, descriptors.to_worker.release()),
-      from_worker_(loop, descriptors.from_worker.release()),
+      from_worker_(loop),
+      unwatched_(std::move(descriptors.from_worker)),
       lifeline_(std::move(descriptors.lifeline)) {
-  from_worker_.non_blocking(true);
+  checked(::fcntl(unwatched_.get(), F_SETFL, O_NONBLOCK), "cannot make a worker's channel");
+}
+
+void AgentEnd::watch() {
+  if (!unwatched_) return;
+  from_worker_.assign(unwatched_.release());
+  await_input();
 }
 
 void AgentEnd::send(const ToWorker& message) {
@@ -43,6 +51,7 @@ void AgentEnd::drain() {
 void AgentEnd::shut() {
   lifeline_ = {};
   to_worker_.close();
+  watch();  // for the end of its loans
 }
 
 void AgentEnd::await_input() {
@@ -55,10 +64,12 @@ void AgentEnd::await_input() {
 
 // Returns whether anything came.
 bool AgentEnd::read() {
-  if (!from_worker_.is_open()) return false;
+  if (!unwatched_ && !from_worker_.is_open()) return false;
   if (is_shut()) reader_ = {};
-  const ssize_t count = reader_.read_from(from_worker_.native_handle());
+  const ssize_t count =
+      reader_.read_from(unwatched_ ? unwatched_.get() : from_worker_.native_handle());
   if (count == 0 || (count < 0 && errno != EAGAIN)) {
+    unwatched_ = {};
     from_worker_.close();
     to_worker_.close();
     loans_.clear();

@@ -30,7 +30,11 @@ class AgentEnd : public std::enable_shared_from_this<AgentEnd> {
 
   AgentEnd(asio::io_context& loop, Arena& arena, Descriptors descriptors, Handlers handlers);
 
-  void start() { await_input(); }
+  // Reads whatever comes from now on.
+  void watch();
+  // Until then, call this when there is something to read. Returns whether there may be more.
+  bool fetch() { return read() && read(); }
+
   void send(const ToWorker& message);
 
   // Hands over all that the worker has said so far.
@@ -61,6 +65,7 @@ class AgentEnd : public std::enable_shared_from_this<AgentEnd> {
   Handlers handlers_;
   asio::posix::stream_descriptor to_worker_;
   asio::posix::stream_descriptor from_worker_;
+  Descriptor unwatched_;  // the same socket, until it is watched
   Descriptor lifeline_;
   EnvelopeReader reader_;
   std::deque<std::string> unsent_;

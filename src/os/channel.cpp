@@ -81,7 +81,7 @@ struct Stock {
 
 class Channel : public Port {
  public:
-  explicit Channel(bool has_table) {
+  Channel(bool has_table, std::optional<Rank> desk) : desk_(desk) {
     if (has_table) table_.emplace(Descriptor(kTableFd), Descriptor(kBellFd));
   }
 
@@ -108,6 +108,7 @@ class Channel : public Port {
                                       piece->known_digest()});
     }
     post(std::move(envelope));
+    if (desk_ && is_urgent(message)) table_->ring();
   }
 
   ToWorker receive() override {
@@ -118,12 +119,34 @@ class Channel : public Port {
   }
 
  private:
+  bool is_urgent(const FromWorker& message) {
+    if (const auto* part = std::get_if<from_worker::Send>(&message)) return note_sent(*part);
+    return !std::holds_alternative<from_worker::Footprint>(message) &&
+           !std::holds_alternative<from_worker::Account>(message);
+  }
+
+  // Returns whether the seat's round is complete, before which the agent can do nothing with it.
+  // A mate that has yet to post a tray will ring by itself.
+  bool note_sent(const from_worker::Send& part) {
+    const std::size_t level = index(part.level);
+    const Round round = part.position[part.level].sent;
+    const bool in_pod = level + 1 == part.position.levels.size();
+    table_->desk(*desk_).sent.at(level) = round;
+    for (const Rank mate : table_->ranks()) {
+      const Table::Desk& desk = table_->desk(mate);
+      const bool has_posted = in_pod && desk.posted.turn.load() > table_->delivered().turn.load();
+      if (desk.sent.at(level) < round && !has_posted) return false;
+    }
+    return true;
+  }
+
   Slot take_slot(std::size_t size_class) {
     Stock& stock = stocks_[size_class];
     if (stock.slots.empty()) {
       stock.target =
           std::clamp<std::size_t>(2 * stock.target, 2, kMaxStockBytes / slot_bytes(size_class));
       post({});
+      if (desk_) table_->ring();
       while (stock.slots.empty()) open(next_envelope());
     }
     const Slot slot = stock.slots.back();
@@ -147,9 +170,15 @@ class Channel : public Port {
 
   void write(std::string_view bytes) {
     while (!bytes.empty()) {
-      const ssize_t count = ::send(line_->to_agent.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-      if (count < 0 && errno != EINTR) die_with_agent();
+      pollfd socket{.fd = line_->to_agent.get(), .events = POLLOUT};
+      const ssize_t count =
+          ::send(socket.fd, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+      if (count < 0 && errno != EINTR && errno != EAGAIN) die_with_agent();
       if (count > 0) bytes.remove_prefix(static_cast<std::size_t>(count));
+      if (desk_) table_->desk(*desk_).has_written = true;
+      if (bytes.empty()) return;
+      if (desk_) table_->ring();
+      ::poll(&socket, 1, -1);
     }
   }
 
@@ -179,6 +208,7 @@ class Channel : public Port {
 
   std::shared_ptr<Line> line_ = std::make_shared<Line>();
   std::optional<SharedTable> table_;
+  std::optional<Rank> desk_;  // if the agent does not watch the socket
   EnvelopeReader reader_;
   std::array<Stock, kSizeClasses> stocks_;
   std::deque<ToWorker> inbox_;  // messages may come while allocate() waits for a grant
@@ -195,6 +225,9 @@ std::unique_ptr<Port> connect_to_agent() {
   ::unsetenv(kChannelVariable);  // programs that this one starts are not workers
   const bool has_table = std::getenv(kTableVariable) != nullptr;
   ::unsetenv(kTableVariable);
+  std::optional<Rank> desk;
+  if (const char* rank = std::getenv(kDeskVariable)) desk = static_cast<Rank>(std::stoul(rank));
+  ::unsetenv(kDeskVariable);
   for (int fd = kArenaFd; fd <= (has_table ? kBellFd : kLifelineFd); ++fd) {
     if (::fcntl(fd, F_SETFD, FD_CLOEXEC) < 0) {
       throw UsageError(
@@ -204,7 +237,7 @@ std::unique_ptr<Port> connect_to_agent() {
   }
   tie_to_lifeline();
   ::signal(SIGINT, SIG_IGN);  // Ctrl-C reaches the whole process group, and means "save first"
-  return std::make_unique<Channel>(has_table);
+  return std::make_unique<Channel>(has_table, desk);
 }
 
 }  // namespace polder

@@ -24,6 +24,10 @@ inline constexpr int kLifelineFd = 103;  // a pipe that carries nothing, and clo
 inline constexpr const char* kTableVariable = "POLDER_TABLE";  // set if the next two are open
 inline constexpr int kTableFd = 104;
 inline constexpr int kBellFd = 105;
+// Where workers share cores, a wake-up for each message would be most of what their agent costs.
+// So it watches only the bell. This is then set to the worker's rank, whose desk says that there is
+// something to read, and the worker rings for what cannot wait until the agent's next turn.
+inline constexpr const char* kDeskVariable = "POLDER_DESK";
 
 // A worker keeps at most this much of each size class in stock.
 inline constexpr std::size_t kMaxStockBytes = std::size_t{8} << 20;

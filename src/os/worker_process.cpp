@@ -21,7 +21,8 @@ Pipe make_socket_pair() {
 
 WorkerProcess::WorkerProcess(asio::io_context& loop, Arena& arena, Command command,
                              std::function<void(FromWorker)> on_message, Process::Handlers handlers,
-                             const SharedTable* table) {
+                             SharedTable* table, std::optional<Rank> desk)
+    : table_(table), desk_(desk) {
   Pipe to_worker = make_socket_pair();
   Pipe from_worker = make_socket_pair();
   Pipe lifeline = make_pipe();
@@ -35,6 +36,7 @@ WorkerProcess::WorkerProcess(asio::io_context& loop, Arena& arena, Command comma
     command.descriptors[kTableFd] = table->file();
     command.descriptors[kBellFd] = table->bell();
   }
+  if (desk) command.environment[kDeskVariable] = std::to_string(index(*desk));
 
   const auto on_garbled = [this] {
     garbled_ = true;
@@ -53,12 +55,20 @@ WorkerProcess::WorkerProcess(asio::io_context& loop, Arena& arena, Command comma
     if (!*destroyed && on_end) on_end(garbled_ ? ProcessEnd{.signal = SIGABRT} : end);
   };
   process_ = std::make_unique<Process>(loop, command, std::move(handlers));
-  channel_->start();
+  if (!desk) channel_->watch();
 }
 
 WorkerProcess::~WorkerProcess() {
   *destroyed_ = true;
   channel_->shut();
+}
+
+void WorkerProcess::collect() {
+  if (!desk_) return;
+  std::atomic<bool>& has_written = table_->desk(*desk_).has_written;
+  if (!has_written || !has_written.exchange(false) || !channel_->fetch()) return;
+  has_written = true;
+  table_->ring();
 }
 
 void WorkerProcess::send(const ToWorker& message) { channel_->send(message); }

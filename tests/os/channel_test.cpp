@@ -1,5 +1,6 @@
 #include "os/channel.hpp"
 
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -12,7 +13,8 @@ namespace {
 
 class Channel : public testing::Test {
  protected:
-  void start(std::vector<std::string> arguments) {
+  void start(std::vector<std::string> arguments, SharedTable* table = nullptr,
+             std::optional<Rank> desk = std::nullopt) {
     worker = std::make_unique<WorkerProcess>(
         loop, arena, Command{.arguments = std::move(arguments)},
         [this](FromWorker message) {
@@ -21,7 +23,8 @@ class Channel : public testing::Test {
           if (on_message) on_message();
         },
         Process::Handlers{.on_end = [this](ProcessEnd how) { end = how; },
-                          .on_error = [this](std::string_view line) { errors += line; }});
+                          .on_error = [this](std::string_view line) { errors += line; }},
+        table, desk);
   }
 
   template <class Message>
@@ -47,6 +50,27 @@ class Channel : public testing::Test {
 };
 
 TEST_F(Channel, IsAbsentWithoutAnAgent) { EXPECT_EQ(connect_to_agent(), nullptr); }
+
+bool has_rung(const SharedTable& table) {
+  pollfd bell{.fd = table.bell(), .events = POLLIN};
+  return ::poll(&bell, 1, 0) > 0;
+}
+
+TEST_F(Channel, WakesTheAgentOnlyForTheLastPartOfARound) {
+  const auto table = SharedTable::create({Rank{0}, 2});
+  start({TEST_WORKER, "part"}, table.get(), Rank{0});
+  ASSERT_TRUE(run_until(loop, [&] { return errors == "sent"; }));
+  EXPECT_FALSE(has_rung(*table));
+  EXPECT_TRUE(said.empty());
+
+  const auto first = std::move(worker);
+  start({TEST_WORKER, "part"}, table.get(), Rank{1});
+  ASSERT_TRUE(run_until(loop, [&] { return errors == "sentsent"; }));
+  EXPECT_TRUE(has_rung(*table));
+  first->collect();
+  worker->collect();
+  EXPECT_EQ(said.size(), 4);
+}
 
 TEST_F(Channel, PassesPiecesByReferenceWithTheirDigests) {
   start({TEST_WORKER, "echo"});

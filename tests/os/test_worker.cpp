@@ -34,6 +34,14 @@ void scribble(Port& port) {
   }
 }
 
+// Sends its part of an outer round, and then nothing more.
+void send_a_part(Port& port) {
+  port.send(from_worker::Account{});
+  port.send(from_worker::Send{.position = {{{.sent = Round{1}}, {}}}});
+  std::fputs("sent\n", stderr);
+  ::pause();
+}
+
 void name_a_slot_that_was_not_lent() {
   const std::string bytes = seal({.released = {4096}});
   if (::write(kFromWorkerFd, bytes.data(), bytes.size()) > 0) ::pause();
@@ -48,6 +56,7 @@ int main(int argc, char** argv) {
   if (task == "echo") echo(*port, *port);
   if (task == "echo-from-heap") echo(*port, heap());
   if (task == "scribble") scribble(*port);
+  if (task == "part") send_a_part(*port);
   if (task == "garble") name_a_slot_that_was_not_lent();
   for (int count = 0; count < 1000; ++count) port->send(from_worker::Hint{std::to_string(count)});
   std::fputs("last words", stderr);

@@ -12,6 +12,9 @@ constexpr std::size_t kMaxLead = 16384;
 // Three supersteps, of two rounds each.
 constexpr std::uint64_t kReserveRounds = 6;
 
+// So many are not worth a save, however small the state.
+constexpr std::uint64_t kFewPublishedBytes = std::uint64_t{16} << 20;
+
 }  // namespace
 
 Crew::Crew(Context& context, Library& library, Spillway& spillway, Seat seat)
@@ -159,6 +162,7 @@ std::optional<Image> Crew::collect(Rank rank, from_worker::Saved saved) {
   if (forming.states.size() < ranks_.count) return std::nullopt;
 
   Image image = std::move(forming_.extract(saved.point).mapped());
+  state_bytes_ = size_of(encode(image).attachments);
   attach_logs(image);
   taken_.push_back(image.save);
   save_bytes_ = size_of(encode(image).attachments);
@@ -312,13 +316,26 @@ std::uint64_t Crew::log_limit() const {
   return budget - std::min(kReserveRounds * rounds, budget * 3 / 4);
 }
 
+// The partner has the publications too, and a save shares their pages. So once they are larger than
+// a save, that frees more memory than it copies.
+bool Crew::has_outgrown_its_state() const {
+  if (!context_.settings.protect || !context_.settings.save_every.empty()) return false;
+  std::uint64_t published = 0;
+  std::uint64_t state = std::max(kFewPublishedBytes, state_bytes_);
+  for (const Level level : outer_levels_) {
+    published += exchange(level).published_bytes();
+    state = std::max(state, exchange(level).largest_entry_bytes());
+  }
+  return published > state;
+}
+
 Condition Crew::condition() const {
   Condition condition{.stored = context_.directions.storing};
   condition.done = is_started() && std::ranges::all_of(workers_, [](const Worker& worker) {
                      return worker.done && worker.ended;
                    });
   condition.full = log_bytes() > log_limit();
-  if (log_bytes() > log_limit() / 2) {
+  if (log_bytes() > log_limit() / 2 || has_outgrown_its_state()) {
     condition.pressed = kJobLevel;
     for (const Level level : outer_levels_) {
       if (exchange(level).log_bytes() > exchange(*condition.pressed).log_bytes()) {

@@ -53,6 +53,7 @@ class Crew {
   };
 
   std::uint64_t log_limit() const;
+  bool has_outgrown_its_state() const;
   bool may_be_over_budget() const;
   Blob logged_pieces(Library::Arrivals arrivals) const;
   bool fit_log_in_memory();
@@ -76,8 +77,9 @@ class Crew {
   std::vector<Worker> workers_;
   std::set<to_worker::SaveAt> ordered_;
   std::map<SavePoint, Image> forming_;
-  std::vector<Save> taken_;     // since the base
-  bool room_is_known_ = false;  // to the workers, since their last save
+  std::vector<Save> taken_;        // since the base
+  bool room_is_known_ = false;     // to the workers, since their last save
+  std::uint64_t state_bytes_ = 0;  // in the last save
   Duration stall_{};
   std::uint64_t save_bytes_ = 0;
   bool log_fits_ = false;  // known to fit in memory since it last grew

@@ -130,8 +130,11 @@ void Exchange::seal_round() {
     }
   }
   parts_.clear();
-  entry->bytes += library_.publish(seat_, level_, sent_, std::move(publication));
+  const std::uint64_t published = library_.publish(seat_, level_, sent_, std::move(publication));
+  entry->bytes += published;
   if (sent_ <= floor_) return;
+  if (published > 0 && published_.try_emplace(sent_, published).second)
+    published_bytes_ += published;
 
   if (const auto before = log_.find(sent_); before == log_.end()) {
     // Earlier rounds of a replay go only to those who ask.
@@ -351,6 +354,7 @@ void Exchange::trim(Round floor) {
   while (!log_.empty() && log_.begin()->first <= floor) {
     log_bytes_ -= log_.begin()->second.bytes;
     if (const auto tally = tally_bytes_.extract(log_.begin()->first)) log_bytes_ -= tally.mapped();
+    if (const auto own = published_.extract(log_.begin()->first)) published_bytes_ -= own.mapped();
     log_.erase(log_.begin());
   }
   askers_.erase(askers_.begin(), askers_.upper_bound(floor));

@@ -36,6 +36,7 @@ class Exchange {
   Round last_logged() const { return log_.empty() ? floor_ : log_.rbegin()->first; }
   bool logs_before(Round round) const { return !log_.empty() && log_.begin()->first < round; }
   std::uint64_t log_bytes() const { return log_bytes_; }
+  std::uint64_t published_bytes() const { return published_bytes_; }  // part of those
   std::uint64_t largest_entry_bytes() const { return largest_entry_bytes_; }
   std::uint64_t bookkeeping_bytes() const;  // the part of log_bytes that is in no piece
   Blob logged_pieces() const;
@@ -75,6 +76,8 @@ class Exchange {
   Log log_;
   std::uint64_t log_bytes_ = 0;
   std::uint64_t largest_entry_bytes_ = 0;
+  std::map<Round, std::uint64_t> published_;
+  std::uint64_t published_bytes_ = 0;
   std::map<Round, std::uint64_t> tally_bytes_;  // counted in log_bytes_, beyond the entries' own
   std::map<Round, std::set<Seat>> askers_;      // for batches that are not made yet
   std::set<Round> unmirrored_;                  // rounds whose count waits for the partner

@@ -40,16 +40,17 @@ struct Task {
   }
 };
 
-inline void smooth_row(const double* above, const double* row, const double* below,
-                       double* __restrict out, Index count) {
+// The inner loops are never inlined, so that both versions run the same instructions.
+[[gnu::noinline]] inline void smooth_row(const double* above, const double* row,
+                                         const double* below, double* __restrict out, Index count) {
   for (Index x = 0; x < count; ++x) {
     out[x] = 0.2 * (row[x] + row[x - 1] + row[x + 1] + above[x] + below[x]);
   }
 }
 
 // Adds a block of `rows` by `columns` cells to its mirror image, in squares that fit the cache.
-inline void add_transposed(const double* block, Index rows, Index columns, double* out,
-                           Index out_stride) {
+[[gnu::noinline]] inline void add_transposed(const double* block, Index rows, Index columns,
+                                             double* out, Index out_stride) {
   constexpr Index kSide = 32;
   for (Index top = 0; top < rows; top += kSide) {
     for (Index left = 0; left < columns; left += kSide) {
@@ -71,7 +72,7 @@ class SparseRows {
     }
   }
 
-  void multiply(const double* vector, std::span<double> out) const {
+  [[gnu::noinline]] void multiply(const double* vector, std::span<double> out) const {
     for (std::size_t row = 0; row < out.size(); ++row) {
       double sum = 0;
       for (Index k = 0; k < kEntriesPerRow; ++k) sum += vector[columns_[row * kEntriesPerRow + k]];

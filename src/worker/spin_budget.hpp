@@ -11,7 +11,7 @@ namespace polder::worker {
 // nearly empty, the agents need the cores more. So a worker earns its spinning by computing.
 class SpinBudget {
  public:
-  static constexpr Duration kLeastWork = std::chrono::microseconds(500);
+  static constexpr Duration kLeastWork = std::chrono::microseconds(60);
   static constexpr Duration kMost = std::chrono::milliseconds(20);
 
   Duration left() const { return left_; }

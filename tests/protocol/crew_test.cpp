@@ -51,5 +51,31 @@ TEST_F(AfterALine, AMoveStillGetsItsSave) {
   EXPECT_TRUE(passes_on(pod_save_));
 }
 
+TEST(Publications, AskForALineOnceTheyAreLargerThanTheState) {
+  Context context{{.shape = Shape::parse("1x1"), .machines = 1}, machine(0), {}, heap()};
+  context.roster.emplace(context.seating, std::vector{view_of({0})});
+  context.plan.emplace();
+  Courier courier{context};
+  Library library{context, courier};
+  Spillway spillway{context};
+  Crew crew{context, library, spillway, Seat{0}};
+  const Orders orders{.standing = {.base = save_at(kJobLevel, 0)}, .limits = {{}, {}}};
+  crew.start({orders.standing.base}, orders);
+
+  Position position = orders.standing.base.position;
+  const auto publish_20_mib = [&] {
+    const Segment all{.pages = to_blob(std::vector<std::byte>(std::size_t{20} << 20))};
+    position[kJobLevel] = {position[kJobLevel].sent + 1, position[kJobLevel].sent};
+    crew.take(Rank{0},
+              from_worker::Send{.position = position, .publication = {{SpaceId{}, {{all}}}}});
+    crew.deliver(orders);
+  };
+  publish_20_mib();
+  EXPECT_FALSE(crew.condition().pressed);
+  publish_20_mib();
+  EXPECT_EQ(crew.condition().pressed, kJobLevel);
+  EXPECT_FALSE(crew.condition().full);
+}
+
 }  // namespace
 }  // namespace polder

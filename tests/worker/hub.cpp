@@ -241,6 +241,16 @@ const Version* Hub::find(const Lookup& lookup) const {
   return &revealed->second.at(lookup.space);
 }
 
+// A replay may read what the first run did not. Its pod-mates would then reveal that, but here they
+// are not replayed with it.
+Version Hub::saved(const Lookup& lookup) const {
+  const auto& saves = workers[index(lookup.owner)].saves;
+  const auto save = std::ranges::find(saves, lookup.round, [&](const from_worker::Saved& one) {
+    return one.position[lookup.level].passed;
+  });
+  return {saves.at(save - saves.begin()).state.at(lookup.space)};
+}
+
 void Hub::answer_readers() {
   const auto is_there = [&](const Lookup& lookup) { return find(lookup) != nullptr; };
   for (Worker& worker : workers) {
@@ -252,7 +262,8 @@ void Hub::answer_readers() {
 to_worker::Found Hub::answer(const from_worker::Read& read) {
   to_worker::Found found;
   for (const Lookup& lookup : read.lookups) {
-    found.answers.push_back(read_spans(*find(lookup), lookup.spans, heap()));
+    const Version* version = find(lookup);
+    found.answers.push_back(read_spans(version ? *version : saved(lookup), lookup.spans, heap()));
   }
   return found;
 }

@@ -53,6 +53,7 @@ class Hub {
   void take(Rank rank, FromWorker message);
   void try_delivery(Rank rank, Level level, Round round);
   const Version* find(const Lookup& lookup) const;
+  Version saved(const Lookup& lookup) const;
   void answer_readers();
   to_worker::Found answer(const from_worker::Read& read);
   void fail(const std::string& message);

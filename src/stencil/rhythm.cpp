@@ -27,6 +27,10 @@ constexpr std::array kDelays{Delay{Seconds(0.04), 0.3},  // the network's tail
 // Stepping from memory takes about this much longer than from the cache, once in each leg.
 constexpr double kStepsForMemory = 1;
 
+// Where gaps take more of a leg than this, the cuts swing too far to share out the work evenly.
+// journal/stencil-on-one-host.md has the measurements.
+constexpr double kWidestGaps = 0.2;
+
 // Few machines give a team more cores than this, and workers cannot know it alike.
 constexpr int kExpectedCores = 2;
 
@@ -49,7 +53,8 @@ double overhead(const Grid& grid, const Box3& box, Seconds step_time, Index step
     waiting += delay.loss * uncovered * uncovered;
   }
   const double corners = 0.15 * gaps + 0.5 * gaps * gaps;  // sent and stepped twice
-  return fixed + waiting + corners;
+  const double unevenness = 3 * std::max(0.0, gaps - kWidestGaps);
+  return fixed + waiting + corners + unevenness;
 }
 
 // The team with the most neighbours sets the pace.

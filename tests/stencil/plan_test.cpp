@@ -130,6 +130,14 @@ TEST(Plan, BoundsTheAreaOfATeamOnDryGround) {
   EXPECT_GT(on_water, 3 * wet_teams);
 }
 
+TEST(Plan, KeepsLegsShortBesideSmallBoxes) {
+  const Grid grid{{{}, {1, 1000, 500}}, 1, 1};
+  const Index steps = Rhythm(grid, {6, 3, {0, 1, 2, 3, 4, 5}, true}, {}).leg_steps();
+  EXPECT_GE(steps, 24);
+  EXPECT_LE(steps, 40);
+  EXPECT_GE(Rhythm(kGrid, fleet(3), {}).leg_steps(), 100);
+}
+
 TEST(Plan, ExchangesAsRarelyAsTheProgramAsks) {
   const Rhythm rhythm(kGrid, fleet(3), {.exchange_every = 500});
   ASSERT_EQ(rhythm.legs(5000), 10);

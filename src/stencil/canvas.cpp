@@ -55,7 +55,7 @@ Canvas::Frame Canvas::frame_for(const Box3& window) const {
   return {at, at.plane_stride * (window.extent(0) + room(0))};
 }
 
-bool Canvas::hold(const Box3& cells) {
+void Canvas::hold(const Box3& cells) {
   const Box3 kept = overlap(cells, cells_);
   const Box3 window = grown(cells, grid_.travel(1), grid_.travel(1));  // beyond the grid too
   const Frame snug = frame_for(window);
@@ -65,7 +65,6 @@ bool Canvas::hold(const Box3& cells) {
   cells_ = cells;
   for (const Box3& box : difference({&window, 1}, {&grid_.bounds, 1})) set_outside(box);
   for (const Box3& box : difference({&cells, 1}, {&kept, 1})) load_constants(box);
-  return stays;
 }
 
 // Rows keep their order, so none is overwritten if those that move back go first to last, and the
@@ -80,9 +79,11 @@ void Canvas::reframe(const Frame& frame, const Box3& kept) {
     (to < from ? back : forward).emplace_back(from, to);
   });
   back.insert(back.end(), forward.rbegin(), forward.rend());
-  threads_.for_each(fields_.size(), [&](std::size_t field) {
+  threads_.for_each(2 * fields_.size(), [&](std::size_t buffer) {
+    const std::size_t field = buffer / 2;
+    if (buffer % 2 == 1 && fields_[field].kind != core::FieldKind::kStepped) return;
     const std::size_t size = element_bytes(field);
-    std::byte* cells = buffers_.at(present_)[field];
+    std::byte* cells = buffers_.at(buffer % 2)[field];
     for (const auto& [from, to] : back) {
       copy_if_different(cells + from * size, cells + to * size, kept.extent(2) * size);
     }

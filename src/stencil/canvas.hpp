@@ -18,8 +18,8 @@ class Canvas {
       : grid_(grid), fields_(fields), may_move_(may_move), threads_(threads) {}
 
   // Makes these the cells that it holds, and loads their constants. Those that it held before keep
-  // their present values. Returns false if they lost the values of the step before.
-  bool hold(const Box3& cells);
+  // their values in both buffers.
+  void hold(const Box3& cells);
   const Box3& cells() const { return cells_; }
   bool is_laid_out() const { return frame_.has_value(); }
 

@@ -41,16 +41,14 @@ Captain::Captain(core::Worker& worker, const Grid& grid, const Teams& teams, con
       margin_steps_(rhythm.leg_steps()) {}
 
 // Cuts swing back, so a margin saves loading the same constants again and again.
-void Captain::hold(const Box3& needed, const Box3& soon) {
+void Captain::hold(const Box3& needed) {
   if (canvas_.is_laid_out() && canvas_.cells().covers(needed)) return;
-  const Box3 cells = hull(needed, grid_.origin_of(soon, margin_steps_));
-  const bool has_both_buffers = canvas_.hold(cells);
-  rest_map_.cover(cells);
-  if (!has_both_buffers) rest_map_.forget(cells);
+  canvas_.hold(grid_.origin_of(needed, margin_steps_));
+  rest_map_.cover(canvas_.cells());
 }
 
 core::RawSlice Captain::own() {
-  hold(box(), box());
+  hold(box());
   rest_map_.forget(box());
   core::RawSlice slice = canvas_.slice(box());
   slice.next = slice.now;
@@ -94,11 +92,11 @@ void Captain::take(core::StepId step, const Leg& leg, const core::RawRules& rule
   census_.aim_if_complete(cuts_);
   Cuts next = cuts_;
   next.swing(leg.steps * grid_.reach);
-  const Box3 needed = hull(box(), grid_.origin_of(next.box(team_), leg.steps));
-  hold(needed, hull(box(), next.box(team_)));
+  const Box3 needed_next = grid_.origin_of(next.box(team_), leg.steps);
+  hold(box());
   RestMap::Survey survey{canvas_, rules, leg.steps};
-  if (rules.prepare && !needed.empty()) {
-    survey.stirred = rules.prepare(needed, leg.first, leg.first + leg.steps);
+  if (const Box3 cells = hull(box(), needed_next); rules.prepare && !cells.empty()) {
+    survey.stirred = rules.prepare(cells, leg.first, leg.first + leg.steps);
   }
   rest_map_.survey_box(survey, box(), threads_);
   census_.begin_if_due([&] { return observe_report(step); });
@@ -121,6 +119,9 @@ void Captain::take(core::StepId step, const Leg& leg, const core::RawRules& rule
   };
   time.step([&] { sweep.step(rim_and_core[1], threads_, dispatch); });
 
+  // Only now, as the next box may be far away, and all that it lacks has been packed.
+  hold(needed_next);
+  time.book(effort.planning);
   std::vector<Bytes> packets = worker_.end_swap(step);
   time.book(effort.waiting);
   receive(in, leg.steps, std::move(packets));

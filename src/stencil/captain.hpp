@@ -39,7 +39,7 @@ class Captain {
   void send(core::StepId step, const Dealings& out, std::vector<std::vector<core::Bytes>> cargo,
             const Dealings& in);
   void receive(const Dealings& in, Index steps, std::vector<core::Bytes> packets);
-  void hold(const Box3& needed, const Box3& soon);
+  void hold(const Box3& needed);
   Report observe_report(core::StepId step);
 
   core::Worker& worker_;

@@ -270,5 +270,25 @@ TEST(Cuts, FollowTheCellsThatMove) {
   EXPECT_EQ(hub.lines, std::vector{undivided(blots).text()});
 }
 
+TEST(Cuts, TakeABoxFarAwayWithoutTheGroundBetween) {
+  constexpr Index kSide = 1024;
+  std::atomic<Index> loaded = 0;
+  const Program program = [&](Job& job) {
+    Stencil<2> stencil(job, "far", {kSide, kSide}, 1, {.exchange_every = 2});
+    const auto values = stencil.field<Word>();
+    stencil.constant<Word>([&](const Box<2>& box, const auto&) { loaded += box.size(); });
+    for (const Step& step : job.once()) {
+      stencil.own(step).set(values, [](Index y, Index x) { return y >= 768 && x >= 768; });
+    }
+    const auto rests = [&](const Slice<2>& slice) {
+      return slice.read(values)(slice.box().begin[0], slice.box().begin[1]) == 0;
+    };
+    stencil.advance(0, {.kernel = [](const Slice<2>&) {}, .rests = rests});
+  };
+  ASSERT_EQ(Hub("8x4").run(program), "");
+  EXPECT_GT(loaded, kSide * kSide * 3 / 2);
+  EXPECT_LT(loaded, kSide * kSide * 5 / 2);
+}
+
 }  // namespace
 }  // namespace polder::testing

@@ -41,5 +41,8 @@ had seen, which shows an orphan.
 | 18 of 4,000 with `--favour overload,drain` | With no save at stake, stalled holders were evicted together. | An eviction waits, for up to half the cut-off, until another holder of each log answers. 0 of the same 4,000. |
 | 317, 5047, 7092, 7534 | A halt left some files of a line. The resumed run took the same line again with other values, and kept the old files as its own. | A save's files name the run that took it. |
 
+A line that is detached into a pod save has an ordinal one above its position's. Trimming by the save's ordinal dropped the first
+values after it (seeds 6573, 6669 and 7461), so logs go by positions.
+
 Found by reading: a footprint ([replay-checks.md](replay-checks.md)) may rest on a value that a crash takes back, and
 would then fail a sound replay. An agent now hands back only those from before its seat's last delivered round.

@@ -34,15 +34,18 @@ In ms a step on one machine, one run each, in the order made.
 | publishing on demand | 49 | 0.48 | 0.58 | 68 |
 | scattered writes: a search without branches, one lookup for each owner, runs of cells landed with prefetching, dirty pages in a plain bitmap | | | 0.18 | 9 to 19 |
 | `overwrite` of an open array no longer copies the tile, unless the loop may split. That was 22% of the CPU time | 22 to 35 | 0.28 to 0.74 | | |
-| MPI, its best run of the day | 18 | 0.084 | 0.040 | 3.4 |
+| MPI, its best run of the day | 18 | 0.080 | 0.028 | 3.4 |
 
 Spinning used to need 0.5 ms of work ([waiting.md](waiting.md)), and now 0.06 ms. Three runs each, without and with:
 `stencil 600` on three machines took 0.76 to 1.06 and 0.47 to 0.56, and `updates 1000` on one 0.18 to 0.21 and 0.14 to 0.17.
 The other two pairs overlapped. `box`'s empty boundaries were not timed again.
 
 Reads gained nothing. A gather of 8 cells at `2x4` took 0.65 to 1.3 ms before and 0.60 to 1.4 after, and `hot` at `2x3` 4.6
-to 7.7 and 4.4 to 6.8. An add of 8 went from 0.60 to 0.75 down to 0.28 to 0.35. The transpose changes both arrays in place, and
-stayed at 100 ms or more, against 23 to 43 for MPI's good runs. What is left in short steps is the open round, which passes through the agent.
+to 7.7 and 4.4 to 6.8. An add of 8 went from 0.60 to 0.75 down to 0.28 to 0.35. The transpose changes both arrays in place, so it
+still pays for two copies. What is left in short steps is the open round, which passes through the agent.
+
+[bench/README.md](../bench/README.md#small-kernels) has the whole comparison from the calmest sitting. In the one before it, under a
+load of 100 to 150, Polder took up to 2.4 times as long as there, and MPI up to 140 times.
 
 A wrong first result: the sparse product seemed twice as fast as MPI's. The compiler had vectorised the shared inner loop
 badly in one program. The loops are no longer inlined.

@@ -51,7 +51,8 @@ three times its state.
 | A pod that has waited too long adds its log to its part of the line (chosen) | The states are not copied again, since pieces go by digest |
 
 The result is a save with a name of its own, `kDetached`, so that copying, restoring and the files of a halt needed no new case. By expected loss alone it
-would never pay: a crash must hit this very pod during the wait. So the wait grows with the log, up to one interval.
+would never pay: a crash must hit this very pod during the wait. So the wait grows with the log, up to one interval. It is also at least four supersteps: with half a second alone,
+pods that had only drifted apart copied their logs.
 
 A pod's working time had been the time within 0.3 s of a move, so with supersteps of seconds it never came due. It is now all time but that in which
 every seat waits for another pod.

@@ -13,8 +13,9 @@ constexpr std::size_t kCostsKept = 3;
 // nothing.
 constexpr Duration kMostForAByte = 20ns;
 
-// A line that only waits for the usual spread of the pods counts within this.
+// The news of a line takes this long, and pods that keep up may still be a few supersteps apart.
 constexpr Duration kLeastPatience = 5 * kHeartbeat;
+constexpr int kUsualSpread = 4;
 // A pod waits this many times as long as it would take to copy its log.
 constexpr int kPatienceForALog = 20;
 
@@ -72,8 +73,8 @@ bool SaveTimer::is_due(Duration interval, bool do_lines_come) const {
 
 bool SaveTimer::is_tired_of_waiting(Duration interval, const Burden& burden) const {
   const Duration price = cost_of_copying(kMostForAByte * burden.log_bytes, context_.settings);
-  return !copying_ &&
-         context_.now - copied_ > kLeastPatience + std::min(interval, kPatienceForALog * price);
+  const Duration patience = std::max(kUsualSpread * last_job_superstep_, kPatienceForALog * price);
+  return !copying_ && context_.now - copied_ > kLeastPatience + std::min(interval, patience);
 }
 
 }  // namespace polder

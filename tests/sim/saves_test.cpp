@@ -73,11 +73,10 @@ class Saves : public testing::Test, public Observer {
 // A simulated save stalls for a quarter of a round.
 double interval_s(Duration round) { return seconds(interval_between_saves(round / 4, 200s)); }
 
-// Nothing ties these pods together, so only short supersteps keep them from drifting apart.
 TEST_F(Saves, CopyNoLogWhileAllPodsKeepUp) {
-  start(200s, {.round = 10ms});
+  start(200s, {.round = 200ms});
   run_for(20s);
-  EXPECT_LT(longest_gap_s("save", Pod{1}), interval_s(10ms) + 2);
+  EXPECT_LT(longest_gap_s("save", Pod{1}), interval_s(200ms) + 1);
   EXPECT_FALSE(has_copied_a_log_);
 }
 

@@ -51,7 +51,7 @@ three times its state.
 | A pod that has waited too long adds its log to its part of the line (chosen) | The states are not copied again, since pieces go by digest |
 
 The result is a save with a name of its own, `kDetached`, so that copying, restoring and the files of a halt needed no new case. By expected loss alone it
-would never pay: a crash must hit this very pod during the wait. So the wait grows with the log, up to one interval. It is also at least four supersteps: with half a second alone,
+would never pay: a crash must hit this very pod during the wait. So the wait grows with the log, up to one interval. It is also at least four supersteps or half an interval: with half a second alone,
 pods that had only drifted apart copied their logs.
 
 A pod's working time had been the time within 0.3 s of a move, so with supersteps of seconds it never came due. It is now all time but that in which
@@ -63,10 +63,14 @@ every seat waits for another pod.
 |---|---|---|
 | An agent hears that a superstep has ended only with the next one's round | by reading, when a simulated pod's saves came late | One more superstep of lead in that state |
 | Three instant supersteps at the forecast's start put its first line 17 s off. Fifteen of 16 pods then saved alone, with their logs | on real machines, where that protected run took 52 s and an unprotected one 41 | The tempo fades with a half-life of 0.5 s |
+| Start-up counted as work, so every pod saved its second superstep, with nothing in it | on 192 real machines | It no longer counts |
 | A replaying pod saved alone, with its log, one superstep before a line | in four of six recoveries there | It waits for a line that is near |
 | The root and a pod both took the room for one more save, as soon as there was any | `tests/sim/memory_test.cpp`: six copies, once lines were named further ahead | Summaries tell of a pod's own order, and the root has the first claim |
 
 We also made the first job save early, at 5 s, and took that back. It cost the forecast a third copy and three files, to guard a few seconds of work.
+
+**Open.** On 192 machines, lines were named every 10.5 s, but lay 3 to 15 supersteps apart, probably as the fastest pod's lead came and went. The one crash fell at the end of
+the longest gap, and cost 20.9 s, since the replay also took half as long again as the steps had. Spacing lines by supersteps, not by the time of their naming, should even that out. It is not built.
 
 ## Where a recovery's time goes
 

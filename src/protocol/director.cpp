@@ -55,7 +55,7 @@ void Director::think() {
 
   // A line right after the first superstep would find no memory warmed for it, and save little.
   const Save& origin = context_.directory.origin(leading.pod);
-  if (leading.spread.fastest == origin.position && context_.now - stored_ < kLongestStartUp) {
+  if (leading.spread.slowest == origin.position && context_.now - stored_ < kLongestStartUp) {
     named_ = context_.now;
   }
 

@@ -59,7 +59,8 @@ void Leader::think() {
     if (!spread) spread = own;
   }
   spread_ = *spread;
-  scheduler_.observe(muster_.do_all_wait());
+  // Workers that are still starting have made nothing to save, however long they take.
+  scheduler_.observe(muster_.do_all_wait() || spread_.slowest == orders_.start->position);
   if (!restart_ && spread_.slowest.ordinal() > orders_.start->position.ordinal())
     restart_ = context_.now - began_;
 

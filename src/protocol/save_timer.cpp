@@ -30,8 +30,9 @@ Duration cost_of_copying(Duration took, const Settings& settings) {
 void SaveTimer::observe(const Spread& spread, bool waits) {
   const Time now = context_.now;
   // Inner supersteps may go on while a round above the pod is open.
-  if (std::exchange(fastest_, spread.fastest.ordinal()) != spread.fastest.ordinal()) moved_ = now;
-  if (!waits || now - moved_ < 3 * kHeartbeat) busy_ += now - observed_;
+  const std::uint64_t fastest = spread.fastest.ordinal();
+  if (std::exchange(fastest_, fastest).value_or(fastest) != fastest) moved_ = now;
+  if (!waits || (moved_ && now - *moved_ < 3 * kHeartbeat)) busy_ += now - observed_;
   observed_ = now;
 
   const Superstep of_job = spread.slowest[kJobLevel].superstep;
@@ -73,7 +74,8 @@ bool SaveTimer::is_due(Duration interval, bool do_lines_come) const {
 
 bool SaveTimer::is_tired_of_waiting(Duration interval, const Burden& burden) const {
   const Duration price = cost_of_copying(kMostForAByte * burden.log_bytes, context_.settings);
-  const Duration patience = std::max(kUsualSpread * last_job_superstep_, kPatienceForALog * price);
+  const Duration spread = std::min(kUsualSpread * last_job_superstep_, interval / 2);
+  const Duration patience = std::max(spread, kPatienceForALog * price);
   return !copying_ && context_.now - copied_ > kLeastPatience + std::min(interval, patience);
 }
 

@@ -35,8 +35,8 @@ class SaveTimer {
   Superstep job_superstep_{};
 
   Time observed_ = context_.now;
-  Time moved_ = context_.now;
-  std::uint64_t fastest_ = 0;
+  std::optional<Time> moved_;
+  std::optional<std::uint64_t> fastest_;
 
   // These leave out the time in which the pod stood waiting, as that made nothing new to save.
   Duration busy_{};

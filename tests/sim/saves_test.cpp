@@ -80,6 +80,12 @@ TEST_F(Saves, CopyNoLogWhileAllPodsKeepUp) {
   EXPECT_FALSE(has_copied_a_log_);
 }
 
+TEST_F(Saves, AreNotDueForTheTimeThatWorkersTakeToStart) {
+  start(200s, {.worker_start = 10s, .round = 200ms});
+  while (last_superstep("save", Pod{1}) == 0) run_for(1s);
+  EXPECT_GT(last_superstep("save", Pod{1}), 5);
+}
+
 TEST_F(Saves, GoOnInAPodThatLeavesAnotherFarBehind) {
   start(200s, {.round = 200ms, .slow_pod = Pod{2}});
   run_for(60s);

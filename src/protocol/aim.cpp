@@ -52,7 +52,9 @@ SavePoint Aim::ahead(Level level, bool hurry) const {
   const std::uint64_t doubling = std::uint64_t{1} << std::min<std::size_t>(misses_, 20);
   const Tempo& tempo = tempos_.at(index(level));
   // A long superstep may be about to end.
-  const double under_way = std::min(1.0, tempo.per_second * seconds(now_ - tempo.moved));
+  double under_way = std::min(1.0, tempo.per_second * seconds(now_ - tempo.moved));
+  // So may the first, unless it has already shown that it is long. A missed line costs a save.
+  if (tempo.per_second == 0 && now_ - tempo.sampled < 4 * lead_) under_way = 1;
   // An agent hears that a round has ended only with the next one.
   const double unseen = latest_[level].sent > latest_[level].passed ? 1 : 0;
   const auto expected =

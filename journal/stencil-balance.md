@@ -34,7 +34,7 @@ where the machines had waited for 22% of the time. Figures are the time over tha
 | that, in one stage from all to all | 1.21 | 1.35 |
 | that, with no machine given over 1.1 times the median's work | 1.21 | 1.37 |
 | that, with the lower of the recent and the lasting speed | 1.19 | 1.31 |
-| **and no clipping, 0.25 s and 20 s (kept)** | 1.17 | 1.27 |
+| **and no clipping, 0.2 s and 20 s (kept, with 0.25 s)** | 1.17 | 1.27 |
 | the same with 8 s, and less work for a machine that is behind | 1.17 | 1.27 |
 | the same with 8 s, and a census that nobody has to wait for (impossible) | 1.14 | 1.20 |
 
@@ -55,3 +55,12 @@ A cell at rest counts as 1/32 of a moving one. It costs far less, but the weight
 The axis of a cut was first the box's longer side. Along a river that gave boxes such as 199 by 7,333, which are all rim and have no slack. The range between the
 20th and 80th percentile of the work still did so, since a wide dry box has a fifth of its weight in the dry part. The range from the 40th to the 60th follows the river.
 A stencil's first advance opens with a few legs of no steps, which take the cuts to the water before anything is stepped unevenly.
+
+Those first moves take boxes far away. A captain at first held the hull of its box and its next one, which on 48 machines passed for the cost of fresh memory.
+On 192 the first move took 17 s, and `basin` lost to MPI: 6.14 ms a step against 5.34 over 10,000 steps (`56ebdc9`, seed 2702), although its last 30 legs took 2.4 ms a step. The hull
+could be most of the grid. Since `a1479cb` a captain holds the two in turn. We ran that case again on those machines but did not keep its time.
+
+## A replay cannot balance
+
+A replay must move the cuts as the first run did. So a slow spare that takes over a fast machine's large box replays slowly: on 192 machines one crash cost 20.9 s,
+of which 18 s went to replaying 12 s of work.

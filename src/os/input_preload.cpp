@@ -56,9 +56,9 @@ mode_t mode_in(int flags, va_list rest) {
 }
 
 // The definition that this library hides.
-#define NEXT(name)                                                                  \
-  [] {                                                                              \
-    static void* const next = ::dlsym(RTLD_NEXT, #name);                            \
+#define NEXT(name)                                                                \
+  [] {                                                                            \
+    static void* const next = ::dlsym(RTLD_NEXT, #name);                          \
     return reinterpret_cast<decltype(&::name)>(next); /* NOLINT(*-parentheses) */ \
   }()
 

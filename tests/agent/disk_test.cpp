@@ -16,7 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 SaveFile save_at(std::uint64_t superstep) {
-  return {JobId{7}, Seat{1}, {{kJobLevel, Superstep{superstep}}, {}}};
+  const Position position{{{.superstep = Superstep{superstep}}}};
+  return {JobId{7}, Seat{1}, {{kJobLevel, Superstep{superstep}}, position}};
 }
 
 Frame image() { return encode(to_blob(std::vector(3 * kMaxPieceBytes, std::byte{5}))); }

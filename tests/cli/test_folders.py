@@ -128,7 +128,7 @@ def test_the_users_files_outlive_a_crash_and_the_finish(start, dawdler, tmp_path
     job = start(f"--local 3 --archive {archive} --save-every job=1")
     lost = job.wait_for(lambda status: status["job_save"] > 0)["machines"][2]
     folder = job.directory / lost["id"]
-    save = wait_until(lambda: next((archive / "saves").glob("*-seat-0"), None), "a save").name
+    save = wait_until(lambda: list((archive / "saves").glob("*-seat-0")), "a save")[0].name
     paths += [plant(folder / "notes"), plant(folder / "saves/mine.partial")]
     paths += [plant(archive / "saves" / f"{save}.bak"), plant(job.directory / "m3/status")]
     job.signal_machine(lost)

@@ -56,7 +56,9 @@ std::int64_t now_ns() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
 }
 
-std::uint64_t digest_of_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+std::uint64_t digest_of_text(std::string_view text) {
+  return XXH3_64bits(text.data(), text.size());
+}
 
 SealedFile::SealedFile(std::string_view content) {
   constexpr std::string_view kWhat = "cannot keep a file in memory";

@@ -22,7 +22,8 @@ fs::path joined(fs::path start, fs::path::iterator part, fs::path::iterator end)
 }
 
 // None if `path` is neither `folder` nor in it.
-std::optional<fs::path> rebased(const fs::path& path, const fs::path& folder, const fs::path& onto) {
+std::optional<fs::path> rebased(const fs::path& path, const fs::path& folder,
+                                const fs::path& onto) {
   const auto [rest, unmatched] = std::ranges::mismatch(path, folder);
   if (unmatched != folder.end()) return std::nullopt;
   return joined(onto, rest, path.end());

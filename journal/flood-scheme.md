@@ -7,8 +7,9 @@ an oblique channel a neighbour is a closed face, so the blend was a friction, an
 channel 4 cells wide whose normal depth is 2 m stood at 6.57 m, and at 8.83 m with steps of 0.25 s. Every analytic test
 ran along the grid, so none saw it. We had seen the symptom, and had blamed the step ([time-step-margin.md](time-step-margin.md)).
 
-`cca1aed` is the commit that mended it, and later speed work is measured from there. Merewether without `time_step` had
-the digest `a2d8e440b25efe59` there, from the scalar loop and from a local cluster that loses a machine.
+`cca1aed` is the commit that mended it. Merewether without `time_step` had the digest `a2d8e440b25efe59` there, from the scalar
+loop and from a local cluster that loses a machine. The bits were meant to change once, but changed again at `ff8c00e`.
+**`6da13b4` ended the work on wrong answers,** and later speed work is measured from there.
 
 The scheme's figures below are from the scalar loop, with a chosen step unless one is named.
 

@@ -14,6 +14,7 @@ The members' word on what was promised stays.
 - **A pod that is left on one machine** must let its former members go, since they may be the only spares to come. It first fetches what only they have.
   Our first version let such a pod take part in a job save, with too few copies. Six of about 4,000 schedules that favoured overloads and cuts caught that.
 - **A start may rest on a former member**, and that may die before it has handed the save out (seed 1004246). The leader then makes a new view, and chooses again.
+- **A halt that was proposed before the eviction** was tried again under the new view, which the machine now outlives (seed 22094). It is withdrawn.
 - **One former member is never waited for** unless the base is missing. Survivors can vouch for two different torn saves, and a single crash would then cost 45 s.
 
 Committing each save to the store would remove the members' word too. We did not build it: saves would stop while the store is down, and

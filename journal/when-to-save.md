@@ -64,6 +64,7 @@ every seat waits for another pod.
 | An agent hears that a superstep has ended only with the next one's round | by reading, when a simulated pod's saves came late | One more superstep of lead in that state |
 | Three instant supersteps at the forecast's start put its first line 17 s off. Fifteen of 16 pods then saved alone, with their logs | on real machines, where that protected run took 52 s and an unprotected one 41 | The tempo fades with a half-life of 0.5 s |
 | Start-up counted as work, so every pod saved its second superstep, with nothing in it | on 192 real machines | It no longer counts |
+| With a line at every superstep, each cancelled the save that a move waited for, and a pod left its spare unused | by the independent checker, also in 0.1.0 | No line cancels that save |
 | A replaying pod saved alone, with its log, one superstep before a line | in four of six recoveries there | It waits for a line that is near |
 | The root and a pod both took the room for one more save, as soon as there was any | `tests/sim/memory_test.cpp`: six copies, once lines were named further ahead | Summaries tell of a pod's own order, and the root has the first claim |
 

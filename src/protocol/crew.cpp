@@ -88,11 +88,11 @@ void Crew::obey(const Orders& orders) {
   }
   if (!is_started()) return;
   if (const std::optional<SavePoint> point = orders.standing.save_at) {
+    // A line makes the pod's own save needless, unless ranks are to move there.
+    const to_worker::SaveAt order{*point, !orders.standing.park_at.contains(*point)};
     // An order that crossed the news of a line is cancelled by it, as an earlier one would be.
-    if (awaits_line(orders.standing) && !orders.standing.park_at.contains(*point)) {
-      ordered_.insert({*point, true});
-    }
-    order_save({*point, true});
+    if (order.unless_line && awaits_line(orders.standing)) ordered_.insert(order);
+    order_save(order);
   }
   for (const SavePoint point : orders.standing.relief_at) order_save({point});
   order_save({{kJobLevel, context_.directions.next_line.superstep}});

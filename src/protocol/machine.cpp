@@ -253,6 +253,12 @@ void Machine::Parts::install(Pod pod, PodView view) {
       return leave(std::nullopt);
     }
     if (station_) station_->note_new_view(pod);
+    // It had been replaced when it found that, and a later try would name the new view.
+    if (station_ && station_->is_leaving() && context_.verdict &&
+        context_.verdict->outcome == Outcome::kHalted) {
+      context_.verdict.reset();
+      proposal_.reset();
+    }
   }
   take_seat();
 }

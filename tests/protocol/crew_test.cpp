@@ -46,6 +46,13 @@ TEST_F(AfterALine, APodSaveThatWasOrderedInIgnoranceOfItIsNeverTaken) {
   EXPECT_TRUE(passes_on({Level{1}, Superstep{90}}));
 }
 
+TEST_F(AfterALine, NoLaterLineCancelsTheSaveOfAMove) {
+  orders_.standing.park_at = {pod_save_};
+  ASSERT_TRUE(passes_on(pod_save_));
+  const ToWorker& order = std::get<effect::TellWorker>(context_.effects.front()).message;
+  EXPECT_FALSE(std::get<to_worker::SaveAt>(order).unless_line);
+}
+
 TEST_F(AfterALine, AMoveStillGetsItsSave) {
   orders_.standing.park_at = {pod_save_};
   EXPECT_TRUE(passes_on(pod_save_));

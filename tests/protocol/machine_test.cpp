@@ -215,6 +215,16 @@ TEST_F(OneMachine, GivesUpItsOwnEndingForTheOneThatTheStoreHas) {
   EXPECT_EQ(sent_to<Ending>(0).value().outcome, Outcome::kFinished);
 }
 
+TEST_F(OneMachine, WithdrawsItsHaltOnHearingThatItWasEvicted) {
+  join(3);
+  take(input::DiskFailed{"no space"});
+  ASSERT_TRUE(proposed_ending());
+  PodView view = numbered(1, view_of({kSpare, 4, 5}));
+  view.evicted = {machine(3)};
+  hear(4, ViewNews{Pod{1}, view});
+  EXPECT_FALSE(proposed_ending());
+}
+
 TEST_F(OneMachine, SpreadsAHaltIfTheStoreNeverAnswers) {
   join(1);
   take(input::DiskFailed{"no space"});

@@ -182,6 +182,12 @@ bool Faults::may_lose(const Agents& victims, FaultKind kind) {
   const Store& store = world_.store();
   return std::ranges::all_of(victims, [&](const Agent* victim) {
     if (!store.is_whole() && store.is_kept_by(*victim)) return false;
+    // Until its pod is protected again, an evicted machine may hold the last copy of something.
+    for (const Pod pod : world_.settings.shape.pods(kJobLevel, Pod{})) {
+      const bool has_left =
+          ledger_.plan() && includes(ledger_.view(pod).evicted, victim->member().id);
+      if (has_left && !ledger_.is_whole(pod, 2)) return false;
+    }
     const std::optional<Pod> pod = ledger_.pod_of(*victim);
     return pod ? ledger_.is_whole(*pod, domains) : ledger_.plan() || !lost_one_at_start_;
   });

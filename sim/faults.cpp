@@ -1,6 +1,7 @@
 #include "faults.hpp"
 
 #include "protocol/keys.hpp"
+#include "protocol/roster.hpp"
 
 namespace polder::sim {
 

@@ -67,7 +67,7 @@ more than about N/18 steps. That is 0.6 s at `quarter` and 0.1 s at `district`, 
 | split, `district`: K = 107; 150 | 2.28 | 2.16 | |
 
 These are single runs, and the optimum is flat within their noise. The factors in `rhythm.cpp` are round guesses that land in that flat
-part; they were not fitted. The leg follows from the geometry alone, because workers without cells must count the same supersteps.
+part; they were not fitted. [Small boxes](stencil-on-one-host.md) get shorter legs. The leg follows from the geometry alone, because workers without cells must count the same supersteps.
 
 **Not built:** banking work. A machine that waits could step the inside of its next pyramid. In a replay of measured speeds, a second leg of
 slack was worth 6%. But the state at a superstep's end would then depend on timing.

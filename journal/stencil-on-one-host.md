@@ -110,10 +110,10 @@ pack halos, start etcd and cannot take each other's tiles. No single part is lar
 
     polder run --shape 4x6 --local 12 -- polder-flood --synthetic wet --cells 3584 --steps 6000
 
-In turn on C, from the launch to the exit. Each commit repeats its own digest, and no two have the same.
+In turn on C, from the launch to the exit. Each commit repeats its own digest. No two have the same, as the arithmetic has changed.
 
 | | s | over `8924a5f`, by round |
 |---|---|---|
 | `8924a5f` | 14.16, 12.34, 13.57 | |
-| `6da13b4`, before the library | 24.33, 21.86, 23.59 | 1.72, 1.77, 1.74 |
+| `6da13b4` | 24.33, 21.86, 23.59 | 1.72, 1.77, 1.74 |
 | `e4b42d5`, the baseline | 45.97, 41.27, 40.18 | 3.25, 3.34, 2.96 |

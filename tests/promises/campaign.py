@@ -10,9 +10,10 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-from promises import host
-from promises.check import ORACLES, Checker, report
+from promises import host, ripple
+from promises.check import ORACLES, Checker, JobChecker, report
 from promises.drive import CUTS, DISASTERS, SURVIVABLE, SWAPS, drive
+from promises.forecast import Forecast, ForecastChecker
 from promises.nest import Workload
 from promises.record import PROGRAMS, Setup
 
@@ -36,11 +37,15 @@ ON_A_CLUSTER = {  # lost machines come back only at a resume, so few crashes fit
 }
 
 
-def draw_workload(kind: str, seed: int, faults: int, draw: random.Random) -> Workload:
+def draw_workload(kind: str, program: str, seed: int, faults: int, draw: random.Random) -> Workload:
     shape = draw.choice(SHAPES[kind])
+    if program == "flood":
+        return Workload(shape, seed, 30 * faults, 0, 0, program, draw.choice([97, 150, 260]))
+    if program == "ripple":
+        size = draw.choice({2: [61, 200, 330], 3: [37, 64]}[ripple.dimensions(seed)])
+        return Workload(shape, seed, 12 * faults, draw.choice([25, 40]), 8, program, size)
     if kind == "large":
-        return Workload(shape, seed, 14 * faults, 8, 30, "tiler", draw.choice([100_003, 270_000]))
-    program = draw.choice(["recorder", "tiler", "tiler", "tiler"])
+        return Workload(shape, seed, 14 * faults, 8, 30, program, draw.choice([100_003, 270_000]))
     epochs = {"deep": 3, "flat": 13, "slow": 24}.get(kind, 8) * faults
     return Workload(
         shape, seed, epochs, 30, 15, program, draw.choice([1, 13, 600, 600, 5000, 5000])
@@ -72,6 +77,20 @@ def bad_network(programs: Path, seed: int) -> Iterator[None]:
         yield
 
 
+def play(
+    setup: Setup, root: Path, plan: list[str], flags: list[str], cluster: bool = False
+) -> JobChecker:
+    """Returns the checker that suits the program, with the history of these faults."""
+    if setup.workload.program == "flood":
+        forecast = Forecast(root / "forecast", setup.workload, setup.programs)
+        setup = dataclasses.replace(setup, arguments=forecast.arguments())
+        with forecast.watched():
+            history = drive(setup, root, plan, flags, cluster)
+        return ForecastChecker(history, forecast)
+    history = drive(setup, root, plan, flags, cluster)
+    return ripple.RippleChecker(history) if setup.workload.program == "ripple" else Checker(history)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("root", type=Path, help="a new folder for the job and its records")
@@ -79,7 +98,9 @@ def main() -> int:
     parser.add_argument("--kind", choices=SHAPES, default="small")
     parser.add_argument("--faults", type=int, default=7, help="how many to draw")
     parser.add_argument("--plan", nargs="+", choices=SURVIVABLE + DISASTERS + CUTS + SWAPS)
-    parser.add_argument("--program", choices=ORACLES, help="by default it is drawn")
+    parser.add_argument(
+        "--program", choices=[*ORACLES, "ripple", "flood"], help="by default it is drawn"
+    )
     parser.add_argument("--programs", type=Path, default=PROGRAMS)
     given = parser.parse_args()
     kind, draw = given.kind, random.Random(given.seed)
@@ -91,16 +112,17 @@ def main() -> int:
     if kind == "flat":  # there is no other pod, so the loss of this one would leave no disk
         names = [name for name in names if name not in ("crash_beside_a_repair", "lose_pod")]
     plan = given.plan or draw.sample(names, min(given.faults, len(names)))
-    workload, flags = draw_workload(kind, given.seed, len(plan), draw), draw_flags(kind, draw)
-    workload = dataclasses.replace(workload, program=given.program or workload.program)
+    program = given.program or draw.choice(["recorder", "tiler", "tiler", "shifter"])
+    workload = draw_workload(kind, program, given.seed, len(plan), draw)
+    flags = draw_flags(kind, draw)
     print(kind, workload, *flags, *plan, flush=True)
     setup = Setup(workload, given.programs, 0.3 if kind in ON_A_CLUSTER else 0.05, kind == "disks")
     if kind == "slow":
         setup = dataclasses.replace(setup, spares=8, slowable=True, volatile_disks=True)
     with bad_network(given.programs, given.seed) if kind == "lossy" else contextlib.nullcontext():
-        history = drive(setup, given.root, plan, flags, cluster=kind in ON_A_CLUSTER)
+        checker = play(setup, given.root, plan, flags, cluster=kind in ON_A_CLUSTER)
     print(host.summary(given.root / "host.jsonl"))
-    return 0 if report(Checker(history)) else 1
+    return 0 if report(checker) else 1
 
 
 if __name__ == "__main__":

@@ -15,9 +15,14 @@ from promises.history import EVERY_MACHINE, Event, Fault, History, Incarnation, 
 from promises.history import Sample, seated_in, slow_in
 from promises.nest import Oracle, Turn, Workload
 from promises.recorder import Recorder
+from promises.shifter import Shifter
 from promises.tiler import Tiler
 
-ORACLES: dict[str, Callable[[Workload], Oracle[Any]]] = {"recorder": Recorder, "tiler": Tiler}
+ORACLES: dict[str, Callable[[Workload], Oracle[Any]]] = {
+    "recorder": Recorder,
+    "shifter": Shifter,
+    "tiler": Tiler,
+}
 HALTED = 75
 MOVES = {"crash": 1, "drain": 2}  # of a pod's ranks, with no rollback, that one fault can bring
 DETECTION_SECONDS = 3  # by then the status shows a fault, on every machine
@@ -26,93 +31,40 @@ NEWS_SECONDS = 1  # how late one machine's status may show another pod
 STALL_SECONDS = 0.5  # shorter than the silence after which a machine counts as crashed
 
 
-class Checker:
-    """Each method that `violations` names yields evidence against one promise."""
+class JobChecker:
+    """For any program, from its status, events and output. Each check yields evidence against one
+    promise."""
 
-    def __init__(self, history: History, skew_seconds: float = 0) -> None:
-        self.history, self.skew = history, skew_seconds
-        self.oracle = ORACLES[history.workload.program](history.workload)
-        self.oracle.run()
+    def __init__(self, history: History, lines: list[str], skew_seconds: float = 0) -> None:
+        self.history, self.lines, self.skew = history, lines, skew_seconds
         self.counts: collections.Counter[str] = collections.Counter()
+        self.for_each_run = [self.rollbacks, self.swaps, self.detection, self.endings]
+        self.for_the_job = [self.resumes, self.output]
 
     def violations(self) -> dict[str, list[str]]:
-        for_each_run = (
-            self.values,
-            self.saved,
-            self.isolation,
-            self.swaps,
-            self.detection,
-            self.progress,
-            self.endings,
-        )
         found = {
             check.__name__: [
                 f"run {run.number}: {text}" for run in self.history.runs for text in check(run)
             ]
-            for check in for_each_run
+            for check in self.for_each_run
         }
-        for check in (self.coverage, self.resumes, self.output):
-            found[check.__name__] = list(check())
+        found |= {check.__name__: list(check()) for check in self.for_the_job}
         return {name: evidence for name, evidence in found.items() if evidence}
 
-    def values(self, run: Run) -> Iterator[str]:
-        """Every read and write, in a replay too, is what a run with no failure would have."""
-        for worker in run.incarnations:
-            turns = self.oracle.turns[worker.rank]
-            self.counts["records"] += len(worker.records)
-            for record in worker.records:
-                due = turns[record.turn].words if record.turn < len(turns) else ()
-                if record.words != due:
-                    pairs = zip(self.oracle.word_names(), record.words, due)
-                    wrong = [f"{name} {got:x}, not {ok:x}" for name, got, ok in pairs if got != ok]
-                    yield f"{worker.path}, turn {record.turn}: {'; '.join(wrong) or 'malformed'}"
-                    break
-
-    def coverage(self) -> Iterator[str]:
-        """No superstep was skipped."""
-        if not self.history.complete:
-            return
-        taken: dict[int, set[int]] = collections.defaultdict(set)
-        for run in self.history.runs:
-            for worker in run.incarnations:
-                taken[worker.rank] |= {record.turn for record in worker.records}
-        for rank, turns in enumerate(self.oracle.turns):
-            if missing := set(range(len(turns))) - taken[rank]:
-                yield f"rank {rank} never took {len(missing)} turns, the first being {min(missing)}"
-
-    def saved(self, run: Run) -> Iterator[str]:
-        """No superstep runs after anybody reported it saved, at the level of the pod or the job."""
-        job = Watermark([(sample.time, sample.saved) for sample in run.samples])
-        for worker in run.incarnations:
-            pod = self._pod(worker)
-            reports = [(sample.time, sample.pod_saved.get(pod, 0)) for sample in run.samples]
-            saves = (e for e in run.events if e["kind"] == "save" and e["pod"] == pod)
-            own = Watermark(reports + [(event["time"], event["superstep"]) for event in saves])
-            for record, turn in self._pod_steps(worker):
-                then = record.time - self.skew
-                if turn.epoch < job.at(then) or (turn.pod_step or 0) < own.at(then):
-                    yield (
-                        f"{worker.path} ran superstep {turn.pod_step} of pod {pod}, in the job's "
-                        f"{turn.epoch}, at {record.time}, with {own.at(then)} and {job.at(then)} "
-                        "reported saved"
-                    )
-                    break
-
-    def isolation(self, run: Run) -> Iterator[str]:
-        """A pod repeats a superstep only between a fault of its own and the repair."""
-        reached: dict[int, int] = {}
-        left_at: dict[int, int] = {}  # less than that, if ranks move in the middle of a replay
-        for worker in run.incarnations:
-            pod, turns = self._pod(worker), [record.turn for record, _ in self._pod_steps(worker)]
-            repeats = sum(turn <= reached.get(worker.rank, -1) for turn in turns)
-            reached[worker.rank] = max([reached.get(worker.rank, -1), *turns])
-            went_back = any(turn < left_at.get(worker.rank, -1) for turn in turns)
-            left_at[worker.rank] = max(turns, default=left_at.get(worker.rank, -1))
-            self.counts["replayed"] += repeats
-            if not went_back and self._was_moved(run, worker):
+    def rollbacks(self, run: Run) -> Iterator[str]:
+        """A pod rolls back only for a fault of its own, and not behind a save that it reported."""
+        saved: dict[int, tuple[int, int]] = collections.defaultdict(lambda: (0, 0))
+        for event in run.events:
+            pod, place = event["pod"], (event.get("job_superstep", 0), event.get("superstep", 0))
+            if event["kind"] == "save":
+                saved[pod] = max(saved[pod], place)
+            if event["kind"] != "rollback":
                 continue
-            if repeats and not self._is_hurt(run, pod, worker.born):
-                yield f"{worker.path} repeated {repeats} supersteps, with no fault in pod {pod}"
+            self.counts["rollbacks"] += 1
+            if not self._is_hurt(run, pod, event["time"]):
+                yield f"pod {pod} rolled back at {event['time']}, with no fault of its own"
+            if place < saved[pod]:
+                yield f"pod {pod} went back to {place}, with {saved[pod]} saved"
 
     def swaps(self, run: Run) -> Iterator[str]:
         """A slow machine's own pod gives its ranks to a spare, and does not roll back for that."""
@@ -133,24 +85,6 @@ class Checker:
         for fault in run.faults:
             if seconds := overdue_seconds(run, fault):
                 yield f"pod {run.pod_of(fault)} listed the machine {seconds:.1f} s after {fault}"
-
-    def progress(self, run: Run) -> Iterator[str]:
-        """While another pod is down, a pod waits at outer boundaries only, and not for reads."""
-        crashes = [f for f in run.faults if f.kind in ("crash", "kill-worker") and not f.beyond]
-        for worker in run.incarnations:
-            outages = self._outages(run, self._pod(worker), pauses=True)
-            for (before, _), (after, turn) in itertools.pairwise(self._pod_steps(worker)):
-                near = [f for f in crashes if before.time - 1 < f.time < after.time]
-                if not near or any(s < after.time and before.time < e for s, e in outages):
-                    continue
-                self.counts["steps beside a crash"] += turn.inner
-                gap = after.time - before.time - self.history.workload.pace_ms / 1000
-                if not turn.inner or gap <= STALL_SECONDS:
-                    continue
-                if not self.oracle.reads_other_pods:  # or a member may be late for a read
-                    gap -= max(self._loop_entered(run, self._pod(worker), after) - before.time, 0)
-                if gap > STALL_SECONDS:
-                    yield f"{worker.path} stood {gap:.2f} s before turn {after.turn}: {near[0]}"
 
     def endings(self, run: Run) -> Iterator[str]:
         """The job halts only when it loses more than it can rebuild, and finishes in the end."""
@@ -196,14 +130,11 @@ class Checker:
                     yield f"run {run.number} resumed from {start}, but {machine} named {save}"
             if start < newest:
                 yield f"run {run.number} resumed from {start}, but job save {newest} was reported"
-            for worker in run.incarnations:
-                if any(turn.epoch < start for _, turn in self._pod_steps(worker)):
-                    yield f"{worker.path} went back behind job save {start}"
 
     def output(self) -> Iterator[str]:
         """Lines appear once and in order. The last ones depend on every read of the job."""
         lines = [line for run in self.history.runs for _, line in run.lines]
-        due = self.oracle.lines
+        due = self.lines
         self.counts["lines"] = len(lines)
         if extra := collections.Counter(lines) - collections.Counter(due):
             yield f"{extra.total()} lines are wrong or repeated, first {next(iter(extra))}"
@@ -214,6 +145,123 @@ class Checker:
         remaining = iter(due)
         if not extra and not all(line in remaining for line in lines):
             yield "lines are out of order"
+
+    def _is_hurt(self, run: Run, pod: int, time: float) -> bool:
+        return any(start <= time <= end for start, end in self._outages(run, pod, pauses=False))
+
+    def _outages(self, run: Run, pod: int, pauses: bool) -> list[tuple[float, float]]:
+        """From each fault of this pod to the first time after it that the pod shows as repaired."""
+        outages = []
+        for fault in run.faults:
+            if fault.machine != EVERY_MACHINE and run.pod_of(fault) != pod:
+                continue
+            if fault.kind == "slow" or (fault.kind in ("pause", "drain") and not pauses):
+                continue
+            # An outage is drawn out only for a delay that `detection` reports.
+            overdue = overdue_seconds(run, fault)
+            unnoticed = overdue + NEWS_SECONDS if overdue else DETECTION_SECONDS
+            shown = fault.time + fault.seconds + unnoticed
+            outages.append((fault.time - self.skew, repaired_after(run, pod, shown)))
+        return outages
+
+
+class Checker(JobChecker):
+    """For a program that records all its reads and writes."""
+
+    def __init__(self, history: History, skew_seconds: float = 0) -> None:
+        self._oracles = oracles(history)
+        self.oracle = self._oracles[history.runs[-1].number]
+        lines: list[str] = []
+        for run in history.runs[:-1]:  # what a halted run printed stands, whatever comes after
+            lines += self._oracles[run.number].lines[len(lines) :][: len(run.lines)]
+        super().__init__(history, lines + self.oracle.lines[len(lines) :], skew_seconds)
+        self.for_each_run += [self.values, self.saved, self.isolation, self.progress]
+        self.for_the_job += [self.coverage]
+
+    def values(self, run: Run) -> Iterator[str]:
+        """Every read and write, in a replay too, is what a run with no failure would have."""
+        for worker in run.incarnations:
+            turns = self._oracles[run.number].turns[worker.rank]
+            self.counts["records"] += len(worker.records)
+            for record in worker.records:
+                due = turns[record.turn].words if record.turn < len(turns) else ()
+                if record is worker.records[-1] and self._was_observed_again(record, due):
+                    self.counts["observed again"] += 1
+                elif record.words != due:
+                    pairs = zip(self.oracle.word_names(), record.words, due)
+                    wrong = [f"{name} {got:x}, not {ok:x}" for name, got, ok in pairs if got != ok]
+                    yield f"{worker.path}, turn {record.turn}: {'; '.join(wrong) or 'malformed'}"
+                    break
+
+    def coverage(self) -> Iterator[str]:
+        """No superstep was skipped."""
+        if not self.history.complete:
+            return
+        taken: dict[int, set[int]] = collections.defaultdict(set)
+        for run in self.history.runs:
+            for worker in run.incarnations:
+                taken[worker.rank] |= {record.turn for record in worker.records}
+        for rank, turns in enumerate(self.oracle.turns):
+            if missing := set(range(len(turns))) - taken[rank]:
+                yield f"rank {rank} never took {len(missing)} turns, the first being {min(missing)}"
+
+    def saved(self, run: Run) -> Iterator[str]:
+        """No superstep runs after anybody reported it saved, at the level of the pod or the job."""
+        resumes = [(-math.inf, s.resumed_from or 0) for s in run.samples if s.state == "running"]
+        job = Watermark(resumes + [(sample.time, sample.saved) for sample in run.samples])
+        for worker in run.incarnations:
+            pod = self._pod(worker)
+            reports = [(sample.time, sample.pod_saved.get(pod, 0)) for sample in run.samples]
+            saves = (e for e in run.events if e["kind"] == "save" and e["pod"] == pod)
+            own = Watermark(reports + [(event["time"], event["superstep"]) for event in saves])
+            for record, turn in self._pod_steps(worker):
+                then = record.time - self.skew
+                if turn.epoch < job.at(then) or (turn.pod_step or 0) < own.at(then):
+                    yield (
+                        f"{worker.path} ran superstep {turn.pod_step} of pod {pod}, in the job's "
+                        f"{turn.epoch}, at {record.time}, with {own.at(then)} and {job.at(then)} "
+                        "reported saved"
+                    )
+                    break
+
+    def isolation(self, run: Run) -> Iterator[str]:
+        """A pod repeats a superstep only between a fault of its own and the repair."""
+        reached: dict[int, int] = {}
+        left_at: dict[int, int] = {}  # less than that, if ranks move in the middle of a replay
+        for worker in run.incarnations:
+            pod, turns = self._pod(worker), [record.turn for record, _ in self._pod_steps(worker)]
+            repeats = sum(turn <= reached.get(worker.rank, -1) for turn in turns)
+            reached[worker.rank] = max([reached.get(worker.rank, -1), *turns])
+            went_back = any(turn < left_at.get(worker.rank, -1) for turn in turns)
+            left_at[worker.rank] = max(turns, default=left_at.get(worker.rank, -1))
+            self.counts["replayed"] += repeats
+            if not went_back and self._was_moved(run, worker):
+                continue
+            if repeats and not self._is_hurt(run, pod, worker.born):
+                yield f"{worker.path} repeated {repeats} supersteps, with no fault in pod {pod}"
+
+    def progress(self, run: Run) -> Iterator[str]:
+        """While another pod is down, a pod waits at outer boundaries only, and not for reads."""
+        crashes = [f for f in run.faults if f.kind in ("crash", "kill-worker") and not f.beyond]
+        for worker in run.incarnations:
+            outages = self._outages(run, self._pod(worker), pauses=True)
+            for (before, _), (after, turn) in itertools.pairwise(self._pod_steps(worker)):
+                near = [f for f in crashes if before.time - 1 < f.time < after.time]
+                if not near or any(s < after.time and before.time < e for s, e in outages):
+                    continue
+                self.counts["steps beside a crash"] += turn.inner
+                gap = after.time - before.time - self.history.workload.pace_ms / 1000
+                if not turn.inner or gap <= STALL_SECONDS:
+                    continue
+                if not self.oracle.reads_other_pods:  # or a member may be late for a read
+                    gap -= max(self._loop_entered(run, self._pod(worker), after) - before.time, 0)
+                if gap > STALL_SECONDS:
+                    yield f"{worker.path} stood {gap:.2f} s before turn {after.turn}: {near[0]}"
+
+    def _was_observed_again(self, record: Record, due: tuple[int, ...]) -> bool:
+        """A worker may die with a value that nobody has used. All that it read must be right."""
+        seen = self.oracle.observation
+        return bool(due) and seen(record.words) != seen(due) and record.words[:-2] == due[:-2]
 
     def _pod(self, worker: Incarnation) -> int:
         return worker.rank // self.oracle.shape[-1]
@@ -257,23 +305,24 @@ class Checker:
         own = [f for f in run.faults if f.time < worker.born and run.pod_of(f) == pod]
         return len(moves) <= sum(MOVES.get(fault.kind, 0) for fault in own)
 
-    def _is_hurt(self, run: Run, pod: int, time: float) -> bool:
-        return any(start <= time <= end for start, end in self._outages(run, pod, pauses=False))
 
-    def _outages(self, run: Run, pod: int, pauses: bool) -> list[tuple[float, float]]:
-        """From each fault of this pod to the first time after it that the pod shows as repaired."""
-        outages = []
-        for fault in run.faults:
-            if fault.machine != EVERY_MACHINE and run.pod_of(fault) != pod:
-                continue
-            if fault.kind == "slow" or (fault.kind in ("pause", "drain") and not pauses):
-                continue
-            # An outage is drawn out only for a delay that `detection` reports.
-            overdue = overdue_seconds(run, fault)
-            unnoticed = overdue + NEWS_SECONDS if overdue else DETECTION_SECONDS
-            shown = fault.time + fault.seconds + unnoticed
-            outages.append((fault.time - self.skew, repaired_after(run, pod, shown)))
-        return outages
+def oracles(history: History) -> dict[int, Oracle[Any]]:
+    """For each run, that of a run with no failure that observed the same. The last record of a turn
+    counts, and a resume observes afresh what came after its save."""
+    found: dict[int, Oracle[Any]] = {}
+    last: Oracle[Any] | None = None
+    for run in history.runs:
+        oracle = ORACLES[history.workload.program](history.workload)
+        oracle.observed = dict(last.observed if last else {})
+        for worker in run.incarnations:
+            for record in worker.records:
+                if (value := oracle.observation(record.words)) is not None:
+                    oracle.observed[worker.rank, record.turn] = value
+        if not last or last.observed != oracle.observed:
+            oracle.run()
+            last = oracle
+        found[run.number] = last
+    return found
 
 
 def views_around(run: Run, event: Event) -> tuple[Event | None, Event | None]:
@@ -336,7 +385,7 @@ class Watermark:
         return self._highest[bisect.bisect_left(self._times, time)]
 
 
-def report(checker: Checker) -> bool:
+def report(checker: JobChecker) -> bool:
     violations = checker.violations()
     for name, evidence in violations.items():
         print(f"BROKEN {name}, {len(evidence)} times:", *evidence[:5], sep="\n  ")

@@ -30,6 +30,8 @@ SURVIVABLE = (
     "freeze_at_save",
     "freeze_while_read",
     "lose_one_in_every_pod",
+    "crashes_at_a_save",
+    "crashes_in_a_replay",
     "crash_beside_a_repair",
 )
 DISASTERS = ("lose_both_copies", "lose_pod", "power_cut", "crash_in_a_repair", "stop")
@@ -84,8 +86,7 @@ class Driver:
 
     def freeze_at_save(self) -> None:
         pod = self.random.choice(self.pods)
-        saved = self._saved(pod)
-        self._wait_for(lambda: self._saved(pod) > saved)
+        self._wait_for_a_save(pod)
         self._lose([self.random.choice(self._seated(pod))], silently=True)
 
     def freeze_while_read(self) -> None:
@@ -97,6 +98,26 @@ class Driver:
     def lose_one_in_every_pod(self) -> None:
         victims = [self.random.choice(self._seated(pod)) for pod in self.pods]
         self._lose(victims, silently=self.random.random() < 0.5)
+
+    def crashes_at_a_save(self) -> None:
+        """Other pods are mostly in the middle of the save that one has just finished."""
+        self._wait_for_a_save(self.random.choice(self.pods))
+        self.lose_one_in_every_pod()
+
+    def crashes_in_a_replay(self) -> None:
+        """One in every pod, and again as soon as all are protected, caught up or not."""
+        victims = [self.random.choice(self._seated(pod)) for pod in self.pods]
+        before = {pod["id"]: pod["rollbacks"] for pod in self._pods()}
+        self._note("crash", victims)
+        for machine in victims:
+            self.fleet.lose(machine, silently=False)
+        gone = {machine["id"] for machine in victims}
+        self._wait_for(
+            lambda: all(p["protected"] and p["rollbacks"] > before[p["id"]] for p in self._pods())
+            and all(len(self._seated(pod)) >= MACHINES_PER_POD for pod in self.pods)
+            and not gone & {machine["id"] for machine in self._seated()}
+        )
+        self.lose_one_in_every_pod()
 
     def drain(self) -> None:
         self._begin_drain(self.random.choice(self._seated()))
@@ -249,8 +270,9 @@ class Driver:
     def _superstep(self) -> int:
         return max((status["superstep"] for status in self.fleet.statuses()), default=0)
 
-    def _saved(self, pod: int) -> int:
-        return max((entry["saved"] for entry in self._pods() if entry["id"] == pod), default=0)
+    def _wait_for_a_save(self, pod: int) -> None:
+        saves = len(self.fleet.events("save", pod))
+        self._wait_for(lambda: len(self.fleet.events("save", pod)) > saves)
 
     def _protected(self) -> bool:
         return (

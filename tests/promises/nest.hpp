@@ -1,4 +1,4 @@
-// The loops that both programs run, and the file in which they record what they see. The runtime
+// The loops that the programs run, and the file in which they record what they see. The runtime
 // knows nothing about that file. nest.py walks the same loops.
 #pragma once
 
@@ -16,8 +16,13 @@
 namespace promises {
 
 using Word = std::uint32_t;
+using Cell = std::uint64_t;
+using Grid = polder::Array<Cell, 2>;
+using Box = polder::Box<2>;
 using polder::Index;
 using polder::Step;
+
+constexpr Word kTorn = 0xdeadbeef;
 
 inline Word mix(Word a, Word b) {
   const Word product = (a * 0x01000193U + b + 1) * 0x9e3779b1U;
@@ -85,6 +90,7 @@ class Nest {
  protected:
   virtual std::vector<Word> read(const Step& step, const Place& place, Word turn) = 0;
   virtual void write(const Step& step, const Place& place, Word turn, Word value) = 0;
+  virtual void end_whole_superstep(const Step&) {}  // of the job, when its boundary is not split
 
   // A rank whose smallest group in common with this worker is at `level`.
   int peer(int level, Word salt) const {
@@ -94,6 +100,17 @@ class Nest {
     const Word draw = mix(salt, job_.rank());
     const Word child = (group.member() / child_size + 1 + draw % (children - 1)) % children;
     return group.first_rank() + static_cast<int>(child * child_size + draw / 256 % child_size);
+  }
+
+  // A block of cells holds 1, 2, 3... times its value.
+  void fill(Cell* cells, Cell value) const {
+    for (Index at = 0; at < options_.width; ++at) cells[at] = value * (at + 1);
+  }
+
+  Word value_of(const Cell* cells) const {
+    Cell wrong = 0;
+    for (Index at = 0; at < options_.width; ++at) wrong |= cells[at] ^ (cells[0] * (at + 1));
+    return wrong != 0 ? kTorn : static_cast<Word>(cells[0]);
   }
 
   template <class Declare>
@@ -121,6 +138,7 @@ class Nest {
     if (level == 0) print(step, value);
     const Word plan = mix(mix(options_.seed, epoch), level * 1000 + step.number());
     inner_loop(step, level + 1, epoch, nearest, plan);
+    if (plan % 2 == 0 && level == 0) end_whole_superstep(step);
     if (plan % 2 == 0) return;
     step.arrive();
     inner_loop(step, level + 1, epoch, level + 1, plan + 1);

@@ -22,7 +22,7 @@ class Workload:
     steps: int
     pace_ms: int
     program: str = "recorder"
-    width: int = 1  # of the tiler's blocks, in cells of 8 bytes
+    width: int = 1  # in cells: of a block or row, or of a stencil's grid
 
     @property
     def sizes(self) -> list[int]:
@@ -70,6 +70,7 @@ class Oracle(ABC, Generic[Tile]):
         self.turns: list[list[Turn]] = [[] for _ in self.job]
         self.lines: list[str] = []
         self.reads_other_pods = True  # on demand, so that an array is open above the pod
+        self.observed: dict[tuple[int, int], int] = {}  # by rank and turn
 
         self._epoch = 0
         self._pod_steps = [0 for _ in self.job]
@@ -101,6 +102,13 @@ class Oracle(ABC, Generic[Tile]):
 
     def _write_after_arrive(self, rank: int, turn: int, value: int) -> None:
         """What a worker does between the halves of its pod's boundary."""
+
+    def _end_whole_superstep(self) -> None:
+        """What follows a boundary of the job that was not split."""
+
+    def observation(self, words: tuple[int, ...]) -> int | None:
+        """What a record says that its worker observed."""
+        return None
 
     def run(self) -> None:
         flat = self.pod_level == 0
@@ -134,6 +142,8 @@ class Oracle(ABC, Generic[Tile]):
         if plan % 2:
             self._inner_loops(group, level + 1, level + 1, plan + 1 & MASK)
         self._wait(group, level, writes, reduced)
+        if level == 0 and not plan % 2:
+            self._end_whole_superstep()
 
     def _inner_loops(self, parent: range, level: int, nearest: int, plan: int) -> None:
         size = len(self._group(level, 0))

@@ -34,6 +34,7 @@ class Setup:
     spares: int = 2  # of a cluster, where a lost machine comes back only at a resume
     slowable: bool = False  # a machine's cores seem slow while its records hold a file `slow`
     clock: str | None = None  # the host whose clock all machines measure theirs against
+    arguments: tuple[str, ...] = ()  # in place of the workload's
 
 
 class Recording:
@@ -60,7 +61,7 @@ class Recording:
         command += ["--shape", setup.workload.shape, "--page", "off", *flags, "--"]
         command += [
             f"{setup.programs}/polder-{setup.workload.program}",
-            *setup.workload.arguments(),
+            *(setup.arguments or setup.workload.arguments()),
         ]
         variables = {"RECORDER_HISTORY": str(folder.resolve())}
         if setup.slowable:
@@ -161,7 +162,7 @@ def main() -> int:
     parser.add_argument("--run", type=int, default=1, help="add one for each resume of the job")
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--shape", required=True)
-    parser.add_argument("--program", choices=("recorder", "tiler"), default="recorder")
+    parser.add_argument("--program", choices=("recorder", "tiler", "shifter"), default="recorder")
     numbers = {"seed": 1, "epochs": 40, "steps": 30, "pace-ms": 100, "width": 1}
     for name, default in numbers.items():
         parser.add_argument(f"--{name}", type=int, default=default)

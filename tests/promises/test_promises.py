@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import SANITIZER, program
+from promises.campaign import play
 from promises.check import Checker
 from promises.clocks import Clock
 from promises.drive import drive
@@ -63,6 +64,22 @@ def test_promises_hold_for_halos_and_transfers_past_the_log_budget(tmp_path):
     checker = Checker(run(tmp_path, workload, plan, flags=["--log-budget", "16KiB"]))
     assert checker.violations() == {}
     assert checker.counts["replayed"] > 0
+
+
+@pytest.mark.parametrize(
+    "workload, count",
+    [
+        (Workload("2x3", 5, 12, 30, 15, "shifter", width=600), "replayed"),
+        (Workload("2x6", 6, 40, 25, 8, "ripple", width=200), "boxes moved"),
+        (Workload("2x3", 7, 100, 0, 0, "flood", width=97), "frames read early"),
+    ],
+    ids=lambda value: getattr(value, "program", ""),
+)
+def test_promises_hold_while_values_are_observed_and_cells_move(tmp_path, workload, count):
+    setup = Setup(workload, Path(program("polder")).parent)
+    checker = play(setup, tmp_path, ["crashes_at_a_save", "stop"], ["--save-every", "job=1"])
+    assert checker.violations() == {}
+    assert all(checker.counts[name] for name in (count, "rollbacks", "resumes"))
 
 
 def test_a_clock_is_corrected_between_and_beyond_its_measurements():
@@ -296,6 +313,28 @@ def test_closed_arrays_excuse_only_the_wait_for_a_podmate(recorded, doctor, excu
     assert any(checker.progress(history.runs[0])) != excused
 
 
+def rollback_event_with_no_fault(history):
+    history.runs[0].faults = []
+
+
+def rollback_event_behind_a_save(history):
+    first = history.runs[0]
+    first.events.insert(
+        0, {"kind": "save", "pod": 0, "time": 0, "job_superstep": 99, "superstep": 0}
+    )
+
+
+def resume_behind_its_save(history):
+    for sample in history.runs[-1].samples:
+        sample.resumed_from = 10**6
+
+
+def cut_that_loses_a_save_in_memory(history):
+    first = history.runs[0]
+    first.faults = [Fault("cut", "host", first.start, beyond=True)]
+    first.samples[-1].saved = 10**6
+
+
 def needless_halt(history):
     history.runs[0].faults = [fault for fault in history.runs[0].faults if not fault.beyond]
 
@@ -405,6 +444,10 @@ def swapped_lines(history):
         (stall_during_a_crash_elsewhere, "progress"),
         (stall_of_a_read_that_begins_a_loop, "progress"),
         (stall_of_a_whole_pod, "progress"),
+        (rollback_event_with_no_fault, "rollbacks"),
+        (rollback_event_behind_a_save, "rollbacks"),
+        (resume_behind_its_save, "saved"),
+        (cut_that_loses_a_save_in_memory, "resumes"),
         (needless_halt, "endings"),
         (wrong_exit_status, "endings"),
         (wrong_exit_status_after_a_return, "endings"),

@@ -10,13 +10,9 @@
 namespace promises {
 namespace {
 
-using Cell = std::uint64_t;
-using Grid = polder::Array<Cell, 2>;
-using Box = polder::Box<2>;
 using polder::Access;
 
 constexpr Index kRows = 3;  // of blocks, in a tile of the field or the basin
-constexpr Word kTorn = 0xdeadbeef;
 
 class Tiler : public Nest {
  public:
@@ -138,16 +134,6 @@ class Tiler : public Nest {
     const std::vector<Word> all = step.get(gathered_[level]);
     const Word digest = std::accumulate(all.begin(), all.end(), step.get(minima_[level]), mix);
     return digest ^ step.get(broadcasts_[level]);
-  }
-
-  void fill(Cell* cells, Cell value) const {
-    for (Index at = 0; at < width_; ++at) cells[at] = value * (at + 1);
-  }
-
-  Word value_of(const Cell* cells) const {
-    Cell wrong = 0;
-    for (Index at = 0; at < width_; ++at) wrong |= cells[at] ^ (cells[0] * (at + 1));
-    return wrong != 0 ? kTorn : static_cast<Word>(cells[0]);
   }
 
   Box block(Index row, Index column = 0) const {

@@ -1,0 +1,140 @@
+// A stencil that uses every rule, and whose lines ripple.py works out on one undivided grid.
+//
+// Only a band of the grid lives, and it wanders, while each process changes its speed every second.
+// So the cuts keep moving. The history has this worker's box at the end of each epoch.
+#include <atomic>
+#include <cmath>
+#include <polder/stencil.hpp>
+
+#include "nest.hpp"
+
+namespace promises {
+namespace {
+
+template <std::size_t N>
+class Ripple {
+ public:
+  explicit Ripple(const Options& options)
+      : options_(options), history_(options.folder, job_.rank()) {}
+
+  void run() {
+    for (auto& epoch : job_.supersteps(options_.epochs)) {
+      epoch_ = epoch.number();
+      if (epoch_ % 3 == 1) {
+        for (auto& step : job_.once()) grid_.keep(step);
+      }
+      grid_.advance(options_.steps, rules());
+      for (auto& step : job_.once()) report(step);
+    }
+  }
+
+ private:
+  using Slice = polder::Slice<N>;
+
+  polder::Rules<N> rules() {
+    return {
+        .kernel = [this](const Slice& slice) { step(slice); },
+        .rests = [this](const Slice& slice) { return rests(slice); },
+        .prepare = [this](const polder::Box<N>&, Index, Index) { return std::vector{source()}; },
+        .watches = [](Index step) { return step % 7 == 3; },
+        .watch = [this](const Slice& slice) { seen_ += total(slice, slice.read(field_)); },
+        .settle =
+            [this](const Step& at) { at.set(watched_, at.get(watched_) + seen_.exchange(0)); }};
+  }
+
+  void step(const Slice& slice) const {
+    const auto now = slice.read(field_);
+    const Index row = now.row_stride() * reach_;
+    const Index corner = (N == 3 ? now.plane_stride() * reach_ : 0) + row + reach_;
+    slice.for_each_cell([&](auto... at) {
+      const polder::Point<N> point{at...};
+      const Word* cell = &now(at...);
+      Word value = cell[0] + 3 * cell[corner] + 5 * cell[-corner] + 7 * cell[row - reach_] +
+                   9 * cell[1] + 11 * cell[-row];
+      value = (value ^ value >> 13) * slice.read(weight_)(at...);
+      if (source().contains(point)) value += slice.step() + 1;
+      if ((point[0] + size_ - band()) % size_ >= size_ / 2) value = 0;
+      slice.write(field_)(at...) = value;
+      if (slice.owned().contains(point)) slice.update(record_)(at...) += value;
+    });
+    const Word slowness = 1 + mix(getpid(), static_cast<Word>(unix_seconds())) % 4;
+    std::this_thread::sleep_for(cell_time() * slice.box().size() * slowness);
+  }
+
+  bool rests(const Slice& slice) const {
+    Word any = 0;
+    slice.for_each_cell([&](auto... at) { any |= slice.read(field_)(at...); });
+    return any == 0;
+  }
+
+  void report(const Step& step) {
+    if (epoch_ % 6 == 2) grid_.revert(step);
+    const Slice own = grid_.own(step);
+    std::vector<Word> box;
+    for (std::size_t at = 0; at < N; ++at) box.push_back(own.box().extent(at));
+    history_.record(epoch_, box);
+    const Word cells = total(own, own.read(field_));
+    step.sum(sum_, mix(1, 1) * cells + 3 * total(own, own.update(record_)) + step.get(watched_));
+    step.wait();
+    if (job_.rank() == 0) step.print(std::to_string(step.get(sum_)));
+  }
+
+  Word total(const Slice& slice, const auto& view) const {
+    Word sum = 0;
+    slice.for_each_cell([&](auto... at) { sum += view(at...) * odd_number(at...); });
+    return sum;
+  }
+
+  Word odd_number(auto... at) const {
+    Index number = 0;
+    ((number = number * size_ + at), ...);
+    return static_cast<Word>(2 * number + 1);
+  }
+
+  static polder::Point<N> all(Index index) {
+    polder::Point<N> point;
+    point.at.fill(index);
+    return point;
+  }
+
+  Index band() const { return epoch_ * (size_ / 11) % size_; }
+
+  polder::Box<N> source() const {
+    const Index at = (band() + size_ / 4) % size_;
+    return {all(at), all(at + 1)};
+  }
+
+  // An undivided step of all cells takes about the pace.
+  std::chrono::duration<double, std::nano> cell_time() const {
+    return options_.pace / std::pow(static_cast<double>(size_), N);
+  }
+
+  polder::Job job_;
+  Options options_;
+  History history_;
+  Index size_ = options_.width;
+  Index reach_ = 1 + options_.seed / 2 % 3;
+  Index epoch_ = 0;
+  std::atomic<Word> seen_ = 0;
+  polder::Stencil<N> grid_{job_, "grid", all(size_), reach_, {.threads = options_.seed % 5 != 0}};
+  polder::Field<Word> field_ = grid_.template field<Word>();
+  polder::Record<Word> record_ = grid_.template record<Word>();
+  polder::Constant<Word> weight_ = grid_.template constant<Word>([this](auto& box, auto& view) {
+    polder::Point<N> point = box.begin;
+    for (Index left = box.size(); left > 0; --left) {
+      std::apply([&](auto... at) { view(at...) = odd_number(at...); }, point.at);
+      for (std::size_t at = N; at-- > 0 && ++point[at] == box.end[at];) point[at] = box.begin[at];
+    }
+  });
+  polder::State<Word> watched_ = job_.state<Word>("watched");
+  polder::State<Word> sum_ = job_.state<Word>("sum");
+};
+
+}  // namespace
+}  // namespace promises
+
+int main(int count, char** words) {
+  const bool flat = count > 1 && std::stoul(words[1]) % 2 == 0;
+  return (flat ? promises::run<promises::Ripple<2>> : promises::run<promises::Ripple<3>>)(count,
+                                                                                          words);
+}

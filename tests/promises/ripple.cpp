@@ -109,6 +109,13 @@ class Ripple {
     return options_.pace / std::pow(static_cast<double>(size_), N);
   }
 
+  polder::StencilOptions plan() const {
+    polder::StencilOptions plan{.threads = options_.seed % 5 != 0};
+    if (options_.seed / 6 % 3 != 0) plan.cell_time = cell_time();
+    if (options_.seed / 6 % 3 == 2) plan.exchange_every = 1 + options_.seed % 19;
+    return plan;
+  }
+
   polder::Job job_;
   Options options_;
   History history_;
@@ -116,7 +123,7 @@ class Ripple {
   Index reach_ = 1 + options_.seed / 2 % 3;
   Index epoch_ = 0;
   std::atomic<Word> seen_ = 0;
-  polder::Stencil<N> grid_{job_, "grid", all(size_), reach_, {.threads = options_.seed % 5 != 0}};
+  polder::Stencil<N> grid_{job_, "grid", all(size_), reach_, plan()};
   polder::Field<Word> field_ = grid_.template field<Word>();
   polder::Record<Word> record_ = grid_.template record<Word>();
   polder::Constant<Word> weight_ = grid_.template constant<Word>([this](auto& box, auto& view) {

@@ -37,8 +37,8 @@ def write_scenario(folder: Path, workload: Workload) -> None:
         np.savetxt(folder / f"{name}.csv", np.c_[times, values], "%.3f", ",")
     dry = np.argwhere(ground > -9999)
     gauges = (
-        f'{{name = "g{row}-{column}", x = {(column + 0.5) * CELL}, y = {side - (row + 0.5) * CELL}}}'
-        for row, column in draw.choice(dry, 12, replace=False)
+        f'{{name = "g{row}-{at}", x = {(at + 0.5) * CELL}, y = {side - (row + 0.5) * CELL}}}'
+        for row, at in draw.choice(dry, 12, replace=False)
     )
     (folder / "scenario.toml").write_text(
         f"""terrain = "dem.asc"

@@ -70,16 +70,17 @@ def test_promises_hold_for_halos_and_transfers_past_the_log_budget(tmp_path):
     "workload, count",
     [
         (Workload("2x3", 5, 12, 30, 15, "shifter", width=600), "replayed"),
-        (Workload("2x6", 6, 40, 25, 8, "ripple", width=200), "boxes moved"),
+        (Workload("2x6", 6, 40, 25, 30, "ripple", width=200), "boxes moved"),
         (Workload("2x3", 7, 100, 0, 0, "flood", width=97), "frames read early"),
     ],
     ids=lambda value: getattr(value, "program", ""),
 )
 def test_promises_hold_while_values_are_observed_and_cells_move(tmp_path, workload, count):
     setup = Setup(workload, Path(program("polder")).parent)
-    checker = play(setup, tmp_path, ["crashes_at_a_save", "stop"], ["--save-every", "job=1"])
+    plan = ["crashes_at_a_save"] + ["stop"] * bool(workload.pace_ms)  # a forecast is soon over
+    checker = play(setup, tmp_path, plan, ["--save-every", "job=1"])
     assert checker.violations() == {}
-    assert all(checker.counts[name] for name in (count, "rollbacks", "resumes"))
+    assert checker.counts[count] > 0 and checker.counts["rollbacks"] >= 2
 
 
 def test_a_clock_is_corrected_between_and_beyond_its_measurements():

@@ -36,6 +36,6 @@ A million in a row have not been run on this protocol. On six cores of a loaded 
 | `e41a47b` | 9,000 from 2,000,000 | all passed |
 | `832cd2b` | 22094 and 22433 | an evicted leader halted the job |
 | `8924a5f` | 12,000 from 3,000,000 | all passed |
-| `41ab2d6`, with both mended | 1 to 3,000, and 12,000 from 4,000,000 | 4009262 failed. Both holders of a log had crashed, each just after its eviction, which is beyond the promise. The simulator had taken them for strangers to their pod, and no longer does |
+| `41ab2d6`, with both mended | 1 to 3,000, and 12,000 from 4,000,000 | 4009262 failed. Both holders of a log had crashed, each just after its eviction, which is beyond the promise. The simulator had taken them for strangers to their pod, and no longer does. Our first change also spared a single machine that is evicted and then crashes, which is promised. A review caught that |
 
 Half or more of each series from 2,000,000 on favoured overloads, cuts or lost machines. At `e41a47b` the soak of 512 crashes and the fault trace passed unchanged.

@@ -183,15 +183,25 @@ bool Faults::may_lose(const Agents& victims, FaultKind kind) {
   const Store& store = world_.store();
   return std::ranges::all_of(victims, [&](const Agent* victim) {
     if (!store.is_whole() && store.is_kept_by(*victim)) return false;
-    // Until its pod is protected again, an evicted machine may hold the last copy of something.
-    for (const Pod pod : world_.settings.shape.pods(kJobLevel, Pod{})) {
-      const bool has_left =
-          ledger_.plan() && includes(ledger_.view(pod).evicted, victim->member().id);
-      if (has_left && !ledger_.is_whole(pod, 2)) return false;
-    }
+    if (is_crash && is_second_crash(*victim)) return false;
     const std::optional<Pod> pod = ledger_.pod_of(*victim);
     return pod ? ledger_.is_whole(*pod, domains) : ledger_.plan() || !lost_one_at_start_;
   });
+}
+
+// An evicted machine still counts for its pod, until that is protected again.
+bool Faults::is_second_crash(const Agent& victim) {
+  if (!ledger_.plan()) return false;
+  const auto has_crashed = [&](const Member& other) {
+    return other.domain != victim.member().domain && crashed_.contains(&world_.agent(other.id));
+  };
+  for (const Pod pod : world_.settings.shape.pods(kJobLevel, Pod{})) {
+    const auto& evicted = ledger_.view(pod).evicted;
+    if (includes(evicted, victim.member().id) && !ledger_.is_whole(pod, 2) &&
+        std::ranges::any_of(evicted, has_crashed))
+      return true;
+  }
+  return false;
 }
 
 // A crash may leave a pod on one machine if every lost host can come back as a spare that suits it,
@@ -216,6 +226,7 @@ void Faults::crash(const Agents& victims) {
   const bool refuses = world_.random.percent(40);
   for (Agent* victim : victims) {
     if (!victim->is_alive()) continue;
+    crashed_.insert(victim);
     world_.crash(victim->host(), refuses);
     respawn(victim->host());
   }

@@ -36,6 +36,7 @@ class Faults : public Observer {
   Agents one_in_every_pod(Agent& victim);
   Agents some_of(Agents agents);
   bool may_lose(const Agents& victims, FaultKind kind);
+  bool is_second_crash(const Agent& victim);
   bool may_strand();
 
   void crash(const Agents& victims);
@@ -48,6 +49,7 @@ class Faults : public Observer {
   World& world_;
   Ledger& ledger_;
   const Scenario& scenario_;
+  std::set<const Agent*> crashed_;
   std::uint64_t run_ = 0;
   bool lost_one_at_start_ = false;
   bool all_return_ = false;  // as spares, since a pod may be left on one machine

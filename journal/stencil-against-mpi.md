@@ -7,8 +7,8 @@ Compare only within a set.
 ## The peer moved too
 
 At `b48aecc`, `quarter` took 18.5 ms a calm step and MPI 9.4 to 10.5. Polder now takes 5.85, but MPI got the same kernel and
-[tiles deep in time](mpi-stencil-peers.md), and takes 6.2 to 6.8 under pauses. The aims had been set against a peer at 45 to 50% of a slower kernel's
-roofline, and ours is at 43 to 46% of the faster one's. A lead of 1.4 over it would need 62% of the roofline.
+[tiles deep in time](mpi-stencil-peers.md), and takes 6.2 to 6.8 under pauses. That is 43 to 46% of the roofline, about the share that it had
+of the slower kernel's. A lead of 1.4 over it would need 62%.
 
 Our wrong guess was that pauses would cost MPI much more than us. They cost Polder about 4%, and a ring of 64 steps with overlap seems to hide most of a pause too.
 What MPI cannot hide is a crash, and work that moves.

@@ -43,7 +43,8 @@ def draw_workload(kind: str, program: str, seed: int, faults: int, draw: random.
         return Workload(shape, seed, 30 * faults, 0, 0, program, draw.choice([97, 150, 260]))
     if program == "ripple":
         size = draw.choice({2: [61, 200, 330], 3: [37, 64]}[ripple.dimensions(seed)])
-        return Workload(shape, seed, 12 * faults, draw.choice([25, 40]), 8, program, size)
+        epochs = (60 if kind == "slow" else 20) * faults
+        return Workload(shape, seed, epochs, draw.choice([25, 40]), 8, program, size)
     if kind == "large":
         return Workload(shape, seed, 14 * faults, 8, 30, program, draw.choice([100_003, 270_000]))
     epochs = {"deep": 3, "flat": 13, "slow": 24}.get(kind, 8) * faults

@@ -14,6 +14,47 @@ latest runs. In about 150 earlier histories, no read or write was wrong.
 | 31002 | A worker whose halos all came from its own machine ran past the save of a move, and so repeated a finished step | fixed in `ef5fa2a` |
 | 52103, 52104, on real machines | A one-way cut between odd and even machines got some evicted alive. They went back to joining, missed the halt, and still waited two minutes later | fixed in `728e68c`. In 53001, two such machines exited 15 s after their eviction. Only one of two such cuts evicted anybody |
 | 53001, on real machines | Beside crashes in 11 pods, pod 0 stood still for 0.94 s. One read of a dead machine's cells took 0.4 s, and the next step's reads up to 0.6 s, whoever owned the cells | open. In the same burst on one host, etcd and the agent took 35 to 60% of each keeper's core for about a second, and 15 to 25% when calm. Slower cores would have none left for workers at niceness 10. That was not tried on such machines |
+| 41006 | In a cut, one pod of a program that observes saved by itself and dropped the last common line. The halt named superstep 2, and the resume began at 0 | fixed in `e41a47b` |
+| the ripple in `test_promises.py` | With a job save at every superstep, a pod on two machines left two spares standing for 13 s. `b48aecc` did so in one of two tries | fixed in `41ab2d6` |
+
+## Stencils, observed values and moving layouts
+
+No oracle can know a random observation beforehand. So the shifter records what it observed, and the oracle is run with the last
+value of each turn. A replay that observed again after others had used the value would leave their records wrong. The ripple
+sleeps in its kernel, which makes a run long while NumPy's answer stays cheap. The forecast cannot, and its scalar loop takes most of a
+history's time. In the one scenario that was traced, 41016, the chosen step went back seven times.
+
+All ran on 7 cores of a 32-core host, mostly three or four jobs at once, at loads of 57 to 209. Of 77 histories, with 679,000 records and 759 crashes,
+none had a wrong read, digest, file or frame.
+
+| commit | seeds | histories | crashes | resumes | broke a check |
+|---|---|---|---|---|---|
+| `60350f4` | 1, 2, 41001 to 41016 | 18 | 274 | 39 | 41006, 41016 |
+| `7d5eb8d` | 42109, 42200, 42301 to 42309 | 11 | 87 | 20 | 42200 |
+| `832cd2b` | 41006, 42008, 43007 to 43112 | 19 | 127 | 42 | 43042 |
+| `6eb3ec1`, with default saves | 44002 to 44051 | 12 | 141 | 14 | |
+| `06d9e51` | 45001 to 45007 | 7 | 60 | 8 | |
+| `c3a173e` | below | 10 | 70 | 13 | 46003 |
+
+The last ten, where "all pods" is `--plan crashes_at_a_save crashes_in_a_replay lose_one_in_every_pod stop`:
+
+| seed | `--program` | `--kind` | faults |
+|---|---|---|---|
+| 46001, 46006 | `flood`, `shifter` | `small` | all pods |
+| 46002 | `flood` | `cuts` | `--plan long_cut freeze` |
+| 46003 | `shifter` | `cuts` | `--plan long_cut kill_worker one_way_cut` |
+| 46004 | `ripple` | `deep` | all pods |
+| 46005, 46007, 46010 | `ripple` | `disks`, `slow`, `flat` | `--faults` 3, 2 and 5 |
+| 46008, 46009 | `tiler`, `recorder` | `crowded`, `tight` | `--faults 4` |
+
+- In 41016 and 46003 a live machine was evicted, which broke `rollbacks`. In 42200 a pod stood for 0.8 s beside a crash, which broke `progress`.
+  A first try of 42008 halted by itself as it resumed, with a pod silent for 8 s, and is not counted. All four had a namespace
+  for each machine, and a load near 200 or as many runnable tasks. But sleepers woke under 0.2 s late around the evictions and the halt, so
+  the host was not shown to be the cause. 42008 held at half that load.
+- 43042 printed again the 24 lines of the last 0.2 s before a power cut, which promise 3 allows. It holds without them.
+- 45002 and 45006 finished before their last fault, and were checked as they stood. 41008 and 41011 waited for a pod's own save, which a stencil
+  then never took, and are not counted.
+- With the default `cell_time`, the boxes of small three-dimensional ripples never moved. The seed now varies the plan.
 
 ## Where the checker was wrong
 

@@ -30,7 +30,7 @@ std::optional<Options> parse_options(int argc, char** argv) {
                     ->check(CLI::Range(Index{1}, kMostSteps));
   auto* seed = app.add_option("--seed", options.seed, "Which one")->capture_default_str();
   app.add_option("--exchange-every", options.exchange_every,
-                 "Steps between exchanges of borders among pods (default: what is fastest)")
+                 "Steps between exchanges of borders, with several pods (default: planned)")
       ->check(CLI::Range(Index{1}, kMostExchangeEvery));
   // It does nothing, but a job save of format 1 resumes only with the arguments that it had.
   app.add_option("--slack")->type_name("STEPS")->group("");

@@ -195,6 +195,9 @@ TEST_F(ReadSeries, AsksAboutAUnitThatIsUnknownOrUncertain) {
   for (const char* header : {"t,flow/cfs", "t/min,q", "t,Q / l/s", "t,QCFS", "t,flow, cfs"}) {
     expect_refusal(header + rows, ask);
   }
+  for (const char* label : {"Q_ls", "Qls", "Q_LS", "flow_lsec", "q_lmin", "q_m3hr", "q_ft3sec"}) {
+    expect_refusal(std::string("t,") + label + rows, ask);
+  }
   expect_refusal("t,cumulative rain" + rows, "a running total", kRainRate);
   expect_refusal("t,h (m below ground)" + rows, "to count downwards", kLevel);
   expect_refusal("0 1 cfs\n3600 1 cfs", ask);

@@ -26,7 +26,8 @@ class SeriesReader {
       refuse(table_.notes[0].place,
              "found no row with a time and a {} as a plain number, up to \"{:.60}\". A time is a "
              "number of seconds from the start, or "
-             "a date such as 2024-01-31 18:00. A clock time needs its date.",
+             "a date such as 2024-01-31 18:00. A clock time needs its date. Leave out thousands "
+             "separators.",
              quantity.name, table_.notes[0].cell(0));
     }
     column_ = choose_column();
@@ -237,7 +238,8 @@ class SeriesReader {
     if (series.times.front() > 0) {
       refuse(rows_.front().place,
              "the series starts at {} s, after the start of the run. This is its first row with a "
-             "time and a number: mend the line above, or add a row for time 0.{}",
+             "time and a number: mend the line above, which may have a unit or a thousands "
+             "separator, or add a row for time 0.{}",
              series.times.front(),
              file_.start && !table_.dated
                  ? " A spreadsheet must save its dates as text, not as numbers."

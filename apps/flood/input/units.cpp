@@ -43,13 +43,13 @@ std::string respelt(std::string text, std::span<const Respelling> rules) {
 std::string for_udunits(Words words) {
   static const std::array rules{
       respelling(R"(\busfoot)", "US_survey_foot"),
-      respelling(R"(\b(cfs|cusecs?|ft3s)\b)", "(ft3/s)"),
+      respelling(R"(\b(cfs|cusecs?)\b)", "(ft3/s)"),
       respelling(R"(\bkcfs\b)", "(1000 ft3/s)"),
-      respelling(R"(\b(cms|cumecs?|m3s|m3ps)\b)", "(m3/s)"),
+      respelling(R"(\b(cms|cumecs?)\b)", "(m3/s)"),
       respelling(R"(\bcfm\b)", "(ft3/min)"),
-      respelling(R"(\b(cmh|m3h)\b)", "(m3/h)"),
-      respelling(R"(\b(cmd|m3d)\b)", "(m3/d)"),
-      respelling(R"(\blps\b)", "(l/s)"),
+      respelling(R"(\bcmh\b)", "(m3/h)"),
+      respelling(R"(\bcmd\b)", "(m3/d)"),
+      respelling(R"(\b(l|m3|ft3)p?(s|sec|min|h|hr|d|day)\b)", "($1/$2)"),
       respelling(R"(\blpm\b)", "(l/min)"),
       respelling(R"(\bmld\b)", "(1000 m3/d)"),
       respelling(R"(\bgpm\b)", "(gallon/min)"),

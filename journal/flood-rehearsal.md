@@ -33,7 +33,7 @@ Test 4 spreads from a point over its whole grid, and no fixed cuts can follow th
 
 We timed 3,000 steps at 2x3 on six local machines, from the command to the results. The host was overloaded,
 so these are rough. The coast took 16.0 and 15.6 s before, and 11.5 s after. The catchment took 13.3 s and
-then 10.7 s. The later runs also [compress on threads](flood-files.md#results-are-compressed-on-threads).
+then 10.7 s. The later runs also [compress on threads](flood-files.md#results-were-compressed-on-threads).
 
 ## The hedge
 

@@ -41,13 +41,13 @@ def calm_forecast(tmp_path_factory):
     """A scenario, and its digest and gauges from the serial loop, which has no runtime."""
     folder = tmp_path_factory.mktemp("flood")
     write_raster(folder / "dem.tif", np.random.default_rng(3).random((96, 64)))
-    (folder / "q.csv").write_text("0,0\n12000,6\n")
+    (folder / "q.csv").write_text("0,0\n12000,6\n72000,6\n")
     scenario = folder / "scenario.toml"
     scenario.write_text(
         f"""
         terrain = "dem.tif"
         manning = 0.04
-        duration = 12000
+        duration = 72000
         gauge_every = 100
         inflow = [{{x = {WEST + 320}, y = {NORTH - 480}, radius = 300, discharge = "q.csv"}}]
         outflow = [{{edge = "east"}}]

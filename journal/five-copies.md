@@ -69,7 +69,7 @@ save. From that instant it must do so with the new one, and it hears of that lat
 mean over its machines is five. With noise, the target is missed by the processes' own memory, 1 to 3%.
 
 The arena's slots are powers of two and never change size, so a squeezed piece in its own slot would often save nothing.
-The pieces are cut into cells of 4 KiB, in slots of the size that saves use (`src/os/shelf.hpp`). A machine that takes over
+The pieces are cut into cells of 4 KiB, in slots of the size that saves use (`src/os/compression/cell_store.hpp`). A machine that takes over
 a seat expands them 32 MiB a turn, so that it does not fall silent.
 
 ## The interval

@@ -26,7 +26,7 @@ trade-off that we had settled there was open again.
 |---|---|
 | The flood model zeroes what is spent | `Strip::discard_leftovers` |
 | The bulk lane packs a piece with LZ4, if a sample finds a sixth of it zero | since replaced by [squeezing](copying-saves.md#squeezing-numbers) |
-| A copy's window shrinks when its pieces take 4 ms longer than the quickest did | `src/protocol/pace.hpp` |
+| A copy's window shrinks when its pieces take 4 ms longer than the quickest did | `src/protocol/saves/copy_window.hpp` |
 | The interval goes by the dearest pod, and a copy on a crowded machine counts for 0.6 of its duration, not 0.3 | `Board::save_cost` |
 | A worker can limit one boundary's transfers to what it has changed | `arrive_with` |
 

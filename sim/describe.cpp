@@ -36,11 +36,10 @@ std::string text(const Item& item) {
                      item.number, index(item.seat));
 }
 
-std::string text(const Directions& directions) {
+std::string text(const JobDecisions& decisions) {
   return fmt::format("line {} committed {} storing {} job save {} printed {}",
-                     index(directions.next_line.superstep), index(directions.committed),
-                     index(directions.storing), index(directions.job_save),
-                     index(directions.printed));
+                     index(decisions.next_line.superstep), index(decisions.committed),
+                     index(decisions.storing), index(decisions.job_save), index(decisions.printed));
 }
 
 std::string text(const Condition& condition) {
@@ -73,7 +72,7 @@ std::string text(const Orders& orders) {
       list(standing.stock, [](auto& s) { return text(s.save); }),
       standing.save_at ? text(*standing.save_at) : "none",
       list(standing.park_at, [](SavePoint at) { return text(at); }), list(orders.limits, limits),
-      text(orders.directions));
+      text(orders.decisions));
 }
 
 std::string text(const Summary& summary) {

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "protocol/letter.hpp"
+#include "protocol/messages/letter.hpp"
 
 namespace polder::sim {
 

@@ -1,7 +1,7 @@
 #include "faults.hpp"
 
-#include "protocol/keys.hpp"
-#include "protocol/roster.hpp"
+#include "protocol/membership/roster.hpp"
+#include "protocol/messages/keys.hpp"
 
 namespace polder::sim {
 
@@ -66,11 +66,11 @@ bool Faults::inflict_mild(FaultKind kind, Agent& victim) {
   return true;
 }
 
-// Only its lap changes: the protocol sees nothing else of a machine's speed.
+// Only its probe time changes: the protocol sees nothing else of a machine's speed.
 void Faults::slow_down(Agent& victim) {
   for (Agent* agent : world_.random.percent(50) ? Agents{&victim} : one_in_every_pod(victim)) {
-    agent->host().lap *= 2;
-    agent->post(input::Lapped{agent->host().lap});
+    agent->host().probe_time *= 2;
+    agent->post(input::Probed{agent->host().probe_time});
   }
 }
 

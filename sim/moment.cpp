@@ -1,6 +1,6 @@
 #include "moment.hpp"
 
-#include "protocol/letter.hpp"
+#include "protocol/messages/letter.hpp"
 
 namespace polder::sim {
 

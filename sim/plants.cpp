@@ -65,7 +65,7 @@ void Saboteur::claim_all_copies(Report& report) const {
 // Harmless until a pod replays.
 void Saboteur::trim_passed_rounds(Orders& orders) const {
   if (passed_.size() < world_.settings.shape.pod_count()) return;
-  Round floor = orders.directions.printed;
+  Round floor = orders.decisions.printed;
   for (const auto& [pod, passed] : passed_) floor = std::min(floor, passed);
   orders.limits.front().floor = floor;
 }

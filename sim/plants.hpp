@@ -2,7 +2,7 @@
 // that its checks would catch them.
 #pragma once
 
-#include "protocol/letter.hpp"
+#include "protocol/messages/letter.hpp"
 #include "world/world.hpp"
 
 namespace polder::sim {

@@ -10,7 +10,7 @@
 #include "nemesis.hpp"
 #include "program/generator.hpp"
 #include "program/player.hpp"
-#include "protocol/keys.hpp"
+#include "protocol/messages/keys.hpp"
 
 namespace polder::sim {
 namespace {

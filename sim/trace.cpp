@@ -5,7 +5,7 @@
 #include "describe.hpp"
 #include "model/codec.hpp"
 #include "protocol/context.hpp"
-#include "protocol/keys.hpp"
+#include "protocol/messages/keys.hpp"
 
 namespace polder::sim {
 

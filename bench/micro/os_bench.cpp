@@ -10,10 +10,10 @@
 #include <random>
 
 #include "model/operations.hpp"
-#include "os/channel.hpp"
-#include "os/network.hpp"
-#include "os/stripes.hpp"
-#include "os/worker_process.hpp"
+#include "os/ipc/channel.hpp"
+#include "os/ipc/worker_process.hpp"
+#include "os/net/network.hpp"
+#include "os/net/stripes.hpp"
 
 using namespace polder;
 

@@ -2,8 +2,8 @@
 
 #include "check/violation.hpp"
 #include "model/codec.hpp"
-#include "protocol/keys.hpp"
-#include "protocol/roster.hpp"
+#include "protocol/membership/roster.hpp"
+#include "protocol/messages/keys.hpp"
 
 namespace polder::sim {
 namespace {
@@ -113,7 +113,8 @@ void Ledger::install(Pod pod, const PodView& view) {
   }
   if (!view.swap.reason.empty()) {
     const Host& slow = world_.agent(view.leaving->id).host();
-    require(slow.lap > Host().lap, "{} was swapped, although it is not slow", view.leaving->name);
+    require(slow.probe_time > Host().probe_time, "{} was swapped, although it is not slow",
+            view.leaving->name);
     swapped_.insert(pod);
   }
   views_[index(pod)] = view;

@@ -3,7 +3,7 @@
 #include <sstream>
 
 #include "check/violation.hpp"
-#include "protocol/keys.hpp"
+#include "protocol/messages/keys.hpp"
 
 namespace polder::sim {
 namespace {

@@ -31,7 +31,7 @@ Agent::Agent(World& world, Host& host, Store& store, Volunteer self)
       member_(self.member),
       machine_(std::make_unique<Machine>(world.settings, std::move(self), world.clock.now())) {
   host_.agent = this;
-  inbox_.emplace_back(input::Lapped{host.lap});
+  inbox_.emplace_back(input::Probed{host.probe_time});
   after(0s, [this] { tick(); });
 }
 
@@ -78,7 +78,7 @@ void Agent::pause(Duration length) {
 }
 
 void Agent::kill_worker(Rank rank) {
-  if (const auto worker = workers_.extract(rank)) worker.mapped()->porter().dismiss(rank);
+  if (const auto worker = workers_.extract(rank)) worker.mapped()->agent_side().dismiss(rank);
   post(input::WorkerEnded{.rank = rank, .killed = true, .how = "was killed by SIGKILL"});
 }
 
@@ -100,7 +100,7 @@ void Agent::die() {
 }
 
 void Agent::tick() {
-  for (const auto& table : tables()) table->porter().tell_lead();
+  for (const auto& table : tables()) table->agent_side().tell_lead();
   turn();
   if (is_alive()) await_tick();
 }
@@ -117,7 +117,7 @@ void Agent::turn() {
   const Time now = world_.clock.now();
   const bool was_due = std::exchange(turn_is_due_, true);  // this is it, for whatever is collected
   for (const auto& table : tables()) {
-    if (table->porter().is_due()) table->porter().collect();
+    if (table->agent_side().is_due()) table->agent_side().collect();
   }
   turn_is_due_ = was_due;
   for (Input& input : std::exchange(inbox_, {})) {
@@ -139,7 +139,7 @@ void Agent::turn() {
     if (is_alive()) observer->on_turn(*this);
   }
   for (const auto& table : tables()) {
-    if (table->porter().is_behind()) stir();
+    if (table->agent_side().is_behind()) stir();
   }
   if (is_alive() && machine_->next_turn() < tick_due_) await_tick();
 }
@@ -173,7 +173,8 @@ void Agent::carry_out(effect::StopWorker& stop) { workers_.erase(stop.rank); }
 
 void Agent::carry_out(effect::TellWorker& tell) {
   const auto worker = workers_.find(tell.rank);
-  if (worker == workers_.end() || worker->second->porter().carry(tell.rank, tell.message)) return;
+  if (worker == workers_.end() || worker->second->agent_side().carry(tell.rank, tell.message))
+    return;
   worker->second->tell(decode<ToWorker>(Holdings::release(encode(tell.message))));
 }
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "model/frame.hpp"
-#include "protocol/records.hpp"
+#include "protocol/messages/records.hpp"
 
 namespace polder::sim {
 
@@ -45,7 +45,7 @@ struct Host {
   std::string address;
   std::string domain;
   Disk disk;
-  Lap lap = std::chrono::microseconds(40);
+  ProbeTime probe_time = std::chrono::microseconds(40);
   Agent* agent = nullptr;  // while one runs
   bool refuses = false;    // without an agent, it refuses connections and is not merely silent
 };

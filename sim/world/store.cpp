@@ -1,6 +1,6 @@
 #include "world/store.hpp"
 
-#include "protocol/keys.hpp"
+#include "protocol/messages/keys.hpp"
 #include "world/world.hpp"
 
 namespace polder::sim {

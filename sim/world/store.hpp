@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "model/memory_store.hpp"
-#include "protocol/records.hpp"
+#include "protocol/messages/records.hpp"
 #include "world/clock.hpp"
 
 namespace polder::sim {

@@ -20,10 +20,10 @@ std::span<std::byte> new_table(Range<Rank> ranks) {
 
 }  // namespace
 
-SeatTable::SeatTable(Agent& agent, Range<Rank> ranks, Porter::Listener listener)
+SeatTable::SeatTable(Agent& agent, Range<Rank> ranks, TableAgentSide::Listener listener)
     : agent_(agent),
       memory_(new_table(ranks)),
-      porter_(view_, agent.world().settings.shape, heap(), std::move(listener)) {}
+      agent_side_(view_, agent.world().settings.shape, heap(), std::move(listener)) {}
 
 SeatTable::~SeatTable() { ::munmap(memory_.data(), memory_.size()); }
 

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "protocol/porter.hpp"
+#include "protocol/rounds/table_agent_side.hpp"
 
 namespace polder::sim {
 
@@ -26,18 +26,18 @@ class SeatTable {
     Worker* worker_;
   };
 
-  SeatTable(Agent& agent, Range<Rank> ranks, Porter::Listener listener);
+  SeatTable(Agent& agent, Range<Rank> ranks, TableAgentSide::Listener listener);
   SeatTable(const SeatTable&) = delete;
   SeatTable& operator=(const SeatTable&) = delete;
   ~SeatTable();
 
-  Porter& porter() { return porter_; }
+  TableAgentSide& agent_side() { return agent_side_; }
 
  private:
   Agent& agent_;
   std::span<std::byte> memory_;
   View view_{*this, nullptr};
-  Porter porter_;
+  TableAgentSide agent_side_;
   std::vector<std::pair<const Table::Counter*, std::weak_ptr<Worker>>> sleepers_;
 };
 

@@ -69,7 +69,7 @@ void Worker::send(FromWorker message) {
   } else if (std::holds_alternative<from_worker::Send>(message)) {
     compute();
   }
-  porter().note(rank_, message);
+  agent_side().note(rank_, message);
   agent_.hear(rank_, message);
 }
 
@@ -90,7 +90,7 @@ void Worker::run() {
   } catch (const std::exception& error) {
     ended = {.rank = rank_, .how = std::string("exited with status 1: ") + error.what()};
   }
-  porter().dismiss(rank_);
+  agent_side().dismiss(rank_);
   agent_.post(std::move(ended));
 }
 

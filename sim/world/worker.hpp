@@ -26,7 +26,7 @@ class Worker : public Port, public std::enable_shared_from_this<Worker> {
 
   void start();
   void tell(ToWorker message);
-  Porter& porter() { return table_->porter(); }
+  TableAgentSide& agent_side() { return table_->agent_side(); }
 
   // On its own fiber.
   void compute();

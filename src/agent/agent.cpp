@@ -8,7 +8,7 @@
 #include "agent/fingerprint.hpp"
 #include "agent/signals.hpp"
 #include "model/errors.hpp"
-#include "os/shared_memory.hpp"
+#include "os/ipc/shared_memory.hpp"
 
 namespace polder {
 namespace {
@@ -20,15 +20,15 @@ MachineId random_id() {
 
 std::optional<Ending> volunteer_until_the_end(AgentOptions options, Scribe& scribe) {
   const Fingerprint fingerprint = fingerprint_of(options.program, options.settings);
-  std::optional<Gauge> gauge;
-  if (options.settings.slow_after && options.settings.protect) gauge.emplace();
+  std::optional<CpuProbe> cpu_probe;
+  if (options.settings.slow_after && options.settings.protect) cpu_probe.emplace();
   std::optional<Eviction> evicted;
   while (true) {
     Volunteer self{.member = options.member,
                    .standby = options.standby || evicted,
                    .fingerprint = fingerprint};
     self.member.id = random_id();
-    Driver driver(options, std::move(self), evicted, scribe, gauge ? &*gauge : nullptr);
+    Driver driver(options, std::move(self), evicted, scribe, cpu_probe ? &*cpu_probe : nullptr);
     std::optional<Ending> ending = driver.run();
     if (signals().stop || signals().terminate) return ending;
 

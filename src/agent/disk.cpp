@@ -3,8 +3,8 @@
 #include <asio/post.hpp>
 
 #include "model/codec.hpp"
-#include "os/files.hpp"
-#include "os/frame_file.hpp"
+#include "os/files/files.hpp"
+#include "os/files/frame_file.hpp"
 
 namespace polder {
 

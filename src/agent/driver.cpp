@@ -9,10 +9,10 @@
 #include "agent/host.hpp"
 #include "agent/inputs/finished_inputs.hpp"
 #include "agent/signals.hpp"
-#include "os/address.hpp"
-#include "os/spawn.hpp"
-#include "os/stripes.hpp"
-#include "os/thread_time.hpp"
+#include "os/net/address.hpp"
+#include "os/net/stripes.hpp"
+#include "os/process/spawn.hpp"
+#include "os/process/thread_time.hpp"
 #include "protocol/seating.hpp"
 #include "protocol/timer.hpp"
 
@@ -61,12 +61,12 @@ std::optional<Archive> archive_of(const AgentOptions& options) {
 }  // namespace
 
 Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Eviction> evicted,
-               Scribe& scribe, const Gauge* gauge)
+               Scribe& scribe, const CpuProbe* cpu_probe)
     : options_(options),
       self_(std::move(self)),
       evicted_(evicted),
       scribe_(scribe),
-      gauge_(gauge),
+      cpu_probe_(cpu_probe),
       disk_(loop_, options.directory, arena_, std::bind_front(&Driver::on_input, this),
             archive_of(options)),
       output_(loop_, options, scribe, std::bind_front(&Driver::on_input, this)),
@@ -241,8 +241,9 @@ void Driver::stay_awake() {
 void Driver::on_turn() {
   heed_signals();
   give_up_if_the_run_is_gone();
-  if (const Lap lap = gauge_ ? gauge_->lap() : Lap(); machine_ && std::exchange(lap_, lap) != lap) {
-    on_input(input::Lapped{lap});
+  if (const ProbeTime probe_time = cpu_probe_ ? cpu_probe_->probe_time() : ProbeTime();
+      machine_ && std::exchange(probe_time_, probe_time) != probe_time) {
+    on_input(input::Probed{probe_time});
   }
   workers_.tick(clock());
   if (inputs_.failure()) workers_.fail(*inputs_.failure());

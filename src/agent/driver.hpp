@@ -3,14 +3,14 @@
 
 #include <asio/steady_timer.hpp>
 
+#include "agent/cpu_probe.hpp"
 #include "agent/disk.hpp"
-#include "agent/gauge.hpp"
 #include "agent/inputs/guard.hpp"
 #include "agent/program_output.hpp"
 #include "agent/weather.hpp"
 #include "agent/workers.hpp"
 #include "control/control.hpp"
-#include "os/network.hpp"
+#include "os/net/network.hpp"
 
 namespace polder {
 
@@ -21,10 +21,10 @@ struct Eviction {
 
 class Driver {
  public:
-  // What is on the disk is added to `self`, unless this machine was just evicted. `gauge` may be
-  // null.
+  // What is on the disk is added to `self`, unless this machine was just evicted. `cpu_probe` may
+  // be null.
   Driver(const AgentOptions& options, Volunteer self, std::optional<Eviction> evicted,
-         Scribe& scribe, const Gauge* gauge);
+         Scribe& scribe, const CpuProbe* cpu_probe);
 
   // Returns the protocol's last word: see effect::Exit.
   std::optional<Ending> run();
@@ -69,7 +69,7 @@ class Driver {
   Volunteer self_;
   std::optional<Eviction> evicted_;
   Scribe& scribe_;
-  const Gauge* gauge_;
+  const CpuProbe* cpu_probe_;
 
   Arena arena_;
   asio::io_context loop_{1};
@@ -92,9 +92,9 @@ class Driver {
   std::vector<Member> former_keepers_;          // who may vote until the store has healed
   std::optional<effect::Note> protected_note_;  // held back until the store has healed too
   std::pair<bool, bool> store_health_;          // whether it was healed, and down, at the last turn
-  bool has_news_ = true;  // the status has changed in a way that should show at once
-  Lap lap_{};             // as the protocol knows it
-  Duration unjoined_{};   // counted in turns, so that a pause adds nothing
+  bool has_news_ = true;    // the status has changed in a way that should show at once
+  ProbeTime probe_time_{};  // as the protocol knows it
+  Duration unjoined_{};     // counted in turns, so that a pause adds nothing
   Time rung_;
   Time awake_until_;
   Time published_;

@@ -7,7 +7,7 @@
 
 #include "model/codec.hpp"
 #include "model/spaces.hpp"
-#include "os/frame_file.hpp"
+#include "os/files/frame_file.hpp"
 
 namespace polder {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "model/bytes.hpp"
 #include "model/errors.hpp"
-#include "os/files.hpp"
-#include "os/process.hpp"
+#include "os/files/files.hpp"
+#include "os/process/process.hpp"
 
 namespace polder {
 namespace {

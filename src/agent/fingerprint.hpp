@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "protocol/records.hpp"
+#include "protocol/messages/records.hpp"
 #include "protocol/settings.hpp"
 
 namespace polder {

@@ -9,7 +9,7 @@
 
 #include "agent/save_folder.hpp"
 #include "model/errors.hpp"
-#include "os/files.hpp"
+#include "os/files/files.hpp"
 
 namespace polder {
 namespace {

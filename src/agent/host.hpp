@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <string>
 
-#include "os/cores.hpp"
+#include "os/process/cores.hpp"
 
 namespace polder {
 

@@ -8,7 +8,7 @@
 
 #include "agent/folder.hpp"
 #include "model/errors.hpp"
-#include "os/files.hpp"
+#include "os/files/files.hpp"
 
 namespace polder {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/records.hpp"
+#include "protocol/messages/records.hpp"
 #include "protocol/settings.hpp"
 
 namespace polder {

@@ -9,7 +9,7 @@
 #include "agent/options.hpp"
 #include "agent/receipt.hpp"
 #include "agent/scribe.hpp"
-#include "os/line_sink.hpp"
+#include "os/files/line_sink.hpp"
 
 namespace polder {
 

@@ -6,7 +6,7 @@
 
 #include "agent/folder.hpp"
 #include "model/codec.hpp"
-#include "os/files.hpp"
+#include "os/files/files.hpp"
 
 namespace polder {
 

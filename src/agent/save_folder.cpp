@@ -6,8 +6,8 @@
 #include <regex>
 
 #include "model/codec.hpp"
-#include "os/files.hpp"
-#include "os/frame_file.hpp"
+#include "os/files/files.hpp"
+#include "os/files/frame_file.hpp"
 
 namespace polder {
 namespace {

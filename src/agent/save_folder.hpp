@@ -6,7 +6,7 @@
 
 #include "agent/folder.hpp"
 #include "model/frame.hpp"
-#include "protocol/records.hpp"
+#include "protocol/messages/records.hpp"
 
 namespace polder {
 

@@ -9,7 +9,7 @@
 #include "agent/echo_filter.hpp"
 #include "agent/folder.hpp"
 #include "agent/report.hpp"
-#include "os/line_sink.hpp"
+#include "os/files/line_sink.hpp"
 
 namespace polder {
 

@@ -5,9 +5,9 @@
 namespace polder {
 
 SeatTable::SeatTable(asio::io_context& loop, Range<Rank> ranks, const Shape& shape,
-                     Allocator& allocator, Porter::Listener listener)
+                     Allocator& allocator, TableAgentSide::Listener listener)
     : table_(SharedTable::create(ranks)),
-      porter_(*table_, shape, allocator, std::move(listener)),
+      agent_side_(*table_, shape, allocator, std::move(listener)),
       bell_(loop, checked(::fcntl(table_->bell(), F_DUPFD_CLOEXEC, 0), "cannot hear the bell")) {}
 
 void SeatTable::listen(std::function<void()> on_ring) {

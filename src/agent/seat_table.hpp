@@ -4,25 +4,25 @@
 #include <asio/io_context.hpp>
 #include <asio/posix/stream_descriptor.hpp>
 
-#include "os/shared_table.hpp"
-#include "protocol/porter.hpp"
+#include "os/ipc/shared_table.hpp"
+#include "protocol/rounds/table_agent_side.hpp"
 
 namespace polder {
 
 class SeatTable : public std::enable_shared_from_this<SeatTable> {
  public:
   SeatTable(asio::io_context& loop, Range<Rank> ranks, const Shape& shape, Allocator& allocator,
-            Porter::Listener listener);
+            TableAgentSide::Listener listener);
 
   // Calls `on_ring` whenever the workers ring, for as long as this object lives.
   void listen(std::function<void()> on_ring);
 
   SharedTable& table() const { return *table_; }
-  Porter& porter() { return porter_; }
+  TableAgentSide& agent_side() { return agent_side_; }
 
  private:
   std::unique_ptr<SharedTable> table_;
-  Porter porter_;
+  TableAgentSide agent_side_;
   asio::posix::stream_descriptor bell_;
   std::uint64_t rings_ = 0;
 };

@@ -1,7 +1,7 @@
 #include "agent/weather.hpp"
 
 #include "model/codec.hpp"
-#include "os/files.hpp"
+#include "os/files/files.hpp"
 
 namespace polder {
 namespace {

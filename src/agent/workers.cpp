@@ -90,7 +90,7 @@ void Workers::launch(Rank rank, Worker& worker) {
                 .niceness = niceness,
                 .starter = &starter_},
         [=, this, &worker](FromWorker message) {
-          if (worker.table) worker.table->porter().note(rank, message);
+          if (worker.table) worker.table->agent_side().note(rank, message);
           on_message(rank, worker, std::move(message));
         },
         Process::Handlers{
@@ -146,7 +146,7 @@ void Workers::tell(Rank rank, ToWorker message) {
              delivery != nullptr && delivery->level == options_.settings.shape.pod_level()) {
     trails_[rank].settled = std::max(trails_[rank].settled, worker.ordinal);
   }
-  if (worker.table && worker.table->porter().carry(rank, message)) return;
+  if (worker.table && worker.table->agent_side().carry(rank, message)) return;
   worker.process ? worker.process->send(message) : worker.unsent.push_back(message);
 }
 
@@ -156,21 +156,21 @@ void Workers::collect() {
   }
   for (const auto& [seat, weak] : tables_) {
     const auto table = weak.lock();
-    if (table && table->porter().is_due()) table->porter().collect();
+    if (table && table->agent_side().is_due()) table->agent_side().collect();
   }
 }
 
 bool Workers::is_behind() const {
   return std::ranges::any_of(tables_, [](const auto& entry) {
     const auto table = entry.second.lock();
-    return table && table->porter().is_behind();
+    return table && table->agent_side().is_behind();
   });
 }
 
 bool Workers::are_all_waiting() const {
   return std::ranges::all_of(tables_, [](const auto& entry) {
     const auto table = entry.second.lock();
-    return !table || table->porter().keeps_all_waiting();
+    return !table || table->agent_side().keeps_all_waiting();
   });
 }
 
@@ -179,7 +179,7 @@ void Workers::tick(Time now) {
     const auto table = weak.lock();
     if (!table) continue;
     table->table().clock() = now;
-    table->porter().tell_lead();
+    table->agent_side().tell_lead();
   }
 }
 
@@ -237,7 +237,7 @@ void Workers::on_end(Rank rank, const Worker& worker, ProcessEnd end) {
   } else if (!worker.last_errors.empty()) {
     ended.how += fmt::format(": {}", fmt::join(worker.last_errors, "\n"));
   }
-  if (worker.table) worker.table->porter().dismiss(rank);
+  if (worker.table) worker.table->agent_side().dismiss(rank);
   stop(rank);
   on_input_(std::move(ended));
 }

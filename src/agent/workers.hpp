@@ -9,7 +9,7 @@
 #include "agent/options.hpp"
 #include "agent/scribe.hpp"
 #include "agent/seat_table.hpp"
-#include "os/worker_process.hpp"
+#include "os/ipc/worker_process.hpp"
 #include "protocol/seating.hpp"
 
 namespace polder {
@@ -27,7 +27,7 @@ class Workers {
   void stop_all();
   void tell(Rank rank, ToWorker message);
 
-  // As in Porter, for the tables of all seats.
+  // As in TableAgentSide, for the tables of all seats.
   void collect();
   bool is_behind() const;
   bool are_all_waiting() const;

@@ -9,7 +9,7 @@
 
 #include "agent/echo_filter.hpp"
 #include "os/descriptor.hpp"
-#include "os/process.hpp"
+#include "os/process/process.hpp"
 
 namespace polder {
 

@@ -14,7 +14,7 @@
 #include "cli/status_text.hpp"
 #include "cli/terminal.hpp"
 #include "model/errors.hpp"
-#include "os/address.hpp"
+#include "os/net/address.hpp"
 
 namespace polder {
 namespace {

@@ -9,7 +9,7 @@
 #include "agent/host.hpp"
 #include "agent/lock.hpp"
 #include "cli/remains.hpp"
-#include "os/address.hpp"
+#include "os/net/address.hpp"
 
 namespace polder {
 namespace {

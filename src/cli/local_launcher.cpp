@@ -16,8 +16,8 @@
 #include "cli/ports.hpp"
 #include "cli/remains.hpp"
 #include "cli/terminal.hpp"
-#include "os/files.hpp"
-#include "os/key.hpp"
+#include "os/files/files.hpp"
+#include "os/net/job_key.hpp"
 #include "protocol/seating.hpp"
 
 namespace polder {

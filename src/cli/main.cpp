@@ -11,8 +11,8 @@
 #include "cli/terminal.hpp"
 #include "model/errors.hpp"
 #include "os/descriptor.hpp"
-#include "os/key.hpp"
-#include "os/line_sink.hpp"
+#include "os/files/line_sink.hpp"
+#include "os/net/job_key.hpp"
 
 namespace polder {
 namespace {

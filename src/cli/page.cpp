@@ -9,7 +9,7 @@
 #include "cli/ports.hpp"
 #include "cli/status_text.hpp"
 #include "model/errors.hpp"
-#include "os/address.hpp"
+#include "os/net/address.hpp"
 
 namespace polder {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "agent/archive.hpp"
 #include "cli/job_status.hpp"
-#include "protocol/planner.hpp"
+#include "protocol/lifecycle/planner.hpp"
 
 namespace polder {
 

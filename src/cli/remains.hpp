@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "model/shape.hpp"
-#include "protocol/records.hpp"
+#include "protocol/messages/records.hpp"
 
 namespace polder {
 

@@ -16,10 +16,10 @@
 #include "cli/watcher.hpp"
 #include "control/etcd_program.hpp"
 #include "model/errors.hpp"
-#include "os/address.hpp"
-#include "os/files.hpp"
-#include "os/key.hpp"
-#include "os/process.hpp"
+#include "os/files/files.hpp"
+#include "os/net/address.hpp"
+#include "os/net/job_key.hpp"
+#include "os/process/process.hpp"
 
 namespace polder {
 namespace {

@@ -8,7 +8,7 @@
 #include "agent/host.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
-#include "os/address.hpp"
+#include "os/net/address.hpp"
 
 namespace polder {
 namespace {

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "model/ids.hpp"
-#include "os/line_sink.hpp"
+#include "os/files/line_sink.hpp"
 
 namespace polder {
 

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "cli/job_status.hpp"
-#include "os/process.hpp"
+#include "os/process/process.hpp"
 
 namespace CLI {
 class App;

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "model/store.hpp"
-#include "protocol/records.hpp"
+#include "protocol/messages/records.hpp"
 
 namespace polder {
 

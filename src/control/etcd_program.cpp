@@ -7,7 +7,7 @@
 #include <regex>
 
 #include "model/errors.hpp"
-#include "os/process.hpp"
+#include "os/process/process.hpp"
 
 namespace polder::control {
 namespace {

@@ -5,7 +5,7 @@
 #include "control/gateway.hpp"
 #include "control/healing.hpp"
 #include "control/keeper.hpp"
-#include "protocol/records.hpp"
+#include "protocol/messages/records.hpp"
 
 namespace polder::control {
 

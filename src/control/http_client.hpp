@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "control/timer.hpp"
-#include "os/key.hpp"
+#include "os/net/job_key.hpp"
 
 namespace polder::control {
 

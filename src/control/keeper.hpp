@@ -4,7 +4,7 @@
 #include "control/etcd_program.hpp"
 #include "control/greeting.hpp"
 #include "control/http_client.hpp"
-#include "os/process.hpp"
+#include "os/process/process.hpp"
 
 namespace polder::control {
 

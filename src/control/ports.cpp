@@ -8,7 +8,7 @@
 #include "control/control.hpp"
 #include "control/timer.hpp"
 #include "model/errors.hpp"
-#include "os/address.hpp"
+#include "os/net/address.hpp"
 
 namespace polder::control {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "control/ports.hpp"
 #include "model/errors.hpp"
-#include "os/address.hpp"
+#include "os/net/address.hpp"
 
 namespace polder::control {
 namespace {

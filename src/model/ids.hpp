@@ -47,6 +47,6 @@ using Duration = std::chrono::nanoseconds;
 using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
 // How long a machine's cores take for one fixed piece of work. Zero if it is not known.
-using Lap = std::chrono::duration<std::uint32_t, std::nano>;
+using ProbeTime = std::chrono::duration<std::uint32_t, std::nano>;
 
 }  // namespace polder

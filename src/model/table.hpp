@@ -1,9 +1,9 @@
 // The memory in which the workers of one seat meet for their pod's rounds.
 //
-// In each round a worker posts a tray with its part. Workers of the same seat read their parcels of
-// a closed round straight from it. The agent is woken by the last to post, takes what is for other
-// seats, and puts what has come from them on a tray for each worker. A table lasts as long as the
-// processes that started with it.
+// In each round a worker posts a round buffer with its part. Workers of the same seat read their
+// parcels of a closed round straight from it. The agent is woken by the last to post, takes what is
+// for other seats, and puts what has come from them on a round buffer for each worker. A table
+// lasts as long as the processes that started with it.
 #pragma once
 
 #include <algorithm>
@@ -21,9 +21,9 @@ namespace polder {
 // Counts the pod's rounds at one table, from 1.
 enum class Turn : std::uint64_t {};
 
-// A tray is a run of labelled items. A parcel's label is the rank at its other end.
+// A round buffer is a run of labelled items. A parcel's label is the rank at its other end.
 enum class Label : std::uint32_t {
-  kSaid = 0xffff'fff0,  // how many Send and Saved messages came before this tray
+  kSaid = 0xffff'fff0,  // how many Send and Saved messages came before this round buffer
   kPosition,
   kClaim,  // the next three are in closed rounds only
   kSources,
@@ -34,7 +34,7 @@ enum class Label : std::uint32_t {
 
 constexpr Label label_of(Rank rank) { return static_cast<Label>(rank); }
 
-class Tray {
+class RoundBuffer {
  public:
   struct Item {
     Label label{};
@@ -46,7 +46,7 @@ class Tray {
     return kEmptyBytes + (item_bytes + 15) / 16 * 16;
   }
 
-  explicit Tray(std::span<std::byte> memory) : rest_(memory) {}
+  explicit RoundBuffer(std::span<std::byte> memory) : rest_(memory) {}
 
   // For the writer, who fills in the result.
   std::span<std::byte> add(Label label, std::size_t size) {
@@ -60,14 +60,14 @@ class Tray {
 
   // For readers. They throw Malformed.
   std::optional<Item> next() {
-    if (rest_.size() < kEmptyBytes) throw Malformed("a tray has no end");
+    if (rest_.size() < kEmptyBytes) throw Malformed("a round buffer has no end");
     const auto heading = load_unaligned<Heading>(rest_.data());
     if (heading.label == Label::kEnd) return std::nullopt;
-    if (heading.size > rest_.size() - kEmptyBytes) throw Malformed("a tray has no end");
+    if (heading.size > rest_.size() - kEmptyBytes) throw Malformed("a round buffer has no end");
     return Item{heading.label, step_over(heading.size)};
   }
   std::optional<Bytes> find(Label label) const {
-    Tray rest = *this;
+    RoundBuffer rest = *this;
     while (const std::optional<Item> item = rest.next()) {
       if (item->label == label) return item->bytes;
     }
@@ -90,8 +90,9 @@ class Tray {
 // One process's view of a table. Subclasses know how to sleep and wake.
 class Table {
  public:
-  // A worker has at most so many trays in use, which bounds its lead over the rest of its seat.
-  static constexpr std::size_t kTrays = 8;
+  // A worker has at most so many round buffers in use, which bounds its lead over the rest of its
+  // seat.
+  static constexpr std::size_t kRoundBuffers = 8;
 
   // Only one process moves a counter, and only forward.
   struct Counter {
@@ -101,16 +102,16 @@ class Table {
 
   struct alignas(64) Desk {
     Counter posted;
-    std::atomic<std::uint64_t> orders;        // SaveAt, RoomToSave and Demand, sent to this worker
-    std::uint64_t delivery;                   // where the agent's tray for it is
-    std::array<std::uint64_t, kTrays> trays;  // where its own are, by turn
+    std::atomic<std::uint64_t> orders;  // SaveAt, RoomToSave and Demand, sent to this worker
+    std::uint64_t delivery;             // where the agent's round buffer for it is
+    std::array<std::uint64_t, kRoundBuffers> round_buffers;  // where its own are, by turn
 
-    // For a channel that the agent does not watch: see os/envelope.hpp.
+    // For a channel that the agent does not watch: see os/ipc/envelope.hpp.
     std::atomic<bool> has_written;
     std::array<std::atomic<Round>, kMaxDepth> sent;  // over the channel, by level
   };
 
-  // Where trays go.
+  // Where round buffers go.
   struct Room {
     std::uint64_t offset = 0;
     std::uint64_t size = 0;
@@ -137,7 +138,7 @@ class Table {
 
   // Call it once in each turn. Returns whether all the other workers have.
   bool count_arrival(Turn turn) const {
-    std::atomic<std::uint32_t>& arrivals = head().arrivals[index(turn) % kTrays];
+    std::atomic<std::uint32_t>& arrivals = head().arrivals[index(turn) % kRoundBuffers];
     if (++arrivals < ranks_.count) return false;
     arrivals = 0;
     return true;
@@ -147,12 +148,13 @@ class Table {
   void enlarge(Room& room, std::size_t size) const;
 
   // These throw Malformed.
-  Tray tray_at(std::uint64_t offset) const {
-    if (offset >= memory_.size() || offset % Tray::kEmptyBytes != 0) throw Malformed("no tray");
-    return Tray(memory_.subspan(offset));
+  RoundBuffer round_buffer_at(std::uint64_t offset) const {
+    if (offset >= memory_.size() || offset % RoundBuffer::kEmptyBytes != 0)
+      throw Malformed("no round buffer");
+    return RoundBuffer(memory_.subspan(offset));
   }
-  Tray tray_of(Rank rank, Turn turn) const {
-    return tray_at(desk(rank).trays[index(turn) % kTrays]);
+  RoundBuffer round_buffer_of(Rank rank, Turn turn) const {
+    return round_buffer_at(desk(rank).round_buffers[index(turn) % kRoundBuffers]);
   }
 
   using Condition = std::function<bool()>;
@@ -171,7 +173,7 @@ class Table {
     std::atomic<std::uint32_t> idlers;
     std::atomic<Time> clock;
     std::atomic<std::uint64_t> used_bytes;
-    alignas(64) std::array<std::atomic<std::uint32_t>, kTrays> arrivals;
+    alignas(64) std::array<std::atomic<std::uint32_t>, kRoundBuffers> arrivals;
   };
 
   Head& head() const { return *reinterpret_cast<Head*>(memory_.data()); }

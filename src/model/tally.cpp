@@ -37,7 +37,8 @@ Tally make_tally(bool wrote, Collectives collectives, const std::vector<Line>& l
                  std::size_t group_size, Allocator& allocator) {
   Tally tally{.wrote = wrote, .collectives = std::move(collectives)};
   for (auto& [state, collective] : tally.collectives.by_result) {
-    // Small parts stay in the message itself, which is quicker as long as the total fits a tray.
+    // Small parts stay in the message itself, which is quicker as long as the total fits a round
+    // buffer.
     const std::size_t senders = collective.kind == Collective::Kind::kGather ? group_size : 1;
     for (auto& [rank, part] : collective.parts) {
       if (part.size() * senders <= kMaxPieceBytes) continue;

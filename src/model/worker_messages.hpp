@@ -201,7 +201,7 @@ using FromWorker =
 using ToWorker = std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found,
                               to_worker::SaveAt, to_worker::RoomToSave, to_worker::Demand>;
 
-// Whether the agent must hear the message in order with the worker's trays.
+// Whether the agent must hear the message in order with the worker's round buffers.
 inline bool keeps_its_turn(const FromWorker& message) {
   return std::holds_alternative<from_worker::Send>(message) ||
          std::holds_alternative<from_worker::Saved>(message) ||
@@ -209,7 +209,7 @@ inline bool keeps_its_turn(const FromWorker& message) {
 }
 
 // A large message of an open round goes over the line, where its pieces are not copied.
-inline bool fits_a_tray(const Frame& frame) {
+inline bool fits_a_round_buffer(const Frame& frame) {
   return frame.attachments.empty() && frame.header.size() <= kMaxPieceBytes;
 }
 

@@ -1,10 +1,16 @@
 # What a user's program links: no OpenSSL and no Asio.
-add_library(polder_channel STATIC channel.cpp cores.cpp envelope.cpp input_line.cpp shared_memory.cpp
-                                  shared_table.cpp)
+add_library(
+  polder_channel STATIC
+  ipc/channel.cpp
+  ipc/envelope.cpp
+  ipc/input_socket.cpp
+  ipc/shared_memory.cpp
+  ipc/shared_table.cpp
+  process/cores.cpp)
 target_link_libraries(polder_channel PUBLIC polder_model)
 
 # It is loaded into any program that a worker runs, so it needs only the C library.
-add_library(polder_preload MODULE input_line.cpp input_preload.cpp)
+add_library(polder_preload MODULE ipc/input_socket.cpp ipc/input_preload.cpp)
 target_include_directories(polder_preload PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(
   polder_preload PRIVATE -fno-sanitize=all -fno-exceptions -fno-threadsafe-statics
@@ -15,25 +21,25 @@ set_target_properties(polder_preload PROPERTIES LINKER_LANGUAGE C)
 find_package(OpenSSL 3 REQUIRED GLOBAL)
 add_library(
   polder_os STATIC
-  address.cpp
-  agent_end.cpp
-  arena.cpp
-  connect.cpp
-  files.cpp
-  frame_file.cpp
-  framing.cpp
-  key.cpp
-  line_sink.cpp
-  link.cpp
-  network.cpp
-  packing.cpp
-  process.cpp
-  shelf.cpp
-  spawn.cpp
-  stripes.cpp
-  switchboard.cpp
-  tls.cpp
-  worker_process.cpp)
+  compression/cell_store.cpp
+  compression/packing.cpp
+  files/files.cpp
+  files/frame_file.cpp
+  files/line_sink.cpp
+  ipc/agent_end.cpp
+  ipc/arena.cpp
+  ipc/worker_process.cpp
+  net/address.cpp
+  net/connect.cpp
+  net/framing.cpp
+  net/job_key.cpp
+  net/link.cpp
+  net/link_pool.cpp
+  net/network.cpp
+  net/stripes.cpp
+  net/tls.cpp
+  process/process.cpp
+  process/spawn.cpp)
 target_link_libraries(polder_os PUBLIC polder_channel Threads::Threads PRIVATE OpenSSL::SSL)
 # Asio 1.22 would pick its allocator by the order of each file's includes, and so mix new with free.
 target_compile_definitions(polder_os PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)

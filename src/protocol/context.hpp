@@ -3,9 +3,9 @@
 
 #include <utility>
 
-#include "protocol/directory.hpp"
-#include "protocol/post.hpp"
-#include "protocol/roster.hpp"
+#include "protocol/membership/directory.hpp"
+#include "protocol/membership/roster.hpp"
+#include "protocol/messages/post.hpp"
 #include "protocol/settings.hpp"
 #include "protocol/timer.hpp"
 
@@ -42,7 +42,7 @@ struct Context {
   std::optional<Plan> plan;
   std::optional<Roster> roster;
   Directory directory{*this};
-  Directions directions;
+  JobDecisions decisions;
 
   // Something changed that others should hear of before the next heartbeat.
   bool stirred = false;
@@ -79,21 +79,21 @@ struct Context {
                                        : SavePoint{kJobLevel, job_save};
   }
   bool is_job_save(const Save& save, Pod pod) const {
-    return save.point == part_of(directions.job_save, pod);
+    return save.point == part_of(decisions.job_save, pod);
   }
 
   // Whether a line is, or may yet be, wanted on disks.
   bool is_for_disks(SavePoint point) const {
-    if (point.level != kJobLevel || point.superstep <= directions.job_save) return false;
-    return point.superstep == directions.storing ||
-           (save_interval(kJobLevel) > 0 && point.superstep >= directions.committed);
+    if (point.level != kJobLevel || point.superstep <= decisions.job_save) return false;
+    return point.superstep == decisions.storing ||
+           (save_interval(kJobLevel) > 0 && point.superstep >= decisions.committed);
   }
 
   // Whether a pod with that base must keep a save in memory.
   bool must_keep(const Save& save, const Save& base) const {
     const Superstep at = save.point.superstep;
-    const bool is_for_a_halt = directions.observes && is_line(save) && at > directions.job_save &&
-                               (at == directions.shared || at == directions.next_line.superstep);
+    const bool is_for_a_halt = decisions.observes && is_line(save) && at > decisions.job_save &&
+                               (at == decisions.shared || at == decisions.next_line.superstep);
     return ordinal(save) >= ordinal(base) || is_for_disks(save.point) || is_for_a_halt;
   }
 

@@ -8,7 +8,7 @@
 #include "model/lane.hpp"
 #include "model/store.hpp"
 #include "model/worker_messages.hpp"
-#include "protocol/records.hpp"
+#include "protocol/messages/records.hpp"
 
 namespace polder {
 
@@ -85,8 +85,8 @@ struct PrintFailed {
 };
 
 // How fast this machine is now.
-struct Lapped {
-  Lap lap{};
+struct Probed {
+  ProbeTime probe_time{};
 };
 
 struct StopAsked {};   // save the job and halt it
@@ -98,7 +98,7 @@ using Input = std::variant<input::Received, input::Refused, input::WorkerSaid, i
                            input::StoreChanged, input::StoreListed, input::StoreAnswered,
                            input::FileWritten, input::RecordWritten, input::FileRead,
                            input::Spilled, input::DiskFailed, input::Printed, input::PrintFailed,
-                           input::Lapped, input::StopAsked, input::DrainAsked>;
+                           input::Probed, input::StopAsked, input::DrainAsked>;
 
 namespace effect {
 

@@ -1,18 +1,18 @@
-// A machine's life: it offers itself, waits as a spare or works at a station, and ends.
+// A machine's life: it offers itself, waits as a spare or works at a pod member, and ends.
 #include "protocol/machine.hpp"
 
 #include <algorithm>
 
 #include "model/codec.hpp"
-#include "protocol/applicant.hpp"
-#include "protocol/ending_proposal.hpp"
-#include "protocol/herald.hpp"
-#include "protocol/keys.hpp"
-#include "protocol/lender.hpp"
-#include "protocol/patron.hpp"
-#include "protocol/planner.hpp"
-#include "protocol/pod_tree.hpp"
-#include "protocol/station.hpp"
+#include "protocol/leaders/pod_tree.hpp"
+#include "protocol/lifecycle/applicant.hpp"
+#include "protocol/lifecycle/ending_broadcast.hpp"
+#include "protocol/lifecycle/ending_proposal.hpp"
+#include "protocol/lifecycle/planner.hpp"
+#include "protocol/lifecycle/spare_file_server.hpp"
+#include "protocol/membership/spare_contacts.hpp"
+#include "protocol/messages/keys.hpp"
+#include "protocol/pod_member.hpp"
 
 namespace polder {
 namespace {
@@ -39,7 +39,7 @@ class Machine::Parts {
   void handle(Input input, Time now);
   std::vector<Effect> advance(Time now);
   Time next_turn() const { return real_now_ + (thought_ + turn_ - context_.now); }
-  Status status() const { return status_of(context_, station_ ? &*station_ : nullptr); }
+  Status status() const { return status_of(context_, pod_member_ ? &*pod_member_ : nullptr); }
 
  private:
   void keep_time(Time now);
@@ -65,19 +65,19 @@ class Machine::Parts {
   Volunteer self_;
   Time real_now_;
   Witness witness_{context_};
-  Registrar registrar_{context_, self_};
-  Applicant applicant_{context_, self_, registrar_};
-  Patron patron_{context_};
-  std::optional<Station> station_;
-  std::optional<Lender> lender_;        // while it is a spare in a run
-  std::map<Pod, PodView> early_views_;  // that came before the plan
+  DiskRecorder disk_recorder_{context_, self_};
+  Applicant applicant_{context_, self_, disk_recorder_};
+  SpareContacts spare_contacts_{context_};
+  std::optional<PodMember> pod_member_;
+  std::optional<SpareFileServer> spare_file_server_;  // while it is a spare in a run
+  std::map<Pod, PodView> early_views_;                // that came before the plan
   std::vector<Member> keepers_;
   MachineId root_{};
 
   std::optional<Time> draining_since_;
-  Stopwatch leaving_;
+  ConditionTimer leaving_;
   std::optional<EndingProposal> proposal_;
-  std::optional<Herald> herald_;  // once the job has ended
+  std::optional<EndingBroadcast> ending_broadcast_;  // once the job has ended
   bool exited_ = false;
 
   Duration turn_ = turn_of(context_.settings);
@@ -98,11 +98,11 @@ void Machine::Parts::handle(Input input, Time now) {
   keep_time(now);
   if (std::holds_alternative<input::StoreAnswered>(input)) {
     applicant_.note_store_answered();
-    if (station_) context_.directory.doubt(station_->pod());  // it had proposed something
+    if (pod_member_) context_.directory.doubt(pod_member_->pod());  // it had proposed something
   }
   const bool is_from_peer = std::holds_alternative<input::Received>(input) ||
                             std::holds_alternative<input::Refused>(input);
-  if (exited_ || (herald_ && !is_from_peer)) return;
+  if (exited_ || (ending_broadcast_ && !is_from_peer)) return;
   const bool is_step = std::holds_alternative<input::Received>(input) ||
                        std::holds_alternative<input::WorkerSaid>(input);
   context_.stirred = context_.stirred || !is_step;
@@ -119,27 +119,30 @@ void Machine::Parts::handle(Input input, Time now) {
             if (context_.post.accept(*letter)) receive(std::move(*letter));
           },
           [&](input::Refused& refused) { context_.post.mark_refused(refused.address); },
-          [&](input::WorkerSaid& said) { station_->take(said.rank, std::move(said.message)); },
-          [&](input::WorkerEnded& ended) { station_->note_end(ended); },
+          [&](input::WorkerSaid& said) { pod_member_->take(said.rank, std::move(said.message)); },
+          [&](input::WorkerEnded& ended) { pod_member_->note_end(ended); },
           [&](input::StoreChanged& changed) { learn(changed.entry); },
           [&](input::StoreListed& listed) { receive(listed); }, [&](input::StoreAnswered&) {},
-          [&](input::FileWritten& written) { station_->vault().note_written(written.file); },
+          [&](input::FileWritten& written) {
+            pod_member_->image_store().note_written(written.file);
+          },
           [&](input::RecordWritten& written) {
-            registrar_.note_written(std::move(written.record));
+            disk_recorder_.note_written(std::move(written.record));
           },
           [&](input::FileRead& read) {
-            (station_ ? station_->vault() : lender_->vault()).note_read(std::move(read));
+            (pod_member_ ? pod_member_->image_store() : spare_file_server_->image_store())
+                .note_read(std::move(read));
           },
-          [&](input::Spilled& spilled) { station_->note_spilled(spilled); },
+          [&](input::Spilled& spilled) { pod_member_->note_spilled(spilled); },
           [&](input::DiskFailed& failed) {
             context_.conclude(Outcome::kHalted, fmt::format("{} cannot write to its disk: {}",
                                                             context_.self.name, failed.reason));
           },
-          [&](input::Printed&) { station_->note_printed(); },
+          [&](input::Printed&) { pod_member_->note_printed(); },
           [&](input::PrintFailed& failed) { context_.conclude(Outcome::kHalted, failed.reason); },
-          [&](input::Lapped& lapped) { context_.post.set_lap(lapped.lap); },
+          [&](input::Probed& probed) { context_.post.set_probe_time(probed.probe_time); },
           [&](input::StopAsked&) {
-            context_.directions.stopping = true;
+            context_.decisions.stopping = true;
             applicant_.note_stop();
           },
           [&](input::DrainAsked&) { drain(); }},
@@ -149,9 +152,9 @@ void Machine::Parts::handle(Input input, Time now) {
 void Machine::Parts::receive(Letter letter) {
   const MachineId sender = letter.from.id;
   context_.directory.hear_of(letter.postmark.pod, letter.postmark.view);
-  if (!herald_) compare_views(letter);
-  if (herald_) {
-    herald_->receive(letter);
+  if (!ending_broadcast_) compare_views(letter);
+  if (ending_broadcast_) {
+    ending_broadcast_->receive(letter);
   } else if (const auto* gone = std::get_if<Gone>(&letter.message)) {
     context_.post.mark_gone(gone->id);
     context_.stirred = true;
@@ -165,19 +168,19 @@ void Machine::Parts::receive(Letter letter) {
       return context_.post.send(letter.from, ViewNews{news->pod, context_.roster->view(news->pod)});
     install(news->pod, std::move(news->view));
   } else if (const auto* spare = std::get_if<StandingBy>(&letter.message)) {
-    patron_.receive(letter.from, *spare);
+    spare_contacts_.receive(letter.from, *spare);
   } else if (auto* ending = std::get_if<Ending>(&letter.message)) {
     // A machine that was evicted for its silence has no say.
     const std::optional<Pod> pod = context_.roster ? context_.roster->pod_of(sender) : std::nullopt;
     if (context_.roster && (!pod || includes(context_.roster->view(*pod).evicted, sender))) return;
     end(*ending);
-    herald_->receive(letter);
-  } else if (station_) {
-    station_->receive(std::move(letter));
+    ending_broadcast_->receive(letter);
+  } else if (pod_member_) {
+    pod_member_->receive(std::move(letter));
   } else if (const auto* bulletin = std::get_if<Bulletin>(&letter.message)) {
-    context_.directions.merge(bulletin->directions);
-  } else if (lender_) {
-    lender_->receive(letter);
+    context_.decisions.merge(bulletin->decisions);
+  } else if (spare_file_server_) {
+    spare_file_server_->receive(letter);
   }
 }
 
@@ -214,16 +217,16 @@ void Machine::Parts::begin(Plan plan) {
                "without it. Stop them and start this machine first, or pass --start-over"});
   }
   const Superstep origin = plan.superstep;
-  context_.directions.merge({.next_line = {0, origin},
-                             .committed = origin,
-                             .storing = origin,
-                             .job_save = origin,
-                             .printed = plan.printed,
-                             .saved = origin,
-                             .recorded = origin});
+  context_.decisions.merge({.next_line = {0, origin},
+                            .committed = origin,
+                            .storing = origin,
+                            .job_save = origin,
+                            .printed = plan.printed,
+                            .saved = origin,
+                            .recorded = origin});
   context_.directory.begin(plan);
   context_.plan = std::move(plan);
-  lender_.emplace(context_, self_.files);
+  spare_file_server_.emplace(context_, self_.files);
   if (context_.roster->leader(Pod{0}).id == context_.self.id) {
     context_.emit(effect::Note{
         "plan",
@@ -248,13 +251,13 @@ void Machine::Parts::install(Pod pod, PodView view) {
   if (context_.roster->install(pod, std::move(view))) {
     context_.stirred = true;
     choose_keepers();
-    if (station_ && !context_.roster->pod_of(context_.self.id)) {
-      station_->resign();
+    if (pod_member_ && !context_.roster->pod_of(context_.self.id)) {
+      pod_member_->resign();
       return leave(std::nullopt);
     }
-    if (station_) station_->note_new_view(pod);
+    if (pod_member_) pod_member_->note_new_view(pod);
     // It had been replaced when it found that, and a later try would name the new view.
-    if (station_ && station_->is_leaving() && context_.verdict &&
+    if (pod_member_ && pod_member_->is_leaving() && context_.verdict &&
         context_.verdict->outcome == Outcome::kHalted) {
       context_.verdict.reset();
       proposal_.reset();
@@ -265,17 +268,17 @@ void Machine::Parts::install(Pod pod, PodView view) {
 
 void Machine::Parts::take_seat() {
   const std::optional<Pod> appointment = context_.directory.appointment();
-  if (station_ || exited_ || !appointment) return;
+  if (pod_member_ || exited_ || !appointment) return;
   bool knows_all = true;
   for (const Pod pod : surroundings(*appointment, context_.settings.shape)) {
     knows_all = context_.directory.knows(pod) && knows_all;
   }
   if (!knows_all) return;
   if (!context_.roster->pod_of(context_.self.id)) return leave(std::nullopt);
-  lender_.reset();
+  spare_file_server_.reset();
   std::vector<SaveFile> files = self_.files;
   files.insert(files.end(), self_.unlisted_files.begin(), self_.unlisted_files.end());
-  station_.emplace(context_, registrar_, *appointment, files);
+  pod_member_.emplace(context_, disk_recorder_, *appointment, files);
 }
 
 void Machine::Parts::choose_keepers() {
@@ -290,7 +293,7 @@ void Machine::Parts::choose_keepers() {
 
 void Machine::Parts::receive(const input::StoreListed& listing) {
   if (listing.prefix == keys::kVolunteers) return applicant_.consider(listing.entries);
-  if (station_) station_->receive(listing);
+  if (pod_member_) pod_member_->receive(listing);
   const bool was_spare = context_.directory.is_spare();
   for (ViewNews& news : context_.directory.receive(listing)) {
     install(news.pod, std::move(news.view));
@@ -300,13 +303,13 @@ void Machine::Parts::receive(const input::StoreListed& listing) {
 }
 
 void Machine::Parts::drain() {
-  if (!station_) {
+  if (!pod_member_) {
     applicant_.withdraw();
     leave(std::nullopt);
   } else if (!context_.settings.protect || context_.settings.lone) {
-    context_.directions.stopping = true;  // its ranks have nowhere to go
+    context_.decisions.stopping = true;  // its ranks have nowhere to go
   } else {
-    station_->drain();
+    pod_member_->drain();
     draining_since_ = draining_since_.value_or(context_.now);
   }
 }
@@ -316,28 +319,29 @@ std::vector<Effect> Machine::Parts::advance(Time now) {
   turn_ = std::min(turn_, choose_turn());
   bool is_due = context_.now >= thought_ + turn_;
   if (is_due) thought_ = context_.now;
-  for (bool busy = true; busy && !herald_ && !exited_;) {
+  for (bool busy = true; busy && !ending_broadcast_ && !exited_;) {
     if (context_.stirred) alert_until_ = context_.now + kAlertAfterNews;
     const bool is_stirred = std::exchange(context_.stirred, false);
     if (std::exchange(is_due, false) || is_stirred) think();
-    if (station_ && !proposal_ && !exited_) station_->deliver();
+    if (pod_member_ && !proposal_ && !exited_) pod_member_->deliver();
     busy = context_.stirred;
     while (std::optional<Letter> own = context_.post.take_own()) {
-      if (!herald_ && !exited_) receive(std::move(*own));
+      if (!ending_broadcast_ && !exited_) receive(std::move(*own));
       busy = true;
     }
-    if (context_.verdict && !proposal_ && !herald_ && !exited_) propose_verdict();
+    if (context_.verdict && !proposal_ && !ending_broadcast_ && !exited_) propose_verdict();
   }
-  if (proposal_ && !herald_ && !exited_ && !proposal_->think()) end(proposal_->ending());
-  if (herald_ && !exited_ && herald_->think()) leave(herald_->ending());
+  if (proposal_ && !ending_broadcast_ && !exited_ && !proposal_->think()) end(proposal_->ending());
+  if (ending_broadcast_ && !exited_ && ending_broadcast_->think())
+    leave(ending_broadcast_->ending());
   turn_ = choose_turn();
   return std::exchange(context_.effects, {});
 }
 
 Duration Machine::Parts::choose_turn() const {
-  const bool is_at_ease = station_ && !proposal_ && !herald_ && !exited_ &&
+  const bool is_at_ease = pod_member_ && !proposal_ && !ending_broadcast_ && !exited_ &&
                           context_.now >= alert_until_ && witness_.is_idle() &&
-                          station_->is_at_ease();
+                          pod_member_->is_at_ease();
   return std::max(turn_of(context_.settings), is_at_ease ? kTurnAtEase : kTurn);
 }
 
@@ -346,15 +350,15 @@ void Machine::Parts::think() {
   if (checking_.allows(context_.now, kHeartbeat)) check_silence();
   context_.directory.think();
   if (proposal_) return;
-  if (!station_) return applicant_.think();
-  station_->think();
-  patron_.tell_of_job_save();
+  if (!pod_member_) return applicant_.think();
+  pod_member_->think();
+  spare_contacts_.tell_of_job_save();
   // Its copies may be the last, so it takes them to its disk rather than away.
-  if (leaving_.held(context_.now, station_->is_leaving()) >
+  if (leaving_.held(context_.now, pod_member_->is_leaving()) >
       kLongestDrain + context_.settings.cut_off) {
     context_.conclude(Outcome::kHalted, "this machine was replaced, and its pod did not recover");
   }
-  if (station_->has_left() ||
+  if (pod_member_->has_left() ||
       (draining_since_ && context_.now - *draining_since_ > kLongestDrain)) {
     leave(std::nullopt);
   }
@@ -362,11 +366,11 @@ void Machine::Parts::think() {
 
 void Machine::Parts::check_silence() {
   const Duration cut_off = context_.settings.cut_off;
-  if (!station_ && applicant_.silence() > cut_off + 1s) {
+  if (!pod_member_ && applicant_.silence() > cut_off + 1s) {
     return context_.conclude(Outcome::kHalted, "this machine was cut off from the others");
   }
   const auto is_seated = [&](MachineId id) {
-    const std::optional<Pod> pod = station_ ? context_.roster->pod_of(id) : std::nullopt;
+    const std::optional<Pod> pod = pod_member_ ? context_.roster->pod_of(id) : std::nullopt;
     return pod && includes(context_.roster->view(*pod).seats, id);
   };
   context_.post.follow_up(is_seated);
@@ -377,28 +381,28 @@ void Machine::Parts::check_silence() {
                                   index(*context_.roster->pod_of(id)), seconds(cut_off)));
   }
   // Nobody tells a machine that is leaving of the next view.
-  if (station_ && (draining_since_ || station_->is_leaving()))
-    context_.directory.doubt(station_->pod());
-  patron_.forget_silent();
+  if (pod_member_ && (draining_since_ || pod_member_->is_leaving()))
+    context_.directory.doubt(pod_member_->pod());
+  spare_contacts_.forget_silent();
   context_.post.forget_idle_peers();
 }
 
 void Machine::Parts::propose_verdict() {
   Ending ending = *context_.verdict;
-  ending.job_save = context_.directions.named_by_a_halt();
-  if (station_ && !ending.was_asked) ending.in_memory = context_.directions.in_memory();
+  ending.job_save = context_.decisions.named_by_a_halt();
+  if (pod_member_ && !ending.was_asked) ending.in_memory = context_.decisions.in_memory();
   // A machine that hears nobody is the one at fault. It goes quietly, so that it can be replaced.
   const bool deaf =
       context_.settings.machines > 1 && ending.outcome == Outcome::kHalted &&
       context_.now - context_.post.last_heard_anybody() > context_.settings.cut_off / 2;
-  if (deaf || !station_ || station_->is_leaving()) {
-    if (station_) station_->close(ending);
-    if (!station_) ending.remains = Remains::kUnseen;
+  if (deaf || !pod_member_ || pod_member_->is_leaving()) {
+    if (pod_member_) pod_member_->close(ending);
+    if (!pod_member_) ending.remains = Remains::kUnseen;
     return leave(ending);
   }
 
-  station_->stop_workers();
-  proposal_.emplace(context_, station_->pod(), std::move(ending));
+  pod_member_->stop_workers();
+  proposal_.emplace(context_, pod_member_->pod(), std::move(ending));
 }
 
 void Machine::Parts::end(Ending ending) {
@@ -408,18 +412,19 @@ void Machine::Parts::end(Ending ending) {
                                                             : "halt";
     context_.emit(effect::Note{kind, ending.reason, {}, {{"job_save", index(ending.job_save)}}});
   }
-  ending.job_save = std::max(ending.job_save, context_.directions.named_by_a_halt());
-  context_.directions.merge({.job_save = ending.job_save});
-  herald_.emplace(context_, ending);
-  for (const Contact& spare : patron_.spares()) herald_->tell(spare);
-  if (!station_) return;
-  herald_->tell_pods(station_->pod(), station_->board().neighbours());
-  station_->close(ending);
+  ending.job_save = std::max(ending.job_save, context_.decisions.named_by_a_halt());
+  context_.decisions.merge({.job_save = ending.job_save});
+  ending_broadcast_.emplace(context_, ending);
+  for (const Contact& spare : spare_contacts_.spares()) ending_broadcast_->tell(spare);
+  if (!pod_member_) return;
+  ending_broadcast_->tell_pods(pod_member_->pod(), pod_member_->pod_summaries().neighbours());
+  pod_member_->close(ending);
 }
 
 void Machine::Parts::leave(std::optional<Ending> ending) {
-  if (station_) station_->stop_workers();
-  const auto once_printed = station_ && ending ? station_->record_once_printed() : std::nullopt;
+  if (pod_member_) pod_member_->stop_workers();
+  const auto once_printed =
+      pod_member_ && ending ? pod_member_->record_once_printed() : std::nullopt;
   context_.emit(effect::Exit{std::move(ending), once_printed});
   exited_ = true;
 }

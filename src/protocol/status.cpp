@@ -1,42 +1,42 @@
 #include "protocol/status.hpp"
 
-#include "protocol/station.hpp"
+#include "protocol/pod_member.hpp"
 
 namespace polder {
 
-Status status_of(const Context& context, const Station* station) {
+Status status_of(const Context& context, const PodMember* pod_member) {
   Status status{.started = context.plan.has_value(),
-                .saved = context.directions.in_memory(),
-                .job_save = context.directions.recorded};
+                .saved = context.decisions.in_memory(),
+                .job_save = context.decisions.recorded};
   if (!context.plan) return status;
   const Superstep origin = context.plan->superstep;
   if (origin > Superstep{}) status.resumed_from = origin;
-  if (!station) return status;
+  if (!pod_member) return status;
 
-  status.pod = station->pod();
-  status.is_root = station->is_root();
-  for (const auto& [seat, crew] : station->crews()) {
-    status.log_bytes += crew.log_bytes();
-    status.log_memory_bytes += crew.log_memory_bytes();
+  status.pod = pod_member->pod();
+  status.is_root = pod_member->is_root();
+  for (const auto& [seat, seat_workers] : pod_member->workers_by_seat()) {
+    status.log_bytes += seat_workers.log_bytes();
+    status.log_memory_bytes += seat_workers.log_memory_bytes();
   }
   status.pods.resize(context.seating.pods().count);
-  for (const Summary& summary : station->board().summaries()) {
+  for (const Summary& summary : pod_member->pod_summaries().summaries()) {
     const bool is_shown =
         context.directory.watches_all() || status.is_root || summary.pod == status.pod;
     if (!is_shown || !context.roster->has(summary.pod)) continue;
     const PodView& view = context.roster->view(summary.pod);
     const Summary::Standing& standing = summary.standing;
-    const Summary& next = *station->board().find(context.roster->next(summary.pod));
+    const Summary& next = *pod_member->pod_summaries().find(context.roster->next(summary.pod));
     const auto is_current = [&](const Summary& pod) {
       return context.roster->has(pod.pod) &&
              pod.edition.first == context.roster->view(pod.pod).number;
     };
     const bool recovering = standing.recovering || !is_current(summary);
     const bool has_files = standing.condition.files_whole &&
-                           (context.directions.job_save == Superstep{} ||
+                           (context.decisions.job_save == Superstep{} ||
                             (next.standing.condition.files_whole && is_current(next)));
     const Position position =
-        summary.pod == status.pod ? station->position() : summary.spread.slowest;
+        summary.pod == status.pod ? pod_member->position() : summary.spread.slowest;
     status.pods[index(summary.pod)] = {view, position, standing.saved,
                                        !recovering && standing.copies_whole && has_files,
                                        recovering};

@@ -1,12 +1,12 @@
 // How the job stands, for people. The protocol never acts on it.
 #pragma once
 
-#include "protocol/records.hpp"
+#include "protocol/messages/records.hpp"
 
 namespace polder {
 
 struct Context;
-class Station;
+class PodMember;
 
 struct PodStatus {
   PodView view;
@@ -29,7 +29,7 @@ struct Status {
   std::uint64_t log_memory_bytes = 0;  // of a log over its budget, only the data still in memory
 };
 
-// A spare has no station.
-Status status_of(const Context& context, const Station* station);
+// A spare has no pod member.
+Status status_of(const Context& context, const PodMember* pod_member);
 
 }  // namespace polder

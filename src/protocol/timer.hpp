@@ -22,7 +22,7 @@ class Throttle {
 };
 
 // Measures how long a condition has held without a break.
-class Stopwatch {
+class ConditionTimer {
  public:
   Duration held(Time now, bool condition) {
     if (!condition || since_ == Time::max()) since_ = condition ? now : Time::max();

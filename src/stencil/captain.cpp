@@ -5,7 +5,7 @@
 
 #include "model/codec.hpp"
 #include "model/operations.hpp"
-#include "os/cores.hpp"
+#include "os/process/cores.hpp"
 #include "stencil/sweep.hpp"
 #include "stencil/timekeeper.hpp"
 

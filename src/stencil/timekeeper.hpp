@@ -3,7 +3,7 @@
 
 #include <utility>
 
-#include "os/thread_time.hpp"
+#include "os/process/thread_time.hpp"
 #include "polder/core.hpp"
 
 namespace polder::stencil {

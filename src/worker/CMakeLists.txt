@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_library(polder_worker STATIC ${sources})
 add_library(polder::polder ALIAS polder_worker)
 target_include_directories(polder_worker PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

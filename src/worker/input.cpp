@@ -8,18 +8,19 @@
 
 #include "model/bytes.hpp"
 #include "model/errors.hpp"
-#include "os/input_line.hpp"
+#include "os/ipc/input_socket.hpp"
 #include "worker/fingerprint.hpp"
 
 namespace polder {
 namespace {
 
-using input_line::Act;
+using input_socket::Act;
 
 std::string tell_agent(Act act, const std::filesystem::path& path,
-                       std::span<const input_line::Part> parts = {}) {
-  input_line::Path answer{};
-  if (input_line::ask(act, AT_FDCWD, path.c_str(), answer, parts) != nullptr) return answer.data();
+                       std::span<const input_socket::Part> parts = {}) {
+  input_socket::Path answer{};
+  if (input_socket::ask(act, AT_FDCWD, path.c_str(), answer, parts) != nullptr)
+    return answer.data();
   throw UsageError(
       "cannot check input '" + path.string() +
       "': a wrapper around this program must leave it in its agent's network namespace");
@@ -40,10 +41,10 @@ InputInParts::InputInParts(std::filesystem::path path) : path_(std::move(path)) 
 }
 
 void InputInParts::check(std::span<const Part> parts) const {
-  std::vector<input_line::Part> digests;
+  std::vector<input_socket::Part> digests;
   for (const Part& part : parts) {
     digests.push_back({part.number, digest_of(part.content).front()});
-    if (digests.size() < input_line::kMostParts && &part != &parts.back()) continue;
+    if (digests.size() < input_socket::kMostParts && &part != &parts.back()) continue;
     tell_agent(Act::kReadParts, path_, digests);
     digests.clear();
   }

@@ -4,9 +4,9 @@
 #include <cstdlib>
 #include <exception>
 
-#include "os/channel.hpp"
-#include "os/input_line.hpp"
-#include "worker/solo_port.hpp"
+#include "os/ipc/channel.hpp"
+#include "os/ipc/input_socket.hpp"
+#include "worker/connection/solo_port.hpp"
 #include "worker/worker.hpp"
 
 namespace polder::worker {
@@ -28,7 +28,7 @@ void warn_if_one_of_many() {
 // A base class, so that the port outlives the worker.
 struct Connection {
   Connection() : port(connect_to_agent()) {
-    input_line::report_start();
+    input_socket::report_start();
     if (port) return;
     warn_if_one_of_many();
     port = std::make_unique<SoloPort>();

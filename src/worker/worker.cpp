@@ -149,13 +149,13 @@ std::optional<core::Predecessor> Worker::take_over(std::string_view name) {
 
 void Worker::inherit(ArrayId array) {
   running([&] {
-    if (!loops_.reentering()) supersteps_.inheritance().give(catalog_, array);
+    if (!loops_.reentering()) supersteps_.inherited_state().give(catalog_, array);
   });
 }
 
 void Worker::inherit(StateId state) {
   running([&] {
-    if (!loops_.reentering()) supersteps_.inheritance().give(catalog_, state);
+    if (!loops_.reentering()) supersteps_.inherited_state().give(catalog_, state);
   });
 }
 
@@ -352,7 +352,7 @@ void Worker::set_state(StepId step, StateId state, Bytes value, bool append) {
 }
 
 Collective& Worker::collective(LoopFrame& frame, StateId result, Collective::Kind kind, Rank root) {
-  const Slot& state = catalog_[result];
+  const PrivateBytes& state = catalog_[result];
   if (frame.phase != LoopFrame::Phase::kRunning) {
     throw UsageError(
         fmt::format("the collective into '{}' comes after arrive(). Move it before", state.name()));
@@ -394,7 +394,7 @@ void Worker::all_gather(StepId step, StateId result, Bytes values) {
 
 void Worker::send(StepId step, MailboxId id, int rank, Bytes values) {
   effect(step, [&](LoopFrame&) {
-    const Slot& mailbox = catalog_[id];
+    const PrivateBytes& mailbox = catalog_[id];
     const Level level = agent_.shape().level_between(agent_.rank(), to_rank(rank));
     if (!catalog_.mailbox_open_at(id, level)) {
       throw UsageError(fmt::format("mailbox '{}' is closed to rank {}. Declare it Access::kOpen",

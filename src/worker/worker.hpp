@@ -1,9 +1,9 @@
 // The untyped core of the API. It checks each call, and hands it to the part that does the work.
 #pragma once
 
-#include "worker/observer.hpp"
-#include "worker/reader.hpp"
-#include "worker/supersteps.hpp"
+#include "worker/arrays/reader.hpp"
+#include "worker/loops/observer.hpp"
+#include "worker/loops/supersteps.hpp"
 
 namespace polder::worker {
 
@@ -98,7 +98,7 @@ class Worker : public core::Worker {
   Collective& collective(LoopFrame& frame, core::StateId result, Collective::Kind kind,
                          Rank root = {});
 
-  AgentLine agent_;
+  AgentConnection agent_;
   Catalog catalog_;
   Boundaries boundaries_;
   Reader reader_;

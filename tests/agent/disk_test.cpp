@@ -8,7 +8,7 @@
 #include "agent/report.hpp"
 #include "model/codec.hpp"
 #include "model/snapshot.hpp"
-#include "os/files.hpp"
+#include "os/files/files.hpp"
 
 namespace polder {
 namespace {

@@ -4,14 +4,14 @@
 
 #include "agent/inputs/checker.hpp"
 #include "model/errors.hpp"
-#include "os/files.hpp"
+#include "os/files/files.hpp"
 
 namespace polder::inputs {
 namespace {
 
 namespace fs = std::filesystem;
-using input_line::Act;
-using input_line::Part;
+using input_socket::Act;
+using input_socket::Part;
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 

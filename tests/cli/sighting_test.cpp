@@ -12,10 +12,10 @@
 #include "cli/commands.hpp"
 #include "cli/job_status.hpp"
 #include "model/codec.hpp"
-#include "os/address.hpp"
-#include "os/files.hpp"
-#include "os/frame_file.hpp"
-#include "os/spawn.hpp"
+#include "os/files/files.hpp"
+#include "os/files/frame_file.hpp"
+#include "os/net/address.hpp"
+#include "os/process/spawn.hpp"
 
 namespace polder {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "fleet.hpp"
 #include "os/descriptor.hpp"
-#include "os/process.hpp"
+#include "os/process/process.hpp"
 
 namespace polder::control {
 namespace {

@@ -1,4 +1,4 @@
-// Checks halos that are small at first, and then too large for trays.
+// Checks halos that are small at first, and then too large for round buffers.
 #include "polder/polder.hpp"
 
 int main() {

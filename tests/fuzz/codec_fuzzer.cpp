@@ -8,13 +8,13 @@
 #include "cli/remote/stand_in.hpp"
 #include "control/greeting.hpp"
 #include "model/codec.hpp"
-#include "os/connect.hpp"
-#include "os/envelope.hpp"
-#include "protocol/image.hpp"
-#include "protocol/letter.hpp"
-#include "worker/boundaries.hpp"
-#include "worker/catalog.hpp"
-#include "worker/loop_stack.hpp"
+#include "os/ipc/envelope.hpp"
+#include "os/net/connect.hpp"
+#include "protocol/messages/letter.hpp"
+#include "protocol/saves/image.hpp"
+#include "worker/arrays/catalog.hpp"
+#include "worker/loops/loop_stack.hpp"
+#include "worker/rounds/boundaries.hpp"
 
 using namespace polder;
 

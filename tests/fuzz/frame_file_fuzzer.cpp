@@ -6,8 +6,8 @@
 
 #include "model/errors.hpp"
 #include "os/descriptor.hpp"
-#include "os/files.hpp"
-#include "os/frame_file.hpp"
+#include "os/files/files.hpp"
+#include "os/files/frame_file.hpp"
 
 using namespace polder;
 

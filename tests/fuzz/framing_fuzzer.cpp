@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "model/errors.hpp"
-#include "os/framing.hpp"
+#include "os/net/framing.hpp"
 
 using namespace polder;
 

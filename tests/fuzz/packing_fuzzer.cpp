@@ -2,7 +2,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "model/operations.hpp"
-#include "os/packing.hpp"
+#include "os/compression/packing.hpp"
 
 using namespace polder;
 
@@ -10,8 +10,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   FuzzedDataProvider input(data, size);
   const std::string header = input.ConsumeRandomLengthString();
   const std::string claimed = input.ConsumeRandomLengthString();
-  const Shelf shelf(heap());
-  if (const auto frame = unpack({header, to_blob(bytes_in(claimed))}, shelf))
+  const CellStore cell_store(heap());
+  if (const auto frame = unpack({header, to_blob(bytes_in(claimed))}, cell_store))
     to_bytes(frame->attachments);
 
   std::string contents;
@@ -21,7 +21,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   const bool is_dormant = size % 2 == 0;
   const Frame frame =
-      unpack(pack({header, to_blob(bytes_in(contents)), is_dormant}), shelf).value();
+      unpack(pack({header, to_blob(bytes_in(contents)), is_dormant}), cell_store).value();
   POLDER_ASSERT(frame.header == header && chars_in(to_bytes(frame.attachments)) == contents);
   return 0;
 }

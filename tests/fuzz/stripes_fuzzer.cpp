@@ -6,7 +6,7 @@
 
 #include "model/errors.hpp"
 #include "model/lane.hpp"
-#include "os/stripes.hpp"
+#include "os/net/stripes.hpp"
 
 using namespace polder;
 

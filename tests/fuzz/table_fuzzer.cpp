@@ -1,9 +1,9 @@
-// Workers post trays of any items, and write anywhere in their table. The agent must hear of their
-// parts or of a failure, and stay within the table as it delivers.
+// Workers post round buffers of any items, and write anywhere in their table. The agent must hear
+// of their parts or of a failure, and stay within the table as it delivers.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "protocol/porter.hpp"
-#include "worker/place.hpp"
+#include "protocol/rounds/table_agent_side.hpp"
+#include "worker/connection/table_worker_side.hpp"
 
 using namespace polder;
 
@@ -29,11 +29,11 @@ class FuzzedSeat {
 
   // Returns whether the job goes on.
   bool turn() {
-    for (worker::Place& place : places_) post(place);
+    for (worker::TableWorkerSide& place : places_) post(place);
     const bool overwritten = input_.ConsumeBool();
     if (overwritten) overwrite();
-    if (input_.ConsumeBool()) porter_.tell_lead();
-    porter_.collect();
+    if (input_.ConsumeBool()) agent_side_.tell_lead();
+    agent_side_.collect();
     POLDER_ASSERT(overwritten || failed_ || parts_ == places_.size());
     if (failed_ || std::exchange(parts_, 0) < places_.size()) return false;
     try {
@@ -50,15 +50,16 @@ class FuzzedSeat {
     return memory_->bytes;
   }
 
-  void post(worker::Place& place) {
+  void post(worker::TableWorkerSide& place) {
     constexpr std::array kLabels{Label::kClaim,   Label::kSources,   Label::kLines,
                                  Label::kMessage, label_of(Rank{1}), label_of(Rank{2})};
-    Tray tray = place.begin({{Progress{}}}, kItems * Tray::room_for(kMaxItemBytes));
+    RoundBuffer round_buffer =
+        place.begin({{Progress{}}}, kItems * RoundBuffer::room_for(kMaxItemBytes));
     for (auto left = input_.ConsumeIntegralInRange<std::size_t>(0, kItems); left > 0; --left) {
       const Label label = input_.PickValueInArray(kLabels);
-      tray.add(label, bytes_in(input_.ConsumeRandomLengthString(kMaxItemBytes)));
+      round_buffer.add(label, bytes_in(input_.ConsumeRandomLengthString(kMaxItemBytes)));
     }
-    place.post(tray);
+    place.post(round_buffer);
   }
 
   void overwrite() {
@@ -73,7 +74,7 @@ class FuzzedSeat {
     for (const Rank rank : table_.ranks()) {
       to_worker::Deliver delivery{.parcels = {{Rank{2}, rank, to_blob(bytes_in("a parcel"))}}};
       if (input_.ConsumeBool()) delivery.total.emplace();
-      porter_.carry(rank, delivery);
+      agent_side_.carry(rank, delivery);
     }
   }
 
@@ -92,9 +93,10 @@ class FuzzedSeat {
   Shape shape_{{3}};
   std::size_t parts_ = 0;
   bool failed_ = false;
-  Porter porter_{table_, shape_, heap(), [this](Rank, const FromWorker& said) { hear(said); }};
+  TableAgentSide agent_side_{table_, shape_, heap(),
+                             [this](Rank, const FromWorker& said) { hear(said); }};
   Duration waiting_{};
-  std::array<worker::Place, 2> places_{
+  std::array<worker::TableWorkerSide, 2> places_{
       {{table_, Rank{0}, false, waiting_}, {table_, Rank{1}, false, waiting_}}};
 };
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "model/errors.hpp"
-#include "os/files.hpp"
+#include "os/files/files.hpp"
 
 namespace polder::remote {
 namespace {

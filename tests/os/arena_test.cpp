@@ -1,4 +1,4 @@
-#include "os/arena.hpp"
+#include "os/ipc/arena.hpp"
 
 #include <sys/stat.h>
 

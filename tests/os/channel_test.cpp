@@ -1,11 +1,11 @@
-#include "os/channel.hpp"
+#include "os/ipc/channel.hpp"
 
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include "os/spawn.hpp"
-#include "os/worker_process.hpp"
+#include "os/ipc/worker_process.hpp"
+#include "os/process/spawn.hpp"
 #include "support.hpp"
 
 namespace polder {

@@ -1,4 +1,4 @@
-#include "os/cores.hpp"
+#include "os/process/cores.hpp"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

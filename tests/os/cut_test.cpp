@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "os/descriptor.hpp"
-#include "os/network.hpp"
+#include "os/net/network.hpp"
 #include "support.hpp"
 
 namespace polder {

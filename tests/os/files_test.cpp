@@ -1,4 +1,4 @@
-#include "os/files.hpp"
+#include "os/files/files.hpp"
 
 #include <fmt/core.h>
 #include <linux/magic.h>
@@ -9,8 +9,8 @@
 #include <fstream>
 
 #include "model/errors.hpp"
-#include "os/frame_file.hpp"
-#include "os/key.hpp"
+#include "os/files/frame_file.hpp"
+#include "os/net/job_key.hpp"
 #include "support.hpp"
 
 namespace polder {

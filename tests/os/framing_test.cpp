@@ -1,9 +1,9 @@
-#include "os/framing.hpp"
+#include "os/net/framing.hpp"
 
 #include <cstring>
 
 #include "model/errors.hpp"
-#include "os/address.hpp"
+#include "os/net/address.hpp"
 #include "support.hpp"
 
 namespace polder {

@@ -1,4 +1,4 @@
-#include "os/network.hpp"
+#include "os/net/network.hpp"
 
 #include <openssl/ssl.h>
 
@@ -6,9 +6,9 @@
 #include <csignal>
 
 #include "model/codec.hpp"
-#include "os/arena.hpp"
-#include "os/connect.hpp"
-#include "os/stripes.hpp"
+#include "os/ipc/arena.hpp"
+#include "os/net/connect.hpp"
+#include "os/net/stripes.hpp"
 #include "support.hpp"
 
 namespace polder {

@@ -1,11 +1,11 @@
-#include "os/packing.hpp"
+#include "os/compression/packing.hpp"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <random>
 
-#include "os/arena.hpp"
+#include "os/ipc/arena.hpp"
 
 namespace polder {
 namespace {
@@ -27,7 +27,7 @@ TEST(Packing, RemovesRunsOfZerosThatAreShorterThanAPage) {
   const Frame packed = pack({"header", {rows(1, 0, 1), piece}});
   EXPECT_LT(size_of(packed.attachments), piece->size() * 6 / 10);
 
-  const Frame frame = unpack(packed, Shelf(heap())).value();
+  const Frame frame = unpack(packed, CellStore(heap())).value();
   EXPECT_EQ(frame.header, "header");
   EXPECT_TRUE(std::ranges::equal(frame.attachments.at(1)->bytes(), piece->bytes()));
   EXPECT_EQ(frame.attachments[1]->known_digest(), digest);
@@ -35,31 +35,31 @@ TEST(Packing, RemovesRunsOfZerosThatAreShorterThanAPage) {
 
 TEST(Packing, PassesOnOtherPiecesWithNoCopy) {
   const Blob pieces{rows(4000, 0), rows(4000, 100), rows(1, 0, 1)};
-  EXPECT_EQ(unpack(pack({"header", pieces}), Shelf(heap())).value().attachments, pieces);
+  EXPECT_EQ(unpack(pack({"header", pieces}), CellStore(heap())).value().attachments, pieces);
 }
 
 TEST(Packing, RefusesWhatIsMalformed) {
   const Frame packed = pack({"", {rows(4000, 4000, 100'000)}});
-  EXPECT_FALSE(unpack({"", packed.attachments}, Shelf(heap())));
-  EXPECT_FALSE(unpack({packed.header, {rows(4000, 0, 50'000)}}, Shelf(heap())));
+  EXPECT_FALSE(unpack({"", packed.attachments}, CellStore(heap())));
+  EXPECT_FALSE(unpack({packed.header, {rows(4000, 0, 50'000)}}, CellStore(heap())));
   for (const std::size_t size : {1, 99'999, 100'001}) {
     EXPECT_FALSE(
-        unpack({pack({"", {rows(1, 0, size)}}).header, packed.attachments}, Shelf(heap())));
+        unpack({pack({"", {rows(1, 0, size)}}).header, packed.attachments}, CellStore(heap())));
   }
 }
 
 TEST(Packing, ADormantPieceTakesLittleMemoryUntilItIsRead) {
   Arena arena;
-  const Shelf shelf(arena);
+  const CellStore cell_store(arena);
   const Piece piece = rows(1000, 7000);
   const Frame packed = pack({"", Blob(40, piece), true});
-  Blob held = unpack(packed, shelf).value().attachments;
+  Blob held = unpack(packed, cell_store).value().attachments;
   const std::uint64_t dormant_bytes = arena.bytes_in_use();
   EXPECT_LT(dormant_bytes, size_of(held) / 5);
 
   std::vector<std::byte> scratch;
   EXPECT_TRUE(std::ranges::equal(peek(*held[0], scratch), piece->bytes()));
-  const Frame passed_on = unpack(pack({"", held}), Shelf(heap())).value();
+  const Frame passed_on = unpack(pack({"", held}), CellStore(heap())).value();
   EXPECT_EQ(to_bytes(passed_on.attachments), to_bytes(Blob(40, piece)));
   EXPECT_EQ(arena.bytes_in_use(), dormant_bytes);
 
@@ -72,12 +72,12 @@ TEST(Packing, ADormantPieceTakesLittleMemoryUntilItIsRead) {
 
 TEST(Packing, PiecesThatOutliveTheirNeighboursPinNoMemory) {
   Arena arena;
-  const Shelf shelf(arena);
+  const CellStore cell_store(arena);
   const Frame packed = pack({"", {rows(4000, 4000)}, true});
   Blob survivors;
   for (std::size_t save = 0; save < 10; ++save) {
     Blob pieces(50);
-    for (Piece& piece : pieces) piece = unpack(packed, shelf).value().attachments.at(0);
+    for (Piece& piece : pieces) piece = unpack(packed, cell_store).value().attachments.at(0);
     for (std::size_t at = 0; at < pieces.size(); at += 5) survivors.push_back(pieces[at]);
   }
   EXPECT_LT(arena.bytes_in_use(), size_of(survivors) * 8 / 10);

@@ -1,4 +1,4 @@
-#include "os/process.hpp"
+#include "os/process/process.hpp"
 
 #include <fcntl.h>
 #include <sys/resource.h>
@@ -8,8 +8,8 @@
 #include <future>
 
 #include "model/errors.hpp"
-#include "os/files.hpp"
-#include "os/spawn.hpp"
+#include "os/files/files.hpp"
+#include "os/process/spawn.hpp"
 #include "support.hpp"
 
 namespace polder {

@@ -1,4 +1,4 @@
-#include "os/stripes.hpp"
+#include "os/net/stripes.hpp"
 
 #include "support.hpp"
 

@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <cstdio>
 
-#include "os/channel.hpp"
-#include "os/envelope.hpp"
+#include "os/ipc/channel.hpp"
+#include "os/ipc/envelope.hpp"
 
 using namespace polder;
 

@@ -1,9 +1,9 @@
-#include "protocol/barrier.hpp"
+#include "protocol/rounds/barrier.hpp"
 
 #include <gtest/gtest.h>
 
 #include "fixtures.hpp"
-#include "protocol/letter.hpp"
+#include "protocol/messages/letter.hpp"
 #include "protocol/timer.hpp"
 
 namespace polder {

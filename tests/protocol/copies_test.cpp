@@ -3,10 +3,10 @@
 
 #include "fixtures.hpp"
 #include "model/codec.hpp"
-#include "protocol/director.hpp"
-#include "protocol/leader.hpp"
-#include "protocol/library.hpp"
-#include "protocol/vault.hpp"
+#include "protocol/leaders/job_leader.hpp"
+#include "protocol/leaders/pod_leader.hpp"
+#include "protocol/rounds/publication_store.hpp"
+#include "protocol/saves/image_store.hpp"
 
 namespace polder {
 namespace {
@@ -21,8 +21,8 @@ class Copies : public testing::Test {
   }
 
   Context context_{{.shape = Shape::parse("1x3"), .machines = 3}, machine(9), {}, heap()};
-  Courier courier_{context_};
-  Vault vault_{context_, courier_, std::nullopt, {}};
+  Copier copier_{context_};
+  ImageStore image_store_{context_, copier_, std::nullopt, {}};
 };
 
 // As m9, a spare that leads a pod in which m1 and m2 are left of the old members.
@@ -36,8 +36,8 @@ class NewLeader : public testing::Test {
     Plan plan{.views = {view}, .origins = {start_}};
     context_.directory.begin(plan);
     context_.plan = plan;
-    context_.directions.committed = line_.point.superstep;
-    leader_.emplace(context_, board_.emplace(context_, Pod{0}), Pod{0});
+    context_.decisions.committed = line_.point.superstep;
+    leader_.emplace(context_, pod_summaries_.emplace(context_, Pod{0}), Pod{0});
   }
 
   void report(int from, const Save& base, std::vector<Holding> images, std::uint64_t vouched) {
@@ -60,8 +60,8 @@ class NewLeader : public testing::Test {
   const Save start_ = save_at(kJobLevel, 0);
   const Save line_ = save_at(kJobLevel, 3);
   Context context_{{.shape = Shape::parse("1x3"), .machines = 3}, machine(9), {}, heap()};
-  std::optional<Board> board_;
-  std::optional<Leader> leader_;
+  std::optional<PodSummaries> pod_summaries_;
+  std::optional<PodLeader> leader_;
 };
 
 TEST_F(NewLeader, WaitsForALeaverThatMayHaveTheRestOfAPromisedSave) {
@@ -69,7 +69,7 @@ TEST_F(NewLeader, WaitsForALeaverThatMayHaveTheRestOfAPromisedSave) {
   report_all(start_, 3);
   EXPECT_FALSE(leader_->is_running());
   wake(5);
-  EXPECT_EQ(board_->own().spread.slowest, line_.position);
+  EXPECT_EQ(pod_summaries_->own().spread.slowest, line_.position);
 }
 
 TEST_F(NewLeader, WaitsForEvictedMachinesThatHaveTheRestOfItsBase) {
@@ -77,17 +77,17 @@ TEST_F(NewLeader, WaitsForEvictedMachinesThatHaveTheRestOfItsBase) {
   report_all(line_, 3);
   EXPECT_FALSE(leader_->is_running());
   wake(5);
-  EXPECT_EQ(board_->own().spread.slowest, line_.position);
+  EXPECT_EQ(pod_summaries_->own().spread.slowest, line_.position);
 }
 
 TEST_F(NewLeader, ChoosesAgainIfItsStartGoesWithAFormerMember) {
   begin({}, {machine(5), machine(0)});
-  context_.directions.committed = {};
+  context_.decisions.committed = {};
   const Save own = detached(line_);
   report(5, start_, {{Seat{2}, own}}, 0);
   for (const int number : {9, 2}) report(number, start_, {}, kAnySave);
   report(1, start_, {{Seat{0}, own}, {Seat{1}, own}}, 0);
-  EXPECT_EQ(board_->own().spread.slowest, own.position);
+  EXPECT_EQ(pod_summaries_->own().spread.slowest, own.position);
   EXPECT_FALSE(leader_->has_lost_its_start());
   context_.post.mark_gone(machine(5).id);
   leader_->think();
@@ -114,7 +114,7 @@ TEST_F(NewLeader, NeverWaitsAfterASingleCrash) {
 
 TEST_F(NewLeader, DoesNotWaitForAJobSave) {
   begin({}, {machine(5), machine(0)});
-  context_.directions.job_save = line_.point.superstep;
+  context_.decisions.job_save = line_.point.superstep;
   report_all(line_, 3);
   EXPECT_TRUE(leader_->is_running());
 }
@@ -156,10 +156,10 @@ class FixedLines : public testing::Test {
   }
 
   // All machines have the base. Only m0 has anything of the line.
-  Directions decide(std::initializer_list<Seat> seats_with_line) {
-    Board board(context_, Pod{0});
-    Leader leader(context_, board, Pod{0});
-    Director director(context_, board);
+  JobDecisions decide(std::initializer_list<Seat> seats_with_line) {
+    PodSummaries pod_summaries(context_, Pod{0});
+    PodLeader leader(context_, pod_summaries, Pod{0});
+    JobLeader job_leader(context_, pod_summaries);
     for (const int number : {0, 1, 2}) {
       Report report;
       report.standing.running = true;
@@ -174,8 +174,8 @@ class FixedLines : public testing::Test {
       leader.receive(machine(number).id, std::move(report));
     }
     leader.think();
-    director.think();
-    return context_.directions;
+    job_leader.think();
+    return context_.decisions;
   }
 
   Save base_ = save_at(Level{1}, 9);
@@ -184,7 +184,7 @@ class FixedLines : public testing::Test {
 
 TEST_F(FixedLines, OneThatNoPodHoldsOrWillTakeAgainIsPassedOver) {
   EXPECT_EQ(decide({Seat{1}, Seat{2}}).storing, Superstep{4});
-  const Directions next = decide({Seat{1}, Seat{2}});
+  const JobDecisions next = decide({Seat{1}, Seat{2}});
   EXPECT_GT(next.next_line.superstep, Superstep{4});
   EXPECT_EQ(next.job_save, Superstep{});
 }
@@ -197,7 +197,7 @@ TEST_F(FixedLines, OneThatIsStillBeingCopiedIsWaitedFor) {
 class NamedLines : public FixedLines {
  protected:
   NamedLines() : FixedLines(std::map<Level, std::uint64_t>{}) {
-    context_.directions.next_line = {1, Superstep{3}};
+    context_.decisions.next_line = {1, Superstep{3}};
   }
 };
 
@@ -206,7 +206,7 @@ TEST_F(NamedLines, OneThatEveryBaseIsPastIsPassedOver) {
 }
 
 TEST_F(NamedLines, OneThatIsStillBeingCopiedForTheDisksIsWaitedFor) {
-  context_.directions.next_line.superstep = context_.directions.storing = Superstep{4};
+  context_.decisions.next_line.superstep = context_.decisions.storing = Superstep{4};
   EXPECT_EQ(decide({Seat{0}, Seat{1}, Seat{2}}).committed, Superstep{});
 }
 
@@ -219,7 +219,7 @@ class ThirdCopies : public testing::Test {
         .run = 1, .views = {view_of({0, 1, 2}), view_of({3, 4, 5})}, .origins = {start, start}};
     context_.directory.begin(plan);
     context_.plan = plan;
-    context_.directions.committed = context_.directions.job_save = job_save_.point.superstep;
+    context_.decisions.committed = context_.decisions.job_save = job_save_.point.superstep;
   }
 
   const Save job_save_ = save_at(kJobLevel, 4);
@@ -227,10 +227,10 @@ class ThirdCopies : public testing::Test {
 };
 
 TEST_F(ThirdCopies, AreSoughtWhereAnEarlierViewMayHavePutThem) {
-  Courier courier(context_);
-  Vault vault(context_, courier, Pod{1}, {});
+  Copier copier(context_);
+  ImageStore image_store(context_, copier, Pod{1}, {});
   for (int beat = 0; beat < 14; ++beat) {
-    vault.fetch(Seat{3}, job_save_, {});
+    image_store.fetch(Seat{3}, job_save_, {});
     context_.now += kHeartbeat;
   }
   std::set<std::string> asked;
@@ -240,9 +240,9 @@ TEST_F(ThirdCopies, AreSoughtWhereAnEarlierViewMayHavePutThem) {
 }
 
 TEST_F(ThirdCopies, AreLentFromTheirFiles) {
-  Courier courier(context_);
-  Vault vault(context_, courier, Pod{1}, {{context_.plan->job, Seat{0}, job_save_, 1}});
-  vault.serve({}, Item::image(Seat{0}, job_save_.point));
+  Copier copier(context_);
+  ImageStore image_store(context_, copier, Pod{1}, {{context_.plan->job, Seat{0}, job_save_, 1}});
+  image_store.serve({}, Item::image(Seat{0}, job_save_.point));
   EXPECT_TRUE(std::get<effect::ReadFile>(context_.effects.at(0)).in_place);
 }
 
@@ -266,32 +266,32 @@ TEST_F(Copies, ADormantImageIsWokenOverSeveralTurns) {
   for (Piece& piece : pieces) piece = std::make_shared<Sleeper>();
   Image image{save};
   image.logs[kJobLevel][Round{}].batches[Seat{0}].parcels.push_back({.body = pieces});
-  vault_.keep(Seat{0}, image);
+  image_store_.keep(Seat{0}, image);
 
   int turns = 1;
-  for (; !vault_.fetch(Seat{0}, save, {}) && turns < 10; ++turns, context_.now += 10ms) {
-    EXPECT_TRUE(vault_.is_fetching());
+  for (; !image_store_.fetch(Seat{0}, save, {}) && turns < 10; ++turns, context_.now += 10ms) {
+    EXPECT_TRUE(image_store_.is_fetching());
   }
   EXPECT_EQ(turns, 3);
-  EXPECT_FALSE(vault_.is_fetching());
+  EXPECT_FALSE(image_store_.is_fetching());
   EXPECT_TRUE(std::ranges::none_of(pieces, &Buffer::is_dormant));
 }
 
 TEST_F(Copies, AMirrorHandsTheNewestPublicationsToTheNextOccupant) {
-  Library library(context_, courier_);
+  PublicationStore publication_store(context_, copier_);
   const auto item = [](std::uint64_t round) {
     return Item::publication(Seat{2}, kJobLevel, Round{round});
   };
   for (const std::uint64_t round : {1, 2, 3}) {
-    library.mirror(item(round), encode(Publication{}), machine(7).id);
+    publication_store.mirror(item(round), encode(Publication{}), machine(7).id);
   }
-  library.note_new_view();
-  library.keep_mirrored();
+  publication_store.note_new_view();
+  publication_store.keep_mirrored();
   EXPECT_EQ(context_.effects.size(), 2);
-  library.note_mirrored(item(3), machine(2).id);
-  EXPECT_FALSE(library.has_handed_on());
-  library.note_mirrored(item(2), machine(2).id);
-  EXPECT_TRUE(library.has_handed_on());
+  publication_store.note_mirrored(item(3), machine(2).id);
+  EXPECT_FALSE(publication_store.has_handed_on());
+  publication_store.note_mirrored(item(2), machine(2).id);
+  EXPECT_TRUE(publication_store.has_handed_on());
 }
 
 }  // namespace

@@ -4,10 +4,10 @@
 #include "model/codec.hpp"
 #include "model/memory_store.hpp"
 #include "protocol/context.hpp"
-#include "protocol/keys.hpp"
-#include "protocol/pod_tree.hpp"
-#include "protocol/reads.hpp"
-#include "protocol/steward.hpp"
+#include "protocol/leaders/pod_tree.hpp"
+#include "protocol/membership/view_changer.hpp"
+#include "protocol/messages/keys.hpp"
+#include "protocol/rounds/reads.hpp"
 
 namespace polder {
 namespace {
@@ -110,11 +110,11 @@ TEST_F(Lookups, AReadThatNeitherHolderAnswersHasTheirPodLookedUp) {
 TEST_F(Lookups, AProposerLearnsOfItsViewAlthoughTheAnswerWasLost) {
   directory_.knows(Pod{2});
   settle();
-  Steward steward(context_, Pod{2});
-  steward.propose({}, directory_.origin(Pod{2}));
+  ViewChanger view_changer(context_, Pod{2});
+  view_changer.propose({}, directory_.origin(Pod{2}));
   store_.apply(std::get<effect::Transact>(std::exchange(context_.effects, {}).at(0)).transaction);
   context_.now += 1s;
-  steward.follow_up();
+  view_changer.follow_up();
   settle();
   EXPECT_EQ(context_.roster->view(Pod{2}).number, ViewNumber{1});
 }
@@ -122,28 +122,28 @@ TEST_F(Lookups, AProposerLearnsOfItsViewAlthoughTheAnswerWasLost) {
 TEST_F(Lookups, PodsThatCrashTogetherEachGetASpareAtTheFirstTry) {
   directory_.knows_all();
   settle();
-  std::vector<Steward> stewards;
+  std::vector<ViewChanger> view_changers;
   for (int pod = 0; pod < 12; ++pod) {
     const Member spare = machine(200 + pod);
     store_.apply({.put = {{keys::spare(spare.id), encode(spare).header}}});
     context_.post.accept({spare, context_.self.id});
-    stewards.emplace_back(context_, static_cast<Pod>(pod));
+    view_changers.emplace_back(context_, static_cast<Pod>(pod));
   }
-  const auto list_spares = [&](Steward& steward) {
-    steward.scout(0s);
+  const auto list_spares = [&](ViewChanger& view_changer) {
+    view_changer.scout(0s);
     const auto prefix = std::get<effect::ListStore>(context_.effects.at(0)).prefix;
-    steward.receive({prefix, store_.list(prefix)});
+    view_changer.receive({prefix, store_.list(prefix)});
     context_.effects.clear();
   };
   const auto propose = [&](int pod) {
-    stewards[pod].propose({.evicted = {machine(3 * pod)}}, {{}, {std::vector<Progress>(2)}});
+    view_changers[pod].propose({.evicted = {machine(3 * pod)}}, {{}, {std::vector<Progress>(2)}});
     return std::get<effect::Transact>(std::exchange(context_.effects, {}).back()).transaction;
   };
-  std::ranges::for_each(stewards, list_spares);
+  std::ranges::for_each(view_changers, list_spares);
   // In each pair, the second proposes before it can know of the first.
   for (int pod = 0; pod < 12; pod += 2) {
-    list_spares(stewards[pod]);
-    list_spares(stewards[pod + 1]);
+    list_spares(view_changers[pod]);
+    list_spares(view_changers[pod + 1]);
     for (const Transaction& proposal : {propose(pod), propose(pod + 1)}) store_.apply(proposal);
   }
   EXPECT_THAT(store_.list(keys::kSpares), IsEmpty());

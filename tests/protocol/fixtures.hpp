@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "protocol/records.hpp"
+#include "protocol/messages/records.hpp"
 
 namespace polder {
 

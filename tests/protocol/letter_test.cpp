@@ -1,4 +1,4 @@
-#include "protocol/letter.hpp"
+#include "protocol/messages/letter.hpp"
 
 #include <gtest/gtest.h>
 

@@ -7,9 +7,9 @@
 
 #include "fixtures.hpp"
 #include "model/codec.hpp"
-#include "protocol/image.hpp"
-#include "protocol/keys.hpp"
-#include "protocol/letter.hpp"
+#include "protocol/messages/keys.hpp"
+#include "protocol/messages/letter.hpp"
+#include "protocol/saves/image.hpp"
 #include "protocol/timer.hpp"
 
 namespace polder {
@@ -313,7 +313,7 @@ class StaleVote : public OneMachine {
   }
   bool has_committed() const {  // which is news that goes out at once
     const std::optional<Orders> orders = sent_to<Orders>(1);
-    return orders && orders->directions.committed == line_.point.superstep;
+    return orders && orders->decisions.committed == line_.point.superstep;
   }
 
   const Save line_ = save_at(kJobLevel, 3);

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "fixtures.hpp"
-#include "protocol/steward.hpp"
+#include "protocol/membership/view_changer.hpp"
 
 namespace polder {
 namespace {

@@ -1,11 +1,11 @@
-#include "protocol/planner.hpp"
+#include "protocol/lifecycle/planner.hpp"
 
 #include <gmock/gmock.h>
 
 #include <ranges>
 
 #include "fixtures.hpp"
-#include "protocol/roster.hpp"
+#include "protocol/membership/roster.hpp"
 #include "protocol/timer.hpp"
 
 namespace polder {

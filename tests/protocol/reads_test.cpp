@@ -1,5 +1,5 @@
 // Whom a machine asks for another pod's cells while their owner is silent.
-#include "protocol/reads.hpp"
+#include "protocol/rounds/reads.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
-#include "protocol/stragglers.hpp"
+#include "protocol/membership/stragglers.hpp"
 
 #include <gtest/gtest.h>
 
 #include "fixtures.hpp"
 #include "model/codec.hpp"
-#include "protocol/keys.hpp"
-#include "protocol/steward.hpp"
+#include "protocol/membership/view_changer.hpp"
+#include "protocol/messages/keys.hpp"
 
 namespace polder {
 namespace {
@@ -19,12 +19,13 @@ class SlowMachines : public testing::Test {
     context_.plan = {.views = {view_of({0, 1, 2}), view_of({3, 4, 5})},
                      .origins = std::vector<Save>(2, save_at(kJobLevel, 0))};
     context_.directory.begin(*context_.plan);
-    context_.post.set_lap(40us);
+    context_.post.set_probe_time(40us);
     for (const int number : {0, 1, 2, 4, 5}) hear(number, 40us);
   }
 
-  void hear(int number, Lap lap) {
-    context_.post.accept({.from = machine(number), .to = context_.self.id, .lap = lap});
+  void hear(int number, ProbeTime probe_time) {
+    context_.post.accept(
+        {.from = machine(number), .to = context_.self.id, .probe_time = probe_time});
   }
 
   // How long machine 5 stays slow in that view before it is due, and what the next view says.
@@ -38,17 +39,18 @@ class SlowMachines : public testing::Test {
   }
 
   // The view that the leader proposes, among these spares, once they have been free for that long.
-  std::string seats_after(const Change& change, const std::map<int, Lap>& spares, Duration free) {
-    Steward steward(context_, Pod{1});
+  std::string seats_after(const Change& change, const std::map<int, ProbeTime>& spares,
+                          Duration free) {
+    ViewChanger view_changer(context_, Pod{1});
     input::StoreListed listing{std::string(keys::kSpares)};
-    for (const auto& [number, lap] : spares) {
+    for (const auto& [number, probe_time] : spares) {
       listing.entries.push_back({.value = encode(machine(number)).header});
     }
-    steward.receive(listing);
+    view_changer.receive(listing);
     context_.now += free;
-    for (const auto& [number, lap] : spares) hear(number, lap);
-    if (!steward.would_leave_it_whole(change)) return "";
-    steward.propose(change, save_at(kJobLevel, 0));
+    for (const auto& [number, probe_time] : spares) hear(number, probe_time);
+    if (!view_changer.would_leave_it_whole(change)) return "";
+    view_changer.propose(change, save_at(kJobLevel, 0));
     const Transaction& proposal = std::get<effect::Transact>(context_.effects.back()).transaction;
     return names(decode<PodView>(proposal.put.at(context_.directory.view_key(Pod{1}))).seats);
   }
@@ -76,8 +78,8 @@ TEST_F(SlowMachines, StayIfTheyKeepTheStore) {
 TEST_F(SlowMachines, StartAfreshOnceTheyRecover) {
   Stragglers stragglers(context_, view_);
   for (int spell = 0; spell < 5; ++spell) {
-    for (const Lap lap : {Lap(100us), Lap(40us)}) {
-      hear(5, lap);
+    for (const ProbeTime probe_time : {ProbeTime(100us), ProbeTime(40us)}) {
+      hear(5, probe_time);
       stragglers.look();
       context_.now += 4s;
       EXPECT_FALSE(stragglers.is_due(kMove));

@@ -2,8 +2,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include "protocol/board.hpp"
-#include "protocol/letter.hpp"
+#include "protocol/leaders/pod_summaries.hpp"
+#include "protocol/messages/letter.hpp"
 #include "protocol/timer.hpp"
 #include "scale/ring_worker.hpp"
 #include "world/world.hpp"

@@ -7,7 +7,7 @@
 
 #include "model/codec.hpp"
 #include "model/operations.hpp"
-#include "worker/chain_builder.hpp"
+#include "worker/saves/chain_builder.hpp"
 
 namespace polder::testing {
 namespace {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "hub.hpp"
-#include "worker/format_1.hpp"
+#include "worker/saves/format_1.hpp"
 
 namespace polder::testing {
 namespace {

@@ -1,4 +1,4 @@
-#include "worker/spin_budget.hpp"
+#include "worker/connection/spin_budget.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // Plays a table on threads, with real futexes. The agent here has no timer, so a lost ring or
-// wake-up stops the test, and a tray that is reused too soon shows in a parcel.
+// wake-up stops the test, and a round buffer that is reused too soon shows in a parcel.
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <poll.h>
@@ -7,9 +7,9 @@
 
 #include <thread>
 
-#include "os/shared_table.hpp"
-#include "protocol/porter.hpp"
-#include "worker/place.hpp"
+#include "os/ipc/shared_table.hpp"
+#include "protocol/rounds/table_agent_side.hpp"
+#include "worker/connection/table_worker_side.hpp"
 
 namespace polder {
 namespace {
@@ -27,13 +27,14 @@ std::string parcel_of(Rank from, std::uint64_t turn) {
 
 void work(Table& table, Rank rank) {
   Duration waiting{};
-  worker::Place place(table, rank, false, waiting);
+  worker::TableWorkerSide place(table, rank, false, waiting);
   const Rank reader = rank == kSeat.first ? kElsewhere : static_cast<Rank>(index(rank) - 1);
   for (std::uint64_t turn = 1; turn <= kTurns; ++turn) {
     const std::string parcel = parcel_of(rank, turn);
-    Tray tray = place.begin({{Progress{Round{turn}}}}, Tray::room_for(parcel.size()));
-    tray.add(label_of(reader), bytes_in(parcel));
-    place.post(tray);
+    RoundBuffer round_buffer =
+        place.begin({{Progress{Round{turn}}}}, RoundBuffer::room_for(parcel.size()));
+    round_buffer.add(label_of(reader), bytes_in(parcel));
+    place.post(round_buffer);
     EXPECT_EQ(chars_in(place.parcel_from(rank + 1, "")), parcel_of(rank + 1, turn));
   }
 }
@@ -45,19 +46,19 @@ void await_ring(const SharedTable& table) {
   ::eventfd_read(table.bell(), &rings);
 }
 
-TEST(TableOnThreads, LosesNoWakeUpAndReusesNoTrayTooSoon) {
+TEST(TableOnThreads, LosesNoWakeUpAndReusesNoBufferTooSoon) {
   const auto table = SharedTable::create(kSeat);
   const Shape shape{{kSeat.count + 1}};
   std::map<Rank, from_worker::Send> parts;
-  Porter porter(*table, shape, heap(), [&](Rank rank, FromWorker message) {
+  TableAgentSide agent_side(*table, shape, heap(), [&](Rank rank, FromWorker message) {
     parts[rank] = std::get<from_worker::Send>(std::move(message));
   });
   std::vector<std::jthread> workers;
   for (const Rank rank : kSeat) workers.emplace_back([&, rank] { work(*table, rank); });
 
   for (std::uint64_t turn = 1; turn <= kTurns; ++turn) {
-    for (parts.clear(); parts.size() < kSeat.count; porter.collect()) {
-      if (!porter.is_behind()) await_ring(*table);
+    for (parts.clear(); parts.size() < kSeat.count; agent_side.collect()) {
+      if (!agent_side.is_behind()) await_ring(*table);
     }
     const Blob& sent = parts.at(kSeat.first).parcels.at(0).body;
     EXPECT_EQ(chars_in(to_bytes(sent)), parcel_of(kSeat.first, turn));
@@ -67,7 +68,7 @@ TEST(TableOnThreads, LosesNoWakeUpAndReusesNoTrayTooSoon) {
       if (rank + 1 == kElsewhere) {
         delivery.parcels = {{kElsewhere, rank, to_blob(bytes_in(parcel_of(kElsewhere, turn)))}};
       }
-      EXPECT_TRUE(porter.carry(rank, delivery));
+      EXPECT_TRUE(agent_side.carry(rank, delivery));
     }
   }
 }

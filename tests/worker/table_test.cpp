@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "model/codec.hpp"
-#include "protocol/porter.hpp"
-#include "worker/agent_line.hpp"
+#include "protocol/rounds/table_agent_side.hpp"
+#include "worker/connection/agent_connection.hpp"
 
 namespace polder {
 namespace {
@@ -33,11 +33,12 @@ class SeatTable : public testing::Test {
     Position next = positions.at(rank);
     next.levels[0].sent = next.levels[0].sent + 1;
     const std::array peers{static_cast<Rank>(1 - rank), Rank{2}};
-    Tray tray = places.at(rank).begin(next, 4 * Tray::room_for(text.size() + claim.size()));
-    tray.add(Label::kClaim, bytes_in(claim));
-    tray.add(Label::kSources, std::as_bytes(std::span(peers)));
-    for (const Rank peer : peers) tray.add(label_of(peer), bytes_in(text));
-    places.at(rank).post(tray);
+    RoundBuffer round_buffer =
+        places.at(rank).begin(next, 4 * RoundBuffer::room_for(text.size() + claim.size()));
+    round_buffer.add(Label::kClaim, bytes_in(claim));
+    round_buffer.add(Label::kSources, std::as_bytes(std::span(peers)));
+    for (const Rank peer : peers) round_buffer.add(label_of(peer), bytes_in(text));
+    places.at(rank).post(round_buffer);
     positions.at(rank) = next;
   }
 
@@ -46,10 +47,10 @@ class SeatTable : public testing::Test {
   }
 
   void deliver(const std::string& text) {
-    porter.collect();
+    agent_side.collect();
     for (const Rank rank : table.ranks()) {
       const Parcel parcel{Rank{2}, rank, to_blob(bytes_in(text))};
-      EXPECT_TRUE(porter.carry(rank, to_worker::Deliver{.parcels = {parcel}}));
+      EXPECT_TRUE(agent_side.carry(rank, to_worker::Deliver{.parcels = {parcel}}));
     }
   }
 
@@ -57,10 +58,11 @@ class SeatTable : public testing::Test {
   SleeplessTable table{lay()};
   Shape shape{{3}};
   std::vector<FromWorker> heard;
-  Porter porter{table, shape, heap(),
-                [this](Rank, FromWorker message) { heard.push_back(std::move(message)); }};
+  TableAgentSide agent_side{table, shape, heap(), [this](Rank, FromWorker message) {
+                              heard.push_back(std::move(message));
+                            }};
   Duration waiting{};
-  std::array<worker::Place, 2> places{
+  std::array<worker::TableWorkerSide, 2> places{
       {{table, Rank{0}, false, waiting}, {table, Rank{1}, false, waiting}}};
   std::vector<Position> positions{2, Position{{Progress{}}}};
 };
@@ -96,9 +98,9 @@ TEST_F(SeatTable, ALineCancelsAnOrderThatCameWhileItWasTaken) {
     std::size_t received = 0;
   } port;
   port.shared = &table;
-  worker::AgentLine agent(port);
+  worker::AgentConnection agent(port);
   const SavePoint pod_save{Level{1}, Superstep{5}};
-  porter.carry(Rank{0}, port.inbox.emplace_back(to_worker::SaveAt{pod_save, true}));
+  agent_side.carry(Rank{0}, port.inbox.emplace_back(to_worker::SaveAt{pod_save, true}));
   agent.note_saved({kJobLevel, Superstep{1}});
   EXPECT_FALSE(agent.take_save_order(pod_save));
 }
@@ -112,34 +114,35 @@ TEST_F(SeatTable, AParcelUnderAnotherClaimIsNotOpened) {
 TEST_F(SeatTable, PartsUnderDifferentClaimsAreNotJoined) {
   post(0, "");
   post(1, "", "finishing");
-  porter.collect();
+  agent_side.collect();
   ASSERT_EQ(heard.size(), 2);
   EXPECT_EQ(std::get<from_worker::Send>(heard[1]).tally.claim.doing, "finishing");
 }
 
 TEST_F(SeatTable, ATurnIsCollectedWholeUnlessAWorkerIsSlowOrUsesItsLine) {
   post(0, "");
-  EXPECT_FALSE(porter.is_due());
+  EXPECT_FALSE(agent_side.is_due());
   post(1, "");
-  EXPECT_TRUE(porter.is_due());
+  EXPECT_TRUE(agent_side.is_due());
   deliver("");
 
   post(0, "");
-  porter.tell_lead();
-  EXPECT_FALSE(porter.is_due());
-  porter.tell_lead();
-  EXPECT_TRUE(porter.is_due());
+  agent_side.tell_lead();
+  EXPECT_FALSE(agent_side.is_due());
+  agent_side.tell_lead();
+  EXPECT_TRUE(agent_side.is_due());
   post(1, "");
   deliver("");
 
-  EXPECT_FALSE(porter.is_due());
-  porter.note(Rank{1}, from_worker::Send{});
-  EXPECT_TRUE(porter.is_due());
+  EXPECT_FALSE(agent_side.is_due());
+  agent_side.note(Rank{1}, from_worker::Send{});
+  EXPECT_TRUE(agent_side.is_due());
 }
 
-TEST_F(SeatTable, ALeadIsBoundedAndOverwritesNoTray) {
-  for (std::size_t turn = 1; turn <= Table::kTrays; ++turn) post(0, std::string(40 * turn, 'x'));
-  porter.tell_lead();
+TEST_F(SeatTable, ALeadIsBoundedAndOverwritesNoBuffer) {
+  for (std::size_t turn = 1; turn <= Table::kRoundBuffers; ++turn)
+    post(0, std::string(40 * turn, 'x'));
+  agent_side.tell_lead();
   EXPECT_EQ(std::get<from_worker::Ahead>(heard.at(0)).position, positions[0]);
   post(1, "");
   deliver("");
@@ -163,45 +166,46 @@ TEST_F(SeatTable, AnAgentThatIsBehindNeedsNoRing) {
   deliver("");
   ASSERT_EQ(heard.size(), 1);
   EXPECT_EQ(std::get<from_worker::Send>(heard[0]).followers, 1);
-  EXPECT_TRUE(porter.is_behind());
+  EXPECT_TRUE(agent_side.is_behind());
   deliver("");
-  EXPECT_FALSE(porter.is_behind());
+  EXPECT_FALSE(agent_side.is_behind());
 }
 
 TEST_F(SeatTable, TheAgentKnowsWhenAllWaitForIt) {
   for (const std::size_t rank : {0, 1}) post(rank, "");
-  porter.collect();
+  agent_side.collect();
   EXPECT_THROW(parcel(0, Rank{2}), WouldSleep);
-  EXPECT_FALSE(porter.keeps_all_waiting());
+  EXPECT_FALSE(agent_side.keeps_all_waiting());
   EXPECT_THROW(parcel(1, Rank{2}), WouldSleep);
-  EXPECT_TRUE(porter.keeps_all_waiting());
+  EXPECT_TRUE(agent_side.keeps_all_waiting());
   deliver("");
-  EXPECT_FALSE(porter.keeps_all_waiting());  // though they have yet to wake
+  EXPECT_FALSE(agent_side.keeps_all_waiting());  // though they have yet to wake
 }
 
-TEST_F(SeatTable, ATrayDoesNotOvertakeASave) {
+TEST_F(SeatTable, ABufferDoesNotOvertakeASave) {
   places[0].catch_up();
   post(0, "");
-  porter.collect();
+  agent_side.collect();
   EXPECT_TRUE(heard.empty());
-  porter.note(Rank{0}, from_worker::Saved{});
-  porter.collect();
+  agent_side.note(Rank{0}, from_worker::Saved{});
+  agent_side.collect();
   EXPECT_EQ(heard.size(), 1);
 }
 
 TEST_F(SeatTable, AStrayWriteFailsTheJob) {
   post(0, "");
-  std::ranges::fill(std::span(memory).subspan(table.desk(Rank{0}).trays[1]), std::byte{0x7f});
-  porter.collect();
+  std::ranges::fill(std::span(memory).subspan(table.desk(Rank{0}).round_buffers[1]),
+                    std::byte{0x7f});
+  agent_side.collect();
   EXPECT_THAT(std::get<from_worker::Fail>(heard.at(0)).message, testing::HasSubstr("rank 0"));
 }
 
-TEST_F(SeatTable, ATrayCannotSpeakForOtherRanks) {
+TEST_F(SeatTable, ABufferCannotSpeakForOtherRanks) {
   const std::string part = encode(from_worker::Send{.followers = 1}).header;
-  Tray tray = places[0].begin(positions[0], Tray::room_for(part.size()));
-  tray.add(Label::kMessage, bytes_in(part));
-  places[0].post(tray);
-  porter.collect();
+  RoundBuffer round_buffer = places[0].begin(positions[0], RoundBuffer::room_for(part.size()));
+  round_buffer.add(Label::kMessage, bytes_in(part));
+  places[0].post(round_buffer);
+  agent_side.collect();
   EXPECT_TRUE(std::holds_alternative<from_worker::Fail>(heard.at(0)));
 }
 

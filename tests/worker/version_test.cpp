@@ -5,7 +5,7 @@
 #include <random>
 #include <set>
 
-#include "worker/chain_builder.hpp"
+#include "worker/saves/chain_builder.hpp"
 
 namespace polder {
 namespace {

@@ -7,14 +7,14 @@
 
 #include "agent/fingerprint.hpp"
 #include "model/errors.hpp"
-#include "os/files.hpp"
-#include "os/process.hpp"
+#include "os/files/files.hpp"
+#include "os/process/process.hpp"
 
 namespace polder::inputs {
 namespace {
 
 namespace fs = std::filesystem;
-using input_line::Act;
+using input_socket::Act;
 using Kind = Record::Kind;
 
 constexpr std::size_t kMostFilesInSmallFolder = 256;
@@ -132,7 +132,7 @@ void Checker::note_folder(const std::string& name) {
 }
 
 // A part that is read only after a change could belong to another version than those read before.
-void Checker::note_parts(const std::string& name, std::span<const input_line::Part> parts,
+void Checker::note_parts(const std::string& name, std::span<const input_socket::Part> parts,
                          bool has_changed) {
   const Record& known = ledger_.at(name);
   Record news{known.kind, known.digest, false, false, known.first_seen_ns, known.modified_ns};
@@ -153,7 +153,7 @@ void Checker::note_parts(const std::string& name, std::span<const input_line::Pa
 }
 
 Answer Checker::answer(const Question& question) {
-  const input_line::Request& request = question.request;
+  const input_socket::Request& request = question.request;
   const std::string path = request.path.data();
   const std::string name = names_.of(path);
   switch (request.act) {
@@ -215,7 +215,7 @@ Answer Checker::read_from_folder(const std::string& folder, const std::string& n
   if (record.kind == Kind::kSmallFolder) return {stamp && stamp->is_file ? kNowhere : ""};
   if (stamp && (!stamp->is_file || question.request.act != Act::kOpen)) return {};
 
-  const input_line::Part part{digest_of_text(name), contents_.digest_of(name).value_or(0)};
+  const input_socket::Part part{digest_of_text(name), contents_.digest_of(name).value_or(0)};
   const bool is_newer = stamp && std::min(stamp->modified_ns, stamp->changed_ns) >
                                      record.first_seen_ns + kClockSkewNs;
   const auto before = record.parts.find(part.number);
@@ -260,7 +260,7 @@ void Checker::load(const std::string& path) {
   open_files_.add(OpenFiles::kForGood, path, *digest);
 }
 
-Answer Checker::declare(const std::string& name, const input_line::Request& request) {
+Answer Checker::declare(const std::string& name, const input_socket::Request& request) {
   const std::optional<Stamp> stamp = stamp_of(name);
   if (!find(name) && stamp) {
     const bool is_small = stamp->is_file && contents_.has_room_for(stamp->size);
@@ -288,7 +288,7 @@ Answer Checker::declare(const std::string& name, const input_line::Request& requ
 }
 
 // For a process that will not say what it opens. Its other arguments may be its output.
-void Checker::check_arguments(const input_line::Request& request) {
+void Checker::check_arguments(const input_socket::Request& request) {
   for (const std::string& name : arguments_) {
     if (is_script(name) || is_settings(name)) declare(name, request);
   }
@@ -304,7 +304,7 @@ void Checker::check_whole_folder(const std::string& name) {
   note_or_compare("a file in " + name, whole);
 }
 
-void Checker::read_parts(const std::string& name, std::span<const input_line::Part> parts) {
+void Checker::read_parts(const std::string& name, std::span<const input_socket::Part> parts) {
   const Record* record = find(name);
   if (!record) return;
   // A small file's parts count too, since it may be the index of a mosaic.

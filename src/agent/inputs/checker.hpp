@@ -8,13 +8,13 @@
 #include "agent/inputs/ledger.hpp"
 #include "agent/inputs/names.hpp"
 #include "agent/inputs/open_files.hpp"
-#include "os/input_line.hpp"
+#include "os/ipc/input_socket.hpp"
 
 namespace polder::inputs {
 
 struct Question {
-  input_line::Request request;
-  std::vector<input_line::Part> parts;
+  input_socket::Request request;
+  std::vector<input_socket::Part> parts;
   pid_t process = 0;
 };
 
@@ -48,7 +48,7 @@ class Checker {
   void note_or_compare(const std::string& name, const Record& record);
   void note_file(const std::string& name, Record::Kind kind, bool may_copy);
   void note_folder(const std::string& name);
-  void note_parts(const std::string& name, std::span<const input_line::Part> parts,
+  void note_parts(const std::string& name, std::span<const input_socket::Part> parts,
                   bool has_changed);
 
   Answer read(const std::string& name, const Question& question);
@@ -57,10 +57,10 @@ class Checker {
   Answer read_copy(const std::string& name, const Record& record);
   void list(const std::string& name);
   void load(const std::string& path);
-  Answer declare(const std::string& name, const input_line::Request& request);
-  void check_arguments(const input_line::Request& request);
+  Answer declare(const std::string& name, const input_socket::Request& request);
+  void check_arguments(const input_socket::Request& request);
   void check_whole_folder(const std::string& name);
-  void read_parts(const std::string& name, std::span<const input_line::Part> parts);
+  void read_parts(const std::string& name, std::span<const input_socket::Part> parts);
 
   Contents& contents_;
   Names names_;

@@ -9,7 +9,7 @@
 #include <chrono>
 #include <fstream>
 
-#include "os/files.hpp"
+#include "os/files/files.hpp"
 
 namespace polder::inputs {
 namespace {

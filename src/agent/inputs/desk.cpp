@@ -45,7 +45,7 @@ Desk::Desk(asio::io_context& loop, const AgentOptions& options, Store store, Han
   constexpr std::string_view kWhat = "cannot make the socket on which workers name their inputs";
   socket_.assign(checked(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), kWhat));
   sockaddr_un address{};
-  const socklen_t length = input_line::address_of(socket_name_.c_str(), address);
+  const socklen_t length = input_socket::address_of(socket_name_.c_str(), address);
   const int on = 1;
   checked(::setsockopt(socket_.native_handle(), SOL_SOCKET, SO_PASSCRED, &on, sizeof on), kWhat);
   checked(::bind(socket_.native_handle(), reinterpret_cast<sockaddr*>(&address), length), kWhat);
@@ -76,7 +76,7 @@ void Desk::listen() {
 std::optional<Desk::Caller> Desk::receive() {
   Caller caller;
   Question& question = caller.question;
-  std::array<input_line::Part, input_line::kMostParts> parts;
+  std::array<input_socket::Part, input_socket::kMostParts> parts;
   std::array into{iovec{&question.request, sizeof question.request}, iovec{&parts, sizeof parts}};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
   msghdr message{&caller.address, sizeof caller.address, into.data(),

@@ -3,7 +3,7 @@
 #include "agent/folder.hpp"
 #include "agent/inputs/contents.hpp"
 #include "model/codec.hpp"
-#include "os/frame_file.hpp"
+#include "os/files/frame_file.hpp"
 
 namespace polder::inputs {
 namespace {

@@ -74,7 +74,7 @@ Store Guard::store() {
 }
 
 std::map<std::string, std::string> Guard::environment() const {
-  return {{input_line::kSocketVariable, desk_.socket_name()},
+  return {{input_socket::kSocketVariable, desk_.socket_name()},
           {"LD_PRELOAD", appended("LD_PRELOAD", preload_.path())},
           // Or a program that is built with AddressSanitizer would refuse to start.
           {"ASAN_OPTIONS", appended("ASAN_OPTIONS", "verify_asan_link_order=0")}};

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "model/codec.hpp"
-#include "os/address.hpp"
-#include "os/files.hpp"
+#include "os/files/files.hpp"
+#include "os/net/address.hpp"
 
 namespace polder::remote {
 namespace {

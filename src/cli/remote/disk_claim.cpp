@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "agent/folder.hpp"
-#include "os/files.hpp"
+#include "os/files/files.hpp"
 
 namespace polder::remote {
 namespace {

@@ -10,9 +10,9 @@
 #include "cli/ports.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
-#include "os/address.hpp"
-#include "os/files.hpp"
-#include "os/key.hpp"
+#include "os/files/files.hpp"
+#include "os/net/address.hpp"
+#include "os/net/job_key.hpp"
 
 namespace polder::remote {
 namespace {

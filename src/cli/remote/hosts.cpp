@@ -8,8 +8,8 @@
 #include <sstream>
 
 #include "model/errors.hpp"
-#include "os/files.hpp"
-#include "os/process.hpp"
+#include "os/files/files.hpp"
+#include "os/process/process.hpp"
 
 namespace polder::remote {
 namespace {

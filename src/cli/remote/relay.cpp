@@ -13,7 +13,7 @@
 #include "cli/remote/disk_claim.hpp"
 #include "cli/remote/wire.hpp"
 #include "model/errors.hpp"
-#include "os/files.hpp"
+#include "os/files/files.hpp"
 
 namespace polder::remote {
 namespace {

@@ -13,9 +13,9 @@
 #include "cli/remote/stream_writer.hpp"
 #include "cli/remote/wire.hpp"
 #include "cli/terminal.hpp"
-#include "os/address.hpp"
-#include "os/files.hpp"
-#include "os/spawn.hpp"
+#include "os/files/files.hpp"
+#include "os/net/address.hpp"
+#include "os/process/spawn.hpp"
 
 namespace polder::remote {
 namespace {

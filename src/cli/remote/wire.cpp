@@ -6,7 +6,7 @@
 #include <array>
 #include <cereal/external/base64.hpp>
 
-#include "os/line_sink.hpp"
+#include "os/files/line_sink.hpp"
 
 namespace polder::remote {
 namespace {

@@ -30,7 +30,7 @@ class LogArbiter {
   PodView view_;
   std::map<MachineId, LogTestimony> testimonies_;
   std::optional<LogRuling> ruling_;
-  Stopwatch searching_;
+  ConditionTimer searching_;
   Throttle reminding_;
 };
 

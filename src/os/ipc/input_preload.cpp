@@ -1,0 +1,154 @@
+// The library that an agent preloads into its workers. Before the C library opens a file by name,
+// this asks the agent, which checks the job's inputs and may name its copy of one instead.
+#undef _FORTIFY_SOURCE
+#include <dirent.h>
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdarg>
+#include <cstdio>
+#include <cstring>
+
+#include "os/ipc/input_socket.hpp"
+
+namespace {
+
+using polder::input_socket::Act;
+
+// The path to use in place of the program's.
+class Redirected {
+ public:
+  Redirected(Act act, int folder, const char* path) {
+    const int error = errno;
+    const char* answer = polder::input_socket::ask(act, folder, path, other_);
+    path_ = answer != nullptr ? answer : path;
+    errno = error;
+  }
+  Redirected(Act act, const char* path) : Redirected(act, AT_FDCWD, path) {}
+
+  const char* path() const { return path_; }
+
+  // A copy is reached through a link.
+  int without_if_copy(int flags, int no_follow) const {
+    return path_ == other_.data() ? flags & ~no_follow : flags;
+  }
+
+ private:
+  polder::input_socket::Path other_;
+  const char* path_;
+};
+
+Act act_of(int flags) {
+  if ((flags & (O_DIRECTORY | O_PATH)) != 0) return Act::kStat;
+  return (flags & O_ACCMODE) == O_RDONLY ? Act::kOpen : Act::kWrite;
+}
+
+Act act_of(const char* mode) {
+  return mode[0] == 'r' && std::strchr(mode, '+') == nullptr ? Act::kOpen : Act::kWrite;
+}
+
+mode_t mode_in(int flags, va_list rest) {
+  const bool creates = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
+  return creates ? va_arg(rest, mode_t) : 0;
+}
+
+// The definition that this library hides.
+#define NEXT(name)                                                                \
+  [] {                                                                            \
+    static void* const next = ::dlsym(RTLD_NEXT, #name);                          \
+    return reinterpret_cast<decltype(&::name)>(next); /* NOLINT(*-parentheses) */ \
+  }()
+
+int open_at(int folder, const char* path, int flags, mode_t mode) {
+  const Redirected file(act_of(flags), folder, path);
+  return NEXT(openat)(folder, file.path(), file.without_if_copy(flags, O_NOFOLLOW), mode);
+}
+
+// At once, so that a library has next to no time to change between its loading and its check.
+[[gnu::constructor]] void check_code() { polder::input_socket::report_loaded_code(); }
+
+}  // namespace
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+void polder_redirects_reads() {}
+
+int open(const char* path, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  const mode_t mode = mode_in(flags, rest);
+  va_end(rest);
+  return open_at(AT_FDCWD, path, flags, mode);
+}
+
+int openat(int folder, const char* path, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  const mode_t mode = mode_in(flags, rest);
+  va_end(rest);
+  return open_at(folder, path, flags, mode);
+}
+
+// Programs that were built with _FORTIFY_SOURCE call these two.
+int __open_2(const char* path, int flags) { return open_at(AT_FDCWD, path, flags, 0); }
+int __openat_2(int folder, const char* path, int flags) { return open_at(folder, path, flags, 0); }
+
+FILE* fopen(const char* path, const char* mode) {
+  return NEXT(fopen)(Redirected(act_of(mode), path).path(), mode);
+}
+
+FILE* freopen(const char* path, const char* mode, FILE* stream) {
+  return NEXT(freopen)(Redirected(act_of(mode), path).path(), mode, stream);
+}
+
+DIR* opendir(const char* path) { return NEXT(opendir)(Redirected(Act::kList, path).path()); }
+
+int stat(const char* path, struct stat* status) noexcept {
+  return NEXT(stat)(Redirected(Act::kStat, path).path(), status);
+}
+
+// Programs that were built against glibc 2.32 or older call this one.
+int __xstat(int /*version*/, const char* path, struct stat* status) { return stat(path, status); }
+
+int fstatat(int folder, const char* path, struct stat* status, int flags) noexcept {
+  if ((flags & AT_SYMLINK_NOFOLLOW) != 0) return NEXT(fstatat)(folder, path, status, flags);
+  return NEXT(fstatat)(folder, Redirected(Act::kStat, folder, path).path(), status, flags);
+}
+
+int statx(int folder, const char* path, int flags, unsigned mask, struct statx* status) noexcept {
+  if ((flags & AT_SYMLINK_NOFOLLOW) != 0) return NEXT(statx)(folder, path, flags, mask, status);
+  return NEXT(statx)(folder, Redirected(Act::kStat, folder, path).path(), flags, mask, status);
+}
+
+int access(const char* path, int mode) noexcept {
+  if ((mode & (W_OK | X_OK)) != 0) return NEXT(access)(path, mode);
+  return NEXT(access)(Redirected(Act::kStat, path).path(), mode);
+}
+
+int rename(const char* from, const char* to) noexcept {
+  return NEXT(rename)(from, Redirected(Act::kWrite, to).path());
+}
+
+}  // extern "C"
+#pragma GCC visibility pop
+
+// On a 64-bit system, the names for large files mean the same.
+asm(R"(
+  .macro also name, same
+    .globl \name
+    .set \name, \same
+  .endm
+  also open64, open
+  also openat64, openat
+  also __open64_2, __open_2
+  also __openat64_2, __openat_2
+  also fopen64, fopen
+  also freopen64, freopen
+  also stat64, stat
+  also __xstat64, __xstat
+  also fstatat64, fstatat
+)");

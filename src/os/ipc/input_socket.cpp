@@ -1,0 +1,119 @@
+#include "os/ipc/input_socket.hpp"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <link.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <string_view>
+
+namespace polder::input_socket {
+namespace {
+
+// What the system's packages own is the administrator's to keep alike, and the rest is not files.
+constexpr std::array<std::string_view, 10> kSystemFolders{
+    "/usr/lib/", "/usr/lib64/", "/usr/bin/", "/usr/sbin/", "/lib/",
+    "/lib64/",   "/bin/",       "/proc/",    "/sys/",      "/dev/"};
+
+bool is_of_the_system(std::string_view path) {
+  return !path.starts_with("/dev/shm/") &&
+         std::ranges::any_of(kSystemFolders, [&](auto folder) { return path.starts_with(folder); });
+}
+
+bool make_absolute(int folder, const char* path, Path& absolute) {
+  if (path[0] == '/') {
+    absolute[0] = '\0';
+  } else if (folder == AT_FDCWD) {
+    if (::getcwd(absolute.data(), absolute.size()) == nullptr) return false;
+  } else {
+    std::array<char, 32> link{};
+    std::snprintf(link.data(), link.size(), "/proc/self/fd/%d", folder);
+    if (::readlink(link.data(), absolute.data(), absolute.size() - 1) < 0) return false;
+  }
+  const std::size_t used = std::strlen(absolute.data());
+  const auto room = static_cast<int>(absolute.size() - used);
+  return std::snprintf(&absolute[used], room, "%s%s", used > 0 ? "/" : "", path) < room;
+}
+
+// Returns the answer's length, or -1.
+ssize_t converse(int line, const char* agent, std::span<iovec> request, Path& answer) {
+  sockaddr_un address{AF_UNIX};
+  auto* generic = reinterpret_cast<sockaddr*>(&address);
+  const timeval patience{.tv_sec = 1};
+  if (::bind(line, generic, sizeof address.sun_family) < 0 ||
+      ::connect(line, generic, address_of(agent, address)) < 0 ||
+      ::setsockopt(line, SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience) < 0) {
+    return -1;
+  }
+  const msghdr message{.msg_iov = request.data(), .msg_iovlen = request.size()};
+  if (TEMP_FAILURE_RETRY(::sendmsg(line, &message, 0)) < 0) return -1;
+  while (true) {
+    const ssize_t length = ::recv(line, answer.data(), answer.size() - 1, 0);
+    // An empty datagram asks only whether the agent is still there.
+    if (length >= 0 || TEMP_FAILURE_RETRY(::send(line, "", 0, 0)) < 0) return length;
+  }
+}
+
+}  // namespace
+
+socklen_t address_of(const char* name, sockaddr_un& address) {
+  const std::size_t length = ::strnlen(name, sizeof address.sun_path - 1);
+  address = {AF_UNIX};
+  std::memcpy(&address.sun_path[1], name, length);
+  return sizeof address.sun_family + 1 + length;
+}
+
+const char* ask(Act act, int folder, const char* path, Path& other, std::span<const Part> parts) {
+  const char* agent = std::getenv(kSocketVariable);
+  if (agent == nullptr || path == nullptr || path[0] == '\0') return path;
+  Request request{act};
+  if (!make_absolute(folder, path, request.path)) return path;
+  request.is_redirected = !is_of_the_system(request.path.data());
+  if (act >= Act::kStart) {
+    request.is_redirected &= ::dlsym(RTLD_DEFAULT, kRedirectsSymbol) != nullptr;
+  } else if (!request.is_redirected) {
+    return path;
+  }
+
+  const int line = ::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  if (line < 0) return nullptr;
+  std::array message{iovec{&request, sizeof request},
+                     iovec{const_cast<Part*>(parts.data()), parts.size_bytes()}};
+  const ssize_t length = converse(line, agent, message, other);
+  ::close(line);
+  if (length < 0) return nullptr;
+  other[length] = '\0';
+  return length > 0 ? other.data() : path;
+}
+
+// Every superstep calls this, so it looks no further than the loader's count of loads.
+void report_loaded_code() {
+  static std::atomic<unsigned long long> reported = 0;
+  const auto report = [](dl_phdr_info* object, std::size_t, void*) {
+    const bool is_executable = object->dlpi_name[0] == '\0';
+    if (is_executable && reported.load(std::memory_order_relaxed) == object->dlpi_adds) return 1;
+    reported = object->dlpi_adds;
+    Path executable{};
+    if (is_executable && ::readlink("/proc/self/exe", executable.data(), PATH_MAX - 1) < 0)
+      return 0;
+    const char* path = is_executable ? executable.data() : object->dlpi_name;
+    Path unused;
+    if (std::strchr(path, '/') != nullptr) ask(Act::kLoad, AT_FDCWD, path, unused);
+    return 0;
+  };
+  ::dl_iterate_phdr(report, nullptr);
+}
+
+void report_start() {
+  report_loaded_code();
+  Path unused;
+  ask(Act::kStart, AT_FDCWD, "/", unused);
+}
+
+}  // namespace polder::input_socket

@@ -1,0 +1,64 @@
+// How any process under a worker tells its agent what it is about to read: one datagram each way.
+// The preloaded library uses this too, so it allocates nothing and needs no C++ runtime.
+#pragma once
+
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <array>
+#include <climits>
+#include <cstdint>
+#include <span>
+
+namespace polder::input_socket {
+
+// Holds the name of the agent's socket, in the abstract namespace.
+inline constexpr const char* kSocketVariable = "POLDER_INPUTS";
+
+// A symbol of the preloaded library.
+inline constexpr const char* kRedirectsSymbol = "polder_redirects_reads";
+
+enum class Act : std::uint8_t {
+  kOpen,
+  kStat,
+  kList,
+  kWrite,
+  kLoad,   // as native code
+  kStart,  // of a worker, with no path
+  kDeclare,
+  kDeclareInParts,
+  kReadParts,
+};
+
+using Path = std::array<char, PATH_MAX>;
+
+// The parts follow it, in the same datagram.
+struct Request {
+  Act act{};
+  bool is_redirected = true;  // this process would open a copy if told to
+  Path path{};                // absolute
+};
+
+struct Part {
+  std::uint64_t number = 0;
+  std::uint64_t digest = 0;
+};
+inline constexpr std::size_t kMostParts = 2048;
+
+// The path that the process should use: `path` itself, or one that is written to `other`. A
+// relative path starts at the descriptor `folder`. Null if there is an agent, but it cannot be
+// reached. To a declaration, the agent answers with a digest in place of a path. An agent that
+// refuses gives no answer, but ends the job.
+const char* ask(Act act, int folder, const char* path, Path& other,
+                std::span<const Part> parts = {});
+
+// Tells the agent of the executable and its libraries, if any are new since the last call.
+void report_loaded_code();
+
+// The same, for a worker that joins its job.
+void report_start();
+
+// Returns the address's length.
+socklen_t address_of(const char* name, sockaddr_un& address);
+
+}  // namespace polder::input_socket

@@ -1,0 +1,125 @@
+#include "os/net/link.hpp"
+
+#include <sys/socket.h>
+
+#include <asio/post.hpp>
+
+#include "model/errors.hpp"
+
+namespace polder {
+namespace {
+
+// Enough to make a system call cheap, and little enough to be still in the cache for it.
+constexpr std::size_t kWriteBytes = std::size_t{192} * 1024;
+
+}  // namespace
+
+Link::Link(asio::io_context& loop, Connection connection, Allocator& allocator,
+           std::size_t queue_limit_bytes, LinkCounters& counters, Handlers handlers)
+    : loop_(loop),
+      socket_(loop, connection.socket.release()),
+      tls_(std::move(connection.tls)),
+      reader_(allocator),
+      writer_(queue_limit_bytes),
+      counters_(counters),
+      handlers_(std::move(handlers)) {
+  ++counters_.links;
+}
+
+void Link::start() {
+  // Frames may have come along with the hello.
+  asio::post(loop_, [self = shared_from_this()] { self->receive(); });
+}
+
+void Link::receive() {
+  while (socket_.is_open()) {
+    std::optional<Frame> frame;
+    try {
+      const std::size_t size = tls_->decrypt(reader_.space());
+      if (size == 0) break;
+      frame = reader_.filled(size);
+    } catch (const Malformed&) {
+      return fail();
+    }
+    if (frame) handlers_.on_frame(*this, std::move(*frame));
+  }
+  if (!socket_.is_open()) return;
+  const std::span<std::byte> space = tls_->input_space();
+  socket_.async_read_some(asio::buffer(space.data(), space.size()),
+                          [self = shared_from_this()](std::error_code error, std::size_t size) {
+                            if (error || !self->socket_.is_open()) return self->fail();
+                            self->was_used_ = true;
+                            self->counters_.bytes_received += size;
+                            self->tls_->input_filled(size);
+                            self->receive();
+                          });
+}
+
+void Link::send(Frame frame) {
+  was_used_ = true;
+  if (!writer_.push(std::move(frame))) ++counters_.frames_dropped;
+  if (!will_write_) write_soon();
+}
+
+void Link::write_soon() {
+  will_write_ = true;
+  asio::post(loop_, [self = shared_from_this()] { self->write(); });
+}
+
+void Link::write() {
+  will_write_ = false;
+  if (!socket_.is_open()) return;
+  try {
+    if (tls_->output().empty()) encrypt_some();
+  } catch (const Malformed&) {
+    return fail();
+  }
+  // After an error the reader ends the link, once it has taken all that the peer did send.
+  if (!write_output()) return;
+  if (!tls_->output().empty()) {
+    will_write_ = true;
+    socket_.async_wait(asio::posix::descriptor_base::wait_write,
+                       [self = shared_from_this()](std::error_code) { self->write(); });
+  } else if (writer_.frames() > 0) {
+    write_soon();
+  }
+}
+
+void Link::encrypt_some() {
+  while (tls_->output().size() < kWriteBytes) {
+    const std::span<const std::byte> run = writer_.next();
+    if (run.empty()) return tls_->seal();
+    tls_->encrypt(run);
+  }
+}
+
+// False if the connection is broken.
+bool Link::write_output() {
+  const std::string_view output = tls_->output();
+  const ssize_t count =
+      ::send(socket_.native_handle(), output.data(), output.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (count < 0) return errno == EAGAIN;
+  counters_.bytes_sent += static_cast<std::size_t>(count);
+  tls_->output_sent(static_cast<std::size_t>(count));
+  return true;
+}
+
+void Link::say_goodbye() {
+  tls_->say_goodbye();
+  write_output();
+}
+
+void Link::fail() {
+  if (!socket_.is_open()) return;
+  close();
+  handlers_.on_end(*this, tls_->peer_said_goodbye());
+}
+
+void Link::close() {
+  if (!socket_.is_open()) return;
+  socket_.close();
+  counters_.frames_dropped += writer_.frames();
+  --counters_.links;
+}
+
+}  // namespace polder

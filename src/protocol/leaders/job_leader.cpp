@@ -1,0 +1,211 @@
+#include "protocol/leaders/job_leader.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "protocol/leaders/pod_tree.hpp"
+
+namespace polder {
+namespace {
+
+// A job save costs about three lines, and may take half a percent of the run.
+constexpr int kJobSaveSpacing = 600;
+constexpr Duration kShortestJobSaveGap = 5s;
+// This leaves a minute to reach the line and write it, before the last job save is three minutes
+// old.
+constexpr Duration kLongestJobSaveGap = 120s;
+constexpr Duration kLongestStartUp = 30s;
+
+}  // namespace
+
+JobLeader::JobLeader(Context& context, const PodSummaries& pod_summaries)
+    : context_(context),
+      pod_summaries_(pod_summaries),
+      decisions_(context.decisions),
+      // A position waits for a heartbeat at each level of the leaders' tree.
+      save_point_picker_((3 + tree_height(context.settings.shape)) * kHeartbeat),
+      named_(context.now),
+      stored_(context.now),
+      storing_since_(context.now) {
+  // A successor cannot tell how old the job save is. If each waited afresh, none might ever come.
+  if (context.roster->view(Pod{0}).number > ViewNumber{}) stored_ -= kLongestJobSaveGap;
+}
+
+bool JobLeader::all_pods(const auto& predicate) const {
+  return std::ranges::all_of(pod_summaries_.summaries(), predicate, &Summary::standing);
+}
+
+// Only the disks need a line of a pod whose base is past it.
+bool JobLeader::was_missed(Superstep line) const {
+  const bool is_for_disks = context_.is_for_disks({kJobLevel, line});
+  return !all_pods([&](const Summary::Standing& pod) {
+    return !pod.missed.contains(line) ||
+           (pod.base.position[kJobLevel].superstep >= line && !is_for_disks);
+  });
+}
+
+void JobLeader::think() {
+  const auto by_job_progress = [](const Summary& pod) {
+    const Progress& progress = pod.spread.fastest[kJobLevel];
+    return std::pair(progress.sent, progress.superstep);
+  };
+  const Summary& leading =
+      *std::ranges::max_element(pod_summaries_.summaries(), {}, by_job_progress);
+  save_point_picker_.observe(context_.now, Position{{leading.spread.fastest[kJobLevel]}});
+
+  // A line right after the first superstep would find no memory warmed for it, and save little.
+  const Save& origin = context_.directory.origin(leading.pod);
+  if (leading.spread.slowest == origin.position && context_.now - stored_ < kLongestStartUp) {
+    named_ = context_.now;
+  }
+
+  if (context_.settings.protect) {
+    commit_lines();
+    announce_line();
+    complete_job_save();
+    announce_job_save();
+    name_line();
+  }
+  stop_if_asked();
+  if (all_pods([](const Summary::Standing& pod) { return pod.condition.done; }) &&
+      decisions_.printed >= leading.spread.fastest[kJobLevel].sent) {
+    context_.conclude(Outcome::kFinished, "");
+  }
+}
+
+// The pod has changed its view since, and may have lost a line with the machines that left.
+bool JobLeader::is_outdated(const Summary& pod) const {
+  const Roster& roster = *context_.roster;
+  return roster.has(pod.pod) && roster.view(pod.pod).number > pod.edition.first;
+}
+
+// A pod whose base is already past a line needs nothing from before it, so it agrees to that line.
+void JobLeader::commit_lines() {
+  const auto commit = [&](const Save& save) {
+    const Progress& progress = save.position[kJobLevel];
+    if (progress.superstep <= decisions_.committed || progress.passed > decisions_.printed) return;
+    const auto has_it = [&](const Summary& pod) {
+      return !is_outdated(pod) &&
+             std::ranges::count(pod.standing.lines, progress.superstep, job_superstep) > 0;
+    };
+    const auto agrees = [&](const Summary& pod) {
+      return job_superstep(pod.standing.base) >= progress.superstep || has_it(pod);
+    };
+    if (std::ranges::all_of(pod_summaries_.summaries(), agrees))
+      decisions_.committed = progress.superstep;
+    if (std::ranges::all_of(pod_summaries_.summaries(), has_it))
+      decisions_.shared = progress.superstep;
+  };
+  for (const Summary& pod : pod_summaries_.summaries()) {
+    std::ranges::for_each(pod.standing.lines, commit);
+    // No pod takes a line again once its base is past it, so that base must stand in for it.
+    const Save& base = pod.standing.base;
+    const auto lost = pod.standing.missed.upper_bound(decisions_.committed);
+    if (lost != pod.standing.missed.end() && *lost <= base.position[kJobLevel].superstep) {
+      commit(base);
+    }
+  }
+}
+
+// A commit may die with this root, or with a leader, and then pods start from before the line.
+void JobLeader::announce_line() {
+  Superstep line = decisions_.committed;
+  for (const Summary& pod : pod_summaries_.summaries()) {
+    line = std::min(line, pod.standing.saved[kJobLevel].superstep);
+  }
+  decisions_.saved = std::max(decisions_.saved, line);
+}
+
+void JobLeader::complete_job_save() {
+  const Superstep line = decisions_.storing;
+  // What a pod stored in an earlier view may be on other disks than it should be on now.
+  const auto has_stored = [&](const Summary& pod) {
+    const Condition& condition = pod.standing.condition;
+    return condition.stored == line && condition.placement == context_.roster->placement(pod.pod);
+  };
+  if (context_.directory.knows_all() && line > decisions_.job_save && line <= decisions_.saved &&
+      std::ranges::all_of(pod_summaries_.summaries(), has_stored)) {
+    decisions_.job_save = line;
+    stored_ = storing_since_;
+  }
+  if (context_.save_interval(kJobLevel) > 0 && (line == decisions_.job_save || was_missed(line))) {
+    decisions_.storing = std::max(line, decisions_.committed);
+  }
+}
+
+// Any of these disks then keeps a resume from starting anew, whatever files it finds.
+void JobLeader::announce_job_save() {
+  Superstep line = decisions_.job_save;
+  for (const Summary& pod : pod_summaries_.summaries()) {
+    line = std::min(line, pod.standing.condition.recorded);
+  }
+  if (line <= decisions_.recorded) return;
+  decisions_.recorded = line;
+  context_.emit(effect::Note{"job_save",
+                             fmt::format("superstep {} is on disks", index(line)),
+                             std::nullopt,
+                             {{"superstep", index(line)}}});
+}
+
+bool JobLeader::is_job_save_due() const {
+  if (decisions_.storing > decisions_.job_save) return was_missed(decisions_.storing);
+  const Duration spacing = std::clamp<Duration>(kJobSaveSpacing * pod_summaries_.save_cost(),
+                                                kShortestJobSaveGap, kLongestJobSaveGap);
+  return stop_after_ || context_.now - stored_ >= spacing;
+}
+
+bool JobLeader::is_line_due() const {
+  if (context_.save_interval(kJobLevel) > 0) return was_missed(decisions_.storing);
+  // Pods that save at fixed intervals need lines only for the disks.
+  if (!context_.settings.save_every.empty()) return is_job_save_due();
+  const bool are_disks_behind =
+      decisions_.storing <= decisions_.job_save && context_.now - stored_ >= kLongestJobSaveGap;
+  return all_pods([&](const Summary::Standing& pod) { return pod.has_room(decisions_); }) &&
+         (are_disks_behind || context_.now - named_ >= pod_summaries_.save_interval());
+}
+
+void JobLeader::name_line() {
+  if (stop_after_ && decisions_.job_save >= *stop_after_) return;  // only its records are due
+  const bool fixed = context_.save_interval(kJobLevel) > 0;
+  const bool hurry = stop_after_ || !all_pods([](const Summary::Standing& pod) {
+                       return !pod.wants_line && !pod.condition.pressed;
+                     });
+  const Superstep named = decisions_.next_line.superstep;
+  // The job stands still for a full log, so the very next superstep cannot be missed for long.
+  const bool full = pod_summaries_.is_any_log_full();
+  const auto aim = [&] {
+    return (full ? save_point_picker_.next(kJobLevel) : save_point_picker_.ahead(kJobLevel, hurry))
+        .superstep;
+  };
+  if (named <= decisions_.committed) {
+    save_point_picker_.note_hit();
+    const bool storing = decisions_.storing > decisions_.job_save;
+    if (stop_after_ && storing && !was_missed(decisions_.storing) && !full) return;
+    if (!is_line_due() && !hurry) return;
+  } else if (was_missed(named)) {
+    if (!full) save_point_picker_.note_miss();
+  } else if (!hurry || (hurried_ && !full) || aim() >= named ||
+             !all_pods([](const Summary::Standing& pod) { return !pod.recovering; })) {
+    return;  // a line is brought forward only on fresh news of every pod
+  }
+
+  const Superstep line = std::max(aim(), decisions_.committed + 1);
+  decisions_.next_line = {decisions_.next_line.serial + 1, line};
+  if (!fixed && is_job_save_due()) {
+    decisions_.storing = std::max(decisions_.storing, line);
+    storing_since_ = context_.now;
+  }
+  named_ = context_.now;
+  hurried_ = hurry;
+}
+
+void JobLeader::stop_if_asked() {
+  if (!decisions_.stopping) return;
+  if (!stop_after_) stop_after_ = pod_summaries_.own().spread.slowest[kJobLevel].superstep + 1;
+  if (!context_.settings.protect || decisions_.recorded >= *stop_after_) {
+    context_.conclude_as_asked();
+  }
+}
+
+}  // namespace polder

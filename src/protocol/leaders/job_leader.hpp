@@ -1,0 +1,40 @@
+// The root's decisions for the whole job: when to take a line, when one counts, when it is a job
+// save, and when the job is over.
+#pragma once
+
+#include "protocol/leaders/pod_summaries.hpp"
+#include "protocol/saves/save_point_picker.hpp"
+
+namespace polder {
+
+class JobLeader {
+ public:
+  JobLeader(Context& context, const PodSummaries& pod_summaries);
+
+  void think();
+
+ private:
+  bool all_pods(const auto& predicate) const;
+  bool was_missed(Superstep line) const;
+  bool is_outdated(const Summary& pod) const;
+  void commit_lines();
+  void announce_line();
+  void complete_job_save();
+  void announce_job_save();
+  bool is_job_save_due() const;
+  bool is_line_due() const;
+  void name_line();
+  void stop_if_asked();
+
+  Context& context_;
+  const PodSummaries& pod_summaries_;
+  JobDecisions& decisions_;
+  SavePointPicker save_point_picker_;
+  Time named_;
+  Time stored_;  // when the last job save's line was named
+  Time storing_since_;
+  bool hurried_ = false;
+  std::optional<Superstep> stop_after_;
+};
+
+}  // namespace polder

@@ -1,0 +1,56 @@
+#include "protocol/leaders/member_reports.hpp"
+
+#include <algorithm>
+
+namespace polder {
+
+void MemberReports::receive(MachineId from, Report report) {
+  Report& known = reports_[from];
+  if (report.standing != known.standing || report.standing.condition.pressed)
+    context_.stirred = true;
+  known = std::move(report);
+}
+
+bool MemberReports::is_complete() const {
+  return std::ranges::all_of(machines_, [&](const Member& m) { return reports_.contains(m.id); });
+}
+
+std::map<std::uint64_t, Stock> MemberReports::holdings(const Save& base) const {
+  std::map<std::uint64_t, Stock> found;
+  for (const auto& [id, report] : reports_) {
+    for (const Holding& holding : report.standing.images) {
+      if (!context_.must_keep(holding.save, base)) continue;
+      Stock& stock = found[ordinal(holding.save)];
+      stock.save = holding.save;
+      stock.holders[holding.seat].insert(id);
+    }
+  }
+  return found;
+}
+
+// A promise takes every member's word, so any one of them can rule it out.
+std::uint64_t MemberReports::vouched() const {
+  std::uint64_t vouched = kAnySave;
+  for (const auto& [id, report] : reports_) vouched = std::min(vouched, report.vouched);
+  return vouched;
+}
+
+Burden MemberReports::burden() const {
+  Burden burden;
+  for (const auto& [id, report] : reports_) burden.include(report.burden);
+  return burden;
+}
+
+bool MemberReports::do_all_wait() const {
+  return std::ranges::all_of(reports_, [](const auto& entry) { return entry.second.waits; });
+}
+
+std::optional<Member> MemberReports::draining_member() const {
+  for (const Member& machine : machines_) {
+    const auto report = reports_.find(machine.id);
+    if (report != reports_.end() && report->second.standing.draining) return machine;
+  }
+  return std::nullopt;
+}
+
+}  // namespace polder

@@ -1,0 +1,34 @@
+// The latest reports of a pod's members in one view, and what they add up to.
+#pragma once
+
+#include "protocol/context.hpp"
+
+namespace polder {
+
+class MemberReports {
+ public:
+  MemberReports(Context& context, const std::vector<Member>& machines)
+      : context_(context), machines_(machines) {}
+
+  void receive(MachineId from, Report report);
+  void forget(MachineId machine) { reports_.erase(machine); }
+
+  const std::map<MachineId, Report>& reports() const { return reports_; }
+  const Report& of(const Member& machine) const { return reports_.at(machine.id); }
+  bool is_complete() const;
+
+  // The saves that a pod with that base must keep, by ordinal, whole or not.
+  std::map<std::uint64_t, Stock> holdings(const Save& base) const;
+  std::uint64_t vouched() const;
+
+  Burden burden() const;
+  bool do_all_wait() const;
+  std::optional<Member> draining_member() const;
+
+ private:
+  Context& context_;
+  const std::vector<Member>& machines_;
+  std::map<MachineId, Report> reports_;
+};
+
+}  // namespace polder

@@ -1,0 +1,52 @@
+#include "protocol/leaders/order_sender.hpp"
+
+namespace polder {
+namespace {
+
+// Each member's new copy changes the holders. Telling all members of each at once would cost the
+// square of the pod's size, on the thread that carries the leader's halos.
+Orders::Standing without_holders(Orders::Standing standing) {
+  for (Stock& stock : standing.stock) stock.holders.clear();
+  return standing;
+}
+
+}  // namespace
+
+// Compares with the last call.
+bool OrderSender::is_news(const Orders::Standing& standing,
+                          const std::vector<Orders::Limits>& limits) {
+  std::vector<Round> permits;
+  if (pod_summaries_.own().standing.condition.pressed) {
+    for (const Orders::Limits& at_level : limits)
+      permits.insert(permits.end(), {at_level.floor, at_level.permit});
+  }
+  // This moves with every round, and can wait.
+  sent_decisions_.printed = context_.decisions.printed;
+  Orders::Standing urgent = without_holders(standing);
+  if (urgent == sent_ && context_.decisions == sent_decisions_ && permits == sent_permits_) {
+    return false;
+  }
+  sent_ = std::move(urgent);
+  sent_decisions_ = context_.decisions;
+  sent_permits_ = std::move(permits);
+  return true;
+}
+
+void OrderSender::send(const Orders::Standing& standing, const std::vector<Orders::Limits>& limits,
+                       const std::map<MachineId, Report>& reports) {
+  const bool changed = is_news(standing, limits);
+  if (!heartbeat_.allows(context_.now, kHeartbeat) && !changed) return;
+
+  Orders orders{standing, limits, context_.decisions, {}, pod_summaries_.own().spread.slowest};
+  if (sharing_board_.allows(context_.now, 1s)) orders.summaries = pod_summaries_.for_members();
+  for (const Member& machine : machines_of(view_)) {
+    if (!reports.contains(machine.id)) context_.post.send(machine, ViewNews{pod_, view_});
+    context_.post.send(machine, orders);
+  }
+  for (const Member& former : former_members(view_)) {
+    const bool matters = !standing.dismissed || reports.contains(former.id);
+    if (matters && !context_.post.is_gone(former.id)) context_.post.send(former, orders);
+  }
+}
+
+}  // namespace polder

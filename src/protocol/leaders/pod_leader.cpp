@@ -1,0 +1,325 @@
+#include "protocol/leaders/pod_leader.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace polder {
+
+namespace {
+
+// A program need not have any supersteps of its pods.
+std::string describe(const Position& position) {
+  const Superstep own = position.levels.back().superstep;
+  const Superstep of_job = position[kJobLevel].superstep;
+  return own == Superstep{} && of_job > own ? fmt::format("superstep {} of the job", index(of_job))
+                                            : fmt::format("its superstep {}", index(own));
+}
+
+}  // namespace
+
+PodLeader::PodLeader(Context& context, PodSummaries& pod_summaries, Pod pod)
+    : context_(context),
+      pod_summaries_(pod_summaries),
+      pod_(pod),
+      view_(context.roster->view(pod)),
+      machines_(machines_of(view_)),
+      orders_{.view = view_.number, .base = view_.base.value_or(context.directory.origin(pod))},
+      limits_(context.settings.shape.depth()),
+      saved_(orders_.base.position),
+      order_sender_(context, pod_summaries, pod, view_) {}
+
+void PodLeader::receive(MachineId from, Report report) {
+  if (report.standing.view != view_.number) return;
+  if (unconfirmed_) std::erase_if(*unconfirmed_, [&](const Member& m) { return m.id == from; });
+  member_reports_.receive(from, std::move(report));
+}
+
+void PodLeader::think() {
+  take_stock();
+  if (!member_reports_.is_complete()) {
+    Summary summary = pod_summaries_.own();
+    summary.standing = {
+        .base = summary.standing.base, .saved = saved_, .condition = {.files_whole = false}};
+    return pod_summaries_.publish(std::move(summary));
+  }
+  if (alone_.held(context_.now, is_stranded(context_, view_)) > context_.settings.cut_off) {
+    halt("is down to one machine, and no spare came");
+  }
+  if (!orders_.start) choose_start();
+  if (!orders_.start) return;
+
+  std::optional<Spread> spread;
+  for (const Member& machine : machines_) {
+    const Report& report = member_reports_.of(machine);
+    const Position& start = orders_.start->position;
+    const auto own = report.standing.running ? report.spread : Spread{start, start};
+    if (own && spread) spread->include(*own);
+    if (!spread) spread = own;
+  }
+  spread_ = *spread;
+  // Workers that are still starting have made nothing to save, however long they take.
+  scheduler_.observe(member_reports_.do_all_wait() || spread_.slowest == orders_.start->position);
+  if (!restart_ && spread_.slowest.ordinal() > orders_.start->position.ordinal())
+    restart_ = context_.now - began_;
+
+  if (context_.settings.protect) {
+    measure_save_cost();
+    advance_base();
+    announce_save();
+    if (is_running()) scheduler_.think(member_reports_.burden());
+  }
+  summarize();
+  check_logs_remain();
+}
+
+void PodLeader::take_stock() {
+  // Nobody watches a former member, so its copies count only while it speaks.
+  for (const Member& former : former_members(view_)) {
+    if (!context_.post.heard_within(former.id, context_.settings.dead_after))
+      member_reports_.forget(former.id);
+  }
+  for (const auto& [id, report] : member_reports_.reports()) {
+    const Save& base = report.standing.base;
+    if (ordinal(base) > ordinal(orders_.base)) orders_.base = base;
+  }
+  orders_.stock.clear();
+  for (auto& [order, stock] : member_reports_.holdings(orders_.base)) {
+    stock.was_promised = promised_.contains(order);
+    if (stock.holders.size() == context_.seating.seats(pod_).count) {
+      orders_.stock.push_back(std::move(stock));
+    }
+  }
+}
+
+bool PodLeader::is_with_its_holders(const Stock& stock) const {
+  return std::ranges::all_of(stock.holders, [&](const auto& entry) {
+    return std::ranges::all_of(context_.roster->holders(entry.first),
+                               [&](const Member& m) { return entry.second.contains(m.id); });
+  });
+}
+
+bool PodLeader::has_its_copies(const Stock& stock) const {
+  return !is_stranded(context_, view_) && is_with_its_holders(stock);
+}
+
+bool PodLeader::has_reached(const Save& save) const {
+  return save.position.ordinal() <= spread_.slowest.ordinal();
+}
+
+void PodLeader::halt(const std::string& why) {
+  context_.conclude(Outcome::kHalted, fmt::format("pod {} {}", index(pod_), why));
+}
+
+std::optional<Save> PodLeader::newest_start() const {
+  // A job save, like the program's start, can be had without being in memory.
+  std::optional<Save> start;
+  const Save& base = orders_.base;
+  if (context_.is_job_save(base, pod_)) start = base;
+  for (const Stock& stock : orders_.stock) {
+    const bool counts =
+        !is_line(stock.save) || stock.save.point.superstep <= context_.decisions.committed;
+    if (counts && ordinal(stock.save) >= ordinal(base)) start = stock.save;
+  }
+  return start;
+}
+
+// The first orders drop every save that is not whole, so this is the one wait for a lost copy.
+Duration PodLeader::patience_with(const std::optional<Save>& start) const {
+  const std::uint64_t newest = std::max(
+      ordinal(orders_.base), orders_.stock.empty() ? 0 : ordinal(orders_.stock.back().save));
+  const std::vector<Member> former = former_members(view_);
+  const auto may_wake = [&](const Member& member) {
+    return !context_.post.is_gone(member.id) && !member_reports_.reports().contains(member.id);
+  };
+  // A promised save had two copies, so one former member cannot have taken it along.
+  const bool may_lack_a_save = !start || (former.size() > 1 && member_reports_.vouched() > newest);
+  // What is left of the cut-off time is for the news of a halt.
+  if (may_lack_a_save && std::ranges::any_of(former, may_wake))
+    return context_.settings.cut_off * 3 / 4;
+  // A whole line may count already, with the news still on its way to a new leader.
+  return !start && newest > ordinal(orders_.base) ? context_.settings.cut_off / 4 : Duration();
+}
+
+void PodLeader::choose_start() {
+  const std::optional<Save> start = newest_start();
+  if (choosing_.held(context_.now, true) < patience_with(start)) return;
+  if (!start) return halt("lost both copies of a save");
+  orders_.start = start;
+
+  for (const auto& [id, report] : member_reports_.reports()) {
+    for (std::size_t level = 0; level < limits_.size(); ++level) {
+      limits_[level].horizon = std::max(limits_[level].horizon, report.logged.at(level));
+    }
+  }
+  for (Stock& stock : orders_.stock) {
+    stock.was_promised = ordinal(stock.save) <= member_reports_.vouched();
+    if (stock.was_promised) promised_.insert(ordinal(stock.save));
+  }
+  measured_ = orders_.stock.empty() ? ordinal(orders_.base) : ordinal(orders_.stock.back().save);
+  if (view_.number == ViewNumber{}) return catch_up_with_other_origins();
+  if (!is_running()) return;
+  const Superstep superstep = orders_.start->position.levels.back().superstep;
+  context_.emit(effect::Note{
+      view_.fault.empty() ? "restart" : "rollback",
+      fmt::format("pod {} goes on from {}", index(pod_), describe(orders_.start->position)),
+      pod_,
+      {{"view", index(view_.number)},
+       {"superstep", index(superstep)},
+       {"job_superstep", index(job_superstep(*start))}}});
+}
+
+// Or it would wait in each round for batches that were sent in the last run.
+void PodLeader::catch_up_with_other_origins() {
+  for (const Level level : Range<Level>{kJobLevel, limits_.size() - 1}) {
+    for (const Summary& pod : pod_summaries_.group(level)) {
+      const Round sent = context_.directory.origin(pod.pod).position[level].sent;
+      if (sent <= orders_.start->position[level].passed) continue;
+      limits_[index(level)].horizon = std::max(limits_[index(level)].horizon, sent);
+    }
+  }
+}
+
+void PodLeader::measure_save_cost() {
+  if (!orders_.stock.empty() && ordinal(orders_.stock.back().save) > measured_) {
+    measured_ = ordinal(orders_.stock.back().save);
+    const SavePoint point = orders_.stock.back().save.point;
+    if (point.level != kDetached) scheduler_.timer().note_taken(point);
+  }
+  const std::optional<SavePoint> copying = scheduler_.timer().copying();
+  const Stock* stock = copying ? orders_.find(*copying) : nullptr;
+  if (stock != nullptr && has_its_copies(*stock))
+    scheduler_.timer().note_copied(member_reports_.burden());
+}
+
+void PodLeader::advance_base() {
+  const Superstep committed = context_.decisions.committed;
+  for (const Stock& stock : std::views::reverse(orders_.stock)) {
+    if (ordinal(stock.save) <= ordinal(orders_.base)) return;
+    const bool counts = is_line(stock.save) ? stock.save.point.superstep == committed
+                                            : has_its_copies(stock) && has_reached(stock.save);
+    if (counts) orders_.base = stock.save;
+  }
+}
+
+// A successor finds a pod save by its copies. It starts from a line only if somebody tells it that
+// the line counts, so users hear of one when every member could.
+void PodLeader::announce_save() {
+  const Save* save = &orders_.base;
+  if (is_line(*save)) {
+    for (const Member& machine : machines_) {
+      const Save& known = member_reports_.of(machine).standing.base;
+      if (ordinal(known) < ordinal(*save)) save = &known;
+    }
+  }
+  if (save->position.ordinal() <= saved_.ordinal() || must_jump_ahead()) return;
+  saved_ = save->position;
+  const Superstep superstep = saved_.levels.back().superstep;
+  context_.emit(effect::Note{"save",
+                             fmt::format("pod {} saved {}", index(pod_), describe(saved_)),
+                             pod_,
+                             {{"superstep", index(superstep)},
+                              {"job_superstep", index(saved_[kJobLevel].superstep)},
+                              {"stall_us", member_reports_.burden().stall / 1us},
+                              {"cost_us", scheduler_.timer().cost() / 1us}}});
+}
+
+std::optional<Duration> PodLeader::cost_of_a_move() const {
+  if (!restart_ || !noted_protected_ || !orders_.copies_whole) return std::nullopt;
+  return *restart_ + scheduler_.timer().cost();
+}
+
+bool PodLeader::must_jump_ahead() const { return orders_.start && !has_reached(orders_.base); }
+
+bool PodLeader::has_lost_its_start() const {
+  const std::optional<Save>& start = orders_.start;
+  return start && !orders_.all_running && ordinal(*start) > ordinal(orders_.base) &&
+         orders_.find(start->point) == nullptr;
+}
+
+// Only a pod that lost more than one machine can find itself behind what the others have dropped.
+void PodLeader::check_logs_remain() {
+  if (must_jump_ahead()) return;
+  const Position& slowest = spread_.slowest;
+  bool lost = slowest[kJobLevel].superstep < context_.decisions.committed;
+  for (const Level level : context_.settings.shape.levels()) {
+    lost = lost || pod_summaries_.dropped(level) > slowest[level].passed;
+  }
+  // A leader that has been replaced without its knowledge sees the same, but hears no more reports.
+  if (!lost) return unconfirmed_.reset();
+  if (!unconfirmed_) unconfirmed_ = machines_;
+  if (unconfirmed_->empty()) halt("lost more than it can rebuild");
+}
+
+Position PodLeader::reach() const {
+  const Save* pending = scheduler_.pending_save();
+  return pending != nullptr ? pending->position : spread_.slowest;
+}
+
+void PodLeader::summarize() {
+  const JobDecisions& decisions = context_.decisions;
+  Summary summary{
+      .pod = pod_, .spread = spread_, .reach = reach(), .save_cost = scheduler_.timer().cost()};
+  Summary::Standing& standing = summary.standing;
+  standing = {.base = orders_.base,
+              .saved = saved_,
+              .condition = member_reports_.of(context_.self).standing.condition,
+              .recovering = false,
+              .wants_line = scheduler_.wants_line(),
+              .saves_alone = orders_.save_at.has_value()};
+  bool is_mirrored = true;
+  for (const Member& machine : machines_) {
+    const Report& report = member_reports_.of(machine);
+    is_mirrored = is_mirrored && report.standing.has_handed_on;
+    standing.condition.include(report.standing.condition);
+    standing.recovering = standing.recovering || !report.standing.running;
+    for (std::size_t level = 0; level < limits_.size(); ++level) {
+      limits_[level].floor = std::max(limits_[level].floor, report.floors.at(level));
+    }
+  }
+
+  // On one domain it can hold no part of a new job save.
+  if (!is_running()) standing.condition = {.files_whole = false};
+  const bool at_start = orders_.base.point.superstep == Superstep{};
+  const Stock* base = orders_.find(orders_.base.point);
+  orders_.all_running = !standing.recovering;
+  orders_.dismissed = context_.settings.protect && is_mirrored && (at_start || base != nullptr);
+  for (const Stock& stock : orders_.stock) {
+    // A save taken in this view is not relied on until it has its copies. An older one may be.
+    if (!is_with_its_holders(stock) && (&stock == base || !noted_protected_))
+      orders_.dismissed = false;
+    if (has_its_copies(stock) && is_line(stock.save) &&
+        stock.save.point.superstep > decisions.committed && has_reached(stock.save)) {
+      standing.lines.push_back(stock.save);
+    }
+  }
+  // A stranded pod lets its former members go all the same, as they come back as spares.
+  standing.copies_whole = orders_.copies_whole = orders_.dismissed && is_running();
+  if (orders_.copies_whole && standing.condition.files_whole && !standing.recovering &&
+      !std::exchange(noted_protected_, true)) {
+    context_.emit(
+        effect::Note{"protected", fmt::format("pod {} has all its copies", index(pod_)), pod_});
+  }
+  for (const Superstep line :
+       {decisions.next_line.superstep, decisions.storing, context_.last_fixed_line(orders_.base)}) {
+    const bool needed = line > decisions.committed || context_.is_for_disks({kJobLevel, line});
+    if (needed && spread_.slowest[kJobLevel].superstep >= line &&
+        !orders_.find({kJobLevel, line})) {
+      standing.missed.insert(line);
+    }
+  }
+
+  for (const Orders::Limits& limits : limits_) summary.floors.push_back(limits.floor);
+  pod_summaries_.publish(std::move(summary));
+  orders_.any_log_full = pod_summaries_.is_any_log_full();
+  for (const Level level : context_.settings.shape.levels()) {
+    Orders::Limits& limits = limits_[index(level)];
+    limits.floor = std::max(limits.floor, pod_summaries_.floor(level));
+    limits.permit = pod_summaries_.permit(level);
+  }
+}
+
+void PodLeader::send_orders() { order_sender_.send(orders_, limits_, member_reports_.reports()); }
+
+}  // namespace polder

@@ -1,0 +1,227 @@
+#include "protocol/leaders/pod_summaries.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "protocol/leaders/pod_tree.hpp"
+
+namespace polder {
+namespace {
+
+// News that cannot wait for a heartbeat still waits this long, so that a burst travels together.
+constexpr Duration kBurst = 5ms;
+constexpr Duration kFirstGuessAtSaveCost = 10ms;
+
+// With this interval a crash costs under 10 s, the restart included.
+constexpr Duration kShortReplay = 7s;
+
+}  // namespace
+
+PodSummaries::PodSummaries(Context& context, Pod pod)
+    : context_(context),
+      pod_(pod),
+      neighbours_(tree_neighbours(pod, context.settings.shape)),
+      crash_rate_(context.now, context.settings.expected_crash_gap) {
+  keep(shared_with_members());
+}
+
+// In a small fleet that is all of them, so that any machine can show the job's status.
+std::set<Pod> PodSummaries::shared_with_members() const {
+  const Shape& shape = context_.settings.shape;
+  return context_.directory.watches_all() ? concerns_of_branch(Pod{0}, shape)
+                                          : surroundings(pod_, shape);
+}
+
+void PodSummaries::keep(const std::set<Pod>& pods) {
+  for (const Pod pod : pods) {
+    if (find(pod) != nullptr) continue;
+    const Save& origin = context_.directory.origin(pod);
+    summaries_.insert(std::ranges::lower_bound(summaries_, pod, {}, &Summary::pod),
+                      {.pod = pod,
+                       .standing = {.base = origin, .saved = origin.position},
+                       .spread = {origin.position, origin.position},
+                       .reach = origin.position,
+                       .floors = std::vector<Round>(context_.settings.shape.depth()),
+                       .save_cost = kFirstGuessAtSaveCost});
+  }
+}
+
+void PodSummaries::take_the_lead() {
+  const Shape& shape = context_.settings.shape;
+  keep(concerns_of_branch(pod_, shape));
+  for (const Pod child : neighbours_) {
+    if (child > pod_ && !context_.directory.watches_all()) {
+      concerns_[child] = concerns_of_branch(child, shape);
+    }
+  }
+}
+
+const Summary* PodSummaries::find(Pod pod) const {
+  const auto found = std::ranges::lower_bound(summaries_, pod, {}, &Summary::pod);
+  return found != summaries_.end() && found->pod == pod ? &*found : nullptr;
+}
+
+std::span<const Summary> PodSummaries::group(Level level) const {
+  if (level == kJobLevel) return summaries_;
+  const Range<Pod> pods = context_.settings.shape.pods(level, pod_);
+  return {find(pods.first), pods.count};
+}
+
+std::vector<Summary> PodSummaries::for_members() const {
+  std::vector<Summary> shared;
+  for (const Pod pod : shared_with_members()) shared.push_back(*find(pod));
+  return shared;
+}
+
+void PodSummaries::learn(Bulletin bulletin) {
+  learn(std::move(bulletin.summaries));
+  if (!bulletin.outlook || bulletin.outlook->edition <= outlook_.edition) return;
+  const Outlook before = std::exchange(outlook_, *bulletin.outlook);
+  if (outlook_.is_urgent || outlook_.floor != before.floor || before.is_urgent) {
+    news_ = context_.stirred = true;
+  }
+}
+
+void PodSummaries::learn(std::vector<Summary> summaries) {
+  for (Summary& summary : summaries) {
+    if (find(summary.pod) == nullptr) continue;
+    const Summary& known = *find(summary.pod);
+    if (summary.edition <= known.edition) continue;
+    context_.directory.hear_of(summary.pod, summary.edition.first);
+    if (summary.standing != known.standing || summary.standing.condition.pressed) {
+      news_ = context_.stirred = true;
+      news_from_below_ = news_from_below_ || is_in_branch(summary.pod, pod_);
+    }
+    replace(std::move(summary));
+  }
+}
+
+// Everybody ends up waiting for a replay, so the crashes of the whole fleet count.
+void PodSummaries::replace(Summary summary) {
+  Summary& known = *std::ranges::lower_bound(summaries_, summary.pod, {}, &Summary::pod);
+  if (summary.rollbacks > known.rollbacks) crash_rate_.note_crash(context_.now);
+  known = std::move(summary);
+}
+
+void PodSummaries::publish(Summary own) {
+  const Summary& known = this->own();
+  if (own.standing != known.standing ||
+      (own.reach != known.reach && own.standing.condition.pressed)) {
+    news_ = news_from_below_ = true;
+  }
+  own.edition = {context_.roster->view(pod_).number, known.edition.second + 1};
+  own.rollbacks = context_.roster->view(pod_).rollbacks;
+  replace(std::move(own));
+}
+
+void PodSummaries::send(Pod to) {
+  Bulletin bulletin{{}, context_.decisions};
+  const auto concerns = concerns_.find(to);
+  const bool is_selective = concerns != concerns_.end();
+  for (const Summary& summary : summaries_) {
+    if (is_selective && !concerns->second.contains(summary.pod)) continue;
+    const bool wanted =
+        to < pod_ ? is_in_branch(summary.pod, pod_) : !is_in_branch(summary.pod, to);
+    if (wanted) bulletin.summaries.push_back(summary);
+  }
+  if (is_selective) bulletin.outlook = outlook();
+  context_.post.send(context_.roster->leader(to), std::move(bulletin));
+}
+
+bool PodSummaries::sees_all(Level level) const {
+  return level != kJobLevel || pod_ == Pod{0} || context_.directory.watches_all();
+}
+
+Outlook PodSummaries::outlook() const {
+  if (!sees_all()) return outlook_;
+  const auto is_pressed = [](const Summary& pod) {
+    return pod.standing.condition.pressed.has_value();
+  };
+  return {.edition = own().edition,
+          .floor = floor(kJobLevel),
+          .permit = permit(kJobLevel),
+          .dropped = dropped(kJobLevel),
+          .any_log_full = is_any_log_full(),
+          .is_urgent = std::ranges::any_of(summaries_, is_pressed),
+          .save_interval = save_interval()};
+}
+
+// A pod that is silent as a whole has nobody left to report it, so its neighbours in the tree ask.
+void PodSummaries::check_neighbour(Pod pod) {
+  const bool heard = context_.post.heard_within(context_.roster->leader(pod).id, 2 * kHeartbeat);
+  if (silences_[pod].held(context_.now, !heard) < 3 * kHeartbeat) return;
+  const std::vector<Member> machines = machines_of(context_.roster->view(pod));
+  for (const Member& machine : machines) context_.post.ask(machine, Pulse{});
+  if (std::ranges::all_of(machines, [&](const Member& m) { return context_.post.is_gone(m.id); })) {
+    context_.conclude(Outcome::kHalted, fmt::format("pod {} lost all its machines", index(pod)));
+  }
+}
+
+void PodSummaries::circulate() {
+  JobDecisions decisions = context_.decisions;
+  decisions.printed = circulated_.printed;  // it moves with every round, and can wait
+  const bool redirected = decisions != circulated_;
+  const bool beat = heartbeat_.allows(context_.now, kHeartbeat);
+  if (!beat && !((news_ || redirected) && hurrying_.allows(context_.now, kBurst))) return;
+  for (const Pod pod : neighbours_) {
+    if (beat) check_neighbour(pod);
+    if (beat || redirected || pod > pod_ || news_from_below_) send(pod);
+  }
+  circulated_ = context_.decisions;
+  news_ = news_from_below_ = false;
+}
+
+bool PodSummaries::is_any_log_full() const {
+  if (!sees_all()) return outlook_.any_log_full;
+  return std::ranges::any_of(summaries_,
+                             [](const Summary& pod) { return pod.standing.condition.full; });
+}
+
+Round PodSummaries::floor(Level level) const {
+  if (!sees_all(level)) return outlook_.floor;
+  // Within a pod all roll back together, and unprotected pods never do.
+  const bool replays = context_.settings.protect && level != context_.settings.shape.pod_level();
+  Round floor = level == kJobLevel ? context_.decisions.printed : Round{~std::uint64_t{0}};
+  for (const Summary& pod : group(level)) {
+    const Position& position = replays ? pod.standing.base.position : pod.spread.slowest;
+    floor = std::min(floor, position[level].passed);
+  }
+  return floor;
+}
+
+Round PodSummaries::dropped(Level level) const {
+  Round dropped = sees_all(level) ? Round{} : outlook_.dropped;
+  for (const Summary& pod : group(level)) dropped = std::max(dropped, pod.floors.at(index(level)));
+  return dropped;
+}
+
+Round PodSummaries::permit(Level level) const {
+  if (!sees_all(level)) return outlook_.permit;
+  if (!context_.settings.protect) return floor(level) + 1;
+  std::pair<Round, Round> lowest{Round{~std::uint64_t{0}}, {}};
+  for (const Summary& pod : group(level)) {
+    lowest = std::min(lowest, {pod.standing.base.position[level].passed, pod.reach[level].sent});
+  }
+  return lowest.second;
+}
+
+// The pod that a save holds up the longest holds up all the others.
+Duration PodSummaries::save_cost() const {
+  return std::ranges::max_element(summaries_, {}, &Summary::save_cost)->save_cost;
+}
+
+Duration interval_between_saves(Duration cost, Duration crash_gap) {
+  const auto best = std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(std::sqrt(2 * seconds(cost) * seconds(crash_gap))));
+  const Duration shortened = std::max(kShortReplay, best * 3 / 4);
+  return std::clamp<Duration>(std::min(best, shortened), 500ms, 300s);
+}
+
+Duration PodSummaries::save_interval() const {
+  if (!sees_all() && outlook_.save_interval) return *outlook_.save_interval;
+  return interval_between_saves(save_cost(), crash_rate_.gap(context_.now));
+}
+
+}  // namespace polder

@@ -1,0 +1,100 @@
+#include "protocol/lifecycle/applicant.hpp"
+
+#include "model/codec.hpp"
+#include "protocol/lifecycle/planner.hpp"
+#include "protocol/messages/keys.hpp"
+
+namespace polder {
+namespace {
+
+// For each machine, so that a fleet is listed about as often during its start whatever its size.
+constexpr Duration kListingCost = 100us;
+
+}  // namespace
+
+void Applicant::note_store_answered() {
+  offered_ = true;
+  store_answered_ = context_.now;
+}
+
+void Applicant::consider(const std::vector<StoreEntry>& listing) {
+  if (context_.plan) return;
+  std::vector<Volunteer> volunteers;
+  for (const StoreEntry& entry : listing) volunteers.push_back(decode<Volunteer>(entry.value));
+  if (volunteers.size() != volunteers_.first) volunteers_ = {volunteers.size(), context_.now};
+  const auto drawn =
+      draw_up_plan(context_.settings, std::move(volunteers), context_.now - volunteers_.second,
+                   static_cast<JobId>(context_.self.id));
+  // Several founders may draw at once. The store lets one of them decide.
+  Transaction transaction{{{keys::kPlan, 0}, {keys::kEnding, 0}}, {}, {}};
+  if (const auto* plan = std::get_if<Plan>(&drawn)) {
+    transaction.put = entries_of(*plan, context_.seating, watched_pods(context_.settings));
+  } else if (const auto* ending = std::get_if<Ending>(&drawn)) {
+    transaction.put[keys::kEnding] = encode(*ending).header;
+  }
+  if (!transaction.put.empty()) context_.emit(effect::Transact{std::move(transaction)});
+}
+
+// The leader that a spare keeps in touch with. In a large fleet they are shared out.
+std::optional<Member> Applicant::contact() {
+  if (!context_.directory.is_spare()) return std::nullopt;
+  const std::size_t pods = context_.directory.watches_all() ? 1 : context_.seating.pods().count;
+  const auto pod = static_cast<Pod>(index(context_.self.id) % pods);
+  if (!context_.directory.knows(pod)) return std::nullopt;
+  return context_.roster->leader(pod);
+}
+
+void Applicant::offer_itself() {
+  const MachineId id = context_.self.id;
+  if (!context_.plan) {
+    const std::string key = keys::volunteer(id);
+    context_.emit(effect::Transact{{{{key, 0}}, {{key, encode(self_).header}}, {}}});
+  } else if (context_.directory.is_spare()) {
+    context_.emit(
+        effect::Transact{{{{keys::seen(id), 0}},
+                          {{keys::seen(id), ""}, {keys::spare(id), encode(context_.self).header}},
+                          {}}});
+  }
+}
+
+void Applicant::think() {
+  if (offering_.allows(context_.now, offered_ ? 1s : 5 * kHeartbeat)) {
+    offer_itself();
+    if (const std::optional<Member> leader = contact()) {
+      context_.post.ask(*leader, StandingBy{context_.decisions.stopping});
+    }
+  }
+  if (context_.plan) return disclaim_old_seats();
+  if (was_stopped_) context_.conclude_as_asked();
+  const Duration period = std::max<Duration>(kPatience, kListingCost * context_.settings.machines);
+  if (self_.founder && offered_ && planning_.allows(context_.now, period)) {
+    context_.emit(effect::ListStore{keys::kVolunteers});
+  }
+}
+
+// Or spares that once had seats could make a majority, and resume from the old save on their disks.
+// A newer job save shows that the machines now in those seats have recorded them.
+void Applicant::disclaim_old_seats() {
+  const std::optional<DiskRecord>& record = disk_recorder_.record();
+  const Superstep job_save = context_.decisions.job_save;
+  if (!record || record->job != context_.plan->job || record->seats.empty() ||
+      job_save <= context_.plan->superstep) {
+    return;
+  }
+  DiskRecord seatless = disk_recorder_.draft();
+  seatless.printed = record->printed;
+  disk_recorder_.write(std::move(seatless));
+}
+
+void Applicant::withdraw() {
+  const MachineId id = context_.self.id;
+  context_.emit(effect::Transact{{.erase = {keys::volunteer(id), keys::spare(id)}}});
+}
+
+// Only the store can bring a plan, and only a leader can show that a run is still alive.
+Duration Applicant::silence() {
+  if (const std::optional<Member> leader = contact()) return context_.post.unanswered(leader->id);
+  return context_.plan ? Duration() : context_.now - store_answered_;
+}
+
+}  // namespace polder

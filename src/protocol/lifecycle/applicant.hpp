@@ -1,0 +1,43 @@
+// A machine without a seat. It offers itself for the plan, which a founder also draws up, and then
+// as a spare.
+#pragma once
+
+#include "protocol/lifecycle/disk_recorder.hpp"
+
+namespace polder {
+
+class Applicant {
+ public:
+  Applicant(Context& context, const Volunteer& self, DiskRecorder& disk_recorder)
+      : context_(context), self_(self), disk_recorder_(disk_recorder) {}
+
+  void think();
+  void hurry() { offering_.release(); }  // the next offer goes out at once
+  void withdraw();
+
+  void consider(const std::vector<StoreEntry>& listing);  // of the volunteers
+  void note_store_answered();
+
+  // Of this machine itself. Word of a stop from others means that a run has begun.
+  void note_stop() { was_stopped_ = true; }
+
+  // For how long it has waited in vain for those who could seat it.
+  Duration silence();
+
+ private:
+  void offer_itself();
+  std::optional<Member> contact();
+  void disclaim_old_seats();
+
+  Context& context_;
+  const Volunteer& self_;
+  DiskRecorder& disk_recorder_;
+  bool offered_ = false;
+  bool was_stopped_ = false;
+  Time store_answered_ = context_.now;
+  std::pair<std::size_t, Time> volunteers_{0, context_.now};  // how many, and since when
+  Throttle offering_;
+  Throttle planning_;
+};
+
+}  // namespace polder

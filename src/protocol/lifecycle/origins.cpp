@@ -1,0 +1,131 @@
+#include "protocol/lifecycle/origins.hpp"
+
+#include <algorithm>
+
+#include "protocol/seating.hpp"
+
+namespace polder {
+namespace {
+
+// The files of one save of one pod.
+struct Candidate {
+  Save save;
+  std::vector<Round> floors;  // the highest of any file
+  std::map<Seat, std::vector<Member>> holders;
+  bool can_replay = true;
+};
+
+using Candidates = std::map<std::uint64_t, Candidate>;  // by ordinal
+
+// A line has no log.
+Round floor_of(const SaveFile& file, Level level) {
+  return is_line(file.save) ? file.save.position[level].passed : file.floors.at(index(level));
+}
+
+class Search {
+ public:
+  Search(const Shape& shape, std::size_t machines)
+      : shape_(shape), seating_(shape, machines), pods_(shape.pod_count()) {
+    const Save start{{}, {std::vector<Progress>(shape.depth())}};
+    for (Candidates& candidates : pods_)
+      candidates[0] = {start, std::vector<Round>(shape.depth()), {}, false};
+  }
+
+  void add(const SaveFile& file, const Member& holder) {
+    // Such a file is of a job with another shape, which is about to be refused.
+    if (!seating_.seats().contains(file.seat) || file.save.position.levels.size() != shape_.depth())
+      return;
+    Candidate& candidate = pods_[index(seating_.pod_of(file.seat))][ordinal(file.save)];
+    candidate.save = file.save;
+    candidate.can_replay = candidate.can_replay && file.can_replay;
+    candidate.holders[file.seat].push_back(holder);
+    candidate.floors.resize(shape_.depth());
+    for (const Level level : shape_.levels()) {
+      candidate.floors[index(level)] =
+          std::max(candidate.floors[index(level)], floor_of(file, level));
+    }
+  }
+
+  // A pod that goes back can only make others go back too, so this ends at the newest that fit.
+  Origins settle(Round printed) {
+    for (const Pod pod : seating_.pods()) {
+      std::erase_if(pods_[index(pod)], [&](const auto& entry) {
+        const auto& [order, candidate] = entry;
+        // Lines get into files only once their output is printed.
+        const bool loses_output = !is_line(candidate.save) && candidate.floors.front() > printed;
+        return order > 0 && (loses_output || candidate.holders.size() < seating_.seats(pod).count);
+      });
+    }
+    while (step_back()) continue;
+    Origins origins;
+    for (const Pod pod : seating_.pods()) {
+      origins.saves.push_back(newest(pod).save);
+      origins.holders.insert(newest(pod).holders.begin(), newest(pod).holders.end());
+    }
+    return origins;
+  }
+
+ private:
+  const Candidate& newest(Pod pod) const { return pods_[index(pod)].rbegin()->second; }
+
+  bool step_back() {
+    bool stepped = false;
+    for (const Level level : Range<Level>{kJobLevel, shape_.depth() - 1}) {
+      for (Pod pod{}; index(pod) < pods_.size(); pod = pod + shape_.pods(level, pod).count) {
+        stepped = step_back(level, shape_.pods(level, pod)) || stepped;
+      }
+    }
+    return stepped;
+  }
+
+  bool step_back(Level level, Range<Pod> group) {
+    const auto passed = [&](Pod pod) { return newest(pod).save.position[level].passed; };
+    Round slowest{~std::uint64_t{0}};
+    Round limit = slowest;
+    for (const Pod pod : group) {
+      slowest = std::min(slowest, passed(pod));
+      if (!newest(pod).can_replay) limit = std::min(limit, passed(pod));
+    }
+    bool stepped = false;
+    for (const Pod pod : group) {
+      if (newest(pod).floors[index(level)] <= slowest && passed(pod) <= limit) continue;
+      pods_[index(pod)].erase(ordinal(newest(pod).save));
+      stepped = true;
+    }
+    return stepped;
+  }
+
+  const Shape& shape_;
+  Seating seating_;
+  std::vector<Candidates> pods_;
+};
+
+}  // namespace
+
+Superstep Origins::superstep() const {
+  return job_superstep(std::ranges::min(saves, {}, job_superstep));
+}
+
+Origins find_origins(const std::vector<Volunteer>& disks, const DiskRecord& record,
+                     const Shape& shape, std::size_t machines, Usable usable) {
+  std::map<std::uint64_t, Search> runs;
+  for (const Volunteer& disk : disks) {
+    for (const SaveFile& file : disk.files) {
+      if (file.job != record.job || (usable == Usable::kOnlyLines && !is_line(file.save))) continue;
+      runs.try_emplace(file.run, shape, machines).first->second.add(file, disk.member);
+    }
+  }
+  // A later run's saves come first, unless they are from before a job save that was recorded.
+  Origins best = Search(shape, machines).settle({});
+  for (auto& [run, search] : runs) {
+    Origins origins = search.settle(record.printed);
+    origins.run = run;
+    if (!origins.holders.empty() &&
+        origins.superstep() >= std::min(best.superstep(), record.job_save)) {
+      best = std::move(origins);
+    }
+  }
+  return best;
+}
+
+}  // namespace polder

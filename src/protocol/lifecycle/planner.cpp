@@ -1,0 +1,353 @@
+#include "protocol/lifecycle/planner.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <list>
+#include <ranges>
+
+#include "protocol/lifecycle/origins.hpp"
+#include "protocol/membership/roster.hpp"
+#include "protocol/timer.hpp"
+
+namespace polder {
+namespace {
+
+// How long to wait for machines that would make a better plan, once there are enough for one.
+constexpr Duration kStragglers = 3s;
+
+// What the disks say of the job that ran last.
+struct Past {
+  std::optional<DiskRecord> last;  // none if there is nothing to go on with
+  std::uint64_t runs = 0;
+  std::optional<JobId> finished;
+  std::set<Seat> seats;     // of the last run, whose disks are here
+  std::set<Seat> moving;    // and those that were on their way from one of these disks to another
+  std::string unread_file;  // as in Volunteer, from any of them
+};
+
+// The last run may have died before its number reached most disks.
+bool is_recent(const std::optional<DiskRecord>& record, const Past& past) {
+  return record && record->job == past.last->job && record->run + 1 >= past.runs;
+}
+
+// Such a seat is on no disk's record yet. It cannot count on another side of a cut, unless it was
+// passed on to a machine that is not here.
+std::set<Seat> moving_seats(const Past& past, const std::vector<Volunteer>& volunteers) {
+  std::set<std::string_view> present;
+  for (const Volunteer& volunteer : volunteers) present.insert(volunteer.member.address);
+  std::set<Seat> moving;
+  std::set<Seat> gone = past.seats;
+  for (const Volunteer& giver : volunteers) {
+    if (!is_recent(giver.record, past) ||
+        !giver.bequest.holds_for(past.last->job, past.last->job_save)) {
+      continue;
+    }
+    for (const auto& [seat, heir] : giver.bequest.heirs) {
+      (present.contains(heir) ? moving : gone).insert(seat);
+    }
+  }
+  std::erase_if(moving, [&](Seat seat) { return gone.contains(seat); });
+  return moving;
+}
+
+Past recall(const std::vector<Volunteer>& volunteers, bool start_over) {
+  Past past;
+  // Two jobs that never met may have the same run number. The one with more to lose wins.
+  const auto age = [](const DiskRecord& record) { return std::pair(record.run, record.job_save); };
+  for (const Volunteer& volunteer : volunteers) {
+    if (volunteer.record && (!past.last || age(*volunteer.record) > age(*past.last))) {
+      past.last = volunteer.record;
+      past.runs = past.last->run;
+    }
+  }
+  if (!past.last) return past;
+  DiskRecord& last = *past.last;
+  for (const Volunteer& volunteer : volunteers) {
+    if (past.unread_file.empty()) past.unread_file = volunteer.unread_file;
+    if (!volunteer.record || volunteer.record->job != last.job) continue;
+    const DiskRecord& record = *volunteer.record;
+    last.finished = last.finished || record.finished;
+    last.job_save = std::max(last.job_save, record.job_save);
+    last.printed = std::max(last.printed, record.printed);
+    if (is_recent(record, past)) past.seats.insert(record.seats.begin(), record.seats.end());
+  }
+  if (start_over) return {.runs = past.runs};
+  if (last.finished) return {.runs = past.runs, .finished = last.job};
+  past.moving = moving_seats(past, volunteers);
+  return past;
+}
+
+// Dealing can leave a pod short of domains that another pod has to spare. This trades machines
+// wherever that helps.
+void spread_domains(std::vector<PodView>& views, std::list<Volunteer>& spares) {
+  const auto spread = [](const PodView& view) {
+    return std::min(count_domains(view.seats), kDomains);
+  };
+  const auto try_trade = [&](PodView& needy, Member& theirs, const PodView* other) {
+    const auto total = [&] { return spread(needy) + (other ? spread(*other) : 0); };
+    const std::size_t before = total();
+    for (Member& ours : std::views::reverse(needy.seats)) {
+      std::swap(ours, theirs);
+      if (total() > before) return;
+      std::swap(ours, theirs);
+    }
+  };
+  for (PodView& needy : views) {
+    if (needy.seats.size() < kDomains) continue;
+    for (PodView& other : std::views::reverse(views)) {
+      if (spread(needy) == kDomains) break;
+      for (Member& theirs : std::views::reverse(other.seats)) {
+        try_trade(needy, theirs, &other);
+      }
+    }
+    for (Volunteer& spare : spares) {
+      if (spread(needy) < kDomains) try_trade(needy, spare.member, nullptr);
+    }
+  }
+}
+
+// The founders go to pod 0, where the keepers belong, and others back to where their files are.
+// The rest are dealt around the pods, host by host, which spreads each pod over the domains.
+// The last run's machines come before any other, even a founder: they must record the new run, or
+// they could still make a majority of the old one.
+std::vector<PodView> seat_machines(const Seating& seating, const std::vector<Volunteer>& volunteers,
+                                   JobId job) {
+  std::list<Volunteer> pool(volunteers.begin(), volunteers.end());
+  std::vector<PodView> views;
+  for (const Pod pod : seating.pods()) {
+    views.push_back({.seats = std::vector<Member>(seating.machine_count(pod))});
+  }
+  const auto try_seat = [&](const Member& member, std::size_t pod, std::size_t at, bool choosy) {
+    std::vector<Member>& seats = views[pod].seats;
+    if (at >= seats.size() || !seats[at].address.empty()) return false;
+    if (choosy && std::ranges::find(seats, member.domain, &Member::domain) != seats.end())
+      return false;
+    seats[at] = member;
+    return true;
+  };
+  const auto old_seat = [&](const Volunteer& volunteer) -> std::optional<Seat> {
+    const auto& record = volunteer.record;
+    if (!record || record->job != job || record->seats.empty()) return std::nullopt;
+    return *record->seats.begin();
+  };
+
+  const auto had_seat = [&](const Volunteer& volunteer) { return old_seat(volunteer).has_value(); };
+  auto openings = -std::ranges::count_if(pool, had_seat);
+  for (const PodView& view : views) openings += std::ssize(view.seats);
+  std::ranges::stable_partition(pool, had_seat);
+
+  std::erase_if(pool, [&](const Volunteer& volunteer) {
+    const std::optional<Seat> seat = old_seat(volunteer);
+    if (!seat) return false;
+    const Pod pod = seating.pod_of(*seat);
+    return volunteer.founder == (pod == Pod{0}) &&
+           try_seat(volunteer.member, index(pod), seating.seats(pod).offset(*seat), true);
+  });
+  std::erase_if(pool, [&](const Volunteer& volunteer) {
+    if (!volunteer.founder || (!had_seat(volunteer) && openings-- <= 0)) return false;
+    for (std::size_t at = 0; at < views[0].seats.size(); ++at) {
+      if (try_seat(volunteer.member, 0, at, true)) return true;
+    }
+    return false;
+  });
+  for (const bool choosy : {true, false}) {
+    for (std::size_t at = 0; at < views[0].seats.size(); ++at) {
+      for (std::size_t pod = 0; pod < views.size(); ++pod) {
+        if (at >= views[pod].seats.size() || !views[pod].seats[at].address.empty()) continue;
+        const auto seated = std::ranges::find_if(pool, [&](const Volunteer& volunteer) {
+          return try_seat(volunteer.member, pod, at, choosy);
+        });
+        if (seated != pool.end()) pool.erase(seated);
+      }
+    }
+  }
+  spread_domains(views, pool);
+  return views;
+}
+
+Ending refusal(std::string reason) { return {Outcome::kRefused, std::move(reason)}; }
+
+bool has_majority(std::size_t here, std::size_t seats) { return 2 * here > seats; }
+
+// None if the saved job may go on although its fingerprint has changed.
+std::optional<Ending> refuse_change(const Settings& settings, const Fingerprint& before,
+                                    const Fingerprint& now) {
+  const auto refuse = [](std::string_view cause, std::string_view cure) {
+    return refusal(fmt::format(
+        "cannot resume the saved job, because {}. {}Pass --start-over to discard it, or use "
+        "another --dir",
+        cause, cure));
+  };
+  if (const auto changed = difference(before, without_code(now)))
+    return refuse(*changed, "To go on with it, give the command and files that it had. ");
+  if (settings.accept_changed_program) return std::nullopt;
+  return refuse(*difference(before, now),
+                "If it has the same declarations and loops, as after an upgrade of Polder, pass "
+                "--accept-changed-program to go on with it. ");
+}
+
+// None if there was a job save, and none is whole. The files decide, not the records: a halt writes
+// newer saves than it names, and these disks may have left the job before they recorded one.
+std::optional<Origins> newest_usable(const Settings& settings, const Past& past,
+                                     const std::vector<Volunteer>& disks, Usable usable) {
+  const DiskRecord last = past.last.value_or(DiskRecord{});
+  Origins origins = find_origins(past.last ? disks : std::vector<Volunteer>(), last, settings.shape,
+                                 settings.machines, usable);
+  if (origins.superstep() == Superstep{} && last.job_save > Superstep{}) return std::nullopt;
+  return origins;
+}
+
+// Fills in where the plan starts from, or says why it cannot.
+std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
+                                    const std::vector<Volunteer>& disks, Plan& plan) {
+  const Seating seating(settings.shape, settings.machines);
+  const Save start{{}, {std::vector<Progress>(settings.shape.depth())}};
+  plan.origins.assign(seating.pods().count, start);
+  if (!past.last) return std::nullopt;
+  const DiskRecord& last = *past.last;
+  std::optional<Origins> origins = newest_usable(settings, past, disks, Usable::kAllSaves);
+  const bool was_saved = !origins || origins->superstep() > Superstep{};
+  if (difference(last.fingerprint, plan.fingerprint)) {
+    if (!was_saved) return std::nullopt;
+    if (auto ending = refuse_change(settings, last.fingerprint, plan.fingerprint)) return ending;
+  }
+  // A changed program need not send what the logs of the old one hold. The fingerprint does not
+  // show a change in its modules or libraries.
+  if (settings.accept_changed_program) {
+    origins = newest_usable(settings, past, disks, Usable::kOnlyLines);
+  }
+
+  if (!origins && !past.unread_file.empty()) {
+    return refusal(fmt::format(
+        "parts of the job save at superstep {} have no sound copy here: {}. Nothing was deleted. "
+        "Mend that, start the machines that hold other copies, or pass --start-over",
+        index(last.job_save), past.unread_file));
+  }
+  if (!origins) {
+    return refusal(
+        fmt::format("parts of the job save at superstep {} are on none of these disks. "
+                    "Start the machines that hold them, or pass --start-over",
+                    index(last.job_save)));
+  }
+  const std::size_t here = past.seats.size() + past.moving.size();
+  if (was_saved && !settings.without_majority && !has_majority(here, seating.seats().count)) {
+    return refusal(
+        fmt::format("only {} of the last run's {} machines are here, so the others may "
+                    "be running the job. If they are not, pass --without-majority",
+                    here, seating.seats().count));
+  }
+  plan.job = last.job;
+  plan.printed = last.printed;
+  plan.superstep = origins->superstep();
+  plan.origin_run = origins->run;
+  plan.origins = std::move(origins->saves);
+  plan.origin_holders = std::move(origins->holders);
+  for (const Save& origin : plan.origins) {
+    if (is_line(origin)) plan.printed = std::max(plan.printed, origin.position[kJobLevel].passed);
+  }
+  return std::nullopt;
+}
+
+// Any disk may know that an input has changed, and then has no fingerprint.
+bool has_finished_before(const Past& past, const std::vector<Volunteer>& volunteers) {
+  return past.finished && std::ranges::none_of(volunteers, [&](const Volunteer& disk) {
+           return disk.record && disk.record->job == past.finished && disk.record->finished &&
+                  disk.record->fingerprint != disk.fingerprint;
+         });
+}
+
+// A record that cannot be read may name a job save, so it rules out a start from the beginning.
+std::optional<Ending> refuse_to_start_anew(const std::vector<Volunteer>& volunteers) {
+  for (const Volunteer& volunteer : volunteers) {
+    if (volunteer.lost_record.empty()) continue;
+    return refusal(fmt::format(
+        "{}. There may be a saved job, so nothing was started or deleted. Mend that, or pass "
+        "--start-over to discard it",
+        volunteer.lost_record));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Superstep> resume_point(const std::vector<Volunteer>& disks, const Shape& shape,
+                                      std::size_t machines) {
+  const auto origins = newest_usable({.shape = shape, .machines = machines}, recall(disks, false),
+                                     disks, Usable::kAllSaves);
+  return origins ? std::optional(origins->superstep()) : std::nullopt;
+}
+
+bool would_discard(const Plan& plan, const Volunteer& disk, const Settings& settings) {
+  if (settings.start_over) return false;
+  if (const std::optional<DiskRecord>& record = disk.record) {
+    return record->job != plan.job && record->run >= plan.run && record->job_save > Superstep{} &&
+           !record->finished;
+  }
+  const auto is_foreign = [&](const SaveFile& file) { return file.job != plan.job; };
+  return !disk.lost_record.empty() && std::ranges::any_of(disk.files, is_foreign);
+}
+
+std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
+                                                     std::vector<Volunteer> volunteers,
+                                                     Duration quiet, JobId fresh) {
+  if (volunteers.size() < settings.machines) {
+    if (quiet < settings.cut_off) return KeepWaiting{};
+    return Ending{Outcome::kHalted,
+                  fmt::format("only {} of {} machines came", volunteers.size(), settings.machines)};
+  }
+  const bool patient = quiet < kStragglers;
+  const auto willing =
+      static_cast<std::size_t>(std::ranges::count(volunteers, false, &Volunteer::standby));
+  if (patient && willing < settings.machines) return KeepWaiting{};
+  std::ranges::sort(volunteers, {}, [](const Volunteer& volunteer) {
+    const Member& member = volunteer.member;
+    return std::tuple(volunteer.standby, member.domain.size(), member.domain, member.name);
+  });
+  const Volunteer& first = volunteers.front();
+  for (const Volunteer& other : volunteers) {
+    if (const auto changed = difference(first.fingerprint, other.fingerprint)) {
+      return refusal(fmt::format("{} was not given the same job as {}: {}", other.member.name,
+                                 first.member.name, *changed));
+    }
+  }
+
+  const Seating seating(settings.shape, settings.machines);
+  const Past past = recall(volunteers, settings.start_over);
+  Plan plan{.job = fresh, .run = past.runs + 1, .fingerprint = first.fingerprint};
+  std::optional<Ending> obstacle = choose_origin(settings, past, volunteers, plan);
+  if (!obstacle && plan.superstep == Superstep{} && !settings.start_over) {
+    obstacle = refuse_to_start_anew(volunteers);
+  }
+  if (!obstacle && has_finished_before(past, volunteers)) {
+    obstacle = {
+        Outcome::kFinished,
+        "this job has already finished, so nothing was run. Pass --start-over to run it again"};
+  }
+  // Any disk that is missing may have the rest of a newer save that a halt wrote.
+  const auto has_newer = [&](const Volunteer& disk) {
+    return std::ranges::any_of(disk.files, [&](const SaveFile& file) {
+      return file.job == plan.job && job_superstep(file.save) > plan.superstep;
+    });
+  };
+  const std::size_t seats = seating.seats().count;
+  // Disks that know of no save may be those of machines that left before there was one. And a
+  // minority of the disks may be from before the newest save.
+  const bool falls_short =
+      settings.protect && past.last && plan.job == past.last->job &&
+      (plan.superstep < std::max(past.last->job_save, Superstep{1}) ||
+       !has_majority(past.seats.size(), seats) ||
+       (past.seats.size() < seats && std::ranges::any_of(volunteers, has_newer)));
+  if (patient && (obstacle || falls_short)) return KeepWaiting{};
+  if (obstacle) return *obstacle;
+
+  plan.views = seat_machines(seating, volunteers, plan.job);
+  for (const PodView& view : plan.views) {
+    if (!settings.protect || settings.lone || count_domains(view.seats) >= kDomains) continue;
+    if (patient) return KeepWaiting{};
+    return refusal("a protected pod needs three failure domains. Add hosts, or pass --protect off");
+  }
+  return plan;
+}
+
+}  // namespace polder

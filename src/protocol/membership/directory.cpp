@@ -1,0 +1,183 @@
+#include "protocol/membership/directory.hpp"
+
+#include <algorithm>
+
+#include "model/codec.hpp"
+#include "protocol/context.hpp"
+#include "protocol/messages/keys.hpp"
+
+namespace polder {
+namespace {
+
+// A new view is mostly heard of from its members, so looking for one on mere silence can be slow.
+constexpr Duration kDoubtEvery = 1s;
+
+// With more pods than this to look up, one listing of them all is quicker.
+constexpr std::size_t kMostSingleLookups = 16;
+
+}  // namespace
+
+std::map<std::string, std::string> entries_of(Plan plan, const Seating& seating,
+                                              std::size_t watched_pods) {
+  const std::size_t pods = plan.views.size();
+  std::map<std::string, std::string> entries;
+  std::map<std::string, Roll> pages;
+  for (const Pod pod : seating.pods()) {
+    if (index(pod) < watched_pods) continue;
+    Opening opening{std::move(plan.views[index(pod)]), plan.origins[index(pod)], {}};
+    for (const Seat seat : seating.seats(pod)) {
+      opening.origin_holders.insert(plan.origin_holders.extract(seat));
+    }
+    for (const Member& member : opening.view.seats) {
+      pages[keys::roll(member.id, pods)][member.id] = pod;
+    }
+    entries[keys::opening(pod)] = encode(opening).header;
+  }
+  for (const auto& [key, page] : pages) entries[key] = encode(page).header;
+  plan.views.resize(std::min(pods, watched_pods));
+  plan.origins.resize(plan.views.size());
+  entries[keys::kPlan] = encode(plan).header;
+  return entries;
+}
+
+void Directory::begin(Plan& plan) {
+  watched_pods_ = plan.views.size();
+  watched_origins_ = plan.origins;
+  common_origin_ = {{kJobLevel, plan.superstep},
+                    {std::vector<Progress>(context_.settings.shape.depth())}};
+  common_origin_.position[kJobLevel].superstep = plan.superstep;
+  context_.roster.emplace(context_.seating, std::exchange(plan.views, {}));
+  appointment_ = context_.roster->pod_of(context_.self.id);
+  has_read_roll_ = appointment_ || watches_all();
+}
+
+bool Directory::watches_all() const { return watched_pods_ == context_.seating.pods().count; }
+
+std::string Directory::view_key(Pod pod) const { return keys::view(pod, watches(pod)); }
+
+const Save& Directory::origin(Pod pod) const {
+  if (watches(pod)) return watched_origins_[index(pod)];
+  const auto found = followed_.find(pod);
+  return found != followed_.end() && found->second.origin ? *found->second.origin : common_origin_;
+}
+
+bool Directory::is_current(Pod pod) const {
+  const Followed& followed = followed_.at(pod);
+  return followed.origin && context_.roster->view(pod).number >= followed.rumoured;
+}
+
+bool Directory::follow(Pod pod) {
+  if (followed_.try_emplace(pod).second) {
+    behind_.insert(pod);
+    context_.stirred = true;
+  }
+  return !behind_.contains(pod) || is_current(pod);
+}
+
+bool Directory::knows_all() {
+  bool all = true;
+  for (const Pod pod : context_.seating.pods()) all = knows(pod) && all;
+  return all;
+}
+
+void Directory::send(Seat to, LetterBody message, Lane lane) {
+  dispatch({to, std::move(message), lane, false});
+}
+
+void Directory::ask(Seat to, LetterBody message) {
+  dispatch({to, std::move(message), Lane::kStep, true});
+}
+
+void Directory::dispatch(Held letter) {
+  if (!knows(context_.seating.pod_of(letter.to))) return held_.push_back(std::move(letter));
+  const Member& occupant = context_.roster->occupant(letter.to);
+  if (letter.asks) return context_.post.ask(occupant, std::move(letter.message));
+  context_.post.send(occupant, std::move(letter.message), letter.lane);
+}
+
+void Directory::hear_of(Pod pod, ViewNumber number) {
+  const auto found = followed_.find(pod);
+  if (found == followed_.end() || number <= found->second.rumoured) return;
+  found->second.rumoured = number;
+  behind_.insert(pod);
+  context_.stirred = true;
+}
+
+void Directory::doubt(Pod pod) {
+  if (followed_.contains(pod)) doubted_.insert(pod);
+}
+
+void Directory::take(const StoreEntry& entry, std::vector<ViewNews>& views) {
+  const MachineId self = context_.self.id;
+  if (entry.key == keys::seen(self)) {
+    if (!entry.value.empty()) views.push_back(decode<ViewNews>(entry.value));
+    return;
+  }
+  if (!entry.key.starts_with(keys::kPods)) {
+    const auto page = decode<Roll>(entry.value);
+    if (page.contains(self)) appoint(page.at(self));
+    return;
+  }
+  const Pod pod = keys::pod_in(entry.key);
+  const auto followed = followed_.find(pod);
+  if (followed == followed_.end()) return;
+  if (keys::is_view(entry.key)) {
+    views.push_back({pod, decode<PodView>(entry.value)});
+  } else if (!followed->second.origin) {
+    auto opening = decode<Opening>(entry.value);
+    followed->second.origin = std::move(opening.origin);
+    context_.plan->origin_holders.merge(opening.origin_holders);
+    views.push_back({pod, std::move(opening.view)});
+  }
+}
+
+std::vector<ViewNews> Directory::receive(const input::StoreListed& listing) {
+  std::vector<ViewNews> views;
+  if (listing.prefix != asked_) return views;
+  asked_.reset();
+  asking_.release();
+  waiting_ = {};
+  has_read_roll_ = true;  // nothing else is asked for before it
+  for (const StoreEntry& entry : listing.entries) take(entry, views);
+  return views;
+}
+
+// The machine's own pod comes first, as its recovery may be waiting.
+std::optional<std::string> Directory::next_prefix() {
+  if (!has_read_roll_) return keys::roll(context_.self.id, context_.seating.pods().count);
+  std::set<Pod> due = behind_;
+  due.insert(doubted_.begin(), doubted_.end());
+  if (due.empty()) return std::nullopt;
+  const bool own = appointment_ && due.contains(*appointment_);
+  if (!own && due.size() > kMostSingleLookups) {
+    doubted_.clear();
+    return keys::kPods;
+  }
+  const Pod pod = own ? *appointment_ : *due.begin();
+  doubted_.erase(pod);
+  return followed_.at(pod).origin ? view_key(pod) : keys::pod(pod);
+}
+
+void Directory::think() {
+  if (!context_.plan || watches_all()) return;
+  for (Held& letter : std::exchange(held_, {})) dispatch(std::move(letter));
+  std::erase_if(behind_, [&](Pod pod) { return is_current(pod); });
+  const bool doubts = doubting_.allows(context_.now, kDoubtEvery);
+  if (doubts) {
+    for (const MachineId id : context_.post.unanswered_for(context_.settings.dead_after)) {
+      if (const std::optional<Pod> pod = context_.roster->pod_of(id)) doubt(*pod);
+    }
+  }
+  if (!asked_) asked_ = next_prefix();
+  // A pod may have seated this spare, and given it up again, without ever reaching it.
+  if (!asked_ && doubts && is_spare()) asked_ = keys::seen(context_.self.id);
+  if (asked_ && asking_.allows(context_.now, kHeartbeat)) context_.emit(effect::ListStore{*asked_});
+
+  const bool is_needed = !has_read_roll_ || !behind_.empty();
+  if (waiting_.held(context_.now, is_needed) > context_.settings.cut_off) {
+    context_.conclude(Outcome::kHalted,
+                      fmt::format("{} could not reach the control store", context_.self.name));
+  }
+}
+
+}  // namespace polder

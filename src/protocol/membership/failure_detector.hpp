@@ -1,0 +1,64 @@
+// Failure detection. A leader watches its members and they watch it. Nobody is evicted on one
+// machine's word. A mistake loses no copy, since an evicted machine still hands out what it has.
+#pragma once
+
+#include "protocol/context.hpp"
+
+namespace polder {
+
+// The accuser's side, for one view.
+class FailureDetector {
+ public:
+  FailureDetector(Context& context, Pod pod);
+
+  // The machines that should be evicted.
+  std::vector<Member> think();
+  bool suspects_anybody() const { return !cases_.empty(); }
+  // Whether nobody's silence can become suspicious within a turn at ease.
+  bool is_at_ease() const;
+
+  void confirm(const AlsoSilent& word);
+
+ private:
+  struct Case {
+    std::optional<Time> confirmed;  // by a witness, last
+    Throttle probing;
+  };
+
+  Duration suspicious_silence() const;
+  Duration silence(const Member& member) const;
+  std::vector<Member> witnesses(const Member& suspect) const;
+  bool convicts(const Member& suspect);
+
+  Context& context_;
+  Pod pod_;
+  std::vector<Member> machines_;
+  std::vector<Member> watched_;
+  Time began_;
+  std::map<MachineId, Case> cases_;
+};
+
+// The other side: tries a suspect for somebody else.
+class Witness {
+ public:
+  explicit Witness(Context& context) : context_(context) {}
+
+  void receive(const Contact& accuser, const Probe& probe);
+  void think();
+  bool is_idle() const { return errands_.empty(); }
+
+ private:
+  struct Errand {
+    Contact accuser;
+    Member suspect;
+    Time began;
+    Time renewed;
+    Throttle asking;
+    Throttle answering;
+  };
+
+  Context& context_;
+  std::map<std::pair<MachineId, MachineId>, Errand> errands_;
+};
+
+}  // namespace polder

@@ -1,0 +1,41 @@
+#include "protocol/membership/rank_mover.hpp"
+
+namespace polder {
+
+void RankMover::think(const Save& base, bool has_printed_all) {
+  std::optional<Change> change = needed_move();
+  const SaveScheduler::Move move =
+      change ? SaveScheduler::Move::kNeeded : SaveScheduler::Move::kWanted;
+  if (!change) change = faster_seating();
+  leader_.scheduler().set_moving(change ? std::optional(move) : std::nullopt);
+  const bool is_ready = !leader_.is_running() || leader_.scheduler().is_ready_to_move();
+  if (change && is_ready && has_printed_all) view_changer_.propose(*change, base);
+}
+
+std::optional<Change> RankMover::needed_move() {
+  std::optional<Member> draining = leader_.draining_member();
+  const bool doubled_up = machines_.size() < view_.seats.size();
+  const bool is_urgent = draining || domains_ < context_.copies_needed();
+  if (doubled_up || draining) view_changer_.scout(is_urgent ? kHeartbeat : 5 * kHeartbeat);
+  if (draining && domains_ <= context_.copies_needed() &&
+      !view_changer_.would_seat_a_spare({.drained = draining})) {
+    draining.reset();
+  }
+  const bool is_needed = draining || (doubled_up && view_changer_.would_seat_a_spare({}));
+  if (!is_needed || !leader_.can_move()) return std::nullopt;
+  return Change{.drained = draining};
+}
+
+// Only a pod that could lose a machine at any moment of the move makes one for speed.
+std::optional<Change> RankMover::faster_seating() {
+  const std::optional<Duration> cost = leader_.cost_of_a_move();
+  if (!context_.settings.slow_after || context_.settings.lone || !cost) return std::nullopt;
+  const std::optional<Member> straggler = stragglers_.look();
+  if (!straggler) return std::nullopt;
+  view_changer_.scout(10 * kHeartbeat);
+  if (!stragglers_.is_due(*cost)) return std::nullopt;
+  const Change change{.drained = straggler, .swap = stragglers_.swap(*cost)};
+  return view_changer_.would_leave_it_whole(change) ? std::optional(change) : std::nullopt;
+}
+
+}  // namespace polder

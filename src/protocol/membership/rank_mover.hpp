@@ -1,0 +1,33 @@
+// Planned changes of view: ranks leave a machine that is draining, has too many, or is slow.
+#pragma once
+
+#include "protocol/leaders/pod_leader.hpp"
+#include "protocol/membership/stragglers.hpp"
+#include "protocol/membership/view_changer.hpp"
+
+namespace polder {
+
+// Lives for one view, on the leader.
+class RankMover {
+ public:
+  RankMover(const Context& context, PodView view, PodLeader& leader, ViewChanger& view_changer)
+      : context_(context), view_(std::move(view)), leader_(leader), view_changer_(view_changer) {}
+
+  // Finds spares, has the pod save and wait, and then proposes the view. Call it on every turn.
+  // A new root would print again whatever is still on its way, so a move waits for that.
+  void think(const Save& base, bool has_printed_all);
+
+ private:
+  std::optional<Change> needed_move();
+  std::optional<Change> faster_seating();
+
+  const Context& context_;
+  PodView view_;
+  std::vector<Member> machines_ = machines_of(view_);
+  std::size_t domains_ = count_domains(machines_);
+  PodLeader& leader_;
+  ViewChanger& view_changer_;
+  Stragglers stragglers_{context_, view_};
+};
+
+}  // namespace polder

@@ -1,0 +1,115 @@
+#include "protocol/membership/roster.hpp"
+
+#include <algorithm>
+
+namespace polder {
+namespace {
+
+constexpr std::size_t kKeepers = 3;
+
+bool shares_domain(const std::vector<Member>& members, const Member& other) {
+  return std::ranges::find(members, other.domain, &Member::domain) != members.end();
+}
+
+}  // namespace
+
+bool includes(const std::vector<Member>& members, MachineId id) {
+  return std::ranges::find(members, id, &Member::id) != members.end();
+}
+
+std::vector<Member> machines_of(const PodView& view) {
+  std::vector<Member> machines;
+  for (const Member& member : view.seats) {
+    if (!includes(machines, member.id)) machines.push_back(member);
+  }
+  return machines;
+}
+
+std::vector<Member> former_members(const PodView& view) {
+  std::vector<Member> former = view.evicted;
+  if (view.leaving) former.push_back(*view.leaving);
+  return former;
+}
+
+std::size_t count_domains(const std::vector<Member>& members) {
+  std::set<std::string_view> domains;
+  for (const Member& member : members) domains.insert(member.domain);
+  return domains.size();
+}
+
+Roster::Roster(Seating seating, std::vector<PodView> views)
+    : seating_(std::move(seating)), keeping_pods_{Pod{0}, views.size()} {
+  for (const Pod pod : keeping_pods_) install(pod, std::move(views[index(pod)]));
+}
+
+bool Roster::install(Pod pod, PodView view) {
+  if (has(pod) && view.number <= this->view(pod).number) return false;
+  PodView& current = views_[pod];
+  for (const Member& member : current.seats) pods_.erase(member.id);
+  for (const Member& member : former_members(current)) pods_.erase(member.id);
+  current = std::move(view);
+  for (const Member& member : current.seats) pods_[member.id] = pod;
+  for (const Member& member : former_members(current)) pods_[member.id] = pod;
+  return true;
+}
+
+const Member& Roster::occupant(Seat seat) const {
+  return view(seating_.pod_of(seat)).seats.at(offset(seat));
+}
+
+std::optional<Pod> Roster::pod_of(MachineId id) const {
+  const auto found = pods_.find(id);
+  return found == pods_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void Roster::add_next_domain(std::vector<Member>& chosen, Pod pod, Seat seat) const {
+  const std::vector<Member>& ring = view(pod).seats;
+  for (std::size_t step = 0; step < ring.size(); ++step) {
+    const Member& member = ring[(offset(seat) + step) % ring.size()];
+    if (!shares_domain(chosen, member)) return chosen.push_back(member);
+  }
+}
+
+std::vector<Member> Roster::holders(Seat seat) const {
+  std::vector<Member> chosen{occupant(seat)};
+  add_next_domain(chosen, seating_.pod_of(seat), seat);
+  return chosen;
+}
+
+std::vector<Member> Roster::file_holders(Seat seat) const {
+  std::vector<Member> chosen = holders(seat);
+  const Pod pod = seating_.pod_of(seat);
+  add_next_domain(chosen, next(pod), seat);
+  if (chosen.size() != 2) return chosen;
+  add_next_domain(chosen, pod, seat);
+  const std::vector<Member>& neighbours = view(next(pod)).seats;
+  if (next(pod) != pod) chosen.push_back(neighbours[offset(seat) % neighbours.size()]);
+  return chosen;
+}
+
+std::uint64_t Roster::placement(Pod pod) const {
+  return index(view(previous(pod)).number) + index(view(pod).number) +
+         index(view(next(pod)).number);
+}
+
+bool Roster::is_another_stranded(Pod own) const {
+  return std::ranges::any_of(views_, [&](const auto& entry) {
+    return entry.first != own && count_domains(entry.second.seats) < 2;
+  });
+}
+
+std::vector<Member> Roster::keepers() const {
+  std::vector<Member> scattered;
+  for (const Pod pod : keeping_pods_) {
+    std::vector<Member> together;
+    for (const Member& member : view(pod).seats) {
+      if (!shares_domain(together, member)) together.push_back(member);
+      if (together.size() == kKeepers) return together;
+      if (scattered.size() < kKeepers && !shares_domain(scattered, member))
+        scattered.push_back(member);
+    }
+  }
+  return scattered;
+}
+
+}  // namespace polder

@@ -1,0 +1,65 @@
+// Which machines fill which seats, as far as this machine has heard, and so where copies belong.
+#pragma once
+
+#include <unordered_map>
+
+#include "protocol/messages/records.hpp"
+#include "protocol/seating.hpp"
+
+namespace polder {
+
+// Each machine of the view once, in seat order, without the one that is leaving.
+std::vector<Member> machines_of(const PodView& view);
+// The one that is leaving, and those that were evicted.
+std::vector<Member> former_members(const PodView& view);
+std::size_t count_domains(const std::vector<Member>& members);
+bool includes(const std::vector<Member>& members, MachineId id);
+
+class Roster {
+ public:
+  // With the views of the first pods, which are the ones that may keep the store.
+  Roster(Seating seating, std::vector<PodView> views);
+
+  // False if the view is not news.
+  bool install(Pod pod, PodView view);
+
+  // The rest may be asked only about pods whose views are here.
+  bool has(Pod pod) const { return views_.contains(pod); }
+  const PodView& view(Pod pod) const { return views_.at(pod); }
+  const Member& leader(Pod pod) const { return view(pod).seats.front(); }
+  const Member& occupant(Seat seat) const;
+  std::optional<Pod> pod_of(MachineId id) const;  // also of a former member
+
+  // The occupant, then its partner if there is one: the next failure domain in the pod's ring.
+  std::vector<Member> holders(Seat seat) const;
+
+  // Those, and a third in the next pod. If that has no other domain, its copy still guards against
+  // the loss of this pod, and the third domain is sought in this one.
+  std::vector<Member> file_holders(Seat seat) const;
+
+  // Grows with every view that could change which files the pod's machines should hold.
+  std::uint64_t placement(Pod pod) const;
+
+  // Whether a known pod besides this one is down to one failure domain.
+  bool is_another_stranded(Pod own) const;
+
+  Pod next(Pod pod) const { return static_cast<Pod>((index(pod) + 1) % pod_count_); }
+  Pod previous(Pod pod) const {
+    return static_cast<Pod>((index(pod) + pod_count_ - 1) % pod_count_);
+  }
+
+  // All in the first pod that has the domains, so that one crash in every pod takes only one.
+  std::vector<Member> keepers() const;
+
+ private:
+  void add_next_domain(std::vector<Member>& chosen, Pod pod, Seat seat) const;
+  std::size_t offset(Seat seat) const { return seating_.seats(seating_.pod_of(seat)).offset(seat); }
+
+  Seating seating_;
+  std::size_t pod_count_ = seating_.pods().count;
+  Range<Pod> keeping_pods_;
+  std::unordered_map<Pod, PodView> views_;
+  std::unordered_map<MachineId, Pod> pods_;
+};
+
+}  // namespace polder

@@ -1,0 +1,35 @@
+#include "protocol/membership/spare_contacts.hpp"
+
+namespace polder {
+namespace {
+
+constexpr Duration kForgotten = 5s;
+
+}  // namespace
+
+void SpareContacts::receive(const Contact& from, const StandingBy& word) {
+  spares_[from.id] = {from, context_.now};
+  context_.decisions.stopping = context_.decisions.stopping || word.stopping;
+  context_.post.send(from, Bulletin{{}, context_.decisions});
+}
+
+// A spare that is cut off names the job save too.
+void SpareContacts::tell_of_job_save() {
+  const JobDecisions& decisions = context_.decisions;
+  const std::pair news(decisions.job_save, decisions.recorded);
+  if (std::exchange(told_, news) == news) return;
+  for (const Contact& spare : spares()) context_.post.send(spare, Bulletin{{}, decisions});
+}
+
+void SpareContacts::forget_silent() {
+  std::erase_if(spares_,
+                [&](const auto& entry) { return context_.now - entry.second.heard > kForgotten; });
+}
+
+std::vector<Contact> SpareContacts::spares() const {
+  std::vector<Contact> contacts;
+  for (const auto& [id, spare] : spares_) contacts.push_back(spare.contact);
+  return contacts;
+}
+
+}  // namespace polder

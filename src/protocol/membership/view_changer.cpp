@@ -1,0 +1,247 @@
+#include "protocol/membership/view_changer.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+
+#include "model/codec.hpp"
+#include "protocol/membership/stragglers.hpp"
+#include "protocol/messages/keys.hpp"
+
+namespace polder {
+namespace {
+
+constexpr std::size_t kCandidates = 8;
+
+// A spare that has not answered in this time is passed over: seating a dead one costs a second.
+constexpr Duration kRollCall = 300ms;
+
+constexpr Duration kFollowUp = 5 * kHeartbeat;
+
+// A job can run without the store, so a pod does not stand still for long just to be faster.
+constexpr Duration kLongestWaitToSwap = 3s;
+
+// Enough for a needier pod to detect a crash, find a spare and claim it.
+constexpr Duration kDeference = 1500ms;
+
+// How long a spare must have been free for a pod with these machines to take it.
+Duration deference(const Member& spare, const std::vector<Member>& staying) {
+  const std::size_t domains = count_domains(staying);
+  const bool adds_domain = std::ranges::count(staying, spare.domain, &Member::domain) == 0;
+  // A pod on one domain stands still. Its seats are kept open for a spare that gets it going.
+  if (domains < 2) return adds_domain ? Duration::zero() : Duration::max();
+  return adds_domain && domains < kDomains ? kDeference : 2 * kDeference;
+}
+
+// Prefers one that adds a failure domain to the pod.
+std::optional<Member> take_spare(std::vector<Spare>& spares, const std::vector<Member>& staying,
+                                 Duration head_start) {
+  auto chosen = spares.end();
+  const auto shared = [&](const Spare& spare) {
+    return std::ranges::count(staying, spare.member.domain, &Member::domain) > 0;
+  };
+  for (auto spare = spares.begin(); spare != spares.end(); ++spare) {
+    if (spare->free + head_start < deference(spare->member, staying)) continue;
+    if (chosen == spares.end() || (shared(*chosen) && !shared(*spare))) chosen = spare;
+  }
+  if (chosen == spares.end()) return std::nullopt;
+  Member member = std::move(chosen->member);
+  spares.erase(chosen);
+  return member;
+}
+
+// The least loaded survivor. Among equals, the next in the ring, which holds the seat's copy.
+Member least_loaded(const PodView& view, std::size_t seat, const std::vector<Member>& staying) {
+  std::vector<Member> ring;
+  for (std::size_t step = 1; step < view.seats.size(); ++step) {
+    const Member& member = view.seats[(seat + step) % view.seats.size()];
+    if (includes(staying, member.id)) ring.push_back(member);
+  }
+  return std::ranges::min(ring, {}, [&](const Member& member) {
+    return std::ranges::count(view.seats, member.id, &Member::id);
+  });
+}
+
+}  // namespace
+
+PodView next_view(const PodView& view, const Change& change, std::vector<Spare> spares,
+                  bool is_another_stranded) {
+  PodView next{view.number + 1,
+               view.seats,
+               change.drained,
+               view.rollbacks + (change.fault.empty() ? 0 : 1),
+               change.casualty ? change.casualty : view.casualty,
+               change.fault};
+  next.evicted = change.evicted;
+  next.swap = change.swap.value_or(Swap{view.swap.in_a_row});
+  std::vector<Member> staying = machines_of(view);
+  std::erase_if(staying, [&](const Member& member) {
+    return includes(change.evicted, member.id) || member == change.drained;
+  });
+  const auto fill = [&](std::size_t seat, Duration head_start) {
+    const std::optional<Member> spare = take_spare(spares, staying, head_start);
+    if (spare) next.seats[seat] = staying.emplace_back(*spare);
+    return spare.has_value();
+  };
+  for (std::size_t seat = 0; seat < next.seats.size(); ++seat) {
+    if (includes(staying, next.seats[seat].id)) continue;
+    if (!fill(seat, is_another_stranded ? Duration::zero() : 2 * kDeference)) {
+      next.seats[seat] = least_loaded(next, seat, staying);
+    }
+  }
+  for (std::size_t seat = next.seats.size(); seat-- > 0 && !spares.empty();) {
+    if (std::ranges::count(next.seats, next.seats[seat].id, &Member::id) > 1) fill(seat, {});
+  }
+  return next;
+}
+
+// The first listing would find enough candidates if there were a spare for each pod.
+ViewChanger::ViewChanger(Context& context, Pod pod) : context_(context), pod_(pod) {
+  const std::size_t pods = context.directory.watches_all() ? 0 : context.seating.pods().count;
+  const std::size_t digits = std::bit_width(pods / (4 * kCandidates));
+  prefix_ = keys::spare(context.self.id).substr(0, keys::kSpares.size() + digits);
+}
+
+void ViewChanger::scout(Duration period) {
+  if (listing_.allows(context_.now, period)) context_.emit(effect::ListStore{prefix_});
+  if (!candidates_ || !calling_.allows(context_.now, kHeartbeat)) return;
+  for (const Member& spare : *candidates_) context_.post.ask(spare, Pulse{});
+}
+
+void ViewChanger::receive(const input::StoreListed& listing) {
+  if (listing.prefix != prefix_) return;
+  store_answered_ = context_.now;
+  std::vector<Member> spares;
+  for (const StoreEntry& entry : listing.entries) {
+    auto spare = decode<Member>(entry.value);
+    const Post& post = context_.post;
+    const bool dead = post.is_gone(spare.id) || post.unanswered(spare.id) > 3 * kRollCall;
+    if (!dead && !context_.roster->pod_of(spare.id)) spares.push_back(std::move(spare));
+  }
+  if (spares.size() < kCandidates && prefix_ != keys::kSpares) {
+    prefix_.pop_back();
+    return listing_.release();
+  }
+  put_own_choice_first(spares);
+  spares.resize(std::min(spares.size(), kCandidates));
+  if (candidates_ == spares) return;
+  candidates_ = std::move(spares);
+  std::erase_if(first_listed_,
+                [&](const auto& entry) { return !includes(*candidates_, entry.first); });
+  for (const Member& spare : *candidates_) first_listed_.try_emplace(spare.id, context_.now);
+  listed_ = context_.now;
+  calling_.release();
+}
+
+// Two pods that want the same spare cost one of them another round at the store. So each begins at
+// its own place in the list, and keeps to that spare while others take theirs.
+void ViewChanger::put_own_choice_first(std::vector<Member>& spares) const {
+  if (spares.empty()) return;
+  std::ranges::sort(spares, {}, &Member::id);
+  const bool had_one = candidates_ && !candidates_->empty();
+  auto first = had_one ? std::ranges::find(spares, candidates_->front()) : spares.end();
+  if (first == spares.end()) first = std::next(spares.begin(), index(pod_) % std::ssize(spares));
+  std::ranges::rotate(spares, first);
+}
+
+std::vector<Spare> ViewChanger::live_spares() const {
+  std::vector<Spare> live;
+  for (const Member& spare : candidates_.value_or(std::vector<Member>{})) {
+    if (context_.post.heard_within(spare.id, kRollCall) && !context_.roster->pod_of(spare.id)) {
+      live.push_back({spare, context_.now - first_listed_.at(spare.id)});
+    }
+  }
+  return live;
+}
+
+// Slow spares come last. A swap takes only one that is much faster, and that no pod has needed.
+std::vector<Spare> ViewChanger::spares_for(const Change& change) const {
+  std::vector<Spare> spares = live_spares();
+  const auto probe_time_of = [&](const Spare& spare) {
+    return context_.post.probe_time_of(spare.member.id);
+  };
+  if (change.swap) {
+    if (context_.now - store_answered_ > kLongestWaitToSwap) return {};
+    std::erase_if(spares, [&](const Spare& spare) {
+      return spare.free < context_.settings.slow_after ||
+             !is_much_slower(context_.post.probe_time_of(change.drained->id), probe_time_of(spare));
+    });
+  }
+  std::vector<ProbeTime> probe_times;
+  std::ranges::transform(spares, std::back_inserter(probe_times), probe_time_of);
+  std::ranges::stable_partition(spares, [&](const Spare& spare) {
+    return std::ranges::none_of(probe_times, std::bind_front(is_much_slower, probe_time_of(spare)));
+  });
+  return spares;
+}
+
+PodView ViewChanger::draft(const Change& change) const {
+  const Roster& roster = *context_.roster;
+  const PodView& view = roster.view(pod_);
+  PodView next = next_view(view, change, spares_for(change), roster.is_another_stranded(pod_));
+  if (has_been_whole_) return next;
+  next.evicted.insert(next.evicted.end(), view.evicted.begin(), view.evicted.end());
+  if (next.leaving && view.leaving) next.evicted.push_back(*view.leaving);
+  if (!next.leaving) next.leaving = view.leaving;
+  return next;
+}
+
+bool ViewChanger::would_leave_it_whole(const Change& change) const {
+  const std::vector<Member> before = machines_of(context_.roster->view(pod_));
+  const std::vector<Member> after = machines_of(draft(change));
+  return after.size() >= before.size() &&
+         count_domains(after) >= std::max(count_domains(before), kDomains);
+}
+
+bool ViewChanger::would_seat_a_spare(const Change& change) const {
+  if (live_spares().empty()) return false;
+  const std::vector<Member>& seated = context_.roster->view(pod_).seats;
+  return std::ranges::any_of(draft(change).seats,
+                             [&](const Member& member) { return !includes(seated, member.id); });
+}
+
+bool ViewChanger::is_search_settled() const {
+  if (!candidates_) return false;
+  return !live_spares().empty() || context_.now - listed_ > kRollCall ||
+         std::ranges::all_of(*candidates_,
+                             [&](const Member& spare) { return context_.post.is_gone(spare.id); });
+}
+
+void ViewChanger::propose(const Change& change, const Save& base) {
+  const bool unbroken = context_.now - std::exchange(proposed_, context_.now) < 1s;
+  if (proposing_.held(context_.now, unbroken) > context_.settings.cut_off) {
+    context_.conclude(Outcome::kHalted,
+                      fmt::format("pod {} could not reach the control store", index(pod_)));
+  }
+  if (!change.evicted.empty() || change.drained) {
+    scout(kHeartbeat);
+    if (!is_search_settled()) return;
+  }
+  if (!trying_.allows(context_.now, kHeartbeat)) return;
+
+  const PodView& view = context_.roster->view(pod_);
+  PodView next = draft(change);
+  const bool is_behind = view.base && ordinal(*view.base) > ordinal(base);
+  next.base = is_behind ? view.base : base;
+  const std::string key = context_.directory.view_key(pod_);
+  Transaction transaction{{{key, index(view.number)}}, {{key, encode(next).header}}, {}};
+  for (const Member& member : machines_of(next)) {
+    if (includes(view.seats, member.id)) continue;
+    transaction.expect[keys::spare(member.id)] = 1;
+    transaction.erase.push_back(keys::spare(member.id));
+    transaction.put[keys::seen(member.id)] = encode(ViewNews{pod_, next}).header;
+  }
+  context_.emit(effect::Transact{std::move(transaction)});
+  tried_ = context_.now;
+  following_up_.hold_until(context_.now + kFollowUp);
+}
+
+// In a large fleet nobody would tell the pod of that view, while others that look it up go by it.
+void ViewChanger::follow_up() {
+  if (tried_ && context_.now - *tried_ < context_.settings.cut_off &&
+      following_up_.allows(context_.now, kFollowUp)) {
+    context_.directory.doubt(pod_);
+  }
+}
+
+}  // namespace polder

@@ -1,0 +1,60 @@
+#include "protocol/messages/control_messages.hpp"
+
+#include <algorithm>
+
+namespace polder {
+
+void JobDecisions::merge(const JobDecisions& other) {
+  next_line = std::max(next_line, other.next_line);
+  committed = std::max(committed, other.committed);
+  storing = std::max(storing, other.storing);
+  job_save = std::max(job_save, other.job_save);
+  printed = std::max(printed, other.printed);
+  stopping = stopping || other.stopping;
+  saved = std::max(saved, other.saved);
+  recorded = std::max(recorded, other.recorded);
+  observes = observes || other.observes;
+  shared = std::max(shared, other.shared);
+}
+
+void Spread::include(const Spread& other) {
+  if (other.slowest.ordinal() < slowest.ordinal()) slowest = other.slowest;
+  if (other.fastest.ordinal() > fastest.ordinal()) fastest = other.fastest;
+}
+
+void Burden::include(const Burden& other) {
+  stall = std::max(stall, other.stall);
+  save_bytes = std::max(save_bytes, other.save_bytes);
+  log_bytes = std::max(log_bytes, other.log_bytes);
+}
+
+void Condition::include(const Condition& other) {
+  stored = std::min(stored, other.stored);
+  recorded = std::min(recorded, other.recorded);
+  owes_third = owes_third || other.owes_third;
+  files_whole = files_whole && other.files_whole;
+  // Machines that go by different views may each leave a file to the other.
+  if (placement && other.placement && placement != other.placement) stored = Superstep{};
+  if (!placement) placement = other.placement;
+  done = done && other.done;
+  pressed = std::max(pressed, other.pressed);
+  full = full || other.full;
+}
+
+bool Summary::Standing::has_room(const JobDecisions& decisions) const {
+  const Superstep line = decisions.storing;
+  if (line <= decisions.job_save || missed.contains(line)) return true;
+  // Until the line counts it waits for other pods, and this one's saves must not.
+  if (line > decisions.committed) return true;
+  // The root knows that a later line counts before the pod's summary shows it.
+  return base.point == SavePoint{kJobLevel, line} && decisions.committed == line &&
+         !condition.owes_third && !saves_alone && decisions.next_line.superstep <= line;
+}
+
+const Stock* Orders::Standing::find(SavePoint point) const {
+  const auto found =
+      std::ranges::find(stock, point, [](const Stock& one) { return one.save.point; });
+  return found == stock.end() ? nullptr : &*found;
+}
+
+}  // namespace polder

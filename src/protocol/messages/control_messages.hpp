@@ -1,0 +1,265 @@
+// What members, leaders and the root tell each other. Each message states the present in full and
+// is repeated, so one that is lost costs only time, and a new leader needs no handover.
+#pragma once
+
+#include "protocol/messages/records.hpp"
+
+namespace polder {
+
+// What the root has decided. Every field only grows, so news of it merges in any order, and a new
+// root learns it back from the others.
+struct JobDecisions {
+  struct Naming {
+    std::uint64_t serial = 0;
+    Superstep superstep{};
+
+    auto operator<=>(const Naming&) const = default;
+    POLDER_FIELDS(serial, superstep)
+  };
+
+  Naming next_line;
+  Superstep committed{};  // no pod will need what was sent before this line
+  Superstep storing{};    // this line is to become a job save
+  Superstep job_save{};   // all its copies are synced
+  Round printed{};
+  bool stopping = false;
+  Superstep saved{};  // the line that users are told of: every machine knows that it is committed
+  Superstep recorded{};  // the job save that users are told of: every seat's record names it
+
+  // Pods that observe would not send the same again after a resume, so they can resume only from
+  // one superstep. In such a job all keep the newest line that all have, even past their own saves.
+  bool observes = false;
+  Superstep shared{};
+
+  // What a halt that loses no copy resumes from, at least.
+  Superstep in_memory() const {
+    return observes ? std::min(saved, std::max(shared, job_save)) : saved;
+  }
+
+  void merge(const JobDecisions& other);
+
+  // A halt cannot wait for the records, and the save before may be deleted by then. It names none
+  // while a disk could still take the job for one that was never saved.
+  Superstep named_by_a_halt() const { return recorded > Superstep{} ? job_save : Superstep{}; }
+
+  bool operator==(const JobDecisions&) const = default;
+  POLDER_FIELDS(next_line, committed, storing, job_save, printed, stopping, saved, recorded,
+                observes, shared)
+};
+
+// The slowest and the fastest of some workers.
+struct Spread {
+  Position slowest;
+  Position fastest;
+
+  void include(const Spread& other);
+  POLDER_FIELDS(slowest, fastest)
+};
+
+// What a machine, or all machines of a pod, can say for themselves.
+struct Condition {
+  Superstep stored{};       // equals JobDecisions::storing once its files of that are synced
+  Superstep recorded{};     // the job save that its synced record names
+  bool owes_third = false;  // of that line, it has yet to sync a copy that only its disk needs
+  bool files_whole = true;  // it has its files of the last job save
+  std::optional<std::uint64_t> placement;  // the Roster::placement that it went by for those
+  bool done = false;                       // its workers have finished and exited
+  std::optional<Level> pressed;            // a log has passed half its budget, mostly at this level
+  bool full = false;                       // a log has passed all of it
+
+  void include(const Condition& other);
+
+  bool operator==(const Condition&) const = default;
+  POLDER_FIELDS(stored, recorded, owes_third, files_whole, placement, done, pressed, full)
+};
+
+struct Holding {
+  Seat seat{};
+  Save save;
+
+  bool operator==(const Holding&) const = default;
+  POLDER_FIELDS(seat, save)
+};
+
+// The ordinal of the newest promised save, by the word of a machine that cannot tell.
+inline constexpr std::uint64_t kAnySave = ~std::uint64_t{0};
+
+// What saving takes of a machine, or of the machine in a pod that it takes most of.
+struct Burden {
+  Duration stall{};  // of its workers, in their last save
+  std::uint64_t save_bytes = 0;
+  std::uint64_t log_bytes = 0;
+
+  void include(const Burden& other);
+  POLDER_FIELDS(stall, save_bytes, log_bytes)
+};
+
+// From a member to its leader.
+struct Report {
+  // The part whose changes are sent at once.
+  struct Standing {
+    ViewNumber view{};
+    bool running = false;
+    bool draining = false;
+    Condition condition;
+    std::vector<Holding> images;
+    bool has_handed_on = false;  // the publications that it had when this view began
+    Save base;
+
+    bool operator==(const Standing&) const = default;
+    POLDER_FIELDS(view, running, draining, condition, images, has_handed_on, base)
+  };
+
+  Standing standing;
+  std::optional<Spread> spread;  // none without workers
+  std::vector<Round> floors;
+  std::vector<Round> logged;  // by level, the last round that it has ever sent
+  Burden burden;
+  JobDecisions decisions;
+  std::uint64_t vouched = kAnySave;  // the pod has promised no save with a higher ordinal
+  bool waits = false;                // for a round above the pod
+  POLDER_FIELDS(standing, spread, floors, logged, burden, decisions, vouched, waits)
+};
+
+// One pod as the other pods see it.
+struct Summary {
+  // The part whose changes are sent at once.
+  struct Standing {
+    Save base;                   // the pod will never roll back beyond this
+    Position saved;              // of the base, once no crash can make the pod forget that
+    std::vector<Save> lines;     // those that it holds in two copies
+    std::set<Superstep> missed;  // named or fixed lines that it has passed, and lacks
+    Condition condition;
+    bool copies_whole = false;
+    bool recovering = true;
+    bool wants_line = false;
+    bool saves_alone = false;  // it has ordered a save of its own, which does not count yet
+
+    // A line stays in memory until it is on all disks. That leaves room for one more save, once the
+    // third copies have left.
+    bool has_room(const JobDecisions& decisions) const;
+
+    bool operator==(const Standing&) const = default;
+    POLDER_FIELDS(base, saved, lines, missed, condition, copies_whole, recovering, wants_line,
+                  saves_alone)
+  };
+
+  Pod pod{};
+  std::pair<ViewNumber, std::uint64_t> edition;
+  Standing standing;
+  Spread spread;
+  Position reach;  // of the save that it is waiting to count, or else of its slowest worker
+  std::vector<Round> floors;
+  Duration save_cost{};
+  Duration run_age{};
+  std::uint32_t rollbacks = 0;
+  POLDER_FIELDS(pod, edition, standing, spread, reach, floors, save_cost, run_age, rollbacks)
+};
+
+// What the root makes of all summaries, at the job level. The fields are named as in PodSummaries.
+struct Outlook {
+  std::pair<ViewNumber, std::uint64_t> edition;  // of pod 0's summary
+  Round floor{};
+  Round permit{};
+  Round dropped{};
+  bool any_log_full = false;
+  bool is_urgent = false;  // a log is filling up
+  std::optional<Duration> save_interval;
+  POLDER_FIELDS(edition, floor, permit, dropped, any_log_full, is_urgent, save_interval)
+};
+
+// Between leaders, up and down a tree of pods.
+struct Bulletin {
+  std::vector<Summary> summaries;
+  JobDecisions decisions;
+  std::optional<Outlook> outlook;  // on the way down, in a large fleet
+  POLDER_FIELDS(summaries, decisions, outlook)
+};
+
+// A save of which every seat's image exists, and who has them.
+struct Stock {
+  Save save;
+  std::map<Seat, std::set<MachineId>> holders;
+  bool was_promised = false;  // in an earlier view, for all that anybody knows
+
+  bool operator==(const Stock&) const = default;
+  POLDER_FIELDS(save, holders, was_promised)
+};
+
+// From a leader to its members.
+struct Orders {
+  // The part whose changes are sent at once, but for those of a stock's holders.
+  struct Standing {
+    ViewNumber view{};
+    std::optional<Save> start;  // none until all members have reported
+    Save base;
+    std::vector<Stock> stock;
+    std::optional<SavePoint> save_at;
+    std::optional<SavePoint> torn;  // the last such order that some workers passed without saving
+    std::optional<Save> detach;     // add the logs to this line, which other pods are slow to reach
+    std::set<SavePoint> relief_at;  // a log is filling up: save at each of these
+    std::set<SavePoint> park_at;    // ranks are about to move: go no further than one of these
+    bool all_running = false;
+    bool copies_whole = false;
+    bool dismissed = false;     // former members have nothing that the seated ones lack
+    bool any_log_full = false;  // in the whole job
+
+    const Stock* find(SavePoint point) const;  // null if it is not in stock
+
+    bool operator==(const Standing&) const = default;
+    POLDER_FIELDS(view, start, base, stock, save_at, torn, detach, relief_at, park_at, all_running,
+                  copies_whole, dismissed, any_log_full)
+  };
+
+  // Rounds of one level.
+  struct Limits {
+    Round floor{};    // no member of the group needs this round, or an earlier one, again
+    Round horizon{};  // the pod is replaying until this round
+    Round permit{};   // may be passed even by a seat whose log is over its budget
+    POLDER_FIELDS(floor, horizon, permit)
+  };
+
+  Standing standing;
+  std::vector<Limits> limits;
+  JobDecisions decisions;
+  std::vector<Summary> summaries;   // now and then, for people who ask this machine
+  std::optional<Position> slowest;  // of the pod's workers, for the same people
+  POLDER_FIELDS(standing, limits, decisions, summaries, slowest)
+};
+
+// A view that the store has committed, passed on in case the receiver's watch is behind.
+struct ViewNews {
+  Pod pod{};
+  PodView view;
+  POLDER_FIELDS(pod, view)
+};
+
+// Says nothing, but like any message it shows that the sender lives.
+struct Pulse {
+  POLDER_NO_FIELDS
+};
+
+// From a spare to one leader, so that it is told when the job ends.
+struct StandingBy {
+  bool stopping = false;  // the user asked this spare to stop the job
+  POLDER_FIELDS(stopping)
+};
+
+// The machine that a message was meant for is no longer at its address.
+struct Gone {
+  MachineId id{};
+  POLDER_FIELDS(id)
+};
+
+// Asks a witness to try the suspect too.
+struct Probe {
+  Member suspect;
+  POLDER_FIELDS(suspect)
+};
+
+struct AlsoSilent {
+  MachineId suspect{};
+  POLDER_FIELDS(suspect)
+};
+
+}  // namespace polder

@@ -1,0 +1,141 @@
+#include "protocol/messages/post.hpp"
+
+#include "protocol/timer.hpp"
+
+namespace polder {
+namespace {
+
+constexpr std::size_t kBulkBytes = std::size_t{64} * 1024;
+
+// Every question is repeated sooner than this, so a longer gap means that it no longer mattered.
+constexpr Duration kQuestionLapses = 3s;
+constexpr Duration kQuestionDropped = 500ms;
+constexpr Duration kPeerIdle = 60s;
+
+}  // namespace
+
+Lane lane_for(std::size_t bytes) { return bytes > kBulkBytes ? Lane::kBulk : Lane::kStep; }
+
+Lane lane_for_round(std::size_t bytes, bool in_pod) {
+  return in_pod && bytes <= kMaxUnstripedBytes ? Lane::kStep : lane_for(bytes);
+}
+
+Post::Peer& Post::peer(const Contact& contact) {
+  Peer& peer = peers_[contact.id];
+  if (peer.contact.address.empty()) peer.contact = contact;
+  peer.used = now_;
+  return peer;
+}
+
+void Post::dispatch(const Contact& to, LetterBody message, Lane lane, bool wants_reply) {
+  Letter letter{self_, to.id, ++sequence_, wants_reply, std::move(message), postmark_, probe_time_};
+  if (to.id == self_.id) return own_.push_back(std::move(letter));
+  peer(to);  // so that a refusal of its address is noted
+  effects_.emplace_back(effect::Transmit{to.address, lane, seal(letter)});
+}
+
+void Post::send(const Contact& to, LetterBody message, Lane lane) {
+  dispatch(to, std::move(message), lane, false);
+}
+
+void Post::ask(const Contact& to, LetterBody message) {
+  dispatch(to, std::move(message), Lane::kStep, true);
+  if (to.id == self_.id) return;
+  Peer& receiver = peer(to);
+  if (!receiver.first_asked || now_ - receiver.last_asked > kQuestionLapses) {
+    receiver.first_asked = now_;
+  }
+  receiver.last_asked = now_;
+}
+
+void Post::follow_up(const std::function<bool(MachineId)>& matters) {
+  for (const auto& [id, debtor] : peers_) {
+    const Duration gap = now_ - debtor.last_asked;
+    if (debtor.first_asked && gap > kQuestionDropped && gap <= kQuestionLapses && matters(id)) {
+      dispatch(debtor.contact, Pulse{}, Lane::kStep, true);
+    }
+  }
+}
+
+std::optional<Letter> Post::take_own() {
+  if (own_.empty()) return std::nullopt;
+  Letter letter = std::move(own_.front());
+  own_.pop_front();
+  return letter;
+}
+
+bool Post::accept(const Letter& letter) {
+  if (letter.to != self_.id) {
+    if (!std::holds_alternative<Gone>(letter.message)) send(letter.from, Gone{letter.to});
+    return false;
+  }
+  Peer& sender = peer(letter.from);
+  sender.heard = last_heard_anybody_ = now_;
+  sender.first_asked.reset();
+  sender.gone = false;
+  sender.probe_time = letter.probe_time;
+  if (letter.wants_reply) send(letter.from, Pulse{});
+  return true;
+}
+
+bool Post::is_newest(const Letter& letter) {
+  if (letter.from.id == self_.id) return true;
+  std::uint64_t& newest = peer(letter.from).newest;
+  newest = std::max(newest, letter.sequence);
+  return newest == letter.sequence;
+}
+
+void Post::mark_gone(MachineId id) {
+  if (const auto found = peers_.find(id); found != peers_.end()) found->second.gone = true;
+}
+
+void Post::mark_refused(const std::string& address) {
+  for (auto& [id, peer] : peers_) peer.gone = peer.gone || peer.contact.address == address;
+}
+
+std::optional<Time> Post::last_heard(MachineId id) const {
+  if (id == self_.id) return now_;
+  const auto found = peers_.find(id);
+  return found == peers_.end() ? std::nullopt : found->second.heard;
+}
+
+bool Post::heard_within(MachineId id, Duration span) const {
+  const std::optional<Time> heard = last_heard(id);
+  return heard && now_ - *heard <= span && !is_gone(id);
+}
+
+bool Post::is_gone(MachineId id) const {
+  const auto found = peers_.find(id);
+  return found != peers_.end() && found->second.gone;
+}
+
+ProbeTime Post::probe_time_of(MachineId id) const {
+  if (id == self_.id) return probe_time_;
+  const auto found = peers_.find(id);
+  return found == peers_.end() ? ProbeTime::zero() : found->second.probe_time;
+}
+
+bool Post::owes_answer(MachineId id) const {
+  const auto found = peers_.find(id);
+  return found != peers_.end() && found->second.first_asked;
+}
+
+Duration Post::unanswered(MachineId id) const {
+  const auto found = peers_.find(id);
+  if (found == peers_.end() || !found->second.first_asked) return {};
+  return found->second.last_asked - *found->second.first_asked;
+}
+
+std::vector<MachineId> Post::unanswered_for(Duration span) const {
+  std::vector<MachineId> silent;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.first_asked && peer.last_asked - *peer.first_asked > span) silent.push_back(id);
+  }
+  return silent;
+}
+
+void Post::forget_idle_peers() {
+  std::erase_if(peers_, [&](const auto& entry) { return now_ - entry.second.used > kPeerIdle; });
+}
+
+}  // namespace polder

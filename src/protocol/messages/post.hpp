@@ -1,0 +1,87 @@
+// Sends messages, and remembers who has been heard from and who owes an answer.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <unordered_map>
+
+#include "protocol/io.hpp"
+#include "protocol/messages/letter.hpp"
+
+namespace polder {
+
+// Small messages stay out of the bulk lane, where they could wait behind a save.
+Lane lane_for(std::size_t bytes);
+
+// A pod's halos must not wait behind a save, but a region is worth the bulk lane's stripes.
+Lane lane_for_round(std::size_t bytes, bool in_pod);
+
+class Post {
+ public:
+  Post(const Member& self, const Time& now, std::vector<Effect>& effects)
+      : self_(self), now_(now), effects_(effects) {}
+
+  void send(const Contact& to, LetterBody message, Lane lane = Lane::kStep);
+
+  // The same, and the receiver shows that it lives even if it has nothing to say.
+  void ask(const Contact& to, LetterBody message);
+
+  // Calls those who owe an answer that is no longer asked for, until the question lapses. Or a
+  // machine that is back could not show it, and its next silence would be added to the last.
+  void follow_up(const std::function<bool(MachineId)>& matters);
+
+  void set_postmark(Postmark postmark) { postmark_ = postmark; }
+  void set_probe_time(ProbeTime probe_time) { probe_time_ = probe_time; }
+
+  // Messages to this machine itself take no detour.
+  std::optional<Letter> take_own();
+
+  // Notes a sign of life. False if the letter was meant for an earlier agent at this address.
+  bool accept(const Letter& letter);
+
+  // False if a later report, orders or bulletin of that sender came first.
+  bool is_newest(const Letter& letter);
+
+  void mark_gone(MachineId id);
+  void mark_refused(const std::string& address);
+
+  std::optional<Time> last_heard(MachineId id) const;
+  bool heard_within(MachineId id, Duration span) const;
+  Time last_heard_anybody() const { return last_heard_anybody_; }
+  bool is_gone(MachineId id) const;             // for certain, and its memory with it
+  ProbeTime probe_time_of(MachineId id) const;  // as of its last letter
+
+  bool owes_answer(MachineId id) const;  // it has been asked, and has not been heard since
+  // For how long the machine has been asked again and again without an answer.
+  Duration unanswered(MachineId id) const;
+  std::vector<MachineId> unanswered_for(Duration span) const;
+
+  void forget_idle_peers();
+
+ private:
+  struct Peer {
+    Contact contact;
+    Time used;
+    std::optional<Time> heard;
+    std::optional<Time> first_asked;
+    Time last_asked;
+    std::uint64_t newest = 0;
+    ProbeTime probe_time{};
+    bool gone = false;
+  };
+
+  Peer& peer(const Contact& contact);
+  void dispatch(const Contact& to, LetterBody message, Lane lane, bool wants_reply);
+
+  Contact self_;
+  Postmark postmark_;
+  ProbeTime probe_time_{};
+  const Time& now_;
+  std::vector<Effect>& effects_;
+  std::uint64_t sequence_ = 0;
+  std::deque<Letter> own_;
+  std::unordered_map<MachineId, Peer> peers_;
+  Time last_heard_anybody_ = now_;
+};
+
+}  // namespace polder

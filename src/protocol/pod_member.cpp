@@ -1,0 +1,410 @@
+#include "protocol/pod_member.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "protocol/leaders/pod_tree.hpp"
+#include "protocol/membership/worker_death.hpp"
+
+namespace polder {
+namespace {
+
+std::string names_of(const std::vector<Member>& members) {
+  std::vector<std::string> names;
+  std::ranges::transform(members, std::back_inserter(names), &Member::name);
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+PodMember::PodMember(Context& context, DiskRecorder& disk_recorder, Pod pod,
+                     const std::vector<SaveFile>& files)
+    : context_(context),
+      disk_recorder_(disk_recorder),
+      pod_(pod),
+      image_store_(context, copier_, pod, files) {
+  orders_.standing.base = context.directory.origin(pod);
+  orders_.limits.resize(context.settings.shape.depth());
+  enter_view();
+}
+
+void PodMember::note_new_view(Pod pod) {
+  image_store_.note_new_view();
+  if (pod == pod_) return enter_view();
+  // Or each member would ask the store.
+  if (term_->leader && !context_.directory.watches(pod) &&
+      surroundings(pod_, context_.settings.shape).contains(pod)) {
+    for (const Member& member : machines_of(view())) {
+      context_.post.send(member, ViewNews{pod, context_.roster->view(pod)});
+    }
+  }
+}
+
+void PodMember::enter_view() {
+  context_.post.set_postmark({pod_, view().number});
+  stop_workers();
+  for (const Seat seat : context_.seating.seats(pod_)) {
+    if (context_.roster->occupant(seat).id == context_.self.id) {
+      workers_by_seat_.try_emplace(seat, context_, publication_store_, log_spiller_, seat);
+    } else {
+      workers_by_seat_.erase(seat);
+    }
+  }
+  orders_.limits.back() = {};  // the pod's own rounds start afresh
+  term_.emplace(context_, pod_);
+  publication_store_.note_new_view();
+  observations_.enter_view();
+  disk_recorder_.write(record());
+
+  const bool leads = view().seats.front().id == context_.self.id;
+  if (!leads || pod_ != Pod{0}) {
+    job_leader_.reset();
+  } else if (!job_leader_) {
+    job_leader_.emplace(context_, pod_summaries_);
+  }
+  if (!leads) return;
+  pod_summaries_.take_the_lead();
+  term_->leader.emplace(context_, pod_summaries_, pod_);
+  term_->rank_mover.emplace(context_, view(), *term_->leader, term_->view_changer);
+  const auto number = static_cast<std::int64_t>(index(view().number));
+  if (!view().fault.empty()) context_.emit(effect::Note{"fault", view().fault, pod_});
+  if (!view().swap.reason.empty()) context_.emit(effect::Note{"slow", view().swap.reason, pod_});
+  context_.emit(effect::Note{"view",
+                             fmt::format("pod {} runs on {}", index(pod_), names_of(view().seats)),
+                             pod_,
+                             {{"view", number}}});
+}
+
+void PodMember::receive(Letter letter) {
+  const Contact& from = letter.from;
+  const auto learn = [&](const JobDecisions& decisions) {
+    const JobDecisions before = context_.decisions;
+    context_.decisions.merge(decisions);
+    context_.stirred = context_.stirred || context_.decisions != before;
+  };
+  std::visit(
+      Overloaded{
+          [&](RoundMessage& message) { route(std::move(message)); },
+          [&](Query& query) { read_server_.receive(from, std::move(query)); },
+          [&](Answer& answer) { reads_.receive(std::move(answer)); },
+          [&](WantImage& want) { image_store_.serve(from, want.item); },
+          [&](Offer& offer) {
+            if (term_->has_orders && letter.postmark.view == view().number)
+              image_store_.expect(offer.item, from.id);
+            copy_receiver_.receive(from, std::move(offer));
+          },
+          [&](Fetch& fetch) {
+            image_store_.note_use(fetch.item);
+            copier_.serve(from, fetch);
+          },
+          [&](Pieces& pieces) { copy_receiver_.receive(from, pieces); },
+          [&](Mirrored& mirrored) { publication_store_.note_mirrored(mirrored.item, from.id); },
+          [&](ObservationMessage& word) { observations_.receive(from, std::move(word)); },
+          [&](Report& report) {
+            learn(report.decisions);
+            if (term_->leader && context_.post.is_newest(letter)) {
+              term_->leader->receive(from.id, std::move(report));
+            }
+          },
+          [&](Orders& orders) {
+            learn(orders.decisions);
+            if (orders.standing.view == view().number && context_.post.is_newest(letter)) {
+              obey(std::move(orders));
+            }
+          },
+          [&](Bulletin& bulletin) {
+            learn(bulletin.decisions);
+            pod_summaries_.learn(std::move(bulletin));
+          },
+          [&](AlsoSilent& word) {
+            term_->failure_detector.confirm(word);
+            context_.stirred = true;
+          },
+          [](auto&) {}},
+      letter.message);
+}
+
+void PodMember::route(RoundMessage message) {
+  const auto seat_workers = workers_by_seat_.find(message.to);
+  const bool in_pod = message.level == context_.settings.shape.pod_level();
+  if (seat_workers == workers_by_seat_.end() || (in_pod && message.view != view().number)) return;
+  Exchange& exchange = seat_workers->second.exchange(message.level);
+  exchange.receive(std::move(message));
+}
+
+void PodMember::obey(Orders orders) {
+  pod_summaries_.learn(std::exchange(orders.summaries, {}));
+  // Until the leader has heard from all, it knows less than this machine does.
+  if (!orders.standing.start) return;
+  context_.stirred = context_.stirred || orders.standing != orders_.standing;
+  orders_ = std::move(orders);
+  if (!std::exchange(term_->has_orders, true)) {
+    image_store_.drop_torn(orders_.standing);
+    promised_saves_.note_first_orders(orders_.standing);
+  }
+  for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.obey(orders_);
+  observations_.trim(orders_.standing.base, orders_.standing.copies_whole);
+  for (const Level level : context_.settings.shape.levels()) {
+    for (const Seat seat : context_.seating.seats(pod_)) {
+      publication_store_.trim(seat, level, orders_.limits.at(index(level)).floor);
+    }
+  }
+}
+
+// A worker may speak between the input that stops it and the effect that kills it.
+bool PodMember::is_running(Rank rank) const {
+  const auto seat_workers = workers_by_seat_.find(context_.seating.seat_of(rank));
+  return seat_workers != workers_by_seat_.end() && seat_workers->second.is_started();
+}
+
+void PodMember::take(Rank rank, FromWorker message) {
+  if (is_running(rank) && !observations_.takes(rank, message)) pass_on(rank, std::move(message));
+}
+
+void PodMember::pass_on(Rank rank, FromWorker message) {
+  const Seat seat = context_.seating.seat_of(rank);
+  if (!is_running(rank)) return;
+  if (auto* read = std::get_if<from_worker::Read>(&message)) {
+    reads_.begin(rank, std::move(*read));
+  } else if (auto* reveal = std::get_if<from_worker::Reveal>(&message)) {
+    read_server_.receive(rank, std::move(*reveal));
+  } else if (const std::optional<Image> image =
+                 workers_by_seat_.at(seat).take(rank, std::move(message))) {
+    image_store_.keep(seat, *image);
+  }
+}
+
+void PodMember::note_end(const input::WorkerEnded& ended) {
+  if (!is_running(ended.rank)) return;
+  const std::optional<Position> position =
+      workers_by_seat_.at(context_.seating.seat_of(ended.rank)).note_end(ended);
+  if (!position || term_->casualty) return;
+  term_->casualty = judge_death(context_, view(), ended, *position);
+}
+
+void PodMember::note_spilled(const input::Spilled& spilled) {
+  const Replacer replace(spilled);
+  publication_store_.replace_pieces(replace);
+  for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.replace_pieces(replace);
+  log_spiller_.note_spilled(spilled.seat);
+}
+
+void PodMember::receive(const input::StoreListed& spares) { term_->view_changer.receive(spares); }
+
+bool PodMember::directs() const {
+  return job_leader_ && term_->has_orders && context_.now >= context_.dazed_until;
+}
+
+void PodMember::deliver() {
+  read_server_.work();
+  while (auto said = observations_.release()) pass_on(said->rank, std::move(said->message));
+  if (!printer_.is_backed_up()) {
+    for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.deliver(orders_);
+  }
+  if (directs()) print_lines();
+}
+
+void PodMember::print_lines() {
+  Exchange& rounds = workers_by_seat_.at(Seat{0}).exchange(kJobLevel);
+  while (const Count* total = rounds.total(printer_.handed_over() + 1)) {
+    printer_.print_next_round(total->tally.lines);
+  }
+}
+
+void PodMember::note_printed() {
+  printer_.note_printed();
+  if (term_->leader) term_->leader->announce();
+  unrecorded_lines_ = true;
+}
+
+bool PodMember::start_workers() {
+  // Otherwise a resume could find a save's files, and no disk that claims their seats.
+  if (ordinal(*orders_.standing.start) == 0 && !disk_recorder_.has_synced()) return false;
+  bool all = true;
+  for (auto& [seat, seat_workers] : workers_by_seat_) {
+    if (seat_workers.is_started()) continue;
+    std::optional<Image> image =
+        image_store_.fetch(seat, *orders_.standing.start, orders_.standing);
+    std::optional<ObservedByRank> observed = observations_.recall(seat, *orders_.standing.start);
+    if (image && observed) {
+      seat_workers.start(std::move(*image), orders_, std::move(*observed));
+    } else {
+      all = false;
+    }
+  }
+  const bool is_stuck = !all && !image_store_.is_fetching();
+  if (term_->restoring.held(context_.now, is_stuck) > context_.settings.cut_off) {
+    context_.conclude(Outcome::kHalted,
+                      fmt::format("no machine had the save that pod {} needs", index(pod_)));
+  }
+  return all;
+}
+
+void PodMember::detach(const Save& line) {
+  for (const auto& [seat, seat_workers] : workers_by_seat_) {
+    if (image_store_.holds(Item::image(seat, detached(line).point))) continue;
+    const std::optional<Image> held = image_store_.image(Item::image(seat, line.point));
+    if (const auto image = held ? seat_workers.detach(*held) : std::nullopt)
+      image_store_.keep(seat, *image);
+  }
+}
+
+void PodMember::think() {
+  // The workers come first: other copies are fetched beside their replay, never before it.
+  const bool is_idle = is_stranded(context_, view());
+  if (term_->has_orders && (is_idle || start_workers())) {
+    // Two disks still have each file, and the whole job would wait while a third took the replay's
+    // cores.
+    const auto replays = [](const auto& entry) { return entry.second.keeps_others_waiting(); };
+    if (std::ranges::none_of(workers_by_seat_, replays))
+      image_store_.repair_files(orders_.standing);
+    image_store_.follow(orders_.standing);
+  }
+  if (term_->has_orders && orders_.standing.detach) detach(*orders_.standing.detach);
+  for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.chase();
+  reads_.chase();
+  observations_.think();
+  context_.decisions.observes = context_.decisions.observes || observations_.has_observed();
+  if ((orders_.standing.all_running || is_idle) && term_->has_orders)
+    publication_store_.keep_mirrored();
+  copier_.sweep();
+  report();
+  if (term_->leader) lead();
+  change_view_if_needed();
+  term_->view_changer.follow_up();
+  keep_record();
+}
+
+bool PodMember::is_at_ease() const {
+  const Orders::Standing& pod = orders_.standing;
+  const bool is_whole = pod.all_running && (pod.copies_whole || !context_.settings.protect);
+  const auto is_busy = [](const auto& entry) {
+    const Condition condition = entry.second.condition();
+    return condition.pressed || condition.done || entry.second.keeps_others_waiting();
+  };
+  return term_->has_orders && is_whole && !draining_ && !term_->casualty && reads_.is_idle() &&
+         term_->failure_detector.is_at_ease() && std::ranges::none_of(workers_by_seat_, is_busy);
+}
+
+void PodMember::report() {
+  Report report{.standing = {view().number, term_->has_orders, draining_, image_store_.condition(),
+                             image_store_.holdings(orders_.standing.base)}};
+  Report::Standing& standing = report.standing;
+  standing.base = orders_.standing.base;
+  standing.has_handed_on = term_->reported.has_handed_on ||
+                           (publication_store_.has_handed_on() && observations_.is_whole());
+  for (const auto& [seat, seat_workers] : workers_by_seat_) {
+    standing.running = standing.running && seat_workers.is_started();
+    standing.condition.include(seat_workers.condition());
+  }
+  standing.condition.recorded = disk_recorder_.recorded();
+  // A full log holds the workers up, and only fresh positions can free it.
+  const Duration period = standing.condition.pressed ? kHeartbeat / 10 : kHeartbeat;
+  if (!term_->heartbeat.allows(context_.now, period) && standing == term_->reported) return;
+  term_->reported = standing;
+
+  report.vouched = promised_saves_.vouch();
+  report.waits =
+      std::ranges::all_of(workers_by_seat_, [](const auto& entry) { return entry.second.waits(); });
+  report.decisions = context_.decisions;
+  report.logged.resize(orders_.limits.size());
+  for (const Orders::Limits& limits : orders_.limits) report.floors.push_back(limits.floor);
+  for (const auto& [seat, seat_workers] : workers_by_seat_) {
+    for (std::size_t level = 0; level + 1 < report.logged.size(); ++level) {
+      report.logged[level] = std::max(
+          report.logged[level], seat_workers.exchange(static_cast<Level>(level)).last_logged());
+    }
+    if (!seat_workers.is_started()) continue;
+    if (!report.spread) report.spread = seat_workers.spread();
+    report.spread->include(seat_workers.spread());
+    report.burden.include(seat_workers.burden());
+  }
+  // The leader may be a spare that has not heard of this view, and may never hear from the store.
+  if (!term_->has_orders && !term_->leader)
+    context_.post.send(view().seats.front(), ViewNews{pod_, view()});
+  context_.post.send(view().seats.front(), std::move(report));
+}
+
+void PodMember::lead() {
+  term_->leader->think();
+  if (directs()) job_leader_->think();
+  term_->leader->send_orders();
+  pod_summaries_.circulate();
+}
+
+void PodMember::change_view_if_needed() {
+  ViewChanger& view_changer = term_->view_changer;
+  const Save& base = orders_.standing.base;
+  if (is_leaving()) return;
+  if (term_->has_orders && orders_.standing.copies_whole) view_changer.note_copies_whole();
+  const std::vector<Member> lost = term_->failure_detector.think();
+  if (!lost.empty()) {
+    const std::string fault = fmt::format("lost {}", names_of(lost));
+    if (context_.settings.protect)
+      return view_changer.propose({.evicted = lost, .fault = fault}, base);
+    return context_.conclude(Outcome::kHalted, fault + ", and protection is off");
+  }
+  if (term_->failure_detector.suspects_anybody()) view_changer.scout(kHeartbeat);
+  if (term_->casualty) return view_changer.propose(*term_->casualty, base);
+  if (!term_->leader) return;
+  if (term_->leader->must_jump_ahead() || term_->leader->has_lost_its_start())
+    return view_changer.propose({}, base);
+  term_->rank_mover->think(base, printer_.is_idle());
+}
+
+Position PodMember::position() const {
+  const Position& base = orders_.standing.base.position;
+  if (!term_->has_orders) return base;
+  return term_->leader ? pod_summaries_.own().spread.slowest : orders_.slowest.value_or(base);
+}
+
+bool PodMember::has_left() const {
+  return is_leaving() && term_->has_orders && orders_.standing.dismissed;
+}
+
+DiskRecord PodMember::record() const {
+  DiskRecord record = disk_recorder_.draft();
+  for (const auto& [seat, seat_workers] : workers_by_seat_) record.seats.insert(seat);
+  return record;
+}
+
+// The mark of what is printed moves with every round, so it is written only when it matters.
+void PodMember::keep_record() {
+  const bool due = context_.decisions.job_save != disk_recorder_.record()->job_save ||
+                   (unrecorded_lines_ && recording_.allows(context_.now, kPatience));
+  if (!due) return;
+  unrecorded_lines_ = false;
+  disk_recorder_.write(record());
+}
+
+void PodMember::stop_workers() {
+  for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.stop();
+  reads_.forget_all();
+}
+
+void PodMember::resign() { disk_recorder_.write(disk_recorder_.draft()); }
+
+void PodMember::close(const Ending& ending) {
+  const Outcome outcome = ending.outcome;
+  stop_workers();
+  const bool nothing_to_resume = context_.decisions.job_save == Superstep{};
+  DiskRecord last = record();
+  last.finished =
+      outcome == Outcome::kFinished || (outcome == Outcome::kFailed && nothing_to_resume);
+  if (last.finished && outcome == Outcome::kFailed) last.fingerprint.clear();
+  disk_recorder_.write(std::move(last));
+  if (outcome == Outcome::kFinished) image_store_.delete_files();
+  if (outcome == Outcome::kHalted && !ending.was_asked)
+    image_store_.write_own_saves(orders_.standing.base, !observations_.has_observed());
+}
+
+std::optional<DiskRecord> PodMember::record_once_printed() const {
+  if (printer_.is_idle()) return std::nullopt;
+  DiskRecord last = disk_recorder_.record().value();
+  last.printed = printer_.handed_over();
+  return last;
+}
+
+}  // namespace polder

@@ -1,0 +1,117 @@
+// A machine's work while it belongs to a pod: its seats' workers, its copies, and its reports to
+// the leader, which it may also be.
+#pragma once
+
+#include "protocol/leaders/job_leader.hpp"
+#include "protocol/leaders/pod_leader.hpp"
+#include "protocol/lifecycle/disk_recorder.hpp"
+#include "protocol/membership/failure_detector.hpp"
+#include "protocol/membership/rank_mover.hpp"
+#include "protocol/membership/view_changer.hpp"
+#include "protocol/observations/observations.hpp"
+#include "protocol/rounds/printer.hpp"
+#include "protocol/rounds/read_server.hpp"
+#include "protocol/rounds/reads.hpp"
+#include "protocol/rounds/seat_workers.hpp"
+#include "protocol/saves/copy_receiver.hpp"
+#include "protocol/saves/image_store.hpp"
+#include "protocol/saves/promised_saves.hpp"
+
+namespace polder {
+
+class PodMember {
+ public:
+  PodMember(Context& context, DiskRecorder& disk_recorder, Pod pod,
+            const std::vector<SaveFile>& files);
+
+  void note_new_view(Pod pod);
+  void receive(Letter letter);
+  void take(Rank rank, FromWorker message);
+  void note_end(const input::WorkerEnded& ended);
+  void note_spilled(const input::Spilled& spilled);
+  void note_printed();
+  void receive(const input::StoreListed& spares);
+
+  // What the step path needs, after every input.
+  void deliver();
+
+  // Everything else, in each turn or when stirred.
+  void think();
+  // Whether the pod is whole and running, and nothing here waits for a short timer.
+  bool is_at_ease() const;
+
+  void drain() { draining_ = true; }
+  bool is_leaving() const { return !includes(view().seats, context_.self.id); }
+  bool has_left() const;
+  void stop_workers();
+  void resign();  // its seats are another's, so its disk must not count for them in a resume
+  void close(const Ending& ending);
+  std::optional<DiskRecord> record_once_printed()
+      const;  // after `close`, if lines are on their way
+
+  Pod pod() const { return pod_; }
+  Position position() const;  // of the pod's slowest worker, and never from an earlier view
+  bool is_root() const { return job_leader_.has_value(); }
+  const PodSummaries& pod_summaries() const { return pod_summaries_; }
+  ImageStore& image_store() { return image_store_; }
+  const std::map<Seat, SeatWorkers>& workers_by_seat() const { return workers_by_seat_; }
+
+ private:
+  // What lasts for one view only.
+  struct Term {
+    Term(Context& context, Pod pod) : failure_detector(context, pod), view_changer(context, pod) {}
+
+    FailureDetector failure_detector;
+    ViewChanger view_changer;
+    std::optional<PodLeader> leader;
+    std::optional<RankMover> rank_mover;  // with the leader
+    std::optional<Change> casualty;
+    bool has_orders = false;
+    ConditionTimer restoring;
+    Report::Standing reported;
+    Throttle heartbeat;
+  };
+
+  void enter_view();
+  void obey(Orders orders);
+  void route(RoundMessage message);
+  bool directs() const;
+  bool is_running(Rank rank) const;
+  void pass_on(Rank rank, FromWorker message);
+  bool start_workers();
+  void detach(const Save& line);
+  void print_lines();
+  void report();
+  void lead();
+  void change_view_if_needed();
+  DiskRecord record() const;
+  void keep_record();
+  const PodView& view() const { return context_.roster->view(pod_); }
+
+  Context& context_;
+  DiskRecorder& disk_recorder_;
+  Pod pod_;
+  Copier copier_{context_};
+  PublicationStore publication_store_{context_, copier_};
+  LogSpiller log_spiller_{context_};
+  Reads reads_{context_};
+  ReadServer read_server_{context_, publication_store_,
+                          [this](Rank rank) { return is_running(rank); }};
+  Printer printer_{context_};
+  Observations observations_{context_, pod_};
+  ImageStore image_store_;
+  PromisedSaves promised_saves_{image_store_, view().number > ViewNumber{}};
+  PodSummaries pod_summaries_{context_, pod_};
+  std::map<Seat, SeatWorkers> workers_by_seat_;
+  std::optional<Term> term_;
+  std::optional<JobLeader> job_leader_;
+
+  Orders orders_;  // the last that came, which may be of an earlier view
+  CopyReceiver copy_receiver_{context_,     copier_,          publication_store_, log_spiller_,
+                              image_store_, workers_by_seat_, orders_.standing};
+  bool draining_ = false;
+  bool unrecorded_lines_ = false;
+  Throttle recording_;
+};
+
+}  // namespace polder

@@ -1,0 +1,192 @@
+#include "protocol/rounds/barrier.hpp"
+
+#include <algorithm>
+
+namespace polder {
+namespace {
+
+std::size_t parent_of(std::size_t place, BarrierShape shape) {
+  return (place - shape.top_seats) / shape.fan_out;
+}
+
+bool is_within(std::size_t place, std::size_t ancestor, BarrierShape shape) {
+  while (place > ancestor && place >= shape.top_seats) place = parent_of(place, shape);
+  return place == ancestor;
+}
+
+}  // namespace
+
+Barrier::Barrier(Context& context, Seat seat, Level level)
+    : context_(context),
+      post_(context, seat, level),
+      seat_(seat),
+      in_pod_(level == context.settings.shape.pod_level()),
+      group_(context.seating.group(level, seat)),
+      shape_(context.settings.barrier) {
+  const std::size_t place = group_.offset(seat);
+  const std::size_t first_child = std::min(shape_.top_seats + place * shape_.fan_out, group_.count);
+  top_ = {group_.first, std::min(shape_.top_seats, group_.count)};
+  children_ = {group_.first + first_child, std::min(shape_.fan_out, group_.count - first_child)};
+  if (place >= shape_.top_seats) parent_ = group_.first + parent_of(place, shape_);
+}
+
+// Lines go only to the first seat, and a receiver's senders only down its own branch. With all of
+// them, every seat's traffic and memory would grow with the group.
+Count Barrier::share_of(Seat branch, const Count& count) const {
+  Count share{
+      {count.tally.claim, count.tally.wrote, count.tally.collectives, {}, count.tally.large_parts},
+      {}};
+  if (branch == group_.first) share.tally.lines = count.tally.lines;
+  for (const auto& entry : count.senders) {
+    if (is_within(group_.offset(entry.first), group_.offset(branch), shape_))
+      share.senders.insert(entry);
+  }
+  return share;
+}
+
+bool Barrier::has_own(Round round) const {
+  const auto found = rounds_.find(round);
+  return found != rounds_.end() && found->second.below.seats.contains(seat_);
+}
+
+bool Barrier::awaits_own(Round round) const { return rounds_.contains(round) && !has_own(round); }
+
+const Count* Barrier::total(Round round) const {
+  const auto found = rounds_.find(round);
+  return found != rounds_.end() && found->second.total ? &*found->second.total : nullptr;
+}
+
+void Barrier::contribute(Round round, const Count& own, bool is_closed) {
+  if (round <= floor_) return;
+  rounds_[round].contributed = context_.now;
+  rounds_[round].is_closed = is_closed;
+  add_below(round, seat_, own);
+}
+
+void Barrier::want(Round round, Duration patience) {
+  if (round <= floor_ || !wanted_.insert(round).second) return;
+  const Time due = rounds_[round].contributed.value_or(context_.now) + patience;
+  rounds_[round].asking.hold_until(due);
+  if (due <= context_.now) chase();
+}
+
+bool Barrier::add(Sum& sum, Seat from, const Count& count) {
+  if (sum.seats.contains(from)) return false;
+  if (!sum.count) {
+    sum.count = count;
+  } else if (const auto why = mismatch(sum.count->tally.claim, count.tally.claim)) {
+    context_.conclude(Outcome::kFailed, *why);
+    return false;
+  } else {
+    merge(sum.count->tally, count.tally);
+    for (const auto& [receiver, senders] : count.senders) {
+      std::ranges::copy(senders, std::back_inserter(sum.count->senders[receiver]));
+    }
+  }
+  sum.seats.insert(from);
+  return true;
+}
+
+void Barrier::add_below(Round round, Seat from, const Count& count) {
+  Sum& below = rounds_[round].below;
+  if (!add(below, from, count) || !is_complete(below)) return;
+  if (parent_) return send_subtotal(*parent_, round);
+  for (const Seat peer : rounds_[round].is_closed ? Range<Seat>{top_.first, 1} : top_) {
+    if (peer != seat_) send_subtotal(peer, round);
+  }
+  add_top(round, seat_, share_of(seat_, *below.count));
+}
+
+void Barrier::add_top(Round round, Seat from, const Count& count) {
+  Sum& top = rounds_[round].top;
+  if (add(top, from, count) && top.seats.size() == top_.count) finish(round, std::move(*top.count));
+}
+
+void Barrier::finish(Round round, Count total) {
+  std::optional<Count>& kept = rounds_[round].total;
+  if (kept) return;
+  kept = std::move(total);
+  if (rounds_[round].is_closed) return;
+  for (const Seat child : children_) send_total(child, round);
+}
+
+template <class Message>
+void Barrier::send(Seat to, Round round, Count count, WantCount want) {
+  const std::size_t bytes = gathered_bytes(count.tally) + size_of(count.tally.lines);
+  const Lane lane = lane_for_round(bytes, in_pod_);
+  if (want.again || lane_for(bytes) == Lane::kStep) {
+    post_.send(to, round, Message{std::move(count)}, lane);
+  } else {
+    post_.send(to, round, CountWasSent{want.attempt}, lane);
+  }
+}
+
+void Barrier::send_total(Seat child, Round round, WantCount want) {
+  send<Total>(child, round, share_of(child, *rounds_[round].total), want);
+}
+
+void Barrier::send_subtotal(Seat to, Round round, WantCount want) {
+  const Count& count = *rounds_[round].below.count;
+  send<Subtotal>(to, round, parent_ ? count : share_of(to, count), want);
+}
+
+void Barrier::answer(Seat asker, Round round, WantCount wanted) {
+  const State& state = rounds_[round];
+  if (children_.contains(asker)) {
+    if (state.total) return send_total(asker, round, wanted);
+  } else if (is_complete(state.below)) {
+    return send_subtotal(asker, round, wanted);
+  }
+  want(round, Duration::zero());
+}
+
+bool Barrier::lacks(const State& state, Seat from) const {
+  if (children_.contains(from)) return !state.below.seats.contains(from);
+  return !state.total && !state.top.seats.contains(from);
+}
+
+void Barrier::ask(Seat whom, Round round, bool again) {
+  State& state = rounds_[round];
+  if (whom == seat_ || !lacks(state, whom)) return;
+  std::uint32_t& attempt = state.attempts[whom];
+  attempt += again ? 1 : 0;
+  post_.ask(whom, round, WantCount{attempt, again});
+}
+
+void Barrier::receive(const RoundMessage& message) {
+  if (message.round <= floor_) return;
+  if (const auto* subtotal = std::get_if<Subtotal>(&message.body)) {
+    if (children_.contains(message.from)) {
+      add_below(message.round, message.from, subtotal->count);
+    } else if (!parent_ && top_.contains(message.from)) {
+      add_top(message.round, message.from, subtotal->count);
+    }
+  } else if (const auto* total = std::get_if<Total>(&message.body)) {
+    finish(message.round, total->count);
+  } else if (const auto* notice = std::get_if<CountWasSent>(&message.body)) {
+    const bool is_fresh = notice->attempt == rounds_[message.round].attempts[message.from];
+    if (is_fresh) ask(message.from, message.round, true);
+  } else {
+    answer(message.from, message.round, std::get<WantCount>(message.body));
+  }
+}
+
+void Barrier::chase() {
+  std::erase_if(wanted_, [&](Round round) {
+    return total(round) != nullptr && is_complete(rounds_[round].below);
+  });
+  for (const Round round : wanted_) {
+    State& state = rounds_[round];
+    if (!state.asking.allows(context_.now, kHeartbeat)) continue;
+    for (const Seat child : children_) ask(child, round);
+    for (const Seat above : parent_ ? Range<Seat>{*parent_, 1} : top_) ask(above, round);
+  }
+}
+
+void Barrier::trim(Round floor) {
+  floor_ = std::max(floor_, floor);
+  rounds_.erase(rounds_.begin(), rounds_.upper_bound(floor_));
+  wanted_.erase(wanted_.begin(), wanted_.upper_bound(floor_));
+}
+
+}  // namespace polder

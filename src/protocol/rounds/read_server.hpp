@@ -1,0 +1,44 @@
+// Answers other workers' reads from the publication store. An answer is copied while the machine is
+// silent, so each turn makes only so many, and the rest wait. So does a read within the pod, until
+// its owners have revealed what it asks for.
+#pragma once
+
+#include <deque>
+
+#include "model/read_size.hpp"
+#include "protocol/rounds/publication_store.hpp"
+
+namespace polder {
+
+class ReadServer {
+ public:
+  ReadServer(Context& context, PublicationStore& publication_store,
+             std::function<bool(Rank)> is_running)
+      : context_(context),
+        publication_store_(publication_store),
+        is_running_(std::move(is_running)) {}
+
+  void receive(const Contact& asker, Query query);
+  void receive(Rank owner, from_worker::Reveal reveal);
+  void work();  // call it in every turn
+
+ private:
+  struct Waiting {
+    Contact asker;
+    Query query;
+    Time came;
+  };
+
+  bool demand(const Query& query);
+  void answer_some();
+
+  Context& context_;
+  PublicationStore& publication_store_;
+  std::function<bool(Rank)> is_running_;
+  std::deque<Waiting> waiting_;
+  std::vector<Waiting> demanding_;
+  ReadSize answered_;  // in this turn
+  Time turn_;
+};
+
+}  // namespace polder

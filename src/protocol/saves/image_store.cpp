@@ -1,0 +1,428 @@
+#include "protocol/saves/image_store.hpp"
+
+#include <algorithm>
+
+#include "model/codec.hpp"
+
+namespace polder {
+namespace {
+
+constexpr Duration kLoan = 2s;
+
+// After these, every other try is at a stranger.
+constexpr std::size_t kTriesAtDueHolders = 6;
+
+// So many take a few hundredths of a second, for which the machine is silent.
+constexpr std::size_t kWokenAtOnce = 128;
+
+// Returns whether all are awake.
+bool wake_some(const Blob& pieces) {
+  std::size_t woken = 0;
+  for (const Piece& piece : pieces) {
+    if (!piece->is_dormant()) continue;
+    if (woken++ == kWokenAtOnce) return false;
+    std::ignore = piece->bytes();
+  }
+  return true;
+}
+
+// A log may have a gap, where its pod jumped ahead to a line.
+std::vector<Round> floors_of(const Image& image, const Shape& shape) {
+  std::vector<Round> floors(shape.depth());
+  for (const Level level : Range<Level>{kJobLevel, std::max<std::size_t>(shape.depth() - 1, 1)}) {
+    Round& floor = floors[index(level)] = image.save.position[level].passed;
+    const auto log = image.logs.find(level);
+    while (log != image.logs.end() && log->second.contains(floor)) floor = Round{index(floor) - 1};
+  }
+  return floors;
+}
+
+}  // namespace
+
+ImageStore::ImageStore(Context& context, Copier& copier, std::optional<Pod> pod,
+                       const std::vector<SaveFile>& files)
+    : context_(context), copier_(copier), pod_(pod) {
+  for (const SaveFile& file : files) {
+    if (is_of_this_history(file)) {
+      files_[Item::image(file.seat, file.save.point)] = {file, true};
+    } else if (pod && file.job == context.plan->job && !is_line(file.save) &&
+               file.run >= context.plan->origin_run) {
+      context.emit(effect::DeleteFile{file});  // the job has gone on without it, perhaps changed
+    } else {
+      foreign_files_.push_back(file);
+    }
+  }
+  if (!pod) return;
+  base_ = context.directory.origin(*pod).position;
+  note_new_view();
+}
+
+// What an earlier run saved beyond this run's start, this one need not compute again.
+bool ImageStore::is_of_this_history(const SaveFile& file) const {
+  const Plan& plan = *context_.plan;
+  if (file.job != plan.job || !context_.seating.seats().contains(file.seat)) return false;
+  if (file.run != plan.origin_run) return file.run == plan.run;
+  if (is_line(file.save)) return file.save.point.superstep <= plan.superstep;
+  const Pod pod = context_.seating.pod_of(file.seat);
+  return !context_.roster->has(pod) ||
+         ordinal(file.save) <= ordinal(context_.directory.origin(pod));
+}
+
+Item ImageStore::file_item(Seat seat, Superstep job_save) const {
+  return Item::image(seat, context_.part_of(job_save, context_.seating.pod_of(seat)));
+}
+
+void ImageStore::note_new_view() {
+  const Roster& roster = *context_.roster;
+  memory_duties_.clear();
+  file_duties_.clear();
+  for (const Pod pod : std::set{*pod_, roster.previous(*pod_)}) {
+    for (const Seat seat : context_.seating.seats(pod)) {
+      if (includes(roster.holders(seat), context_.self.id)) memory_duties_.push_back(seat);
+      if (includes(roster.file_holders(seat), context_.self.id)) file_duties_.push_back(seat);
+    }
+  }
+  std::ranges::stable_partition(file_duties_, [&](Seat seat) { return is_third(seat); });
+}
+
+void ImageStore::hold(const Item& item, Save save, Frame frame) {
+  copier_.remember(frame);
+  images_.try_emplace(item, Held{std::move(save), std::move(frame)});
+  searches_.erase(item);
+  context_.stirred = true;
+}
+
+void ImageStore::keep(Seat seat, const Image& image) {
+  const Item item = Item::image(seat, image.save.point);
+  hold(item, image.save, encode(image));
+  for (const Member& holder : context_.roster->holders(seat)) {
+    if (holder.id != context_.self.id) serve(holder, item);
+  }
+}
+
+void ImageStore::expect(const Item& item, MachineId from) {
+  if (item.kind != Item::Kind::kImage || is_third(item.seat) || holds(item) ||
+      context_.roster->occupant(item.seat).id != from) {
+    return;
+  }
+  const Level level = item.level == kDetached ? kJobLevel : item.level;
+  if (Superstep{item.number} <= base_[level].superstep) return;
+  searches_[item] = {.is_only_repair = false, .renewed = context_.now};
+}
+
+std::optional<Image> ImageStore::image(const Item& item) const {
+  return holds(item) ? std::optional(decode<Image>(images_.at(item).frame)) : std::nullopt;
+}
+
+void ImageStore::keep(const Item& item, Frame frame) {
+  Save save = decode<Image>(frame).save;
+  hold(item, std::move(save), std::move(frame));
+}
+
+std::optional<Image> ImageStore::fetch(Seat seat, const Save& save,
+                                       const Orders::Standing& orders) {
+  if (save.point.superstep == Superstep{}) return Image{save};  // the program's start
+  const Item item = Item::image(seat, save.point);
+  if (const auto held = images_.find(item); held != images_.end()) {
+    const Frame& frame = held->second.frame;
+    if (wake_some(frame.attachments)) return decode<Image>(frame);
+    woken_ = context_.now;
+    return std::nullopt;
+  }
+  seek(item, orders);
+  return std::nullopt;
+}
+
+std::vector<Member> ImageStore::sources(const Item& item, const Orders::Standing& orders) const {
+  const Roster& roster = *context_.roster;
+  std::vector<Member> found;
+  const auto add = [&](const Member& member) {
+    if (member.id != context_.self.id && !includes(found, member.id)) found.push_back(member);
+  };
+  for (const Stock& stock : orders.stock) {
+    if (Item::image(item.seat, stock.save.point) != item || !stock.holders.contains(item.seat)) {
+      continue;
+    }
+    const PodView& view = roster.view(*pod_);
+    for (const std::vector<Member>& members : {view.seats, former_members(view)}) {
+      for (const Member& member : members) {
+        if (stock.holders.at(item.seat).contains(member.id)) add(member);
+      }
+    }
+    return found;
+  }
+  const Plan& plan = *context_.plan;
+  if (item == file_item(item.seat, plan.superstep)) {
+    std::ranges::for_each(plan.origin_holders.at(item.seat), add);
+  }
+  std::ranges::for_each(roster.file_holders(item.seat), add);
+  return found;
+}
+
+// A file stays where an earlier view put it, which can be on any machine of the next pod.
+std::vector<Member> ImageStore::strangers(Seat seat) const {
+  const Roster& roster = *context_.roster;
+  return machines_of(roster.view(roster.next(context_.seating.pod_of(seat))));
+}
+
+bool ImageStore::is_fetching() const { return !copier_.is_idle() || woken_ == context_.now; }
+
+bool ImageStore::is_seeking(const Item& item) const {
+  const auto search = searches_.find(item);
+  return search != searches_.end() && !waits_its_turn(item, search->second);
+}
+
+// Other saves go on meanwhile, so a job save's lost files pass through memory one at a time.
+bool ImageStore::waits_its_turn(const Item& item, const Search& search) const {
+  const Superstep line = context_.decisions.job_save;
+  return search.is_only_repair && std::ranges::any_of(file_duties_, [&](Seat seat) {
+           const Item other = file_item(seat, line);
+           return other != item && !has_synced(seat, line) &&
+                  (copier_.is_receiving(other) || images_.contains(other) ||
+                   files_.contains(other));
+         });
+}
+
+void ImageStore::seek(const Item& item, const Orders::Standing& orders, bool is_repair) {
+  Search& search = searches_[item];
+  search.is_only_repair = search.is_only_repair && is_repair;
+  search.renewed = context_.now;
+  if (const auto file = files_.find(item); file != files_.end() && file->second.synced) {
+    return read(file->second);
+  }
+  if (copier_.is_receiving(item) || waits_its_turn(item, search)) return;
+  if (!search.asking.allows(context_.now, kHeartbeat)) return;
+  const bool widens = item == file_item(item.seat, context_.decisions.job_save) &&
+                      search.tries > kTriesAtDueHolders + search.strangers_tried;
+  const std::vector<Member> holders = widens ? strangers(item.seat) : sources(item, orders);
+  std::size_t& tries = widens ? search.strangers_tried : search.tries;
+  if (!holders.empty()) context_.post.ask(holders[tries++ % holders.size()], WantImage{item});
+}
+
+void ImageStore::read(File& file) {
+  if (file.readers) return;
+  file.readers.emplace();
+  file.is_read_in_place = is_only_lent(file.name);
+  context_.emit(effect::ReadFile{file.name, file.is_read_in_place});
+}
+
+// This machine will never start from it, nor count it as a copy in memory.
+bool ImageStore::is_only_lent(const SaveFile& file) const {
+  if (!pod_) return false;  // a spare may yet be seated anywhere
+  return context_.seating.pod_of(file.seat) != pod_ ||
+         (context_.is_job_save(file.save, *pod_) && file.save.position.ordinal() < base_.ordinal());
+}
+
+void ImageStore::serve(const Contact& asker, const Item& item) {
+  if (const auto held = images_.find(item); held != images_.end()) {
+    const Frame& frame = held->second.frame;
+    if (held->second.is_in_place) {
+      copier_.lend(asker, item, frame);
+    } else {
+      copier_.offer(asker, item, frame);
+    }
+    note_use(item);
+  } else if (const auto file = files_.find(item); file != files_.end() && file->second.synced) {
+    read(file->second);
+    file->second.readers->push_back(asker);
+  }
+}
+
+void ImageStore::note_use(const Item& item) {
+  const auto held = images_.find(item);
+  if (held != images_.end() && held->second.lent_until != Time{}) {
+    held->second.lent_until = context_.now + kLoan;
+  }
+}
+
+void ImageStore::note_written(const SaveFile& file) {
+  const auto found = files_.find(Item::image(file.seat, file.save.point));
+  if (found != files_.end()) found->second.synced = true;
+  context_.stirred = true;
+}
+
+void ImageStore::note_read(input::FileRead read) {
+  const Item item = Item::image(read.file.seat, read.file.save.point);
+  const auto file = files_.find(item);
+  if (file == files_.end() || !file->second.readers) return;
+  if (!read.image) {
+    files_.erase(file);  // and so it is fetched and written again
+    return;
+  }
+  if (file->second.is_read_in_place) {
+    images_.try_emplace(
+        item, Held{.save = read.file.save, .frame = std::move(*read.image), .is_in_place = true});
+  } else {
+    hold(item, read.file.save, std::move(*read.image));
+  }
+  images_.at(item).lent_until = context_.now + kLoan;
+  const std::vector<Contact> readers = *std::exchange(file->second.readers, std::nullopt);
+  for (const Contact& reader : readers) serve(reader, item);
+}
+
+void ImageStore::copy_stock(const Orders::Standing& orders) {
+  for (const Stock& stock : orders.stock) {
+    // The orders may be older than the news that a line is on disks.
+    if (!context_.must_keep(stock.save, orders.base)) continue;
+    for (const Seat seat : memory_duties_) {
+      const Item item = Item::image(seat, stock.save.point);
+      if (!images_.contains(item)) seek(item, orders);
+    }
+  }
+}
+
+void ImageStore::store(Superstep line, const Orders::Standing& orders) {
+  // A line is sure to be complete, and its output printed, only once it is committed.
+  if (line == Superstep{} || line > context_.decisions.committed) return;
+  // Third copies go to the disk first, because their memory is needed for the next save.
+  const bool is_new = line > context_.decisions.job_save;
+  bool lacks_third = false;
+  for (const Seat seat : file_duties_) {
+    const Item item = file_item(seat, line);
+    if (files_.contains(item) || (is_new && lacks_third && !is_third(seat))) continue;
+    if (const auto held = images_.find(item); held != images_.end()) {
+      const Plan& plan = *context_.plan;
+      const Save& save = held->second.save;
+      const std::uint64_t run = line == plan.superstep ? plan.origin_run : plan.run;
+      write({plan.job, seat, save, run, {}, !is_line(save)}, held->second.frame);
+    } else {
+      seek(item, orders, !is_new);
+      lacks_third = lacks_third || is_third(seat);
+    }
+  }
+}
+
+void ImageStore::write(SaveFile name, const Frame& frame) {
+  if (!is_line(name.save)) name.floors = floors_of(decode<Image>(frame), context_.settings.shape);
+  // A line of an earlier run has the same place on the disk.
+  std::erase_if(foreign_files_, [&](const SaveFile& file) {
+    return is_line(file.save) && file.job == name.job && file.seat == name.seat &&
+           file.save.point == name.save.point;
+  });
+  files_[Item::image(name.seat, name.save.point)] = {name};
+  context_.emit(effect::WriteFile{std::move(name), frame});
+}
+
+// A line that has not counted here may have counted elsewhere, and another pod then has nothing
+// older. Its output may not be printed, so it is written as a save of the pod's own, with no log.
+void ImageStore::write_own_saves(const Save& base, bool can_replay) {
+  const Plan& plan = *context_.plan;
+  for (const auto& [seat, save] : holdings(base)) {
+    const Item item = Item::image(seat, save.point);
+    const Frame& frame = images_.at(item).frame;
+    const bool is_on_disk = files_.contains(item) && files_.at(item).name.run == plan.run &&
+                            context_.is_job_save(save, *pod_);
+    if (!is_line(save)) {
+      write({plan.job, seat, save, plan.run, {}, can_replay}, frame);
+    } else if (!is_on_disk && !images_.contains(Item::image(seat, detached(save).point))) {
+      auto image = decode<Image>(frame);
+      image.save = detached(save);
+      write({plan.job, seat, image.save, plan.run, {}, can_replay}, encode(image));
+    }
+  }
+}
+
+bool ImageStore::is_third(Seat seat) const { return std::ranges::count(memory_duties_, seat) == 0; }
+
+bool ImageStore::has_synced(Seat seat, Superstep line) const {
+  const auto file = files_.find(file_item(seat, line));
+  return line == Superstep{} || (file != files_.end() && file->second.synced);
+}
+
+bool ImageStore::has_stored(Superstep line) const {
+  return std::ranges::all_of(file_duties_, [&](Seat seat) { return has_synced(seat, line); });
+}
+
+void ImageStore::follow(const Orders::Standing& orders) {
+  base_ = orders.base.position;
+  copy_stock(orders);
+  const JobDecisions& decisions = context_.decisions;
+  if (decisions.storing > decisions.job_save) store(decisions.storing, orders);
+  drop_unneeded(orders);
+}
+
+void ImageStore::repair_files(const Orders::Standing& orders) {
+  store(context_.decisions.job_save, orders);
+}
+
+void ImageStore::drop_torn(const Orders::Standing& orders) {
+  copier_.abandon_if([&](const Item& item) {
+    const auto is_of = [&](const Stock& stock) {
+      return Item::image(item.seat, stock.save.point) == item;
+    };
+    return item.kind == Item::Kind::kImage && context_.seating.pod_of(item.seat) == pod_ &&
+           std::ranges::none_of(orders.stock, is_of);
+  });
+  std::erase_if(images_, [&](const auto& entry) {
+    const Save& save = entry.second.save;
+    return context_.seating.pod_of(entry.first.seat) == pod_ &&
+           ordinal(save) > ordinal(*orders.start) &&
+           std::ranges::count(orders.stock, save, &Stock::save) == 0;
+  });
+}
+
+void ImageStore::drop_unneeded(const Orders::Standing& orders) {
+  std::erase_if(images_, [&](const auto& entry) {
+    const auto& [item, held] = entry;
+    const bool own = context_.seating.pod_of(item.seat) == pod_;
+    const bool spare = is_third(item.seat) && files_.contains(item) && orders.copies_whole;
+    const bool torn = held.save.point == orders.torn;
+    return (!own || spare || torn || !context_.must_keep(held.save, orders.base)) &&
+           context_.now >= held.lent_until;
+  });
+  std::erase_if(searches_,
+                [&](const auto& entry) { return context_.now - entry.second.renewed > 1s; });
+
+  const Superstep job_save = context_.decisions.job_save;
+  if (job_save == context_.plan->superstep) return;  // that may not have its third copies yet
+  std::erase_if(files_, [&](const auto& entry) {
+    const bool old = job_superstep(entry.second.name.save) < job_save;
+    if (old) context_.emit(effect::DeleteFile{entry.second.name});
+    return old;
+  });
+  for (const SaveFile& file : std::exchange(foreign_files_, {})) {
+    context_.emit(effect::DeleteFile{file});
+  }
+}
+
+void ImageStore::delete_files() {
+  for (const auto& [item, file] : files_) context_.emit(effect::DeleteFile{file.name});
+  for (const SaveFile& file : foreign_files_) context_.emit(effect::DeleteFile{file});
+}
+
+std::vector<Holding> ImageStore::holdings(const Save& base) const {
+  std::vector<Holding> holdings;
+  for (const auto& [item, held] : images_) {
+    if (context_.seating.pod_of(item.seat) == pod_ && context_.must_keep(held.save, base)) {
+      holdings.push_back({item.seat, held.save});
+    }
+  }
+  return holdings;
+}
+
+std::optional<std::uint64_t> ImageStore::newest_complete() const {
+  if (memory_duties_.empty()) return std::nullopt;
+  std::uint64_t newest = 0;
+  for (const auto& [item, held] : images_) {
+    const auto has = [&, point = held.save.point](Seat seat) {
+      return images_.contains(Item::image(seat, point));
+    };
+    if (item.seat == memory_duties_.front() && std::ranges::all_of(memory_duties_, has)) {
+      newest = std::max(newest, ordinal(held.save));
+    }
+  }
+  return newest;
+}
+
+Condition ImageStore::condition() const {
+  const JobDecisions& decisions = context_.decisions;
+  return {.stored = has_stored(decisions.storing) ? decisions.storing : Superstep{},
+          .owes_third = std::ranges::any_of(
+              file_duties_,
+              [&](Seat seat) { return is_third(seat) && !has_synced(seat, decisions.storing); }),
+          .files_whole = has_stored(decisions.job_save),
+          .placement = context_.roster->placement(*pod_),
+          .done = true};
+}
+
+}  // namespace polder

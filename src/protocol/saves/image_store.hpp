@@ -1,0 +1,104 @@
+// The images that this machine holds, in memory and on its disk. It works out which it should hold
+// and fetches those that it lacks. That one rule copies a new save, restores a replacement, and
+// repairs the copies after a crash.
+#pragma once
+
+#include "protocol/saves/copier.hpp"
+#include "protocol/saves/image.hpp"
+
+namespace polder {
+
+class ImageStore {
+ public:
+  // A spare has no pod, and so no duties.
+  ImageStore(Context& context, Copier& copier, std::optional<Pod> pod,
+             const std::vector<SaveFile>& files);
+
+  // A save that this machine has just taken. Its partner is offered it at once, and so need not
+  // wait for the pod's slowest seat, and then for the leader.
+  void keep(Seat seat, const Image& image);
+  void expect(const Item& item, MachineId from);  // such an offer has come
+  void keep(const Item& item, Frame frame);
+  bool holds(const Item& item) const { return images_.contains(item); }
+  std::optional<Image> image(const Item& item) const;  // if it is in memory
+  bool is_seeking(const Item& item) const;             // and would take an offer of it now
+
+  // The image, or else nothing and a search for it has begun. Call it until it comes.
+  std::optional<Image> fetch(Seat seat, const Save& save, const Orders::Standing& orders);
+  bool is_fetching() const;  // something is on its way, from a peer or out of its dormant form
+
+  void follow(const Orders::Standing& orders);
+  void repair_files(const Orders::Standing& orders);  // of the last job save
+  void note_new_view();
+
+  // Call it with a view's first orders. A save that a crash has left incomplete is of no use, and
+  // would lie in memory beside the next.
+  void drop_torn(const Orders::Standing& orders);
+
+  void serve(const Contact& asker, const Item& item);
+  void note_use(const Item& item);
+  void note_written(const SaveFile& file);
+  void note_read(input::FileRead read);
+  void delete_files();
+  // As the job halts: what it holds of its pod, from the base on. This needs no other machine.
+  void write_own_saves(const Save& base, bool can_replay);
+
+  std::vector<Holding> holdings(const Save& base) const;
+  // The ordinal of the newest save that it has all its images of. None if it is to have no images.
+  std::optional<std::uint64_t> newest_complete() const;
+  Condition condition() const;
+
+ private:
+  struct Held {
+    Save save;
+    Frame frame;
+    Time lent_until{};         // read from the disk for somebody else
+    bool is_in_place = false;  // its pieces are a mapped file
+  };
+
+  struct File {
+    SaveFile name;
+    bool synced = false;
+    std::optional<std::vector<Contact>> readers;  // while it is being read
+    bool is_read_in_place = false;
+  };
+
+  struct Search {
+    std::size_t tries = 0;
+    std::size_t strangers_tried = 0;
+    bool is_only_repair = true;
+    Time renewed;
+    Throttle asking;
+  };
+
+  bool is_of_this_history(const SaveFile& file) const;
+  Item file_item(Seat seat, Superstep job_save) const;
+  void write(SaveFile name, const Frame& frame);
+  void hold(const Item& item, Save save, Frame frame);
+  void seek(const Item& item, const Orders::Standing& orders, bool is_repair = false);
+  bool waits_its_turn(const Item& item, const Search& search) const;
+  std::vector<Member> sources(const Item& item, const Orders::Standing& orders) const;
+  std::vector<Member> strangers(Seat seat) const;
+  void read(File& file);
+  bool is_only_lent(const SaveFile& file) const;
+  void copy_stock(const Orders::Standing& orders);
+  void store(Superstep line, const Orders::Standing& orders);
+  bool is_third(Seat seat) const;  // this machine keeps no copy of it in memory
+  bool has_synced(Seat seat, Superstep line) const;
+  bool has_stored(Superstep line) const;
+  void drop_unneeded(const Orders::Standing& orders);
+
+  Context& context_;
+  Copier& copier_;
+  std::optional<Pod> pod_;
+  Position base_;              // as of the last orders
+  std::optional<Time> woken_;  // when it last left an image half awake
+  std::vector<Seat> memory_duties_;
+  std::vector<Seat> file_duties_;  // third copies first
+  std::map<Item, Held> images_;
+  std::map<Item, File> files_;
+  std::vector<SaveFile> foreign_files_;  // of earlier jobs, or that this run has left behind
+  std::map<Item, Search> searches_;
+};
+
+}  // namespace polder

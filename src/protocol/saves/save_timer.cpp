@@ -1,0 +1,82 @@
+#include "protocol/saves/save_timer.hpp"
+
+#include <algorithm>
+
+namespace polder {
+namespace {
+
+// The median of these is the cost, so one pause of a machine does not stretch the interval.
+constexpr std::size_t kCostsKept = 3;
+
+// The dearest network that we have measured takes this much of a core, at both ends together. A
+// copy that lasts longer has waited for round trips or given way to halos, which costs the steps
+// nothing.
+constexpr Duration kMostForAByte = 20ns;
+
+// The news of a line takes this long, and pods that keep up may still be a few supersteps apart.
+constexpr Duration kLeastPatience = 5 * kHeartbeat;
+constexpr int kUsualSpread = 4;
+// A pod waits this many times as long as it would take to copy its log.
+constexpr int kPatienceForALog = 20;
+
+// Copying goes on behind the steps, and takes about this share of its duration away from them. With
+// cores to spare, it takes only memory bandwidth.
+Duration cost_of_copying(Duration took, const Settings& settings) {
+  return settings.crowded ? took * 6 / 10 : took / 10;
+}
+
+}  // namespace
+
+void SaveTimer::observe(const Spread& spread, bool waits) {
+  const Time now = context_.now;
+  // Inner supersteps may go on while a round above the pod is open.
+  const std::uint64_t fastest = spread.fastest.ordinal();
+  if (std::exchange(fastest_, fastest).value_or(fastest) != fastest) moved_ = now;
+  if (!waits || (moved_ && now - *moved_ < 3 * kHeartbeat)) busy_ += now - observed_;
+  observed_ = now;
+
+  const Superstep of_job = spread.slowest[kJobLevel].superstep;
+  if (std::exchange(job_superstep_, of_job) == of_job) return;
+  last_job_superstep_ = busy_ - std::exchange(busy_at_job_superstep_, busy_);
+}
+
+void SaveTimer::note_taken(SavePoint point) {
+  copying_ = point;
+  taken_ = context_.now;
+  busy_at_save_ = busy_;
+}
+
+void SaveTimer::note_copied(const Burden& burden) {
+  const Duration took =
+      std::min<Duration>(context_.now - taken_, kMostForAByte * burden.save_bytes);
+  costs_.push_back(burden.stall + cost_of_copying(took, context_.settings));
+  if (costs_.size() > kCostsKept) costs_.pop_front();
+  copying_.reset();
+  copied_ = context_.now;
+}
+
+Duration SaveTimer::cost() const {
+  if (costs_.empty()) return guess_;
+  std::vector<Duration> sorted(costs_.begin(), costs_.end());
+  std::ranges::sort(sorted);
+  return sorted[(sorted.size() - 1) / 2];
+}
+
+bool SaveTimer::has_long_supersteps(Duration interval) const {
+  return std::max(last_job_superstep_, busy_ - busy_at_job_superstep_) > interval;
+}
+
+// Lines are cheaper, so a pod saves alone only where they are too far apart.
+bool SaveTimer::is_due(Duration interval, bool do_lines_come) const {
+  const bool can_wait = do_lines_come && !has_long_supersteps(interval);
+  return busy_ - busy_at_save_ > (can_wait ? 2 * interval + 1s : interval);
+}
+
+bool SaveTimer::is_tired_of_waiting(Duration interval, const Burden& burden) const {
+  const Duration price = cost_of_copying(kMostForAByte * burden.log_bytes, context_.settings);
+  const Duration spread = std::min(kUsualSpread * last_job_superstep_, interval / 2);
+  const Duration patience = std::max(spread, kPatienceForALog * price);
+  return !copying_ && context_.now - copied_ > kLeastPatience + std::min(interval, patience);
+}
+
+}  // namespace polder

@@ -1,0 +1,44 @@
+// Reads on demand, from this worker's own tile or from what others have published.
+#pragma once
+
+#include "worker/rounds/boundaries.hpp"
+
+namespace polder::worker {
+
+// Its functions throw UsageError.
+class Reader {
+ public:
+  Reader(AgentConnection& agent, const Boundaries& boundaries)
+      : agent_(agent), boundaries_(boundaries), caches_(agent.shape().depth()) {}
+
+  void gather(SharedArray& array, std::span<const Index> points, std::span<std::byte> out);
+  void read_box(SharedArray& array, const Box3& box, std::span<std::byte> out);
+
+ private:
+  // What to ask of one owner, and where the answer's bytes belong.
+  struct Request {
+    Lookup lookup;
+    std::vector<std::span<std::byte>> destinations;
+    const std::byte* own_cells = nullptr;  // if the owner is this worker
+    bool is_blank = false;                 // the array was declared after the last boundary
+  };
+  using Requests = std::map<Rank, Request>;
+
+  // Short stretches of rows, good for as long as their round is the level's last.
+  struct Cache {
+    Round round{};
+    std::map<std::pair<core::ArrayId, std::array<Index, 3>>, std::vector<std::byte>> blocks;
+  };
+
+  Level readable_level(SharedArray& array, Rank owner) const;
+  void read_one(SharedArray& array, const Point3& point, std::span<std::byte> out);
+  Request& request_to(Requests& requests, SharedArray& array, Rank owner);
+  static void ask(Request& request, std::uint64_t offset, std::span<std::byte> out);
+  void fetch(Requests requests);
+
+  AgentConnection& agent_;
+  const Boundaries& boundaries_;
+  std::vector<Cache> caches_;  // by level
+};
+
+}  // namespace polder::worker

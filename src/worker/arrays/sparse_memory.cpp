@@ -1,0 +1,89 @@
+#include "worker/arrays/sparse_memory.hpp"
+
+#include <fmt/core.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+#include <cerrno>
+#include <cstring>
+
+#include "model/errors.hpp"
+#include "worker/saves/chain_builder.hpp"
+
+namespace polder::worker {
+namespace {
+
+constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
+
+}  // namespace
+
+SparseMemory::SparseMemory(std::size_t size) : bytes_(nullptr, {size}) {
+  void* bytes = mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (bytes == MAP_FAILED) {
+    throw UsageError(
+        fmt::format("cannot reserve {} MiB of memory for a tile ({}). Use more workers, or raise "
+                    "the limit on address space",
+                    size >> 20, std::strerror(errno)));
+  }
+  bytes_.reset(static_cast<std::byte*>(bytes));
+  // Advice only, so a kernel that refuses it changes nothing.
+  if (size >= kHugePageBytes) madvise(bytes, size, MADV_NOHUGEPAGE);
+}
+
+void SparseMemory::clear() const {
+  const int status = madvise(data(), bytes_.get_deleter().size, MADV_DONTNEED);
+  POLDER_ASSERT(status == 0);
+}
+
+std::vector<std::uint64_t> SparseMemory::resident_pages() const {
+  const std::uint64_t count = bytes_.get_deleter().size / kPageBytes;
+  std::vector<std::uint64_t> pages;
+  std::array<unsigned char, kPageBytes> flags{};
+  for (std::uint64_t first = 0; first < count; first += flags.size()) {
+    const auto part = std::span(flags).first(std::min(count - first, flags.size()));
+    const int status = mincore(data() + first * kPageBytes, part.size() * kPageBytes, part.data());
+    POLDER_ASSERT(status == 0);
+    if (is_all_zero(std::as_bytes(part))) continue;
+    for (std::size_t at = 0; at < part.size(); ++at) {
+      if ((part[at] & 1) != 0) pages.push_back(first + at);
+    }
+  }
+  return pages;
+}
+
+void SparseMemory::expect_dense() const {
+  const std::size_t size = bytes_.get_deleter().size;
+  if (size >= kHugePageBytes) madvise(data(), size, MADV_HUGEPAGE);
+}
+
+void SparseMemory::Unmap::operator()(std::byte* bytes) const { munmap(bytes, size); }
+
+void PageSet::add_pages(std::uint64_t first, std::uint64_t last) {
+  blocks_.resize(std::max(blocks_.size(), last / 64 / kWordsInBlock + 1));
+  for (std::uint64_t word = first / 64; word <= last / 64; ++word) {
+    std::uint64_t bits = ~std::uint64_t{0};
+    if (word == last / 64) bits >>= 63 - last % 64;
+    if (word == first / 64) bits &= ~std::uint64_t{0} << first % 64;
+    std::vector<std::uint64_t>& block = blocks_[word / kWordsInBlock];
+    block.resize(kWordsInBlock);
+    std::uint64_t& held = block[word % kWordsInBlock];
+    if ((bits & ~held) != 0) size_ += std::popcount(bits & ~held);
+    held |= bits;
+  }
+}
+
+std::vector<std::uint64_t> PageSet::sorted() const {
+  std::vector<std::uint64_t> pages;
+  pages.reserve(size_);
+  for (std::size_t block = 0; block < blocks_.size(); ++block) {
+    for (std::uint64_t word = block * kWordsInBlock; std::uint64_t bits : blocks_[block]) {
+      for (; bits != 0; bits &= bits - 1) pages.push_back(word * 64 + std::countr_zero(bits));
+      ++word;
+    }
+  }
+  return pages;
+}
+
+}  // namespace polder::worker

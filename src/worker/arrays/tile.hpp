@@ -1,0 +1,100 @@
+// A worker's own cells of one array, with their halo.
+#pragma once
+
+#include <optional>
+
+#include "model/operations.hpp"
+#include "model/tile_format.hpp"
+#include "model/version.hpp"
+#include "worker/arrays/sparse_memory.hpp"
+#include "worker/saves/chain_builder.hpp"
+
+namespace polder::worker {
+
+// The front buffer holds the values of the last boundary. Views write to the back buffer, and
+// commit() swaps the two. They differ only in the boxes `stale_` and `written_`, so a program that
+// overwrites the same boxes in every step never causes a copy.
+class Tile {
+ public:
+  Tile(const TileFormat& format, core::Type type);
+
+  const TileFormat& format() const { return format_; }
+  const std::byte* front() const { return front_.data(); }
+
+  // The buffer for a view that may change `boxes`. Throws UsageError if modes are mixed.
+  std::byte* open_view(core::ViewMode mode, std::span<const Box3> boxes);
+  bool has_writable_view() const { return !written_.empty(); }
+  void commit();
+
+  // A cell that a view has changed outside its boxes, if a save taken now would not restore the
+  // tile as it is. It reads all touched pages that no view has named since the last snapshot.
+  std::optional<Point3> find_stray_write();
+
+  // Most of it will be written.
+  bool is_dense() const { return dense_; }
+  void expect_dense();
+
+  // All other pages are zeros.
+  std::vector<std::uint64_t> touched_pages() const;  // in order
+  // If not, the page is all zeros.
+  bool has_touched(std::uint64_t page) const {
+    return dirty_.contains(page) || !find_page(chain_, page).empty();
+  }
+
+  // The buffer in which `box` has its newest values, those of open views included.
+  const std::byte* newest(const Box3& box);
+
+  // No view may be open.
+  struct Write {
+    std::uint64_t offset = 0;
+    Bytes values;
+  };
+  void apply(Operation operation, const Write& write);
+  void apply_pieces(Operation operation, std::span<const Write> writes);  // that do not overlap
+
+  // Each record starts with a cell's offset in 8 bytes, and ends with a value from `value_at` on.
+  void apply_to_cells(Operation operation, Bytes records, std::size_t value_at);
+
+  // Of the newest values. Saves and the publications of all levels share this one chain.
+  const Chain& snapshot(Allocator& allocator, Purpose purpose);
+  Version publish(Allocator& allocator);  // the same, but scattered writes copy no pages
+  // The same for what was front() at the last boundary. Since then there may have been views and a
+  // commit(), but no change in place, and no snapshot of newer values.
+  Version publish_earlier(const std::byte* buffer, Allocator& allocator);
+  std::uint64_t dirty_bytes() const { return dirty_.size() * kPageBytes; }
+  void restore(Chain chain);
+  void clear();  // to zeros, which take no memory
+
+ private:
+  bool writing_back() const { return has_writable_view() && !in_place_; }
+  std::optional<Point3> find_difference(std::uint64_t page, const std::byte* other) const;
+  void copy_dirty_pages(const std::byte* buffer, Allocator& allocator, Purpose purpose);
+  void create_back();
+  void refresh_back(std::span<const Box3> boxes);
+  void refresh_all_of_back();
+  void copy_to_back(std::span<const Box3> boxes);
+  void mark_dirty(std::span<const Box3> boxes);
+  void combine(Operation operation, const Write& write) const;
+  void mark_written(const Write& write);
+  std::size_t patched_words() const;
+  std::size_t most_patched_words() const;
+
+  TileFormat format_;
+  core::Type type_;
+  SparseMemory front_;
+  std::optional<SparseMemory> back_;
+  bool dense_ = false;
+  std::vector<Box3> stale_;        // where the back buffer is behind the front
+  std::vector<Box3> written_;      // what open views may change
+  bool in_place_ = false;          // open views write to the front
+  bool may_have_strayed_ = false;  // a view has named less than the tile, since the last search
+  Chain chain_;
+  PageSet dirty_;  // where the front may differ from the chain
+
+  // While only short writes have come since the chain, these two cover all of them.
+  bool patchable_ = true;
+  std::vector<Patch> patches_;
+  std::vector<std::uint64_t> unpatched_;  // numbers of words, in any order
+};
+
+}  // namespace polder::worker

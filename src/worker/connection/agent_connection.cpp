@@ -1,0 +1,141 @@
+#include "worker/connection/agent_connection.hpp"
+
+#include <functional>
+
+#include "model/codec.hpp"
+#include "model/read_size.hpp"
+
+namespace polder::worker {
+namespace {
+
+constexpr std::chrono::milliseconds kAccountEvery{500};
+
+}  // namespace
+
+AgentConnection::AgentConnection(Port& port)
+    : port_(port),
+      start_(std::get<to_worker::Start>(port.receive())),
+      started_(Time::clock::now()),
+      last_account_(started_) {
+  spent_.waiting.resize(shape().depth());
+  if (Table* table = port.table()) {
+    worker_side_.emplace(*table, rank(), start_.crowded, spent_.waiting.back());
+    worker_side_->on_orders = [this] { receive_orders(); };
+  }
+}
+
+void AgentConnection::send(FromWorker message) {
+  if (worker_side_ && keeps_its_turn(message)) {
+    const auto* part = std::get_if<from_worker::Send>(&message);
+    const bool is_turn = part != nullptr && part->level == shape().pod_level();
+    if (is_turn && !part->sources && post(*part)) return;
+    worker_side_->catch_up();
+    if (is_turn) worker_side_->stand_aside();
+  }
+  port_.send(std::move(message));
+}
+
+bool AgentConnection::post(const from_worker::Send& part) {
+  const Frame frame = encode(part);
+  if (!fits_a_round_buffer(frame)) return false;
+  RoundBuffer round_buffer =
+      worker_side_->begin(part.position, RoundBuffer::room_for(frame.header.size()));
+  round_buffer.add(Label::kMessage, bytes_in(frame.header));
+  worker_side_->post(round_buffer);
+  return has_posted_ = true;
+}
+
+void AgentConnection::receive_one() {
+  ToWorker message = port_.receive();
+  if (auto* delivery = std::get_if<to_worker::Deliver>(&message)) {
+    const std::pair key(delivery->level, delivery->round);
+    deliveries_[key] = std::move(*delivery);
+  } else if (auto* found = std::get_if<to_worker::Found>(&message)) {
+    found_ = std::move(*found);
+  } else if (const auto* demand = std::get_if<to_worker::Demand>(&message)) {
+    ++orders_received_;
+    on_demand(*demand);
+  } else if (std::holds_alternative<to_worker::RoomToSave>(message)) {
+    room_to_save_ = true;
+    ++orders_received_;
+  } else {
+    const auto* order = std::get_if<to_worker::SaveAt>(&message);
+    POLDER_ASSERT(order != nullptr);
+    save_orders_.insert(*order);
+    ++orders_received_;
+  }
+}
+
+to_worker::Deliver AgentConnection::await_delivery(Level level, Round round) {
+  if (level == shape().pod_level() && std::exchange(has_posted_, false)) {
+    const std::optional<Bytes> message = worker_side_->delivery().find(Label::kMessage);
+    if (message) return decode<to_worker::Deliver>(chars_in(*message));
+  }
+  const ScopedTimer stopwatch(spent_.waiting[index(level)]);
+  while (!deliveries_.contains({level, round})) receive_one();
+  return std::move(deliveries_.extract({level, round}).mapped());
+}
+
+std::vector<Blob> AgentConnection::look_up(std::vector<Lookup> lookups) {
+  const ScopedTimer stopwatch(spent_.reading);
+  if (size_of(lookups).fits(kLargestRead)) return read(std::move(lookups));
+  std::vector<Blob> answers(lookups.size());
+  for (Instalment& instalment : cut_into_instalments(lookups)) {
+    auto place = instalment.places.begin();
+    for (Blob& part : read(std::move(instalment.lookups))) {
+      std::ranges::move(part, std::back_inserter(answers[*place++]));
+    }
+  }
+  return answers;
+}
+
+std::vector<Blob> AgentConnection::read(std::vector<Lookup> lookups) {
+  const std::size_t count = lookups.size();
+  send(from_worker::Read{std::move(lookups)});
+  while (!found_) receive_one();
+  POLDER_ASSERT(found_->answers.size() == count);
+  return std::exchange(found_, std::nullopt)->answers;
+}
+
+void AgentConnection::receive_orders() {
+  while (worker_side_ && orders_received_ < worker_side_->orders()) receive_one();
+}
+
+bool AgentConnection::take_save_order(const SavePoint& point) {
+  receive_orders();
+  const bool ordered =
+      save_orders_.contains({point, false}) || save_orders_.contains({point, true});
+  save_orders_.erase(save_orders_.lower_bound({{point.level, {}}}),
+                     save_orders_.upper_bound({point, true}));
+  const auto every = start_.save_every.find(point.level);
+  return ordered || (every != start_.save_every.end() && every->second > 0 &&
+                     index(point.superstep) % every->second == 0);
+}
+
+// What the agent said while the worker saved, it said in ignorance of that save.
+void AgentConnection::note_saved(const SavePoint& point) {
+  receive_orders();
+  if (worker_side_) worker_side_->note_saved();
+  ++saves_;
+  room_to_save_ = false;
+  if (point.level == kJobLevel)
+    std::erase_if(save_orders_, std::mem_fn(&to_worker::SaveAt::unless_line));
+}
+
+// After two saves, the memory that the oldest leaves behind needs no long warning.
+bool AgentConnection::expects_save() const {
+  return room_to_save_ && (saves_ < 2 || !save_orders_.empty());
+}
+
+bool AgentConnection::account_due() const {
+  return (worker_side_ ? worker_side_->agent_clock() : Time::clock::now()) - last_account_ >=
+         kAccountEvery;
+}
+
+void AgentConnection::send_account(std::optional<double> fraction_done) {
+  last_account_ = Time::clock::now();
+  spent_.total = last_account_ - started_;
+  send(from_worker::Account{spent_, fraction_done});
+}
+
+}  // namespace polder::worker

@@ -1,0 +1,84 @@
+// A worker's conversation with its agent. Messages come in any order, and wait here until wanted.
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+
+#include "model/worker_messages.hpp"
+#include "worker/connection/table_worker_side.hpp"
+#include "worker/saves/prefaulted_memory.hpp"
+
+namespace polder::worker {
+
+class AgentConnection {
+ public:
+  explicit AgentConnection(Port& port);  // waits for Start
+
+  const Shape& shape() const { return start_.shape; }
+  Rank rank() const { return start_.rank; }
+  const std::vector<Rank>& seat_starts() const { return start_.seat_starts; }
+  Round printed() const { return start_.printed; }
+  std::uint64_t edition() const { return start_.edition; }
+  std::span<const from_worker::Footprint> footprints() const { return start_.footprints; }
+  std::optional<Snapshot> take_saved_state() { return std::exchange(start_.state, std::nullopt); }
+  std::vector<from_worker::Observed> take_observed() { return std::exchange(start_.observed, {}); }
+  bool keeps_observed() const { return start_.keeps_observed; }
+  Allocator& allocator() { return port_; }
+  PrefaultedMemory& prefaulted_memory() { return prefaulted_memory_; }
+  TimeSpent& spent() { return spent_; }
+
+  TableWorkerSide* place() { return worker_side_ ? &*worker_side_ : nullptr; }
+
+  // Called during any call that waits for the agent.
+  std::function<void(const to_worker::Demand&)> on_demand;
+
+  void send(FromWorker message);
+  to_worker::Deliver await_delivery(Level level, Round round);
+  std::vector<Blob> look_up(std::vector<Lookup> lookups);
+
+  // Call it once for each superstep that ends.
+  bool take_save_order(const SavePoint& point);
+  void note_saved(const SavePoint& point);  // before the agent is told
+  bool expects_save() const;
+
+  bool account_due() const;
+  void send_account(std::optional<double> fraction_done);
+
+ private:
+  bool post(const from_worker::Send& part);
+  std::vector<Blob> read(std::vector<Lookup> lookups);
+  void receive_one();
+  void receive_orders();
+
+  Port& port_;
+  PrefaultedMemory prefaulted_memory_{port_};
+  to_worker::Start start_;
+  std::optional<TableWorkerSide> worker_side_;
+  bool has_posted_ = false;  // its part of the open round that it is in
+  std::map<std::pair<Level, Round>, to_worker::Deliver> deliveries_;
+  std::optional<to_worker::Found> found_;
+  std::set<to_worker::SaveAt> save_orders_;
+  std::uint64_t orders_received_ = 0;
+  std::size_t saves_ = start_.state ? 1 : 0;  // taken, or started from
+  bool room_to_save_ = false;
+  TimeSpent spent_;
+  Time started_;
+  Time last_account_;
+};
+
+// Adds its lifetime to a total.
+class ScopedTimer {
+ public:
+  explicit ScopedTimer(Duration& total) : total_(total) {}
+  ScopedTimer(const ScopedTimer&) = delete;
+  ScopedTimer& operator=(const ScopedTimer&) = delete;
+  ~ScopedTimer() { total_ += elapsed(); }
+  Duration elapsed() const { return Time::clock::now() - started_; }
+
+ private:
+  Duration& total_;
+  Time started_ = Time::clock::now();
+};
+
+}  // namespace polder::worker

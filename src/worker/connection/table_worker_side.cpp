@@ -1,0 +1,125 @@
+#include "worker/connection/table_worker_side.hpp"
+
+#include <sched.h>
+
+#include <utility>
+
+#include "os/process/thread_time.hpp"
+
+namespace polder::worker {
+namespace {
+
+// Larger round buffers come in fewer copies, down to two.
+constexpr std::size_t kRoomsBytes = std::size_t{8} << 20;
+
+// With more, the others' work hides the network anyway, and each extra switch costs cold caches.
+constexpr std::size_t kMostWhoMakeWay = 8;
+
+}  // namespace
+
+RoundBuffer TableWorkerSide::begin(const Position& position, std::size_t item_bytes) {
+  const Bytes levels = std::as_bytes(std::span(position.levels));
+  const std::size_t size = RoundBuffer::room_for(sizeof said_) +
+                           RoundBuffer::room_for(levels.size()) + item_bytes +
+                           RoundBuffer::kEmptyBytes;
+  turn_ = turn_ + 1;
+  Table::Room& room = free_room(size);
+  table_.enlarge(room, size);
+  desk_.round_buffers[index(turn_) % Table::kRoundBuffers] = room.offset;
+  RoundBuffer round_buffer = table_.round_buffer_at(room.offset);
+  round_buffer.add(Label::kSaid, core::bytes_of(said_));
+  round_buffer.add(Label::kPosition, levels);
+  return round_buffer;
+}
+
+// Once a turn is delivered, all have posted it, and so have read the round buffers of the turn
+// before.
+Table::Room& TableWorkerSide::free_room(std::size_t size) {
+  const Turn frees_oldest = rooms_.front().turn + 1;
+  const bool may_add =
+      room_count_ < Table::kRoundBuffers && (room_count_ + 1) * size <= kRoomsBytes;
+  if (room_count_ < 2 || (may_add && table_.delivered().turn < frees_oldest)) {
+    ++room_count_;
+  } else {
+    await(table_.delivered(), frees_oldest);
+    std::rotate(rooms_.begin(), rooms_.begin() + 1, rooms_.begin() + room_count_);
+  }
+  rooms_[room_count_ - 1].turn = turn_;
+  return rooms_[room_count_ - 1].room;
+}
+
+// An agent that has yet to deliver the turn before looks at the table when it does.
+void TableWorkerSide::post(RoundBuffer round_buffer) {
+  round_buffer.close();
+  desk_.posted.turn = turn_;
+  posted_last_ = table_.count_arrival(turn_);
+  if (posted_last_ && table_.delivered().turn.load() + 1 == turn_) table_.ring();
+  table_.wake(desk_.posted);
+}
+
+void TableWorkerSide::make_way() const {
+  if (crowded_ && !posted_last_ && table_.ranks().count <= kMostWhoMakeWay) ::sched_yield();
+}
+
+// The message will wake the agent.
+void TableWorkerSide::stand_aside() {
+  turn_ = turn_ + 1;
+  posted_last_ = table_.count_arrival(turn_);
+}
+
+Bytes TableWorkerSide::parcel_from(Rank source, std::string_view claim) {
+  if (!is_mate(source)) return delivery().find(label_of(source)).value();
+  await(table_.desk(source).posted, turn_);
+  const RoundBuffer round_buffer = table_.round_buffer_of(source, turn_);
+  if (chars_in(round_buffer.find(Label::kClaim).value_or(Bytes{})) != claim) {
+    delivery();  // which never comes: the agent sees the same, and fails the job
+  }
+  return round_buffer.find(label_of(rank_)).value();
+}
+
+RoundBuffer TableWorkerSide::delivery() {
+  if (table_.delivered().turn.load() < turn_) {
+    ++table_.idlers();
+    await(table_.delivered(), turn_);
+    --table_.idlers();
+  }
+  return table_.round_buffer_at(desk_.delivery);
+}
+
+void TableWorkerSide::end_turn() {
+  if (turn_ == held_turn_) delivery();
+}
+
+void TableWorkerSide::catch_up() {
+  await(table_.delivered(), turn_);
+  ++said_;
+}
+
+void TableWorkerSide::await(Table::Counter& counter, Turn turn) {
+  if (counter.turn >= turn) return;
+  // The agent's clock is coarse, but right on average.
+  const auto now = [this] { return crowded_ ? agent_clock() : Time::clock::now(); };
+  const Time started = now();
+  const auto has_news = [&] { return counter.turn >= turn || desk_.orders != orders_seen_; };
+  const Table::Condition is_done = std::cref(has_news);
+  while (counter.turn < turn) {
+    if (!crowded_) spin(is_done);
+    table_.await(counter, is_done);
+    if (const std::uint64_t before = std::exchange(orders_seen_, desk_.orders);
+        before != orders_seen_)
+      on_orders();
+  }
+  waiting_ += now() - started;
+}
+
+void TableWorkerSide::spin(const Table::Condition& is_done) {
+  const Duration used = thread_cpu_time();
+  spin_budget_.earn(used - std::exchange(cpu_time_after_spin_, used));
+  if (spin_budget_.left() == Duration()) return;
+  const Time started = Time::clock::now();
+  table_.spin(is_done, started + spin_budget_.left());
+  spin_budget_.spend(Time::clock::now() - started);
+  cpu_time_after_spin_ = thread_cpu_time();
+}
+
+}  // namespace polder::worker

@@ -1,0 +1,25 @@
+#include "worker/loops/observer.hpp"
+
+#include "model/errors.hpp"
+
+namespace polder::worker {
+
+Bytes Observer::observe(const Position& position, const core::Observation& look) {
+  const std::uint64_t ordinal = position.ordinal();
+  while (next_ < earlier_.size() && earlier_[next_].ordinal < ordinal) earlier_[next_++] = {};
+  if (next_ == earlier_.size()) {
+    value_ = look();
+    if (agent_.keeps_observed()) {
+      agent_.send(from_worker::Observed{ordinal, to_blob(value_, agent_.allocator())});
+    }
+  } else if (earlier_[next_].ordinal == ordinal) {
+    value_ = to_bytes(std::exchange(earlier_[next_++], {}).value);
+  } else {
+    throw UsageError(
+        "the program is not deterministic: a replay calls observe() where the first execution did "
+        "not. Whether to observe must not depend on a clock, only the value may");
+  }
+  return value_;
+}
+
+}  // namespace polder::worker

@@ -1,0 +1,23 @@
+// Gives a program the values that it cannot compute again: afresh at first, and as they were in a
+// replay.
+#pragma once
+
+#include "worker/connection/agent_connection.hpp"
+
+namespace polder::worker {
+
+class Observer {
+ public:
+  explicit Observer(AgentConnection& agent) : agent_(agent), earlier_(agent.take_observed()) {}
+
+  // The bytes are good until the next call. Throws UsageError.
+  Bytes observe(const Position& position, const core::Observation& look);
+
+ private:
+  AgentConnection& agent_;
+  std::vector<from_worker::Observed> earlier_;
+  std::size_t next_ = 0;
+  std::vector<std::byte> value_;
+};
+
+}  // namespace polder::worker

@@ -1,0 +1,119 @@
+#include "worker/loops/replay_check.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "worker/fingerprint.hpp"
+
+namespace polder::worker {
+namespace {
+
+constexpr std::chrono::milliseconds kShortestGap{50};
+
+// Of each array or state. A larger one counts by other pages in each footprint.
+constexpr std::uint64_t kMostPages = 32;
+
+// Further arrays and states share these, so that a footprint stays small.
+constexpr std::size_t kMostDigests = 32;
+
+// A struct may have padding, which a right program leaves undefined.
+bool is_comparable(const core::Element& element) {
+  return element.type != core::Type::kPlain || element.size <= 2;
+}
+
+// The sum of `digest_of_page` over all pages, or over some that the seed picks.
+std::uint64_t sum_over_pages(std::uint64_t pages, std::uint64_t seed, const auto& digest_of_page) {
+  std::uint64_t sum = 0;
+  for (std::uint64_t pick = 0; pick < std::min(pages, kMostPages); ++pick) {
+    const Digest draw{seed, pick};
+    sum += digest_of_page(pages <= kMostPages ? pick : digest_of(core::bytes_of(draw))[0] % pages);
+  }
+  return sum;
+}
+
+std::uint64_t sample(const Tile& tile, std::uint64_t seed) {
+  return sum_over_pages(tile.format().bytes / kPageBytes, seed, [&](std::uint64_t page) {
+    // Reading an untouched page would take memory. It counts as zeros, which count for nothing.
+    if (!tile.has_touched(page)) return std::uint64_t{0};
+    std::uint64_t sum = 0;
+    tile.format().for_each_span_in_page(page, [&](std::uint64_t offset, std::uint64_t size) {
+      const Bytes cells(tile.front() + offset, size);
+      if (!is_all_zero(cells)) sum += mix(offset, chars_in(cells));
+    });
+    return sum;
+  });
+}
+
+std::uint64_t sample(const PrivateBytes& state, std::uint64_t seed) {
+  if (state.keepsake() != nullptr) return state.keepsake()->digest_of_sample(seed);
+  const std::string_view bytes = chars_in(state.bytes());
+  return sum_over_pages(bytes.size() / kPageBytes + 1, seed, [&](std::uint64_t page) {
+    return mix(bytes.size() + page, bytes.substr(page * kPageBytes, kPageBytes));
+  });
+}
+
+// Gives `visit` the number of each array's or state's digest, its kind and name, and its content.
+void for_each_comparable(Catalog& catalog, const auto& visit) {
+  std::size_t count = 0;
+  for (SharedArray& array : catalog.arrays()) {
+    if (!is_comparable(array.element())) continue;
+    visit(count++ % kMostDigests, "array", array.name(), array.tile());
+  }
+  for (const PrivateBytes& state : catalog.states()) {
+    if (!is_comparable(state.element())) continue;
+    visit(count++ % kMostDigests, "state", state.name(), state);
+  }
+}
+
+}  // namespace
+
+ReplayCheck::ReplayCheck(AgentConnection& agent, Catalog& catalog)
+    : agent_(agent), catalog_(catalog), ahead_(agent.footprints()) {}
+
+void ReplayCheck::pass(const Position& position) {
+  const std::uint64_t ordinal = position.ordinal();
+  while (!ahead_.empty() && ahead_.front().ordinal < ordinal) ahead_ = ahead_.subspan(1);
+  if (ahead_.empty()) {
+    if (is_due(position)) agent_.send(take(ordinal));
+  } else if (ahead_.front().ordinal == ordinal) {
+    compare(ahead_.front());
+  }
+}
+
+// Strides are powers of two, so the workers of a pod mostly pay in the same superstep.
+bool ReplayCheck::is_due(const Position& position) {
+  std::uint64_t supersteps = 0;
+  for (const Progress& level : position.levels) supersteps += index(level.superstep);
+  if ((supersteps & (stride_ - 1)) != 0 && !agent_.account_due()) return false;
+  const Time now = Time::clock::now();
+  const Duration gap = now - std::exchange(last_taken_, now);
+  if (gap > 4 * kShortestGap) stride_ = std::max<std::uint64_t>(stride_ / 2, 1);
+  if (gap < kShortestGap && (supersteps & (2 * stride_ - 1)) == 0) stride_ *= 2;
+  return true;
+}
+
+from_worker::Footprint ReplayCheck::take(std::uint64_t ordinal) {
+  from_worker::Footprint footprint{ordinal};
+  for_each_comparable(catalog_, [&](std::size_t number, auto, const auto&, const auto& content) {
+    if (number == footprint.digests.size()) footprint.digests.emplace_back();
+    footprint.digests[number] += sample(content, ordinal);
+  });
+  return footprint;
+}
+
+void ReplayCheck::compare(const from_worker::Footprint& before) {
+  const std::vector<std::uint64_t> now = take(before.ordinal).digests;
+  if (now == before.digests) return;
+  std::vector<std::string> names;
+  for_each_comparable(catalog_, [&](std::size_t number, auto kind, const auto& name, const auto&) {
+    if (number < before.digests.size() && now[number] == before.digests[number]) return;
+    names.push_back(fmt::format("{} '{}'", kind, name));
+  });
+  throw UsageError(fmt::format(
+      "the program is not deterministic: a replay left other values in {} than the first time. "
+      "Keep whatever outlives a superstep in arrays or private state. `polder check` helps to find "
+      "the cause",
+      fmt::join(names, " and ")));
+}
+
+}  // namespace polder::worker

@@ -1,0 +1,31 @@
+// Compares a replay with what this rank had computed before the rollback.
+#pragma once
+
+#include "worker/arrays/catalog.hpp"
+#include "worker/connection/agent_connection.hpp"
+
+namespace polder::worker {
+
+// About ten times a second a worker leaves a footprint with its agent: digests of its arrays and
+// states. An agent that survives a rollback hands them back, and the new worker must match them at
+// the same positions. See journal/replay-checks.md.
+class ReplayCheck {
+ public:
+  ReplayCheck(AgentConnection& agent, Catalog& catalog);
+
+  // Call it at the end of each superstep. Throws UsageError if the replay differs.
+  void pass(const Position& position);
+
+ private:
+  bool is_due(const Position& position);
+  from_worker::Footprint take(std::uint64_t ordinal);
+  void compare(const from_worker::Footprint& before);
+
+  AgentConnection& agent_;
+  Catalog& catalog_;
+  std::span<const from_worker::Footprint> ahead_;
+  std::uint64_t stride_ = 1;  // in supersteps
+  Time last_taken_ = Time::clock::now();
+};
+
+}  // namespace polder::worker

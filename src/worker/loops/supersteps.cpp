@@ -1,0 +1,286 @@
+#include "worker/loops/supersteps.hpp"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "model/codec.hpp"
+#include "model/spaces.hpp"
+#include "os/ipc/input_socket.hpp"
+#include "worker/fingerprint.hpp"
+#include "worker/saves/format_1.hpp"
+
+namespace polder::worker {
+namespace {
+
+using Moment = LayoutJournal::Moment;
+using Phase = LoopFrame::Phase;
+using Succession = std::pair<core::Predecessor, Index>;  // and the idle supersteps
+
+// By then a program has shown how it uses its arrays.
+constexpr Superstep kAdviseAt{1000};
+
+std::string name_of(const Collective& collective) {
+  constexpr std::array kNames{"sum", "min", "max", "all_gather"};
+  if (collective.kind != Collective::Kind::kBroadcast) return kNames.at(index(collective.kind));
+  return fmt::format("broadcast from rank {}", index(collective.root));
+}
+
+}  // namespace
+
+Supersteps::Supersteps(AgentConnection& agent, Catalog& catalog, Boundaries& boundaries,
+                       LoopStack& loops)
+    : agent_(agent), catalog_(catalog), boundaries_(boundaries), loops_(loops) {
+  std::optional<Snapshot> state = agent.take_saved_state();
+  if (!state) return;
+  saved_state_ = std::move(*state);
+  control_chain_ = std::move(saved_state_[space_id(SpaceKind::kControl)]);
+  saved_control_ = decode<Control>(load_string(control_chain_));
+  loops.reenter(std::move(saved_control_.frames), saved_control_.edition == agent.edition());
+}
+
+std::optional<core::Predecessor> Supersteps::take_over(std::string_view name) {
+  if (!catalog_.declarations().empty() || loops_.loops_opened() > 0 || !loops_.outside_loops()) {
+    throw UsageError("take_over() must come before all declarations and loops");
+  }
+  if (!loops_.reentering()) return std::nullopt;
+  const std::uint64_t source = source_of_value(ValueKind::kPredecessor, 0, mix(0, name));
+  if (const auto known = loops_.replay_if_next(source)) {
+    core::Predecessor predecessor;
+    std::tie(predecessor, idle_supersteps_) = decode<Succession>(chars_in(*known));
+    return predecessor;
+  }
+  core::Predecessor predecessor{names_in(saved_control_.declarations)};
+  if (!predecessor.declared(name)) return std::nullopt;
+
+  for (const LoopFrame& frame : loops_.start_afresh()) {
+    if (has_value_of(ValueKind::kLayouts, frame)) {
+      throw UsageError("cannot take over a save in which an array's layout has changed");
+    }
+    predecessor.loops.push_back(
+        {frame.count, frame.number, static_cast<Index>(frame.loops_opened)});
+  }
+  predecessor.loops.erase(predecessor.loops.begin());  // which stands for the job
+  boundaries_.take_over(std::move(saved_control_.boundaries));
+  inherited_state_.emplace(std::move(saved_control_.declarations), std::exchange(saved_state_, {}));
+  const Round sent = boundaries_.position()[kJobLevel].sent;
+  idle_supersteps_ = static_cast<Index>(index(std::max(agent_.printed(), sent)) - index(sent));
+  loops_.record(source, bytes_in(encode(Succession{predecessor, idle_supersteps_}).header));
+  return predecessor;
+}
+
+// The predecessor may have run on after its save, and no lines are printed for rounds that it has
+// had. So those pass idle.
+void Supersteps::end_take_over() {
+  inherited_state_.reset();
+  if (idle_supersteps_ == 0) return;
+  core::Iteration at = open_loop(kJobLevel, std::exchange(idle_supersteps_, 0), {"take_over", 0});
+  while (at.step != core::StepId{}) at = end_superstep(at.step, false);
+}
+
+InheritedState& Supersteps::inherited_state() {
+  if (inherited_state_) return *inherited_state_;
+  throw UsageError("inherit() must come after a take_over() of a save, and before all loops");
+}
+
+core::Iteration Supersteps::open_loop(Level level, Index count, core::Site site) {
+  end_take_over();
+  const bool was_reentering = loops_.reentering();
+  if (!loops_.open(level, count, site)) {
+    layouts_.replay(Moment::kAfterInnerLoop);
+    return {};
+  }
+  loops_.innermost().relayouts_before = catalog_.relayout_count();
+  if (was_reentering) {
+    layouts_.replay(Moment::kStart);
+    if (!loops_.reentering()) restore();
+  } else {
+    complete_splits(level);
+  }
+  return yield();
+}
+
+core::Iteration Supersteps::yield() {
+  const std::uint64_t before = loops_.innermost().relayouts_before;
+  const core::Iteration next = loops_.yield();
+  if (next.step == core::StepId{}) layouts_.record(Moment::kAfterInnerLoop, before);
+  return next;
+}
+
+core::Iteration Supersteps::end_superstep(core::StepId step, bool leave_loop) {
+  loops_.require_arrived();
+  LoopFrame& frame = loops_.find(step);
+  if (&frame != &loops_.innermost()) throw UsageError("a superstep ended before its inner loop");
+  input_socket::report_loaded_code();
+  wait(frame);
+  complete_splits(frame.level);
+  boundaries_.expire_views();
+  const SavePoint point = boundaries_.count_superstep(frame.level);
+  replay_check_.pass(boundaries_.position());
+  loops_.advance(leave_loop);
+  layouts_.record(Moment::kStart, frame.relayouts_before);
+
+  if (agent_.take_save_order(point)) save(point);
+  if (agent_.expects_save()) prepare_save();
+  if (agent_.account_due()) agent_.send_account(loops_.fraction_done());
+  if (point == SavePoint{agent_.shape().pod_level(), kAdviseAt}) advise();
+  return yield();
+}
+
+void Supersteps::arrive(LoopFrame& frame, const Excerpt& excerpt) {
+  if (frame.phase != Phase::kRunning) return;
+  if (!frame.relayouts.empty()) {
+    throw UsageError("a boundary that changes a layout cannot be split. Leave out arrive()");
+  }
+  complete_splits(frame.level);
+  boundaries_.arrive(frame.level, claim(frame), frame.collectives, excerpt);
+  frame.phase = Phase::kArrived;
+}
+
+void Supersteps::begin_swap(LoopFrame& frame, std::span<const core::Packet> packets,
+                            std::span<const int> sources) {
+  complete_splits(frame.level);
+  boundaries_.begin_swap(frame.level, packets, sources);
+  arrive(frame);
+}
+
+void Supersteps::wait(LoopFrame& frame) {
+  if (frame.phase == Phase::kPassed) return;
+  complete_splits(frame.level, &frame);
+  const std::string& doing = claim(frame);
+  if (frame.phase == Phase::kArrived) {
+    boundaries_.wait(frame.level, doing);
+  } else {
+    boundaries_.pass(frame.level, doing, std::move(frame.collectives));
+  }
+  frame.collectives = {};
+  frame.phase = Phase::kPassed;
+  if (!frame.relayouts.empty()) relayout(frame, doing);
+}
+
+void Supersteps::relayout(LoopFrame& frame, const std::string& doing) {
+  refuse_stray_writes();
+  const std::uint64_t before = catalog_.relayout_count();
+  boundaries_.relayout(frame.level, doing, std::exchange(frame.relayouts, {}));
+  layouts_.record(Moment::kAfterWait, before);
+}
+
+void Supersteps::skip_wait(const LoopFrame& frame) {
+  if (&frame == &loops_.innermost()) layouts_.replay(Moment::kAfterWait);
+}
+
+// A level has one round in flight at a time, and a boundary takes rounds at all levels inside it.
+void Supersteps::complete_splits(Level outermost, const LoopFrame* except) {
+  for (LoopFrame& frame : std::views::reverse(loops_.frames())) {
+    if (frame.phase == Phase::kArrived && frame.level >= outermost && &frame != except) wait(frame);
+  }
+}
+
+void Supersteps::finish() {
+  end_take_over();
+  loops_.require_arrived();
+  if (!loops_.outside_loops()) throw UsageError("finish() must come after all loops");
+  refuse_stray_writes();
+  input_socket::report_loaded_code();
+  claim_ = "finishing the job";
+  boundaries_.pass_last(sign_claim());
+  agent_.send_account(1.0);
+  agent_.send(from_worker::Done{boundaries_.position()});
+}
+
+// Every step makes one, so this allocates nothing and parses no format.
+const std::string& Supersteps::claim(const LoopFrame& frame) {
+  const fmt::format_int number(frame.number);
+  claim_.clear();
+  claim_.append("ending superstep ").append(number.data(), number.size());
+  claim_.append(" of ").append(frame.site);
+  for (const auto& [state, collective] : frame.collectives.by_result) {
+    claim_ += fmt::format(", with {} into '{}'", name_of(collective), catalog_[state].name());
+  }
+  for (const Relayout& change : frame.relayouts) {
+    claim_ += fmt::format(", with the layout {:08x} for '{}'",
+                          static_cast<std::uint32_t>(mix(0, encode(change).header)),
+                          catalog_[change.array].name());
+  }
+  return sign_claim();
+}
+
+const std::string& Supersteps::sign_claim() {
+  if (signature_.empty() || signed_ != catalog_.declarations().size()) {
+    signed_ = catalog_.declarations().size();
+    signature_ = fmt::format(" (declarations and inputs {:08x})",
+                             static_cast<std::uint32_t>(catalog_.fingerprint()));
+  }
+  return claim_.append(signature_);
+}
+
+void Supersteps::check_declaration() const {
+  if (!loops_.reentering()) return;
+  const std::size_t at = catalog_.declarations().size() - 1;
+  const Declaration& declared = catalog_.declarations()[at];
+  const auto& saved = saved_control_.declarations;
+  if (at < saved.size() && saved[at].fingerprint == declared.fingerprint) return;
+  if (at < saved.size() && format_1::is_same_input(saved[at], declared)) return;
+  throw UsageError(fmt::format(
+      "{} has changed since the save that this worker starts from. Put back what the job started "
+      "with, or start it anew in another directory",
+      declared.what));
+}
+
+void Supersteps::refuse_stray_writes() {
+  for (SharedArray& array : catalog_.arrays()) {
+    const std::optional<Point3> cell = array.tile().find_stray_write();
+    if (!cell) continue;
+    throw UsageError(fmt::format(
+        "cell {} of array '{}' was changed through a view whose boxes did not hold it, here or in "
+        "an earlier superstep. Name every box that a view changes",
+        describe(*cell, array.dimensions()), array.name()));
+  }
+}
+
+void Supersteps::prepare_save() {
+  std::uint64_t bytes = 0;
+  for (SharedArray& array : catalog_.arrays()) bytes += array.tile().dirty_bytes();
+  agent_.prefaulted_memory().grow_toward(bytes);
+}
+
+void Supersteps::save(const SavePoint& point) {
+  const ScopedTimer stopwatch(agent_.spent().saving);
+  refuse_stray_writes();
+  Snapshot state;
+  catalog_.save(state, agent_.prefaulted_memory());
+  agent_.prefaulted_memory().clear();
+  Encoder control;
+  // As in Control.
+  control(agent_.edition(), catalog_.declarations(), loops_.save(), boundaries_.save(state));
+  store_string(control_chain_, control.frame.header, agent_.allocator());
+  state[space_id(SpaceKind::kControl)] = control_chain_;
+  agent_.note_saved(point);
+  agent_.send(
+      from_worker::Saved{point, boundaries_.position(), std::move(state), stopwatch.elapsed()});
+}
+
+void Supersteps::restore() {
+  const ScopedTimer stopwatch(agent_.spent().restoring);
+  const std::size_t declared = catalog_.declarations().size();
+  if (declared < saved_control_.declarations.size()) {
+    throw UsageError(fmt::format("the save has {}, which the program no longer declares",
+                                 saved_control_.declarations[declared].what));
+  }
+  catalog_.restore(saved_state_);
+  boundaries_.restore(std::move(saved_control_.boundaries), saved_state_);
+  saved_state_.clear();
+}
+
+void Supersteps::advise() {
+  if (agent_.rank() != Rank{} || agent_.shape().rank_count() == 1) return;
+  for (const SharedArray& array : catalog_.arrays()) {
+    if (!array.open_at(agent_.shape().pod_level()) || array.ever_accessed()) continue;
+    agent_.send(from_worker::Hint{fmt::format(
+        "array '{}' is open, but rank 0 has not used get, put, add, min or max on it. If no rank "
+        "does, declare it with Access::kClosed: boundaries then copy and wait less",
+        array.name())});
+  }
+}
+
+}  // namespace polder::worker

@@ -1,0 +1,73 @@
+// Runs a program's loops: ends each superstep with its boundary, saves, and restores.
+#pragma once
+
+#include "worker/loops/layout_journal.hpp"
+#include "worker/loops/replay_check.hpp"
+#include "worker/rounds/boundaries.hpp"
+#include "worker/saves/inherited_state.hpp"
+
+namespace polder::worker {
+
+// Its functions throw UsageError.
+class Supersteps {
+ public:
+  Supersteps(AgentConnection& agent, Catalog& catalog, Boundaries& boundaries, LoopStack& loops);
+
+  core::Iteration open_loop(Level level, Index count, core::Site site);
+  core::Iteration end_superstep(core::StepId step, bool leave_loop);
+  void arrive(LoopFrame& frame, const Excerpt& excerpt = {});
+  void begin_swap(LoopFrame& frame, std::span<const core::Packet> packets,
+                  std::span<const int> sources);
+  void wait(LoopFrame& frame);
+  void skip_wait(const LoopFrame& frame);  // on the way back in
+  void finish();
+
+  std::optional<core::Predecessor> take_over(std::string_view name);
+  InheritedState& inherited_state();
+
+  // On the way back in, the newest declaration must be the one that the save has.
+  void check_declaration() const;
+
+ private:
+  // What a save holds besides arrays, private state and mailboxes.
+  struct Control {
+    std::uint64_t edition = 0;  // of the program that saved it
+    std::vector<Declaration> declarations;
+    std::vector<LoopFrame> frames;
+    Boundaries::Control boundaries;
+    POLDER_FIELDS(edition, declarations, frames, boundaries)
+  };
+
+  // These return `claim_`, which is good until the next call of either.
+  const std::string& claim(const LoopFrame& frame);
+  const std::string& sign_claim();
+
+  void end_take_over();
+  core::Iteration yield();
+  void relayout(LoopFrame& frame, const std::string& doing);
+  void complete_splits(Level outermost, const LoopFrame* except = nullptr);
+  void refuse_stray_writes();
+  void prepare_save();
+  void save(const SavePoint& point);
+  void restore();
+  void advise();
+
+  AgentConnection& agent_;
+  Catalog& catalog_;
+  Boundaries& boundaries_;
+  LoopStack& loops_;
+  ReplayCheck replay_check_{agent_, catalog_};
+  LayoutJournal layouts_{catalog_, loops_};
+  Chain control_chain_;
+  std::string claim_;
+  std::string signature_;  // of the first `signed_` declarations
+  std::size_t signed_ = 0;
+
+  // Held until the program is back at the saved position.
+  Snapshot saved_state_;
+  Control saved_control_;
+  std::optional<InheritedState> inherited_state_;  // from a take-over to the first loop
+  Index idle_supersteps_ = 0;                      // that must come before that loop
+};
+
+}  // namespace polder::worker

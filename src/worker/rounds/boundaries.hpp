@@ -1,0 +1,98 @@
+// Makes boundaries out of rounds.
+#pragma once
+
+#include "worker/arrays/publisher.hpp"
+#include "worker/connection/agent_connection.hpp"
+#include "worker/rounds/parcels.hpp"
+
+namespace polder::worker {
+
+class Boundaries {
+ public:
+  // The part that a save holds in its control space.
+  struct Control {
+    Position position;
+    Outbox outbox;
+    std::vector<IdSet<core::ArrayId>> changed;  // by level: since their halos were last sent
+    std::vector<std::size_t> published;         // by level: how many arrays the last round knew
+    POLDER_FIELDS(position, outbox, changed, published)
+  };
+
+  Boundaries(AgentConnection& agent, Catalog& catalog);
+
+  // `doing` is the claim, which all members must share. The three give the collectives' results to
+  // their states.
+  void pass(Level level, const std::string& doing, Collectives collectives);
+  void arrive(Level level, const std::string& doing, Collectives collectives,
+              const Excerpt& excerpt);
+  void wait(Level level, const std::string& doing);
+  void pass_last(const std::string& doing);
+
+  // Right after pass() at that level.
+  void relayout(Level level, const std::string& doing, std::span<const Relayout> changes);
+
+  // Around the two halves of one boundary. See core::Worker.
+  void begin_swap(Level level, std::span<const core::Packet> packets, std::span<const int> sources);
+  std::vector<Bytes> end_swap();
+
+  const Position& position() const { return control_.position; }
+  bool split(Level level) const { return position()[level].sent != position()[level].passed; }
+  bool published(core::ArrayId array, Level level) const {
+    return index(array) <= control_.published[index(level)];
+  }
+  bool may_split_pod() const { return has_split_pod_ || !has_passed_; }
+  Publisher& publisher() { return publisher_; }
+  Outbox& outbox() { return control_.outbox; }
+  SavePoint count_superstep(Level level);
+
+  // Views are good until this changes.
+  const std::uint64_t& view_clock() const { return view_clock_; }
+  void expire_views() { ++view_clock_; }
+
+  const Control& save(Snapshot& state);
+  void restore(Control control, Snapshot& state);
+  void take_over(Control control);  // only its position and its lines
+
+ private:
+  // What a level keeps between sending a round and passing it.
+  struct InFlight {
+    Blob own_parcel;
+    FrozenTiles frozen;        // only in a split boundary
+    bool is_at_table = false;  // a closed round of the pod, in which no save falls
+  };
+
+  void commit_views();
+  void mark_changed(core::ArrayId array);
+  void pass_inner_outward(Level level, const std::string& doing);
+  void pass_inward(const std::string& doing);
+  void send_outward(Level level, const std::string& doing, Collectives collectives,
+                    const Excerpt& excerpt = {}, bool last = false);
+  void receive_outward(Level level, const std::string& doing, bool was_split);
+  void show_changes(Level level, const std::string& doing);
+  // The tally's claim is still to be filled in.
+  void send(Level level, const std::string& doing, Tally tally, Cargo cargo, bool closed);
+  void post(TableWorkerSide& place, const std::string& doing, const Tally& tally,
+            const Cargo& cargo);
+  bool publishes_with_rounds(Level level) const;
+  bool may_close(Level level) const;
+  bool has_peers(Level level) const { return agent_.shape().sizes[index(level)] > 1; }
+
+  std::optional<Tally> receive(Level level, const std::string& doing);  // an open round's total
+
+  AgentConnection& agent_;
+  Catalog& catalog_;
+  Publisher publisher_{agent_, catalog_};
+  Control control_;
+  std::vector<InFlight> in_flight_;
+  Level changed_at_;  // the outermost level whose changes inner ones have yet to be shown
+  IdSet<core::ArrayId> written_;     // in the last round that was received
+  std::vector<OpenParcel> parcels_;  // kept for its capacity
+  bool splits_pod_ = false;          // from arrive() to the end of wait(), at the pod's level
+  bool has_split_pod_ = false;       // like the next, since this process started
+  bool has_passed_ = false;
+  std::optional<Level> swapping_;
+  Packets packets_;  // of the newest swap, with an entry for each source
+  std::uint64_t view_clock_ = 0;
+};
+
+}  // namespace polder::worker

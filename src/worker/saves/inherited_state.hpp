@@ -1,0 +1,29 @@
+// What a changed program takes from the save of its predecessor, whose loops it does not enter.
+#pragma once
+
+#include "worker/arrays/catalog.hpp"
+#include "worker/loops/loop_stack.hpp"
+
+namespace polder::worker {
+
+// The names of the arrays and states among these.
+std::vector<std::string> names_in(std::span<const Declaration> declarations);
+
+class InheritedState {
+ public:
+  InheritedState(std::vector<Declaration> declarations, Snapshot state)
+      : declarations_(std::move(declarations)), state_(std::move(state)) {}
+
+  // Gives it its saved values. Throws UsageError if the save has none that was declared alike.
+  void give(Catalog& catalog, core::ArrayId array);
+  void give(Catalog& catalog, core::StateId state);
+
+ private:
+  std::size_t number_in_save(const Catalog& catalog, std::string_view kind,
+                             std::size_t number) const;
+
+  std::vector<Declaration> declarations_;
+  Snapshot state_;
+};
+
+}  // namespace polder::worker

@@ -9,5 +9,5 @@ target_link_libraries(polder_agent PRIVATE PkgConfig::xxhash)
 set(preload ${PROJECT_BINARY_DIR}/src/os/libpolder_preload.so)
 add_dependencies(polder_agent polder_preload)
 set_source_files_properties(
-  inputs/guard.cpp PROPERTIES COMPILE_DEFINITIONS POLDER_PRELOAD_FILE="${preload}"
+  inputs/gate.cpp PROPERTIES COMPILE_DEFINITIONS POLDER_PRELOAD_FILE="${preload}"
                               OBJECT_DEPENDS ${preload})

@@ -18,7 +18,7 @@ MachineId random_id() {
   return MachineId{std::uniform_int_distribution<std::uint64_t>(1)(device)};
 }
 
-std::optional<Ending> volunteer_until_the_end(AgentOptions options, Scribe& scribe) {
+std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& reporter) {
   const Fingerprint fingerprint = fingerprint_of(options.program, options.settings);
   std::optional<CpuProbe> cpu_probe;
   if (options.settings.slow_after && options.settings.protect) cpu_probe.emplace();
@@ -28,16 +28,16 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Scribe& scri
                    .standby = options.standby || evicted,
                    .fingerprint = fingerprint};
     self.member.id = random_id();
-    Driver driver(options, std::move(self), evicted, scribe, cpu_probe ? &*cpu_probe : nullptr);
+    Driver driver(options, std::move(self), evicted, reporter, cpu_probe ? &*cpu_probe : nullptr);
     std::optional<Ending> ending = driver.run();
     if (signals().stop || signals().terminate) return ending;
 
     evicted = ending ? std::nullopt : std::optional(driver.eviction());
     if (evicted) {
-      scribe.say(fmt::format("{} was replaced, and returns as a spare", options.member.name));
+      reporter.say(fmt::format("{} was replaced, and returns as a spare", options.member.name));
       options.hints = driver.peers();
     } else if (is_resumable(*ending) && options.resume_attempts > 0) {
-      scribe.say(fmt::format("halted: {}. Resuming", ending->reason));
+      reporter.say(fmt::format("halted: {}. Resuming", ending->reason));
       --options.resume_attempts;
       options.settings.start_over = false;
     } else {
@@ -65,15 +65,15 @@ Ending ending_by_exception(const std::string& machine) {
 }  // namespace
 
 std::optional<Ending> run_agent(const AgentOptions& options) {
-  Scribe scribe(options.directory, options.job_directory.value_or(options.directory));
+  Reporter reporter(options.directory, options.job_directory.value_or(options.directory));
   try {
-    return volunteer_until_the_end(options, scribe);
+    return volunteer_until_the_end(options, reporter);
   } catch (const std::exception&) {
     Ending ending = ending_by_exception(options.member.name);
-    scribe.publish({.shape = options.settings.shape,
-                    .member = options.member,
-                    .left = true,
-                    .ending = ending});
+    reporter.publish({.shape = options.settings.shape,
+                      .member = options.member,
+                      .left = true,
+                      .ending = ending});
     return ending;
   }
 }

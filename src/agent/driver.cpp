@@ -61,18 +61,18 @@ std::optional<Archive> archive_of(const AgentOptions& options) {
 }  // namespace
 
 Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Eviction> evicted,
-               Scribe& scribe, const CpuProbe* cpu_probe)
+               Reporter& reporter, const CpuProbe* cpu_probe)
     : options_(options),
       self_(std::move(self)),
       evicted_(evicted),
-      scribe_(scribe),
+      reporter_(reporter),
       cpu_probe_(cpu_probe),
       disk_(loop_, options.directory, arena_, std::bind_front(&Driver::on_input, this),
             archive_of(options)),
-      output_(loop_, options, scribe, std::bind_front(&Driver::on_input, this)),
+      output_(loop_, options, reporter, std::bind_front(&Driver::on_input, this)),
       inputs_(loop_, options, control_, std::bind_front(&Driver::on_input, this)),
-      workers_(loop_, arena_, options, inputs_.environment(), scribe,
-               std::bind_front(&inputs::Guard::pass, &inputs_),
+      workers_(loop_, arena_, options, inputs_.environment(), reporter,
+               std::bind_front(&inputs::Gate::pass, &inputs_),
                std::bind_front(&Driver::on_ring, this)) {
   publish(clock());
   self_.bequest = read_bequest(options.directory);
@@ -89,7 +89,7 @@ void Driver::forget_finish_if_inputs_changed() {
   if (!self_.record || !self_.record->finished || self_.record->fingerprint != self_.fingerprint)
     return;
   if (const auto name = inputs::find_changed_input(options_.directory)) {
-    scribe_.say(fmt::format("{} has changed since the job finished, so it runs again", *name));
+    reporter_.say(fmt::format("{} has changed since the job finished, so it runs again", *name));
     self_.record->fingerprint.clear();
   }
 }
@@ -101,7 +101,7 @@ void Driver::keep_finished_inputs() {
   try {
     inputs::keep_finished_inputs(options_.directory, inputs_.ledger());
   } catch (const std::system_error& error) {
-    scribe_.say(error.what());
+    reporter_.say(error.what());
   }
 }
 
@@ -117,7 +117,7 @@ void Driver::connect() {
       .waiting =
           [this](std::string reason) {
             holdup_ = std::move(reason);
-            scribe_.say(holdup_);
+            reporter_.say(holdup_);
           },
       .failed =
           [this](std::string message) {
@@ -139,8 +139,8 @@ void Driver::connect() {
           .on_frame = [this](Frame frame) { on_input(input::Received{std::move(frame)}); },
           .on_refused = [this](const std::string& peer) { on_input(input::Refused{peer}); }});
 
-  if (const char* file = std::getenv(kWeatherVariable)) {
-    weather_.emplace(loop_, file, self_.member, std::bind_front(&Driver::transmit, this));
+  if (const char* file = std::getenv(kNetworkFaultsVariable)) {
+    network_faults_.emplace(loop_, file, self_.member, std::bind_front(&Driver::transmit, this));
   }
 
   control_ = options_.join.empty()
@@ -261,7 +261,7 @@ void Driver::on_turn() {
     arena_.trim();
     trim_due_ = now + kTrimGap;
   }
-  if (scribe_.memory_is_short()) {
+  if (reporter_.memory_is_short()) {
     workers_.fail(fmt::format(
         "{} is out of memory, with {} in saves and logs. Use more machines, a smaller problem, or "
         "a lower --log-budget",
@@ -333,7 +333,7 @@ void Driver::publish(Time now) {
       .ending = ending_,
       .seats = Seating(options_.settings.shape, options_.settings.machines).seats().count,
       .archive_folder = options_.archive};
-  report.has_lines_to_write = output_.is_busy() || scribe_.has_lines_to_write();
+  report.has_lines_to_write = output_.is_busy() || reporter_.has_lines_to_write();
   if (machine_) report.status = machine_->status();
   for (PodStatus& pod : report.status.pods) pod.is_protected &= !awaits_keepers(pod.view);
   for (const Lane lane : {Lane::kStep, Lane::kBulk}) {
@@ -347,11 +347,11 @@ void Driver::publish(Time now) {
   published_ = now;
   const Duration gap = is_main_source ? kLeaderReportGap : kMemberReportGap;
   report_due_ = now + gap * options_.settings.overload;
-  scribe_.publish(std::move(report));
+  reporter_.publish(std::move(report));
 }
 
 void Driver::perform(effect::Transmit effect) {
-  weather_ ? weather_->send(std::move(effect)) : transmit(std::move(effect));
+  network_faults_ ? network_faults_->send(std::move(effect)) : transmit(std::move(effect));
 }
 
 void Driver::transmit(effect::Transmit effect) {
@@ -400,8 +400,8 @@ void Driver::perform(effect::Note effect) {
     return;
   }
   if (effect.kind == "fault" || effect.kind == "slow" || effect.kind == "rollback")
-    scribe_.say(effect.text);
-  scribe_.record(std::move(effect), self_.member.name);
+    reporter_.say(effect.text);
+  reporter_.record(std::move(effect), self_.member.name);
 }
 
 void Driver::perform(effect::Exit effect) {

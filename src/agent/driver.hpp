@@ -4,11 +4,11 @@
 #include <asio/steady_timer.hpp>
 
 #include "agent/cpu_probe.hpp"
-#include "agent/disk.hpp"
-#include "agent/inputs/guard.hpp"
-#include "agent/program_output.hpp"
-#include "agent/weather.hpp"
-#include "agent/workers.hpp"
+#include "agent/disk/disk.hpp"
+#include "agent/drill/network_faults.hpp"
+#include "agent/inputs/gate.hpp"
+#include "agent/output/program_output.hpp"
+#include "agent/workers/workers.hpp"
 #include "control/control.hpp"
 #include "os/net/network.hpp"
 
@@ -24,7 +24,7 @@ class Driver {
   // What is on the disk is added to `self`, unless this machine was just evicted. `cpu_probe` may
   // be null.
   Driver(const AgentOptions& options, Volunteer self, std::optional<Eviction> evicted,
-         Scribe& scribe, const CpuProbe* cpu_probe);
+         Reporter& reporter, const CpuProbe* cpu_probe);
 
   // Returns the protocol's last word: see effect::Exit.
   std::optional<Ending> run();
@@ -68,7 +68,7 @@ class Driver {
   const AgentOptions& options_;
   Volunteer self_;
   std::optional<Eviction> evicted_;
-  Scribe& scribe_;
+  Reporter& reporter_;
   const CpuProbe* cpu_probe_;
 
   Arena arena_;
@@ -76,10 +76,10 @@ class Driver {
   asio::steady_timer turn_{loop_};
   Disk disk_;
   ProgramOutput output_;
-  inputs::Guard inputs_;
+  inputs::Gate inputs_;
   Workers workers_;
   std::optional<Network> network_;
-  std::optional<WeatherFilter> weather_;  // only in a drill
+  std::optional<NetworkFaultFilter> network_faults_;  // only in a drill
   std::unique_ptr<Control> control_;
   std::optional<Machine> machine_;  // once a store has answered
 

@@ -7,11 +7,11 @@
 #include <csignal>
 #include <thread>
 
-#include "agent/lock.hpp"
+#include "agent/disk/lock.hpp"
 #include "agent/signals.hpp"
-#include "cli/page.hpp"
-#include "cli/status_json.hpp"
-#include "cli/status_text.hpp"
+#include "cli/status/page.hpp"
+#include "cli/status/status_json.hpp"
+#include "cli/status/status_text.hpp"
 #include "cli/terminal.hpp"
 #include "model/errors.hpp"
 #include "os/net/address.hpp"
@@ -29,14 +29,14 @@ JobStatus require_job(const fs::path& directory) {
   await_exit([&] {
     job = read_job_status(directory);
     return !job || job->state != JobState::kHalted ||
-           std::ranges::none_of(job->machines, &Sighting::exiting);
+           std::ranges::none_of(job->machines, &MachineStatus::exiting);
   });
   if (job) return std::move(*job);
   throw UsageError(
       fmt::format("no job has run in {}. Give the --dir of its `polder run`", directory.string()));
 }
 
-void send_signal(const Sighting& machine, int number) {
+void send_signal(const MachineStatus& machine, int number) {
   const Member& member = machine.report.member;
   if (machine.report.host != host_name()) {
     throw UsageError(
@@ -68,7 +68,7 @@ int stop_job(const fs::path& directory) {
   JobStatus job = require_job(directory);
   // Asking again reaches the machines that have started since.
   for (; !job.has_ended(); job = require_job(directory)) {
-    for (const Sighting& machine : job.machines) {
+    for (const MachineStatus& machine : job.machines) {
       if (machine.live) send_signal(machine, SIGUSR1);
     }
     pause_briefly();
@@ -79,11 +79,11 @@ int stop_job(const fs::path& directory) {
 }
 
 int drain_machine(const fs::path& directory, const std::string& name) {
-  std::vector<Sighting> machines = require_job(directory).machines;
-  std::erase_if(machines, [](const Sighting& machine) { return !machine.live; });
+  std::vector<MachineStatus> machines = require_job(directory).machines;
+  std::erase_if(machines, [](const MachineStatus& machine) { return !machine.live; });
   if (machines.empty()) throw UsageError("no machine is running in " + directory.string());
   std::vector<std::string> names;
-  for (const Sighting& machine : machines) names.push_back(machine.report.member.name);
+  for (const MachineStatus& machine : machines) names.push_back(machine.report.member.name);
   const std::size_t chosen =
       name.empty() && names.size() == 1 ? 0 : std::ranges::find(names, name) - names.begin();
   if (chosen == names.size()) {

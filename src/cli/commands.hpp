@@ -1,7 +1,7 @@
 // The commands that act on a job from outside. Each returns its exit status, or throws UsageError.
 #pragma once
 
-#include "cli/job_status.hpp"
+#include "cli/status/job_status.hpp"
 
 namespace polder {
 

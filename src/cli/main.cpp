@@ -2,12 +2,12 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/check.hpp"
 #include "cli/commands.hpp"
-#include "cli/drill.hpp"
+#include "cli/drill/check.hpp"
+#include "cli/drill/drill.hpp"
+#include "cli/launch/run.hpp"
 #include "cli/remote/relay.hpp"
 #include "cli/remote/stand_in.hpp"
-#include "cli/run.hpp"
 #include "cli/terminal.hpp"
 #include "model/errors.hpp"
 #include "os/descriptor.hpp"

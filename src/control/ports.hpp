@@ -6,7 +6,7 @@
 
 namespace polder::control {
 
-enum class Service : std::uint16_t { kBeacon = 1, kEtcdClients = 2, kEtcdPeers = 3 };
+enum class Service : std::uint16_t { kGreeter = 1, kEtcdClients = 2, kEtcdPeers = 3 };
 
 // Adds the default port if there is none. Throws UsageError if it is no address.
 std::string complete_address(const std::string& text);

@@ -51,13 +51,13 @@ std::string listen_address(const ControlOptions& options) {
   return format_address(listen);
 }
 
-// Only the beacon's port is held. The others are tried now, so that the user hears of a clash at
+// Only the greeter's port is held. The others are tried now, so that the user hears of a clash at
 // the start and not when this machine is first needed as a keeper.
 asio::ip::tcp::acceptor claim_ports(asio::io_context& loop, const std::string& address) {
-  auto beacon = listen_on(loop, address, Service::kBeacon);
+  auto greeter = listen_on(loop, address, Service::kGreeter);
   listen_on(loop, address, Service::kEtcdClients);
   listen_on(loop, address, Service::kEtcdPeers);
-  return beacon;
+  return greeter;
 }
 
 }  // namespace
@@ -70,15 +70,15 @@ Session::Session(asio::io_context& loop, ControlOptions options, ControlHandlers
       identity_(write_identity(JobKey::load(options_.key_file).issue({host_of(own_.address)}),
                                options_.directory / "tls")),
       http_(loop, identity_),
-      beacon_(http_, std::move(port_), identity_, own_,
-              [this](const Greeting& greeting) { take_greeting(greeting); }),
+      greeter_(http_, std::move(port_), identity_, own_,
+               [this](const Greeting& greeting) { take_greeting(greeting); }),
       keeper_(http_, {find_etcd(), own_.machine, own_.address, listen_address(options_),
                       options_.directory / "etcd", identity_}),
       address_book_(options_.directory / "keepers"),
       next_calls_(loop) {
-  finder_.emplace(loop, beacon_, keeper_, own_, options_.join,
-                  Finder::Handlers{[this](const auto& location) { try_store(location); },
-                                   handlers_.waiting, handlers_.failed});
+  finder_.emplace(loop, greeter_, keeper_, own_, options_.join,
+                  StoreFinder::Handlers{[this](const auto& location) { try_store(location); },
+                                        handlers_.waiting, handlers_.failed});
   for (const auto& address : address_book_.addresses()) finder_->ask(address);
   for (const auto& address : options_.hints) finder_->ask(address);
 }
@@ -98,7 +98,7 @@ void Session::list(const std::string& prefix, std::function<void(std::vector<Sto
     if (!reply) return;
     std::vector<StoreEntry> entries;
     for (auto& [entry, revision] : client_->gateway().listed(*reply)) {
-      if (entry.key != kRosterKey && !entry.key.starts_with(kSlotPrefix)) {
+      if (entry.key != kKeeperListKey && !entry.key.starts_with(kSlotPrefix)) {
         entries.push_back(std::move(entry));
       }
     }
@@ -115,7 +115,7 @@ void Session::choose_keepers(std::vector<Member> keepers) {
 
 bool Session::is_healed() const {
   return guard_ && guard_->are_all_sound() &&
-         std::ranges::is_permutation(own_.location->roster.voters, wanted_, {}, {},
+         std::ranges::is_permutation(own_.location->keeper_list.voters, wanted_, {}, {},
                                      &Member::address);
 }
 
@@ -127,7 +127,7 @@ void Session::close_to_newcomers() {
 
 void Session::try_store(const std::optional<Location>& location) {
   if (location && client_ && client_->location().store == location->store) {
-    return adopt(location->roster);
+    return adopt(location->keeper_list);
   }
   watch_.reset();
   client_.reset();
@@ -144,40 +144,40 @@ void Session::try_store(const std::optional<Location>& location) {
 void Session::join() {
   finder_.reset();
   own_.phase = Phase::kRunning;
-  obey_roster();
-  healer_.emplace(http_, beacon_, keeper_, own_.address, own_.location->store);
+  obey_keeper_list();
+  healer_.emplace(http_, greeter_, keeper_, own_.address, own_.location->store);
   healer_->choose(wanted_);
-  guard_.emplace(http_, keeper_, own_.address, own_.location->roster);
+  guard_.emplace(http_, keeper_, own_.address, own_.location->keeper_list);
   call_on_join_hosts();
-  handlers_.joined(own_.charter && std::ranges::count(own_.charter->founders, own_.address) > 0);
+  handlers_.joined(own_.proposal && std::ranges::count(own_.proposal->founders, own_.address) > 0);
 }
 
 void Session::take_change(StoreEntry entry) {
-  if (entry.key == kRosterKey) return adopt(read_roster(entry));
+  if (entry.key == kKeeperListKey) return adopt(read_keeper_list(entry));
   handlers_.changed(std::move(entry));
 }
 
 void Session::take_greeting(const Greeting& greeting) {
   if (!greeting.location) return;
   if (finder_) return finder_->ask(greeting.address);
-  if (greeting.location->store == own_.location->store) adopt(greeting.location->roster);
+  if (greeting.location->store == own_.location->store) adopt(greeting.location->keeper_list);
 }
 
-void Session::adopt(const Roster& roster) {
-  if (!client_->adopt(roster) || !joined()) return;
-  obey_roster();
-  watch_->follow_roster();
+void Session::adopt(const KeeperList& keeper_list) {
+  if (!client_->adopt(keeper_list) || !joined()) return;
+  obey_keeper_list();
+  watch_->follow_keeper_list();
 }
 
-void Session::obey_roster() {
+void Session::obey_keeper_list() {
   own_.location = client_->location();
-  keeper_.follow(own_.location->store, own_.location->roster);
-  address_book_.remember(own_.location->roster.voters);
+  keeper_.follow(own_.location->store, own_.location->keeper_list);
+  address_book_.remember(own_.location->keeper_list.voters);
 }
 
 void Session::call_on(const std::string& address) {
   if (address == own_.address || calls_.contains(address)) return;
-  calls_[address] = beacon_.greet(address, kCallLimit, [this, address](Beacon::Answer answer) {
+  calls_[address] = greeter_.greet(address, kCallLimit, [this, address](Greeter::Answer answer) {
     calls_.erase(address);
     if (answer.greeting) take_greeting(*answer.greeting);
   });

@@ -1,12 +1,12 @@
 // One agent's part in one store, from the search for it to the end of the run.
 #pragma once
 
-#include "control/address_book.hpp"
+#include "control/client/store_watch.hpp"
 #include "control/control.hpp"
-#include "control/finder.hpp"
-#include "control/healer.hpp"
-#include "control/quorum_guard.hpp"
-#include "control/store_watch.hpp"
+#include "control/discovery/address_book.hpp"
+#include "control/discovery/store_finder.hpp"
+#include "control/keepers/healer.hpp"
+#include "control/keepers/quorum_guard.hpp"
 
 namespace polder::control {
 
@@ -30,8 +30,8 @@ class Session {
   void join();
   void take_change(StoreEntry entry);
   void take_greeting(const Greeting& greeting);
-  void adopt(const Roster& roster);
-  void obey_roster();
+  void adopt(const KeeperList& keeper_list);
+  void obey_keeper_list();
   void call_on(const std::string& address);
   void call_on_join_hosts();
   void search_again();
@@ -43,11 +43,11 @@ class Session {
   asio::ip::tcp::acceptor port_;  // taken first, as it proves that no other agent uses our files
   IdentityFiles identity_;
   HttpClient http_;
-  Beacon beacon_;
+  Greeter greeter_;
   Keeper keeper_;
   AddressBook address_book_;
   std::vector<Member> wanted_;
-  std::optional<Finder> finder_;
+  std::optional<StoreFinder> finder_;
   std::optional<StoreClient> client_;
   std::optional<StoreWatch> watch_;
   std::optional<Healer> healer_;

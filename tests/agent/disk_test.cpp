@@ -1,11 +1,11 @@
-#include "agent/disk.hpp"
+#include "agent/disk/disk.hpp"
 
 #include <gtest/gtest.h>
 
 #include <fstream>
 
-#include "agent/lock.hpp"
-#include "agent/report.hpp"
+#include "agent/disk/lock.hpp"
+#include "agent/output/report.hpp"
 #include "model/codec.hpp"
 #include "model/snapshot.hpp"
 #include "os/files/files.hpp"

@@ -1,4 +1,4 @@
-#include "agent/echo_filter.hpp"
+#include "agent/output/echo_filter.hpp"
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>

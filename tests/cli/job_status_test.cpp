@@ -1,10 +1,10 @@
-#include "cli/job_status.hpp"
+#include "cli/status/job_status.hpp"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "cli/account.hpp"
-#include "cli/status_text.hpp"
+#include "cli/status/status_text.hpp"
+#include "cli/status/time_account.hpp"
 
 namespace polder {
 namespace {
@@ -51,7 +51,7 @@ class Merging : public testing::Test {
     opinion(4, 1).view = {ViewNumber{2}, {member(4), member(6), member(5)}, {}, 1};
   }
 
-  std::vector<Sighting> machines_;
+  std::vector<MachineStatus> machines_;
 };
 
 TEST_F(Merging, TakesEachPodFromItsLeader) {
@@ -86,7 +86,7 @@ TEST_F(Merging, OneMachineThatHaltsDoesNotEndTheJob) {
 }
 
 TEST_F(Merging, AFrozenMachineDoesNotKeepAJobRunningThatItsPeersHaveHalted) {
-  for (Sighting& machine : machines_) machine.paused = true;
+  for (MachineStatus& machine : machines_) machine.paused = true;
   leave(6, Outcome::kHalted);
   EXPECT_EQ(job().state, JobState::kRunning) << "only the spare has given up";
   for (unsigned machine = 1; machine < 6; ++machine) leave(machine, Outcome::kHalted);
@@ -94,17 +94,17 @@ TEST_F(Merging, AFrozenMachineDoesNotKeepAJobRunningThatItsPeersHaveHalted) {
 }
 
 TEST_F(Merging, AJobWhoseMachinesAllVanishedIsHalted) {
-  for (Sighting& machine : machines_) machine.present = false;
+  for (MachineStatus& machine : machines_) machine.present = false;
   EXPECT_EQ(job().state, JobState::kHalted);
   EXPECT_EQ(job().superstep, Superstep{2});
 }
 
 TEST_F(Merging, AJobRunsOnlyOnceEveryMachineIsListedWithItsPod) {
-  for (Sighting& machine : machines_) {
+  for (MachineStatus& machine : machines_) {
     for (PodStatus& pod : machine.report.status.pods) pod.view.number = {};
   }
-  const std::vector<Sighting> seated = machines_;
-  for (Sighting& machine : machines_) machine.report.status = {};
+  const std::vector<MachineStatus> seated = machines_;
+  for (MachineStatus& machine : machines_) machine.report.status = {};
 
   machines_[6].report.status.started = true;
   EXPECT_EQ(job().state, JobState::kStarting) << "only the spare has reported";

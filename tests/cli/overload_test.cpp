@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "agent/host.hpp"
-#include "cli/run_options.hpp"
+#include "cli/launch/run_options.hpp"
 
 namespace polder {
 namespace {

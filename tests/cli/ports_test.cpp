@@ -1,4 +1,4 @@
-#include "cli/ports.hpp"
+#include "cli/launch/ports.hpp"
 
 #include <gtest/gtest.h>
 

@@ -10,8 +10,8 @@
 #include <random>
 #include <set>
 
+#include "control/client/gateway.hpp"
 #include "control/control.hpp"
-#include "control/gateway.hpp"
 #include "control/ports.hpp"
 
 namespace polder::control {

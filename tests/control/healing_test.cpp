@@ -1,4 +1,4 @@
-#include "control/healing.hpp"
+#include "control/keepers/healing.hpp"
 
 #include <gtest/gtest.h>
 
@@ -6,14 +6,14 @@ namespace polder::control {
 namespace {
 
 using namespace std::chrono_literals;
-using Kind = Remedy::Kind;
+using Kind = MembershipChange::Kind;
 
 class Healing : public testing::Test {
  protected:
   void expect(Kind kind, const std::string& address) {
-    EXPECT_EQ(next_remedy(state_), (Remedy{kind, address}));
+    EXPECT_EQ(next_change(state_), (MembershipChange{kind, address}));
   }
-  void expect_nothing() { EXPECT_EQ(next_remedy(state_), std::nullopt); }
+  void expect_nothing() { EXPECT_EQ(next_change(state_), std::nullopt); }
 
   Membership state_{
       .members = {{EtcdMemberId{1}, "a"}, {EtcdMemberId{2}, "b"}, {EtcdMemberId{3}, "c"}},

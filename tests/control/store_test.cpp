@@ -1,5 +1,5 @@
-#include "control/beacon.hpp"
-#include "control/store_watch.hpp"
+#include "control/client/store_watch.hpp"
+#include "control/discovery/greeter.hpp"
 #include "fleet.hpp"
 
 namespace polder::control {
@@ -30,10 +30,10 @@ class Store : public Fleet {
 
   Location locate() {
     const Greeting own;
-    Beacon beacon(http(), listen_on(loop_, address(9), Service::kBeacon),
-                  write_identity(JobKey::load(root_ / "key").issue(), root_ / "beacon"), own, {});
-    std::optional<Beacon::Answer> answer;
-    const auto request = beacon.greet(address(0), 10s, [&](auto got) { answer = got; });
+    Greeter greeter(http(), listen_on(loop_, address(9), Service::kGreeter),
+                    write_identity(JobKey::load(root_ / "key").issue(), root_ / "greeter"), own, {});
+    std::optional<Greeter::Answer> answer;
+    const auto request = greeter.greet(address(0), 10s, [&](auto got) { answer = got; });
     await("a greeting", [&] { return answer.has_value(); });
     return answer->greeting.value().location.value();
   }
@@ -116,7 +116,7 @@ TEST_F(Store, ACopyOfATransactionRepeatsItsOutcomeAndNothingElse) {
 TEST_F(Store, ACallAfterAnUnansweredOneSendsOneCopyASecond) {
   auto silent = listen_on(loop_, address(0), Service::kEtcdClients);
   silent.non_blocking(true);
-  StoreClient client(http(), MachineId{1}, {.roster = {.voters = {address(0)}}});
+  StoreClient client(http(), MachineId{1}, {.keeper_list = {.voters = {address(0)}}});
   const auto connections_of_a_call = [&] {
     bool over = false;
     client.read(client.gateway().list("key", Revision{}), [&](const auto&) { over = true; });
@@ -135,7 +135,7 @@ TEST_F(Store, CallsThatDiedWithTheLeaderGoAgainToAKeeperThatTellsOfTheNext) {
   choose({0, 1, 2});
   Location location = locate();
   const int old_leader = leader({0, 1, 2});
-  auto& voters = location.roster.voters = silent_keepers(12);
+  auto& voters = location.keeper_list.voters = silent_keepers(12);
   voters.insert(voters.begin(), address((old_leader + 1) % 3));
   StoreClient client(http(), MachineId{0}, location);
   ASSERT_TRUE(is_answered(client));
@@ -151,14 +151,14 @@ TEST_F(Store, CallsThatDiedWithTheLeaderGoAgainToAKeeperThatTellsOfTheNext) {
 TEST_F(Store, ASlowCallLongAgoDoesNotSlowTheSearchForALiveKeeper) {
   start({0, 1, 2});
   Location location = locate();
-  location.roster.voters = silent_keepers(5);
+  location.keeper_list.voters = silent_keepers(5);
   StoreClient client(http(), MachineId{0}, location);
   ASSERT_FALSE(is_answered(client));
 
   loop_.run_for(3s);
-  location.roster.voters.push_back(address(0));
-  ++location.roster.version;
-  client.adopt(location.roster);
+  location.keeper_list.voters.push_back(address(0));
+  ++location.keeper_list.version;
+  client.adopt(location.keeper_list);
   EXPECT_TRUE(is_answered(client));
 }
 

@@ -2,11 +2,11 @@
 // encoded, and then comes back the same.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "agent/report.hpp"
-#include "agent/weather.hpp"
+#include "agent/drill/network_faults.hpp"
+#include "agent/output/report.hpp"
 #include "cli/remote/messages.hpp"
 #include "cli/remote/stand_in.hpp"
-#include "control/greeting.hpp"
+#include "control/discovery/greeting.hpp"
 #include "model/codec.hpp"
 #include "os/ipc/envelope.hpp"
 #include "os/net/connect.hpp"

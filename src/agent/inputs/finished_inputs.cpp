@@ -1,6 +1,6 @@
 #include "agent/inputs/finished_inputs.hpp"
 
-#include "agent/folder.hpp"
+#include "agent/disk/folder.hpp"
 #include "agent/inputs/contents.hpp"
 #include "model/codec.hpp"
 #include "os/files/frame_file.hpp"

@@ -5,7 +5,7 @@
 #include <deque>
 #include <fstream>
 
-#include "agent/lock.hpp"
+#include "agent/disk/lock.hpp"
 #include "cli/remote/messages.hpp"
 
 namespace polder::remote {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "agent/folder.hpp"
+#include "agent/disk/folder.hpp"
 #include "os/files/files.hpp"
 
 namespace polder::remote {

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "agent/lock.hpp"
+#include "agent/disk/lock.hpp"
 
 namespace polder::remote {
 

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "cli/job_status.hpp"
-#include "cli/status_text.hpp"
+#include "cli/status/job_status.hpp"
+#include "cli/status/status_text.hpp"
 #include "model/errors.hpp"
 
 namespace polder {
@@ -62,7 +62,7 @@ Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options
     const remote::Host& host = hosts[is_spare ? working + number - machines : number % working];
     const auto place = static_cast<unsigned>(is_spare ? 0 : number / working);
     const std::string name = most_on_host > 1 ? fmt::format("{}/{}", host.name, place) : host.name;
-    fleet.berths.push_back({host, name, place, workers});
+    fleet.agent_slots.push_back({host, name, place, workers});
   }
   return fleet;
 }
@@ -80,12 +80,12 @@ Fleet assemble_fleet(const RunOptions& given) {
 std::string describe(const Fleet& fleet) {
   std::string text =
       fmt::format("starting {} and {} on {}", counted(fleet.machines, "machine"),
-                  counted(fleet.berths.size() - fleet.machines, "spare"),
-                  counted(std::ranges::count(fleet.berths, 0U, &Berth::place), "host"));
-  const auto crowded = std::ranges::find_if(fleet.berths, [](const Berth& berth) {
-    return berth.host.slots && *berth.host.slots < berth.workers_on_host;
+                  counted(fleet.agent_slots.size() - fleet.machines, "spare"),
+                  counted(std::ranges::count(fleet.agent_slots, 0U, &AgentSlot::place), "host"));
+  const auto crowded = std::ranges::find_if(fleet.agent_slots, [](const AgentSlot& agent_slot) {
+    return agent_slot.host.slots && *agent_slot.host.slots < agent_slot.workers_on_host;
   });
-  if (crowded != fleet.berths.end()) {
+  if (crowded != fleet.agent_slots.end()) {
     text += fmt::format(". {} has {} for {}, and will slow the job", crowded->host.name,
                         counted(crowded->host.slots.value_or(0), "slot"),
                         counted(crowded->workers_on_host, "worker"));

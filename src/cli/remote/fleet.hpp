@@ -1,13 +1,13 @@
 // How many agents a job gets on each of its hosts.
 #pragma once
 
+#include "cli/launch/run_options.hpp"
 #include "cli/remote/hosts.hpp"
-#include "cli/run_options.hpp"
 
 namespace polder {
 
 // The place of one agent. A lost agent's successor gets the same.
-struct Berth {
+struct AgentSlot {
   remote::Host host;
   std::string name;
   unsigned place = 0;  // among the agents of its host
@@ -15,8 +15,8 @@ struct Berth {
 };
 
 struct Fleet {
-  std::vector<Berth>
-      berths;             // spares last. Neighbours are on different hosts, if there are several
+  std::vector<AgentSlot>
+      agent_slots;        // spares last. Neighbours are on different hosts, if there are several
   unsigned machines = 0;  // without spares
   bool is_lone = false;
   bool uses_slurm = false;

@@ -7,16 +7,16 @@
 #include <csignal>
 
 #include "agent/signals.hpp"
-#include "cli/agent_processes.hpp"
-#include "cli/job_status.hpp"
-#include "cli/remote/errands.hpp"
+#include "cli/launch/agent_processes.hpp"
+#include "cli/remote/assignments.hpp"
+#include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
 
 namespace polder {
 namespace {
 
 using namespace std::chrono_literals;
-using remote::Parting;
+using remote::StandInExit;
 namespace fs = std::filesystem;
 
 constexpr Duration kLookGap = 100ms;
@@ -34,16 +34,19 @@ struct RemoteMachine {
   pid_t stand_in = 0;  // zero while there is none
   Time due;            // for its next start
   Duration retry_gap = kFirstRetryGap;
-  std::optional<Parting> parting;  // of its last stand-in
+  std::optional<StandInExit> stand_in_exit;  // of its last stand-in
 };
 
-bool is_awake(const Sighting& machine) { return machine.live && !machine.paused; }
+bool is_awake(const MachineStatus& machine) { return machine.live && !machine.paused; }
 
 // One run of the job: from starting its machines until it ends.
 class RemoteRun {
  public:
   RemoteRun(const RunOptions& options, const Settings& settings, const Fleet& fleet)
-      : options_(options), settings_(settings), fleet_(fleet), errands_(options, settings, fleet) {}
+      : options_(options),
+        settings_(settings),
+        fleet_(fleet),
+        assignments_(options, settings, fleet) {}
 
   Ending run();
 
@@ -60,8 +63,8 @@ class RemoteRun {
   const RunOptions& options_;
   const Settings& settings_;
   const Fleet& fleet_;
-  remote::Errands errands_;
-  std::vector<RemoteMachine> machines_;  // by berth
+  remote::Assignments assignments_;
+  std::vector<RemoteMachine> machines_;  // by agent slot
   Time heard_ = clock();                 // from a machine with a seat
   AgentProcesses processes_{false};
 };
@@ -71,7 +74,7 @@ JobStatus RemoteRun::look(Duration patience) {
     on_end(*std::ranges::find(machines_, pid, &RemoteMachine::stand_in), end);
   }
   JobStatus job = read_job_status(options_.directory).value_or(JobStatus());
-  const auto is_at_work = [&](const Sighting& machine) {
+  const auto is_at_work = [&](const MachineStatus& machine) {
     return is_awake(machine) && (job.state == JobState::kStarting || machine.report.status.pod);
   };
   if (std::ranges::any_of(job.machines, is_at_work)) heard_ = clock();
@@ -79,32 +82,34 @@ JobStatus RemoteRun::look(Duration patience) {
 }
 
 void RemoteRun::on_end(RemoteMachine& machine, ProcessEnd end) {
-  const bool said_how = end.signal == 0 && end.status <= static_cast<int>(Parting::kIncomplete);
+  const bool said_how = end.signal == 0 && end.status <= static_cast<int>(StandInExit::kIncomplete);
   machine.stand_in = 0;
-  machine.parting = said_how ? static_cast<Parting>(end.status) : Parting::kIncomplete;
+  machine.stand_in_exit =
+      said_how ? static_cast<StandInExit>(end.status) : StandInExit::kIncomplete;
   const std::optional<AgentReport> report = read_report(machine.directory);
   const bool has_joined = report && report->status.started;
   machine.retry_gap =
       has_joined ? kFirstRetryGap : std::min(2 * machine.retry_gap, kLongestRetryGap);
-  const bool stays_away = options_.no_respawn || machine.parting == Parting::kDrained;
+  const bool stays_away = options_.no_respawn || machine.stand_in_exit == StandInExit::kDrained;
   machine.due = stays_away ? Time::max() : clock() + machine.retry_gap;
 }
 
 // Successors are started only beside a running job. Otherwise they might found a second one.
 void RemoteRun::start_due_machines(const JobStatus& job) {
   std::vector<std::string> hints;
-  for (const Sighting& machine : job.machines) {
+  for (const MachineStatus& machine : job.machines) {
     if (!is_awake(machine) || !machine.report.status.pod) continue;
     hints.insert(machine.report.keeper ? hints.begin() : hints.end(),
                  machine.report.member.address);
   }
   hints.resize(std::min(hints.size(), kHints));
-  for (std::size_t berth = 0; berth < machines_.size(); ++berth) {
-    RemoteMachine& machine = machines_[berth];
+  for (std::size_t agent_slot = 0; agent_slot < machines_.size(); ++agent_slot) {
+    RemoteMachine& machine = machines_[agent_slot];
     if (machine.stand_in != 0 || clock() < machine.due) continue;
-    if (machine.parting && hints.empty()) continue;
-    leave_errand(machine.directory,
-                 machine.parting ? errands_.again(berth, hints) : errands_.first(berth));
+    if (machine.stand_in_exit && hints.empty()) continue;
+    leave_assignment(machine.directory, machine.stand_in_exit
+                                            ? assignments_.again(agent_slot, hints)
+                                            : assignments_.first(agent_slot));
     machine.stand_in = processes_.start(
         {fs::read_symlink("/proc/self/exe"), "stand-in", "--dir=" + machine.directory.string()});
   }
@@ -120,13 +125,14 @@ std::optional<Ending> RemoteRun::find_failed_start() const {
   std::set<std::string> hosts;
   std::size_t lost = 0;
   std::size_t founders_lost = 0;
-  for (std::size_t berth = 0; berth < machines_.size(); ++berth) {
-    if (!machines_[berth].parting) continue;
-    hosts.insert(fleet_.berths[berth].host.name);
+  for (std::size_t agent_slot = 0; agent_slot < machines_.size(); ++agent_slot) {
+    if (!machines_[agent_slot].stand_in_exit) continue;
+    hosts.insert(fleet_.agent_slots[agent_slot].host.name);
     ++lost;
-    founders_lost += berth < errands_.founder_count();
+    founders_lost += agent_slot < assignments_.founder_count();
   }
-  if (machines_.size() - lost >= fleet_.machines && 2 * founders_lost < errands_.founder_count()) {
+  if (machines_.size() - lost >= fleet_.machines &&
+      2 * founders_lost < assignments_.founder_count()) {
     return std::nullopt;
   }
   return Ending{Outcome::kRefused,
@@ -141,7 +147,7 @@ std::optional<Ending> RemoteRun::find_ending(const JobStatus& job) const {
     return Ending{Outcome::kHalted, std::move(reason), job.job_save, false, remains};
   };
   const bool has_started = std::ranges::any_of(
-      job.machines, [](const Sighting& machine) { return machine.report.status.started; });
+      job.machines, [](const MachineStatus& machine) { return machine.report.status.started; });
   const bool is_stopping = signals().stop || signals().terminate;
   if (signals().kill || (is_stopping && !has_started))
     return halt("it was interrupted", Remains::kSave);
@@ -175,22 +181,23 @@ JobStatus RemoteRun::let_agents_exit() {
 // A job whose results are stuck on some host has not done what it was asked to.
 Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
   if (ending.outcome != Outcome::kFinished || options_.collect.empty()) return ending;
-  for (std::size_t berth = 0; berth < machines_.size(); ++berth) {
-    const RemoteMachine& machine = machines_[berth];
+  for (std::size_t agent_slot = 0; agent_slot < machines_.size(); ++agent_slot) {
+    const RemoteMachine& machine = machines_[agent_slot];
     const std::optional<AgentReport> report = read_report(machine.directory);
-    const bool is_whole = machine.stand_in == 0 && machine.parting != Parting::kIncomplete;
+    const bool is_whole =
+        machine.stand_in == 0 && machine.stand_in_exit != StandInExit::kIncomplete;
     if (is_whole || !report || !is_seated(job, report->member.id)) continue;
     return {Outcome::kFailed,
             fmt::format("the program finished, but some of its results may still be in {} on {}",
-                        options_.collect.string(), fleet_.berths[berth].host.name)};
+                        options_.collect.string(), fleet_.agent_slots[agent_slot].host.name)};
   }
   return ending;
 }
 
 Ending RemoteRun::run() {
-  for (const Berth& berth : fleet_.berths) {
+  for (const AgentSlot& agent_slot : fleet_.agent_slots) {
     machines_.push_back({.directory = options_.directory / fmt::format("m{}", machines_.size()),
-                         .due = clock() + berth.place / kLoginsPerSecond * 1s});
+                         .due = clock() + agent_slot.place / kLoginsPerSecond * 1s});
   }
   for (JobStatus job;; job = look(kLookGap)) {
     if (const std::optional<Ending> found = find_ending(job)) {

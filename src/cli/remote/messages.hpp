@@ -9,8 +9,8 @@
 #include <array>
 #include <variant>
 
-#include "agent/report.hpp"
-#include "agent/scribe.hpp"
+#include "agent/output/report.hpp"
+#include "agent/output/reporter.hpp"
 
 namespace polder::remote {
 

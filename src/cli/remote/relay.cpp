@@ -7,8 +7,8 @@
 #include <csignal>
 
 #include "agent/host.hpp"
-#include "agent/receipt.hpp"
-#include "cli/detach.hpp"
+#include "agent/output/receipt.hpp"
+#include "cli/launch/detach.hpp"
 #include "cli/remote/collect.hpp"
 #include "cli/remote/disk_claim.hpp"
 #include "cli/remote/wire.hpp"

@@ -6,9 +6,9 @@
 #include <csignal>
 #include <thread>
 
-#include "agent/program_output.hpp"
+#include "agent/output/program_output.hpp"
 #include "agent/signals.hpp"
-#include "cli/detach.hpp"
+#include "cli/launch/detach.hpp"
 #include "cli/remote/collect.hpp"
 #include "cli/remote/stream_writer.hpp"
 #include "cli/remote/wire.hpp"
@@ -69,7 +69,7 @@ class StandIn {
  public:
   explicit StandIn(const fs::path& directory);
 
-  Parting run();
+  StandInExit run();
 
  private:
   void call();
@@ -77,7 +77,7 @@ class StandIn {
   void print(std::string_view lines);
   void report_delivery(Wire& wire);
   bool gives_up() const;
-  void take(const Placed& placed) { errand_.order.disk = placed.disk; }
+  void take(const Placed& placed) { assignment_.order.disk = placed.disk; }
   void take(const Lines& lines);
   void take(const FilePart& part);
   void take(const Report& report);
@@ -85,7 +85,7 @@ class StandIn {
 
   fs::path directory_;
   DirectoryLock lock_;
-  Errand errand_;
+  Assignment assignment_;
   std::optional<FileReceiver> files_;
   Time heard_ = clock();
   bool has_reported_ = false;
@@ -109,9 +109,10 @@ class StandIn {
 StandIn::StandIn(const fs::path& directory)
     : directory_(directory),
       lock_(directory),
-      errand_(decode<Errand>(read_file(directory / kErrandFile))) {
-  fs::remove(directory / kErrandFile);
-  if (!errand_.order.collect.empty()) files_.emplace(errand_.order.collect, directory.filename());
+      assignment_(decode<Assignment>(read_file(directory / kAssignmentFile))) {
+  fs::remove(directory / kAssignmentFile);
+  if (!assignment_.order.collect.empty())
+    files_.emplace(assignment_.order.collect, directory.filename());
 }
 
 // The agent halts when it hears of a failure, and a resume prints those lines. But it may have gone
@@ -129,7 +130,7 @@ void StandIn::print(std::string_view lines) {
 
 void StandIn::take(const Lines& lines) {
   writers_.at(index(lines.stream)).add(lines.text);
-  errand_.order.offsets.at(index(lines.stream)) += lines.text.size();
+  assignment_.order.offsets.at(index(lines.stream)) += lines.text.size();
 }
 
 void StandIn::report_delivery(Wire& wire) {
@@ -153,7 +154,7 @@ void StandIn::take(const FilePart& part) {
 void StandIn::take(const Report& report) {
   std::optional<AgentReport> copy = parse_report(report.content);
   if (!copy) return;
-  copy->remote_host = errand_.host;
+  copy->remote_host = assignment_.host;
   copy->host = host_name();
   copy->pid = ::getpid();
   copy->written = std::chrono::system_clock::now();
@@ -183,9 +184,9 @@ bool StandIn::gives_up() const {
 }
 
 void StandIn::call() {
-  Call call(errand_.command);
+  Call call(assignment_.command);
   Wire& wire = *call.wire;
-  wire.send(errand_.order);
+  wire.send(assignment_.order);
   const Time began = clock();
   std::optional<Time> killed;
   std::set<int> sent;
@@ -196,7 +197,7 @@ void StandIn::call() {
       pass_on_signals(wire, sent);
       report_delivery(wire);
     }
-    const bool is_writing = delivery_.handled != errand_.order.offsets;
+    const bool is_writing = delivery_.handled != assignment_.order.offsets;
     for (const std::string& message :
          wire.receive(is_writing ? kWritingLookGap : kLookGap).messages) {
       std::visit([this](const auto& news) { take(news); }, decode<News>(message));
@@ -209,14 +210,15 @@ void StandIn::call() {
   }
 }
 
-Parting StandIn::run() {
-  const Time run_began = clock() - errand_.order.run_age;
+StandInExit StandIn::run() {
+  const Time run_began = clock() - assignment_.order.run_age;
   Duration gap = kFirstCallGap;
   for (unsigned calls = 1;; ++calls) {
     const Time began = clock();
-    errand_.order.run_age = began - run_began;
+    assignment_.order.run_age = began - run_began;
     call();
-    if (has_ended_ || gives_up() || (errand_.order.disk.empty() && calls == kCallsToStart)) break;
+    if (has_ended_ || gives_up() || (assignment_.order.disk.empty() && calls == kCallsToStart))
+      break;
     gap = heard_ > began ? kFirstCallGap : std::min(2 * gap, kLongestCallGap);
     for (const Time due = clock() + gap; clock() < due && !signals().kill;) {
       std::this_thread::sleep_for(kLookGap);
@@ -224,19 +226,19 @@ Parting StandIn::run() {
     if (gives_up()) break;
   }
   if (!complaint_.empty() && !signals().kill) {
-    terminal().say(fmt::format("cannot run a machine on {}: {}", errand_.host, complaint_));
+    terminal().say(fmt::format("cannot run a machine on {}: {}", assignment_.host, complaint_));
   }
-  if (!has_reported_) return Parting::kNotStarted;
-  if (!has_ended_ || has_lost_files_ || !complaint_.empty()) return Parting::kIncomplete;
-  return signals().terminate ? Parting::kDrained : Parting::kEnded;
+  if (!has_reported_) return StandInExit::kNotStarted;
+  if (!has_ended_ || has_lost_files_ || !complaint_.empty()) return StandInExit::kIncomplete;
+  return signals().terminate ? StandInExit::kDrained : StandInExit::kEnded;
 }
 
 }  // namespace
 
-void leave_errand(const fs::path& directory, const Errand& errand) {
+void leave_assignment(const fs::path& directory, const Assignment& assignment) {
   mark_machine_folder(directory);
   remove_report(directory);
-  write_durably(directory / kErrandFile, encode(errand).header);
+  write_durably(directory / kAssignmentFile, encode(assignment).header);
 }
 
 int run_stand_in(const fs::path& directory) {

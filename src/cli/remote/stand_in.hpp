@@ -7,7 +7,7 @@
 
 namespace polder::remote {
 
-struct Errand {
+struct Assignment {
   std::string host;
   std::vector<std::string> command;  // runs `polder relay` there
   Order order;
@@ -15,7 +15,7 @@ struct Errand {
 };
 
 // A stand-in's exit status.
-enum class Parting : std::uint8_t {
+enum class StandInExit : std::uint8_t {
   kEnded,       // the agent is gone, and all that it wrote has arrived
   kDrained,     // the same, and it left because the user said so
   kNotStarted,  // and the stand-in has said why
@@ -23,7 +23,7 @@ enum class Parting : std::uint8_t {
 };
 
 // For a stand-in that is then started on this directory.
-void leave_errand(const std::filesystem::path& directory, const Errand& errand);
+void leave_assignment(const std::filesystem::path& directory, const Assignment& assignment);
 
 // SIGUSR1 stops the job, SIGTERM drains the agent, and SIGUSR2 kills it.
 int run_stand_in(const std::filesystem::path& directory);

@@ -1,0 +1,95 @@
+#include "agent/disk/disk.hpp"
+
+#include <asio/post.hpp>
+
+#include "model/codec.hpp"
+#include "os/files/files.hpp"
+#include "os/files/frame_file.hpp"
+
+namespace polder {
+
+namespace fs = std::filesystem;
+
+Disk::Disk(asio::io_context& loop, fs::path directory, Allocator& allocator,
+           std::function<void(Input)> on_input, std::optional<Archive> archive)
+    : loop_(loop),
+      directory_(std::move(directory)),
+      saves_(directory_),
+      archive_(std::move(archive)),
+      allocator_(allocator),
+      on_input_(std::move(on_input)) {
+  create_directories_durably(saves_.path());
+  saves_.remove_drafts();
+}
+
+void Disk::offer_to(Volunteer& self) const {
+  RecordReading reading = read_record(directory_);
+  SaveListing listing = saves_.verified_files();
+  self.record = std::move(reading.record);
+  self.lost_record = std::move(reading.loss);
+  self.files = std::move(listing.files);
+  self.unread_file = std::move(listing.unread);
+}
+
+void Disk::set_files_aside() { set_aside_ = saves_.labelled_files().files; }
+
+void Disk::offer_archive_to(Volunteer& self) const {
+  if (archive_) archive_->offer_to(self);
+}
+
+void Disk::perform(effect::WriteFile effect) {
+  enqueue([this, effect = std::move(effect)] {
+    std::erase(set_aside_, effect.file);
+    write_frame_file(saves_.path_of(effect.file), encode(effect.file).header, effect.image);
+    if (archive_) archive_->keep(effect.file, effect.image);
+    answer(input::FileWritten{effect.file});
+  });
+}
+
+void Disk::perform(effect::ReadFile effect) {
+  enqueue([this, file = std::move(effect.file), in_place = effect.in_place] {
+    std::optional<Frame> image =
+        if_sound([&] { return in_place ? saves_.map(file) : saves_.read(file, allocator_); });
+    if (!image && archive_) image = archive_->read(file, allocator_);
+    answer(input::FileRead{file, std::move(image)});
+  });
+}
+
+void Disk::perform(effect::DeleteFile effect) {
+  enqueue([this, file = std::move(effect.file)] { fs::remove(saves_.path_of(file)); });
+}
+
+void Disk::perform(effect::WriteRecord effect) {
+  enqueue([this, record = std::move(effect.record), bequest = std::move(effect.bequest)] {
+    if (bequest) write_frame_file(directory_ / kBequestFile, kBequestFile, encode(*bequest));
+    write_frame_file(directory_ / kRecordFile, kRecordFile, encode(record));
+    if (archive_) archive_->follow(record, saves_);
+    std::erase_if(set_aside_, [&](const SaveFile& file) {
+      return file.job == record.job && job_superstep(file.save) < record.job_save &&
+             fs::remove(saves_.path_of(file));
+    });
+    answer(input::RecordWritten{record});
+  });
+}
+
+void Disk::perform(effect::Spill effect) {
+  enqueue([this, effect = std::move(effect)] {
+    answer(input::Spilled{effect.seat, effect.pieces, copy_to_disk(saves_.path(), effect.pieces)});
+  });
+}
+
+void Disk::enqueue(std::function<void()> task) {
+  asio::post(thread_, [this, task = std::move(task)] {
+    try {
+      task();
+    } catch (const std::runtime_error& error) {
+      answer(input::DiskFailed{error.what()});
+    }
+  });
+}
+
+void Disk::answer(Input input) {
+  asio::post(loop_, [this, input = std::move(input)]() mutable { on_input_(std::move(input)); });
+}
+
+}  // namespace polder

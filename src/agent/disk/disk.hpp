@@ -1,0 +1,53 @@
+// A machine's record and job saves.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/thread_pool.hpp>
+#include <filesystem>
+#include <functional>
+
+#include "agent/disk/archive.hpp"
+#include "protocol/io.hpp"
+
+namespace polder {
+
+// Carries out disk effects in order, on a thread of its own.
+class Disk {
+ public:
+  // Answers reach `on_input` on the loop.
+  Disk(asio::io_context& loop, std::filesystem::path directory, Allocator& allocator,
+       std::function<void(Input)> on_input, std::optional<Archive> archive = {});
+  ~Disk() { finish(); }
+
+  // Call one of these before any effect. The first blocks while it verifies every file. The second
+  // keeps the files out of the run, and deletes them once the job has a newer save.
+  void offer_to(Volunteer& self) const;
+  void set_files_aside();
+
+  // Also before any effect.
+  void offer_archive_to(Volunteer& self) const;
+
+  void perform(effect::WriteFile effect);
+  void perform(effect::ReadFile effect);
+  void perform(effect::DeleteFile effect);
+  void perform(effect::WriteRecord effect);
+  void perform(effect::Spill effect);
+
+  // Blocks until all effects are carried out. None may follow.
+  void finish() { thread_.join(); }
+
+ private:
+  void enqueue(std::function<void()> task);
+  void answer(Input input);
+
+  asio::io_context& loop_;
+  std::filesystem::path directory_;
+  SaveFolder saves_;
+  std::optional<Archive> archive_;
+  Allocator& allocator_;
+  std::function<void(Input)> on_input_;
+  std::vector<SaveFile> set_aside_;
+  asio::thread_pool thread_{1};
+};
+
+}  // namespace polder

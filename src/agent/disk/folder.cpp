@@ -1,0 +1,153 @@
+#include "agent/disk/folder.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+#include <fstream>
+#include <vector>
+
+#include "agent/disk/save_folder.hpp"
+#include "model/errors.hpp"
+#include "os/files/files.hpp"
+
+namespace polder {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kMarkFile = ".polder";
+constexpr const char* kControlFolder = "control";
+
+std::vector<std::string> reserved_names(FolderUse use) {
+  if (use == FolderUse::kArchive) return {kRecordFile, kSavesFolder};
+  std::vector<std::string> names{kHistoryFile, kUnreadOutputFile, kUnreadMessagesFile};
+  if (use == FolderUse::kJob) {
+    names.emplace_back(kKeyFile);
+  } else {
+    names.insert(names.end(), {kRecordFile, kBequestFile, kFinishedInputsFile, kSavesFolder,
+                               kControlFolder, kReportFile, kReportDraftFile, kAssignmentFile});
+  }
+  for (const std::string& name : std::vector(names)) {
+    names.push_back(name + std::string(kTemporarySuffix));
+  }
+  return names;
+}
+
+bool is_there(const fs::path& path) { return fs::exists(fs::symlink_status(path)); }
+
+bool file_starts_with(const fs::path& path, std::string_view text) {
+  std::string start(text.size(), '\0');
+  return fs::is_regular_file(path) && std::ifstream(path).read(start.data(), std::ssize(start)) &&
+         start == text;
+}
+
+// Folders of format 1 have no mark, but what they hold tells as much.
+bool is_polders(const fs::path& folder) {
+  if (is_there(folder / kMarkFile) || file_starts_with(folder / kRecordFile, "POLDER\r\n") ||
+      SaveFolder(folder).holds_anything()) {
+    return true;
+  }
+  const fs::path lock = folder / kLockFile;
+  return fs::is_regular_file(lock) && fs::is_empty(lock) &&
+         (file_starts_with(folder / kHistoryFile, R"({"time":)") ||
+          is_there(folder / kControlFolder / "tls") || is_there(folder / "claim" / kLockFile));
+}
+
+// Such as a disk that is mounted there.
+bool is_unused(const fs::path& folder) {
+  return std::ranges::all_of(fs::directory_iterator(folder),
+                             [](const fs::path& path) { return path.filename() == "lost+found"; });
+}
+
+// An agent whose folder was deleted under it may have made some of its files again.
+bool has_only_machine_names(const fs::path& folder) {
+  const std::vector<std::string> names = reserved_names(FolderUse::kMachine);
+  return std::ranges::all_of(fs::directory_iterator(folder), [&](const fs::path& path) {
+    return path.filename() == kLockFile || std::ranges::count(names, path.filename().native()) > 0;
+  });
+}
+
+std::optional<fs::path> find_obstacle(const fs::path& folder, FolderUse use) {
+  const bool is_ours = is_polders(folder);
+  for (const std::string& name : reserved_names(use)) {
+    if (!is_ours && is_there(folder / name)) return folder / name;
+  }
+  if (use != FolderUse::kJob) return std::nullopt;
+  for (const auto& [number, path] : machine_directories(folder)) {
+    const bool is_leftover = is_ours && fs::is_directory(path) && has_only_machine_names(path);
+    if (!is_leftover && !is_free_for_a_machine(path)) return path;
+  }
+  return std::nullopt;
+}
+
+void mark(const fs::path& folder) {
+  if (is_there(folder / kMarkFile)) return;
+  // Empty, so that several machines may make it at once, and on a disk that is full.
+  std::ofstream(folder / kMarkFile, std::ios::app);
+}
+
+}  // namespace
+
+void claim_folder(const fs::path& folder, FolderUse use) {
+  const char* flag = use == FolderUse::kArchive ? "--archive" : "--dir";
+  try {
+    create_directories_durably(folder);
+    // Another machine may be claiming an archive at this moment, and marks it before it writes.
+    const std::optional<fs::path> obstacle = find_obstacle(folder, use);
+    if (obstacle && find_obstacle(folder, use)) {
+      throw UsageError(fmt::format(
+          "{} is not Polder's, and Polder needs that name. Move it, or give {} a folder of its own",
+          obstacle->string(), flag));
+    }
+    mark(folder);
+  } catch (const std::system_error& error) {
+    throw UsageError(
+        fmt::format("cannot use {} as {}: {}", folder.string(), flag, error.code().message()));
+  }
+}
+
+bool is_free_for_a_machine(const fs::path& folder) {
+  if (!is_there(folder)) return true;
+  return fs::is_directory(folder) && (is_unused(folder) || is_polders(folder));
+}
+
+void mark_machine_folder(const fs::path& folder) {
+  try {
+    create_directories_durably(folder);
+    mark(folder);
+  } catch (const std::system_error&) {
+    return;
+  }
+}
+
+void remove_machine_folder(const fs::path& folder, bool with_saves) {
+  try {
+    if (!with_saves && SaveFolder(folder).holds_anything()) return;
+    SaveFolder(folder).remove_all();
+  } catch (const std::system_error&) {
+    return;  // what stays is only a waste of space
+  }
+  std::error_code ignored;
+  for (const char* name : {"etcd", "tls", "keepers"}) {
+    fs::remove_all(folder / kControlFolder / name, ignored);
+  }
+  for (const std::string& name : reserved_names(FolderUse::kMachine)) {
+    fs::remove(folder / name, ignored);
+  }
+  for (const char* name : {kLockFile, kMarkFile}) fs::remove(folder / name, ignored);
+  if (!fs::is_symlink(folder, ignored) && !fs::remove(folder, ignored) && ignored) mark(folder);
+}
+
+std::map<unsigned, fs::path> machine_directories(const fs::path& job) {
+  std::map<unsigned, fs::path> found;
+  for (const fs::path& path : list_directory(job)) {
+    const std::string name = path.filename();
+    unsigned number = 0;
+    std::from_chars(name.data() + 1, name.data() + name.size(), number);
+    if (name == fmt::format("m{}", number)) found[number] = path;
+  }
+  return found;
+}
+
+}  // namespace polder

@@ -1,0 +1,82 @@
+#include "agent/disk/lock.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <chrono>
+#include <thread>
+
+#include "agent/disk/folder.hpp"
+#include "model/errors.hpp"
+#include "os/files/files.hpp"
+
+namespace polder {
+namespace {
+
+constexpr std::chrono::seconds kExitTime{2};
+constexpr std::chrono::milliseconds kLookGap{20};
+
+// These locks belong to the open file. So they can be tested without being taken, also from the
+// process that holds them. But the kernel names no holder, so the length of the range does.
+struct flock own_range() {
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_len = ::getpid()};
+}
+
+Descriptor open_lock_file(const std::filesystem::path& directory) {
+  try {
+    create_directories_durably(directory);
+    const int fd = ::open((directory / kLockFile).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644);
+    return Descriptor(checked(fd, kLockFile));
+  } catch (const std::system_error& error) {
+    throw UsageError(
+        fmt::format("cannot use {} as --dir: {}", directory.string(), error.code().message()));
+  }
+}
+
+bool take(const Descriptor& file) {
+  auto lock = own_range();
+  if (::fcntl(file.get(), F_OFD_SETLK, &lock) == 0) return true;
+  if (errno == EAGAIN || errno == EACCES) return false;
+  throw UsageError("the file system of --dir does not support locks. Choose a local disk");
+}
+
+}  // namespace
+
+DirectoryLock::DirectoryLock(const std::filesystem::path& directory)
+    : file_(open_lock_file(directory)) {
+  if (await_exit([this] { return take(file_); })) return;
+  throw UsageError(fmt::format(
+      "{0} is in use by another `polder run`. Give each its own --dir, or end that one with "
+      "`polder stop --dir {0}`",
+      directory.string()));
+}
+
+std::optional<DirectoryLock> DirectoryLock::try_take(const std::filesystem::path& directory) {
+  Descriptor file = open_lock_file(directory);
+  if (!take(file)) return std::nullopt;
+  return DirectoryLock(std::move(file));
+}
+
+std::optional<pid_t> DirectoryLock::holder(const std::filesystem::path& directory) {
+  const Descriptor file(::open((directory / kLockFile).c_str(), O_RDONLY | O_CLOEXEC));
+  auto lock = own_range();
+  if (!file || ::fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) {
+    return std::nullopt;
+  }
+  return static_cast<pid_t>(lock.l_len);
+}
+
+bool DirectoryLock::is_held(const std::filesystem::path& directory) {
+  return holder(directory).has_value();
+}
+
+bool await_exit(const std::function<bool()>& has_exited) {
+  const auto deadline = std::chrono::steady_clock::now() + kExitTime;
+  while (!has_exited()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(kLookGap);
+  }
+  return true;
+}
+
+}  // namespace polder

@@ -1,0 +1,140 @@
+#include "agent/disk/save_folder.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <regex>
+
+#include "model/codec.hpp"
+#include "os/files/files.hpp"
+#include "os/files/frame_file.hpp"
+
+namespace polder {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct SaveName {
+  JobId job{};
+  Superstep superstep{};
+  std::string suffix;  // of a draft, or of a file that was set aside
+};
+
+// None for a file that Polder did not name, such as a user's copy of a save.
+std::optional<SaveName> parse_name(const fs::path& path) {
+  static const std::regex kForm(
+      R"(job-([0-9a-f]{16})-superstep-(\d{1,19})-seat-\d+(?:-run-\d+-at-\d+)?)"
+      R"(((\.draft-[0-9a-f]{8})?(\.partial|\.corrupt)?))");
+  const std::string name = path.filename();
+  std::smatch parts;
+  if (!std::regex_match(name, parts, kForm)) return std::nullopt;
+  return SaveName{JobId{std::stoull(parts[1], nullptr, 16)}, Superstep{std::stoull(parts[2])},
+                  parts[3]};
+}
+
+}  // namespace
+
+RecordReading read_record(const fs::path& directory) {
+  const fs::path path = directory / kRecordFile;
+  try {
+    if (fs::exists(fs::symlink_status(path))) return {decode<DiskRecord>(read_frame_file(path))};
+    if (!SaveFolder(directory).holds_anything()) return {};
+    return {.loss =
+                fmt::format("{} is missing, although there are saves beside it", path.string())};
+  } catch (const OtherFormat& error) {
+    throw UsageError(fmt::format(
+        "{}. Resume with the release that wrote it, or use another directory", error.what()));
+  } catch (const std::runtime_error& error) {
+    return {.loss = error.what()};
+  }
+}
+
+Bequest read_bequest(const fs::path& directory) {
+  try {
+    return decode<Bequest>(read_frame_file(directory / kBequestFile));
+  } catch (const std::runtime_error&) {
+    return {};
+  }
+}
+
+SaveFolder::SaveFolder(const fs::path& directory) : path_(directory / kSavesFolder) {}
+
+fs::path SaveFolder::path_of(const SaveFile& file) const {
+  const Save& save = file.save;
+  if (is_line(save)) {
+    return path_ / fmt::format("job-{:016x}-superstep-{}-seat-{}", index(file.job),
+                               index(save.point.superstep), index(file.seat));
+  }
+  return path_ / fmt::format("job-{:016x}-superstep-{}-seat-{}-run-{}-at-{}", index(file.job),
+                             index(job_superstep(save)), index(file.seat), file.run, ordinal(save));
+}
+
+SaveListing SaveFolder::list(bool verify) const {
+  SaveListing listing;
+  for (const fs::path& path : list_directory(path_)) {
+    const std::optional<SaveName> name = parse_name(path);
+    if (!name || !name->suffix.empty()) continue;
+    try {
+      auto file = decode<SaveFile>(read_frame_label(path));
+      if (path_of(file) != path) throw Malformed(path.string() + " holds another save");
+      if (verify) map_frame_file(path);
+      listing.files.push_back(std::move(file));
+    } catch (const std::runtime_error& error) {
+      if (listing.unread.empty()) listing.unread = error.what();
+    }
+  }
+  return listing;
+}
+
+SaveListing SaveFolder::labelled_files() const { return list(false); }
+
+SaveListing SaveFolder::verified_files() const { return list(true); }
+
+bool SaveFolder::holds_anything() const {
+  return std::ranges::any_of(list_directory(path_),
+                             [](const fs::path& path) { return parse_name(path).has_value(); });
+}
+
+void SaveFolder::check_label(const SaveFile& file) const {
+  if (decode<SaveFile>(read_frame_label(path_of(file))) != file) {
+    throw Malformed(path_of(file).string() + " holds another save");
+  }
+}
+
+Frame SaveFolder::read(const SaveFile& file, Allocator& allocator) const {
+  check_label(file);
+  return read_frame_file(path_of(file), allocator);
+}
+
+Frame SaveFolder::map(const SaveFile& file) const {
+  check_label(file);
+  return map_frame_file(path_of(file));
+}
+
+void SaveFolder::remove_if(const std::function<bool(JobId, Superstep)>& is_old) const {
+  for (const fs::path& path : list_directory(path_)) {
+    const std::optional<SaveName> name = parse_name(path);
+    if (name && is_old(name->job, name->superstep)) fs::remove(path);
+  }
+}
+
+void SaveFolder::remove_all() const {
+  remove_if([](JobId, Superstep) { return true; });
+}
+
+void SaveFolder::remove_drafts() const {
+  for (const fs::path& path : list_directory(path_)) {
+    const std::optional<SaveName> name = parse_name(path);
+    if (name && name->suffix == kTemporarySuffix) fs::remove(path);
+  }
+}
+
+std::optional<Frame> if_sound(const std::function<Frame()>& read) {
+  try {
+    return read();
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace polder

@@ -1,0 +1,118 @@
+#include "agent/drill/evidence.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <iomanip>
+
+#include "model/codec.hpp"
+#include "model/spaces.hpp"
+#include "os/files/frame_file.hpp"
+
+namespace polder {
+namespace {
+
+std::uint64_t chain_on(std::uint64_t sum, std::span<const std::byte> bytes) {
+  const std::array words{sum, digest_of(bytes).front()};
+  return digest_of(std::as_bytes(std::span(words))).front();
+}
+
+std::uint64_t digest_of_round(const from_worker::Send& send) {
+  const Frame frame = encode(send.tally);
+  std::uint64_t sum = chain_on(0, std::as_bytes(std::span(frame.header)));
+  sum = chain_on(sum, to_bytes(frame.attachments));
+  for (const Parcel& parcel : send.parcels) {
+    sum = chain_on(sum + index(parcel.to), to_bytes(parcel.body));
+  }
+  return sum;
+}
+
+// Of the content alone: how it is split into segments depends on when saves were taken.
+std::uint64_t digest_of_space(const Chain& chain) {
+  std::set<std::uint64_t> pages;
+  for (const Segment& segment : chain) {
+    for (const PageRun& run : segment.runs) {
+      for (std::uint64_t page = 0; page < run.count; ++page) pages.insert(run.first + page);
+    }
+  }
+  std::uint64_t sum = 0;
+  for (const std::uint64_t page : pages) {
+    const std::span<const std::byte> bytes = find_page(chain, page);
+    const auto is_zero = [](std::byte byte) { return byte == std::byte{}; };
+    if (!std::ranges::all_of(bytes, is_zero)) sum = chain_on(sum + page, bytes);
+  }
+  return sum;
+}
+
+}  // namespace
+
+std::vector<Evidence> read_evidence(const std::filesystem::path& folder) {
+  std::vector<Evidence> all;
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(folder)) {
+    std::ifstream file(path);
+    Evidence one;
+    for (std::size_t rank = 0; file >> one.ordinal >> rank >> std::quoted(one.subject) >>
+                               std::quoted(one.doing) >> one.decisive >> one.digest;) {
+      one.rank = static_cast<Rank>(rank);
+      all.push_back(one);
+    }
+  }
+  std::ranges::stable_sort(all, {},
+                           [](const auto& one) { return std::pair(one.ordinal, one.rank); });
+  return all;
+}
+
+EvidenceRecorder::EvidenceRecorder(const std::filesystem::path& file, std::uint64_t rollback_gap)
+    : runs_(file.parent_path().parent_path()), rollback_gap_(rollback_gap) {
+  file_.exceptions(std::ios::failbit | std::ios::badbit);
+  file_.open(file, std::ios::app);
+}
+
+void EvidenceRecorder::note(const Evidence& one) {
+  file_ << one.ordinal << ' ' << index(one.rank) << ' ' << std::quoted(one.subject) << ' '
+        << std::quoted(one.doing) << ' ' << one.decisive << ' ' << one.digest << std::endl;
+}
+
+std::filesystem::path EvidenceRecorder::observed_file(Rank rank, std::size_t number) const {
+  return runs_ / "observed" / fmt::format("rank-{}-value-{}", index(rank), number);
+}
+
+void EvidenceRecorder::amend(to_worker::Start& start) {
+  start.keeps_observed = true;
+  start.observed.clear();
+  std::size_t& count = observed_[start.rank];
+  for (count = 0; exists(observed_file(start.rank, count)); ++count) {
+    start.observed.push_back(
+        decode<from_worker::Observed>(read_frame_file(observed_file(start.rank, count))));
+  }
+}
+
+bool EvidenceRecorder::examine(Rank rank, const FromWorker& message) {
+  if (const auto* observed = std::get_if<from_worker::Observed>(&message)) {
+    const std::filesystem::path path = observed_file(rank, observed_[rank]++);
+    create_directories(path.parent_path());
+    write_frame_file(path, "observed", encode(*observed));
+  }
+  if (const auto* saved = std::get_if<from_worker::Saved>(&message)) {
+    for (const auto& [space, chain] : saved->state) {
+      const bool is_state = kind_of(space) == SpaceKind::kState;
+      if (!is_state && kind_of(space) != SpaceKind::kArray) continue;
+      const std::string subject =
+          fmt::format("its {} number {}", is_state ? "state" : "array", number_of(space) + 1);
+      note({saved->position.ordinal(), rank, subject, doing_[rank], is_state,
+            digest_of_space(chain)});
+    }
+  }
+  const auto* send = std::get_if<from_worker::Send>(&message);
+  if (send == nullptr) return false;
+  const std::uint64_t ordinal = send->position.ordinal();
+  doing_[rank] = fmt::format("in superstep {} of the job, when {}",
+                             index(send->position[kJobLevel].superstep), send->tally.claim.doing);
+  note({ordinal, rank, "what it wrote, sent or printed", doing_[rank], true,
+        digest_of_round(*send)});
+  if (rollback_gap_ == 0 || ordinal < last_kill_ + rollback_gap_) return false;
+  last_kill_ = ordinal;
+  return true;
+}
+
+}  // namespace polder

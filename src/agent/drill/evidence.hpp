@@ -1,0 +1,54 @@
+// The agent's part of `polder check`: it notes a digest of all that workers send and save, and
+// picks the moments at which one is killed.
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+
+#include "model/worker_messages.hpp"
+
+namespace polder {
+
+// The folder for the notes. Without it, agents examine nothing.
+inline constexpr const char* kEvidenceVariable = "POLDER_CHECK_EVIDENCE";
+// How far a pod's position advances between forced rollbacks. Without it, there are none.
+inline constexpr const char* kRollbackGapVariable = "POLDER_CHECK_ROLLBACK_GAP";
+
+// Something that a worker did at one position, and must do alike in every run and replay.
+struct Evidence {
+  std::uint64_t ordinal = 0;
+  Rank rank{};
+  std::string subject;  // as in "its messages, collectives or output"
+  std::string doing;    // in its last round
+  // An array's memory also has margins of no defined value, so it may differ harmlessly.
+  bool decisive = true;
+  std::uint64_t digest = 0;
+};
+
+// All notes in the folder, by position.
+std::vector<Evidence> read_evidence(const std::filesystem::path& folder);
+
+class EvidenceRecorder {
+ public:
+  EvidenceRecorder(const std::filesystem::path& file, std::uint64_t rollback_gap);
+
+  // Has the worker observe what it did in the first run, so that the runs can be compared.
+  void amend(to_worker::Start& start);
+
+  // Returns whether to kill the worker, once it has said this.
+  bool examine(Rank rank, const FromWorker& message);
+
+ private:
+  void note(const Evidence& evidence);
+
+  std::filesystem::path observed_file(Rank rank, std::size_t number) const;
+
+  std::filesystem::path runs_;            // the folder of all runs
+  std::map<Rank, std::size_t> observed_;  // how many values each has
+  std::ofstream file_;
+  std::uint64_t rollback_gap_;
+  std::uint64_t last_kill_ = 0;
+  std::map<Rank, std::string> doing_;
+};
+
+}  // namespace polder

@@ -1,0 +1,149 @@
+#include "agent/inputs/gate.hpp"
+
+#include <asio/post.hpp>
+#include <asio/use_future.hpp>
+
+#include "model/spaces.hpp"
+
+// Inside the agent, so that no installation can lack it or have another release's.
+asm(".pushsection .rodata\n"
+    "polder_preload_begin: .incbin \"" POLDER_PRELOAD_FILE
+    "\"\n"
+    "polder_preload_end:\n"
+    ".popsection");
+extern "C" [[gnu::visibility("hidden")]] const char polder_preload_begin[], polder_preload_end[];
+
+namespace polder::inputs {
+namespace {
+
+constexpr std::size_t kMaxHints = 16;
+
+std::string appended(const char* variable, const std::string& item) {
+  const char* before = std::getenv(variable);
+  return before == nullptr ? item : before + (":" + item);
+}
+
+template <class Message>
+Message* said(Input& input) {
+  auto* word = std::get_if<input::WorkerSaid>(&input);
+  return word == nullptr ? nullptr : std::get_if<Message>(&word->message);
+}
+
+// A function that makes the call on that loop.
+template <class Call>
+auto posted_to(asio::io_context& loop, Call call) {
+  return [&loop, call](auto... arguments) {
+    asio::post(loop, [call, arguments...] { call(arguments...); });
+  };
+}
+
+}  // namespace
+
+Gate::Gate(asio::io_context& loop, const AgentOptions& options,
+           const std::unique_ptr<Control>& control, std::function<void(Input)> on_input)
+    : loop_(loop),
+      control_(control),
+      on_input_(std::move(on_input)),
+      preload_({polder_preload_begin, polder_preload_end}),
+      edition_offset_(options.settings.accept_changed_program ? std::random_device()() : 0),
+      server_(server_loop_, options, store(),
+              {posted_to(loop, [this] { release(); }),
+               posted_to(loop,
+                         [this](const std::string& hint) {
+                           if (hints_.size() < kMaxHints) hints_.insert(hint);
+                         }),
+               posted_to(loop, [this](const std::string& why) { failure_ = why; })}),
+      thread_([this] {
+        const auto until_stopped = asio::make_work_guard(server_loop_);
+        server_loop_.run();
+      }) {}
+
+Gate::~Gate() {
+  server_loop_.stop();
+  thread_.join();
+}
+
+Store Gate::store() {
+  const auto transact = [this](const Transaction& transaction, const std::function<void()>& then) {
+    control_->transact(transaction, posted_to(server_loop_, [then](bool) { then(); }));
+  };
+  const auto list = [this](const std::string& prefix, const auto& then) {
+    control_->list(prefix, posted_to(server_loop_, then));
+  };
+  return {posted_to(loop_, transact), posted_to(loop_, list)};
+}
+
+std::map<std::string, std::string> Gate::environment() const {
+  return {{input_socket::kSocketVariable, server_.socket_name()},
+          {"LD_PRELOAD", appended("LD_PRELOAD", preload_.path())},
+          // Or a program that is built with AddressSanitizer would refuse to start.
+          {"ASAN_OPTIONS", appended("ASAN_OPTIONS", "verify_asan_link_order=0")}};
+}
+
+void Gate::pass(Input from_workers) {
+  if (said<from_worker::Fail>(from_workers)) return on_input_(std::move(from_workers));
+  const bool needs_audit = is_lasting(from_workers);
+  if (held_.empty() && !needs_audit && server_.is_settled())
+    return on_input_(std::move(from_workers));
+  if (needs_audit) audit();
+  held_.push_back({std::move(from_workers), needs_audit ? audits_asked_ : 0});
+  release();
+}
+
+// No printed line, save or finish may rest on a file that was overwritten while it was open.
+bool Gate::is_lasting(Input& from_workers) const {
+  if (const auto* part = said<from_worker::Send>(from_workers)) {
+    return !part->tally.lines.empty() && server_.has_open_data();
+  }
+  return server_.has_records() &&
+         (said<from_worker::Saved>(from_workers) || said<from_worker::Done>(from_workers));
+}
+
+void Gate::audit() {
+  ++audits_asked_;
+  const auto done = posted_to(loop_, [this](const Chain& saved) {
+    saved_ = saved;
+    ++audits_done_;
+    release();
+  });
+  asio::post(server_loop_, [this, done, edition = edition_] { done(server_.save(edition)); });
+}
+
+void Gate::release() {
+  while (!held_.empty() && held_.front().audit <= audits_done_ && server_.is_settled()) {
+    Held next = std::move(held_.front());
+    held_.pop_front();
+    if (auto* saved = said<from_worker::Saved>(next.input); saved && next.audit > 0) {
+      saved->state[space_id(SpaceKind::kInputs)] = saved_;
+    }
+    on_input_(std::move(next.input));
+  }
+}
+
+void Gate::forget(Rank stopped) {
+  std::erase_if(held_, [&](const Held& held) {
+    const auto* ended = std::get_if<input::WorkerEnded>(&held.input);
+    return (ended ? ended->rank : std::get<input::WorkerSaid>(held.input).rank) == stopped;
+  });
+}
+
+void Gate::prepare(to_worker::Start& start) {
+  // The fingerprint does not cover modules, in which loops may have moved too.
+  edition_ = std::exchange(start.edition, start.edition + edition_offset_);
+  if (!start.state) return;
+  if (auto space = start.state->extract(space_id(SpaceKind::kInputs))) {
+    asio::post(server_loop_, [this, chain = std::move(space.mapped()), edition = edition_] {
+      server_.restore(chain, edition);
+    });
+  }
+}
+
+Ledger Gate::ledger() {
+  return asio::post(server_loop_, asio::use_future([this] { return server_.ledger(); })).get();
+}
+
+void Gate::hear(const StoreEntry& entry) {
+  if (holds_records(entry)) asio::post(server_loop_, [this, entry] { server_.hear(entry); });
+}
+
+}  // namespace polder::inputs

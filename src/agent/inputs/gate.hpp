@@ -1,0 +1,69 @@
+// Keeps a job to one version of its code and inputs. See "Code and inputs" in docs/architecture.md.
+//
+// It stands between the workers and the protocol, so that nothing which depends on a file leaves
+// this machine before the control store knows which version was read.
+#pragma once
+
+#include <deque>
+#include <thread>
+
+#include "agent/inputs/server.hpp"
+#include "control/control.hpp"
+#include "protocol/io.hpp"
+
+namespace polder::inputs {
+
+class Gate {
+ public:
+  // `control` must be set by the time that a worker starts.
+  Gate(asio::io_context& loop, const AgentOptions& options, const std::unique_ptr<Control>& control,
+       std::function<void(Input)> on_input);
+  ~Gate();
+
+  // For workers, on top of the agent's own.
+  std::map<std::string, std::string> environment() const;
+
+  // Passes it on to `on_input`, at once or later, but in order. A save gains the job's inputs.
+  void pass(Input from_workers);
+  void forget(Rank stopped);
+
+  // Takes the job's inputs out of the save that a worker starts from.
+  void prepare(to_worker::Start& start);
+
+  void hear(const StoreEntry& entry);  // any entry
+
+  Ledger ledger();  // blocks
+
+  const std::optional<std::string>& failure() const { return failure_; }
+  const std::set<std::string>& hints() const { return hints_; }
+
+ private:
+  struct Held {
+    Input input;
+    std::uint64_t audit = 0;  // that it waits for, if any
+  };
+
+  Store store();
+  bool is_lasting(Input& from_workers) const;
+  void audit();
+  void release();
+
+  asio::io_context& loop_;
+  const std::unique_ptr<Control>& control_;
+  std::function<void(Input)> on_input_;
+  SealedFile preload_;
+  std::uint64_t edition_ = 0;
+  std::uint64_t edition_offset_;
+  std::deque<Held> held_;
+  std::uint64_t audits_asked_ = 0;
+  std::uint64_t audits_done_ = 0;
+  Chain saved_;  // as of the last audit
+  std::optional<std::string> failure_;
+  std::set<std::string> hints_;
+
+  asio::io_context server_loop_{1};
+  Server server_;
+  std::thread thread_;
+};
+
+}  // namespace polder::inputs

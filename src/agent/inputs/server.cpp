@@ -1,0 +1,196 @@
+#include "agent/inputs/server.hpp"
+
+#include <fmt/core.h>
+
+#include "model/codec.hpp"
+#include "model/operations.hpp"
+
+namespace polder::inputs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLookAroundEvery = 500ms;
+
+// After a resume, the machine whose save holds a copy may start later than one that needs it.
+constexpr Duration kLongestWaitForCopy = 30s;
+
+// What changes least comes first, so that successive saves share its pieces.
+struct Saved {
+  std::uint64_t edition = 0;
+  std::map<std::uint64_t, std::string> copies;  // by digest
+  Ledger ledger;
+  POLDER_FIELDS(edition, copies, ledger)
+};
+
+Chain chain_of(const std::string& text) {
+  std::string space = encode(std::uint64_t{text.size()}).header + text;
+  const std::uint64_t pages = (space.size() + kPageBytes - 1) / kPageBytes;
+  space.resize(pages * kPageBytes);
+  Chain chain{{{{0, pages, 0}}, to_blob(bytes_in(space))}};
+  for (const Piece& piece : chain.front().pages) piece->digest();  // or the agent's loop would
+  return chain;
+}
+
+}  // namespace
+
+Server::Server(asio::io_context& loop, const AgentOptions& options, Store store, Handlers handlers)
+    : options_(options),
+      handlers_(std::move(handlers)),
+      checker_(options.program, contents_),
+      publisher_(loop, std::move(store), contents_, options.settings.machines),
+      socket_name_(fmt::format("polder-{:x}-{:x}", ::getpid(), std::random_device()())),
+      socket_(loop),
+      timer_(loop) {
+  constexpr std::string_view kWhat = "cannot make the socket on which workers name their inputs";
+  socket_.assign(checked(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), kWhat));
+  sockaddr_un address{};
+  const socklen_t length = input_socket::address_of(socket_name_.c_str(), address);
+  const int on = 1;
+  checked(::setsockopt(socket_.native_handle(), SOL_SOCKET, SO_PASSCRED, &on, sizeof on), kWhat);
+  checked(::bind(socket_.native_handle(), reinterpret_cast<sockaddr*>(&address), length), kWhat);
+  listen();
+  look_around();
+}
+
+void Server::guarded(const std::function<void()>& work) {
+  if (has_failed_) return;
+  try {
+    work();
+  } catch (const std::runtime_error& error) {
+    has_failed_ = true;
+    is_settled_ = false;
+    handlers_.failed(error.what());
+  }
+}
+
+// One at a time, so that news from the store is not kept waiting.
+void Server::listen() {
+  socket_.async_wait(asio::posix::stream_descriptor::wait_read, [this](std::error_code) {
+    if (const std::optional<Caller> caller = receive()) guarded([&] { serve(*caller); });
+    listen();
+  });
+}
+
+// None for a datagram that is no question, or is from another user.
+std::optional<Server::Caller> Server::receive() {
+  Caller caller;
+  Question& question = caller.question;
+  std::array<input_socket::Part, input_socket::kMostParts> parts;
+  std::array into{iovec{&question.request, sizeof question.request}, iovec{&parts, sizeof parts}};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
+  msghdr message{&caller.address, sizeof caller.address, into.data(),
+                 into.size(),     control.data(),        control.size()};
+  const ssize_t length = ::recvmsg(socket_.native_handle(), &message, 0);
+  if (length < static_cast<ssize_t>(sizeof question.request)) return std::nullopt;
+  const auto sender =
+      load_unaligned<ucred>(reinterpret_cast<std::byte*>(CMSG_DATA(CMSG_FIRSTHDR(&message))));
+  if (sender.uid != ::getuid()) return std::nullopt;
+
+  caller.address_length = message.msg_namelen;
+  question.process = sender.pid;
+  question.request.path.back() = '\0';
+  question.parts.assign(parts.begin(),
+                        parts.begin() + (length - sizeof question.request) / sizeof parts[0]);
+  return caller;
+}
+
+void Server::serve(const Caller& caller) {
+  const std::size_t copies = contents_.copy_count();
+  const Answer answer = checker_.answer(caller.question);
+  if (contents_.copy_count() != copies) saved_.reset();
+  share(checker_.take_news());
+  has_open_data_ = checker_.has_open_data();
+  for (const std::string& hint : checker_.take_hints()) handlers_.hint(hint);
+  if (!answer.missing_copy) {
+    ::sendto(socket_.native_handle(), answer.other_path.data(), answer.other_path.size(), 0,
+             reinterpret_cast<const sockaddr*>(&caller.address), caller.address_length);
+    return;
+  }
+  if (Time::clock::now() - caller.since > kLongestWaitForCopy) {
+    checker_.refuse(caller.question.request.path.data());
+  }
+  waiting_.push_back(caller);
+  if (!fetching_.insert(*answer.missing_copy).second) return;
+  publisher_.fetch(*answer.missing_copy, [this] {
+    saved_.reset();
+    guarded([&] { serve_those_waiting(); });
+  });
+}
+
+void Server::serve_those_waiting() {
+  for (const Caller& caller : std::exchange(waiting_, {})) serve(caller);
+}
+
+void Server::look_around() {
+  guarded([&] {
+    checker_.check_open_files();
+    has_open_data_ = checker_.has_open_data();
+    fetching_.clear();
+    serve_those_waiting();
+  });
+  timer_.expires_after(kLookAroundEvery);
+  timer_.async_wait([this](std::error_code) { look_around(); });
+}
+
+void Server::share(Ledger news) {
+  if (news.empty()) return;
+  saved_.reset();
+  has_records_ = true;
+  publisher_.add(std::move(news));
+  is_settled_ = publisher_.is_settled();
+}
+
+void Server::hear(const StoreEntry& entry) {
+  guarded([&] {
+    const auto records = decode<Ledger>(entry.value);
+    checker_.learn(records);
+    publisher_.hear(records);
+    saved_.reset();
+    has_records_ = true;
+    if (publisher_.is_settled() && !is_settled_.exchange(true)) handlers_.settled();
+  });
+}
+
+Chain Server::save(std::uint64_t edition) {
+  guarded([&] {
+    checker_.check_open_files();
+    if (saved_) return;
+    std::map<std::uint64_t, std::string> copies;
+    for (const auto& [name, record] : checker_.ledger()) {
+      if (contents_.has_copy(record.digest))
+        copies[record.digest] = contents_.read_copy(record.digest);
+    }
+    saved_ = chain_of(encode(Saved{edition, std::move(copies), checker_.ledger()}).header);
+  });
+  return saved_.value_or(Chain());
+}
+
+void Server::restore(const Chain& chain, std::uint64_t edition) {
+  guarded([&] {
+    const Blob& pieces = chain.at(0).pages;
+    std::vector<Digest> digests;
+    for (const Piece& piece : pieces) digests.push_back(piece->digest());
+    if (!restored_.insert(std::move(digests)).second) return;
+
+    const std::vector<std::byte> space = to_bytes(pieces);
+    const auto length = load_unaligned<std::uint64_t>(space.data());
+    auto saved = decode<Saved>(chars_in(space).substr(sizeof length, length));
+    if (options_.settings.accept_changed_program || saved.edition != edition) {
+      std::erase_if(saved.ledger, [](auto& one) { return one.second.kind == Record::Kind::kCode; });
+    }
+    checker_.learn(saved.ledger);
+    for (const auto& [name, record] : saved.ledger) {
+      if (saved.copies.contains(record.digest)) contents_.keep(saved.copies[record.digest]);
+    }
+    saved_.reset();
+    has_records_ = true;
+    // A record of a copy is left to a machine that has the copy.
+    std::erase_if(saved.ledger, [&](const auto& one) {
+      return one.second.copied && !contents_.has_copy(one.second.digest);
+    });
+    share(std::move(saved.ledger));
+  });
+}
+
+}  // namespace polder::inputs

@@ -1,0 +1,73 @@
+// Answers the questions of a machine's workers about files. All of it runs on one loop that is not
+// the agent's, since it reads those files.
+#pragma once
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <atomic>
+#include <list>
+
+#include "agent/inputs/checker.hpp"
+#include "agent/inputs/publisher.hpp"
+#include "agent/options.hpp"
+#include "model/snapshot.hpp"
+
+namespace polder::inputs {
+
+class Server {
+ public:
+  struct Handlers {
+    std::function<void()> settled;
+    std::function<void(std::string)> hint;
+    std::function<void(std::string)> failed;  // then it never settles or answers again
+  };
+
+  Server(asio::io_context& loop, const AgentOptions& options, Store store, Handlers handlers);
+
+  // Any thread may call these four. Each is up to date before a worker gets its answer.
+  const std::string& socket_name() const { return socket_name_; }
+  bool has_records() const { return has_records_; }
+  bool has_open_data() const { return has_open_data_; }
+  bool is_settled() const { return is_settled_; }  // the store has all that was read here
+
+  void hear(const StoreEntry& entry);
+  const Ledger& ledger() const { return checker_.ledger(); }
+
+  // The records and copies, as a space of a save. `edition` is the program's.
+  Chain save(std::uint64_t edition);
+  void restore(const Chain& chain, std::uint64_t edition);
+
+ private:
+  struct Caller {
+    Question question;
+    sockaddr_un address{};
+    socklen_t address_length = 0;
+    Time since = Time::clock::now();
+  };
+
+  void guarded(const std::function<void()>& work);
+  void listen();
+  std::optional<Caller> receive();
+  void serve(const Caller& caller);
+  void serve_those_waiting();
+  void look_around();
+  void share(Ledger news);
+
+  const AgentOptions& options_;
+  Handlers handlers_;
+  Contents contents_;
+  Checker checker_;
+  Publisher publisher_;
+  std::string socket_name_;
+  asio::posix::stream_descriptor socket_;
+  asio::steady_timer timer_;
+  std::list<Caller> waiting_;  // for copies
+  std::set<std::uint64_t> fetching_;
+  std::optional<Chain> saved_;  // until the next change
+  std::set<std::vector<Digest>> restored_;
+  bool has_failed_ = false;
+  std::atomic<bool> has_records_ = false;
+  std::atomic<bool> has_open_data_ = false;
+  std::atomic<bool> is_settled_ = true;
+};
+
+}  // namespace polder::inputs

@@ -1,0 +1,90 @@
+#include "agent/output/program_output.hpp"
+
+#include <fmt/core.h>
+
+#include <asio/post.hpp>
+#include <thread>
+
+namespace polder {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kReceiptLookGap = 2ms;
+
+// A job does not need its launcher. Once that is silent, the relay's file is where the lines are.
+constexpr Duration kLauncherSilence = 10s;
+
+}  // namespace
+
+std::string describe_diversion(const LineSink& sink) {
+  return fmt::format("nobody reads standard output any more, so the program's lines go to {}",
+                     sink.refuge().string());
+}
+
+ProgramOutput::ProgramOutput(asio::io_context& loop, const AgentOptions& options,
+                             Reporter& reporter, std::function<void(Input)> on_input)
+    : loop_(loop),
+      reporter_(reporter),
+      on_input_(std::move(on_input)),
+      sink_(STDOUT_FILENO, options.job_directory.value_or(options.directory) / kUnreadOutputFile,
+            LineSink::Divert::kIfUnread, [this] { return has_stopped_.load(); }) {
+  if (options.job_directory == options.directory) receipts_.emplace(options.directory);
+}
+
+ProgramOutput::~ProgramOutput() {
+  abandon();
+  thread_.join();
+}
+
+void ProgramOutput::perform(effect::Print effect) {
+  ++unanswered_;
+  ++unwritten_;
+  asio::post(thread_, [this, effect = std::move(effect)] { print(effect); });
+}
+
+void ProgramOutput::print(const effect::Print& effect) {
+  if (has_stopped_) return;
+  const bool was_diverted = sink_.is_diverted();
+  if (const std::error_code error = sink_.write(text_of(effect.lines))) {
+    await_receipts();
+    return fail(error);
+  }
+  if (sink_.is_diverted() && !was_diverted) {
+    asio::post(loop_, [this, message = describe_diversion(sink_)] { reporter_.say(message); });
+  }
+  if (!receipts_) return confirm();
+  unconfirmed_.push_back(::lseek(STDOUT_FILENO, 0, SEEK_CUR));
+  if (--unwritten_ == 0) await_receipts();  // one wait serves all that came meanwhile
+}
+
+void ProgramOutput::await_receipts() {
+  while (!unconfirmed_.empty() && !has_stopped_) {
+    const Receipt receipt = receipts_.value().read();
+    const bool is_alone = Time::clock::now() > receipt.heard + kLauncherSilence;
+    if (unconfirmed_.front() <= receipt.printed_bytes || (is_alone && receipt.error == 0)) {
+      unconfirmed_.pop_front();
+      confirm();
+    } else if (receipt.error != 0) {
+      fail({static_cast<int>(receipt.error), std::generic_category()});
+    } else {
+      std::this_thread::sleep_for(kReceiptLookGap);
+    }
+  }
+}
+
+void ProgramOutput::confirm() {
+  asio::post(loop_, [this] {
+    --unanswered_;
+    on_input_(input::Printed{});
+  });
+}
+
+void ProgramOutput::fail(std::error_code error) {
+  if (has_stopped_.exchange(true)) return;
+  const std::string target = sink_.is_diverted() ? sink_.refuge().string() : "standard output";
+  const input::PrintFailed failure{fmt::format("cannot write to {}: {}", target, error.message())};
+  asio::post(loop_, [this, failure] { on_input_(failure); });
+}
+
+}  // namespace polder

@@ -1,0 +1,53 @@
+// Carries out Print effects, on a thread of its own.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/thread_pool.hpp>
+#include <atomic>
+#include <deque>
+
+#include "agent/options.hpp"
+#include "agent/output/receipt.hpp"
+#include "agent/output/reporter.hpp"
+#include "os/files/line_sink.hpp"
+
+namespace polder {
+
+class ProgramOutput {
+ public:
+  // Answers reach `on_input` on the loop.
+  ProgramOutput(asio::io_context& loop, const AgentOptions& options, Reporter& reporter,
+                std::function<void(Input)> on_input);
+  ~ProgramOutput();
+
+  void perform(effect::Print effect);
+
+  // Stops at the end of a line, and answers nothing more.
+  void abandon() { has_stopped_ = true; }
+
+  bool is_busy() const { return unanswered_ > 0 && !has_stopped_; }
+  bool has_printed_all() const { return unanswered_ == 0; }
+
+ private:
+  // These run on the thread.
+  void print(const effect::Print& effect);
+  void await_receipts();
+  void confirm();
+  void fail(std::error_code error);
+
+  asio::io_context& loop_;
+  Reporter& reporter_;
+  std::function<void(Input)> on_input_;
+  std::size_t unanswered_ = 0;
+  std::atomic<std::size_t> unwritten_ = 0;
+  std::atomic<bool> has_stopped_ = false;
+  LineSink sink_;
+  std::optional<ReceiptFile> receipts_;    // only behind a relay
+  std::deque<std::uint64_t> unconfirmed_;  // where each effect's lines end in the relay's file
+  asio::thread_pool thread_{1};
+};
+
+// For the user, once a sink for standard output is diverted.
+std::string describe_diversion(const LineSink& sink);
+
+}  // namespace polder

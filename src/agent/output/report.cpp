@@ -1,0 +1,99 @@
+#include "agent/output/report.hpp"
+
+#include <unistd.h>
+
+#include <fstream>
+
+#include "agent/disk/folder.hpp"
+#include "model/codec.hpp"
+#include "os/files/files.hpp"
+
+namespace polder {
+
+template <class Archive>
+void serialize(Archive& archive, PodStatus& pod) {
+  archive(pod.view, pod.position, pod.saved, pod.is_protected, pod.recovering);
+}
+
+template <class Archive>
+void serialize(Archive& archive, Status& status) {
+  archive(status.started, status.pod, status.is_root, status.resumed_from, status.saved,
+          status.job_save, status.pods, status.log_bytes, status.log_memory_bytes);
+}
+
+namespace {
+
+std::string checksum_of(std::string_view content) {
+  return encode(digest_of(std::as_bytes(std::span(content)))).header;
+}
+
+}  // namespace
+
+bool write_report(const std::filesystem::path& directory, const AgentReport& report) {
+  const std::filesystem::path draft = directory / kReportDraftFile;
+  const std::filesystem::path path = directory / kReportFile;
+  std::string content = encode(report).header;
+  content.insert(0, checksum_of(content));
+  const auto write = [&](const std::filesystem::path& to, std::ios::openmode mode) {
+    std::ofstream file(to, std::ios::binary | mode);
+    file << content;
+    file.close();
+    return !file.fail();
+  };
+  if (write(draft, std::ios::trunc)) return std::rename(draft.c_str(), path.c_str()) == 0;
+  // A full disk is itself a reason to end. The last report's own blocks have room to say so.
+  return report.ending && write(path, std::ios::in) &&
+         ::truncate(path.c_str(), std::ssize(content)) == 0;
+}
+
+std::string read_report_file(const std::filesystem::path& directory) {
+  try {
+    return read_file(directory / kReportFile);
+  } catch (const std::system_error&) {
+    return "";
+  }
+}
+
+std::optional<AgentReport> read_report(const std::filesystem::path& directory) {
+  return parse_report(read_report_file(directory));
+}
+
+std::optional<AgentReport> parse_report(std::string_view file) {
+  try {
+    const auto content = file.substr(std::min(file.size(), sizeof(Digest)));
+    if (!file.starts_with(checksum_of(content))) return std::nullopt;  // as after a power cut
+    return decode<AgentReport>(content);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;  // of another version
+  }
+}
+
+void remove_report(const std::filesystem::path& directory) {
+  std::error_code ignored;
+  if (read_report(directory)) std::filesystem::remove(directory / kReportFile, ignored);
+}
+
+void add(TimeSpent& sum, const TimeSpent& more, int times) {
+  sum.waiting.resize(std::max(sum.waiting.size(), more.waiting.size()));
+  for (std::size_t level = 0; level < more.waiting.size(); ++level) {
+    sum.waiting[level] += times * more.waiting[level];
+  }
+  sum.reading += times * more.reading;
+  sum.saving += times * more.saving;
+  sum.restoring += times * more.restoring;
+  sum.total += times * more.total;
+  sum.effort.useful_cells += times * more.effort.useful_cells;
+  sum.effort.repeated_cells += times * more.effort.repeated_cells;
+  sum.effort.stepping += times * more.effort.stepping;
+  sum.effort.stepping_cores += times * more.effort.stepping_cores;
+  sum.effort.stepping_cpu += times * more.effort.stepping_cpu;
+  sum.effort.packing += times * more.effort.packing;
+  sum.effort.planning += times * more.effort.planning;
+  sum.effort.waiting += times * more.effort.waiting;
+}
+
+bool is_resumable(const Ending& ending) {
+  return ending.outcome == Outcome::kHalted && !ending.was_asked;
+}
+
+}  // namespace polder

@@ -1,0 +1,77 @@
+#include "agent/output/reporter.hpp"
+
+#include <fmt/core.h>
+
+#include <asio/post.hpp>
+#include <nlohmann/json.hpp>
+
+#include "agent/host.hpp"
+#include "agent/signals.hpp"
+
+namespace polder {
+namespace {
+
+constexpr std::size_t kMaxUnwrittenBytes = std::size_t{256} << 10;
+
+std::string history_line(const effect::Note& note, const std::string& machine, WallTime time) {
+  nlohmann::ordered_json event{
+      {"time", std::chrono::duration<double>(time.time_since_epoch()).count()},
+      {"kind", note.kind},
+      {"pod", nullptr},
+      {"by", machine},
+      {"text", note.text}};
+  if (note.pod) event["pod"] = index(*note.pod);
+  for (const auto& [name, number] : note.numbers) event[name] = number;
+  return event.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace
+
+void Reporter::Queue::add(std::function<void()> task) { asio::post(thread_, std::move(task)); }
+
+Reporter::Reporter(std::filesystem::path directory, const std::filesystem::path& history_directory)
+    : directory_(std::move(directory)),
+      history_(history_directory / kHistoryFile),
+      messages_(STDERR_FILENO, history_directory / kUnreadMessagesFile,
+                LineSink::Divert::kOnAnyFailure, [] { return signals().kill.load(); }) {}
+
+bool Reporter::is_backed_up() const { return unwritten_bytes_ > kMaxUnwrittenBytes; }
+
+void Reporter::say(const std::string& message) { show("polder: " + message); }
+
+void Reporter::relay(Pod pod, Rank rank, std::string_view line) {
+  show(fmt::format("[pod {} rank {}] {}", index(pod), index(rank), line));
+}
+
+void Reporter::show(std::string line) {
+  if (echoes_.admits(line, std::chrono::steady_clock::now())) write(std::move(line));
+}
+
+void Reporter::write(std::string line) {
+  line.push_back('\n');
+  unwritten_bytes_ += line.size();
+  terminal_.add([this, line = std::move(line)] {
+    messages_.write(line);
+    unwritten_bytes_ -= line.size();
+  });
+}
+
+void Reporter::record(effect::Note note, std::string machine) {
+  disk_.add([this, note = std::move(note), machine = std::move(machine),
+             time = std::chrono::system_clock::now()] {
+    // One appending write for each line, so that the lines of several agents never mix.
+    append_lines(history_, history_line(note, machine, time));
+  });
+}
+
+void Reporter::publish(AgentReport report) {
+  disk_.add([this, report = std::move(report), number = ++newest_report_] {
+    if (number != newest_report_) return;
+    if (!write_report(directory_, report) && report.ending) {
+      write("polder: " + report.ending->reason);
+    }
+    memory_is_short_ = !report.workers.empty() && available_memory_bytes() < kMemoryReserveBytes;
+  });
+}
+
+}  // namespace polder

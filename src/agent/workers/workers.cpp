@@ -1,0 +1,278 @@
+#include "agent/workers/workers.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <asio/post.hpp>
+#include <csignal>
+#include <utility>
+
+#include "model/errors.hpp"
+
+namespace polder {
+namespace {
+
+// An agent that waits for a core holds up all of its workers, and their peers. But workers yield to
+// every other program too, so they yield much only where many of them crowd the agent.
+constexpr int kNiceness = 3;
+constexpr int kCrowdedNiceness = 10;
+
+constexpr std::size_t kErrorLinesKept = 5;
+constexpr std::size_t kMaxHints = 16;
+constexpr std::size_t kFootprintsKept = 1024;  // of each rank: a minute or two
+
+}  // namespace
+
+Workers::Workers(asio::io_context& loop, Arena& arena, const AgentOptions& options,
+                 std::map<std::string, std::string> environment, Reporter& reporter,
+                 std::function<void(Input)> on_input, std::function<void()> on_ring)
+    : loop_(loop),
+      arena_(arena),
+      options_(options),
+      environment_(std::move(environment)),
+      reporter_(reporter),
+      on_input_(std::move(on_input)),
+      on_ring_(std::move(on_ring)),
+      out_of_memory_kills_(out_of_memory_kills()) {
+  if (const char* folder = std::getenv(kEvidenceVariable)) {
+    const char* gap = std::getenv(kRollbackGapVariable);
+    evidence_recorder_.emplace(std::filesystem::path(folder) / options.member.name,
+                               gap ? std::stoull(gap) : 0);
+  }
+}
+
+// A seat's workers start together, in the order of their ranks.
+std::shared_ptr<SeatTable> Workers::table_for(Rank rank) {
+  const Seat seat = seating_.seat_of(rank);
+  if (rank != seating_.ranks(seat).first) return tables_[seat].lock();
+  const auto listener = [this](Rank from, FromWorker message) {
+    const auto found = running_.find(from);
+    if (found != running_.end()) on_message(from, found->second, std::move(message));
+  };
+  auto table = std::make_shared<SeatTable>(loop_, seating_.ranks(seat), options_.settings.shape,
+                                           arena_, listener);
+  table->table().clock() = Time::clock::now();
+  table->listen(on_ring_);
+  tables_[seat] = table;
+  return table;
+}
+
+void Workers::start(Rank rank) {
+  stop(rank);
+  try {
+    running_[rank].table = evidence_recorder_ ? nullptr : table_for(rank);
+  } catch (const std::runtime_error& error) {
+    return give_up(rank, error.what());
+  }
+  if (!is_launching_) launch_soon();
+}
+
+// One in each turn of the loop, as each is lent its whole state.
+void Workers::launch_soon() {
+  is_launching_ = true;
+  asio::post(loop_, [this] {
+    const auto next = std::ranges::find_if(running_, [](auto& one) { return !one.second.process; });
+    is_launching_ = false;
+    if (next == running_.end()) return;
+    launch(next->first, next->second);
+    launch_soon();
+  });
+}
+
+void Workers::launch(Rank rank, Worker& worker) {
+  const Pod pod = options_.settings.shape.pod_of(rank);
+  const int niceness = options_.settings.crowded ? kCrowdedNiceness : kNiceness;
+  try {
+    worker.process = std::make_unique<WorkerProcess>(
+        loop_, arena_,
+        Command{.arguments = options_.program,
+                .environment = environment_,
+                .niceness = niceness,
+                .starter = &starter_},
+        [=, this, &worker](FromWorker message) {
+          if (worker.table) worker.table->agent_side().note(rank, message);
+          on_message(rank, worker, std::move(message));
+        },
+        Process::Handlers{
+            .on_end = [=, this, &worker](ProcessEnd end) { on_end(rank, worker, end); },
+            .on_output = [=, this](std::string_view line) { reporter_.relay(pod, rank, line); },
+            .on_error = [=, this, &worker](auto line) { on_error_line(rank, worker, line); },
+            .is_backed_up = [this] { return reporter_.is_backed_up(); },
+            .on_start = [=, this,
+                         &worker](const auto& failure) { on_start(rank, worker, failure); }},
+        worker.table ? &worker.table->table() : nullptr,
+        worker.table && options_.settings.crowded ? std::optional(rank) : std::nullopt);
+  } catch (const std::runtime_error& error) {
+    return give_up(rank, error.what());
+  }
+  for (const ToWorker& message : std::exchange(worker.unsent, {})) worker.process->send(message);
+}
+
+void Workers::on_start(Rank rank, const Worker& worker, const std::string& failure) {
+  failure.empty() ? offer_to_out_of_memory_killer(worker.process->pid()) : give_up(rank, failure);
+}
+
+bool Workers::is_launching() const {
+  return std::ranges::any_of(running_, [](const auto& one) { return !one.second.has_started(); });
+}
+
+void Workers::give_up(Rank rank, std::string_view why) {
+  running_.erase(rank);
+  const from_worker::Fail failure{fmt::format("cannot start a worker: {}", why)};
+  asio::post(loop_, [=, this] { on_input_(input::WorkerSaid{rank, failure}); });
+}
+
+void Workers::stop(Rank rank) {
+  const auto ended = running_.extract(rank);
+  if (!ended) return;
+  if (ended.mapped().process) ended.mapped().process->flush_lines();
+  add(spent_by_ended_[rank], ended.mapped().spent);
+}
+
+void Workers::stop_all() {
+  while (!running_.empty()) stop(running_.begin()->first);
+}
+
+void Workers::tell(Rank rank, ToWorker message) {
+  const auto found = running_.find(rank);
+  if (found == running_.end()) return;
+  Worker& worker = found->second;
+  if (auto* start = std::get_if<to_worker::Start>(&message)) {
+    Trail& trail = trails_[rank];
+    std::erase_if(trail.footprints, [&](const auto& one) { return one.ordinal > trail.settled; });
+    start->footprints.assign(trail.footprints.begin(), trail.footprints.end());
+    if (evidence_recorder_) evidence_recorder_->amend(*start);
+  } else if (const auto* delivery = std::get_if<to_worker::Deliver>(&message);
+             delivery != nullptr && delivery->level == options_.settings.shape.pod_level()) {
+    trails_[rank].settled = std::max(trails_[rank].settled, worker.ordinal);
+  }
+  if (worker.table && worker.table->agent_side().carry(rank, message)) return;
+  worker.process ? worker.process->send(message) : worker.unsent.push_back(message);
+}
+
+void Workers::collect() {
+  for (auto& [rank, worker] : running_) {
+    if (worker.process) worker.process->collect();
+  }
+  for (const auto& [seat, weak] : tables_) {
+    const auto table = weak.lock();
+    if (table && table->agent_side().is_due()) table->agent_side().collect();
+  }
+}
+
+bool Workers::is_behind() const {
+  return std::ranges::any_of(tables_, [](const auto& entry) {
+    const auto table = entry.second.lock();
+    return table && table->agent_side().is_behind();
+  });
+}
+
+bool Workers::are_all_waiting() const {
+  return std::ranges::all_of(tables_, [](const auto& entry) {
+    const auto table = entry.second.lock();
+    return !table || table->agent_side().keeps_all_waiting();
+  });
+}
+
+void Workers::tick(Time now) {
+  for (const auto& [seat, weak] : tables_) {
+    const auto table = weak.lock();
+    if (!table) continue;
+    table->table().clock() = now;
+    table->agent_side().tell_lead();
+  }
+}
+
+void Workers::fail(std::string message) {
+  if (running_.empty()) return;
+  on_input_(input::WorkerSaid{running_.begin()->first, from_worker::Fail{std::move(message)}});
+}
+
+void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {
+  if (const auto* send = std::get_if<from_worker::Send>(&message)) {
+    const std::uint64_t ordinal = send->position.ordinal();
+    for (const Rank sender : Range<Rank>{rank, 1 + send->followers}) {
+      if (const auto found = running_.find(sender); found != running_.end()) {
+        found->second.ordinal = ordinal;
+      }
+    }
+  } else if (const auto* account = std::get_if<from_worker::Account>(&message)) {
+    worker.spent = account->spent;
+    if (account->fraction_done.value_or(0) > furthest_.fraction_done) {
+      furthest_ = {*account->fraction_done, std::chrono::steady_clock::now()};
+      if (!first_) first_ = furthest_;
+    }
+    return;
+  } else if (auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
+    auto& footprints = trails_[rank].footprints;
+    footprints.push_back(std::move(*footprint));
+    if (footprints.size() > kFootprintsKept) footprints.pop_front();
+    return;
+  } else if (const auto* hint = std::get_if<from_worker::Hint>(&message)) {
+    if (hints_.size() < kMaxHints) hints_.insert(hint->text);
+    return;
+  }
+  const bool is_doomed = evidence_recorder_ && evidence_recorder_->examine(rank, message);
+  on_input_(input::WorkerSaid{rank, std::move(message)});
+  if (!is_doomed) return;
+  stop(rank);
+  on_input_(input::WorkerEnded{rank, false, true, "was killed to force a rollback"});
+}
+
+void Workers::on_error_line(Rank rank, Worker& worker, std::string_view line) {
+  reporter_.relay(options_.settings.shape.pod_of(rank), rank, line);
+  worker.last_errors.emplace_back(line);
+  if (worker.last_errors.size() > kErrorLinesKept) worker.last_errors.pop_front();
+}
+
+void Workers::on_end(Rank rank, const Worker& worker, ProcessEnd end) {
+  input::WorkerEnded ended{rank, end.success(), end.signal == SIGKILL, end.describe()};
+  if (ended.killed) {
+    // The kernel would only kill it again, so this is not a fault to recover from without limit.
+    const std::uint64_t before = std::exchange(out_of_memory_kills_, out_of_memory_kills());
+    if (out_of_memory_kills_ > before) {
+      ended.killed = false;
+      ended.how = "was killed for lack of memory. Use more machines, or a smaller problem";
+    }
+  } else if (!worker.last_errors.empty()) {
+    ended.how += fmt::format(": {}", fmt::join(worker.last_errors, "\n"));
+  }
+  if (worker.table) worker.table->agent_side().dismiss(rank);
+  stop(rank);
+  on_input_(std::move(ended));
+}
+
+// The pace so far includes the time lost to faults, as the time to come will.
+std::optional<Forecast> Workers::forecast() const {
+  if (!first_) return std::nullopt;
+  Forecast forecast{furthest_.fraction_done};
+  const Duration elapsed = furthest_.time - first_->time;
+  if (elapsed >= std::chrono::seconds(1)) {
+    const double done = furthest_.fraction_done - first_->fraction_done;
+    const double times_longer = std::min((1 - furthest_.fraction_done) / done, 1e6);
+    forecast.time_left = std::chrono::duration_cast<Duration>(elapsed * times_longer);
+  }
+  return forecast;
+}
+
+void Workers::describe(AgentReport& report, Time now) {
+  std::map<Rank, TimeSpent> spent = spent_by_ended_;
+  for (auto& [rank, worker] : running_) {
+    if (!worker.has_started()) continue;
+    const bool has_moved = std::exchange(worker.reported_ordinal, worker.ordinal) != worker.ordinal;
+    if (has_moved || worker.moved == Time()) worker.moved = now;
+    add(spent[rank], worker.spent);
+    report.workers.push_back({rank, worker.process->pid(), worker.ordinal, now - worker.moved});
+  }
+  const auto holds_cells = [](const auto& rank) {
+    return rank.second.effort.stepping > Duration();
+  };
+  report.cell_holders = static_cast<std::uint32_t>(std::ranges::count_if(spent, holds_cells));
+  for (const auto& rank : spent) {
+    if (report.cell_holders == 0 || holds_cells(rank)) add(report.spent, rank.second);
+  }
+  report.forecast = forecast();
+  report.hints = hints_;
+}
+
+}  // namespace polder

@@ -1,0 +1,109 @@
+// The worker processes of one machine.
+#pragma once
+
+#include <deque>
+
+#include "agent/drill/evidence.hpp"
+#include "agent/fingerprint.hpp"
+#include "agent/host.hpp"
+#include "agent/options.hpp"
+#include "agent/output/reporter.hpp"
+#include "agent/workers/seat_table.hpp"
+#include "os/ipc/worker_process.hpp"
+#include "protocol/seating.hpp"
+
+namespace polder {
+
+// Passes on what matters to the protocol, and keeps what is only for people.
+class Workers {
+ public:
+  // After `on_ring`, and after any input, there may be something to collect.
+  Workers(asio::io_context& loop, Arena& arena, const AgentOptions& options,
+          std::map<std::string, std::string> environment, Reporter& reporter,
+          std::function<void(Input)> on_input, std::function<void()> on_ring);
+
+  void start(Rank rank);
+  void stop(Rank rank);
+  void stop_all();
+  void tell(Rank rank, ToWorker message);
+
+  // As in TableAgentSide, for the tables of all seats.
+  void collect();
+  bool is_behind() const;
+  bool are_all_waiting() const;
+
+  bool leave_a_core() const { return running_.size() < cores_; }
+
+  // Call it every few milliseconds.
+  void tick(Time now);
+
+  // Ends the job as a failing worker would. Does nothing on a machine without workers.
+  void fail(std::string message);
+
+  bool is_launching() const;
+
+  // Fills in the workers, their time, their forecast and their hints. It leaves out those not
+  // started yet.
+  void describe(AgentReport& report, Time now);
+
+ private:
+  // It outlives rollbacks.
+  struct Trail {
+    std::deque<from_worker::Footprint> footprints;
+    // Of the last round that its seat has passed. Later footprints may rest on an observed value
+    // that a crash takes back.
+    std::uint64_t settled = 0;
+  };
+
+  struct Worker {
+    std::shared_ptr<SeatTable> table;  // null under `polder check`, which must see every parcel
+    std::unique_ptr<WorkerProcess> process;  // null until it is launched
+    std::vector<ToWorker> unsent;            // until then
+    std::uint64_t ordinal = 0;
+    std::uint64_t reported_ordinal = 0;
+    Time moved;  // when a report last found a new ordinal
+    TimeSpent spent;
+    std::deque<std::string> last_errors;
+
+    bool has_started() const { return process && process->pid() != 0; }
+  };
+
+  struct Milestone {
+    double fraction_done = 0;
+    Time time;
+  };
+
+  std::shared_ptr<SeatTable> table_for(Rank rank);
+  void launch_soon();
+  void launch(Rank rank, Worker& worker);
+  void give_up(Rank rank, std::string_view why);
+  void on_start(Rank rank, const Worker& worker, const std::string& failure);
+  void on_message(Rank rank, Worker& worker, FromWorker message);
+  void on_error_line(Rank rank, Worker& worker, std::string_view line);
+  void on_end(Rank rank, const Worker& worker, ProcessEnd end);
+  std::optional<Forecast> forecast() const;
+
+  asio::io_context& loop_;
+  Arena& arena_;
+  const AgentOptions& options_;
+  std::map<std::string, std::string> environment_;  // of workers, on top of the agent's
+  Reporter& reporter_;
+  std::function<void(Input)> on_input_;
+  std::function<void()> on_ring_;
+  Seating seating_{options_.settings.shape, options_.settings.machines};
+  ProgramGuard program_{options_.program.front()};
+  Starter starter_{[this] { program_.check(); }};
+  std::map<Rank, Worker> running_;
+  std::map<Rank, Trail> trails_;
+  std::map<Seat, std::weak_ptr<SeatTable>> tables_;
+  std::size_t cores_ = usable_cores();
+  bool is_launching_ = false;
+  std::map<Rank, TimeSpent> spent_by_ended_;
+  std::set<std::string> hints_;
+  std::optional<Milestone> first_;
+  Milestone furthest_;
+  std::optional<EvidenceRecorder> evidence_recorder_;  // only under `polder check`
+  std::uint64_t out_of_memory_kills_ = 0;
+};
+
+}  // namespace polder

@@ -1,0 +1,18 @@
+// `polder check`: finds hidden state and non-determinism, by forcing rollbacks.
+#pragma once
+
+#include "cli/drill/trial.hpp"
+
+namespace polder {
+
+struct CheckOptions {
+  TrialOptions trial;
+  unsigned rollbacks = 50;  // of each pod
+};
+
+void add_check_flags(CLI::App& command, CheckOptions& options);
+
+// Returns the exit status: 0 if no run differed.
+int check_program(const CheckOptions& options);
+
+}  // namespace polder

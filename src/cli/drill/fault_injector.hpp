@@ -1,0 +1,47 @@
+// Strikes a `--local` job with one fault after another, each once the job has got over the last.
+// The seed fixes their kinds, places and lengths. Which superstep each one meets is up to timing.
+#pragma once
+
+#include <random>
+
+#include "agent/drill/network_faults.hpp"
+#include "cli/status/job_status.hpp"
+
+namespace polder {
+
+enum class Fault : std::uint8_t { kPause, kKill, kCrash, kFreeze, kCut, kDelay, kLoss };
+inline constexpr std::array kFaultNames{"pause", "kill", "crash", "freeze", "cut", "delay", "loss"};
+
+class FaultInjector {
+ public:
+  FaultInjector(std::uint64_t seed, std::vector<Fault> faults, Duration mean_gap,
+                std::filesystem::path network_faults_file);
+
+  void act(const JobStatus& job);
+
+  std::size_t strikes() const { return strikes_; }
+  bool may_have_lost_printer() const { return may_have_lost_printer_; }
+
+ private:
+  void strike(const JobStatus& job);
+  std::string injure(Fault fault, const MachineStatus& machine);
+  std::string disturb_network(Fault fault, const PodView& pod, const Member& machine);
+  void relent(const JobStatus& job);
+  Fault next_fault();
+  Duration between(Duration least, Duration most);
+
+  std::mt19937_64 random_;
+  std::vector<Fault> faults_;
+  Duration mean_gap_;
+  std::filesystem::path network_faults_file_;
+
+  std::optional<Time> strike_at_;
+  std::optional<Time> relent_at_;
+  std::optional<MachineId> paused_;
+  std::optional<MachineId> lost_;
+  std::uint64_t furthest_ = 0;  // the job's progress at the last strike
+  std::size_t strikes_ = 0;
+  bool may_have_lost_printer_ = false;
+};
+
+}  // namespace polder

@@ -1,0 +1,66 @@
+// What `polder drill` and `polder check` share: running the user's job, and comparing two runs.
+#pragma once
+
+#include <functional>
+
+#include "cli/status/job_status.hpp"
+#include "os/process/process.hpp"
+
+namespace CLI {
+class App;
+}
+
+namespace polder {
+
+struct TrialOptions {
+  std::vector<std::string> program;
+  std::string shape;
+  std::filesystem::path directory;
+  std::vector<std::filesystem::path> results;  // files and folders that the program writes
+};
+
+void add_trial_flags(CLI::App& command, TrialOptions& options);
+
+struct Trial {
+  ProcessEnd end;
+  std::string last_words;  // of `polder run`
+  std::vector<std::string> lines;
+  std::map<std::string, Digest> files;
+  JobStatus status;
+  Duration time{};
+};
+
+// Runs the same program several times, each in a subfolder of its own.
+class Trials {
+ public:
+  struct Recipe {
+    std::string name;
+    std::vector<std::string> flags;
+    std::map<std::string, std::string> environment;
+    std::function<void(const JobStatus&)> watch;  // called many times a second
+  };
+
+  // Throws UsageError if a result or a run is already there, as it could be mistaken for ours.
+  explicit Trials(const TrialOptions& options);
+  Trials(const Trials&) = delete;
+  Trials& operator=(const Trials&) = delete;
+  ~Trials();  // removes the folder, unless the user named it
+
+  const std::filesystem::path& directory() const { return directory_; }
+
+  // Moves the results into the run's folder afterwards. Throws if the user interrupts it, and
+  // UsageError if the job is refused.
+  Trial run(const Recipe& recipe) const;
+
+ private:
+  const TrialOptions& options_;
+  std::filesystem::path directory_;
+};
+
+// In words, the first way in which `other` differs. With `may_repeat`, its output may go back to an
+// earlier line, as when the machine that prints is lost.
+std::optional<std::string> difference(const Trial& calm, const Trial& other, bool may_repeat);
+
+std::size_t count_rollbacks(const JobStatus& job);
+
+}  // namespace polder

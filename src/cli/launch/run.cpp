@@ -1,0 +1,184 @@
+#include "cli/launch/run.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "agent/agent.hpp"
+#include "agent/disk/lock.hpp"
+#include "agent/host.hpp"
+#include "agent/signals.hpp"
+#include "cli/launch/local_launcher.hpp"
+#include "cli/launch/progress_display.hpp"
+#include "cli/remote/launcher.hpp"
+#include "cli/status/status_text.hpp"
+#include "cli/terminal.hpp"
+#include "control/keepers/etcd_program.hpp"
+#include "model/errors.hpp"
+#include "os/files/files.hpp"
+#include "os/net/address.hpp"
+#include "os/net/job_key.hpp"
+#include "os/process/process.hpp"
+
+namespace polder {
+namespace {
+
+constexpr std::uint64_t kLeastWorkerBytes = std::uint64_t{2} << 20;
+
+// A worker's own state, and an older and a newer save of both itself and its partner.
+constexpr std::uint64_t kCopiesOfState = 5;
+
+std::string memory_budget(const RunOptions& options, const Settings& settings) {
+  const std::size_t workers = workers_on_host(options, settings);
+  const std::uint64_t available = available_memory_bytes();
+  const std::uint64_t least = kMemoryReserveBytes + workers * kLeastWorkerBytes;
+  if (available < least) {
+    throw UsageError(fmt::format(
+        "too little memory: {} workers need {} or more, and this host has {} available. Use more "
+        "hosts, or a smaller --shape",
+        workers, format_bytes(least), format_bytes(available)));
+  }
+  const std::uint64_t room = available - least;
+  const std::uint64_t agents = launches_locally(options) ? settings.machines : 1;
+  const std::uint64_t log_each = settings.protect ? settings.log_budget_bytes : 0;
+  const std::uint64_t logs = std::min(log_each, room / 4 / agents) * agents;
+  const std::uint64_t state = (room - logs) / workers / (settings.protect ? kCopiesOfState : 1);
+  std::string text = fmt::format(
+      "memory budget: {} available here, enough for {} of state in each "
+      "of {}",
+      format_bytes(available), format_bytes(state), counted(workers, "worker"));
+  if (settings.protect) text += fmt::format(", with its saves and {} of logs", format_bytes(logs));
+  return text;
+}
+
+int exit_status(const std::optional<Ending>& ending) {
+  return ending ? exit_status(ending->outcome) : 0;
+}
+
+// Its agents may be being killed just now. Throws UsageError if the run goes on without its
+// launcher.
+JobStatus await_earlier_run(const std::filesystem::path& directory) {
+  const auto is_awake = [](const MachineStatus& machine) {
+    return machine.present && !machine.paused;
+  };
+  JobStatus job;
+  const auto is_over = [&] {
+    job = read_job_status(directory).value_or(JobStatus());
+    return job.has_ended() || std::ranges::none_of(job.machines, is_awake);
+  };
+  if (await_exit(is_over)) return job;
+  throw UsageError(fmt::format(
+      "the job in {0} is still running. See `polder status --dir {0}`, or end it with `polder "
+      "stop --dir {0}`",
+      directory.string()));
+}
+
+// Clears away what an earlier run left of its status and its frozen machines.
+void take_over(const std::filesystem::path& directory) {
+  remove_report(directory);
+  const JobStatus job = await_earlier_run(directory);
+  for (const MachineStatus& machine : job.machines) {
+    if (machine.report.remote_host.empty()) {
+      if (machine.present) ::killpg(machine.report.group, SIGKILL);
+    } else if (machine.report.host == host_name() && DirectoryLock::is_held(machine.directory)) {
+      ::kill(machine.report.pid, SIGUSR2);
+    }
+  }
+  for (const auto& [number, path] : machine_directories(directory)) {
+    const DirectoryLock has_exited(path);
+    remove_report(path);
+  }
+}
+
+void prepare_archive(const RunOptions& options) {
+  const std::filesystem::path& archive = options.archive;
+  if (options.job_directory && !is_directory(archive)) {  // although its launcher has made it
+    throw UsageError(fmt::format("{} does not see --archive {}. Give a folder that all hosts share",
+                                 options.name, archive.string()));
+  }
+  claim_folder(archive, FolderUse::kArchive);
+  if (::access(archive.c_str(), W_OK | X_OK) != 0) {
+    throw UsageError(fmt::format("cannot use {} as --archive: {}", archive.string(),
+                                 std::generic_category().message(errno)));
+  }
+}
+
+// A job whose lines did not all reach its standard output has not done what it was asked to.
+std::optional<Ending> checking_output(const std::filesystem::path& directory,
+                                      const std::function<std::optional<Ending>()>& run) {
+  const std::filesystem::path refuge = directory / kUnreadOutputFile;
+  std::error_code missing;
+  const std::uintmax_t before = std::filesystem::file_size(refuge, missing);
+  std::optional<Ending> ending = run();
+  if (!ending || ending->outcome != Outcome::kFinished) return ending;
+  if (std::filesystem::file_size(refuge, missing) == before) return ending;
+  return Ending{Outcome::kFailed,
+                fmt::format("the program finished, but standard output did not take all its lines. "
+                            "The rest are in {}",
+                            refuge.string())};
+}
+
+// Launches the job, and again after each halt that --resume-attempts covers.
+Ending launch(const RunOptions& options, Settings settings, const std::optional<Fleet>& fleet) {
+  for (unsigned attempts = options.resume_attempts;; --attempts) {
+    Ending ending =
+        checking_output(options.directory, [&] {
+          return fleet ? run_remotely(options, settings, *fleet) : run_locally(options, settings);
+        }).value();
+    if (attempts == 0 || !is_resumable(ending) || signals().stop || signals().terminate) {
+      return ending;
+    }
+    terminal().say(ending.remains == Remains::kNothing
+                       ? describe(ending)
+                       : fmt::format("halted: {}. Resuming", ending.reason));
+    take_over(options.directory);
+    settings.start_over = false;
+  }
+}
+
+}  // namespace
+
+int run_job(RunOptions options) {
+  std::optional<Fleet> fleet;
+  if (launches_remotely(options)) {
+    fleet = assemble_fleet(options);
+    options.machines = fleet->machines;
+    options.lone = fleet->is_lone;
+  }
+  const Settings settings = settings_of(options);
+  find_program(options.program.front());
+  // Under `--local` the launcher checks for all its agents.
+  const bool is_local_agent = options.job_directory && options.job_directory != options.directory;
+  if (!settings.lone && !fleet && !is_local_agent) control::check_etcd(control::find_etcd());
+  if (!options.archive.empty()) prepare_archive(options);
+  raise_descriptor_limit();
+  catch_signals();
+
+  std::optional<AgentOptions> agent;
+  if (!fleet && !launches_locally(options)) {
+    agent = agent_options_of(options);
+    JobKey::load(agent->key_file);
+  }
+  if (options.job_directory) {
+    const DirectoryLock lock(options.directory);
+    return exit_status(run_agent(*agent));  // its launcher does the talking
+  }
+
+  const std::string opening = fleet ? describe(*fleet) : memory_budget(options, settings);
+  claim_folder(options.directory, agent ? FolderUse::kMachine : FolderUse::kJob);
+  const DirectoryLock lock(options.directory);
+  terminal().set_refuge(options.directory / kUnreadMessagesFile);
+  take_over(options.directory);
+  ProgressDisplay progress_display(options, settings);
+  terminal().say(opening);
+  progress_display.start();
+  const std::optional<Ending> ending =
+      agent ? checking_output(options.directory, [&] { return run_agent(*agent); })
+            : launch(options, settings, fleet);
+  progress_display.finish();
+  terminal().say(ending ? describe(*ending) : "drained: the job goes on without this machine");
+  return exit_status(ending);
+}
+
+}  // namespace polder

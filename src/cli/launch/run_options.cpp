@@ -1,0 +1,320 @@
+#include "cli/launch/run_options.hpp"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+
+#include "agent/host.hpp"
+#include "control/control.hpp"
+#include "model/errors.hpp"
+#include "os/net/address.hpp"
+
+namespace polder {
+namespace {
+
+constexpr unsigned kMaxLocalMachines = 2048;
+constexpr unsigned kMaxMachines = 1 << 20;
+
+CLI::Validator between(double least, double most) {
+  return {[=](const std::string& text) {
+            char* end = nullptr;
+            const double number = std::strtod(text.c_str(), &end);
+            if (*end == '\0' && number >= least && number <= most) return std::string();
+            return fmt::format("give a number from {} to {}, not '{}'", least, most, text);
+          },
+          ""};
+}
+
+void add_job_flags(CLI::App& app, RunOptions& options) {
+  const auto add_seconds = [&](const char* flag, auto& value, Duration usual, const char* help) {
+    app.add_option(flag, value, fmt::format("{} (default {})", help, seconds(usual)))
+        ->type_name("SECONDS")
+        ->check(between(0.05, 1e8));
+  };
+  app.option_defaults()->group("The job");
+  app.add_option("--shape", options.shape, "Group sizes from the outside in: 4x6 is 4 pods of 6")
+      ->type_name("SHAPE")
+      ->required();
+  app.add_option("--dir", options.directory, "Holds saves and history. Use it again to resume")
+      ->type_name("DIR")
+      ->required();
+  app.add_option("--protect", options.protect, "off: no saves or logs, so any crash ends the job")
+      ->type_name("on|off")
+      ->check(CLI::IsMember({"on", "off"}).description(""));
+  app.add_option("--replace-slow", options.replace_slow,
+                 "off: no spare takes a slow machine's ranks")
+      ->type_name("on|off")
+      ->check(CLI::IsMember({"on", "off"}).description(""));
+  app.add_option("--save-every", options.save_every, "Fix an interval, as in pod=1 or job=10")
+      ->type_name("LEVEL=N")
+      ->allow_extra_args(false)
+      ->delimiter(',');
+  app.add_option("--log-budget", options.log_budget_bytes, "For each machine (default 1GiB)")
+      ->type_name("SIZE")
+      ->transform(CLI::AsSizeValue(false).description(""));
+  add_seconds("--cut-off-after", options.cut_off_seconds, Settings().cut_off,
+              "How long a cut is waited out");
+  add_seconds("--dead-after", options.dead_after_seconds, Settings().dead_after,
+              "Silence that counts as a crash");
+  add_seconds("--crash-every", options.crash_gap_seconds, Settings().expected_crash_gap,
+              "Expected, in the whole fleet");
+
+  app.option_defaults()->group("Resuming");
+  app.add_option("--resume-attempts", options.resume_attempts, "Resume by itself after a halt")
+      ->type_name("N")
+      ->check(between(0, 1e6));
+  app.add_option("--archive", options.archive, "Also keep job saves here, on shared storage")
+      ->type_name("DIR");
+  app.add_flag("--start-over", options.start_over, "Ignore the saves in --dir");
+  app.add_flag("--accept-changed-program", options.accept_changed_program,
+               "Resume with a program that was rebuilt, as after an upgrade");
+  app.add_flag("--without-majority", options.without_majority,
+               "Resume although most machines are gone. Be sure that they are");
+}
+
+void add_machine_flags(CLI::App& app, RunOptions& options) {
+  app.option_defaults()->group("Machines on this host");
+  auto* local = app.add_option("--local", options.local, "Run N machines here (default 1)")
+                    ->type_name("N")
+                    ->check(between(1, kMaxLocalMachines));
+  app.add_option("--spares", options.spares, "And this many spares")
+      ->type_name("N")
+      ->check(between(0, kMaxLocalMachines));
+  app.add_flag("--no-respawn", options.no_respawn, "Do not start a lost machine again");
+
+  app.option_defaults()->group("One machine of a cluster");
+  app.add_option("--machines", options.machines, "How many the job needs. The rest are spares")
+      ->type_name("N")
+      ->check(between(1, kMaxMachines))
+      ->excludes(local);
+  app.add_option("--join", options.join, "A few of the machines, as in a,b,c. The same on all")
+      ->type_name("HOST[:PORT]")
+      ->allow_extra_args(false)
+      ->delimiter(',')
+      ->excludes(local);
+  app.add_option("--key", options.key_file, "From `polder keygen`")->type_name("FILE");
+  app.add_option("--address", options.address, "How others reach it (default: as routed to --join)")
+      ->type_name("HOST");
+  app.add_option(
+         "--port", options.port,
+         fmt::format("The first of its {} ports (default {})", kPortsPerAgent, kDefaultPort))
+      ->type_name("PORT")
+      ->check(between(1, 65536 - kPortsPerAgent));
+  app.add_option("--domain", options.domain, "Its failure domain (default: its address)")
+      ->type_name("NAME");
+  app.add_option("--name", options.name, "In messages (default: its host name)")->type_name("NAME");
+  app.add_flag("--standby", options.standby, "Be a spare if the job can do without it");
+
+  app.option_defaults()->group("");
+  app.add_option("--job-dir", options.job_directory);
+  app.add_option("--hints", options.hints)->allow_extra_args(false)->delimiter(',');
+  app.add_flag("--lone", options.lone);
+  app.add_flag("--crowded", options.crowded);
+  app.add_option("--overload", options.overload)->check(between(1, kMaxOverload));
+  app.add_option("--watched-pods", options.watched_pods)->check(CLI::PositiveNumber);
+}
+
+void add_host_flags(CLI::App& app, RunOptions& options) {
+  app.option_defaults()->group("Machines on other hosts, over ssh or in a Slurm allocation");
+  app.add_option("--hosts", options.host_file, "One host a line. Not needed under Slurm")
+      ->type_name("FILE")
+      ->excludes("--local", "--join");
+  app.add_option("--ssh", options.ssh, "As in 'ssh -p 2222' (default ssh)")
+      ->type_name("COMMAND")
+      ->needs("--hosts");
+  app.add_option("--scratch", options.scratch, "For saves, on each host (default: in --dir)")
+      ->type_name("DIR");
+  app.add_option("--collect", options.collect, "Bring here what the program writes in this folder")
+      ->type_name("DIR");
+  app.add_option("--env", options.variables, "Pass this variable on to the hosts")
+      ->type_name("NAME")
+      ->allow_extra_args(false)
+      ->delimiter(',');
+}
+
+void add_watching_flags(CLI::App& app, RunOptions& options) {
+  app.option_defaults()->group("Watching");
+  app.add_option("--page", options.page, "Status page and metrics (default: a free loopback port)")
+      ->type_name("[HOST:]PORT|off");
+  app.add_flag("--summary", options.summary, "At the end, say where the time went");
+  app.add_option("--trace", options.trace_file, "Write the same as a Perfetto trace")
+      ->type_name("FILE");
+}
+
+std::optional<std::uint64_t> parse_number(std::string_view text) {
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc() || end != text.end()) return std::nullopt;
+  return number;
+}
+
+std::pair<Level, std::uint64_t> parse_interval(std::string_view text, const Shape& shape) {
+  const std::size_t equals = text.find('=');
+  const std::string_view name = text.substr(0, equals);
+  const auto interval = parse_number(text.substr(equals + 1));
+  auto level = parse_number(name);
+  if (name == "job") level = index(kJobLevel);
+  if (name == "pod") level = index(shape.pod_level());
+  if (equals == text.npos || !level || *level >= shape.depth() || interval.value_or(0) == 0) {
+    throw UsageError(fmt::format(
+        "bad --save-every '{}': give job, pod or a level from 0 to {}, and a number of supersteps, "
+        "as in pod=100",
+        text, shape.depth() - 1));
+  }
+  return {static_cast<Level>(*level), *interval};
+}
+
+Duration from_seconds(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+void check_form(const RunOptions& options) {
+  if (options.program.empty()) throw UsageError("name the program last, as in `-- ./model`");
+  if (!options.archive.empty() && options.protect == "off") {
+    throw UsageError("with --protect off there are no saves for --archive to keep");
+  }
+  if (launches_remotely(options)) {
+    if (options.key_file.empty() && options.address.empty() && options.domain.empty()) return;
+    throw UsageError("--key, --address and --domain need --join. A launcher chooses them itself");
+  }
+  if (!options.join.empty() && !(options.collect.empty() && options.scratch.empty())) {
+    throw UsageError("--collect and --scratch need --hosts or Slurm, and do not go with --join");
+  }
+  if (launches_locally(options)) {
+    if (options.machines > 1) {
+      throw UsageError(
+          "--machines needs --join and --key, or --hosts. For machines on this host, use --local");
+    }
+    if (options.local <= 1 && options.spares > 0) {
+      throw UsageError(
+          "a job of one machine cannot use spares. Give --local 3 or more for each pod");
+    }
+    return;
+  }
+  if (options.machines == 0) throw UsageError("--join needs --machines: how many the job runs on");
+  if (options.key_file.empty()) {
+    throw UsageError("--join needs --key. Make one with `polder keygen FILE`, for all machines");
+  }
+  if (options.spares > 0 || options.no_respawn) {
+    throw UsageError(
+        "--spares and --no-respawn need --local. In a cluster, those beyond --machines are spares");
+  }
+}
+
+}  // namespace
+
+void add_run_flags(CLI::App& command, RunOptions& options) {
+  add_job_flags(command, options);
+  add_machine_flags(command, options);
+  add_host_flags(command, options);
+  add_watching_flags(command, options);
+}
+
+bool launches_locally(const RunOptions& options) {
+  return !options.job_directory && !launches_remotely(options) &&
+         (options.join.empty() || options.machines == 1);
+}
+
+bool launches_remotely(const RunOptions& options) {
+  if (options.job_directory || options.local > 0 || !options.join.empty()) return false;
+  const char* nodes = std::getenv("SLURM_JOB_NUM_NODES");
+  return !options.host_file.empty() || (nodes && parse_number(nodes) > 1U);
+}
+
+std::size_t workers_on_host(const RunOptions& options, const Settings& settings) {
+  const std::size_t ranks = settings.shape.rank_count();
+  const bool launches = launches_locally(options) || launches_remotely(options);
+  return launches ? ranks : (ranks + settings.machines - 1) / settings.machines;
+}
+
+std::size_t founders_for(const Settings& settings) {
+  constexpr std::size_t kFounders = 3;
+  return settings.lone || settings.machines < kFounders ? 1 : kFounders;
+}
+
+Settings settings_of(const RunOptions& options) {
+  check_form(options);
+  Settings settings{.shape = Shape::parse(options.shape),
+                    .machines = std::max({options.local, options.machines, 1U}),
+                    .protect = options.protect == "on",
+                    .log_budget_bytes = options.log_budget_bytes,
+                    .cut_off = from_seconds(options.cut_off_seconds),
+                    .expected_crash_gap = from_seconds(options.crash_gap_seconds),
+                    .start_over = options.start_over,
+                    .accept_changed_program = options.accept_changed_program,
+                    .without_majority = options.without_majority,
+                    .watched_pods = options.watched_pods};
+  // Machines that share a host are as fast as each other.
+  if (options.replace_slow == "off" || launches_locally(options)) settings.slow_after.reset();
+  settings.lone = options.lone || settings.machines == 1;
+  if (settings.lone) settings.machines = settings.shape.pod_count();
+  if (launches_locally(options) && settings.machines > kMaxLocalMachines) {
+    throw UsageError(fmt::format("one host runs at most {} pods", kMaxLocalMachines));
+  }
+  settings.crowded = options.crowded || workers_on_host(options, settings) > usable_cores();
+  settings.overload = launches_locally(options)
+                          ? overload_of(settings.shape.rank_count(), usable_cores())
+                          : options.overload;
+  // While thousands of processes start or exit, the kernel keeps some cores for most of a second.
+  settings.dead_after = options.dead_after_seconds ? from_seconds(*options.dead_after_seconds)
+                                                   : settings.dead_after * settings.overload;
+  for (const std::string& text : options.save_every) {
+    const auto [level, interval] = parse_interval(text, settings.shape);
+    std::uint64_t& fixed = settings.save_every.try_emplace(level, interval).first->second;
+    fixed = std::min(fixed, interval);  // in a job of one pod, `job` and `pod` are one level
+  }
+  check(settings);
+  return settings;
+}
+
+AgentOptions agent_options_of(const RunOptions& options) {
+  const Settings settings = settings_of(options);
+  const std::string host = options.address.empty() ? ip_towards(options.join) : options.address;
+  Member member{.name = options.name,
+                .address = format_address({host, options.port.value_or(kDefaultPort)}),
+                .domain = options.domain.empty() ? host : options.domain};
+  if (!parse_address(member.address)) {
+    throw UsageError(fmt::format("bad --address '{}': give a host name or an IP address", host));
+  }
+  if (member.name.empty()) {
+    member.name = options.port ? fmt::format("{}:{}", host_name(), *options.port) : host_name();
+  }
+  return {settings,
+          options.program,
+          member,
+          options.standby,
+          options.join,
+          options.hints,
+          options.key_file,
+          options.directory,
+          options.job_directory,
+          options.resume_attempts,
+          options.archive};
+}
+
+std::vector<std::string> flags_for(const Settings& settings) {
+  std::vector<std::string> flags{
+      "--shape=" + settings.shape.text(),
+      fmt::format("--machines={}", settings.machines),
+      fmt::format("--protect={}", settings.protect ? "on" : "off"),
+      fmt::format("--replace-slow={}", settings.slow_after ? "on" : "off"),
+      fmt::format("--log-budget={}", settings.log_budget_bytes),
+      fmt::format("--cut-off-after={}", seconds(settings.cut_off)),
+      fmt::format("--dead-after={}", seconds(settings.dead_after)),
+      fmt::format("--crash-every={}", seconds(settings.expected_crash_gap))};
+  for (const auto& [level, interval] : settings.save_every) {
+    flags.push_back(fmt::format("--save-every={}={}", index(level), interval));
+  }
+  if (settings.start_over) flags.emplace_back("--start-over");
+  if (settings.accept_changed_program) flags.emplace_back("--accept-changed-program");
+  if (settings.without_majority) flags.emplace_back("--without-majority");
+  if (settings.lone) flags.emplace_back("--lone");
+  if (settings.crowded) flags.emplace_back("--crowded");
+  if (settings.overload > 1) flags.push_back(fmt::format("--overload={}", settings.overload));
+  if (const auto pods = settings.watched_pods)
+    flags.push_back(fmt::format("--watched-pods={}", *pods));
+  return flags;
+}
+
+}  // namespace polder

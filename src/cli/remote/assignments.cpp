@@ -1,0 +1,164 @@
+#include "cli/remote/assignments.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <asio/ip/address.hpp>
+#include <fstream>
+#include <random>
+
+#include "cli/launch/ports.hpp"
+#include "control/control.hpp"
+#include "model/errors.hpp"
+#include "os/files/files.hpp"
+#include "os/net/address.hpp"
+#include "os/net/job_key.hpp"
+
+namespace polder::remote {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kMarker = ".polder-collect-";
+
+// Slurm jobs may share nodes, so each takes its ports from one of these blocks.
+constexpr unsigned kPortBlocks = 96;
+constexpr unsigned kPortsPerBlock = 256;
+
+// A login over ssh starts with none of the user's variables. These decide what program runs.
+std::map<std::string, std::string> environment_for(const RunOptions& options) {
+  std::map<std::string, std::string> environment;
+  for (const char* name : {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "OMP_NUM_THREADS"}) {
+    if (const char* value = std::getenv(name)) environment[name] = value;
+  }
+  for (const std::string& name : options.variables) {
+    const char* value = std::getenv(name.c_str());
+    if (!value) throw UsageError(fmt::format("--env {}: no variable of that name is set", name));
+    environment[name] = value;
+  }
+  return environment;
+}
+
+// A new key shuts out whatever is left of an earlier run.
+std::string new_key(const fs::path& path) {
+  fs::remove(path);
+  JobKey::generate().save(path);
+  return read_file(path);
+}
+
+bool is_numeric(const std::string& host) {
+  std::error_code not_numeric;
+  asio::ip::make_address(host, not_numeric);
+  return !not_numeric;
+}
+
+bool lies_within(const fs::path& inner, const fs::path& outer) {
+  return *fs::weakly_canonical(inner).lexically_proximate(fs::weakly_canonical(outer)).begin() !=
+         "..";
+}
+
+void mark_for_collecting(Order& order, const fs::path& folder) {
+  order.collect = fs::absolute(folder);
+  if (lies_within(order.scratch, order.collect)) {
+    throw UsageError(
+        "--collect would take in the saves too. Give the results a folder of their own");
+  }
+  order.marker = fmt::format("{}{:08x}", kMarker, std::random_device()());
+  std::error_code ignored;
+  fs::create_directories(folder, ignored);
+  for (const fs::path& path : fs::directory_iterator(folder, ignored)) {
+    if (path.filename().native().starts_with(kMarker)) fs::remove(path);  // of a killed launcher
+  }
+  if (!std::ofstream(folder / order.marker)) {
+    throw UsageError(fmt::format("cannot write to --collect {}", folder.string()));
+  }
+}
+
+}  // namespace
+
+Assignments::Assignments(const RunOptions& options, const Settings& settings, const Fleet& fleet)
+    : options_(options),
+      settings_(settings),
+      fleet_(fleet),
+      common_{
+          .program = options.program,
+          .environment = environment_for(options),
+          .working_directory = fs::current_path(),
+          .scratch = fs::absolute(options.scratch.empty() ? options.directory : options.scratch),
+          .key = new_key(options.directory / kKeyFile),
+          .run = fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()())} {
+  std::vector<std::string> hosts;
+  for (const AgentSlot& agent_slot : std::span(fleet.agent_slots).first(founders_for(settings))) {
+    hosts.push_back(fleet.is_lone      ? kLoopback
+                    : fleet.uses_slurm ? agent_slot.host.address
+                                       : address_for_ssh(options.ssh, agent_slot.host));
+  }
+  // `localhost` is this host to the user, and would be each host to itself.
+  std::vector<std::string> others;
+  std::ranges::remove_copy_if(hosts, std::back_inserter(others), is_loopback);
+  const auto is_far = [](const AgentSlot& agent_slot) {
+    return !is_loopback(agent_slot.host.name);
+  };
+  const auto far = std::ranges::find_if(fleet.agent_slots.begin() + std::ssize(hosts),
+                                        fleet.agent_slots.end(), is_far);
+  if (others.empty() && !fleet.is_lone && far != fleet.agent_slots.end())
+    others.push_back(far->host.name);
+  spans_hosts_ = !others.empty();
+  for (std::size_t agent_slot = 0; agent_slot < hosts.size(); ++agent_slot) {
+    const std::string host =
+        spans_hosts_ && is_loopback(hosts[agent_slot]) ? ip_towards(others) : hosts[agent_slot];
+    founders_.push_back(format_address({host, port_of(fleet.agent_slots[agent_slot])}));
+  }
+  if (!options.collect.empty()) mark_for_collecting(common_, options.collect);
+}
+
+Assignments::~Assignments() {
+  std::error_code ignored;
+  if (!common_.marker.empty()) fs::remove(fs::path(common_.collect) / common_.marker, ignored);
+}
+
+std::uint16_t Assignments::port_of(const AgentSlot& agent_slot) const {
+  const char* job = fleet_.uses_slurm ? std::getenv("SLURM_JOB_ID") : nullptr;
+  const unsigned block = job ? std::strtoul(job, nullptr, 10) % kPortBlocks : 0;
+  return options_.port.value_or(kDefaultPort + block * kPortsPerBlock) +
+         agent_slot.place * kPortsPerAgent;
+}
+
+Assignment Assignments::make(const AgentSlot& agent_slot, Settings settings, bool standby) const {
+  const Host& host = agent_slot.host;
+  Assignment assignment{
+      host.name, fleet_.uses_slurm ? relay_over_slurm(host) : relay_over_ssh(options_.ssh, host),
+      common_};
+  Order& order = assignment.order;
+  order.name = agent_slot.name;
+  order.workers_on_host = agent_slot.workers_on_host;
+  order.run_age = std::chrono::steady_clock::now() - began_;
+  settings.crowded = false;  // only the host can tell
+  order.flags = flags_for(settings);
+  const auto add = [&](std::string flag) { order.flags.push_back(std::move(flag)); };
+  add("--domain=" + host.name);
+  add(fmt::format("--port={}", port_of(agent_slot)));
+  if (fleet_.agent_slots.size() > 1) add(fmt::format("--join={}", fmt::join(founders_, ",")));
+  if (fleet_.is_lone) {
+    add(fmt::format("--address={}", kLoopback));
+  } else if (is_numeric(host.name) && !(spans_hosts_ && is_loopback(host.name))) {
+    add("--address=" + host.name);
+  }
+  if (!options_.archive.empty()) add("--archive=" + options_.archive.string());
+  if (standby) add("--standby");
+  return assignment;
+}
+
+Assignment Assignments::first(std::size_t agent_slot) const {
+  return make(fleet_.agent_slots.at(agent_slot), settings_, agent_slot >= fleet_.machines);
+}
+
+Assignment Assignments::again(std::size_t agent_slot, const std::vector<std::string>& hints) const {
+  Settings settings = settings_;
+  settings.start_over = false;  // that was meant for the saves of earlier runs
+  Assignment assignment = make(fleet_.agent_slots.at(agent_slot), settings, true);
+  for (const std::string& hint : hints) assignment.order.flags.push_back("--hints=" + hint);
+  return assignment;
+}
+
+}  // namespace polder::remote

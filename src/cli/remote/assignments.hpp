@@ -1,0 +1,36 @@
+// Turns a launcher's options into an assignment for each of its stand-ins, for one run.
+#pragma once
+
+#include "cli/remote/fleet.hpp"
+#include "cli/remote/stand_in.hpp"
+
+namespace polder::remote {
+
+class Assignments {
+ public:
+  // Makes the run's key, and marks the collected folder for as long as it exists.
+  Assignments(const RunOptions& options, const Settings& settings, const Fleet& fleet);
+  ~Assignments();
+
+  Assignment first(std::size_t agent_slot) const;
+
+  // For a lost agent's successor. The founders may be gone by now, so it gets other addresses too.
+  Assignment again(std::size_t agent_slot, const std::vector<std::string>& hints) const;
+
+  // The first slots hold the founders.
+  std::size_t founder_count() const { return founders_.size(); }
+
+ private:
+  Assignment make(const AgentSlot& agent_slot, Settings settings, bool standby) const;
+  std::uint16_t port_of(const AgentSlot& agent_slot) const;
+
+  const RunOptions& options_;
+  const Settings& settings_;
+  const Fleet& fleet_;
+  Time began_ = std::chrono::steady_clock::now();
+  Order common_;
+  std::vector<std::string> founders_;
+  bool spans_hosts_ = false;  // so that a loopback address is of no use
+};
+
+}  // namespace polder::remote

@@ -1,0 +1,346 @@
+#include "cli/status/job_status.hpp"
+
+#include <fmt/core.h>
+#include <sysexits.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "agent/disk/lock.hpp"
+#include "agent/host.hpp"
+#include "cli/status/remains.hpp"
+#include "os/net/address.hpp"
+
+namespace polder {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+// Nobody evicts a spare, so one that is paused for this long is given up here.
+constexpr Duration kSpareSilence = 3s;
+constexpr Duration kNoticeableWait = 1s;
+
+// Of an agent on another host, only its reports can be seen.
+constexpr Duration kPausedSilence = 2s;
+constexpr Duration kAbsentSilence = 10s;
+
+struct Holder {
+  pid_t pid = 0;
+  ProcessState state = ProcessState::kUnseen;
+};
+
+std::optional<Holder> holder_of(const fs::path& directory) {
+  const std::optional<pid_t> pid = DirectoryLock::holder(directory);
+  if (!pid) return std::nullopt;
+  const ProcessState state = state_of_process(*pid);
+  // It is either out of this host's sight, or has been reaped since.
+  if (state == ProcessState::kUnseen && DirectoryLock::holder(directory) != pid)
+    return std::nullopt;
+  return Holder{*pid, state};
+}
+
+Duration silence_of(const AgentReport& report) {
+  return report.remote_host.empty() ? Duration()
+                                    : std::chrono::system_clock::now() - report.written;
+}
+
+std::optional<MachineStatus> read_machine_status(const fs::path& directory) {
+  // In this order, an agent that exits just now is never taken for one that died without a word.
+  const std::optional<Holder> holder = holder_of(directory);
+  std::optional<AgentReport> report = read_report(directory);
+  if (!report) return std::nullopt;
+
+  // The next run takes the lock before it can remove the report.
+  const bool is_held = holder && holder->pid == report->pid;
+  // On another host, that id means another process.
+  const auto state = is_held && report->host == host_name() ? holder->state : ProcessState::kUnseen;
+  const bool is_stopped = state == ProcessState::kStopped;
+  const bool is_over = report->left || state == ProcessState::kDying;
+  const Duration silence = silence_of(*report);
+  const bool present = is_held && !is_over && silence < kAbsentSilence;
+  return MachineStatus{.directory = fs::absolute(directory).lexically_normal(),
+                       .report = std::move(*report),
+                       .present = present,
+                       .paused = present && (is_stopped || silence > kPausedSilence),
+                       .exiting = is_held && is_over && !is_stopped};
+}
+
+bool holds(const PodView& view, MachineId machine) {
+  return std::ranges::count(view.seats, machine, &Member::id) > 0 ||
+         (view.leaving && view.leaving->id == machine);
+}
+
+// The newest view wins. Within it, the pod's leader knows best, and then whoever wrote last.
+PodStatus merge_pod(const std::vector<MachineStatus>& machines, Pod pod) {
+  const auto authority = [pod](const AgentReport& report) {
+    const PodView& view = report.status.pods[index(pod)].view;
+    const bool leads = !view.seats.empty() && view.seats.front().id == report.member.id;
+    return std::tuple(!view.seats.empty(), view.number, leads, report.written);
+  };
+  const AgentReport* best = nullptr;
+  Position saved;
+  for (const MachineStatus& machine : machines) {
+    const AgentReport& report = machine.report;
+    if (index(pod) >= report.status.pods.size()) continue;
+    if (!best || authority(report) > authority(*best)) best = &report;
+    const Position& claimed = report.status.pods[index(pod)].saved;
+    if (claimed.ordinal() > saved.ordinal()) saved = claimed;
+  }
+  PodStatus merged = best ? best->status.pods[index(pod)] : PodStatus();
+  merged.saved = saved;
+  if (merged.position.ordinal() < saved.ordinal()) merged.position = saved;
+  return merged;
+}
+
+bool is_live(const MachineStatus& machine, const JobStatus& job) {
+  if (!machine.present) return false;
+  const AgentReport& report = machine.report;
+  if (is_seated(job, report.member.id)) return true;
+  if (report.status.pod) return false;  // evicted, and it does not know yet
+  return !machine.paused || std::chrono::system_clock::now() - report.written < kSpareSilence;
+}
+
+// A pod is the last to know that it has lost a copy.
+void account_for_absent_members(JobStatus& job, bool is_local) {
+  std::set<MachineId> known;
+  for (const MachineStatus& machine : job.machines) {
+    if (machine.live || machine.report.ending) known.insert(machine.report.member.id);
+  }
+  for (PodStatus& pod : job.pods) {
+    for (const Member& member : pod.view.seats) {
+      if (known.contains(member.id)) continue;
+      if (is_local) {
+        pod.is_protected = false;
+      } else if (std::ranges::count(job.elsewhere, member) == 0) {
+        job.elsewhere.push_back(member);
+      }
+    }
+  }
+}
+
+// Only the keepers are sure to notice, and without the store no pod recovers.
+void account_for_the_store(JobStatus& job) {
+  const bool is_down = std::ranges::any_of(job.machines, [](const MachineStatus& machine) {
+    return machine.live && machine.report.status.pod && machine.report.store_is_down;
+  });
+  for (PodStatus& pod : job.pods) pod.is_protected &= !is_down;
+}
+
+// What the job's members say counts for more than what a spare does, and then the more final
+// ending.
+std::optional<Ending> merge_endings(const std::vector<MachineStatus>& machines) {
+  const auto weakness = [](const AgentReport& report) {
+    return std::pair(!report.status.pod, report.ending->outcome);
+  };
+  const AgentReport* best = nullptr;
+  for (const MachineStatus& machine : machines) {
+    const AgentReport& report = machine.report;
+    if (report.ending && (!best || weakness(report) < weakness(*best))) best = &report;
+  }
+  return best ? best->ending : std::nullopt;
+}
+
+// Until such a machine reports again, it would be listed as a spare.
+bool has_yet_to_take_its_seat(const MachineStatus& machine, const JobStatus& job) {
+  return machine.live && !machine.paused && !machine.report.status.pod &&
+         std::ranges::any_of(job.pods, [&](const PodStatus& pod) {
+           return pod.view.number == ViewNumber{} && holds(pod.view, machine.report.member.id);
+         });
+}
+
+// A spare, or one pod, can report the start before the others do. One machine's own directory need
+// never show every pod.
+bool is_still_seating(const JobStatus& job, bool is_local) {
+  const auto is_unknown = [](const PodStatus& pod) { return pod.view.seats.empty(); };
+  const auto is_unseated = [&](const MachineStatus& one) {
+    return has_yet_to_take_its_seat(one, job);
+  };
+  return (is_local && std::ranges::any_of(job.pods, is_unknown)) ||
+         std::ranges::any_of(job.machines, is_unseated);
+}
+
+// One machine may halt alone, as when it was cut off, or be refused alone. Any other ending is the
+// whole job's.
+void settle_state(JobStatus& job, bool is_local, bool is_held) {
+  // Members that halt for want of a frozen one cannot evict it, so it would stay live for ever.
+  const bool any_member_ended =
+      std::ranges::any_of(job.machines, [&](const MachineStatus& machine) {
+        return machine.report.ending && is_seated(job, machine.report.member.id);
+      });
+  bool started = false;
+  bool any_live = false;
+  bool any_working = false;
+  for (const MachineStatus& machine : job.machines) {
+    const AgentReport& report = machine.report;
+    started |= report.status.started;
+    any_live |= machine.live;
+    any_working |= machine.live && report.status.pod && !(machine.paused && any_member_ended);
+    if (report.ending) job.job_save = std::max(job.job_save, report.ending->job_save);
+  }
+  job.ending = merge_endings(job.machines);
+  if (job.ending) job.ending->job_save = job.job_save;
+
+  const Outcome outcome = job.ending ? job.ending->outcome : Outcome::kHalted;
+  if (outcome == Outcome::kFinished) {
+    job.state = JobState::kFinished;
+  } else if (outcome == Outcome::kFailed || (outcome == Outcome::kRefused && !any_working)) {
+    job.state = JobState::kFailed;
+  } else if (any_working || (started && any_live && !job.ending)) {
+    job.state = is_still_seating(job, is_local) ? JobState::kStarting : JobState::kRunning;
+    job.ending.reset();
+  } else if (!started && !job.ending && (any_live || is_held)) {
+    job.state = JobState::kStarting;
+  } else {
+    job.state = JobState::kHalted;
+  }
+}
+
+// The disks may have been lost. Or a halt came after one copy of every piece was written, and
+// before the job knew of it: a resume uses that save all the same. And until the last agent has
+// exited, the saves in its memory may be on their way to its disk.
+void account_for_disks(JobStatus& job, const fs::path& directory) {
+  if (std::ranges::any_of(job.machines, &MachineStatus::exiting)) return;
+  const auto seen = std::ranges::find_if(job.machines, [](const MachineStatus& machine) {
+    return machine.report.seats > 0 && machine.report.remote_host.empty();
+  });
+  if (seen == job.machines.end()) return;
+  Ending halt = job.ending.value_or(Ending{.job_save = job.job_save});
+  check_against_disks(halt, directory, seen->report.archive_folder, seen->report.shape,
+                      seen->report.seats);
+  job.job_save = halt.job_save;
+  if (job.ending) job.ending = halt;
+}
+
+bool is_quiet(const WorkerReport& worker) { return worker.quiet >= kNoticeableWait; }
+
+void find_late_pods(const JobStatus& job, Level level, std::set<Pod>& late) {
+  const auto progress = [&](Pod pod) {
+    const Position& position = job.pods[index(pod)].position;
+    return index(level) < position.levels.size() ? position[level] : Progress();
+  };
+  for (Pod first{}; index(first) < job.pods.size();) {
+    const Range<Pod> group = job.shape.pods(level, first);
+    Round awaited{};
+    Round sent_by_all = progress(first).sent;
+    for (const Pod pod : group) {
+      const Progress at = progress(pod);
+      if (at.sent > at.passed) awaited = std::max(awaited, at.sent);
+      sent_by_all = std::min(sent_by_all, at.sent);
+    }
+    for (const Pod pod : group) {
+      const Progress at = progress(pod);
+      const bool waits_itself = at.sent > at.passed && at.sent > sent_by_all;
+      if (at.sent < awaited && !waits_itself) late.insert(pod);
+    }
+    first = first + group.count;
+  }
+}
+
+std::vector<Rank> find_late_ranks(const JobStatus& job) {
+  std::map<Pod, std::vector<WorkerReport>> workers;
+  for (const MachineStatus& machine : job.machines) {
+    if (!machine.live) continue;
+    for (const WorkerReport& worker : machine.report.workers) {
+      workers[job.shape.pod_of(worker.rank)].push_back(worker);
+    }
+  }
+  std::vector<Rank> late;
+  for (const auto& [pod, members] : workers) {
+    const auto [last, first] = std::ranges::minmax(members, {}, &WorkerReport::ordinal);
+    for (const WorkerReport& worker : members) {
+      const bool is_behind = worker.ordinal == last.ordinal && worker.ordinal < first.ordinal;
+      if (is_behind && is_quiet(worker)) late.push_back(worker.rank);
+    }
+  }
+  std::ranges::sort(late);
+  return late;
+}
+
+}  // namespace
+
+JobStatus merge(std::vector<MachineStatus> machines, bool is_local, bool is_held) {
+  JobStatus job{.machines = std::move(machines)};
+  for (const MachineStatus& machine : job.machines) {
+    const AgentReport& report = machine.report;
+    job.shape = report.shape;
+    job.saved = std::max(job.saved, report.status.saved);
+    job.job_save = std::max(job.job_save, report.status.job_save);
+    job.resumed_from = std::max(job.resumed_from, report.status.resumed_from);
+    // The slowest machine sets the pace. One that has just joined cannot tell it yet.
+    if (machine.present && !machine.paused && report.forecast && report.forecast->time_left &&
+        (!job.forecast || report.forecast->fraction_done < job.forecast->fraction_done)) {
+      job.forecast = report.forecast;
+    }
+  }
+  if (!job.machines.empty()) {
+    std::optional<Superstep> slowest;
+    for (const Pod pod : job.shape.pods(kJobLevel, Pod{})) {
+      job.pods.push_back(merge_pod(job.machines, pod));
+      if (job.pods.back().view.seats.empty()) continue;
+      const Superstep reached = superstep_at(job.pods.back().position, kJobLevel);
+      slowest = std::min(slowest.value_or(reached), reached);
+    }
+    job.superstep = std::max(slowest.value_or(Superstep{}), job.saved);
+  }
+  for (MachineStatus& machine : job.machines) machine.live = is_live(machine, job);
+  settle_state(job, is_local, is_held);
+  if (job.has_ended()) job.forecast.reset();
+  if (job.state == JobState::kRunning) account_for_absent_members(job, is_local);
+  account_for_the_store(job);
+  return job;
+}
+
+std::optional<JobStatus> read_job_status(const fs::path& directory) {
+  const std::optional<Holder> holder = holder_of(directory);
+  const bool is_held = holder && holder->state != ProcessState::kDying;
+  if (auto own = read_machine_status(directory)) return merge({std::move(*own)}, false, is_held);
+  std::vector<MachineStatus> machines;
+  for (const auto& [number, path] : machine_directories(directory)) {
+    if (auto machine = read_machine_status(path)) machines.push_back(std::move(*machine));
+  }
+  if (machines.empty() && !is_held) return std::nullopt;
+  JobStatus job = merge(std::move(machines), true, is_held);
+  if (job.state == JobState::kHalted) account_for_disks(job, directory);
+  return job;
+}
+
+Superstep superstep_at(const Position& position, Level level) {
+  return index(level) < position.levels.size() ? position[level].superstep : Superstep{};
+}
+
+bool is_winding_up(const MachineStatus& machine) {
+  return machine.exiting || (machine.live && !machine.paused && machine.report.status.pod);
+}
+
+bool is_still_writing(const MachineStatus& machine) {
+  return is_winding_up(machine) && machine.report.has_lines_to_write &&
+         silence_of(machine.report) <= kAbsentSilence;
+}
+
+bool is_seated(const JobStatus& job, MachineId machine) {
+  return std::ranges::any_of(job.pods, [=](const auto& pod) { return holds(pod.view, machine); });
+}
+
+Laggards laggards_of(const JobStatus& job) {
+  if (job.state != JobState::kRunning) return {};
+  std::set<Pod> pods;
+  // Reports are of slightly different moments, so pods that all keep moving only seem to differ.
+  const bool is_held_up = std::ranges::any_of(job.machines, [](const MachineStatus& machine) {
+    return machine.live && std::ranges::any_of(machine.report.workers, is_quiet);
+  });
+  for (const Level level : job.shape.levels()) {
+    if (is_held_up && level != job.shape.pod_level()) find_late_pods(job, level, pods);
+  }
+  for (const Pod pod : job.shape.pods(kJobLevel, Pod{})) {
+    if (job.pods[index(pod)].recovering) pods.insert(pod);
+  }
+  return {{pods.begin(), pods.end()}, find_late_ranks(job)};
+}
+
+int exit_status(Outcome outcome) {
+  constexpr std::array kByOutcome{0, 1, 2, EX_TEMPFAIL};
+  return kByOutcome.at(index(outcome));
+}
+
+}  // namespace polder

@@ -1,0 +1,44 @@
+#include "cli/status/remains.hpp"
+
+#include <algorithm>
+
+#include "agent/disk/archive.hpp"
+#include "cli/status/job_status.hpp"
+#include "protocol/lifecycle/planner.hpp"
+
+namespace polder {
+
+void check_against_disks(Ending& halt, const std::filesystem::path& directory,
+                         const std::filesystem::path& archive, const Shape& shape,
+                         std::size_t seats) {
+  std::vector<Volunteer> disks;
+  for (const auto& [number, path] : machine_directories(directory)) {
+    const auto [record, loss] = read_record(path);
+    const auto [files, unread] = SaveFolder(path).labelled_files();
+    Volunteer& disk = disks.emplace_back();
+    disk.record = record;
+    disk.lost_record = loss;
+    disk.files = files;
+    disk.unread_file = unread;
+  }
+  if (!archive.empty() && is_directory(archive)) {
+    disks.emplace_back().founder = true;
+    Archive(archive, {Seat{0}, seats}).offer_to(disks.back());
+  }
+  const std::optional<Superstep> origin = resume_point(disks, shape, seats);
+  const auto is_in_doubt = [](const Volunteer& disk) {
+    return !disk.lost_record.empty() || !disk.unread_file.empty();
+  };
+  // What cannot be read just now is not known to be lost.
+  if (origin.value_or(Superstep{}) == Superstep{} && std::ranges::any_of(disks, is_in_doubt)) {
+    halt.remains = Remains::kUnseen;
+    return;
+  }
+  const bool was_saved = halt.job_save > Superstep{} || halt.remains == Remains::kNothing;
+  halt.remains = !origin                              ? Remains::kParts
+                 : was_saved && origin == Superstep{} ? Remains::kNothing
+                                                      : Remains::kSave;
+  halt.job_save = halt.in_memory = origin.value_or(Superstep{});
+}
+
+}  // namespace polder

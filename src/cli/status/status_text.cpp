@@ -1,0 +1,148 @@
+#include "cli/status/status_text.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+namespace polder {
+namespace {
+
+constexpr std::size_t kMaxNamed = 8;
+
+// As in "pods 1, 4 and 20 more".
+template <class Item>
+std::string list(std::string_view noun, const std::vector<Item>& items) {
+  std::string text = fmt::format("{}{} {}", noun, items.size() == 1 ? "" : "s",
+                                 fmt::join(items | std::views::take(kMaxNamed), ", "));
+  if (items.size() > kMaxNamed) text += fmt::format(" and {} more", items.size() - kMaxNamed);
+  return text;
+}
+
+template <Id T>
+std::vector<std::size_t> numbers(const std::vector<T>& ids) {
+  const auto all = ids | std::views::transform(index<T>);
+  return {all.begin(), all.end()};
+}
+
+bool is_known(const PodStatus& pod) { return !pod.view.seats.empty(); }
+
+std::string pod_table(const JobStatus& job) {
+  constexpr std::string_view kRow = "{:>4}  {:>10}  {:>10}  {:>9}  {:<11}  {}\n";
+  std::string text =
+      fmt::format(kRow, "pod", "superstep", "saved", "rollbacks", "state", "machines");
+  for (std::size_t number = 0; number < job.pods.size(); ++number) {
+    const PodStatus& pod = job.pods[number];
+    if (!is_known(pod)) continue;
+    std::vector<std::string> names;
+    for (const Member& member : pod.view.seats) names.push_back(member.name);
+    const char* state = pod.is_protected ? "protected" : "unprotected";
+    if (pod.recovering) state = "recovering";
+    text += fmt::format(kRow, number, index(superstep_at(pod.position, job.shape.pod_level())),
+                        index(superstep_at(pod.saved, job.shape.pod_level())), pod.view.rollbacks,
+                        job.has_ended() ? "-" : state, fmt::join(names, " "));
+  }
+  if (!std::ranges::all_of(job.pods, is_known)) {
+    text += "For the other pods, ask the launcher or the first machine of pod 0.\n";
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string_view name_of(JobState state) {
+  constexpr std::array kNames{"starting", "running", "halted", "failed", "finished"};
+  return kNames.at(index(state));
+}
+
+std::string counted(std::size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string format_duration(Duration duration) {
+  const auto seconds = std::chrono::ceil<std::chrono::seconds>(duration).count();
+  if (seconds < 60) return fmt::format("{} s", seconds);
+  if (seconds < 3600) return fmt::format("{} min {:02} s", seconds / 60, seconds % 60);
+  return fmt::format("{} h {:02} min", seconds / 3600, seconds / 60 % 60);
+}
+
+std::string describe(const Ending& ending) {
+  if (ending.outcome == Outcome::kFinished)
+    return ending.reason.empty() ? "finished" : ending.reason;
+  if (ending.outcome == Outcome::kFailed) return "failed: " + ending.reason;
+  if (ending.outcome == Outcome::kRefused) return ending.reason;
+  if (ending.remains == Remains::kParts || ending.remains == Remains::kNothing) {
+    return fmt::format(
+        "halted: {}. The job save was lost with the disks, so nothing can be resumed. {} from the "
+        "beginning",
+        ending.reason,
+        ending.remains == Remains::kParts ? "Pass --start-over to start"
+                                          : "The same command starts");
+  }
+  if (ending.in_memory > ending.job_save) {
+    return fmt::format(
+        "halted: {}. The same command resumes from superstep {} or later. If a pod has lost its "
+        "disks, it resumes from the job save at superstep {}",
+        ending.reason, index(ending.in_memory), index(ending.job_save));
+  }
+  if (ending.job_save == Superstep{}) {
+    return fmt::format("halted: {}. There is no job save yet, so the same command starts again",
+                       ending.reason);
+  }
+  return fmt::format("halted: {}. The same command resumes from the job save at superstep {}{}",
+                     ending.reason, index(ending.job_save),
+                     ending.remains == Remains::kUnseen
+                         ? ", but only if the lost machines' disks or an archive still have it"
+                         : "");
+}
+
+std::string progress_line(const JobStatus& job) {
+  std::string line = fmt::format("superstep {}, saved {} in memory and {} on disks",
+                                 index(job.superstep), index(job.saved), index(job.job_save));
+  if (job.forecast) {
+    line += fmt::format(", {:.0f}% done, {} left", std::floor(100 * job.forecast->fraction_done),
+                        format_duration(job.forecast->time_left.value()));
+  }
+  std::size_t rollbacks = 0;
+  for (const PodStatus& pod : job.pods) rollbacks += pod.view.rollbacks;
+  if (rollbacks > 0) line += ", " + counted(rollbacks, "rollback");
+  return line;
+}
+
+std::string describe_waiting(const JobStatus& job) {
+  if (job.has_ended()) return "";
+  std::vector<std::string> paused;
+  for (const MachineStatus& machine : job.machines) {
+    const AgentReport& report = machine.report;
+    if (job.state == JobState::kStarting && !report.holdup.empty()) return report.holdup;
+    if (machine.live && machine.paused && report.status.pod) paused.push_back(report.member.name);
+  }
+  const Laggards late = laggards_of(job);
+  std::vector<std::string> parts;
+  if (!late.pods.empty()) parts.push_back(list("pod", numbers(late.pods)));
+  if (!late.ranks.empty()) parts.push_back(list("rank", numbers(late.ranks)));
+  if (!paused.empty()) parts.push_back(list("paused machine", paused));
+  return parts.empty() ? "" : fmt::format("waiting for {}", fmt::join(parts, "; "));
+}
+
+std::string status_text(const JobStatus& job) {
+  std::string text = fmt::format("{}: {}\n", name_of(job.state), progress_line(job));
+  if (job.ending && job.state != JobState::kFinished) text += describe(*job.ending) + '\n';
+  if (job.resumed_from)
+    text += fmt::format("resumed from superstep {}\n", index(*job.resumed_from));
+  if (job.job_save > Superstep{}) {
+    text += fmt::format("on disks: superstep {}\n", index(job.job_save));
+  }
+  if (const std::string waiting = describe_waiting(job); !waiting.empty()) text += waiting + '\n';
+  if (job.state == JobState::kStarting) return text;
+
+  if (std::ranges::any_of(job.pods, is_known)) text.append("\n").append(pod_table(job));
+  std::vector<std::string> spares;
+  for (const MachineStatus& machine : job.machines) {
+    if (machine.live && !machine.report.status.pod) spares.push_back(machine.report.member.name);
+  }
+  if (!spares.empty()) text += fmt::format("\n{}\n", list("spare", spares));
+  return text;
+}
+
+}  // namespace polder

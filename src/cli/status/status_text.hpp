@@ -1,0 +1,27 @@
+// A job's status in words.
+#pragma once
+
+#include "cli/status/job_status.hpp"
+
+namespace polder {
+
+std::string_view name_of(JobState state);
+
+// As in "1 pod" and "3 pods".
+std::string counted(std::size_t count, std::string_view noun);
+
+// As in "2 h 05 min".
+std::string format_duration(Duration duration);
+
+// The last message of a run.
+std::string describe(const Ending& ending);
+
+std::string progress_line(const JobStatus& job);
+
+// Empty if nobody is being waited for.
+std::string describe_waiting(const JobStatus& job);
+
+// What `polder status` prints.
+std::string status_text(const JobStatus& job);
+
+}  // namespace polder

@@ -1,0 +1,128 @@
+#include "control/client/store_client.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "control/ports.hpp"
+
+namespace polder::control {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A request that reaches a frozen keeper, or is forwarded to a dead leader, is lost with no error.
+// So after a while another copy goes to the next keeper. Each copy may cost that keeper a TLS
+// handshake, so the wait doubles with each, and begins from how long the whole last call took. The
+// winning copy's time would hide an overload, and hedging would then keep it up.
+constexpr Duration kLeastPatience = 50ms;
+constexpr Duration kMostPatience = 1s;
+constexpr Duration kDeadline = 5s;
+constexpr Duration kPatiencePerByte = 500ns;  // a large request is slow without being lost
+
+// A machine with a seat makes no call between crashes. Its last one, at the start or in a recovery,
+// was probably slow, and says nothing of the store's load now.
+constexpr Duration kMemory = 2s;
+constexpr Duration kUsualLatency = 50ms;
+
+constexpr std::size_t kMaxCalls = 64;
+
+}  // namespace
+
+StoreClient::StoreClient(HttpClient& http, MachineId self, Location location)
+    : http_(http), self_(self), location_(std::move(location)), gateway_(location_.store) {}
+
+bool StoreClient::adopt(const KeeperList& keeper_list) {
+  if (keeper_list.version <= location_.keeper_list.version) return false;
+  location_.keeper_list = keeper_list;
+  return true;
+}
+
+const std::string& StoreClient::keeper(std::size_t turn) const {
+  const auto& voters = location_.keeper_list.voters;
+  return voters[(index(self_) % voters.size() + turn) % voters.size()];
+}
+
+const std::string& StoreClient::keeper_after(const std::string& keeper, std::size_t steps) const {
+  const auto& voters = location_.keeper_list.voters;
+  const std::size_t place = std::ranges::find(voters, keeper) - voters.begin();
+  return place < voters.size() ? voters[(place + steps) % voters.size()] : this->keeper(0);
+}
+
+bool StoreClient::is_ours(const Json& header) {
+  const std::uint64_t cluster = number(header, "cluster_id");
+  if (location_.cluster == 0) location_.cluster = cluster;
+  return cluster == location_.cluster;
+}
+
+void StoreClient::note_term(const Json& header, const std::string& keeper) {
+  const std::uint64_t term = number(header, "raft_term");
+  if (term <= term_ || std::exchange(term_, term) == 0) return;
+  for (auto call = calls_.begin(); call != calls_.end(); ++call) attempt(call, keeper);
+}
+
+void StoreClient::transact(const Transaction& transaction, std::function<void(bool)> answered) {
+  const auto under_way = busy_slots_ | std::views::values;
+  if (calls_.size() >= kMaxCalls || std::ranges::count(under_way, transaction) > 0) return;
+  std::size_t slot = 0;
+  while (!busy_slots_.try_emplace(slot, transaction).second) ++slot;
+  const Ticket ticket{fmt::format("{}{:016x}/{}", kSlotPrefix, index(self_), slot), ++sequence_};
+  call("/v3/kv/txn", gateway_.transaction_once(transaction, ticket),
+       [this, slot, ticket, answered = std::move(answered)](const std::optional<Json>& reply) {
+         busy_slots_.erase(slot);
+         if (!reply) return;
+         if (const auto applied = Gateway::outcome(*reply, ticket)) answered(*applied);
+       });
+}
+
+void StoreClient::read(const Json& range, Replied replied) {
+  if (calls_.size() >= kMaxCalls || std::ranges::count(calls_, range.dump(), &Call::body) > 0) {
+    return replied(std::nullopt);
+  }
+  call("/v3/kv/range", range, std::move(replied));
+}
+
+void StoreClient::call(std::string path, const Json& body, Replied replied) {
+  const CallPlace call = calls_.emplace(calls_.end(), http_.loop());
+  call->path = std::move(path);
+  call->body = body.dump();
+  call->replied = std::move(replied);
+  call->began = now();
+  if (finished_ && now() > *finished_ + kMemory) latency_ = std::min(latency_, kUsualLatency);
+  call->patience = std::clamp(3 * latency_, kLeastPatience, kMostPatience);
+  call->deadline.start(kDeadline, [this, call] { finish(call, std::nullopt); });
+  attempt(call, keeper_after(best_keeper_, 0));
+}
+
+void StoreClient::attempt(CallPlace call, const std::string& keeper) {
+  const auto done = [this, call, keeper](const HttpReply& http_reply) {
+    auto reply = parse_reply(http_reply);
+    if (reply && is_ours(reply->at("header"))) {
+      best_keeper_ = keeper;
+      finish(call, std::move(reply));
+    } else if (tells_of_election(http_reply)) {
+      attempt(call, keeper);
+    } else if (call->attempts.size() < location_.keeper_list.voters.size()) {
+      attempt(call, keeper_after(call->keeper, 1));
+    }
+  };
+  call->keeper = keeper;
+  const std::string url = url_of(keeper, Service::kEtcdClients) + call->path;
+  call->attempts.push_back(http_.post(url, call->body, kDeadline, done));
+  call->next_attempt.start(call->patience + kPatiencePerByte * call->body.size(), [this, call] {
+    call->patience = std::min(2 * call->patience, kMostPatience);
+    attempt(call, keeper_after(call->keeper, 1));
+  });
+}
+
+void StoreClient::finish(CallPlace call, std::optional<Json> reply) {
+  const Replied replied = std::move(call->replied);
+  finished_ = now();
+  latency_ = *finished_ - call->began;
+  calls_.erase(call);
+  if (reply) note_term(reply->at("header"), best_keeper_);
+  replied(std::move(reply));
+}
+
+}  // namespace polder::control

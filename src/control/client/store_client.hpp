@@ -1,0 +1,78 @@
+// Transactions and listings, hedged across the keepers.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "control/client/gateway.hpp"
+
+namespace polder::control {
+
+// A repeat of a request that is still under way is dropped. It would need a new connection, and the
+// handshakes of a fleet's repeats would keep a slow store from ever catching up.
+//
+// Callbacks must not destroy the client.
+class StoreClient {
+ public:
+  using Replied = std::function<void(std::optional<Json>)>;
+
+  StoreClient(HttpClient& http, MachineId self, Location location);
+
+  HttpClient& http() const { return http_; }
+  const Gateway& gateway() const { return gateway_; }
+  const Location& location() const { return location_; }
+
+  // Returns whether it is newer than the one in use.
+  bool adopt(const KeeperList& keeper_list);
+
+  // The voters, in an order that spreads the agents evenly over them.
+  const std::string& keeper(std::size_t turn) const;
+
+  // Whether a reply with this header is from our store. The first to answer a founder is.
+  bool is_ours(const Json& header);
+
+  // Call with the header of every reply. What was sent before an election may have died with the
+  // old leader, so the first keeper to tell of a new term gets every call again.
+  void note_term(const Json& header, const std::string& keeper);
+
+  // Applied once at most. `answered` is called only for a definite answer.
+  void transact(const Transaction& transaction, std::function<void(bool applied)> answered);
+
+  // Linearizable. `replied` is always called, with nothing if no keeper answered in time.
+  void read(const Json& range, Replied replied);
+
+ private:
+  struct Call {
+    explicit Call(asio::io_context& loop) : next_attempt(loop), deadline(loop) {}
+
+    std::string path;
+    std::string body;
+    Replied replied;
+    std::string keeper;  // of the last attempt
+    std::vector<HttpClient::Request> attempts;
+    Duration patience{};
+    Time began;
+    Timer next_attempt;
+    Timer deadline;
+  };
+  using CallPlace = std::list<Call>::iterator;
+
+  void call(std::string path, const Json& body, Replied replied);
+  void attempt(CallPlace call, const std::string& keeper);
+  const std::string& keeper_after(const std::string& keeper, std::size_t steps) const;
+  void finish(CallPlace call, std::optional<Json> reply);
+
+  HttpClient& http_;
+  MachineId self_;
+  Location location_;
+  Gateway gateway_;
+  std::list<Call> calls_;
+  std::map<std::size_t, Transaction> busy_slots_;
+  std::uint64_t sequence_ = 0;
+  std::uint64_t term_ = 0;
+  std::string best_keeper_;                            // that answered last
+  Duration latency_ = std::chrono::milliseconds(100);  // of the last call
+  std::optional<Time> finished_;                       // likewise
+};
+
+}  // namespace polder::control

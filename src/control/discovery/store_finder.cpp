@@ -1,0 +1,252 @@
+#include "control/discovery/store_finder.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <random>
+
+namespace polder::control {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxFounders = 3;
+constexpr std::size_t kMaxContacts = 64;
+constexpr Duration kReportInterval = 3s;
+
+// Long, because giving up on a join host that a whole fleet is calling only adds to its work.
+constexpr Duration kGreetingLimit = 8s;
+
+// Whoever has not answered by then is taken to know of no live run.
+constexpr Duration kListenAtMost = 2s;
+
+// Longer than kCallInterval, so that a live run can reach a join host that knows nothing of it.
+constexpr Duration kListenFirst = kCallInterval + 100ms;
+
+// How long a majority waits for the other join hosts. Two founders cannot survive a crash.
+constexpr Duration kStragglerLimit = 500ms;
+
+// An earlier job with its own key may still be leaving those ports.
+constexpr Duration kStrangerLimit = 2s;
+
+StoreId random_store_id() {
+  std::random_device random;
+  return StoreId{std::uniform_int_distribution<std::uint64_t>()(random)};
+}
+
+}  // namespace
+
+StoreFinder::StoreFinder(asio::io_context& loop, Greeter& greeter, Keeper& keeper, Greeting& own,
+                         std::vector<std::string> join, Handlers handlers)
+    : loop_(loop),
+      greeter_(greeter),
+      keeper_(keeper),
+      own_(own),
+      join_(std::move(join)),
+      handlers_(std::move(handlers)),
+      next_report_(loop) {
+  for (const auto& address : join_) ask(address);
+  next_report_.start(kReportInterval, [this] { report_waiting(); });
+}
+
+void StoreFinder::ask(const std::string& address) {
+  if (contacts_.size() >= kMaxContacts) return;
+  const auto [place, fresh] = contacts_.try_emplace(address, loop_);
+  if (fresh) greet(place->first, place->second);
+}
+
+std::size_t StoreFinder::crowd() const {
+  std::size_t most = 0;
+  for (const Greeting* greeting : greetings())
+    most = std::max<std::size_t>(most, greeting->callers);
+  return most;
+}
+
+void StoreFinder::greet(const std::string& address, Contact& contact) {
+  contact.request = greeter_.greet(address, kGreetingLimit, [&, this](Greeter::Answer answer) {
+    if (failed_) return;
+    contact.answer = std::move(answer);
+    contact.next.start(pause(), [&, this] { greet(address, contact); });
+    reconsider();
+  });
+}
+
+// The few join hosts negotiate quickly. The rest of the fleet asks less often the longer it waits.
+Duration StoreFinder::pause() const {
+  const Duration pause = std::clamp<Duration>((now() - started_) / 32, 15ms, 125ms);
+  return std::ranges::count(join_hosts(), own_.machine, &Greeting::machine) > 0 ? pause : 8 * pause;
+}
+
+void StoreFinder::reconsider() {
+  for (const Greeting* greeting : greetings()) {
+    if (greeting->phase == Phase::kClosed && greeting->location) {
+      shunned_.insert(greeting->location->store);
+    }
+  }
+  if (own_.proposal && shunned_.contains(own_.proposal->store)) abandon_proposal();
+  if (const auto live = live_run()) return follow(*live);
+  negotiate();
+  check_key();
+}
+
+// Even if its store has lost the quorum: then its agents halt soon, and stop answering.
+void StoreFinder::follow(const Location& live) {
+  own_.phase = Phase::kSeeking;
+  majority_since_.reset();
+  if (own_.proposal && own_.proposal->store != live.store) abandon_proposal();
+  if (!own_.proposal) sign_if_named(live.store);
+  if (own_.proposal) found();
+  handlers_.try_store(live);
+}
+
+void StoreFinder::negotiate() {
+  if (own_.proposal && now() > signed_at_ + founding_limit_) {
+    if (!keeper_.complaint().empty()) {
+      return fail("cannot start the control store: " + keeper_.complaint());
+    }
+    founding_limit_ *= 2;  // the machines may just be slow
+    abandon_proposal();
+  }
+  if (!founded_) handlers_.try_store(std::nullopt);
+
+  const auto tried = [](const auto& contact) { return contact.second.answer.has_value(); };
+  if (now() < started_ + (std::ranges::all_of(contacts_, tried) ? kListenFirst : kListenAtMost))
+    return;
+  own_.phase = Phase::kWilling;
+  if (!own_.proposal) sign_if_named(std::nullopt);
+  if (!own_.proposal) propose_if_first();
+  if (!own_.proposal) return;
+
+  const std::size_t signatures = std::ranges::count_if(join_hosts(), [&](const Greeting* host) {
+    return host->proposal && host->proposal->store == own_.proposal->store;
+  });
+  if (signatures < majority()) return;
+  found();
+  handlers_.try_store(Location{own_.proposal->store, 0, {.voters = own_.proposal->founders}});
+}
+
+void StoreFinder::sign_if_named(std::optional<StoreId> only) {
+  for (const Greeting* host : join_hosts()) {
+    const auto& proposal = host->proposal;
+    if (proposal && proposal->store == only.value_or(proposal->store) &&
+        !shunned_.contains(proposal->store) &&
+        std::ranges::count(proposal->signatories, own_.machine) > 0) {
+      return sign(*proposal);
+    }
+  }
+}
+
+void StoreFinder::propose_if_first() {
+  auto willing = join_hosts();
+  std::erase_if(willing, [](const Greeting* host) {
+    return host->phase != Phase::kWilling || host->proposal;
+  });
+  if (willing.size() < majority()) return majority_since_.reset();
+  if (!majority_since_) majority_since_ = now();
+  if (willing.front()->machine != own_.machine) return;
+  if (willing.size() < join_.size() && now() < *majority_since_ + kStragglerLimit) return;
+
+  Proposal proposal{.store = random_store_id()};
+  for (const Greeting* host : willing) {
+    proposal.signatories.push_back(host->machine);
+    if (proposal.founders.size() < kMaxFounders) proposal.founders.push_back(host->address);
+  }
+  sign(std::move(proposal));
+}
+
+void StoreFinder::sign(Proposal proposal) {
+  own_.proposal = std::move(proposal);
+  signed_at_ = now();
+}
+
+void StoreFinder::found() {
+  if (!std::exchange(founded_, true)) keeper_.found(*own_.proposal);
+}
+
+// If the store did come to life, it sees this as one member's crash.
+void StoreFinder::abandon_proposal() {
+  shunned_.insert(own_.proposal->store);
+  own_.proposal.reset();
+  founded_ = false;
+  keeper_.stop();
+}
+
+void StoreFinder::check_key() {
+  std::vector<std::string> strangers;
+  for (const auto& address : join_) {
+    const auto& answer = contacts_.at(address).answer;
+    if (answer && answer->stranger) strangers.push_back(address);
+  }
+  if (join_.size() - strangers.size() >= majority()) return strangers_since_.reset();
+  if (!strangers_since_) strangers_since_ = now();
+  if (now() < *strangers_since_ + kStrangerLimit) return;
+  fail(fmt::format(
+      "what listens at {} has another job key, or is no agent. Give every machine the same "
+      "--key file, and check --join.",
+      fmt::join(strangers, ", ")));
+}
+
+void StoreFinder::report_waiting() {
+  next_report_.start(kReportInterval, [this] { report_waiting(); });
+  if (const auto live = live_run()) {
+    return handlers_.waiting(fmt::format("a run is live, but its keepers ({}) do not answer",
+                                         fmt::join(live->keeper_list.voters, ", ")));
+  }
+  std::vector<std::string> absent;
+  for (const auto& address : join_) {
+    const auto answer = contacts_.at(address).answer.value_or(Greeter::Answer{});
+    if (!answer.greeting) {
+      absent.push_back(address + (answer.stranger ? " has another job key" : " does not answer"));
+    } else if (answer.greeting->location) {
+      absent.push_back(address + " is still ending a run");
+    }
+  }
+  handlers_.waiting(join_.size() - absent.size() >= majority()
+                        ? "the --join hosts are starting the control store"
+                        : fmt::format("{} of the {} --join hosts must be up, but {}", majority(),
+                                      join_.size(), fmt::join(absent, ", and ")));
+}
+
+void StoreFinder::fail(std::string message) {
+  if (std::exchange(failed_, true)) return;
+  next_report_.cancel();
+  own_.phase = Phase::kSeeking;
+  if (own_.proposal) abandon_proposal();
+  handlers_.try_store(std::nullopt);
+  handlers_.failed(std::move(message));
+}
+
+std::vector<const Greeting*> StoreFinder::greetings() const {
+  std::vector<const Greeting*> greetings;
+  for (const auto& [address, contact] : contacts_) {
+    const auto& answer = contact.answer;
+    if (answer && answer->greeting) greetings.push_back(&*answer->greeting);
+  }
+  return greetings;
+}
+
+// An agent learns that it is a join host by hearing itself answer, whatever name the list uses.
+std::vector<const Greeting*> StoreFinder::join_hosts() const {
+  std::vector<const Greeting*> hosts;
+  for (const auto& address : join_) {
+    const auto& answer = contacts_.at(address).answer;
+    if (!answer || !answer->greeting) continue;
+    const MachineId machine = answer->greeting->machine;
+    if (std::ranges::count(hosts, machine, &Greeting::machine) > 0) continue;
+    hosts.push_back(machine == own_.machine ? &own_ : &*answer->greeting);
+  }
+  return hosts;
+}
+
+std::optional<Location> StoreFinder::live_run() const {
+  std::optional<Location> newest;
+  for (const Greeting* greeting : greetings()) {
+    const auto& location = greeting->location;
+    if (!location || shunned_.contains(location->store)) continue;
+    if (!newest || location->keeper_list.version > newest->keeper_list.version) newest = location;
+  }
+  return newest;
+}
+
+}  // namespace polder::control

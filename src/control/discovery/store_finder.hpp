@@ -1,0 +1,81 @@
+// Finds the live run's store, or agrees with the other join hosts to found one.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/discovery/greeter.hpp"
+#include "control/keepers/keeper.hpp"
+
+namespace polder::control {
+
+// How often the keepers of a live run call on the join hosts.
+inline constexpr Duration kCallInterval = std::chrono::milliseconds(200);
+
+// It lives until a store has answered this agent. Meanwhile it keeps greeting everyone that it
+// knows, and sets the phase and the proposal in this agent's own greeting.
+class StoreFinder {
+ public:
+  // None may destroy the finder.
+  struct Handlers {
+    std::function<void(const std::optional<Location>&)> try_store;  // none to give up on the last
+    std::function<void(std::string)> waiting;
+    std::function<void(std::string)> failed;
+  };
+
+  StoreFinder(asio::io_context& loop, Greeter& greeter, Keeper& keeper, Greeting& own,
+              std::vector<std::string> join, Handlers handlers);
+
+  void ask(const std::string& address);
+
+  // How many agents seem to be looking for the store together.
+  std::size_t crowd() const;
+
+ private:
+  struct Contact {
+    explicit Contact(asio::io_context& loop) : next(loop) {}
+
+    std::optional<Greeter::Answer> answer;  // the latest; none until the first try has ended
+    HttpClient::Request request;
+    Timer next;
+  };
+
+  void greet(const std::string& address, Contact& contact);
+  Duration pause() const;
+
+  void reconsider();
+  void follow(const Location& live);
+  void negotiate();
+  void sign_if_named(std::optional<StoreId> only);
+  void propose_if_first();
+  void sign(Proposal proposal);
+  void found();
+  void abandon_proposal();
+  void check_key();
+  void report_waiting();
+  void fail(std::string message);
+
+  std::vector<const Greeting*> greetings() const;
+  std::vector<const Greeting*> join_hosts() const;  // that answer, in order, each machine once
+  std::optional<Location> live_run() const;
+  std::size_t majority() const { return join_.size() / 2 + 1; }
+
+  asio::io_context& loop_;
+  Greeter& greeter_;
+  Keeper& keeper_;
+  Greeting& own_;
+  std::vector<std::string> join_;
+  Handlers handlers_;
+  std::map<std::string, Contact> contacts_;
+  std::set<StoreId> shunned_;  // ending, or never came to life
+  Time started_ = now();
+  std::optional<Time> majority_since_;
+  std::optional<Time> strangers_since_;
+  Time signed_at_;
+  Duration founding_limit_ = std::chrono::seconds(5);
+  bool founded_ = false;  // the signed proposal has been acted on
+  bool failed_ = false;
+  Timer next_report_;
+};
+
+}  // namespace polder::control

@@ -1,0 +1,90 @@
+#include "control/keepers/quorum_guard.hpp"
+
+#include <algorithm>
+
+#include "control/client/gateway.hpp"
+#include "control/ports.hpp"
+
+namespace polder::control {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRoundGap = 250ms;
+constexpr Duration kProbeLimit = 1s;
+
+// Longer than an election.
+constexpr Duration kAilingAfter = 2s;
+
+// These double with each try, because a member may be slow to start, or its disk full.
+constexpr Duration kHungAfter = 8s;
+constexpr Duration kRevivalGap = 250ms;
+constexpr unsigned kMostDoublings = 5;
+
+}  // namespace
+
+QuorumGuard::QuorumGuard(HttpClient& http, Keeper& keeper, std::string address,
+                         const KeeperList& keeper_list)
+    : http_(http),
+      keeper_(keeper),
+      address_(std::move(address)),
+      keeper_list_(keeper_list),
+      next_round_(http.loop()) {
+  next_round_.start(kRoundGap, [this] { make_a_round(); });
+}
+
+bool QuorumGuard::has_a_vote() const {
+  return std::ranges::count(keeper_list_.voters, address_) > 0;
+}
+
+std::size_t QuorumGuard::count_ailing() const {
+  if (!has_a_vote()) return 0;
+  return std::ranges::count_if(keeper_list_.voters, [this](const std::string& address) {
+    if (address == address_ && !keeper_.running()) return true;
+    const auto voter = voters_.find(address);
+    return voter != voters_.end() &&
+           (voter->second.is_gone || voter->second.useless_for >= kAilingAfter);
+  });
+}
+
+void QuorumGuard::make_a_round() {
+  next_round_.start(kRoundGap, [this] { make_a_round(); });
+  if (!has_a_vote()) return voters_.clear();
+  std::erase_if(voters_, [this](const auto& voter) {
+    return std::ranges::count(keeper_list_.voters, voter.first) == 0;
+  });
+  for (const std::string& address : keeper_list_.voters) {
+    if (Voter& voter = voters_[address]; !voter.probe) probe(address, voter);
+  }
+  revive_if_needed();
+}
+
+void QuorumGuard::probe(const std::string& address, Voter& voter) {
+  const auto done = [&voter, start = now()](const HttpReply& reply) {
+    const std::optional<Json> status = parse_reply(reply);
+    const Duration took = std::clamp(now() - start, kRoundGap, kProbeLimit);
+    const bool is_useful = status && number(*status, "leader") != 0;
+    voter.is_gone = reply.refused || (voter.is_gone && !is_useful);
+    voter.useless_for = is_useful ? Duration() : voter.useless_for + took;
+    voter.silent_for = status ? Duration() : voter.silent_for + took;
+    voter.probe.reset();
+  };
+  voter.probe = http_.post(url_of(address, Service::kEtcdClients) + "/v3/maintenance/status", "{}",
+                           kProbeLimit, done);
+}
+
+void QuorumGuard::revive_if_needed() {
+  if (are_all_sound()) revivals_ = 0;
+  if (!lacks_quorum()) return;
+  const int factor = 1 << std::min(revivals_, kMostDoublings);
+  Voter& own = voters_.at(address_);
+  const bool is_due = keeper_.running() ? own.silent_for >= factor * kHungAfter
+                                        : now() >= revived_ + factor * kRevivalGap;
+  if (!is_due) return;
+  keeper_.revive();
+  own.silent_for = {};
+  revived_ = now();
+  ++revivals_;
+}
+
+}  // namespace polder::control

@@ -38,19 +38,27 @@ class View {
   std::ptrdiff_t plane_bytes() const { return raw_.plane_bytes; }
 
  private:
-  // Whether `index` is within reach in dimension `d` of the core's three.
-  bool reaches(std::size_t d, Index index) const {
-    return index >= raw_.reach.begin[d] && index < raw_.reach.end[d];
+  // An index counted from the start of the reach, in dimension `d` of the core's three. Those
+  // before it wrap around, so one comparison with length() checks both ends.
+  std::size_t place(std::size_t d, Index index) const {
+    return static_cast<std::size_t>(index) - static_cast<std::size_t>(raw_.reach.begin[d]);
+  }
+  std::size_t length(std::size_t d) const { return place(d, raw_.reach.end[d]); }
+  std::size_t mask_of_reach(std::size_t d, Index index) const {
+    return -static_cast<std::size_t>(place(d, index) < length(d));
   }
 
-  // Unrolled and inlined by hand: at -O2 a stencil otherwise spends most of its time here.
+  // A row that is out of reach has no columns. That takes no branch, so compilers work it out
+  // before an inner loop, and leave one comparison for each cell. See journal/checked-views.md.
   [[gnu::always_inline]] T* find(const Point<N>& point) const {
     const Index plane = N == 3 ? point[0] : 0;
     const Index row = N >= 2 ? point[N - 2] : 0;
     const Index column = point[N - 1];
-    if (*raw_.clock != raw_.taken_at || (N == 3 && !reaches(0, plane)) ||
-        (N >= 2 && !reaches(1, row)) || !reaches(2, column)) [[unlikely]] {
-      refuse(plane, row, column);
+    std::size_t columns = length(2);
+    if constexpr (N == 3) columns &= mask_of_reach(0, plane);
+    if constexpr (N >= 2) columns &= mask_of_reach(1, row);
+    if (*raw_.clock != raw_.taken_at || place(2, column) >= columns) [[unlikely]] {
+      refuse(*worker_, array_, raw_, plane, row, column);
     }
     std::byte* cells = raw_.origin;
     if constexpr (N == 3) cells += (plane - raw_.tile.begin[0]) * raw_.plane_bytes;
@@ -58,8 +66,11 @@ class View {
     return reinterpret_cast<T*>(cells) + (column - raw_.tile.begin[2]);
   }
 
-  [[noreturn, gnu::cold]] void refuse(Index plane, Index row, Index column) const {
-    worker_->refuse_view(array_, raw_, {plane, row, column});
+  // It takes copies, because a view whose address is never taken can stay in registers.
+  [[noreturn, gnu::cold, gnu::noinline]] static void refuse(core::Worker& worker,
+                                                            core::ArrayId array, core::RawView raw,
+                                                            Index plane, Index row, Index column) {
+    worker.refuse_view(array, raw, {plane, row, column});
     std::terminate();  // compilers do not trust [[noreturn]] on a virtual function
   }
 

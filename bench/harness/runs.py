@@ -28,6 +28,11 @@ _FLOOD = {
     "nested": f"mpi-flood.{{mpi}} {_TERRAIN} --pods {{pods}}",
 }
 _OPERATIONS = "--steps {steps} --mebibytes {region} --only {only}"
+_SMALL_KERNEL = {
+    "polder": "bench-kernels {workload} {cells} {steps}",
+    "mpi": "mpi-kernels.{mpi} {workload} {cells} {steps}",
+}
+_SMALL_KERNELS = ("stencil", "transpose", "updates", "sparse")
 # The command line of each contender, by workload. `unprotected` runs that of `polder`.
 PROGRAMS = {
     "wet": _FLOOD,
@@ -56,8 +61,9 @@ PROGRAMS = {
         "polder": f"bench-operations {_OPERATIONS}",
         "one-sided": f"mpi-operations.{{mpi}} {_OPERATIONS} --pods {{pods}}",
     },
+    **dict.fromkeys(_SMALL_KERNELS, _SMALL_KERNEL),
 }
-STEPLESS = ("barrier", "operations")  # their steps differ, so only their own timings count
+STEPLESS = ("barrier", "operations", *_SMALL_KERNELS)  # only their own timings count
 # The kernel that sets each workload's roofline.
 KERNELS = {"wet": "flood", "basin": "flood", "heat3d": "heat"}
 ROOFLINE = "roofline"  # stands in the place of a contender while kernel rates are measured
@@ -137,6 +143,8 @@ class Run:
         if self.workload in KERNELS:
             return self.workload, self.cells
         members = self.workers if self.is_polder else self.machines * self.ranks
+        if self.workload in _SMALL_KERNELS:
+            return self.workload, members, self.cells, self.arguments
         amounts = self.mebibytes, self.region, self.only
         return self.workload, self.pods, members, self.exchange, *amounts
 

@@ -1,19 +1,14 @@
-// What the two versions of each kernel share: their arguments, their data and their last line.
+// What the two versions of each kernel share: their arguments, their data and their inner loops.
 #pragma once
 
-#include <fmt/core.h>
-
 #include <CLI/CLI.hpp>
-#include <chrono>
 
 #include "common/hash.hpp"
+#include "common/timing.hpp"
 
 namespace bench {
 
 using Index = std::int64_t;
-
-// Steps before the clock starts.
-inline constexpr Index kWarmUp = 3;
 
 inline constexpr Index kTableCellsPerRank = Index{1} << 20;
 inline constexpr Index kEntriesPerRow = 16;
@@ -30,8 +25,19 @@ struct Task {
         ->check(CLI::IsMember({"stencil", "transpose", "updates", "sparse"}));
     app.add_option("size", size, "Cells on a side, updates of a rank in a step, or rows")
         ->required();
-    app.add_option("steps", steps)->required();
+    app.add_option("steps", steps, "Of which the first few are not timed")->required();
     app.add_flag("--skewed", skewed, "Random indices favour the first cells");
+  }
+
+  // Rank 0 says how long `body` took in each step of the loop, with whatever ends a step.
+  void time(int rank, auto&& loop, const auto& body) const {
+    Laps laps;
+    for (auto&& step : loop) {
+      laps.lap();
+      body(step);
+    }
+    laps.lap();
+    if (rank == 0) laps.print(kernel);
   }
 
   Index random_index(std::uint64_t key, Index cells) const {
@@ -82,22 +88,6 @@ class SparseRows {
 
  private:
   std::vector<std::int32_t> columns_;
-};
-
-class StepClock {
- public:
-  void begin_step(Index number) {
-    if (number == kWarmUp) start_ = std::chrono::steady_clock::now();
-  }
-  void stop() { elapsed_ = std::chrono::steady_clock::now() - start_; }
-  void report(const Task& task, std::uint64_t digest) const {
-    fmt::print(stderr, "ms_per_step {:.4f} digest {:016x}\n",
-               elapsed_.count() / static_cast<double>(task.steps), digest);
-  }
-
- private:
-  std::chrono::steady_clock::time_point start_;
-  std::chrono::duration<double, std::milli> elapsed_{};
 };
 
 }  // namespace bench

@@ -1,9 +1,8 @@
-// The same four kernels as an MPI programmer would write them. Sizes are multiples of the ranks.
-#include <mpi.h>
-
-#include <numeric>
+// The same four kernels as an MPI programmer would write them.
+#include <ranges>
 
 #include "kernels/kernels.hpp"
+#include "mpi/world.hpp"
 
 namespace bench {
 namespace {
@@ -12,19 +11,14 @@ struct Run {
   Task task;
   int rank = 0;
   int ranks = 1;
-  StepClock clock;
 
-  void timed_steps(const auto& body) {
-    for (Index step = 0; step < kWarmUp + task.steps; ++step) {
-      clock.begin_step(step);
-      body(step);
-    }
-    clock.stop();
+  void timed_steps(const auto& body) const {
+    task.time(rank, std::views::iota(Index{0}, task.steps), body);
   }
 };
 
 // Each returns this rank's part of the digest.
-std::uint64_t stencil(Run& run) {
+std::uint64_t stencil(const Run& run) {
   const Index side = run.task.size;
   const Index rows = side / run.ranks;
   const Index stride = side + 8;
@@ -58,7 +52,7 @@ std::uint64_t stencil(Run& run) {
   return sum;
 }
 
-std::uint64_t transpose(Run& run) {
+std::uint64_t transpose(const Run& run) {
   const Index side = run.task.size;
   const Index rows = side / run.ranks;
   std::vector<double> a(rows * side);
@@ -81,7 +75,7 @@ std::uint64_t transpose(Run& run) {
   return digest(b, run.rank * std::ssize(b));
 }
 
-std::uint64_t updates(Run& run) {
+std::uint64_t updates(const Run& run) {
   struct Update {
     Index cell;
     double value;
@@ -119,7 +113,7 @@ std::uint64_t updates(Run& run) {
   return digest(table, run.rank * kTableCellsPerRank);
 }
 
-std::uint64_t sparse(Run& run) {
+std::uint64_t sparse(const Run& run) {
   std::vector<double> whole(run.task.size);
   std::vector<double> own(run.task.size / run.ranks);
   const Index first = run.rank * std::ssize(own);
@@ -139,17 +133,14 @@ std::uint64_t sparse(Run& run) {
 int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): MPI ends the job
   using namespace bench;
   CLI::App app("One kernel on MPI");
-  Run run;
-  run.task.add_options(app);
-  CLI11_PARSE(app, argc, argv);
+  Task task;
+  task.add_options(app);
   const std::map<std::string, decltype(&stencil)> kernels{
       {"stencil", stencil}, {"transpose", transpose}, {"updates", updates}, {"sparse", sparse}};
-
-  MPI_Init(nullptr, nullptr);
-  MPI_Comm_rank(MPI_COMM_WORLD, &run.rank);
-  MPI_Comm_size(MPI_COMM_WORLD, &run.ranks);
-  std::uint64_t sum = kernels.at(run.task.kernel)(run);
-  MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
-  if (run.rank == 0) run.clock.report(run.task, sum);
-  MPI_Finalize();
+  return run_mpi(app, argc, argv, [&](const World& world) {
+    if (task.kernel != "updates" && task.size % world.size != 0) {
+      throw std::runtime_error("the size must be a multiple of the ranks");
+    }
+    world.print_digest(kernels.at(task.kernel)({task, world.rank, world.size}));
+  });
 }

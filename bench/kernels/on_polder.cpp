@@ -1,7 +1,6 @@
 // Four kernels as a newcomer would write them: default arrays, and supersteps of the job.
-#include <polder/polder.hpp>
-
 #include "kernels/kernels.hpp"
+#include "programs/program.hpp"
 
 namespace bench {
 namespace {
@@ -10,12 +9,8 @@ using polder::Box;
 using polder::Job;
 using polder::Step;
 
-void timed_steps(Job& job, const Task& task, StepClock& clock, const auto& body) {
-  for (auto& step : job.supersteps(kWarmUp + task.steps)) {
-    clock.begin_step(step.number());
-    body(step);
-  }
-  clock.stop();
+void timed_steps(Job& job, const Task& task, const auto& body) {
+  task.time(job.rank(), job.supersteps(task.steps), body);
 }
 
 void fill(Job& job, polder::Array<double, 2> grid) {
@@ -43,10 +38,10 @@ std::uint64_t digest_of(const Step& step, polder::Array<double, 2> grid) {
 // Each returns what gives this worker's part of the digest.
 using Digester = std::function<std::uint64_t(const Step&)>;
 
-Digester stencil(Job& job, const Task& task, StepClock& clock) {
+Digester stencil(Job& job, const Task& task) {
   const auto grid = job.array<double>("grid", {task.size, task.size}, {polder::halo(1)});
   fill(job, grid);
-  timed_steps(job, task, clock, [&](const Step& step) {
+  timed_steps(job, task, [&](const Step& step) {
     const auto now = step.read(grid);
     const auto next = step.overwrite(grid);
     const Box<2> tile = now.tile();
@@ -57,14 +52,14 @@ Digester stencil(Job& job, const Task& task, StepClock& clock) {
   return [grid](const Step& step) { return digest_of(step, grid); };
 }
 
-Digester transpose(Job& job, const Task& task, StepClock& clock) {
+Digester transpose(Job& job, const Task& task) {
   const auto strips = polder::Layout<2>::strips({{0, 0}, {task.size, task.size}}, job.ranks());
   const auto a = job.array<double>("a", strips);
   const auto b = job.array<double>("b", strips);
   fill(job, a);
   const Box<2> tile = job.tile(b);
   std::vector<double> columns(tile.size());
-  timed_steps(job, task, clock, [&](const Step& step) {
+  timed_steps(job, task, [&](const Step& step) {
     step.get(a, {{0, tile.begin[0]}, {task.size, tile.end[0]}}, columns);
     const auto sums = step.update(b);
     add_transposed(columns.data(), task.size, tile.extent(0), sums.row(tile.begin[0]),
@@ -77,13 +72,13 @@ Digester transpose(Job& job, const Task& task, StepClock& clock) {
   return [b](const Step& step) { return digest_of(step, b); };
 }
 
-Digester updates(Job& job, const Task& task, StepClock& clock) {
+Digester updates(Job& job, const Task& task) {
   const Index cells = kTableCellsPerRank * job.ranks();
   const auto table = job.array<double>("table", {cells});
   const Index stream = Index{job.rank()} << 40;
   std::vector<polder::Point<1>> points(task.size);
   const std::vector<double> ones(task.size, 1);
-  timed_steps(job, task, clock, [&](const Step& step) {
+  timed_steps(job, task, [&](const Step& step) {
     for (Index i = 0; i < task.size; ++i) {
       points[i] = task.random_index(stream + step.number() * task.size + i, cells);
     }
@@ -94,14 +89,14 @@ Digester updates(Job& job, const Task& task, StepClock& clock) {
   };
 }
 
-Digester sparse(Job& job, const Task& task, StepClock& clock) {
+Digester sparse(Job& job, const Task& task) {
   const auto whole = job.list<double>("whole");
   const Index first = task.size * job.rank() / job.ranks();
   std::vector<double> own(task.size * (job.rank() + 1) / job.ranks() - first);
   const SparseRows rows(task, first, first + std::ssize(own));
   fill_with_noise(own, first);
   for (auto& step : job.once()) step.all_gather(whole, own);
-  timed_steps(job, task, clock, [&](const Step& step) {
+  timed_steps(job, task, [&](const Step& step) {
     rows.multiply(step.get(whole).data(), own);
     step.all_gather(whole, own);
   });
@@ -116,14 +111,10 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): Polder 
   CLI::App app("One kernel on Polder");
   Task task;
   task.add_options(app);
-  CLI11_PARSE(app, argc, argv);
   const std::map<std::string, decltype(&stencil)> kernels{
       {"stencil", stencil}, {"transpose", transpose}, {"updates", updates}, {"sparse", sparse}};
-
-  Job job;
-  const auto total = job.state<std::uint64_t>("digest");
-  StepClock clock;
-  const Digester digester = kernels.at(task.kernel)(job, task, clock);
-  for (auto& step : job.once()) step.sum(total, digester(step));
-  if (job.rank() == 0) clock.report(task, job.get(total));
+  return run_polder(app, argc, argv, [&](Job& job) {
+    const auto total = job.state<std::uint64_t>("digest");
+    print_digest(job, total, kernels.at(task.kernel)(job, task));
+  });
 }

@@ -12,6 +12,8 @@ function(add_mpi_peers library package)
     add_executable(mpi-${name}.${library} ${name}.cpp)
     target_link_libraries(mpi-${name}.${library} PRIVATE bench_${library})
   endforeach()
+  add_executable(mpi-kernels.${library} ../kernels/on_mpi.cpp)
+  target_link_libraries(mpi-kernels.${library} PRIVATE bench_${library})
 endfunction()
 
 add_mpi_peers(mpich mpich)

@@ -45,6 +45,15 @@ def test_the_mpi_floods_have_polders_digest(tmp_path, mpi):
     assert all(result["kernel_rate"] > 0 for result in results)
 
 
+@needs("openmpi")
+@pytest.mark.parametrize("kernel", ["stencil", "transpose", "updates", "sparse"])
+def test_a_small_kernel_has_one_digest_on_both_sides(tmp_path, kernel):
+    job = f"tiny,{kernel},none,shape=3,machines=3,spares=0,cells=90,steps=10"
+    results = play_here(tmp_path, f"polder,{job}", f"mpi,{job}")
+    assert [result["verdict"] for result in results] == ["right"] * 2
+    assert all(result["timings"][0].startswith(kernel) for result in results)
+
+
 def heat_digest(side, steps):
     z, y, x = np.indices((side,) * 3)
     heat = (1 + (z // 16 + y // 24 + x // 40) % 5).astype(np.float32)

@@ -52,6 +52,7 @@ def final_balance(out: Path) -> dict[str, float]:
     stored = np.maximum(depth.ReadAsArray(), 0).sum(dtype=float) * depth.GetGeoTransform()[1] ** 2
     supplied = first["stored"] + last["inflow"] + last["rain"]
     allowed = 1e-4 * (supplied + abs(last["level"]))
-    assert abs(supplied + last["level"] - last["outflow"] - stored) <= allowed
+    lost = last["outflow"] + last.get("infiltration", 0)
+    assert abs(supplied + last["level"] - lost - stored) <= allowed
     assert abs(last["stored"] - stored) <= allowed and abs(last["error"]) <= allowed
     return last

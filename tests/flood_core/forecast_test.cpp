@@ -16,12 +16,15 @@ namespace {
 // Every number that is handed over.
 std::vector<double> numbers_of(const Kept& kept) {
   std::vector<double> all;
-  for (const auto& [time, gauges, sums] : kept.reports) {
-    all.insert(all.end(), {time, sums.stored, sums.inflow, sums.rain, sums.level, sums.outflow});
+  for (const auto& [time, gauges, sums, discharges] : kept.reports) {
+    all.insert(all.end(), {time, sums.stored, sums.inflow, sums.rain, sums.level, sums.outflow,
+                           sums.infiltration});
+    all.insert(all.end(), discharges.begin(), discharges.end());
     for (const GaugeReading& gauge : gauges) all.insert(all.end(), {gauge.depth, gauge.level});
   }
   for (const FinalCell& cell : kept.cells) {
-    all.insert(all.end(), {cell.bed, cell.depth, cell.greatest_depth, cell.arrival_time});
+    all.insert(all.end(), {cell.bed, cell.depth, cell.greatest_depth, cell.arrival_time,
+                           cell.greatest_speed, cell.greatest_hazard});
   }
   return all;
 }
@@ -104,6 +107,18 @@ TEST(Forecast, TakesAPeriodAgainWithAllItsResults) {
   expect_serial_results(problem, "3", 500, false);
   expect_serial_results(problem, "4x2", 7, false);
   problem.duration = 10;
+  problem.inflows[0].discharge = {{0, 3, 4}, {0, 0, 40'000}};
+  ASSERT_GT(run_serial(problem, nullptr).steps_taken_back, 0);
+  expect_serial_results(problem, "2x1", 11, true);
+}
+
+TEST(Forecast, HasTheSerialWarnings) {
+  Problem problem = with_warnings(crowded_basin(97, 173));
+  problem.gauge_every = 1.75;
+  for (const char* shape : {"1", "9x2", "2x2x4"}) expect_serial_results(problem, shape, 13, false);
+  problem = with_warnings(crowded_basin(41, 40));
+  problem.gauge_every = 1.75;
+  problem.time_step.reset();
   problem.inflows[0].discharge = {{0, 3, 4}, {0, 0, 40'000}};
   ASSERT_GT(run_serial(problem, nullptr).steps_taken_back, 0);
   expect_serial_results(problem, "2x1", 11, true);

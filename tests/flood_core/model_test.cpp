@@ -48,7 +48,7 @@ std::uint64_t stepped_digest(const Problem& problem, Index most_columns = 70) {
 TEST(Model, GivesTheReferenceBitsAtEveryVectorWidth) {
   for (const Problem& problem :
        {synthetic_problem("wet", 67, 150, 1), synthetic_problem("basin", 203, 200, 2),
-        crowded_basin(131, 400), puddles(60, 300, 40)}) {
+        crowded_basin(131, 400), puddles(60, 300, 40), with_warnings(crowded_basin(99, 200))}) {
     const std::uint64_t expected = run_serial(problem, nullptr).digest;
     for (const std::string& name : kernel::instruction_sets()) {
       kernel::use_instruction_set(name);

@@ -39,6 +39,17 @@ inline Problem crowded_basin(Index cells, Index steps) {
   return problem;
 }
 
+// With infiltration, a hazard, and a line from north to south.
+inline Problem with_warnings(Problem problem) {
+  problem.infiltration_field =
+      field_of([](Index row, Index column) { return 1e-5 * ((row / 3 + column / 11) % 5); });
+  problem.hazard = Hazard::kRating;
+  Line line{.bounds = problem.grid()};
+  for (Index row = 0; row < problem.rows; ++row) line.faces.push_back({row, 5});
+  problem.lines = {line};
+  return problem;
+}
+
 // Heaps of water that run out over dry ground, in rain, on a grid of any proportions.
 inline Problem puddles(Index rows, Index columns, Index steps) {
   Problem problem = synthetic_problem("wet", rows, steps, 7);

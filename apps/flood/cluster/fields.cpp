@@ -33,19 +33,27 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
       south_(stencil_.field<float>()),
       bed_(declare_constant(stencil_, problem, read_bed, kWall)),
       uniform_roughness_(problem.manning * problem.manning),
+      uniform_infiltration_(problem.infiltration),
       boxes_(job.list<Window>("boxes")) {
   if (problem.manning_field) roughness_ = declare_constant(stencil_, problem, read_roughness);
   if (has_masks(problem)) masks_ = declare_constant(stencil_, problem, read_masks);
+  if (problem.infiltration_field)
+    infiltration_ = declare_constant(stencil_, problem, read_infiltration);
   if (!has_peaks) return;
   greatest_depth_ = stencil_.record<float>();
   arrival_time_ = stencil_.record<float>();
+  if (problem.hazard == Hazard::kNone) return;
+  greatest_speed_ = stencil_.record<float>();
+  greatest_hazard_ = stencil_.record<float>();
 }
 
 GroundView Fields::ground(const Slice& slice) const {
   GroundView ground{.bed = plane_of(slice.read(bed_), slice.box()),
-                    .uniform_roughness = uniform_roughness_};
+                    .uniform_roughness = uniform_roughness_,
+                    .uniform_infiltration = uniform_infiltration_};
   if (roughness_) ground.roughness = plane_of(slice.read(*roughness_), slice.box());
   if (masks_) ground.masks = plane_of(slice.read(*masks_), slice.box());
+  if (infiltration_) ground.infiltration = plane_of(slice.read(*infiltration_), slice.box());
   return ground;
 }
 
@@ -66,6 +74,11 @@ Water Fields::next_water(const Slice& slice) const {
 Peaks Fields::peaks(const Slice& slice) const {
   return {plane_of(slice.update(greatest_depth_), slice.owned()),
           plane_of(slice.update(arrival_time_), slice.owned())};
+}
+
+HazardPeaks Fields::hazard_peaks(const Slice& slice) const {
+  return {plane_of(slice.update(greatest_speed_), slice.owned()),
+          plane_of(slice.update(greatest_hazard_), slice.owned())};
 }
 
 std::vector<Window> Fields::gather_boxes(const polder::Job& job) const {

@@ -28,6 +28,7 @@ class Fields {
   WaterView water(const Slice& slice) const;
   Water next_water(const Slice& slice) const;
   Peaks peaks(const Slice& slice) const;
+  HazardPeaks hazard_peaks(const Slice& slice) const;
 
   // Every worker's box, by rank. It stands where a loop of the job may.
   std::vector<Window> gather_boxes(const polder::Job& job) const;
@@ -41,8 +42,12 @@ class Fields {
   float uniform_roughness_;
   std::optional<polder::Constant<float>> roughness_;
   std::optional<polder::Constant<MaskNumber>> masks_;
+  float uniform_infiltration_;
+  std::optional<polder::Constant<float>> infiltration_;
   polder::Record<float> greatest_depth_;
   polder::Record<float> arrival_time_;
+  polder::Record<float> greatest_speed_;
+  polder::Record<float> greatest_hazard_;
   polder::List<Window> boxes_;
 };
 

@@ -42,7 +42,8 @@ Recorder::Recorder(polder::Job& job, const Problem& problem, const Fields& field
     : problem_(problem),
       fields_(fields),
       bookings_(job.list<Booking>("bookings")),
-      gauge_entries_(job.list<GaugeEntry>("gauge entries")) {}
+      gauge_entries_(job.list<GaugeEntry>("gauge entries")),
+      line_entries_(job.list<LineEntry>("line entries")) {}
 
 void Recorder::record(const Slice& slice, const Plane<const float>& depth, const Tick& tick,
                       const Volumes& moved) {
@@ -59,9 +60,11 @@ void Recorder::measure(const Slice& slice, const Tick& tick) {
   const Volume stored = stored_volume(water, owned);
   const std::vector<GaugeEntry> entries =
       read_gauges(problem_, fields_.ground(slice), water, owned, tick.report);
+  const std::vector<LineEntry> flows = read_lines(problem_, water, owned, tick.report);
   const std::scoped_lock lock(mutex_);
   if (stored != 0) new_accounts_[tick.report].stored += stored;
   new_entries_.insert(new_entries_.end(), entries.begin(), entries.end());
+  for (const auto& [report, line, flow] : flows) new_flows_[{report, line}] += flow;
 }
 
 void Recorder::settle(const polder::Step& step, Index steps) {
@@ -72,6 +75,9 @@ void Recorder::settle(const polder::Step& step, Index steps) {
   std::ranges::sort(new_entries_, {},
                     [](const GaugeEntry& entry) { return std::pair(entry.report, entry.gauge); });
   step.append(gauge_entries_, std::exchange(new_entries_, {}));
+  for (const auto& [at, flow] : std::exchange(new_flows_, {})) {
+    if (flow != 0) step.append(line_entries_, LineEntry{at.first, at.second, flow});
+  }
 }
 
 void Recorder::adopt(const polder::Step& step, std::span<const Account> accounts,
@@ -89,10 +95,13 @@ void Recorder::go_back(const polder::Step& step, const Clock& clock) const {
   std::erase_if(bookings,
                 [&](const Booking& booking) { return booking.after_steps >= clock.steps(); });
   step.set(bookings_, bookings);
-  std::vector<GaugeEntry> entries = step.get(gauge_entries_);
-  std::erase_if(entries,
-                [&](const GaugeEntry& entry) { return entry.report >= clock.next_report(); });
-  step.set(gauge_entries_, entries);
+  const auto forget_in = [&](auto list) {
+    auto entries = step.get(list);
+    std::erase_if(entries, [&](const auto& entry) { return entry.report >= clock.next_report(); });
+    step.set(list, entries);
+  };
+  forget_in(gauge_entries_);
+  forget_in(line_entries_);
 }
 
 // Open arrays make every boundary wait for the whole job, so these are declared only now.
@@ -101,6 +110,7 @@ void Recorder::deliver(polder::Job& job, const Results& results) const {
   const Index limb_count = kLimbsPerAccount * static_cast<Index>(report_count(problem_));
   const auto totals = job.array<std::int64_t>("total accounts", {limb_count});
   const auto all_entries = job.list<GaugeEntry>("all gauge entries");
+  const auto all_line_entries = job.list<LineEntry>("all line entries");
   for (const polder::Step& step : job.once()) {
     if (const std::vector<Booking> bookings = step.get(bookings_); !bookings.empty()) {
       std::vector<std::int64_t> limbs(limb_count);
@@ -111,6 +121,7 @@ void Recorder::deliver(polder::Job& job, const Results& results) const {
       step.add(totals, step.bounds(totals), limbs);
     }
     step.all_gather(all_entries, step.get(gauge_entries_));
+    if (!problem_.lines.empty()) step.all_gather(all_line_entries, step.get(line_entries_));
   }
 
   const auto fill = [&](const polder::Step& step, const Plane<FinalCell>& cells) {
@@ -123,10 +134,16 @@ void Recorder::deliver(polder::Job& job, const Results& results) const {
                                 *peaks.greatest_depth.at(row, column),
                                 *peaks.arrival_time.at(row, column)};
     });
+    if (problem_.hazard == Hazard::kNone) return;
+    const HazardPeaks hazards = fields_.hazard_peaks(own);
+    for_each_cell(cells.window, [&](Index row, Index column) {
+      cells.at(row, column)->greatest_speed = *hazards.speed.at(row, column);
+      cells.at(row, column)->greatest_hazard = *hazards.hazard.at(row, column);
+    });
   };
   const auto reports = [&](const polder::Step& step) {
     return make_reports(problem_, accounts_of(step.get_box(totals, step.bounds(totals))),
-                        step.get(all_entries));
+                        step.get(all_entries), step.get(all_line_entries));
   };
   write_results(job, results, boxes, fill, reports);
 }

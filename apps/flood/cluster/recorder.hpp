@@ -47,10 +47,12 @@ class Recorder {
   const Fields& fields_;
   polder::List<Booking> bookings_;
   polder::List<GaugeEntry> gauge_entries_;
+  polder::List<LineEntry> line_entries_;
 
   std::mutex mutex_;
   std::map<std::size_t, Account> new_accounts_;  // by report
   std::vector<GaugeEntry> new_entries_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::int64_t> new_flows_;  // by report and line
 };
 
 }  // namespace flood

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/cell_loops.hpp"
+
 namespace flood {
 
 Stretch::Stretch(const Problem& problem, const Fields& fields, Recorder* recorder,
@@ -64,7 +66,11 @@ void Stretch::step_slice(const Slice& slice) {
   const auto [deepest, moved] =
       model_.step(*step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{});
   if (!problem_.time_step) note({.deepest = deepest});
-  if (recorder_) recorder_->record(slice, next.depth, step->tick, moved);
+  if (!recorder_) return;
+  recorder_->record(slice, next.depth, step->tick, moved);
+  // Before the step, since a speed needs the cells around its own.
+  if (problem_.hazard != Hazard::kNone)
+    record_hazards(problem_, old, fields_.hazard_peaks(slice), owned);
 }
 
 void Stretch::note(const Survey& survey) {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "core/cell_loops.hpp"
 #include "core/scheme.hpp"
 
 namespace flood {
@@ -11,15 +12,6 @@ namespace {
 
 // Beyond an outflow the ground goes on falling as it does at the edge, and at least this steeply.
 constexpr float kLeastOutflowSlope = 0.001F;
-
-Window cells_on(Edge edge, const Window& grid) {
-  Window cells = grid;
-  if (edge == Edge::kNorth) cells.bottom = grid.top + 1;
-  if (edge == Edge::kSouth) cells.top = grid.bottom - 1;
-  if (edge == Edge::kWest) cells.right = grid.left + 1;
-  if (edge == Edge::kEast) cells.left = grid.right - 1;
-  return cells;
-}
 
 // Returns the number of cells that are not walls.
 Index add_depth(float amount, const GroundView& ground, const Plane<float>& depth,
@@ -50,10 +42,7 @@ Volume replace(float& depth, float value) {
 Forcing::Supply::Supply(Volume Volumes::*account, const Series& series, double area,
                         std::span<const Window> cells)
     : account(account), series(&series), area(area), cells(cells), bounds(cells.front()) {
-  for (const Window& window : cells) {
-    bounds = {std::min(bounds.top, window.top), std::min(bounds.left, window.left),
-              std::max(bounds.bottom, window.bottom), std::max(bounds.right, window.right)};
-  }
+  for (const Window& window : cells) bounds = bounds | window;
   double total = 0;
   double since = 0;
   for (const double time : series.times) {
@@ -82,7 +71,7 @@ Forcing::Forcing(const Problem& problem) : problem_(problem) {
 }
 
 Forcing::Dose Forcing::dose(const Tick& tick) const {
-  Dose dose{static_cast<float>(tick.length / problem_.cell_size)};
+  Dose dose{tick, static_cast<float>(tick.length / problem_.cell_size)};
   for (const Supply& supply : supplies_) {
     dose.depths.push_back(
         static_cast<float>(supply.depth_until(tick.end()) - supply.depth_until(tick.start)));
@@ -104,6 +93,9 @@ Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const Plane<f
     for (const Window& cells : supply.cells) {
       moved.*supply.account += volume_of(amount) * add_depth(amount, ground, depth, cells & box);
     }
+  }
+  if (problem_.has_infiltration()) {
+    moved.infiltration = soak_away(ground, depth, box, dose.tick.start, dose.tick.end());
   }
   for (const Edge edge : problem_.outflows)
     moved.outflow += drain(edge, dose.continuity, ground, depth, box);

@@ -9,14 +9,15 @@
 
 namespace flood {
 
-// Inflows, rain, outflows and held levels, applied in that order after the water has moved. Each
-// looks at one cell's depth alone, so none widens a step's reach.
+// Inflows, rain, infiltration, outflows and held levels, applied in that order after the water has
+// moved. Each looks at one cell's depth alone, so none widens a step's reach.
 class Forcing {
  public:
   explicit Forcing(const Problem& problem);
 
   // What the sources do in one tick.
   struct Dose {
+    Tick tick;
     float continuity = 0;       // dt / dx
     std::vector<float> depths;  // that each inflow and then each rain adds
     std::vector<float> levels;

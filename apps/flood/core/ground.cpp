@@ -57,6 +57,10 @@ void read_roughness(const Problem& problem, const Plane<float>& roughness) {
                });
 }
 
+void read_infiltration(const Problem& problem, const Plane<float>& rates) {
+  read_into(rates, problem.infiltration_field);
+}
+
 void read_masks(const Problem& problem, const Plane<MaskNumber>& masks) {
   fill(masks, MaskNumber{0});
   for (MaskNumber number = 1; number <= problem.levels.size(); ++number) {
@@ -84,13 +88,20 @@ void read_initial_depth(const Problem& problem, const Plane<const float>& bed,
 Ground::Ground(const Problem& problem, const Window& window)
     : bed_(window, 1),
       roughness_(problem.manning_field ? window : Window{}, 1),
+      infiltration_(problem.infiltration_field ? window : Window{}, 1),
       masks_(has_masks(problem) ? window.size() : 0),
-      view_{.bed = bed_.plane(0), .uniform_roughness = problem.manning * problem.manning} {
+      view_{.bed = bed_.plane(0),
+            .uniform_roughness = problem.manning * problem.manning,
+            .uniform_infiltration = problem.infiltration} {
   fill(bed_.plane(0), kWall);
   read_bed(problem, bed_.plane(0).part(problem.grid()));
   if (problem.manning_field) {
     read_roughness(problem, roughness_.plane(0).part(problem.grid()));
     view_.roughness = roughness_.plane(0);
+  }
+  if (problem.infiltration_field) {
+    read_infiltration(problem, infiltration_.plane(0).part(problem.grid()));
+    view_.infiltration = infiltration_.plane(0);
   }
   if (has_masks(problem)) {
     const Plane<MaskNumber> masks{masks_.data(), window};

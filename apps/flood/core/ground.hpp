@@ -15,7 +15,9 @@ struct GroundView {
   Plane<const float> bed;
   Plane<const float> roughness;  // Manning's n squared, with the bed's stride. Absent if uniform
   float uniform_roughness = 0;
-  Plane<const MaskNumber> masks;  // absent if no level has one
+  Plane<const MaskNumber> masks;    // absent if no level has one
+  Plane<const float> infiltration;  // m/s. Absent if uniform
+  float uniform_infiltration = 0;
 
   bool is_wall(Index row, Index column) const { return *bed.at(row, column) >= kWall; }
   bool is_uniform() const { return !roughness.data; }
@@ -30,6 +32,7 @@ bool has_masks(const Problem& problem);
 // Each sets the whole window of the plane, which lies inside the grid.
 void read_bed(const Problem& problem, const Plane<float>& bed);
 void read_roughness(const Problem& problem, const Plane<float>& roughness);
+void read_infiltration(const Problem& problem, const Plane<float>& rates);
 void read_masks(const Problem& problem, const Plane<MaskNumber>& masks);
 void read_initial_depth(const Problem& problem, const Plane<const float>& bed,
                         const Plane<float>& depth);
@@ -47,6 +50,7 @@ class Ground {
  private:
   PlaneBuffer bed_;
   PlaneBuffer roughness_;
+  PlaneBuffer infiltration_;
   std::vector<MaskNumber> masks_;
   GroundView view_;
 };

@@ -22,7 +22,11 @@ Model::Outcome Model::step(const Terms& terms, const GroundView& ground, const W
 }
 
 bool Model::rests(const GroundView& ground, const WaterView& water, const Window& box) const {
-  return kernel::is_still(water, box, problem_.dry_depth) && !ground.has_mask_in(box);
+  // A film that is too thin to flow still soaks away.
+  const float least =
+      problem_.has_infiltration() ? static_cast<float>(scheme::kGrain) : problem_.dry_depth;
+  return kernel::is_still(water, box, std::min(least, problem_.dry_depth)) &&
+         !ground.has_mask_in(box);
 }
 
 std::vector<Window> Model::stirred(std::span<const Terms> steps) const {

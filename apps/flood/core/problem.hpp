@@ -27,6 +27,15 @@ using Field = std::function<void(const Window& window, std::span<float> values)>
 
 enum class Edge { kNorth, kSouth, kWest, kEast };
 
+inline Window cells_on(Edge edge, const Window& grid) {
+  Window cells = grid;
+  if (edge == Edge::kNorth) cells.bottom = grid.top + 1;
+  if (edge == Edge::kSouth) cells.top = grid.bottom - 1;
+  if (edge == Edge::kWest) cells.right = grid.left + 1;
+  if (edge == Edge::kEast) cells.left = grid.right - 1;
+  return cells;
+}
+
 // Water that enters evenly over some cells.
 struct Inflow {
   std::vector<Window> cells;  // inside the grid, disjoint, not empty, and free of walls
@@ -51,6 +60,28 @@ struct Gauge {
   Index column = 0;
 };
 
+// The east or the south face of a cell.
+struct CellFace {
+  Index row = 0;
+  Index column = 0;
+  bool is_south = false;
+  bool is_reversed = false;  // flow to the west or north counts as positive
+};
+
+// A line across which the discharge is reported.
+struct Line {
+  std::string name;
+  std::vector<CellFace> faces;
+  Window bounds;  // of those cells
+};
+
+// How depth d and speed v make a hazard.
+enum class Hazard {
+  kNone,     // neither it nor the speed is recorded
+  kProduct,  // d v
+  kRating,   // d (v + 0.5), and for debris 0.5 more, or 1 where d is over 0.25 m
+};
+
 // Everything that decides a forecast, in cells, metres and seconds.
 struct Problem {
   Index rows = 0;
@@ -63,6 +94,8 @@ struct Problem {
   std::optional<float> initial_level;  // at most one of these two; dry with neither
   Field initial_depth;
   float dry_depth = 0.001F;
+  float infiltration = 0;    // m/s
+  Field infiltration_field;  // if set, replaces `infiltration`
 
   double duration = 0;
   std::optional<double> time_step;  // chosen as the run goes if absent
@@ -74,11 +107,14 @@ struct Problem {
   std::vector<Edge> outflows;  // other edges are walls
   std::vector<Rain> rains;
   std::vector<Gauge> gauges;
+  std::vector<Line> lines;
+  Hazard hazard = Hazard::kNone;
 
   // A digest of the inputs, by which a resumed run notices that they have changed.
   std::uint64_t fingerprint = 0;
 
   Window grid() const { return {0, 0, rows, columns}; }
+  bool has_infiltration() const { return infiltration > 0 || infiltration_field; }
 };
 
 // In m2.

@@ -14,6 +14,7 @@ class Reference {
   Model::Outcome step(const Tick& tick);
 
   Water water() { return now_.water(); }
+  WaterView water_before() const { return before_.water(); }  // the last step
   const GroundView& ground() const { return ground_.view(); }
 
  private:

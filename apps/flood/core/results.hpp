@@ -18,7 +18,7 @@ struct GaugeReading {
 };
 
 // Volumes in m3 since the start. Nothing is lost if
-// stored = initial + inflow + rain + level - outflow.
+// stored = initial + inflow + rain + level - outflow - infiltration.
 struct Balance {
   double initial = 0;
   double stored = 0;
@@ -26,6 +26,7 @@ struct Balance {
   double rain = 0;
   double level = 0;  // net gain through cells that are held at a level
   double outflow = 0;
+  double infiltration = 0;
 };
 
 // The state at time 0, at each multiple of `gauge_every`, or at the end.
@@ -33,13 +34,16 @@ struct Report {
   double time = 0;
   std::vector<GaugeReading> gauges;  // in the order of Problem::gauges
   Balance balance;
+  std::vector<double> discharges;  // m3/s, in the order of Problem::lines
 };
 
 struct FinalCell {
   float bed = 0;  // kWall where there is no ground
   float depth = 0;
   float greatest_depth = 0;
-  float arrival_time = 0;  // when it first reached `dry_depth`, if it ever did
+  float arrival_time = 0;    // when it first reached `dry_depth`, if it ever did
+  float greatest_speed = 0;  // both 0 unless the problem has a hazard
+  float greatest_hazard = 0;
 };
 
 // Marks walls, and in the arrival time also cells that stayed dry.
@@ -71,7 +75,7 @@ class Blocks {
 // In bytes. From those of all blocks, each writer knows where its own go.
 struct BlockSizes {
   std::uint32_t summary = 0;
-  std::array<std::uint32_t, 6> parts{};  // of the body
+  std::array<std::uint32_t, 10> parts{};  // of the body
 
   Index body() const { return std::reduce(parts.begin(), parts.end(), Index{0}); }
   bool operator==(const BlockSizes&) const = default;

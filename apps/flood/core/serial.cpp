@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/cell_loops.hpp"
 #include "core/digest.hpp"
 #include "core/ledger.hpp"
 #include "core/reference.hpp"
@@ -13,7 +14,11 @@ namespace {
 class Record {
  public:
   explicit Record(const Problem& problem)
-      : problem_(problem), accounts_(report_count(problem)), cells_(problem.grid().size()) {}
+      : problem_(problem),
+        accounts_(report_count(problem)),
+        cells_(problem.grid().size()),
+        speeds_(problem.hazard != Hazard::kNone ? cells_.size() : 0),
+        hazards_(speeds_.size()) {}
 
   void after(const Tick& tick, const Volumes& moved, Reference& model) {
     const Water water = model.water();
@@ -27,12 +32,18 @@ class Record {
         cell.greatest_depth = std::max(cell.greatest_depth, cell.depth);
       }
     }
+    const Window grid = problem_.grid();
+    if (problem_.hazard != Hazard::kNone) {
+      record_hazards(problem_, model.water_before(),
+                     {{speeds_.data(), grid}, {hazards_.data(), grid}}, grid);
+    }
     accounts_[tick.report].moved += moved;
     if (!tick.ends_report) return;
-    const Window grid = problem_.grid();
     accounts_[tick.report].stored = stored_volume(water, grid);
     std::ranges::copy(read_gauges(problem_, model.ground(), water, grid, tick.report),
                       std::back_inserter(entries_));
+    std::ranges::copy(read_lines(problem_, water, grid, tick.report),
+                      std::back_inserter(line_entries_));
   }
 
   void write(const Results& results) {
@@ -40,14 +51,22 @@ class Record {
     std::vector<float> bed(grid.size());
     read_bed(problem_, {bed.data(), grid});
     for (std::size_t cell = 0; cell < bed.size(); ++cell) cells_[cell].bed = bed[cell];
-    write_alone(results, make_reports(problem_, accounts_, entries_), {cells_.data(), grid});
+    for (std::size_t cell = 0; cell < speeds_.size(); ++cell) {
+      cells_[cell].greatest_speed = speeds_[cell];
+      cells_[cell].greatest_hazard = hazards_[cell];
+    }
+    write_alone(results, make_reports(problem_, accounts_, entries_, line_entries_),
+                {cells_.data(), grid});
   }
 
  private:
   const Problem& problem_;
   std::vector<Account> accounts_;
   std::vector<GaugeEntry> entries_;
+  std::vector<LineEntry> line_entries_;
   std::vector<FinalCell> cells_;
+  std::vector<float> speeds_;
+  std::vector<float> hazards_;
 };
 
 }  // namespace

@@ -24,6 +24,7 @@ struct Volumes {
   Volume rain = 0;
   Volume level = 0;
   Volume outflow = 0;
+  Volume infiltration = 0;
 
   bool operator==(const Volumes&) const = default;
   void operator+=(const Volumes& more) {
@@ -31,6 +32,7 @@ struct Volumes {
     rain += more.rain;
     level += more.level;
     outflow += more.outflow;
+    infiltration += more.infiltration;
   }
 };
 

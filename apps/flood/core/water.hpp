@@ -37,6 +37,12 @@ struct Peaks {
   Plane<float> arrival_time;
 };
 
+// The same for its speed and hazard, if the problem has one.
+struct HazardPeaks {
+  Plane<float> speed;
+  Plane<float> hazard;
+};
+
 void copy(const WaterView& from, const Water& to, const Window& window);
 
 // Owns the memory of a Water, which starts as zeros.

@@ -36,6 +36,13 @@ struct Window {
     return common.empty() ? Window{} : common;
   }
 
+  // The least window that holds both.
+  Window operator|(const Window& other) const {
+    if (empty() || other.empty()) return empty() ? other : *this;
+    return {std::min(top, other.top), std::min(left, other.left), std::max(bottom, other.bottom),
+            std::max(right, other.right)};
+  }
+
   Window rows_between(Index from, Index to) const { return *this & Window{from, left, to, right}; }
 
   // The parts above, left of, right of and below a hole. Any may be empty.

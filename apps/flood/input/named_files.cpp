@@ -27,7 +27,7 @@ Section statements(const Section& section, std::string_view key, Raster::Holds h
     return section.table(key,
                          {"file", "variable", "nodata", "crs", "unit", "positive", "map_unit"});
   }
-  if (holds == Raster::Holds::kDepths) {
+  if (holds != Raster::Holds::kNumbers) {
     return section.table(key, {"file", "variable", "nodata", "crs", "unit"});
   }
   return section.table(key, {"file", "variable", "nodata", "crs"});
@@ -38,14 +38,15 @@ Section statements(const Section& section, std::string_view key, Raster::Holds h
 RasterFile raster_file(const Section& section, std::string_view key, Raster::Holds holds) {
   if (!section.has_table(key)) return {section.path(key), std::string(key), section.text(key)};
   const Section stated = statements(section, key, holds);
-  RasterFile file{.path = stated.path("file"),
-                  .key = std::string(key),
-                  .as_written = stated.text("file"),
-                  .statements = stated.as_text(),
-                  .variable = text_or(stated, "variable"),
-                  .crs = text_or(stated, "crs"),
-                  .map_unit = unit(stated, "map_unit", kDistances),
-                  .unit = unit(stated, "unit", kHeights)};
+  RasterFile file{
+      .path = stated.path("file"),
+      .key = std::string(key),
+      .as_written = stated.text("file"),
+      .statements = stated.as_text(),
+      .variable = text_or(stated, "variable"),
+      .crs = text_or(stated, "crs"),
+      .map_unit = unit(stated, "map_unit", kDistances),
+      .unit = unit(stated, "unit", holds == Raster::Holds::kRates ? kRainRates : kHeights)};
   if (stated.has("nodata")) file.nodata = stated.numbers("nodata");
   if (stated.has("positive")) {
     file.downwards = stated.text("positive") == "down";

@@ -90,6 +90,30 @@ bool has_ground(const Window& window, const Terrain& terrain) {
   return false;
 }
 
+// The north-west corner of a cell.
+struct Corner {
+  Index row;
+  Index column;
+};
+
+// The stair of faces that stays nearest to the straight way between two corners.
+void append_faces(const Corner& from, const Corner& to, std::vector<CellFace>& faces) {
+  const Index rows = std::abs(to.row - from.row);
+  const Index columns = std::abs(to.column - from.column);
+  const bool runs_north = to.row < from.row;
+  const bool runs_east = to.column > from.column;
+  Corner at = from;
+  for (Index down = 0, across = 0; down < rows || across < columns;) {
+    if ((2 * down + 1) * columns < (2 * across + 1) * rows) {
+      faces.push_back({runs_north ? --at.row : at.row++, at.column - 1, false, runs_north});
+      ++down;
+    } else {
+      faces.push_back({at.row - 1, runs_east ? at.column++ : --at.column, true, runs_east});
+      ++across;
+    }
+  }
+}
+
 [[noreturn]] void refuse_wall(const Section& section) {
   refuse(section.place(), "the terrain has only NODATA here, which is a wall. Move it to ground.");
 }
@@ -127,24 +151,53 @@ std::vector<Window> area_cells(const Section& section, const Terrain& terrain) {
   return cells;
 }
 
+Line line_along(const Section& section, const Terrain& terrain) {
+  std::vector<Corner> corners;
+  for (const auto& [x, y] : section.points("points")) {
+    cell_under(x, y, section, terrain);
+    corners.push_back(
+        {std::llround(terrain.placement().row(y)), std::llround(terrain.placement().column(x))});
+  }
+  Line line;
+  for (std::size_t next = 1; next < corners.size(); ++next) {
+    append_faces(corners[next - 1], corners[next], line.faces);
+  }
+  const auto both_cells = [](const CellFace& face) {
+    return Window{face.row, face.column, face.row + (face.is_south ? 2 : 1),
+                  face.column + (face.is_south ? 1 : 2)};
+  };
+  std::erase_if(line.faces, [&](const CellFace& face) {
+    return (both_cells(face) & terrain.grid()) != both_cells(face);
+  });
+  if (line.faces.empty()) {
+    refuse(section.place("points"),
+           "this line runs between no two cells. Give it two or more points that are a cell apart, "
+           "and not along the terrain's edge.");
+  }
+  if (std::ranges::all_of(line.faces, [&](const CellFace& face) {
+        return terrain.ground(both_cells(face)) != std::vector{true, true};
+      })) {
+    refuse_wall(section);
+  }
+  for (const CellFace& face : line.faces) line.bounds = line.bounds | both_cells(face);
+  return line;
+}
+
 Edge open_edge(const Section& section, const Terrain& terrain) {
-  const auto [top, left, bottom, right] = terrain.grid();
-  const std::map<std::string, std::pair<Edge, Window>> edges{
-      {"north", {Edge::kNorth, {top, left, top + 1, right}}},
-      {"south", {Edge::kSouth, {bottom - 1, left, bottom, right}}},
-      {"west", {Edge::kWest, {top, left, bottom, left + 1}}},
-      {"east", {Edge::kEast, {top, right - 1, bottom, right}}}};
+  const std::map<std::string, Edge> edges{{"north", Edge::kNorth},
+                                          {"south", Edge::kSouth},
+                                          {"west", Edge::kWest},
+                                          {"east", Edge::kEast}};
   const std::string name = section.text("edge");
   const auto found = edges.find(lower_case(name));
   if (found == edges.end()) {
     refuse(section.place("edge"), "edge must be north, south, east or west, not \"{}\"", name);
   }
-  const auto& [edge, cells] = found->second;
-  if (!has_ground(cells, terrain)) {
+  if (!has_ground(cells_on(found->second, terrain.grid()), terrain)) {
     refuse(section.place("edge"),
            "the {} edge of the terrain is all NODATA, which is a wall. Crop the terrain.", name);
   }
-  return edge;
+  return found->second;
 }
 
 }  // namespace flood

@@ -20,6 +20,10 @@ Window box_cells(const Section& section, const Terrain& terrain);
 // The cells with ground in `box`, or within `radius` of `x` and `y`, as disjoint windows.
 std::vector<Window> area_cells(const Section& section, const Terrain& terrain);
 
+// The faces along `points`, from each cell's corner to the next. Flow to the line's left is
+// positive.
+Line line_along(const Section& section, const Terrain& terrain);
+
 Edge open_edge(const Section& section, const Terrain& terrain);
 
 }  // namespace flood

@@ -65,7 +65,7 @@ Raster::Raster(RasterFile file, Holds holds)
   // A depth of water is positive, whichever way its file counts.
   if (holds_ == Holds::kDepths) file_.downwards = false;
   if (!band_.array_name.empty()) values_.SetDescription(band_.array_name.c_str());
-  if (holds_ != Holds::kNumbers) heights_ = heights_of(*band_.dataset, band_.crs, file_);
+  if (holds_lengths()) heights_ = heights_of(*band_.dataset, band_.crs, file_);
   place();
 }
 
@@ -106,7 +106,7 @@ std::vector<double> Raster::read(const Window& window) const {
     stored.right = grid().right - window.left;
   }
   std::vector<double> values = fetch(stored);
-  if (holds_ != Holds::kNumbers) {
+  if (holds_lengths()) {
     mosaic_.require(heights_, stored, file_);
     if (!file_.nodata) refuse_marks({values.data(), stored});
   }

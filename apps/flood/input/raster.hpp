@@ -16,7 +16,7 @@ namespace flood {
 // thread at a time may use it.
 class Raster {
  public:
-  enum class Holds { kHeights, kDepths, kNumbers };
+  enum class Holds { kHeights, kDepths, kRates, kNumbers };
 
   // Throws InputError, as reading does.
   Raster(RasterFile file, Holds holds);
@@ -44,6 +44,7 @@ class Raster {
   void add_to(Fingerprint& fingerprint) const;
 
  private:
+  bool holds_lengths() const { return holds_ == Holds::kHeights || holds_ == Holds::kDepths; }
   void place();
   std::vector<double> fetch(const Window& stored) const;
   std::vector<double> decode(const Window& stored) const;

@@ -20,7 +20,7 @@ struct RasterFile {
   std::string variable;
   std::string crs;
   std::optional<double> map_unit;  // sizes in metres
-  std::optional<double> unit;
+  std::optional<double> unit;      // or for a rate, in mm/h
   std::optional<bool> downwards;
   std::optional<std::vector<double>> nodata;  // stored values, beside the file's own NODATA
 

@@ -9,6 +9,7 @@
 #include "input/places.hpp"
 #include "input/refuse.hpp"
 #include "input/series_file.hpp"
+#include "input/text.hpp"
 
 namespace flood {
 namespace {
@@ -17,10 +18,8 @@ namespace {
 constexpr double kMostReports = 1e6;
 constexpr double kMostFrames = 10'000;
 
-// In mm/h. The heaviest minute on record is below the upper limit, and the same minute in m/s is
-// below the lower one.
+// In mm/h. The heaviest rain in m/s is less.
 constexpr double kLightestRain = 0.01;
-constexpr double kHeaviestRain = 2500;
 
 toml::table parse(const std::filesystem::path& file) {
   polder::declare_input(file);
@@ -41,7 +40,7 @@ class Reader {
       : top_(table, file, "a scenario",
              {"terrain", "manning", "initial_level", "initial_depth", "duration", "start",
               "time_zone", "time_step", "dry_depth", "gauge_every", "frame_every", "inflow",
-              "level", "outflow", "rain", "gauge"}),
+              "level", "outflow", "rain", "gauge", "line", "infiltration", "hazard"}),
         terrain_(raster(top_, "terrain", Raster::Holds::kHeights)) {
     // As parsed, so that comments and layout do not count.
     fingerprint_.add((std::ostringstream() << table).str());
@@ -50,6 +49,8 @@ class Reader {
   Scenario read(std::string title) {
     read_times();
     read_ground();
+    if (top_.has("infiltration")) read_infiltration();
+    if (top_.has("hazard")) problem_.hazard = hazard();
     for (const auto& section : top_.sections("inflow", {"x", "y", "radius", "box", "discharge"})) {
       problem_.inflows.push_back(
           {area_cells(section, terrain_), amount(section, "discharge", kDischarge)});
@@ -65,6 +66,10 @@ class Reader {
     }
     for (const auto& section : top_.sections("gauge", {"name", "x", "y"})) {
       problem_.gauges.push_back(gauge(section));
+    }
+    for (const auto& section : top_.sections("line", {"name", "points"})) {
+      problem_.lines.push_back(line_along(section, terrain_));
+      problem_.lines.back().name = claim_name(section, "line");
     }
     problem_.fingerprint = fingerprint_.value();
     return {std::move(problem_), std::move(title), terrain_.placement(), terrain_.datum()};
@@ -116,6 +121,28 @@ class Reader {
       refuse(top_.place("dry_depth"), "dry_depth is in metres, such as 0.001");
   }
 
+  void read_infiltration() {
+    if (top_.names_file("infiltration")) {
+      problem_.infiltration_field =
+          terrain_.infiltration(raster(top_, "infiltration", Raster::Holds::kRates));
+      return;
+    }
+    const double rate = top_.number("infiltration");
+    if (rate != 0 && (rate < kLightestRain || rate > kHeaviestRain)) {
+      refuse(top_.place("infiltration"), "infiltration is in mm/h, from {} to {}", kLightestRain,
+             kHeaviestRain);
+    }
+    problem_.infiltration = static_cast<float>(rate / kRateInMetresPerSecond);
+  }
+
+  Hazard hazard() const {
+    const std::string name = top_.has_text("hazard") ? lower_case(top_.text("hazard")) : "";
+    if (name == "dv") return Hazard::kProduct;
+    if (name == "uk") return Hazard::kRating;
+    refuse(top_.place("hazard"),
+           R"(hazard must be "DV" for depth times speed, or "UK" for the rating with debris)");
+  }
+
   Level level(const Section& section) {
     section.require_at_most_one("edge", "mask");
     Level level{.level = series(section, "level", kLevel)};
@@ -139,17 +166,22 @@ class Reader {
           "{} to {}.",
           peak, kLightestRain, kHeaviestRain);
     }
-    for (double& value : rain.rate.values) value /= 1000 * 3600;
+    for (double& value : rain.rate.values) value /= kRateInMetresPerSecond;
     return rain;
   }
 
   Gauge gauge(const Section& section) {
-    const std::string name = section.text("name");
-    if (!gauge_names_.insert(name).second) {
-      refuse(section.place("name"), "there is already a gauge named \"{}\"", name);
-    }
+    const std::string name = claim_name(section, "gauge");
     const Window cell = point_cell(section, terrain_);
     return {name, cell.top, cell.left};
+  }
+
+  std::string claim_name(const Section& section, std::string_view kind) {
+    std::string name = section.text("name");
+    if (!names_.emplace(kind, name).second) {
+      refuse(section.place("name"), "there is already a {} named \"{}\"", kind, name);
+    }
+    return name;
   }
 
   Edge claim_edge(const Section& section) {
@@ -196,7 +228,7 @@ class Reader {
   Terrain terrain_;
   Problem problem_;
   std::set<Edge> open_edges_;
-  std::set<std::string> gauge_names_;
+  std::set<std::pair<std::string, std::string>> names_;
 };
 
 }  // namespace

@@ -50,6 +50,22 @@ std::vector<double> Section::numbers(std::string_view key) const {
   return values;
 }
 
+std::vector<std::array<double, 2>> Section::points(std::string_view key) const {
+  const auto is_pair = [](const toml::node& node) {
+    return node.is_array() && node.as_array()->size() == 2;
+  };
+  const toml::array* array = get(key).as_array();
+  if (array == nullptr || !std::all_of(array->begin(), array->end(), is_pair)) {
+    refuse(place(key), "{} must be a list such as [[x0, y0], [x1, y1]]", key);
+  }
+  std::vector<std::array<double, 2>> points;
+  for (const toml::node& node : *array) {
+    const toml::array& pair = *node.as_array();
+    points.push_back({to_number(pair[0], key), to_number(pair[1], key)});
+  }
+  return points;
+}
+
 std::string Section::text(std::string_view key) const {
   std::string value = get(key).value_or(std::string());
   if (value.empty()) refuse(place(key), "{} must be some text in quotes", key);

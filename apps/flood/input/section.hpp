@@ -2,6 +2,7 @@
 
 #include <toml++/toml.h>
 
+#include <array>
 #include <filesystem>
 #include <initializer_list>
 #include <map>
@@ -27,7 +28,8 @@ class Section {
 
   double number(std::string_view key) const;
   double positive(std::string_view key) const;
-  std::vector<double> numbers(std::string_view key) const;  // a list, or one
+  std::vector<double> numbers(std::string_view key) const;                // a list, or one
+  std::vector<std::array<double, 2>> points(std::string_view key) const;  // a list of [x, y]
   std::string text(std::string_view key) const;
   std::string path(std::string_view key) const;  // of something that exists
   std::string date(std::string_view key) const;  // as text, whether it has quotes or not

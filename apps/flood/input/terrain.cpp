@@ -6,6 +6,7 @@
 
 #include "input/map_units.hpp"
 #include "input/refuse.hpp"
+#include "input/units.hpp"
 
 namespace flood {
 namespace {
@@ -87,6 +88,16 @@ Window locate(const Raster& terrain, const Raster& other) {
     refuse(other.file().path, "it does not cover the whole terrain. {}.", fix());
   }
   return window;
+}
+
+// In mm/h.
+double infiltration_unit(const Raster& raster) {
+  if (raster.file().unit) return *raster.file().unit;
+  const std::string unit = raster.band().dataset->GetRasterBand(1)->GetUnitType();
+  if (unit.empty()) return 1;
+  if (const auto size = unit_size(unit, kRainRates)) return *size;
+  refuse(raster.file().path, "\"{:.60}\" is no unit of infiltration. State one, as in {}", unit,
+         raster.file().stating(R"(unit = "mm/h")"));
 }
 
 }  // namespace
@@ -185,6 +196,16 @@ Field Terrain::initial_depth(std::shared_ptr<const Raster> raster) const {
     if (std::isnan(cell.value)) return 0.0;
     if (cell.value >= 0 && cell.value <= kGreatestHeight) return cell.value;
     cell.reject_unless_missing("is not a depth of water");
+  });
+}
+
+Field Terrain::infiltration(std::shared_ptr<const Raster> raster) const {
+  const double size = infiltration_unit(*raster);
+  return field(std::move(raster), [size](const Sample& cell) {
+    if (std::isnan(cell.value)) return 0.0;
+    const double rate = cell.value * size;
+    if (rate >= 0 && rate <= kHeaviestRain) return rate / kRateInMetresPerSecond;
+    cell.reject_unless_missing("is not a rate of infiltration in mm/h");
   });
 }
 

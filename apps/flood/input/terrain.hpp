@@ -20,6 +20,7 @@ class Terrain {
   Field bed() const;
   Field manning(std::shared_ptr<const Raster> raster) const;
   Field initial_depth(std::shared_ptr<const Raster> raster) const;
+  Field infiltration(std::shared_ptr<const Raster> raster) const;  // in m/s
   Field mask(std::shared_ptr<const Raster> raster) const;
 
   // Whether each cell of the window is ground rather than NODATA.

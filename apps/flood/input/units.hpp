@@ -21,6 +21,9 @@ inline constexpr Measure kDistances{"m", 1e-3, 2000};
 inline constexpr Measure kFlows{"m3/s", 1e-8, 1e6};
 inline constexpr Measure kRainRates{"mm/h", 1e-3, 1e7};
 
+inline constexpr double kHeaviestRain = 2500;  // mm/h: more than in any minute on record
+inline constexpr double kRateInMetresPerSecond = 1000 * 3600;  // mm/h
+
 // The size of the unit that `text` states, such as "cfs", "mm per day" or "ft above NAVD88".
 std::optional<double> unit_size(std::string_view text, const Measure& measure);
 

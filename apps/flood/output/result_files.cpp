@@ -18,10 +18,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array kLayers{Layer{"final_depth", "Depth at the end", "m"},
-                             Layer{"greatest_depth", "Greatest depth", "m"},
-                             Layer{"arrival_time", "Time at which the water arrived", "s"}};
-static_assert(2 * kLayers.size() == BlockSizes().parts.size());
+std::vector<Layer> layers_of(const Problem& problem) {
+  std::vector<Layer> layers{
+      {"final_depth", "Depth at the end", "m", &FinalCell::depth},
+      {"greatest_depth", "Greatest depth", "m", &FinalCell::greatest_depth},
+      {"arrival_time", "Time at which the water arrived", "s", &FinalCell::arrival_time}};
+  if (problem.hazard == Hazard::kNone) return layers;
+  const bool is_rating = problem.hazard == Hazard::kRating;
+  layers.push_back({"greatest_speed", "Greatest speed", "m/s", &FinalCell::greatest_speed});
+  layers.push_back({"greatest_hazard",
+                    is_rating ? "Greatest hazard rating" : "Greatest depth times speed",
+                    is_rating ? "1" : "m2/s", &FinalCell::greatest_hazard});
+  return layers;
+}
 
 constexpr const char* kStore = "results.zarr";
 
@@ -42,11 +51,8 @@ std::vector<Window> tiles_of(const Window& block) {
   return tiles;
 }
 
-void copy_layer(const Plane<const FinalCell>& cells, std::size_t layer, float dry_depth,
+void copy_layer(const Plane<const FinalCell>& cells, float FinalCell::*member, float dry_depth,
                 const Plane<float>& values) {
-  constexpr std::array kMembers{&FinalCell::depth, &FinalCell::greatest_depth,
-                                &FinalCell::arrival_time};
-  const auto member = kMembers[layer];
   const float least_depth = member == &FinalCell::arrival_time ? dry_depth : 0;
   for (Index row = cells.window.top; row < cells.window.bottom; ++row) {
     std::ranges::transform(std::span(cells.at(row, cells.window.left), cells.window.columns()),
@@ -63,9 +69,11 @@ class DraftFiles final : public Draft {
   DraftFiles(const Scenario& scenario, Staging staging, std::span<const BlockSizes> sizes)
       : scenario_(scenario),
         blocks_(scenario.problem.grid()),
+        layers_(layers_of(scenario.problem)),
         staging_(std::move(staging)),
-        sizes_(sizes.begin(), sizes.end()) {
-    for (std::size_t layer = 0; layer < kLayers.size(); ++layer) {
+        sizes_(sizes.begin(), sizes.end()),
+        offsets_(layers_.size()) {
+    for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
       std::uint64_t end = header_room(scenario);
       for (const BlockSizes& block : sizes) {
         offsets_[layer].push_back(to_next_page(end));
@@ -76,9 +84,9 @@ class DraftFiles final : public Draft {
 
   // Writers make no folders, so none can bring back a draft that has been published.
   void begin() const override {
-    staging_.create([](const fs::path& folder) {
+    staging_.create([&](const fs::path& folder) {
       for (const char* axis : {"x", "y"}) prepare_folder(folder / kStore / axis);
-      for (const Layer& layer : kLayers) prepare_folder(folder / kStore / layer.name);
+      for (const Layer& layer : layers_) prepare_folder(folder / kStore / layer.name);
     });
   }
 
@@ -98,8 +106,8 @@ class DraftFiles final : public Draft {
       body.remove_prefix(bytes.size());
       return bytes;
     };
-    for (std::size_t layer = 0; layer < kLayers.size(); ++layer) {
-      const std::string chunk = chunk_name(kLayers[layer], blocks_.window(block), blocks_.side());
+    for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
+      const std::string chunk = chunk_name(layers_[layer], blocks_.window(block), blocks_.side());
       write_file(staging_.path() / kStore / chunk, take(2 * layer));
       write_file(tiff_path(layer), take(2 * layer + 1), offsets_[layer][block]);
     }
@@ -109,13 +117,16 @@ class DraftFiles final : public Draft {
                   std::span<const std::string> summaries) const override {
     const fs::path& folder = staging_.path();
     write_file(folder / "gauges.csv", gauge_table(scenario_, reports));
-    write_file(folder / "balance.csv", balance_table(reports));
-    for (const auto& [name, bytes] : describe_results(scenario_, kLayers, blocks_.side())) {
+    write_file(folder / "balance.csv", balance_table(scenario_.problem, reports));
+    if (!scenario_.problem.lines.empty()) {
+      write_file(folder / "discharges.csv", discharge_table(scenario_.problem, reports));
+    }
+    for (const auto& [name, bytes] : describe_results(scenario_, layers_, blocks_.side())) {
       write_file(folder / kStore / name, bytes);
     }
     std::vector<std::string_view> unread(summaries.begin(), summaries.end());
-    for (std::size_t layer = 0; layer < kLayers.size(); ++layer) {
-      write_header(tiff_path(layer), scenario_, kLayers[layer], take_tile_places(layer, unread));
+    for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
+      write_header(tiff_path(layer), scenario_, layers_[layer], take_tile_places(layer, unread));
     }
     Overview overview(scenario_.problem.grid(), scenario_.problem.grid());
     for (Index block = 0; block < blocks_.count(); ++block) {
@@ -126,12 +137,13 @@ class DraftFiles final : public Draft {
 
   bool publish(int writers) const override {
     clear_old_frames(staging_.path().parent_path() / "frames.zarr");
+    clear_unasked(staging_.path().parent_path());
     return staging_.publish(writers);
   }
 
  private:
   fs::path tiff_path(std::size_t layer) const {
-    return (staging_.path() / kLayers[layer].name).concat(".tif");
+    return (staging_.path() / layers_[layer].name).concat(".tif");
   }
 
   std::vector<TilePlace> take_tile_places(std::size_t layer,
@@ -151,6 +163,16 @@ class DraftFiles final : public Draft {
     return places;
   }
 
+  // An earlier forecast's files must not pass for this one's.
+  void clear_unasked(const fs::path& folder) const {
+    if (scenario_.problem.lines.empty()) fs::remove(folder / "discharges.csv");
+    if (scenario_.problem.hazard != Hazard::kNone) return;
+    for (const char* name : {"greatest_speed.tif", "greatest_hazard.tif"}) {
+      remove_side_files(folder / name);
+      fs::remove(folder / name);
+    }
+  }
+
   // Frames are written in place, and not by every forecast.
   void clear_old_frames(const fs::path& frames) const {
     remove_side_files(frames);
@@ -164,15 +186,19 @@ class DraftFiles final : public Draft {
 
   const Scenario& scenario_;
   Blocks blocks_;
+  std::vector<Layer> layers_;
   Staging staging_;
   std::vector<BlockSizes> sizes_;
-  std::array<std::vector<std::uint64_t>, kLayers.size()> offsets_;  // of each block, in each TIFF
+  std::vector<std::vector<std::uint64_t>> offsets_;  // of each block, in each TIFF
 };
 
 class ResultFiles final : public Results {
  public:
   ResultFiles(const Scenario& scenario, fs::path folder)
-      : scenario_(scenario), blocks_(scenario.problem.grid()), folder_(std::move(folder)) {}
+      : scenario_(scenario),
+        blocks_(scenario.problem.grid()),
+        layers_(layers_of(scenario.problem)),
+        folder_(std::move(folder)) {}
 
   const Blocks& blocks() const override { return blocks_; }
 
@@ -189,8 +215,8 @@ class ResultFiles final : public Results {
       packed.sizes.parts[part] += size;
       return size;
     };
-    for (std::size_t layer = 0; layer < kLayers.size(); ++layer) {
-      copy_layer(cells, layer, scenario_.problem.dry_depth, plane);
+    for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
+      copy_layer(cells, layers_[layer].member, scenario_.problem.dry_depth, plane);
       append(2 * layer, pack_chunk(values));
       for (const Window& tile : tiles_of(block)) {
         const std::uint32_t size =
@@ -214,6 +240,7 @@ class ResultFiles final : public Results {
  private:
   const Scenario& scenario_;
   Blocks blocks_;
+  std::vector<Layer> layers_;
   fs::path folder_;
 };
 

@@ -35,14 +35,28 @@ std::string gauge_table(const Scenario& scenario, std::span<const Report> report
   return table;
 }
 
-std::string balance_table(std::span<const Report> reports) {
-  std::string table = "time,stored,inflow,rain,level,outflow,error\n";
-  for (const auto& [time, gauges, volume] : reports) {
-    const double expected =
-        volume.initial + volume.inflow + volume.rain + volume.level - volume.outflow;
-    table += fmt::format("{:.12g},{:.10g},{:.10g},{:.10g},{:.10g},{:.10g},{:.4g}\n", time,
-                         volume.stored, volume.inflow, volume.rain, volume.level, volume.outflow,
-                         volume.stored - expected);
+std::string discharge_table(const Problem& problem, std::span<const Report> reports) {
+  std::string table = "time,line,discharge\n";
+  for (const Report& report : reports) {
+    for (std::size_t line = 0; line < problem.lines.size(); ++line) {
+      table += fmt::format("{:.12g},{},{:.6f}\n", report.time, text_cell(problem.lines[line].name),
+                           report.discharges[line]);
+    }
+  }
+  return table;
+}
+
+std::string balance_table(const Problem& problem, std::span<const Report> reports) {
+  std::string table = fmt::format("time,stored,inflow,rain,level,outflow,{}error\n",
+                                  problem.has_infiltration() ? "infiltration," : "");
+  for (const Report& report : reports) {
+    const Balance& volume = report.balance;
+    const double expected = volume.initial + volume.inflow + volume.rain + volume.level -
+                            volume.outflow - volume.infiltration;
+    table += fmt::format("{:.12g},{:.10g},{:.10g},{:.10g},{:.10g},{:.10g},", report.time,
+                         volume.stored, volume.inflow, volume.rain, volume.level, volume.outflow);
+    if (problem.has_infiltration()) table += fmt::format("{:.10g},", volume.infiltration);
+    table += fmt::format("{:.4g}\n", volume.stored - expected);
   }
   return table;
 }

@@ -8,8 +8,9 @@
 
 namespace flood {
 
-// The texts of gauges.csv and balance.csv.
+// The texts of gauges.csv, discharges.csv and balance.csv.
 std::string gauge_table(const Scenario& scenario, std::span<const Report> reports);
-std::string balance_table(std::span<const Report> reports);
+std::string discharge_table(const Problem& problem, std::span<const Report> reports);
+std::string balance_table(const Problem& problem, std::span<const Report> reports);
 
 }  // namespace flood

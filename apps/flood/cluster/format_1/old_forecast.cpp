@@ -17,7 +17,7 @@ constexpr Index kPeakPlanes = 2;
 constexpr Index kBandCells = 1 << 20;
 
 // The save has these as bytes.
-static_assert(sizeof(OldClock) == 48 && sizeof(Account) == 80 && sizeof(GaugeEntry) == 16);
+static_assert(sizeof(OldClock) == 48 && sizeof(OldAccount) == 80 && sizeof(GaugeEntry) == 16);
 
 polder::ArrayOptions closed() { return {.access = polder::Access::kClosed}; }
 
@@ -120,7 +120,7 @@ OldForecast::OldForecast(polder::Job& job, const Problem& problem, bool keeps_re
   if (!keeps_results) return;
   peaks_ = inherit_sheets(job, "peaks", kPeakPlanes, [&](int rank) { return strips_[rank].owned; });
   const std::vector<Index> reports(job.ranks(), static_cast<Index>(report_count(problem)));
-  accounts_ = job.inherit(job.array<Account>("accounts", tiles_of(reports), closed()));
+  accounts_ = job.inherit(job.array<OldAccount>("accounts", tiles_of(reports), closed()));
   gauge_entries_ = job.inherit(job.list<GaugeEntry>("gauge entries"));
 }
 
@@ -242,7 +242,11 @@ void OldForecast::hand_over_records(const polder::Step& step, Recorder& recorder
     }
     entry.reading.level = bed->second + entry.reading.depth;
   }
-  recorder.adopt(step, {step.read(accounts_).row(), report_count(problem_)}, entries);
+  std::vector<Account> accounts;
+  for (const OldAccount& old : std::span(step.read(accounts_).row(), report_count(problem_))) {
+    accounts.push_back({old.stored, {old.inflow, old.rain, old.level, old.outflow}});
+  }
+  recorder.adopt(step, accounts, entries);
   step.set(gauge_entries_, {});
 }
 

@@ -7,6 +7,10 @@
 
 namespace flood::format_1 {
 
+struct OldAccount {
+  Volume stored, inflow, rain, level, outflow;
+};
+
 class OldForecast {
  public:
   // Call it before any declaration. Nothing unless the job began with that release, and had come as
@@ -42,7 +46,7 @@ class OldForecast {
   polder::Array<float, 2> water_;
   polder::Array<float> batch_seams_;
   std::optional<polder::Array<float, 2>> peaks_;
-  polder::Array<Account> accounts_;
+  polder::Array<OldAccount> accounts_;
   polder::List<GaugeEntry> gauge_entries_;
 
   OldClock clock_;

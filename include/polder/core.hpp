@@ -204,6 +204,8 @@ class Worker {
   virtual int group_size(int level) = 0;
   // The first rank of each run of ranks that always share a machine.
   virtual std::vector<int> seat_starts() const = 0;
+  // The same in the job's first run. A resume on another number of machines changes only the above.
+  virtual std::vector<int> first_seat_starts() const = 0;
   virtual Effort& effort() = 0;
 
   virtual ArrayId declare_array(const ArraySpec& spec) = 0;

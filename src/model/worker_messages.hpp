@@ -141,18 +141,19 @@ namespace to_worker {
 struct Start {
   Shape shape;
   Rank rank{};
-  std::optional<Snapshot> state;              // from a Saved; without it, the program starts anew
-  std::map<Level, std::uint64_t> save_every;  // save at each multiple of these supersteps
-  bool crowded = false;                       // this host has more workers than cores
-  std::uint64_t edition = 0;                  // changes whenever the program's files do
-  std::vector<Rank> seat_starts{Rank{}};      // the first rank of each seat
+  std::optional<Snapshot> state;                // from a Saved; without it, the program starts anew
+  std::map<Level, std::uint64_t> save_every;    // save at each multiple of these supersteps
+  bool crowded = false;                         // this host has more workers than cores
+  std::uint64_t edition = 0;                    // changes whenever the program's files do
+  std::vector<Rank> seat_starts{Rank{}};        // the first rank of each seat
+  std::vector<Rank> first_seat_starts{Rank{}};  // the same in the job's first run
   std::vector<from_worker::Footprint> footprints;  // that this rank has left here, oldest first
   bool keeps_observed = false;                     // the agent wants to hear of what it observes
   // What earlier executions observed, in order. Some may be from before the state.
   std::vector<from_worker::Observed> observed;
   Round printed{};  // the lines of the job's rounds up to this one are from an earlier run
-  POLDER_FIELDS(shape, rank, state, save_every, crowded, edition, seat_starts, footprints,
-                keeps_observed, observed, printed)
+  POLDER_FIELDS(shape, rank, state, save_every, crowded, edition, seat_starts, first_seat_starts,
+                footprints, keeps_observed, observed, printed)
 };
 
 // Comes as soon as it is complete, which may be long before the worker waits for it. A worker that

@@ -27,23 +27,30 @@ std::chrono::nanoseconds busy_time(const core::Effort& effort) {
 
 }  // namespace
 
-Captain::Captain(core::Worker& worker, const Grid& grid, const Teams& teams, const Rhythm& rhythm,
-                 std::span<const core::FieldSpec> fields)
+Captain::Captain(core::Worker& worker, const Grid& grid, const Teams& teams, int workers,
+                 const Rhythm& rhythm, std::span<const core::FieldSpec> fields)
     : worker_(worker),
       grid_(grid),
-      teams_(teams),
+      teams_(&teams),
+      rhythm_(rhythm),
       team_(teams.team_of(worker.rank())),
-      threads_(std::min(teams.size(team_), static_cast<int>(usable_cores()))),
+      threads_(std::min(workers, static_cast<int>(usable_cores()))),
       cuts_(grid, teams),
       census_(grid, teams.count(), team_, rhythm.leg_time()),
       canvas_(grid, fields, teams.count() > 1, threads_),
-      rest_map_(grid),
-      margin_steps_(rhythm.leg_steps()) {}
+      rest_map_(grid) {}
+
+void Captain::join(const Teams& teams, Cuts cuts) {
+  teams_ = &teams;
+  team_ = teams.team_of(worker_.rank());
+  cuts_ = std::move(cuts);
+  census_ = Census(grid_, teams.count(), team_, rhythm_.leg_time());
+}
 
 // Cuts swing back, so a margin saves loading the same constants again and again.
 void Captain::hold(const Box3& needed) {
   if (canvas_.is_laid_out() && canvas_.cells().covers(needed)) return;
-  canvas_.hold(grid_.origin_of(needed, margin_steps_));
+  canvas_.hold(grid_.origin_of(needed, rhythm_.leg_steps()));
   rest_map_.cover(canvas_.cells());
 }
 
@@ -68,7 +75,7 @@ std::array<Captain::Dealings, 2> Captain::plan_out_and_in(const Zones& zones,
                                                           const Cuts& next) const {
   Dealings out;
   Dealings in{.boxes = {box()}};
-  for (std::size_t other = 0; other < teams_.count(); ++other) {
+  for (std::size_t other = 0; other < teams_->count(); ++other) {
     if (other == team_) continue;
     const auto add = [&](Dealings& dealings, Manifest cells, const Box3& box, bool has_reports) {
       if (!cells.empty()) dealings.boxes.push_back(box);
@@ -84,14 +91,15 @@ std::array<Captain::Dealings, 2> Captain::plan_out_and_in(const Zones& zones,
   return {out, in};
 }
 
-void Captain::take(core::StepId step, const Leg& leg, const core::RawRules& rules) {
+void Captain::take(core::StepId step, const Leg& leg, const core::RawRules& rules,
+                   const Cuts* goal) {
   core::Effort& effort = worker_.effort();
   const std::chrono::nanoseconds busy_before = busy_time(effort);
   Timekeeper time(effort, threads_.count());
 
   census_.aim_if_complete(cuts_);
-  Cuts next = cuts_;
-  next.swing(leg.steps * grid_.reach);
+  Cuts next = goal != nullptr ? *goal : cuts_;
+  if (goal == nullptr) next.swing(leg.steps * grid_.reach);
   const Box3 needed_next = grid_.origin_of(next.box(team_), leg.steps);
   hold(box());
   RestMap::Survey survey{canvas_, rules, leg.steps};
@@ -142,10 +150,10 @@ void Captain::send(core::StepId step, const Dealings& out, std::vector<std::vect
   std::vector<core::Packet> packets;
   for (std::size_t at = 0; at < out.teams.size(); ++at) {
     cargo[at].push_back(census_.reports_for(out.teams[at]));
-    packets.push_back({teams_.captain(out.teams[at]), std::move(cargo[at])});
+    packets.push_back({teams_->captain(out.teams[at]), std::move(cargo[at])});
   }
   std::vector<int> sources;
-  for (const std::size_t team : in.teams) sources.push_back(teams_.captain(team));
+  for (const std::size_t team : in.teams) sources.push_back(teams_->captain(team));
   worker_.begin_swap(step, packets, sources);
 }
 

@@ -9,16 +9,21 @@ namespace polder::stencil {
 
 class Captain {
  public:
-  Captain(core::Worker& worker, const Grid& grid, const Teams& teams, const Rhythm& rhythm,
-          std::span<const core::FieldSpec> fields);
+  // It starts with an equal share among the `teams`, and a thread for each of `workers`.
+  Captain(core::Worker& worker, const Grid& grid, const Teams& teams, int workers,
+          const Rhythm& rhythm, std::span<const core::FieldSpec> fields);
+
+  // Goes on as one of other teams. The cuts must give it the box that it holds.
+  void join(const Teams& teams, Cuts cuts);
 
   core::RawSlice own();
 
   // The next rules may see rest elsewhere.
   void forget_rest() { rest_map_.forget(canvas_.cells()); }
 
-  // All of a superstep, its boundary included.
-  void take(core::StepId step, const Leg& leg, const core::RawRules& rules);
+  // All of a superstep, its boundary included. It ends at the `goal`, if all teams are given one.
+  void take(core::StepId step, const Leg& leg, const core::RawRules& rules,
+            const Cuts* goal = nullptr);
 
   // The bytes last until the packer's next use.
   std::vector<core::Bytes> save(Packer& packer, std::string& header);
@@ -44,7 +49,8 @@ class Captain {
 
   core::Worker& worker_;
   Grid grid_;
-  const Teams& teams_;
+  const Teams* teams_;
+  const Rhythm& rhythm_;
   std::size_t team_;
   Threads threads_;
   Cuts cuts_;
@@ -53,7 +59,6 @@ class Captain {
   Canvas canvas_;
   RestMap rest_map_;
   Packer packer_;
-  Index margin_steps_;
 };
 
 }  // namespace polder::stencil

@@ -72,6 +72,15 @@ void Cuts::swing(Index distance) {
   share_out(root());
 }
 
+Cuts Cuts::among(const Teams& more) const {
+  Cuts cuts = *this;
+  cuts.boxes_.assign(more.count(), {});
+  for (std::size_t team = 0; team < teams_->count(); ++team) {
+    cuts.boxes_[more.team_of(teams_->captain(team))] = boxes_[team];
+  }
+  return cuts;
+}
+
 void Cuts::restore(State state) {
   POLDER_ASSERT(state.cuts.size() == teams_->count() && state.aims.size() == teams_->count());
   state_ = std::move(state);

@@ -47,6 +47,9 @@ class Cuts {
 
   const Box3& box(std::size_t team) const { return boxes_[team]; }  // may be empty
 
+  // The same boxes, for teams that have these captains and more. Only `box` works on the result.
+  Cuts among(const Teams& more) const;
+
   const State& state() const { return state_; }
   void restore(State state);
 

@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "model/codec.hpp"
 #include "model/errors.hpp"
 #include "model/operations.hpp"
 #include "stencil/captain.hpp"
@@ -20,6 +21,13 @@ class Spare : public core::Keepsake {
   void load(Bytes saved) override { bytes = chars_in(saved); }
 
   std::string bytes;
+};
+
+// Comes first in every worker's save, after its size in 4 bytes.
+struct SavedTeams {
+  std::vector<int> captains;  // that hold the cells
+  bool are_even = false;      // as in Stencil
+  POLDER_FIELDS(captains, are_even)
 };
 
 // As polder::Loop, which needs a source_location.
@@ -44,7 +52,8 @@ class Stencil : public core::Stencil, public core::Keepsake {
         grid_(grid),
         teams_(worker.group_size(0), static_cast<int>(worker.shape().back()), worker.seat_starts(),
                options.threads),
-        rhythm_(grid, teams_, options),
+        first_teams_(options.threads ? teams_.led_by(worker.first_seat_starts()) : teams_),
+        rhythm_(grid, first_teams_, options),
         spare_(std::move(spare)),
         has_advanced_(worker.declare_state("stencil has advanced", core::element_of<bool>(),
                                            core::bytes_of(false))) {}
@@ -81,14 +90,15 @@ class Stencil : public core::Stencil, public core::Keepsake {
     site.file = call;
     // Legs of no steps take the cuts to the cells that move, before any are stepped unevenly.
     const bool is_first = worker_.get_state({}, has_advanced_).front() == std::byte{};
-    const Index opening = is_first && rules.rests ? Census::legs_to_act(teams_.count()) : 0;
+    const Index opening = is_first && rules.rests ? Census::legs_to_act(first_teams_.count()) : 0;
     bool has_new_rules = true;
     run_loop(worker_, 0, opening + rhythm_.legs(steps), site, [&](core::Iteration at) {
       count_in_pod(site);
       worker_.view_keepsake(at.step);
       worker_.set_state(at.step, has_advanced_, core::bytes_of(true), false);
       if (captain() && std::exchange(has_new_rules, false)) captain()->forget_rest();
-      take(at, at.number < opening ? Leg{} : rhythm_.leg(steps, at.number - opening), rules);
+      const Leg leg = at.number < opening ? Leg{} : rhythm_.leg(steps, at.number - opening);
+      former_teams_ ? regroup(at, leg, rules) : take(at, leg, rules);
     });
   }
 
@@ -105,11 +115,24 @@ class Stencil : public core::Stencil, public core::Keepsake {
   }
 
   std::vector<Bytes> save() override {
-    return captain_ ? captain_->save(packer_, saved_header_) : std::vector<Bytes>{};
+    auto parts = captain_ ? captain_->save(packer_, saved_header_) : std::vector<Bytes>{};
+    saved_teams_ = encode(encode(SavedTeams{holders().captains(), are_even_}).header).header;
+    parts.insert(parts.begin(), bytes_in(saved_teams_));
+    return parts;
   }
 
   void load(Bytes saved) override {
-    if (!saved.empty()) captain()->load(saved);
+    if (saved.empty()) return;
+    const auto size = load_unaligned<std::uint32_t>(saved.data());
+    auto [captains, are_even] = decode<SavedTeams>(chars_in(saved.subspan(sizeof size, size)));
+    are_even_ = are_even;
+    if (captains != holders().captains()) {
+      captain_.reset();
+      former_teams_.reset();
+      if (captains != teams_.captains()) former_teams_ = teams_.led_by(std::move(captains));
+    }
+    if (const Bytes cells = saved.subspan(sizeof size + size); !cells.empty())
+      captain()->load(cells);
   }
 
   std::uint64_t digest_of_sample(std::uint64_t seed) const override {
@@ -117,22 +140,44 @@ class Stencil : public core::Stencil, public core::Keepsake {
   }
 
  private:
+  const Teams& holders() const { return former_teams_ ? *former_teams_ : teams_; }
+
   // Null on a worker that only lends its core.
-  Captain* captain() {
+  Captain* captain() { return captain_among(holders()); }
+
+  Captain* captain_among(const Teams& teams) {
     const int rank = worker_.rank();
-    if (!std::exchange(is_in_use_, true) && teams_.captain(teams_.team_of(rank)) == rank) {
-      captain_ = std::make_unique<Captain>(worker_, grid_, teams_, rhythm_, fields_);
+    is_in_use_ = true;
+    if (!captain_ && teams.is_captain(rank)) {
+      const int workers = teams_.size(teams_.team_of(rank));
+      captain_ = std::make_unique<Captain>(worker_, grid_, teams, workers, rhythm_, fields_);
     }
     return captain_.get();
   }
 
-  void take(core::Iteration at, const Leg& leg, const core::RawRules& rules) {
+  void take(core::Iteration at, const Leg& leg, const core::RawRules& rules,
+            const Cuts* goal = nullptr) {
     if (captain()) {
-      captain()->take(at.step, leg, rules);
+      captain()->take(at.step, leg, rules, goal);
       if (rules.settle) rules.settle(at);
     } else {
       pass_alone(at);
     }
+  }
+
+  // A new captain does not know where the cuts have drifted to, so they first go where it can tell.
+  void regroup(core::Iteration at, const Leg& leg, const core::RawRules& rules) {
+    const Cuts before(grid_, *former_teams_);
+    are_even_ = !are_even_;
+    if (are_even_) return take(at, leg, rules, &before);
+
+    const Teams both = former_teams_->split_at(teams_);
+    const Cuts after(grid_, teams_);
+    const Cuts goal = after.among(both);
+    if (captain_among(both)) captain_->join(both, before.among(both));
+    take(at, leg, rules, &goal);
+    teams_.is_captain(worker_.rank()) ? captain_->join(teams_, after) : captain_.reset();
+    former_teams_.reset();
   }
 
   void pass_alone(core::Iteration at) {
@@ -150,6 +195,11 @@ class Stencil : public core::Stencil, public core::Keepsake {
   core::Worker& worker_;
   Grid grid_;
   Teams teams_;
+  // Set the legs for good. A resume tells by the count of rounds which lines it has printed.
+  Teams first_teams_;
+  // Hold the cells after a resume on another number of machines, for two more legs.
+  std::optional<Teams> former_teams_;
+  bool are_even_ = false;  // the first of those has given them equal areas
   Rhythm rhythm_;
   std::shared_ptr<Spare> spare_;
   core::StateId has_advanced_;
@@ -159,6 +209,7 @@ class Stencil : public core::Stencil, public core::Keepsake {
   std::unique_ptr<Captain> captain_;
   Packer packer_;
   std::string saved_header_;
+  std::string saved_teams_;
 };
 
 }  // namespace

@@ -20,4 +20,14 @@ std::size_t Teams::team_of(int rank) const {
   return std::ranges::upper_bound(captains_, rank) - captains_.begin() - 1;
 }
 
+Teams Teams::led_by(std::vector<int> captains) const {
+  return {ranks_, pod_size_, std::move(captains), true};
+}
+
+Teams Teams::split_at(const Teams& other) const {
+  std::vector<int> both;
+  std::ranges::set_union(captains_, other.captains_, std::back_inserter(both));
+  return led_by(std::move(both));
+}
+
 }  // namespace polder::stencil

@@ -17,6 +17,11 @@ class Teams {
   int pod(std::size_t team) const { return captains_[team] / pod_size_; }
   int pod_count() const { return ranks_ / pod_size_; }
   std::size_t team_of(int rank) const;
+  bool is_captain(int rank) const { return captain(team_of(rank)) == rank; }
+
+  const std::vector<int>& captains() const { return captains_; }
+  Teams led_by(std::vector<int> captains) const;  // of the same ranks
+  Teams split_at(const Teams& other) const;       // with the captains of both
 
  private:
   int ranks_;

@@ -14,6 +14,12 @@ void copy_unless_same(Bytes value, std::span<std::byte> out) {
   if (value.data() != out.data()) copy_bytes(value, out.data());
 }
 
+std::vector<int> as_ints(const std::vector<Rank>& ranks) {
+  std::vector<int> ints;
+  for (const Rank rank : ranks) ints.push_back(static_cast<int>(rank));
+  return ints;
+}
+
 }  // namespace
 
 Worker::Worker(Port& port)
@@ -105,11 +111,9 @@ int Worker::group_size(int level) {
   return checked([&] { return static_cast<int>(agent_.shape().group_size(to_level(level))); });
 }
 
-std::vector<int> Worker::seat_starts() const {
-  std::vector<int> starts;
-  for (const Rank rank : agent_.seat_starts()) starts.push_back(static_cast<int>(rank));
-  return starts;
-}
+std::vector<int> Worker::seat_starts() const { return as_ints(agent_.seat_starts()); }
+
+std::vector<int> Worker::first_seat_starts() const { return as_ints(agent_.first_seat_starts()); }
 
 ArrayId Worker::declare_array(const core::ArraySpec& spec) {
   return declaration([&] { return catalog_.add_array(spec); });

@@ -18,6 +18,7 @@ class Worker : public core::Worker {
   std::span<const std::uint32_t> shape() const override { return agent_.shape().sizes; }
   int group_size(int level) override;
   std::vector<int> seat_starts() const override;
+  std::vector<int> first_seat_starts() const override;
   core::Effort& effort() override { return agent_.spent().effort; }
 
   core::ArrayId declare_array(const core::ArraySpec& spec) override;

@@ -227,7 +227,11 @@ class SameBits : public ::testing::TestWithParam<int> {
 
   std::unique_ptr<Hub> draw_hub() {
     constexpr std::array kShapes{"1", "4", "2x3", "3x4", "2x2x3", "11x1", "5x2"};
-    auto hub = std::make_unique<Hub>(kShapes.at(draw(0, std::ssize(kShapes) - 1)));
+    return draw_seats(kShapes.at(draw(0, std::ssize(kShapes) - 1)));
+  }
+
+  std::unique_ptr<Hub> draw_seats(std::string_view shape) {
+    auto hub = std::make_unique<Hub>(shape);
     const Index seat_size = draw(1, 3);
     std::erase_if(hub->seat_starts, [&](Rank rank) {
       return index(rank) % hub->shape.sizes.back() % seat_size != 0;
@@ -258,6 +262,40 @@ TEST_P(SameBits, AsOneUndividedRunAndAgainFromSaves) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SameBits, ::testing::Range(0, 60));
 
+class OtherSeats : public SameBits {};
+
+// Each resume starts a few supersteps after the last, so some start while the cells change hands.
+TEST_P(OtherSeats, GiveTheSameBitsInTheSameRounds) {
+  const Blots blots = draw_blots(false);
+  const StencilOptions options = draw_options();
+  const Program program = [&](Job& job) { Divided<2>(job, blots, options).run(); };
+  const auto job_saves = [](const Hub::Worker& worker) {
+    std::vector<from_worker::Saved> saves = worker.saves;
+    std::erase_if(saves, [](const auto& save) { return save.point.level != kJobLevel; });
+    return saves;
+  };
+  std::unique_ptr<Hub> hub = draw_hub();
+  ASSERT_EQ(hub->run(program), "");
+  const Position end = hub->workers.front().saves.back().position;
+  for (int resume = 0; resume < 3 && job_saves(hub->workers.front()).size() > 1; ++resume) {
+    std::unique_ptr<Hub> next = draw_seats(hub->shape.text());
+    next->first_seat_starts = hub->first_seat_starts.value_or(hub->seat_starts);
+    const Index last = std::ssize(job_saves(hub->workers.front())) - 2;
+    const Index save = draw(0, resume == 0 ? last : std::min<Index>(last, 2));
+    for (const Hub::Worker& worker : hub->workers) {
+      next->origins.push_back(job_saves(worker).at(save).state);
+    }
+    hub = std::move(next);
+    ASSERT_EQ(hub->run(program), "");
+    EXPECT_EQ(hub->lines, std::vector{undivided(blots).text()});
+    EXPECT_EQ(hub->workers.front().saves.back().position, end);
+    const Rank rank = hub->seat_starts.back();
+    EXPECT_EQ(hub->replay(rank, hub->workers[index(rank)].saves.front(), program), "");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OtherSeats, ::testing::Range(0, 20));
+
 TEST(Cuts, FollowTheCellsThatMove) {
   const Blots blots{{{}, {1, 400, 400}}, {0, 1, 1}, {2, 12, 12}, {{0, {0, 20, 20}}}, true};
   Hub hub("2x2");
@@ -268,6 +306,26 @@ TEST(Cuts, FollowTheCellsThatMove) {
             "");
   EXPECT_EQ(moved, 4);
   EXPECT_EQ(hub.lines, std::vector{undivided(blots).text()});
+}
+
+TEST(Cuts, GiveEachSeatOfAResumeItsShare) {
+  std::array<Index, 6> cells{};
+  const Program program = [&](Job& job) {
+    Stencil<2> stencil(job, "shared", {60, 60}, 1, {.exchange_every = 1});
+    stencil.field<Word>();
+    stencil.advance(3, [](const Slice<2>&) {});
+    for (const Step& step : job.once()) cells.at(job.rank()) = stencil.own(step).box().size();
+  };
+  Hub before("2x3");
+  before.save_every = {{kJobLevel, 1}};
+  before.seat_starts = {Rank{0}, Rank{2}, Rank{3}};
+  ASSERT_EQ(before.run(program), "");
+  Hub after("2x3");
+  after.first_seat_starts = before.seat_starts;
+  after.seat_starts = {Rank{0}, Rank{1}, Rank{3}, Rank{5}};
+  for (const Hub::Worker& worker : before.workers) after.origins.push_back(worker.saves[0].state);
+  ASSERT_EQ(after.run(program), "");
+  EXPECT_EQ(cells, (std::array<Index, 6>{900, 900, 0, 900, 0, 900}));
 }
 
 TEST(Cuts, TakeABoxFarAwayWithoutTheGroundBetween) {

@@ -77,12 +77,14 @@ class Hub::ReplayLine : public HeapPort {
  public:
   ReplayLine(Hub& hub, Rank rank, const from_worker::Saved& save)
       : hub_(hub), past_(hub.workers[index(rank)]) {
-    inbox_.push_back(to_worker::Start{.shape = hub.shape,
-                                      .rank = rank,
-                                      .state = save.state,
-                                      .seat_starts = hub.seat_starts,
-                                      .footprints = past_.footprints,
-                                      .observed = past_.observed});
+    inbox_.push_back(
+        to_worker::Start{.shape = hub.shape,
+                         .rank = rank,
+                         .state = save.state,
+                         .seat_starts = hub.seat_starts,
+                         .first_seat_starts = hub.first_seat_starts.value_or(hub.seat_starts),
+                         .footprints = past_.footprints,
+                         .observed = past_.observed});
     for (const Level level : hub.shape.levels()) {
       const Progress& at = save.position[level];
       if (at.sent != at.passed) inbox_.push_back(past_.delivered.at({level, at.sent}));
@@ -131,6 +133,7 @@ std::string Hub::run(const Program& program) {
                                      .rank = rank,
                                      .save_every = save_every,
                                      .seat_starts = seat_starts,
+                                     .first_seat_starts = first_seat_starts.value_or(seat_starts),
                                      .keeps_observed = true});
     if (!origins.empty()) std::get<to_worker::Start>(inbox.back()).state = origins[index(rank)];
     inbox.insert(inbox.end(), orders.begin(), orders.end());

@@ -41,6 +41,7 @@ class Hub {
   Shape shape;
   std::map<Level, std::uint64_t> save_every;
   std::vector<Rank> seat_starts;  // each rank has a seat of its own, unless a test says otherwise
+  std::optional<std::vector<Rank>> first_seat_starts;  // if the job has resumed on other seats
   std::vector<to_worker::SaveAt> orders;
   std::vector<Snapshot> origins;  // by rank, for a job that resumes
   std::vector<Worker> workers;

@@ -51,7 +51,7 @@ void SeatWorkers::start(Image image, const Orders& orders, ObservedByRank observ
     to_worker::Start start{.shape = settings.shape, .rank = rank, .crowded = settings.crowded};
     start.edition = edition_of(context_.plan->fingerprint);
     start.printed = context_.plan->printed;
-    start.seat_starts = seat_starts;
+    start.seat_starts = start.first_seat_starts = seat_starts;
     if (settings.protect) start.save_every = settings.save_every;
     start.keeps_observed = settings.protect;
     start.observed = std::move(observed[rank]);

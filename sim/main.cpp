@@ -53,6 +53,10 @@ int main(int argc, char** argv) try {
   bool all_to_all = false;
   app.add_flag("--all-to-all", all_to_all, "In that fleet, every worker sends to every other")
       ->needs("--scale");
+  unsigned wake_ms = 0;
+  app.add_option("--wake", wake_ms, "In that fleet, an idle link takes up to this long to wake")
+      ->type_name("MILLISECONDS")
+      ->needs("--scale");
   std::optional<unsigned> message_us;
   app.add_option("--barriers", message_us,
                  "Time the barrier's shapes, with this CPU cost a message")
@@ -66,7 +70,8 @@ int main(int argc, char** argv) try {
   }
   if (machines > 0) {
     print(measure_scale(machines - machines % kMachinesPerPod, seeds.first,
-                        all_to_all ? Audience::kEverybody : Audience::kNextPod));
+                        all_to_all ? Audience::kEverybody : Audience::kNextPod,
+                        std::chrono::milliseconds(wake_ms)));
     return 0;
   }
 

@@ -7,6 +7,8 @@
 
 #include "check/violation.hpp"
 #include "describe.hpp"
+#include "model/codec.hpp"
+#include "protocol/messages/keys.hpp"
 #include "protocol/timer.hpp"
 #include "scale/ring_worker.hpp"
 #include "world/world.hpp"
@@ -51,6 +53,13 @@ class Meter : public Observer {
       phase_.store_bytes += changed->entry.value.size();
     } else if (const auto* listed = std::get_if<input::StoreListed>(&input)) {
       for (const StoreEntry& entry : listed->entries) phase_.store_bytes += entry.value.size();
+    }
+  }
+
+  void on_commit(const StoreEntry& entry) override {
+    if (!keys::is_view(entry.key)) return;
+    for (const Member& evicted : decode<PodView>(entry.value).evicted) {
+      require(!world_.agent(evicted.id).is_alive(), "{} was evicted alive", evicted.name);
     }
   }
 
@@ -136,6 +145,16 @@ Load cut_power(World& world) {
   return load;
 }
 
+// Every fourth pod loses its leader, which is the harder case.
+void crash_in_every_pod(World& world) {
+  std::size_t number = 0;
+  for (PodStatus& pod : pods_of(world)) {
+    std::vector<Member>& seats = pod.view.seats;
+    const Member& victim = ++number % 4 == 0 ? seats.front() : world.random.pick(seats);
+    world.crash(world.agent(victim.id).host(), false);
+  }
+}
+
 void boot_all(World& world) {
   world.begin_run();
   for (Host& host : world.hosts) {
@@ -145,14 +164,15 @@ void boot_all(World& world) {
 
 }  // namespace
 
-ScaleReport measure_scale(std::size_t machines, std::uint64_t seed, Audience audience) {
+ScaleReport measure_scale(std::size_t machines, std::uint64_t seed, Audience audience,
+                          Duration wake) {
   constexpr std::uint64_t kJobSave = 4;
   const auto pods = static_cast<std::uint32_t>(machines / kMachinesPerPod);
   World world(seed,
               {.shape = {{pods, kMachinesPerPod}},
                .machines = machines,
                .save_every = {{kJobLevel, kJobSave}}},
-              {.round = 50ms}, [=](Port& port) { run_ring_worker(port, audience); });
+              {.round = 50ms, .wake = wake}, [=](Port& port) { run_ring_worker(port, audience); });
   Meter meter(world);
   world.observers = {&meter};
   for (std::size_t host = 0; host < machines + pods; ++host) {
@@ -165,9 +185,7 @@ ScaleReport measure_scale(std::size_t machines, std::uint64_t seed, Audience aud
   measure("start-up", Superstep{1});
   measure("steady", Superstep{kJobSave - 1});
   measure("job save", Superstep{kJobSave}, [&] { return meter.noted("job_save") > 0; });
-  for (PodStatus& pod : pods_of(world)) {
-    world.crash(world.agent(world.random.pick(pod.view.seats).id).host(), false);
-  }
+  crash_in_every_pod(world);
   measure("crashes", Superstep{kJobSave + 1}, [&] { return meter.noted("protected") >= pods; });
   report.memory_bytes = cut_power(world);
   boot_all(world);

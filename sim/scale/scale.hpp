@@ -35,9 +35,9 @@ struct ScaleReport {
 
 // Runs one worker on each machine, in pods of 64, through start-up, a steady phase, a job save, a
 // crash in every pod at once, and a resume after a power cut. `machines` must make two pods or
-// more.
+// more. Throws Violation if a live machine is evicted. `wake` is as in Weather.
 ScaleReport measure_scale(std::size_t machines, std::uint64_t seed,
-                          Audience audience = Audience::kNextPod);
+                          Audience audience = Audience::kNextPod, Duration wake = {});
 
 void print(const ScaleReport& report);
 

@@ -49,7 +49,11 @@ const Cut* Network::cut(const Host& from, const Host& to) const {
 
 Duration Network::delay(const Host& from, const Host& to, Lane lane, Time departure) {
   const Duration most = lane == Lane::kStep ? world_.weather.step_lane : world_.weather.bulk_lane;
-  Time& last = last_arrival_[from.number << 32 | to.number][index(lane)];
+  auto& lanes = last_arrival_[from.number << 32 | to.number];
+  const Time used = std::ranges::max(lanes);
+  if (world_.weather.wake > Duration::zero() && (used == Time{} || departure > used + 30s))
+    lanes.fill(departure + world_.random.up_to(world_.weather.wake));
+  Time& last = lanes[index(lane)];
   last = std::max(last, departure + world_.random.between(most / 4, most));
   return last - world_.clock.now();
 }

@@ -15,6 +15,7 @@ struct Weather {
   Duration worker_start = 20ms;
   Duration round = 5ms;    // of a worker's computing before each round
   Duration message_cpu{};  // exactly, of a machine's one core, to send a message or to receive one
+  Duration wake{};         // added to a first message, and to one after half a minute of rest
   std::optional<Pod> slow_pod;  // computes 100 times slower
 
   std::uint64_t loss_percent = 0;

@@ -14,6 +14,11 @@ std::size_t watched_pods(const Settings& settings) {
   return settings.watched_pods.value_or(is_small ? settings.shape.pod_count() : kDomains);
 }
 
+Duration wake_time(const Settings& settings) {
+  constexpr Duration kForEachMachine = std::chrono::milliseconds(10);
+  return std::min<Duration>(kForEachMachine * settings.machines, settings.cut_off / 6);
+}
+
 unsigned overload_of(std::size_t workers, std::size_t cores) {
   constexpr std::size_t kBearableWorkersEachCore = 32;
   const std::size_t bearable = kBearableWorkersEachCore * cores;

@@ -43,6 +43,10 @@ struct Settings {
 // How many pods every machine knows: all in a small fleet, and else enough to hold the keepers.
 std::size_t watched_pods(const Settings& settings);
 
+// How long a link may take to carry its first message, or its first after a long rest. Address
+// caches and tunnels wake slowly when many machines dial at once, so it grows with the fleet.
+Duration wake_time(const Settings& settings);
+
 // For one host that runs all these workers.
 unsigned overload_of(std::size_t workers, std::size_t cores);
 inline constexpr unsigned kMaxOverload = 4;

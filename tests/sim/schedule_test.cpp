@@ -124,6 +124,10 @@ TEST(Scale, FourTimesTheFleetCostsAMachineLittleMore) {
   }
 }
 
+TEST(Scale, LinksThatTakeSecondsToWakeEvictNobody) {
+  EXPECT_NO_THROW(measure_scale(320, 1, Audience::kNextPod, 1500ms));
+}
+
 TEST(Scale, OneHopSuitsASmallPodAndNotALargeOne) {
   const auto time = [](std::size_t machines, BarrierShape shape) {
     return time_barrier(machines, shape, 60us, 20, 1).median;

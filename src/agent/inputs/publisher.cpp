@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
+
 #include "model/codec.hpp"
 
 namespace polder::inputs {
@@ -12,7 +14,8 @@ using namespace std::chrono_literals;
 const std::string kRecords = std::string(kWatchedPrefix) + "inputs/";
 
 // All machines read the same files at the start. Each waits at random for up to this much for each
-// machine, so that most hear of a file before they would tell.
+// machine, so that most hear of a file before they would tell. Every record goes to all machines,
+// so short waits are rare: the share that has told grows exponentially, from about one machine.
 constexpr Duration kDelayForEachMachine = 1ms;
 constexpr Duration kRetry = 1s;
 
@@ -43,14 +46,17 @@ Publisher::Publisher(asio::io_context& loop, Store store, Contents& contents, st
     : store_(std::move(store)),
       contents_(contents),
       timer_(loop),
-      longest_delay_(kDelayForEachMachine * machines) {}
+      longest_delay_(kDelayForEachMachine * machines),
+      earliness_(std::log(machines + 1)) {}
 
 void Publisher::add(Ledger news) {
   if (news.empty()) return;
   const bool was_settled = is_settled();
   merge(unheard_, news);
   subtract(unheard_, heard_);
-  if (was_settled) send_after(Duration(random_() % longest_delay_.count()));
+  if (!was_settled) return;
+  const double share = std::max(1 - earliness_(random_), 0.0);
+  send_after(std::chrono::duration_cast<Duration>(share * longest_delay_));
 }
 
 void Publisher::hear(const Ledger& records) {

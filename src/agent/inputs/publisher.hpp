@@ -45,6 +45,7 @@ class Publisher {
   Contents& contents_;
   asio::steady_timer timer_;
   Duration longest_delay_;
+  std::exponential_distribution<> earliness_;  // as a share of that
   std::mt19937_64 random_{std::random_device()()};
   Ledger heard_;
   Ledger unheard_;

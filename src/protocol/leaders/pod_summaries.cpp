@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "protocol/leaders/pod_tree.hpp"
 
@@ -12,6 +13,10 @@ namespace {
 
 // News that cannot wait for a heartbeat still waits this long, so that a burst travels together.
 constexpr Duration kBurst = 5ms;
+
+// With all of them, the root would dial hundreds of machines whenever leaders are late.
+constexpr std::size_t kAskedInSilentPod = 3;
+
 constexpr Duration kFirstGuessAtSaveCost = 10ms;
 
 // With this interval a crash costs under 10 s, the restart included.
@@ -152,9 +157,11 @@ Outlook PodSummaries::outlook() const {
 void PodSummaries::check_neighbour(Pod pod) {
   const bool heard = context_.post.heard_within(context_.roster->leader(pod).id, 2 * kHeartbeat);
   if (silences_[pod].held(context_.now, !heard) < 3 * kHeartbeat) return;
-  const std::vector<Member> machines = machines_of(context_.roster->view(pod));
-  for (const Member& machine : machines) context_.post.ask(machine, Pulse{});
-  if (std::ranges::all_of(machines, [&](const Member& m) { return context_.post.is_gone(m.id); })) {
+  std::vector<Member> machines = machines_of(context_.roster->view(pod));
+  std::erase_if(machines, [&](const Member& m) { return context_.post.is_gone(m.id); });
+  for (const Member& machine : machines | std::views::take(kAskedInSilentPod))
+    context_.post.ask(machine, Pulse{});
+  if (machines.empty()) {
     context_.conclude(Outcome::kHalted, fmt::format("pod {} lost all its machines", index(pod)));
   }
 }

@@ -8,13 +8,25 @@ namespace polder {
 namespace {
 
 // For each machine, so that a fleet is listed about as often during its start whatever its size.
-constexpr Duration kListingCost = 100us;
+constexpr Duration kListingCost = 500us;
+
+// Each repeat of an offer is a write to the store, so a large fleet's would be its main load.
+constexpr Duration kOfferGapForEachMachine = 10ms;
 
 }  // namespace
 
 void Applicant::note_store_answered() {
+  const Settings& settings = context_.settings;
+  const auto gap =
+      std::min<Duration>(kOfferGapForEachMachine * settings.machines, settings.cut_off / 4);
+  offering_.hold_until(context_.now + std::max<Duration>(gap, 1s));
   offered_ = true;
   store_answered_ = context_.now;
+}
+
+void Applicant::hurry() {
+  offering_.release();
+  standing_by_.release();
 }
 
 void Applicant::consider(const std::vector<StoreEntry>& listing) {
@@ -58,8 +70,8 @@ void Applicant::offer_itself() {
 }
 
 void Applicant::think() {
-  if (offering_.allows(context_.now, offered_ ? 1s : 5 * kHeartbeat)) {
-    offer_itself();
+  if (offering_.allows(context_.now, 5 * kHeartbeat)) offer_itself();
+  if (standing_by_.allows(context_.now, 1s)) {
     if (const std::optional<Member> leader = contact()) {
       context_.post.ask(*leader, StandingBy{context_.decisions.stopping});
     }

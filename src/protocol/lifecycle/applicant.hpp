@@ -12,7 +12,7 @@ class Applicant {
       : context_(context), self_(self), disk_recorder_(disk_recorder) {}
 
   void think();
-  void hurry() { offering_.release(); }  // the next offer goes out at once
+  void hurry();  // the next offer goes out at once
   void withdraw();
 
   void consider(const std::vector<StoreEntry>& listing);  // of the volunteers
@@ -37,6 +37,7 @@ class Applicant {
   Time store_answered_ = context_.now;
   std::pair<std::size_t, Time> volunteers_{0, context_.now};  // how many, and since when
   Throttle offering_;
+  Throttle standing_by_;
   Throttle planning_;
 };
 

@@ -1,6 +1,7 @@
 #include "protocol/membership/failure_detector.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace polder {
 namespace {
@@ -11,8 +12,12 @@ constexpr Duration kTrial = 250ms;
 // A probe or a confirmation that is not repeated lapses after this.
 constexpr Duration kLapse = 4 * kHeartbeat;
 
-// A first link can take this long to come up, when a whole fleet dials at once.
+// Machines hear of the plan at different times, and then all dial at once.
 constexpr Duration kStartUpGrace = 10s;
+constexpr int kWakeTimesAtStartUp = 3;
+
+// A link counts as awake for two of these after a message.
+constexpr Duration kKeepAwake = 10s;
 
 constexpr std::size_t kWitnessesFromEachPod = 2;
 
@@ -23,17 +28,40 @@ FailureDetector::FailureDetector(Context& context, Pod pod)
       pod_(pod),
       machines_(machines_of(context.roster->view(pod))),
       began_(context.now) {
-  const bool leads = machines_.front().id == context.self.id;
-  watched_ =
-      leads ? std::vector(machines_.begin() + 1, machines_.end()) : std::vector{machines_.front()};
+  const std::size_t place =
+      std::ranges::find(machines_, context.self.id, &Member::id) - machines_.begin();
+  watched_ = place == 0 ? std::vector(machines_.begin() + 1, machines_.end())
+                        : std::vector{machines_.front()};
+  if (place > kDeputies && place < machines_.size())
+    reserve_ = wake_time(context.settings) + kHeartbeat * place;
+}
+
+Duration FailureDetector::grace_for_first_word() const {
+  const Settings& settings = context_.settings;
+  if (context_.roster->view(pod_).number > ViewNumber{})
+    return std::max(settings.dead_after, wake_time(settings));
+  return std::max(std::min(kStartUpGrace, settings.cut_off / 4),
+                  kWakeTimesAtStartUp * wake_time(settings));
 }
 
 Duration FailureDetector::silence(const Member& member) const {
   const std::optional<Time> heard = context_.post.last_heard(member.id);
-  if (heard) return context_.now - std::max(*heard, began_);
-  const bool starting = context_.roster->view(pod_).number == ViewNumber{};
-  const Duration grace = std::min(kStartUpGrace, context_.settings.cut_off / 4);
-  return context_.now - began_ - (starting ? grace : context_.settings.dead_after);
+  const bool is_awake = heard && *heard + 2 * kKeepAwake > began_;
+  const Time since = is_awake ? std::max(*heard, began_) : began_ + grace_for_first_word();
+  return context_.now - since - reserve_;
+}
+
+bool FailureDetector::is_suspect(const Member& member) const {
+  return silence(member) >= suspicious_silence() ||
+         (context_.post.is_gone(member.id) && reserve_ == Duration::zero());
+}
+
+// The deputies are the first witnesses, and one of them may be the next leader.
+void FailureDetector::keep_links_awake() {
+  if (!keeping_awake_.allows(context_.now, kKeepAwake)) return;
+  for (const Member& deputy : machines_ | std::views::drop(1) | std::views::take(kDeputies)) {
+    if (deputy.id != context_.self.id) context_.post.send(deputy, Pulse{});
+  }
 }
 
 Duration FailureDetector::suspicious_silence() const {
@@ -47,9 +75,10 @@ bool FailureDetector::is_at_ease() const {
 }
 
 std::vector<Member> FailureDetector::think() {
+  keep_links_awake();
   std::vector<Member> convicted;
   for (const Member& member : watched_) {
-    if (!context_.post.is_gone(member.id) && silence(member) < suspicious_silence()) {
+    if (!is_suspect(member)) {
       cases_.erase(member.id);
     } else if (convicts(member)) {
       convicted.push_back(member);
@@ -94,7 +123,11 @@ void FailureDetector::confirm(const AlsoSilent& word) {
 }
 
 void Witness::receive(const Contact& accuser, const Probe& probe) {
-  const Errand fresh{accuser, probe.suspect, context_.now};
+  // Silence on a link that is still waking says nothing. The accuser's own wait covers a short one.
+  const Settings& settings = context_.settings;
+  const bool is_awake = context_.post.heard_within(probe.suspect.id, 2 * kKeepAwake);
+  const Duration waking = is_awake ? Duration() : wake_time(settings) - settings.dead_after;
+  const Errand fresh{accuser, probe.suspect, context_.now + kTrial + std::max(waking, Duration())};
   errands_.try_emplace({accuser.id, probe.suspect.id}, fresh).first->second.renewed = context_.now;
 }
 
@@ -104,8 +137,7 @@ void Witness::think() {
   for (auto& [key, errand] : errands_) {
     const MachineId suspect = errand.suspect.id;
     if (errand.asking.allows(context_.now, kPatience)) context_.post.ask(errand.suspect, Pulse{});
-    const bool silent =
-        context_.now - errand.began >= kTrial && !context_.post.heard_within(suspect, kTrial);
+    const bool silent = context_.now >= errand.due && !context_.post.heard_within(suspect, kTrial);
     if ((silent || context_.post.is_gone(suspect)) &&
         errand.answering.allows(context_.now, kHeartbeat)) {
       context_.post.send(errand.accuser, AlsoSilent{suspect});

@@ -1,10 +1,16 @@
 // Failure detection. A leader watches its members and they watch it. Nobody is evicted on one
 // machine's word. A mistake loses no copy, since an evicted machine still hands out what it has.
+//
+// Only the leader's deputies accuse it at once. The other members step in one by one if nothing
+// comes of that, as each accuser calls on witnesses, spares and the store.
 #pragma once
 
 #include "protocol/context.hpp"
 
 namespace polder {
+
+// The machines after the leader, in the order of their seats.
+inline constexpr std::size_t kDeputies = 2;
 
 // The accuser's side, for one view.
 class FailureDetector {
@@ -26,7 +32,10 @@ class FailureDetector {
   };
 
   Duration suspicious_silence() const;
-  Duration silence(const Member& member) const;
+  Duration grace_for_first_word() const;
+  Duration silence(const Member& member) const;  // that counts against it
+  bool is_suspect(const Member& member) const;
+  void keep_links_awake();
   std::vector<Member> witnesses(const Member& suspect) const;
   bool convicts(const Member& suspect);
 
@@ -35,6 +44,8 @@ class FailureDetector {
   std::vector<Member> machines_;
   std::vector<Member> watched_;
   Time began_;
+  Duration reserve_{};  // how long it leaves the leader to the deputies
+  Throttle keeping_awake_;
   std::map<MachineId, Case> cases_;
 };
 
@@ -51,7 +62,7 @@ class Witness {
   struct Errand {
     Contact accuser;
     Member suspect;
-    Time began;
+    Time due;
     Time renewed;
     Throttle asking;
     Throttle answering;

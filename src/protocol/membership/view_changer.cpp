@@ -16,6 +16,12 @@ constexpr std::size_t kCandidates = 8;
 // A spare that has not answered in this time is passed over: seating a dead one costs a second.
 constexpr Duration kRollCall = 300ms;
 
+// Its first answer comes over a link that has to wake. A pod that gave up too soon would restart
+// twice: with a machine in two seats, and again to seat the spare.
+Duration roll_call(const Settings& settings) {
+  return std::max(kRollCall, wake_time(settings) / 3);
+}
+
 constexpr Duration kFollowUp = 5 * kHeartbeat;
 
 // A job can run without the store, so a pod does not stand still for long just to be faster.
@@ -115,7 +121,8 @@ void ViewChanger::receive(const input::StoreListed& listing) {
   for (const StoreEntry& entry : listing.entries) {
     auto spare = decode<Member>(entry.value);
     const Post& post = context_.post;
-    const bool dead = post.is_gone(spare.id) || post.unanswered(spare.id) > 3 * kRollCall;
+    const bool dead =
+        post.is_gone(spare.id) || post.unanswered(spare.id) > 3 * roll_call(context_.settings);
     if (!dead && !context_.roster->pod_of(spare.id)) spares.push_back(std::move(spare));
   }
   if (spares.size() < kCandidates && prefix_ != keys::kSpares) {
@@ -202,7 +209,7 @@ bool ViewChanger::would_seat_a_spare(const Change& change) const {
 
 bool ViewChanger::is_search_settled() const {
   if (!candidates_) return false;
-  return !live_spares().empty() || context_.now - listed_ > kRollCall ||
+  return !live_spares().empty() || context_.now - listed_ > roll_call(context_.settings) ||
          std::ranges::all_of(*candidates_,
                              [&](const Member& spare) { return context_.post.is_gone(spare.id); });
 }

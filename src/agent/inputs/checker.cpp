@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "agent/fingerprint.hpp"
+#include "agent/inputs/folder_digests.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 #include "os/process/process.hpp"
@@ -22,6 +23,7 @@ constexpr std::size_t kMostFilesInSmallFolder = 256;
 // The clock of whoever wrote a file may be ahead of the one that first saw its folder.
 constexpr std::int64_t kClockSkewNs = 1'000'000'000;
 
+constexpr const char* kLibrary = "library ";
 constexpr const char* kNowhere = "/proc/self/no-such-file";
 
 // A copy would be compiled afresh by every worker, and there are thousands.
@@ -33,15 +35,7 @@ bool is_installed(std::string_view name) {
 std::optional<std::string> library_name(const fs::path& path) {
   const std::string file = path.filename();
   if (!file.starts_with("lib") || file.find(".so") == file.npos) return std::nullopt;
-  return "library " + file;
-}
-
-std::uint64_t digest_of_listing(const fs::path& folder) {
-  std::uint64_t sum = 0;
-  for (const fs::path& entry : fs::directory_iterator(folder)) {
-    sum += digest_of_text(entry.filename().native());
-  }
-  return sum;
+  return kLibrary + file;
 }
 
 // All files and folders in it, unless they are too many or too large to copy.
@@ -131,6 +125,10 @@ void Checker::note_folder(const std::string& name) {
   }
 }
 
+void Checker::note_folder_digest(const std::string& name) {
+  note_or_compare(name, {Kind::kData, digest_by_name(name, contents_).value()});
+}
+
 // A part that is read only after a change could belong to another version than those read before.
 void Checker::note_parts(const std::string& name, std::span<const input_socket::Part> parts,
                          bool has_changed) {
@@ -164,12 +162,7 @@ Answer Checker::answer(const Question& question) {
       list(name);
       break;
     case Act::kWrite:
-      if (const Record* record = find(name); record
-                                                 ? !record->written
-                                                 : arguments_.contains(name) || is_script(name) ||
-                                                       name.ends_with(".so") || folder_of(name)) {
-        note(library_name(name).value_or(name), {.written = true});
-      }
+      write(name);
       break;
     case Act::kLoad:
       load(path);
@@ -238,6 +231,16 @@ Answer Checker::read_copy(const std::string& name, const Record& record) {
   return {contents_.path_of_copy(record.digest)};
 }
 
+// What the job writes is no input, wherever it would otherwise be taken for one.
+void Checker::write(const std::string& name) {
+  const Record* record = find(name);
+  if (record && record->written) return;
+  if (record || arguments_.contains(name) || is_script(name) || name.ends_with(".so") ||
+      folder_of(name)) {
+    note(library_name(name).value_or(name), {.written = true});
+  }
+}
+
 void Checker::list(const std::string& name) {
   const Record* folder = find(name);
   const std::optional<Stamp> stamp = stamp_of(name);
@@ -245,7 +248,7 @@ void Checker::list(const std::string& name) {
       !(folder ? folder->is_folder() : folder_of(name).has_value())) {
     return;
   }
-  note_or_compare("the list of files in " + name, {Kind::kData, digest_of_listing(name)});
+  note_folder_digest(kListOfFiles + name);
 }
 
 // The job's fingerprint covers the program itself.
@@ -257,6 +260,7 @@ void Checker::load(const std::string& path) {
   const std::optional<std::uint64_t> digest = contents_.digest_of(path);
   if (!digest || (record && record->written)) return;
   note_or_compare(name, {Kind::kCode, *digest});
+  loaded_from_[name] = path;
   open_files_.add(OpenFiles::kForGood, path, *digest);
 }
 
@@ -278,7 +282,8 @@ Answer Checker::declare(const std::string& name, const input_socket::Request& re
   const Record* record = find(name);
   if (!record || record->kind == Kind::kUnread) return {};
   if (record->is_folder()) {
-    if (!request.is_redirected) check_whole_folder(name);
+    // That process will not say which of the files it opens.
+    if (!request.is_redirected) note_folder_digest(kAllFiles + name);
   } else if (record->kind == Kind::kInParts) {
     if (!stamp || (stamp->is_file && stamp->size != record->digest)) refuse(name);
   } else if (!record->copied || record->written || !request.is_redirected) {
@@ -294,16 +299,6 @@ void Checker::check_arguments(const input_socket::Request& request) {
   }
 }
 
-// For a process that will not say which of its files it opens.
-void Checker::check_whole_folder(const std::string& name) {
-  Record whole{Kind::kData};
-  for (const fs::path& file : fs::recursive_directory_iterator(name)) {
-    whole.digest +=
-        digest_of_text(fmt::format("{} {}", file.native(), contents_.digest_of(file).value_or(0)));
-  }
-  note_or_compare("a file in " + name, whole);
-}
-
 void Checker::read_parts(const std::string& name, std::span<const input_socket::Part> parts) {
   const Record* record = find(name);
   if (!record) return;
@@ -312,6 +307,18 @@ void Checker::read_parts(const std::string& name, std::span<const input_socket::
   note_parts(name, parts,
              stamp && stamp->changed_ns > record->first_seen_ns &&
                  stamp->modified_ns != record->modified_ns);
+}
+
+Ledger Checker::ledger_by_path() const {
+  Ledger by_path;
+  for (const auto& [name, record] : ledger_) {
+    if (const auto loaded = loaded_from_.find(name); loaded != loaded_from_.end()) {
+      by_path[loaded->second] = record;
+    } else if (!name.starts_with(kLibrary)) {
+      by_path[name] = record;
+    }
+  }
+  return by_path;
 }
 
 void Checker::check_open_files() {

@@ -35,6 +35,9 @@ class Checker {
   bool has_open_data() const { return open_files_.has_any_to_close(); }
   const Ledger& ledger() const { return ledger_; }
 
+  // With each library where this machine found it, and without those that only others loaded.
+  Ledger ledger_by_path() const;
+
   // These return what has come up on this machine since the last call.
   Ledger take_news() { return std::exchange(news_, {}); }
   std::set<std::string> take_hints() { return std::exchange(hints_, {}); }
@@ -48,6 +51,7 @@ class Checker {
   void note_or_compare(const std::string& name, const Record& record);
   void note_file(const std::string& name, Record::Kind kind, bool may_copy);
   void note_folder(const std::string& name);
+  void note_folder_digest(const std::string& name);
   void note_parts(const std::string& name, std::span<const input_socket::Part> parts,
                   bool has_changed);
 
@@ -55,11 +59,11 @@ class Checker {
   Answer read_from_folder(const std::string& folder, const std::string& name,
                           const Question& question);
   Answer read_copy(const std::string& name, const Record& record);
+  void write(const std::string& name);
   void list(const std::string& name);
   void load(const std::string& path);
   Answer declare(const std::string& name, const input_socket::Request& request);
   void check_arguments(const input_socket::Request& request);
-  void check_whole_folder(const std::string& name);
   void read_parts(const std::string& name, std::span<const input_socket::Part> parts);
 
   Contents& contents_;
@@ -68,6 +72,7 @@ class Checker {
   std::set<std::string> arguments_;
   Ledger ledger_;
   Ledger news_;
+  std::map<std::string, std::string> loaded_from_;  // the path of each name of native code
   OpenFiles open_files_;
   std::set<std::string> hints_;
 };

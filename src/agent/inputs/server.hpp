@@ -30,7 +30,7 @@ class Server {
   bool is_settled() const { return is_settled_; }  // the store has all that was read here
 
   void hear(const StoreEntry& entry);
-  const Ledger& ledger() const { return checker_.ledger(); }
+  Ledger ledger() const { return checker_.ledger_by_path(); }
 
   // The records and copies, as a space of a save. `edition` is the program's.
   Chain save(std::uint64_t edition);

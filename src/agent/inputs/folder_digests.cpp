@@ -1,0 +1,25 @@
+#include "agent/inputs/folder_digests.hpp"
+
+#include <fmt/core.h>
+
+namespace polder::inputs {
+
+std::optional<std::uint64_t> digest_by_name(const std::string& name, Contents& contents) {
+  namespace fs = std::filesystem;
+  std::uint64_t sum = 0;
+  if (name.starts_with(kListOfFiles)) {
+    for (const fs::path& entry : fs::directory_iterator(name.substr(kListOfFiles.size()))) {
+      sum += digest_of_text(entry.filename().native());
+    }
+  } else if (name.starts_with(kAllFiles)) {
+    for (const fs::path& file : fs::recursive_directory_iterator(name.substr(kAllFiles.size()))) {
+      const std::uint64_t digest = contents.digest_of(file).value_or(0);
+      sum += digest_of_text(fmt::format("{} {}", file.native(), digest));
+    }
+  } else {
+    return contents.digest_of(name);
+  }
+  return sum;
+}
+
+}  // namespace polder::inputs

@@ -1,0 +1,15 @@
+// Facts about a whole folder, which a ledger holds under names that read well in a message.
+#pragma once
+
+#include "agent/inputs/contents.hpp"
+
+namespace polder::inputs {
+
+inline const std::string kListOfFiles = "the list of files in ";
+inline const std::string kAllFiles = "a file in ";
+
+// Of a file, or of one of those prefixes followed by a folder. None if a file cannot be read, and
+// throws std::system_error if a folder cannot.
+std::optional<std::uint64_t> digest_by_name(const std::string& name, Contents& contents);
+
+}  // namespace polder::inputs

@@ -30,7 +30,7 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
     self.member.id = random_id();
     Driver driver(options, std::move(self), evicted, reporter, cpu_probe ? &*cpu_probe : nullptr);
     std::optional<Ending> ending = driver.run();
-    if (signals().stop || signals().terminate) return ending;
+    if (signals().ask_to_end()) return ending;
 
     evicted = ending ? std::nullopt : std::optional(driver.eviction());
     if (evicted) {

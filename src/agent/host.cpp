@@ -9,6 +9,8 @@
 #include <limits>
 #include <optional>
 
+#include "os/process/control_groups.hpp"
+
 namespace polder {
 namespace {
 
@@ -31,38 +33,28 @@ std::optional<std::uint64_t> read_field(const fs::path& path, std::string_view w
 }
 
 // The two versions of control groups name the same things differently.
-struct MemoryController {
-  std::string_view marker;  // in /proc/self/cgroup, before the group's path
-  const char* mount;
+struct MemoryFiles {
   const char* limit;
   const char* usage;
   std::array<const char*, 2> cache;  // counted in the usage, but given up on demand
 };
 
-constexpr std::array<MemoryController, 2> kControllers{{
-    {"0::/", "/sys/fs/cgroup", "memory.max", "memory.current", {"inactive_file", "active_file"}},
-    {":memory:/",
-     "/sys/fs/cgroup/memory",
-     "memory.limit_in_bytes",
+constexpr std::array<MemoryFiles, 2> kVersions{{
+    {"memory.max", "memory.current", {"inactive_file", "active_file"}},
+    {"memory.limit_in_bytes",
      "memory.usage_in_bytes",
      {"total_inactive_file", "total_active_file"}},
 }};
 
-// The least room under the limits of a group and of those above it, or `room` if that is less.
-std::uint64_t room_in(const MemoryController& controller, fs::path group, std::uint64_t room) {
-  for (;; group = group.parent_path()) {
-    const fs::path folder = controller.mount / group;
-    const auto limit = read_number(folder / controller.limit);
-    const auto usage = limit ? read_number(folder / controller.usage) : std::nullopt;
-    if (usage && *limit < room + *usage) {
-      std::uint64_t ceiling = *limit;
-      for (const char* field : controller.cache) {
-        ceiling += read_field(folder / "memory.stat", field).value_or(0);
-      }
-      room = std::min(room, ceiling - std::min(ceiling, *usage));
-    }
-    if (group.empty()) return room;
-  }
+// The room under a group's limit, or `room` if that is less.
+std::uint64_t room_in(const fs::path& group, const MemoryFiles& files, std::uint64_t room) {
+  const auto limit = read_number(group / files.limit);
+  const auto usage = limit ? read_number(group / files.usage) : std::nullopt;
+  if (!usage || *limit >= room + *usage) return room;
+  std::uint64_t ceiling = *limit;
+  for (const char* field : files.cache)
+    ceiling += read_field(group / "memory.stat", field).value_or(0);
+  return std::min(room, ceiling - std::min(ceiling, *usage));
 }
 
 }  // namespace
@@ -70,13 +62,8 @@ std::uint64_t room_in(const MemoryController& controller, fs::path group, std::u
 std::uint64_t available_memory_bytes() {
   constexpr std::uint64_t kUnknownKiB = std::numeric_limits<std::uint32_t>::max();
   std::uint64_t room = read_field("/proc/meminfo", "MemAvailable:").value_or(kUnknownKiB) * 1024;
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    for (const MemoryController& controller : kControllers) {
-      const std::size_t at = line.find(controller.marker);
-      if (at == std::string::npos) continue;
-      room = room_in(controller, line.substr(at + controller.marker.size()), room);
-    }
+  for (const fs::path& group : control_group_folders("memory")) {
+    for (const MemoryFiles& files : kVersions) room = room_in(group, files, room);
   }
   return room;
 }

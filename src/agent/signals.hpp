@@ -9,6 +9,8 @@ struct Signals {
   std::atomic<bool> stop = false;       // SIGINT, or SIGUSR1, which is safe to repeat
   std::atomic<bool> terminate = false;  // SIGTERM
   std::atomic<bool> kill = false;       // a second SIGINT, or SIGUSR2
+
+  bool ask_to_end() const { return stop || terminate; }
 };
 
 // Also ignores SIGPIPE and SIGXFSZ, so that a write which cannot be made fails with an error.

@@ -60,7 +60,7 @@ int serve_status(const fs::path& directory, const std::string& address) {
   catch_signals();
   const StatusPage page(directory, address);
   terminal().say("status page at " + page.url());
-  while (!signals().stop && !signals().terminate) pause_briefly();
+  while (!signals().ask_to_end()) pause_briefly();
   return 0;
 }
 

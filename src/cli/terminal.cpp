@@ -22,7 +22,7 @@ void Terminal::set_progress(std::string line) {
     progress_ = std::move(line);
     return;
   }
-  const Time now = std::chrono::steady_clock::now();
+  const Time now = Time::clock::now();
   if (line.empty() || now < printed_ + print_gap_) return;
   sink_.write("polder: " + line + '\n');
   printed_ = now;

@@ -6,6 +6,7 @@ add_library(
   ipc/input_socket.cpp
   ipc/shared_memory.cpp
   ipc/shared_table.cpp
+  process/control_groups.cpp
   process/cores.cpp)
 target_link_libraries(polder_channel PUBLIC polder_model)
 

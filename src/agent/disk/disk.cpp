@@ -79,7 +79,7 @@ void Disk::perform(effect::Spill effect) {
 }
 
 void Disk::enqueue(std::function<void()> task) {
-  asio::post(thread_, [this, task = std::move(task)] {
+  thread_.add([this, task = std::move(task)] {
     try {
       task();
     } catch (const std::runtime_error& error) {

@@ -2,11 +2,11 @@
 #pragma once
 
 #include <asio/io_context.hpp>
-#include <asio/thread_pool.hpp>
 #include <filesystem>
 #include <functional>
 
 #include "agent/disk/archive.hpp"
+#include "os/process/task_thread.hpp"
 #include "protocol/io.hpp"
 
 namespace polder {
@@ -17,7 +17,6 @@ class Disk {
   // Answers reach `on_input` on the loop.
   Disk(asio::io_context& loop, std::filesystem::path directory, Allocator& allocator,
        std::function<void(Input)> on_input, std::optional<Archive> archive = {});
-  ~Disk() { finish(); }
 
   // Call one of these before any effect. The first blocks while it verifies every file. The second
   // keeps the files out of the run, and deletes them once the job has a newer save.
@@ -34,7 +33,7 @@ class Disk {
   void perform(effect::Spill effect);
 
   // Blocks until all effects are carried out. None may follow.
-  void finish() { thread_.join(); }
+  void finish() { thread_.finish(); }
 
  private:
   void enqueue(std::function<void()> task);
@@ -47,7 +46,7 @@ class Disk {
   Allocator& allocator_;
   std::function<void(Input)> on_input_;
   std::vector<SaveFile> set_aside_;
-  asio::thread_pool thread_{1};
+  TaskThread thread_;
 };
 
 }  // namespace polder

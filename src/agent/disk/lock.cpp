@@ -3,11 +3,11 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
-#include <chrono>
 #include <thread>
 
 #include "agent/disk/folder.hpp"
 #include "model/errors.hpp"
+#include "model/ids.hpp"
 #include "os/files/files.hpp"
 
 namespace polder {
@@ -71,9 +71,9 @@ bool DirectoryLock::is_held(const std::filesystem::path& directory) {
 }
 
 bool await_exit(const std::function<bool()>& has_exited) {
-  const auto deadline = std::chrono::steady_clock::now() + kExitTime;
+  const auto deadline = Time::clock::now() + kExitTime;
   while (!has_exited()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
+    if (Time::clock::now() > deadline) return false;
     std::this_thread::sleep_for(kLookGap);
   }
   return true;

@@ -8,8 +8,6 @@ namespace {
 
 constexpr Duration kLookGap = std::chrono::milliseconds(20);
 
-Time clock() { return std::chrono::steady_clock::now(); }
-
 }  // namespace
 
 void write_network_faults(const std::filesystem::path& file, const NetworkFaults& network_faults) {
@@ -39,12 +37,12 @@ void NetworkFaultFilter::send(effect::Transmit frame) {
   if (network_faults_.cut_off.contains(address_) != network_faults_.cut_off.contains(frame.address))
     return;
   if (std::bernoulli_distribution(network_faults_.loss)(random_)) return;
-  delayed_.emplace_back(clock() + network_faults_.delay, std::move(frame));
+  delayed_.emplace_back(Time::clock::now() + network_faults_.delay, std::move(frame));
   if (delayed_.size() == 1) release_due_frames();
 }
 
 void NetworkFaultFilter::release_due_frames() {
-  for (; !delayed_.empty() && delayed_.front().first <= clock(); delayed_.pop_front()) {
+  for (; !delayed_.empty() && delayed_.front().first <= Time::clock::now(); delayed_.pop_front()) {
     sink_(std::move(delayed_.front().second));
   }
   if (delayed_.empty()) return;

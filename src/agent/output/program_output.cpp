@@ -32,15 +32,10 @@ ProgramOutput::ProgramOutput(asio::io_context& loop, const AgentOptions& options
   if (options.job_directory == options.directory) receipts_.emplace(options.directory);
 }
 
-ProgramOutput::~ProgramOutput() {
-  abandon();
-  thread_.join();
-}
-
 void ProgramOutput::perform(effect::Print effect) {
   ++unanswered_;
   ++unwritten_;
-  asio::post(thread_, [this, effect = std::move(effect)] { print(effect); });
+  thread_.add([this, effect = std::move(effect)] { print(effect); });
 }
 
 void ProgramOutput::print(const effect::Print& effect) {

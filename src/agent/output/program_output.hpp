@@ -2,7 +2,6 @@
 #pragma once
 
 #include <asio/io_context.hpp>
-#include <asio/thread_pool.hpp>
 #include <atomic>
 #include <deque>
 
@@ -10,6 +9,7 @@
 #include "agent/output/receipt.hpp"
 #include "agent/output/reporter.hpp"
 #include "os/files/line_sink.hpp"
+#include "os/process/task_thread.hpp"
 
 namespace polder {
 
@@ -18,7 +18,7 @@ class ProgramOutput {
   // Answers reach `on_input` on the loop.
   ProgramOutput(asio::io_context& loop, const AgentOptions& options, Reporter& reporter,
                 std::function<void(Input)> on_input);
-  ~ProgramOutput();
+  ~ProgramOutput() { abandon(); }
 
   void perform(effect::Print effect);
 
@@ -44,7 +44,7 @@ class ProgramOutput {
   LineSink sink_;
   std::optional<ReceiptFile> receipts_;    // only behind a relay
   std::deque<std::uint64_t> unconfirmed_;  // where each effect's lines end in the relay's file
-  asio::thread_pool thread_{1};
+  TaskThread thread_;
 };
 
 // For the user, once a sink for standard output is diverted.

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <asio/post.hpp>
 #include <nlohmann/json.hpp>
 
 #include "agent/host.hpp"
@@ -27,8 +26,6 @@ std::string history_line(const effect::Note& note, const std::string& machine, W
 
 }  // namespace
 
-void Reporter::Queue::add(std::function<void()> task) { asio::post(thread_, std::move(task)); }
-
 Reporter::Reporter(std::filesystem::path directory, const std::filesystem::path& history_directory)
     : directory_(std::move(directory)),
       history_(history_directory / kHistoryFile),
@@ -44,7 +41,7 @@ void Reporter::relay(Pod pod, Rank rank, std::string_view line) {
 }
 
 void Reporter::show(std::string line) {
-  if (echoes_.admits(line, std::chrono::steady_clock::now())) write(std::move(line));
+  if (echoes_.admits(line, Time::clock::now())) write(std::move(line));
 }
 
 void Reporter::write(std::string line) {

@@ -2,7 +2,6 @@
 // terminal never delays a step.
 #pragma once
 
-#include <asio/thread_pool.hpp>
 #include <atomic>
 #include <functional>
 
@@ -10,6 +9,7 @@
 #include "agent/output/echo_filter.hpp"
 #include "agent/output/report.hpp"
 #include "os/files/line_sink.hpp"
+#include "os/process/task_thread.hpp"
 
 namespace polder {
 
@@ -33,16 +33,6 @@ class Reporter {
   bool memory_is_short() const { return memory_is_short_; }
 
  private:
-  // Runs tasks in order, and finishes them when destroyed.
-  class Queue {
-   public:
-    ~Queue() { thread_.join(); }
-    void add(std::function<void()> task);
-
-   private:
-    asio::thread_pool thread_{1};
-  };
-
   void show(std::string line);
   void write(std::string line);
 
@@ -53,8 +43,8 @@ class Reporter {
   std::atomic<bool> memory_is_short_ = false;
   std::atomic<std::size_t> unwritten_bytes_ = 0;
   LineSink messages_;
-  Queue terminal_;
-  Queue disk_;
+  TaskThread terminal_;
+  TaskThread disk_;
 };
 
 }  // namespace polder

@@ -17,8 +17,6 @@ constexpr Duration kLongestSpell = 3s;
 constexpr Duration kLongestDelay = 50ms;
 constexpr unsigned kMostLossPercent = 10;
 
-Time clock() { return std::chrono::steady_clock::now(); }
-
 const MachineStatus* find_machine(const JobStatus& job, MachineId id) {
   const auto found = std::ranges::find_if(job.machines, [=](const MachineStatus& machine) {
     return machine.present && machine.report.member.id == id;
@@ -57,13 +55,14 @@ Fault FaultInjector::next_fault() {
 void FaultInjector::act(const JobStatus& job) {
   if (job.resumed_from || job.state == JobState::kHalted) may_have_lost_printer_ = true;
   if (relent_at_) {
-    if (clock() >= *relent_at_) relent(job);
+    if (Time::clock::now() >= *relent_at_) relent(job);
     return;
   }
   if (job.state != JobState::kRunning || progress_of(job) < furthest_) return;
   if (lost_ && is_seated(job, *lost_)) return;
-  if (!strike_at_) strike_at_ = clock() + between(mean_gap_ / 2, mean_gap_ * 3 / 2);
-  if (clock() >= *strike_at_ && std::ranges::all_of(job.pods, &PodStatus::is_protected)) {
+  if (!strike_at_) strike_at_ = Time::clock::now() + between(mean_gap_ / 2, mean_gap_ * 3 / 2);
+  if (Time::clock::now() >= *strike_at_ &&
+      std::ranges::all_of(job.pods, &PodStatus::is_protected)) {
     strike_at_.reset();
     furthest_ = progress_of(job) + 1;
     strike(job);
@@ -99,7 +98,7 @@ std::string FaultInjector::injure(Fault fault, const MachineStatus& machine) {
   ::killpg(report.group, fault == Fault::kCrash ? SIGKILL : SIGSTOP);
   if (fault == Fault::kPause) {
     paused_ = report.member.id;
-    relent_at_ = clock() + kPause;
+    relent_at_ = Time::clock::now() + kPause;
     return fmt::format("{} stands still for {} ms", report.member.name, kPause / 1ms);
   }
   lost_ = report.member.id;
@@ -128,7 +127,7 @@ std::string FaultInjector::disturb_network(Fault fault, const PodView& pod, cons
   }
   const Duration spell = between(kShortestSpell, kLongestSpell);
   write_network_faults(network_faults_file_, network_faults);
-  relent_at_ = clock() + spell;
+  relent_at_ = Time::clock::now() + spell;
   return fmt::format("{} for {:.1f} s", what, seconds(spell));
 }
 

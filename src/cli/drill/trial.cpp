@@ -8,6 +8,7 @@
 
 #include "agent/signals.hpp"
 #include "model/errors.hpp"
+#include "os/process/process.hpp"
 
 namespace polder {
 namespace {
@@ -101,8 +102,8 @@ Trials::~Trials() {
 
 Trial Trials::run(const Recipe& recipe) const {
   const fs::path folder = directory_ / recipe.name;
-  Command command{.arguments = {fs::read_symlink("/proc/self/exe"), "run", "--page=off",
-                                "--shape=" + options_.shape, "--dir=" + folder.string()},
+  Command command{.arguments = {own_program(), "run", "--page=off", "--shape=" + options_.shape,
+                                "--dir=" + folder.string()},
                   .environment = recipe.environment,
                   .own_group = true};
   std::ranges::copy(recipe.flags, std::back_inserter(command.arguments));
@@ -118,13 +119,13 @@ Trial Trials::run(const Recipe& recipe) const {
       trial.last_words.append("\n").append(line);
     }
   };
-  const Time began = std::chrono::steady_clock::now();
+  const Time began = Time::clock::now();
   asio::io_context loop;
   Process launcher(loop, command,
                    {.on_end = [&](ProcessEnd end) { trial.end = end, has_ended = true; },
                     .on_output = [&](std::string_view line) { trial.lines.emplace_back(line); },
                     .on_error = on_error});
-  const auto is_interrupted = [] { return signals().stop || signals().terminate; };
+  const auto is_interrupted = [] { return signals().ask_to_end(); };
   while (!has_ended) {
     loop.run_for(kWatchGap);
     trial.status = read_job_status(folder).value_or(JobStatus());
@@ -134,7 +135,7 @@ Trial Trials::run(const Recipe& recipe) const {
       recipe.watch(trial.status);
     }
   }
-  trial.time = std::chrono::steady_clock::now() - began;
+  trial.time = Time::clock::now() - began;
   if (is_interrupted()) throw std::runtime_error("interrupted");
   if (trial.end.status == exit_status(Outcome::kRefused)) throw UsageError(trial.last_words);
 

@@ -44,8 +44,8 @@ AgentProcesses::AgentProcesses(bool one_group) : one_group_(one_group), buffer_(
 
 AgentProcesses::~AgentProcesses() {
   for (const auto& [agent, group] : groups_) ::killpg(group, SIGKILL);
-  const auto deadline = std::chrono::steady_clock::now() + kDyingTime;
-  while (has_children() && std::chrono::steady_clock::now() < deadline) wait(kReapGap);
+  const auto deadline = Time::clock::now() + kDyingTime;
+  while (has_children() && Time::clock::now() < deadline) wait(kReapGap);
   while (relay_messages()) continue;
 }
 
@@ -60,9 +60,9 @@ pid_t AgentProcesses::start(const std::vector<std::string>& command) {
 void AgentProcesses::kill_group_of(pid_t agent) { ::killpg(groups_.at(agent), SIGKILL); }
 
 std::map<pid_t, ProcessEnd> AgentProcesses::wait(Duration patience) {
-  const auto deadline = std::chrono::steady_clock::now() + patience;
+  const auto deadline = Time::clock::now() + patience;
   std::map<pid_t, ProcessEnd> ended;
-  while (ended.empty() && std::chrono::steady_clock::now() < deadline) {
+  while (ended.empty() && Time::clock::now() < deadline) {
     pollfd readable{.fd = messages_in_.get(), .events = POLLIN};
     ::poll(&readable, 1, kReapGap / 1ms);
     ended = reap();
@@ -80,7 +80,7 @@ bool AgentProcesses::relay_messages() {
       continue;
     }
     const std::string line = std::exchange(partial_line_, "");
-    if (echoes_.admits(line, std::chrono::steady_clock::now())) terminal().show(line);
+    if (echoes_.admits(line, Time::clock::now())) terminal().show(line);
   }
   return size > 0;
 }

@@ -33,8 +33,6 @@ constexpr Duration kStartUpTime = 60s;  // after a loss during start-up
 constexpr std::size_t kMaxFrozen = 8;   // kept in case they wake
 constexpr std::size_t kHints = 8;
 
-Time clock() { return std::chrono::steady_clock::now(); }
-
 std::string name_of(unsigned number) { return fmt::format("m{}", number); }
 
 struct LocalMachine {
@@ -74,7 +72,7 @@ class LocalRun {
 
   const RunOptions& options_;
   const Settings& settings_;
-  const fs::path executable_ = fs::read_symlink("/proc/self/exe");
+  const fs::path executable_ = own_program();
   const fs::path key_file_ = options_.directory / kKeyFile;
   std::list<LocalMachine> machines_;
   std::vector<std::string> founders_;
@@ -146,8 +144,8 @@ void LocalRun::start(LocalMachine& machine) {
 void LocalRun::on_end(pid_t pid, ProcessEnd end) {
   LocalMachine& machine = *std::ranges::find(machines_, pid, &LocalMachine::pid);
   machine.pid = 0;
-  machine.lost = machine.lost.value_or(clock());
-  first_loss_ = first_loss_.value_or(clock());
+  machine.lost = machine.lost.value_or(Time::clock::now());
+  first_loss_ = first_loss_.value_or(Time::clock::now());
   if (end.signal != 0 && end.signal != SIGKILL) {
     terminal().say(fmt::format("{} {}", machine.name(), end.describe()));
   }
@@ -178,8 +176,8 @@ void LocalRun::note_statuses(const JobStatus& job) {
     const bool is_lost = machine_status ? machine_status->paused && !machine_status->live
                                         : machine.id != MachineId{} && !is_seated(job, machine.id);
     if (is_lost) {
-      machine.lost = machine.lost.value_or(clock());
-      first_loss_ = first_loss_.value_or(clock());
+      machine.lost = machine.lost.value_or(Time::clock::now());
+      first_loss_ = first_loss_.value_or(Time::clock::now());
     } else if (machine_status && machine_status->live) {
       machine.lost.reset();
     }
@@ -205,7 +203,7 @@ std::optional<Ending> LocalRun::find_ending(const JobStatus& job) const {
   const std::size_t founders_left = std::ranges::count_if(
       machines_, [](const LocalMachine& machine) { return machine.founder && machine.pid != 0; });
   const bool is_hopeless =
-      2 * founders_left <= founders_.size() || clock() > *first_loss_ + kStartUpTime;
+      2 * founders_left <= founders_.size() || Time::clock::now() > *first_loss_ + kStartUpTime;
   if (is_starting_ && is_hopeless) return halt("too many machines were lost during start-up");
   return std::nullopt;
 }
@@ -233,13 +231,14 @@ void LocalRun::clear_away_lost_machines(const JobStatus& job) {
   std::size_t frozen = 0;
   for (const LocalMachine& machine : std::views::reverse(machines_)) {
     if (!machine.lost || machine.pid == 0) continue;
-    if (++frozen > kMaxFrozen || clock() > *machine.lost + settings_.cut_off + kStartUpTime) {
+    if (++frozen > kMaxFrozen ||
+        Time::clock::now() > *machine.lost + settings_.cut_off + kStartUpTime) {
       processes_.kill_group_of(machine.pid);
     }
   }
   machines_.remove_if([&](const LocalMachine& machine) {
     if (machine.pid != 0 || !is_repaired || is_seated(job, machine.id)) return false;
-    if (clock() < machine.lost.value() + kLostDiskTime) return false;
+    if (Time::clock::now() < machine.lost.value() + kLostDiskTime) return false;
     remove_machine_folder(directory_of(machine), machine.has_joined);
     return !machine.founder;  // newcomers still ask at its ports, so no other job may get them
   });
@@ -247,11 +246,12 @@ void LocalRun::clear_away_lost_machines(const JobStatus& job) {
 
 // Those that are paused, or that never heard of the run, will not exit by themselves.
 void LocalRun::let_agents_exit() {
-  for (Time deadline = clock() + kExitTime; !processes_.empty() && !signals().kill;) {
+  for (Time deadline = Time::clock::now() + kExitTime; !processes_.empty() && !signals().kill;) {
     const std::optional<JobStatus> job = read_job_status(options_.directory);
     if (!job || std::ranges::none_of(job->machines, is_winding_up)) return;
-    if (std::ranges::any_of(job->machines, is_still_writing)) deadline = clock() + kExitTime;
-    if (clock() > deadline) return;
+    if (std::ranges::any_of(job->machines, is_still_writing))
+      deadline = Time::clock::now() + kExitTime;
+    if (Time::clock::now() > deadline) return;
     processes_.wait(kLookGap);
   }
 }
@@ -272,7 +272,7 @@ Ending LocalRun::run() {
     const JobStatus job = read_job_status(options_.directory).value_or(JobStatus());
     note_statuses(job);
     if (const std::optional<Ending> ending = find_ending(job)) return conclude(*ending);
-    const bool is_stopping = signals().stop || signals().terminate;
+    const bool is_stopping = signals().ask_to_end();
     for (const MachineStatus& machine : job.machines) {
       if (is_stopping && machine.live) ::kill(machine.report.pid, SIGUSR1);
     }

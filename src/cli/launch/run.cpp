@@ -126,7 +126,7 @@ Ending launch(const RunOptions& options, Settings settings, const std::optional<
         checking_output(options.directory, [&] {
           return fleet ? run_remotely(options, settings, *fleet) : run_locally(options, settings);
         }).value();
-    if (attempts == 0 || !is_resumable(ending) || signals().stop || signals().terminate) {
+    if (attempts == 0 || !is_resumable(ending) || signals().ask_to_end()) {
       return ending;
     }
     terminal().say(ending.remains == Remains::kNothing

@@ -132,7 +132,7 @@ Assignment Assignments::make(const AgentSlot& agent_slot, Settings settings, boo
   Order& order = assignment.order;
   order.name = agent_slot.name;
   order.workers_on_host = agent_slot.workers_on_host;
-  order.run_age = std::chrono::steady_clock::now() - began_;
+  order.run_age = Time::clock::now() - began_;
   settings.crowded = false;  // only the host can tell
   order.flags = flags_for(settings);
   const auto add = [&](std::string flag) { order.flags.push_back(std::move(flag)); };

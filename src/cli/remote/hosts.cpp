@@ -44,8 +44,6 @@ std::optional<Host> parse_host(const std::vector<std::string>& words) {
   return host;
 }
 
-std::string own_path() { return fs::read_symlink("/proc/self/exe"); }
-
 std::vector<std::string> ssh_command(const std::string& ssh, const Host& host,
                                      const std::vector<std::string>& options) {
   std::vector<std::string> command = words_of(ssh);
@@ -124,8 +122,8 @@ std::vector<Host> slurm_hosts() {
 std::vector<std::string> relay_over_ssh(const std::string& ssh, const Host& host) {
   std::vector<std::string> command = ssh_command(
       ssh, host, {"-T", "-oBatchMode=yes", "-oConnectTimeout=10", "-oServerAliveInterval=5"});
-  command.push_back(
-      fmt::format("exec '{}' relay", std::regex_replace(own_path(), std::regex("'"), R"('\'')")));
+  command.push_back(fmt::format(
+      "exec '{}' relay", std::regex_replace(own_program().string(), std::regex("'"), R"('\'')")));
   return command;
 }
 
@@ -139,7 +137,7 @@ std::vector<std::string> relay_over_slurm(const Host& host) {
       "-u SRUN_CPUS_PER_TASK "
       "srun --nodes=1 --ntasks=1 --ntasks-per-node=1 --overlap --whole --cpu-bind=none --mpi=none "
       "--export=ALL --job-name=polder");
-  command.insert(command.end(), {"--nodelist=" + host.name, own_path(), "relay"});
+  command.insert(command.end(), {"--nodelist=" + host.name, own_program(), "relay"});
   return command;
 }
 

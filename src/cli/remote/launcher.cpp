@@ -11,6 +11,7 @@
 #include "cli/remote/assignments.hpp"
 #include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
+#include "os/process/process.hpp"
 
 namespace polder {
 namespace {
@@ -26,8 +27,6 @@ constexpr Duration kFirstRetryGap = 1s;
 constexpr Duration kLongestRetryGap = 5min;
 constexpr unsigned kLoginsPerSecond = 8;  // on one host: sshd drops some beyond ten at a time
 constexpr std::size_t kHints = 8;
-
-Time clock() { return std::chrono::steady_clock::now(); }
 
 struct RemoteMachine {
   fs::path directory;  // its stand-in's
@@ -65,7 +64,7 @@ class RemoteRun {
   const Fleet& fleet_;
   remote::Assignments assignments_;
   std::vector<RemoteMachine> machines_;  // by agent slot
-  Time heard_ = clock();                 // from a machine with a seat
+  Time heard_ = Time::clock::now();      // from a machine with a seat
   AgentProcesses processes_{false};
 };
 
@@ -77,7 +76,7 @@ JobStatus RemoteRun::look(Duration patience) {
   const auto is_at_work = [&](const MachineStatus& machine) {
     return is_awake(machine) && (job.state == JobState::kStarting || machine.report.status.pod);
   };
-  if (std::ranges::any_of(job.machines, is_at_work)) heard_ = clock();
+  if (std::ranges::any_of(job.machines, is_at_work)) heard_ = Time::clock::now();
   return job;
 }
 
@@ -91,7 +90,7 @@ void RemoteRun::on_end(RemoteMachine& machine, ProcessEnd end) {
   machine.retry_gap =
       has_joined ? kFirstRetryGap : std::min(2 * machine.retry_gap, kLongestRetryGap);
   const bool stays_away = options_.no_respawn || machine.stand_in_exit == StandInExit::kDrained;
-  machine.due = stays_away ? Time::max() : clock() + machine.retry_gap;
+  machine.due = stays_away ? Time::max() : Time::clock::now() + machine.retry_gap;
 }
 
 // Successors are started only beside a running job. Otherwise they might found a second one.
@@ -105,13 +104,13 @@ void RemoteRun::start_due_machines(const JobStatus& job) {
   hints.resize(std::min(hints.size(), kHints));
   for (std::size_t agent_slot = 0; agent_slot < machines_.size(); ++agent_slot) {
     RemoteMachine& machine = machines_[agent_slot];
-    if (machine.stand_in != 0 || clock() < machine.due) continue;
+    if (machine.stand_in != 0 || Time::clock::now() < machine.due) continue;
     if (machine.stand_in_exit && hints.empty()) continue;
     leave_assignment(machine.directory, machine.stand_in_exit
                                             ? assignments_.again(agent_slot, hints)
                                             : assignments_.first(agent_slot));
-    machine.stand_in = processes_.start(
-        {fs::read_symlink("/proc/self/exe"), "stand-in", "--dir=" + machine.directory.string()});
+    machine.stand_in =
+        processes_.start({own_program(), "stand-in", "--dir=" + machine.directory.string()});
   }
 }
 
@@ -148,7 +147,7 @@ std::optional<Ending> RemoteRun::find_ending(const JobStatus& job) const {
   };
   const bool has_started = std::ranges::any_of(
       job.machines, [](const MachineStatus& machine) { return machine.report.status.started; });
-  const bool is_stopping = signals().stop || signals().terminate;
+  const bool is_stopping = signals().ask_to_end();
   if (signals().kill || (is_stopping && !has_started))
     return halt("it was interrupted", Remains::kSave);
   if (!has_started) return find_failed_start();
@@ -156,7 +155,8 @@ std::optional<Ending> RemoteRun::find_ending(const JobStatus& job) const {
   if (fleet_.is_lone && std::ranges::any_of(machines_, is_gone)) {
     return halt("the job's only machine was lost", Remains::kUnseen);
   }
-  if (std::ranges::all_of(machines_, is_gone) || clock() > heard_ + settings_.cut_off + kExitTime) {
+  if (std::ranges::all_of(machines_, is_gone) ||
+      Time::clock::now() > heard_ + settings_.cut_off + kExitTime) {
     return halt("every machine was lost, or is out of reach", Remains::kUnseen);
   }
   return std::nullopt;
@@ -165,15 +165,16 @@ std::optional<Ending> RemoteRun::find_ending(const JobStatus& job) const {
 // A stand-in stays for as long as results keep arriving, unless the user is out of patience.
 JobStatus RemoteRun::let_agents_exit() {
   JobStatus job = look(kLookGap);
-  for (Time deadline = clock() + kExitTime; !signals().kill;) {
-    if (std::ranges::any_of(job.machines, is_still_writing)) deadline = clock() + kExitTime;
-    if (clock() > deadline || std::ranges::none_of(job.machines, is_winding_up)) break;
+  for (Time deadline = Time::clock::now() + kExitTime; !signals().kill;) {
+    if (std::ranges::any_of(job.machines, is_still_writing))
+      deadline = Time::clock::now() + kExitTime;
+    if (Time::clock::now() > deadline || std::ranges::none_of(job.machines, is_winding_up)) break;
     job = look(kLookGap);
   }
   signal_all(SIGUSR2);
-  for (Time deadline = Time::max(); !processes_.empty() && clock() < deadline;) {
+  for (Time deadline = Time::max(); !processes_.empty() && Time::clock::now() < deadline;) {
     job = look(kLookGap);
-    if (signals().kill) deadline = std::min(deadline, clock() + kKillTime);
+    if (signals().kill) deadline = std::min(deadline, Time::clock::now() + kKillTime);
   }
   return job;
 }
@@ -197,14 +198,14 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
 Ending RemoteRun::run() {
   for (const AgentSlot& agent_slot : fleet_.agent_slots) {
     machines_.push_back({.directory = options_.directory / fmt::format("m{}", machines_.size()),
-                         .due = clock() + agent_slot.place / kLoginsPerSecond * 1s});
+                         .due = Time::clock::now() + agent_slot.place / kLoginsPerSecond * 1s});
   }
   for (JobStatus job;; job = look(kLookGap)) {
     if (const std::optional<Ending> found = find_ending(job)) {
       job = let_agents_exit();
       return check_results(job.ending.value_or(*found), job);
     }
-    if (signals().stop || signals().terminate) {
+    if (signals().ask_to_end()) {
       signal_all(SIGUSR1);
     } else {
       start_due_machines(job);

@@ -14,6 +14,7 @@
 #include "cli/remote/wire.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
+#include "os/process/process.hpp"
 
 namespace polder::remote {
 namespace {
@@ -27,8 +28,6 @@ constexpr Duration kReportGap = 100ms;
 constexpr Duration kCollectGap = 2s;
 constexpr std::size_t kMaxLinesBytes = std::size_t{256} << 10;
 constexpr std::uint64_t kMaxUnhandledBytes = 8 * kMaxLinesBytes;
-
-Time clock() { return std::chrono::steady_clock::now(); }
 
 // Empties the file in place, so that whoever has it open sees what is written from now on.
 Descriptor start_afresh(const fs::path& path) {
@@ -82,10 +81,10 @@ void Relay::start_agent() {
   write_durably(disk_ / kKeyFile, order_.key);
   std::vector<Descriptor> streams;
   for (const char* name : kStreamFiles) streams.push_back(start_afresh(disk_ / name));
-  receipts_.emplace(disk_).write({.heard = clock()});
+  receipts_.emplace(disk_).write({.heard = Time::clock::now()});
   for (const auto& [name, value] : order_.environment) ::setenv(name.c_str(), value.c_str(), 1);
 
-  std::vector<std::string> command{fs::read_symlink("/proc/self/exe"),
+  std::vector<std::string> command{own_program(),
                                    "run",
                                    "--name=" + order_.name,
                                    "--dir=" + disk_.string(),
@@ -133,7 +132,8 @@ void Relay::take(const Signal& signal) const {
 
 void Relay::take(const Delivery& delivery) {
   delivery_ = delivery;
-  if (agent_ != 0) receipts_.value().write({delivery.printed_bytes, delivery.error, clock()});
+  if (agent_ != 0)
+    receipts_.value().write({delivery.printed_bytes, delivery.error, Time::clock::now()});
 }
 
 bool Relay::is_backed_up(Stream stream) const {
@@ -166,7 +166,7 @@ bool Relay::pass_on_lines(Stream stream, bool to_the_end) {
 }
 
 void Relay::pass_on_report() {
-  report_due_ = clock() + kReportGap;
+  report_due_ = Time::clock::now() + kReportGap;
   std::string report = read_report_file(disk_);
   if (report.empty() || report == report_) return;
   report_ = std::move(report);
@@ -175,10 +175,10 @@ void Relay::pass_on_report() {
 
 // One part at a time, so that a large file holds up neither lines nor reports.
 void Relay::pass_on_files() {
-  if (clock() >= files_due_) files_->begin_round();
+  if (Time::clock::now() >= files_due_) files_->begin_round();
   if (!files_->is_in_round()) return;
   if (auto part = files_->next()) wire_.send(News(std::move(*part)));
-  files_due_ = clock() + kCollectGap;
+  files_due_ = Time::clock::now() + kCollectGap;
 }
 
 void Relay::pass_on_the_rest() {
@@ -210,7 +210,7 @@ void Relay::run() {
     for (const Stream stream : Range<Stream>{{}, kStreamFiles.size()}) {
       is_busy |= !is_backed_up(stream) && pass_on_lines(stream, false);
     }
-    if (clock() >= report_due_) pass_on_report();
+    if (Time::clock::now() >= report_due_) pass_on_report();
     if (files_) pass_on_files();
     heed_requests(is_busy || (files_ && files_->is_in_round()) ? 0ms : kLookGap);
   }

@@ -35,8 +35,6 @@ constexpr Duration kCallSilence = 60s;
 constexpr Duration kOrphanSilence = 10min;
 constexpr Duration kLastSilence = 1500ms;
 
-Time clock() { return std::chrono::steady_clock::now(); }
-
 // One ssh or srun, with its standard streams.
 class Call {
  public:
@@ -87,7 +85,7 @@ class StandIn {
   DirectoryLock lock_;
   Assignment assignment_;
   std::optional<FileReceiver> files_;
-  Time heard_ = clock();
+  Time heard_ = Time::clock::now();
   bool has_reported_ = false;
   bool has_lost_files_ = false;
   bool has_ended_ = false;
@@ -137,10 +135,10 @@ void StandIn::report_delivery(Wire& wire) {
   Delivery delivery{.error = print_error_};
   delivery.printed_bytes = printed_bytes_;  // after the error, which makes it final
   std::ranges::transform(writers_, delivery.handled.begin(), &StreamWriter::handled_bytes);
-  if (delivery == delivery_ && clock() < delivery_due_) return;
+  if (delivery == delivery_ && Time::clock::now() < delivery_due_) return;
   wire.send(Request(delivery));
   delivery_ = delivery;
-  delivery_due_ = clock() + kDeliveryGap;
+  delivery_due_ = Time::clock::now() + kDeliveryGap;
 }
 
 void StandIn::take(const FilePart& part) {
@@ -178,7 +176,7 @@ void StandIn::pass_on_signals(Wire& wire, std::set<int>& sent) const {
 }
 
 bool StandIn::gives_up() const {
-  const Duration silence = clock() - heard_;
+  const Duration silence = Time::clock::now() - heard_;
   return (signals().kill && silence > kLastSilence) ||
          (silence > kOrphanSilence && !DirectoryLock::is_held(job_));
 }
@@ -187,12 +185,13 @@ void StandIn::call() {
   Call call(assignment_.command);
   Wire& wire = *call.wire;
   wire.send(assignment_.order);
-  const Time began = clock();
+  const Time began = Time::clock::now();
   std::optional<Time> killed;
   std::set<int> sent;
-  while (!has_ended_ && !wire.is_closed() && clock() < std::max(began, heard_) + kCallSilence) {
-    if (signals().kill) killed = killed.value_or(clock());
-    if (gives_up() && clock() > killed.value_or(Time()) + kLastSilence) return;
+  while (!has_ended_ && !wire.is_closed() &&
+         Time::clock::now() < std::max(began, heard_) + kCallSilence) {
+    if (signals().kill) killed = killed.value_or(Time::clock::now());
+    if (gives_up() && Time::clock::now() > killed.value_or(Time()) + kLastSilence) return;
     if (heard_ > began) {
       pass_on_signals(wire, sent);
       report_delivery(wire);
@@ -201,7 +200,7 @@ void StandIn::call() {
     for (const std::string& message :
          wire.receive(is_writing ? kWritingLookGap : kLookGap).messages) {
       std::visit([this](const auto& news) { take(news); }, decode<News>(message));
-      heard_ = clock();
+      heard_ = Time::clock::now();
     }
     for (std::string& line :
          call.complaints->receive(wire.is_closed() ? kLookGap : 0ms).other_lines) {
@@ -211,16 +210,16 @@ void StandIn::call() {
 }
 
 StandInExit StandIn::run() {
-  const Time run_began = clock() - assignment_.order.run_age;
+  const Time run_began = Time::clock::now() - assignment_.order.run_age;
   Duration gap = kFirstCallGap;
   for (unsigned calls = 1;; ++calls) {
-    const Time began = clock();
+    const Time began = Time::clock::now();
     assignment_.order.run_age = began - run_began;
     call();
     if (has_ended_ || gives_up() || (assignment_.order.disk.empty() && calls == kCallsToStart))
       break;
     gap = heard_ > began ? kFirstCallGap : std::min(2 * gap, kLongestCallGap);
-    for (const Time due = clock() + gap; clock() < due && !signals().kill;) {
+    for (const Time due = Time::clock::now() + gap; Time::clock::now() < due && !signals().kill;) {
       std::this_thread::sleep_for(kLookGap);
     }
     if (gives_up()) break;

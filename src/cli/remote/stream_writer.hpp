@@ -2,21 +2,20 @@
 // slow reader holds up neither the other streams nor the agent's reports.
 #pragma once
 
-#include <asio/post.hpp>
-#include <asio/thread_pool.hpp>
 #include <atomic>
 #include <functional>
 #include <string>
+
+#include "os/process/task_thread.hpp"
 
 namespace polder::remote {
 
 class StreamWriter {
  public:
   explicit StreamWriter(std::function<void(std::string_view)> write) : write_(std::move(write)) {}
-  ~StreamWriter() { thread_.join(); }
 
   void add(std::string text) {
-    asio::post(thread_, [this, text = std::move(text)] {
+    thread_.add([this, text = std::move(text)] {
       write_(text);
       handled_bytes_ += text.size();
     });
@@ -27,7 +26,7 @@ class StreamWriter {
  private:
   std::function<void(std::string_view)> write_;
   std::atomic<std::uint64_t> handled_bytes_ = 0;
-  asio::thread_pool thread_{1};
+  TaskThread thread_;
 };
 
 }  // namespace polder::remote

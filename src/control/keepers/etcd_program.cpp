@@ -47,15 +47,14 @@ constexpr const char* kTuning[] = {
 
 std::filesystem::path find_etcd() {
   // An installation has its own copy, because Debian's package would start a service.
-  const auto prefix = std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
+  const auto prefix = own_program().parent_path().parent_path();
   if (auto own = prefix / "lib/polder/etcd"; exists(own)) return own;
   try {
     return find_program("etcd");
   } catch (const UsageError&) {
     throw UsageError(
         "a job on several machines needs etcd 3.4.20 or later on the PATH. Install Debian's "
-        "etcd-server "
-        "package; its system service is not used, and can be disabled.");
+        "etcd-server package; its system service is not used, and can be disabled.");
   }
 }
 

@@ -5,7 +5,8 @@
 #include <algorithm>
 #include <cmath>
 #include <fstream>
-#include <regex>
+
+#include "os/process/control_groups.hpp"
 
 namespace polder {
 namespace {
@@ -26,18 +27,9 @@ std::optional<double> quota_in(const fs::path& folder) {
 }  // namespace
 
 std::optional<double> cpu_quota(const fs::path& root) {
-  static const std::regex kLine(R"(\d+:((?:\w+,)*cpu(?:,\w+)*)?:/(.*))");
   std::optional<double> least;
-  std::ifstream groups(root / "proc/self/cgroup");
-  std::smatch parts;
-  for (std::string line; std::getline(groups, line);) {
-    if (!std::regex_match(line, parts, kLine)) continue;
-    const fs::path mount = root / "sys/fs/cgroup" / (parts[1].matched ? "cpu" : "");
-    for (fs::path group = parts[2].str();; group = group.parent_path()) {
-      if (const auto quota = quota_in(mount / group))
-        least = std::min(least.value_or(*quota), *quota);
-      if (group.empty()) break;
-    }
+  for (const fs::path& folder : control_group_folders("cpu", root)) {
+    if (const auto quota = quota_in(folder)) least = std::min(least.value_or(*quota), *quota);
   }
   return least;
 }

@@ -120,7 +120,7 @@ class Process::Watch : public std::enable_shared_from_this<Watch> {
 
   void start() {
     if (command_.starter == nullptr) return watch(spawn(command_));
-    asio::post(command_.starter->thread, [self = shared_from_this()]() mutable {
+    command_.starter->thread.add([self = shared_from_this()]() mutable {
       pid_t pid = 0;
       const std::string failure = failure_of([&] { pid = self->spawn_unless_abandoned(); });
       asio::io_context& loop = self->loop_;
@@ -221,6 +221,8 @@ std::string ProcessEnd::describe() const {
   return name != nullptr ? fmt::format("was killed by SIG{}", name)
                          : fmt::format("was killed by signal {}", signal);
 }
+
+std::filesystem::path own_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
 std::vector<std::string> output_of(const std::vector<std::string>& command) {
   asio::io_context loop;

@@ -4,7 +4,6 @@
 #include <sys/types.h>
 
 #include <asio/io_context.hpp>
-#include <asio/thread_pool.hpp>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -13,15 +12,15 @@
 #include <string_view>
 #include <vector>
 
+#include "os/process/task_thread.hpp"
+
 namespace polder {
 
 // A start waits for the program's file system, and for the child to get a core. This does that on a
 // thread of its own, one child after another.
 struct Starter {
-  ~Starter() { thread.join(); }
-
   std::function<void()> check;  // runs there before each start, and throws to forbid it
-  asio::thread_pool thread{1};
+  TaskThread thread;
 };
 
 struct Command {
@@ -78,6 +77,8 @@ class Process {
 
 // Where Process would find this program. Throws UsageError if it cannot be executed.
 std::filesystem::path find_program(const std::string& name);
+
+std::filesystem::path own_program();
 
 // Runs a command to its end. Throws UsageError if that fails.
 std::vector<std::string> output_of(const std::vector<std::string>& command);

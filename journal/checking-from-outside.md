@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-`tests/promises/` is written from the docs alone. [guarantees.md](../docs/guarantees.md#the-independent-check) gives its
+`tests/promises/` is written from the docs alone. [fault-campaigns.md](fault-campaigns.md#the-independent-check) gives its
 latest runs. In about 150 earlier histories, no read or write was wrong.
 
 ## What it found in the runtime

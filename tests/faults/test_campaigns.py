@@ -1,4 +1,4 @@
-"""Many faults in a row. The defaults are short: see docs/guarantees.md for the full campaigns."""
+"""Many faults in a row. The defaults are short: see README.md for the full campaigns."""
 
 import itertools
 import json

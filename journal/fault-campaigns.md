@@ -1,0 +1,105 @@
+# Fault campaigns and recorded histories
+
+Runs that tested [the guarantees](../docs/guarantees.md), with their commits and seeds.
+
+## Long campaigns
+
+    python3 -m pytest -rP tests/faults/test_campaigns.py -k random --random-runs 50
+    python3 -m pytest -rP tests/faults/test_campaigns.py -k soak --soak-crashes 512
+    python3 -m pytest -rP tests/faults/test_campaigns.py -k trace --fault-trace fault_trace.json
+
+Each figure is from one run of commit `d00a737` on a 32-core AMD EPYC host, which other work kept at a load
+of about 100. The times are therefore rough.
+
+**Random faults.** In 50 forecasts of shape 2x3, a worker was killed, a machine killed, or a machine
+frozen and wiped. All 50 gave the serial loop's digest and gauges, and the other pod was never restarted.
+
+**Soak.** One job of shape 8x3, on 24 machines and 8 spares, lost a machine in every pod 64 times. A
+quarter of them froze. Recovery lasts from the fault until all pods are protected and the job is three
+supersteps further. The output was right.
+
+| median | first quarter | second | last |
+|---|---|---|---|
+| recovery, of which the longest took 4.6 s | 1.7 s | 2.0 s | 1.9 s |
+| memory | 236 MiB | 240 MiB | 242 MiB |
+| open files | 2,530 | 2,539 | 2,540 |
+| saves on disk | 7.5 MiB | 7.5 MiB | 7.4 MiB |
+| all on disk, of which only `events.jsonl` has no bound | 376 MiB | 377 MiB | 379 MiB |
+
+**A real trace.** The record is `fault_trace.json` from
+[InfiniteHBD-Trace](https://github.com/stepfun-ai/InfiniteHBD-Trace): 584 faults of 400 servers in 349
+days. Each server is mapped to one of the 12 machines of a 4x3 job, which makes its bursts far denser
+than they were. A fault kills the machine and leaves its disk. A minute takes a second, and a longer gap
+lasts until the job is protected. All 584 were played in 269 s, with up to 14 in a burst. Sixteen
+bursts hit one pod twice or more. The job halted and resumed by itself 7 times, and its output was right.
+
+**While a machine is dead,** the longest gap between the 10 ms steps of another pod that read its cells
+was 71 ms, and 83 ms in another middle group.
+
+**A 2 TB array** with 100 MiB written took 552 MiB of memory on 7 machines and 305 MiB of disk.
+About 500 MiB were sent, through three job saves and a crash.
+
+## The independent check
+
+[`tests/promises/`](../tests/promises/README.md) was written from the docs alone. It records every read, write and line of a job
+under faults, and compares them with the documented semantics. Thirteen histories were recorded of commit `728e68c`. **In their 890,000
+records, no read, write or printed line was wrong,** no saved superstep ran again, and every resume began at the last job save.
+One history broke the checker's limit on how long a pod may stand still.
+
+### On one host
+
+    cd tests && python3 -m promises.campaign DIR --seed SEED --kind KIND
+
+There was one history of each kind, on a 32-core AMD EPYC host at loads of up to 48. They held 70 crashes, 6 swaps of slow machines,
+4 drains, 10 power cuts, 3 cuts and 25 resumes. All ten pass every check.
+
+| seed | kind | seed | kind |
+|---|---|---|---|
+| 33001 | `small` | 33006 | `tight` |
+| 33002 | `crowded` | 33007 | `lossy` |
+| 33003 | `large` | 33008 | `cuts` |
+| 33004 | `flat` | 33009 | `disks` |
+| 33005 | `deep` | 33010 | `slow` |
+
+Seed 33010 first failed `resumes`. A machine was swapped out 0.2 s before a halt, missed it, and named job save 60 where
+the rest named 64. [Promise 5](../docs/guarantees.md#5-what-cannot-be-rebuilt-halts-at-the-last-job-save) allows that, and the checker was then
+[changed to accept it](checking-from-outside.md#where-the-checker-was-wrong).
+
+Stencils, forecasts, observed values and changing layouts were checked in the same way at `c3a173e`, in ten histories with 70 crashes
+and 13 resumes, at loads of up to 97 ([seeds](checking-from-outside.md#stencils-observed-values-and-moving-layouts)).
+No read, line, digest, result file or frame was wrong. In one, a live machine was evicted, which cost its pod a rollback.
+
+### On real machines
+
+Three jobs of 96 workers ran on 48 one-core virtual machines and 4 spares, with `--cut-off-after 15`
+([method](../tests/promises/README.md#on-real-machines)). Each machine paused for 200 ms about every 45 s. Clocks were up to
+0.13 s from the reference, and the records were corrected for that and checked at `--skew 0.03`.
+
+A crash was silent, and a few seconds later the machine returned with an empty disk. A power loss dropped unsynced writes.
+In a one-way cut, the odd machines did not hear the even ones.
+
+| seed | program | faults | verdict |
+|---|---|---|---|
+| 53001 | recorder, 16x6 | crashes in 11 pods at once, and 5 s later in the other five, the root included. A keeper's crash, a crash in a swap, a long one-way cut, a power loss everywhere | failed `progress` |
+| 53003 | tiler, 4x4x6 | 16 crashes at once, two of them in one pod. A power loss everywhere, before the first job save | held, with a halt |
+| 53004 | tiler, 16x6, all arrays closed | a crash in every pod at once, the root included. A long one-way cut | held |
+
+- In 53001, pod 0 stood still for up to 0.94 s beside the 11 crashes, where the checker allows 0.5 s. It was reading other pods' cells.
+  One read of a dead machine's took 0.4 s, and reads in the next step took up to 0.6 s, of live machines' too. The cause is not known.
+  Pod 0's machines also keep the control store, which recorded 11 views meanwhile.
+- In 53003, the two crashes in one pod were a mistake of aim, and the history failed `detection` until they were marked as more than
+  a job must survive. The pod had lost both copies, so the job halted and began again.
+- In 53004, the last pod rolled back 2.3 s after the crashes.
+- In both one-way cuts, all 52 machines exited with 75 within about 18 s, and named the save that the resume used. Two of them,
+  in 53001, had been evicted alive.
+
+### On an earlier commit
+
+Commit `ab14401` had more runs: 27 histories on one host, at loads of up to 203, and three on the same kind of real machines.
+Those also had short cuts, a long cut both ways, a destroyed machine, and crashes of the spare and of a machine that stayed in a swap.
+None of their 2.5 million records was wrong. Four histories failed:
+
+| seeds | failed | |
+|---|---|---|
+| 32030, 32033, of kind `slow` | `progress` | Beside one crash in each, other pods stood still for up to 1.7 s. The host was stalling then: steps far from any fault took up to 4.9 s |
+| 52103, 52104, on real machines | `endings` | In one-way cuts, five machines were evicted alive and never exited. `728e68c` fixed that |

@@ -1,0 +1,26 @@
+# Long runs of the simulator
+
+## A million schedules
+
+    polder-sim --count 1000000 --jobs 24 --max-failures 1000
+
+At `8998bfc`, 999,999 passed and one failed, so a million in a row have not passed yet.
+
+The million took 63 minutes, or 58 ms of CPU a schedule, on a busy AMD EPYC virtual machine of 32 cores. It was built with
+link-time and profile-guided optimization and a free-list allocator.
+
+`--favour` meets rare races several times as often: 4 of 60,000 schedules failed at `ba8f66c`, and none of 60,000 at `9d7d893`.
+The journal lists [the faults that were found and mended](simulator.md#what-it-found).
+
+## Planted bugs
+
+`--plant NAME` tampers with what goes into and out of the protocol. Of seeds 1 to 300, at `8924a5f`:
+
+| name | bug | schedules that fail | how |
+|---|---|---|---|
+| `early-count` | a save counts before its copy exists | 154 | a save lacks a copy |
+| `early-sync` | a file counts before it is written | 75 | a job save lacks a copy |
+| `early-trim` | a log is trimmed before the save | 63 | one crash halts the job |
+| `missed-duplicate` | a resent batch is taken as the next round's | 129 | a wrong read |
+| `stale-version` | reads get the version before | 148 | a wrong read |
+| `shared-domain` | two copies on one host | 24 | a save lacks a copy |

@@ -10,3 +10,6 @@ foreach(page IN ITEMS README docs/programming docs/stencil)
   add_executable(page-${name} ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
   target_link_libraries(page-${name} PRIVATE polder::polder)
 endforeach()
+
+add_executable(released-readme released/readme.cpp)
+target_link_libraries(released-readme PRIVATE polder::polder)

@@ -1,6 +1,7 @@
 """Each example prints what NumPy or SciPy computes, on any shape and through a crash."""
 
 import functools
+import hashlib
 import re
 import subprocess
 
@@ -146,6 +147,23 @@ def test_the_program_in_the_readme(start_job):
     result = start_job("--shape 2x3 --local 6", program("page-README")).finish()
     # 60 has 12 divisors, and there are 10 epochs.
     assert (result.status, result.stdout) == (0, f"{12 * 10}\n"), result.stderr
+
+
+def test_the_program_in_the_released_readme(start_job):
+    result = start_job("--shape 2x3 --local 6", program("released-readme")).finish()
+    # Each of 6 workers adds 1 in each of 10 epochs, and all 6 add up what they then read.
+    assert (result.status, result.stdout) == (0, f"{6 * 10 * 6}\n"), result.stderr
+
+
+def test_the_tests_of_heat_run_the_released_tutorial():
+    """Before one of these changes, copy it to released/ and test it there too."""
+    released = {
+        "heat.cpp": "bb19b3057281fbe8",
+        "heat.c": "91dcaac50d6a54c1",
+        "heat.py": "3de055cc194f4b6d",
+    }
+    for name, digest in released.items():
+        assert hashlib.sha256((EXAMPLES / name).read_bytes()).hexdigest().startswith(digest)
 
 
 @pytest.mark.parametrize("page", ["programming", "stencil"])

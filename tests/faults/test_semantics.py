@@ -23,44 +23,33 @@ def start_random_program(start_job, seed, *options):
     return start_job(f"--shape {shape} --local {machines} --spares 1", *command), expected
 
 
-@pytest.mark.parametrize("seed", range(100, 106))
-def test_random_programs_with_crashes(start_job, seed):
-    job, expected = start_random_program(start_job, seed, "--supersteps", 120, "--pause-ms", 20)
+def check_through_crashes(start_job, seed, crash_after, *options):
+    """Every pod loses a machine, at a moment within `crash_after` seconds of being protected."""
+    options = *options, "--supersteps", 120, "--pause-ms", 20
+    job, expected = start_random_program(start_job, seed, *options)
     chance = random.Random(seed)
     status = wait_until_protected(job)
-    time.sleep(chance.uniform(0, 0.5))
+    time.sleep(chance.uniform(*crash_after))
     crash([chance.choice(members(status, pod["id"])[1:]) for pod in status["pods"]])
     result = job.finish()
-    assert result.status == 0 and result.stdout.splitlines() == expected
+    assert result.status == 0 and result.stdout.splitlines() == expected, result.stderr
     assert min(rollbacks(job.status())) >= 1
+
+
+@pytest.mark.parametrize("seed", range(100, 106))
+def test_random_programs_with_crashes(start_job, seed):
+    check_through_crashes(start_job, seed, (0, 0.5))
 
 
 @pytest.mark.parametrize("seed", [121, 123])
 def test_observed_values_outlive_crashes(start_job, seed):
     """Each execution would observe other values, and in the end all ranks compare what they saw."""
-    options = "--observe", "--supersteps", 120, "--pause-ms", 20
-    job, expected = start_random_program(start_job, seed, *options)
-    chance = random.Random(seed)
-    status = wait_until_protected(job)
-    time.sleep(chance.uniform(0.3, 0.8))
-    crash([chance.choice(members(status, pod["id"])[1:]) for pod in status["pods"]])
-    result = job.finish()
-    assert result.status == 0 and result.stdout.splitlines() == expected, result.stderr
-    assert min(rollbacks(job.status())) >= 1
+    check_through_crashes(start_job, seed, (0.3, 0.8), "--observe")
 
 
 @pytest.mark.parametrize("seed", [130, 135])
 def test_layouts_change_through_crashes(start_job, seed):
-    job, expected = start_random_program(
-        start_job, seed, "--relayout", "--supersteps", 120, "--pause-ms", 20
-    )
-    chance = random.Random(seed)
-    status = wait_until_protected(job)
-    time.sleep(chance.uniform(0.3, 0.8))
-    crash([chance.choice(members(status, pod["id"])[1:]) for pod in status["pods"]])
-    result = job.finish()
-    assert result.status == 0 and result.stdout.splitlines() == expected, result.stderr
-    assert min(rollbacks(job.status())) >= 1
+    check_through_crashes(start_job, seed, (0.3, 0.8), "--relayout")
 
 
 def test_crashes_in_the_middle_of_moves(start_job, tmp_path):
@@ -110,6 +99,6 @@ def test_a_2_tb_array_costs_what_was_written(start_job, record_figure, tmp_path)
     assert rollbacks(status) == [0, 1]
 
 
-def test_halos_too_large_for_trays_arrive_all_the_same(start_job):
+def test_halos_too_large_for_round_buffers_arrive_all_the_same(start_job):
     result = start_job("--shape 9 --local 3", program("wide_halos")).finish(seconds=60)
     assert result.status == 0 and result.stdout == "right at 1\nright at 200000\n"

@@ -40,15 +40,15 @@ TEST(HostFile, NamesTheLineOfAMistake) {
 TEST(Fleet, HasOneAgentOnEachHostIfThatIsEnough) {
   const Fleet fleet = deal_out(some_hosts(8), {.shape = "2x12", .spares = 2});
   EXPECT_EQ(fleet.machines, 6);
-  ASSERT_EQ(fleet.agent_slots.size(), 8);
-  EXPECT_EQ(fleet.agent_slots.back().name, "h7");
+  ASSERT_EQ(fleet.slots.size(), 8);
+  EXPECT_EQ(fleet.slots.back().name, "h7");
 }
 
 TEST(Fleet, GivesEveryHostTheSameShareIfThereAreFew) {
   const Fleet fleet = deal_out(some_hosts(4), {.shape = "2x12"});
   ASSERT_EQ(fleet.machines, 8);
-  EXPECT_EQ(fleet.agent_slots[5].name, "h1/1");
-  EXPECT_EQ(fleet.agent_slots[5].workers_on_host, 6);
+  EXPECT_EQ(fleet.slots[5].name, "h1/1");
+  EXPECT_EQ(fleet.slots[5].workers_on_host, 6);
 }
 
 TEST(Fleet, RefusesWhatCannotBeProtectedOrPlaced) {

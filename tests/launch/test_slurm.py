@@ -31,6 +31,19 @@ def test_a_failed_node_does_not_end_the_job(lab, slurm, start_job, ticker):
     assert len(os.listdir(lab.work / "results/ranks")) == 8
 
 
+def test_settings_for_the_users_own_steps_do_not_reach_ours(lab, slurm, start_job):
+    """Some are known only to newer versions of Slurm, so the workers must not see any."""
+    streams = "SRUN_INPUT SRUN_OUTPUT SRUN_ERROR SLURM_STDINMODE SLURM_STDOUTMODE".split()
+    settings = {**dict.fromkeys(streams, "none"), "SLURM_EXACT": "1", "SLURM_LABELIO": "1"}
+    unset = " && ".join(f'[ -z "${name}" ]' for name in settings)
+    command = "sh", "-c", f'{unset} && exec "$@"', "-", program("chatter"), 3, 1, 1
+    salloc = [*lab.on(HEAD), "salloc", "--nodes=3"]
+    env = {**slurm, **settings}
+    job = start_job("--shape 3", *command, directory=lab.work / "job", env=env, prefix=salloc)
+    result = job.finish()
+    assert (result.status, result.stdout) == (0, "0 x\n1 x\n2 x\n"), result.stderr
+
+
 def test_a_batch_job_saves_when_warned_and_resumes_on_other_nodes(lab, slurm, ticker):
     def submit(nodes):
         script = lab.shared / "job.sh"

@@ -1,7 +1,11 @@
 #include "os/process/process.hpp"
 
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <asio/post.hpp>
 #include <csignal>
@@ -105,6 +109,33 @@ TEST(Process, DestroyingItKillsItsWholeGroup) {
   pipe.writing = {};
   char byte = 0;
   EXPECT_EQ(::read(pipe.reading.get(), &byte, 1), 0);  // so `sleep` is gone too
+}
+
+// As on an older kernel. It holds for one new thread, and for that thread's children.
+Outcome run_without(std::uint32_t system_call, const Command& command) {
+  const auto filtered = [&] {
+    std::array<sock_filter, 4> steps{
+        {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, system_call, 0, 1),
+         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
+         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog filter{steps.size(), steps.data()};
+    checked(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "prctl");
+    checked(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), "seccomp");
+    return run(command);
+  };
+  return std::async(std::launch::async, filtered).get();
+}
+
+TEST(Process, NeedsNoCloseRange) {
+  const Descriptor inheritable(::fcntl(STDERR_FILENO, F_DUPFD, 100));
+  const Command command = shell("[ -e /proc/self/fd/" + std::to_string(inheritable.get()) + " ]");
+  EXPECT_EQ(run_without(SYS_close_range, command).end, "exited with status 1");
+}
+
+TEST(Process, NamesAKernelThatIsTooOld) {
+  EXPECT_THAT([] { run_without(SYS_pidfd_open, shell("true")); },
+              testing::ThrowsMessage<UsageError>(HasSubstr("Linux 5.3 or later")));
 }
 
 TEST(Process, SaysWhyAProgramCannotRun) {

@@ -88,26 +88,24 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
           .key = new_key(options.directory / kKeyFile),
           .run = fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()())} {
   std::vector<std::string> hosts;
-  for (const AgentSlot& agent_slot : std::span(fleet.agent_slots).first(founders_for(settings))) {
+  for (const AgentSlot& slot : std::span(fleet.slots).first(founders_for(settings))) {
     hosts.push_back(fleet.is_lone      ? kLoopback
-                    : fleet.uses_slurm ? agent_slot.host.address
-                                       : address_for_ssh(options.ssh, agent_slot.host));
+                    : fleet.uses_slurm ? slot.host.address
+                                       : address_for_ssh(options.ssh, slot.host));
   }
   // `localhost` is this host to the user, and would be each host to itself.
   std::vector<std::string> others;
   std::ranges::remove_copy_if(hosts, std::back_inserter(others), is_loopback);
-  const auto is_far = [](const AgentSlot& agent_slot) {
-    return !is_loopback(agent_slot.host.name);
-  };
-  const auto far = std::ranges::find_if(fleet.agent_slots.begin() + std::ssize(hosts),
-                                        fleet.agent_slots.end(), is_far);
-  if (others.empty() && !fleet.is_lone && far != fleet.agent_slots.end())
+  const auto is_far = [](const AgentSlot& slot) { return !is_loopback(slot.host.name); };
+  const auto far =
+      std::ranges::find_if(fleet.slots.begin() + std::ssize(hosts), fleet.slots.end(), is_far);
+  if (others.empty() && !fleet.is_lone && far != fleet.slots.end())
     others.push_back(far->host.name);
   spans_hosts_ = !others.empty();
-  for (std::size_t agent_slot = 0; agent_slot < hosts.size(); ++agent_slot) {
+  for (std::size_t slot = 0; slot < hosts.size(); ++slot) {
     const std::string host =
-        spans_hosts_ && is_loopback(hosts[agent_slot]) ? ip_towards(others) : hosts[agent_slot];
-    founders_.push_back(format_address({host, port_of(fleet.agent_slots[agent_slot])}));
+        spans_hosts_ && is_loopback(hosts[slot]) ? ip_towards(others) : hosts[slot];
+    founders_.push_back(format_address({host, port_of(fleet.slots[slot])}));
   }
   if (!options.collect.empty()) mark_for_collecting(common_, options.collect);
 }
@@ -117,28 +115,28 @@ Assignments::~Assignments() {
   if (!common_.marker.empty()) fs::remove(fs::path(common_.collect) / common_.marker, ignored);
 }
 
-std::uint16_t Assignments::port_of(const AgentSlot& agent_slot) const {
+std::uint16_t Assignments::port_of(const AgentSlot& slot) const {
   const char* job = fleet_.uses_slurm ? std::getenv("SLURM_JOB_ID") : nullptr;
   const unsigned block = job ? std::strtoul(job, nullptr, 10) % kPortBlocks : 0;
   return options_.port.value_or(kDefaultPort + block * kPortsPerBlock) +
-         agent_slot.place * kPortsPerAgent;
+         slot.place * kPortsPerAgent;
 }
 
-Assignment Assignments::make(const AgentSlot& agent_slot, Settings settings, bool standby) const {
-  const Host& host = agent_slot.host;
+Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool standby) const {
+  const Host& host = slot.host;
   Assignment assignment{
       host.name, fleet_.uses_slurm ? relay_over_slurm(host) : relay_over_ssh(options_.ssh, host),
       common_};
   Order& order = assignment.order;
-  order.name = agent_slot.name;
-  order.workers_on_host = agent_slot.workers_on_host;
+  order.name = slot.name;
+  order.workers_on_host = slot.workers_on_host;
   order.run_age = Time::clock::now() - began_;
   settings.crowded = false;  // only the host can tell
   order.flags = flags_for(settings);
   const auto add = [&](std::string flag) { order.flags.push_back(std::move(flag)); };
   add("--domain=" + host.name);
-  add(fmt::format("--port={}", port_of(agent_slot)));
-  if (fleet_.agent_slots.size() > 1) add(fmt::format("--join={}", fmt::join(founders_, ",")));
+  add(fmt::format("--port={}", port_of(slot)));
+  if (fleet_.slots.size() > 1) add(fmt::format("--join={}", fmt::join(founders_, ",")));
   if (fleet_.is_lone) {
     add(fmt::format("--address={}", kLoopback));
   } else if (is_numeric(host.name) && !(spans_hosts_ && is_loopback(host.name))) {
@@ -149,14 +147,14 @@ Assignment Assignments::make(const AgentSlot& agent_slot, Settings settings, boo
   return assignment;
 }
 
-Assignment Assignments::first(std::size_t agent_slot) const {
-  return make(fleet_.agent_slots.at(agent_slot), settings_, agent_slot >= fleet_.machines);
+Assignment Assignments::first(std::size_t slot) const {
+  return make(fleet_.slots.at(slot), settings_, slot >= fleet_.machines);
 }
 
-Assignment Assignments::again(std::size_t agent_slot, const std::vector<std::string>& hints) const {
+Assignment Assignments::again(std::size_t slot, const std::vector<std::string>& hints) const {
   Settings settings = settings_;
   settings.start_over = false;  // that was meant for the saves of earlier runs
-  Assignment assignment = make(fleet_.agent_slots.at(agent_slot), settings, true);
+  Assignment assignment = make(fleet_.slots.at(slot), settings, true);
   for (const std::string& hint : hints) assignment.order.flags.push_back("--hints=" + hint);
   return assignment;
 }

@@ -12,17 +12,17 @@ class Assignments {
   Assignments(const RunOptions& options, const Settings& settings, const Fleet& fleet);
   ~Assignments();
 
-  Assignment first(std::size_t agent_slot) const;
+  Assignment first(std::size_t slot) const;
 
   // For a lost agent's successor. The founders may be gone by now, so it gets other addresses too.
-  Assignment again(std::size_t agent_slot, const std::vector<std::string>& hints) const;
+  Assignment again(std::size_t slot, const std::vector<std::string>& hints) const;
 
   // The first slots hold the founders.
   std::size_t founder_count() const { return founders_.size(); }
 
  private:
-  Assignment make(const AgentSlot& agent_slot, Settings settings, bool standby) const;
-  std::uint16_t port_of(const AgentSlot& agent_slot) const;
+  Assignment make(const AgentSlot& slot, Settings settings, bool standby) const;
+  std::uint16_t port_of(const AgentSlot& slot) const;
 
   const RunOptions& options_;
   const Settings& settings_;

@@ -62,7 +62,7 @@ Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options
     const remote::Host& host = hosts[is_spare ? working + number - machines : number % working];
     const auto place = static_cast<unsigned>(is_spare ? 0 : number / working);
     const std::string name = most_on_host > 1 ? fmt::format("{}/{}", host.name, place) : host.name;
-    fleet.agent_slots.push_back({host, name, place, workers});
+    fleet.slots.push_back({host, name, place, workers});
   }
   return fleet;
 }
@@ -80,12 +80,12 @@ Fleet assemble_fleet(const RunOptions& given) {
 std::string describe(const Fleet& fleet) {
   std::string text =
       fmt::format("starting {} and {} on {}", counted(fleet.machines, "machine"),
-                  counted(fleet.agent_slots.size() - fleet.machines, "spare"),
-                  counted(std::ranges::count(fleet.agent_slots, 0U, &AgentSlot::place), "host"));
-  const auto crowded = std::ranges::find_if(fleet.agent_slots, [](const AgentSlot& agent_slot) {
-    return agent_slot.host.slots && *agent_slot.host.slots < agent_slot.workers_on_host;
+                  counted(fleet.slots.size() - fleet.machines, "spare"),
+                  counted(std::ranges::count(fleet.slots, 0U, &AgentSlot::place), "host"));
+  const auto crowded = std::ranges::find_if(fleet.slots, [](const AgentSlot& slot) {
+    return slot.host.slots && *slot.host.slots < slot.workers_on_host;
   });
-  if (crowded != fleet.agent_slots.end()) {
+  if (crowded != fleet.slots.end()) {
     text += fmt::format(". {} has {} for {}, and will slow the job", crowded->host.name,
                         counted(crowded->host.slots.value_or(0), "slot"),
                         counted(crowded->workers_on_host, "worker"));

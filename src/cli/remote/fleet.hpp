@@ -16,7 +16,7 @@ struct AgentSlot {
 
 struct Fleet {
   std::vector<AgentSlot>
-      agent_slots;        // spares last. Neighbours are on different hosts, if there are several
+      slots;              // spares last. Neighbours are on different hosts, if there are several
   unsigned machines = 0;  // without spares
   bool is_lone = false;
   bool uses_slurm = false;

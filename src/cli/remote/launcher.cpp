@@ -102,13 +102,12 @@ void RemoteRun::start_due_machines(const JobStatus& job) {
                  machine.report.member.address);
   }
   hints.resize(std::min(hints.size(), kHints));
-  for (std::size_t agent_slot = 0; agent_slot < machines_.size(); ++agent_slot) {
-    RemoteMachine& machine = machines_[agent_slot];
+  for (std::size_t slot = 0; slot < machines_.size(); ++slot) {
+    RemoteMachine& machine = machines_[slot];
     if (machine.stand_in != 0 || Time::clock::now() < machine.due) continue;
     if (machine.stand_in_exit && hints.empty()) continue;
-    leave_assignment(machine.directory, machine.stand_in_exit
-                                            ? assignments_.again(agent_slot, hints)
-                                            : assignments_.first(agent_slot));
+    leave_assignment(machine.directory, machine.stand_in_exit ? assignments_.again(slot, hints)
+                                                              : assignments_.first(slot));
     machine.stand_in =
         processes_.start({own_program(), "stand-in", "--dir=" + machine.directory.string()});
   }
@@ -124,11 +123,11 @@ std::optional<Ending> RemoteRun::find_failed_start() const {
   std::set<std::string> hosts;
   std::size_t lost = 0;
   std::size_t founders_lost = 0;
-  for (std::size_t agent_slot = 0; agent_slot < machines_.size(); ++agent_slot) {
-    if (!machines_[agent_slot].stand_in_exit) continue;
-    hosts.insert(fleet_.agent_slots[agent_slot].host.name);
+  for (std::size_t slot = 0; slot < machines_.size(); ++slot) {
+    if (!machines_[slot].stand_in_exit) continue;
+    hosts.insert(fleet_.slots[slot].host.name);
     ++lost;
-    founders_lost += agent_slot < assignments_.founder_count();
+    founders_lost += slot < assignments_.founder_count();
   }
   if (machines_.size() - lost >= fleet_.machines &&
       2 * founders_lost < assignments_.founder_count()) {
@@ -182,23 +181,23 @@ JobStatus RemoteRun::let_agents_exit() {
 // A job whose results are stuck on some host has not done what it was asked to.
 Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
   if (ending.outcome != Outcome::kFinished || options_.collect.empty()) return ending;
-  for (std::size_t agent_slot = 0; agent_slot < machines_.size(); ++agent_slot) {
-    const RemoteMachine& machine = machines_[agent_slot];
+  for (std::size_t slot = 0; slot < machines_.size(); ++slot) {
+    const RemoteMachine& machine = machines_[slot];
     const std::optional<AgentReport> report = read_report(machine.directory);
     const bool is_whole =
         machine.stand_in == 0 && machine.stand_in_exit != StandInExit::kIncomplete;
     if (is_whole || !report || !is_seated(job, report->member.id)) continue;
     return {Outcome::kFailed,
             fmt::format("the program finished, but some of its results may still be in {} on {}",
-                        options_.collect.string(), fleet_.agent_slots[agent_slot].host.name)};
+                        options_.collect.string(), fleet_.slots[slot].host.name)};
   }
   return ending;
 }
 
 Ending RemoteRun::run() {
-  for (const AgentSlot& agent_slot : fleet_.agent_slots) {
+  for (const AgentSlot& slot : fleet_.slots) {
     machines_.push_back({.directory = options_.directory / fmt::format("m{}", machines_.size()),
-                         .due = Time::clock::now() + agent_slot.place / kLoginsPerSecond * 1s});
+                         .due = Time::clock::now() + slot.place / kLoginsPerSecond * 1s});
   }
   for (JobStatus job;; job = look(kLookGap)) {
     if (const std::optional<Ending> found = find_ending(job)) {

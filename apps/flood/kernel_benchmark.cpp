@@ -18,8 +18,8 @@ void step_a_box(benchmark::State& state, const char* terrain, const std::string&
   const WaterBuffer old(problem.grid());
   const WaterBuffer next(problem.grid());
   ground.fill_initial(problem, old.water());
-  const Model model(problem);
-  const Model::Terms terms = model.terms(Clock(problem).next(problem));
+  Model model(problem);
+  const Model::Terms terms = model.terms(Clock(problem).next(problem), problem.grid());
   const Index top = kSide * 2 / 5;  // across the basin's river
   Index left = 1;
   while (state.KeepRunning()) {

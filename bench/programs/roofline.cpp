@@ -26,8 +26,8 @@ double flood_rate(double seconds) {
   const flood::WaterBuffer old(box.grown(1));
   const flood::WaterBuffer next(box.grown(1));
   ground.fill_initial(problem, old.water());
-  const flood::Model model(problem);
-  const flood::Model::Terms terms = model.terms(flood::Clock(problem).next(problem));
+  flood::Model model(problem);
+  const flood::Model::Terms terms = model.terms(flood::Clock(problem).next(problem), box);
   return cells_per_second(seconds, [&] {
     model.step(terms, ground.view(), old.water(), next.water(), box);
     return static_cast<double>(box.size());

@@ -101,7 +101,7 @@ TEST_P(Analytic, HuntersWaveAdvancesOverAPlain) {
                          .manning = 0.03F,
                          .duration = 3600,
                          .time_step = step(2),
-                         .levels = {{.edge = Edge::kWest, .level = level}}});
+                         .levels = {{.edge = Edge::kWest, .points = {{level}}}}});
   double squares = 0;
   for (int column = 0; column < 100; ++column) {
     squares += std::pow(outcome.depth[column] - exact(50.0 * column, 3600), 2);
@@ -159,7 +159,7 @@ TEST_P(Analytic, AWaveThatEntersAtAHeldLevelKeepsItsHeight) {
                          .initial_level = 5.0F,
                          .duration = 4 * period,
                          .time_step = step(0.1),
-                         .levels = {{.edge = Edge::kWest, .level = level}}});
+                         .levels = {{.edge = Edge::kWest, .points = {{level}}}}});
   for (Index column = 0; column <= 3 * kLength; ++column) {
     ASSERT_NEAR((outcome.greatest[column] - 5) / kHeight, 1, 0.02) << column;
   }

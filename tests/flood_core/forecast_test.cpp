@@ -124,6 +124,12 @@ TEST(Forecast, HasTheSerialWarnings) {
   expect_serial_results(problem, "2x1", 11, true);
 }
 
+TEST(Forecast, HasTheSerialWeather) {
+  const Problem problem = with_weather(puddles(70, 1500, 90));
+  for (const char* shape : {"1", "9x2"}) expect_serial_results(problem, shape, 13, false);
+  expect_serial_results(with_weather(crowded_basin(60, 17)), "4x2", 7, true);
+}
+
 TEST(Forecast, NeedsNoCellForEachWorker) {
   for (const Index cells : {1, 2, 5}) {
     expect_serial_results(crowded_basin(cells, 20), "4x6", 3, false);

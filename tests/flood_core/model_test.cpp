@@ -21,11 +21,11 @@ std::uint64_t stepped_digest(const Problem& problem, Index most_columns = 70) {
   Water old = buffers[0].water();
   Water next = buffers[1].water();
   ground.fill_initial(problem, old);
-  const Model model(problem);
+  Model model(problem);
   std::uint64_t draws = 0;
   const auto draw = [&](Index most) { return 1 + static_cast<Index>(mix(++draws) % most); };
   for (Clock clock(problem); !clock.finished(problem); std::swap(old, next)) {
-    const std::array terms{model.terms(clock.next(problem))};
+    const std::array terms{model.terms(clock.next(problem), grid)};
     const std::vector<Window> stirred = model.stirred(terms);
     for (Window box; box.bottom < grid.bottom;) {
       // From east to west, so that a write beyond either end of a row would show.
@@ -48,7 +48,8 @@ std::uint64_t stepped_digest(const Problem& problem, Index most_columns = 70) {
 TEST(Model, GivesTheReferenceBitsAtEveryVectorWidth) {
   for (const Problem& problem :
        {synthetic_problem("wet", 67, 150, 1), synthetic_problem("basin", 203, 200, 2),
-        crowded_basin(131, 400), puddles(60, 300, 40), with_warnings(crowded_basin(99, 200))}) {
+        crowded_basin(131, 400), puddles(60, 300, 40),
+        with_warnings(with_weather(crowded_basin(139, 200)))}) {
     const std::uint64_t expected = run_serial(problem, nullptr).digest;
     for (const std::string& name : kernel::instruction_sets()) {
       kernel::use_instruction_set(name);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/mix.hpp"
 #include "core/problem.hpp"
 #include "core/synthetic.hpp"
 
@@ -34,8 +35,38 @@ inline Problem crowded_basin(Index cells, Index steps) {
   const Field springs = field_of([cells](Index row, Index column) {
     return (row == 3 || row == cells - 4) && column == cells / 2;
   });
-  problem.levels.push_back({.mask = springs, .level = {{0, 20}, {10, 17}}});
+  problem.levels.push_back({.mask = springs, .points = {{Series{{0, 20}, {10, 17}}}}});
   problem.outflows = {Edge::kNorth, Edge::kSouth, Edge::kWest};
+  return problem;
+}
+
+// With showers on a grid of its own that lies askew, boxes that overlap, and tides at several
+// points.
+inline Problem with_weather(Problem problem) {
+  problem.rain_grids = {{.cells = {1, 2, problem.rows, problem.columns},
+                         .pixel_over =
+                             [](Index row, Index column) {
+                               return Pixel{(9 * row + column) / 200, (9 * column - row) / 150};
+                             },
+                         .times = {1, 3.1, 3.2, 20, 31},
+                         .rates =
+                             [](std::size_t period, std::span<const Pixel> pixels) {
+                               std::vector<double> rates;
+                               for (const auto& [row, column] : pixels) {
+                                 const std::uint64_t draw =
+                                     mix(mix(mix(period) + row) + column) % 12;
+                                 rates.push_back(draw < 3 ? 3e-4 * static_cast<double>(draw) : 0);
+                               }
+                               return rates;
+                             }}};
+  for (Index box = 0; box < 5; ++box) {
+    const Window cells{7 * box, 31 * box, 7 * box + 9, 31 * box + 50};
+    problem.rains.push_back(
+        {cells & problem.grid(), {{0, 2.1 * box + 1}, {0, 1e-3}, Series::Between::kHeld}});
+  }
+  for (Level& level : problem.levels) {
+    level.points.push_back({Series::constant(level.points[0].level.values[0] + 0.3), 70, 90});
+  }
   return problem;
 }
 

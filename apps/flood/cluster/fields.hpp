@@ -41,7 +41,7 @@ class Fields {
   polder::Constant<float> bed_;
   float uniform_roughness_;
   std::optional<polder::Constant<float>> roughness_;
-  std::optional<polder::Constant<MaskNumber>> masks_;
+  std::optional<polder::Constant<CoastPlace>> masks_;
   float uniform_infiltration_;
   std::optional<polder::Constant<float>> infiltration_;
   polder::Record<float> greatest_depth_;

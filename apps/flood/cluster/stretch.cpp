@@ -22,7 +22,8 @@ void Stretch::take(const Clock& clock, Index steps, bool surveys) {
             return model_.rests(fields_.ground(slice), fields_.water(slice),
                                 window_of(slice.box()));
           },
-      .prepare = [&](const polder::Box<2>&, Index first, Index end) { return prepare(first, end); },
+      .prepare = [&](const polder::Box<2>& cells, Index first,
+                     Index end) { return prepare(window_of(cells), first, end); },
       .watches =
           [&](Index step) { return recorder_ && terms(step) && terms(step)->tick.ends_report; },
       .watch = [&](const Slice& slice) { recorder_->measure(slice, terms(slice.step())->tick); },
@@ -35,12 +36,12 @@ void Stretch::take(const Clock& clock, Index steps, bool surveys) {
 }
 
 // A worker that starts again in the middle of a stretch winds its clock forward.
-std::vector<polder::Box<2>> Stretch::prepare(Index first, Index end) {
+std::vector<polder::Box<2>> Stretch::prepare(const Window& cells, Index first, Index end) {
   while (clock_.steps() < origin_ + first) clock_.next(problem_);
   first_prepared_ = first;
   prepared_.clear();
   while (clock_.steps() < origin_ + std::min(end, steps_)) {
-    prepared_.push_back(model_.terms(clock_.next(problem_)));
+    prepared_.push_back(model_.terms(clock_.next(problem_), cells));
   }
   std::vector<polder::Box<2>> boxes;
   for (const Window& window : model_.stirred(prepared_)) boxes.push_back(box_of(window));

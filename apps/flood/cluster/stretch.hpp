@@ -19,7 +19,7 @@ class Stretch {
   void take(const Clock& clock, Index steps, bool surveys);
 
  private:
-  std::vector<polder::Box<2>> prepare(Index first, Index end);
+  std::vector<polder::Box<2>> prepare(const Window& cells, Index first, Index end);
   const Model::Terms* terms(Index step) const;
   void step_slice(const Slice& slice);
   void note(const Survey& survey);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <set>
 #include <utility>
 
 #include "core/cell_loops.hpp"
@@ -39,45 +41,38 @@ Volume replace(float& depth, float value) {
 
 }  // namespace
 
-Forcing::Supply::Supply(Volume Volumes::*account, const Series& series, double area,
-                        std::span<const Window> cells)
-    : account(account), series(&series), area(area), cells(cells), bounds(cells.front()) {
-  for (const Window& window : cells) bounds = bounds | window;
-  double total = 0;
-  double since = 0;
-  for (const double time : series.times) {
-    total += series.integral(since, time);
-    since = std::max(since, time);
-    totals.push_back(total);
-  }
-}
-
-// In whole grains, so that a step gets one whenever another is due.
-double Forcing::Supply::depth_until(double time) const {
-  const auto passed = std::ranges::upper_bound(series->times, time) - series->times.begin();
-  const double since = passed == 0 ? 0 : std::max(0.0, series->times[passed - 1]);
-  const double total = (passed == 0 ? 0 : totals[passed - 1]) + series->integral(since, time);
-  return std::round(total / area / scheme::kGrain) * scheme::kGrain;
-}
-
-Forcing::Forcing(const Problem& problem) : problem_(problem) {
+Forcing::Forcing(const Problem& problem) : problem_(problem), rainfall_(problem) {
   for (const Inflow& inflow : problem.inflows) {
-    supplies_.emplace_back(&Volumes::inflow, inflow.discharge, area_of(inflow, problem),
-                           inflow.cells);
+    supplies_.push_back(
+        {RunningTotal(inflow.discharge), area_of(inflow, problem),
+         std::accumulate(inflow.cells.begin(), inflow.cells.end(), Window(), std::bit_or())});
   }
-  for (const Rain& rain : problem.rains) {
-    supplies_.emplace_back(&Volumes::rain, rain.rate, 1, std::span(&rain.cells, 1));
+  std::size_t first_point = 0;
+  for (const Level& level : problem.levels) {
+    if (level.edge) {
+      HeldEdge edge{cells_on(*level.edge, problem.grid())};
+      for_each_cell(edge.cells, [&](Index row, Index column) {
+        edge.places.push_back(nearest_place(level, first_point, row, column));
+      });
+      held_edges_.push_back(std::move(edge));
+    }
+    first_point += level.points.size();
   }
 }
 
-Forcing::Dose Forcing::dose(const Tick& tick) const {
-  Dose dose{tick, static_cast<float>(tick.length / problem_.cell_size)};
+Forcing::Dose Forcing::dose(const Tick& tick, const Window& cells) {
+  Dose dose{.tick = tick, .showers = rainfall_.showers(tick, cells)};
   for (const Supply& supply : supplies_) {
-    dose.depths.push_back(
-        static_cast<float>(supply.depth_until(tick.end()) - supply.depth_until(tick.start)));
+    // In whole grains, so that a step gets one whenever another is due.
+    const auto depth_until = [&](double time) {
+      return std::round(supply.volume.until(time) / supply.area / scheme::kGrain) * scheme::kGrain;
+    };
+    dose.inflows.push_back(static_cast<float>(depth_until(tick.end()) - depth_until(tick.start)));
   }
   for (const Level& level : problem_.levels) {
-    dose.levels.push_back(static_cast<float>(level.level.at(tick.end())));
+    for (const LevelPoint& point : level.points) {
+      dose.levels.push_back(static_cast<float>(point.level.at(tick.end())));
+    }
   }
   return dose;
 }
@@ -86,19 +81,20 @@ Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const Plane<f
                        const Window& box) const {
   Volumes moved;
   if (box.empty()) return moved;
-  for (std::size_t number = 0; number < supplies_.size(); ++number) {
-    const Supply& supply = supplies_[number];
-    const float amount = dose.depths[number];
-    if (amount <= 0 || (supply.bounds & box).empty()) continue;
-    for (const Window& cells : supply.cells) {
-      moved.*supply.account += volume_of(amount) * add_depth(amount, ground, depth, cells & box);
+  for (std::size_t inflow = 0; inflow < supplies_.size(); ++inflow) {
+    const float amount = dose.inflows[inflow];
+    if (amount <= 0 || (supplies_[inflow].bounds & box).empty()) continue;
+    for (const Window& cells : problem_.inflows[inflow].cells) {
+      moved.inflow += volume_of(amount) * add_depth(amount, ground, depth, cells & box);
     }
   }
+  for (const Shower& shower : dose.showers) moved.rain += shower.fall(ground, depth, box);
   if (problem_.has_infiltration()) {
     moved.infiltration = soak_away(ground, depth, box, dose.tick.start, dose.tick.end());
   }
+  const auto continuity = static_cast<float>(dose.tick.length / problem_.cell_size);
   for (const Edge edge : problem_.outflows)
-    moved.outflow += drain(edge, dose.continuity, ground, depth, box);
+    moved.outflow += drain(edge, continuity, ground, depth, box);
   moved.level = hold_levels(dose, ground, depth, box);
   return moved;
 }
@@ -130,20 +126,20 @@ Volume Forcing::drain(Edge edge, float continuity, const GroundView& ground,
 Volume Forcing::hold_levels(const Dose& dose, const GroundView& ground, const Plane<float>& depth,
                             const Window& box) const {
   Volume gain = 0;
-  const auto hold = [&](MaskNumber number, Index row, Index column) {
-    const float held = dose.levels[number - 1] - *ground.bed.at(row, column);
+  const auto hold = [&](CoastPlace place, Index row, Index column) {
+    const float held = place.level(dose.levels) - *ground.bed.at(row, column);
     gain += replace(*depth.at(row, column), std::max(0.0F, held));
   };
   if (ground.has_mask_in(box)) {
     for_each_cell(box, [&](Index row, Index column) {
-      if (const MaskNumber number = *ground.masks.at(row, column)) hold(number, row, column);
+      if (const CoastPlace place = *ground.masks.at(row, column)) hold(place, row, column);
     });
   }
-  for (MaskNumber number = 1; number <= problem_.levels.size(); ++number) {
-    const std::optional<Edge> edge = problem_.levels[number - 1].edge;
-    if (!edge) continue;
-    for_each_cell(cells_on(*edge, problem_.grid()) & box, [&](Index row, Index column) {
-      if (!ground.masks.data || *ground.masks.at(row, column) < number) hold(number, row, column);
+  for (const HeldEdge& edge : held_edges_) {
+    const Plane<const CoastPlace> places{edge.places.data(), edge.cells};
+    for_each_cell(edge.cells & box, [&](Index row, Index column) {
+      const CoastPlace place = *places.at(row, column);
+      if (!ground.masks.data || *ground.masks.at(row, column) < place) hold(place, row, column);
     });
   }
   return gain;
@@ -151,13 +147,18 @@ Volume Forcing::hold_levels(const Dose& dose, const GroundView& ground, const Pl
 
 std::vector<Window> Forcing::stirred(std::span<const Dose> doses) const {
   std::vector<Window> windows;
-  for (std::size_t number = 0; number < supplies_.size(); ++number) {
-    const auto adds = [&](const Dose& dose) { return dose.depths[number] > 0; };
-    if (std::ranges::any_of(doses, adds)) windows.push_back(supplies_[number].bounds);
+  for (std::size_t inflow = 0; inflow < supplies_.size(); ++inflow) {
+    const auto adds = [&](const Dose& dose) { return dose.inflows[inflow] > 0; };
+    if (std::ranges::any_of(doses, adds)) windows.push_back(supplies_[inflow].bounds);
   }
-  for (const Level& level : problem_.levels) {
-    if (level.edge) windows.push_back(cells_on(*level.edge, problem_.grid()));
+  std::set<const Spell*> seen;
+  for (const Dose& dose : doses) {
+    for (const Shower& shower : dose.showers) {
+      if (!seen.insert(shower.spell.get()).second) continue;
+      windows.insert(windows.end(), shower.spell->wet.begin(), shower.spell->wet.end());
+    }
   }
+  for (const HeldEdge& edge : held_edges_) windows.push_back(edge.cells);
   return windows;
 }
 

@@ -5,6 +5,7 @@
 
 #include "core/clock.hpp"
 #include "core/ground.hpp"
+#include "core/rain.hpp"
 #include "core/volume.hpp"
 
 namespace flood {
@@ -18,11 +19,13 @@ class Forcing {
   // What the sources do in one tick.
   struct Dose {
     Tick tick;
-    float continuity = 0;       // dt / dx
-    std::vector<float> depths;  // that each inflow and then each rain adds
-    std::vector<float> levels;
+    std::vector<float> inflows;  // the depth that each adds
+    std::vector<Shower> showers;
+    std::vector<float> levels;  // at the points of all levels
   };
-  Dose dose(const Tick& tick) const;
+
+  // It may be applied only to `cells`. Throws InputError.
+  Dose dose(const Tick& tick, const Window& cells);
 
   // Changes the depth in `box`, and returns what it has moved there.
   Volumes apply(const Dose& dose, const GroundView& ground, const Plane<float>& depth,
@@ -32,19 +35,15 @@ class Forcing {
   std::vector<Window> stirred(std::span<const Dose> doses) const;
 
  private:
-  // An inflow or a rain.
   struct Supply {
-    Supply(Volume Volumes::*account, const Series& series, double area,
-           std::span<const Window> cells);
-
-    double depth_until(double time) const;
-
-    Volume Volumes::*account;
-    const Series* series;
-    double area;  // that the series is spread over
-    std::span<const Window> cells;
+    RunningTotal volume;
+    double area;  // that it is spread over
     Window bounds;
-    std::vector<double> totals;  // the series' integral from 0 to each of its times
+  };
+
+  struct HeldEdge {
+    Window cells;
+    std::vector<CoastPlace> places;  // of each
   };
 
   Volume drain(Edge edge, float continuity, const GroundView& ground, const Plane<float>& depth,
@@ -53,7 +52,9 @@ class Forcing {
                      const Window& box) const;
 
   const Problem& problem_;
-  std::vector<Supply> supplies_;
+  std::vector<Supply> supplies_;  // by inflow
+  Rainfall rainfall_;
+  std::vector<HeldEdge> held_edges_;
 };
 
 }  // namespace flood

@@ -38,9 +38,10 @@ void fill(const Plane<T>& plane, T value) {
 
 bool GroundView::has_mask_in(const Window& window) const {
   if (!masks.data) return false;
-  MaskNumber any = 0;
-  for_each_cell(window, [&](Index row, Index column) { any |= *masks.at(row, column); });
-  return any != 0;
+  CoastPlace last;
+  for_each_cell(window,
+                [&](Index row, Index column) { last = std::max(last, *masks.at(row, column)); });
+  return static_cast<bool>(last);
 }
 
 bool has_masks(const Problem& problem) {
@@ -61,16 +62,18 @@ void read_infiltration(const Problem& problem, const Plane<float>& rates) {
   read_into(rates, problem.infiltration_field);
 }
 
-void read_masks(const Problem& problem, const Plane<MaskNumber>& masks) {
-  fill(masks, MaskNumber{0});
-  for (MaskNumber number = 1; number <= problem.levels.size(); ++number) {
-    const Level& level = problem.levels[number - 1];
-    if (level.edge) continue;
-    for_each_row(level.mask, masks.window, [&](Index row, std::span<const float> values) {
-      MaskNumber* const line = masks.at(row, masks.window.left);
-      std::transform(values.begin(), values.end(), line, line,
-                     [number](float value, MaskNumber old) { return value != 0 ? number : old; });
-    });
+void read_masks(const Problem& problem, const Plane<CoastPlace>& masks) {
+  fill(masks, CoastPlace());
+  std::size_t first_point = 0;
+  for (const Level& level : problem.levels) {
+    const auto mark_row = [&](Index row, std::span<const float> values) {
+      for (Index column = masks.window.left; const float value : values) {
+        if (value != 0) *masks.at(row, column) = nearest_place(level, first_point, row, column);
+        ++column;
+      }
+    };
+    if (!level.edge) for_each_row(level.mask, masks.window, mark_row);
+    first_point += level.points.size();
   }
 }
 
@@ -104,7 +107,7 @@ Ground::Ground(const Problem& problem, const Window& window)
     view_.infiltration = infiltration_.plane(0);
   }
   if (has_masks(problem)) {
-    const Plane<MaskNumber> masks{masks_.data(), window};
+    const Plane<CoastPlace> masks{masks_.data(), window};
     read_masks(problem, masks.part(problem.grid()));
     view_.masks = masks;
   }

@@ -2,20 +2,18 @@
 
 #include <vector>
 
+#include "core/coast.hpp"
 #include "core/problem.hpp"
 #include "core/water.hpp"
 
 namespace flood {
-
-// One more than the number of the last of the problem's levels whose mask has a cell, or 0.
-using MaskNumber = std::uint32_t;
 
 // What never changes about some cells. Beyond the grid they are walls.
 struct GroundView {
   Plane<const float> bed;
   Plane<const float> roughness;  // Manning's n squared, with the bed's stride. Absent if uniform
   float uniform_roughness = 0;
-  Plane<const MaskNumber> masks;    // absent if no level has one
+  Plane<const CoastPlace> masks;    // by the last level whose mask has a cell. Absent with none
   Plane<const float> infiltration;  // m/s. Absent if uniform
   float uniform_infiltration = 0;
 
@@ -33,7 +31,7 @@ bool has_masks(const Problem& problem);
 void read_bed(const Problem& problem, const Plane<float>& bed);
 void read_roughness(const Problem& problem, const Plane<float>& roughness);
 void read_infiltration(const Problem& problem, const Plane<float>& rates);
-void read_masks(const Problem& problem, const Plane<MaskNumber>& masks);
+void read_masks(const Problem& problem, const Plane<CoastPlace>& masks);
 void read_initial_depth(const Problem& problem, const Plane<const float>& bed,
                         const Plane<float>& depth);
 
@@ -51,7 +49,7 @@ class Ground {
   PlaneBuffer bed_;
   PlaneBuffer roughness_;
   PlaneBuffer infiltration_;
-  std::vector<MaskNumber> masks_;
+  std::vector<CoastPlace> masks_;
   GroundView view_;
 };
 

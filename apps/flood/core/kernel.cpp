@@ -289,6 +289,28 @@ void RecordPeaks(const Plane<const float>& depth, const Peaks& peaks, const Wind
   }
 }
 
+std::int64_t AddRain(const std::int32_t* grains, const Plane<const float>& bed,
+                     const Plane<float>& depth, const Window& box) {
+  const hn::RebindToSigned<Wide> whole;
+  const Columns columns(depth, box, 0);
+  const std::int32_t* const line = grains - (box.left - columns.first);
+  std::int64_t total = 0;
+  for (Index row = box.top; row < box.bottom; ++row) {
+    const float* const beds = bed.at(row, columns.first);
+    float* const depths = depth.at(row, columns.first);
+    auto sum = hn::Zero(whole);
+    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
+      const auto is_ground = hn::RebindMask(whole, load(beds + at) < all(kWall));
+      const auto added = hn::IfThenElseZero(is_ground, hn::LoadU(whole, line + at));
+      sum += added;
+      lanes.store(fused(hn::ConvertTo(Wide(), added), all(scheme::kGrain), load(depths + at)),
+                  depths + at);
+    });
+    total += static_cast<std::uint32_t>(hn::GetLane(hn::SumOfLanes(whole, sum)));
+  }
+  return total;
+}
+
 }  // namespace flood::kernel::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -298,6 +320,7 @@ namespace flood::kernel {
 HWY_EXPORT(MoveWater);
 HWY_EXPORT(IsStill);
 HWY_EXPORT(RecordPeaks);
+HWY_EXPORT(AddRain);
 
 float move_water(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
                  const Water& next, const Window& box, Cells cells) {
@@ -311,6 +334,11 @@ bool is_still(const WaterView& water, const Window& box, float dry_depth) {
 void record_peaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
                   float dry_depth, float time) {
   if (!box.empty()) HWY_DYNAMIC_DISPATCH(RecordPeaks)(depth, peaks, box, dry_depth, time);
+}
+
+std::int64_t add_rain(const std::int32_t* grains, const Plane<const float>& bed,
+                      const Plane<float>& depth, const Window& box) {
+  return HWY_DYNAMIC_DISPATCH(AddRain)(grains, bed, depth, box);
 }
 
 namespace {

@@ -2,8 +2,8 @@
 
 namespace flood {
 
-Model::Terms Model::terms(const Tick& tick) const {
-  return {tick, {tick.length, problem_.cell_size, problem_.dry_depth}, forcing_.dose(tick)};
+Model::Terms Model::terms(const Tick& tick, const Window& cells) {
+  return {tick, {tick.length, problem_.cell_size, problem_.dry_depth}, forcing_.dose(tick, cells)};
 }
 
 Model::Outcome Model::step(const Terms& terms, const GroundView& ground, const WaterView& old,

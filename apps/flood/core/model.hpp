@@ -18,7 +18,8 @@ class Model {
     scheme::Coefficients coefficients;
     Forcing::Dose dose;
   };
-  Terms terms(const Tick& tick) const;
+  // For boxes within `cells`. Only one thread at a time may ask. Throws InputError.
+  Terms terms(const Tick& tick, const Window& cells);
 
   struct Outcome {
     float deepest = 0;  // in the box, before the step

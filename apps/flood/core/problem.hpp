@@ -42,16 +42,48 @@ struct Inflow {
   Series discharge;           // m3/s in all, not negative
 };
 
+struct LevelPoint {
+  Series level;    // m, on the same datum as the bed
+  double row = 0;  // a cell's centre is at its index plus a half
+  double column = 0;
+};
+
 // Cells whose water is held at a level. Walls among them stay dry.
 struct Level {
   std::optional<Edge> edge;  // the outermost cells on this side
   Field mask;                // or, with no edge, the cells where this is not zero
-  Series level;              // m, on the same datum as the bed
+
+  // At least one, in their order along the coast. A cell has the level of the nearest place on the
+  // line through them.
+  std::vector<LevelPoint> points;
 };
 
 struct Rain {
   Window cells;  // walls among them get none
-  Series rate;   // m/s, not negative
+  Series rate;   // m/s, not negative. Each value is held.
+};
+
+struct Pixel {
+  Index row = 0;
+  Index column = 0;
+
+  auto operator<=>(const Pixel&) const = default;
+};
+
+inline constexpr Index kStripColumns = 128;
+
+// Rain on a grid of its own, as from a radar, which is read only where and when it is needed.
+struct RainGrid {
+  Window cells;  // walls among them get none
+
+  // Along a row, and between two multiples of kStripColumns, a pixel's cells have no gap.
+  std::function<Pixel(Index row, Index column)> pixel_over;
+
+  // Period n runs from times[n] to times[n + 1]. They never fall. It is dry before and after.
+  std::vector<double> times;
+
+  // In m/s, not negative. A pixel's rate must not depend on the others. Throws InputError.
+  std::function<std::vector<double>(std::size_t period, std::span<const Pixel> pixels)> rates;
 };
 
 struct Gauge {
@@ -106,6 +138,7 @@ struct Problem {
   std::vector<Level> levels;
   std::vector<Edge> outflows;  // other edges are walls
   std::vector<Rain> rains;
+  std::vector<RainGrid> rain_grids;
   std::vector<Gauge> gauges;
   std::vector<Line> lines;
   Hazard hazard = Hazard::kNone;

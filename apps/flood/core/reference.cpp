@@ -51,7 +51,8 @@ Model::Outcome Reference::step(const Tick& tick) {
       *now.depth.at(row, column) = std::max(0.0F, depth + gain);
     }
   }
-  return {deepest, forcing_.apply(forcing_.dose(tick), ground(), now.depth, problem_.grid())};
+  return {deepest, forcing_.apply(forcing_.dose(tick, problem_.grid()), ground(), now.depth,
+                                  problem_.grid())};
 }
 
 }  // namespace flood

@@ -72,6 +72,7 @@ class Record {
 }  // namespace
 
 Summary run_serial(const Problem& problem, Results* results) {
+  check_rain_grids(problem, problem.grid());
   Reference model(problem);
   std::optional<Record> record;
   if (results) record.emplace(problem).after(kStart, {}, model);

@@ -31,4 +31,25 @@ double Series::integral(double from, double to) const {
   return total;
 }
 
+RunningTotal::RunningTotal(const Series& series) : series_(&series) {
+  double total = 0;
+  double since = 0;
+  for (const double time : series.times) {
+    total += series.integral(since, time);
+    since = std::max(since, time);
+    totals_.push_back(total);
+  }
+}
+
+double RunningTotal::until(double time) const {
+  const Accrual last = accrual_at(time);
+  return last.total + series_->integral(last.since, time);
+}
+
+Accrual RunningTotal::accrual_at(double time) const {
+  const std::size_t next = first_after(series_->times, time);
+  if (next == 0) return {.rate = series_->values.front()};
+  return {std::max(0.0, series_->times[next - 1]), totals_[next - 1], series_->values[next - 1]};
+}
+
 }  // namespace flood

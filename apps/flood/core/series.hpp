@@ -19,4 +19,26 @@ struct Series {
   double integral(double from, double to) const;
 };
 
+// A total that grows at a steady rate.
+struct Accrual {
+  double since = 0;
+  double total = 0;  // by then
+  double rate = 0;
+
+  double until(double time) const { return total + rate * (time - since); }
+};
+
+// A series' integral from time 0. The series must outlive it.
+class RunningTotal {
+ public:
+  explicit RunningTotal(const Series& series);
+
+  double until(double time) const;
+  Accrual accrual_at(double time) const;  // up to the series' next time, if its values are held
+
+ private:
+  const Series* series_;
+  std::vector<double> totals_;  // up to each of its times
+};
+
 }  // namespace flood

@@ -131,7 +131,7 @@ void make_basin(Problem& problem, std::uint64_t seed) {
   const double width = static_cast<double>(river.cells[0].rows()) * kCellSize;
   river.discharge = {{0, 300, 3600}, {3 * width, 8 * width, 3 * width}};
   problem.inflows = {river};
-  problem.levels = {{.edge = Edge::kEast, .level = {{0, 400, 2400}, {0, 1, 0}}}};
+  problem.levels = {{.edge = Edge::kEast, .points = {{Series{{0, 400, 2400}, {0, 1, 0}}}}}};
 
   constexpr double kDownpour = 0.08 / 3600;
   const Window storm = basin.part(0.08, 0.2, 0.25, 0.4);

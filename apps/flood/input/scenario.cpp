@@ -145,8 +145,8 @@ class Reader {
 
   Level level(const Section& section) {
     section.require_at_most_one("edge", "mask");
-    Level level{.level = series(section, "level", kLevel)};
-    for (double& value : level.level.values) value = above_datum(value, section, "level");
+    Level level{.points = {{series(section, "level", kLevel)}}};
+    for (double& value : level.points[0].level.values) value = above_datum(value, section, "level");
     if (section.has("mask")) {
       level.mask = terrain_.mask(raster(section, "mask", Raster::Holds::kNumbers));
     } else {

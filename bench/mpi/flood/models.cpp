@@ -40,7 +40,7 @@ class Skipping : public Flood {
     terms_from_ = first;
     terms_.clear();
     for (Index step = first; step < first + count; ++step) {
-      terms_.push_back(model_.terms({static_cast<double>(step) * time_step_, time_step_}));
+      terms_.push_back(model_.terms({static_cast<double>(step) * time_step_, time_step_}, window_));
     }
     for (const Window& cells : model_.stirred(terms_)) wet_.mark(cells);
   }

@@ -1,0 +1,162 @@
+#include "core/rain.hpp"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+#include "core/kernel.hpp"
+#include "core/scheme.hpp"
+
+namespace flood {
+namespace {
+
+constexpr double kForever = std::numeric_limits<double>::infinity();
+
+// Rounded, so that a step gets a whole grain whenever another is due.
+std::int64_t grains_until(const Accrual& fall, double time) {
+  // NOLINTNEXTLINE(bugprone-incorrect-roundings): it is never negative, and std::round is a call.
+  return static_cast<std::int64_t>(fall.until(time) / scheme::kGrain + 0.5);
+}
+
+// `panel` lies in the patchwork, and is at most kernel::kRainColumns wide. One line holds what a
+// row gets, and each strip's part of it is set anew only where a band begins.
+Volume fall_on_panel(const Shower& shower, const GroundView& ground, const Plane<float>& depth,
+                     const Window& panel) {
+  struct Strip {
+    Index left;
+    Index right;
+    const Patchwork::Band* band;
+    bool is_wet;
+  };
+  std::array<std::int32_t, kernel::kRainColumns + 2 * kLineCells> padded_line{};
+  const Plane<std::int32_t> line{&padded_line[kLineCells], {0, panel.left, 1, panel.right}};
+  const auto enter_band = [&](Strip& strip) {
+    std::fill(line.at(0, strip.left), line.at(0, strip.right), 0);
+    strip.is_wet = false;
+    for (const auto& [left, right, patch] : strip.band->runs) {
+      if (right <= strip.left || left >= strip.right) continue;
+      const Accrual& fall = shower.spell->falls[patch];
+      const auto grains = static_cast<std::int32_t>(grains_until(fall, shower.until) -
+                                                    grains_until(fall, shower.from));
+      if (grains == 0) continue;
+      strip.is_wet = true;
+      std::for_each(line.at(0, std::max(left, strip.left)),
+                    line.at(0, std::min(right, strip.right)),
+                    [grains](std::int32_t& cell) { cell += grains; });
+    }
+  };
+
+  std::array<Strip, kernel::kRainColumns / kStripColumns + 1> all_strips;
+  std::size_t count = 0;
+  for (Index left = panel.left; left < panel.right; left = all_strips[count++].right) {
+    const Index right = std::min((left / kStripColumns + 1) * kStripColumns, panel.right);
+    all_strips[count] = {left, right, shower.spell->patchwork->band_at(panel.top, left)};
+    enter_band(all_strips[count]);
+  }
+  const std::span strips(all_strips.data(), count);
+
+  std::int64_t grains = 0;
+  for (Window rows = panel; rows.top < panel.bottom; rows.top = rows.bottom) {
+    rows.bottom = panel.bottom;
+    for (Strip& strip : strips) {
+      if (strip.band->bottom == rows.top) {
+        ++strip.band;
+        enter_band(strip);
+      }
+      rows.bottom = std::min(rows.bottom, strip.band->bottom);
+    }
+    if (std::ranges::none_of(strips, &Strip::is_wet)) continue;
+    grains += kernel::add_rain(line.data, ground.bed, depth, rows);
+  }
+  return volume_of(static_cast<float>(scheme::kGrain)) * grains;
+}
+
+// Narrows the spell around `time` to the interval between two of `times`.
+void narrow(Spell& spell, const std::vector<double>& times, double time) {
+  const auto next = std::ranges::upper_bound(times, time);
+  if (next != times.begin()) spell.from = std::max(spell.from, next[-1]);
+  if (next != times.end()) spell.until = std::min(spell.until, *next);
+}
+
+}  // namespace
+
+Volume Shower::fall(const GroundView& ground, const Plane<float>& depth, const Window& box) const {
+  const Window cells = box & spell->patchwork->cells();
+  Volume total = 0;
+  for (Index left = cells.left; left < cells.right; left += kernel::kRainColumns) {
+    const Index right = std::min(left + kernel::kRainColumns, cells.right);
+    total += fall_on_panel(*this, ground, depth, {cells.top, left, cells.bottom, right});
+  }
+  return total;
+}
+
+Rainfall::Rainfall(const Problem& problem)
+    : problem_(problem), sources_(1 + problem.rain_grids.size()) {
+  std::vector<Window> boxes;
+  for (const Rain& rain : problem.rains) {
+    boxes.push_back(rain.cells);
+    totals_.emplace_back(rain.rate);
+  }
+  sources_[0].patchwork = std::make_shared<Patchwork>(boxes);
+}
+
+std::vector<Shower> Rainfall::showers(const Tick& tick, const Window& cells) {
+  if ((cells | held_) != held_) {
+    // With a margin, since a machine's cells keep moving a little.
+    held_ = cells.grown(kStripColumns + std::min(cells.rows(), cells.columns()) / 8);
+    for (std::size_t grid = 0; grid < problem_.rain_grids.size(); ++grid) {
+      sources_[1 + grid] = {std::make_shared<Patchwork>(problem_.rain_grids[grid], held_)};
+    }
+  }
+  std::vector<Shower> showers;
+  for (std::size_t source = 0; source < sources_.size(); ++source) {
+    auto& [patchwork, spell] = sources_[source];
+    for (double time = tick.start; time < tick.end(); time = spell->until) {
+      if (!spell || time < spell->from || time >= spell->until) {
+        Spell next = source == 0 ? spell_of_boxes(time) : spell_of_grid(source - 1, time);
+        for (std::size_t patch = 0; patch < next.falls.size(); ++patch) {
+          if (next.falls[patch].rate > 0) next.wet.push_back(patchwork->bounds()[patch]);
+        }
+        spell = std::make_shared<Spell>(std::move(next));
+      }
+      if (!spell->wet.empty()) showers.push_back({spell, time, std::min(spell->until, tick.end())});
+    }
+  }
+  return showers;
+}
+
+Spell Rainfall::spell_of_boxes(double time) const {
+  Spell spell{-kForever, kForever, sources_[0].patchwork};
+  for (std::size_t box = 0; box < totals_.size(); ++box) {
+    narrow(spell, problem_.rains[box].rate.times, time);
+    spell.falls.push_back(totals_[box].accrual_at(time));
+  }
+  return spell;
+}
+
+// Each period is rounded to grains by itself, so that nobody has to read the ones before it.
+Spell Rainfall::spell_of_grid(std::size_t grid, double time) const {
+  const RainGrid& rain = problem_.rain_grids[grid];
+  Spell spell{-kForever, kForever, sources_[1 + grid].patchwork};
+  narrow(spell, rain.times, time);
+  if (spell.from == -kForever || spell.until == kForever || spell.patchwork->cells().empty()) {
+    return spell;
+  }
+  const auto period = std::ranges::upper_bound(rain.times, time) - rain.times.begin() - 1;
+  for (const double rate : rain.rates(period, spell.patchwork->pixels())) {
+    spell.falls.push_back({.since = spell.from, .rate = rate});
+  }
+  return spell;
+}
+
+void check_rain_grids(const Problem& problem, const Window& cells) {
+  for (const RainGrid& rain : problem.rain_grids) {
+    const Patchwork patchwork(rain, cells);
+    if (patchwork.cells().empty()) continue;
+    for (std::size_t period = 0; period + 1 < rain.times.size(); ++period) {
+      rain.rates(period, patchwork.pixels());
+    }
+  }
+}
+
+}  // namespace flood

@@ -29,3 +29,34 @@ entry after the interpreter's loop is `malloc`, at 4%.
 `break` must pass the boundary, and an exception must not. A generator sees `GeneratorExit` for both. An
 iterator written in C can tell, because the interpreter drops it with the exception still pending.
 pybind11 hides that from destructors, so the type has its own `tp_dealloc`.
+
+## The time of each call
+
+`bench/languages/time-operations --repeats 7` times a whole superstep with one operation in it, on one `double`
+or on 1 MiB of them. It runs a lone worker with no agent, so that no network hides what a language adds.
+These are microseconds, the best of 7 runs, on 32 AMD EPYC cores with a load average of 50 to 60.
+
+| operation | C++, 8 B | C, 8 B | Python, 8 B | C++, 1 MiB | C, 1 MiB | Python, 1 MiB |
+|---|---|---|---|---|---|---|
+| none | 0.6 | 0.6 | 1.0 | | | |
+| `read` and `overwrite`, open array | 1.0 | 1.0 | 2.7 | 82 | 83 | 84 |
+| `put` a box | 1.1 | 1.1 | 3.0 | 132 | 176 | 133 |
+| `get` a box | 0.8 | 0.8 | 2.5 | 42 | 43 | 50 |
+| gather | 0.7 | 0.7 | 2.2 | 3,356 | 3,248 | 3,818 |
+| `add` at points | 1.0 | 1.0 | 2.5 | 8,150 | 7,775 | 8,323 |
+| `set` and `get` a list | 0.6 | 0.6 | 2.2 | 95 | 78 | 99 |
+| `sum` | 2.7 | 2.6 | 3.8 | 405 | 403 | 415 |
+| `broadcast` | 0.8 | 0.8 | 1.8 | 52 | 68 | 67 |
+| `all_gather` | 0.8 | 0.8 | 1.7 | 49 | 47 | 56 |
+| `send` and `receive` | 0.9 | 1.0 | 3.1 | 1,747 | 2,048 | 1,660 |
+
+The same command times a five-point NumPy stencil by itself, and with a superstep and two views for each
+step. Polder adds 4 to 11 microseconds a step, which is under 5% for tiles of 512 x 512 and up.
+
+| tile | bare NumPy | in Polder | added |
+|---|---|---|---|
+| 128 x 128 | 30 | 34 | 16% |
+| 256 x 256 | 121 | 132 | 9% |
+| 512 x 512 | 460 | 470 | 2% |
+| 1024 x 1024 | 2,594 | 2,530 | -2% |
+| 2048 x 2048 | 17,318 | 17,196 | -1% |

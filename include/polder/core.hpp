@@ -276,6 +276,7 @@ class Worker {
   // A `size` other than 0 is that of every value that `look` can return.
   virtual Bytes observe(StepId step, const Observation& look, std::size_t size) = 0;
   virtual void print(StepId step, std::string_view line) = 0;
+  virtual void show_progress(double now, double end, std::string_view unit, double start) = 0;
 };
 
 template <class T>

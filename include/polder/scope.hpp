@@ -143,6 +143,13 @@ class Scope {
   // Prints a line (give no newline) once, at the job's next boundary, in order of rank.
   void print(std::string_view line) const { worker_->print(id_, line); }
 
+  // Tells people how far the job has come, as in show_progress(time, duration, "s simulated"). The
+  // status shows the furthest of any worker, and reckons the time left from it. It changes nothing
+  // else, and sends no message of its own.
+  void show_progress(double now, double end, std::string_view unit, double start = 0) const {
+    worker_->show_progress(now, end, unit, start);
+  }
+
   // Ends the whole job with this message. Throws std::runtime_error.
   [[noreturn]] void fail(std::string_view message) const {
     worker_->fail(message);

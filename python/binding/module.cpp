@@ -182,6 +182,8 @@ void bind_control(py::class_<Worker>& type) {
   type.def("print", [](Worker& self, std::uint64_t step, std::string_view line) {
     self.core().print(StepId{step}, line);
   });
+  type.def("show_progress", [](Worker& self, double now, double end, std::string_view unit,
+                               double start) { self.core().show_progress(now, end, unit, start); });
 }
 
 void bind_arrays(py::class_<Worker>& type) {

@@ -151,6 +151,10 @@ class Scope:
         """Prints a line once, at the job's next boundary, in order of rank."""
         self._worker.print(self._id, " ".join(map(str, words)))
 
+    def show_progress(self, now: float, end: float, unit: str, start: float = 0) -> None:
+        """Tells the status how far the job has come, in a unit such as "s simulated"."""
+        self._worker.show_progress(now, end, unit, start)
+
     def fail(self, message: str) -> NoReturn:
         """Ends the whole job with this message."""
         self._worker.fail(message)

@@ -46,6 +46,19 @@ struct TimeSpent {
   POLDER_FIELDS(waiting, reading, saving, restoring, total, effort)
 };
 
+// How far the program says that it has come, in a unit of its own.
+struct ShownProgress {
+  double start = 0;
+  double now = 0;
+  double end = 0;
+  std::string unit;
+  POLDER_FIELDS(start, now, end, unit)
+
+  double fraction_done() const {
+    return end > start ? std::clamp((now - start) / (end - start), 0.0, 1.0) : 1;
+  }
+};
+
 namespace from_worker {
 
 // A worker's part of round position[level].sent. The round before it at that level is passed.
@@ -98,7 +111,8 @@ struct Observed {
 struct Account {
   TimeSpent spent;
   std::optional<double> fraction_done;  // if the program's loops tell
-  POLDER_FIELDS(spent, fraction_done)
+  std::optional<ShownProgress> shown;
+  POLDER_FIELDS(spent, fraction_done, shown)
 };
 
 // Digests of the worker's arrays and states at the end of a superstep. Not for the protocol.

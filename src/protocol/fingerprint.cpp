@@ -14,6 +14,12 @@ Fingerprint without_code(Fingerprint fingerprint) {
   return fingerprint;
 }
 
+Fingerprint without_settings(Fingerprint fingerprint) {
+  std::erase_if(fingerprint,
+                [](const auto& fact) { return fact.first.starts_with(kSettingsFact); });
+  return fingerprint;
+}
+
 Fingerprint without_files(Fingerprint fingerprint) {
   std::erase_if(fingerprint, [](const auto& fact) {
     return fact.first.starts_with(kScriptFact) || fact.first.starts_with(kSettingsFact);
@@ -33,7 +39,7 @@ std::optional<std::string> difference(const Fingerprint& before, const Fingerpri
 }
 
 std::uint64_t edition_of(const Fingerprint& fingerprint) {
-  return digest_of(bytes_in(encode(fingerprint).header)).front();
+  return digest_of(bytes_in(encode(without_settings(fingerprint)).header)).front();
 }
 
 }  // namespace polder

@@ -18,6 +18,7 @@ inline constexpr const char* kScriptFact = "script ";
 inline constexpr const char* kSettingsFact = "file ";  // then its path
 
 Fingerprint without_code(Fingerprint fingerprint);
+Fingerprint without_settings(Fingerprint fingerprint);
 
 // A machine that joins a run may have other scripts and settings, since the run has copies.
 Fingerprint without_files(Fingerprint fingerprint);
@@ -25,7 +26,8 @@ Fingerprint without_files(Fingerprint fingerprint);
 // Says which fact of `now` is new or has changed, if any.
 std::optional<std::string> difference(const Fingerprint& before, const Fingerprint& now);
 
-// One number for all the facts. Within a job it changes only when a user accepts changed code.
+// One number for all but the settings. Within a job it changes only when a user accepts changed
+// code.
 std::uint64_t edition_of(const Fingerprint& fingerprint);
 
 }  // namespace polder

@@ -1,6 +1,7 @@
 #include "worker/worker.hpp"
 
 #include <fmt/core.h>
+#include <cmath>
 
 namespace polder::worker {
 namespace {
@@ -439,6 +440,20 @@ Bytes Worker::observe(StepId step, const core::Observation& look, std::size_t si
     const Bytes value = observer_.observe(boundaries_.position(), guarded);
     if (size == 0 || value.size() == size) return value;
     throw UsageError("the program is not deterministic: a replay observes a value of another size");
+  });
+}
+
+void Worker::show_progress(double now, double end, std::string_view unit, double start) {
+  constexpr std::size_t kLongestUnit = 40;
+  running([&] {
+    const auto is_control = [](unsigned char letter) { return letter < ' '; };
+    if (!std::isfinite(start + now + end) || unit.size() > kLongestUnit ||
+        std::ranges::any_of(unit, is_control)) {
+      throw UsageError(fmt::format(
+          "show_progress() needs finite numbers, and a unit of one line and at most {} bytes",
+          kLongestUnit));
+    }
+    agent_.show_progress({start, now, end, std::string(unit)});
   });
 }
 

@@ -77,6 +77,7 @@ class Worker : public core::Worker {
   Bytes receive(core::StepId step, core::MailboxId mailbox) override;
   Bytes observe(core::StepId step, const core::Observation& look, std::size_t size) override;
   void print(core::StepId step, std::string_view line) override;
+  void show_progress(double now, double end, std::string_view unit, double start) override;
 
  private:
   enum class Status : std::uint8_t { kRunning, kObserving, kAbandoned, kFinished, kFailed };

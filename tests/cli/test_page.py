@@ -8,6 +8,7 @@ import urllib.request
 import pytest
 
 from local_cluster import run, wait_until
+from scripted import PYTHON_ENV, script
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
@@ -57,3 +58,19 @@ def test_page_and_metrics(start_job, dawdler, tmp_path):
     with pytest.raises(urllib.error.HTTPError):
         fetch(url + "status.json", data=b"")
     assert dawdler.finishes(job)
+
+
+def test_a_program_shows_its_own_progress(start_job, tmp_path):
+    body = f"""
+        import time
+        for step in job.supersteps():
+            time.sleep(0.05)
+            step.show_progress(min(1000 + 10 * step.number, 1500), 3000, {MARKUP!r}, start=1000)
+    """
+    job = start_job("--shape 3 --local 3", *script(tmp_path, body), env=PYTHON_ENV)
+    url = wait_until(lambda: re.search(r"http://127\.0\.0\.1:\d+/", job.stderr), "the address")[0]
+    status = job.wait_for(lambda status: status["fraction_done"] == 0.25)
+    assert status["progress"] == {"start": 1000, "now": 1500, "end": 3000, "unit": MARKUP}
+    assert status["seconds_left"] > 0
+    assert f"1500 of 3000 {html.escape(MARKUP)}, 25% done" in render(url, tmp_path / "profile")
+    assert "polder_progress 1500\n" in fetch(url + "metrics")

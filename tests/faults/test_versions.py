@@ -152,6 +152,25 @@ def test_changed_code_is_taken_only_if_accepted_and_data_stays(model):
     assert model.finish().stdout == f"{(saved + 3 * (EPOCHS - saved)) * RANKS}\n"
 
 
+def test_changed_settings_are_taken_only_if_accepted_and_code_stays(model):
+    model.write("rate.toml", "1")
+    model.write("physics.py", "FACTOR = 1")
+    body = "import physics\nrate = lambda: physics.FACTOR * int(open(sys.argv[1]).read())"
+    model.start(body, "rate.toml")
+    model.stop()
+    saved = model.job.status()["saved"]
+    model.write("rate.toml", "3")
+    model.write("physics.py", "FACTOR = 100")
+    model.run()
+    refused = model.job.finish()
+    assert refused.status == 2 and "--accept-changed-inputs" in refused.stderr
+    model.run("--accept-changed-inputs")
+    model.job.wait_for_superstep(saved + 2)
+    model.write("rate.toml", "5")
+    wait_until_whole(model.job, without=model.lose_a_machine())
+    assert model.finish().stdout == f"{(saved + 3 * (EPOCHS - saved)) * RANKS}\n"
+
+
 def test_an_argument_that_the_job_writes_is_read_as_it_is(model):
     model.write("log", "0")
     body = """

@@ -262,6 +262,19 @@ TEST_F(Planner, AcceptsChangedCodeOnlyWhenAskedAndNoOtherChange) {
   EXPECT_THAT(refusal(), HasSubstr("file a.toml changed"));
 }
 
+TEST_F(Planner, AcceptsChangedSettingsOnlyWhenAskedAndNoOtherChange) {
+  save_job_at(10);
+  for (Volunteer& volunteer : volunteers) volunteer.fingerprint["file a.toml"] = std::string("b");
+  EXPECT_THAT(refusal(), HasSubstr("--accept-changed-inputs"));
+  settings.accept_changed_inputs = true;
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
+  for (Volunteer& volunteer : volunteers) volunteer.fingerprint["program"] = std::string("b");
+  EXPECT_THAT(refusal(), HasSubstr("--accept-changed-program"));
+  settings.accept_changed_program = true;
+  for (Volunteer& volunteer : volunteers) volunteer.fingerprint["arguments"] = std::string("b");
+  EXPECT_THAT(refusal(), HasSubstr("arguments changed"));
+}
+
 TEST_F(Planner, StartsAnewAfterAFinishedJobOnlyIfItIsAnother) {
   save_job_at(10);
   volunteers[4].record->finished = true;

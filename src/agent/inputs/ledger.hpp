@@ -29,6 +29,8 @@ struct Record {
   std::map<std::uint64_t, std::uint64_t> parts;
 
   bool is_folder() const { return kind == Kind::kSmallFolder || kind == Kind::kLargeFolder; }
+  // Parts are read as the job comes to need them, so it would mix two versions of such a file.
+  bool is_whole_data() const { return is_folder() || (kind == Kind::kData && parts.empty()); }
   POLDER_FIELDS(kind, digest, copied, written, first_seen_ns, modified_ns, parts)
 };
 

@@ -179,6 +179,9 @@ void Server::restore(const Chain& chain, std::uint64_t edition) {
     if (options_.settings.accept_changed_program || saved.edition != edition) {
       std::erase_if(saved.ledger, [](auto& one) { return one.second.kind == Record::Kind::kCode; });
     }
+    if (options_.settings.accept_changed_inputs) {
+      std::erase_if(saved.ledger, [](auto& one) { return one.second.is_whole_data(); });
+    }
     checker_.learn(saved.ledger);
     for (const auto& [name, record] : saved.ledger) {
       if (saved.copies.contains(record.digest)) contents_.keep(saved.copies[record.digest]);

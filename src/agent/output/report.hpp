@@ -43,6 +43,7 @@ struct AgentReport {
   std::uint32_t cell_holders = 0;
   Duration agent_cpu{};
   std::optional<Forecast> forecast;
+  std::optional<ShownProgress> shown;
   std::set<std::string> hints;
   std::uint64_t shared_memory_bytes = 0;
   std::uint64_t bytes_sent = 0;
@@ -56,7 +57,8 @@ struct AgentReport {
   std::string remote_host;
   POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, store_is_down, status,
                 workers, spent, forecast, hints, shared_memory_bytes, bytes_sent, left, ending,
-                has_lines_to_write, seats, archive_folder, remote_host, cell_holders, agent_cpu)
+                has_lines_to_write, seats, archive_folder, remote_host, cell_holders, agent_cpu,
+                shown)
 };
 
 // Readers see the old report or the new one. Not synced. False if the disk refused.

@@ -198,10 +198,7 @@ void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {
     }
   } else if (const auto* account = std::get_if<from_worker::Account>(&message)) {
     worker.spent = account->spent;
-    if (account->fraction_done.value_or(0) > furthest_.fraction_done) {
-      furthest_ = {*account->fraction_done, std::chrono::steady_clock::now()};
-      if (!first_) first_ = furthest_;
-    }
+    note_progress(*account);
     return;
   } else if (auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
     auto& footprints = trails_[rank].footprints;
@@ -242,6 +239,23 @@ void Workers::on_end(Rank rank, const Worker& worker, ProcessEnd end) {
   on_input_(std::move(ended));
 }
 
+// What the program shows counts above what its loops tell. A replay does not take it back.
+void Workers::note_progress(const from_worker::Account& account) {
+  if (const std::optional<ShownProgress>& shown = account.shown) {
+    const bool is_same_way = shown_ && shown_->start == shown->start && shown_->end == shown->end &&
+                             shown_->unit == shown->unit;
+    if (!is_same_way) {
+      first_.reset();
+      furthest_ = {};
+    }
+    if (!is_same_way || shown->fraction_done() > shown_->fraction_done()) shown_ = shown;
+  }
+  const double fraction_done = shown_ ? shown_->fraction_done() : account.fraction_done.value_or(0);
+  if (fraction_done <= furthest_.fraction_done) return;
+  furthest_ = {fraction_done, std::chrono::steady_clock::now()};
+  if (!first_) first_ = furthest_;
+}
+
 // The pace so far includes the time lost to faults, as the time to come will.
 std::optional<Forecast> Workers::forecast() const {
   if (!first_) return std::nullopt;
@@ -272,6 +286,7 @@ void Workers::describe(AgentReport& report, Time now) {
     if (report.cell_holders == 0 || holds_cells(rank)) add(report.spent, rank.second);
   }
   report.forecast = forecast();
+  report.shown = shown_;
   report.hints = hints_;
 }
 

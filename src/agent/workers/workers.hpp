@@ -81,6 +81,7 @@ class Workers {
   void on_message(Rank rank, Worker& worker, FromWorker message);
   void on_error_line(Rank rank, Worker& worker, std::string_view line);
   void on_end(Rank rank, const Worker& worker, ProcessEnd end);
+  void note_progress(const from_worker::Account& account);
   std::optional<Forecast> forecast() const;
 
   asio::io_context& loop_;
@@ -102,6 +103,7 @@ class Workers {
   std::set<std::string> hints_;
   std::optional<Milestone> first_;
   Milestone furthest_;
+  std::optional<ShownProgress> shown_;
   std::optional<EvidenceRecorder> evidence_recorder_;  // only under `polder check`
   std::uint64_t out_of_memory_kills_ = 0;
 };

@@ -69,6 +69,8 @@ void add_job_flags(CLI::App& app, RunOptions& options) {
   app.add_flag("--start-over", options.start_over, "Ignore the saves in --dir");
   app.add_flag("--accept-changed-program", options.accept_changed_program,
                "Resume with a program that was rebuilt, as after an upgrade");
+  app.add_flag("--accept-changed-inputs", options.accept_changed_inputs,
+               "Resume with new versions of the settings and data files");
   app.add_flag("--without-majority", options.without_majority,
                "Resume although most machines are gone. Be sure that they are");
 }
@@ -243,6 +245,7 @@ Settings settings_of(const RunOptions& options) {
                     .expected_crash_gap = from_seconds(options.crash_gap_seconds),
                     .start_over = options.start_over,
                     .accept_changed_program = options.accept_changed_program,
+                    .accept_changed_inputs = options.accept_changed_inputs,
                     .without_majority = options.without_majority,
                     .watched_pods = options.watched_pods};
   // Machines that share a host are as fast as each other.
@@ -308,6 +311,7 @@ std::vector<std::string> flags_for(const Settings& settings) {
   }
   if (settings.start_over) flags.emplace_back("--start-over");
   if (settings.accept_changed_program) flags.emplace_back("--accept-changed-program");
+  if (settings.accept_changed_inputs) flags.emplace_back("--accept-changed-inputs");
   if (settings.without_majority) flags.emplace_back("--without-majority");
   if (settings.lone) flags.emplace_back("--lone");
   if (settings.crowded) flags.emplace_back("--crowded");

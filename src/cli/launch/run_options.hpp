@@ -28,6 +28,7 @@ struct RunOptions {
   std::string replace_slow = "on";
   bool start_over = false;
   bool accept_changed_program = false;
+  bool accept_changed_inputs = false;
   bool without_majority = false;
   unsigned resume_attempts = 0;
   std::filesystem::path directory;

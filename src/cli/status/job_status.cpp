@@ -272,6 +272,10 @@ JobStatus merge(std::vector<MachineStatus> machines, bool is_local, bool is_held
         (!job.forecast || report.forecast->fraction_done < job.forecast->fraction_done)) {
       job.forecast = report.forecast;
     }
+    if (report.shown &&
+        (!job.shown || report.shown->fraction_done() > job.shown->fraction_done())) {
+      job.shown = report.shown;
+    }
   }
   if (!job.machines.empty()) {
     std::optional<Superstep> slowest;

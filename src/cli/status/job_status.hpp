@@ -26,6 +26,7 @@ struct JobStatus {
   Superstep saved{};
   Superstep job_save{};
   std::optional<Forecast> forecast;
+  std::optional<ShownProgress> shown;  // the furthest
   std::vector<PodStatus> pods;
   std::vector<MachineStatus> machines;  // the dead too
   std::vector<Member> elsewhere;        // seated machines whose directories are on other hosts

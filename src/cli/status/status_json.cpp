@@ -15,6 +15,10 @@ Json number_or_null(std::optional<T> id) {
   return id ? Json(index(*id)) : Json();
 }
 
+Json progress_json(const ShownProgress& shown) {
+  return {{"start", shown.start}, {"now", shown.now}, {"end", shown.end}, {"unit", shown.unit}};
+}
+
 Json pods_json(const JobStatus& job) {
   Json pods = Json::array();
   for (const PodStatus& pod : job.pods) {
@@ -154,6 +158,7 @@ Json status_json(const JobStatus& job) {
           {"job_save", job.job_save},
           {"shape", job.machines.empty() ? Json() : Json(job.shape.text())},
           {"reason", job.ending ? Json(job.ending->reason) : Json()},
+          {"progress", job.shown ? progress_json(*job.shown) : Json()},
           {"fraction_done", forecast ? Json(forecast->fraction_done) : Json()},
           {"seconds_left", forecast ? Json(seconds(forecast->time_left.value())) : Json()},
           {"waiting_for", {{"pods", late.pods}, {"ranks", late.ranks}}},
@@ -179,6 +184,10 @@ std::string status_metrics(const JobStatus& job) {
   metrics.add(index(job.saved));
   metrics.declare("job_save", "The newest superstep that is on disks.");
   metrics.add(index(job.job_save));
+  if (job.shown) {
+    metrics.declare("progress", "How far the program says that it has come, in its own unit.");
+    metrics.add(job.shown->now);
+  }
   if (job.forecast) {
     metrics.declare("time_left_seconds", "At the pace so far.");
     metrics.add(seconds(job.forecast->time_left.value()));

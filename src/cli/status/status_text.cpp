@@ -99,6 +99,13 @@ std::string describe(const Ending& ending) {
 std::string progress_line(const JobStatus& job) {
   std::string line = fmt::format("superstep {}, saved {} in memory and {} on disks",
                                  index(job.superstep), index(job.saved), index(job.job_save));
+  if (job.shown) {
+    const auto brief = [](double value) {
+      return std::abs(value) < 1000 ? fmt::format("{:.4g}", value) : fmt::format("{:.0f}", value);
+    };
+    line +=
+        fmt::format(", {} of {} {}", brief(job.shown->now), brief(job.shown->end), job.shown->unit);
+  }
   if (job.forecast) {
     line += fmt::format(", {:.0f}% done, {} left", std::floor(100 * job.forecast->fraction_done),
                         format_duration(job.forecast->time_left.value()));

@@ -179,10 +179,17 @@ std::optional<Ending> refuse_change(const Settings& settings, const Fingerprint&
         "another --dir",
         cause, cure));
   };
-  if (const auto changed = difference(before, without_code(now)))
+  if (const auto changed = difference(before, without_code(without_settings(now))))
     return refuse(*changed, "To go on with it, give the command and files that it had. ");
-  if (settings.accept_changed_program) return std::nullopt;
-  return refuse(*difference(before, now),
+  if (const auto changed = difference(before, without_code(now));
+      changed && !settings.accept_changed_inputs) {
+    return refuse(*changed,
+                  "Put the file back, or pass --accept-changed-inputs if the program can go on "
+                  "with the new one. ");
+  }
+  const auto changed = difference(before, without_settings(now));
+  if (!changed || settings.accept_changed_program) return std::nullopt;
+  return refuse(*changed,
                 "If it has the same declarations and loops, as after an upgrade of Polder, pass "
                 "--accept-changed-program to go on with it. ");
 }
@@ -214,7 +221,7 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
   }
   // A changed program need not send what the logs of the old one hold. The fingerprint does not
   // show a change in its modules or libraries.
-  if (settings.accept_changed_program) {
+  if (settings.accept_changed_program || settings.accept_changed_inputs) {
     origins = newest_usable(settings, past, disks, Usable::kOnlyLines);
   }
 

@@ -135,7 +135,7 @@ bool AgentConnection::account_due() const {
 void AgentConnection::send_account(std::optional<double> fraction_done) {
   last_account_ = Time::clock::now();
   spent_.total = last_account_ - started_;
-  send(from_worker::Account{spent_, fraction_done});
+  send(from_worker::Account{spent_, fraction_done, shown_});
 }
 
 }  // namespace polder::worker

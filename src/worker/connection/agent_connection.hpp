@@ -43,6 +43,7 @@ class AgentConnection {
   void note_saved(const SavePoint& point);  // before the agent is told
   bool expects_save() const;
 
+  void show_progress(ShownProgress progress) { shown_ = std::move(progress); }
   bool account_due() const;
   void send_account(std::optional<double> fraction_done);
 
@@ -64,6 +65,7 @@ class AgentConnection {
   std::size_t saves_ = start_.state ? 1 : 0;  // taken, or started from
   bool room_to_save_ = false;
   TimeSpent spent_;
+  std::optional<ShownProgress> shown_;
   Time started_;
   Time last_account_;
 };

@@ -1,18 +1,25 @@
-# libFuzzer targets, for the preset `fuzz`.
+# libFuzzer targets, for the preset `fuzz`. Other builds only compile them, so that they keep up.
 option(POLDER_FUZZ "Build the fuzzers" OFF)
-if(NOT POLDER_FUZZ)
+find_path(fuzzer_headers fuzzer/FuzzedDataProvider.h PATHS /usr/lib/llvm-16/lib/clang/16/include)
+if(NOT fuzzer_headers)
   return()
 endif()
 
 add_custom_target(fuzzers)
 
 function(polder_add_fuzzer name)
-  add_executable(fuzz_${name} ${name}_fuzzer.cpp)
+  if(POLDER_FUZZ)
+    add_executable(fuzz_${name} ${name}_fuzzer.cpp)
+    target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(fuzz_${name} OBJECT ${name}_fuzzer.cpp)
+    target_compile_options(fuzz_${name} PRIVATE -O0 -idirafter${fuzzer_headers})
+  endif()
   target_link_libraries(fuzz_${name} PRIVATE ${ARGN})
-  target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
   add_dependencies(fuzzers fuzz_${name})
 endfunction()
 
+polder_add_fuzzer(chunk polder_worker)
 polder_add_fuzzer(framing polder_os)
 polder_add_fuzzer(frame_file polder_os)
 polder_add_fuzzer(machine polder_protocol)

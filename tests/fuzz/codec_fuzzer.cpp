@@ -3,6 +3,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "agent/drill/network_faults.hpp"
+#include "agent/inputs/ledger.hpp"
 #include "agent/output/report.hpp"
 #include "cli/remote/messages.hpp"
 #include "cli/remote/stand_in.hpp"
@@ -43,18 +44,19 @@ void check_report(const Frame& frame) {
 }
 
 // A type that is a part of one of these needs no entry.
-constexpr std::array kChecks{// Between machines.
-                             check<Hello>, check<Letter>, check<control::Greeting>,
-                             // Between a worker and its agent.
-                             check<Envelope>, check<FromWorker>, check<ToWorker>,
-                             // In the store.
-                             check<Volunteer>, check<Plan>, check<Opening>, check<Roll>,
-                             // In saves.
-                             check<Image>, check<worker::Declaration>, check<worker::LoopFrame>,
-                             check<worker::Boundaries::Control>,
-                             // For the command.
-                             check_report, check<Weather>, check<remote::Errand>,
-                             check<remote::Signal>, check<remote::News>};
+constexpr std::array kChecks{
+    // Between machines.
+    check<Hello>, check<Letter>, check<control::Greeting>,
+    // Between a worker and its agent.
+    check<Envelope>, check<FromWorker>, check<ToWorker>,
+    // In the store.
+    check<Volunteer>, check<Plan>, check<Opening>, check<Roll>, check<inputs::Ledger>,
+    // In saves.
+    check<Image>, check<DiskRecord>, check<SaveFile>, check<worker::Declaration>,
+    check<worker::LoopFrame>, check<worker::Boundaries::Control>,
+    // For the command.
+    check_report, check<NetworkFaults>, check<remote::Assignment>, check<remote::Request>,
+    check<remote::News>};
 
 }  // namespace
 

@@ -143,12 +143,13 @@ void Driver::connect() {
     network_faults_.emplace(loop_, file, self_.member, std::bind_front(&Driver::transmit, this));
   }
 
-  control_ = options_.join.empty()
-                 ? make_memory_control(loop_, std::move(handlers))
-                 : make_etcd_control(loop_,
-                                     {self_.member, options_.join, options_.hints,
-                                      options_.directory, options_.key_file, loopback},
-                                     std::move(handlers));
+  control_ =
+      options_.join.empty()
+          ? make_memory_control(loop_, std::move(handlers))
+          : make_etcd_control(loop_,
+                              {self_.member, options_.join, options_.hints, options_.directory,
+                               options_.key_file, loopback, options_.settings.machines},
+                              std::move(handlers));
 }
 
 std::optional<Ending> Driver::run() {

@@ -29,6 +29,7 @@ struct ControlOptions {
   std::filesystem::path directory;  // the agent's; only its subfolder "control" is used
   std::filesystem::path key_file;   // the job key
   bool loopback_only = false;       // listen on self's address, not on every interface
+  std::size_t machines = 1;         // that the job needs
 };
 
 // These, like all callbacks here, run on the agent's io_context, never inside a call to Control,

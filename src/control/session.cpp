@@ -16,7 +16,6 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMaxJoinHosts = 9;  // each of them polls all the others
 constexpr Duration kCallLimit = 2s;
 constexpr Duration kSearchInterval = 1s;
-constexpr Duration kTurnLength = 3ms;  // for one agent's first connections to the keepers
 
 ControlOptions completed(ControlOptions options) {
   if (options.join.empty() || options.join.size() > kMaxJoinHosts) {
@@ -73,7 +72,7 @@ Session::Session(asio::io_context& loop, ControlOptions options, ControlHandlers
       greeter_(http_, std::move(port_), identity_, own_,
                [this](const Greeting& greeting) { take_greeting(greeting); }),
       keeper_(http_, {find_etcd(), own_.machine, own_.address, listen_address(options_),
-                      options_.directory / "etcd", identity_}),
+                      options_.directory / "etcd", identity_, rush_time(options_.machines)}),
       address_book_(options_.directory / "keepers"),
       next_calls_(loop) {
   finder_.emplace(loop, greeter_, keeper_, own_, options_.join,
@@ -132,9 +131,9 @@ void Session::try_store(const std::optional<Location>& location) {
   watch_.reset();
   client_.reset();
   if (!location) return;
-  client_.emplace(http_, own_.machine, *location);
+  client_.emplace(http_, own_.machine, *location, rush_time(options_.machines));
   // Machine ids are random, so this spreads the crowd evenly.
-  const Duration turn = kTurnLength * (index(own_.machine) % (finder_->crowd() + 1));
+  const Duration turn = kTurnOfOneCaller * (index(own_.machine) % (finder_->crowd() + 1));
   watch_.emplace(*client_, turn,
                  StoreWatch::Handlers{[this] { join(); },
                                       [this](StoreEntry entry) { take_change(std::move(entry)); },

@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 // winning copy's time would hide an overload, and hedging would then keep it up.
 constexpr Duration kLeastPatience = 50ms;
 constexpr Duration kMostPatience = 1s;
+constexpr Duration kRushForEachMachine = 1ms;
 constexpr Duration kDeadline = 5s;
 constexpr Duration kPatiencePerByte = 500ns;  // a large request is slow without being lost
 
@@ -30,8 +31,16 @@ constexpr std::size_t kMaxCalls = 64;
 
 }  // namespace
 
-StoreClient::StoreClient(HttpClient& http, MachineId self, Location location)
-    : http_(http), self_(self), location_(std::move(location)), gateway_(location_.store) {}
+Duration rush_time(std::size_t machines) {
+  return std::min<Duration>(kRushForEachMachine * machines, kMostPatience);
+}
+
+StoreClient::StoreClient(HttpClient& http, MachineId self, Location location, Duration rush)
+    : http_(http),
+      self_(self),
+      location_(std::move(location)),
+      gateway_(location_.store),
+      least_patience_(std::max(kLeastPatience, rush)) {}
 
 bool StoreClient::adopt(const KeeperList& keeper_list) {
   if (keeper_list.version <= location_.keeper_list.version) return false;
@@ -90,7 +99,7 @@ void StoreClient::call(std::string path, const Json& body, Replied replied) {
   call->replied = std::move(replied);
   call->began = now();
   if (finished_ && now() > *finished_ + kMemory) latency_ = std::min(latency_, kUsualLatency);
-  call->patience = std::clamp(3 * latency_, kLeastPatience, kMostPatience);
+  call->patience = std::clamp(3 * latency_, least_patience_, kMostPatience);
   call->deadline.start(kDeadline, [this, call] { finish(call, std::nullopt); });
   attempt(call, keeper_after(best_keeper_, 0));
 }
@@ -111,7 +120,7 @@ void StoreClient::attempt(CallPlace call, const std::string& keeper) {
   const std::string url = url_of(keeper, Service::kEtcdClients) + call->path;
   call->attempts.push_back(http_.post(url, call->body, kDeadline, done));
   call->next_attempt.start(call->patience + kPatiencePerByte * call->body.size(), [this, call] {
-    call->patience = std::min(2 * call->patience, kMostPatience);
+    call->patience = std::min(2 * call->patience, std::max(kMostPatience, 2 * least_patience_));
     attempt(call, keeper_after(call->keeper, 1));
   });
 }

@@ -8,6 +8,10 @@
 
 namespace polder::control {
 
+// About how long the keepers take to answer one request from every machine, as they must after the
+// plan and after a crash in every pod. Nothing is taken for lost sooner.
+Duration rush_time(std::size_t machines);
+
 // A repeat of a request that is still under way is dropped. It would need a new connection, and the
 // handshakes of a fleet's repeats would keep a slow store from ever catching up.
 //
@@ -16,7 +20,7 @@ class StoreClient {
  public:
   using Replied = std::function<void(std::optional<Json>)>;
 
-  StoreClient(HttpClient& http, MachineId self, Location location);
+  StoreClient(HttpClient& http, MachineId self, Location location, Duration rush = {});
 
   HttpClient& http() const { return http_; }
   const Gateway& gateway() const { return gateway_; }
@@ -66,6 +70,7 @@ class StoreClient {
   MachineId self_;
   Location location_;
   Gateway gateway_;
+  Duration least_patience_;
   std::list<Call> calls_;
   std::map<std::size_t, Transaction> busy_slots_;
   std::uint64_t sequence_ = 0;

@@ -18,6 +18,9 @@ constexpr Duration kReportInterval = 3s;
 // Long, because giving up on a join host that a whole fleet is calling only adds to its work.
 constexpr Duration kGreetingLimit = 8s;
 
+// A beacon hangs up on a caller who rests for twice as long.
+constexpr Duration kLongestPause = 5s;
+
 // Whoever has not answered by then is taken to know of no live run.
 constexpr Duration kListenAtMost = 2s;
 
@@ -72,10 +75,12 @@ void StoreFinder::greet(const std::string& address, Contact& contact) {
   });
 }
 
-// The few join hosts negotiate quickly. The rest of the fleet asks less often the longer it waits.
+// The few join hosts negotiate quickly. The rest of the fleet asks less often the longer it waits,
+// and the larger it is.
 Duration StoreFinder::pause() const {
   const Duration pause = std::clamp<Duration>((now() - started_) / 32, 15ms, 125ms);
-  return std::ranges::count(join_hosts(), own_.machine, &Greeting::machine) > 0 ? pause : 8 * pause;
+  if (std::ranges::count(join_hosts(), own_.machine, &Greeting::machine) > 0) return pause;
+  return std::clamp<Duration>(kTurnOfOneCaller * crowd(), 8 * pause, kLongestPause);
 }
 
 void StoreFinder::reconsider() {

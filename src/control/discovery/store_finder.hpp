@@ -9,6 +9,9 @@
 
 namespace polder::control {
 
+// What a join host or a keeper needs for one agent of a starting fleet.
+inline constexpr Duration kTurnOfOneCaller = std::chrono::milliseconds(3);
+
 // How often the keepers of a live run call on the join hosts.
 inline constexpr Duration kCallInterval = std::chrono::milliseconds(200);
 

@@ -20,9 +20,7 @@ constexpr EtcdVersion kRenamed{3, 6, 0};
 
 // journal/etcd.md has the measurements behind these.
 constexpr const char* kTuning[] = {
-    // A leader's death is noticed after 300 to 650 ms, which is before any agent suspects it.
     "--heartbeat-interval=50",
-    "--election-timeout=350",
     "--pre-vote",
     // A sync behind a job save would stall heartbeats. A member is revived only by the agent that
     // started it, so its host has stayed up and still has all that it wrote.

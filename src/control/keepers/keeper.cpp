@@ -15,6 +15,10 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPredecessorLimit = 1s;
 
+// A leader's death is then noticed after 300 to 650 ms, which is before any agent suspects it. A
+// large fleet needs longer, as its requests can hold up the leader's heartbeats.
+constexpr Duration kLeastElectionTimeout = 350ms;
+
 }  // namespace
 
 Keeper::Keeper(HttpClient& http, Options options)
@@ -116,6 +120,7 @@ Command Keeper::command(StoreId store, const std::vector<std::string>& members,
   for (const auto& member : members) {
     peers.push_back(member + "=" + url_of(member, Service::kEtcdPeers));
   }
+  set("election-timeout", std::to_string(std::max(kLeastElectionTimeout, options_.rush) / 1ms));
   set("name", options_.address);
   set("data-dir", options_.directory.native());
   set("initial-cluster", fmt::to_string(fmt::join(peers, ",")));

@@ -18,6 +18,7 @@ class Keeper {
     std::string listen_address;  // an IP address with the same port
     std::filesystem::path directory;
     IdentityFiles identity;
+    Duration rush{};  // as in rush_time
   };
 
   Keeper(HttpClient& http, Options options);

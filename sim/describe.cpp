@@ -101,6 +101,13 @@ std::string details(const LetterBody& message) {
                  [](const Bulletin& bulletin) {
                    return list(bulletin.summaries, [](const Summary& pod) { return text(pod); });
                  },
+                 [](const Bundle& bundle) {
+                   return list(bundle.letters, [](const Enclosure& one) {
+                     const Letter letter = unseal({one.header, one.attachments});
+                     return fmt::format("({} to {}: {})", letter.from.address, one.to.address,
+                                        describe(letter.message));
+                   });
+                 },
                  [](const Probe& probe) { return probe.suspect.name; },
                  [](const Ending& ending) { return describe(ending); },
                  [](const auto& other) {

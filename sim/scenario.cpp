@@ -156,6 +156,8 @@ Scenario random_scenario(std::uint64_t seed, const std::vector<FaultKind>& favou
   if (scenario.settings.protect && !scenario.settings.lone && random.percent(50)) {
     scenario.settings.watched_pods = 1;
   }
+  // As in a large fleet too, where scattered traffic goes through relays.
+  if (random.percent(50)) scenario.settings.most_direct_seats = random.one_of({0, 0, 2});
   add_slow_downs(scenario, seed);
   return scenario;
 }
@@ -169,6 +171,7 @@ std::string describe(const Scenario& scenario) {
                   settings.lone ? ", lone" : "", settings.protect ? "" : ", unprotected",
                   scenario.within_promise ? "within" : "beyond", settings.log_budget_bytes);
   if (settings.watched_pods) text += ", pods are looked up";
+  if (settings.most_direct_seats) text += ", with relays";
   for (const auto& [level, interval] : settings.save_every) {
     text += fmt::format(", level {} saves every {}", index(level), interval);
   }

@@ -11,6 +11,7 @@
 #include "program/generator.hpp"
 #include "program/player.hpp"
 #include "protocol/messages/keys.hpp"
+#include "protocol/messages/letter.hpp"
 
 namespace polder::sim {
 namespace {
@@ -68,8 +69,17 @@ class Schedule : Observer {
   }
 
  private:
+  bool needs_relay(const effect::Transmit& sent) const {
+    if (!scenario_.settings.most_direct_seats) return false;
+    const Letter letter = unseal(sent.frame);
+    const auto* bundle = std::get_if<Bundle>(&letter.message);
+    return bundle != nullptr && bundle->letters.front().to.id != letter.to;
+  }
+
   void on_effect(Agent&, Effect& effect) override {
     if (std::holds_alternative<effect::Spill>(effect)) coverage_["spilled a log"] = 1;
+    if (const auto* sent = std::get_if<effect::Transmit>(&effect); sent && needs_relay(*sent))
+      coverage_["sent a letter through a relay"] = 1;
     const auto* write = std::get_if<effect::WriteFile>(&effect);
     if (write && !is_line(write->file.save)) coverage_["a halt wrote a pod's own save"] = 1;
     const auto* note = std::get_if<effect::Note>(&effect);

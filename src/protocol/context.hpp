@@ -6,6 +6,7 @@
 #include "protocol/membership/directory.hpp"
 #include "protocol/membership/roster.hpp"
 #include "protocol/messages/post.hpp"
+#include "protocol/messages/router.hpp"
 #include "protocol/settings.hpp"
 #include "protocol/timer.hpp"
 
@@ -36,7 +37,8 @@ struct Context {
   Time dazed_until = now;
 
   std::vector<Effect> effects;
-  Post post{self, now, effects};
+  Post post{self, now, effects, bundle_beat(seating)};
+  Router router{*this};
 
   // Known once the run has begun. The plan has handed its views to the roster.
   std::optional<Plan> plan;

@@ -38,11 +38,12 @@ class Machine::Parts {
 
   void handle(Input input, Time now);
   std::vector<Effect> advance(Time now);
-  Time next_turn() const { return real_now_ + (thought_ + turn_ - context_.now); }
+  Time next_turn() const;
   Status status() const { return status_of(context_, pod_member_ ? &*pod_member_ : nullptr); }
 
  private:
   void keep_time(Time now);
+  void open(const Frame& frame, const std::optional<Endpoint>& last_hop);
   void receive(Letter letter);
   bool has_view(Pod pod) const { return context_.roster && context_.roster->has(pod); }
   void compare_views(const Letter& letter);
@@ -108,16 +109,7 @@ void Machine::Parts::handle(Input input, Time now) {
   context_.stirred = context_.stirred || !is_step;
   std::visit(
       Overloaded{
-          [&](input::Received& received) {
-            std::optional<Letter> letter;
-            try {
-              letter = unseal(received.frame);
-              inspect(*letter, context_.settings.shape, context_.seating);
-            } catch (const Malformed&) {
-              return;
-            }
-            if (context_.post.accept(*letter)) receive(std::move(*letter));
-          },
+          [&](input::Received& received) { open(received.frame, std::nullopt); },
           [&](input::Refused& refused) { context_.post.mark_refused(refused.address); },
           [&](input::WorkerSaid& said) { pod_member_->take(said.rank, std::move(said.message)); },
           [&](input::WorkerEnded& ended) { pod_member_->note_end(ended); },
@@ -147,6 +139,28 @@ void Machine::Parts::handle(Input input, Time now) {
           },
           [&](input::DrainAsked&) { drain(); }},
       input);
+}
+
+void Machine::Parts::open(const Frame& frame, const std::optional<Endpoint>& last_hop) {
+  std::optional<Letter> letter;
+  try {
+    letter = unseal(frame);
+    inspect(*letter, context_.settings.shape, context_.seating);
+  } catch (const Malformed&) {
+    return;
+  }
+  letter->from.via = last_hop;
+  if (!context_.post.accept(*letter)) return;
+  auto* bundle = std::get_if<Bundle>(&letter->message);
+  if (bundle == nullptr) return receive(std::move(*letter));
+  if (last_hop) return;  // no bundle holds another
+  for (Enclosure& inner : bundle->letters) {
+    if (inner.to.id == context_.self.id) {
+      open({std::move(inner.header), std::move(inner.attachments)}, Endpoint(letter->from));
+    } else {
+      context_.post.forward(std::move(inner));
+    }
+  }
 }
 
 void Machine::Parts::receive(Letter letter) {
@@ -334,8 +348,14 @@ std::vector<Effect> Machine::Parts::advance(Time now) {
   if (proposal_ && !ending_broadcast_ && !exited_ && !proposal_->think()) end(proposal_->ending());
   if (ending_broadcast_ && !exited_ && ending_broadcast_->think())
     leave(ending_broadcast_->ending());
+  if (!exited_) context_.post.send_bundles();
   turn_ = choose_turn();
   return std::exchange(context_.effects, {});
+}
+
+Time Machine::Parts::next_turn() const {
+  const std::optional<Time> bundles = exited_ ? std::nullopt : context_.post.next_bundles_due();
+  return real_now_ + (std::min(thought_ + turn_, bundles.value_or(Time::max())) - context_.now);
 }
 
 Duration Machine::Parts::choose_turn() const {

@@ -86,7 +86,7 @@ void PodMember::receive(Letter letter) {
   };
   std::visit(
       Overloaded{
-          [&](RoundMessage& message) { route(std::move(message)); },
+          [&](RoundMessage& message) { pass_on(from, std::move(message)); },
           [&](Query& query) { read_server_.receive(from, std::move(query)); },
           [&](Answer& answer) { reads_.receive(std::move(answer)); },
           [&](WantImage& want) { image_store_.serve(from, want.item); },
@@ -126,12 +126,12 @@ void PodMember::receive(Letter letter) {
       letter.message);
 }
 
-void PodMember::route(RoundMessage message) {
+void PodMember::pass_on(const Contact& from, RoundMessage message) {
   const auto seat_workers = workers_by_seat_.find(message.to);
   const bool in_pod = message.level == context_.settings.shape.pod_level();
   if (seat_workers == workers_by_seat_.end() || (in_pod && message.view != view().number)) return;
   Exchange& exchange = seat_workers->second.exchange(message.level);
-  exchange.receive(std::move(message));
+  exchange.receive(from, std::move(message));
 }
 
 void PodMember::obey(Orders orders) {

@@ -74,7 +74,7 @@ class PodMember {
 
   void enter_view();
   void obey(Orders orders);
-  void route(RoundMessage message);
+  void pass_on(const Contact& from, RoundMessage message);
   bool directs() const;
   bool is_running(Rank rank) const;
   void pass_on(Rank rank, FromWorker message);

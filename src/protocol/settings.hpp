@@ -34,8 +34,9 @@ struct Settings {
   bool accept_changed_inputs = false;   // or its settings and other data files
   bool without_majority = false;  // resume although most of the last run's machines are absent
   BarrierShape barrier;
-  std::optional<std::size_t> watched_pods;  // overrides the function of that name
-  bool crowded = false;                     // this host has more workers than cores
+  std::optional<std::size_t> watched_pods;       // overrides the function of that name
+  std::optional<std::size_t> most_direct_seats;  // overrides the Router's own limit
+  bool crowded = false;                          // this host has more workers than cores
   // Above 1, all machines share one host that has far more workers than cores. An agent there may
   // wait long for a core, so it does its chores that many times less often.
   unsigned overload = 1;

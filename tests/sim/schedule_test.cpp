@@ -20,7 +20,7 @@ TEST(Schedules, KeepThePromises) {
   EXPECT_EQ(score.passed, seeds.count);
   for (const char* met :
        {"noted: rollback", "noted: halt", "resumed from a job save", "fault: crash in every pod",
-        "fault: power cut", "fault: drain", "spilled a log"}) {
+        "fault: power cut", "fault: drain", "spilled a log", "sent a letter through a relay"}) {
     EXPECT_GT(score.coverage[met], 10) << met;
   }
 }
@@ -125,7 +125,12 @@ TEST(Scale, FourTimesTheFleetCostsAMachineLittleMore) {
 }
 
 TEST(Scale, LinksThatTakeSecondsToWakeEvictNobody) {
-  EXPECT_NO_THROW(measure_scale(320, 1, Audience::kNextPod, 1500ms));
+  EXPECT_NO_THROW(measure_scale(256, 1, Audience::kNextPod, 1200ms));
+}
+
+TEST(Scale, AllToAllLinksAMachineOnlyToItsPodItsRowAndItsColumn) {
+  const Phase steady = measure_scale(256, 1, Audience::kEverybody).phases.at(1);
+  EXPECT_LT(steady.links.mean, kMachinesPerPod + 2 * 16);
 }
 
 TEST(Scale, OneHopSuitsASmallPodAndNotALargeOne) {

@@ -80,19 +80,21 @@ bool Directory::knows_all() {
   return all;
 }
 
-void Directory::send(Seat to, LetterBody message, Lane lane) {
-  dispatch({to, std::move(message), lane, false});
+void Directory::send(Seat to, LetterBody message, Lane lane, std::optional<Seat> from) {
+  dispatch({to, std::move(message), lane, false, from});
 }
 
-void Directory::ask(Seat to, LetterBody message) {
-  dispatch({to, std::move(message), Lane::kStep, true});
+void Directory::ask(Seat to, LetterBody message, std::optional<Seat> from) {
+  dispatch({to, std::move(message), Lane::kStep, true, from});
 }
 
 void Directory::dispatch(Held letter) {
   if (!knows(context_.seating.pod_of(letter.to))) return held_.push_back(std::move(letter));
   const Member& occupant = context_.roster->occupant(letter.to);
-  if (letter.asks) return context_.post.ask(occupant, std::move(letter.message));
-  context_.post.send(occupant, std::move(letter.message), letter.lane);
+  const Contact contact =
+      letter.from ? context_.router.route(*letter.from, letter.to, occupant) : Contact(occupant);
+  if (letter.asks) return context_.post.ask(contact, std::move(letter.message));
+  context_.post.send(contact, std::move(letter.message), letter.lane);
 }
 
 void Directory::hear_of(Pod pod, ViewNumber number) {

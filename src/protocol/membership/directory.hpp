@@ -36,9 +36,9 @@ class Directory {
   // Where the pod starts in this run. Of one that it does not know, only the job's superstep.
   const Save& origin(Pod pod) const;
 
-  // To whoever fills the seat, once that is known.
-  void send(Seat to, LetterBody message, Lane lane);
-  void ask(Seat to, LetterBody message);
+  // To whoever fills the seat, once that is known. With the seat that it is from, it may be routed.
+  void send(Seat to, LetterBody message, Lane lane, std::optional<Seat> from = {});
+  void ask(Seat to, LetterBody message, std::optional<Seat> from = {});
 
   // Neither has an effect on a pod that this machine has never needed.
   void hear_of(Pod pod, ViewNumber number);
@@ -66,6 +66,7 @@ class Directory {
     LetterBody message;
     Lane lane{};
     bool asks = false;
+    std::optional<Seat> from;
   };
 
   bool follow(Pod pod);

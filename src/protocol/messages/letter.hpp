@@ -9,19 +9,39 @@
 
 namespace polder {
 
-using LetterBody = std::variant<RoundMessage, Query, Answer, WantImage, Offer, Fetch, Pieces,
-                                Mirrored, Report, Orders, Bulletin, ViewNews, Pulse, StandingBy,
-                                Gone, Probe, AlsoSilent, Ending, ObservationMessage>;
-
-// Enough of a machine to send to it.
-struct Contact {
-  Contact() = default;
-  Contact(const Member& member) : id(member.id), address(member.address) {}  // NOLINT: a narrowing
-
+struct Endpoint {
   MachineId id{};
   std::string address;
   POLDER_FIELDS(id, address)
 };
+
+// Enough of a machine to send to it.
+struct Contact : Endpoint {
+  Contact() = default;
+  Contact(const Member& member) : Endpoint{member.id, member.address} {}  // NOLINT: a narrowing
+  explicit Contact(Endpoint machine) : Endpoint(std::move(machine)) {}
+
+  // The first hop of small letters, if they are routed. It does not travel: the sender of a routed
+  // letter gets its last hop here, so that a reply goes back the same way.
+  std::optional<Endpoint> via;
+};
+
+// A sealed letter on its way through a relay.
+struct Enclosure {
+  Endpoint to;
+  std::string header;
+  Blob attachments;
+  POLDER_FIELDS(to, header, attachments)
+};
+
+struct Bundle {
+  std::vector<Enclosure> letters;
+  POLDER_FIELDS(letters)
+};
+
+using LetterBody = std::variant<RoundMessage, Query, Answer, WantImage, Offer, Fetch, Pieces,
+                                Mirrored, Report, Orders, Bulletin, ViewNews, Pulse, StandingBy,
+                                Gone, Probe, AlsoSilent, Ending, ObservationMessage, Bundle>;
 
 // The newest view that a machine knows of its own pod.
 struct Postmark {

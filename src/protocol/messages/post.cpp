@@ -20,9 +20,9 @@ Lane lane_for_round(std::size_t bytes, bool in_pod) {
   return in_pod && bytes <= kMaxUnstripedBytes ? Lane::kStep : lane_for(bytes);
 }
 
-Post::Peer& Post::peer(const Contact& contact) {
-  Peer& peer = peers_[contact.id];
-  if (peer.contact.address.empty()) peer.contact = contact;
+Post::Peer& Post::peer(const Endpoint& machine) {
+  Peer& peer = peers_[machine.id];
+  if (peer.contact.address.empty()) peer.contact = Contact(machine);
   peer.used = now_;
   return peer;
 }
@@ -30,8 +30,25 @@ Post::Peer& Post::peer(const Contact& contact) {
 void Post::dispatch(const Contact& to, LetterBody message, Lane lane, bool wants_reply) {
   Letter letter{self_, to.id, ++sequence_, wants_reply, std::move(message), postmark_, probe_time_};
   if (to.id == self_.id) return own_.push_back(std::move(letter));
+  Frame frame = seal(letter);
+  if (to.via && lane == Lane::kStep) {
+    return bundler_.add(*to.via, {to, std::move(frame.header), std::move(frame.attachments)},
+                        wants_reply);
+  }
   peer(to);  // so that a refusal of its address is noted
-  effects_.emplace_back(effect::Transmit{to.address, lane, seal(letter)});
+  effects_.emplace_back(effect::Transmit{to.address, lane, std::move(frame)});
+}
+
+void Post::forward(Enclosure letter) {
+  const Endpoint hop = letter.to;
+  bundler_.add(hop, std::move(letter), false);
+}
+
+// A question through a relay is a question to the relay too, which is how a silent one is noticed.
+void Post::send_bundles() {
+  for (auto& [hop, bundle, has_question] : bundler_.take_due(now_)) {
+    has_question ? ask(Contact(hop), std::move(bundle)) : send(Contact(hop), std::move(bundle));
+  }
 }
 
 void Post::send(const Contact& to, LetterBody message, Lane lane) {
@@ -69,12 +86,14 @@ bool Post::accept(const Letter& letter) {
     if (!std::holds_alternative<Gone>(letter.message)) send(letter.from, Gone{letter.to});
     return false;
   }
+  if (letter.wants_reply) send(letter.from, Pulse{});
+  // Or a machine would keep track of the whole fleet.
+  if (letter.from.via && !peers_.contains(letter.from.id)) return true;
   Peer& sender = peer(letter.from);
   sender.heard = last_heard_anybody_ = now_;
   sender.first_asked.reset();
   sender.gone = false;
   sender.probe_time = letter.probe_time;
-  if (letter.wants_reply) send(letter.from, Pulse{});
   return true;
 }
 
@@ -118,6 +137,12 @@ ProbeTime Post::probe_time_of(MachineId id) const {
 bool Post::owes_answer(MachineId id) const {
   const auto found = peers_.find(id);
   return found != peers_.end() && found->second.first_asked;
+}
+
+Duration Post::silence(MachineId id) const {
+  if (!owes_answer(id)) return {};
+  const Peer& debtor = peers_.at(id);
+  return now_ - debtor.last_asked > kQuestionLapses ? Duration() : now_ - *debtor.first_asked;
 }
 
 Duration Post::unanswered(MachineId id) const {

@@ -6,7 +6,7 @@
 #include <unordered_map>
 
 #include "protocol/io.hpp"
-#include "protocol/messages/letter.hpp"
+#include "protocol/messages/bundler.hpp"
 
 namespace polder {
 
@@ -18,13 +18,20 @@ Lane lane_for_round(std::size_t bytes, bool in_pod);
 
 class Post {
  public:
-  Post(const Member& self, const Time& now, std::vector<Effect>& effects)
-      : self_(self), now_(now), effects_(effects) {}
+  Post(const Member& self, const Time& now, std::vector<Effect>& effects, Duration bundle_beat)
+      : self_(self), now_(now), effects_(effects), bundler_(bundle_beat) {}
 
   void send(const Contact& to, LetterBody message, Lane lane = Lane::kStep);
 
   // The same, and the receiver shows that it lives even if it has nothing to say.
   void ask(const Contact& to, LetterBody message);
+
+  // As a relay.
+  void forward(Enclosure letter);
+
+  // Routed letters leave only through this. Call it after each turn, and when it is next due.
+  void send_bundles();
+  std::optional<Time> next_bundles_due() const { return bundler_.next_due(); }
 
   // Calls those who owe an answer that is no longer asked for, until the question lapses. Or a
   // machine that is back could not show it, and its next silence would be added to the last.
@@ -52,6 +59,7 @@ class Post {
   ProbeTime probe_time_of(MachineId id) const;  // as of its last letter
 
   bool owes_answer(MachineId id) const;  // it has been asked, and has not been heard since
+  Duration silence(MachineId id) const;  // since it began to owe one, until that question lapses
   // For how long the machine has been asked again and again without an answer.
   Duration unanswered(MachineId id) const;
   std::vector<MachineId> unanswered_for(Duration span) const;
@@ -60,7 +68,7 @@ class Post {
 
  private:
   struct Peer {
-    Contact contact;
+    Contact contact;  // the direct way
     Time used;
     std::optional<Time> heard;
     std::optional<Time> first_asked;
@@ -70,7 +78,7 @@ class Post {
     bool gone = false;
   };
 
-  Peer& peer(const Contact& contact);
+  Peer& peer(const Endpoint& machine);
   void dispatch(const Contact& to, LetterBody message, Lane lane, bool wants_reply);
 
   Contact self_;
@@ -78,6 +86,7 @@ class Post {
   ProbeTime probe_time_{};
   const Time& now_;
   std::vector<Effect>& effects_;
+  Bundler bundler_;
   std::uint64_t sequence_ = 0;
   std::deque<Letter> own_;
   std::unordered_map<MachineId, Peer> peers_;

@@ -22,6 +22,19 @@ class RoundPost {
     context_.directory.ask(to, wrap(to, round, std::move(body)));
   }
 
+  // The same, for what a seat may have to say to every other.
+  void route(Seat to, Round round, RoundMessage::Body body, Lane lane) {
+    context_.directory.send(to, wrap(to, round, std::move(body)), lane, seat_);
+  }
+  void route_question(Seat to, Round round, RoundMessage::Body body) {
+    context_.directory.ask(to, wrap(to, round, std::move(body)), seat_);
+  }
+
+  // Back the way that a question came.
+  void reply(const Contact& asker, Seat to, Round round, RoundMessage::Body body, Lane lane) {
+    context_.post.send(asker, wrap(to, round, std::move(body)), lane);
+  }
+
  private:
   RoundMessage wrap(Seat to, Round round, RoundMessage::Body body) const {
     const ViewNumber view = context_.roster->view(context_.seating.pod_of(seat_)).number;

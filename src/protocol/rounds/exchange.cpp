@@ -161,6 +161,9 @@ void Exchange::record(Round round, LogEntry entry) {
   largest_entry_bytes_ = std::max(largest_entry_bytes_, entry.bytes);
   charge_tally(round, log_.emplace(round, std::move(entry)).first->second.count.tally);
   if (const auto askers = askers_.extract(round)) {
+    if (may_route(log_.at(round))) {
+      for (const Seat asker : askers.mapped()) context_.router.note_traffic(asker);
+    }
     for (const Seat asker : askers.mapped()) send_batch(asker, round);
   }
   contribute_if_due(round);
@@ -199,13 +202,21 @@ void Exchange::contribute_if_due(Round round) {
 }
 
 void Exchange::send_batch(Seat to, Round round) {
-  const std::map<Seat, Batch>& batches = log_.at(round).batches;
-  const auto batch = batches.find(to);
-  if (batch == batches.end()) return;
-  post_.send(to, round, batch->second, lane_of(batch->second, in_pod_));
+  const LogEntry& entry = log_.at(round);
+  const auto batch = entry.batches.find(to);
+  if (batch == entry.batches.end()) return;
+  const Lane lane = lane_of(batch->second, in_pod_);
+  if (may_route(entry)) return post_.route(to, round, batch->second, lane);
+  post_.send(to, round, batch->second, lane);
 }
 
-void Exchange::answer(Seat asker, Round round, const WantBatch& want) {
+void Exchange::ask_for_batch(Seat source, bool again) {
+  const WantBatch want{attempts_[source], again};
+  if (may_route(log_.at(sent_))) return post_.route_question(source, sent_, want);
+  post_.ask(source, sent_, want);
+}
+
+void Exchange::answer(const Contact& sender, Seat asker, Round round, const WantBatch& want) {
   if (round <= floor_) return;
   const auto entry = log_.find(round);
   if (entry == log_.end()) {
@@ -215,16 +226,18 @@ void Exchange::answer(Seat asker, Round round, const WantBatch& want) {
     // The asker expects what this seat never meant to send. Show it why.
     barrier_.want(round, Duration::zero());
     contribute_if_due(round);
-  } else if (want.again) {
-    send_batch(asker, round);
   } else {
-    post_.send(asker, round, BatchWasSent{want.attempt}, lane_of(batch->second, in_pod_));
+    post_.reply(sender, asker, round,
+                want.again ? RoundMessage::Body(batch->second) : BatchWasSent{want.attempt},
+                lane_of(batch->second, in_pod_));
   }
 }
 
 void Exchange::accept(Seat from, Round round, Batch batch) {
   if (round <= std::max(delivered_, floor_)) return;
   inbox_[round].try_emplace(from, std::move(batch));
+  // While batches keep coming, the rest are probably behind them.
+  if (!in_pod_ && round == sent_ && !is_replaying()) asking_.hold_until(context_.now + kPatience);
   if (!in_pod_) return;
   // The sender has passed the round before, and pod-mates never roll back alone. Freeing its batch
   // now, not at the next floor, lets the next step reuse memory that is still in the cache.
@@ -235,17 +248,18 @@ void Exchange::accept(Seat from, Round round, Batch batch) {
   }
 }
 
-void Exchange::receive(RoundMessage message) {
+void Exchange::receive(const Contact& sender, RoundMessage message) {
   const Seat from = message.from;
   const Round round = message.round;
   if (auto* batch = std::get_if<Batch>(&message.body)) {
     accept(from, round, std::move(*batch));
   } else if (const auto* want = std::get_if<WantBatch>(&message.body)) {
-    answer(from, round, *want);
+    answer(sender, from, round, *want);
   } else if (const auto* notice = std::get_if<BatchWasSent>(&message.body)) {
     if (round == outstanding() && !inbox_[round].contains(from) &&
         notice->attempt == attempts_[from]) {
-      post_.ask(from, round, WantBatch{++attempts_[from], true});
+      ++attempts_[from];
+      ask_for_batch(from, true);
     }
   } else {
     barrier_.receive(message);
@@ -332,7 +346,10 @@ void Exchange::chase() {
   // In a replay nothing is on its way, so there is no need to ask whether it is.
   const bool again = is_replaying() && !asked_;
   asked_ = true;
-  for (const Seat source : *missing) post_.ask(source, sent_, WantBatch{attempts_[source], again});
+  if (may_route(log_.at(sent_))) {
+    for (const Seat source : *missing) context_.router.note_traffic(source);
+  }
+  for (const Seat source : *missing) ask_for_batch(source, again);
 }
 
 std::uint64_t Exchange::bookkeeping_bytes() const {

@@ -16,7 +16,7 @@ class Exchange {
   void start(const Progress& progress, Round horizon, Log saved);
 
   void take(from_worker::Send part);
-  void receive(RoundMessage message);
+  void receive(const Contact& sender, RoundMessage message);
 
   // The round that the workers have sent and not yet been given, if any.
   std::optional<Round> outstanding() const;
@@ -51,11 +51,13 @@ class Exchange {
   void await_round();
   void contribute_if_due(Round round);
   void send_batch(Seat to, Round round);
-  void answer(Seat asker, Round round, const WantBatch& want);
+  void ask_for_batch(Seat source, bool again);
+  void answer(const Contact& sender, Seat asker, Round round, const WantBatch& want);
   void accept(Seat from, Round round, Batch batch);
   std::optional<std::vector<Seat>> missing_sources() const;
   void deliver(const LogEntry& entry);
   void release(Round round);
+  bool may_route(const LogEntry& entry) const { return !in_pod_ && !entry.sources; }
   bool is_replaying() const { return horizon_ > Round{} && sent_ <= horizon_ + 1; }
 
   Context& context_;

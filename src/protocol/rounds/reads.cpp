@@ -8,23 +8,24 @@ namespace polder {
 namespace {
 
 // A read of fewer seats has too little to gain from waiting for others.
-constexpr std::size_t kWideSeats = 4;
+constexpr std::size_t kFewSeats = 4;
+
+// The reads of 64 workers together must still be answered in one turn.
+constexpr ReadSize kLargestShared{kLargestRead.bytes / 64, kLargestRead.spans / 64};
+
+// About as long as a read that is wide enough to be routed takes by itself.
+constexpr Duration kWaitOfWideRead = 10ms;
 
 constexpr Duration kPatiencePerByte = 20ns;
 constexpr Duration kPatiencePerSpan = 1us;
 
-// A large answer gets the time that it would take on a slow link, before it is asked for again.
-// That doubles with each try, or the repeats of many readers would keep the link from ever catching
-// up.
-Duration patience_for(const Query& query, std::size_t tries) {
-  const ReadSize size = size_of(query.lookups);
-  const Duration transfer = kPatiencePerByte * size.bytes + kPatiencePerSpan * size.spans;
-  return kPatience * std::min<std::size_t>(tries, 4) +
-         transfer * (1 << std::min<std::size_t>(tries - 1, 4));
-}
+// Routed reads come from a whole fleet at once. If all repeated what is merely late, it would be
+// later still.
+constexpr int kUsualDelaysOfPatience = 3;
+constexpr int kAnswersRemembered = 16;
 
 // A long list of spans must not stand before the heartbeats.
-void send_query(Post& post, const Member& holder, const Query& query, bool wants_reply) {
+void send_query(Post& post, const Contact& holder, const Query& query, bool wants_reply) {
   const Lane lane = lane_for(size_of(query.lookups).spans * sizeof(ByteSpan));
   if (wants_reply && lane == Lane::kStep) return post.ask(holder, query);
   if (wants_reply) post.ask(holder, Pulse{});
@@ -34,50 +35,87 @@ void send_query(Post& post, const Member& holder, const Query& query, bool wants
 }  // namespace
 
 void Reads::begin(Rank reader, from_worker::Read read) {
-  std::map<Seat, Part> by_seat;
-  for (std::size_t place = 0; place < read.lookups.size(); ++place) {
-    Part& part = by_seat[context_.seating.seat_of(read.lookups[place].owner)];
-    part.query.lookups.push_back(std::move(read.lookups[place]));
-    part.places.push_back(place);
+  const bool is_small = size_of(read.lookups).fits(kLargestShared);
+  if (!is_small) send_gathered();
+  pending_[reader] = {{std::vector<Blob>(read.lookups.size())}, read.lookups.size()};
+  std::size_t seats = 0;
+  for (std::size_t at = 0; at < read.lookups.size(); ++at) {
+    Part& part = gathered_[context_.seating.seat_of(read.lookups[at].owner)];
+    if (part.places.empty() || part.places.back().reader != reader) ++seats;
+    part.query.lookups.push_back(std::move(read.lookups[at]));
+    part.places.push_back({reader, at});
   }
-  pending_[reader] = {{std::vector<Blob>(read.lookups.size())}, by_seat.size()};
-  for (auto& [seat, part] : by_seat) {
-    part.reader = reader;
-    part.seat = seat;
-    part.query.ticket = ++ticket_;
-    parts_[ticket_] = std::move(part);
-  }
-  // A part that waits is due, so the next turn sends it if no other read does.
-  if (by_seat.size() < kWideSeats || !query_batcher_.expects_more_after(reader, context_.now)) {
-    for (auto& [ticket, part] : parts_) {
-      if (part.tries == 0) try_next_holder(part);
-    }
+  if (const auto wait = is_small ? wait_for_company(reader, seats) : std::nullopt) {
+    gathered_until_ = context_.now + *wait;
+  } else {
+    send_gathered();
   }
   finish_if_whole(reader);
 }
 
+// What has waited that long is sent in the next turn, if no other read has taken it along.
+std::optional<Duration> Reads::wait_for_company(Rank reader, std::size_t seats) {
+  const std::size_t workers = context_.seating.ranks(context_.seating.seat_of(reader)).count;
+  if (context_.router.is_wide(seats) && pending_.size() < workers) return kWaitOfWideRead;
+  if (seats >= kFewSeats && query_batcher_.expects_more_after(reader, context_.now))
+    return Duration::zero();
+  return std::nullopt;
+}
+
+void Reads::send_gathered() {
+  for (const auto& [seat, part] : gathered_) {
+    if (part.query.lookups.front().level != context_.settings.shape.pod_level())
+      context_.router.note_traffic(seat);
+  }
+  for (auto& [seat, part] : std::exchange(gathered_, {})) {
+    part.seat = seat;
+    part.query.ticket = ++ticket_;
+    part.began = context_.now;
+    try_next_holder(parts_[ticket_] = std::move(part));
+  }
+}
+
 void Reads::try_next_holder(Part& part) {
-  if (!context_.directory.knows(context_.seating.pod_of(part.seat))) return;  // it stays due
-  const Member& occupant = context_.roster->occupant(part.seat);
+  const Pod pod = context_.seating.pod_of(part.seat);
+  if (!context_.directory.knows(pod)) return;  // it stays due
+  const Seat own = context_.seating.seat_of(part.places.front().reader);
+  const Contact occupant =
+      context_.router.route(own, part.seat, context_.roster->occupant(part.seat));
+  const auto partner = [&] {
+    const Range<Seat> ring = context_.seating.seats(pod);
+    return context_.router.route(own, ring.first + (ring.offset(part.seat) + 1) % ring.count,
+                                 context_.roster->holders(part.seat).back());
+  };
   const bool occupant_is_silent = context_.post.owes_answer(occupant.id);
   const bool mirrored = context_.settings.protect &&
                         part.query.lookups.front().level != context_.settings.shape.pod_level();
   // With both holders silent, the view may be one that the pod has long since repaired.
-  if (part.tries == 2 && occupant_is_silent &&
-      context_.post.owes_answer(context_.roster->holders(part.seat).back().id)) {
-    context_.directory.doubt(context_.seating.pod_of(part.seat));
-  }
+  if (part.tries == 2 && occupant_is_silent && context_.post.owes_answer(partner().id))
+    context_.directory.doubt(pod);
   const bool goes_first_to_occupant = part.tries == 0 && !occupant_is_silent;
   part.is_with_partner = mirrored && !goes_first_to_occupant && !part.is_with_partner;
   if (goes_first_to_occupant) {
     send_query(context_.post, occupant, part.query, false);
   } else if (part.is_with_partner) {
     context_.post.ask(occupant, Pulse{});
-    send_query(context_.post, context_.roster->holders(part.seat).back(), part.query, true);
+    send_query(context_.post, partner(), part.query, true);
   } else {
     send_query(context_.post, occupant, part.query, true);
   }
-  part.due = context_.now + patience_for(part.query, ++part.tries);
+  part.is_routed = occupant.via.has_value();
+  ++part.tries;
+  part.due = context_.now + patience_for(part);
+}
+
+// A large answer gets the time that it would take on a slow link, before it is asked for again.
+// That doubles with each try, or the repeats of many readers would keep the link from ever catching
+// up.
+Duration Reads::patience_for(const Part& part) const {
+  const ReadSize size = size_of(part.query.lookups);
+  const Duration transfer = kPatiencePerByte * size.bytes + kPatiencePerSpan * size.spans;
+  const Duration usual = part.is_routed ? kUsualDelaysOfPatience * usual_delay_ : Duration();
+  return std::max<Duration>(kPatience * std::min<std::size_t>(part.tries, 4), usual) +
+         transfer * (1 << std::min<std::size_t>(part.tries - 1, 4));
 }
 
 void Reads::receive(Answer answer) {
@@ -89,30 +127,37 @@ void Reads::receive(Answer answer) {
     if (part.tries == 1) try_next_holder(part);
     return;
   }
-  const Rank reader = part.reader;
-  Pending& pending = pending_.at(reader);
-  for (std::size_t at = 0; at < part.places.size(); ++at) {
-    pending.found.answers[part.places[at]] = std::move(answer.answers->at(at));
+  if (part.is_routed) {
+    // An answer that waited for a fault to pass says little of the next.
+    const Duration delay = std::min(context_.now - part.began, kPatience + 2 * usual_delay_);
+    usual_delay_ += (delay - usual_delay_) / kAnswersRemembered;
   }
-  --pending.parts;
+  for (std::size_t at = 0; at < part.places.size(); ++at) {
+    const auto [reader, lookup] = part.places[at];
+    Pending& pending = pending_.at(reader);
+    pending.found.answers[lookup] = std::move(answer.answers->at(at));
+    --pending.missing;
+    finish_if_whole(reader);
+  }
   parts_.erase(found);
-  finish_if_whole(reader);
 }
 
 void Reads::finish_if_whole(Rank reader) {
   const auto pending = pending_.find(reader);
-  if (pending->second.parts > 0) return;
+  if (pending->second.missing > 0) return;
   context_.emit(effect::TellWorker{reader, std::move(pending->second.found)});
   pending_.erase(pending);
 }
 
 void Reads::chase() {
+  if (context_.now >= gathered_until_) send_gathered();
   for (auto& [ticket, part] : parts_) {
     if (context_.now >= part.due) try_next_holder(part);
   }
 }
 
 void Reads::forget_all() {
+  gathered_.clear();
   parts_.clear();
   pending_.clear();
 }

@@ -1,0 +1,76 @@
+#include "protocol/messages/router.hpp"
+
+#include <cmath>
+
+#include "protocol/context.hpp"
+
+namespace polder {
+namespace {
+
+// A relay doubles a letter's bytes and its hops, so it must save most of the messages to pay.
+constexpr std::size_t kDirectForEachColumn = 4;
+constexpr std::size_t kAlwaysDirect = 32;
+
+constexpr Duration kMemory = 60s;
+
+// A machine has two links for each column, and a message on each costs it up to 0.1 ms.
+constexpr Duration kBeatForEachColumn = 400us;
+
+std::size_t columns_for(std::size_t seats) {
+  return static_cast<std::size_t>(std::ceil(std::sqrt(seats)));
+}
+
+}  // namespace
+
+// Where the last row is too short, the row above stands in for it.
+std::array<Seat, 2> corners_between(Range<Seat> group, Seat from, Seat to) {
+  const std::size_t columns = columns_for(group.count);
+  const auto corner = [&](Seat in_row, Seat in_column) {
+    const std::size_t place =
+        group.offset(in_row) / columns * columns + group.offset(in_column) % columns;
+    return group.first + (place < group.count ? place : place - columns);
+  };
+  return {corner(from, to), corner(to, from)};
+}
+
+Duration bundle_beat(const Seating& seating) {
+  return kBeatForEachColumn * columns_for(seating.seats().count);
+}
+
+Router::Router(Context& context)
+    : context_(context),
+      most_direct_(context.settings.most_direct_seats.value_or(std::max(
+          kAlwaysDirect, kDirectForEachColumn * columns_for(context.seating.seats().count)))) {}
+
+void Router::note_traffic(Seat seat) {
+  if (forgetting_.allows(context_.now, kMemory)) recent_.clear();
+  if (!is_wide(recent_.size())) recent_.insert(seat);
+  if (is_wide(recent_.size())) scatters_until_ = context_.now + kMemory;
+}
+
+Contact Router::route(Seat from, Seat to, const Member& machine) {
+  const Seating& seating = context_.seating;
+  const Post& post = context_.post;
+  Contact contact(machine);
+  // The last resort is for a relay that hears the sender and cannot reach the receiver.
+  if (context_.now >= scatters_until_ || seating.pod_of(from) == seating.pod_of(to) ||
+      post.silence(machine.id) > context_.settings.cut_off / 8) {
+    return contact;
+  }
+  // Within their smallest group, so that they never wait for a crash outside it.
+  const Level level =
+      context_.settings.shape.level_between(seating.ranks(from).first, seating.ranks(to).first);
+  for (const Seat corner : corners_between(seating.group(level, from), from, to)) {
+    const Pod pod = seating.pod_of(corner);
+    if (!context_.directory.knows(pod) && !context_.roster->has(pod)) continue;
+    const Member& occupant = context_.roster->occupant(corner);
+    const Member& relay = occupant.id == context_.self.id || corner == to ? machine : occupant;
+    if (post.is_gone(relay.id)) continue;
+    if (!contact.via || post.silence(relay.id) < post.silence(contact.via->id))
+      contact.via = Contact(relay);
+    if (post.silence(relay.id) < kPatience) break;
+  }
+  return contact;
+}
+
+}  // namespace polder

@@ -1,0 +1,159 @@
+// Which way scattered letters take, and how they are bundled.
+#include "protocol/messages/router.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fixtures.hpp"
+#include "protocol/rounds/reads.hpp"
+
+namespace polder {
+namespace {
+
+TEST(Corners, LinkEachSeatToTwoForEachColumn) {
+  for (const auto [seats, columns] : {std::pair{5U, 3U}, {192U, 14U}, {225U, 15U}, {226U, 16U}}) {
+    const Range<Seat> group{Seat{7}, seats};
+    std::map<Seat, std::set<Seat>> links;
+    for (const Seat from : group) {
+      for (const Seat to : group) {
+        for (const Seat corner : corners_between(group, from, to)) {
+          ASSERT_TRUE(group.contains(corner));
+          for (const Seat end : {from, to}) {
+            links[end].insert(corner);
+            links[corner].insert(end);
+          }
+        }
+      }
+    }
+    // The last two rows have each other's too.
+    for (const auto& [seat, peers] : links) EXPECT_LE(peers.size(), 3 * columns);
+    EXPECT_LE(links[group.first].size(), 2 * columns);
+  }
+}
+
+// As m0, with two workers, in a grid whose rows are the pods: m0 to m2, m3 to m5 and m6 to m8.
+class Scattering : public testing::Test {
+ protected:
+  Scattering() {
+    const Save start{{}, {std::vector<Progress>(2)}};
+    Plan plan{.views = {view_of({0, 1, 2}), view_of({3, 4, 5}), view_of({6, 7, 8})},
+              .origins = {start, start, start}};
+    context_.directory.begin(plan);
+    context_.plan = plan;
+  }
+
+  void scatter() {
+    for (const Seat seat : {Seat{3}, Seat{4}, Seat{7}}) context_.router.note_traffic(seat);
+  }
+  Contact way_to(int number) {
+    return context_.router.route(Seat{0}, static_cast<Seat>(number), machine(number));
+  }
+  std::string first_hop_to(int number) {
+    const Contact way = way_to(number);
+    return way.via ? way.via->address.substr(0, 2) : "direct";
+  }
+
+  // By first hop.
+  std::map<std::string, std::vector<Letter>> take_bundled() {
+    context_.post.send_bundles();
+    std::map<std::string, std::vector<Letter>> letters;
+    for (const Effect& effect : std::exchange(context_.effects, {})) {
+      const auto* sent = std::get_if<effect::Transmit>(&effect);
+      const Letter outer = sent ? unseal(sent->frame) : Letter{};
+      const auto* bundle = std::get_if<Bundle>(&outer.message);
+      if (bundle == nullptr) continue;
+      const auto [inner, is_only_frame] = letters.try_emplace(sent->address.substr(0, 2));
+      EXPECT_TRUE(is_only_frame);
+      for (const Enclosure& one : bundle->letters)
+        inner->second.push_back(unseal({one.header, one.attachments}));
+    }
+    return letters;
+  }
+
+  Context context_{{.shape = Shape::parse("3x6"), .machines = 9, .most_direct_seats = 2},
+                   machine(0),
+                   {},
+                   heap()};
+};
+
+TEST_F(Scattering, IsRoutedOnlyWhileItLasts) {
+  for (const Seat seat : {Seat{3}, Seat{4}, Seat{4}}) context_.router.note_traffic(seat);
+  EXPECT_EQ(first_hop_to(4), "direct");
+  scatter();
+  EXPECT_EQ(first_hop_to(4), "m1");
+  EXPECT_EQ(first_hop_to(6), "m6");
+  EXPECT_EQ(first_hop_to(2), "direct");
+  context_.now += 2min;
+  context_.router.note_traffic(Seat{4});
+  EXPECT_EQ(first_hop_to(4), "direct");
+}
+
+TEST_F(Scattering, LeavesLargeLettersDirect) {
+  scatter();
+  context_.post.send(way_to(4), Pulse{}, Lane::kBulk);
+  EXPECT_EQ(std::get<effect::Transmit>(context_.effects.back()).address, machine(4).address);
+}
+
+TEST_F(Scattering, WaitsOnlyForAHopThatWasJustServed) {
+  scatter();
+  context_.post.send(way_to(4), Pulse{});
+  EXPECT_EQ(take_bundled()["m1"].size(), 1U);
+  for (const int number : {4, 5, 7}) context_.post.send(way_to(number), Pulse{});
+  EXPECT_EQ(take_bundled().count("m1"), 0U);
+  context_.now = context_.post.next_bundles_due().value();
+  EXPECT_EQ(take_bundled()["m1"].size(), 2U);
+  EXPECT_FALSE(context_.post.next_bundles_due());
+}
+
+TEST_F(Scattering, AvoidsASilentRelayUntilItSpeaks) {
+  scatter();
+  context_.post.ask(way_to(4), Pulse{});
+  take_bundled();
+  context_.now += kPatience;
+  EXPECT_EQ(first_hop_to(4), "m3");
+  context_.post.accept({.from = machine(1), .to = machine(0).id, .message = Pulse{}});
+  EXPECT_EQ(first_hop_to(4), "m1");
+}
+
+TEST_F(Scattering, GoesDirectInTheEndIfARelayAnswersAndPassesNothingOn) {
+  scatter();
+  const Time began = context_.now;
+  for (; first_hop_to(4) == "m1"; context_.now += kHeartbeat) {
+    ASSERT_LT(context_.now - began, context_.settings.cut_off / 2);
+    context_.post.ask(way_to(4), Pulse{});
+    take_bundled();
+    context_.post.accept({.from = machine(1), .to = machine(0).id, .message = Pulse{}});
+  }
+  EXPECT_EQ(first_hop_to(4), "direct");
+}
+
+TEST_F(Scattering, WideReadsOfAMachineShareTheirQueries) {
+  Reads reads(context_);
+  from_worker::Read read;
+  for (const Rank owner : {Rank{8}, Rank{10}, Rank{12}})
+    read.lookups.push_back({.owner = owner, .level = kJobLevel, .spans = {{0, 8}}});
+  reads.begin(Rank{0}, read);
+  EXPECT_TRUE(take_bundled().empty());
+  reads.begin(Rank{1}, read);
+  const auto sent = take_bundled();
+  ASSERT_EQ(sent.size(), 3U);
+
+  // Each lookup is answered with as many bytes as its owner's rank, and its reader's on top.
+  for (const auto& [hop, letters] : sent) {
+    ASSERT_EQ(letters.size(), 1U);
+    const auto& query = std::get<Query>(letters.front().message);
+    std::vector<Blob> answers;
+    for (const Lookup& lookup : query.lookups)
+      answers.push_back(to_blob(std::vector<std::byte>(index(lookup.owner) + answers.size())));
+    reads.receive({query.ticket, answers});
+  }
+  ASSERT_EQ(context_.effects.size(), 2U);
+  for (const Effect& effect : context_.effects) {
+    const auto& [rank, message] = std::get<effect::TellWorker>(effect);
+    const std::vector<Blob>& answers = std::get<to_worker::Found>(message).answers;
+    for (std::size_t at = 0; at < read.lookups.size(); ++at)
+      EXPECT_EQ(size_of(answers.at(at)), index(read.lookups[at].owner) + index(rank));
+  }
+}
+
+}  // namespace
+}  // namespace polder

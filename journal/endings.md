@@ -42,3 +42,16 @@ a root had been replaced. All three are gone, and a resume is promised at or aft
 The simulator now demands the last save in memory after a cut that lost nothing. Of 15,000 schedules from seed 10,000 that favoured
 cuts, power cuts and lost disks, four failed. Two were the check's fault: it looked in memory for a start that was still on disks. In
 two, the cut had got machines evicted alive, and they had left with their copies. [They now stay](evictions.md), and the check no longer excuses that.
+
+## What a halt wrote is no job save yet
+
+A resume named its start as the job save at once. What a halt wrote has two copies, both in one pod, so the loss of that pod would have
+lost a save that the status called safe. The same went for files that were whole but never counted, and for the status of a halted local
+job, which named whatever its disks had. The simulator took a run's start on trust. Without that trust, 28 of 600 schedules failed
+(from seed 1, favouring long cuts, power cuts and lost pods).
+
+| option | flaw |
+|---|---|
+| Never count the start, and take a new job save at once | That needs a job superstep, which may take an hour. Until then no pod could be called protected |
+| Treat the start as a line that is being stored | It may be no line, and would have to stay in memory until it is on three disks |
+| The root counts the start's files like any others (chosen) | One more mark: machines repair one save, while users are told of the one before |

@@ -63,11 +63,15 @@ void CopyCheck::begin(const Plan& plan) {
   require(saved_ >= job_save_ || !knows_the_job || !job_save_survives(),
           "the job resumed from superstep {}, although job save {} was reported", index(saved_),
           index(job_save_));
+  // The start of a run is no job save until it has all its copies, like any other.
+  const Superstep most = plan.job == job_ ? saved_ : Superstep{};
+  job_save_ = std::min(job_save_, most);
+  claimed_ = std::min(claimed_, most);
   job_ = plan.job;
   origins_ = plan.origins;
   origin_superstep_ = plan.superstep;
-  job_save_ = claimed_ = saved_;
-  recorded_.assign(Seating(world_.settings.shape, world_.settings.machines).seats().count, saved_);
+  recorded_.assign(Seating(world_.settings.shape, world_.settings.machines).seats().count,
+                   claimed_);
 }
 
 void CopyCheck::on_input(Agent& agent, Input& input) {

@@ -235,9 +235,10 @@ void Machine::Parts::begin(Plan plan) {
                             .committed = origin,
                             .storing = origin,
                             .job_save = origin,
+                            .secured = plan.job_save,
                             .printed = plan.printed,
                             .saved = origin,
-                            .recorded = origin});
+                            .recorded = plan.job_save});
   context_.directory.begin(plan);
   context_.plan = std::move(plan);
   spare_file_server_.emplace(context_, self_.files);
@@ -433,7 +434,7 @@ void Machine::Parts::end(Ending ending) {
     context_.emit(effect::Note{kind, ending.reason, {}, {{"job_save", index(ending.job_save)}}});
   }
   ending.job_save = std::max(ending.job_save, context_.decisions.named_by_a_halt());
-  context_.decisions.merge({.job_save = ending.job_save});
+  context_.decisions.merge({.job_save = ending.job_save, .secured = ending.job_save});
   ending_broadcast_.emplace(context_, ending);
   for (const Contact& spare : spare_contacts_.spares()) ending_broadcast_->tell(spare);
   if (!pod_member_) return;

@@ -372,7 +372,7 @@ DiskRecord PodMember::record() const {
 
 // The mark of what is printed moves with every round, so it is written only when it matters.
 void PodMember::keep_record() {
-  const bool due = context_.decisions.job_save != disk_recorder_.record()->job_save ||
+  const bool due = context_.decisions.secured != disk_recorder_.record()->job_save ||
                    (unrecorded_lines_ && recording_.allows(context_.now, kPatience));
   if (!due) return;
   unrecorded_lines_ = false;

@@ -83,10 +83,11 @@ TEST_F(Sighted, TheDisksDecideOnlyOnceTheAgentsHaveWrittenAll) {
   report_.left = true;
   report_.ending = {Outcome::kHalted, "why", Superstep{6}};
   write_report(machine_, report_);
-  EXPECT_EQ(status().job_save, Superstep{6}) << "the agent may still be writing";
+  EXPECT_LT(status().saved, Superstep{9}) << "the agent may still be writing";
 
   lock.reset();
-  EXPECT_EQ(status().job_save, Superstep{9});
+  EXPECT_EQ(status().saved, Superstep{9});
+  EXPECT_EQ(status().job_save, Superstep{6}) << "nobody has counted the copies of 9";
 }
 
 TEST_F(Sighted, TheNextRunsLockDoesNotReviveAReport) {
@@ -111,7 +112,7 @@ TEST_F(Sighted, TheCommandWaitsForTheFinalJobSave) {
   });
   testing::internal::CaptureStdout();
   show_status(job_, true);
-  EXPECT_EQ(nlohmann::json::parse(testing::internal::GetCapturedStdout()).at("saved"), 9);
+  EXPECT_EQ(nlohmann::json::parse(testing::internal::GetCapturedStdout()).at("saved_in_memory"), 9);
 }
 
 TEST_F(Sighted, AKilledAgentIsGoneBeforeItsLockIs) {

@@ -1,6 +1,7 @@
 """What cannot be repaired ends at the last job save, and the same command goes on from there."""
 
 import contextlib
+import re
 import shutil
 import signal
 import subprocess
@@ -26,9 +27,10 @@ SAVING = "--save-every job=10 --cut-off-after 5"
 
 
 def resume(mixer, job, saved, **how):
+    origin = job.status()["saved_in_memory"]
     resumed = job.again()
     mixer.finish(resumed, earlier=job.stdout, **how)
-    assert resumed.status()["resumed_from"] == saved
+    assert resumed.status()["resumed_from"] == origin >= saved
 
 
 @pytest.mark.parametrize("lose", [crash, vanish])
@@ -58,7 +60,7 @@ def test_a_halt_names_only_what_the_disks_still_have(start_mixer, tmp_path, spar
     resumed = job.again()
     origin = wait_until_whole(resumed)["resumed_from"]
     if archived:
-        assert origin >= 10 and last_line.endswith(f"job save at superstep {origin}")
+        assert origin >= 10 and re.search(r"superstep (\d+)", last_line)[1] == str(origin)
     else:
         assert origin is None and "superstep" not in last_line
         assert "nothing can be resumed. The same command starts from the beginning" in last_line
@@ -93,6 +95,28 @@ def test_a_pod_that_is_down_to_one_machine_halts_if_no_spare_comes(start_mixer):
     saved = wait_for_halt(job)
     assert "no spare came" in job.stderr
     resume(mixer, job, saved)
+
+
+def test_what_a_halt_wrote_is_a_job_save_only_once_it_has_third_copies(start_mixer):
+    options = "--save-every job=100000 --save-every pod=1 --cut-off-after 5 --no-respawn"
+    mixer, job = start_mixer("2x3", options)
+    job.wait_for(lambda now: now["pods"] and now["superstep"] >= 3)
+    first, second, _ = members(wait_until_whole(job), 1)
+    crash([first])
+    wait_until_protected(job, without=[first])
+    crash([second])
+    assert job.finish().status == HALTED
+    assert job.status()["saved"] == 0
+    origin = job.status()["saved_in_memory"]
+    assert origin > 0
+
+    resumed = job.again()
+    machines = members(wait_until_whole(resumed, saved=origin), 1)
+    resumed.kill()
+    wipe(machines)
+    last = job.again()
+    mixer.finish(last, earlier=job.stdout + resumed.stdout, printer_lost=True)
+    assert last.status()["resumed_from"] == origin
 
 
 def test_a_second_silent_crash_is_not_waited_for_if_disks_have_the_save(start_mixer):

@@ -360,7 +360,7 @@ class UnrecordedSave : public OneMachine {
   void write_copies(Superstep recorded_before) {
     join(0);
     for (const int mate : {1, 2}) report(mate, 0);
-    hear(3, Bulletin{{}, {.job_save = kSave, .recorded = recorded_before}});
+    hear(3, Bulletin{{}, {.job_save = kSave, .secured = kSave, .recorded = recorded_before}});
     record_ = did<effect::WriteRecord>().value().record;
   }
 
@@ -413,7 +413,7 @@ TEST_F(UnrecordedSave, IsNamedByAHaltOnlyIfEveryRecordNamesAnEarlierOne) {
 TEST_F(OneMachine, StrikesItsOldSeatAsASpareOnceThereIsANewerJobSave) {
   join(kSpare, DiskRecord{kJob, 1, {}, {Seat{4}}});
   EXPECT_FALSE(did<effect::WriteRecord>());
-  hear(0, Bulletin{{}, {.job_save = Superstep{8}}});
+  hear(0, Bulletin{{}, {.job_save = Superstep{8}, .secured = Superstep{8}}});
   const DiskRecord record = did<effect::WriteRecord>().value().record;
   EXPECT_EQ(std::tuple(record.run, record.seats.size(), record.job_save),
             std::tuple(2, 0, Superstep{8}));

@@ -209,6 +209,7 @@ void account_for_disks(JobStatus& job, const fs::path& directory) {
   check_against_disks(halt, directory, seen->report.archive_folder, seen->report.shape,
                       seen->report.seats);
   job.job_save = halt.job_save;
+  job.saved = std::max(halt.in_memory, halt.job_save);
   if (job.ending) job.ending = halt;
 }
 

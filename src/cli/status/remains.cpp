@@ -38,7 +38,13 @@ void check_against_disks(Ending& halt, const std::filesystem::path& directory,
   halt.remains = !origin                              ? Remains::kParts
                  : was_saved && origin == Superstep{} ? Remains::kNothing
                                                       : Remains::kSave;
-  halt.job_save = halt.in_memory = origin.value_or(Superstep{});
+  // What is whole beyond the records has had no third copies.
+  Superstep recorded{};
+  for (const Volunteer& disk : disks) {
+    if (disk.record) recorded = std::max(recorded, disk.record->job_save);
+  }
+  halt.in_memory = origin.value_or(Superstep{});
+  halt.job_save = std::min(recorded, halt.in_memory);
 }
 
 }  // namespace polder

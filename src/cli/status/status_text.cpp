@@ -82,8 +82,11 @@ std::string describe(const Ending& ending) {
   if (ending.in_memory > ending.job_save) {
     return fmt::format(
         "halted: {}. The same command resumes from superstep {} or later. If a pod has lost its "
-        "disks, it resumes from the job save at superstep {}",
-        ending.reason, index(ending.in_memory), index(ending.job_save));
+        "disks, it {}",
+        ending.reason, index(ending.in_memory),
+        ending.job_save == Superstep{}
+            ? "starts again"
+            : fmt::format("resumes from the job save at superstep {}", index(ending.job_save)));
   }
   if (ending.job_save == Superstep{}) {
     return fmt::format("halted: {}. There is no job save yet, so the same command starts again",

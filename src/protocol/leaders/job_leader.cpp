@@ -124,10 +124,10 @@ void JobLeader::complete_job_save() {
     const Condition& condition = pod.standing.condition;
     return condition.stored == line && condition.placement == context_.roster->placement(pod.pod);
   };
-  if (context_.directory.knows_all() && line > decisions_.job_save && line <= decisions_.saved &&
+  if (context_.directory.knows_all() && line > decisions_.secured && line <= decisions_.saved &&
       std::ranges::all_of(pod_summaries_.summaries(), has_stored)) {
-    decisions_.job_save = line;
-    stored_ = storing_since_;
+    if (line > decisions_.job_save) stored_ = storing_since_;
+    decisions_.job_save = decisions_.secured = line;
   }
   if (context_.save_interval(kJobLevel) > 0 && (line == decisions_.job_save || was_missed(line))) {
     decisions_.storing = std::max(line, decisions_.committed);
@@ -136,7 +136,7 @@ void JobLeader::complete_job_save() {
 
 // Any of these disks then keeps a resume from starting anew, whatever files it finds.
 void JobLeader::announce_job_save() {
-  Superstep line = decisions_.job_save;
+  Superstep line = decisions_.secured;
   for (const Summary& pod : pod_summaries_.summaries()) {
     line = std::min(line, pod.standing.condition.recorded);
   }

@@ -5,7 +5,7 @@ namespace polder {
 DiskRecord DiskRecorder::draft() const {
   const Plan& plan = *context_.plan;
   const JobDecisions& decisions = context_.decisions;
-  return {plan.job, plan.run, plan.fingerprint, {}, decisions.job_save, decisions.printed};
+  return {plan.job, plan.run, plan.fingerprint, {}, decisions.secured, decisions.printed};
 }
 
 Superstep DiskRecorder::recorded() const {

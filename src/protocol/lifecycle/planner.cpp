@@ -247,6 +247,7 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
   plan.job = last.job;
   plan.printed = last.printed;
   plan.superstep = origins->superstep();
+  plan.job_save = std::min(last.job_save, plan.superstep);
   plan.origin_run = origins->run;
   plan.origins = std::move(origins->saves);
   plan.origin_holders = std::move(origins->holders);

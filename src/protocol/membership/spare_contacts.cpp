@@ -16,7 +16,7 @@ void SpareContacts::receive(const Contact& from, const StandingBy& word) {
 // A spare that is cut off names the job save too.
 void SpareContacts::tell_of_job_save() {
   const JobDecisions& decisions = context_.decisions;
-  const std::pair news(decisions.job_save, decisions.recorded);
+  const std::pair news(decisions.secured, decisions.recorded);
   if (std::exchange(told_, news) == news) return;
   for (const Contact& spare : spares()) context_.post.send(spare, Bulletin{{}, decisions});
 }

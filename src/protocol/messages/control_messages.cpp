@@ -9,6 +9,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   committed = std::max(committed, other.committed);
   storing = std::max(storing, other.storing);
   job_save = std::max(job_save, other.job_save);
+  secured = std::max(secured, other.secured);
   printed = std::max(printed, other.printed);
   stopping = stopping || other.stopping;
   saved = std::max(saved, other.saved);

@@ -20,7 +20,8 @@ struct JobDecisions {
   Naming next_line;
   Superstep committed{};  // no pod will need what was sent before this line
   Superstep storing{};    // this line is to become a job save
-  Superstep job_save{};   // all its copies are synced
+  Superstep job_save{};   // the disks have it, and keep it whole. At first, the start of the run
+  Superstep secured{};    // the newest of those that has had all its copies synced
   Round printed{};
   bool stopping = false;
   Superstep saved{};  // the line that users are told of: every machine knows that it is committed
@@ -40,11 +41,11 @@ struct JobDecisions {
 
   // A halt cannot wait for the records, and the save before may be deleted by then. It names none
   // while a disk could still take the job for one that was never saved.
-  Superstep named_by_a_halt() const { return recorded > Superstep{} ? job_save : Superstep{}; }
+  Superstep named_by_a_halt() const { return recorded > Superstep{} ? secured : Superstep{}; }
 
   bool operator==(const JobDecisions&) const = default;
-  POLDER_FIELDS(next_line, committed, storing, job_save, printed, stopping, saved, recorded,
-                observes, shared)
+  POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
+                recorded, observes, shared)
 };
 
 // The slowest and the fastest of some workers.

@@ -154,9 +154,10 @@ struct Plan {
   std::vector<Save> origins;   // by pod: the save that it resumes from, or the program's start
   std::map<Seat, std::vector<Member>> origin_holders;
   Round printed{};
-  Superstep superstep{};         // of the origins, the earliest. Together they are that job save
+  Superstep superstep{};         // of the origins, the earliest
+  Superstep job_save{};          // the last that had all its copies. The origins may have only one
   std::uint64_t origin_run = 0;  // as in their files
-  POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep,
+  POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep, job_save,
                 origin_run)
 };
 

@@ -374,7 +374,7 @@ void ImageStore::drop_unneeded(const Orders::Standing& orders) {
                 [&](const auto& entry) { return context_.now - entry.second.renewed > 1s; });
 
   const Superstep job_save = context_.decisions.job_save;
-  if (job_save == context_.plan->superstep) return;  // that may not have its third copies yet
+  if (job_save == context_.plan->superstep) return;  // a changed program needs the last line
   std::erase_if(files_, [&](const auto& entry) {
     const bool old = job_superstep(entry.second.name.save) < job_save;
     if (old) context_.emit(effect::DeleteFile{entry.second.name});

@@ -67,9 +67,9 @@ std::string text(const Orders& orders) {
     return fmt::format("{}/{}/{}", index(at.floor), index(at.horizon), index(at.permit));
   };
   return fmt::format(
-      "view {} start {} base {} stock {} save at {} park {} floor/horizon/permit {} {}",
+      "view {} start {} base {} stock {} copied {} save at {} park {} floor/horizon/permit {} {}",
       index(standing.view), standing.start ? text(*standing.start) : "none", text(standing.base),
-      list(standing.stock, [](auto& s) { return text(s.save); }),
+      list(standing.stock, [](auto& s) { return text(s.save); }), standing.copied,
       standing.save_at ? text(*standing.save_at) : "none",
       list(standing.park_at, [](SavePoint at) { return text(at); }), list(orders.limits, limits),
       text(orders.decisions));

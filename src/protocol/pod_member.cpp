@@ -140,10 +140,8 @@ void PodMember::obey(Orders orders) {
   if (!orders.standing.start) return;
   context_.stirred = context_.stirred || orders.standing != orders_.standing;
   orders_ = std::move(orders);
-  if (!std::exchange(term_->has_orders, true)) {
-    image_store_.drop_torn(orders_.standing);
-    promised_saves_.note_first_orders(orders_.standing);
-  }
+  is_newcomer_ = false;
+  if (!std::exchange(term_->has_orders, true)) image_store_.drop_torn(orders_.standing);
   for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.obey(orders_);
   observations_.trim(orders_.standing.base, orders_.standing.copies_whole);
   for (const Level level : context_.settings.shape.levels()) {
@@ -293,6 +291,9 @@ void PodMember::report() {
                              image_store_.holdings(orders_.standing.base)}};
   Report::Standing& standing = report.standing;
   standing.base = orders_.standing.base;
+  standing.copied = orders_.standing.copied;
+  standing.is_newcomer = is_newcomer_;
+  standing.committed = context_.decisions.committed;
   standing.has_handed_on = term_->reported.has_handed_on ||
                            (publication_store_.has_handed_on() && observations_.is_whole());
   for (const auto& [seat, seat_workers] : workers_by_seat_) {
@@ -305,7 +306,6 @@ void PodMember::report() {
   if (!term_->heartbeat.allows(context_.now, period) && standing == term_->reported) return;
   term_->reported = standing;
 
-  report.vouched = promised_saves_.vouch();
   report.waits =
       std::ranges::all_of(workers_by_seat_, [](const auto& entry) { return entry.second.waits(); });
   report.decisions = context_.decisions;
@@ -349,8 +349,7 @@ void PodMember::change_view_if_needed() {
   if (term_->failure_detector.suspects_anybody()) view_changer.scout(kHeartbeat);
   if (term_->casualty) return view_changer.propose(*term_->casualty, base);
   if (!term_->leader) return;
-  if (term_->leader->must_jump_ahead() || term_->leader->has_lost_its_start())
-    return view_changer.propose({}, base);
+  if (term_->leader->needs_another_start()) return view_changer.propose({}, base);
   term_->rank_mover->think(base, printer_.is_idle());
 }
 

@@ -15,7 +15,6 @@
 #include "protocol/rounds/seat_workers.hpp"
 #include "protocol/saves/copy_receiver.hpp"
 #include "protocol/saves/image_store.hpp"
-#include "protocol/saves/promised_saves.hpp"
 
 namespace polder {
 
@@ -100,7 +99,6 @@ class PodMember {
   Printer printer_{context_};
   Observations observations_{context_, pod_};
   ImageStore image_store_;
-  PromisedSaves promised_saves_{image_store_, view().number > ViewNumber{}};
   PodSummaries pod_summaries_{context_, pod_};
   std::map<Seat, SeatWorkers> workers_by_seat_;
   std::optional<Term> term_;
@@ -109,6 +107,7 @@ class PodMember {
   Orders orders_;  // the last that came, which may be of an earlier view
   CopyReceiver copy_receiver_{context_,     copier_,          publication_store_, log_spiller_,
                               image_store_, workers_by_seat_, orders_.standing};
+  bool is_newcomer_ = view().number > ViewNumber{};  // until its first orders
   bool draining_ = false;
   bool unrecorded_lines_ = false;
   Throttle recording_;

@@ -37,7 +37,7 @@ Status status_of(const Context& context, const PodMember* pod_member) {
                             (next.standing.condition.files_whole && is_current(next)));
     const Position position =
         summary.pod == status.pod ? pod_member->position() : summary.spread.slowest;
-    status.pods[index(summary.pod)] = {view, position, standing.saved,
+    status.pods[index(summary.pod)] = {view, position, standing.base.position,
                                        !recovering && standing.copies_whole && has_files,
                                        recovering};
   }

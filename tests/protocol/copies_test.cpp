@@ -25,6 +25,11 @@ class Copies : public testing::Test {
   ImageStore image_store_{context_, copier_, std::nullopt, {}};
 };
 
+using Copied = std::optional<std::set<std::uint64_t>>;
+const Copied kNewcomer;
+const Copied kNone{std::in_place};
+const Copied kLine{{ordinal(save_at(kJobLevel, 3))}};
+
 // As m9, a spare that leads a pod in which m1 and m2 are left of the old members.
 class NewLeader : public testing::Test {
  protected:
@@ -40,22 +45,24 @@ class NewLeader : public testing::Test {
     leader_.emplace(context_, pod_summaries_.emplace(context_, Pod{0}), Pod{0});
   }
 
-  void report(int from, const Save& base, std::vector<Holding> images, std::uint64_t vouched) {
+  void report(int from, const Save& base, std::vector<Holding> images, const Copied& copied) {
     context_.post.accept({machine(from), machine(9).id});
-    leader_->receive(machine(from).id,
-                     {.standing = {.view = ViewNumber{1}, .images = images, .base = base},
-                      .floors = std::vector<Round>(2),
-                      .logged = std::vector<Round>(2),
-                      .vouched = vouched});
+    leader_->receive(machine(from).id, {.standing = {.view = ViewNumber{1},
+                                                     .images = images,
+                                                     .base = base,
+                                                     .copied = copied.value_or(*kNone),
+                                                     .is_newcomer = !copied},
+                                        .floors = std::vector<Round>(2),
+                                        .logged = std::vector<Round>(2)});
     leader_->think();
   }
   // They lack the last seat's image of the line.
-  void report_all(const Save& base, std::uint64_t vouched) {
-    report(9, start_, {}, kAnySave);
-    report(2, start_, {}, kAnySave);
-    report(1, base, {{Seat{0}, line_}, {Seat{1}, line_}}, vouched);
+  void report_all(const Save& base, const Copied& copied) {
+    report(9, start_, {}, kNewcomer);
+    report(2, start_, {}, kNewcomer);
+    report(1, base, {{Seat{0}, line_}, {Seat{1}, line_}}, copied);
   }
-  void wake(int number) { report(number, start_, {{Seat{1}, line_}, {Seat{2}, line_}}, 3); }
+  void wake(int number) { report(number, start_, {{Seat{1}, line_}, {Seat{2}, line_}}, kLine); }
 
   const Save start_ = save_at(kJobLevel, 0);
   const Save line_ = save_at(kJobLevel, 3);
@@ -64,9 +71,9 @@ class NewLeader : public testing::Test {
   std::optional<PodLeader> leader_;
 };
 
-TEST_F(NewLeader, WaitsForALeaverThatMayHaveTheRestOfAPromisedSave) {
+TEST_F(NewLeader, WaitsForALeaverThatMayHaveTheRestOfACopiedSave) {
   begin(machine(5), {machine(0)});
-  report_all(start_, 3);
+  report_all(start_, kLine);
   EXPECT_FALSE(leader_->is_running());
   wake(5);
   EXPECT_EQ(pod_summaries_->own().spread.slowest, line_.position);
@@ -74,7 +81,7 @@ TEST_F(NewLeader, WaitsForALeaverThatMayHaveTheRestOfAPromisedSave) {
 
 TEST_F(NewLeader, WaitsForEvictedMachinesThatHaveTheRestOfItsBase) {
   begin({}, {machine(5), machine(0)});
-  report_all(line_, 3);
+  report_all(line_, kLine);
   EXPECT_FALSE(leader_->is_running());
   wake(5);
   EXPECT_EQ(pod_summaries_->own().spread.slowest, line_.position);
@@ -84,38 +91,58 @@ TEST_F(NewLeader, ChoosesAgainIfItsStartGoesWithAFormerMember) {
   begin({}, {machine(5), machine(0)});
   context_.decisions.committed = {};
   const Save own = detached(line_);
-  report(5, start_, {{Seat{2}, own}}, 0);
-  for (const int number : {9, 2}) report(number, start_, {}, kAnySave);
-  report(1, start_, {{Seat{0}, own}, {Seat{1}, own}}, 0);
+  report(5, start_, {{Seat{2}, own}}, kNone);
+  for (const int number : {9, 2}) report(number, start_, {}, kNewcomer);
+  report(1, start_, {{Seat{0}, own}, {Seat{1}, own}}, kNone);
   EXPECT_EQ(pod_summaries_->own().spread.slowest, own.position);
-  EXPECT_FALSE(leader_->has_lost_its_start());
+  EXPECT_FALSE(leader_->needs_another_start());
   context_.post.mark_gone(machine(5).id);
   leader_->think();
-  EXPECT_TRUE(leader_->has_lost_its_start());
+  EXPECT_TRUE(leader_->needs_another_start());
 }
 
 TEST_F(NewLeader, WaitsIfNobodyThatItHearsCanRuleOutASaveThatTheyKnowNothingOf) {
   begin({}, {machine(5), machine(0)});
-  for (const int number : {9, 1, 2}) report(number, start_, {}, kAnySave);
+  for (const int number : {9, 1, 2}) report(number, start_, {}, kNewcomer);
   EXPECT_FALSE(leader_->is_running());
 }
 
-TEST_F(NewLeader, DoesNotWaitForASaveThatWasNeverPromised) {
+TEST_F(NewLeader, DoesNotWaitForASaveThatNeverHadItsCopies) {
   begin(machine(5), {machine(0)});
-  report_all(start_, 0);
+  report_all(start_, kNone);
   EXPECT_TRUE(leader_->is_running());
 }
 
-TEST_F(NewLeader, NeverWaitsAfterASingleCrash) {
+// So a single crash, which leaves every copied save whole, is never waited out.
+TEST_F(NewLeader, DoesNotWaitForACopiedSaveThatIsWhole) {
   begin({}, {machine(0)});
-  report_all(start_, 3);
+  report(2, start_, {{Seat{2}, line_}}, kLine);
+  report(9, start_, {}, kNewcomer);
+  report(1, start_, {{Seat{0}, line_}, {Seat{1}, line_}}, kLine);
   EXPECT_TRUE(leader_->is_running());
+}
+
+TEST_F(NewLeader, CountsASaveOnlyOnceEveryMemberKnowsThatItWasCopied) {
+  begin({}, {machine(0)});
+  context_.decisions.committed = {};
+  const Save own = detached(line_);
+  const auto hold = [&](int number, int seat, const Copied& copied) {
+    report(number, start_,
+           {{static_cast<Seat>(seat), own}, {static_cast<Seat>((seat + 2) % 3), own}}, copied);
+  };
+  const std::map<int, int> seats{{9, 0}, {1, 1}, {2, 2}};
+  for (const auto& [number, seat] : seats) hold(number, seat, kNone);
+  for (const auto& [number, seat] : seats) {
+    EXPECT_EQ(pod_summaries_->own().standing.base, start_);
+    hold(number, seat, Copied{{ordinal(own)}});
+  }
+  EXPECT_EQ(pod_summaries_->own().standing.base, own);
 }
 
 TEST_F(NewLeader, DoesNotWaitForAJobSave) {
   begin({}, {machine(5), machine(0)});
   context_.decisions.job_save = line_.point.superstep;
-  report_all(line_, 3);
+  report_all(line_, kLine);
   EXPECT_TRUE(leader_->is_running());
 }
 
@@ -125,13 +152,13 @@ TEST_F(NewLeader, HaltsAtOnceIfThoseWithTheRestOfItsBaseAreGone) {
     context_.post.send(machine(number), Pulse{});
     context_.post.mark_gone(machine(number).id);
   }
-  report_all(line_, 3);
+  report_all(line_, kLine);
   EXPECT_EQ(context_.verdict.value().outcome, Outcome::kHalted);
 }
 
 TEST_F(NewLeader, HaltsWithinTheCutOffIfTheyStaySilent) {
   begin({}, {machine(5), machine(0)});
-  report_all(line_, 3);
+  report_all(line_, kLine);
   context_.now += context_.settings.cut_off / 2;
   leader_->think();
   EXPECT_FALSE(context_.verdict);

@@ -23,6 +23,12 @@ PodView numbered(std::uint32_t number, PodView view) {
   return view;
 }
 
+// Those of the second or third machine of a pod.
+std::vector<Holding> images_of(int place, int first_seat, const Save& save) {
+  const int own = first_seat + place;
+  return {{static_cast<Seat>(own - 1), save}, {static_cast<Seat>(own), save}};
+}
+
 class OneMachine : public testing::Test {
  protected:
   void boot(int number, std::optional<DiskRecord> record = {}) {
@@ -62,22 +68,22 @@ class OneMachine : public testing::Test {
     if (!report.standing.images.empty()) {
       const Position& position = report.standing.images.front().save.position;
       report.spread = {position, position};
-      report.vouched = position.ordinal();
+      report.standing.copied = {position.ordinal()};
     }
     hear(from, std::move(report));
   }
 
   // As the leader of the pod whose first seat it has. The whole pod saves a line.
   void save_line(int first, const Save& line, bool gets_its_copy) {
-    const auto seat = [&](int place) { return static_cast<Seat>(first + place); };
     for (const int place : {1, 2}) report(first + place, 0);
     take(
         input::WorkerSaid{static_cast<Rank>(first), from_worker::Saved{line.point, line.position}});
     for (const int place : {1, 2}) {
-      report(first + place, 0, {{seat(place - 1), line}, {seat(place), line}});
+      report(first + place, 0, images_of(place, first, line));
     }
     if (gets_its_copy)
-      hear(first + 2, Offer{Item::image(seat(2), line.point), encode(Image{line}).header});
+      hear(first + 2, Offer{Item::image(static_cast<Seat>(first + 2), line.point),
+                            encode(Image{line}).header});
   }
 
   std::optional<std::string> proposed_ending() const {
@@ -299,9 +305,7 @@ class StaleVote : public OneMachine {
   Summary vote() const {
     return {.pod = Pod{1},
             .edition = {ViewNumber{0}, 1},
-            .standing = {.base = save_at(kJobLevel, 0),
-                         .saved = save_at(kJobLevel, 0).position,
-                         .lines = {line_}},
+            .standing = {.base = save_at(kJobLevel, 0), .lines = {line_}},
             .spread = {line_.position, line_.position},
             .reach = line_.position,
             .floors = std::vector<Round>(2)};
@@ -337,7 +341,11 @@ TEST_F(StaleVote, IsReportedOnlyOnceEveryMachineKnowsThatItCounts) {
   for (const int mate : {1, 2}) {
     EXPECT_EQ(machine_->status().pods[0].saved.ordinal(), 0);
     const std::vector<Round> rounds(2);
-    hear(mate, Report{{.running = true, .base = line_},
+    hear(mate, Report{{.running = true,
+                       .images = images_of(mate, 0, line_),
+                       .base = save_at(kJobLevel, 0),
+                       .copied = {ordinal(line_)},
+                       .committed = line_.point.superstep},
                       Spread{line_.position, line_.position},
                       rounds,
                       rounds});
@@ -347,7 +355,7 @@ TEST_F(StaleVote, IsReportedOnlyOnceEveryMachineKnowsThatItCounts) {
 
   Summary other = vote();
   other.edition.second = 2;
-  other.standing = {.base = line_, .saved = line_.position};
+  other.standing = {.base = line_};
   hear(3, Bulletin{{other}});
   EXPECT_EQ(machine_->status().saved, line_.point.superstep);
 }
@@ -378,7 +386,7 @@ class UnrecordedSave : public OneMachine {
     }
     hear(3, Bulletin{{{.pod = Pod{1},
                        .edition = {ViewNumber{0}, 1},
-                       .standing = {.base = start, .saved = start.position, .condition = condition},
+                       .standing = {.base = start, .condition = condition},
                        .spread = spread,
                        .reach = start.position,
                        .floors = rounds}}});

@@ -108,11 +108,10 @@ void JobLeader::commit_lines() {
   }
 }
 
-// A commit may die with this root, or with a leader, and then pods start from before the line.
 void JobLeader::announce_line() {
   Superstep line = decisions_.committed;
   for (const Summary& pod : pod_summaries_.summaries()) {
-    line = std::min(line, pod.standing.saved[kJobLevel].superstep);
+    line = std::min(line, job_superstep(pod.standing.base));
   }
   decisions_.saved = std::max(decisions_.saved, line);
 }
@@ -180,6 +179,7 @@ void JobLeader::name_line() {
   };
   if (named <= decisions_.committed) {
     save_point_picker_.note_hit();
+    if (decisions_.saved < named) return;  // some pod still has the save before
     const bool storing = decisions_.storing > decisions_.job_save;
     if (stop_after_ && storing && !was_missed(decisions_.storing) && !full) return;
     if (!is_line_due() && !hurry) return;

@@ -1,7 +1,5 @@
 #include "protocol/leaders/member_reports.hpp"
 
-#include <algorithm>
-
 namespace polder {
 
 void MemberReports::receive(MachineId from, Report report) {
@@ -28,11 +26,12 @@ std::map<std::uint64_t, Stock> MemberReports::holdings(const Save& base) const {
   return found;
 }
 
-// A promise takes every member's word, so any one of them can rule it out.
-std::uint64_t MemberReports::vouched() const {
-  std::uint64_t vouched = kAnySave;
-  for (const auto& [id, report] : reports_) vouched = std::min(vouched, report.vouched);
-  return vouched;
+std::set<std::uint64_t> MemberReports::copied() const {
+  std::set<std::uint64_t> copied;
+  for (const auto& [id, report] : reports_) {
+    copied.insert(report.standing.copied.begin(), report.standing.copied.end());
+  }
+  return copied;
 }
 
 Burden MemberReports::burden() const {

@@ -1,6 +1,8 @@
 // The latest reports of a pod's members in one view, and what they add up to.
 #pragma once
 
+#include <algorithm>
+
 #include "protocol/context.hpp"
 
 namespace polder {
@@ -16,10 +18,14 @@ class MemberReports {
   const std::map<MachineId, Report>& reports() const { return reports_; }
   const Report& of(const Member& machine) const { return reports_.at(machine.id); }
   bool is_complete() const;
+  // Of the seated machines, once it is complete.
+  bool all(const auto& predicate) const {
+    return std::ranges::all_of(machines_, [&](const Member& m) { return predicate(of(m)); });
+  }
 
   // The saves that a pod with that base must keep, by ordinal, whole or not.
   std::map<std::uint64_t, Stock> holdings(const Save& base) const;
-  std::uint64_t vouched() const;
+  std::set<std::uint64_t> copied() const;  // by the word of any
 
   Burden burden() const;
   bool do_all_wait() const;

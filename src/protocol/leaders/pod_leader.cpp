@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <ranges>
 
 namespace polder {
 
@@ -25,9 +24,8 @@ PodLeader::PodLeader(Context& context, PodSummaries& pod_summaries, Pod pod)
       pod_(pod),
       view_(context.roster->view(pod)),
       machines_(machines_of(view_)),
-      orders_{.view = view_.number, .base = view_.base.value_or(context.directory.origin(pod))},
+      orders_{.view = view_.number},
       limits_(context.settings.shape.depth()),
-      saved_(orders_.base.position),
       order_sender_(context, pod_summaries, pod, view_) {}
 
 void PodLeader::receive(MachineId from, Report report) {
@@ -37,11 +35,15 @@ void PodLeader::receive(MachineId from, Report report) {
 }
 
 void PodLeader::think() {
-  take_stock();
+  // Nobody watches a former member, so its copies count only while it speaks.
+  for (const Member& former : former_members(view_)) {
+    if (!context_.post.heard_within(former.id, context_.settings.dead_after))
+      member_reports_.forget(former.id);
+  }
+  arbiter_.take_stock();
   if (!member_reports_.is_complete()) {
     Summary summary = pod_summaries_.own();
-    summary.standing = {
-        .base = summary.standing.base, .saved = saved_, .condition = {.files_whole = false}};
+    summary.standing = {.base = orders_.base, .condition = {.files_whole = false}};
     return pod_summaries_.publish(std::move(summary));
   }
   if (alone_.held(context_.now, is_stranded(context_, view_)) > context_.settings.cut_off) {
@@ -66,96 +68,25 @@ void PodLeader::think() {
 
   if (context_.settings.protect) {
     measure_save_cost();
-    advance_base();
-    announce_save();
+    count_saves();
     if (is_running()) scheduler_.think(member_reports_.burden());
   }
   summarize();
   check_logs_remain();
 }
 
-void PodLeader::take_stock() {
-  // Nobody watches a former member, so its copies count only while it speaks.
-  for (const Member& former : former_members(view_)) {
-    if (!context_.post.heard_within(former.id, context_.settings.dead_after))
-      member_reports_.forget(former.id);
-  }
-  for (const auto& [id, report] : member_reports_.reports()) {
-    const Save& base = report.standing.base;
-    if (ordinal(base) > ordinal(orders_.base)) orders_.base = base;
-  }
-  orders_.stock.clear();
-  for (auto& [order, stock] : member_reports_.holdings(orders_.base)) {
-    stock.was_promised = promised_.contains(order);
-    if (stock.holders.size() == context_.seating.seats(pod_).count) {
-      orders_.stock.push_back(std::move(stock));
-    }
-  }
-}
-
-bool PodLeader::is_with_its_holders(const Stock& stock) const {
-  return std::ranges::all_of(stock.holders, [&](const auto& entry) {
-    return std::ranges::all_of(context_.roster->holders(entry.first),
-                               [&](const Member& m) { return entry.second.contains(m.id); });
-  });
-}
-
-bool PodLeader::has_its_copies(const Stock& stock) const {
-  return !is_stranded(context_, view_) && is_with_its_holders(stock);
-}
-
-bool PodLeader::has_reached(const Save& save) const {
-  return save.position.ordinal() <= spread_.slowest.ordinal();
-}
-
 void PodLeader::halt(const std::string& why) {
   context_.conclude(Outcome::kHalted, fmt::format("pod {} {}", index(pod_), why));
 }
 
-std::optional<Save> PodLeader::newest_start() const {
-  // A job save, like the program's start, can be had without being in memory.
-  std::optional<Save> start;
-  const Save& base = orders_.base;
-  if (context_.is_job_save(base, pod_)) start = base;
-  for (const Stock& stock : orders_.stock) {
-    const bool counts =
-        !is_line(stock.save) || stock.save.point.superstep <= context_.decisions.committed;
-    if (counts && ordinal(stock.save) >= ordinal(base)) start = stock.save;
-  }
-  return start;
-}
-
-// The first orders drop every save that is not whole, so this is the one wait for a lost copy.
-Duration PodLeader::patience_with(const std::optional<Save>& start) const {
-  const std::uint64_t newest = std::max(
-      ordinal(orders_.base), orders_.stock.empty() ? 0 : ordinal(orders_.stock.back().save));
-  const std::vector<Member> former = former_members(view_);
-  const auto may_wake = [&](const Member& member) {
-    return !context_.post.is_gone(member.id) && !member_reports_.reports().contains(member.id);
-  };
-  // A promised save had two copies, so one former member cannot have taken it along.
-  const bool may_lack_a_save = !start || (former.size() > 1 && member_reports_.vouched() > newest);
-  // What is left of the cut-off time is for the news of a halt.
-  if (may_lack_a_save && std::ranges::any_of(former, may_wake))
-    return context_.settings.cut_off * 3 / 4;
-  // A whole line may count already, with the news still on its way to a new leader.
-  return !start && newest > ordinal(orders_.base) ? context_.settings.cut_off / 4 : Duration();
-}
-
 void PodLeader::choose_start() {
-  const std::optional<Save> start = newest_start();
-  if (choosing_.held(context_.now, true) < patience_with(start)) return;
-  if (!start) return halt("lost both copies of a save");
-  orders_.start = start;
+  if (!arbiter_.choose_start()) return;
+  if (!orders_.start) return halt("lost both copies of a save");
 
   for (const auto& [id, report] : member_reports_.reports()) {
     for (std::size_t level = 0; level < limits_.size(); ++level) {
       limits_[level].horizon = std::max(limits_[level].horizon, report.logged.at(level));
     }
-  }
-  for (Stock& stock : orders_.stock) {
-    stock.was_promised = ordinal(stock.save) <= member_reports_.vouched();
-    if (stock.was_promised) promised_.insert(ordinal(stock.save));
   }
   measured_ = orders_.stock.empty() ? ordinal(orders_.base) : ordinal(orders_.stock.back().save);
   if (view_.number == ViewNumber{}) return catch_up_with_other_origins();
@@ -167,7 +98,7 @@ void PodLeader::choose_start() {
       pod_,
       {{"view", index(view_.number)},
        {"superstep", index(superstep)},
-       {"job_superstep", index(job_superstep(*start))}}});
+       {"job_superstep", index(job_superstep(*orders_.start))}}});
 }
 
 // Or it would wait in each round for batches that were sent in the last run.
@@ -189,38 +120,21 @@ void PodLeader::measure_save_cost() {
   }
   const std::optional<SavePoint> copying = scheduler_.timer().copying();
   const Stock* stock = copying ? orders_.find(*copying) : nullptr;
-  if (stock != nullptr && has_its_copies(*stock))
+  if (stock != nullptr && arbiter_.has_its_copies(*stock))
     scheduler_.timer().note_copied(member_reports_.burden());
 }
 
-void PodLeader::advance_base() {
-  const Superstep committed = context_.decisions.committed;
-  for (const Stock& stock : std::views::reverse(orders_.stock)) {
-    if (ordinal(stock.save) <= ordinal(orders_.base)) return;
-    const bool counts = is_line(stock.save) ? stock.save.point.superstep == committed
-                                            : has_its_copies(stock) && has_reached(stock.save);
-    if (counts) orders_.base = stock.save;
-  }
-}
-
-// A successor finds a pod save by its copies. It starts from a line only if somebody tells it that
-// the line counts, so users hear of one when every member could.
-void PodLeader::announce_save() {
-  const Save* save = &orders_.base;
-  if (is_line(*save)) {
-    for (const Member& machine : machines_) {
-      const Save& known = member_reports_.of(machine).standing.base;
-      if (ordinal(known) < ordinal(*save)) save = &known;
-    }
-  }
-  if (save->position.ordinal() <= saved_.ordinal() || must_jump_ahead()) return;
-  saved_ = save->position;
-  const Superstep superstep = saved_.levels.back().superstep;
+void PodLeader::count_saves() {
+  const Position& saved = orders_.base.position;
+  const std::uint64_t before = saved.ordinal();
+  arbiter_.count_saves();
+  if (saved.ordinal() == before) return;
+  const Superstep superstep = saved.levels.back().superstep;
   context_.emit(effect::Note{"save",
-                             fmt::format("pod {} saved {}", index(pod_), describe(saved_)),
+                             fmt::format("pod {} saved {}", index(pod_), describe(saved)),
                              pod_,
                              {{"superstep", index(superstep)},
-                              {"job_superstep", index(saved_[kJobLevel].superstep)},
+                              {"job_superstep", index(saved[kJobLevel].superstep)},
                               {"stall_us", member_reports_.burden().stall / 1us},
                               {"cost_us", scheduler_.timer().cost() / 1us}}});
 }
@@ -230,17 +144,9 @@ std::optional<Duration> PodLeader::cost_of_a_move() const {
   return *restart_ + scheduler_.timer().cost();
 }
 
-bool PodLeader::must_jump_ahead() const { return orders_.start && !has_reached(orders_.base); }
-
-bool PodLeader::has_lost_its_start() const {
-  const std::optional<Save>& start = orders_.start;
-  return start && !orders_.all_running && ordinal(*start) > ordinal(orders_.base) &&
-         orders_.find(start->point) == nullptr;
-}
-
 // Only a pod that lost more than one machine can find itself behind what the others have dropped.
 void PodLeader::check_logs_remain() {
-  if (must_jump_ahead()) return;
+  if (arbiter_.must_jump_ahead()) return;
   const Position& slowest = spread_.slowest;
   bool lost = slowest[kJobLevel].superstep < context_.decisions.committed;
   for (const Level level : context_.settings.shape.levels()) {
@@ -263,7 +169,7 @@ void PodLeader::summarize() {
       .pod = pod_, .spread = spread_, .reach = reach(), .save_cost = scheduler_.timer().cost()};
   Summary::Standing& standing = summary.standing;
   standing = {.base = orders_.base,
-              .saved = saved_,
+              .lines = arbiter_.votes(),
               .condition = member_reports_.of(context_.self).standing.condition,
               .recovering = false,
               .wants_line = scheduler_.wants_line(),
@@ -281,19 +187,8 @@ void PodLeader::summarize() {
 
   // On one domain it can hold no part of a new job save.
   if (!is_running()) standing.condition = {.files_whole = false};
-  const bool at_start = orders_.base.point.superstep == Superstep{};
-  const Stock* base = orders_.find(orders_.base.point);
   orders_.all_running = !standing.recovering;
-  orders_.dismissed = context_.settings.protect && is_mirrored && (at_start || base != nullptr);
-  for (const Stock& stock : orders_.stock) {
-    // A save taken in this view is not relied on until it has its copies. An older one may be.
-    if (!is_with_its_holders(stock) && (&stock == base || !noted_protected_))
-      orders_.dismissed = false;
-    if (has_its_copies(stock) && is_line(stock.save) &&
-        stock.save.point.superstep > decisions.committed && has_reached(stock.save)) {
-      standing.lines.push_back(stock.save);
-    }
-  }
+  orders_.dismissed = context_.settings.protect && is_mirrored && arbiter_.is_repaired();
   // A stranded pod lets its former members go all the same, as they come back as spares.
   standing.copies_whole = orders_.copies_whole = orders_.dismissed && is_running();
   if (orders_.copies_whole && standing.condition.files_whole && !standing.recovering &&

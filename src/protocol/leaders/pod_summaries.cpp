@@ -45,7 +45,7 @@ void PodSummaries::keep(const std::set<Pod>& pods) {
     const Save& origin = context_.directory.origin(pod);
     summaries_.insert(std::ranges::lower_bound(summaries_, pod, {}, &Summary::pod),
                       {.pod = pod,
-                       .standing = {.base = origin, .saved = origin.position},
+                       .standing = {.base = origin},
                        .spread = {origin.position, origin.position},
                        .reach = origin.position,
                        .floors = std::vector<Round>(context_.settings.shape.depth()),

@@ -24,7 +24,7 @@ struct JobDecisions {
   Superstep secured{};    // the newest of those that has had all its copies synced
   Round printed{};
   bool stopping = false;
-  Superstep saved{};  // the line that users are told of: every machine knows that it is committed
+  Superstep saved{};     // the newest committed line that every pod's base has reached
   Superstep recorded{};  // the job save that users are told of: every seat's record names it
 
   // Pods that observe would not send the same again after a resume, so they can resume only from
@@ -82,9 +82,6 @@ struct Holding {
   POLDER_FIELDS(seat, save)
 };
 
-// The ordinal of the newest promised save, by the word of a machine that cannot tell.
-inline constexpr std::uint64_t kAnySave = ~std::uint64_t{0};
-
 // What saving takes of a machine, or of the machine in a pod that it takes most of.
 struct Burden {
   Duration stall{};  // of its workers, in their last save
@@ -105,10 +102,15 @@ struct Report {
     Condition condition;
     std::vector<Holding> images;
     bool has_handed_on = false;  // the publications that it had when this view began
+    // What it knows for the next leader.
     Save base;
+    std::set<std::uint64_t> copied;
+    Superstep committed{};
+    bool is_newcomer = false;  // it has had no orders yet, so it cannot tell what was copied
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(view, running, draining, condition, images, has_handed_on, base)
+    POLDER_FIELDS(view, running, draining, condition, images, has_handed_on, base, copied,
+                  committed, is_newcomer)
   };
 
   Standing standing;
@@ -117,9 +119,8 @@ struct Report {
   std::vector<Round> logged;  // by level, the last round that it has ever sent
   Burden burden;
   JobDecisions decisions;
-  std::uint64_t vouched = kAnySave;  // the pod has promised no save with a higher ordinal
-  bool waits = false;                // for a round above the pod
-  POLDER_FIELDS(standing, spread, floors, logged, burden, decisions, vouched, waits)
+  bool waits = false;  // for a round above the pod
+  POLDER_FIELDS(standing, spread, floors, logged, burden, decisions, waits)
 };
 
 // One pod as the other pods see it.
@@ -127,8 +128,7 @@ struct Summary {
   // The part whose changes are sent at once.
   struct Standing {
     Save base;                   // the pod will never roll back beyond this
-    Position saved;              // of the base, once no crash can make the pod forget that
-    std::vector<Save> lines;     // those that it holds in two copies
+    std::vector<Save> lines;     // those that the root may commit
     std::set<Superstep> missed;  // named or fixed lines that it has passed, and lacks
     Condition condition;
     bool copies_whole = false;
@@ -141,8 +141,7 @@ struct Summary {
     bool has_room(const JobDecisions& decisions) const;
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(base, saved, lines, missed, condition, copies_whole, recovering, wants_line,
-                  saves_alone)
+    POLDER_FIELDS(base, lines, missed, condition, copies_whole, recovering, wants_line, saves_alone)
   };
 
   Pod pod{};
@@ -181,10 +180,9 @@ struct Bulletin {
 struct Stock {
   Save save;
   std::map<Seat, std::set<MachineId>> holders;
-  bool was_promised = false;  // in an earlier view, for all that anybody knows
 
   bool operator==(const Stock&) const = default;
-  POLDER_FIELDS(save, holders, was_promised)
+  POLDER_FIELDS(save, holders)
 };
 
 // From a leader to its members.
@@ -195,6 +193,7 @@ struct Orders {
     std::optional<Save> start;  // none until all members have reported
     Save base;
     std::vector<Stock> stock;
+    std::set<std::uint64_t> copied;  // the ordinals of saves past the base that have had all copies
     std::optional<SavePoint> save_at;
     std::optional<SavePoint> torn;  // the last such order that some workers passed without saving
     std::optional<Save> detach;     // add the logs to this line, which other pods are slow to reach
@@ -208,8 +207,8 @@ struct Orders {
     const Stock* find(SavePoint point) const;  // null if it is not in stock
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(view, start, base, stock, save_at, torn, detach, relief_at, park_at, all_running,
-                  copies_whole, dismissed, any_log_full)
+    POLDER_FIELDS(view, start, base, stock, copied, save_at, torn, detach, relief_at, park_at,
+                  all_running, copies_whole, dismissed, any_log_full)
   };
 
   // Rounds of one level.

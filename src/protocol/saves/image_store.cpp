@@ -272,8 +272,8 @@ void ImageStore::copy_stock(const Orders::Standing& orders) {
 }
 
 void ImageStore::store(Superstep line, const Orders::Standing& orders) {
-  // A line is sure to be complete, and its output printed, only once it is committed.
-  if (line == Superstep{} || line > context_.decisions.committed) return;
+  // Only then is a line sure to be complete, its output printed, and the save before out of memory.
+  if (line == Superstep{} || line > context_.decisions.saved) return;
   // Third copies go to the disk first, because their memory is needed for the next save.
   const bool is_new = line > context_.decisions.job_save;
   bool lacks_third = false;
@@ -398,20 +398,6 @@ std::vector<Holding> ImageStore::holdings(const Save& base) const {
     }
   }
   return holdings;
-}
-
-std::optional<std::uint64_t> ImageStore::newest_complete() const {
-  if (memory_duties_.empty()) return std::nullopt;
-  std::uint64_t newest = 0;
-  for (const auto& [item, held] : images_) {
-    const auto has = [&, point = held.save.point](Seat seat) {
-      return images_.contains(Item::image(seat, point));
-    };
-    if (item.seat == memory_duties_.front() && std::ranges::all_of(memory_duties_, has)) {
-      newest = std::max(newest, ordinal(held.save));
-    }
-  }
-  return newest;
 }
 
 Condition ImageStore::condition() const {

@@ -44,8 +44,6 @@ class ImageStore {
   void write_own_saves(const Save& base, bool can_replay);
 
   std::vector<Holding> holdings(const Save& base) const;
-  // The ordinal of the newest save that it has all its images of. None if it is to have no images.
-  std::optional<std::uint64_t> newest_complete() const;
   Condition condition() const;
 
  private:

@@ -22,7 +22,7 @@ Status status_of(const Context& context, const PodMember* pod_member) {
   status.pods.resize(context.seating.pods().count);
   for (const Summary& summary : pod_member->pod_summaries().summaries()) {
     const bool is_shown =
-        context.directory.watches_all() || status.is_root || summary.pod == status.pod;
+        context.directory.watches(summary.pod) || status.is_root || summary.pod == status.pod;
     if (!is_shown || !context.roster->has(summary.pod)) continue;
     const PodView& view = context.roster->view(summary.pod);
     const Summary::Standing& standing = summary.standing;

@@ -24,7 +24,7 @@ struct Status {
   std::optional<Superstep> resumed_from;
   Superstep saved{};            // the newest job superstep that survives one crash in every pod
   Superstep job_save{};         // the newest that is on disks
-  std::vector<PodStatus> pods;  // in a large fleet all but its own are blank, except at the root
+  std::vector<PodStatus> pods;  // blank but for its own and the watched ones, except at the root
   std::uint64_t log_bytes = 0;  // on this machine
   std::uint64_t log_memory_bytes = 0;  // of a log over its budget, only the data still in memory
 };

@@ -29,14 +29,13 @@ PodSummaries::PodSummaries(Context& context, Pod pod)
       pod_(pod),
       neighbours_(tree_neighbours(pod, context.settings.shape)),
       crash_rate_(context.now, context.settings.expected_crash_gap) {
-  keep(shared_with_members());
+  keep(with_watched(surroundings(pod_, context.settings.shape)));
 }
 
-// In a small fleet that is all of them, so that any machine can show the job's status.
-std::set<Pod> PodSummaries::shared_with_members() const {
-  const Shape& shape = context_.settings.shape;
-  return context_.directory.watches_all() ? concerns_of_branch(Pod{0}, shape)
-                                          : surroundings(pod_, shape);
+// So any machine can show the status of the pods whose views it is told of.
+std::set<Pod> PodSummaries::with_watched(std::set<Pod> pods) const {
+  for (const Pod pod : context_.directory.watched()) pods.insert(pod);
+  return pods;
 }
 
 void PodSummaries::keep(const std::set<Pod>& pods) {
@@ -57,9 +56,7 @@ void PodSummaries::take_the_lead() {
   const Shape& shape = context_.settings.shape;
   keep(concerns_of_branch(pod_, shape));
   for (const Pod child : neighbours_) {
-    if (child > pod_ && !context_.directory.watches_all()) {
-      concerns_[child] = concerns_of_branch(child, shape);
-    }
+    if (child > pod_) concerns_[child] = with_watched(concerns_of_branch(child, shape));
   }
 }
 
@@ -76,7 +73,7 @@ std::span<const Summary> PodSummaries::group(Level level) const {
 
 std::vector<Summary> PodSummaries::for_members() const {
   std::vector<Summary> shared;
-  for (const Pod pod : shared_with_members()) shared.push_back(*find(pod));
+  for (const Pod pod : with_watched(surroundings(pod_, context_.settings.shape))) shared.push_back(*find(pod));
   return shared;
 }
 
@@ -123,20 +120,19 @@ void PodSummaries::publish(Summary own) {
 
 void PodSummaries::send(Pod to) {
   Bulletin bulletin{{}, context_.decisions};
-  const auto concerns = concerns_.find(to);
-  const bool is_selective = concerns != concerns_.end();
+  const bool is_child = to > pod_;
   for (const Summary& summary : summaries_) {
-    if (is_selective && !concerns->second.contains(summary.pod)) continue;
-    const bool wanted =
-        to < pod_ ? is_in_branch(summary.pod, pod_) : !is_in_branch(summary.pod, to);
-    if (wanted) bulletin.summaries.push_back(summary);
+    const Pod pod = summary.pod;
+    if (is_child ? concerns_.at(to).contains(pod) && !is_in_branch(pod, to) : is_in_branch(pod, pod_)) {
+      bulletin.summaries.push_back(summary);
+    }
   }
-  if (is_selective) bulletin.outlook = outlook();
+  if (is_child) bulletin.outlook = outlook();
   context_.post.send(context_.roster->leader(to), std::move(bulletin));
 }
 
 bool PodSummaries::sees_all(Level level) const {
-  return level != kJobLevel || pod_ == Pod{0} || context_.directory.watches_all();
+  return level != kJobLevel || pod_ == Pod{0};
 }
 
 Outlook PodSummaries::outlook() const {

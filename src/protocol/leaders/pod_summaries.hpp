@@ -1,6 +1,6 @@
 // The latest summaries of pods, and what follows from them. Leaders keep it fresh by passing
-// bulletins up and down a tree of pods. In a large fleet only the root has every pod's summary. The
-// others have those that concern their branch, and the root's outlook in place of the rest.
+// bulletins up and down a tree of pods. Only the root goes by every pod's summary. The others go by
+// those that concern their branch, and by the root's outlook in place of the rest.
 #pragma once
 
 #include "protocol/context.hpp"
@@ -49,7 +49,7 @@ class PodSummaries {
   Duration save_cost() const;
 
  private:
-  std::set<Pod> shared_with_members() const;
+  std::set<Pod> with_watched(std::set<Pod> pods) const;
   void keep(const std::set<Pod>& pods);
   void replace(Summary summary);
   bool sees_all(Level level = kJobLevel) const;
@@ -62,7 +62,7 @@ class PodSummaries {
   std::vector<Pod> neighbours_;
   std::map<Pod, ConditionTimer> silences_;  // of the neighbours' leaders
   std::vector<Summary> summaries_;          // in the order of their pods
-  std::map<Pod, std::set<Pod>> concerns_;   // of each child's branch, in a large fleet
+  std::map<Pod, std::set<Pod>> concerns_;   // of each child's branch
   Outlook outlook_;
   CrashRate crash_rate_;
   JobDecisions circulated_;

@@ -50,7 +50,7 @@ void Applicant::consider(const std::vector<StoreEntry>& listing) {
 // The leader that a spare keeps in touch with. In a large fleet they are shared out.
 std::optional<Member> Applicant::contact() {
   if (!context_.directory.is_spare()) return std::nullopt;
-  const std::size_t pods = context_.directory.watches_all() ? 1 : context_.seating.pods().count;
+  const std::size_t pods = 1 + context_.directory.unwatched_count();
   const auto pod = static_cast<Pod>(index(context_.self.id) % pods);
   if (!context_.directory.knows(pod)) return std::nullopt;
   return context_.roster->leader(pod);

@@ -48,10 +48,10 @@ void Directory::begin(Plan& plan) {
   common_origin_.position[kJobLevel].superstep = plan.superstep;
   context_.roster.emplace(context_.seating, std::exchange(plan.views, {}));
   appointment_ = context_.roster->pod_of(context_.self.id);
-  has_read_roll_ = appointment_ || watches_all();
+  has_read_roll_ = appointment_ || unwatched_count() == 0;
 }
 
-bool Directory::watches_all() const { return watched_pods_ == context_.seating.pods().count; }
+std::size_t Directory::unwatched_count() const { return context_.seating.pods().count - watched_pods_; }
 
 std::string Directory::view_key(Pod pod) const { return keys::view(pod, watches(pod)); }
 
@@ -161,7 +161,7 @@ std::optional<std::string> Directory::next_prefix() {
 }
 
 void Directory::think() {
-  if (!context_.plan || watches_all()) return;
+  if (!context_.plan) return;
   for (Held& letter : std::exchange(held_, {})) dispatch(std::move(letter));
   std::erase_if(behind_, [&](Pod pod) { return is_current(pod); });
   const bool doubts = doubting_.allows(context_.now, kDoubtEvery);

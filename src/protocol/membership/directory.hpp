@@ -25,8 +25,9 @@ class Directory {
   // Takes the plan's views and origins into the roster.
   void begin(Plan& plan);
 
-  bool watches(Pod pod) const { return index(pod) < watched_pods_; }
-  bool watches_all() const;
+  Range<Pod> watched() const { return {Pod{0}, watched_pods_}; }
+  bool watches(Pod pod) const { return watched().contains(pod); }
+  std::size_t unwatched_count() const;
   std::string view_key(Pod pod) const;
 
   // Whether the pod's view is in the roster and not known to be outdated. If not, it is looked up.

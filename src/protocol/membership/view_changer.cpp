@@ -101,9 +101,9 @@ PodView next_view(const PodView& view, const Change& change, std::vector<Spare> 
   return next;
 }
 
-// The first listing would find enough candidates if there were a spare for each pod.
+// The first listing would find enough candidates if there were a spare for each pod that is looked up.
 ViewChanger::ViewChanger(Context& context, Pod pod) : context_(context), pod_(pod) {
-  const std::size_t pods = context.directory.watches_all() ? 0 : context.seating.pods().count;
+  const std::size_t pods = context.directory.unwatched_count();
   const std::size_t digits = std::bit_width(pods / (4 * kCandidates));
   prefix_ = keys::spare(context.self.id).substr(0, keys::kSpares.size() + digits);
 }

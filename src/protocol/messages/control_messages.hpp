@@ -172,7 +172,7 @@ struct Outlook {
 struct Bulletin {
   std::vector<Summary> summaries;
   JobDecisions decisions;
-  std::optional<Outlook> outlook;  // on the way down, in a large fleet
+  std::optional<Outlook> outlook;  // on the way down
   POLDER_FIELDS(summaries, decisions, outlook)
 };
 

@@ -200,6 +200,7 @@ void Driver::advance() {
   workers_.collect();
   advance_is_due_ = false;
   if (!machine_ || exit_began_) return;
+  examine_store();
   for (Effect& effect : machine_->advance(clock())) {
     std::visit([this](auto& one) { perform(std::move(one)); }, effect);
   }
@@ -252,9 +253,6 @@ void Driver::on_turn() {
   const Time now = clock();
   if (may_exit(now)) return loop_.stop();
 
-  const std::pair store_health(control_->is_healed(), control_->is_down());
-  has_news_ |= std::exchange(store_health_, store_health) != store_health;
-  if (protected_note_ && control_->is_healed()) perform(*std::exchange(protected_note_, {}));
   const bool is_report_due = now >= (has_news_ ? published_ + kLeastReportGap : report_due_);
   const bool waits_for_workers = workers_.is_launching() && now < report_due_ + kLongestReportDelay;
   if (is_report_due && !waits_for_workers) publish(now);
@@ -308,12 +306,14 @@ bool Driver::may_exit(Time now) const {
   return now >= *exit_began_ + linger;
 }
 
-// A pod that seats keepers cannot afford its next crash until the store can.
-bool Driver::awaits_keepers(const PodView& view) const {
-  const auto seats_any = [&](const std::vector<Member>& members) {
-    return std::ranges::find_first_of(view.seats, members) != view.seats.end();
-  };
-  return !control_->is_healed() && (seats_any(keepers_) || seats_any(former_keepers_));
+void Driver::examine_store() {
+  const bool matters = is_chosen_keeper_ || control_->keeps_store();
+  const StoreHealth health = control_->is_down()                 ? StoreHealth::kDown
+                             : matters && !control_->is_healed() ? StoreHealth::kFragile
+                                                                 : StoreHealth::kSound;
+  if (std::exchange(store_health_, health) == health) return;
+  has_news_ = true;
+  machine_->handle(input::StoreExamined{health}, clock());
 }
 
 void Driver::publish(Time now) {
@@ -327,7 +327,6 @@ void Driver::publish(Time now) {
       .written = std::chrono::system_clock::now(),
       .holdup = holdup_,
       .keeper = control_ && control_->keeps_store(),
-      .store_is_down = control_ && control_->is_down(),
       .agent_cpu = process_cpu_time(),
       .shared_memory_bytes = arena_.bytes_in_use() + arena_.bytes_free(),
       .left = exit_began_.has_value(),
@@ -336,7 +335,6 @@ void Driver::publish(Time now) {
       .archive_folder = options_.archive};
   report.has_lines_to_write = output_.is_busy() || reporter_.has_lines_to_write();
   if (machine_) report.status = machine_->status();
-  for (PodStatus& pod : report.status.pods) pod.is_protected &= !awaits_keepers(pod.view);
   for (const Lane lane : {Lane::kStep, Lane::kBulk}) {
     if (network_) report.bytes_sent += network_->traffic(lane).bytes_sent;
   }
@@ -387,19 +385,12 @@ void Driver::perform(effect::ListStore effect) {
 }
 
 void Driver::perform(effect::ChooseKeepers effect) {
-  if (control_->is_healed()) former_keepers_.clear();
-  former_keepers_.insert(former_keepers_.end(), keepers_.begin(), keepers_.end());
-  keepers_ = effect.keepers;
+  is_chosen_keeper_ = std::ranges::count(effect.keepers, self_.member) > 0;
   control_->choose_keepers(std::move(effect.keepers));
 }
 
 void Driver::perform(effect::Note effect) {
   has_news_ = true;
-  if (effect.kind == "view") protected_note_.reset();
-  if (effect.kind == "protected" && awaits_keepers({.seats = {self_.member}})) {
-    protected_note_ = std::move(effect);
-    return;
-  }
   if (effect.kind == "fault" || effect.kind == "slow" || effect.kind == "rollback")
     reporter_.say(effect.text);
   reporter_.record(std::move(effect), self_.member.name);

@@ -50,7 +50,7 @@ class Driver {
   void heed_signals();
   void give_up_if_the_run_is_gone();
   bool may_exit(Time now) const;
-  bool awaits_keepers(const PodView& view) const;
+  void examine_store();
   void publish(Time now);
 
   void perform(effect::Transmit effect);
@@ -88,10 +88,8 @@ class Driver {
   bool stop_was_asked_ = false;
   bool drain_was_asked_ = false;
   std::string holdup_;
-  std::vector<Member> keepers_;
-  std::vector<Member> former_keepers_;          // who may vote until the store has healed
-  std::optional<effect::Note> protected_note_;  // held back until the store has healed too
-  std::pair<bool, bool> store_health_;          // whether it was healed, and down, at the last turn
+  bool is_chosen_keeper_ = false;
+  StoreHealth store_health_{};  // as the protocol knows it
   bool has_news_ = true;    // the status has changed in a way that should show at once
   ProbeTime probe_time_{};  // as the protocol knows it
   Duration unjoined_{};     // counted in turns, so that a pause adds nothing

@@ -45,6 +45,7 @@ struct Context {
   std::optional<Roster> roster;
   Directory directory{*this};
   JobDecisions decisions;
+  StoreHealth store_health{};
 
   // Something changed that others should hear of before the next heartbeat.
   bool stirred = false;

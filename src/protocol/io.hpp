@@ -8,7 +8,7 @@
 #include "model/lane.hpp"
 #include "model/store.hpp"
 #include "model/worker_messages.hpp"
-#include "protocol/messages/records.hpp"
+#include "protocol/messages/control_messages.hpp"
 
 namespace polder {
 
@@ -50,6 +50,11 @@ struct StoreListed {
 
 // The store gave a definite answer to a transaction, whichever it was.
 struct StoreAnswered {};
+
+// Whenever that changes. It is sound until then.
+struct StoreExamined {
+  StoreHealth health{};
+};
 
 struct FileWritten {
   SaveFile file;
@@ -95,7 +100,7 @@ struct DrainAsked {};  // move this machine's ranks away, and leave
 }  // namespace input
 
 using Input = std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
-                           input::StoreChanged, input::StoreListed, input::StoreAnswered,
+                           input::StoreChanged, input::StoreListed, input::StoreAnswered, input::StoreExamined,
                            input::FileWritten, input::RecordWritten, input::FileRead,
                            input::Spilled, input::DiskFailed, input::Printed, input::PrintFailed,
                            input::Probed, input::StopAsked, input::DrainAsked>;

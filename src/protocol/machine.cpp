@@ -115,6 +115,7 @@ void Machine::Parts::handle(Input input, Time now) {
           [&](input::WorkerEnded& ended) { pod_member_->note_end(ended); },
           [&](input::StoreChanged& changed) { learn(changed.entry); },
           [&](input::StoreListed& listed) { receive(listed); }, [&](input::StoreAnswered&) {},
+[&](input::StoreExamined& examined) { context_.store_health = examined.health; },
           [&](input::FileWritten& written) {
             pod_member_->image_store().note_written(written.file);
           },

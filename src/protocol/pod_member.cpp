@@ -300,6 +300,7 @@ void PodMember::report() {
     standing.running = standing.running && seat_workers.is_started();
     standing.condition.include(seat_workers.condition());
   }
+  standing.condition.store = context_.store_health;
   standing.condition.recorded = disk_recorder_.recorded();
   // A full log holds the workers up, and only fresh positions can free it.
   const Duration period = standing.condition.pressed ? kHeartbeat / 10 : kHeartbeat;

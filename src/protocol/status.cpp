@@ -26,20 +26,11 @@ Status status_of(const Context& context, const PodMember* pod_member) {
     if (!is_shown || !context.roster->has(summary.pod)) continue;
     const PodView& view = context.roster->view(summary.pod);
     const Summary::Standing& standing = summary.standing;
-    const Summary& next = *pod_member->pod_summaries().find(context.roster->next(summary.pod));
-    const auto is_current = [&](const Summary& pod) {
-      return context.roster->has(pod.pod) &&
-             pod.edition.first == context.roster->view(pod.pod).number;
-    };
-    const bool recovering = standing.recovering || !is_current(summary);
-    const bool has_files = standing.condition.files_whole &&
-                           (context.decisions.job_save == Superstep{} ||
-                            (next.standing.condition.files_whole && is_current(next)));
+    const bool is_current = summary.edition.first == view.number;
     const Position position =
         summary.pod == status.pod ? pod_member->position() : summary.spread.slowest;
     status.pods[index(summary.pod)] = {view, position, standing.base.position,
-                                       !recovering && standing.copies_whole && has_files,
-                                       recovering};
+                                       is_current && standing.is_protected, !is_current || standing.recovering};
   }
   return status;
 }

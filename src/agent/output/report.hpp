@@ -34,7 +34,6 @@ struct AgentReport {
   WallTime written;
   std::string holdup;  // why it has not joined a run yet
   bool keeper = false;
-  bool store_is_down = false;
   Status status;
   std::vector<WorkerReport> workers;
   // By all workers that it has run, or by the `cell_holders` alone if it has any: the others then
@@ -55,7 +54,7 @@ struct AgentReport {
   // Only in the copy that a stand-in keeps: where the agent runs, and so where `group` and the
   // workers are. `host` and `pid` are then the stand-in's, and `written` is by its clock.
   std::string remote_host;
-  POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, store_is_down, status,
+  POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, status,
                 workers, spent, forecast, hints, shared_memory_bytes, bytes_sent, left, ending,
                 has_lines_to_write, seats, archive_folder, remote_host, cell_holders, agent_cpu,
                 shown)

@@ -119,14 +119,6 @@ void account_for_absent_members(JobStatus& job, bool is_local) {
   }
 }
 
-// Only the keepers are sure to notice, and without the store no pod recovers.
-void account_for_the_store(JobStatus& job) {
-  const bool is_down = std::ranges::any_of(job.machines, [](const MachineStatus& machine) {
-    return machine.live && machine.report.status.pod && machine.report.store_is_down;
-  });
-  for (PodStatus& pod : job.pods) pod.is_protected &= !is_down;
-}
-
 // What the job's members say counts for more than what a spare does, and then the more final
 // ending.
 std::optional<Ending> merge_endings(const std::vector<MachineStatus>& machines) {
@@ -292,7 +284,6 @@ JobStatus merge(std::vector<MachineStatus> machines, bool is_local, bool is_held
   settle_state(job, is_local, is_held);
   if (job.has_ended()) job.forecast.reset();
   if (job.state == JobState::kRunning) account_for_absent_members(job, is_local);
-  account_for_the_store(job);
   return job;
 }
 

@@ -74,19 +74,13 @@ void JobLeader::think() {
   }
 }
 
-// The pod has changed its view since, and may have lost a line with the machines that left.
-bool JobLeader::is_outdated(const Summary& pod) const {
-  const Roster& roster = *context_.roster;
-  return roster.has(pod.pod) && roster.view(pod.pod).number > pod.edition.first;
-}
-
 // A pod whose base is already past a line needs nothing from before it, so it agrees to that line.
 void JobLeader::commit_lines() {
   const auto commit = [&](const Save& save) {
     const Progress& progress = save.position[kJobLevel];
     if (progress.superstep <= decisions_.committed || progress.passed > decisions_.printed) return;
     const auto has_it = [&](const Summary& pod) {
-      return !is_outdated(pod) &&
+      return !pod_summaries_.is_outdated(pod) &&
              std::ranges::count(pod.standing.lines, progress.superstep, job_superstep) > 0;
     };
     const auto agrees = [&](const Summary& pod) {

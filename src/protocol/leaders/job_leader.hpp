@@ -16,7 +16,6 @@ class JobLeader {
  private:
   bool all_pods(const auto& predicate) const;
   bool was_missed(Superstep line) const;
-  bool is_outdated(const Summary& pod) const;
   void commit_lines();
   void announce_line();
   void complete_job_save();

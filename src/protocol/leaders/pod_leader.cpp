@@ -140,7 +140,7 @@ void PodLeader::count_saves() {
 }
 
 std::optional<Duration> PodLeader::cost_of_a_move() const {
-  if (!restart_ || !noted_protected_ || !orders_.copies_whole) return std::nullopt;
+  if (!restart_ || !pod_summaries_.own().standing.is_protected) return std::nullopt;
   return *restart_ + scheduler_.timer().cost();
 }
 
@@ -161,6 +161,20 @@ void PodLeader::check_logs_remain() {
 Position PodLeader::reach() const {
   const Save* pending = scheduler_.pending_save();
   return pending != nullptr ? pending->position : spread_.slowest;
+}
+
+// Whether a crash of any one machine would now cost a rollback at most, and leave the job save two
+// copies. Status and events only repeat this.
+bool PodLeader::is_protected(const Condition& condition) const {
+  const Summary& next = *pod_summaries_.find(context_.roster->next(pod_));
+  const bool has_third_copies = context_.decisions.job_save == Superstep{} || next.pod == pod_ ||
+                                (next.standing.condition.files_whole && !pod_summaries_.is_outdated(next));
+  const auto lacks_the_store = [&](const Summary& pod) {
+    return pod.pod != pod_ && pod.standing.condition.store == StoreHealth::kDown;
+  };
+  return orders_.copies_whole && orders_.all_running && condition.files_whole && has_third_copies &&
+         condition.store == StoreHealth::kSound &&
+         std::ranges::none_of(pod_summaries_.summaries(), lacks_the_store);
 }
 
 void PodLeader::summarize() {
@@ -190,9 +204,9 @@ void PodLeader::summarize() {
   orders_.all_running = !standing.recovering;
   orders_.dismissed = context_.settings.protect && is_mirrored && arbiter_.is_repaired();
   // A stranded pod lets its former members go all the same, as they come back as spares.
-  standing.copies_whole = orders_.copies_whole = orders_.dismissed && is_running();
-  if (orders_.copies_whole && standing.condition.files_whole && !standing.recovering &&
-      !std::exchange(noted_protected_, true)) {
+  orders_.copies_whole = orders_.dismissed && is_running();
+  standing.is_protected = is_protected(standing.condition);
+  if (standing.is_protected && !std::exchange(noted_protected_, true)) {
     context_.emit(
         effect::Note{"protected", fmt::format("pod {} has all its copies", index(pod_)), pod_});
   }

@@ -40,6 +40,7 @@ class PodLeader {
   void count_saves();
   void measure_save_cost();
   void check_logs_remain();
+  bool is_protected(const Condition& condition) const;
   void summarize();
   Position reach() const;
   void halt(const std::string& why);

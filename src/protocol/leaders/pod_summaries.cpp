@@ -65,6 +65,11 @@ const Summary* PodSummaries::find(Pod pod) const {
   return found != summaries_.end() && found->pod == pod ? &*found : nullptr;
 }
 
+bool PodSummaries::is_outdated(const Summary& summary) const {
+  const Roster& roster = *context_.roster;
+  return roster.has(summary.pod) && roster.view(summary.pod).number > summary.edition.first;
+}
+
 std::span<const Summary> PodSummaries::group(Level level) const {
   if (level == kJobLevel) return summaries_;
   const Range<Pod> pods = context_.settings.shape.pods(level, pod_);

@@ -19,6 +19,8 @@ class PodSummaries {
   const std::vector<Summary>& summaries() const { return summaries_; }
   const Summary* find(Pod pod) const;
   const Summary& own() const { return *find(pod_); }
+  // Its pod has changed its view since, and may have lost copies with the machines that left.
+  bool is_outdated(const Summary& summary) const;
   const std::vector<Pod>& neighbours() const { return neighbours_; }
 
   void learn(std::vector<Summary> summaries);

@@ -40,6 +40,7 @@ void Condition::include(const Condition& other) {
   done = done && other.done;
   pressed = std::max(pressed, other.pressed);
   full = full || other.full;
+  store = std::max(store, other.store);
 }
 
 bool Summary::Standing::has_room(const JobDecisions& decisions) const {

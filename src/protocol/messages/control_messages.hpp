@@ -57,6 +57,13 @@ struct Spread {
   POLDER_FIELDS(slowest, fastest)
 };
 
+// The control store, as one machine finds it.
+enum class StoreHealth : std::uint8_t {
+  kSound,
+  kFragile,  // this machine is or will be a keeper, and the store might not outlive its loss
+  kDown,     // so no pod could recover
+};
+
 // What a machine, or all machines of a pod, can say for themselves.
 struct Condition {
   Superstep stored{};       // equals JobDecisions::storing once its files of that are synced
@@ -67,11 +74,12 @@ struct Condition {
   bool done = false;                       // its workers have finished and exited
   std::optional<Level> pressed;            // a log has passed half its budget, mostly at this level
   bool full = false;                       // a log has passed all of it
+  StoreHealth store{};
 
   void include(const Condition& other);
 
   bool operator==(const Condition&) const = default;
-  POLDER_FIELDS(stored, recorded, owes_third, files_whole, placement, done, pressed, full)
+  POLDER_FIELDS(stored, recorded, owes_third, files_whole, placement, done, pressed, full, store)
 };
 
 struct Holding {
@@ -131,7 +139,7 @@ struct Summary {
     std::vector<Save> lines;     // those that the root may commit
     std::set<Superstep> missed;  // named or fixed lines that it has passed, and lacks
     Condition condition;
-    bool copies_whole = false;
+    bool is_protected = false;  // it would survive the loss of any one machine now
     bool recovering = true;
     bool wants_line = false;
     bool saves_alone = false;  // it has ordered a save of its own, which does not count yet
@@ -141,7 +149,7 @@ struct Summary {
     bool has_room(const JobDecisions& decisions) const;
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(base, lines, missed, condition, copies_whole, recovering, wants_line, saves_alone)
+    POLDER_FIELDS(base, lines, missed, condition, is_protected, recovering, wants_line, saves_alone)
   };
 
   Pod pod{};

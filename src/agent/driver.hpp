@@ -90,9 +90,9 @@ class Driver {
   std::string holdup_;
   bool is_chosen_keeper_ = false;
   StoreHealth store_health_{};  // as the protocol knows it
-  bool has_news_ = true;    // the status has changed in a way that should show at once
-  ProbeTime probe_time_{};  // as the protocol knows it
-  Duration unjoined_{};     // counted in turns, so that a pause adds nothing
+  bool has_news_ = true;        // the status has changed in a way that should show at once
+  ProbeTime probe_time_{};      // as the protocol knows it
+  Duration unjoined_{};         // counted in turns, so that a pause adds nothing
   Time rung_;
   Time awake_until_;
   Time published_;

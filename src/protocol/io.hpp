@@ -100,10 +100,10 @@ struct DrainAsked {};  // move this machine's ranks away, and leave
 }  // namespace input
 
 using Input = std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
-                           input::StoreChanged, input::StoreListed, input::StoreAnswered, input::StoreExamined,
-                           input::FileWritten, input::RecordWritten, input::FileRead,
-                           input::Spilled, input::DiskFailed, input::Printed, input::PrintFailed,
-                           input::Probed, input::StopAsked, input::DrainAsked>;
+                           input::StoreChanged, input::StoreListed, input::StoreAnswered,
+                           input::StoreExamined, input::FileWritten, input::RecordWritten,
+                           input::FileRead, input::Spilled, input::DiskFailed, input::Printed,
+                           input::PrintFailed, input::Probed, input::StopAsked, input::DrainAsked>;
 
 namespace effect {
 

@@ -13,6 +13,7 @@
 #include "protocol/membership/spare_contacts.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/pod_member.hpp"
+#include "protocol/saves/prefetcher.hpp"
 
 namespace polder {
 namespace {
@@ -69,6 +70,8 @@ class Machine::Parts {
   DiskRecorder disk_recorder_{context_, self_};
   Applicant applicant_{context_, self_, disk_recorder_};
   SpareContacts spare_contacts_{context_};
+  Copier copier_{context_};
+  Prefetcher prefetcher_{context_, copier_};
   std::optional<PodMember> pod_member_;
   std::optional<SpareFileServer> spare_file_server_;  // while it is a spare in a run
   std::map<Pod, PodView> early_views_;                // that came before the plan
@@ -115,7 +118,7 @@ void Machine::Parts::handle(Input input, Time now) {
           [&](input::WorkerEnded& ended) { pod_member_->note_end(ended); },
           [&](input::StoreChanged& changed) { learn(changed.entry); },
           [&](input::StoreListed& listed) { receive(listed); }, [&](input::StoreAnswered&) {},
-[&](input::StoreExamined& examined) { context_.store_health = examined.health; },
+          [&](input::StoreExamined& examined) { context_.store_health = examined.health; },
           [&](input::FileWritten& written) {
             pod_member_->image_store().note_written(written.file);
           },
@@ -196,6 +199,7 @@ void Machine::Parts::receive(Letter letter) {
     context_.decisions.merge(bulletin->decisions);
   } else if (spare_file_server_) {
     spare_file_server_->receive(letter);
+    prefetcher_.receive(letter);
   }
 }
 
@@ -242,7 +246,7 @@ void Machine::Parts::begin(Plan plan) {
                             .recorded = plan.job_save});
   context_.directory.begin(plan);
   context_.plan = std::move(plan);
-  spare_file_server_.emplace(context_, self_.files);
+  spare_file_server_.emplace(context_, copier_, self_.files);
   if (context_.roster->leader(Pod{0}).id == context_.self.id) {
     context_.emit(effect::Note{
         "plan",
@@ -294,7 +298,9 @@ void Machine::Parts::take_seat() {
   spare_file_server_.reset();
   std::vector<SaveFile> files = self_.files;
   files.insert(files.end(), self_.unlisted_files.begin(), self_.unlisted_files.end());
-  pod_member_.emplace(context_, disk_recorder_, *appointment, files);
+  pod_member_.emplace(context_, disk_recorder_, copier_, *appointment, files);
+  if (auto image = prefetcher_.take())
+    pod_member_->copy_receiver().accept(context_.self, image->first, std::move(image->second));
 }
 
 void Machine::Parts::choose_keepers() {
@@ -372,6 +378,7 @@ void Machine::Parts::think() {
   if (checking_.allows(context_.now, kHeartbeat)) check_silence();
   context_.directory.think();
   if (proposal_) return;
+  prefetcher_.think();
   if (!pod_member_) return applicant_.think();
   pod_member_->think();
   spare_contacts_.tell_of_job_save();

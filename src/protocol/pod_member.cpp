@@ -19,11 +19,12 @@ std::string names_of(const std::vector<Member>& members) {
 
 }  // namespace
 
-PodMember::PodMember(Context& context, DiskRecorder& disk_recorder, Pod pod,
+PodMember::PodMember(Context& context, DiskRecorder& disk_recorder, Copier& copier, Pod pod,
                      const std::vector<SaveFile>& files)
     : context_(context),
       disk_recorder_(disk_recorder),
       pod_(pod),
+      copier_(copier),
       image_store_(context, copier_, pod, files) {
   orders_.standing.base = context.directory.origin(pod);
   orders_.limits.resize(context.settings.shape.depth());
@@ -347,7 +348,7 @@ void PodMember::change_view_if_needed() {
       return view_changer.propose({.evicted = lost, .fault = fault}, base);
     return context_.conclude(Outcome::kHalted, fault + ", and protection is off");
   }
-  if (term_->failure_detector.suspects_anybody()) view_changer.scout(kHeartbeat);
+  view_changer.prepare_to_replace(term_->failure_detector.suspects(), base);
   if (term_->casualty) return view_changer.propose(*term_->casualty, base);
   if (!term_->leader) return;
   if (term_->leader->needs_another_start()) return view_changer.propose({}, base);

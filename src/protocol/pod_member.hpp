@@ -20,7 +20,7 @@ namespace polder {
 
 class PodMember {
  public:
-  PodMember(Context& context, DiskRecorder& disk_recorder, Pod pod,
+  PodMember(Context& context, DiskRecorder& disk_recorder, Copier& copier, Pod pod,
             const std::vector<SaveFile>& files);
 
   void note_new_view(Pod pod);
@@ -52,6 +52,7 @@ class PodMember {
   Position position() const;  // of the pod's slowest worker, and never from an earlier view
   bool is_root() const { return job_leader_.has_value(); }
   const PodSummaries& pod_summaries() const { return pod_summaries_; }
+  CopyReceiver& copy_receiver() { return copy_receiver_; }
   ImageStore& image_store() { return image_store_; }
   const std::map<Seat, SeatWorkers>& workers_by_seat() const { return workers_by_seat_; }
 
@@ -90,7 +91,7 @@ class PodMember {
   Context& context_;
   DiskRecorder& disk_recorder_;
   Pod pod_;
-  Copier copier_{context_};
+  Copier& copier_;
   PublicationStore publication_store_{context_, copier_};
   LogSpiller log_spiller_{context_};
   Reads reads_{context_};

@@ -30,7 +30,8 @@ Status status_of(const Context& context, const PodMember* pod_member) {
     const Position position =
         summary.pod == status.pod ? pod_member->position() : summary.spread.slowest;
     status.pods[index(summary.pod)] = {view, position, standing.base.position,
-                                       is_current && standing.is_protected, !is_current || standing.recovering};
+                                       is_current && standing.is_protected,
+                                       !is_current || standing.recovering};
   }
   return status;
 }

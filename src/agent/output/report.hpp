@@ -54,10 +54,9 @@ struct AgentReport {
   // Only in the copy that a stand-in keeps: where the agent runs, and so where `group` and the
   // workers are. `host` and `pid` are then the stand-in's, and `written` is by its clock.
   std::string remote_host;
-  POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, status,
-                workers, spent, forecast, hints, shared_memory_bytes, bytes_sent, left, ending,
-                has_lines_to_write, seats, archive_folder, remote_host, cell_holders, agent_cpu,
-                shown)
+  POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, status, workers, spent,
+                forecast, hints, shared_memory_bytes, bytes_sent, left, ending, has_lines_to_write,
+                seats, archive_folder, remote_host, cell_holders, agent_cpu, shown)
 };
 
 // Readers see the old report or the new one. Not synced. False if the disk refused.

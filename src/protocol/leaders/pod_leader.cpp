@@ -167,8 +167,9 @@ Position PodLeader::reach() const {
 // copies. Status and events only repeat this.
 bool PodLeader::is_protected(const Condition& condition) const {
   const Summary& next = *pod_summaries_.find(context_.roster->next(pod_));
-  const bool has_third_copies = context_.decisions.job_save == Superstep{} || next.pod == pod_ ||
-                                (next.standing.condition.files_whole && !pod_summaries_.is_outdated(next));
+  const bool has_third_copies =
+      context_.decisions.job_save == Superstep{} || next.pod == pod_ ||
+      (next.standing.condition.files_whole && !pod_summaries_.is_outdated(next));
   const auto lacks_the_store = [&](const Summary& pod) {
     return pod.pod != pod_ && pod.standing.condition.store == StoreHealth::kDown;
   };

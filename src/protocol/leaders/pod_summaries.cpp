@@ -78,7 +78,8 @@ std::span<const Summary> PodSummaries::group(Level level) const {
 
 std::vector<Summary> PodSummaries::for_members() const {
   std::vector<Summary> shared;
-  for (const Pod pod : with_watched(surroundings(pod_, context_.settings.shape))) shared.push_back(*find(pod));
+  for (const Pod pod : with_watched(surroundings(pod_, context_.settings.shape)))
+    shared.push_back(*find(pod));
   return shared;
 }
 
@@ -128,7 +129,8 @@ void PodSummaries::send(Pod to) {
   const bool is_child = to > pod_;
   for (const Summary& summary : summaries_) {
     const Pod pod = summary.pod;
-    if (is_child ? concerns_.at(to).contains(pod) && !is_in_branch(pod, to) : is_in_branch(pod, pod_)) {
+    if (is_child ? concerns_.at(to).contains(pod) && !is_in_branch(pod, to)
+                 : is_in_branch(pod, pod_)) {
       bulletin.summaries.push_back(summary);
     }
   }
@@ -136,9 +138,7 @@ void PodSummaries::send(Pod to) {
   context_.post.send(context_.roster->leader(to), std::move(bulletin));
 }
 
-bool PodSummaries::sees_all(Level level) const {
-  return level != kJobLevel || pod_ == Pod{0};
-}
+bool PodSummaries::sees_all(Level level) const { return level != kJobLevel || pod_ == Pod{0}; }
 
 Outlook PodSummaries::outlook() const {
   if (!sees_all()) return outlook_;

@@ -7,8 +7,8 @@ namespace polder {
 
 class SpareFileServer {
  public:
-  SpareFileServer(Context& context, const std::vector<SaveFile>& files)
-      : copier_(context), image_store_(context, copier_, std::nullopt, files) {}
+  SpareFileServer(Context& context, Copier& copier, const std::vector<SaveFile>& files)
+      : copier_(copier), image_store_(context, copier_, std::nullopt, files) {}
 
   void receive(const Letter& letter) {
     if (const auto* want = std::get_if<WantImage>(&letter.message)) {
@@ -21,7 +21,7 @@ class SpareFileServer {
   ImageStore& image_store() { return image_store_; }
 
  private:
-  Copier copier_;
+  Copier& copier_;
   ImageStore image_store_;
 };
 

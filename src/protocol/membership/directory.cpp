@@ -51,7 +51,9 @@ void Directory::begin(Plan& plan) {
   has_read_roll_ = appointment_ || unwatched_count() == 0;
 }
 
-std::size_t Directory::unwatched_count() const { return context_.seating.pods().count - watched_pods_; }
+std::size_t Directory::unwatched_count() const {
+  return context_.seating.pods().count - watched_pods_;
+}
 
 std::string Directory::view_key(Pod pod) const { return keys::view(pod, watches(pod)); }
 

@@ -87,6 +87,13 @@ std::vector<Member> FailureDetector::think() {
   return convicted;
 }
 
+std::vector<Member> FailureDetector::suspects() const {
+  std::vector<Member> suspects;
+  std::ranges::copy_if(watched_, std::back_inserter(suspects),
+                       [&](const Member& member) { return cases_.contains(member.id); });
+  return suspects;
+}
+
 std::vector<Member> FailureDetector::witnesses(const Member& suspect) const {
   std::vector<Member> chosen;
   const auto add_from = [&](const std::vector<Member>& members, std::size_t most) {

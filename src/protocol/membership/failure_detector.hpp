@@ -19,7 +19,7 @@ class FailureDetector {
 
   // The machines that should be evicted.
   std::vector<Member> think();
-  bool suspects_anybody() const { return !cases_.empty(); }
+  std::vector<Member> suspects() const;
   // Whether nobody's silence can become suspicious within a turn at ease.
   bool is_at_ease() const;
 

@@ -101,7 +101,8 @@ PodView next_view(const PodView& view, const Change& change, std::vector<Spare> 
   return next;
 }
 
-// The first listing would find enough candidates if there were a spare for each pod that is looked up.
+// The first listing would find enough candidates if there were a spare for each pod that is looked
+// up.
 ViewChanger::ViewChanger(Context& context, Pod pod) : context_(context), pod_(pod) {
   const std::size_t pods = context.directory.unwatched_count();
   const std::size_t digits = std::bit_width(pods / (4 * kCandidates));
@@ -191,6 +192,21 @@ PodView ViewChanger::draft(const Change& change) const {
   if (next.leaving && view.leaving) next.evicted.push_back(*view.leaving);
   if (!next.leaving) next.leaving = view.leaving;
   return next;
+}
+
+void ViewChanger::prepare_to_replace(std::vector<Member> suspects, const Save& base) {
+  if (suspects.empty()) return;
+  scout(kHeartbeat);
+  if (ordinal(base) == 0 || live_spares().empty() || !warning_.allows(context_.now, kHeartbeat))
+    return;
+  const PodView next = draft({.evicted = std::move(suspects)});
+  const Range<Seat> seats = context_.seating.seats(pod_);
+  for (const Seat seat : seats) {
+    const Member& heir = next.seats[seats.offset(seat)];
+    if (context_.roster->pod_of(heir.id)) continue;
+    const Member partner = context_.roster->holders(seat).back();
+    context_.post.send(heir, Forewarning{Item::image(seat, base.point), partner});
+  }
 }
 
 bool ViewChanger::would_leave_it_whole(const Change& change) const {

@@ -33,6 +33,8 @@ class ViewChanger {
   // Looks for spares and checks that they live. Call it for as long as one may be needed.
   void scout(Duration period);
   void receive(const input::StoreListed& listing);
+  // Has spares fetch what they would start from. Call it on every turn.
+  void prepare_to_replace(std::vector<Member> suspects, const Save& base);
   bool would_seat_a_spare(const Change& change) const;
   // With as many machines and domains, and with enough to go on if one of them is lost.
   bool would_leave_it_whole(const Change& change) const;
@@ -67,6 +69,7 @@ class ViewChanger {
   ConditionTimer proposing_;
   Throttle listing_;
   Throttle calling_;
+  Throttle warning_;
   Throttle trying_;
   Throttle following_up_;
 };

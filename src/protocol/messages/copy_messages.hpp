@@ -33,6 +33,13 @@ struct WantImage {
   POLDER_FIELDS(item)
 };
 
+// To a spare that will be given this image's seat, if its occupant stays silent.
+struct Forewarning {
+  Item item;
+  Member holder;
+  POLDER_FIELDS(item, holder)
+};
+
 // A frame without its attachments. The receiver fetches those that it does not have already.
 struct Offer {
   Item item;

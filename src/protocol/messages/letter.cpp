@@ -30,6 +30,7 @@ class Inspector : public cereal::OutputArchive<Inspector> {
   void check(const Item& item) const {
     if (item.kind != Item::Kind::kImage) in_shape(item.level);
   }
+  void check(const Forewarning& warning) const { require(warning.item.kind == Item::Kind::kImage); }
   void check(const Report& report) const {
     by_level(report.floors);
     by_level(report.logged);

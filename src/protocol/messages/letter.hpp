@@ -39,9 +39,10 @@ struct Bundle {
   POLDER_FIELDS(letters)
 };
 
-using LetterBody = std::variant<RoundMessage, Query, Answer, WantImage, Offer, Fetch, Pieces,
-                                Mirrored, Report, Orders, Bulletin, ViewNews, Pulse, StandingBy,
-                                Gone, Probe, AlsoSilent, Ending, ObservationMessage, Bundle>;
+using LetterBody =
+    std::variant<RoundMessage, Query, Answer, WantImage, Offer, Fetch, Pieces, Mirrored, Report,
+                 Orders, Bulletin, ViewNews, Pulse, StandingBy, Gone, Probe, AlsoSilent, Ending,
+                 ObservationMessage, Bundle, Forewarning>;
 
 // The newest view that a machine knows of its own pod.
 struct Postmark {

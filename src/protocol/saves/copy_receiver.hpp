@@ -23,10 +23,9 @@ class CopyReceiver {
 
   void receive(const Contact& from, Offer offer);
   void receive(const Contact& from, Pieces& pieces);
-
- private:
   void accept(const Contact& from, const Item& item, std::optional<Frame> frame);
 
+ private:
   Context& context_;
   Copier& copier_;
   PublicationStore& publication_store_;

@@ -51,18 +51,20 @@ class RingWorker {
 
     ToWorker message = port_.receive();
     for (; !std::holds_alternative<to_worker::Deliver>(message); message = port_.receive()) {
-      if (const auto* order = std::get_if<to_worker::SaveAt>(&message)) saves_.insert(order->point);
+      const auto* order = std::get_if<to_worker::SaveAt>(&message);
+      if (order && order->is_periodic) periodic_ = order->point;
+      if (order && !order->is_periodic) saves_.insert(order->point);
     }
     progress = {progress.sent, progress.sent, progress.superstep + 1};
     const auto every = start_.save_every.find(level);
     const bool is_due =
         every != start_.save_every.end() && index(progress.superstep) % every->second == 0;
-    if (saves_.erase({level, progress.superstep}) > 0 || is_due) save({level, progress.superstep});
+    const SavePoint point{level, progress.superstep};
+    if (saves_.erase(point) > 0 || periodic_ == point || is_due) save(point);
   }
 
   void save(SavePoint point) {
-    // As in a real worker, a line cancels the pod's own orders.
-    if (point.level == kJobLevel) saves_.erase(saves_.lower_bound({kPodLevel, {}}), saves_.end());
+    if (point.level == kJobLevel) periodic_.reset();
     Encoder out;
     out(position_, start_.rank);
     std::string& page = out.frame.header;
@@ -76,6 +78,7 @@ class RingWorker {
   to_worker::Start start_;
   Position position_{std::vector<Progress>(2)};
   std::set<SavePoint> saves_;
+  std::optional<SavePoint> periodic_;
 };
 
 }  // namespace

@@ -185,13 +185,13 @@ struct Found {
   POLDER_FIELDS(answers)
 };
 
-// Save at this point, unless it is already behind. Orders add up: none replaces another.
+// Save at this point, unless it is already behind. Orders add up.
 struct SaveAt {
   SavePoint point;
-  bool unless_line = false;  // a save at the job level, before that point, cancels the order
+  bool is_periodic = false;  // the next such order cancels it, and so does a save at the job level
 
   auto operator<=>(const SaveAt&) const = default;
-  POLDER_FIELDS(point, unless_line)
+  POLDER_FIELDS(point, is_periodic)
 };
 
 // The machine holds at most one save, so the worker may take memory for the next one. This

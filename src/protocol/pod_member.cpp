@@ -288,13 +288,17 @@ bool PodMember::is_at_ease() const {
 }
 
 void PodMember::report() {
-  Report report{.standing = {view().number, term_->has_orders, draining_, image_store_.condition(),
-                             image_store_.holdings(orders_.standing.base)}};
+  Report report;
   Report::Standing& standing = report.standing;
-  standing.base = orders_.standing.base;
-  standing.copied = orders_.standing.copied;
-  standing.is_newcomer = is_newcomer_;
-  standing.committed = context_.decisions.committed;
+  standing = {.view = view().number,
+              .running = term_->has_orders,
+              .draining = draining_,
+              .condition = image_store_.condition(),
+              .images = image_store_.holdings(orders_.standing.base),
+              .base = orders_.standing.base,
+              .copied = orders_.standing.copied,
+              .committed = context_.decisions.committed,
+              .is_newcomer = is_newcomer_};
   standing.has_handed_on = term_->reported.has_handed_on ||
                            (publication_store_.has_handed_on() && observations_.is_whole());
   for (const auto& [seat, seat_workers] : workers_by_seat_) {

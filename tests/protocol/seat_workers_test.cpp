@@ -50,7 +50,7 @@ TEST_F(AfterALine, NoLaterLineCancelsTheSaveOfAMove) {
   orders_.standing.park_at = {pod_save_};
   ASSERT_TRUE(passes_on(pod_save_));
   const ToWorker& order = std::get<effect::TellWorker>(context_.effects.front()).message;
-  EXPECT_FALSE(std::get<to_worker::SaveAt>(order).unless_line);
+  EXPECT_FALSE(std::get<to_worker::SaveAt>(order).is_periodic);
 }
 
 TEST_F(AfterALine, AMoveStillGetsItsSave) {

@@ -132,14 +132,12 @@ TEST(Saves, AreTakenWhereOrdered) {
   EXPECT_THAT(points, ElementsAre(2, 5, 7, 10));
 }
 
-TEST(Saves, ALineCancelsOnlyTheOrdersThatSaySo) {
+// In two job supersteps, of three of the pod's each.
+std::vector<std::size_t> supersteps_saved(std::vector<to_worker::SaveAt> orders) {
   Hub hub("1x1");
   hub.save_every.clear();
-  hub.orders = {{{Level{1}, Superstep{2}}, true},
-                {{kJobLevel, Superstep{1}}},
-                {{Level{1}, Superstep{4}}, true},
-                {{Level{1}, Superstep{5}}}};
-  ASSERT_EQ(hub.run([](Job& job) {
+  hub.orders = std::move(orders);
+  EXPECT_EQ(hub.run([](Job& job) {
     for (auto& epoch : job.supersteps(2)) {
       for (auto& step : epoch.pod().supersteps(3)) step.wait();
     }
@@ -147,7 +145,16 @@ TEST(Saves, ALineCancelsOnlyTheOrdersThatSaySo) {
             "");
   std::vector<std::size_t> points;
   for (const auto& save : hub.workers[0].saves) points.push_back(index(save.point.superstep));
-  EXPECT_THAT(points, ElementsAre(2, 1, 5));
+  return points;
+}
+
+TEST(Saves, ALineOrTheNextPeriodicOrderCancelsOnlyAPeriodicOrder) {
+  const auto periodic = [](std::uint64_t at) { return to_worker::SaveAt{{Level{1}, Superstep{at}}, true}; };
+  const to_worker::SaveAt line{{kJobLevel, Superstep{1}}};
+  const to_worker::SaveAt firm{{Level{1}, Superstep{5}}};
+  EXPECT_THAT(supersteps_saved({periodic(2), line, firm}), ElementsAre(2, 1, 5));
+  EXPECT_THAT(supersteps_saved({periodic(4), line, firm}), ElementsAre(1, 5));
+  EXPECT_THAT(supersteps_saved({firm, periodic(4), periodic(2)}), ElementsAre(2, 5));
 }
 
 TEST(Saves, HoldOneBufferAndOnlyWhatChanged) {

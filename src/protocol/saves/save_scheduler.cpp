@@ -37,7 +37,7 @@ void SaveScheduler::name_save() {
       save_point_picker_.note_miss();
       orders_.torn = named;
     } else if (passed || named->level == level || level == kJobLevel) {
-      return;  // workers keep an order, so naming another could make two saves
+      return;  // some workers may save there before they hear of another point
     }
     orders_.save_at.reset();
   }

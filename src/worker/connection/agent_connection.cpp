@@ -61,6 +61,7 @@ void AgentConnection::receive_one() {
   } else {
     const auto* order = std::get_if<to_worker::SaveAt>(&message);
     POLDER_ASSERT(order != nullptr);
+    if (order->is_periodic) drop_periodic_order();
     save_orders_.insert(*order);
     ++orders_received_;
   }
@@ -118,8 +119,11 @@ void AgentConnection::note_saved(const SavePoint& point) {
   if (worker_side_) worker_side_->note_saved();
   ++saves_;
   room_to_save_ = false;
-  if (point.level == kJobLevel)
-    std::erase_if(save_orders_, std::mem_fn(&to_worker::SaveAt::unless_line));
+  if (point.level == kJobLevel) drop_periodic_order();
+}
+
+void AgentConnection::drop_periodic_order() {
+  std::erase_if(save_orders_, std::mem_fn(&to_worker::SaveAt::is_periodic));
 }
 
 // After two saves, the memory that the oldest leaves behind needs no long warning.

@@ -48,6 +48,7 @@ class AgentConnection {
   void send_account(std::optional<double> fraction_done);
 
  private:
+  void drop_periodic_order();
   bool post(const from_worker::Send& part);
   std::vector<Blob> read(std::vector<Lookup> lookups);
   void receive_one();

@@ -72,7 +72,7 @@ void add(Coverage& sum, const Coverage& more) {
       board.fail(slot.seed, error.what());
     }
   }
-  _exit(0);
+  std::exit(0);  // which writes the profile, in a build that takes one
 }
 
 }  // namespace

@@ -75,16 +75,16 @@ void LogCheck::on_effect(Agent& agent, Effect& effect) {
 
 void LogCheck::on_turn(Agent& agent) {
   const bool has_sent = std::exchange(has_sent_, false);
-  const Status status = agent.status();
+  const Status status = agent.status(Status::Scope::kMachine);
   if (!status.pod) return;
-  const PodView& view = status.pods[index(*status.pod)].view;
-  const Range<Seat> seats = seating_.seats(*status.pod);
+  if (!has_sent &&
+      status.log_memory_bytes <= status.seats.size() * world_.settings.log_budget_bytes)
+    return;
   const Occupant& occupant = occupants_[agent.member().id];
   std::uint64_t budget = 0;
   std::uint64_t data = 0;
   std::uint64_t charged = 0;
-  for (const Seat seat : seats) {
-    if (view.seats[seats.offset(seat)] != agent.member()) continue;
+  for (const Seat seat : status.seats) {
     budget += world_.settings.log_budget_bytes;
     for (const Rank rank : seating_.ranks(seat)) {
       for (const auto& [level, flow] : flows_[rank]) {

@@ -23,7 +23,7 @@ class Agent {
   Host& host() const { return host_; }
   const Member& member() const { return member_; }
   const Holdings& holdings() const { return holdings_; }
-  Status status() const { return machine_->status(); }
+  Status status(Status::Scope scope = Status::Scope::kJob) const { return machine_->status(scope); }
   std::vector<Rank> ranks() const;
 
   bool is_alive() const { return machine_ != nullptr; }

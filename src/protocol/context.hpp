@@ -106,7 +106,7 @@ struct Context {
 
 // Too few domains are left for a save's copies, so the pod's workers wait for a spare.
 inline bool is_stranded(const Context& context, const PodView& view) {
-  return context.settings.protect && count_domains(view.seats) < context.copies_needed();
+  return context.settings.protect && context.copies_needed() > 1 && has_one_domain(view);
 }
 
 }  // namespace polder

@@ -40,7 +40,9 @@ class Machine::Parts {
   void handle(Input input, Time now);
   std::vector<Effect> advance(Time now);
   Time next_turn() const;
-  Status status() const { return status_of(context_, pod_member_ ? &*pod_member_ : nullptr); }
+  Status status(Status::Scope scope) const {
+    return status_of(context_, pod_member_ ? &*pod_member_ : nullptr, scope);
+  }
 
  private:
   void keep_time(Time now);
@@ -469,6 +471,6 @@ std::vector<Effect> Machine::advance(Time now) { return parts_->advance(now); }
 
 Time Machine::next_turn() const { return parts_->next_turn(); }
 
-Status Machine::status() const { return parts_->status(); }
+Status Machine::status(Status::Scope scope) const { return parts_->status(scope); }
 
 }  // namespace polder

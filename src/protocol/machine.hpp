@@ -24,7 +24,7 @@ class Machine {
   static constexpr Duration kTurn = std::chrono::milliseconds(10);
   static Duration turn_of(const Settings& settings) { return kTurn * settings.overload; }
 
-  Status status() const;
+  Status status(Status::Scope scope = Status::Scope::kJob) const;
 
  private:
   class Parts;

@@ -22,12 +22,12 @@ Seating::Seating(Shape shape, std::size_t machines)
       seat_count_(std::min(machines, shape_.rank_count())) {}
 
 std::size_t Seating::machine_count(Pod pod) const {
-  const std::size_t pods = shape_.pod_count();
-  return start_of(index(pod) + 1, pods, machines_) - start_of(index(pod), pods, machines_);
+  return start_of(index(pod) + 1, pod_count_, machines_) -
+         start_of(index(pod), pod_count_, machines_);
 }
 
 Seat Seating::first_seat(Pod pod) const {
-  return static_cast<Seat>(start_of(index(pod), shape_.pod_count(), seat_count_));
+  return static_cast<Seat>(start_of(index(pod), pod_count_, seat_count_));
 }
 
 Range<Seat> Seating::seats(Pod pod) const {
@@ -56,7 +56,7 @@ std::vector<Rank> Seating::first_ranks() const {
 }
 
 Pod Seating::pod_of(Seat seat) const {
-  return static_cast<Pod>(part_holding(index(seat), shape_.pod_count(), seat_count_));
+  return static_cast<Pod>(part_holding(index(seat), pod_count_, seat_count_));
 }
 
 Seat Seating::seat_of(Rank rank) const {

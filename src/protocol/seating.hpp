@@ -13,8 +13,8 @@ class Seating {
   // A pod with more machines than ranks has fewer seats than machines. The rest only hold copies.
   std::size_t machine_count(Pod pod) const;
 
-  Range<Pod> pods() const { return {Pod{0}, shape_.pod_count()}; }
-  Range<Seat> seats() const { return {Seat{0}, index(first_seat(pods().first + pods().count))}; }
+  Range<Pod> pods() const { return {Pod{0}, pod_count_}; }
+  Range<Seat> seats() const { return {Seat{0}, seat_count_}; }
   Range<Seat> seats(Pod pod) const;
   Range<Seat> group(Level level, Seat member) const;
   Range<Rank> ranks(Seat seat) const;
@@ -27,6 +27,7 @@ class Seating {
   Seat first_seat(Pod pod) const;
 
   Shape shape_;
+  std::size_t pod_count_ = shape_.pod_count();
   std::size_t machines_;
   std::size_t seat_count_;
 };

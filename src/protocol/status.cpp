@@ -4,7 +4,7 @@
 
 namespace polder {
 
-Status status_of(const Context& context, const PodMember* pod_member) {
+Status status_of(const Context& context, const PodMember* pod_member, Status::Scope scope) {
   Status status{.started = context.plan.has_value(),
                 .saved = context.decisions.in_memory(),
                 .job_save = context.decisions.recorded};
@@ -16,9 +16,11 @@ Status status_of(const Context& context, const PodMember* pod_member) {
   status.pod = pod_member->pod();
   status.is_root = pod_member->is_root();
   for (const auto& [seat, seat_workers] : pod_member->workers_by_seat()) {
+    status.seats.push_back(seat);
     status.log_bytes += seat_workers.log_bytes();
     status.log_memory_bytes += seat_workers.log_memory_bytes();
   }
+  if (scope == Status::Scope::kMachine) return status;
   status.pods.resize(context.seating.pods().count);
   for (const Summary& summary : pod_member->pod_summaries().summaries()) {
     const bool is_shown =

@@ -18,6 +18,8 @@ struct PodStatus {
 
 // What one machine knows of the job. News of other pods is up to a second old.
 struct Status {
+  enum class Scope : bool { kMachine, kJob };  // the first leaves `pods` empty
+
   bool started = false;
   std::optional<Pod> pod;  // none for a spare
   bool is_root = false;    // leads pod 0: it has the freshest news, and prints the output
@@ -25,11 +27,12 @@ struct Status {
   Superstep saved{};            // the newest job superstep that survives one crash in every pod
   Superstep job_save{};         // the newest that is on disks
   std::vector<PodStatus> pods;  // blank but for its own and the watched ones, except at the root
+  std::vector<Seat> seats;      // that this machine fills
   std::uint64_t log_bytes = 0;  // on this machine
   std::uint64_t log_memory_bytes = 0;  // of a log over its budget, only the data still in memory
 };
 
 // A spare has no pod member.
-Status status_of(const Context& context, const PodMember* pod_member);
+Status status_of(const Context& context, const PodMember* pod_member, Status::Scope scope);
 
 }  // namespace polder

@@ -149,7 +149,9 @@ std::vector<std::size_t> supersteps_saved(std::vector<to_worker::SaveAt> orders)
 }
 
 TEST(Saves, ALineOrTheNextPeriodicOrderCancelsOnlyAPeriodicOrder) {
-  const auto periodic = [](std::uint64_t at) { return to_worker::SaveAt{{Level{1}, Superstep{at}}, true}; };
+  const auto periodic = [](std::uint64_t at) {
+    return to_worker::SaveAt{{Level{1}, Superstep{at}}, true};
+  };
   const to_worker::SaveAt line{{kJobLevel, Superstep{1}}};
   const to_worker::SaveAt firm{{Level{1}, Superstep{5}}};
   EXPECT_THAT(supersteps_saved({periodic(2), line, firm}), ElementsAre(2, 1, 5));

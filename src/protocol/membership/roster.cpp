@@ -37,6 +37,11 @@ std::size_t count_domains(const std::vector<Member>& members) {
   return domains.size();
 }
 
+bool has_one_domain(const PodView& view) {
+  return std::ranges::count(view.seats, view.seats.front().domain, &Member::domain) ==
+         std::ssize(view.seats);
+}
+
 Roster::Roster(Seating seating, std::vector<PodView> views)
     : seating_(std::move(seating)), keeping_pods_{Pod{0}, views.size()} {
   for (const Pod pod : keeping_pods_) install(pod, std::move(views[index(pod)]));
@@ -70,10 +75,20 @@ void Roster::add_next_domain(std::vector<Member>& chosen, Pod pod, Seat seat) co
   }
 }
 
+const Member& Roster::partner(Seat seat) const {
+  const std::vector<Member>& ring = view(seating_.pod_of(seat)).seats;
+  const std::size_t own = offset(seat);
+  for (std::size_t step = 1; step < ring.size(); ++step) {
+    const Member& member = ring[(own + step) % ring.size()];
+    if (member.domain != ring[own].domain) return member;
+  }
+  return ring[own];
+}
+
 std::vector<Member> Roster::holders(Seat seat) const {
-  std::vector<Member> chosen{occupant(seat)};
-  add_next_domain(chosen, seating_.pod_of(seat), seat);
-  return chosen;
+  const Member& own = occupant(seat);
+  const Member& other = partner(seat);
+  return other.id == own.id ? std::vector{own} : std::vector{own, other};
 }
 
 std::vector<Member> Roster::file_holders(Seat seat) const {
@@ -94,7 +109,7 @@ std::uint64_t Roster::placement(Pod pod) const {
 
 bool Roster::is_another_stranded(Pod own) const {
   return std::ranges::any_of(views_, [&](const auto& entry) {
-    return entry.first != own && count_domains(entry.second.seats) < 2;
+    return entry.first != own && has_one_domain(entry.second);
   });
 }
 

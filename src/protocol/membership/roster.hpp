@@ -13,6 +13,7 @@ std::vector<Member> machines_of(const PodView& view);
 // The one that is leaving, and those that were evicted.
 std::vector<Member> former_members(const PodView& view);
 std::size_t count_domains(const std::vector<Member>& members);
+bool has_one_domain(const PodView& view);
 bool includes(const std::vector<Member>& members, MachineId id);
 
 class Roster {
@@ -30,7 +31,9 @@ class Roster {
   const Member& occupant(Seat seat) const;
   std::optional<Pod> pod_of(MachineId id) const;  // also of a former member
 
-  // The occupant, then its partner if there is one: the next failure domain in the pod's ring.
+  // The next failure domain in the pod's ring, or the occupant if there is no other.
+  const Member& partner(Seat seat) const;
+  // The occupant, then its partner if there is one.
   std::vector<Member> holders(Seat seat) const;
 
   // Those, and a third in the next pod. If that has no other domain, its copy still guards against
@@ -58,7 +61,7 @@ class Roster {
   Seating seating_;
   std::size_t pod_count_ = seating_.pods().count;
   Range<Pod> keeping_pods_;
-  std::unordered_map<Pod, PodView> views_;
+  std::map<Pod, PodView> views_;
   std::unordered_map<MachineId, Pod> pods_;
 };
 

@@ -204,7 +204,7 @@ void ViewChanger::prepare_to_replace(std::vector<Member> suspects, const Save& b
   for (const Seat seat : seats) {
     const Member& heir = next.seats[seats.offset(seat)];
     if (context_.roster->pod_of(heir.id)) continue;
-    const Member partner = context_.roster->holders(seat).back();
+    const Member& partner = context_.roster->partner(seat);
     context_.post.send(heir, Forewarning{Item::image(seat, base.point), partner});
   }
 }

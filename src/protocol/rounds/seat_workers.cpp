@@ -91,7 +91,8 @@ void SeatWorkers::obey(const Orders& orders) {
   if (const std::optional<SavePoint> point = orders.standing.save_at) {
     // A line makes the pod's own save needless, unless ranks are to move there.
     const to_worker::SaveAt order{*point, !orders.standing.park_at.contains(*point)};
-    std::erase_if(ordered_, [&](const auto& old) { return old.is_periodic && old.point != *point; });
+    std::erase_if(ordered_,
+                  [&](const auto& old) { return old.is_periodic && old.point != *point; });
     // An order that crossed the news of a line is cancelled by it, as an earlier one would be.
     if (order.is_periodic && awaits_line(orders.standing)) ordered_.insert(order);
     order_save(order);

@@ -33,8 +33,9 @@ void SaveArbiter::take_stock() {
 
 bool SaveArbiter::is_with_its_holders(const Stock& stock) const {
   return std::ranges::all_of(stock.holders, [&](const auto& entry) {
-    return std::ranges::all_of(context_.roster->holders(entry.first),
-                               [&](const Member& m) { return entry.second.contains(m.id); });
+    const auto& [seat, holders] = entry;
+    return holders.contains(context_.roster->occupant(seat).id) &&
+           holders.contains(context_.roster->partner(seat).id);
   });
 }
 

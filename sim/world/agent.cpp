@@ -29,7 +29,8 @@ Agent::Agent(World& world, Host& host, Store& store, Volunteer self)
       host_(host),
       store_(store),
       member_(self.member),
-      machine_(std::make_unique<Machine>(world.settings, std::move(self), world.clock.now())) {
+      machine_(std::make_unique<Machine>(world.settings, std::move(self), world.clock.now(), heap(),
+                                         std::bind_front(&Agent::table_of, this))) {
   host_.agent = this;
   inbox_.emplace_back(input::Probed{host.probe_time});
   after(0s, [this] { tick(); });
@@ -150,6 +151,11 @@ std::vector<std::shared_ptr<SeatTable>> Agent::tables() const {
     if (auto table = weak.lock()) tables.push_back(std::move(table));
   }
   return tables;
+}
+
+const Table* Agent::table_of(Rank rank) const {
+  const auto worker = workers_.find(rank);
+  return worker == workers_.end() ? nullptr : worker->second->table();
 }
 
 void Agent::carry_out(effect::Transmit& transmit) {

@@ -53,6 +53,7 @@ class Agent {
   void await_tick();
   void turn();
   std::vector<std::shared_ptr<SeatTable>> tables() const;
+  const Table* table_of(Rank rank) const;
   void carry_out(effect::Transmit&);
   void carry_out(effect::StartWorker&);
   void carry_out(effect::StopWorker&);

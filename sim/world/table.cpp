@@ -11,7 +11,7 @@ constexpr std::size_t kTableBytes = std::size_t{64} << 20;
 
 std::span<std::byte> new_table(Range<Rank> ranks) {
   void* base = ::mmap(nullptr, kTableBytes, PROT_READ | PROT_WRITE,
-                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+                      MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (base == MAP_FAILED) throw std::bad_alloc();
   const std::span memory(static_cast<std::byte*>(base), kTableBytes);
   Table::lay(memory, ranks);

@@ -180,7 +180,8 @@ void Driver::on_joined(bool founder) {
   holdup_.clear();
   self_.founder = founder;
   disk_.offer_archive_to(self_);
-  machine_.emplace(options_.settings, self_, clock(), arena_);
+  machine_.emplace(options_.settings, self_, clock(), arena_,
+                   std::bind_front(&Workers::table_of, &workers_));
   advance();
 }
 

@@ -10,6 +10,12 @@
 namespace polder {
 
 inline constexpr std::size_t kPageBytes = 4096;
+inline constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
+
+template <std::integral T>
+constexpr T round_up(T bytes, std::type_identity_t<T> unit) {
+  return (bytes + unit - 1) / unit * unit;
+}
 
 struct ByteSpan {
   std::uint64_t offset = 0;

@@ -106,6 +106,8 @@ class Table {
     std::uint64_t delivery;             // where the agent's round buffer for it is
     std::array<std::uint64_t, kRoundBuffers> round_buffers;  // where its own are, by turn
 
+    std::atomic<std::uint64_t> windows;  // where its windows are listed, or 0
+
     // For a channel that the agent does not watch: see os/ipc/envelope.hpp.
     std::atomic<bool> has_written;
     std::array<std::atomic<Round>, kMaxDepth> sent;  // over the channel, by level
@@ -146,6 +148,15 @@ class Table {
 
   // Moves a room that is too small. The old one is never used again.
   void enlarge(Room& room, std::size_t size) const;
+
+  // Zeros, for good. None if that would leave less than half of the table for round buffers.
+  std::optional<std::uint64_t> reserve(std::uint64_t size, std::uint64_t alignment) const;
+
+  // Empty unless all of them are in the table.
+  std::span<std::byte> bytes_at(std::uint64_t offset, std::uint64_t size) const {
+    const bool fits = offset <= memory_.size() && size <= memory_.size() - offset;
+    return fits ? memory_.subspan(offset, size) : std::span<std::byte>();
+  }
 
   // These throw Malformed.
   RoundBuffer round_buffer_at(std::uint64_t offset) const {

@@ -9,8 +9,6 @@ namespace {
 constexpr Index kVectorBytes = 64;
 constexpr double kMaxTileBytes = 0x1p45;
 
-Index round_up(Index bytes, Index unit) { return (bytes + unit - 1) / unit * unit; }
-
 }  // namespace
 
 TileFormat::TileFormat(const Box3& tile, const Box3& reach, std::size_t element_size)

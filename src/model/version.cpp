@@ -64,6 +64,22 @@ void prefetch(const Version& version, std::uint64_t offset) {
   }
 }
 
+void prefetch(Bytes space, std::uint64_t offset) {
+  if (offset < space.size()) __builtin_prefetch(&space[offset]);
+}
+
+void read_from(const Version& version, std::uint64_t offset, std::span<std::byte> out) {
+  read_version(version, offset, out);
+}
+
+void read_from(Bytes space, std::uint64_t offset, std::span<std::byte> out) {
+  if (offset > space.size() || out.size() > space.size() - offset) {
+    std::memset(out.data(), 0, out.size());
+  } else {
+    copy_bytes(space.subspan(offset, out.size()), out.data());
+  }
+}
+
 // Visits each word of the patch that overlaps the span, with its offset.
 template <class Visit>
 void for_each_word(const Patch& patch, ByteSpan span, Visit visit) {
@@ -115,7 +131,7 @@ Piece whole_piece(const Version& version, std::uint64_t offset) {
 }
 
 // Copies spans, end to end, into pieces that are as large as they may be.
-void copy_spans(const Version& version, std::span<const ByteSpan> spans, Allocator& allocator,
+void copy_spans(const auto& source, std::span<const ByteSpan> spans, Allocator& allocator,
                 Blob& blob) {
   std::uint64_t left = 0;
   for (const ByteSpan& span : spans) left += span.size;
@@ -123,7 +139,7 @@ void copy_spans(const Version& version, std::span<const ByteSpan> spans, Allocat
   std::size_t ahead = 0;
   for (std::size_t at = 0; at < spans.size(); ++at) {
     for (; ahead < std::min(at + kReadAhead, spans.size()); ++ahead) {
-      prefetch(version, spans[ahead].offset);
+      prefetch(source, spans[ahead].offset);
     }
     for (ByteSpan span = spans[at]; span.size > 0;) {
       if (room.empty()) {
@@ -133,7 +149,7 @@ void copy_spans(const Version& version, std::span<const ByteSpan> spans, Allocat
         left -= room.size();
       }
       const std::size_t size = std::min<std::uint64_t>(span.size, room.size());
-      read_version(version, span.offset, room.first(size));
+      read_from(source, span.offset, room.first(size));
       room = room.subspan(size);
       span = {span.offset + size, span.size - size};
     }
@@ -184,6 +200,12 @@ void read_version(const Version& version, std::uint64_t offset, std::span<std::b
       std::copy_n(&word.bytes[begin - at], end - begin, out.data() + (begin - offset));
     });
   }
+}
+
+Blob read_spans(Bytes space, std::span<const ByteSpan> spans, Allocator& allocator) {
+  Blob blob;
+  copy_spans(space, spans, allocator, blob);
+  return blob;
 }
 
 Blob read_spans(const Version& version, std::span<const ByteSpan> spans, Allocator& allocator) {

@@ -38,5 +38,8 @@ void read_version(const Version& version, std::uint64_t offset, std::span<std::b
 
 // The bytes of all spans, end to end. Shares the version's own pieces where it can.
 Blob read_spans(const Version& version, std::span<const ByteSpan> spans, Allocator& allocator);
+// The same from plain memory. A span that does not lie within it gives zeros.
+Blob read_spans(std::span<const std::byte> space, std::span<const ByteSpan> spans,
+                Allocator& allocator);
 
 }  // namespace polder

@@ -78,7 +78,8 @@ struct Send {
 };
 
 // What pod-mates may look up until they pass the round after this one. It follows the round, for a
-// boundary of the pod that is not split, and only if somebody may need it.
+// boundary of the pod that is not split, and only if somebody may need it. Windows need none,
+// so one without versions only wakes the agent.
 struct Reveal {
   Round round{};
   Versions versions;

@@ -28,6 +28,7 @@ struct Context {
   const Member self;
   const Seating seating{settings.shape, settings.machines};
   Allocator& allocator;
+  TableFinder table_of;
 
   // Stands still while this machine is paused, so that it blames nobody for its own absence.
   Time now;

@@ -2,6 +2,7 @@
 // asks for. The agent and the simulator each give these a meaning.
 #pragma once
 
+#include <functional>
 #include <variant>
 
 #include "model/frame.hpp"
@@ -11,6 +12,10 @@
 #include "protocol/messages/control_messages.hpp"
 
 namespace polder {
+
+// The one thing that the protocol looks at for itself: the table of a running worker, if it has
+// one. Reads are answered from its windows.
+using TableFinder = std::function<const Table*(Rank)>;
 
 namespace input {
 

@@ -32,10 +32,12 @@ constexpr Duration kLongestDrain = 25s;
 
 class Machine::Parts {
  public:
-  Parts(Settings settings, Volunteer self, Time now, Allocator& allocator)
+  Parts(Settings settings, Volunteer self, Time now, Allocator& allocator, TableFinder table_of)
       : context_(std::move(settings), self.member, now, allocator),
         self_(std::move(self)),
-        real_now_(now) {}
+        real_now_(now) {
+    context_.table_of = std::move(table_of);
+  }
 
   void handle(Input input, Time now);
   std::vector<Effect> advance(Time now);
@@ -460,8 +462,10 @@ void Machine::Parts::leave(std::optional<Ending> ending) {
   exited_ = true;
 }
 
-Machine::Machine(Settings settings, Volunteer self, Time now, Allocator& allocator)
-    : parts_(std::make_unique<Parts>(std::move(settings), std::move(self), now, allocator)) {}
+Machine::Machine(Settings settings, Volunteer self, Time now, Allocator& allocator,
+                 TableFinder table_of)
+    : parts_(std::make_unique<Parts>(std::move(settings), std::move(self), now, allocator,
+                                     std::move(table_of))) {}
 
 Machine::~Machine() = default;
 

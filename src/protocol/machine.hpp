@@ -12,7 +12,8 @@ namespace polder {
 class Machine {
  public:
   // Pieces that the machine makes come from `allocator`.
-  Machine(Settings settings, Volunteer self, Time now, Allocator& allocator = heap());
+  Machine(Settings settings, Volunteer self, Time now, Allocator& allocator = heap(),
+          TableFinder table_of = {});
   ~Machine();
 
   void handle(Input input, Time now);

@@ -277,7 +277,7 @@ core::RawView Worker::view(StepId step, ArrayId id, core::ViewMode mode,
     const bool shown = catalog_.traffic(agent_.shape().pod_level()).watched.contains(id) &&
                        (loops_.innermost().number == 0 || boundaries_.may_split_pod());
     if (mode == core::ViewMode::kOverwrite && shown) mode = core::ViewMode::kWrite;
-    if (mode == core::ViewMode::kUpdate) boundaries_.publisher().reveal(id);
+    if (mode == core::ViewMode::kUpdate) boundaries_.publisher().prepare_update(id);
     buffer = array.tile().open_view(mode, boxes);
     loops_.innermost().viewed = true;
   });

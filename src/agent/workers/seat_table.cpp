@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <thread>
+
 namespace polder {
 
 SeatTable::SeatTable(asio::io_context& loop, Range<Rank> ranks, const Shape& shape,
@@ -9,6 +11,11 @@ SeatTable::SeatTable(asio::io_context& loop, Range<Rank> ranks, const Shape& sha
     : table_(SharedTable::create(ranks)),
       agent_side_(*table_, shape, allocator, std::move(listener)),
       bell_(loop, checked(::fcntl(table_->bell(), F_DUPFD_CLOEXEC, 0), "cannot hear the bell")) {}
+
+// Freeing a GiB of windows takes a third of a second, for which the agent would be silent.
+SeatTable::~SeatTable() {
+  std::thread([table = std::move(table_)] {}).detach();
+}
 
 void SeatTable::listen(std::function<void()> on_ring) {
   bell_.async_read_some(

@@ -13,6 +13,9 @@ class SeatTable : public std::enable_shared_from_this<SeatTable> {
  public:
   SeatTable(asio::io_context& loop, Range<Rank> ranks, const Shape& shape, Allocator& allocator,
             TableAgentSide::Listener listener);
+  SeatTable(const SeatTable&) = delete;
+  SeatTable& operator=(const SeatTable&) = delete;
+  ~SeatTable();
 
   // Calls `on_ring` whenever the workers ring, for as long as this object lives.
   void listen(std::function<void()> on_ring);

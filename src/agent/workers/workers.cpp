@@ -57,6 +57,11 @@ std::shared_ptr<SeatTable> Workers::table_for(Rank rank) {
   return table;
 }
 
+const Table* Workers::table_of(Rank rank) const {
+  const auto found = running_.find(rank);
+  return found != running_.end() && found->second.table ? &found->second.table->table() : nullptr;
+}
+
 void Workers::start(Rank rank) {
   stop(rank);
   try {

@@ -26,6 +26,7 @@ class Workers {
   void stop(Rank rank);
   void stop_all();
   void tell(Rank rank, ToWorker message);
+  const Table* table_of(Rank rank) const;  // or null
 
   // As in TableAgentSide, for the tables of all seats.
   void collect();

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include "model/errors.hpp"
+#include "model/snapshot.hpp"
 
 namespace polder {
 namespace {
@@ -23,6 +24,16 @@ void touch(std::span<const std::byte> bytes) {
   for (std::size_t at = 0; at < bytes.size(); at += kFaultAroundBytes)
     std::ignore = std::byte{data[at]};
   std::ignore = std::byte{data[bytes.size() - 1]};
+}
+
+// At the start of a huge page, or the file's huge pages would be mapped as small ones.
+void* free_address_for(std::size_t size) {
+  std::size_t room = size + kHugePageBytes;
+  void* start =
+      ::mmap(nullptr, room, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (start == MAP_FAILED) return nullptr;
+  ::munmap(start, room);
+  return std::align(kHugePageBytes, size, start, room);
 }
 
 std::uint64_t limit_on(int resource) {
@@ -61,7 +72,8 @@ Mapping::Mapping(int fd) {
   struct stat status {};
   checked(::fstat(fd, &status), "cannot find the shared memory");
   const auto size = static_cast<std::size_t>(status.st_size);
-  void* base = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE, fd, 0);
+  void* base = ::mmap(free_address_for(size), size, PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_NORESERVE, fd, 0);
   checked(base == MAP_FAILED ? -1 : 0, "cannot map the shared memory" + describe_memory_limits());
   ::madvise(base, size, MADV_DONTDUMP);  // a core dump would fill in every hole
   // Otherwise an exit marks each page as recently used, under a lock that the whole host shares.

@@ -129,6 +129,7 @@ bool PublicationStore::has_later_than(Seat seat, Level level, Round round) const
 }
 
 void PublicationStore::add(Rank owner, from_worker::Reveal reveal) {
+  if (reveal.versions.empty()) return;
   const Item item = Item::publication(context_.seating.seat_of(owner),
                                       context_.settings.shape.pod_level(), reveal.round);
   entries_[item].publication[owner].merge(reveal.versions);
@@ -142,16 +143,6 @@ const Version* PublicationStore::find(const Lookup& lookup) const {
   if (versions == entry->second.publication.end()) return nullptr;
   const auto version = versions->second.find(lookup.space);
   return version == versions->second.end() ? nullptr : &version->second;
-}
-
-Answer PublicationStore::answer(const Query& query) const {
-  std::vector<Blob> answers;
-  for (const Lookup& lookup : query.lookups) {
-    const Version* version = find(lookup);
-    if (version == nullptr) return {query.ticket, std::nullopt};
-    answers.push_back(read_spans(*version, lookup.spans, context_.allocator));
-  }
-  return {query.ticket, std::move(answers)};
 }
 
 void PublicationStore::trim(Seat seat, Level level, Round floor) {

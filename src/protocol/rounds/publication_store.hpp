@@ -17,7 +17,7 @@ class PublicationStore {
 
   // Adds to what the owner has published in a round of its pod, and replaces nothing.
   void add(Rank owner, from_worker::Reveal reveal);
-  bool lacks(const Lookup& lookup) const { return find(lookup) == nullptr; }
+  const Version* find(const Lookup& lookup) const;  // or null
 
   // True too if there is nothing to mirror, or nobody to do so.
   bool is_mirrored(Seat seat, Level level, Round round) const;
@@ -38,8 +38,6 @@ class PublicationStore {
   bool has_arrivals(Seat seat) const;
   void admit_arrivals(Seat seat);
   bool has_later_than(Seat seat, Level level, Round round) const;
-
-  Answer answer(const Query& query) const;
 
   // Readers who have passed `floor` still read that round's publication, but no earlier one.
   void trim(Seat seat, Level level, Round floor);
@@ -63,7 +61,6 @@ class PublicationStore {
   std::uint64_t fresh_bytes(const Item& item) const;
   std::vector<Member> missing_mirrors(const Item& item, const Entry& entry) const;
   void offer_if_due(const Item& item, Entry& entry);
-  const Version* find(const Lookup& lookup) const;
 
   Context& context_;
   Copier& copier_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/spaces.hpp"
+
 namespace polder {
 namespace {
 
@@ -20,27 +22,68 @@ void ReadServer::receive(const Contact& asker, Query query) {
   answer_some();
 }
 
-bool ReadServer::demand(const Query& query) {
-  bool has_demanded = false;
-  for (const Lookup& lookup : query.lookups) {
-    if (lookup.level != context_.settings.shape.pod_level() || !publication_store_.lacks(lookup))
-      continue;
-    if (!is_running_(lookup.owner)) return false;
-    context_.emit(effect::TellWorker{lookup.owner, to_worker::Demand{lookup.round, lookup.space}});
-    has_demanded = true;
+std::optional<Window> ReadServer::window_of(const Lookup& lookup) const {
+  const bool in_pod = lookup.level == context_.settings.shape.pod_level();
+  const Table* table = in_pod && context_.table_of ? context_.table_of(lookup.owner) : nullptr;
+  return table ? Window::find(*table, lookup.owner, number_of(lookup.space)) : std::nullopt;
+}
+
+bool ReadServer::awaits_owner(const Lookup& lookup) const {
+  if (lookup.level != context_.settings.shape.pod_level() || publication_store_.find(lookup)) {
+    return false;
   }
-  return has_demanded;
+  const std::optional<Window> window = window_of(lookup);
+  return !window || window->await(lookup.round);
+}
+
+bool ReadServer::demand(const Query& query) {
+  bool waits = false;
+  for (const Lookup& lookup : query.lookups) {
+    // Taken first, since an owner that opens one in between will not know of this query.
+    const bool has_window = window_of(lookup).has_value();
+    if (!awaits_owner(lookup)) continue;
+    if (!is_running_(lookup.owner)) return false;
+    if (!has_window) {
+      context_.emit(
+          effect::TellWorker{lookup.owner, to_worker::Demand{lookup.round, lookup.space}});
+    }
+    waits = true;
+  }
+  return waits;
 }
 
 void ReadServer::receive(Rank owner, from_worker::Reveal reveal) {
   publication_store_.add(owner, std::move(reveal));
   const auto ready = std::ranges::stable_partition(demanding_, [&](const Waiting& one) {
-    return std::ranges::any_of(
-        one.query.lookups, [&](const Lookup& lookup) { return publication_store_.lacks(lookup); });
+    return std::ranges::any_of(one.query.lookups, std::bind_front(&ReadServer::awaits_owner, this));
   });
   std::ranges::move(ready, std::back_inserter(waiting_));
   demanding_.erase(ready.begin(), ready.end());
   answer_some();
+}
+
+std::optional<Blob> ReadServer::look_up(const Lookup& lookup) const {
+  if (const Version* version = publication_store_.find(lookup)) {
+    return read_spans(*version, lookup.spans, context_.allocator);
+  }
+  const std::optional<Window> window = window_of(lookup);
+  // A window moves at most once in a round.
+  for (int tries = 0; tries < 2 && window && window->shows(lookup.round); ++tries) {
+    const Bytes cells = window->cells();
+    Blob blob = read_spans(cells, lookup.spans, context_.allocator);
+    if (window->still_has(cells) && window->shows(lookup.round)) return blob;
+  }
+  return std::nullopt;
+}
+
+Answer ReadServer::answer(const Query& query) const {
+  std::vector<Blob> answers;
+  for (const Lookup& lookup : query.lookups) {
+    std::optional<Blob> found = look_up(lookup);
+    if (!found) return {query.ticket, std::nullopt};
+    answers.push_back(std::move(*found));
+  }
+  return {query.ticket, std::move(answers)};
 }
 
 void ReadServer::work() {
@@ -56,9 +99,9 @@ void ReadServer::answer_some() {
     const ReadSize size = size_of(query.lookups);
     answered_.bytes += size.bytes;
     answered_.spans += size.spans;
-    Answer answer = publication_store_.answer(query);
-    const Lane lane = answer.answers ? lane_for(size.bytes) : Lane::kStep;
-    context_.post.send(asker, std::move(answer), lane);
+    Answer reply = answer(query);
+    const Lane lane = reply.answers ? lane_for(size.bytes) : Lane::kStep;
+    context_.post.send(asker, std::move(reply), lane);
   }
 }
 

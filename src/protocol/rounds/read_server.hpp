@@ -1,11 +1,12 @@
-// Answers other workers' reads from the publication store. An answer is copied while the machine is
-// silent, so each turn makes only so many, and the rest wait. So does a read within the pod, until
-// its owners have revealed what it asks for.
+// Answers other workers' reads from the publication store, or from windows. An answer is copied
+// while the machine is silent, so each turn makes only so many, and the rest wait. So does a read
+// within the pod, until its owners have revealed or shown what it asks for.
 #pragma once
 
 #include <deque>
 
 #include "model/read_size.hpp"
+#include "model/window.hpp"
 #include "protocol/rounds/publication_store.hpp"
 
 namespace polder {
@@ -29,7 +30,11 @@ class ReadServer {
     Time came;
   };
 
+  std::optional<Window> window_of(const Lookup& lookup) const;
+  bool awaits_owner(const Lookup& lookup) const;
   bool demand(const Query& query);
+  std::optional<Blob> look_up(const Lookup& lookup) const;
+  Answer answer(const Query& query) const;
   void answer_some();
 
   Context& context_;

@@ -11,6 +11,9 @@ constexpr std::uint64_t kFewestEagerRounds = 4;
 constexpr std::uint64_t kMostEagerRounds = 4096;
 constexpr std::uint64_t kGrowth = 4;
 
+// In a window, a page takes memory as soon as it is read. So a larger tile must be half in use.
+constexpr std::uint64_t kSmallTileBytes = kHugePageBytes;
+
 }  // namespace
 
 Publisher::Publisher(AgentConnection& agent, Catalog& catalog) : agent_(agent), catalog_(catalog) {
@@ -20,9 +23,11 @@ Publisher::Publisher(AgentConnection& agent, Catalog& catalog) : agent_(agent), 
 void Publisher::reveal_if(const auto& is_wanted) {
   from_worker::Reveal message{offered_};
   for (auto& [id, interest] : arrays_) {
-    if (interest.unrevealed == nullptr || !is_wanted(id, interest)) continue;
-    message.versions[space_id(SpaceKind::kArray, index(id))] = catalog_[id].tile().publish_earlier(
-        std::exchange(interest.unrevealed, nullptr), agent_.allocator());
+    if (interest.offered == nullptr || interest.window || !is_wanted(id, interest)) continue;
+    Tile& tile = catalog_[id].tile();
+    message.versions[space_id(SpaceKind::kArray, index(id))] =
+        tile.publish_earlier(std::exchange(interest.offered, nullptr), agent_.allocator());
+    interest.wants_window = tile.format().bytes <= std::max(2 * tile.used_bytes(), kSmallTileBytes);
   }
   if (!message.versions.empty()) agent_.send(std::move(message));
 }
@@ -32,9 +37,32 @@ void Publisher::offer(Round round) {
   if (agent_.shape().sizes.back() == 1) return;
   offered_ = round;
   for (const core::ArrayId id : catalog_.traffic(level).watched) {
-    if (catalog_[id].open_at(level)) arrays_[id].unrevealed = catalog_[id].tile().front();
+    if (!catalog_[id].open_at(level)) continue;
+    Interest& interest = arrays_[id];
+    if (std::exchange(interest.wants_window, false)) open_window(id, interest);
+    interest.offered = catalog_[id].tile().front();
   }
+  show_windows(round);
   reveal_if([&](auto, const Interest& interest) { return interest.demanded == round; });
+}
+
+void Publisher::leave_to_agent(Round round) { show_windows(round); }
+
+void Publisher::open_window(core::ArrayId array, Interest& interest) {
+  if (agent_.table() == nullptr) return;
+  Tile& tile = catalog_[array].tile();
+  interest.window = Window::open(*agent_.table(), agent_.rank(), index(array), tile.format().bytes);
+  if (interest.window) tile.move_to(interest.window->buffer(0), interest.window->buffer(1));
+}
+
+void Publisher::show_windows(Round round) {
+  bool is_awaited = false;
+  for (const auto& [id, interest] : arrays_) {
+    if (!interest.window) continue;
+    is_awaited |= interest.window->show(round, interest.offered) || interest.demanded == round;
+    agent_.table()->wake(interest.window->rounds());
+  }
+  if (is_awaited) agent_.send(from_worker::Reveal{round});
 }
 
 void Publisher::reveal_popular() {
@@ -42,15 +70,30 @@ void Publisher::reveal_popular() {
 }
 
 void Publisher::withdraw() {
-  for (auto& [id, interest] : arrays_) interest.unrevealed = nullptr;
+  for (auto& [id, interest] : arrays_) interest.offered = nullptr;
 }
 
-void Publisher::reveal(core::ArrayId array) {
+void Publisher::prepare_update(core::ArrayId array) {
   reveal_if([&](core::ArrayId id, const Interest&) { return id == array; });
+  const auto found = arrays_.find(array);
+  Tile& tile = catalog_[array].tile();
+  if (found == arrays_.end() || found->second.offered == nullptr || tile.has_writable_view())
+    return;
+  found->second.window.value().move_to(tile.copy_front());
+  found->second.offered = nullptr;
 }
 
 void Publisher::reveal_all() {
   reveal_if([](auto, const Interest&) { return true; });
+}
+
+void Publisher::prepare_relayout(std::span<const Relayout> changes) {
+  withdraw();
+  for (const Relayout& change : changes) {
+    Interest& interest = arrays_[change.array];
+    if (const auto window = std::exchange(interest.window, std::nullopt)) window->close();
+    interest.wants_window = false;
+  }
 }
 
 // The reader may have passed a round that this worker has yet to offer.
@@ -64,7 +107,10 @@ void Publisher::note(const to_worker::Demand& demand) {
     interest.demanded = demand.round;
     interest.eager_until = demand.round + interest.eager_rounds;
   }
-  if (demand.round == offered_) reveal(id);
+  if (demand.round != offered_) return;
+  // The agent looked before the window was open.
+  if (interest.window) return agent_.send(from_worker::Reveal{offered_});
+  reveal_if([&](core::ArrayId other, const Interest&) { return other == id; });
 }
 
 }  // namespace polder::worker

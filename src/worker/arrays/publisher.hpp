@@ -1,9 +1,11 @@
 // Shows pod-mates this worker's open arrays as they were at the pod's last boundary.
 //
 // A tile keeps those values anyway until the next boundary has passed, unless it is changed in
-// place. So it is copied only once somebody asks. See journal/publishing-on-demand.md.
+// place. So it is copied only once somebody asks. If it then proves to be dense, it moves into a
+// window, and is read where it is. See journal/publishing-on-demand.md and journal/windows.md.
 #pragma once
 
+#include "model/window.hpp"
 #include "worker/arrays/catalog.hpp"
 #include "worker/connection/agent_connection.hpp"
 
@@ -13,18 +15,22 @@ class Publisher {
  public:
   Publisher(AgentConnection& agent, Catalog& catalog);
 
-  // The tiles have their values of this round, and keep them until withdraw().
-  void offer(Round round);
+  // One of these follows each round of the pod. No view may be open for the first.
+  void offer(Round round);  // the tiles have their values of it, and keep them until withdraw()
+  void leave_to_agent(Round round);  // it was published with the round
+
   void reveal_popular();  // once the boundary is known to end with that round
   void withdraw();        // all have sent the next round, so nobody reads this one
 
-  // Before a tile is changed in place, or a snapshot is taken of newer values.
-  void reveal(core::ArrayId array);
-  void reveal_all();
+  void prepare_update(core::ArrayId array);  // before a tile is changed in place
+  void reveal_all();                         // before a snapshot is taken of newer values
+  void prepare_relayout(std::span<const Relayout> changes);
 
  private:
   struct Interest {
-    const std::byte* unrevealed = nullptr;  // the buffer that holds the offered values
+    const std::byte* offered = nullptr;  // the buffer that has the values, until they are copied
+    std::optional<Window> window;
+    bool wants_window = false;
     Round demanded{};
     Round eager_until{};  // reveal it unasked, so that readers do not wait for this worker's step
     std::uint64_t eager_rounds = 0;
@@ -32,6 +38,8 @@ class Publisher {
 
   void note(const to_worker::Demand& demand);
   void reveal_if(const auto& is_wanted);
+  void open_window(core::ArrayId array, Interest& interest);
+  void show_windows(Round round);
 
   AgentConnection& agent_;
   Catalog& catalog_;

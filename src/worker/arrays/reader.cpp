@@ -12,6 +12,26 @@ namespace {
 constexpr std::size_t kCacheBlockBytes = 512;
 constexpr std::size_t kMaxCacheBlocks = 16 * 1024;
 
+// A call of memcpy would cost more than most cells.
+void copy_cell(const std::byte* from, std::span<std::byte> to) {
+  if (to.size() == 8) {
+    std::memcpy(to.data(), from, 8);
+  } else if (to.size() == 4) {
+    std::memcpy(to.data(), from, 4);
+  } else {
+    std::memcpy(to.data(), from, to.size());
+  }
+}
+
+// Visits each row of `part` of `box`, with its offset in the owner's tile and its place in `out`.
+void for_each_row_of(const TileFormat& format, const Box3& part, const Box3& box,
+                     std::span<std::byte> out, auto visit) {
+  const auto size = static_cast<std::size_t>(format.element_bytes);
+  for_each_row(part, [&](const Point3& first) {
+    visit(format.offset(first), out.subspan(ordinal_in(box, first) * size, part.extent(2) * size));
+  });
+}
+
 }  // namespace
 
 void Reader::gather(SharedArray& array, std::span<const Index> points, std::span<std::byte> out) {
@@ -20,28 +40,45 @@ void Reader::gather(SharedArray& array, std::span<const Index> points, std::span
   if (count == 1) return read_one(array, array.point_at(points), out);
   const std::size_t size = array.element().size;
   Requests requests;
-  ByOwner<Request> by_owner;
-  const auto find = [&](Rank owner) -> Request& { return request_to(requests, array, owner); };
-  array.locate(points, [&](std::size_t number, Rank owner, std::uint64_t offset) {
-    ask(by_owner.at(owner, find), offset, out.subspan(number * size, size));
-  });
-  fetch(std::move(requests));
+  do {
+    requests.clear();
+    ByOwner<Request> by_owner;
+    const auto find = [&](Rank owner) -> Request& { return request_to(requests, array, owner); };
+    array.locate(points, [&](std::size_t number, Rank owner, std::uint64_t offset) {
+      Request& request = by_owner.at(owner, find);
+      const auto cell = out.subspan(number * size, size);
+      if (request.nearby.cells.empty()) return ask(request, offset, cell);
+      copy_cell(&request.nearby.cells[offset], cell);
+    });
+  } while (
+      !std::ranges::all_of(requests, [](auto& one) { return one.second.nearby.held_still(); }));
+  fetch(requests, [] {});
 }
 
 void Reader::read_box(SharedArray& array, const Box3& box, std::span<std::byte> out) {
   array.require_inside(box);
   array.require_values(out.size(), box.size());
-  const std::size_t size = array.element().size;
   Requests requests;
+  std::vector<SharedArray::Share> nearby;
   for (const SharedArray::Share& share : array.shares(box)) {
     Request& request = request_to(requests, array, share.owner);
-    const TileFormat& format = array.format_of(share.owner);
-    for_each_row(share.box, [&](const Point3& first) {
-      ask(request, format.offset(first),
-          out.subspan(ordinal_in(box, first) * size, share.box.extent(2) * size));
-    });
+    if (!request.nearby.cells.empty()) {
+      nearby.push_back(share);
+      continue;
+    }
+    for_each_row_of(array.format_of(share.owner), share.box, box, out,
+                    [&](std::uint64_t offset, auto row) { ask(request, offset, row); });
   }
-  fetch(std::move(requests));
+  fetch(requests, [&] {
+    for (const auto& [owner, part] : nearby) {
+      requests[owner].nearby.read([&, &owner = owner, &part = part](Bytes cells) {
+        for_each_row_of(array.format_of(owner), part, box, out,
+                        [&](std::uint64_t offset, auto row) {
+                          copy_bytes(cells.subspan(offset, row.size()), row.data());
+                        });
+      });
+    }
+  });
 }
 
 Level Reader::readable_level(SharedArray& array, Rank owner) const {
@@ -60,9 +97,8 @@ void Reader::read_one(SharedArray& array, const Point3& point, std::span<std::by
   const Rank owner = array.owner(point);
   const Level level = readable_level(array, owner);
   const TileFormat& format = array.format_of(owner);
-  if (owner == agent_.rank()) {
-    std::memcpy(out.data(), array.tile().front() + format.offset(point), out.size());
-    return;
+  if (Nearby nearby = find_nearby(array, owner); !nearby.cells.empty()) {
+    return nearby.read([&](Bytes cells) { copy_cell(&cells[format.offset(point)], out); });
   }
   Cache& cache = caches_[index(level)];
   const Round round = boundaries_.position()[level].passed;
@@ -80,16 +116,28 @@ void Reader::read_one(SharedArray& array, const Point3& point, std::span<std::by
   std::memcpy(out.data(), &block[within * out.size()], out.size());
 }
 
+// A mate that is behind has only to take in a round that this worker has already passed.
+Reader::Nearby Reader::find_nearby(SharedArray& array, Rank owner) {
+  if (owner == agent_.rank()) return {{array.tile().front(), array.tile().format().bytes}};
+  if (agent_.table() == nullptr) return {};
+  const std::optional<Window> window = Window::find(*agent_.table(), owner, index(array.id()));
+  if (!window) return {};
+  agent_.place()->await(window->rounds(), Turn{index(boundaries_.position().levels.back().passed)});
+  return {window->cells(), window};
+}
+
 Reader::Request& Reader::request_to(Requests& requests, SharedArray& array, Rank owner) {
   const Level level = readable_level(array, owner);
-  Request& request = requests[owner];
+  const auto [entry, is_new] = requests.try_emplace(owner);
+  Request& request = entry->second;
+  if (!is_new) return request;
   request.lookup.owner = owner;
   request.lookup.level = level;
   request.lookup.round = boundaries_.position()[level].passed;
   request.lookup.space = space_id(SpaceKind::kArray, index(array.id()));
-  if (owner == agent_.rank()) request.own_cells = array.tile().front();
+  request.nearby = find_nearby(array, owner);
   request.is_blank = !boundaries_.published(array.id(), level);
-  if (request.is_blank && request.own_cells == nullptr && array.is_inherited()) {
+  if (request.is_blank && owner != agent_.rank() && array.is_inherited()) {
     throw UsageError(fmt::format(
         "array '{}' is inherited, so others can read it only after a boundary", array.name()));
   }
@@ -97,8 +145,6 @@ Reader::Request& Reader::request_to(Requests& requests, SharedArray& array, Rank
 }
 
 void Reader::ask(Request& request, std::uint64_t offset, std::span<std::byte> out) {
-  if (request.own_cells != nullptr)
-    return copy_bytes({request.own_cells + offset, out.size()}, out.data());
   if (request.is_blank) {
     std::memset(out.data(), 0, out.size());
     return;
@@ -119,14 +165,16 @@ void Reader::ask(Request& request, std::uint64_t offset, std::span<std::byte> ou
   }
 }
 
-void Reader::fetch(Requests requests) {
-  std::erase_if(requests, [](const auto& entry) { return entry.second.destinations.empty(); });
-  if (requests.empty()) return;
+void Reader::fetch(Requests& requests, const std::function<void()>& meanwhile) {
   std::vector<Lookup> lookups;
-  for (auto& [owner, request] : requests) lookups.push_back(std::move(request.lookup));
-  const std::vector<Blob> answers = agent_.look_up(std::move(lookups));
+  for (auto& [owner, request] : requests) {
+    if (!request.destinations.empty()) lookups.push_back(std::move(request.lookup));
+  }
+  if (lookups.empty()) return meanwhile();
+  const std::vector<Blob> answers = agent_.look_up(std::move(lookups), meanwhile);
   auto answer = answers.begin();
   for (const auto& [owner, request] : requests) {
+    if (request.destinations.empty()) continue;
     BlobReader reader(*answer++);
     for (const auto destination : request.destinations) reader.read(destination);
   }

@@ -1,4 +1,5 @@
-// Reads on demand, from this worker's own tile or from what others have published.
+// Reads on demand, from this worker's own tile, from its seat's windows, or from what others have
+// published.
 #pragma once
 
 #include "worker/rounds/boundaries.hpp"
@@ -15,12 +16,23 @@ class Reader {
   void read_box(SharedArray& array, const Box3& box, std::span<std::byte> out);
 
  private:
+  // A tile that this worker can read by itself, unless `cells` is empty.
+  struct Nearby {
+    Bytes cells;
+    std::optional<Window> window;  // if it is a mate's
+
+    bool held_still() const { return !window || window->still_has(cells); }
+    void read(const auto& copy_from) {
+      for (copy_from(cells); !held_still(); copy_from(cells)) cells = window->cells();
+    }
+  };
+
   // What to ask of one owner, and where the answer's bytes belong.
   struct Request {
     Lookup lookup;
     std::vector<std::span<std::byte>> destinations;
-    const std::byte* own_cells = nullptr;  // if the owner is this worker
-    bool is_blank = false;                 // the array was declared after the last boundary
+    Nearby nearby;
+    bool is_blank = false;  // the array was declared after the last boundary
   };
   using Requests = std::map<Rank, Request>;
 
@@ -32,9 +44,10 @@ class Reader {
 
   Level readable_level(SharedArray& array, Rank owner) const;
   void read_one(SharedArray& array, const Point3& point, std::span<std::byte> out);
+  Nearby find_nearby(SharedArray& array, Rank owner);
   Request& request_to(Requests& requests, SharedArray& array, Rank owner);
   static void ask(Request& request, std::uint64_t offset, std::span<std::byte> out);
-  void fetch(Requests requests);
+  void fetch(Requests& requests, const std::function<void()>& meanwhile);
 
   AgentConnection& agent_;
   const Boundaries& boundaries_;

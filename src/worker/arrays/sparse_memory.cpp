@@ -1,6 +1,7 @@
 #include "worker/arrays/sparse_memory.hpp"
 
 #include <fmt/core.h>
+#include <linux/mman.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -12,13 +13,8 @@
 #include "worker/saves/chain_builder.hpp"
 
 namespace polder::worker {
-namespace {
 
-constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
-
-}  // namespace
-
-SparseMemory::SparseMemory(std::size_t size) : bytes_(nullptr, {size}) {
+SparseMemory::SparseMemory(std::size_t size) : bytes_(nullptr, {size, false}) {
   void* bytes = mmap(nullptr, size, PROT_READ | PROT_WRITE,
                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (bytes == MAP_FAILED) {
@@ -33,8 +29,22 @@ SparseMemory::SparseMemory(std::size_t size) : bytes_(nullptr, {size}) {
 }
 
 void SparseMemory::clear() const {
-  const int status = madvise(data(), bytes_.get_deleter().size, MADV_DONTNEED);
+  const auto [size, is_shared] = bytes_.get_deleter();
+  const int status = madvise(data(), size, is_shared ? MADV_REMOVE : MADV_DONTNEED);
   POLDER_ASSERT(status == 0);
+}
+
+// A stretch at a time, so that the two together take little more than one.
+void SparseMemory::move_to(std::span<std::byte> room) {
+  for (std::size_t at = 0; at < room.size(); at += kHugePageBytes) {
+    const auto part = room.subspan(at, std::min(kHugePageBytes, room.size() - at));
+    // Few hosts give huge pages to shared memory unasked. This needs a page to start from.
+    part.front() = std::byte{};
+    if (part.size() == kHugePageBytes) madvise(part.data(), part.size(), MADV_COLLAPSE);
+    std::memcpy(part.data(), data() + at, part.size());
+    madvise(data() + at, part.size(), MADV_DONTNEED);
+  }
+  bytes_ = {room.data(), {room.size(), true}};
 }
 
 std::vector<std::uint64_t> SparseMemory::resident_pages() const {
@@ -58,7 +68,9 @@ void SparseMemory::expect_dense() const {
   if (size >= kHugePageBytes) madvise(data(), size, MADV_HUGEPAGE);
 }
 
-void SparseMemory::Unmap::operator()(std::byte* bytes) const { munmap(bytes, size); }
+void SparseMemory::Unmap::operator()(std::byte* bytes) const {
+  if (!is_shared) munmap(bytes, size);
+}
 
 void PageSet::add_pages(std::uint64_t first, std::uint64_t last) {
   blocks_.resize(std::max(blocks_.size(), last / 64 / kWordsInBlock + 1));

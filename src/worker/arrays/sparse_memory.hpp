@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "model/snapshot.hpp"
@@ -19,6 +20,10 @@ class SparseMemory {
 
   void clear() const;
 
+  // Into as many bytes of a shared file, which are zeros. It never unmaps those, and frees them
+  // only in clear(), because others may read them even as this process ends.
+  void move_to(std::span<std::byte> room);
+
   // Those that have been touched, in order.
   std::vector<std::uint64_t> resident_pages() const;
 
@@ -28,6 +33,7 @@ class SparseMemory {
  private:
   struct Unmap {
     std::size_t size;
+    bool is_shared;
     void operator()(std::byte* bytes) const;
   };
   std::unique_ptr<std::byte, Unmap> bytes_;

@@ -33,6 +33,7 @@ std::byte* Tile::open_view(core::ViewMode mode, std::span<const Box3> boxes) {
     throw UsageError("update() cannot share a superstep with write() or overwrite()");
   }
   in_place_ = in_place;
+  if (in_place && !has_writable_view() && stale_.size() > kMaxStaleBoxes) refresh_all_of_back();
 
   Index cells = 0;
   for (const Box3& box : boxes) cells += box.size();
@@ -55,7 +56,6 @@ void Tile::commit() {
     std::ranges::copy(difference(written_, stale_), std::back_inserter(stale_));
   }
   written_.clear();
-  if (in_place_ && stale_.size() > kMaxStaleBoxes) refresh_all_of_back();
 }
 
 std::optional<Point3> Tile::find_stray_write() {
@@ -191,6 +191,24 @@ void Tile::restore(Chain chain) {
   }
 }
 
+void Tile::move_to(std::span<std::byte> first, std::span<std::byte> second) {
+  front_.move_to(first);
+  if (back_) back_->move_to(second);
+  room_for_back_ = second;
+  dense_ = true;
+}
+
+const std::byte* Tile::copy_front() {
+  if (!back_) create_back();
+  refresh_all_of_back();
+  return back_->data();
+}
+
+std::uint64_t Tile::used_bytes() const {
+  const std::uint64_t whole = chain_.empty() ? 0 : size_of(chain_.front().pages);
+  return std::max(whole, patchable_ ? dirty_bytes() : 0);
+}
+
 std::vector<std::uint64_t> Tile::touched_pages() const {
   PageSet used = dirty_;
   for (const Segment& segment : chain_) {
@@ -214,6 +232,7 @@ void Tile::clear() {
 void Tile::create_back() {
   back_.emplace(format_.bytes);
   if (dense_) back_->expect_dense();
+  if (!room_for_back_.empty()) back_->move_to(room_for_back_);
   for (const std::uint64_t page : touched_pages()) {
     std::memcpy(back_->data() + page * kPageBytes, front_.data() + page * kPageBytes, kPageBytes);
   }

@@ -34,6 +34,14 @@ class Tile {
   bool is_dense() const { return dense_; }
   void expect_dense();
 
+  // Puts the buffers into shared memory that is all zeros. No view may be open.
+  void move_to(std::span<std::byte> first, std::span<std::byte> second);
+  // Makes the back buffer equal to the front, and returns it. Views that update() leave it so.
+  const std::byte* copy_front();
+
+  // About as much as the tile has in pages that are not zeros, right after a publication.
+  std::uint64_t used_bytes() const;
+
   // All other pages are zeros.
   std::vector<std::uint64_t> touched_pages() const;  // in order
   // If not, the page is all zeros.
@@ -83,6 +91,7 @@ class Tile {
   core::Type type_;
   SparseMemory front_;
   std::optional<SparseMemory> back_;
+  std::span<std::byte> room_for_back_;  // if the front is in shared memory
   bool dense_ = false;
   std::vector<Box3> stale_;        // where the back buffer is behind the front
   std::vector<Box3> written_;      // what open views may change

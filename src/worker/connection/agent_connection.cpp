@@ -77,22 +77,25 @@ to_worker::Deliver AgentConnection::await_delivery(Level level, Round round) {
   return std::move(deliveries_.extract({level, round}).mapped());
 }
 
-std::vector<Blob> AgentConnection::look_up(std::vector<Lookup> lookups) {
+std::vector<Blob> AgentConnection::look_up(std::vector<Lookup> lookups,
+                                           std::function<void()> meanwhile) {
   const ScopedTimer stopwatch(spent_.reading);
-  if (size_of(lookups).fits(kLargestRead)) return read(std::move(lookups));
+  if (size_of(lookups).fits(kLargestRead)) return read(std::move(lookups), std::move(meanwhile));
   std::vector<Blob> answers(lookups.size());
   for (Instalment& instalment : cut_into_instalments(lookups)) {
     auto place = instalment.places.begin();
-    for (Blob& part : read(std::move(instalment.lookups))) {
+    for (Blob& part : read(std::move(instalment.lookups), std::exchange(meanwhile, {}))) {
       std::ranges::move(part, std::back_inserter(answers[*place++]));
     }
   }
   return answers;
 }
 
-std::vector<Blob> AgentConnection::read(std::vector<Lookup> lookups) {
+std::vector<Blob> AgentConnection::read(std::vector<Lookup> lookups,
+                                        std::function<void()> meanwhile) {
   const std::size_t count = lookups.size();
   send(from_worker::Read{std::move(lookups)});
+  if (meanwhile) meanwhile();
   while (!found_) receive_one();
   POLDER_ASSERT(found_->answers.size() == count);
   return std::exchange(found_, std::nullopt)->answers;

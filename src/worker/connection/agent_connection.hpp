@@ -29,6 +29,7 @@ class AgentConnection {
   PrefaultedMemory& prefaulted_memory() { return prefaulted_memory_; }
   TimeSpent& spent() { return spent_; }
 
+  Table* table() { return port_.table(); }
   TableWorkerSide* place() { return worker_side_ ? &*worker_side_ : nullptr; }
 
   // Called during any call that waits for the agent.
@@ -36,7 +37,8 @@ class AgentConnection {
 
   void send(FromWorker message);
   to_worker::Deliver await_delivery(Level level, Round round);
-  std::vector<Blob> look_up(std::vector<Lookup> lookups);
+  // Calls `meanwhile` once, when the first of them are on their way.
+  std::vector<Blob> look_up(std::vector<Lookup> lookups, std::function<void()> meanwhile);
 
   // Call it once for each superstep that ends.
   bool take_save_order(const SavePoint& point);
@@ -50,7 +52,7 @@ class AgentConnection {
  private:
   void drop_periodic_order();
   bool post(const from_worker::Send& part);
-  std::vector<Blob> read(std::vector<Lookup> lookups);
+  std::vector<Blob> read(std::vector<Lookup> lookups, std::function<void()> meanwhile);
   void receive_one();
   void receive_orders();
 

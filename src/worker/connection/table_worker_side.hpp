@@ -38,6 +38,8 @@ class TableWorkerSide {
   // Call it before a message that keeps its turn goes over the line.
   void catch_up();
 
+  void await(Table::Counter& counter, Turn turn);
+
   // Lets workers that share this core post too, before this one goes on with its work.
   void make_way() const;
 
@@ -48,7 +50,6 @@ class TableWorkerSide {
   };
 
   Table::Room& free_room(std::size_t size);
-  void await(Table::Counter& counter, Turn turn);
   void spin(const Table::Condition& is_done);
 
   Table& table_;

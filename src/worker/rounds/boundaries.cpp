@@ -81,10 +81,11 @@ void Boundaries::pass_last(const std::string& doing) {
 // Each cell travels at the level between its two owners, so only those that change pods are logged.
 void Boundaries::relayout(Level level, const std::string& doing,
                           std::span<const Relayout> changes) {
-  publisher_.withdraw();
+  publisher_.prepare_relayout(changes);
   std::vector<Tile> old = catalog_.relayout(changes);
   for (const Relayout& change : std::views::reverse(changes)) {
     control_.outbox.hand_over(catalog_[change.array], old.back(), agent_.allocator());
+    old.back().clear();  // a window's memory would outlast it
     old.pop_back();
     mark_changed(change.array);
   }
@@ -307,7 +308,11 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   control_.published[index(level)] = catalog_.arrays().size();
   // A mate may be through an outer boundary, and read, while this worker still waits in it. If that
   // boundary changes the tiles, it ends with a later round.
-  if (!publishes_with_rounds(level)) publisher_.offer(progress.passed);
+  if (!publishes_with_rounds(level)) {
+    publisher_.offer(progress.passed);
+  } else if (level == agent_.shape().pod_level()) {
+    publisher_.leave_to_agent(progress.passed);
+  }
   return std::move(delivery.total);
 }
 

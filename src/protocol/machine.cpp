@@ -124,7 +124,7 @@ void Machine::Parts::handle(Input input, Time now) {
           [&](input::StoreListed& listed) { receive(listed); }, [&](input::StoreAnswered&) {},
           [&](input::StoreExamined& examined) { context_.store_health = examined.health; },
           [&](input::FileWritten& written) {
-            pod_member_->image_store().note_written(written.file);
+            pod_member_->image_store().files().note_written(written.file);
           },
           [&](input::RecordWritten& written) {
             disk_recorder_.note_written(std::move(written.record));

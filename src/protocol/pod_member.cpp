@@ -186,7 +186,7 @@ void PodMember::note_end(const input::WorkerEnded& ended) {
 void PodMember::note_spilled(const input::Spilled& spilled) {
   const Replacer replace(spilled);
   publication_store_.replace_pieces(replace);
-  for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.replace_pieces(replace);
+  for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.log().replace_pieces(replace);
   log_spiller_.note_spilled(spilled.seat);
 }
 
@@ -400,7 +400,7 @@ void PodMember::close(const Ending& ending) {
       outcome == Outcome::kFinished || (outcome == Outcome::kFailed && nothing_to_resume);
   if (last.finished && outcome == Outcome::kFailed) last.fingerprint.clear();
   disk_recorder_.write(std::move(last));
-  if (outcome == Outcome::kFinished) image_store_.delete_files();
+  if (outcome == Outcome::kFinished) image_store_.files().delete_all();
   if (outcome == Outcome::kHalted && !ending.was_asked)
     image_store_.write_own_saves(orders_.standing.base, !observations_.has_observed());
 }

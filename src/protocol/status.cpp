@@ -17,8 +17,8 @@ Status status_of(const Context& context, const PodMember* pod_member, Status::Sc
   status.is_root = pod_member->is_root();
   for (const auto& [seat, seat_workers] : pod_member->workers_by_seat()) {
     status.seats.push_back(seat);
-    status.log_bytes += seat_workers.log_bytes();
-    status.log_memory_bytes += seat_workers.log_memory_bytes();
+    status.log_bytes += seat_workers.log().bytes();
+    status.log_memory_bytes += seat_workers.log().memory_bytes();
   }
   if (scope == Status::Scope::kMachine) return status;
   status.pods.resize(context.seating.pods().count);

@@ -112,11 +112,11 @@ TEST_F(LogSpillerTest, PublicationsThatAreHandedOnWaitForNoRoundToBeSpilled) {
   SeatWorkers seat_workers(context_, publication_store_, log_spiller_, Seat{0});
   for (const std::uint64_t round : {7, 8}) hand_on(round, {page(), page(), page()});
   seat_workers.deliver({});
-  EXPECT_EQ(seat_workers.log_memory_bytes(), 0);
+  EXPECT_EQ(seat_workers.log().memory_bytes(), 0);
   ASSERT_EQ(context_.effects.size(), 1);
   finish_spill();
   seat_workers.deliver({});
-  EXPECT_EQ(seat_workers.log_memory_bytes(), kPageBytes);
+  EXPECT_EQ(seat_workers.log().memory_bytes(), kPageBytes);
 }
 
 TEST(Log, CountsLinesAndGatheredValuesOnceUntilTheyAreTrimmed) {

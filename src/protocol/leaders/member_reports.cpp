@@ -34,6 +34,12 @@ std::set<std::uint64_t> MemberReports::copied() const {
   return copied;
 }
 
+Condition MemberReports::condition() const {
+  Condition condition = of(machines_.front()).standing.condition;
+  for (const Member& machine : machines_) condition.include(of(machine).standing.condition);
+  return condition;
+}
+
 Burden MemberReports::burden() const {
   Burden burden;
   for (const auto& [id, report] : reports_) burden.include(report.burden);

@@ -27,6 +27,7 @@ class MemberReports {
   std::map<std::uint64_t, Stock> holdings(const Save& base) const;
   std::set<std::uint64_t> copied() const;  // by the word of any
 
+  Condition condition() const;  // of the seated machines
   Burden burden() const;
   bool do_all_wait() const;
   std::optional<Member> draining_member() const;

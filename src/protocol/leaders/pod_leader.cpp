@@ -71,7 +71,9 @@ void PodLeader::think() {
     count_saves();
     if (is_running()) scheduler_.think(member_reports_.burden());
   }
+  follow_recovery();
   summarize();
+  set_log_limits();
   check_logs_remain();
 }
 
@@ -178,55 +180,63 @@ bool PodLeader::is_protected(const Condition& condition) const {
          std::ranges::none_of(pod_summaries_.summaries(), lacks_the_store);
 }
 
-void PodLeader::summarize() {
+std::set<Superstep> PodLeader::missed_lines() const {
   const JobDecisions& decisions = context_.decisions;
-  Summary summary{
-      .pod = pod_, .spread = spread_, .reach = reach(), .save_cost = scheduler_.timer().cost()};
-  Summary::Standing& standing = summary.standing;
-  standing = {.base = orders_.base,
-              .lines = arbiter_.votes(),
-              .condition = member_reports_.of(context_.self).standing.condition,
-              .recovering = false,
-              .wants_line = scheduler_.wants_line(),
-              .saves_alone = orders_.save_at.has_value()};
-  bool is_mirrored = true;
-  for (const Member& machine : machines_) {
-    const Report& report = member_reports_.of(machine);
-    is_mirrored = is_mirrored && report.standing.has_handed_on;
-    standing.condition.include(report.standing.condition);
-    standing.recovering = standing.recovering || !report.standing.running;
-    for (std::size_t level = 0; level < limits_.size(); ++level) {
-      limits_[level].floor = std::max(limits_[level].floor, report.floors.at(level));
-    }
-  }
-
-  // On one domain it can hold no part of a new job save.
-  if (!is_running()) standing.condition = {.files_whole = false};
-  orders_.all_running = !standing.recovering;
-  orders_.dismissed = context_.settings.protect && is_mirrored && arbiter_.is_repaired();
-  // A stranded pod lets its former members go all the same, as they come back as spares.
-  orders_.copies_whole = orders_.dismissed && is_running();
-  standing.is_protected = is_protected(standing.condition);
-  if (standing.is_protected && !std::exchange(noted_protected_, true)) {
-    context_.emit(
-        effect::Note{"protected", fmt::format("pod {} has all its copies", index(pod_)), pod_});
-  }
+  std::set<Superstep> missed;
   for (const Superstep line :
        {decisions.next_line.superstep, decisions.storing, context_.last_fixed_line(orders_.base)}) {
     const bool needed = line > decisions.committed || context_.is_for_disks({kJobLevel, line});
-    if (needed && spread_.slowest[kJobLevel].superstep >= line &&
-        !orders_.find({kJobLevel, line})) {
-      standing.missed.insert(line);
-    }
+    if (needed && spread_.slowest[kJobLevel].superstep >= line && !orders_.find({kJobLevel, line}))
+      missed.insert(line);
   }
+  return missed;
+}
 
-  for (const Orders::Limits& limits : limits_) summary.floors.push_back(limits.floor);
+void PodLeader::follow_recovery() {
+  const auto all_say = [&](bool Report::Standing::*word) {
+    return member_reports_.all([&](const Report& report) { return report.standing.*word; });
+  };
+  orders_.all_running = all_say(&Report::Standing::running);
+  // A stranded pod lets its former members go all the same, as they come back as spares.
+  orders_.dismissed = context_.settings.protect && all_say(&Report::Standing::has_handed_on) &&
+                      arbiter_.is_repaired();
+  orders_.copies_whole = orders_.dismissed && is_running();
+}
+
+void PodLeader::summarize() {
+  // On one domain it can hold no part of a new job save.
+  const Condition condition =
+      is_running() ? member_reports_.condition() : Condition{.files_whole = false};
+  Summary summary{.pod = pod_,
+                  .standing = {.base = orders_.base,
+                               .lines = arbiter_.votes(),
+                               .missed = missed_lines(),
+                               .condition = condition,
+                               .is_protected = is_protected(condition),
+                               .recovering = !orders_.all_running,
+                               .wants_line = scheduler_.wants_line(),
+                               .saves_alone = orders_.save_at.has_value()},
+                  .spread = spread_,
+                  .reach = reach(),
+                  .save_cost = scheduler_.timer().cost()};
+  for (std::size_t level = 0; level < limits_.size(); ++level) {
+    Round& floor = summary.floors.emplace_back(limits_[level].floor);
+    for (const Member& machine : machines_)
+      floor = std::max(floor, member_reports_.of(machine).floors.at(level));
+  }
+  if (summary.standing.is_protected && !std::exchange(noted_protected_, true)) {
+    context_.emit(
+        effect::Note{"protected", fmt::format("pod {} has all its copies", index(pod_)), pod_});
+  }
   pod_summaries_.publish(std::move(summary));
+}
+
+void PodLeader::set_log_limits() {
   orders_.any_log_full = pod_summaries_.is_any_log_full();
   for (const Level level : context_.settings.shape.levels()) {
-    Orders::Limits& limits = limits_[index(level)];
-    limits.floor = std::max(limits.floor, pod_summaries_.floor(level));
-    limits.permit = pod_summaries_.permit(level);
+    limits_[index(level)].floor =
+        std::max(pod_summaries_.own().floors[index(level)], pod_summaries_.floor(level));
+    limits_[index(level)].permit = pod_summaries_.permit(level);
   }
 }
 

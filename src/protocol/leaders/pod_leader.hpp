@@ -41,7 +41,10 @@ class PodLeader {
   void measure_save_cost();
   void check_logs_remain();
   bool is_protected(const Condition& condition) const;
+  std::set<Superstep> missed_lines() const;
+  void follow_recovery();
   void summarize();
+  void set_log_limits();
   Position reach() const;
   void halt(const std::string& why);
 

@@ -1,10 +1,8 @@
-// The workers of one seat: starts them from a save, lets their rounds pass, and collects their
-// saves.
+// The workers of one seat: starts them from a save, follows how far they are, and lets their rounds
+// pass.
 #pragma once
 
-#include <memory>
-
-#include "protocol/rounds/exchange.hpp"
+#include "protocol/saves/seat_saves.hpp"
 
 namespace polder {
 
@@ -29,17 +27,16 @@ class SeatWorkers {
   void deliver(const Orders& orders);
   void chase();
 
-  Exchange& exchange(Level level) { return *exchanges_.at(index(level)); }
-  const Exchange& exchange(Level level) const { return *exchanges_.at(index(level)); }
+  Exchange& exchange(Level level) { return log_.exchange(level); }
+  const Exchange& exchange(Level level) const { return log_.exchange(level); }
 
   Spread spread() const;
   Condition condition() const;
-  Burden burden() const { return {stall_, save_bytes_, log_bytes()}; }
-  bool keeps_others_waiting() const;  // for its replay
-  bool waits() const;                 // for a round above the pod, or to start
-  std::uint64_t log_bytes() const;
-  std::uint64_t log_memory_bytes() const;
-  void replace_pieces(const Replacer& replace);
+  Burden burden() const { return saves_.burden(); }
+  bool keeps_others_waiting() const { return is_started() && log_.is_behind(); }
+  bool waits() const { return !is_started() || log_.awaits_outer_round(); }
+  SeatLog& log() { return log_; }
+  const SeatLog& log() const { return log_; }
 
  private:
   struct Worker {
@@ -53,37 +50,13 @@ class SeatWorkers {
     }
   };
 
-  std::uint64_t log_limit() const;
-  bool has_outgrown_its_state() const;
-  bool may_be_over_budget() const;
-  Blob logged_pieces(PublicationStore::Arrivals arrivals) const;
-  bool fit_log_in_memory();
   void tell_all(const ToWorker& message);
-  void order_save(to_worker::SaveAt order);
-  bool awaits_line(const Orders::Standing& orders) const;
-  void tell_of_room(const Orders::Standing& orders);
-  std::optional<Image> collect(Rank rank, from_worker::Saved saved);
-  void attach_logs(Image& image) const;
-  bool waits_for_saves(Level level, const Orders& orders) const;
-  bool waits_for_room(Level level, Round round, const Orders& orders) const;
 
   Context& context_;
-  PublicationStore& publication_store_;
-  LogSpiller& log_spiller_;
-  Seat seat_;
   Range<Rank> ranks_;
-  Range<Level> outer_levels_;
-  std::vector<std::unique_ptr<Exchange>> exchanges_;
-
+  SeatLog log_;
+  SeatSaves saves_{context_, log_, ranks_.count};
   std::vector<Worker> workers_;
-  std::set<to_worker::SaveAt> ordered_;
-  std::map<SavePoint, Image> forming_;
-  std::vector<Save> taken_;        // since the base
-  bool room_is_known_ = false;     // to the workers, since their last save
-  std::uint64_t state_bytes_ = 0;  // in the last save
-  Duration stall_{};
-  std::uint64_t save_bytes_ = 0;
-  bool log_fits_ = false;  // known to fit in memory since it last grew
 };
 
 }  // namespace polder

@@ -9,9 +9,6 @@ namespace {
 
 constexpr Duration kLoan = 2s;
 
-// After these, every other try is at a stranger.
-constexpr std::size_t kTriesAtDueHolders = 6;
-
 // So many take a few hundredths of a second, for which the machine is silent.
 constexpr std::size_t kWokenAtOnce = 128;
 
@@ -26,50 +23,14 @@ bool wake_some(const Blob& pieces) {
   return true;
 }
 
-// A log may have a gap, where its pod jumped ahead to a line.
-std::vector<Round> floors_of(const Image& image, const Shape& shape) {
-  std::vector<Round> floors(shape.depth());
-  for (const Level level : Range<Level>{kJobLevel, std::max<std::size_t>(shape.depth() - 1, 1)}) {
-    Round& floor = floors[index(level)] = image.save.position[level].passed;
-    const auto log = image.logs.find(level);
-    while (log != image.logs.end() && log->second.contains(floor)) floor = Round{index(floor) - 1};
-  }
-  return floors;
-}
-
 }  // namespace
 
 ImageStore::ImageStore(Context& context, Copier& copier, std::optional<Pod> pod,
                        const std::vector<SaveFile>& files)
-    : context_(context), copier_(copier), pod_(pod) {
-  for (const SaveFile& file : files) {
-    if (is_of_this_history(file)) {
-      files_[Item::image(file.seat, file.save.point)] = {file, true};
-    } else if (pod && file.job == context.plan->job && !is_line(file.save) &&
-               file.run >= context.plan->origin_run) {
-      context.emit(effect::DeleteFile{file});  // the job has gone on without it, perhaps changed
-    } else {
-      foreign_files_.push_back(file);
-    }
-  }
+    : context_(context), copier_(copier), pod_(pod), files_(context, pod.has_value(), files) {
   if (!pod) return;
   base_ = context.directory.origin(*pod).position;
   note_new_view();
-}
-
-// What an earlier run saved beyond this run's start, this one need not compute again.
-bool ImageStore::is_of_this_history(const SaveFile& file) const {
-  const Plan& plan = *context_.plan;
-  if (file.job != plan.job || !context_.seating.seats().contains(file.seat)) return false;
-  if (file.run != plan.origin_run) return file.run == plan.run;
-  if (is_line(file.save)) return file.save.point.superstep <= plan.superstep;
-  const Pod pod = context_.seating.pod_of(file.seat);
-  return !context_.roster->has(pod) ||
-         ordinal(file.save) <= ordinal(context_.directory.origin(pod));
-}
-
-Item ImageStore::file_item(Seat seat, Superstep job_save) const {
-  return Item::image(seat, context_.part_of(job_save, context_.seating.pod_of(seat)));
 }
 
 void ImageStore::note_new_view() {
@@ -133,38 +94,6 @@ std::optional<Image> ImageStore::fetch(Seat seat, const Save& save,
   return std::nullopt;
 }
 
-std::vector<Member> ImageStore::sources(const Item& item, const Orders::Standing& orders) const {
-  const Roster& roster = *context_.roster;
-  std::vector<Member> found;
-  const auto add = [&](const Member& member) {
-    if (member.id != context_.self.id && !includes(found, member.id)) found.push_back(member);
-  };
-  for (const Stock& stock : orders.stock) {
-    if (Item::image(item.seat, stock.save.point) != item || !stock.holders.contains(item.seat)) {
-      continue;
-    }
-    const PodView& view = roster.view(*pod_);
-    for (const std::vector<Member>& members : {view.seats, former_members(view)}) {
-      for (const Member& member : members) {
-        if (stock.holders.at(item.seat).contains(member.id)) add(member);
-      }
-    }
-    return found;
-  }
-  const Plan& plan = *context_.plan;
-  if (item == file_item(item.seat, plan.superstep)) {
-    std::ranges::for_each(plan.origin_holders.at(item.seat), add);
-  }
-  std::ranges::for_each(roster.file_holders(item.seat), add);
-  return found;
-}
-
-// A file stays where an earlier view put it, which can be on any machine of the next pod.
-std::vector<Member> ImageStore::strangers(Seat seat) const {
-  const Roster& roster = *context_.roster;
-  return machines_of(roster.view(roster.next(context_.seating.pod_of(seat))));
-}
-
 bool ImageStore::is_fetching() const { return !copier_.is_idle() || woken_ == context_.now; }
 
 bool ImageStore::is_seeking(const Item& item) const {
@@ -173,44 +102,34 @@ bool ImageStore::is_seeking(const Item& item) const {
 }
 
 // Other saves go on meanwhile, so a job save's lost files pass through memory one at a time.
-bool ImageStore::waits_its_turn(const Item& item, const Search& search) const {
+bool ImageStore::waits_its_turn(const Item& item, const ImageSearch& search) const {
   const Superstep line = context_.decisions.job_save;
   return search.is_only_repair && std::ranges::any_of(file_duties_, [&](Seat seat) {
-           const Item other = file_item(seat, line);
+           const Item other = file_item(context_, seat, line);
            return other != item && !has_synced(seat, line) &&
-                  (copier_.is_receiving(other) || images_.contains(other) ||
-                   files_.contains(other));
+                  (copier_.is_receiving(other) || images_.contains(other) || files_.find(other));
          });
 }
 
 void ImageStore::seek(const Item& item, const Orders::Standing& orders, bool is_repair) {
-  Search& search = searches_[item];
+  ImageSearch& search = searches_[item];
   search.is_only_repair = search.is_only_repair && is_repair;
   search.renewed = context_.now;
-  if (const auto file = files_.find(item); file != files_.end() && file->second.synced) {
-    return read(file->second);
+  if (files_.is_synced(item)) {
+    read(item);
+  } else if (!copier_.is_receiving(item) && !waits_its_turn(item, search)) {
+    search.ask(context_, item, orders);
   }
-  if (copier_.is_receiving(item) || waits_its_turn(item, search)) return;
-  if (!search.asking.allows(context_.now, kHeartbeat)) return;
-  const bool widens = item == file_item(item.seat, context_.decisions.job_save) &&
-                      search.tries > kTriesAtDueHolders + search.strangers_tried;
-  const std::vector<Member> holders = widens ? strangers(item.seat) : sources(item, orders);
-  std::size_t& tries = widens ? search.strangers_tried : search.tries;
-  if (!holders.empty()) context_.post.ask(holders[tries++ % holders.size()], WantImage{item});
 }
 
-void ImageStore::read(File& file) {
-  if (file.readers) return;
-  file.readers.emplace();
-  file.is_read_in_place = is_only_lent(file.name);
-  context_.emit(effect::ReadFile{file.name, file.is_read_in_place});
-}
-
-// This machine will never start from it, nor count it as a copy in memory.
-bool ImageStore::is_only_lent(const SaveFile& file) const {
-  if (!pod_) return false;  // a spare may yet be seated anywhere
-  return context_.seating.pod_of(file.seat) != pod_ ||
-         (context_.is_job_save(file.save, *pod_) && file.save.position.ordinal() < base_.ordinal());
+// In place, if this machine will never start from it, nor count it as a copy in memory. A spare may
+// yet be seated anywhere.
+SaveFiles::Reading& ImageStore::read(const Item& item) {
+  const Save& save = files_.find(item)->save;
+  const bool is_only_lent =
+      pod_ && (context_.seating.pod_of(item.seat) != pod_ ||
+               (context_.is_job_save(save, *pod_) && save.position.ordinal() < base_.ordinal()));
+  return files_.read(item, is_only_lent);
 }
 
 void ImageStore::serve(const Contact& asker, const Item& item) {
@@ -222,9 +141,8 @@ void ImageStore::serve(const Contact& asker, const Item& item) {
       copier_.offer(asker, item, frame);
     }
     note_use(item);
-  } else if (const auto file = files_.find(item); file != files_.end() && file->second.synced) {
-    read(file->second);
-    file->second.readers->push_back(asker);
+  } else if (files_.is_synced(item)) {
+    read(item).askers.push_back(asker);
   }
 }
 
@@ -235,29 +153,18 @@ void ImageStore::note_use(const Item& item) {
   }
 }
 
-void ImageStore::note_written(const SaveFile& file) {
-  const auto found = files_.find(Item::image(file.seat, file.save.point));
-  if (found != files_.end()) found->second.synced = true;
-  context_.stirred = true;
-}
-
 void ImageStore::note_read(input::FileRead read) {
   const Item item = Item::image(read.file.seat, read.file.save.point);
-  const auto file = files_.find(item);
-  if (file == files_.end() || !file->second.readers) return;
-  if (!read.image) {
-    files_.erase(file);  // and so it is fetched and written again
-    return;
-  }
-  if (file->second.is_read_in_place) {
+  const std::optional<SaveFiles::Reading> reading = files_.note_read(item, read.image.has_value());
+  if (!reading) return;
+  if (reading->in_place) {
     images_.try_emplace(
         item, Held{.save = read.file.save, .frame = std::move(*read.image), .is_in_place = true});
   } else {
     hold(item, read.file.save, std::move(*read.image));
   }
   images_.at(item).lent_until = context_.now + kLoan;
-  const std::vector<Contact> readers = *std::exchange(file->second.readers, std::nullopt);
-  for (const Contact& reader : readers) serve(reader, item);
+  for (const Contact& asker : reading->askers) serve(asker, item);
 }
 
 void ImageStore::copy_stock(const Orders::Standing& orders) {
@@ -278,29 +185,18 @@ void ImageStore::store(Superstep line, const Orders::Standing& orders) {
   const bool is_new = line > context_.decisions.job_save;
   bool lacks_third = false;
   for (const Seat seat : file_duties_) {
-    const Item item = file_item(seat, line);
-    if (files_.contains(item) || (is_new && lacks_third && !is_third(seat))) continue;
+    const Item item = file_item(context_, seat, line);
+    if (files_.find(item) || (is_new && lacks_third && !is_third(seat))) continue;
     if (const auto held = images_.find(item); held != images_.end()) {
       const Plan& plan = *context_.plan;
       const Save& save = held->second.save;
       const std::uint64_t run = line == plan.superstep ? plan.origin_run : plan.run;
-      write({plan.job, seat, save, run, {}, !is_line(save)}, held->second.frame);
+      files_.write({plan.job, seat, save, run, {}, !is_line(save)}, held->second.frame);
     } else {
       seek(item, orders, !is_new);
       lacks_third = lacks_third || is_third(seat);
     }
   }
-}
-
-void ImageStore::write(SaveFile name, const Frame& frame) {
-  if (!is_line(name.save)) name.floors = floors_of(decode<Image>(frame), context_.settings.shape);
-  // A line of an earlier run has the same place on the disk.
-  std::erase_if(foreign_files_, [&](const SaveFile& file) {
-    return is_line(file.save) && file.job == name.job && file.seat == name.seat &&
-           file.save.point == name.save.point;
-  });
-  files_[Item::image(name.seat, name.save.point)] = {name};
-  context_.emit(effect::WriteFile{std::move(name), frame});
 }
 
 // A line that has not counted here may have counted elsewhere, and another pod then has nothing
@@ -310,14 +206,14 @@ void ImageStore::write_own_saves(const Save& base, bool can_replay) {
   for (const auto& [seat, save] : holdings(base)) {
     const Item item = Item::image(seat, save.point);
     const Frame& frame = images_.at(item).frame;
-    const bool is_on_disk = files_.contains(item) && files_.at(item).name.run == plan.run &&
+    const bool is_on_disk = files_.find(item) && files_.find(item)->run == plan.run &&
                             context_.is_job_save(save, *pod_);
     if (!is_line(save)) {
-      write({plan.job, seat, save, plan.run, {}, can_replay}, frame);
+      files_.write({plan.job, seat, save, plan.run, {}, can_replay}, frame);
     } else if (!is_on_disk && !images_.contains(Item::image(seat, detached(save).point))) {
       auto image = decode<Image>(frame);
       image.save = detached(save);
-      write({plan.job, seat, image.save, plan.run, {}, can_replay}, encode(image));
+      files_.write({plan.job, seat, image.save, plan.run, {}, can_replay}, encode(image));
     }
   }
 }
@@ -325,8 +221,7 @@ void ImageStore::write_own_saves(const Save& base, bool can_replay) {
 bool ImageStore::is_third(Seat seat) const { return std::ranges::count(memory_duties_, seat) == 0; }
 
 bool ImageStore::has_synced(Seat seat, Superstep line) const {
-  const auto file = files_.find(file_item(seat, line));
-  return line == Superstep{} || (file != files_.end() && file->second.synced);
+  return line == Superstep{} || files_.is_synced(file_item(context_, seat, line));
 }
 
 bool ImageStore::has_stored(Superstep line) const {
@@ -365,29 +260,14 @@ void ImageStore::drop_unneeded(const Orders::Standing& orders) {
   std::erase_if(images_, [&](const auto& entry) {
     const auto& [item, held] = entry;
     const bool own = context_.seating.pod_of(item.seat) == pod_;
-    const bool spare = is_third(item.seat) && files_.contains(item) && orders.copies_whole;
+    const bool spare = is_third(item.seat) && files_.find(item) && orders.copies_whole;
     const bool torn = held.save.point == orders.torn;
     return (!own || spare || torn || !context_.must_keep(held.save, orders.base)) &&
            context_.now >= held.lent_until;
   });
   std::erase_if(searches_,
                 [&](const auto& entry) { return context_.now - entry.second.renewed > 1s; });
-
-  const Superstep job_save = context_.decisions.job_save;
-  if (job_save == context_.plan->superstep) return;  // a changed program needs the last line
-  std::erase_if(files_, [&](const auto& entry) {
-    const bool old = job_superstep(entry.second.name.save) < job_save;
-    if (old) context_.emit(effect::DeleteFile{entry.second.name});
-    return old;
-  });
-  for (const SaveFile& file : std::exchange(foreign_files_, {})) {
-    context_.emit(effect::DeleteFile{file});
-  }
-}
-
-void ImageStore::delete_files() {
-  for (const auto& [item, file] : files_) context_.emit(effect::DeleteFile{file.name});
-  for (const SaveFile& file : foreign_files_) context_.emit(effect::DeleteFile{file});
+  files_.delete_outdated();
 }
 
 std::vector<Holding> ImageStore::holdings(const Save& base) const {

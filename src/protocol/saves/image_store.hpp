@@ -4,7 +4,8 @@
 #pragma once
 
 #include "protocol/saves/copier.hpp"
-#include "protocol/saves/image.hpp"
+#include "protocol/saves/image_search.hpp"
+#include "protocol/saves/save_files.hpp"
 
 namespace polder {
 
@@ -37,9 +38,8 @@ class ImageStore {
 
   void serve(const Contact& asker, const Item& item);
   void note_use(const Item& item);
-  void note_written(const SaveFile& file);
   void note_read(input::FileRead read);
-  void delete_files();
+  SaveFiles& files() { return files_; }
   // As the job halts: what it holds of its pod, from the base on. This needs no other machine.
   void write_own_saves(const Save& base, bool can_replay);
 
@@ -54,31 +54,10 @@ class ImageStore {
     bool is_in_place = false;  // its pieces are a mapped file
   };
 
-  struct File {
-    SaveFile name;
-    bool synced = false;
-    std::optional<std::vector<Contact>> readers;  // while it is being read
-    bool is_read_in_place = false;
-  };
-
-  struct Search {
-    std::size_t tries = 0;
-    std::size_t strangers_tried = 0;
-    bool is_only_repair = true;
-    Time renewed;
-    Throttle asking;
-  };
-
-  bool is_of_this_history(const SaveFile& file) const;
-  Item file_item(Seat seat, Superstep job_save) const;
-  void write(SaveFile name, const Frame& frame);
   void hold(const Item& item, Save save, Frame frame);
   void seek(const Item& item, const Orders::Standing& orders, bool is_repair = false);
-  bool waits_its_turn(const Item& item, const Search& search) const;
-  std::vector<Member> sources(const Item& item, const Orders::Standing& orders) const;
-  std::vector<Member> strangers(Seat seat) const;
-  void read(File& file);
-  bool is_only_lent(const SaveFile& file) const;
+  bool waits_its_turn(const Item& item, const ImageSearch& search) const;
+  SaveFiles::Reading& read(const Item& item);
   void copy_stock(const Orders::Standing& orders);
   void store(Superstep line, const Orders::Standing& orders);
   bool is_third(Seat seat) const;  // this machine keeps no copy of it in memory
@@ -89,14 +68,13 @@ class ImageStore {
   Context& context_;
   Copier& copier_;
   std::optional<Pod> pod_;
+  SaveFiles files_;
   Position base_;              // as of the last orders
   std::optional<Time> woken_;  // when it last left an image half awake
   std::vector<Seat> memory_duties_;
   std::vector<Seat> file_duties_;  // third copies first
   std::map<Item, Held> images_;
-  std::map<Item, File> files_;
-  std::vector<SaveFile> foreign_files_;  // of earlier jobs, or that this run has left behind
-  std::map<Item, Search> searches_;
+  std::map<Item, ImageSearch> searches_;
 };
 
 }  // namespace polder

@@ -1,0 +1,169 @@
+#include "protocol/rounds/seat_log.hpp"
+
+#include <algorithm>
+
+namespace polder {
+namespace {
+
+// How many rounds a seat may pass ahead of the slowest in its pod.
+constexpr std::size_t kMaxLead = 16384;
+
+// Three supersteps, of two rounds each.
+constexpr std::uint64_t kReserveRounds = 6;
+
+// So many are not worth a save, however small the state.
+constexpr std::uint64_t kFewPublishedBytes = std::uint64_t{16} << 20;
+
+}  // namespace
+
+SeatLog::SeatLog(Context& context, PublicationStore& publication_store, LogSpiller& log_spiller,
+                 Seat seat)
+    : context_(context),
+      publication_store_(publication_store),
+      log_spiller_(log_spiller),
+      seat_(seat),
+      outer_levels_{kJobLevel, context.settings.shape.depth() - 1} {
+  for (const Level level : context.settings.shape.levels()) {
+    exchanges_.push_back(std::make_unique<Exchange>(context, publication_store, seat, level));
+  }
+}
+
+void SeatLog::stop() {
+  for (const Level level : outer_levels_) exchange(level).stop();
+  exchanges_.back() = std::make_unique<Exchange>(context_, publication_store_, seat_,
+                                                 context_.settings.shape.pod_level());
+}
+
+void SeatLog::start(Image image, const Orders& orders) {
+  for (const Level level : context_.settings.shape.levels()) {
+    for (auto& [round, publication] : image.publications[level]) {
+      if (round < exchange(level).floor()) continue;  // trimmed since the save
+      publication_store_.publish(seat_, level, round, std::move(publication));
+    }
+    exchange(level).start(image.save.position[level], orders.limits.at(index(level)).horizon,
+                          std::move(image.logs[level]));
+  }
+  fits_ = false;
+}
+
+void SeatLog::take(from_worker::Send part) {
+  if (outer_levels_.contains(part.level)) fits_ = false;
+  exchange(part.level).take(std::move(part));
+}
+
+bool SeatLog::admits_delivery(Level level) {
+  return !outer_levels_.contains(level) || fit_in_memory();
+}
+
+void SeatLog::admit_arrivals() {
+  if (publication_store_.has_arrivals(seat_)) fit_in_memory();
+}
+
+bool SeatLog::is_behind() const { return std::ranges::any_of(exchanges_, &Exchange::is_behind); }
+
+bool SeatLog::awaits_outer_round() const {
+  for (const Level level : outer_levels_) {
+    if (exchange(level).outstanding()) return true;
+  }
+  return false;
+}
+
+std::optional<Level> SeatLog::pressed_level(std::uint64_t state_bytes) const {
+  if (bytes() <= limit() / 2 && !has_outgrown(state_bytes)) return std::nullopt;
+  Level largest = kJobLevel;
+  for (const Level level : outer_levels_) {
+    if (exchange(level).log_bytes() > exchange(largest).log_bytes()) largest = level;
+  }
+  return largest;
+}
+
+std::uint64_t SeatLog::bytes() const {
+  std::uint64_t sum = 0;
+  for (const Level level : outer_levels_) sum += exchange(level).log_bytes();
+  return sum;
+}
+
+// Publications that a replay has yet to reach are not in `bytes`.
+bool SeatLog::may_be_over_budget() const {
+  if (!context_.settings.protect) return false;
+  for (const Level level : outer_levels_) {
+    if (publication_store_.has_later_than(seat_, level, exchange(level).last_logged())) return true;
+  }
+  return bytes() > context_.settings.log_budget_bytes;
+}
+
+Blob SeatLog::logged_pieces(PublicationStore::Arrivals arrivals) const {
+  Blob pieces = publication_store_.superseded_pieces(seat_, arrivals);
+  for (const Level level : outer_levels_) {
+    std::ranges::move(exchange(level).logged_pieces(), std::back_inserter(pieces));
+  }
+  return pieces;
+}
+
+std::uint64_t SeatLog::memory_bytes() const {
+  return may_be_over_budget() ? bytes_in_memory(logged_pieces(PublicationStore::Arrivals::kLeftOut))
+                              : bytes();
+}
+
+// Workers have one round out at each level, so if none is delivered until the log fits, it passes
+// its budget by no more than those. Arrivals join it only when they fit too.
+bool SeatLog::fit_in_memory() {
+  if (!publication_store_.has_arrivals(seat_) && (fits_ || !may_be_over_budget())) return true;
+  if (log_spiller_.is_busy(seat_)) return false;
+  std::uint64_t room = context_.settings.log_budget_bytes;
+  for (const Level level : outer_levels_)
+    room -= std::min(room, exchange(level).bookkeeping_bytes());
+  fits_ = log_spiller_.make_room(seat_, logged_pieces(PublicationStore::Arrivals::kIncluded), room);
+  if (fits_) publication_store_.admit_arrivals(seat_);
+  return fits_;
+}
+
+void SeatLog::replace_pieces(const Replacer& replace) {
+  for (const Level level : outer_levels_) exchange(level).replace_pieces(replace);
+}
+
+// A full log still grows until the pods reach a place to save, so it is full before its budget.
+std::uint64_t SeatLog::limit() const {
+  std::uint64_t rounds = 0;
+  for (const Level level : outer_levels_) rounds += exchange(level).largest_entry_bytes();
+  const std::uint64_t budget = context_.settings.log_budget_bytes;
+  return budget - std::min(kReserveRounds * rounds, budget * 3 / 4);
+}
+
+// The partner has the publications too, and a save shares their pages. So once they are larger than
+// a save, that frees more memory than it copies.
+bool SeatLog::has_outgrown(std::uint64_t state_bytes) const {
+  if (!context_.settings.protect || !context_.settings.save_every.empty()) return false;
+  std::uint64_t published = 0;
+  std::uint64_t state = std::max(kFewPublishedBytes, state_bytes);
+  for (const Level level : outer_levels_) {
+    published += exchange(level).published_bytes();
+    state = std::max(state, exchange(level).largest_entry_bytes());
+  }
+  return published > state;
+}
+
+bool SeatLog::holds_back(Level level, Round round, Superstep superstep,
+                         const Orders& orders) const {
+  if (!outer_levels_.contains(level)) return round > exchange(level).floor() + kMaxLead;
+  const Orders::Limits& limits = orders.limits.at(index(level));
+  if (round < limits.horizon || !exchange(level).logs_before(round)) return false;
+  const bool full = is_full();
+  // While any log is full, the job goes on only toward a line, so that no pod can miss that line.
+  const bool aimless = level == kJobLevel && context_.settings.protect &&
+                       superstep >= context_.decisions.next_line.superstep;
+  return (full && round > limits.permit) || (aimless && (full || orders.standing.any_log_full));
+}
+
+// A line needs no log: it counts only when every pod has it, and then nobody replays across it.
+void SeatLog::attach_to(Image& image) const {
+  for (const Level level : context_.settings.shape.levels()) {
+    const Progress& progress = image.save.position[level];
+    const bool logged = !is_line(image.save) && outer_levels_.contains(level);
+    if (logged) image.logs[level] = exchange(level).log_through(progress.sent);
+    image.publications[level] =
+        publication_store_.collect(seat_, level, logged ? Round{} : progress.passed, progress.sent);
+  }
+}
+
+}  // namespace polder

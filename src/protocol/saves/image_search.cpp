@@ -1,0 +1,60 @@
+#include "protocol/saves/image_search.hpp"
+
+#include <algorithm>
+
+namespace polder {
+namespace {
+
+// After these, every other try is at a stranger.
+constexpr std::size_t kTriesAtDueHolders = 6;
+
+std::vector<Member> due_holders(const Context& context, const Item& item,
+                                const Orders::Standing& orders) {
+  const Roster& roster = *context.roster;
+  std::vector<Member> found;
+  const auto add = [&](const Member& member) {
+    if (member.id != context.self.id && !includes(found, member.id)) found.push_back(member);
+  };
+  for (const Stock& stock : orders.stock) {
+    if (Item::image(item.seat, stock.save.point) != item || !stock.holders.contains(item.seat)) {
+      continue;
+    }
+    const PodView& view = roster.view(context.seating.pod_of(item.seat));
+    for (const std::vector<Member>& members : {view.seats, former_members(view)}) {
+      for (const Member& member : members) {
+        if (stock.holders.at(item.seat).contains(member.id)) add(member);
+      }
+    }
+    return found;
+  }
+  const Plan& plan = *context.plan;
+  if (item == file_item(context, item.seat, plan.superstep)) {
+    std::ranges::for_each(plan.origin_holders.at(item.seat), add);
+  }
+  std::ranges::for_each(roster.file_holders(item.seat), add);
+  return found;
+}
+
+// A file stays where an earlier view put it, which can be on any machine of the next pod.
+std::vector<Member> strangers(const Context& context, Seat seat) {
+  const Roster& roster = *context.roster;
+  return machines_of(roster.view(roster.next(context.seating.pod_of(seat))));
+}
+
+}  // namespace
+
+Item file_item(const Context& context, Seat seat, Superstep job_save) {
+  return Item::image(seat, context.part_of(job_save, context.seating.pod_of(seat)));
+}
+
+void ImageSearch::ask(Context& context, const Item& item, const Orders::Standing& orders) {
+  if (!asking.allows(context.now, kHeartbeat)) return;
+  const bool widens = item == file_item(context, item.seat, context.decisions.job_save) &&
+                      due_holders_tried > kTriesAtDueHolders + strangers_tried;
+  const std::vector<Member> holders =
+      widens ? strangers(context, item.seat) : due_holders(context, item, orders);
+  std::size_t& tries = widens ? strangers_tried : due_holders_tried;
+  if (!holders.empty()) context.post.ask(holders[tries++ % holders.size()], WantImage{item});
+}
+
+}  // namespace polder

@@ -1,0 +1,22 @@
+// Asks other machines for an image, one after another.
+#pragma once
+
+#include "protocol/context.hpp"
+
+namespace polder {
+
+// A seat's part of the job save at that superstep.
+Item file_item(const Context& context, Seat seat, Superstep job_save);
+
+struct ImageSearch {
+  // Call it until the image is on its way.
+  void ask(Context& context, const Item& item, const Orders::Standing& orders);
+
+  bool is_only_repair = true;  // of a job save's file
+  Time renewed;
+  std::size_t due_holders_tried = 0;
+  std::size_t strangers_tried = 0;
+  Throttle asking;
+};
+
+}  // namespace polder

@@ -1,0 +1,110 @@
+#include "protocol/saves/save_files.hpp"
+
+#include <algorithm>
+
+#include "model/codec.hpp"
+
+namespace polder {
+namespace {
+
+// A log may have a gap, where its pod jumped ahead to a line.
+std::vector<Round> floors_of(const Image& image, const Shape& shape) {
+  std::vector<Round> floors(shape.depth());
+  for (const Level level : Range<Level>{kJobLevel, std::max<std::size_t>(shape.depth() - 1, 1)}) {
+    Round& floor = floors[index(level)] = image.save.position[level].passed;
+    const auto log = image.logs.find(level);
+    while (log != image.logs.end() && log->second.contains(floor)) floor = Round{index(floor) - 1};
+  }
+  return floors;
+}
+
+}  // namespace
+
+SaveFiles::SaveFiles(Context& context, bool is_seated, const std::vector<SaveFile>& files)
+    : context_(context) {
+  for (const SaveFile& file : files) {
+    if (is_of_this_history(file)) {
+      files_[Item::image(file.seat, file.save.point)] = {file, true};
+    } else if (is_seated && file.job == context.plan->job && !is_line(file.save) &&
+               file.run >= context.plan->origin_run) {
+      context.emit(effect::DeleteFile{file});  // the job has gone on without it, perhaps changed
+    } else {
+      foreign_files_.push_back(file);
+    }
+  }
+}
+
+// What an earlier run saved beyond this run's start, this one need not compute again.
+bool SaveFiles::is_of_this_history(const SaveFile& file) const {
+  const Plan& plan = *context_.plan;
+  if (file.job != plan.job || !context_.seating.seats().contains(file.seat)) return false;
+  if (file.run != plan.origin_run) return file.run == plan.run;
+  if (is_line(file.save)) return file.save.point.superstep <= plan.superstep;
+  const Pod pod = context_.seating.pod_of(file.seat);
+  return !context_.roster->has(pod) ||
+         ordinal(file.save) <= ordinal(context_.directory.origin(pod));
+}
+
+const SaveFile* SaveFiles::find(const Item& item) const {
+  const auto file = files_.find(item);
+  return file == files_.end() ? nullptr : &file->second.name;
+}
+
+bool SaveFiles::is_synced(const Item& item) const {
+  const auto file = files_.find(item);
+  return file != files_.end() && file->second.synced;
+}
+
+void SaveFiles::write(SaveFile name, const Frame& frame) {
+  if (!is_line(name.save)) name.floors = floors_of(decode<Image>(frame), context_.settings.shape);
+  // A line of an earlier run has the same place on the disk.
+  std::erase_if(foreign_files_, [&](const SaveFile& file) {
+    return is_line(file.save) && file.job == name.job && file.seat == name.seat &&
+           file.save.point == name.save.point;
+  });
+  files_[Item::image(name.seat, name.save.point)] = {name};
+  context_.emit(effect::WriteFile{std::move(name), frame});
+}
+
+void SaveFiles::note_written(const SaveFile& file) {
+  const auto found = files_.find(Item::image(file.seat, file.save.point));
+  if (found != files_.end()) found->second.synced = true;
+  context_.stirred = true;
+}
+
+SaveFiles::Reading& SaveFiles::read(const Item& item, bool in_place) {
+  File& file = files_.at(item);
+  if (!file.reading) {
+    file.reading = {in_place};
+    context_.emit(effect::ReadFile{file.name, in_place});
+  }
+  return *file.reading;
+}
+
+std::optional<SaveFiles::Reading> SaveFiles::note_read(const Item& item, bool is_sound) {
+  const auto file = files_.find(item);
+  if (file == files_.end() || !file->second.reading) return std::nullopt;
+  if (is_sound) return std::exchange(file->second.reading, std::nullopt);
+  files_.erase(file);  // and so it is fetched and written again
+  return std::nullopt;
+}
+
+void SaveFiles::delete_outdated() {
+  const Superstep job_save = context_.decisions.job_save;
+  if (job_save == context_.plan->superstep) return;  // a changed program needs the last line
+  std::erase_if(files_, [&](const auto& entry) {
+    const bool old = job_superstep(entry.second.name.save) < job_save;
+    if (old) context_.emit(effect::DeleteFile{entry.second.name});
+    return old;
+  });
+  for (const SaveFile& file : std::exchange(foreign_files_, {})) {
+    context_.emit(effect::DeleteFile{file});
+  }
+}
+
+void SaveFiles::delete_all() {
+  for (const auto& [item, file] : files_) context_.emit(effect::DeleteFile{file.name});
+  for (const SaveFile& file : foreign_files_) context_.emit(effect::DeleteFile{file});
+}
+
+}  // namespace polder

@@ -83,9 +83,9 @@ void run(polder::Job& job, const Options& options) {
     }
     worker.begin_swap(at.step, packets, sources);
     std::this_thread::sleep_for(time - time / 4);
-    for (const core::Bytes packet : worker.end_swap(at.step)) {
+    for (const core::Packet& packet : worker.end_swap(at.step)) {
       std::uint64_t first = 0;
-      std::memcpy(&first, packet.data(), sizeof first);
+      std::memcpy(&first, packet.parts[0].data(), sizeof first);
       noise->seed = mix(noise->seed + first);
     }
   }

@@ -240,11 +240,12 @@ class Worker {
 
   // A boundary that also carries packets, between pairs of members who both know of them in
   // advance. So, like one with halos, it waits only for its sources. All members swap in the same
-  // superstep, and open no loop before its end. `end_swap` gives each source's packet, in order of
-  // rank, good until the next swap.
+  // superstep, and open no loop before its end. `end_swap` gives each source's packet in the
+  // parts that were sent, even if empty, in order of rank. They are read in place, and good until
+  // the next swap.
   virtual void begin_swap(StepId step, std::span<const Packet> packets,
                           std::span<const int> sources) = 0;
-  virtual std::vector<Bytes> end_swap(StepId step) = 0;
+  virtual std::vector<Packet> end_swap(StepId step) = 0;
 
   virtual void finish() = 0;
   [[noreturn]] virtual void fail(std::string_view message) = 0;

@@ -69,14 +69,13 @@ std::string Collective::result() const {
   });
 }
 
-void merge(Collectives& into, const Collectives& other) {
-  for (const auto& [result, theirs] : other.by_result) {
-    const auto [found, is_new] = into.by_result.try_emplace(result, theirs);
-    if (is_new) continue;
-    Collective& ours = found->second;
+void merge(Collectives& into, Collectives other) {
+  into.by_result.merge(other.by_result);
+  for (auto& [result, theirs] : other.by_result) {
+    Collective& ours = into.by_result.at(result);
     if (ours.exact && theirs.exact) ours.exact->add(*theirs.exact);
     if (!theirs.value.empty()) ours.reduce(bytes_in(theirs.value));
-    ours.parts.insert(theirs.parts.begin(), theirs.parts.end());
+    ours.parts.merge(theirs.parts);
   }
 }
 

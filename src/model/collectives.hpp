@@ -35,6 +35,6 @@ struct Collectives {
 };
 
 // Associative and commutative.
-void merge(Collectives& into, const Collectives& other);
+void merge(Collectives& into, Collectives other);
 
 }  // namespace polder

@@ -1,91 +1,22 @@
 // The memory in which the workers of one seat meet for their pod's rounds.
 //
-// In each round a worker posts a round buffer with its part. Workers of the same seat read their
-// parcels of a closed round straight from it. The agent is woken by the last to post, takes what is
-// for other seats, and puts what has come from them on a round buffer for each worker. A table
-// lasts as long as the processes that started with it.
+// In each round a worker posts a round buffer with its part, from which its mates read their
+// parcels. The agent is woken by the last to post, takes what is for other seats, and puts what has
+// come from them in a round buffer for each worker. A table lasts as long as the processes that
+// started with it.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <atomic>
 #include <functional>
-#include <optional>
-#include <utility>
 
-#include "model/operations.hpp"
+#include "model/round_buffer.hpp"
 #include "model/shape.hpp"
 
 namespace polder {
 
 // Counts the pod's rounds at one table, from 1.
 enum class Turn : std::uint64_t {};
-
-// A round buffer is a run of labelled items. A parcel's label is the rank at its other end.
-enum class Label : std::uint32_t {
-  kSaid = 0xffff'fff0,  // how many Send and Saved messages came before this round buffer
-  kPosition,
-  kClaim,  // the next three are in closed rounds only
-  kSources,
-  kLines,
-  kMessage,  // an open round's whole Send or Deliver
-  kEnd
-};
-
-constexpr Label label_of(Rank rank) { return static_cast<Label>(rank); }
-
-class RoundBuffer {
- public:
-  struct Item {
-    Label label{};
-    Bytes bytes;
-  };
-
-  static constexpr std::size_t kEmptyBytes = 16;
-  static constexpr std::size_t room_for(std::size_t item_bytes) {
-    return kEmptyBytes + (item_bytes + 15) / 16 * 16;
-  }
-
-  explicit RoundBuffer(std::span<std::byte> memory) : rest_(memory) {}
-
-  // For the writer, who fills in the result.
-  std::span<std::byte> add(Label label, std::size_t size) {
-    POLDER_ASSERT(room_for(size) <= rest_.size());
-    const Heading heading{size, label};
-    std::memcpy(rest_.data(), &heading, sizeof heading);
-    return step_over(size);
-  }
-  void add(Label label, Bytes bytes) { copy_bytes(bytes, add(label, bytes.size()).data()); }
-  void close() { add(Label::kEnd, 0); }
-
-  // For readers. They throw Malformed.
-  std::optional<Item> next() {
-    if (rest_.size() < kEmptyBytes) throw Malformed("a round buffer has no end");
-    const auto heading = load_unaligned<Heading>(rest_.data());
-    if (heading.label == Label::kEnd) return std::nullopt;
-    if (heading.size > rest_.size() - kEmptyBytes) throw Malformed("a round buffer has no end");
-    return Item{heading.label, step_over(heading.size)};
-  }
-  std::optional<Bytes> find(Label label) const {
-    RoundBuffer rest = *this;
-    while (const std::optional<Item> item = rest.next()) {
-      if (item->label == label) return item->bytes;
-    }
-    return std::nullopt;
-  }
-
- private:
-  struct Heading {
-    std::uint64_t size;
-    Label label;
-  };
-
-  std::span<std::byte> step_over(std::size_t size) {
-    return std::exchange(rest_, rest_.subspan(room_for(size))).subspan(kEmptyBytes, size);
-  }
-
-  std::span<std::byte> rest_;  // a multiple of kEmptyBytes
-};
 
 // One process's view of a table. Subclasses know how to sleep and wake.
 class Table {
@@ -94,7 +25,7 @@ class Table {
   // seat.
   static constexpr std::size_t kRoundBuffers = 8;
 
-  // Only one process moves a counter, and only forward.
+  // Only one process at a time moves a counter, and only forward.
   struct Counter {
     std::atomic<Turn> turn;
     std::atomic<std::uint32_t> sleepers;  // the subclass's to use
@@ -133,6 +64,13 @@ class Table {
 
   // How many workers are waiting for that.
   std::atomic<std::uint32_t>& idlers() const { return head().idlers; }
+
+  // If a whole pod sits here, each worker adds up an open round for itself once all have posted,
+  // unless one stands aside. The work grows with the square of their number.
+  bool serves_itself(const Shape& shape) const {
+    return ranks_.count == shape.sizes.back() && ranks_.count <= kMostWhoServeThemselves;
+  }
+  Counter& all_posted() const { return head().all_posted; }  // moves only at such a table
 
   // The agent sets it every few milliseconds. Reading the system's would cost a crowded worker
   // more.
@@ -178,6 +116,8 @@ class Table {
   virtual void ring() = 0;                  // for the agent
 
  private:
+  static constexpr std::size_t kMostWhoServeThemselves = 32;
+
   struct alignas(64) Head {
     Range<Rank> ranks;
     Counter delivered;
@@ -185,6 +125,7 @@ class Table {
     std::atomic<Time> clock;
     std::atomic<std::uint64_t> used_bytes;
     alignas(64) std::array<std::atomic<std::uint32_t>, kRoundBuffers> arrivals;
+    alignas(64) Counter all_posted;
   };
 
   Head& head() const { return *reinterpret_cast<Head*>(memory_.data()); }

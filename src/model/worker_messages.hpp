@@ -71,8 +71,8 @@ struct Send {
   std::optional<std::vector<Rank>> sources;
   Tally tally;
   Versions publication;  // what others may look up until they pass the next round; open rounds only
-  // So many of the next ranks have the same position and claim, and their parcels and sources are
-  // in here too. Only the agent joins parts so, and only those of a closed round at a table.
+  // So many of the next ranks have the same position and claim, and the rest of their parts is in
+  // here too. Only the agent joins parts so, and only those that it finds at a table.
   std::uint32_t followers = 0;
   POLDER_FIELDS(level, position, parcels, sources, tally, publication, followers)
 };
@@ -221,12 +221,8 @@ using ToWorker = std::variant<to_worker::Start, to_worker::Deliver, to_worker::F
 inline bool keeps_its_turn(const FromWorker& message) {
   return std::holds_alternative<from_worker::Send>(message) ||
          std::holds_alternative<from_worker::Saved>(message) ||
-         std::holds_alternative<from_worker::Observed>(message);
-}
-
-// A large message of an open round goes over the line, where its pieces are not copied.
-inline bool fits_a_round_buffer(const Frame& frame) {
-  return frame.attachments.empty() && frame.header.size() <= kMaxPieceBytes;
+         std::holds_alternative<from_worker::Observed>(message) ||
+         std::holds_alternative<from_worker::Done>(message);
 }
 
 class Table;

@@ -130,9 +130,9 @@ void Captain::take(core::StepId step, const Leg& leg, const core::RawRules& rule
   // Only now, as the next box may be far away, and all that it lacks has been packed.
   hold(needed_next);
   time.book(effort.planning);
-  std::vector<Bytes> packets = worker_.end_swap(step);
+  const std::vector<core::Packet> packets = worker_.end_swap(step);
   time.book(effort.waiting);
-  receive(in, leg.steps, std::move(packets));
+  receive(in, leg.steps, packets);
   time.book(effort.packing);
   rest_map_.survey_staircases(survey, zones.under_gaps(in.boxes, next.box(team_)), threads_);
   time.book(effort.planning);
@@ -157,17 +157,17 @@ void Captain::send(core::StepId step, const Dealings& out, std::vector<std::vect
   worker_.begin_swap(step, packets, sources);
 }
 
-void Captain::receive(const Dealings& in, Index steps, std::vector<Bytes> packets) {
+void Captain::receive(const Dealings& in, Index steps, std::span<const core::Packet> packets) {
+  std::vector<Bytes> forms;
   for (std::size_t at = 0; at < in.teams.size(); ++at) {
-    const std::size_t report_bytes = census_.bytes_from(in.teams[at]);
-    POLDER_ASSERT(packets[at].size() >= report_bytes);
-    census_.receive(in.teams[at], packets[at].last(report_bytes));
-    packets[at] = packets[at].first(packets[at].size() - report_bytes);
+    const std::vector<Bytes>& parts = packets[at].parts;
+    forms.insert(forms.end(), parts.begin(), parts.end() - 1);
+    census_.receive(in.teams[at], parts.back());
     rest_map_.forget(in.manifests[at].flat);
     for (const Box3& flight : in.manifests[at].staircase) rest_map_.forget(flight);
   }
   census_.end_exchange();
-  unpack(canvas_, steps, in.manifests, packets, threads_);
+  unpack(canvas_, steps, in.manifests, forms, threads_);
 }
 
 std::vector<Bytes> Captain::save(Packer& packer, std::string& header) {
@@ -189,7 +189,7 @@ void Captain::load(Bytes saved) {
   own();
   const Manifest cells{{}, box(), box()};
   const Bytes cargo = saved.subspan(sizeof size + size);
-  unpack(canvas_, 0, {&cells, 1}, {&cargo, 1}, threads_);
+  unpack(canvas_, 0, {&cells, 1}, cut_into_forms(canvas_, cells, cargo), threads_);
 }
 
 std::uint64_t Captain::digest_of_sample(std::uint64_t seed) const {

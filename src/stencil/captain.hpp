@@ -43,7 +43,7 @@ class Captain {
   std::array<Dealings, 2> plan_out_and_in(const Zones& zones, const Cuts& next) const;
   void send(core::StepId step, const Dealings& out, std::vector<std::vector<core::Bytes>> cargo,
             const Dealings& in);
-  void receive(const Dealings& in, Index steps, std::vector<core::Bytes> packets);
+  void receive(const Dealings& in, Index steps, std::span<const core::Packet> packets);
   void hold(const Box3& needed);
   Report observe_report(core::StepId step);
 

@@ -101,7 +101,7 @@ std::vector<std::vector<Bytes>> Packer::pack(const Canvas& canvas, Index steps_a
                                              std::span<const Manifest> manifests,
                                              Threads& threads) {
   const std::vector<Chunk> chunks = chunks_of(canvas, manifests);
-  forms_.resize(chunks.size());
+  forms_.resize(std::max(forms_.size(), chunks.size()));
   threads.for_each(chunks.size(), [&](std::size_t at) {
     pack_chunk(canvas, steps_ahead, chunks[at], forms_[at]);
   });
@@ -112,17 +112,20 @@ std::vector<std::vector<Bytes>> Packer::pack(const Canvas& canvas, Index steps_a
   return packed;
 }
 
-void unpack(const Canvas& canvas, Index steps_ahead, std::span<const Manifest> manifests,
-            std::span<const Bytes> packed, Threads& threads) {
-  const std::vector<Chunk> chunks = chunks_of(canvas, manifests);
-  std::vector<Bytes> unread(packed.begin(), packed.end());
+std::vector<Bytes> cut_into_forms(const Canvas& canvas, const Manifest& manifest, Bytes joined) {
   std::vector<Bytes> forms;
-  for (const Chunk& chunk : chunks) {
-    Bytes& rest = unread[chunk.manifest];
-    forms.push_back(rest.first(length_of_form(chunk.shape, rest)));
-    rest = rest.subspan(forms.back().size());
+  for (const Chunk& chunk : chunks_of(canvas, {&manifest, 1})) {
+    forms.push_back(joined.first(length_of_form(chunk.shape, joined)));
+    joined = joined.subspan(forms.back().size());
   }
-  POLDER_ASSERT(std::ranges::all_of(unread, &Bytes::empty));
+  POLDER_ASSERT(joined.empty());
+  return forms;
+}
+
+void unpack(const Canvas& canvas, Index steps_ahead, std::span<const Manifest> manifests,
+            std::span<const Bytes> forms, Threads& threads) {
+  const std::vector<Chunk> chunks = chunks_of(canvas, manifests);
+  POLDER_ASSERT(forms.size() == chunks.size());
   threads.for_each(chunks.size(), [&](std::size_t at) {
     unpack_chunk(canvas, steps_ahead, chunks[at], forms[at]);
   });

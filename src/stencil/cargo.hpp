@@ -17,7 +17,12 @@ class Packer {
   std::vector<std::vector<std::byte>> forms_;  // by chunk
 };
 
+// Finds the parts that pack() gave for one manifest, where they lie end to end.
+std::vector<core::Bytes> cut_into_forms(const Canvas& canvas, const Manifest& manifest,
+                                        core::Bytes joined);
+
+// `forms` are the parts that pack() gave, manifest after manifest.
 void unpack(const Canvas& canvas, Index steps_ahead, std::span<const Manifest> manifests,
-            std::span<const core::Bytes> packed, Threads& threads);
+            std::span<const core::Bytes> forms, Threads& threads);
 
 }  // namespace polder::stencil

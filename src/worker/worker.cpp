@@ -248,7 +248,7 @@ void Worker::begin_swap(StepId step, std::span<const core::Packet> packets,
   });
 }
 
-std::vector<Bytes> Worker::end_swap(StepId step) {
+std::vector<core::Packet> Worker::end_swap(StepId step) {
   wait(step);
   return boundaries_.end_swap();
 }

@@ -50,7 +50,7 @@ class Worker : public core::Worker {
   void wait(core::StepId step) override;
   void begin_swap(core::StepId step, std::span<const core::Packet> packets,
                   std::span<const int> sources) override;
-  std::vector<Bytes> end_swap(core::StepId step) override;
+  std::vector<core::Packet> end_swap(core::StepId step) override;
   void finish() override;
   [[noreturn]] void fail(std::string_view message) final;
 

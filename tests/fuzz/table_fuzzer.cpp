@@ -51,8 +51,9 @@ class FuzzedSeat {
   }
 
   void post(worker::TableWorkerSide& place) {
-    constexpr std::array kLabels{Label::kClaim,   Label::kSources,   Label::kLines,
-                                 Label::kMessage, label_of(Rank{1}), label_of(Rank{2})};
+    constexpr std::array kLabels{Label::kClaim,       Label::kSources,  Label::kLines,
+                                 Label::kCollectives, Label::kWrote,    Label::kAside,
+                                 label_of(Rank{1}),   label_of(Rank{2})};
     RoundBuffer round_buffer =
         place.begin({{Progress{}}}, kItems * RoundBuffer::room_for(kMaxItemBytes));
     for (auto left = input_.ConsumeIntegralInRange<std::size_t>(0, kItems); left > 0; --left) {
@@ -97,7 +98,7 @@ class FuzzedSeat {
                              [this](Rank, const FromWorker& said) { hear(said); }};
   Duration waiting_{};
   std::array<worker::TableWorkerSide, 2> places_{
-      {{table_, Rank{0}, false, waiting_}, {table_, Rank{1}, false, waiting_}}};
+      {{table_, shape_, Rank{0}, false, waiting_}, {table_, shape_, Rank{1}, false, waiting_}}};
 };
 
 }  // namespace

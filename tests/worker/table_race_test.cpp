@@ -27,15 +27,19 @@ std::string parcel_of(Rank from, std::uint64_t turn) {
 
 void work(Table& table, Rank rank) {
   Duration waiting{};
-  worker::TableWorkerSide place(table, rank, false, waiting);
+  worker::TableWorkerSide place(table, Shape{{kSeat.count + 1}}, rank, false, waiting);
   const Rank reader = rank == kSeat.first ? kElsewhere : static_cast<Rank>(index(rank) - 1);
   for (std::uint64_t turn = 1; turn <= kTurns; ++turn) {
     const std::string parcel = parcel_of(rank, turn);
-    RoundBuffer round_buffer =
-        place.begin({{Progress{Round{turn}}}}, RoundBuffer::room_for(parcel.size()));
+    RoundBuffer round_buffer = place.begin(
+        {{Progress{Round{turn}}}}, RoundBuffer::room_for(0) + RoundBuffer::room_for(parcel.size()));
+    round_buffer.add(Label::kClaim, 0);
     round_buffer.add(label_of(reader), bytes_in(parcel));
     place.post(round_buffer);
-    EXPECT_EQ(chars_in(place.parcel_from(rank + 1, "")), parcel_of(rank + 1, turn));
+    const auto read = rank + 1 == kElsewhere
+                          ? place.delivery().find(label_of(kElsewhere))
+                          : place.part_of(rank + 1, "").value().find(label_of(rank));
+    EXPECT_EQ(chars_in(read.value()), parcel_of(rank + 1, turn));
   }
 }
 
@@ -51,7 +55,8 @@ TEST(TableOnThreads, LosesNoWakeUpAndReusesNoBufferTooSoon) {
   const Shape shape{{kSeat.count + 1}};
   std::map<Rank, from_worker::Send> parts;
   TableAgentSide agent_side(*table, shape, heap(), [&](Rank rank, FromWorker message) {
-    parts[rank] = std::get<from_worker::Send>(std::move(message));
+    const auto& part = std::get<from_worker::Send>(message);
+    for (const Rank sender : Range<Rank>{rank, 1 + part.followers}) parts[sender] = part;
   });
   std::vector<std::jthread> workers;
   for (const Rank rank : kSeat) workers.emplace_back([&, rank] { work(*table, rank); });

@@ -1,7 +1,6 @@
 // Plays both sides of a table on one thread.
 #include <gmock/gmock.h>
 
-#include "model/codec.hpp"
 #include "protocol/rounds/table_agent_side.hpp"
 #include "worker/connection/agent_connection.hpp"
 
@@ -43,7 +42,12 @@ class SeatTable : public testing::Test {
   }
 
   std::string parcel(std::size_t rank, Rank source) {
-    return std::string(chars_in(places.at(rank).parcel_from(source, "stepping")));
+    worker::TableWorkerSide& place = places.at(rank);
+    const auto part =
+        table.ranks().contains(source) ? place.part_of(source, "stepping") : std::nullopt;
+    const auto bytes = part ? part->find(label_of(static_cast<Rank>(rank)))
+                            : place.delivery().find(label_of(source));
+    return std::string(chars_in(bytes.value()));
   }
 
   void deliver(const std::string& text) {
@@ -63,7 +67,7 @@ class SeatTable : public testing::Test {
                             }};
   Duration waiting{};
   std::array<worker::TableWorkerSide, 2> places{
-      {{table, Rank{0}, false, waiting}, {table, Rank{1}, false, waiting}}};
+      {{table, shape, Rank{0}, false, waiting}, {table, shape, Rank{1}, false, waiting}}};
   std::vector<Position> positions{2, Position{{Progress{}}}};
 };
 
@@ -200,13 +204,27 @@ TEST_F(SeatTable, AStrayWriteFailsTheJob) {
   EXPECT_THAT(std::get<from_worker::Fail>(heard.at(0)).message, testing::HasSubstr("rank 0"));
 }
 
-TEST_F(SeatTable, ABufferCannotSpeakForOtherRanks) {
-  const std::string part = encode(from_worker::Send{.followers = 1}).header;
-  RoundBuffer round_buffer = places[0].begin(positions[0], RoundBuffer::room_for(part.size()));
-  round_buffer.add(Label::kMessage, bytes_in(part));
-  places[0].post(round_buffer);
+TEST_F(SeatTable, AMateThatStandsAsideLeavesItsParcelToTheAgent) {
+  post(0, "");
+  places[1].catch_up();
+  agent_side.note(Rank{1}, from_worker::Send{});
+  places[1].stand_aside(positions[0]);
+  EXPECT_EQ(table.rings, 1);
+  EXPECT_FALSE(places[0].part_of(Rank{1}, "stepping"));
+  EXPECT_EQ(parcel(1, Rank{0}), "");
   agent_side.collect();
-  EXPECT_TRUE(std::holds_alternative<from_worker::Fail>(heard.at(0)));
+  ASSERT_EQ(heard.size(), 1);
+  EXPECT_EQ(std::get<from_worker::Send>(heard[0]).followers, 0);
+}
+
+TEST_F(SeatTable, ALargeDeliveryTakesTheLine) {
+  for (const std::size_t rank : {0, 1}) post(rank, "");
+  agent_side.collect();
+  const Blob large = to_blob(std::vector<std::byte>(RoundBuffer::kMostBytes));
+  for (const Rank rank : table.ranks()) {
+    EXPECT_FALSE(agent_side.carry(rank, to_worker::Deliver{.parcels = {{Rank{2}, rank, large}}}));
+  }
+  EXPECT_TRUE(places[0].delivery().find(Label::kAside));
 }
 
 }  // namespace

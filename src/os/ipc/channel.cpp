@@ -126,16 +126,14 @@ class Channel : public Port {
   }
 
   // Returns whether the seat's round is complete, before which the agent can do nothing with it.
-  // A mate that has yet to post a round buffer will ring by itself.
+  // In a round of the pod, the last to post at the table rings.
   bool note_sent(const from_worker::Send& part) {
     const std::size_t level = index(part.level);
+    if (level + 1 == part.position.levels.size()) return false;
     const Round round = part.position[part.level].sent;
-    const bool in_pod = level + 1 == part.position.levels.size();
     table_->desk(*desk_).sent.at(level) = round;
     for (const Rank mate : table_->ranks()) {
-      const Table::Desk& desk = table_->desk(mate);
-      const bool has_posted = in_pod && desk.posted.turn.load() > table_->delivered().turn.load();
-      if (desk.sent.at(level) < round && !has_posted) return false;
+      if (table_->desk(mate).sent.at(level) < round) return false;
     }
     return true;
   }

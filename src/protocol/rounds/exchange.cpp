@@ -111,6 +111,9 @@ std::optional<LogEntry> Exchange::combine_parts() {
       entry.batches[context_.seating.seat_of(parcel.to)].parcels.push_back(std::move(parcel));
     }
   }
+  // Mates may have read their parcels at the table.
+  if (entry.sources) entry.sources->erase(seat_);
+  if (entry.sources && entry.batches.contains(seat_)) entry.sources->insert(seat_);
   for (auto& [to, batch] : entry.batches) {
     batch.claim = entry.count.tally.claim;
     if (!entry.sources) entry.count.senders[to] = {seat_};
@@ -119,16 +122,13 @@ std::optional<LogEntry> Exchange::combine_parts() {
 }
 
 void Exchange::seal_round() {
+  Publication publication;
+  for (from_worker::Send& part : parts_) {
+    if (!part.publication.empty()) publication[part.tally.claim.rank] = std::move(part.publication);
+  }
   std::optional<LogEntry> entry = combine_parts();
   if (!entry) return;
   sent_ = sent_ + 1;
-
-  Publication publication;
-  if (!entry->sources) {
-    for (const Rank rank : ranks_) {
-      publication[rank] = std::move(parts_[ranks_.offset(rank)].publication);
-    }
-  }
   parts_.clear();
   const std::uint64_t published =
       publication_store_.publish(seat_, level_, sent_, std::move(publication));

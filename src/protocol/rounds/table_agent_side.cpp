@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "model/codec.hpp"
-
 namespace polder {
 namespace {
 
@@ -13,15 +11,13 @@ Bytes item_of(const RoundBuffer& round_buffer, Label label, std::size_t size) {
   return *bytes;
 }
 
-// Whether the round buffer has nothing to add to the part but parcels and sources.
 bool can_follow(const from_worker::Send& part, const RoundBuffer& round_buffer) {
   const auto holds = [&](Label label, Bytes expected) {
     const std::optional<Bytes> found = round_buffer.find(label);
     return found && chars_in(*found) == chars_in(expected);
   };
-  return part.sources && holds(Label::kClaim, bytes_in(part.tally.claim.doing)) &&
-         holds(Label::kPosition, std::as_bytes(std::span(part.position.levels))) &&
-         !round_buffer.find(Label::kLines);
+  return holds(Label::kClaim, bytes_in(part.tally.claim.doing)) &&
+         holds(Label::kPosition, std::as_bytes(std::span(part.position.levels)));
 }
 
 }  // namespace
@@ -39,6 +35,10 @@ void TableAgentSide::note(Rank rank, const FromWorker& message) {
   if (!keeps_its_turn(message)) return;
   ++guest(rank).said;
   is_piecemeal_ = true;
+  const auto* part = std::get_if<from_worker::Send>(&message);
+  if (part == nullptr || part->level != shape_.pod_level()) return;
+  guest(rank).taken = delivered_ + 1;  // its round buffer only tells its mates
+  guest(rank).stands_aside = any_stands_aside_ = true;
 }
 
 bool TableAgentSide::carry(Rank rank, const ToWorker& message) {
@@ -49,52 +49,52 @@ bool TableAgentSide::carry(Rank rank, const ToWorker& message) {
   if (std::holds_alternative<to_worker::Demand>(message)) {
     ++table_.desk(rank).orders;
     table_.wake(table_.delivered());  // the turn may be waiting for the one who demands
+    table_.wake(table_.all_posted());
   }
   const auto* delivery = std::get_if<to_worker::Deliver>(&message);
   if (delivery == nullptr || delivery->level != shape_.pod_level()) return false;
 
-  const bool carried = guest(rank).taken > delivered_ && set_down(rank, *delivery);
+  Guest& one = guest(rank);
+  const bool is_awaited =
+      one.stands_aside || (delivery->total ? any_stands_aside_ || !table_.serves_itself(shape_)
+                                           : !delivery->parcels.empty());
+  const bool carried = !is_awaited || set_down(rank, *delivery);
+  one.senders.clear();
+  one.stands_aside = false;
   if (++served_ == guests_.size()) {
     served_ = 0;
-    is_piecemeal_ = false;
+    is_piecemeal_ = any_stands_aside_ = false;
     table_.delivered().turn = delivered_ = delivered_ + 1;
     table_.wake(table_.delivered());
   }
   return carried;
 }
 
-// The worker has posted this turn, so it is done with the delivery before.
+// The worker has sent its part of this turn, so it is done with the delivery before.
 bool TableAgentSide::set_down(Rank rank, const to_worker::Deliver& delivery) {
-  Table::Room& room = guest(rank).delivery;
-  const auto new_round_buffer = [&](std::size_t item_bytes) {
-    table_.enlarge(room, item_bytes + RoundBuffer::kEmptyBytes);
-    table_.desk(rank).delivery = room.offset;
-    return table_.round_buffer_at(room.offset);
-  };
-  if (delivery.total) {
-    const Frame frame = encode(delivery);
-    const bool fits = fits_a_round_buffer(frame);
-    RoundBuffer round_buffer =
-        new_round_buffer(fits ? RoundBuffer::room_for(frame.header.size()) : 0);
-    if (fits) round_buffer.add(Label::kMessage, bytes_in(frame.header));
-    round_buffer.close();
-    return fits;
-  }
-
-  // In a closed round, a worker looks here only for its sources at other seats.
-  if (delivery.parcels.empty()) return true;
-  std::size_t bytes = 0;
+  const TallyItems total = delivery.total ? TallyItems(*delivery.total) : TallyItems();
+  std::size_t bytes = total.room();
   for (const Parcel& parcel : delivery.parcels)
     bytes += RoundBuffer::room_for(size_of(parcel.body));
-  RoundBuffer round_buffer = new_round_buffer(bytes);
-  for (const Parcel& parcel : delivery.parcels) {
-    auto out = round_buffer.add(label_of(parcel.from), size_of(parcel.body)).begin();
-    for (const Piece& piece : parcel.body) {
-      out = std::copy_n(piece->bytes().begin(), piece->size(), out);
-    }
+  const bool fits = !guest(rank).stands_aside && bytes <= RoundBuffer::kMostBytes &&
+                    (!delivery.total || delivery.total->large_parts.empty());
+
+  const Bytes senders = std::as_bytes(std::span(guest(rank).senders));
+  Table::Room& room = guest(rank).delivery;
+  table_.enlarge(room, RoundBuffer::room_for(senders.size()) +
+                           (fits ? bytes : RoundBuffer::room_for(0)) + RoundBuffer::kEmptyBytes);
+  table_.desk(rank).delivery = room.offset;
+  RoundBuffer round_buffer = table_.round_buffer_at(room.offset);
+  round_buffer.add(Label::kMates, senders);
+  if (fits) {
+    total.add_to(round_buffer);
+    for (const Parcel& parcel : delivery.parcels)
+      round_buffer.add(label_of(parcel.from), parcel.body);
+  } else {
+    round_buffer.add(Label::kAside, 0);
   }
   round_buffer.close();
-  return true;
+  return fits;
 }
 
 // Without one of its workers a seat completes no turn, and its last delivery may not have counted.
@@ -109,7 +109,7 @@ void TableAgentSide::collect() {
     try {
       const std::optional<RoundBuffer> round_buffer = take(rank, delivered_ + 1);
       if (round_buffer && run && can_follow(run->second, *round_buffer)) {
-        read_traffic(rank, *round_buffer, run->second);
+        add_to(run->second, rank, *round_buffer);
         ++run->second.followers;
         continue;
       }
@@ -131,39 +131,33 @@ std::optional<RoundBuffer> TableAgentSide::take(Rank rank, Turn turn) {
   return round_buffer;
 }
 
-from_worker::Send TableAgentSide::read_part(Rank rank, RoundBuffer round_buffer) const {
-  if (const auto message = round_buffer.find(Label::kMessage)) {
-    auto part = decode<from_worker::Send>(chars_in(*message));
-    if (part.followers > 0) throw Malformed("a round buffer speaks for other ranks");
-    return part;
-  }
+from_worker::Send TableAgentSide::read_part(Rank rank, RoundBuffer round_buffer) {
   from_worker::Send part{.level = shape_.pod_level(), .position = read_position(round_buffer)};
-  if (const auto claim = round_buffer.find(Label::kClaim)) {
-    part.tally.claim = {rank, std::string(chars_in(*claim))};
-  }
-  if (const auto lines = round_buffer.find(Label::kLines)) {
-    part.tally.lines = {{rank, to_blob(*lines, allocator_)}};
-  }
-  if (round_buffer.find(Label::kSources)) part.sources.emplace();
-  read_traffic(rank, round_buffer, part);
+  part.tally.claim = {rank,
+                      std::string(chars_in(round_buffer.find(Label::kClaim).value_or(Bytes{})))};
+  add_to(part, rank, round_buffer);
   return part;
 }
 
 // What passes between mates is none of the agent's business.
-void TableAgentSide::read_traffic(Rank rank, RoundBuffer round_buffer,
-                                  from_worker::Send& part) const {
-  const auto is_elsewhere = [&](Rank peer) {
-    return pod_.contains(peer) && !table_.ranks().contains(peer);
-  };
+void TableAgentSide::add_to(from_worker::Send& part, Rank rank, RoundBuffer round_buffer) {
   while (const std::optional<RoundBuffer::Item> item = round_buffer.next()) {
     const auto [label, bytes] = *item;
-    if (label == Label::kSources && part.sources) {
-      for (std::size_t at = 0; at + sizeof(Rank) <= bytes.size(); at += sizeof(Rank)) {
-        const auto source = load_unaligned<Rank>(&bytes[at]);
-        if (is_elsewhere(source)) part.sources->push_back(source);
-      }
-    } else if (const auto peer = static_cast<Rank>(label); is_elsewhere(peer)) {
+    const auto peer = static_cast<Rank>(label);
+    if (table_.ranks().contains(peer)) {
+      if (!part.sources) guest(peer).senders.push_back(rank);
+    } else if (pod_.contains(peer)) {
       part.parcels.push_back({rank, peer, to_blob(bytes, allocator_)});
+    } else if (label == Label::kSources) {
+      if (!part.sources) part.sources.emplace();
+      for_each_rank(bytes, [&](Rank source) {
+        if (pod_.contains(source) && !table_.ranks().contains(source))
+          part.sources->push_back(source);
+      });
+    } else if (label == Label::kLines) {
+      part.tally.lines.push_back({rank, to_blob(bytes, allocator_)});
+    } else {
+      merge(part.tally, *item);
     }
   }
 }

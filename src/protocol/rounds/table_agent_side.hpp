@@ -43,13 +43,15 @@ class TableAgentSide {
     std::uint64_t said = 0;
     Turn taken{};
     Table::Room delivery;
+    std::vector<Rank> senders;  // the mates that have a parcel for it in this open round
+    bool stands_aside = false;  // in this turn, so its delivery takes the line too
     bool gone = false;
   };
 
   Guest& guest(Rank rank) { return guests_[table_.ranks().offset(rank)]; }
   std::optional<RoundBuffer> take(Rank rank, Turn turn);
-  from_worker::Send read_part(Rank rank, RoundBuffer round_buffer) const;
-  void read_traffic(Rank rank, RoundBuffer round_buffer, from_worker::Send& part) const;
+  from_worker::Send read_part(Rank rank, RoundBuffer round_buffer);
+  void add_to(from_worker::Send& part, Rank rank, RoundBuffer round_buffer);
   Position read_position(const RoundBuffer& round_buffer) const;
   bool set_down(Rank rank, const to_worker::Deliver& delivery);
   void tell_lead_of(Rank rank);
@@ -64,7 +66,8 @@ class TableAgentSide {
   Turn delivered_{};
   std::size_t served_ = 0;  // workers that have been given the turn after it
   Turn delivered_at_last_look_{};
-  bool is_piecemeal_ = false;  // until the next delivery
+  bool is_piecemeal_ = false;  // like the next, until the next delivery
+  bool any_stands_aside_ = false;
 };
 
 }  // namespace polder

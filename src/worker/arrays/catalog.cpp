@@ -10,14 +10,6 @@
 namespace polder::worker {
 namespace {
 
-// For each worker of a pod. The agent would stall on copying more than this to and from round
-// buffers.
-constexpr double kBulkyBytes = 1 << 20;
-
-double bytes_of(const SharedArray& array, Index cells) {
-  return static_cast<double>(cells) * static_cast<double>(array.element().size);
-}
-
 template <class Items, Id T>
 auto& find_declared(Items& items, T id) {
   if (index(id) == 0 || index(id) > items.size()) {
@@ -86,16 +78,7 @@ core::ArrayId Catalog::add_array(const core::ArraySpec& spec) {
   return id;
 }
 
-bool Catalog::has_bulky_pod_traffic() const {
-  return pod_traffic_bytes_ > kBulkyBytes * shape_.sizes.back();
-}
-
 void Catalog::route_halo(SharedArray& array) {
-  for (const Rank rank : shape_.group(shape_.pod_level(), self_)) {
-    const Box3 tile = array.tile_of(rank);
-    const Box3 seen = intersection(array.with_halo(tile), array.bounds());
-    pod_traffic_bytes_ += bytes_of(array, seen.size() - tile.size());
-  }
   const Box3 own = array.tile().format().tile;
   const auto traffic_with = [&](Rank peer) -> Traffic& {
     return traffic_[index(shape_.level_between(self_, peer))];
@@ -170,9 +153,6 @@ std::string Catalog::name_of(const Transfer& transfer) {
 
 void Catalog::route(const Transfer& transfer) {
   const auto& [level, from, to] = transfer;
-  if (level == shape_.pod_level() && pod_of(from) == shape_.pod_of(self_)) {
-    pod_traffic_bytes_ += bytes_of((*this)[from.array], from.box.size());
-  }
   Traffic& traffic = traffic_[index(level)];
   for (const Route& part : route_end(transfer, from, to)) add_outgoing(traffic, part);
   for (const Route& part : route_end(transfer, to, from)) add_incoming(traffic, part);
@@ -221,7 +201,6 @@ std::vector<Tile> Catalog::relayout(std::span<const Relayout> changes) {
   ++relayout_count_;
   std::vector<Tile> old;
   for (const Relayout& change : changes) old.push_back((*this)[change.array].relayout(change));
-  pod_traffic_bytes_ = 0;
   for (Traffic& traffic : traffic_) {
     traffic.outgoing.clear();
     traffic.incoming.clear();

@@ -63,7 +63,6 @@ class Catalog {
   std::deque<SharedArray>& arrays() { return arrays_; }
   const std::vector<PrivateBytes>& states() const { return states_; }
   const Traffic& traffic(Level level) const { return traffic_[index(level)]; }
-  bool has_bulky_pod_traffic() const;  // the same on every worker of the pod
   bool mailbox_open_at(core::MailboxId id, Level level) const;
   const std::vector<Declaration>& declarations() const { return declarations_; }
   std::uint64_t fingerprint() const { return fingerprint_; }  // of all declarations
@@ -98,7 +97,6 @@ class Catalog {
   std::uint64_t relayout_count_ = 0;
   std::vector<Declaration> declarations_;
   std::uint64_t fingerprint_ = 0;
-  double pod_traffic_bytes_ = 0;  // of the whole pod's halos and transfers in one round, at most
 };
 
 }  // namespace polder::worker

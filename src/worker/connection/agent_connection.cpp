@@ -19,30 +19,14 @@ AgentConnection::AgentConnection(Port& port)
       last_account_(started_) {
   spent_.waiting.resize(shape().depth());
   if (Table* table = port.table()) {
-    worker_side_.emplace(*table, rank(), start_.crowded, spent_.waiting.back());
+    worker_side_.emplace(*table, shape(), rank(), start_.crowded, spent_.waiting.back());
     worker_side_->on_orders = [this] { receive_orders(); };
   }
 }
 
 void AgentConnection::send(FromWorker message) {
-  if (worker_side_ && keeps_its_turn(message)) {
-    const auto* part = std::get_if<from_worker::Send>(&message);
-    const bool is_turn = part != nullptr && part->level == shape().pod_level();
-    if (is_turn && !part->sources && post(*part)) return;
-    worker_side_->catch_up();
-    if (is_turn) worker_side_->stand_aside();
-  }
+  if (worker_side_ && keeps_its_turn(message)) worker_side_->catch_up();
   port_.send(std::move(message));
-}
-
-bool AgentConnection::post(const from_worker::Send& part) {
-  const Frame frame = encode(part);
-  if (!fits_a_round_buffer(frame)) return false;
-  RoundBuffer round_buffer =
-      worker_side_->begin(part.position, RoundBuffer::room_for(frame.header.size()));
-  round_buffer.add(Label::kMessage, bytes_in(frame.header));
-  worker_side_->post(round_buffer);
-  return has_posted_ = true;
 }
 
 void AgentConnection::receive_one() {
@@ -68,10 +52,6 @@ void AgentConnection::receive_one() {
 }
 
 to_worker::Deliver AgentConnection::await_delivery(Level level, Round round) {
-  if (level == shape().pod_level() && std::exchange(has_posted_, false)) {
-    const std::optional<Bytes> message = worker_side_->delivery().find(Label::kMessage);
-    if (message) return decode<to_worker::Deliver>(chars_in(*message));
-  }
   const ScopedTimer stopwatch(spent_.waiting[index(level)]);
   while (!deliveries_.contains({level, round})) receive_one();
   return std::move(deliveries_.extract({level, round}).mapped());

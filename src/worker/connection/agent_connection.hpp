@@ -51,7 +51,6 @@ class AgentConnection {
 
  private:
   void drop_periodic_order();
-  bool post(const from_worker::Send& part);
   std::vector<Blob> read(std::vector<Lookup> lookups, std::function<void()> meanwhile);
   void receive_one();
   void receive_orders();
@@ -60,7 +59,6 @@ class AgentConnection {
   PrefaultedMemory prefaulted_memory_{port_};
   to_worker::Start start_;
   std::optional<TableWorkerSide> worker_side_;
-  bool has_posted_ = false;  // its part of the open round that it is in
   std::map<std::pair<Level, Round>, to_worker::Deliver> deliveries_;
   std::optional<to_worker::Found> found_;
   std::set<to_worker::SaveAt> save_orders_;

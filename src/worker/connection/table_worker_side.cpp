@@ -53,6 +53,10 @@ void TableWorkerSide::post(RoundBuffer round_buffer) {
   round_buffer.close();
   desk_.posted.turn = turn_;
   posted_last_ = table_.count_arrival(turn_);
+  if (posted_last_ && serves_itself_) {
+    table_.all_posted().turn = turn_;
+    table_.wake(table_.all_posted());
+  }
   if (posted_last_ && table_.delivered().turn.load() + 1 == turn_) table_.ring();
   table_.wake(desk_.posted);
 }
@@ -61,21 +65,20 @@ void TableWorkerSide::make_way() const {
   if (crowded_ && !posted_last_ && table_.ranks().count <= kMostWhoMakeWay) ::sched_yield();
 }
 
-// The message will wake the agent.
-void TableWorkerSide::stand_aside() {
-  turn_ = turn_ + 1;
-  posted_last_ = table_.count_arrival(turn_);
+void TableWorkerSide::stand_aside(const Position& position) {
+  RoundBuffer round_buffer = begin(position, RoundBuffer::room_for(0));
+  round_buffer.add(Label::kAside, 0);
+  post(round_buffer);
 }
 
-Bytes TableWorkerSide::parcel_from(Rank source, std::string_view claim) {
-  if (!is_mate(source)) return delivery().find(label_of(source)).value();
-  await(table_.desk(source).posted, turn_);
-  const RoundBuffer round_buffer = table_.round_buffer_of(source, turn_);
-  if (chars_in(round_buffer.find(Label::kClaim).value_or(Bytes{})) != claim) {
-    delivery();  // which never comes: the agent sees the same, and fails the job
-  }
-  return round_buffer.find(label_of(rank_)).value();
+std::optional<RoundBuffer> TableWorkerSide::part_of(Rank mate, std::string_view claim) {
+  await(table_.desk(mate).posted, turn_);
+  const RoundBuffer part = table_.round_buffer_of(mate, turn_);
+  const std::optional<Bytes> theirs = part.find(Label::kClaim);
+  return theirs && chars_in(*theirs) == claim ? std::optional(part) : std::nullopt;
 }
+
+void TableWorkerSide::await_all_parts() { await(table_.all_posted(), turn_); }
 
 RoundBuffer TableWorkerSide::delivery() {
   if (table_.delivered().turn.load() < turn_) {

@@ -1,5 +1,5 @@
-// A worker's side of its seat's table. Each round of the pod is one turn there: the worker either
-// begins and posts a round buffer, or stands aside and uses its line.
+// A worker's side of its seat's table. Each round of the pod is one turn there, in which the worker
+// posts a round buffer.
 #pragma once
 
 #include "model/position.hpp"
@@ -11,10 +11,15 @@ namespace polder::worker {
 class TableWorkerSide {
  public:
   // Time spent waiting is added to `waiting`.
-  TableWorkerSide(Table& table, Rank rank, bool crowded, Duration& waiting)
-      : table_(table), rank_(rank), desk_(table.desk(rank)), crowded_(crowded), waiting_(waiting) {}
+  TableWorkerSide(Table& table, const Shape& shape, Rank rank, bool crowded, Duration& waiting)
+      : table_(table),
+        desk_(table.desk(rank)),
+        serves_itself_(table.serves_itself(shape)),
+        crowded_(crowded),
+        waiting_(waiting) {}
 
-  bool is_mate(Rank rank) const { return table_.ranks().contains(rank); }
+  Range<Rank> mates() const { return table_.ranks(); }  // with this worker
+  bool serves_itself() const { return serves_itself_; }
   Time agent_clock() const { return table_.clock(); }
   std::uint64_t orders() const { return desk_.orders; }
 
@@ -24,15 +29,18 @@ class TableWorkerSide {
   // `item_bytes` is the room for all that the caller will add.
   RoundBuffer begin(const Position& position, std::size_t item_bytes);
   void post(RoundBuffer round_buffer);
-  void stand_aside();
+  void stand_aside(const Position& position);  // once its part has gone over the line
 
-  // These wait for this turn's round buffers. The bytes are good until the next turn.
-  Bytes parcel_from(Rank source, std::string_view claim);
+  // These wait for this turn's round buffers, which are good until the next turn. A mate's is of no
+  // use if it stands aside or has another claim: then the agent delivers, or fails the job.
+  std::optional<RoundBuffer> part_of(Rank mate, std::string_view claim);
+  void await_all_parts();  // at a table that serves itself
   RoundBuffer delivery();
 
   // The pod may be told to go no further than a save. So the turn after one ends only with the
   // agent's delivery, even for a worker that needs nothing from it.
   void note_saved() { held_turn_ = turn_ + 1; }
+  void hold_turn() { held_turn_ = turn_; }
   void end_turn();
 
   // Call it before a message that keeps its turn goes over the line.
@@ -53,8 +61,8 @@ class TableWorkerSide {
   void spin(const Table::Condition& is_done);
 
   Table& table_;
-  Rank rank_;
   Table::Desk& desk_;
+  bool serves_itself_;
   bool crowded_;
   Duration& waiting_;
   SpinBudget spin_budget_;

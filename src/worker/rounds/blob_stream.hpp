@@ -54,10 +54,11 @@ class BlobWriter {
 // The blob must outlive the reader.
 class BlobReader {
  public:
-  explicit BlobReader(const Blob& blob) : pieces_(blob), left_(size_of(blob)) {}
+  explicit BlobReader(const Blob& blob) : blob_(blob), pieces_(blob), left_(size_of(blob)) {}
   explicit BlobReader(Bytes bytes) : current_(bytes), left_(bytes.size()) {}
 
   bool at_end() const { return left_ == 0; }
+  std::span<const Piece> blob() const { return blob_; }  // empty if it was given plain bytes
 
   // Shows the next `size` bytes to `visit` in one or more parts, each a multiple of `unit`, which
   // is at most 8.
@@ -114,7 +115,8 @@ class BlobReader {
     return part;
   }
 
-  std::span<const Piece> pieces_;
+  std::span<const Piece> blob_;
+  std::span<const Piece> pieces_;  // after the current one
   Bytes current_;
   std::size_t left_;
 };

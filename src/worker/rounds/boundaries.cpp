@@ -105,25 +105,14 @@ void Boundaries::relayout(Level level, const std::string& doing,
 
 void Boundaries::begin_swap(Level level, std::span<const core::Packet> packets,
                             std::span<const int> sources) {
-  for (const core::Packet& packet : packets) {
-    for (const Bytes part : packet.parts) {
-      control_.outbox.post(level, static_cast<Rank>(packet.rank), kPacketTarget, 1, part,
-                           agent_.allocator());
-    }
-  }
-  Packets old = std::exchange(packets_, {});  // whose memory is warm
-  for (const int source : sources) {
-    const auto rank = static_cast<Rank>(source);
-    (packets_[rank] = std::move(old[rank])).clear();
-  }
+  outgoing_packets_ = packets;
+  incoming_packets_.expect(sources);
   swapping_ = level;
 }
 
-std::vector<Bytes> Boundaries::end_swap() {
+std::vector<core::Packet> Boundaries::end_swap() {
   swapping_.reset();
-  std::vector<Bytes> packets;
-  for (const auto& [source, bytes] : packets_) packets.push_back(bytes_in(bytes));
-  return packets;
+  return incoming_packets_.packets();
 }
 
 SavePoint Boundaries::count_superstep(Level level) {
@@ -146,7 +135,10 @@ void Boundaries::mark_changed(core::ArrayId array) {
 }
 
 void Boundaries::pass_inner_outward(Level level, const std::string& doing) {
-  for (std::size_t inner = agent_.shape().depth() - 1; inner > index(level); --inner) {
+  // A swap's packets would wait for every idle worker of the seat to wake for an empty round.
+  const Traffic& in_pod = catalog_.traffic(agent_.shape().pod_level());
+  const std::size_t skipped = swapping_ && !in_pod.declared && !in_pod.undeclared ? 1 : 0;
+  for (std::size_t inner = agent_.shape().depth() - skipped; inner-- > index(level) + 1;) {
     send_outward(static_cast<Level>(inner), doing, {});
     receive_outward(static_cast<Level>(inner), doing, false);
   }
@@ -168,12 +160,13 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
   const auto carries = [&](const Route& route) {
     return !last && (!route.halo || changed.contains(route.array));  // nobody reads after the last
   };
+  const bool has_packets = in_flight_[index(level)].has_packets = swapping_ == level;
   send(level, doing,
        make_tally(batch.wrote, std::move(collectives), batch.lines,
                   agent_.shape().group(level, agent_.rank()).count, agent_.allocator()),
        {.carries = carries,
         .records = std::move(batch.records),
-        .has_packets = swapping_ == level,
+        .packets = has_packets ? outgoing_packets_ : std::span<const core::Packet>(),
         .excerpt = excerpt},
        closed);
   changed.clear();
@@ -228,81 +221,49 @@ void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo 
   Allocator& allocator = agent_.allocator();
   control_.position[level].sent = control_.position[level].sent + 1;
   cargo.even_if_empty = closed;
-  const bool is_at_table = closed && level == agent_.shape().pod_level() && agent_.place() &&
-                           swapping_ != level && !catalog_.has_bulky_pod_traffic();
-  in_flight_[index(level)].is_at_table = is_at_table;
-  if (is_at_table) return post(*agent_.place(), doing, tally, cargo);
-
-  tally.claim = {agent_.rank(), doing};
-  from_worker::Send message{.level = level, .position = position(), .tally = std::move(tally)};
+  InFlight& in_flight = in_flight_[index(level)];
+  // Idle workers that led a swap would push each save many long supersteps away.
+  RoundCarrier::Part part{.level = level,
+                          .position = position(),
+                          .tally = std::move(tally),
+                          .may_lead = !in_flight.has_packets};
   if (closed) {
-    message.sources.emplace(traffic.sources.begin(), traffic.sources.end());
-    if (cargo.has_packets) {
-      for (const auto& [source, bytes] : packets_) message.sources->push_back(source);
-    }
+    sources_.clear();
+    std::ranges::set_union(
+        traffic.sources,
+        in_flight.has_packets ? incoming_packets_.sources() : std::span<const Rank>(),
+        std::back_inserter(sources_));
+    part.sources = sources_;
   }
 
   for (const core::ArrayId id : traffic.watched) {
     // Writes cause a second round, and nobody reads what the first one published.
-    if (message.tally.wrote || !has_peers(level) || !catalog_[id].open_at(level) ||
+    if (part.tally.wrote || !has_peers(level) || !catalog_[id].open_at(level) ||
         !publishes_with_rounds(level))
       continue;
-    message.publication[space_id(SpaceKind::kArray, index(id))] =
+    part.publication[space_id(SpaceKind::kArray, index(id))] =
         cargo.frozen ? Version{cargo.frozen->at(id).snapshot(allocator)}
                      : catalog_[id].tile().publish(allocator);
   }
-  for (auto& [peer, body] : pack(catalog_, traffic, cargo, allocator)) {
-    if (peer == agent_.rank()) {
-      in_flight_[index(level)].own_parcel = std::move(body);
-    } else {
-      message.parcels.push_back({agent_.rank(), peer, std::move(body)});
-    }
-  }
-  agent_.send(std::move(message));
-}
-
-// A level with open arrays has no closed rounds, so there is nothing to publish.
-void Boundaries::post(TableWorkerSide& place, const std::string& doing, const Tally& tally,
-                      const Cargo& cargo) {
-  const Level level = agent_.shape().pod_level();
-  const Traffic& traffic = catalog_.traffic(level);
-  const std::string lines = text_of(tally.lines);
-  const Bytes sources = std::as_bytes(std::span(traffic.sources));
-  RoundBuffer round_buffer = place.begin(
-      position(), RoundBuffer::room_for(doing.size()) + RoundBuffer::room_for(sources.size()) +
-                      RoundBuffer::room_for(lines.size()) +
-                      round_buffer_bytes(catalog_, traffic, cargo, agent_.rank()));
-  round_buffer.add(Label::kClaim, bytes_in(doing));
-  round_buffer.add(Label::kSources, sources);
-  if (!lines.empty()) round_buffer.add(Label::kLines, bytes_in(lines));
-  in_flight_[index(level)].own_parcel =
-      pack_onto(round_buffer, catalog_, traffic, cargo, agent_.rank(), agent_.allocator());
-  place.post(round_buffer);
+  packer_.plan(traffic, cargo);
+  in_flight.own_parcel = carrier_.send(std::move(part), doing, packer_);
 }
 
 std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) {
   Progress& progress = control_.position[level];
   InFlight& in_flight = in_flight_[index(level)];
-  const Traffic& traffic = catalog_.traffic(level);
-  to_worker::Deliver delivery;
-  parcels_.clear();
-  if (in_flight.is_at_table) {
-    for (const Rank source : traffic.sources) {
-      parcels_.push_back({source, BlobReader(agent_.place()->parcel_from(source, doing))});
-    }
-    agent_.place()->end_turn();
-  } else {
-    delivery = agent_.await_delivery(level, progress.sent);
-    for (const Parcel& parcel : delivery.parcels) {
-      parcels_.push_back({parcel.from, BlobReader(parcel.body)});
-    }
-  }
+  std::vector<OpenParcel>& parcels = received_.parcels;
+  carrier_.receive(level, progress.sent, doing, received_);
   const Blob own = std::exchange(in_flight.own_parcel, {});
-  if (!own.empty()) parcels_.push_back({agent_.rank(), BlobReader(own)});
+  if (!own.empty()) parcels.push_back({agent_.rank(), BlobReader(own)});
+  std::ranges::sort(parcels, {}, &OpenParcel::from);
 
   if (level == agent_.shape().pod_level()) publisher_.withdraw();
+  if (std::exchange(in_flight.has_packets, false)) incoming_packets_.take(parcels);
   written_.clear();
-  unpack(catalog_, traffic, parcels_, in_flight.frozen, written_, packets_);
+  unpack(catalog_, catalog_.traffic(level), parcels, in_flight.frozen, written_);
+  parcels.clear();
+  received_.bodies.clear();
   for (const core::ArrayId array : written_) mark_changed(array);
   progress.passed = progress.sent;
   control_.published[index(level)] = catalog_.arrays().size();
@@ -313,7 +274,7 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   } else if (level == agent_.shape().pod_level()) {
     publisher_.leave_to_agent(progress.passed);
   }
-  return std::move(delivery.total);
+  return std::exchange(received_.total, std::nullopt);
 }
 
 const Boundaries::Control& Boundaries::save(Snapshot& state) {

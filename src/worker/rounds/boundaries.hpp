@@ -2,8 +2,8 @@
 #pragma once
 
 #include "worker/arrays/publisher.hpp"
-#include "worker/connection/agent_connection.hpp"
-#include "worker/rounds/parcels.hpp"
+#include "worker/rounds/round_carrier.hpp"
+#include "worker/rounds/swap.hpp"
 
 namespace polder::worker {
 
@@ -33,7 +33,7 @@ class Boundaries {
 
   // Around the two halves of one boundary. See core::Worker.
   void begin_swap(Level level, std::span<const core::Packet> packets, std::span<const int> sources);
-  std::vector<Bytes> end_swap();
+  std::vector<core::Packet> end_swap();
 
   const Position& position() const { return control_.position; }
   bool split(Level level) const { return position()[level].sent != position()[level].passed; }
@@ -57,8 +57,8 @@ class Boundaries {
   // What a level keeps between sending a round and passing it.
   struct InFlight {
     Blob own_parcel;
-    FrozenTiles frozen;        // only in a split boundary
-    bool is_at_table = false;  // a closed round of the pod, in which no save falls
+    FrozenTiles frozen;  // only in a split boundary
+    bool has_packets = false;
   };
 
   void commit_views();
@@ -71,8 +71,6 @@ class Boundaries {
   void show_changes(Level level, const std::string& doing);
   // The tally's claim is still to be filled in.
   void send(Level level, const std::string& doing, Tally tally, Cargo cargo, bool closed);
-  void post(TableWorkerSide& place, const std::string& doing, const Tally& tally,
-            const Cargo& cargo);
   bool publishes_with_rounds(Level level) const;
   bool may_close(Level level) const;
   bool has_peers(Level level) const { return agent_.shape().sizes[index(level)] > 1; }
@@ -82,16 +80,20 @@ class Boundaries {
   AgentConnection& agent_;
   Catalog& catalog_;
   Publisher publisher_{agent_, catalog_};
+  ParcelPacker packer_{catalog_, agent_.allocator()};
+  RoundCarrier carrier_{agent_};
   Control control_;
   std::vector<InFlight> in_flight_;
   Level changed_at_;  // the outermost level whose changes inner ones have yet to be shown
   IdSet<core::ArrayId> written_;     // in the last round that was received
-  std::vector<OpenParcel> parcels_;  // kept for its capacity
-  bool splits_pod_ = false;          // from arrive() to the end of wait(), at the pod's level
-  bool has_split_pod_ = false;       // like the next, since this process started
+  RoundCarrier::Received received_;  // like the next, kept for its capacity
+  std::vector<Rank> sources_;
+  bool splits_pod_ = false;     // from arrive() to the end of wait(), at the pod's level
+  bool has_split_pod_ = false;  // like the next, since this process started
   bool has_passed_ = false;
   std::optional<Level> swapping_;
-  Packets packets_;  // of the newest swap, with an entry for each source
+  std::span<const core::Packet> outgoing_packets_;  // from begin_swap() to the end of arrive()
+  IncomingPackets incoming_packets_;
   std::uint64_t view_clock_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "model/bytes.hpp"
 #include "model/operations.hpp"
 #include "worker/parallel.hpp"
+#include "worker/rounds/blob_stream.hpp"
 
 namespace polder::worker {
 
@@ -34,8 +35,12 @@ class OutgoingBytes {
     std::memcpy(to + sizeof header, values.data(), values.size());
   }
 
-  bool empty() const { return pieces_.empty() && used_ == 0; }
+  std::size_t size() const { return pieces_.size() * kMaxPieceBytes + used_; }
 
+  void write_to(BlobWriter& writer) const {
+    for (const Piece& piece : pieces_) writer.write(piece->bytes());
+    writer.write(tail());
+  }
   void add_to(Blob& blob, Allocator& allocator) const {
     std::ranges::copy(pieces_, std::back_inserter(blob));
     std::ranges::copy(to_blob(tail(), allocator), std::back_inserter(blob));
@@ -58,6 +63,7 @@ class OutgoingBytes {
   Bytes fill_pieces(Bytes bytes, Allocator& allocator) {
     std::vector<std::shared_ptr<Buffer>> pieces((used_ + bytes.size()) / kMaxPieceBytes);
     for (auto& piece : pieces) piece = allocator.allocate_cold();
+    pieces.front()->warm();
     copy_bytes(tail(), pieces.front()->bytes().data());
     for_each_in_parallel(pieces.size(), kMaxPieceBytes, [&](std::size_t i) {
       pieces[i]->warm();

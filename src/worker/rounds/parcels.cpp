@@ -1,5 +1,7 @@
 #include "worker/rounds/parcels.hpp"
 
+#include "worker/rounds/swap.hpp"
+
 namespace polder::worker {
 namespace {
 
@@ -37,16 +39,6 @@ void pack_box(SharedArray& array, const Box3& box, FrozenTiles* frozen, Allocato
   });
 }
 
-// Visits each destination with its routes.
-void for_each_peer(const Traffic& traffic, auto visit) {
-  for (Routes rest = traffic.outgoing; !rest.empty();) {
-    const Rank peer = rest.front().peer;
-    const Routes routes(rest.begin(), std::ranges::upper_bound(rest, peer, {}, &Route::peer));
-    visit(peer, routes);
-    rest = rest.subspan(routes.size());
-  }
-}
-
 // Visits what a parcel holds of these routes, in order: plain bytes, and boxes of cells.
 void walk_routes(Catalog& catalog, Routes routes, const Cargo& cargo, auto on_bytes, auto on_box) {
   for (const Route& route : routes) {
@@ -62,7 +54,7 @@ void walk_routes(Catalog& catalog, Routes routes, const Cargo& cargo, auto on_by
   }
 }
 
-std::size_t packed_bytes(Catalog& catalog, Routes routes, const Cargo& cargo) {
+std::size_t route_bytes(Catalog& catalog, Routes routes, const Cargo& cargo) {
   std::size_t size = 0;
   walk_routes(
       catalog, routes, cargo, [&](Bytes bytes) { size += bytes.size(); },
@@ -70,33 +62,10 @@ std::size_t packed_bytes(Catalog& catalog, Routes routes, const Cargo& cargo) {
   return size;
 }
 
-void pack_routes(Catalog& catalog, Routes routes, const Cargo& cargo, Allocator& allocator,
-                 BlobWriter& writer) {
-  walk_routes(
-      catalog, routes, cargo, [&](Bytes bytes) { writer.write(bytes); },
-      [&](SharedArray& array, const Box3& box) {
-        pack_box(array, box, cargo.frozen, allocator, writer);
-      });
-}
-
-// Empty if there is nothing to say, unless the cargo wants it all the same.
-Blob pack_parcel(Catalog& catalog, Rank peer, Routes routes, const Cargo& cargo,
-                 Allocator& allocator) {
-  const auto records = cargo.records.find(peer);
-  const bool has_records = records != cargo.records.end() && !records->second.empty();
-  const std::size_t bytes = packed_bytes(catalog, routes, cargo);
-  if (bytes == routes.size() && !has_records && !cargo.even_if_empty) return {};
-  BlobWriter writer(allocator, bytes);
-  pack_routes(catalog, routes, cargo, allocator, writer);
-  Blob body = writer.finish();
-  if (has_records) records->second.add_to(body, allocator);
-  return body;
-}
-
 class Unpacker {
  public:
-  Unpacker(Catalog& catalog, FrozenTiles& frozen, IdSet<core::ArrayId>& written, Packets& packets)
-      : catalog_(catalog), frozen_(frozen), written_(written), packets_(packets) {}
+  Unpacker(Catalog& catalog, FrozenTiles& frozen, IdSet<core::ArrayId>& written)
+      : catalog_(catalog), frozen_(frozen), written_(written) {}
 
   void route(const Route& route, BlobReader& reader) {
     const auto presence = reader.read<Presence>();
@@ -170,11 +139,6 @@ class Unpacker {
   }
 
   void deliver(Rank sender, const WriteHeader& header, BlobReader& reader) {
-    if (core::MailboxId{header.target} == kPacketTarget) {
-      std::string& packet = packets_.at(sender);
-      return reader.consume(header.size, 1,
-                            [&](std::size_t, Bytes part) { packet += chars_in(part); });
-    }
     PrivateBytes& mailbox = catalog_[core::MailboxId{header.target}];
     std::string& held = mailbox.edit();
     const std::size_t size = mailbox.element().size;
@@ -187,52 +151,72 @@ class Unpacker {
   Catalog& catalog_;
   FrozenTiles& frozen_;
   IdSet<core::ArrayId>& written_;
-  Packets& packets_;
 };
 
 }  // namespace
 
-std::map<Rank, Blob> pack(Catalog& catalog, const Traffic& traffic, const Cargo& cargo,
-                          Allocator& allocator) {
-  std::map<Rank, Routes> routes_to;
-  for_each_peer(traffic, [&](Rank peer, Routes routes) { routes_to[peer] = routes; });
-  for (const auto& [peer, records] : cargo.records) routes_to[peer];
-  std::map<Rank, Blob> bodies;
-  for (const auto& [peer, routes] : routes_to) {
-    Blob body = pack_parcel(catalog, peer, routes, cargo, allocator);
-    if (!body.empty()) bodies[peer] = std::move(body);
+void ParcelPacker::plan(const Traffic& traffic, const Cargo& cargo) {
+  cargo_ = &cargo;
+  plans_.clear();
+  for (Routes rest = traffic.outgoing; !rest.empty();) {
+    const Rank peer = rest.front().peer;
+    const Routes routes(rest.begin(), std::ranges::upper_bound(rest, peer, {}, &Route::peer));
+    plans_.push_back(
+        {.peer = peer, .routes = routes, .head_bytes = route_bytes(catalog_, routes, cargo)});
+    rest = rest.subspan(routes.size());
   }
-  return bodies;
+  for (const core::Packet& packet : cargo.packets) {
+    Plan& plan = plan_for(static_cast<Rank>(packet.rank));
+    plan.packet = &packet;
+    plan.head_bytes += packet_bytes(packet);
+  }
+  for (const auto& [peer, records] : cargo.records) plan_for(peer).records = &records;
+  if (cargo.even_if_empty) return;
+  std::erase_if(plans_, [](const Plan& plan) { return plan.bytes() == plan.routes.size(); });
 }
 
-std::size_t round_buffer_bytes(Catalog& catalog, const Traffic& traffic, const Cargo& cargo,
-                               Rank self) {
+ParcelPacker::Plan& ParcelPacker::plan_for(Rank peer) {
+  const auto at = std::ranges::lower_bound(plans_, peer, {}, &Plan::peer);
+  return at != plans_.end() && at->peer == peer ? *at : *plans_.insert(at, {peer});
+}
+
+void ParcelPacker::write_head(const Plan& plan, BlobWriter& writer) const {
+  if (plan.packet != nullptr) write_packet(*plan.packet, writer);
+  walk_routes(
+      catalog_, plan.routes, *cargo_, [&](Bytes bytes) { writer.write(bytes); },
+      [&](SharedArray& array, const Box3& box) {
+        pack_box(array, box, cargo_->frozen, allocator_, writer);
+      });
+}
+
+std::size_t ParcelPacker::room() const {
   std::size_t bytes = 0;
-  for_each_peer(traffic, [&](Rank peer, Routes routes) {
-    if (peer != self) bytes += RoundBuffer::room_for(packed_bytes(catalog, routes, cargo));
-  });
+  for (const Plan& plan : plans_) bytes += RoundBuffer::room_for(plan.bytes());
   return bytes;
 }
 
-Blob pack_onto(RoundBuffer& round_buffer, Catalog& catalog, const Traffic& traffic,
-               const Cargo& cargo, Rank self, Allocator& allocator) {
-  POLDER_ASSERT(cargo.records.empty());
-  Blob own;
-  for_each_peer(traffic, [&](Rank peer, Routes routes) {
-    if (peer == self) {
-      own = pack_parcel(catalog, peer, routes, cargo, allocator);
-    } else {
-      BlobWriter writer(round_buffer.add(label_of(peer), packed_bytes(catalog, routes, cargo)));
-      pack_routes(catalog, routes, cargo, allocator, writer);
-    }
-  });
-  return own;
+void ParcelPacker::pack_into(RoundBuffer& round_buffer) const {
+  for (const Plan& plan : plans_) {
+    BlobWriter writer(round_buffer.add(label_of(plan.peer), plan.bytes()));
+    write_head(plan, writer);
+    if (plan.records != nullptr) plan.records->write_to(writer);
+  }
+}
+
+std::vector<Parcel> ParcelPacker::pack(Rank from) const {
+  std::vector<Parcel> parcels;
+  for (const Plan& plan : plans_) {
+    BlobWriter writer(allocator_, plan.head_bytes);
+    write_head(plan, writer);
+    parcels.push_back({from, plan.peer, writer.finish()});
+    if (plan.records != nullptr) plan.records->add_to(parcels.back().body, allocator_);
+  }
+  return parcels;
 }
 
 void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
-            FrozenTiles& frozen, IdSet<core::ArrayId>& written, Packets& packets) {
-  std::ranges::sort(parcels, {}, &OpenParcel::from);
-  Unpacker unpacker(catalog, frozen, written, packets);
+            FrozenTiles& frozen, IdSet<core::ArrayId>& written) {
+  Unpacker unpacker(catalog, frozen, written);
   for (const Route& route : traffic.incoming) {
     const auto parcel = std::ranges::lower_bound(parcels, route.peer, {}, &OpenParcel::from);
     if (parcel != parcels.end() && parcel->from == route.peer)

@@ -220,11 +220,10 @@ void OldForecast::send_band(const polder::Step& step, const Fields& fields,
     });
   }
   worker.begin_swap(step.step_id(), packets, sources);
-  auto source = sources.begin();
-  for (polder::core::Bytes packet : worker.end_swap(step.step_id())) {
-    for (const std::span<std::byte> row : rows_of(own, cells(*source++, self))) {
-      std::memcpy(row.data(), packet.data(), row.size());
-      packet = packet.subspan(row.size());
+  for (const polder::core::Packet& packet : worker.end_swap(step.step_id())) {
+    auto part = packet.parts.begin();
+    for (const std::span<std::byte> row : rows_of(own, cells(packet.rank, self))) {
+      std::memcpy(row.data(), part++->data(), row.size());
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "cli/status/laggards.hpp"
 #include "cli/status/status_text.hpp"
 #include "cli/status/time_account.hpp"
 

@@ -6,10 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "agent/disk/lock.hpp"
-#include "agent/host.hpp"
 #include "cli/status/remains.hpp"
-#include "os/net/address.hpp"
 
 namespace polder {
 namespace {
@@ -19,52 +16,6 @@ namespace fs = std::filesystem;
 
 // Nobody evicts a spare, so one that is paused for this long is given up here.
 constexpr Duration kSpareSilence = 3s;
-constexpr Duration kNoticeableWait = 1s;
-
-// Of an agent on another host, only its reports can be seen.
-constexpr Duration kPausedSilence = 2s;
-constexpr Duration kAbsentSilence = 10s;
-
-struct Holder {
-  pid_t pid = 0;
-  ProcessState state = ProcessState::kUnseen;
-};
-
-std::optional<Holder> holder_of(const fs::path& directory) {
-  const std::optional<pid_t> pid = DirectoryLock::holder(directory);
-  if (!pid) return std::nullopt;
-  const ProcessState state = state_of_process(*pid);
-  // It is either out of this host's sight, or has been reaped since.
-  if (state == ProcessState::kUnseen && DirectoryLock::holder(directory) != pid)
-    return std::nullopt;
-  return Holder{*pid, state};
-}
-
-Duration silence_of(const AgentReport& report) {
-  return report.remote_host.empty() ? Duration()
-                                    : std::chrono::system_clock::now() - report.written;
-}
-
-std::optional<MachineStatus> read_machine_status(const fs::path& directory) {
-  // In this order, an agent that exits just now is never taken for one that died without a word.
-  const std::optional<Holder> holder = holder_of(directory);
-  std::optional<AgentReport> report = read_report(directory);
-  if (!report) return std::nullopt;
-
-  // The next run takes the lock before it can remove the report.
-  const bool is_held = holder && holder->pid == report->pid;
-  // On another host, that id means another process.
-  const auto state = is_held && report->host == host_name() ? holder->state : ProcessState::kUnseen;
-  const bool is_stopped = state == ProcessState::kStopped;
-  const bool is_over = report->left || state == ProcessState::kDying;
-  const Duration silence = silence_of(*report);
-  const bool present = is_held && !is_over && silence < kAbsentSilence;
-  return MachineStatus{.directory = fs::absolute(directory).lexically_normal(),
-                       .report = std::move(*report),
-                       .present = present,
-                       .paused = present && (is_stopped || silence > kPausedSilence),
-                       .exiting = is_held && is_over && !is_stopped};
-}
 
 bool holds(const PodView& view, MachineId machine) {
   return std::ranges::count(view.seats, machine, &Member::id) > 0 ||
@@ -205,51 +156,6 @@ void account_for_disks(JobStatus& job, const fs::path& directory) {
   if (job.ending) job.ending = halt;
 }
 
-bool is_quiet(const WorkerReport& worker) { return worker.quiet >= kNoticeableWait; }
-
-void find_late_pods(const JobStatus& job, Level level, std::set<Pod>& late) {
-  const auto progress = [&](Pod pod) {
-    const Position& position = job.pods[index(pod)].position;
-    return index(level) < position.levels.size() ? position[level] : Progress();
-  };
-  for (Pod first{}; index(first) < job.pods.size();) {
-    const Range<Pod> group = job.shape.pods(level, first);
-    Round awaited{};
-    Round sent_by_all = progress(first).sent;
-    for (const Pod pod : group) {
-      const Progress at = progress(pod);
-      if (at.sent > at.passed) awaited = std::max(awaited, at.sent);
-      sent_by_all = std::min(sent_by_all, at.sent);
-    }
-    for (const Pod pod : group) {
-      const Progress at = progress(pod);
-      const bool waits_itself = at.sent > at.passed && at.sent > sent_by_all;
-      if (at.sent < awaited && !waits_itself) late.insert(pod);
-    }
-    first = first + group.count;
-  }
-}
-
-std::vector<Rank> find_late_ranks(const JobStatus& job) {
-  std::map<Pod, std::vector<WorkerReport>> workers;
-  for (const MachineStatus& machine : job.machines) {
-    if (!machine.live) continue;
-    for (const WorkerReport& worker : machine.report.workers) {
-      workers[job.shape.pod_of(worker.rank)].push_back(worker);
-    }
-  }
-  std::vector<Rank> late;
-  for (const auto& [pod, members] : workers) {
-    const auto [last, first] = std::ranges::minmax(members, {}, &WorkerReport::ordinal);
-    for (const WorkerReport& worker : members) {
-      const bool is_behind = worker.ordinal == last.ordinal && worker.ordinal < first.ordinal;
-      if (is_behind && is_quiet(worker)) late.push_back(worker.rank);
-    }
-  }
-  std::ranges::sort(late);
-  return late;
-}
-
 }  // namespace
 
 JobStatus merge(std::vector<MachineStatus> machines, bool is_local, bool is_held) {
@@ -288,8 +194,7 @@ JobStatus merge(std::vector<MachineStatus> machines, bool is_local, bool is_held
 }
 
 std::optional<JobStatus> read_job_status(const fs::path& directory) {
-  const std::optional<Holder> holder = holder_of(directory);
-  const bool is_held = holder && holder->state != ProcessState::kDying;
+  const bool is_held = is_in_use(directory);
   if (auto own = read_machine_status(directory)) return merge({std::move(*own)}, false, is_held);
   std::vector<MachineStatus> machines;
   for (const auto& [number, path] : machine_directories(directory)) {
@@ -305,33 +210,8 @@ Superstep superstep_at(const Position& position, Level level) {
   return index(level) < position.levels.size() ? position[level].superstep : Superstep{};
 }
 
-bool is_winding_up(const MachineStatus& machine) {
-  return machine.exiting || (machine.live && !machine.paused && machine.report.status.pod);
-}
-
-bool is_still_writing(const MachineStatus& machine) {
-  return is_winding_up(machine) && machine.report.has_lines_to_write &&
-         silence_of(machine.report) <= kAbsentSilence;
-}
-
 bool is_seated(const JobStatus& job, MachineId machine) {
   return std::ranges::any_of(job.pods, [=](const auto& pod) { return holds(pod.view, machine); });
-}
-
-Laggards laggards_of(const JobStatus& job) {
-  if (job.state != JobState::kRunning) return {};
-  std::set<Pod> pods;
-  // Reports are of slightly different moments, so pods that all keep moving only seem to differ.
-  const bool is_held_up = std::ranges::any_of(job.machines, [](const MachineStatus& machine) {
-    return machine.live && std::ranges::any_of(machine.report.workers, is_quiet);
-  });
-  for (const Level level : job.shape.levels()) {
-    if (is_held_up && level != job.shape.pod_level()) find_late_pods(job, level, pods);
-  }
-  for (const Pod pod : job.shape.pods(kJobLevel, Pod{})) {
-    if (job.pods[index(pod)].recovering) pods.insert(pod);
-  }
-  return {{pods.begin(), pods.end()}, find_late_ranks(job)};
 }
 
 int exit_status(Outcome outcome) {

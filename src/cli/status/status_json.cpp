@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cli/status/laggards.hpp"
 #include "cli/status/status_text.hpp"
 #include "cli/status/time_account.hpp"
 

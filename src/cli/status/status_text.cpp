@@ -5,6 +5,8 @@
 
 #include <ranges>
 
+#include "cli/status/laggards.hpp"
+
 namespace polder {
 namespace {
 

@@ -1,0 +1,29 @@
+// How one machine stands: its last report, and what has become of the process that wrote it.
+#pragma once
+
+#include "agent/output/report.hpp"
+
+namespace polder {
+
+struct MachineStatus {
+  std::filesystem::path directory;
+  AgentReport report;
+  bool present = false;  // its agent exists, and has not left
+  bool paused = false;   // by a signal
+  bool exiting = false;  // it has left or was killed, but may still write to its disk
+  bool live = false;     // present, and neither evicted nor a spare that stays paused
+};
+
+// None without a report. Only the whole job's picture can tell whether it is `live`.
+std::optional<MachineStatus> read_machine_status(const std::filesystem::path& directory);
+
+// Whether a process that is not dying has the directory's lock.
+bool is_in_use(const std::filesystem::path& directory);
+
+// Whether a job that has ended should wait for this machine, before it says what is left.
+bool is_winding_up(const MachineStatus& machine);
+
+// And whether for as long as a slow reader takes.
+bool is_still_writing(const MachineStatus& machine);
+
+}  // namespace polder

@@ -45,7 +45,9 @@ class RingWorker {
     Progress& progress = position_[level];
     progress.sent = progress.sent + 1;
     from_worker::Send send{.level = level, .position = position_};
-    for (const Rank peer : peers) send.parcels.push_back({start_.rank, peer, to_blob(kEdge)});
+    // Millions of bodies would fill the simulator's memory, and change no count of messages.
+    const Blob body = peers.size() > 2 ? Blob() : to_blob(kEdge);
+    for (const Rank peer : peers) send.parcels.push_back({start_.rank, peer, body});
     if (level == kPodLevel || audience_ == Audience::kNeighbours) send.sources = peers;
     port_.send(std::move(send));
 

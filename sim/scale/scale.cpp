@@ -125,8 +125,8 @@ std::vector<PodStatus> pods_of(World& world) {
   throw Violation("the job has no root");
 }
 
-// By what each machine frees as it dies. Asking the heap is slow, so the worst is sought in pod 0
-// alone, which has the root and the top of every tree, and the last leader stands for the others.
+// By what each machine frees as it dies. Asking the heap is slow, so the root, which is at the top
+// of every tree, stands for the worst, and the last leader for the others.
 Load cut_power(World& world) {
   const std::vector<Agent*> living = world.living();
   const std::vector<PodStatus> pods = pods_of(world);
@@ -136,10 +136,8 @@ Load cut_power(World& world) {
     return before - std::min(before, heap_in_use());
   };
   const std::uint64_t with_all = heap_in_use();
-  Load load{.high = memory_of(pods.back().view.seats.front())};
-  for (const Member& member : pods.front().view.seats) {
-    load.worst = std::max(load.worst, memory_of(member));
-  }
+  Load load{.high = memory_of(pods.back().view.seats.front()),
+            .worst = memory_of(pods.front().view.seats.front())};
   for (Agent* agent : living) agent->die();
   load.mean = static_cast<double>(with_all - heap_in_use()) / living.size();
   return load;
@@ -166,12 +164,13 @@ void boot_all(World& world) {
 
 ScaleReport measure_scale(std::size_t machines, std::uint64_t seed, Audience audience,
                           Duration wake) {
-  constexpr std::uint64_t kJobSave = 4;
+  // Logs of all-to-all rounds are most of the simulator's memory.
+  const std::uint64_t job_save = audience == Audience::kEverybody ? 3 : 4;
   const auto pods = static_cast<std::uint32_t>(machines / kMachinesPerPod);
   World world(seed,
               {.shape = {{pods, kMachinesPerPod}},
                .machines = machines,
-               .save_every = {{kJobLevel, kJobSave}}},
+               .save_every = {{kJobLevel, job_save}}},
               {.round = 50ms, .wake = wake}, [=](Port& port) { run_ring_worker(port, audience); });
   Meter meter(world);
   world.observers = {&meter};
@@ -183,13 +182,13 @@ ScaleReport measure_scale(std::size_t machines, std::uint64_t seed, Audience aud
   const auto measure = [&](auto... given) { report.phases.push_back(meter.measure(given...)); };
   boot_all(world);
   measure("start-up", Superstep{1});
-  measure("steady", Superstep{kJobSave - 1});
-  measure("job save", Superstep{kJobSave}, [&] { return meter.noted("job_save") > 0; });
+  measure("steady", Superstep{job_save - 1});
+  measure("job save", Superstep{job_save}, [&] { return meter.noted("job_save") > 0; });
   crash_in_every_pod(world);
-  measure("crashes", Superstep{kJobSave + 1}, [&] { return meter.noted("protected") >= pods; });
+  measure("crashes", Superstep{job_save + 1}, [&] { return meter.noted("protected") >= pods; });
   report.memory_bytes = cut_power(world);
   boot_all(world);
-  measure("resume", Superstep{kJobSave + 1});
+  measure("resume", Superstep{job_save + 1});
   return report;
 }
 
@@ -208,7 +207,7 @@ void print(const ScaleReport& report) {
                show(phase.bytes, 1000 * length), show(phase.links, 1), phase.store_requests,
                phase.store_bytes / 1000, phase.largest_write_bytes / 1000);
   }
-  fmt::print("memory, as mean / last leader / worst: {} KB\n", show(report.memory_bytes, 1000));
+  fmt::print("memory, as mean / last leader / root: {} KB\n", show(report.memory_bytes, 1000));
 }
 
 }  // namespace polder::sim

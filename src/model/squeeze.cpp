@@ -12,6 +12,8 @@
 #include <cstring>
 #include <limits>
 
+#include "model/record_code.hpp"
+
 namespace polder {
 namespace {
 
@@ -203,6 +205,8 @@ void expand_blocks(Bytes widths, std::byte* words) {
   }
 }
 
+bool is_of_records(Grain grain) { return grain.word_bytes >= record_code::kLeastRecordBytes; }
+
 Bytes widths_in(Bytes squeezed, Grain grain, std::size_t plain_size) {
   return squeezed.subspan(sizeof grain + grain.head_bytes() + grain.tail_bytes(plain_size),
                           grain.blocks(plain_size));
@@ -216,7 +220,11 @@ std::size_t most_squeezed_size(std::size_t plain_size) {
 
 std::optional<Bytes> squeeze(Bytes plain, std::size_t most_bytes, std::span<std::byte> room) {
   const std::optional<Grain> grain = best_grain(plain, most_bytes);
-  if (!grain) return std::nullopt;
+  // The other code is slower, so it must do much better.
+  if (!grain || estimate_size(plain, *grain) > plain.size() / 4 * 3) {
+    const auto form = record_code::squeeze(plain, std::min(most_bytes, plain.size() / 2), room);
+    if (form || !grain) return form;
+  }
   std::byte* next = room.data();
   for (const Bytes part : {std::as_bytes(std::span(&*grain, 1)), plain.first(grain->head_bytes()),
                            plain.last(grain->tail_bytes(plain.size()))}) {
@@ -234,6 +242,7 @@ std::optional<Bytes> squeeze(Bytes plain, std::size_t most_bytes, std::span<std:
 bool is_squeezed_form(Bytes squeezed, std::size_t plain_size) {
   if (squeezed.size() < sizeof(Grain)) return false;
   const auto grain = load_unaligned<Grain>(squeezed.data());
+  if (is_of_records(grain)) return record_code::is_squeezed_form(squeezed, plain_size);
   if (grain.word_bytes != 4 && grain.word_bytes != 8) return false;
   if (grain.order < 1 || grain.order > kPredictors) return false;
   if (plain_size < grain.head_bytes()) return false;
@@ -249,6 +258,7 @@ bool is_squeezed_form(Bytes squeezed, std::size_t plain_size) {
 
 void expand(Bytes squeezed, std::span<std::byte> plain) {
   const auto grain = load_unaligned<Grain>(squeezed.data());
+  if (is_of_records(grain)) return record_code::expand(squeezed, plain);
   const Bytes head = squeezed.subspan(sizeof grain, grain.head_bytes());
   const Bytes tail = squeezed.subspan(sizeof grain + head.size(), grain.tail_bytes(plain.size()));
   copy_bytes(head, plain.data());

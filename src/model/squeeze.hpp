@@ -1,5 +1,6 @@
 // A quick, exact code for arrays of numbers of 4 or 8 bytes, at any offset. It predicts each word
-// from up to three before it, and keeps only as many bits as the errors need.
+// from up to three before it, and keeps only as many bits as the errors need. Where that gains
+// too little, it tries the code of record_code.hpp.
 #pragma once
 
 #include <optional>

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <random>
 
@@ -69,6 +70,28 @@ TEST(Squeeze, ShortensSmoothNumbersAtAnyOffset) {
       EXPECT_LT(squeezed(plain.subspan(offset)).size(), plain.size() * percent / 100);
       expect_round_trip(plain.subspan(offset));
     }
+  }
+}
+
+// As a worker writes them: an offset, a size and a kind, and a small whole number.
+std::vector<std::uint64_t> adds_to_one_cell() {
+  std::vector<std::uint64_t> words;
+  for (const std::uint64_t amount : noise<std::uint64_t>(750, 10))
+    words.insert(words.end(), {0x123458, 0x100000008, std::bit_cast<std::uint64_t>(1.0 * amount)});
+  return words;
+}
+
+TEST(Squeeze, ShortensScatteredWritesAtAnyOffset) {
+  const std::vector<std::uint64_t> words = adds_to_one_cell();
+  for (std::size_t offset = 0; offset < 24; ++offset) {
+    const Bytes plain = std::as_bytes(std::span(words)).subspan(offset);
+    const std::vector<std::byte> form = squeezed(plain, plain.size() * 7 / 8);
+    ASSERT_TRUE(is_squeezed_form(form, plain.size()));
+    EXPECT_LT(form.size(), plain.size() / 4);
+    EXPECT_FALSE(is_squeezed_form(Bytes(form).first(form.size() - 1), plain.size()));
+    std::vector<std::byte> back(plain.size());
+    expand(form, back);
+    EXPECT_TRUE(std::ranges::equal(back, plain));
   }
 }
 

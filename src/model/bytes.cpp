@@ -17,9 +17,20 @@ class HeapBuffer : public Buffer {
   std::unique_ptr<std::byte[]> storage_;
 };
 
+// A round of scattered writes has thousands of these on each machine, in one allocation each.
+class TinyBuffer : public Buffer {
+ public:
+  static constexpr std::size_t kMostBytes = 96;
+  explicit TinyBuffer(std::size_t size) : Buffer({storage_, size}) {}
+
+ private:
+  alignas(std::max_align_t) std::byte storage_[kMostBytes];  // NOLINT(*-avoid-c-arrays)
+};
+
 class Heap : public Allocator {
  public:
   std::shared_ptr<Buffer> allocate(std::size_t size) override {
+    if (size <= TinyBuffer::kMostBytes) return std::make_shared<TinyBuffer>(size);
     return std::make_shared<HeapBuffer>(std::make_unique_for_overwrite<std::byte[]>(size), size);
   }
 };

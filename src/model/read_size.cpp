@@ -4,11 +4,17 @@
 
 namespace polder {
 
+std::size_t answer_size(const Lookup& lookup) {
+  std::size_t size = 0;
+  for (const ByteSpan& span : lookup.spans) size += span.size;
+  return size;
+}
+
 ReadSize size_of(const std::vector<Lookup>& lookups) {
   ReadSize size;
   for (const Lookup& lookup : lookups) {
     size.spans += lookup.spans.size();
-    for (const ByteSpan& span : lookup.spans) size.bytes += span.size;
+    size.bytes += answer_size(lookup);
   }
   return size;
 }

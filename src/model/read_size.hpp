@@ -15,6 +15,7 @@ struct ReadSize {
 // Either takes a few hundredths of a second. A worker asks for a larger read in instalments.
 inline constexpr ReadSize kLargestRead{std::uint64_t{32} << 20, std::uint64_t{128} << 10};
 
+std::size_t answer_size(const Lookup& lookup);
 ReadSize size_of(const std::vector<Lookup>& lookups);
 
 // One Read of several. `places` says which of the whole read's lookups each of its own continues.

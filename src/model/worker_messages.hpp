@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "model/answers.hpp"
 #include "model/frame.hpp"
 #include "model/position.hpp"
 #include "model/shape.hpp"
@@ -181,10 +182,7 @@ struct Deliver {
   POLDER_FIELDS(level, round, parcels, total)
 };
 
-struct Found {
-  std::vector<Blob> answers;  // for each lookup, its spans end to end
-  POLDER_FIELDS(answers)
-};
+using Found = Answers;
 
 // Save at this point, unless it is already behind. Orders add up.
 struct SaveAt {

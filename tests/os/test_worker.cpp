@@ -16,8 +16,8 @@ void echo(Port& port, Allocator& allocator) {
   while (true) {
     const auto found = std::get<to_worker::Found>(port.receive());
     from_worker::Send send;
-    for (const Blob& blob : found.answers) send.parcels.push_back({.body = blob});
-    for (const Blob& blob : found.answers) {
+    for (const Blob& blob : found.long_ones) send.parcels.push_back({.body = blob});
+    for (const Blob& blob : found.long_ones) {
       send.parcels.push_back({.body = to_blob(to_bytes(blob), allocator)});
     }
     port.send(std::move(send));

@@ -4,13 +4,15 @@
 #include <gtest/gtest.h>
 
 #include "fixtures.hpp"
+#include "model/codec.hpp"
+#include "model/read_size.hpp"
 #include "protocol/rounds/reads.hpp"
 
 namespace polder {
 namespace {
 
 TEST(Corners, LinkEachSeatToTwoForEachColumn) {
-  for (const auto [seats, columns] : {std::pair{5U, 3U}, {192U, 14U}, {225U, 15U}, {226U, 16U}}) {
+  for (const auto& [seats, columns] : {std::pair{5U, 3U}, {192U, 14U}, {225U, 15U}, {226U, 16U}}) {
     const Range<Seat> group{Seat{7}, seats};
     std::map<Seat, std::set<Seat>> links;
     for (const Seat from : group) {
@@ -129,29 +131,32 @@ TEST_F(Scattering, GoesDirectInTheEndIfARelayAnswersAndPassesNothingOn) {
 TEST_F(Scattering, WideReadsOfAMachineShareTheirQueries) {
   Reads reads(context_);
   from_worker::Read read;
-  for (const Rank owner : {Rank{8}, Rank{10}, Rank{12}})
-    read.lookups.push_back({.owner = owner, .level = kJobLevel, .spans = {{0, 8}}});
+  for (const auto& [owner, size] : {std::pair{Rank{8}, 8U}, {Rank{10}, 800U}, {Rank{12}, 4U}})
+    read.lookups.push_back({.owner = owner, .level = kJobLevel, .spans = {{0, size}}});
   reads.begin(Rank{0}, read);
   EXPECT_TRUE(take_bundled().empty());
   reads.begin(Rank{1}, read);
   const auto sent = take_bundled();
   ASSERT_EQ(sent.size(), 3U);
 
-  // Each lookup is answered with as many bytes as its owner's rank, and its reader's on top.
+  // Each answer is its owner's rank, and its reader's on top.
+  const auto answer_to = [](const Lookup& lookup, std::size_t reader) {
+    return to_blob(bytes_in(std::string(answer_size(lookup), index(lookup.owner) + reader)));
+  };
   for (const auto& [hop, letters] : sent) {
     ASSERT_EQ(letters.size(), 1U);
     const auto& query = std::get<Query>(letters.front().message);
-    std::vector<Blob> answers;
-    for (const Lookup& lookup : query.lookups)
-      answers.push_back(to_blob(std::vector<std::byte>(index(lookup.owner) + answers.size())));
+    Answers answers;
+    for (const std::size_t reader : {0, 1})
+      answers.add(answer_to(query.lookups.at(reader), reader));
     reads.receive({query.ticket, answers});
   }
   ASSERT_EQ(context_.effects.size(), 2U);
   for (const Effect& effect : context_.effects) {
-    const auto& [rank, message] = std::get<effect::TellWorker>(effect);
-    const std::vector<Blob>& answers = std::get<to_worker::Found>(message).answers;
-    for (std::size_t at = 0; at < read.lookups.size(); ++at)
-      EXPECT_EQ(size_of(answers.at(at)), index(read.lookups[at].owner) + index(rank));
+    const auto& [rank, found] = std::get<effect::TellWorker>(effect);
+    Answers expected;
+    for (const Lookup& lookup : read.lookups) expected.add(answer_to(lookup, index(rank)));
+    EXPECT_EQ(encode(std::get<to_worker::Found>(found)).header, encode(expected).header);
   }
 }
 

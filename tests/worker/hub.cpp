@@ -266,7 +266,7 @@ to_worker::Found Hub::answer(const from_worker::Read& read) {
   to_worker::Found found;
   for (const Lookup& lookup : read.lookups) {
     const Version* version = find(lookup);
-    found.answers.push_back(read_spans(version ? *version : saved(lookup), lookup.spans, heap()));
+    found.add(read_spans(version ? *version : saved(lookup), lookup.spans, heap()));
   }
   return found;
 }

@@ -84,7 +84,7 @@ struct Query {
 
 struct Answer {
   std::uint64_t ticket = 0;
-  std::optional<std::vector<Blob>> answers;  // none if the machine lacks that publication
+  std::optional<Answers> answers;  // none if the machine lacks that publication
   POLDER_FIELDS(ticket, answers)
 };
 

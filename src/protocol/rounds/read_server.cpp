@@ -62,26 +62,32 @@ void ReadServer::receive(Rank owner, from_worker::Reveal reveal) {
   answer_some();
 }
 
-std::optional<Blob> ReadServer::look_up(const Lookup& lookup) const {
+bool ReadServer::look_up(const Lookup& lookup, Answers& answers) const {
   if (const Version* version = publication_store_.find(lookup)) {
-    return read_spans(*version, lookup.spans, context_.allocator);
+    if (Answers::is_short(answer_size(lookup))) {
+      for (const auto [offset, size] : lookup.spans)
+        read_version(*version, offset, answers.add_short(size));
+    } else {
+      answers.add(read_spans(*version, lookup.spans, context_.allocator));
+    }
+    return true;
   }
   const std::optional<Window> window = window_of(lookup);
   // A window moves at most once in a round.
   for (int tries = 0; tries < 2 && window && window->shows(lookup.round); ++tries) {
     const Bytes cells = window->cells();
     Blob blob = read_spans(cells, lookup.spans, context_.allocator);
-    if (window->still_has(cells) && window->shows(lookup.round)) return blob;
+    if (!window->still_has(cells) || !window->shows(lookup.round)) continue;
+    answers.add(std::move(blob));
+    return true;
   }
-  return std::nullopt;
+  return false;
 }
 
 Answer ReadServer::answer(const Query& query) const {
-  std::vector<Blob> answers;
+  Answers answers;
   for (const Lookup& lookup : query.lookups) {
-    std::optional<Blob> found = look_up(lookup);
-    if (!found) return {query.ticket, std::nullopt};
-    answers.push_back(std::move(*found));
+    if (!look_up(lookup, answers)) return {query.ticket, std::nullopt};
   }
   return {query.ticket, std::move(answers)};
 }

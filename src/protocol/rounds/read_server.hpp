@@ -33,7 +33,7 @@ class ReadServer {
   std::optional<Window> window_of(const Lookup& lookup) const;
   bool awaits_owner(const Lookup& lookup) const;
   bool demand(const Query& query);
-  std::optional<Blob> look_up(const Lookup& lookup) const;
+  bool look_up(const Lookup& lookup, Answers& answers) const;  // false if it is not here
   Answer answer(const Query& query) const;
   void answer_some();
 

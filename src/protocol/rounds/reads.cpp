@@ -37,14 +37,18 @@ void send_query(Post& post, const Contact& holder, const Query& query, bool want
 void Reads::begin(Rank reader, from_worker::Read read) {
   const bool is_small = size_of(read.lookups).fits(kLargestShared);
   if (!is_small) send_gathered();
-  pending_[reader] = {{std::vector<Blob>(read.lookups.size())}, read.lookups.size()};
   std::size_t seats = 0;
-  for (std::size_t at = 0; at < read.lookups.size(); ++at) {
-    Part& part = gathered_[context_.seating.seat_of(read.lookups[at].owner)];
+  AnswerCursor cursor;
+  for (Lookup& lookup : read.lookups) {
+    Part& part = gathered_[context_.seating.seat_of(lookup.owner)];
     if (part.places.empty() || part.places.back().reader != reader) ++seats;
-    part.query.lookups.push_back(std::move(read.lookups[at]));
-    part.places.push_back({reader, at});
+    const std::size_t size = answer_size(lookup);
+    part.places.push_back({reader, size, cursor.pass(size)});
+    part.end.pass(size);
+    part.query.lookups.push_back(std::move(lookup));
   }
+  pending_[reader] = {{std::vector<Blob>(cursor.long_ones), std::string(cursor.short_bytes, 0)},
+                      read.lookups.size()};
   if (const auto wait = is_small ? wait_for_company(reader, seats) : std::nullopt) {
     gathered_until_ = context_.now + *wait;
   } else {
@@ -122,7 +126,7 @@ void Reads::receive(Answer answer) {
   const auto found = parts_.find(answer.ticket);
   if (found == parts_.end()) return;
   Part& part = found->second;
-  if (!answer.answers || answer.answers->size() != part.places.size()) {
+  if (!answer.answers || !part.end.is_at_end(*answer.answers)) {
     part.due = context_.now + kPatience / 5;
     if (part.tries == 1) try_next_holder(part);
     return;
@@ -132,12 +136,15 @@ void Reads::receive(Answer answer) {
     const Duration delay = std::min(context_.now - part.began, kPatience + 2 * usual_delay_);
     usual_delay_ += (delay - usual_delay_) / kAnswersRemembered;
   }
-  for (std::size_t at = 0; at < part.places.size(); ++at) {
-    const auto [reader, lookup] = part.places[at];
+  AnswerCursor cursor;
+  for (const auto [reader, size, at] : part.places) {
     Pending& pending = pending_.at(reader);
-    pending.found.answers[lookup] = std::move(answer.answers->at(at));
-    --pending.missing;
-    finish_if_whole(reader);
+    if (Answers::is_short(size)) {
+      answer.answers->short_ones.copy(&pending.found.short_ones[at], size, cursor.pass(size));
+    } else {
+      pending.found.long_ones[at] = std::move(answer.answers->long_ones[cursor.pass(size)]);
+    }
+    if (--pending.missing == 0) finish_if_whole(reader);
   }
   parts_.erase(found);
 }

@@ -21,13 +21,15 @@ class Reads {
   // Where the answer to a lookup belongs.
   struct Place {
     Rank reader{};
-    std::size_t lookup = 0;
+    std::size_t size = 0;
+    std::size_t at = 0;  // as from an AnswerCursor
   };
 
   struct Part {
     Seat seat{};
     Query query;
     std::vector<Place> places;
+    AnswerCursor end;  // of its answer
     std::size_t tries = 0;
     bool is_with_partner = false;  // tries alternate between the occupant and its partner
     bool is_routed = false;

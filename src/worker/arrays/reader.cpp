@@ -40,19 +40,26 @@ void Reader::gather(SharedArray& array, std::span<const Index> points, std::span
   if (count == 1) return read_one(array, array.point_at(points), out);
   const std::size_t size = array.element().size;
   Requests requests;
+  // A popular cell is asked for once, or its owner would answer most of every machine's reads.
+  std::vector<std::pair<const std::byte*, std::span<std::byte>>> repeats;
   do {
     requests.clear();
+    repeats.clear();
     ByOwner<Request> by_owner;
     const auto find = [&](Rank owner) -> Request& { return request_to(requests, array, owner); };
     array.locate(points, [&](std::size_t number, Rank owner, std::uint64_t offset) {
       Request& request = by_owner.at(owner, find);
       const auto cell = out.subspan(number * size, size);
-      if (request.nearby.cells.empty()) return ask(request, offset, cell);
-      copy_cell(&request.nearby.cells[offset], cell);
+      if (!request.nearby.cells.empty()) return copy_cell(&request.nearby.cells[offset], cell);
+      const std::vector<ByteSpan>& spans = request.lookup.spans;
+      if (spans.empty() || spans.back().offset + spans.back().size != offset + size)
+        return ask(request, offset, cell);
+      repeats.emplace_back(request.destinations.back().last(size).data(), cell);
     });
   } while (
       !std::ranges::all_of(requests, [](auto& one) { return one.second.nearby.held_still(); }));
   fetch(requests, [] {});
+  for (const auto& [first, cell] : repeats) copy_cell(first, cell);
 }
 
 void Reader::read_box(SharedArray& array, const Box3& box, std::span<std::byte> out) {
@@ -152,6 +159,7 @@ void Reader::ask(Request& request, std::uint64_t offset, std::span<std::byte> ou
   Lookup& lookup = request.lookup;
   auto& destinations = request.destinations;
   const bool is_new = destinations.empty();
+  request.size += out.size();
   if (!is_new && lookup.spans.back().offset + lookup.spans.back().size == offset) {
     lookup.spans.back().size += out.size();
   } else {
@@ -171,11 +179,14 @@ void Reader::fetch(Requests& requests, const std::function<void()>& meanwhile) {
     if (!request.destinations.empty()) lookups.push_back(std::move(request.lookup));
   }
   if (lookups.empty()) return meanwhile();
-  const std::vector<Blob> answers = agent_.look_up(std::move(lookups), meanwhile);
-  auto answer = answers.begin();
+  const Answers answers = agent_.look_up(std::move(lookups), meanwhile);
+  AnswerCursor cursor;
   for (const auto& [owner, request] : requests) {
     if (request.destinations.empty()) continue;
-    BlobReader reader(*answer++);
+    const std::size_t at = cursor.pass(request.size);
+    BlobReader reader = Answers::is_short(request.size)
+                            ? BlobReader(bytes_in(answers.short_ones).subspan(at, request.size))
+                            : BlobReader(answers.long_ones[at]);
     for (const auto destination : request.destinations) reader.read(destination);
   }
 }

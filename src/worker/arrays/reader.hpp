@@ -31,6 +31,7 @@ class Reader {
   struct Request {
     Lookup lookup;
     std::vector<std::span<std::byte>> destinations;
+    std::size_t size = 0;  // of them all
     Nearby nearby;
     bool is_blank = false;  // the array was declared after the last boundary
   };

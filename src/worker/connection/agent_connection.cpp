@@ -57,28 +57,35 @@ to_worker::Deliver AgentConnection::await_delivery(Level level, Round round) {
   return std::move(deliveries_.extract({level, round}).mapped());
 }
 
-std::vector<Blob> AgentConnection::look_up(std::vector<Lookup> lookups,
-                                           std::function<void()> meanwhile) {
+Answers AgentConnection::look_up(std::vector<Lookup> lookups, std::function<void()> meanwhile) {
   const ScopedTimer stopwatch(spent_.reading);
   if (size_of(lookups).fits(kLargestRead)) return read(std::move(lookups), std::move(meanwhile));
-  std::vector<Blob> answers(lookups.size());
-  for (Instalment& instalment : cut_into_instalments(lookups)) {
+  std::vector<Blob> joined(lookups.size());
+  for (const Instalment& instalment : cut_into_instalments(lookups)) {
+    Answers parts = read(instalment.lookups, std::exchange(meanwhile, {}));
+    AnswerCursor cursor;
     auto place = instalment.places.begin();
-    for (Blob& part : read(std::move(instalment.lookups), std::exchange(meanwhile, {}))) {
-      std::ranges::move(part, std::back_inserter(answers[*place++]));
+    for (const Lookup& lookup : instalment.lookups) {
+      const std::size_t size = answer_size(lookup);
+      const std::size_t at = cursor.pass(size);
+      Blob part = Answers::is_short(size) ? to_blob(bytes_in(parts.short_ones).subspan(at, size))
+                                          : std::move(parts.long_ones.at(at));
+      std::ranges::move(part, std::back_inserter(joined[*place++]));
     }
   }
+  Answers answers;
+  for (Blob& answer : joined) answers.add(std::move(answer));
   return answers;
 }
 
-std::vector<Blob> AgentConnection::read(std::vector<Lookup> lookups,
-                                        std::function<void()> meanwhile) {
-  const std::size_t count = lookups.size();
+Answers AgentConnection::read(std::vector<Lookup> lookups, std::function<void()> meanwhile) {
+  AnswerCursor end;
+  for (const Lookup& lookup : lookups) end.pass(answer_size(lookup));
   send(from_worker::Read{std::move(lookups)});
   if (meanwhile) meanwhile();
   while (!found_) receive_one();
-  POLDER_ASSERT(found_->answers.size() == count);
-  return std::exchange(found_, std::nullopt)->answers;
+  POLDER_ASSERT(end.is_at_end(*found_));
+  return *std::exchange(found_, std::nullopt);
 }
 
 void AgentConnection::receive_orders() {

@@ -11,15 +11,17 @@ namespace {
 void run(polder::Job& job, const Options& options) {
   const Scenario scenario = set_up(options);
   OpenResults open_results;
+  std::unique_ptr<Bulletins> bulletins;
   if (!options.out.empty()) {
     if (job.rank() == 0) gis().prepare_folder(options.out);
-    open_results = [&] { return gis().open_result_files(scenario, options.out); };
+    open_results = [&] { return gis().open_result_files(scenario, options.out, Stage::kFinal); };
+    if (!options.scenario.empty()) bulletins = gis().open_bulletins(scenario, options.out);
   }
   const auto describe = [&](Index frame, double time, const std::string& zarray) {
     return gis().describe_frames(scenario, frame, time, zarray);
   };
   run_forecast(job, scenario.problem, options.exchange_every, open_results,
-               {options.out / "frames.zarr", describe});
+               {options.out / "frames.zarr", describe}, bulletins.get());
 }
 
 }  // namespace

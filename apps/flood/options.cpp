@@ -15,6 +15,17 @@ constexpr Index kMostExchangeEvery = 100'000;
 constexpr Index kMostCells = 1'000'000;
 constexpr Index kMostSteps = 1'000'000'000;
 
+// Neither a replay nor a second try could read it then.
+void refuse_to_replace(const std::filesystem::path& input, const std::filesystem::path& out) {
+  std::error_code no_such_folder;
+  if (input.empty()) return;
+  const auto folder = (absolute(input) / "").lexically_normal().parent_path().parent_path();
+  if (!equivalent(folder, out, no_such_folder)) return;
+  throw InputError(
+      fmt::format("the results would replace {}, which this run reads. Give each run its own --out",
+                  input.string()));
+}
+
 }  // namespace
 
 std::optional<Options> parse_options(int argc, char** argv) {
@@ -22,6 +33,9 @@ std::optional<Options> parse_options(int argc, char** argv) {
   CLI::App app("Forecasts a river or coastal flood.");
   auto* scenario = app.add_option("scenario", options.scenario, "A scenario file");
   auto* out = app.add_option("--out", options.out, "The folder for gauges, rasters and the map");
+  app.add_option("--repeat", options.repeat, "An earlier run's forcing.csv, to get its bits again")
+      ->type_name("FILE")
+      ->needs(scenario);
   auto* synthetic = app.add_option("--synthetic", options.synthetic, "A made-up terrain instead")
                         ->check(CLI::IsMember({"wet", "basin"}));
   auto* cells = app.add_option("--cells", options.cells, "Its side, in cells")
@@ -57,7 +71,12 @@ std::optional<Options> parse_options(int argc, char** argv) {
 
 Scenario set_up(const Options& options) {
   if (!options.instruction_set.empty()) kernel::use_instruction_set(options.instruction_set);
-  if (!options.scenario.empty()) return gis().read_scenario(options.scenario);
+  if (!options.scenario.empty()) {
+    Scenario scenario = gis().read_scenario(options.scenario, options.repeat);
+    for (const auto& input : {scenario.initial_state, options.repeat})
+      refuse_to_replace(input, options.out);
+    return scenario;
+  }
   return Scenario::unplaced(
       synthetic_problem(options.synthetic, options.cells, options.steps, options.seed),
       "synthetic " + options.synthetic);

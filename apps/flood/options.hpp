@@ -14,7 +14,8 @@ struct Options {
   Index cells = 0;
   Index steps = 0;
   std::uint64_t seed = 0;
-  std::filesystem::path out;  // empty if no results are wanted
+  std::filesystem::path out;     // empty if no results are wanted
+  std::filesystem::path repeat;  // an earlier run's record of its forcing, or empty
   std::optional<Index> exchange_every;
   std::string instruction_set;  // empty for the widest
 };

@@ -56,8 +56,8 @@ class KeptResults final : public Results {
         std::memcpy(cells.at(window.top + row, window.left), &body[row * row_bytes], row_bytes);
       }
     }
-    void write_rest(std::span<const Report> reports, std::span<const std::string>) const override {
-      results.kept_.reports.assign(reports.begin(), reports.end());
+    void write_rest(const Tables& tables, std::span<const std::string>) const override {
+      results.kept_.reports = tables.reports;
     }
     bool publish(int) const override { return true; }
 

@@ -25,7 +25,7 @@ class ResultFiles : public ScratchFolder {
     results_ = open_result_files(scenario_, folder_);
     for (std::size_t cell = 0; cell < cells_.size(); ++cell) {
       const auto value = static_cast<float>(cell + 1);
-      cells_[cell] = {0, value, value, value};
+      cells_[cell] = {.depth = value, .greatest_depth = value, .arrival_time = value};
     }
     const Plane<const FinalCell> plane{cells_.data(), kGrid};
     for (Index block = 0; block < results_->blocks().count(); ++block) {
@@ -46,7 +46,7 @@ class ResultFiles : public ScratchFolder {
     return draft.contribute(1, [&] {
       for (Index block = std::ssize(bodies_) - 1; block > 0; --block)
         draft.write_block(block, bodies_[block]);
-      draft.write_rest(reports_, summaries_);
+      draft.write_rest(tables_, summaries_);
     });
   }
 
@@ -78,7 +78,7 @@ class ResultFiles : public ScratchFolder {
       Scenario::unplaced({.rows = kGrid.rows(), .columns = kGrid.columns(), .duration = 1}, "test");
   std::unique_ptr<Results> results_;
   std::vector<FinalCell> cells_ = std::vector<FinalCell>(kGrid.size());
-  std::vector<Report> reports_ = std::vector<Report>(2);
+  Tables tables_{1, std::vector<Report>(2)};
   std::vector<BlockSizes> sizes_;
   std::vector<std::string> summaries_;
   std::vector<std::string> bodies_;
@@ -104,7 +104,7 @@ TEST_F(ResultFiles, MayBeLargerThanAPlainTiffCanBe) {
 }
 
 TEST_F(ResultFiles, AreTheSameAfterAnInterruptedWriterAndASecondOne) {
-  write_alone(*results_, reports_, {cells_.data(), kGrid});
+  write_alone(*results_, tables_, {cells_.data(), kGrid});
   const auto first = file_hashes();
   whole_draft(1);
   EXPECT_THAT(file_hashes(), testing::IsSupersetOf(first));

@@ -254,7 +254,8 @@ def test_a_new_forecast_leaves_nothing_that_shows_the_last(folder):
         (folder.out / name).touch()
     folder.outcome(gauge())
     results = "gauges.csv balance.csv final_depth.tif greatest_depth.tif arrival_time.tif map.png"
-    assert {file.name for file in folder.out.iterdir()} == {*results.split(), "results.zarr", *mine}
+    others = "results.zarr", "state.zarr", "forcing.csv"
+    assert {file.name for file in folder.out.iterdir()} == {*results.split(), *others, *mine}
 
 
 def test_a_dated_series_counts_from_the_start_of_the_scenario(folder):

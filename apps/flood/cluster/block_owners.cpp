@@ -5,26 +5,32 @@
 namespace flood {
 
 BlockOwners::BlockOwners(const Blocks& blocks, std::span<const Window> boxes)
-    : owners_(blocks.count()), wanted_(blocks.count()), blocks_(boxes.size()), held_(boxes.size()) {
+    : owners_(blocks.count()), pieces_(blocks.count()), blocks_(boxes.size()) {
   std::vector<std::size_t> covered(blocks.count());
   for (int rank = 0; rank < std::ssize(boxes); ++rank) {
-    Index start = 0;
     for (const Index block : blocks.touching(boxes[rank])) {
       const Window window = blocks.window(block);
       const Window cells = window & boxes[rank];
       covered[block] += cells.size();
-      if (cells.contains((window.top + window.bottom) / 2, (window.left + window.right) / 2)) {
-        owners_[block] = rank;
-        blocks_[rank].push_back(block);
-      } else {
-        wanted_[block].push_back(held_[rank].emplace_back(Piece{rank, start, cells}));
-        start += static_cast<Index>(cells.size());
+      if (!cells.contains((window.top + window.bottom) / 2, (window.left + window.right) / 2)) {
+        continue;
       }
+      owners_[block] = rank;
+      blocks_[rank].push_back(block);
     }
   }
   for (Index block = 0; block < blocks.count(); ++block) {
     if (covered[block] != blocks.window(block).size()) {
       throw std::logic_error("the workers' boxes do not tile the grid");
+    }
+  }
+  std::vector<Index> ends(boxes.size());  // by owner
+  for (int rank = 0; rank < std::ssize(boxes); ++rank) {
+    for (const Index block : blocks.touching(boxes[rank])) {
+      if (owners_[block] == rank) continue;
+      const Window cells = blocks.window(block) & boxes[rank];
+      pieces_[block].push_back({rank, ends[owners_[block]], cells});
+      ends[owners_[block]] += static_cast<Index>(cells.size());
     }
   }
 }

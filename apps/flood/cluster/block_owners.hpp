@@ -7,9 +7,10 @@ namespace flood {
 // Who compresses each block of the results: the rank that holds its middle.
 class BlockOwners {
  public:
-  // Cells of a block that another rank holds. A rank lays its pieces end to end.
+  // Cells of a block that another rank holds. The owner has its pieces end to end, in order of
+  // their holders and then of their blocks.
   struct Piece {
-    int rank;
+    int holder;
     Index start;
     Window cells;
   };
@@ -18,14 +19,12 @@ class BlockOwners {
 
   int owner(Index block) const { return owners_[block]; }
   const std::vector<Index>& blocks_of(int rank) const { return blocks_[rank]; }
-  const std::vector<Piece>& pieces_for(Index block) const { return wanted_[block]; }
-  const std::vector<Piece>& pieces_of(int rank) const { return held_[rank]; }
+  const std::vector<Piece>& pieces_for(Index block) const { return pieces_[block]; }
 
  private:
   std::vector<int> owners_;
-  std::vector<std::vector<Piece>> wanted_;
+  std::vector<std::vector<Piece>> pieces_;
   std::vector<std::vector<Index>> blocks_;
-  std::vector<std::vector<Piece>> held_;
 };
 
 }  // namespace flood

@@ -43,6 +43,7 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
   greatest_depth_ = stencil_.record<float>();
   arrival_time_ = stencil_.record<float>();
   if (problem.hazard == Hazard::kNone) return;
+  has_hazard_ = true;
   greatest_speed_ = stencil_.record<float>();
   greatest_hazard_ = stencil_.record<float>();
 }
@@ -77,6 +78,7 @@ Peaks Fields::peaks(const Slice& slice) const {
 }
 
 HazardPeaks Fields::hazard_peaks(const Slice& slice) const {
+  if (!has_hazard_) return {};
   return {plane_of(slice.update(greatest_speed_), slice.owned()),
           plane_of(slice.update(greatest_hazard_), slice.owned())};
 }

@@ -28,7 +28,7 @@ class Fields {
   WaterView water(const Slice& slice) const;
   Water next_water(const Slice& slice) const;
   Peaks peaks(const Slice& slice) const;
-  HazardPeaks hazard_peaks(const Slice& slice) const;
+  HazardPeaks hazard_peaks(const Slice& slice) const;  // absent if there are none
 
   // Every worker's box, by rank. It stands where a loop of the job may.
   std::vector<Window> gather_boxes(const polder::Job& job) const;
@@ -46,6 +46,7 @@ class Fields {
   std::optional<polder::Constant<float>> infiltration_;
   polder::Record<float> greatest_depth_;
   polder::Record<float> arrival_time_;
+  bool has_hazard_ = false;
   polder::Record<float> greatest_speed_;
   polder::Record<float> greatest_hazard_;
   polder::List<Window> boxes_;

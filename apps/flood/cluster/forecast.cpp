@@ -1,16 +1,18 @@
 #include "cluster/forecast.hpp"
 
+#include <fmt/format.h>
+
 #include <numeric>
 
 #include "cluster/format_1/old_forecast.hpp"
+#include "cluster/meetings.hpp"
 #include "cluster/stretch.hpp"
+#include "cluster/swap.hpp"
 #include "core/digest.hpp"
 #include "core/mix.hpp"
 
 namespace flood {
 namespace {
-
-constexpr int kPrinter = 0;
 
 void check_inputs(polder::Job& job, const Problem& problem, bool keeps_results) {
   // Saved state comes back as it was.
@@ -18,127 +20,162 @@ void check_inputs(polder::Job& job, const Problem& problem, bool keeps_results) 
   if (job.get(job.state("inputs", inputs)) == inputs) return;
   throw InputError(
       "the scenario, a file that it names, or an option has changed since this job began, or "
-      "differs between machines: restore it, or start again with a new --dir");
+      "differs between machines. Only the duration and the rows of series may change. Restore it, "
+      "or start again with a new --dir");
 }
 
 class Forecast {
  public:
-  Forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
+  Forecast(polder::Job& job, const Problem& given, std::optional<Index> exchange_every,
            bool keeps_results, const FrameStore& frame_store,
-           std::optional<polder::Point<2>> frame_chunk)
+           std::optional<polder::Point<2>> frame_chunk, Bulletins* bulletins)
       : job_(job),
-        problem_(problem),
-        fields_(job, problem, exchange_every, keeps_results),
-        recorder_(keeps_results ? std::make_unique<Recorder>(job, problem, fields_) : nullptr),
+        asked_duration_(given.duration),
+        updates_(given),
+        problem_(updates_.problem()),
+        fields_(job, problem_, exchange_every, keeps_results),
+        recorder_(keeps_results ? std::make_unique<Recorder>(job, problem_, fields_) : nullptr),
         clock_(job.state<Clock>("clock")),
         found_here_(job.state<Survey>("survey here")),
         deepest_(job.state<float>("deepest")),
         fastest_(job.state<float>("fastest")),
-        stretch_(problem, fields_, recorder_.get(), found_here_) {
-    if (problem.frame_every > 0) frames_.emplace(job, problem, fields_, frame_store, frame_chunk);
+        from_{given.start_time} {
+    if (problem_.frame_every > 0) frames_.emplace(job, problem_, fields_, frame_store, frame_chunk);
+    if (!problem_.feeds.empty()) meetings_.emplace(job, updates_, recorder_.get(), bulletins);
+    show_progress(from_.time);
   }
 
   void start() {
     for (const polder::Step& step : job_.once()) {
       const Slice own = fields_.stencil().own(step);
-      const Water water = fields_.next_water(own);
-      read_initial_depth(problem_, fields_.ground(own).bed, water.depth);
-      if (recorder_) {
-        recorder_->record(own, water.depth, kStart, {});
-        recorder_->measure(own, kStart);
-        recorder_->settle(step, -1);
-      }
-      if (problem_.time_step) continue;
-      share(step, survey(water, window_of(own.box()), problem_.dry_depth));
-      fields_.stencil().keep(step);
+      check_rain_grids(problem_, window_of(own.box()));
+      read_initial_water(problem_, fields_.ground(own).bed, fields_.next_water(own));
+      if (recorder_) recorder_->start(step, own);
+      if (!problem_.time_step) begin_first_period(step);
     }
-    if (frames_) frames_->write(0, true);
+    if (meetings_) meetings_->begin();
+    if (frames_) frames_->write(from_.time, true);
   }
 
   void start_from(const format_1::OldForecast& old) {
     from_ = old.moment();
     const bool owes_frame = frames_ && (frames_->inherit() == 0 || old.owes_frame());
     old.hand_over(job_, fields_, recorder_.get());
+    if (meetings_) meetings_->begin();
     if (owes_frame) frames_->write(from_.time, true);
     if (problem_.time_step) return;
-    for (const polder::Step& step : job_.once()) {
-      // Speeds need the cells around a worker's own. The first review will see them.
-      const Plane<const float> depth = fields_.water(fields_.stencil().own(step)).depth;
-      Survey found;
-      for_each_cell(depth.window, [&](Index row, Index column) {
-        found.deepest = std::max(found.deepest, *depth.at(row, column));
-      });
-      share(step, found);
-      fields_.stencil().keep(step);
-    }
+    for (const polder::Step& step : job_.once()) begin_first_period(step);
   }
 
-  // Returns the number of steps.
-  Index run() {
-    const Clock first(problem_, {job_.get(deepest_), job_.get(fastest_)}, from_);
-    if (problem_.time_step && !frames_) {
-      // One counted loop, so that the runtime can tell the time left.
+  // Returns the clock at the end.
+  Clock run() {
+    Clock clock(problem_, {job_.get(deepest_)}, from_);
+    if (problem_.time_step && !frames_ && !meetings_) {
+      // Nothing needs all machines to reach the same step.
       const Index steps = fixed_step_count(problem_);
-      stretch_.take(first, steps - first.steps(), false);
-      return steps;
+      stretch().take(clock, steps - clock.steps(), false);
+      return {problem_, {}, {problem_.duration, steps, report_count(problem_)}};
     }
     for (const polder::Step& outer : job_.supersteps()) {
-      Clock clock = outer.number() == 0 ? first : outer.get(clock_);
-      take_stretch(clock);
-      if (clock.awaits_review()) review(outer, clock);
+      if (meetings_ && meetings_->catch_up(outer)) stretch_.reset();
+      if (outer.number() > 0) clock = outer.get(clock_);
+      if (!clock.finished(problem_)) {
+        take_stretch(clock);
+        if (clock.ends_period()) end_period(outer, clock);
+      }
       outer.set(clock_, clock);
+      show_progress(clock.time());
       if (clock.finished(problem_)) break;
     }
-    return job_.get(clock_).steps();
+    if (meetings_) meetings_->catch_up(job_);
+    return job_.get(clock_);
   }
 
-  void finish(Index steps, const OpenResults& open_results) {
+  void finish(const Clock& clock, const OpenResults& open_results) {
+    show_progress(clock.time());
     const auto digests = job_.list<std::uint64_t>("digests");
     for (const polder::Step& step : job_.once()) {
       const Slice own = fields_.stencil().own(step);
       step.all_gather(digests, digest(fields_.water(own), window_of(own.box())));
     }
-    if (recorder_) recorder_->deliver(job_, *open_results());
+    if (recorder_) {
+      recorder_->collect();
+      recorder_->write(*open_results(), clock, updates_.taken());
+    }
     for (const polder::Step& step : job_.once()) {
-      if (step.rank() != kPrinter) continue;
+      if (step.rank() != kEditor) continue;
+      if (asked_duration_ > problem_.duration) {
+        step.print(fmt::format(
+            "the run has ended at {:.12g} s. To go on to {:.12g} s, give its state.zarr to a new "
+            "run as initial_state",
+            problem_.duration, asked_duration_));
+      }
       const std::vector<std::uint64_t> parts = step.get(digests);
-      step.print(size_line(problem_, steps));
+      step.print(size_line(problem_, clock.steps()));
       step.print(digest_line(std::reduce(parts.begin(), parts.end())));
     }
   }
 
  private:
-  // Up to the next frame or review, for which all machines must have reached the same step.
+  // A made-up forecast is one counted loop, from which the runtime can tell the time left.
+  void show_progress(double time) const {
+    if (meetings_) job_.show_progress(time, problem_.duration, "s simulated", problem_.start_time);
+  }
+
+  // Speeds need the cells around a worker's own. The first review will see them.
+  void begin_first_period(const polder::Step& step) const {
+    const Plane<const float> depth = fields_.water(fields_.stencil().own(step)).depth;
+    float deepest = 0;
+    for_each_cell(depth.window, [&](Index row, Index column) {
+      deepest = std::max(deepest, *depth.at(row, column));
+    });
+    step.max(deepest_, deepest);
+    fields_.stencil().keep(step);
+  }
+
+  // Of the problem as it is now.
+  Stretch& stretch() {
+    return stretch_ ? *stretch_ : stretch_.emplace(problem_, fields_, recorder_.get(), found_here_);
+  }
+
+  // Up to the next frame or the period's end, for which all machines must reach the same step.
   void take_stretch(Clock& clock) {
     const Clock before = clock;
     bool has_frame = false;
-    while (!has_frame && !clock.awaits_review() && !clock.finished(problem_)) {
+    do {
       has_frame = ends_frame(problem_, clock.next(problem_));
-    }
-    stretch_.take(before, clock.steps() - before.steps(), clock.awaits_review());
+    } while (!has_frame && !clock.ends_period());
+    stretch().take(before, clock.steps() - before.steps(), clock.awaits_review());
     if (has_frame) frames_->write(clock.time(), false);
   }
 
-  void share(const polder::Step& step, const Survey& found) const {
-    step.max(deepest_, found.deepest);
-    step.max(fastest_, found.fastest);
-  }
-
-  void review(const polder::Step& outer, Clock& clock) {
+  void end_period(const polder::Step& outer, Clock& clock) {
+    const bool is_guessed = clock.awaits_review();
     for (const polder::Step& step : job_.once()) {
-      share(step, step.get(found_here_));
+      step.max(deepest_, step.get(found_here_).deepest);
+      step.max(fastest_, step.get(found_here_).fastest);
       step.set(found_here_, {});
+      if (meetings_) meetings_->look(step, clock.time());
     }
-    const bool stands = clock.review(problem_, {outer.get(deepest_), outer.get(fastest_)});
-    if (frames_) frames_->settle(outer, stands);
+    const bool stands =
+        !is_guessed || clock.review(problem_, {outer.get(deepest_), outer.get(fastest_)});
+    if (frames_ && is_guessed) frames_->settle(outer, stands);
+    const bool has_news = stands && meetings_ && meetings_->take_news(outer);
+    if (has_news) {
+      clock.follow(problem_);
+      stretch_.reset();
+    }
     if (clock.finished(problem_)) return;
-    for (const polder::Step& step : outer.pod().once()) {
-      stands ? fields_.stencil().keep(step) : fields_.stencil().revert(step);
-      if (!stands && recorder_) recorder_->go_back(step, clock);
+    for (const polder::Step& step : outer.pod().supersteps(is_guessed || has_news ? 1 : 0)) {
+      if (is_guessed) stands ? fields_.stencil().keep(step) : fields_.stencil().revert(step);
+      if (recorder_ && (has_news || !stands)) recorder_->go_back(step, clock);
     }
+    if (stands && meetings_) meetings_->show_results(clock);
   }
 
   polder::Job& job_;
+  double asked_duration_;  // by the scenario as it is now
+  Updates updates_;
   const Problem& problem_;
   Fields fields_;
   std::unique_ptr<Recorder> recorder_;
@@ -147,19 +184,21 @@ class Forecast {
   polder::State<float> deepest_;
   polder::State<float> fastest_;
   Clock::Moment from_;
-  Stretch stretch_;
+  std::optional<Stretch> stretch_;
   std::optional<Frames> frames_;
+  std::optional<Meetings> meetings_;
 };
 
 }  // namespace
 
 void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
-                  const OpenResults& open_results, const FrameStore& frame_store) {
+                  const OpenResults& open_results, const FrameStore& frame_store,
+                  Bulletins* bulletins) {
   const bool keeps_results = static_cast<bool>(open_results);
   const auto old = format_1::OldForecast::take_over(job, problem, exchange_every, keeps_results);
   check_inputs(job, problem, keeps_results);
   Forecast forecast(job, problem, exchange_every, keeps_results, frame_store,
-                    old ? std::optional(old->frame_chunk()) : std::nullopt);
+                    old ? std::optional(old->frame_chunk()) : std::nullopt, bulletins);
   old ? forecast.start_from(*old) : forecast.start();
   forecast.finish(forecast.run(), open_results);
 }

@@ -13,9 +13,10 @@ namespace flood {
 using OpenResults = std::function<std::unique_ptr<Results>()>;
 
 // Runs a whole forecast as one worker of `job`, and prints its summary. Without `open_results`, it
-// keeps nothing but the state. `frame_store` is used only if the problem asks for frames. Throws
-// InputError.
+// keeps nothing but the state. `frame_store` is used only if the problem asks for frames, and
+// `bulletins` only if it has feeds. Throws InputError.
 void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
-                  const OpenResults& open_results, const FrameStore& frame_store = {});
+                  const OpenResults& open_results, const FrameStore& frame_store = {},
+                  Bulletins* bulletins = nullptr);
 
 }  // namespace flood

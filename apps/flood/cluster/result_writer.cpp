@@ -1,8 +1,11 @@
 #include "cluster/result_writer.hpp"
 
+#include <set>
 #include <thread>
 
 #include "cluster/block_owners.hpp"
+#include "cluster/swap.hpp"
+#include "core/problem.hpp"
 #include "core/task_queue.hpp"
 
 namespace flood {
@@ -10,20 +13,12 @@ namespace {
 
 using polder::Step;
 
-constexpr int kEditor = 0;  // begins each draft, writes what is in no block, and publishes
-constexpr int kMostDrafts = 3;
+// A draft is lost only with a machine, or to somebody who clears the folder.
+constexpr int kMostSharedDrafts = 3;
+constexpr int kMostDrafts = 10;
 
-// An open array in which each rank has so many elements.
-template <class T>
-polder::Array<T> shelves(polder::Job& job, const char* name, std::span<const Index> sizes) {
-  polder::Layout<1> layout;
-  Index end = 0;
-  // An array may not be empty.
-  for (const Index size : sizes) layout.cuts[0].push_back(end += std::max<Index>(size, 1));
-  layout.cuts[0].pop_back();
-  layout.bounds = {0, end};
-  return job.array<T>(name, layout);
-}
+// Of one superstep, which bounds the editor's memory and the logs.
+constexpr Index kMostTurnBytes = 64 << 20;
 
 // Workers that hold no cells leave their cores to those that do.
 int thread_count(std::span<const Window> boxes) {
@@ -32,230 +27,251 @@ int thread_count(std::span<const Window> boxes) {
   return static_cast<int>(boxes.size() == 1 ? cores : std::min(std::ssize(boxes) / holders, cores));
 }
 
-class ResultWriter {
+}  // namespace
+
+class ResultWriter::Writing {
  public:
-  ResultWriter(polder::Job& job, const Results& results, std::span<const Window> boxes,
-               const FillCells& fill, const GetReports& reports)
-      : job_(job),
+  Writing(const ResultWriter& kept, const Results& results, std::span<const Window> boxes,
+          const FillCells& fill, const GetTables& tables)
+      : kept_(kept),
+        job_(kept.job_),
         results_(results),
         fill_(fill),
-        reports_(reports),
-        edits_(job.rank() == kEditor),
-        box_(boxes[job.rank()]),
+        tables_(tables),
+        edits_(job_.rank() == kEditor),
+        box_(boxes[job_.rank()]),
         threads_(thread_count(boxes)),
         owners_(results.blocks(), boxes),
-        own_blocks_(owners_.blocks_of(job.rank())),
-        draft_(job.state<std::uint64_t>("draft of the results")),
-        all_agree_(job.state<std::int32_t>("progress of the draft")) {}
+        own_blocks_(owners_.blocks_of(job_.rank())) {}
 
   void run() {
-    offer_pieces();
+    swap_pieces();
     share_sizes();
-    summaries_ = offer("summaries of blocks", &PackedBlock::summary,
-                       [](const BlockSizes& sizes) -> Index { return sizes.summary; });
-    for (int attempt = 0; attempt < kMostDrafts; ++attempt) {
-      const std::unique_ptr<Draft> draft = begin_shared_draft();
-      if (!draft) break;
-      if (write_shared_draft(*draft)) return;
+    send_summaries();
+    for (int attempt = 0; !write_draft(attempt < kMostSharedDrafts); ++attempt) {
+      if (attempt == kMostDrafts) refuse_removed_draft();
     }
-    write_through_editor();
+    for (const Step& step : job_.pod().once()) {
+      step.set(kept_.pieces_, {});
+      step.set(kept_.summaries_, {});
+    }
   }
 
  private:
-  // A string of each block, where the editor can get it.
-  struct Offer {
-    polder::Array<char> array;
-    std::vector<polder::Box<1>> places;  // within its owner's tile
+  // Some blocks of one owner, in a row.
+  struct Turn {
+    int owner = 0;
+    std::span<const Index> blocks;
   };
 
-  void offer_pieces() {
-    std::vector<Index> sizes(job_.ranks());
-    for (int rank = 0; rank < job_.ranks(); ++rank) {
-      for (const auto& piece : owners_.pieces_of(rank))
-        sizes[rank] += static_cast<Index>(piece.cells.size());
+  void swap_pieces() const {
+    std::set<int> holders;
+    for (const Index block : own_blocks_) {
+      for (const auto& piece : owners_.pieces_for(block)) holders.insert(piece.holder);
     }
-    pieces_ = shelves<FinalCell>(job_, "pieces of blocks", sizes);
     for (const Step& step : job_.once()) {
-      FinalCell* shelf = step.update(pieces_).row();
-      for (const auto& piece : owners_.pieces_of(step.rank()))
-        fill_(step, {shelf + piece.start, piece.cells});
+      std::map<int, std::vector<FinalCell>> parcels;
+      for (const Index block : results_.blocks().touching(box_)) {
+        if (owners_.owner(block) == step.rank()) continue;
+        const Window cells = results_.blocks().window(block) & box_;
+        std::vector<FinalCell>& parcel = parcels[owners_.owner(block)];
+        parcel.resize(parcel.size() + cells.size());
+        fill_(step, {&parcel[parcel.size() - cells.size()], cells});
+      }
+      step.set(kept_.pieces_, swap(step, parcels, std::vector(holders.begin(), holders.end())));
     }
   }
 
-  std::vector<FinalCell> assemble(const Step& step, Index block) const {
+  std::vector<FinalCell> assemble(const Step& step, Index block,
+                                  std::span<const FinalCell> pieces) const {
     const Window window = results_.blocks().window(block);
     std::vector<FinalCell> cells(window.size());
     const Plane<FinalCell> plane{cells.data(), window};
-    const Window own = window & box_;
-    fill_(step, {plane.at(own.top, own.left), own, plane.stride});
-    for (const auto& [rank, start, part] : owners_.pieces_for(block)) {
-      const Index first = step.tile(pieces_, rank).begin[0] + start;
-      const std::vector<FinalCell> values = step.get_box(pieces_, {first, first + part.size()});
+    fill_(step, plane.part(box_));
+    for (const auto& [holder, start, part] : owners_.pieces_for(block)) {
+      const Plane<const FinalCell> piece{&pieces[start], part};
       for (Index row = part.top; row < part.bottom; ++row) {
-        std::copy_n(&values[(row - part.top) * part.columns()], part.columns(),
-                    plane.at(row, part.left));
+        std::copy_n(piece.at(row, part.left), part.columns(), plane.at(row, part.left));
       }
     }
     return cells;
   }
 
   // They follow from the state, so they are not saved, but packed again after a rollback.
-  const std::vector<PackedBlock>& packed(const Step& step) {
+  const std::map<Index, PackedBlock>& packed(const Step& step) {
     if (packed_.size() == own_blocks_.size()) return packed_;
-    packed_.resize(own_blocks_.size());
+    const std::vector<FinalCell> pieces = step.get(kept_.pieces_);
     TaskQueue tasks(threads_);
-    for (std::size_t index = 0; index < own_blocks_.size(); ++index) {
-      const Index block = own_blocks_[index];
-      tasks.add([this, index, block, cells = assemble(step, block)] {
-        packed_[index] = results_.pack({cells.data(), results_.blocks().window(block)});
+    for (const Index block : own_blocks_) {
+      tasks.add([this, block, &packed = packed_[block], cells = assemble(step, block, pieces)] {
+        packed = results_.pack({cells.data(), results_.blocks().window(block)});
       });
     }
     tasks.finish();
+    for (const auto& [block, packed] : packed_) {
+      if (sizes_.empty() || packed.sizes == sizes_[block]) continue;
+      step.fail("the machines compress results differently. Install the same libraries on all.");
+    }
     return packed_;
   }
 
+  // Calls `visit` with each block, in order of their owners.
+  void for_each_block(const std::invocable<Index> auto& visit) const {
+    for (int rank = 0; rank < job_.ranks(); ++rank) {
+      std::ranges::for_each(owners_.blocks_of(rank), visit);
+    }
+  }
+
   void share_sizes() {
-    const auto list = job_.list<BlockSizes>("sizes of blocks");
     for (const Step& step : job_.once()) {
       std::vector<BlockSizes> own;
-      for (const PackedBlock& block : packed(step)) own.push_back(block.sizes);
-      step.all_gather(list, own);
+      for (const auto& [block, packed] : packed(step)) own.push_back(packed.sizes);
+      step.all_gather(kept_.sizes_, own);
     }
-    const std::vector<BlockSizes> by_rank = job_.get(list);
-    auto next = by_rank.begin();
-    sizes_.resize(by_rank.size());
-    for (int rank = 0; rank < job_.ranks(); ++rank) {
-      for (const Index block : owners_.blocks_of(rank)) sizes_[block] = *next++;
-    }
+    const std::vector<BlockSizes> all = job_.get(kept_.sizes_);
+    sizes_.resize(all.size());
+    auto next = all.begin();
+    for_each_block([&](Index block) { sizes_[block] = *next++; });
   }
 
-  Offer offer(const char* name, std::string PackedBlock::*part,
-              const std::function<Index(const BlockSizes&)>& size_of) {
-    Offer offer;
-    std::vector<Index> ends(job_.ranks());
-    for (Index block = 0; block < std::ssize(sizes_); ++block) {
-      Index& end = ends[owners_.owner(block)];
-      offer.places.push_back({end, end + size_of(sizes_[block])});
-      end = offer.places.back().end[0];
-    }
-    offer.array = shelves<char>(job_, name, ends);
+  void send_summaries() {
     for (const Step& step : job_.once()) {
-      const std::vector<PackedBlock>& blocks = packed(step);
-      char* shelf = step.update(offer.array).row();
-      for (std::size_t index = 0; index < blocks.size(); ++index) {
-        if (blocks[index].sizes != sizes_[own_blocks_[index]]) {
-          step.fail(
-              "the machines compress results differently. Install the same libraries on all.");
-        }
-        shelf = std::ranges::copy(blocks[index].*part, shelf).out;
+      std::vector<char> own;
+      for (const auto& [block, packed] : packed(step)) {
+        own.insert(own.end(), packed.summary.begin(), packed.summary.end());
       }
+      step.set(kept_.summaries_, to_editor(step, std::move(own)));
     }
-    return offer;
   }
 
-  std::string fetch(const Step& step, const Offer& offer, Index block) const {
-    const Index start = step.tile(offer.array, owners_.owner(block)).begin[0];
-    const polder::Box<1>& place = offer.places[block];
-    std::string bytes(place.size(), '\0');
-    step.get(offer.array, {start + place.begin[0], start + place.end[0]}, bytes);
-    return bytes;
-  }
-
-  // In one round trip to each owner.
-  std::vector<std::string> fetch_summaries(const Step& step) const {
-    std::vector<std::string> summaries(sizes_.size());
-    const std::vector<char> all = step.get_box(summaries_.array, step.bounds(summaries_.array));
-    for (Index block = 0; block < std::ssize(sizes_); ++block) {
-      const Index start = step.tile(summaries_.array, owners_.owner(block)).begin[0];
-      const polder::Box<1>& place = summaries_.places[block];
-      summaries[block].assign(&all[start + place.begin[0]], place.size());
-    }
-    return summaries;
-  }
-
-  // Null unless all writers see it. The draft's number and the outcome of each step cannot be
-  // computed again, so they are observed. The steps themselves are repeated by a replay.
-  std::unique_ptr<Draft> begin_shared_draft() {
+  // The draft's number and the outcome of each superstep cannot be computed again, so they are
+  // observed. The supersteps themselves are repeated by a replay. A draft fails if a writer has
+  // moved to a machine that does not see it, or if the editor was lost while it published.
+  bool write_draft(bool may_share) {
     for (const Step& step : job_.once()) {
       const std::uint64_t number = edits_ ? step.observe(new_draft_number) : 0;
       if (edits_) results_.draft(number, sizes_)->begin();
-      step.broadcast(draft_, number, kEditor);
+      step.broadcast(kept_.draft_, number, kEditor);
     }
-    std::unique_ptr<Draft> draft = results_.draft(job_.get(draft_), sizes_);
+    const std::unique_ptr<Draft> draft = results_.draft(job_.get(kept_.draft_), sizes_);
     for (const Step& step : job_.once()) vote(step, own_blocks_.empty() || draft->is_visible());
-    return job_.get(all_agree_) != 0 ? std::move(draft) : nullptr;
-  }
+    const bool shares = job_.get(kept_.all_agree_) != 0 && may_share;
 
-  // Fails if a rank has moved to a machine that does not see the draft, or if the editor was lost
-  // while it published.
-  bool write_shared_draft(const Draft& draft) {
-    for (const Step& step : job_.once())
-      vote(step, !writes(step.rank()) || contribute(step, draft));
-    if (job_.get(all_agree_) == 0) return false;
+    const std::vector<Turn> turns = shares ? std::vector<Turn>() : plan_turns();
+    for (const Step& step : job_.supersteps(std::ssize(turns))) {
+      write_through_editor(step, *draft, turns[step.number()]);
+    }
     int writers = 0;
-    for (int rank = 0; rank < job_.ranks(); ++rank) writers += writes(rank) ? 1 : 0;
-    for (const Step& step : job_.once()) vote(step, !edits_ || draft.publish(writers));
-    return job_.get(all_agree_) != 0;
+    for (int rank = 0; rank < job_.ranks(); ++rank) writers += writes(rank, shares) ? 1 : 0;
+    for (const Step& step : job_.once()) {
+      vote(step, !writes(step.rank(), shares) || contribute(step, *draft));
+    }
+    if (job_.get(kept_.all_agree_) == 0) return false;
+    for (const Step& step : job_.once()) {
+      vote(step, !edits_ || draft->publish(writers + static_cast<int>(turns.size())));
+    }
+    return job_.get(kept_.all_agree_) != 0;
   }
 
-  bool writes(int rank) const { return rank == kEditor || !owners_.blocks_of(rank).empty(); }
+  bool writes(int rank, bool shares) const {
+    return rank == kEditor || (shares && !owners_.blocks_of(rank).empty());
+  }
+
+  void vote(const Step& step, bool agrees) const {
+    const bool observed = writes(step.rank(), true) ? step.observe([&] { return agrees; }) : true;
+    step.min(kept_.all_agree_, observed ? 1 : 0);
+  }
 
   // Its reads come first, so that they do not depend on the folder.
   bool contribute(const Step& step, const Draft& draft) {
-    const std::vector<PackedBlock>& blocks = packed(step);
-    const auto reports = edits_ ? reports_(step) : std::vector<Report>();
-    const auto summaries = edits_ ? fetch_summaries(step) : std::vector<std::string>();
+    const std::map<Index, PackedBlock>& blocks = packed(step);
+    const Tables tables = edits_ ? tables_(step) : Tables();
+    const auto summaries = edits_ ? summaries_by_block(step) : std::vector<std::string>();
     return draft.contribute(step.rank(), [&] {
       TaskQueue rest(1);
-      if (edits_) rest.add([&] { draft.write_rest(reports, summaries); });
+      if (edits_) rest.add([&] { draft.write_rest(tables, summaries); });
       TaskQueue bodies(kWritesAtOnce);
-      for (std::size_t index = 0; index < blocks.size(); ++index) {
-        bodies.add([&, index] { draft.write_block(own_blocks_[index], blocks[index].body); });
+      for (const auto& block : blocks) {
+        bodies.add([&] { draft.write_block(block.first, block.second.body); });
       }
       bodies.finish();
       rest.finish();
     });
   }
 
-  void vote(const Step& step, bool agrees) const {
-    const bool observed = writes(step.rank()) ? step.observe([&] { return agrees; }) : true;
-    step.min(all_agree_, observed ? 1 : 0);
+  std::vector<std::string> summaries_by_block(const Step& step) const {
+    std::vector<std::string> summaries(sizes_.size());
+    const std::vector<char> all = step.get(kept_.summaries_);
+    const char* next = all.data();
+    for_each_block([&](Index block) {
+      summaries[block].assign(next, sizes_[block].summary);
+      next += sizes_[block].summary;
+    });
+    return summaries;
   }
 
-  // One superstep, so that a rollback starts the files again from their beginning.
-  void write_through_editor() {
-    const Offer bodies = offer("bodies of blocks", &PackedBlock::body, &BlockSizes::body);
-    packed_ = {};
-    for (const Step& step : job_.once()) {
-      if (edits_) {
-        write_alone(results_, reports_(step), sizes_, fetch_summaries(step),
-                    [&](Index block) { return fetch(step, bodies, block); });
+  std::vector<Turn> plan_turns() const {
+    std::vector<Turn> turns;
+    for (int rank = kEditor + 1; rank < job_.ranks(); ++rank) {
+      for (std::span<const Index> left = owners_.blocks_of(rank); !left.empty();) {
+        std::size_t count = 0;
+        for (Index bytes = 0; count < left.size() && bytes < kMostTurnBytes; ++count) {
+          bytes += sizes_[left[count]].body();
+        }
+        turns.push_back({rank, left.first(count)});
+        left = left.subspan(count);
       }
     }
+    return turns;
   }
 
+  // Each turn signs the draft like one more writer.
+  void write_through_editor(const Step& step, const Draft& draft, const Turn& turn) {
+    std::map<int, std::vector<char>> parcels;
+    for (const Index block : turn.owner == step.rank() ? turn.blocks : std::span<const Index>()) {
+      const std::string& body = packed(step).at(block).body;
+      parcels[kEditor].insert(parcels[kEditor].end(), body.begin(), body.end());
+    }
+    step.min(kept_.all_agree_, 1);  // or the next turns would not wait for the editor
+    const std::vector<char> bodies = swap(step, parcels, {&turn.owner, edits_ ? 1U : 0U});
+    if (!edits_) return;
+    draft.contribute(step.ranks() + static_cast<int>(step.number()), [&] {
+      TaskQueue writes(kWritesAtOnce);
+      const char* next = bodies.data();
+      for (const Index block : turn.blocks) {
+        const std::string_view body(next, sizes_[block].body());
+        writes.add([&draft, block, body] { draft.write_block(block, body); });
+        next += body.size();
+      }
+      writes.finish();
+    });
+  }
+
+  const ResultWriter& kept_;
   polder::Job& job_;
   const Results& results_;
   const FillCells& fill_;
-  const GetReports& reports_;
+  const GetTables& tables_;
   bool edits_;
   Window box_;
   int threads_;
   BlockOwners owners_;
   const std::vector<Index>& own_blocks_;
-  polder::State<std::uint64_t> draft_;
-  polder::State<std::int32_t> all_agree_;
-  polder::Array<FinalCell> pieces_;
-  std::vector<PackedBlock> packed_;
+  std::map<Index, PackedBlock> packed_;
   std::vector<BlockSizes> sizes_;  // by block
-  Offer summaries_;
 };
 
-}  // namespace
+ResultWriter::ResultWriter(polder::Job& job)
+    : job_(job),
+      pieces_(job.list<FinalCell>("pieces of blocks")),
+      sizes_(job.list<BlockSizes>("sizes of blocks")),
+      summaries_(job.list<char>("summaries of blocks")),
+      draft_(job.state<std::uint64_t>("draft of the results")),
+      all_agree_(job.state<std::int32_t>("progress of the draft")) {}
 
-void write_results(polder::Job& job, const Results& results, std::span<const Window> boxes,
-                   const FillCells& fill, const GetReports& reports) {
-  ResultWriter(job, results, boxes, fill, reports).run();
+void ResultWriter::write(const Results& results, std::span<const Window> boxes,
+                         const FillCells& fill, const GetTables& tables) const {
+  Writing(*this, results, boxes, fill, tables).run();
 }
 
 }  // namespace flood

@@ -10,9 +10,16 @@
 namespace flood {
 namespace {
 
-// Quotients such as 10 / 0.05 are whole but for rounding.
+// Quotients such as 10 / 0.05 are whole but for this.
+constexpr double kRounding = 1e-6;
+
 double whole_parts(double length, double part) {
-  return std::max(1.0, std::ceil(length / part - 1e-6));
+  return std::max(1.0, std::ceil(length / part - kRounding));
+}
+
+// The multiples of `gauge_every` that earlier runs have reported.
+double earlier_reports(const Problem& problem) {
+  return std::floor(problem.start_time / problem.gauge_every + kRounding);
 }
 
 Index steps_to(const Problem& problem, std::size_t report, double from, double longest_step) {
@@ -49,20 +56,21 @@ double pace_for(const Problem& problem, const Survey& water, Shares shares) {
 }  // namespace
 
 std::size_t report_count(const Problem& problem) {
-  if (problem.duration <= 0) return 1;
+  if (problem.duration <= problem.start_time) return 1;
   if (problem.gauge_every <= 0) return 2;
-  return 1 + static_cast<std::size_t>(whole_parts(problem.duration, problem.gauge_every));
+  const double parts = whole_parts(problem.duration, problem.gauge_every);
+  return 1 + static_cast<std::size_t>(std::max(1.0, parts - earlier_reports(problem)));
 }
 
 double report_time(const Problem& problem, std::size_t report) {
   if (report + 1 == report_count(problem)) return problem.duration;
-  return static_cast<double>(report) * problem.gauge_every;
+  if (report == 0) return problem.start_time;
+  return (earlier_reports(problem) + static_cast<double>(report)) * problem.gauge_every;
 }
 
 bool ends_frame(const Problem& problem, const Tick& tick) {
   if (problem.frame_every <= 0) return false;
   if (tick.ends_report && tick.report + 1 == report_count(problem)) return true;
-  constexpr double kRounding = 1e-6;  // of a frame: sums of steps fall just short of a multiple
   const auto reached = [&](double time) {
     return std::floor(time / problem.frame_every + kRounding);
   };
@@ -77,7 +85,8 @@ Index fixed_step_count(const Problem& problem) {
   return steps;
 }
 
-Clock::Clock(const Problem& problem, const Survey& initial) : Clock(problem, initial, {}) {}
+Clock::Clock(const Problem& problem, const Survey& initial)
+    : Clock(problem, initial, {problem.start_time}) {}
 
 Clock::Clock(const Problem& problem, const Survey& water, const Moment& from)
     : now_(from), longest_step_(problem.time_step.value_or(0)), reports_(report_count(problem)) {
@@ -93,6 +102,19 @@ bool Clock::finished(const Problem& problem) const {
 bool Clock::awaits_review() const {
   const Index taken = now_.steps - start_.steps;
   return period_steps_ > 0 && taken > 0 && (taken == period_steps_ || now_.next_report == reports_);
+}
+
+bool Clock::ends_period() const {
+  if (period_steps_ > 0) return awaits_review();
+  return now_.steps % kMostPeriod == 0 || now_.next_report == reports_;
+}
+
+void Clock::follow(const Problem& problem) {
+  reports_ = report_count(problem);
+  const double last_due = report_time(problem, now_.next_report - 1);
+  if (last_due > now_.time + kRounding * problem.gauge_every) --now_.next_report;
+  start_ = now_;
+  steps_to_report_ = 0;
 }
 
 Tick Clock::next(const Problem& problem) {

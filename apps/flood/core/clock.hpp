@@ -18,8 +18,10 @@ struct Tick {
   double end() const { return start + length; }
 };
 
-// Not a step: it stands for time 0, where the first report is due.
-inline constexpr Tick kStart{.ends_report = true};
+// Not a step: it stands for the start time, where the first report is due.
+inline Tick start_of(const Problem& problem) {
+  return {.start = problem.start_time, .ends_report = true};
+}
 
 // Report 0 is the start, and the last one is the end.
 std::size_t report_count(const Problem& problem);
@@ -46,7 +48,7 @@ class Clock {
   };
 
   Clock() = default;  // only to be assigned to
-  // `initial` is the survey at time 0. It is not needed if the time step is given.
+  // `initial` is the survey at the start. It is not needed if the time step is given.
   explicit Clock(const Problem& problem, const Survey& initial = {});
   // For a run that goes on from other water, at the end of some step.
   Clock(const Problem& problem, const Survey& water, const Moment& from);
@@ -59,6 +61,13 @@ class Clock {
   // Both are always false if the time step is given.
   bool starts_period() const { return period_steps_ > 0 && now_.steps == start_.steps; }
   bool awaits_review() const;
+
+  // After a step. A period of given time steps needs no review, but may be followed by news.
+  bool ends_period() const;
+
+  // Between two periods, once the problem's duration may have changed. If the run had ended between
+  // two multiples of `gauge_every`, its last report is due again, later.
+  void follow(const Problem& problem);
 
   // `found` has the deepest water in any state of the period, and the fastest in its last. Returns
   // whether the period stands. If not, the clock is back at its start, and all else must follow.

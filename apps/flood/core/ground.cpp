@@ -77,8 +77,10 @@ void read_masks(const Problem& problem, const Plane<CoastPlace>& masks) {
   }
 }
 
-void read_initial_depth(const Problem& problem, const Plane<const float>& bed,
-                        const Plane<float>& depth) {
+void read_initial_water(const Problem& problem, const Plane<const float>& bed, const Water& water) {
+  if (problem.earlier.east) read_into(water.east, problem.earlier.east);
+  if (problem.earlier.south) read_into(water.south, problem.earlier.south);
+  const Plane<float>& depth = water.depth;
   problem.initial_depth ? read_into(depth, problem.initial_depth) : fill(depth, 0.0F);
   const std::optional<float> level = problem.initial_level;
   for_each_cell(depth.window, [&](Index row, Index column) {
@@ -86,6 +88,14 @@ void read_initial_depth(const Problem& problem, const Plane<const float>& bed,
     float& value = *depth.at(row, column);
     value = height >= kWall ? 0 : std::max(0.0F, level ? *level - height : value);
   });
+}
+
+void read_earlier_peaks(const Problem& problem, const Peaks& peaks, const HazardPeaks& hazards) {
+  const EarlierState& earlier = problem.earlier;
+  if (earlier.greatest_depth) read_into(peaks.greatest_depth, earlier.greatest_depth);
+  if (earlier.arrival_time) read_into(peaks.arrival_time, earlier.arrival_time);
+  if (earlier.greatest_speed) read_into(hazards.speed, earlier.greatest_speed);
+  if (earlier.greatest_hazard) read_into(hazards.hazard, earlier.greatest_hazard);
 }
 
 Ground::Ground(const Problem& problem, const Window& window)
@@ -116,7 +126,9 @@ Ground::Ground(const Problem& problem, const Window& window)
 void Ground::fill_initial(const Problem& problem, const Water& water) const {
   const Window& window = view_.bed.window;
   for (const Plane<float>& plane : water.planes()) fill(plane.part(window), 0.0F);
-  read_initial_depth(problem, view_.bed, water.depth.part(window & problem.grid()));
+  const Window cells = window & problem.grid();
+  read_initial_water(problem, view_.bed,
+                     {water.depth.part(cells), water.east.part(cells), water.south.part(cells)});
 }
 
 }  // namespace flood

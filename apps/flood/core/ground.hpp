@@ -32,8 +32,12 @@ void read_bed(const Problem& problem, const Plane<float>& bed);
 void read_roughness(const Problem& problem, const Plane<float>& roughness);
 void read_infiltration(const Problem& problem, const Plane<float>& rates);
 void read_masks(const Problem& problem, const Plane<CoastPlace>& masks);
-void read_initial_depth(const Problem& problem, const Plane<const float>& bed,
-                        const Plane<float>& depth);
+
+// The flows start as zeros.
+void read_initial_water(const Problem& problem, const Plane<const float>& bed, const Water& water);
+
+// Both start as zeros. The second is not touched unless the problem has a hazard.
+void read_earlier_peaks(const Problem& problem, const Peaks& peaks, const HazardPeaks& hazards);
 
 // Owns the ground of a window, which may reach beyond the grid.
 class Ground {
@@ -42,7 +46,7 @@ class Ground {
 
   const GroundView& view() const { return view_; }
 
-  // Writes the state at time 0 to this whole window.
+  // Writes the state at the start to this whole window.
   void fill_initial(const Problem& problem, const Water& water) const;
 
  private:

@@ -1,80 +1,136 @@
 #include "core/ledger.hpp"
 
 #include <algorithm>
-#include <map>
+#include <bit>
 
 #include "core/clock.hpp"
 
 namespace flood {
 namespace {
 
-constexpr float kFlowUnits = 0x1p30F;  // of a LineEntry, in 1 m2/s
+constexpr float kFlowUnits = 0x1p30F;  // of a line's amount, in 1 m2/s
 
-}  // namespace
+// The items are each of the Volumes, the stored water, each gauge, and each line. Only one window
+// has a gauge, so its amount can be the bits of its reading.
+using EachVolume = std::array<Volume, sizeof(Volumes) / sizeof(Volume)>;
+constexpr std::size_t kStored = std::tuple_size_v<EachVolume>;
+constexpr std::size_t kFirstGauge = kStored + 1;
 
-Volume stored_volume(const WaterView& water, const Window& window) {
+Volume flow_through(const Line& line, const WaterView& water, const Window& window) {
   Volume total = 0;
-  for_each_cell(window,
-                [&](Index row, Index column) { total += volume_of(*water.depth.at(row, column)); });
+  if ((line.bounds & window).empty()) return total;
+  for (const auto& [row, column, is_south, is_reversed] : line.faces) {
+    if (!window.contains(row, column)) continue;
+    const float flow = *(is_south ? water.south : water.east).at(row, column);
+    total += static_cast<std::int64_t>((is_reversed ? -flow : flow) * kFlowUnits);
+  }
   return total;
 }
 
-std::vector<GaugeEntry> read_gauges(const Problem& problem, const GroundView& ground,
-                                    const WaterView& water, const Window& window,
-                                    std::size_t report) {
-  std::vector<GaugeEntry> entries;
-  for (std::uint32_t gauge = 0; gauge < problem.gauges.size(); ++gauge) {
-    const Index row = problem.gauges[gauge].row;
-    const Index column = problem.gauges[gauge].column;
+// `amounts` is by item. `totals` are those of the report before.
+Report make_report(const Problem& problem, std::size_t number, std::span<const Volume> amounts,
+                   Totals totals) {
+  // Water by which an earlier state was edited counts as having been there from the beginning.
+  if (number == 0) totals.initial += amounts[kStored] - totals.stored;
+  totals.stored = amounts[kStored];
+  EachVolume moved;
+  std::copy_n(amounts.begin(), moved.size(), moved.begin());
+  totals.moved += std::bit_cast<Volumes>(moved);
+
+  const auto volume = [&](Volume value) { return cubic_metres(value, problem.cell_size); };
+  Report report{.time = report_time(problem, number),
+                .balance = {.initial = volume(totals.initial),
+                            .stored = volume(totals.stored),
+                            .inflow = volume(totals.moved.inflow),
+                            .rain = volume(totals.moved.rain),
+                            .level = volume(totals.moved.level),
+                            .outflow = volume(totals.moved.outflow),
+                            .infiltration = volume(totals.moved.infiltration)},
+                .totals = totals};
+  for (const Volume bits : amounts.subspan(kFirstGauge, problem.gauges.size())) {
+    report.gauges.push_back(std::bit_cast<GaugeReading>(static_cast<std::uint64_t>(bits)));
+  }
+  for (const Volume flow : amounts.last(problem.lines.size())) {
+    report.discharges.push_back(static_cast<double>(flow) / kFlowUnits * problem.cell_size);
+  }
+  return report;
+}
+
+}  // namespace
+
+bool Ledger::Entry::is_reading() const { return item >= kStored; }
+
+void Ledger::add(std::size_t report, std::size_t item, Volume amount) {
+  if (amount != 0) amounts_[{report, item}] += amount;
+}
+
+void Ledger::add_moved(std::size_t report, const Volumes& moved) {
+  std::size_t item = 0;
+  for (const Volume volume : std::bit_cast<EachVolume>(moved)) add(report, item++, volume);
+}
+
+void Ledger::add_stored(std::size_t report, Volume stored) { add(report, kStored, stored); }
+
+void Ledger::add_gauge(std::size_t report, std::size_t gauge, const GaugeReading& reading) {
+  add(report, kFirstGauge + gauge, std::bit_cast<std::uint64_t>(reading));
+}
+
+void Ledger::add_readings(std::size_t report, const Problem& problem, const GroundView& ground,
+                          const WaterView& water, const Window& window) {
+  Volume stored = 0;
+  for_each_cell(
+      window, [&](Index row, Index column) { stored += volume_of(*water.depth.at(row, column)); });
+  add_stored(report, stored);
+  for (std::size_t gauge = 0; gauge < problem.gauges.size(); ++gauge) {
+    const auto& [name, row, column] = problem.gauges[gauge];
     if (!window.contains(row, column)) continue;
     const float depth = *water.depth.at(row, column);
-    const float level = *ground.bed.at(row, column) + depth;
-    entries.push_back({static_cast<std::uint32_t>(report), gauge, {depth, level}});
+    add_gauge(report, gauge, {depth, *ground.bed.at(row, column) + depth});
+  }
+  std::size_t item = kFirstGauge + problem.gauges.size();
+  for (const Line& line : problem.lines) add(report, item++, flow_through(line, water, window));
+}
+
+void Ledger::add(const Ledger& other) {
+  for (const auto& [place, amount] : other.amounts_) amounts_[place] += amount;
+}
+
+std::vector<Ledger::Entry> Ledger::entries(Index period) const {
+  std::vector<Entry> entries;
+  for (const auto& [place, amount] : amounts_) {
+    entries.push_back({amount, period, place.first, place.second});
   }
   return entries;
 }
 
-std::vector<LineEntry> read_lines(const Problem& problem, const WaterView& water,
-                                  const Window& window, std::size_t report) {
-  std::vector<LineEntry> entries;
-  for (std::uint32_t line = 0; line < problem.lines.size(); ++line) {
-    if ((problem.lines[line].bounds & window).empty()) continue;
-    std::int64_t total = 0;
-    for (const auto& [row, column, is_south, is_reversed] : problem.lines[line].faces) {
-      if (!window.contains(row, column)) continue;
-      const float flow = *(is_south ? water.south : water.east).at(row, column);
-      total += static_cast<std::int64_t>((is_reversed ? -flow : flow) * kFlowUnits);
+std::vector<Ledger::Entry> summed(std::vector<Ledger::Entry> entries) {
+  const auto place = [](const Ledger::Entry& entry) {
+    return std::tuple(entry.period, entry.report, entry.item);
+  };
+  std::ranges::stable_sort(entries, {}, place);
+  std::vector<Ledger::Entry> sums;
+  for (const Ledger::Entry& entry : entries) {
+    if (!sums.empty() && place(sums.back()) == place(entry)) {
+      sums.back().amount += entry.amount;
+    } else {
+      sums.push_back(entry);
     }
-    if (total != 0) entries.push_back({static_cast<std::uint32_t>(report), line, total});
   }
-  return entries;
+  std::erase_if(sums, [](const Ledger::Entry& sum) { return sum.amount == 0; });
+  return sums;
 }
 
-std::vector<Report> make_reports(const Problem& problem, std::span<const Account> accounts,
-                                 std::span<const GaugeEntry> entries,
-                                 std::span<const LineEntry> line_entries) {
-  const auto volume = [&](Volume value) { return cubic_metres(value, problem.cell_size); };
-  std::vector<Report> reports;
-  Volumes moved;
-  for (const Account& account : accounts) {
-    moved += account.moved;
-    reports.push_back({report_time(problem, reports.size()),
-                       std::vector<GaugeReading>(problem.gauges.size()),
-                       {.initial = volume(accounts.front().stored),
-                        .stored = volume(account.stored),
-                        .inflow = volume(moved.inflow),
-                        .rain = volume(moved.rain),
-                        .level = volume(moved.level),
-                        .outflow = volume(moved.outflow),
-                        .infiltration = volume(moved.infiltration)},
-                       std::vector<double>(problem.lines.size())});
+std::vector<Report> make_reports(const Problem& problem, std::span<const Ledger::Entry> entries,
+                                 std::size_t count) {
+  const std::size_t items = kFirstGauge + problem.gauges.size() + problem.lines.size();
+  std::vector<Volume> amounts(count * items);
+  for (const Ledger::Entry& entry : entries) {
+    if (entry.report < count) amounts[entry.report * items + entry.item] += entry.amount;
   }
-  for (const GaugeEntry& entry : entries) reports[entry.report].gauges[entry.gauge] = entry.reading;
-  std::map<std::pair<std::uint32_t, std::uint32_t>, std::int64_t> flows;
-  for (const LineEntry& entry : line_entries) flows[{entry.report, entry.line}] += entry.flow;
-  for (const auto& [at, flow] : flows) {
-    reports[at.first].discharges[at.second] =
-        static_cast<double>(flow) / kFlowUnits * problem.cell_size;
+  std::vector<Report> reports;
+  for (std::size_t number = 0; number < count; ++number) {
+    reports.push_back(make_report(problem, number, {&amounts[number * items], items},
+                                  number == 0 ? problem.earlier.totals : reports.back().totals));
   }
   return reports;
 }

@@ -1,48 +1,53 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
 #include "core/ground.hpp"
 #include "core/results.hpp"
-#include "core/volume.hpp"
 
-// What is measured for reports. Measurements of windows that tile the grid add up exactly.
 namespace flood {
 
-// One report's part of the water balance.
-struct Account {
-  Volume stored = 0;
-  Volumes moved;  // since the report before
+// What is measured for reports, as integers. So the ledgers of windows that tile the grid add up
+// exactly, in any order.
+class Ledger {
+ public:
+  // A plain value with no padding, so that it can be saved and sent.
+  struct Entry {
+    Volume amount = 0;
+    Index period = 0;  // the count of steps before it, by which it can be taken back
+    std::uint32_t report = 0;
+    std::uint32_t item = 0;
+
+    bool is_reading() const;  // of the water as it stood, rather than of what has moved
+  };
+
+  // For the steps since the report before.
+  void add_moved(std::size_t report, const Volumes& moved);
+
+  void add_stored(std::size_t report, Volume stored);
+  void add_gauge(std::size_t report, std::size_t gauge, const GaugeReading& reading);
+
+  // The stored water, the gauges and the lines in a window.
+  void add_readings(std::size_t report, const Problem& problem, const GroundView& ground,
+                    const WaterView& water, const Window& window);
+
+  void add(const Ledger& other);
+
+  std::vector<Entry> entries(Index period = 0) const;
+
+ private:
+  void add(std::size_t report, std::size_t item, Volume amount);
+
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Volume> amounts_;  // by report and item
 };
 
-struct GaugeEntry {
-  std::uint32_t report = 0;
-  std::uint32_t gauge = 0;
-  GaugeReading reading;
-};
+// In order, with one entry for each period, report and item.
+std::vector<Ledger::Entry> summed(std::vector<Ledger::Entry> entries);
 
-// The flow through some of a line's faces, in fixed point.
-struct LineEntry {
-  std::uint32_t report = 0;
-  std::uint32_t line = 0;
-  std::int64_t flow = 0;
-};
-
-Volume stored_volume(const WaterView& water, const Window& window);
-
-// An entry for each gauge in the window.
-std::vector<GaugeEntry> read_gauges(const Problem& problem, const GroundView& ground,
-                                    const WaterView& water, const Window& window,
-                                    std::size_t report);
-
-// An entry for each line that has flow through the faces of cells in the window.
-std::vector<LineEntry> read_lines(const Problem& problem, const WaterView& water,
-                                  const Window& window, std::size_t report);
-
-// `accounts` has one for each report, and the entries may be in any order.
-std::vector<Report> make_reports(const Problem& problem, std::span<const Account> accounts,
-                                 std::span<const GaugeEntry> entries,
-                                 std::span<const LineEntry> line_entries);
+// The first `count` reports. The entries may be in any order.
+std::vector<Report> make_reports(const Problem& problem, std::span<const Ledger::Entry> entries,
+                                 std::size_t count);
 
 }  // namespace flood

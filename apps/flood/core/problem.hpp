@@ -8,7 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "core/series.hpp"
+#include "core/feed.hpp"
+#include "core/volume.hpp"
 #include "core/window.hpp"
 
 namespace flood {
@@ -114,6 +115,17 @@ enum class Hazard {
   kRating,   // d (v + 0.5), and for debris 0.5 more, or 1 where d is over 0.25 m
 };
 
+// What an earlier run has left, beside its depth. A field that is not set stands for zeros.
+struct EarlierState {
+  Field east;
+  Field south;
+  Field greatest_depth;
+  Field arrival_time;
+  Field greatest_speed;
+  Field greatest_hazard;
+  Totals totals;
+};
+
 // Everything that decides a forecast, in cells, metres and seconds.
 struct Problem {
   Index rows = 0;
@@ -125,11 +137,13 @@ struct Problem {
   Field manning_field;                 // if set, replaces `manning`
   std::optional<float> initial_level;  // at most one of these two; dry with neither
   Field initial_depth;
+  EarlierState earlier;
   float dry_depth = 0.001F;
   float infiltration = 0;    // m/s
   Field infiltration_field;  // if set, replaces `infiltration`
 
-  double duration = 0;
+  double start_time = 0;            // where the earlier run ended
+  double duration = 0;              // from time 0
   std::optional<double> time_step;  // chosen as the run goes if absent
   double gauge_every = 0;           // 0 reports only the start and the end
   double frame_every = 0;           // 0 writes no frames
@@ -142,8 +156,10 @@ struct Problem {
   std::vector<Gauge> gauges;
   std::vector<Line> lines;
   Hazard hazard = Hazard::kNone;
+  std::vector<Feed> feeds;  // none in a made-up problem
 
-  // A digest of the inputs, by which a resumed run notices that they have changed.
+  // A digest of the inputs but for the feeds, by which a resumed run notices that they have
+  // changed.
   std::uint64_t fingerprint = 0;
 
   Window grid() const { return {0, 0, rows, columns}; }

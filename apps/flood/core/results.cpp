@@ -4,7 +4,6 @@
 #include <random>
 
 #include "core/problem.hpp"
-#include "core/task_queue.hpp"
 
 namespace flood {
 namespace {
@@ -43,45 +42,48 @@ std::vector<Index> Blocks::touching(const Window& cells) const {
   return blocks;
 }
 
+void fill_cells(const GroundView& ground, const WaterView& water, const Peaks& peaks,
+                const HazardPeaks& hazards, const Plane<FinalCell>& cells) {
+  for_each_cell(cells.window, [&](Index row, Index column) {
+    const auto value = [&](const Plane<const float>& plane) {
+      return plane.data ? *plane.at(row, column) : 0;
+    };
+    *cells.at(row, column) = {value(ground.bed),           value(water.depth),
+                              value(water.east),           value(water.south),
+                              value(peaks.greatest_depth), value(peaks.arrival_time),
+                              value(hazards.speed),        value(hazards.hazard)};
+  });
+}
+
 std::uint64_t new_draft_number() {
   std::random_device random;
   return std::uint64_t{random()} << 32 | random();
 }
 
-void write_alone(const Results& results, std::span<const Report> reports,
-                 std::span<const BlockSizes> sizes, std::span<const std::string> summaries,
-                 const std::function<std::string(Index block)>& body) {
-  const std::unique_ptr<Draft> draft = results.draft(new_draft_number(), sizes);
-  draft->begin();
-  draft->contribute(0, [&] {
-    TaskQueue writes(kWritesAtOnce);
-    auto rest = std::async(std::launch::async, [&] { draft->write_rest(reports, summaries); });
-    for (Index block = 0; block < std::ssize(sizes); ++block) {
-      writes.add([&draft, block, bytes = body(block)] { draft->write_block(block, bytes); });
-    }
-    writes.finish();
-    rest.get();
-  });
-  if (!draft->publish(1)) {
-    throw InputError(
-        "the results were removed before they were whole. Give each forecast its own --out.");
-  }
-}
-
-void write_alone(const Results& results, std::span<const Report> reports,
+void write_alone(const Results& results, const Tables& tables,
                  const Plane<const FinalCell>& cells) {
   std::vector<BlockSizes> sizes;
   std::vector<std::string> summaries;
   std::vector<std::string> bodies;
   for (Index block = 0; block < results.blocks().count(); ++block) {
-    const Window window = results.blocks().window(block);
-    PackedBlock packed = results.pack({cells.at(window.top, window.left), window, cells.stride});
+    PackedBlock packed = results.pack(cells.part(results.blocks().window(block)));
     sizes.push_back(packed.sizes);
     summaries.push_back(std::move(packed.summary));
     bodies.push_back(std::move(packed.body));
   }
-  write_alone(results, reports, sizes, summaries,
-              [&](Index block) { return std::move(bodies[block]); });
+  const std::unique_ptr<Draft> draft = results.draft(new_draft_number(), sizes);
+  draft->begin();
+  draft->contribute(0, [&] {
+    for (Index block = 0; block < std::ssize(bodies); ++block)
+      draft->write_block(block, bodies[block]);
+    draft->write_rest(tables, summaries);
+  });
+  if (!draft->publish(1)) refuse_removed_draft();
+}
+
+void refuse_removed_draft() {
+  throw InputError(
+      "the results were removed before they were whole. Give each forecast its own --out.");
 }
 
 }  // namespace flood

@@ -8,7 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "core/window.hpp"
+#include "core/feed.hpp"
+#include "core/ground.hpp"
 
 namespace flood {
 
@@ -29,22 +30,36 @@ struct Balance {
   double infiltration = 0;
 };
 
-// The state at time 0, at each multiple of `gauge_every`, or at the end.
+// The state at the start, at each multiple of `gauge_every`, or at the end.
 struct Report {
   double time = 0;
   std::vector<GaugeReading> gauges;  // in the order of Problem::gauges
   Balance balance;
   std::vector<double> discharges;  // m3/s, in the order of Problem::lines
+  Totals totals;                   // the balance, exactly
+};
+
+// What results hold beside their cells.
+struct Tables {
+  double time = 0;  // of the cells
+  std::vector<Report> reports;
+  std::vector<FeedRow> forcing;  // all that the run has taken
 };
 
 struct FinalCell {
   float bed = 0;  // kWall where there is no ground
   float depth = 0;
+  float east = 0;
+  float south = 0;
   float greatest_depth = 0;
   float arrival_time = 0;    // when it first reached `dry_depth`, if it ever did
   float greatest_speed = 0;  // both 0 unless the problem has a hazard
   float greatest_hazard = 0;
 };
+
+// `hazards` may be absent.
+void fill_cells(const GroundView& ground, const WaterView& water, const Peaks& peaks,
+                const HazardPeaks& hazards, const Plane<FinalCell>& cells);
 
 // Marks walls, and in the arrival time also cells that stayed dry.
 inline constexpr float kNoData = -9999;
@@ -75,7 +90,7 @@ class Blocks {
 // In bytes. From those of all blocks, each writer knows where its own go.
 struct BlockSizes {
   std::uint32_t summary = 0;
-  std::array<std::uint32_t, 10> parts{};  // of the body
+  std::array<std::uint32_t, 12> parts{};  // of the body
 
   Index body() const { return std::reduce(parts.begin(), parts.end(), Index{0}); }
   bool operator==(const BlockSizes&) const = default;
@@ -100,14 +115,15 @@ class Draft {
   // draft.
   virtual bool contribute(int writer, const std::function<void()>& write) const = 0;
   virtual void write_block(Index block, std::string_view body) const = 0;
-  virtual void write_rest(std::span<const Report> reports,
-                          std::span<const std::string> summaries) const = 0;
+  virtual void write_rest(const Tables& tables, std::span<const std::string> summaries) const = 0;
 
   // Ends the draft. False, and nothing is shown, unless so many writers have contributed to it.
   virtual bool publish(int writers) const = 0;
 };
 
 std::uint64_t new_draft_number();  // at random
+
+enum class Stage { kSoFar, kFinal };
 
 // Where a forecast leaves the model. Failures throw InputError.
 class Results {
@@ -122,13 +138,19 @@ class Results {
                                        std::span<const BlockSizes> sizes) const = 0;
 };
 
-// Writes and publishes all blocks from this process, and asks for each one's body once.
-void write_alone(const Results& results, std::span<const Report> reports,
-                 std::span<const BlockSizes> sizes, std::span<const std::string> summaries,
-                 const std::function<std::string(Index block)>& body);
+// Where a forecast shows how far it has come. Failures throw InputError.
+class Bulletins {
+ public:
+  virtual ~Bulletins() = default;
 
-// The same, from the cells of the whole grid.
-void write_alone(const Results& results, std::span<const Report> reports,
-                 const Plane<const FinalCell>& cells);
+  virtual void clear() = 0;  // what an earlier run has left
+  virtual void show(const Tables& tables) = 0;
+  virtual const Results& results() const = 0;  // as if the forecast had ended now
+};
+
+// Writes and publishes the cells of the whole grid from this process.
+void write_alone(const Results& results, const Tables& tables, const Plane<const FinalCell>& cells);
+
+[[noreturn]] void refuse_removed_draft();
 
 }  // namespace flood

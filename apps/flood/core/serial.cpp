@@ -6,6 +6,7 @@
 #include "core/digest.hpp"
 #include "core/ledger.hpp"
 #include "core/reference.hpp"
+#include "core/updates.hpp"
 
 namespace flood {
 namespace {
@@ -13,91 +14,96 @@ namespace {
 // All that a run hands to Results.
 class Record {
  public:
-  explicit Record(const Problem& problem)
-      : problem_(problem),
-        accounts_(report_count(problem)),
-        cells_(problem.grid().size()),
-        speeds_(problem.hazard != Hazard::kNone ? cells_.size() : 0),
-        hazards_(speeds_.size()) {}
+  Record(const Problem& problem, Reference& model)
+      : problem_(&problem), grid_(problem.grid()), planes_(4 * grid_.size()) {
+    read_earlier_peaks(problem, peaks(), hazard_peaks());
+    after(start_of(problem), {}, model);
+  }
 
   void after(const Tick& tick, const Volumes& moved, Reference& model) {
     const Water water = model.water();
-    const Plane<FinalCell> cells{cells_.data(), problem_.grid()};
-    for (Index row = 0; row < problem_.rows; ++row) {
-      for (Index column = 0; column < problem_.columns; ++column) {
-        FinalCell& cell = *cells.at(row, column);
-        cell.depth = *water.depth.at(row, column);
-        if (cell.greatest_depth < problem_.dry_depth)
-          cell.arrival_time = static_cast<float>(tick.end());
-        cell.greatest_depth = std::max(cell.greatest_depth, cell.depth);
-      }
-    }
-    const Window grid = problem_.grid();
-    if (problem_.hazard != Hazard::kNone) {
-      record_hazards(problem_, model.water_before(),
-                     {{speeds_.data(), grid}, {hazards_.data(), grid}}, grid);
-    }
-    accounts_[tick.report].moved += moved;
+    for_each_cell(grid_, [&, peaks = peaks()](Index row, Index column) {
+      float& greatest = *peaks.greatest_depth.at(row, column);
+      if (greatest < problem_->dry_depth)
+        *peaks.arrival_time.at(row, column) = static_cast<float>(tick.end());
+      greatest = std::max(greatest, *water.depth.at(row, column));
+    });
+    if (problem_->hazard != Hazard::kNone)
+      record_hazards(*problem_, model.water_before(), hazard_peaks(), grid_);
+    ledger_.add_moved(tick.report, moved);
     if (!tick.ends_report) return;
-    accounts_[tick.report].stored = stored_volume(water, grid);
-    std::ranges::copy(read_gauges(problem_, model.ground(), water, grid, tick.report),
-                      std::back_inserter(entries_));
-    std::ranges::copy(read_lines(problem_, water, grid, tick.report),
-                      std::back_inserter(line_entries_));
+    // A longer duration may have moved the report.
+    readings_.resize(tick.report);
+    readings_.emplace_back().add_readings(tick.report, *problem_, model.ground(), water, grid_);
   }
 
-  void write(const Results& results) {
-    const Window grid = problem_.grid();
-    std::vector<float> bed(grid.size());
-    read_bed(problem_, {bed.data(), grid});
-    for (std::size_t cell = 0; cell < bed.size(); ++cell) cells_[cell].bed = bed[cell];
-    for (std::size_t cell = 0; cell < speeds_.size(); ++cell) {
-      cells_[cell].greatest_speed = speeds_[cell];
-      cells_[cell].greatest_hazard = hazards_[cell];
-    }
-    write_alone(results, make_reports(problem_, accounts_, entries_, line_entries_),
-                {cells_.data(), grid});
+  void write(const Results& results, Reference& model, const Clock& clock,
+             const std::vector<FeedRow>& forcing) {
+    for (const Ledger& readings : readings_) ledger_.add(readings);
+    std::vector<FinalCell> cells(grid_.size());
+    fill_cells(model.ground(), model.water(), peaks(), hazard_peaks(), {cells.data(), grid_});
+    const auto reports = make_reports(*problem_, ledger_.entries(), clock.next_report());
+    write_alone(results, {clock.time(), reports, forcing}, {cells.data(), grid_});
   }
 
  private:
-  const Problem& problem_;
-  std::vector<Account> accounts_;
-  std::vector<GaugeEntry> entries_;
-  std::vector<LineEntry> line_entries_;
-  std::vector<FinalCell> cells_;
-  std::vector<float> speeds_;
-  std::vector<float> hazards_;
+  Plane<float> plane(std::size_t number) { return {&planes_[number * grid_.size()], grid_}; }
+  Peaks peaks() { return {plane(0), plane(1)}; }
+  HazardPeaks hazard_peaks() { return {plane(2), plane(3)}; }
+
+  const Problem* problem_;
+  Window grid_;
+  std::vector<float> planes_;
+  Ledger ledger_;
+  std::vector<Ledger> readings_;  // by report
 };
+
+// Returns whether the problem has changed.
+bool take_news(Updates& updates, double now) {
+  const Updates::News news = updates.look(now);
+  tell(news.refusals);
+  std::vector<FeedRow> rows = updates.taken();
+  if (!rows.empty()) tell(updates.describe(news.rows));
+  std::ranges::copy(news.rows, std::back_inserter(rows));
+  return updates.catch_up(rows);
+}
 
 }  // namespace
 
-Summary run_serial(const Problem& problem, Results* results) {
-  check_rain_grids(problem, problem.grid());
-  Reference model(problem);
-  std::optional<Record> record;
-  if (results) record.emplace(problem).after(kStart, {}, model);
-
+Summary run_serial(const Problem& given, Results* results) {
+  Updates updates(given);
+  take_news(updates, given.start_time);
+  const Problem& problem = updates.problem();
   const Window grid = problem.grid();
-  Clock clock(problem, survey(model.water(), grid, problem.dry_depth));
-  const WaterBuffer at_start(grid);
+  check_rain_grids(problem, grid);
+  std::optional<Reference> model(problem);
+  std::optional<Record> record;
+  if (results) record.emplace(problem, *model);
+
+  Clock clock(problem, {.deepest = survey(model->water(), grid, problem.dry_depth).deepest});
+  const WaterBuffer kept(grid);
   while (!clock.finished(problem)) {
-    copy(model.water(), at_start.water(), grid);
-    const std::optional<Record> record_at_start = record;
-    float deepest = 0;
-    while (!clock.finished(problem) && !clock.awaits_review()) {
+    copy(model->water(), kept.water(), grid);
+    const std::optional<Record> kept_record = record;
+    Survey found;
+    do {
       const Tick tick = clock.next(problem);
-      const Model::Outcome outcome = model.step(tick);
-      deepest = std::max(deepest, outcome.deepest);
-      if (record) record->after(tick, outcome.moved, model);
+      const Model::Outcome outcome = model->step(tick);
+      found.deepest = std::max(found.deepest, outcome.deepest);
+      if (record) record->after(tick, outcome.moved, *model);
+    } while (!clock.ends_period());
+    if (clock.awaits_review() &&
+        !clock.review(problem, found | survey(model->water(), grid, problem.dry_depth))) {
+      copy(kept.water(), model->water(), grid);
+      record = kept_record;
+    } else if (take_news(updates, clock.time())) {
+      clock.follow(problem);
+      copy(model->water(), kept.water(), grid);
+      copy(kept.water(), model.emplace(problem).water(), grid);
     }
-    if (problem.time_step) break;
-    const Survey end = survey(model.water(), grid, problem.dry_depth);
-    if (clock.review(problem, {std::max(deepest, end.deepest), end.fastest})) continue;
-    copy(at_start.water(), model.water(), grid);
-    if (record) record.emplace(*record_at_start);
   }
-  if (record) record->write(*results);
-  return {clock.steps(), clock.steps_taken_back(), digest(model.water(), problem.grid())};
+  if (record) record->write(*results, *model, clock, updates.taken());
+  return {clock.steps(), clock.steps_taken_back(), digest(model->water(), grid)};
 }
 
 }  // namespace flood

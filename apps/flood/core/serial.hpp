@@ -14,6 +14,6 @@ struct Summary {
 };
 
 // Runs a whole forecast with the plain Reference. `results` may be null.
-Summary run_serial(const Problem& problem, Results* results);
+Summary run_serial(const Problem& given, Results* results);
 
 }  // namespace flood

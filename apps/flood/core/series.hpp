@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 namespace flood {
@@ -12,6 +13,7 @@ struct Series {
   std::vector<double> times;  // at least one, and strictly rising
   std::vector<double> values;
   Between between = Between::kLinear;
+  std::optional<std::size_t> feed;  // of its problem, if a run may take newer rows from one
 
   static Series constant(double value) { return {{0}, {value}}; }
 

@@ -36,4 +36,11 @@ struct Volumes {
   }
 };
 
+// The water balance since time 0.
+struct Totals {
+  Volume initial = 0;
+  Volume stored = 0;
+  Volumes moved;
+};
+
 }  // namespace flood

@@ -11,14 +11,16 @@ namespace flood {
 // All of input/ and output/. They need GDAL, which takes longer to load than a worker takes to
 // recover, so they live in a module that a synthetic run without results never opens.
 struct Gis {
-  Scenario (*read_scenario)(const std::filesystem::path& file);
+  Scenario (*read_scenario)(const std::filesystem::path& file, const std::filesystem::path& record);
 
   // Call it before the forecast, so that a folder which cannot be written fails at once.
   void (*prepare_folder)(const std::filesystem::path& folder);
 
   // The scenario must outlive the results.
   std::unique_ptr<Results> (*open_result_files)(const Scenario& scenario,
-                                                const std::filesystem::path& folder);
+                                                const std::filesystem::path& folder, Stage stage);
+  std::unique_ptr<Bulletins> (*open_bulletins)(const Scenario& scenario,
+                                               const std::filesystem::path& folder);
 
   StoreFiles (*describe_frames)(const Scenario& scenario, Index frame, double time,
                                 const std::string& zarray);

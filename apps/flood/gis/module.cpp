@@ -1,7 +1,9 @@
 #include "gis/gis.hpp"
+#include "output/bulletins.hpp"
 #include "output/result_files.hpp"
 #include "output/staging.hpp"
 #include "output/zarr_store.hpp"
 
 extern "C" const flood::Gis flood_gis{flood::read_scenario, flood::prepare_folder,
-                                      flood::open_result_files, flood::describe_frames};
+                                      flood::open_result_files, flood::open_bulletins,
+                                      flood::describe_frames};

@@ -65,6 +65,11 @@ const date::time_zone& find_zone(const std::string& name, const std::string& pla
 
 }  // namespace
 
+std::string in_utc(Instant instant) {
+  const auto whole = std::chrono::floor<std::chrono::seconds>(instant);
+  return whole == instant ? date::format("%FT%TZ", whole) : date::format("%FT%TZ", instant);
+}
+
 bool looks_like_date(std::string_view text) {
   static const std::regex date(
       R"(\d{1,4}([-/.]|(?= [A-Za-z]) )(\d\d?|[A-Za-z]{3})\1\d{1,4}(\D.*)?)");

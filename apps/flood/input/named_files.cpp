@@ -57,19 +57,27 @@ RasterFile raster_file(const Section& section, std::string_view key, Raster::Hol
   return file;
 }
 
-SeriesFile series_file(const Section& section, const Quantity& quantity, const Section& scenario) {
-  SeriesFile file{.time_zone = text_or(scenario, "time_zone")};
-  if (scenario.has("start")) {
-    file.start =
-        DateReader(file.time_zone, "").read(scenario.date("start"), "", scenario.place("start"));
-  }
+std::optional<Instant> start_of(const Section& scenario) {
+  if (!scenario.has("start")) return std::nullopt;
+  return DateReader(text_or(scenario, "time_zone"), "")
+      .read(scenario.date("start"), "", scenario.place("start"));
+}
+
+SeriesFile series_file(const Section& section, const Quantity& quantity, const Section& scenario,
+                       bool may_be_gone) {
+  SeriesFile file{.start = start_of(scenario), .time_zone = text_or(scenario, "time_zone")};
+  const auto locate = [&](const Section& in, std::string_view key) {
+    file.as_written = in.text(key);
+    file.path = may_be_gone || file.is_live ? in.location(key) : in.path(key);
+  };
   if (!section.has_table(quantity.key)) {
-    file.path = section.path(quantity.key);
+    locate(section, quantity.key);
     return file;
   }
   const Section stated = section.table(
-      quantity.key, {"file", "column", "unit", "time_unit", "time_zone", "date_format"});
-  file.path = stated.path("file");
+      quantity.key, {"file", "column", "unit", "time_unit", "time_zone", "date_format", "live"});
+  file.is_live = stated.has("live") && stated.flag("live");
+  locate(stated, "file");
   file.unit = unit(stated, "unit", quantity.measure);
   file.time_unit = unit(stated, "time_unit", kTimes);
   file.time_zone = text_or(stated, "time_zone", file.time_zone);

@@ -11,7 +11,12 @@ namespace flood {
 
 RasterFile raster_file(const Section& section, std::string_view key, Raster::Holds holds);
 
-// `scenario` has the start of the run, and the time zone of all that state none.
-SeriesFile series_file(const Section& section, const Quantity& quantity, const Section& scenario);
+// The date of time 0, if the scenario has one.
+std::optional<Instant> start_of(const Section& scenario);
+
+// `scenario` has the start of the run, and the time zone of all that state none. A file that is
+// live, or that `may_be_gone`, need not exist.
+SeriesFile series_file(const Section& section, const Quantity& quantity, const Section& scenario,
+                       bool may_be_gone);
 
 }  // namespace flood

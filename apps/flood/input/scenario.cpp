@@ -5,10 +5,11 @@
 #include <set>
 #include <sstream>
 
+#include "input/feed_reader.hpp"
 #include "input/named_files.hpp"
 #include "input/places.hpp"
 #include "input/refuse.hpp"
-#include "input/series_file.hpp"
+#include "input/state_file.hpp"
 #include "input/text.hpp"
 
 namespace flood {
@@ -17,9 +18,6 @@ namespace {
 // All reports are kept until the end of the run.
 constexpr double kMostReports = 1e6;
 constexpr double kMostFrames = 10'000;
-
-// In mm/h. The heaviest rain in m/s is less.
-constexpr double kLightestRain = 0.01;
 
 toml::table parse(const std::filesystem::path& file) {
   polder::declare_input(file);
@@ -38,22 +36,30 @@ class Reader {
  public:
   Reader(const toml::table& table, const std::filesystem::path& file)
       : top_(table, file, "a scenario",
-             {"terrain", "manning", "initial_level", "initial_depth", "duration", "start",
-              "time_zone", "time_step", "dry_depth", "gauge_every", "frame_every", "inflow",
-              "level", "outflow", "rain", "gauge", "line", "infiltration", "hazard"}),
+             {"terrain",     "manning",     "initial_level", "initial_depth", "initial_state",
+              "duration",    "start",       "time_zone",     "time_step",     "dry_depth",
+              "gauge_every", "frame_every", "inflow",        "level",         "outflow",
+              "rain",        "gauge",       "line",          "infiltration",  "hazard"}),
         terrain_(raster(top_, "terrain", Raster::Holds::kHeights)) {
-    // As parsed, so that comments and layout do not count.
-    fingerprint_.add((std::ostringstream() << table).str());
+    // As parsed, so that comments and layout do not count. The duration is a feed.
+    toml::table fixed = table;
+    fixed.erase("duration");
+    fingerprint_.add((std::ostringstream() << fixed).str());
   }
 
-  Scenario read(std::string title) {
-    read_times();
+  Scenario read(std::string title, const std::filesystem::path& record) {
+    scenario_ = {
+        .title = std::move(title), .placement = terrain_.placement(), .datum = terrain_.datum()};
+    if (const std::optional<Instant> start = start_of(top_)) scenario_.start = in_utc(*start);
     read_ground();
     if (top_.has("infiltration")) read_infiltration();
     if (top_.has("hazard")) problem_.hazard = hazard();
+    if (top_.has("initial_state")) read_initial_state(top_, terrain_, scenario_);
+    read_times();
+    feeds_.emplace(top_, problem_, terrain_.datum(), record);
     for (const auto& section : top_.sections("inflow", {"x", "y", "radius", "box", "discharge"})) {
       problem_.inflows.push_back(
-          {area_cells(section, terrain_), amount(section, "discharge", kDischarge)});
+          {area_cells(section, terrain_), feeds_->series(section, kDischarge)});
     }
     for (const auto& section : top_.sections("level", {"edge", "mask", "level"})) {
       problem_.levels.push_back(level(section));
@@ -72,12 +78,18 @@ class Reader {
       problem_.lines.back().name = claim_name(section, "line");
     }
     problem_.fingerprint = fingerprint_.value();
-    return {std::move(problem_), std::move(title), terrain_.placement(), terrain_.datum()};
+    return std::move(scenario_);
   }
 
  private:
   void read_times() {
     problem_.duration = top_.positive("duration");
+    if (problem_.duration <= problem_.start_time) {
+      refuse(top_.place("duration"),
+             "duration counts from the start of the first run, and initial_state is already at "
+             "{:.12g} s. To run for another {:.12g} s, write duration = {:.12g}.",
+             problem_.start_time, problem_.duration, problem_.start_time + problem_.duration);
+    }
     if (top_.has("time_step")) problem_.time_step = top_.positive("time_step");
     problem_.gauge_every = interval("gauge_every", kMostReports, "reports");
     problem_.frame_every = interval("frame_every", kMostFrames, "frames");
@@ -87,9 +99,10 @@ class Reader {
   double interval(const char* key, double most, std::string_view things) const {
     if (!top_.has(key)) return 0;
     const double seconds = top_.positive(key);
-    if (problem_.duration / seconds > most) {
-      refuse(top_.place(key), "{} must be at least {} s, for at most {} {}", key,
-             problem_.duration / most, most, things);
+    const double length = problem_.duration - problem_.start_time;
+    if (length / seconds > most) {
+      refuse(top_.place(key), "{} must be at least {} s, for at most {} {}", key, length / most,
+             most, things);
     }
     return seconds;
   }
@@ -108,9 +121,11 @@ class Reader {
       refuse(top_.place("manning"), "manning is Manning's n, such as 0.04, not its inverse");
     }
     top_.require_at_most_one("initial_level", "initial_depth");
+    top_.require_at_most_one("initial_level", "initial_state");
+    top_.require_at_most_one("initial_depth", "initial_state");
     if (top_.has("initial_level")) {
-      problem_.initial_level =
-          static_cast<float>(above_datum(top_.number("initial_level"), top_, "initial_level"));
+      check_level(top_.number("initial_level"), top_.place("initial_level"));
+      problem_.initial_level = static_cast<float>(top_.number("initial_level") - terrain_.datum());
     }
     if (top_.has("initial_depth")) {
       problem_.initial_depth =
@@ -145,8 +160,7 @@ class Reader {
 
   Level level(const Section& section) {
     section.require_at_most_one("edge", "mask");
-    Level level{.points = {{series(section, "level", kLevel)}}};
-    for (double& value : level.points[0].level.values) value = above_datum(value, section, "level");
+    Level level{.points = {{feeds_->series(section, kLevel)}}};
     if (section.has("mask")) {
       level.mask = terrain_.mask(raster(section, "mask", Raster::Holds::kNumbers));
     } else {
@@ -156,18 +170,8 @@ class Reader {
   }
 
   Rain rain(const Section& section) {
-    Rain rain{section.has("box") ? box_cells(section, terrain_) : terrain_.grid(),
-              amount(section, "rate", kRainRate)};
-    const double peak = std::ranges::max(rain.rate.values);
-    if (peak > 0 && (peak < kLightestRain || peak > kHeaviestRain)) {
-      refuse(
-          section.place("rate"),
-          "rain that peaks at {} mm/h looks like another unit. Give it in mm/h, with a peak from "
-          "{} to {}.",
-          peak, kLightestRain, kHeaviestRain);
-    }
-    for (double& value : rain.rate.values) value /= kRateInMetresPerSecond;
-    return rain;
+    return {section.has("box") ? box_cells(section, terrain_) : terrain_.grid(),
+            feeds_->series(section, kRainRate)};
   }
 
   Gauge gauge(const Section& section) {
@@ -193,12 +197,6 @@ class Reader {
     return edge;
   }
 
-  double above_datum(double level, const Section& section, std::string_view key) const {
-    if (!is_height(level) || level == -999)
-      refuse(section.place(key), "{} is not a water level in metres", level);
-    return level - terrain_.datum();
-  }
-
   std::shared_ptr<const Raster> raster(const Section& section, std::string_view key,
                                        Raster::Holds holds) {
     auto raster = std::make_shared<const Raster>(raster_file(section, key, holds), holds);
@@ -206,39 +204,24 @@ class Reader {
     return raster;
   }
 
-  Series series(const Section& section, std::string_view key, const Quantity& quantity) {
-    if (!section.names_file(key)) return Series::constant(section.number(key));
-    const SeriesFile file = series_file(section, quantity, top_);
-    polder::declare_input(file.path);
-    Series series = read_series(file, quantity, problem_.duration);
-    fingerprint_.add(series.times);
-    fingerprint_.add(series.values);
-    return series;
-  }
-
-  // A series of water that enters.
-  Series amount(const Section& section, std::string_view key, const Quantity& quantity) {
-    Series amount = series(section, key, quantity);
-    if (amount.values[0] < 0) refuse(section.place(key), "a {} cannot be negative", quantity.name);
-    return amount;
-  }
-
   Fingerprint fingerprint_;
   Section top_;
   Terrain terrain_;
-  Problem problem_;
+  Scenario scenario_;
+  Problem& problem_ = scenario_.problem;
+  std::optional<FeedReader> feeds_;
   std::set<Edge> open_edges_;
   std::set<std::pair<std::string, std::string>> names_;
 };
 
 }  // namespace
 
-Scenario read_scenario(const std::filesystem::path& file) {
+Scenario read_scenario(const std::filesystem::path& file, const std::filesystem::path& record) {
   const toml::table table = parse(file);
   const std::filesystem::path full = std::filesystem::absolute(file).lexically_normal();
   // A file with the customary name takes its title from its folder.
   const auto title = full.stem() == "scenario" ? full.parent_path().filename() : full.stem();
-  return Reader(table, file).read(title);
+  return Reader(table, file).read(title, record);
 }
 
 }  // namespace flood

@@ -28,7 +28,9 @@ struct Scenario {
   Problem problem;
   std::string title;
   Placement placement;
-  double datum = 0;  // the real height of the problem's level 0
+  double datum = 0;                     // the real height of the problem's level 0
+  std::string start;                    // the date of time 0 in UTC, if it has one
+  std::filesystem::path initial_state;  // empty if it has none
 
   // For a problem that lies nowhere: its south-west corner is the origin.
   static Scenario unplaced(Problem problem, std::string title) {
@@ -39,7 +41,7 @@ struct Scenario {
 };
 
 // Reads a scenario file. Rasters stay open and are read by window, so their values are checked only
-// then. Both throw InputError.
-Scenario read_scenario(const std::filesystem::path& file);
+// then. Both throw InputError. `record` is empty, or the forcing.csv of a run to repeat.
+Scenario read_scenario(const std::filesystem::path& file, const std::filesystem::path& record);
 
 }  // namespace flood

@@ -72,8 +72,17 @@ std::string Section::text(std::string_view key) const {
   return value;
 }
 
+bool Section::flag(std::string_view key) const {
+  if (!get(key).is_boolean()) refuse(place(key), "{} must be true or false, with no quotes", key);
+  return get(key).value_or(false);
+}
+
+std::string Section::location(std::string_view key) const {
+  return file_.parent_path() / text(key);
+}
+
 std::string Section::path(std::string_view key) const {
-  const std::filesystem::path path = file_.parent_path() / text(key);
+  const std::filesystem::path path = location(key);
   std::error_code error;
   if (!std::filesystem::exists(path, error)) {
     refuse(place(key), "{} names the file {}, which {}. Paths are relative to the scenario file.",

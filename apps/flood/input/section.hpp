@@ -31,8 +31,10 @@ class Section {
   std::vector<double> numbers(std::string_view key) const;                // a list, or one
   std::vector<std::array<double, 2>> points(std::string_view key) const;  // a list of [x, y]
   std::string text(std::string_view key) const;
-  std::string path(std::string_view key) const;  // of something that exists
-  std::string date(std::string_view key) const;  // as text, whether it has quotes or not
+  bool flag(std::string_view key) const;
+  std::string location(std::string_view key) const;  // a path
+  std::string path(std::string_view key) const;      // of something that exists
+  std::string date(std::string_view key) const;      // as text, whether it has quotes or not
   Section table(std::string_view key, Keys known) const;
   std::vector<Section> sections(std::string_view key, Keys known) const;
 

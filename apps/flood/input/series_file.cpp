@@ -33,7 +33,7 @@ class SeriesReader {
     column_ = choose_column();
   }
 
-  Series read(double duration) const {
+  Series read(double from, double duration) const {
     Series series{.between = quantity_.between};
     DateReader dates(file_.time_zone, file_.date_format);
     for (const Row& row : rows_) {
@@ -54,7 +54,7 @@ class SeriesReader {
       if (seconds.value_or(1) != 1) time = std::round(time * *seconds * 1e6) / 1e6;
     }
     check_rows(series);
-    check_span(series, duration, seconds.has_value());
+    check_span(series, from, duration, seconds.has_value());
     return series;
   }
 
@@ -234,13 +234,13 @@ class SeriesReader {
     }
   }
 
-  void check_span(const Series& series, double duration, bool knows_time_unit) const {
-    if (series.times.front() > 0) {
+  void check_span(const Series& series, double from, double duration, bool knows_time_unit) const {
+    if (series.times.front() > from) {
       refuse(rows_.front().place,
              "the series starts at {} s, after the start of the run. This is its first row with a "
              "time and a number: mend the line above, which may have a unit or a thousands "
-             "separator, or add a row for time 0.{}",
-             series.times.front(),
+             "separator, or add a row for time {:.12g}.{}",
+             series.times.front(), from,
              file_.start && !table_.dated
                  ? " A spreadsheet must save its dates as text, not as numbers."
                  : "");
@@ -271,8 +271,8 @@ class SeriesReader {
 
 }  // namespace
 
-Series read_series(const SeriesFile& file, const Quantity& quantity, double duration) {
-  return SeriesReader(file, quantity).read(duration);
+Series read_series(const SeriesFile& file, const Quantity& quantity, double duration, double from) {
+  return SeriesReader(file, quantity).read(from, duration);
 }
 
 }  // namespace flood

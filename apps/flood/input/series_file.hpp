@@ -31,10 +31,13 @@ struct SeriesFile {
   std::optional<Instant> start;
   std::string time_zone;
   std::string date_format;
+  std::string as_written;  // the path, relative to the scenario
+  bool is_live = false;
 };
 
-// Reads a series in seconds and in its measure's unit. The rows must cover the time from 0 to
+// Reads a series in seconds and in its measure's unit. The rows must cover the time from `from` to
 // `duration`. Throws InputError rather than guess.
-Series read_series(const SeriesFile& file, const Quantity& quantity, double duration);
+Series read_series(const SeriesFile& file, const Quantity& quantity, double duration,
+                   double from = 0);
 
 }  // namespace flood

@@ -209,6 +209,14 @@ Field Terrain::infiltration(std::shared_ptr<const Raster> raster) const {
   });
 }
 
+Field Terrain::state(std::shared_ptr<const Raster> raster, bool is_signed) const {
+  return field(std::move(raster), [is_signed](const Sample& cell) {
+    if (std::isnan(cell.value)) return 0.0;
+    if (std::isfinite(cell.value) && (is_signed || cell.value >= 0)) return cell.value;
+    cell.reject(fmt::format("is no {}", cell.raster.file().variable));
+  });
+}
+
 Field Terrain::mask(std::shared_ptr<const Raster> raster) const {
   Field mask = field(raster, [](const Sample& cell) {
     if (cell.value < 0)

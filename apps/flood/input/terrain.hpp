@@ -20,7 +20,8 @@ class Terrain {
   Field bed() const;
   Field manning(std::shared_ptr<const Raster> raster) const;
   Field initial_depth(std::shared_ptr<const Raster> raster) const;
-  Field infiltration(std::shared_ptr<const Raster> raster) const;  // in m/s
+  Field infiltration(std::shared_ptr<const Raster> raster) const;           // in m/s
+  Field state(std::shared_ptr<const Raster> raster, bool is_signed) const;  // one of its layers
   Field mask(std::shared_ptr<const Raster> raster) const;
 
   // Whether each cell of the window is ground rather than NODATA.

@@ -53,10 +53,11 @@ TimeUnit time_unit(double duration) {
 
 class Page {
  public:
-  Page(const Scenario& scenario, std::span<const Report> reports)
+  Page(const Scenario& scenario, const Tables& tables)
       : scenario_(scenario),
         problem_(scenario.problem),
-        reports_(reports),
+        reports_(tables.reports),
+        end_time_(tables.time),
         cell_pixels_(std::min(kLongestMap / columns(), kTallestMap / rows())),
         content_width_(std::max(std::ceil(columns() * cell_pixels_), kNarrowestContent)),
         map_{std::floor(kMargin + (content_width_ - columns() * cell_pixels_) / 2), kHeadHeight,
@@ -87,16 +88,17 @@ class Page {
   void draw_heading(const Overview& overview) {
     const double area =
         static_cast<double>(overview.flooded_cells()) * problem_.cell_size * problem_.cell_size;
-    const TimeUnit unit = time_unit(problem_.duration);
+    const TimeUnit unit = time_unit(end_time_);
     canvas_.text({kMargin, 54}, scenario_.title, {.size = 28, .colour = kInk, .bold = true});
-    canvas_.text({kMargin, 86},
-                 fmt::format("Greatest depth in {:.3g} {}  ·  {} under water  ·  {} × {} cells of "
-                             "{:.3g} m",
-                             problem_.duration / unit.seconds, unit.name,
-                             area >= 1e5 ? fmt::format("{:.2f} km²", area / 1e6)
-                                         : fmt::format("{:.0f} m²", area),
-                             problem_.columns, problem_.rows, problem_.cell_size),
-                 {.size = 17});
+    canvas_.text(
+        {kMargin, 86},
+        fmt::format(
+            "Greatest depth up to {:.3g} {}  ·  {} under water  ·  {} × {} cells of "
+            "{:.3g} m",
+            end_time_ / unit.seconds, unit.name,
+            area >= 1e5 ? fmt::format("{:.2f} km²", area / 1e6) : fmt::format("{:.0f} m²", area),
+            problem_.columns, problem_.rows, problem_.cell_size),
+        {.size = 17});
   }
 
   void draw_coordinates() {
@@ -163,7 +165,8 @@ class Page {
       }
     }
     const auto at = [&](double time, double depth) {
-      return Point{chart_.left + chart_.width * time / problem_.duration,
+      const double share = (time - problem_.start_time) / (end_time_ - problem_.start_time);
+      return Point{chart_.left + chart_.width * share,
                    chart_.bottom() - chart_.height * depth / deepest};
     };
 
@@ -174,9 +177,10 @@ class Page {
       canvas_.fill({chart_.left, y, chart_.width, 1}, kPaper.towards(kFaintInk, 0.22));
       canvas_.text({chart_.left - 10, y + 5}, label(depth), {.anchor = 1});
     }
-    const TimeUnit unit = time_unit(problem_.duration);
-    const double end = problem_.duration / unit.seconds;
-    for (const double time : ticks(0, end, end / 9)) {
+    const TimeUnit unit = time_unit(end_time_);
+    const double start = problem_.start_time / unit.seconds;
+    const double end = end_time_ / unit.seconds;
+    for (const double time : ticks(start, end, (end - start) / 9)) {
       canvas_.text({at(time * unit.seconds, 0).x, chart_.bottom() + 24},
                    fmt::format("{} {}", label(time), unit.name), {.anchor = 0.5});
     }
@@ -195,6 +199,7 @@ class Page {
   const Scenario& scenario_;
   const Problem& problem_;
   std::span<const Report> reports_;
+  double end_time_;
   double cell_pixels_;
   double content_width_;
   Frame map_;
@@ -204,9 +209,8 @@ class Page {
 
 }  // namespace
 
-std::string draw_map(const Scenario& scenario, const Overview& overview,
-                     std::span<const Report> reports) {
-  return Page(scenario, reports).draw(overview);
+std::string draw_map(const Scenario& scenario, const Overview& overview, const Tables& tables) {
+  return Page(scenario, tables).draw(overview);
 }
 
 }  // namespace flood

@@ -9,7 +9,6 @@
 namespace flood {
 
 // A PNG of the greatest depth over shaded ground, with a chart of the first gauges.
-std::string draw_map(const Scenario& scenario, const Overview& overview,
-                     std::span<const Report> reports);
+std::string draw_map(const Scenario& scenario, const Overview& overview, const Tables& tables);
 
 }  // namespace flood

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstring>
 
+#include "input/state_file.hpp"
 #include "output/geotiff.hpp"
 #include "output/map.hpp"
 #include "output/overview.hpp"
@@ -10,8 +11,9 @@
 #include "output/tables.hpp"
 #include "output/zarr_store.hpp"
 
-// A block's body has two parts for each layer: its Zarr chunk, and then its TIFF tiles. Its summary
-// has the sizes of those tiles, and then its part of the overview.
+// A block's body has two parts for each layer: its Zarr chunk, and then its TIFF tiles. The state
+// has the same chunks, and those of its flows, which come last. The summary has the sizes of those
+// tiles, and then its part of the overview.
 
 namespace flood {
 namespace {
@@ -29,6 +31,23 @@ std::vector<Layer> layers_of(const Problem& problem) {
   layers.push_back({"greatest_hazard",
                     is_rating ? "Greatest hazard rating" : "Greatest depth times speed",
                     is_rating ? "1" : "m2/s", &FinalCell::greatest_hazard});
+  return layers;
+}
+
+constexpr std::array kFlows{
+    Layer{"east_flow", "Flow through a cell's east face", "m2/s", &FinalCell::east},
+    Layer{"south_flow", "Flow through a cell's south face", "m2/s", &FinalCell::south}};
+
+// A made-up forecast has no scenario that could go on from its state.
+bool has_state(const Problem& problem, Stage stage) {
+  return stage == Stage::kFinal && !problem.feeds.empty();
+}
+
+std::vector<Layer> state_layers_of(const Problem& problem, Stage stage) {
+  if (!has_state(problem, stage)) return {};
+  std::vector<Layer> layers = layers_of(problem);
+  layers.front().name = "depth";
+  layers.insert(layers.end(), kFlows.begin(), kFlows.end());
   return layers;
 }
 
@@ -66,10 +85,12 @@ void copy_layer(const Plane<const FinalCell>& cells, float FinalCell::*member, f
 
 class DraftFiles final : public Draft {
  public:
-  DraftFiles(const Scenario& scenario, Staging staging, std::span<const BlockSizes> sizes)
+  DraftFiles(const Scenario& scenario, Stage stage, Staging staging,
+             std::span<const BlockSizes> sizes)
       : scenario_(scenario),
         blocks_(scenario.problem.grid()),
         layers_(layers_of(scenario.problem)),
+        state_layers_(state_layers_of(scenario.problem, stage)),
         staging_(std::move(staging)),
         sizes_(sizes.begin(), sizes.end()),
         offsets_(layers_.size()) {
@@ -85,8 +106,12 @@ class DraftFiles final : public Draft {
   // Writers make no folders, so none can bring back a draft that has been published.
   void begin() const override {
     staging_.create([&](const fs::path& folder) {
-      for (const char* axis : {"x", "y"}) prepare_folder(folder / kStore / axis);
-      for (const Layer& layer : layers_) prepare_folder(folder / kStore / layer.name);
+      for (const auto& [store, layers] :
+           {std::pair(kStore, &layers_), {kStateStore, &state_layers_}}) {
+        if (layers->empty()) continue;
+        for (const char* axis : {"x", "y"}) prepare_folder(folder / store / axis);
+        for (const Layer& layer : *layers) prepare_folder(folder / store / layer.name);
+      }
     });
   }
 
@@ -106,23 +131,32 @@ class DraftFiles final : public Draft {
       body.remove_prefix(bytes.size());
       return bytes;
     };
+    const auto write_chunk = [&](const char* store, const Layer& layer, std::string_view bytes) {
+      write_file(staging_.path() / store / chunk_name(layer, blocks_.window(block), blocks_.side()),
+                 bytes);
+    };
     for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
-      const std::string chunk = chunk_name(layers_[layer], blocks_.window(block), blocks_.side());
-      write_file(staging_.path() / kStore / chunk, take(2 * layer));
+      const std::string_view chunk = take(2 * layer);
+      write_chunk(kStore, layers_[layer], chunk);
+      if (!state_layers_.empty()) write_chunk(kStateStore, state_layers_[layer], chunk);
       write_file(tiff_path(layer), take(2 * layer + 1), offsets_[layer][block]);
+    }
+    for (std::size_t flow = layers_.size(); flow < state_layers_.size(); ++flow) {
+      write_chunk(kStateStore, state_layers_[flow], take(layers_.size() + flow));
     }
   }
 
-  void write_rest(std::span<const Report> reports,
-                  std::span<const std::string> summaries) const override {
+  void write_rest(const Tables& tables, std::span<const std::string> summaries) const override {
     const fs::path& folder = staging_.path();
-    write_file(folder / "gauges.csv", gauge_table(scenario_, reports));
-    write_file(folder / "balance.csv", balance_table(scenario_.problem, reports));
-    if (!scenario_.problem.lines.empty()) {
-      write_file(folder / "discharges.csv", discharge_table(scenario_.problem, reports));
-    }
-    for (const auto& [name, bytes] : describe_results(scenario_, layers_, blocks_.side())) {
-      write_file(folder / kStore / name, bytes);
+    const auto write_all = [](const fs::path& into, const StoreFiles& files) {
+      for (const auto& [name, bytes] : files) write_file(into / name, bytes);
+    };
+    write_all(folder, table_files(scenario_, tables));
+    write_all(folder / kStore, describe_results(scenario_, layers_, blocks_.side()));
+    if (!state_layers_.empty()) {
+      write_all(folder / kStateStore,
+                describe_results(scenario_, state_layers_, blocks_.side(),
+                                 describe_state(scenario_, tables.reports.back())));
     }
     std::vector<std::string_view> unread(summaries.begin(), summaries.end());
     for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
@@ -132,7 +166,7 @@ class DraftFiles final : public Draft {
     for (Index block = 0; block < blocks_.count(); ++block) {
       overview.add(blocks_.window(block), unread[block]);
     }
-    write_file(folder / "map.png", draw_map(scenario_, overview, reports));
+    write_file(folder / "map.png", draw_map(scenario_, overview, tables));
   }
 
   bool publish(int writers) const override {
@@ -163,8 +197,12 @@ class DraftFiles final : public Draft {
     return places;
   }
 
-  // An earlier forecast's files must not pass for this one's.
+  // An earlier forecast's files, and results so far, must not pass for these.
   void clear_unasked(const fs::path& folder) const {
+    std::error_code still_written;
+    fs::remove_all(folder / kSoFarFolder, still_written);
+    if (state_layers_.empty()) fs::remove_all(folder / kStateStore);
+    if (scenario_.problem.feeds.empty()) fs::remove(folder / "forcing.csv");
     if (scenario_.problem.lines.empty()) fs::remove(folder / "discharges.csv");
     if (scenario_.problem.hazard != Hazard::kNone) return;
     for (const char* name : {"greatest_speed.tif", "greatest_hazard.tif"}) {
@@ -187,6 +225,7 @@ class DraftFiles final : public Draft {
   const Scenario& scenario_;
   Blocks blocks_;
   std::vector<Layer> layers_;
+  std::vector<Layer> state_layers_;  // none if there is no state
   Staging staging_;
   std::vector<BlockSizes> sizes_;
   std::vector<std::vector<std::uint64_t>> offsets_;  // of each block, in each TIFF
@@ -194,8 +233,9 @@ class DraftFiles final : public Draft {
 
 class ResultFiles final : public Results {
  public:
-  ResultFiles(const Scenario& scenario, fs::path folder)
+  ResultFiles(const Scenario& scenario, fs::path folder, Stage stage)
       : scenario_(scenario),
+        stage_(stage),
         blocks_(scenario.problem.grid()),
         layers_(layers_of(scenario.problem)),
         folder_(std::move(folder)) {}
@@ -224,6 +264,11 @@ class ResultFiles final : public Results {
         packed.summary.append(reinterpret_cast<const char*>(&size), sizeof size);
       }
     }
+    for (std::size_t flow = 0; flow < kFlows.size() && has_state(scenario_.problem, stage_);
+         ++flow) {
+      copy_layer(cells, kFlows[flow].member, scenario_.problem.dry_depth, plane);
+      append(2 * layers_.size() + flow, pack_chunk(values));
+    }
     packed.body.shrink_to_fit();
     Overview overview(scenario_.problem.grid(), block);
     overview.add(cells);
@@ -234,11 +279,12 @@ class ResultFiles final : public Results {
 
   std::unique_ptr<Draft> draft(std::uint64_t number,
                                std::span<const BlockSizes> sizes) const override {
-    return std::make_unique<DraftFiles>(scenario_, Staging(folder_, number), sizes);
+    return std::make_unique<DraftFiles>(scenario_, stage_, Staging(folder_, number), sizes);
   }
 
  private:
   const Scenario& scenario_;
+  Stage stage_;
   Blocks blocks_;
   std::vector<Layer> layers_;
   fs::path folder_;
@@ -246,8 +292,9 @@ class ResultFiles final : public Results {
 
 }  // namespace
 
-std::unique_ptr<Results> open_result_files(const Scenario& scenario, const fs::path& folder) {
-  return std::make_unique<ResultFiles>(scenario, folder);
+std::unique_ptr<Results> open_result_files(const Scenario& scenario, const fs::path& folder,
+                                           Stage stage) {
+  return std::make_unique<ResultFiles>(scenario, folder, stage);
 }
 
 }  // namespace flood

@@ -8,9 +8,13 @@
 
 namespace flood {
 
+// Holds the results so far, inside the folder of the final ones.
+inline constexpr const char* kSoFarFolder = "so_far";
+
 // Writes the tables, rasters and map of docs/flood.md. Nothing shows in the folder before a
 // draft is published, and then each file shows whole.
 std::unique_ptr<Results> open_result_files(const Scenario& scenario,
-                                           const std::filesystem::path& folder);
+                                           const std::filesystem::path& folder,
+                                           Stage stage = Stage::kFinal);
 
 }  // namespace flood

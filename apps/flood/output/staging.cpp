@@ -83,6 +83,15 @@ bool Staging::contribute(int writer, const std::function<void()>& write) const {
   return !gone;
 }
 
+void Staging::replace(const std::string& name, std::string_view bytes) const {
+  contribute(0, [&] {
+    write_file(path_ / name, bytes);
+    std::error_code error;
+    if (fs::rename(path_ / name, folder_ / name, error); error)
+      cannot_write(folder_ / name, error.message());
+  });
+}
+
 bool Staging::publish(int writers) const {
   const fs::path claimed = unused_name(path_);
   std::error_code ignored;

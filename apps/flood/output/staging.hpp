@@ -31,6 +31,9 @@ class Staging {
   // Runs `write` and signs. False if the folder is not there, or was not the same throughout.
   bool contribute(int writer, const std::function<void()>& write) const;
 
+  // Shows one file at once. It does nothing if the folder is gone.
+  void replace(const std::string& name, std::string_view bytes) const;
+
   // Renames its files over the folder's entries of the same names, if so many writers have signed.
   // It is gone either way.
   bool publish(int writers) const;

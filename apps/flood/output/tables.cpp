@@ -17,8 +17,6 @@ std::string text_cell(std::string text) {
   return (std::ostringstream() << std::quoted(text, '"', '"')).str();
 }
 
-}  // namespace
-
 std::string gauge_table(const Scenario& scenario, std::span<const Report> reports) {
   std::vector<std::string> names;
   names.reserve(scenario.problem.gauges.size());
@@ -59,6 +57,31 @@ std::string balance_table(const Problem& problem, std::span<const Report> report
     table += fmt::format("{:.4g}\n", volume.stored - expected);
   }
   return table;
+}
+
+// Numbers have all their digits, so that the file can repeat the run.
+std::string forcing_table(const Problem& problem, std::span<const FeedRow> rows) {
+  std::string table = "taken_at,series,time,value,name\n";
+  for (const auto& [taken_at, feed, time, value] : rows) {
+    table += fmt::format("{},{},{},{},{}\n", taken_at, feed, time, value,
+                         text_cell(problem.feeds[feed].name));
+  }
+  return table;
+}
+
+}  // namespace
+
+// What was used comes before what it gave.
+StoreFiles table_files(const Scenario& scenario, const Tables& tables) {
+  const Problem& problem = scenario.problem;
+  StoreFiles files;
+  if (!problem.feeds.empty())
+    files.emplace_back("forcing.csv", forcing_table(problem, tables.forcing));
+  files.emplace_back("gauges.csv", gauge_table(scenario, tables.reports));
+  files.emplace_back("balance.csv", balance_table(problem, tables.reports));
+  if (!problem.lines.empty())
+    files.emplace_back("discharges.csv", discharge_table(problem, tables.reports));
+  return files;
 }
 
 }  // namespace flood

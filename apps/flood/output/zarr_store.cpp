@@ -73,6 +73,8 @@ class Catalog {
     describe(layer.name, std::move(array), std::move(attributes));
   }
 
+  void add_attributes(Json attributes) { metadata_[".zattrs"] = std::move(attributes); }
+
   // Each time has a chunk to itself, so that a new frame changes nothing that a reader has seen.
   void add_time(Index frame, double time) {
     chunks_.emplace_back(fmt::format("time/{}", frame), pack_coordinates({time}));
@@ -138,10 +140,12 @@ StoreFiles describe_frames(const Scenario& scenario, Index frame, double time,
   return files;
 }
 
-StoreFiles describe_results(const Scenario& scenario, std::span<const Layer> layers, Index side) {
+StoreFiles describe_results(const Scenario& scenario, std::span<const Layer> layers, Index side,
+                            std::string_view attributes) {
   const Json array =
       array_of("<f4", {scenario.problem.rows, scenario.problem.columns}, {side, side}, kNoData);
   Catalog catalog(scenario);
+  if (!attributes.empty()) catalog.add_attributes(Json::parse(attributes));
   for (const Layer& layer : layers) catalog.add_layer(layer, array, {"y", "x"});
   return catalog.files();
 }

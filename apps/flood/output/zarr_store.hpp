@@ -11,8 +11,9 @@ namespace flood {
 // block is a chunk. Empty ones are written too, or nobody could tell a whole store from half of
 // one.
 
-// All of its files but the chunks.
-StoreFiles describe_results(const Scenario& scenario, std::span<const Layer> layers, Index side);
+// All of its files but the chunks. `attributes` are the group's, in JSON.
+StoreFiles describe_results(const Scenario& scenario, std::span<const Layer> layers, Index side,
+                            std::string_view attributes = "");
 
 std::string chunk_name(const Layer& layer, const Window& block, Index side);
 

@@ -229,23 +229,25 @@ void OldForecast::send_band(const polder::Step& step, const Fields& fields,
 }
 
 void OldForecast::hand_over_records(const polder::Step& step, Recorder& recorder) const {
-  std::vector<GaugeEntry> entries = step.get(gauge_entries_);
+  Ledger ledger;
   // Levels count from a datum, which need not be the same now.
   std::map<std::uint32_t, float> beds;
-  for (GaugeEntry& entry : entries) {
+  for (const GaugeEntry& entry : step.get(gauge_entries_)) {
     const Gauge& gauge = problem_.gauges.at(entry.gauge);
     const auto [bed, is_new] = beds.try_emplace(entry.gauge);
     if (is_new) {
       read_bed(problem_,
                {&bed->second, {gauge.row, gauge.column, gauge.row + 1, gauge.column + 1}});
     }
-    entry.reading.level = bed->second + entry.reading.depth;
+    const float depth = entry.reading.depth;
+    ledger.add_gauge(entry.report, entry.gauge, {depth, bed->second + depth});
   }
-  std::vector<Account> accounts;
+  std::size_t report = 0;
   for (const OldAccount& old : std::span(step.read(accounts_).row(), report_count(problem_))) {
-    accounts.push_back({old.stored, {old.inflow, old.rain, old.level, old.outflow}});
+    ledger.add_stored(report, old.stored);
+    ledger.add_moved(report++, {old.inflow, old.rain, old.level, old.outflow});
   }
-  recorder.adopt(step, accounts, entries);
+  recorder.adopt(step, ledger);
   step.set(gauge_entries_, {});
 }
 

@@ -11,6 +11,12 @@ struct OldAccount {
   Volume stored, inflow, rain, level, outflow;
 };
 
+struct GaugeEntry {
+  std::uint32_t report = 0;
+  std::uint32_t gauge = 0;
+  GaugeReading reading;
+};
+
 class OldForecast {
  public:
   // Call it before any declaration. Nothing unless the job began with that release, and had come as

@@ -1,0 +1,90 @@
+#include "cluster/meetings.hpp"
+
+#include <utility>
+
+#include "cluster/swap.hpp"
+
+namespace flood {
+namespace {
+
+using polder::Step;
+using namespace std::chrono_literals;
+
+}  // namespace
+
+Meetings::Meetings(polder::Job& job, Updates& updates, const Recorder* recorder,
+                   Bulletins* bulletins)
+    : job_(job),
+      updates_(updates),
+      recorder_(recorder),
+      bulletins_(bulletins),
+      taken_(job.list<FeedRow>("rows taken from feeds")),
+      news_(job.list<FeedRow>("new rows of feeds")),
+      due_(job.state<Due>("results that are due")),
+      tables_pace_(1s, 0.01),
+      rasters_pace_(3s, 0.04) {}
+
+void Meetings::begin() {
+  const Problem& problem = updates_.problem();
+  for (const Step& step : job_.once()) look(step, problem.start_time);
+  for (const Step& step : job_.once()) {
+    step.set(taken_, step.get(news_));
+    if (bulletins_ && has_looked_) bulletins_->clear();
+  }
+  catch_up(job_);
+  if (bulletins_) show_tables(Clock(problem));
+}
+
+void Meetings::look(const Step& step, double now) {
+  std::vector<FeedRow> rows;
+  Due due;
+  has_looked_ = false;
+  if (step.rank() == kEditor) {
+    Updates::News news;
+    rows = step.observe([&] {
+      has_looked_ = true;
+      return (news = updates_.look(now)).rows;
+    });
+    tell(news.refusals);
+    due = step.observe([&] {
+      return Due{tables_pace_.is_due() || !rows.empty(), rasters_pace_.is_due()};
+    });
+  }
+  step.broadcast(news_, rows, kEditor);
+  step.broadcast(due_, due, kEditor);
+}
+
+bool Meetings::take_news(const Step& outer) {
+  const std::vector<FeedRow> news = outer.get(news_);
+  if (news.empty()) return false;
+  if (has_looked_) tell(updates_.describe(news));
+  outer.append(taken_, news);
+  return catch_up(outer);
+}
+
+void Meetings::show_results(const Clock& clock) {
+  if (!bulletins_) return;
+  const Due due = job_.get(due_);
+  if (due.tables || due.rasters) tables_pace_.time([&] { show_tables(clock); });
+  if (due.rasters)
+    rasters_pace_.time([&] { recorder_->write(bulletins_->results(), clock, updates_.taken()); });
+}
+
+// A replay must not put its older tables over newer ones, which may even be the final ones.
+void Meetings::show_tables(const Clock& clock) {
+  recorder_->collect();
+  for (const Step& step : job_.pod().once()) {
+    if (has_looked_) bulletins_->show(recorder_->tables(step, clock, updates_.taken()));
+  }
+}
+
+// One that a crash has held up says little about the next.
+void Meetings::Pace::time(const std::function<void()>& chore) {
+  const Timer::time_point began = Timer::now();
+  chore();
+  const std::chrono::duration<double> took = Timer::now() - began;
+  const auto gap = std::min(took, std::exchange(last_took_, took)) / share_;
+  due_ = Timer::now() + std::max<Timer::duration>(least_gap_, duration_cast<Timer::duration>(gap));
+}
+
+}  // namespace flood

@@ -1,0 +1,44 @@
+// Values that go from worker to worker with no open array or mailbox, each of which would make
+// every later boundary wait for the whole job.
+#pragma once
+
+#include <map>
+#include <polder/polder.hpp>
+
+namespace flood {
+
+// The worker that writes whatever belongs to no cell.
+inline constexpr int kEditor = 0;
+
+// Passes the superstep's boundary. Sends each of `parcels` to its rank, and returns those of the
+// `sources` end to end, in order of rank. No worker sends to itself.
+template <class T>
+std::vector<T> swap(const polder::Step& step, const std::map<int, std::vector<T>>& parcels,
+                    std::span<const int> sources) {
+  std::vector<polder::core::Packet> packets;
+  for (const auto& [rank, values] : parcels) {
+    packets.push_back({rank, {std::as_bytes(std::span(values))}});
+  }
+  step.untyped().begin_swap(step.step_id(), packets, sources);
+  std::vector<T> received;
+  for (const polder::core::Packet& packet : step.untyped().end_swap(step.step_id())) {
+    const polder::core::Bytes bytes = packet.parts.front();
+    const std::size_t before = received.size();
+    received.resize(before + bytes.size() / sizeof(T));
+    polder::core::copy_bytes(bytes, reinterpret_cast<std::byte*>(received.data() + before));
+  }
+  return received;
+}
+
+// Passes the superstep's boundary. The editor gets all workers' values in order of rank, and the
+// others get none.
+template <class T>
+std::vector<T> to_editor(const polder::Step& step, std::vector<T> values) {
+  if (step.rank() != kEditor) return swap<T>(step, {{kEditor, std::move(values)}}, {});
+  std::vector<int> others;
+  for (int rank = kEditor + 1; rank < step.ranks(); ++rank) others.push_back(rank);
+  std::ranges::copy(swap<T>(step, {}, others), std::back_inserter(values));
+  return values;
+}
+
+}  // namespace flood

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "core/series.hpp"
+
+namespace flood {
+
+// Something that a scenario takes from a file, and of which a run may take a newer version.
+struct Feed {
+  std::string name;
+
+  // What the file says now, in the user's units, to a run that has come to the time `now` and
+  // ends at `duration`. Throws InputError.
+  std::function<Series(double now, double duration)> read;
+
+  // The model's value is the user's divided by `per_unit`, less `datum`.
+  double per_unit = 1;
+  double datum = 0;
+
+  bool is_live = false;  // it may change at any moment
+
+  Series for_model(Series series) const {
+    for (double& value : series.values) value = value / per_unit - datum;
+    return series;
+  }
+};
+
+// The first feed is the run's duration, as a constant.
+inline constexpr std::size_t kDurationFeed = 0;
+
+// A row that a run has taken from a feed. Those that it took at one time replace the feed's rows
+// from their first on. A plain value with no padding, so that it can be saved.
+struct FeedRow {
+  double taken_at = 0;
+  std::uint64_t feed = 0;
+  double time = 0;
+  double value = 0;
+};
+
+}  // namespace flood

@@ -1,0 +1,126 @@
+#include "core/updates.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+namespace flood {
+namespace {
+
+std::vector<Series*> series_of(Problem& problem) {
+  std::vector<Series*> all;
+  for (Inflow& inflow : problem.inflows) all.push_back(&inflow.discharge);
+  for (Rain& rain : problem.rains) all.push_back(&rain.rate);
+  for (Level& level : problem.levels) {
+    for (LevelPoint& point : level.points) all.push_back(&point.level);
+  }
+  return all;
+}
+
+// Drops the rows from its time on.
+void put(Series& series, double time, double value) {
+  const auto kept = std::ranges::lower_bound(series.times, time) - series.times.begin();
+  series.times.resize(kept);
+  series.values.resize(kept);
+  series.times.push_back(time);
+  series.values.push_back(value);
+}
+
+// The first row that must be put into `old` to make `now` of it, if any.
+std::optional<std::size_t> first_change(const Series& old, const Series& now) {
+  std::size_t same = 0;
+  while (same < std::min(old.times.size(), now.times.size()) &&
+         old.times[same] == now.times[same] && old.values[same] == now.values[same]) {
+    ++same;
+  }
+  if (same == old.times.size() && same == now.times.size()) return std::nullopt;
+  return same == 0 ? 0 : same - 1;
+}
+
+}  // namespace
+
+Updates::Updates(Problem problem)
+    : problem_(std::move(problem)),
+      in_force_(problem_.feeds.size()),
+      refusals_(problem_.feeds.size()) {}
+
+// The feed's rows in force, with those of its file put in.
+Series Updates::offer_of(std::size_t feed, double now) const {
+  const Series offer = problem_.feeds[feed].read(now, problem_.duration);
+  Series series = in_force_[feed];
+  for (std::size_t row = 0; row < offer.times.size(); ++row) {
+    put(series, offer.times[row], offer.values[row]);
+  }
+  return series;
+}
+
+void Updates::check_duration(double duration, double now, std::span<const Series> series) const {
+  if (duration <= now && !taken_.empty()) {
+    throw InputError(fmt::format("the run is already past {:.12g} s", duration));
+  }
+  for (std::size_t feed = 0; feed < series.size(); ++feed) {
+    const std::vector<double>& times = series[feed].times;
+    if (!problem_.feeds[feed].is_live || times.empty() || times.back() >= duration) continue;
+    throw InputError(fmt::format("{} ends at {:.12g} s. Add a row for {:.12g} s.",
+                                 problem_.feeds[feed].name, times.back(), duration));
+  }
+}
+
+Updates::News Updates::look(double now) {
+  News news;
+  std::vector<Series> series = in_force_;
+  // The duration comes last, as it needs series that reach it.
+  for (std::size_t feed = series.size(); feed-- > 0;) {
+    try {
+      Series offer = offer_of(feed, now);
+      if (const std::optional<std::size_t> first = first_change(series[feed], offer)) {
+        if (feed == kDurationFeed) check_duration(offer.values[0], now, series);
+        for (std::size_t row = *first; row < offer.times.size(); ++row) {
+          news.rows.push_back({now, feed, offer.times[row], offer.values[row]});
+        }
+        series[feed] = std::move(offer);
+      }
+      refusals_[feed].clear();
+    } catch (const InputError& error) {
+      if (taken_.empty()) throw;
+      if (std::exchange(refusals_[feed], error.what()) == error.what()) continue;
+      news.refusals.push_back(fmt::format("at {:.6g} s, kept the old {}: {}", now,
+                                          problem_.feeds[feed].name, error.what()));
+    }
+  }
+  return news;
+}
+
+bool Updates::catch_up(std::span<const FeedRow> rows) {
+  if (rows.size() == taken_.size()) return false;
+  for (const FeedRow& row : rows.subspan(taken_.size())) {
+    put(in_force_[row.feed], row.time, row.value);
+    taken_.push_back(row);
+  }
+  problem_.duration = in_force_[kDurationFeed].values[0];
+  for (Series* series : series_of(problem_)) {
+    if (!series->feed) continue;
+    Series rows_for_model = problem_.feeds[*series->feed].for_model(in_force_[*series->feed]);
+    series->times = std::move(rows_for_model.times);
+    series->values = std::move(rows_for_model.values);
+  }
+  return true;
+}
+
+std::vector<std::string> Updates::describe(std::span<const FeedRow> rows) const {
+  std::vector<std::string> lines;
+  std::optional<std::uint64_t> last;
+  for (const FeedRow& row : rows) {
+    if (std::exchange(last, row.feed) == row.feed) continue;
+    lines.push_back(
+        fmt::format("at {:.6g} s, took the new {}{}", row.taken_at, problem_.feeds[row.feed].name,
+                    row.feed == kDurationFeed ? fmt::format(" of {:.12g} s", row.value) : ""));
+  }
+  return lines;
+}
+
+void tell(std::span<const std::string> lines) {
+  for (const std::string& line : lines) fmt::print(stderr, "{}\n", line);
+}
+
+}  // namespace flood

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "core/problem.hpp"
+
+namespace flood {
+
+// A problem with the newest versions of its feeds that the run has taken. The rows that were taken,
+// and when, decide all steps, so they are what a run saves and what repeats it.
+class Updates {
+ public:
+  explicit Updates(Problem problem);
+
+  // A model of it must be made again after each change.
+  const Problem& problem() const { return problem_; }
+  const std::vector<FeedRow>& taken() const { return taken_; }
+
+  struct News {
+    std::vector<FeedRow> rows;
+    std::vector<std::string> refusals;  // each once, until it has changed
+  };
+
+  // What the feeds have that is new. The run must be between two periods that stand. The first look
+  // is at the start time, and throws InputError in place of a refusal.
+  News look(double now);
+
+  // `rows` are all that the run has ever taken. Returns whether any of them is new here.
+  bool catch_up(std::span<const FeedRow> rows);
+
+  // A line for people about each update among the rows.
+  std::vector<std::string> describe(std::span<const FeedRow> rows) const;
+
+ private:
+  Series offer_of(std::size_t feed, double now) const;
+  void check_duration(double duration, double now, std::span<const Series> series) const;
+
+  Problem problem_;
+  std::vector<FeedRow> taken_;
+  std::vector<Series> in_force_;       // by feed, in the user's units
+  std::vector<std::string> refusals_;  // by feed, of the last look
+};
+
+// On standard error, since a resume would drop what is printed in supersteps that it takes again.
+void tell(std::span<const std::string> lines);
+
+}  // namespace flood

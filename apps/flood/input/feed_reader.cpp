@@ -1,0 +1,171 @@
+#include "input/feed_reader.hpp"
+
+#include <fstream>
+#include <limits>
+#include <polder/input.hpp>
+
+#include "input/named_files.hpp"
+#include "input/refuse.hpp"
+#include "input/terrain.hpp"
+#include "input/text.hpp"
+
+namespace flood {
+namespace {
+
+namespace fs = std::filesystem;
+
+Series checked(Series series, const Quantity& quantity, const std::string& place) {
+  const auto [least, peak] = std::ranges::minmax(series.values);
+  if (&quantity == &kLevel) {
+    for (const double level : series.values) check_level(level, place);
+  } else if (least < 0) {
+    refuse(place, "a {} cannot be negative", quantity.name);
+  } else if (&quantity == &kRainRate && peak > 0 &&
+             (peak < kLightestRain || peak > kHeaviestRain)) {
+    refuse(place,
+           "rain that peaks at {} mm/h looks like another unit. Give it in mm/h, with a peak from "
+           "{} to {}.",
+           peak, kLightestRain, kHeaviestRain);
+  }
+  return series;
+}
+
+// A file that another program may be writing. It is no input of the job, which would hold on to its
+// first version: the run observes it.
+class LiveSeries {
+ public:
+  LiveSeries(SeriesFile file, const Quantity& quantity, double start_time)
+      : file_(std::move(file)), quantity_(quantity), start_time_(start_time) {}
+
+  Series operator()(double now, double duration) {
+    const Version version = look(duration);
+    if (version != version_) {
+      last_ = read(now, duration);
+      if (look(duration) != version) last_ = InputError(file_.path + ": it is being written");
+      version_ = version;
+    }
+    if (const auto* error = std::get_if<InputError>(&last_)) throw *error;
+    return std::get<Series>(last_);
+  }
+
+ private:
+  using Version = std::tuple<fs::file_time_type, std::uintmax_t, double>;
+
+  Version look(double duration) const {
+    std::error_code error;
+    const std::uintmax_t size = fs::file_size(file_.path, error);
+    if (error) refuse(file_.path, "{}", error.message());
+    return {fs::last_write_time(file_.path, error), size, duration};
+  }
+
+  // Half of a file either ends too early, or within a line.
+  std::variant<Series, InputError> read(double now, double duration) const try {
+    const double latest_start = now > start_time_ ? std::numeric_limits<double>::max() : now;
+    Series series = read_series(file_, quantity_, duration, latest_start);
+    if (const int last = std::ifstream(file_.path).seekg(-1, std::ios::end).get();
+        last != '\n' && last != '\r') {
+      refuse(file_.path, "its last line has no end, as if it were half written. Add a line break.");
+    }
+    if (series.times.back() < duration) {
+      refuse(file_.path,
+             "it ends at {:.12g} s, as if it were half written. A live series needs a row at or "
+             "after the end of the run, at {:.12g} s.",
+             series.times.back(), duration);
+    }
+    return checked(std::move(series), quantity_, file_.path);
+  } catch (const InputError& error) {
+    return error;
+  }
+
+  SeriesFile file_;
+  const Quantity& quantity_;
+  double start_time_;
+  std::optional<Version> version_;
+  std::variant<Series, InputError> last_;
+};
+
+// A run's forcing.csv, whose last column is for people.
+std::vector<FeedRow> read_record(const fs::path& path) {
+  polder::declare_input(path);
+  LineReader lines(path);
+  if (!lines.next().value_or("").starts_with("taken_at,series,time,value")) {
+    refuse(path.string(), "this is not the forcing.csv of an earlier run");
+  }
+  std::vector<FeedRow> rows;
+  while (const std::optional<std::string_view> line = lines.next()) {
+    const std::vector<std::string_view> cells = split(*line, ",");
+    if (cells.empty()) continue;
+    const auto number = [&](std::size_t column) {
+      const auto value = column + 1 < cells.size() ? parse_number(cells[column]) : std::nullopt;
+      if (!value) refuse(lines.place(), "this row is not as the run wrote it");
+      return *value;
+    };
+    rows.push_back({number(0), static_cast<std::uint64_t>(std::clamp(number(1), 0.0, 1e9)),
+                    number(2), number(3)});
+  }
+  return rows;
+}
+
+}  // namespace
+
+void check_level(double level, const std::string& place) {
+  if (!is_height(level) || level == -999) refuse(place, "{} is not a water level in metres", level);
+}
+
+FeedReader::FeedReader(const Section& top, Problem& problem, double datum, const fs::path& record)
+    : top_(top), problem_(problem), datum_(datum), record_(record) {
+  if (!record.empty()) recorded_ = read_record(record);
+  add({"duration",
+       [duration = problem.duration](double, double) { return Series::constant(duration); }});
+}
+
+Series FeedReader::series(const Section& section, const Quantity& quantity) {
+  const std::string_view key = quantity.key;
+  Feed feed{.per_unit = &quantity == &kRainRate ? kRateInMetresPerSecond : 1,
+            .datum = &quantity == &kLevel ? datum_ : 0};
+  if (!section.names_file(key)) {
+    return feed.for_model(
+        checked(Series::constant(section.number(key)), quantity, section.place(key)));
+  }
+  const SeriesFile file = series_file(section, quantity, top_, !record_.empty());
+  if (is_live_.try_emplace(fs::path(file.path).lexically_normal(), file.is_live).first->second !=
+      file.is_live) {
+    refuse(section.place(key), "{} must be live wherever it is named, or nowhere", file.as_written);
+  }
+  feed.name = file.as_written;
+  Series series{{0}, {0}, quantity.between};
+  if (file.is_live) {
+    feed.read = LiveSeries(file, quantity, problem_.start_time);
+    feed.is_live = true;
+  } else if (record_.empty()) {
+    polder::declare_input(file.path);
+    series = checked(read_series(file, quantity, problem_.duration, problem_.start_time), quantity,
+                     section.place(key));
+    feed.read = [series](double, double) { return series; };
+    series = feed.for_model(std::move(series));
+  }
+  series.feed = add(std::move(feed));
+  return series;
+}
+
+std::size_t FeedReader::add(Feed feed) {
+  const std::size_t number = problem_.feeds.size();
+  if (!record_.empty()) {
+    std::map<double, Series> versions;  // by when they were taken
+    for (const FeedRow& row : recorded_) {
+      if (row.feed != number) continue;
+      versions[row.taken_at].times.push_back(row.time);
+      versions[row.taken_at].values.push_back(row.value);
+    }
+    if (versions.empty() || versions.begin()->first != problem_.start_time) {
+      refuse(record_.string(), "it has no {} at {:.12g} s, so it is of another scenario", feed.name,
+             problem_.start_time);
+    }
+    feed.read = [versions](double now, double) { return (--versions.upper_bound(now))->second; };
+    feed.is_live = false;
+  }
+  problem_.feeds.push_back(std::move(feed));
+  return number;
+}
+
+}  // namespace flood

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+
+#include "core/problem.hpp"
+#include "input/section.hpp"
+#include "input/series_file.hpp"
+
+namespace flood {
+
+// In mm/h. The heaviest rain in m/s is less.
+inline constexpr double kLightestRain = 0.01;
+
+// Throws InputError unless `level` is a water level in metres.
+void check_level(double level, const std::string& place);
+
+// Reads a scenario's series, and makes a feed of each that comes from a file.
+class FeedReader {
+ public:
+  // The problem must have its start time and its duration, and outlive this. With a `record` of an
+  // earlier run, the feeds give what that run took, and their own files are not read.
+  FeedReader(const Section& top, Problem& problem, double datum,
+             const std::filesystem::path& record);
+
+  // In the model's units. A live or recorded one is zero until the run has looked at its feeds.
+  Series series(const Section& section, const Quantity& quantity);
+
+ private:
+  std::size_t add(Feed feed);
+
+  const Section& top_;
+  Problem& problem_;
+  double datum_;
+  std::filesystem::path record_;
+  std::vector<FeedRow> recorded_;
+  std::map<std::filesystem::path, bool> is_live_;
+};
+
+}  // namespace flood

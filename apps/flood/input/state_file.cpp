@@ -1,0 +1,140 @@
+#include "input/state_file.hpp"
+
+#include <bit>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "input/refuse.hpp"
+#include "input/section.hpp"
+#include "input/terrain.hpp"
+
+namespace flood {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int kFormat = 1;
+constexpr const char* kKey = "initial_state";
+
+// JSON has no wider integers.
+using Halves = std::array<std::int64_t, 2>;
+
+// Calls `visit(name, volume)` for each of the totals.
+void for_each_total(auto& totals, const auto& visit) {
+  visit("initial", totals.initial);
+  visit("stored", totals.stored);
+  visit("inflow", totals.moved.inflow);
+  visit("rain", totals.moved.rain);
+  visit("level", totals.moved.level);
+  visit("outflow", totals.moved.outflow);
+  visit("infiltration", totals.moved.infiltration);
+}
+
+std::string name_of(Hazard hazard) {
+  return hazard == Hazard::kNone ? "" : hazard == Hazard::kProduct ? "DV" : "UK";
+}
+
+struct Attributes {
+  double time = 0;
+  std::string start;
+  std::string hazard;
+  Totals totals;
+};
+
+Attributes read_attributes(const std::filesystem::path& store) {
+  polder::declare_input(store / ".zattrs");
+  try {
+    const Json json = Json::parse(std::ifstream(store / ".zattrs"));
+    if (json.at("polder_flood_state") != kFormat) {
+      refuse(store.string(), "a later release wrote this state");
+    }
+    Attributes attributes{json.at("time"), json.at("start"), json.at("hazard")};
+    const Json totals = Json::parse(json.at("totals").get<std::string>());
+    for_each_total(attributes.totals, [&](const char* name, Volume& volume) {
+      volume = std::bit_cast<Volume>(totals.at(name).get<Halves>());
+    });
+    return attributes;
+  } catch (const Json::exception&) {
+    refuse(store.string(),
+           "this is no {} of polder-flood, or it has lost its hidden file .zattrs. Name the one in "
+           "an earlier run's --out, or give a raster as initial_depth.",
+           kStateStore);
+  }
+}
+
+// A worker that starts again from a save needs none of the cells.
+Field opened_late(std::function<Field()> open) {
+  return [open = std::move(open), field = Field()](const Window& window,
+                                                   std::span<float> values) mutable {
+    if (!field) field = open();
+    field(window, values);
+  };
+}
+
+}  // namespace
+
+std::string describe_state(const Scenario& scenario, const Report& report) {
+  Json totals;
+  for_each_total(report.totals, [&](const char* name, Volume volume) {
+    totals[name] = std::bit_cast<Halves>(volume);
+  });
+  // The totals are a text, which tools that rewrite attributes leave as it is.
+  return Json{{"polder_flood_state", kFormat},
+              {"time", report.time},
+              {"start", scenario.start},
+              {"hazard", name_of(scenario.problem.hazard)},
+              {"totals", totals.dump()}}
+      .dump();
+}
+
+void read_initial_state(const Section& top, const Terrain& terrain, Scenario& scenario) {
+  const std::optional<Section> stated =
+      top.has_table(kKey) ? std::optional(top.table(kKey, {"file", "keep_peaks"})) : std::nullopt;
+  const RasterFile store{.path = stated ? stated->location("file") : top.location(kKey),
+                         .key = kKey,
+                         .as_written = stated ? stated->text("file") : top.text(kKey)};
+  // The job has a copy of the attributes, so a state may be deleted once the run has been saved.
+  if (std::error_code error; !exists(std::filesystem::path(store.path) / ".zattrs", error)) {
+    stated ? stated->path("file") : top.path(kKey);
+  }
+  const Attributes earlier = read_attributes(store.path);
+  if (scenario.start.empty()) scenario.start = earlier.start;
+  if (!earlier.start.empty() && scenario.start != earlier.start) {
+    refuse(top.place("start"),
+           "time still counts from the start of the first run. Write start = {}, and add {:.12g} s "
+           "to the time that this run should take.",
+           earlier.start, earlier.time);
+  }
+
+  const auto layer = [&](const char* name, bool is_signed = false) {
+    RasterFile file = store;
+    file.variable = name;
+    file.statements["variable"] = fmt::format("{:?}", name);
+    return opened_late([terrain, file, is_signed] {
+      return terrain.state(std::make_shared<const Raster>(file, Raster::Holds::kNumbers),
+                           is_signed);
+    });
+  };
+  scenario.initial_state = store.path;
+  Problem& problem = scenario.problem;
+  problem.start_time = earlier.time;
+  problem.initial_depth = layer("depth");
+  problem.earlier = {.east = layer("east_flow", true),
+                     .south = layer("south_flow", true),
+                     .totals = earlier.totals};
+  if (stated && stated->has("keep_peaks") && !stated->flag("keep_peaks")) return;
+
+  problem.earlier.greatest_depth = layer("greatest_depth");
+  problem.earlier.arrival_time = layer("arrival_time");
+  if (problem.hazard == Hazard::kNone) return;
+  if (earlier.hazard != name_of(problem.hazard)) {
+    refuse(top.place("hazard"),
+           "the earlier run did not record this hazard. To count all peaks from this run's start, "
+           "write {}",
+           RasterFile{.key = kKey, .as_written = store.as_written}.stating("keep_peaks = false"));
+  }
+  problem.earlier.greatest_speed = layer("greatest_speed");
+  problem.earlier.greatest_hazard = layer("greatest_hazard");
+}
+
+}  // namespace flood

@@ -1,0 +1,51 @@
+#include "output/bulletins.hpp"
+
+#include <utility>
+
+#include "output/result_files.hpp"
+#include "output/staging.hpp"
+#include "output/tables.hpp"
+
+namespace flood {
+namespace {
+
+namespace fs = std::filesystem;
+
+class BulletinFiles final : public Bulletins {
+ public:
+  BulletinFiles(const Scenario& scenario, fs::path folder)
+      : scenario_(scenario),
+        folder_(std::move(folder)),
+        staging_(folder_, new_draft_number()),
+        results_(open_result_files(scenario, folder_ / kSoFarFolder, Stage::kSoFar)) {}
+
+  void clear() override {
+    std::error_code error;
+    if (fs::remove_all(folder_ / kSoFarFolder, error); error)
+      cannot_write(folder_, error.message());
+  }
+
+  // The final results sweep the staging folder away. It is made only once, so that a machine which
+  // was given up for lost cannot put its tables over those when it wakes.
+  void show(const Tables& tables) override {
+    if (!std::exchange(has_begun_, true)) staging_.create([](const fs::path&) {});
+    for (const auto& [name, text] : table_files(scenario_, tables)) staging_.replace(name, text);
+  }
+
+  const Results& results() const override { return *results_; }
+
+ private:
+  const Scenario& scenario_;
+  fs::path folder_;
+  Staging staging_;
+  std::unique_ptr<Results> results_;
+  bool has_begun_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Bulletins> open_bulletins(const Scenario& scenario, const fs::path& folder) {
+  return std::make_unique<BulletinFiles>(scenario, folder);
+}
+
+}  // namespace flood

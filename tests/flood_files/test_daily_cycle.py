@@ -1,0 +1,294 @@
+"""Hot starts, results while a forecast runs, and forcing that is updated meanwhile."""
+
+import os
+import re
+import shutil
+import time
+
+import numpy as np
+import pytest
+import xarray
+
+from flood_scenarios import NODATA, NORTH, WEST, read_raster, read_table, write_raster
+from local_cluster import ROOT, program, run, wait_until
+
+CLUSTER = "--shape 2x3 --local 6 --spares 1"
+LONG = 40_000  # seconds of a run that lasts long enough to be disturbed
+LIVE = '{file = "rain.csv", live = true}'
+
+
+def scenario(folder, name, keys, rain='"rain.csv"'):
+    """Rain, a river and a tide on rough ground with a wall."""
+    if not (folder / "dem.tif").exists():
+        ground = np.random.default_rng(2).random((40, 41))
+        ground[7, 5:9] = NODATA
+        write_raster(folder / "dem.tif", ground)
+        (folder / "rain.csv").write_text(f"0,20\n70,60\n500,1\n{LONG},1\n")
+        (folder / "tide.csv").write_text(f"0,0.5\n330,1.1\n{LONG},0.6\n")
+    path = folder / f"{name}.toml"
+    path.write_text(
+        f"""
+        terrain = "dem.tif"
+        manning = 0.04
+        gauge_every = 50
+        inflow = [{{x = {WEST + 200}, y = {NORTH - 200}, radius = 30, discharge = 2}}]
+        level = [{{edge = "west", level = "tide.csv"}}]
+        outflow = [{{edge = "east"}}]
+        rain = [{{rate = {rain}}}]
+        gauge = [{{name = "a", x = {WEST + 45}, y = {NORTH - 5}}},
+                 {{name = "b", x = {WEST + 305}, y = {NORTH - 395}}}]
+        line = [{{name = "c", points = [[{WEST + 300}, {NORTH}], [{WEST + 300}, {NORTH - 400}]]}}]
+        {keys}
+        """
+    )
+    return path
+
+
+def flood(path, *options, out=None, name="polder-flood"):
+    out = out or path.with_suffix("")
+    return program(name), path, "--out", out, "--exchange-every", 12, *options
+
+
+def files(folder):
+    return {str(p.relative_to(folder)): p.read_bytes() for p in folder.rglob("*") if p.is_file()}
+
+
+def reached(out):
+    """The time of the last row, once it is sure that each row is there once."""
+    rows = read_table(out / "gauges.csv") if (out / "gauges.csv").exists() else []
+    assert [(float(row["time"]), row["gauge"]) for row in rows] == [
+        (50 * (at // 2), "ab"[at % 2]) for at in range(len(rows))
+    ]
+    return float(rows[-1]["time"]) if rows else -1
+
+
+def wait_for(job, condition, what):
+    def probe():
+        ended = job.launcher.poll() is not None
+        assert condition() or not ended, f"the job ended before {what}\n{job.stderr}"
+        return condition()
+
+    wait_until(probe, what)
+
+
+def stop(job):
+    run(program("polder"), "stop", "--dir", job.directory)
+    assert job.finish().status == 75
+
+
+def assert_repeats(result, path):
+    """By the plain loop, from the record alone."""
+    out, again = path.with_suffix(""), path.with_name("again")
+    for series in ("rain.csv", "tide.csv"):
+        path.with_name(series).unlink()
+    options = "--repeat", out / "forcing.csv"
+    assert (
+        run(*flood(path, *options, out=again, name="polder-flood-serial")).digest == result.digest
+    )
+    assert files(again) == files(out)
+
+
+def test_a_hot_start_on_another_shape_has_the_bits_of_an_unbroken_run(tmp_path, start_job):
+    keys = 'time_step = 0.3\nhazard = "UK"\ninfiltration = 3\n'
+    whole = run(*flood(scenario(tmp_path, "whole", keys + "duration = 600")))
+    first = scenario(tmp_path, "first", keys + "duration = 250")
+    assert start_job(CLUSTER, *flood(first)).finish().digest
+    keys += 'duration = 600\ninitial_state = "first/state.zarr"'
+    second = scenario(tmp_path, "second", keys)
+    assert start_job("--shape 5 --local 5", *flood(second)).finish().digest == whole.digest
+
+    expected, found = files(tmp_path / "whole"), files(tmp_path / "second")
+    for table in ("gauges.csv", "balance.csv", "discharges.csv"):
+        rows = [row for row in read_table(tmp_path / "whole" / table) if float(row["time"]) >= 250]
+        assert read_table(tmp_path / "second" / table) == rows
+    rasters = [name for name in expected if ".tif" in name or ".zarr" in name]
+    assert len(rasters) > 40 and all(found[name] == expected[name] for name in rasters)
+
+    run(*flood(second, out=tmp_path / "serial", name="polder-flood-serial"))
+    assert files(tmp_path / "serial") == found
+
+
+def test_a_hot_start_needs_no_history_and_may_count_peaks_anew(tmp_path, start_job):
+    run(*flood(scenario(tmp_path, "first", "duration = 425\nstart = 2024-01-31T18:00:00Z")))
+    (tmp_path / "tide.csv").write_text("400,0.2\n900,0.2\n")
+    (tmp_path / "rain.csv").write_text("425,0\n900,0\n")
+    keys = 'duration = 900\nframe_every = 300\ninitial_state = {file = "first/state.zarr", '
+    second = scenario(tmp_path, "second", keys + "keep_peaks = false}")
+    digest = start_job(CLUSTER, *flood(second)).finish().digest
+    assert digest == run(*flood(second, out=tmp_path / "serial", name="polder-flood-serial")).digest
+
+    out = tmp_path / "second"
+    balance = read_table(out / "balance.csv")
+    assert [float(row["time"]) for row in balance] == [425, *range(450, 901, 50)]
+    assert balance[0] == read_table(tmp_path / "first/balance.csv")[-1]
+    assert abs(float(balance[-1]["error"])) < 0.01
+    assert read_raster(out / "arrival_time.tif").clip(0).flatten().tolist().count(425) > 1000
+    assert list(xarray.open_zarr(out / "frames.zarr", chunks=None).time) == [425, 600, 900]
+    state = xarray.open_zarr(out / "state.zarr", chunks=None)
+    assert (state.attrs["time"], state.attrs["start"]) == (900, "2024-01-31T18:00:00Z")
+
+
+def test_a_state_that_was_edited_with_xarray_is_read(tmp_path):
+    run(*flood(scenario(tmp_path, "first", "duration = 100")))
+    state = xarray.open_zarr(tmp_path / "first/state.zarr", chunks=None).load()
+    state["depth"] += 0.25
+    state.to_zarr(tmp_path / "edited.zarr")
+    keys = 'duration = 200\ninitial_state = "edited.zarr"'
+    assert run(*flood(scenario(tmp_path, "second", keys))).digest
+    before, after = (read_table(tmp_path / name / "balance.csv") for name in ("first", "second"))
+    gain = float(after[0]["stored"]) - float(before[-1]["stored"])
+    assert gain == pytest.approx(0.25 * 100 * (40 * 41 - 4), rel=1e-5)
+    assert abs(float(after[-1]["error"])) < 0.01
+
+
+STATE = 'initial_state = "first/state.zarr"'
+
+
+@pytest.mark.parametrize(
+    "keys, harm, message",
+    [
+        (f"duration = 100\n{STATE}", "", "write duration = 200"),
+        (f"duration = 200\n{STATE}\ninitial_level = 1", "", "not both"),
+        (f"duration = 200\n{STATE}\nstart = 2024-02-01T18:00:00Z", "", "= 2024-01-31T18:00:00Z"),
+        (f'duration = 200\n{STATE}\nhazard = "DV"', "", "keep_peaks = false"),
+        ('duration = 200\ninitial_state = "first/results.zarr"', "", "this is no state.zarr"),
+        ('duration = 200\ninitial_state = "first/final_depth.tif"', "", "as initial_depth"),
+        ('duration = 200\ninitial_state = "never/state.zarr"', "", "does not exist"),
+        (f"duration = 200\n{STATE}", "chunk", "east_flow"),
+        (f"duration = 200\n{STATE}", "terrain", "does not cover the whole terrain"),
+        (f"duration = 200\n{STATE}", "same out", "Give each run its own --out"),
+    ],
+)
+def test_a_bad_hot_start_is_refused_and_changes_nothing(tmp_path, keys, harm, message):
+    run(*flood(scenario(tmp_path, "first", "duration = 100\nstart = 2024-01-31T18:00:00Z")))
+    out = tmp_path / ("first" if harm == "same out" else "second")
+    shutil.copytree(tmp_path / "first", tmp_path / "second")
+    if harm == "chunk":
+        (tmp_path / "first/state.zarr/east_flow/0.0").unlink()
+    if harm == "terrain":
+        write_raster(tmp_path / "dem.tif", np.zeros((50, 50)))
+    before = files(out)
+    result = run(*flood(scenario(tmp_path, "second", keys), out=out))
+    assert result.status == 1 and message in result.stderr, result.stderr
+    assert files(out) == before
+
+
+@pytest.mark.parametrize("step", ["", "time_step = 1"])
+def test_results_show_during_a_run_and_after_a_stop(tmp_path, start_job, step):
+    path, out = scenario(tmp_path, "out", f"duration = {LONG}\n{step}"), tmp_path / "out"
+    job = start_job(CLUSTER, *flood(path))
+    wait_for(job, lambda: reached(out) > 0, "a second row")
+    with job.held():
+        shown = reached(out)
+        job.crash_in_pod(0)
+    wait_for(job, lambda: reached(out) > shown, "a row after the crash")
+    with job.held():
+        time.sleep(3)  # until rasters are due
+
+    def has_rasters():
+        assert reached(out) >= shown
+        return (out / "so_far/greatest_depth.tif").exists()
+
+    wait_for(job, has_rasters, "the greatest depth so far")
+    stop(job)
+    assert (
+        f"of {LONG} s simulated" in run(program("polder"), "status", "--dir", job.directory).stdout
+    )
+    assert not (out / "greatest_depth.tif").exists()
+    assert shown <= reached(out / "so_far") <= reached(out) < LONG
+    so_far = read_raster(out / "so_far/greatest_depth.tif")
+    rows = (out / "gauges.csv").read_text()
+
+    digest = start_job(CLUSTER, *flood(path), directory=job.directory).finish().digest
+    assert (out / "gauges.csv").read_text().startswith(rows)
+    assert so_far.max() > 0.5 and np.all(so_far <= read_raster(out / "greatest_depth.tif"))
+    assert digest == run(*flood(path, out=tmp_path / "alone")).digest
+    assert files(out) == files(tmp_path / "alone") and not (out / "so_far").exists()
+
+
+@pytest.mark.parametrize("step", ["", "time_step = 1"])
+def test_updates_are_taken_through_a_crash_and_can_be_repeated(tmp_path, start_job, step):
+    path, out = scenario(tmp_path, "out", f"duration = {LONG}\n{step}", LIVE), tmp_path / "out"
+    rain = tmp_path / "rain.csv"
+    job = start_job(CLUSTER, *flood(path))
+
+    def offer(text, answer):
+        with job.held():
+            answers = job.stderr.count(answer)
+            rain.unlink() if text is None else rain.write_text(text)
+        wait_for(job, lambda: job.stderr.count(answer) > answers, answer)
+
+    wait_for(job, lambda: reached(out) >= 0, "the first row")
+    offer("0,20\n10,0\n", "kept the old rain.csv")
+    offer(f"0,20\n{LONG},3", "its last line has no end")
+    offer(f"0,20\n50,many\n{LONG},3\n", "rain.csv:2")
+    offer(None, "No such file")
+    offer(f"0,77\n{LONG},77\n", "took the new rain.csv")
+    with job.held():
+        rain.write_text("0,7")
+        job.crash_in_pod(0)
+    offer(f"{LONG - 1000},33\n{LONG},0\n", "took the new rain.csv")
+    result = job.finish()
+    assert result.status == 0 and job.status()["pods"][0]["rollbacks"] > 0
+
+    first, second = map(float, re.findall(r"at (\S+) s, took", result.stderr))
+    fallen = 20 * 70 + 60 * 430 + (first - 500) + 77 * (LONG - 1000 - first) + 33 * 1000
+    assert 500 < first < second < LONG - 1000
+    assert float(read_table(out / "balance.csv")[-1]["rain"]) == pytest.approx(
+        fallen / 3.6e6 * 100 * (40 * 41 - 4), rel=1e-4
+    )
+    assert_repeats(result, path)
+
+
+def test_a_live_series_must_be_whole_at_the_start(tmp_path, start_job):
+    path = scenario(tmp_path, "out", "duration = 1000", LIVE)
+    (tmp_path / "rain.csv").write_text("0,20\n500,0\n")
+    result = start_job(CLUSTER, *flood(path)).finish()
+    assert result.status == 1 and "rain.csv: it ends at 500 s" in result.stderr
+
+
+def test_a_resume_may_lengthen_the_duration_and_its_series(tmp_path, start_job):
+    path, out = scenario(tmp_path, "out", f"duration = {LONG}\ntime_step = 1"), tmp_path / "out"
+    job = start_job(CLUSTER, *flood(path))
+    wait_for(job, lambda: reached(out) > 0, "a second row")
+    stop(job)
+
+    def resume(keys, options="--accept-changed-inputs"):
+        scenario(tmp_path, "out", f"time_step = 1\n{keys}")
+        return start_job(f"{CLUSTER} {options}", *flood(path), directory=job.directory).finish()
+
+    longer = f"duration = {LONG + 1025}"
+    assert "--accept-changed-inputs" in resume(longer, "").stderr
+    assert "tide.csv:3: the series ends at" in resume(longer).stderr
+    for name in ("rain.csv", "tide.csv"):
+        with (tmp_path / name).open("a") as file:
+            file.write(f"{2 * LONG},0.5\n")
+    assert "Only the duration and the rows" in resume(f"{longer}\ndry_depth = 0.002").stderr
+    result = resume(longer)
+    assert f"took the new duration of {LONG + 1025} s" in result.stderr
+    assert result.digest == run(*flood(path, out=tmp_path / "whole")).digest
+    for name in ("gauges.csv", "balance.csv", "greatest_depth.tif"):
+        assert (out / name).read_bytes() == (tmp_path / "whole" / name).read_bytes()
+    assert run(*flood(path, "--repeat", out / "forcing.csv", out=tmp_path / "again")).digest
+    assert files(tmp_path / "again") == files(out)
+
+
+def test_the_example_of_two_cycles(tmp_path):
+    """On cells three times as wide."""
+    run(shutil.copy(ROOT / "examples/river-town/make_terrain.py", tmp_path))
+    fine = (tmp_path / "terrain.tif").rename(tmp_path / "fine.tif")
+    run("gdalwarp", "-tr", 12, 12, "-r", "average", fine, tmp_path / "terrain.tif")
+    path = f"PATH={program('polder').parent}:{os.environ['PATH']}"
+    result = run("env", path, ROOT / "examples/daily-cycle/two-cycles.sh", tmp_path)
+    assert result.status == 0, result.stderr
+    assert "took the new rain.csv" in result.stderr and "pod 1 goes on" in result.stderr
+    rows = [line.split(",") for line in result.stdout.splitlines() if "Market square" in line]
+    assert any(86_400 < float(row[0]) < 194_400 for row in rows)
+
+    # The newer rain begins long after it was taken, so the run is one that knew of it all along.
+    old, new = (ROOT / "examples/daily-cycle" / name for name in ("rain.csv", "newer-rain.csv"))
+    lines = old.read_text().splitlines()[:-1] + new.read_text().splitlines()[1:]
+    (tmp_path / "rain.csv").write_text("\n".join(lines) + "\n")
+    known = run(program("polder-flood"), tmp_path / "tuesday.toml", "--out", tmp_path / "known")
+    assert f"digest {known.digest}" in result.stdout
+    assert read_table(tmp_path / "known/gauges.csv") == read_table(tmp_path / "tuesday/gauges.csv")

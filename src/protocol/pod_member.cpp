@@ -254,11 +254,6 @@ void PodMember::think() {
   // The workers come first: other copies are fetched beside their replay, never before it.
   const bool is_idle = is_stranded(context_, view());
   if (term_->has_orders && (is_idle || start_workers())) {
-    // Two disks still have each file, and the whole job would wait while a third took the replay's
-    // cores.
-    const auto replays = [](const auto& entry) { return entry.second.keeps_others_waiting(); };
-    if (std::ranges::none_of(workers_by_seat_, replays))
-      image_store_.repair_files(orders_.standing);
     image_store_.follow(orders_.standing);
   }
   if (term_->has_orders && orders_.standing.detach) detach(*orders_.standing.detach);

@@ -232,12 +232,9 @@ void ImageStore::follow(const Orders::Standing& orders) {
   base_ = orders.base.position;
   copy_stock(orders);
   const JobDecisions& decisions = context_.decisions;
+  store(decisions.job_save, orders);
   if (decisions.storing > decisions.job_save) store(decisions.storing, orders);
   drop_unneeded(orders);
-}
-
-void ImageStore::repair_files(const Orders::Standing& orders) {
-  store(context_.decisions.job_save, orders);
 }
 
 void ImageStore::drop_torn(const Orders::Standing& orders) {

@@ -29,7 +29,6 @@ class ImageStore {
   bool is_fetching() const;  // something is on its way, from a peer or out of its dormant form
 
   void follow(const Orders::Standing& orders);
-  void repair_files(const Orders::Standing& orders);  // of the last job save
   void note_new_view();
 
   // Call it with a view's first orders. A save that a crash has left incomplete is of no use, and

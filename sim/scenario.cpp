@@ -169,7 +169,7 @@ std::string describe(const Scenario& scenario) {
       fmt::format("shape {} on {} of {} machines{}{}, {} the promise, log budget {}",
                   settings.shape.text(), settings.machines, scenario.domains.size(),
                   settings.lone ? ", lone" : "", settings.protect ? "" : ", unprotected",
-                  scenario.within_promise ? "within" : "beyond", settings.log_budget_bytes);
+                  scenario.within_promise ? "within" : "beyond", log_budget(settings));
   if (settings.watched_pods) text += ", pods are looked up";
   if (settings.most_direct_seats) text += ", with relays";
   for (const auto& [level, interval] : settings.save_every) {

@@ -77,15 +77,13 @@ void LogCheck::on_turn(Agent& agent) {
   const bool has_sent = std::exchange(has_sent_, false);
   const Status status = agent.status(Status::Scope::kMachine);
   if (!status.pod) return;
-  if (!has_sent &&
-      status.log_memory_bytes <= status.seats.size() * world_.settings.log_budget_bytes)
-    return;
+  if (!has_sent && status.log_memory_bytes <= status.log_budget_bytes) return;
   const Occupant& occupant = occupants_[agent.member().id];
   std::uint64_t budget = 0;
   std::uint64_t data = 0;
   std::uint64_t charged = 0;
   for (const Seat seat : status.seats) {
-    budget += world_.settings.log_budget_bytes;
+    budget += log_budget(world_.settings);
     for (const Rank rank : seating_.ranks(seat)) {
       for (const auto& [level, flow] : flows_[rank]) {
         data += flow.most.parcels + flow.most.publications;

@@ -329,7 +329,6 @@ void Driver::publish(Time now) {
       .holdup = holdup_,
       .keeper = control_ && control_->keeps_store(),
       .agent_cpu = process_cpu_time(),
-      .shared_memory_bytes = arena_.bytes_in_use() + arena_.bytes_free(),
       .left = exit_began_.has_value(),
       .ending = ending_,
       .seats = Seating(options_.settings.shape, options_.settings.machines).seats().count,

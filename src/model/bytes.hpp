@@ -72,9 +72,6 @@ class Allocator {
 
   // The largest piece, at once. Whichever thread will fill it should call its warm() first.
   virtual std::shared_ptr<Buffer> allocate_cold() { return allocate(kMaxPieceBytes); }
-
-  // A hint: a log has just taken this much, will keep it, and is likely to take as much again.
-  virtual void note_kept(std::uint64_t /*bytes*/) {}
 };
 
 Allocator& heap();

@@ -114,7 +114,8 @@ struct Account {
   TimeSpent spent;
   std::optional<double> fraction_done;  // if the program's loops tell
   std::optional<ShownProgress> shown;
-  POLDER_FIELDS(spent, fraction_done, shown)
+  std::uint64_t private_bytes = 0;  // of memory
+  POLDER_FIELDS(spent, fraction_done, shown, private_bytes)
 };
 
 // Digests of the worker's arrays and states at the end of a superstep. Not for the protocol.

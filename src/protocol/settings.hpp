@@ -10,6 +10,10 @@ namespace polder {
 // That a protected pod starts on: two for its copies, and a third to make a majority.
 inline constexpr std::size_t kDomains = 3;
 
+// By default. An array that is rewritten has a second buffer, and its next publication lies on two
+// machines. See journal/open-array-memory.md.
+inline constexpr std::uint64_t kStatesInLogBudget = 3;
+
 // The first seats of a group exchange their subtotals directly. The others hang below them.
 struct BarrierShape {
   std::size_t top_seats = 16;
@@ -22,8 +26,8 @@ struct Settings {
   std::size_t machines = 1;  // agents, without spares; at least one for each pod
   bool lone = false;         // all agents share one host, so each keeps the only copy of its saves
   bool protect = true;
-  std::map<Level, std::uint64_t> save_every;                // fixed intervals, in supersteps
-  std::uint64_t log_budget_bytes = std::uint64_t{1} << 30;  // for each seat
+  std::map<Level, std::uint64_t> save_every;      // fixed intervals, in supersteps
+  std::optional<std::uint64_t> log_budget_bytes;  // for each seat; by default, see log_budget()
   Duration cut_off = std::chrono::seconds(60);
   Duration dead_after = std::chrono::milliseconds(700);     // of silence
   Duration expected_crash_gap = std::chrono::seconds(200);  // in the whole fleet, until measured
@@ -41,6 +45,10 @@ struct Settings {
   // wait long for a core, so it does its chores that many times less often.
   unsigned overload = 1;
 };
+
+// The user's, or else one that suits a seat with that state, and that much sent in a round.
+std::uint64_t log_budget(const Settings& settings, std::uint64_t state_bytes = 0,
+                         std::uint64_t sent_bytes = 0);
 
 // How many pods every machine knows: all in a small fleet, and else enough to hold the keepers.
 std::size_t watched_pods(const Settings& settings);

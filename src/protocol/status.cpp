@@ -19,6 +19,7 @@ Status status_of(const Context& context, const PodMember* pod_member, Status::Sc
     status.seats.push_back(seat);
     status.log_bytes += seat_workers.log().bytes();
     status.log_memory_bytes += seat_workers.log().memory_bytes();
+    status.log_budget_bytes += seat_workers.log().budget_bytes();
   }
   if (scope == Status::Scope::kMachine) return status;
   status.pods.resize(context.seating.pods().count);

@@ -30,6 +30,7 @@ struct Status {
   std::vector<Seat> seats;      // that this machine fills
   std::uint64_t log_bytes = 0;  // on this machine
   std::uint64_t log_memory_bytes = 0;  // of a log over its budget, only the data still in memory
+  std::uint64_t log_budget_bytes = 0;
 };
 
 // A spare has no pod member.

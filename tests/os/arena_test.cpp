@@ -48,22 +48,6 @@ TEST(Arena, TrimFreesOnlyWhatLayUnusedForAWholePeriod) {
   EXPECT_EQ(held->digest(), random_piece(kMaxPieceBytes, 1)->digest());
 }
 
-TEST(Arena, GetsMemoryReadyOnlyForALogThatKeepsGrowing) {
-  constexpr std::uint64_t kBytes = 16 * kMaxPieceBytes;
-  asio::io_context loop;
-  Arena arena;
-  const Blob held = to_blob(std::vector<std::byte>(kBytes, std::byte{7}), arena);
-  arena.note_kept(kBytes);
-  arena.note_kept(1000);
-  EXPECT_EQ(arena.bytes_free(), 0);
-  arena.note_kept(10 * kBytes);
-  ASSERT_TRUE(run_until(loop, [&] { return arena.bytes_free() == 2 * kBytes; }));
-  arena.note_kept(kBytes);
-  EXPECT_EQ(arena.bytes_in_use(), kBytes);
-  EXPECT_EQ(resident_bytes(arena), 3 * kBytes);
-  EXPECT_EQ(to_bytes(held), std::vector<std::byte>(kBytes, std::byte{7}));
-}
-
 TEST(Arena, ThreadsNeverShareASlot) {
   Arena arena;
   const auto churn = [&](std::byte mark) {

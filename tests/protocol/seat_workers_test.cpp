@@ -58,7 +58,7 @@ TEST_F(AfterALine, AMoveStillGetsItsSave) {
   EXPECT_TRUE(passes_on(pod_save_));
 }
 
-TEST(Publications, AskForALineOnceTheyAreLargerThanTheState) {
+TEST(Publications, AskForALineOnceTheyOutgrowTheStateAndWaitForItBeforeTheBudgetIsGone) {
   Context context{{.shape = Shape::parse("1x1"), .machines = 1}, machine(0), {}, heap()};
   context.roster.emplace(context.seating, std::vector{view_of({0})});
   context.plan.emplace();
@@ -70,18 +70,22 @@ TEST(Publications, AskForALineOnceTheyAreLargerThanTheState) {
   seat_workers.start({orders.standing.base}, orders);
 
   Position position = orders.standing.base.position;
-  const auto publish_20_mib = [&] {
-    const Segment all{.pages = to_blob(std::vector<std::byte>(std::size_t{20} << 20))};
+  const auto publish = [&](std::size_t mebibytes) {
+    const Segment all{.pages = to_blob(std::vector<std::byte>(mebibytes << 20))};
     position[kJobLevel] = {position[kJobLevel].sent + 1, position[kJobLevel].sent};
     seat_workers.take(
         Rank{0}, from_worker::Send{.position = position, .publication = {{SpaceId{}, {{all}}}}});
     seat_workers.deliver(orders);
   };
-  publish_20_mib();
+  publish(10);
   EXPECT_FALSE(seat_workers.condition().pressed);
-  publish_20_mib();
+  publish(10);
   EXPECT_EQ(seat_workers.condition().pressed, kJobLevel);
   EXPECT_FALSE(seat_workers.condition().full);
+  EXPECT_EQ(seat_workers.log().budget_bytes(), 256 << 20);
+  publish(100);
+  EXPECT_TRUE(seat_workers.condition().full);
+  EXPECT_EQ(seat_workers.log().budget_bytes(), 300 << 20);
 }
 
 }  // namespace

@@ -45,6 +45,7 @@ struct AgentReport {
   std::optional<ShownProgress> shown;
   std::set<std::string> hints;
   std::uint64_t shared_memory_bytes = 0;
+  std::uint64_t memory_bytes = 0;  // that, and the private memory of the agent and its workers
   std::uint64_t bytes_sent = 0;
   bool left = false;  // it has exited, or is about to
   std::optional<Ending> ending;
@@ -55,8 +56,9 @@ struct AgentReport {
   // workers are. `host` and `pid` are then the stand-in's, and `written` is by its clock.
   std::string remote_host;
   POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, status, workers, spent,
-                forecast, hints, shared_memory_bytes, bytes_sent, left, ending, has_lines_to_write,
-                seats, archive_folder, remote_host, cell_holders, agent_cpu, shown)
+                forecast, hints, shared_memory_bytes, memory_bytes, bytes_sent, left, ending,
+                has_lines_to_write, seats, archive_folder, remote_host, cell_holders, agent_cpu,
+                shown)
 };
 
 // Readers see the old report or the new one. Not synced. False if the disk refused.

@@ -203,6 +203,7 @@ void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {
     }
   } else if (const auto* account = std::get_if<from_worker::Account>(&message)) {
     worker.spent = account->spent;
+    worker.private_bytes = account->private_bytes;
     note_progress(*account);
     return;
   } else if (auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
@@ -274,6 +275,16 @@ std::optional<Forecast> Workers::forecast() const {
   return forecast;
 }
 
+void Workers::measure_memory(AgentReport& report) const {
+  report.shared_memory_bytes = backed_bytes(arena_.descriptor());
+  for (const auto& [seat, weak] : tables_) {
+    if (const auto table = weak.lock())
+      report.shared_memory_bytes += backed_bytes(table->table().file());
+  }
+  report.memory_bytes = report.shared_memory_bytes + private_resident_bytes();
+  for (const auto& [rank, worker] : running_) report.memory_bytes += worker.private_bytes;
+}
+
 void Workers::describe(AgentReport& report, Time now) {
   std::map<Rank, TimeSpent> spent = spent_by_ended_;
   for (auto& [rank, worker] : running_) {
@@ -290,6 +301,7 @@ void Workers::describe(AgentReport& report, Time now) {
   for (const auto& rank : spent) {
     if (report.cell_holders == 0 || holds_cells(rank)) add(report.spent, rank.second);
   }
+  measure_memory(report);
   report.forecast = forecast();
   report.shown = shown_;
   report.hints = hints_;

@@ -64,6 +64,7 @@ class Workers {
     std::uint64_t reported_ordinal = 0;
     Time moved;  // when a report last found a new ordinal
     TimeSpent spent;
+    std::uint64_t private_bytes = 0;
     std::deque<std::string> last_errors;
 
     bool has_started() const { return process && process->pid() != 0; }
@@ -84,6 +85,7 @@ class Workers {
   void on_end(Rank rank, const Worker& worker, ProcessEnd end);
   void note_progress(const from_worker::Account& account);
   std::optional<Forecast> forecast() const;
+  void measure_memory(AgentReport& report) const;
 
   asio::io_context& loop_;
   Arena& arena_;

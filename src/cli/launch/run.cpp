@@ -41,8 +41,12 @@ std::string memory_budget(const RunOptions& options, const Settings& settings) {
   }
   const std::uint64_t room = available - least;
   const std::uint64_t agents = launches_locally(options) ? settings.machines : 1;
-  const std::uint64_t log_each = settings.protect ? settings.log_budget_bytes : 0;
-  const std::uint64_t logs = std::min(log_each, room / 4 / agents) * agents;
+  const std::uint64_t each = room / agents;
+  const std::uint64_t log =
+      settings.protect
+          ? std::min(log_budget(settings, each / (kCopiesOfState + kStatesInLogBudget)), each / 2)
+          : 0;
+  const std::uint64_t logs = log * agents;
   const std::uint64_t state = (room - logs) / workers / (settings.protect ? kCopiesOfState : 1);
   std::string text = fmt::format(
       "memory budget: {} available here, enough for {} of state in each "

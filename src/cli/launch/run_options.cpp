@@ -50,7 +50,8 @@ void add_job_flags(CLI::App& app, RunOptions& options) {
       ->type_name("LEVEL=N")
       ->allow_extra_args(false)
       ->delimiter(',');
-  app.add_option("--log-budget", options.log_budget_bytes, "For each machine (default 1GiB)")
+  app.add_option("--log-budget", options.log_budget_bytes,
+                 "For each machine (default: 3 times its state, and 256MiB or more)")
       ->type_name("SIZE")
       ->transform(CLI::AsSizeValue(false).description(""));
   add_seconds("--cut-off-after", options.cut_off_seconds, Settings().cut_off,
@@ -302,13 +303,14 @@ std::vector<std::string> flags_for(const Settings& settings) {
       fmt::format("--machines={}", settings.machines),
       fmt::format("--protect={}", settings.protect ? "on" : "off"),
       fmt::format("--replace-slow={}", settings.slow_after ? "on" : "off"),
-      fmt::format("--log-budget={}", settings.log_budget_bytes),
       fmt::format("--cut-off-after={}", seconds(settings.cut_off)),
       fmt::format("--dead-after={}", seconds(settings.dead_after)),
       fmt::format("--crash-every={}", seconds(settings.expected_crash_gap))};
   for (const auto& [level, interval] : settings.save_every) {
     flags.push_back(fmt::format("--save-every={}={}", index(level), interval));
   }
+  if (const auto budget = settings.log_budget_bytes)
+    flags.push_back(fmt::format("--log-budget={}", *budget));
   if (settings.start_over) flags.emplace_back("--start-over");
   if (settings.accept_changed_program) flags.emplace_back("--accept-changed-program");
   if (settings.accept_changed_inputs) flags.emplace_back("--accept-changed-inputs");

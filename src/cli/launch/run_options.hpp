@@ -21,7 +21,7 @@ struct RunOptions {
   std::string shape;
   std::string protect = "on";
   std::vector<std::string> save_every;
-  std::uint64_t log_budget_bytes = Settings().log_budget_bytes;
+  std::optional<std::uint64_t> log_budget_bytes;
   double cut_off_seconds = seconds(Settings().cut_off);
   std::optional<double> dead_after_seconds;
   double crash_gap_seconds = seconds(Settings().expected_crash_gap);

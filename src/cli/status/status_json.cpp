@@ -53,6 +53,8 @@ Json machine_json(const MachineStatus& machine) {
           {"paused", machine.paused},
           {"log_bytes", report.status.log_bytes},
           {"log_memory_bytes", report.status.log_memory_bytes},
+          {"log_budget_bytes", report.status.log_budget_bytes},
+          {"memory_bytes", report.memory_bytes},
           {"shared_memory_bytes", report.shared_memory_bytes}};
 }
 
@@ -133,8 +135,11 @@ void add_machine_metrics(Metrics& metrics, const JobStatus& job) {
       [](const AgentReport& report) { return !report.status.pod; });
   sum("log_bytes", "Size of the logs on this host.",
       [](const AgentReport& report) { return report.status.log_bytes; });
+  sum("memory_bytes", "All the memory of the agents and workers on this host.",
+      [](const AgentReport& report) { return report.memory_bytes; });
   sum("shared_memory_bytes",
-      "Memory for saves, logs and parcels on this host, in use or kept for reuse.",
+      "Memory for saves, logs, parcels and tiles that pod-mates read on this host, in use or kept "
+      "for reuse.",
       [](const AgentReport& report) { return report.shared_memory_bytes; });
   sum("sent_bytes", "What the live machines on this host have sent.",
       [](const AgentReport& report) { return report.bytes_sent; });

@@ -1,7 +1,6 @@
 #include "os/ipc/arena.hpp"
 
 #include <fcntl.h>
-#include <unistd.h>
 
 #include <new>
 
@@ -10,22 +9,13 @@
 #include "os/descriptor.hpp"
 
 namespace polder {
-namespace {
-
-constexpr std::size_t kLargestClass = size_class_of(kMaxPieceBytes);
-
-// Less is not worth a thread.
-constexpr std::uint64_t kMinWarmedBytes = std::uint64_t{1} << 20;
-
-}  // namespace
 
 class Arena::Pool {
  public:
-  Slot take(std::size_t size_class, bool must_be_fresh = false) {
+  Slot take(std::size_t size_class) {
     const std::scoped_lock lock(mutex_);
     FreeSlots& free = free_[size_class];
-    Slot slot{.size_class = static_cast<std::uint8_t>(size_class),
-              .fresh = must_be_fresh || free.backed.empty()};
+    Slot slot{.size_class = static_cast<std::uint8_t>(size_class), .fresh = free.backed.empty()};
     std::vector<std::uint64_t>& stack = slot.fresh ? free.holes : free.backed;
     if (stack.empty()) stack.push_back(extend(slot_bytes(size_class)));
     slot.offset = stack.back();
@@ -39,21 +29,6 @@ class Arena::Pool {
     const std::scoped_lock lock(mutex_);
     free_[slot.size_class].backed.push_back(slot.offset);
     bytes_in_use_ -= slot_bytes(slot.size_class);
-  }
-
-  std::size_t count_backed(std::size_t size_class) const {
-    const std::scoped_lock lock(mutex_);
-    return free_[size_class].backed.size();
-  }
-
-  // A write costs half as much as page faults, and does not lock the address space against the
-  // agent's other threads.
-  void add_backed(std::size_t size_class, std::span<const std::byte> filling) {
-    Slot slot = take(size_class, true);
-    const auto offset = static_cast<off_t>(slot.offset);
-    slot.fresh = ::pwrite(file.get(), filling.data(), slot_bytes(size_class), offset) < 0;
-    mapping.prepare(slot, slot_bytes(size_class));
-    give_back(slot);
   }
 
   std::vector<std::uint64_t> take_idle(std::size_t size_class) {
@@ -141,21 +116,6 @@ Arena::Reservation Arena::reserve(std::size_t size_class) {
   const Slot slot = pool_->take(size_class);
   const std::span<std::byte> bytes = pool_->mapping.at(slot.offset, slot_bytes(size_class));
   return {slot, std::make_shared<Lease>(bytes, slot, pool_)};
-}
-
-void Arena::note_kept(std::uint64_t bytes) {
-  if (bytes < kMinWarmedBytes) return;
-  // What happens only once, such as an array's first publication, takes no more memory.
-  const std::uint64_t repeated = std::min(bytes, std::exchange(last_kept_bytes_, bytes));
-  // As much again passes through: the owner of a region holds the write beside its result.
-  const std::size_t wanted = 2 * repeated / kMaxPieceBytes;
-  const std::size_t backed = pool_->count_backed(kLargestClass);
-  if (backed >= wanted) return;
-  if (warming_.valid() && warming_.wait_for(Duration::zero()) != std::future_status::ready) return;
-  warming_ = std::async(std::launch::async, [pool = pool_, count = wanted - backed] {
-    const std::vector<std::byte> zeros(kMaxPieceBytes);
-    for (std::size_t done = 0; done < count; ++done) pool->add_backed(kLargestClass, zeros);
-  });
 }
 
 void Arena::trim() {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <future>
 #include <memory>
 #include <optional>
 #include <thread>
@@ -19,10 +18,6 @@ class Arena : public Allocator {
 
   // Sizes below kMinAttachedBytes are never passed by reference, so they come from the heap.
   std::shared_ptr<Buffer> allocate(std::size_t size) override;
-
-  // Faults memory in for the next such bytes, in the background: that takes longer than a link
-  // needs to carry them. Call it from one thread.
-  void note_kept(std::uint64_t bytes) override;
 
   std::uint64_t bytes_in_use() const;
   std::uint64_t bytes_free() const;  // still backed by memory, and ready for reuse
@@ -47,8 +42,6 @@ class Arena : public Allocator {
   class Lease;
   std::shared_ptr<Pool> pool_;
   std::jthread trimmer_;
-  std::uint64_t last_kept_bytes_ = 0;
-  std::future<void> warming_;
 };
 
 }  // namespace polder

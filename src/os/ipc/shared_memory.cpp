@@ -5,6 +5,8 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "model/errors.hpp"
 #include "model/snapshot.hpp"
 
@@ -57,6 +59,20 @@ Descriptor make_sparse_file(const char* name, double share_of_address_space) {
   checked(::ftruncate(file.get(), static_cast<off_t>(size / kMinSlotBytes * kMinSlotBytes)),
           "cannot size the shared memory");
   return file;
+}
+
+std::uint64_t backed_bytes(int file) {
+  struct stat status {};
+  checked(::fstat(file, &status), "cannot find the shared memory");
+  return static_cast<std::uint64_t>(status.st_blocks) * S_BLKSIZE;
+}
+
+std::uint64_t private_resident_bytes() {
+  std::uint64_t mapped = 0;
+  std::uint64_t resident = 0;
+  std::uint64_t shared = 0;
+  std::ifstream("/proc/self/statm") >> mapped >> resident >> shared;
+  return (resident - shared) * static_cast<std::uint64_t>(::getpagesize());
 }
 
 std::string describe_memory_limits() {

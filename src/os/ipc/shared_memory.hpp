@@ -35,6 +35,10 @@ struct Slot {
 // than this share of `ulimit -v`.
 Descriptor make_sparse_file(const char* name, double share_of_address_space);
 
+// The memory that such a file takes, and that this process takes outside of any file.
+std::uint64_t backed_bytes(int file);
+std::uint64_t private_resident_bytes();
+
 // To follow a message about a lack of memory. Empty unless one of those limits is set that low.
 std::string describe_memory_limits();
 

@@ -11,6 +11,8 @@ namespace {
 
 // A job save costs about three lines, and may take half a percent of the run.
 constexpr int kJobSaveSpacing = 600;
+// A job whose log is full waits for the disks, which may take a twentieth of the run.
+constexpr int kStandstillSpacing = 20;
 constexpr Duration kShortestJobSaveGap = 5s;
 // This leaves a minute to reach the line and write it, before the last job save is three minutes
 // old.
@@ -143,8 +145,9 @@ void JobLeader::announce_job_save() {
 
 bool JobLeader::is_job_save_due() const {
   if (decisions_.storing > decisions_.job_save) return was_missed(decisions_.storing);
-  const Duration spacing = std::clamp<Duration>(kJobSaveSpacing * pod_summaries_.save_cost(),
-                                                kShortestJobSaveGap, kLongestJobSaveGap);
+  const Duration spacing = std::clamp<Duration>(
+      std::max(kJobSaveSpacing * pod_summaries_.save_cost(), kStandstillSpacing * stood_still_),
+      kShortestJobSaveGap, kLongestJobSaveGap);
   return stop_after_ || context_.now - stored_ >= spacing;
 }
 
@@ -175,7 +178,14 @@ void JobLeader::name_line() {
     save_point_picker_.note_hit();
     if (decisions_.saved < named) return;  // some pod still has the save before
     const bool storing = decisions_.storing > decisions_.job_save;
-    if (stop_after_ && storing && !was_missed(decisions_.storing) && !full) return;
+    if (storing && !was_missed(decisions_.storing)) {
+      if (stop_after_ && !full) return;
+      // For a full log, line upon line would lie in memory beside the one that is being written.
+      if (full && !fixed && decisions_.storing <= decisions_.committed) {
+        stood_still_ = context_.now - storing_since_;
+        return;
+      }
+    }
     if (!is_line_due() && !hurry) return;
   } else if (was_missed(named)) {
     if (!full) save_point_picker_.note_miss();
@@ -189,6 +199,7 @@ void JobLeader::name_line() {
   if (!fixed && is_job_save_due()) {
     decisions_.storing = std::max(decisions_.storing, line);
     storing_since_ = context_.now;
+    stood_still_ = {};
   }
   named_ = context_.now;
   hurried_ = hurry;

@@ -32,6 +32,7 @@ class JobLeader {
   Time named_;
   Time stored_;  // when the last job save's line was named
   Time storing_since_;
+  Duration stood_still_{};  // at most, for that job save
   bool hurried_ = false;
   std::optional<Superstep> stop_after_;
 };

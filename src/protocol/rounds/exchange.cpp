@@ -133,6 +133,7 @@ void Exchange::seal_round() {
   const std::uint64_t published =
       publication_store_.publish(seat_, level_, sent_, std::move(publication));
   entry->bytes += published;
+  largest_publication_bytes_ = std::max(largest_publication_bytes_, published);
   if (sent_ <= floor_) return;
   if (published > 0 && published_.try_emplace(sent_, published).second)
     published_bytes_ += published;
@@ -142,7 +143,6 @@ void Exchange::seal_round() {
     if (sent_ >= horizon_) {
       for (const auto& [to, batch] : entry->batches) askers_[sent_].insert(to);
     }
-    if (!in_pod_ && context_.settings.protect) context_.allocator.note_kept(entry->bytes);
     record(sent_, std::move(*entry));
   } else if (!same_traffic(before->second, *entry)) {
     const Claim& claim = before->second.count.tally.claim;

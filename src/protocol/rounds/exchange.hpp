@@ -38,6 +38,7 @@ class Exchange {
   std::uint64_t log_bytes() const { return log_bytes_; }
   std::uint64_t published_bytes() const { return published_bytes_; }  // part of those
   std::uint64_t largest_entry_bytes() const { return largest_entry_bytes_; }
+  std::uint64_t largest_publication_bytes() const { return largest_publication_bytes_; }
   std::uint64_t bookkeeping_bytes() const;  // the part of log_bytes that is in no piece
   Blob logged_pieces() const;
   void replace_pieces(const Replacer& replace);
@@ -78,6 +79,7 @@ class Exchange {
   Log log_;
   std::uint64_t log_bytes_ = 0;
   std::uint64_t largest_entry_bytes_ = 0;
+  std::uint64_t largest_publication_bytes_ = 0;
   std::map<Round, std::uint64_t> published_;
   std::uint64_t published_bytes_ = 0;
   std::map<Round, std::uint64_t> tally_bytes_;  // counted in log_bytes_, beyond the entries' own

@@ -108,7 +108,6 @@ void PublicationStore::mirror(const Item& item, const Frame& frame, MachineId se
   // A replay may have been quicker than the copy, and what is logged may have been spilled.
   if (entries_.try_emplace(item, Entry{decode<Publication>(frame)}).second) {
     arrivals_.insert(item);
-    context_.allocator.note_kept(fresh_bytes(item));
   }
   note_mirrored(item, sender);
 }

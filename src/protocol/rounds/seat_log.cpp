@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/codec.hpp"
+
 namespace polder {
 namespace {
 
@@ -35,6 +37,7 @@ void SeatLog::stop() {
 }
 
 void SeatLog::start(Image image, const Orders& orders) {
+  note_state(image);
   for (const Level level : context_.settings.shape.levels()) {
     for (auto& [round, publication] : image.publications[level]) {
       if (round < exchange(level).floor()) continue;  // trimmed since the save
@@ -68,8 +71,8 @@ bool SeatLog::awaits_outer_round() const {
   return false;
 }
 
-std::optional<Level> SeatLog::pressed_level(std::uint64_t state_bytes) const {
-  if (bytes() <= limit() / 2 && !has_outgrown(state_bytes)) return std::nullopt;
+std::optional<Level> SeatLog::pressed_level() const {
+  if (bytes() <= limit() / 2 && !has_outgrown_the_state() && !is_full()) return std::nullopt;
   Level largest = kJobLevel;
   for (const Level level : outer_levels_) {
     if (exchange(level).log_bytes() > exchange(largest).log_bytes()) largest = level;
@@ -77,10 +80,38 @@ std::optional<Level> SeatLog::pressed_level(std::uint64_t state_bytes) const {
   return largest;
 }
 
-std::uint64_t SeatLog::bytes() const {
+std::uint64_t SeatLog::sum_of(std::uint64_t (Exchange::*bytes_of)() const) const {
   std::uint64_t sum = 0;
-  for (const Level level : outer_levels_) sum += exchange(level).log_bytes();
+  for (const Level level : outer_levels_) sum += std::invoke(bytes_of, exchange(level));
   return sum;
+}
+
+std::uint64_t SeatLog::bytes() const { return sum_of(&Exchange::log_bytes); }
+
+void SeatLog::note_state(const Image& image) {
+  saved_bytes_ = std::max<std::uint64_t>(saved_bytes_, size_of(encode(image.states).attachments));
+}
+
+// A publication may come before the first save.
+std::uint64_t SeatLog::state_bytes() const {
+  std::uint64_t most = saved_bytes_;
+  for (const Level level : outer_levels_) {
+    most = std::max(most, exchange(level).largest_publication_bytes());
+  }
+  return most;
+}
+
+std::uint64_t SeatLog::budget_bytes() const {
+  const std::uint64_t round = sum_of(&Exchange::largest_entry_bytes);
+  const std::uint64_t published = std::min(round, sum_of(&Exchange::largest_publication_bytes));
+  return log_budget(context_.settings, state_bytes(), round - published);
+}
+
+// The partner holds the publications too, so they count twice. And a third of the budget may have
+// gone to the arrays' second buffers.
+bool SeatLog::is_full() const {
+  const std::uint64_t published = sum_of(&Exchange::published_bytes);
+  return bytes() > limit() || (published > 0 && bytes() + published > budget_bytes() / 3 * 2);
 }
 
 // Publications that a replay has yet to reach are not in `bytes`.
@@ -89,7 +120,7 @@ bool SeatLog::may_be_over_budget() const {
   for (const Level level : outer_levels_) {
     if (publication_store_.has_later_than(seat_, level, exchange(level).last_logged())) return true;
   }
-  return bytes() > context_.settings.log_budget_bytes;
+  return bytes() > budget_bytes();
 }
 
 Blob SeatLog::logged_pieces(PublicationStore::Arrivals arrivals) const {
@@ -110,9 +141,8 @@ std::uint64_t SeatLog::memory_bytes() const {
 bool SeatLog::fit_in_memory() {
   if (!publication_store_.has_arrivals(seat_) && (fits_ || !may_be_over_budget())) return true;
   if (log_spiller_.is_busy(seat_)) return false;
-  std::uint64_t room = context_.settings.log_budget_bytes;
-  for (const Level level : outer_levels_)
-    room -= std::min(room, exchange(level).bookkeeping_bytes());
+  const std::uint64_t budget = budget_bytes();
+  const std::uint64_t room = budget - std::min(budget, sum_of(&Exchange::bookkeeping_bytes));
   fits_ = log_spiller_.make_room(seat_, logged_pieces(PublicationStore::Arrivals::kIncluded), room);
   if (fits_) publication_store_.admit_arrivals(seat_);
   return fits_;
@@ -124,35 +154,29 @@ void SeatLog::replace_pieces(const Replacer& replace) {
 
 // A full log still grows until the pods reach a place to save, so it is full before its budget.
 std::uint64_t SeatLog::limit() const {
-  std::uint64_t rounds = 0;
-  for (const Level level : outer_levels_) rounds += exchange(level).largest_entry_bytes();
-  const std::uint64_t budget = context_.settings.log_budget_bytes;
-  return budget - std::min(kReserveRounds * rounds, budget * 3 / 4);
+  const std::uint64_t budget = budget_bytes();
+  return budget - std::min(kReserveRounds * sum_of(&Exchange::largest_entry_bytes), budget * 3 / 4);
 }
 
-// The partner has the publications too, and a save shares their pages. So once they are larger than
-// a save, that frees more memory than it copies.
-bool SeatLog::has_outgrown(std::uint64_t state_bytes) const {
-  if (!context_.settings.protect || !context_.settings.save_every.empty()) return false;
-  std::uint64_t published = 0;
-  std::uint64_t state = std::max(kFewPublishedBytes, state_bytes);
-  for (const Level level : outer_levels_) {
-    published += exchange(level).published_bytes();
-    state = std::max(state, exchange(level).largest_entry_bytes());
-  }
-  return published > state;
+// The partner has the publications too, and a save shares their pages. So once they are half as
+// large as a save, that frees more memory than it copies.
+bool SeatLog::has_outgrown_the_state() const {
+  return context_.settings.protect && context_.settings.save_every.empty() &&
+         sum_of(&Exchange::published_bytes) > std::max(kFewPublishedBytes, state_bytes() / 2);
 }
 
 bool SeatLog::holds_back(Level level, Round round, Superstep superstep,
                          const Orders& orders) const {
   if (!outer_levels_.contains(level)) return round > exchange(level).floor() + kMaxLead;
   const Orders::Limits& limits = orders.limits.at(index(level));
-  if (round < limits.horizon || !exchange(level).logs_before(round)) return false;
+  if (round < limits.horizon) return false;
   const bool full = is_full();
   // While any log is full, the job goes on only toward a line, so that no pod can miss that line.
   const bool aimless = level == kJobLevel && context_.settings.protect &&
                        superstep >= context_.decisions.next_line.superstep;
-  return (full && round > limits.permit) || (aimless && (full || orders.standing.any_log_full));
+  const bool can_drain = exchange(level).logs_before(round);
+  return (full && can_drain && round > limits.permit) ||
+         (aimless && (full || orders.standing.any_log_full));
 }
 
 // A line needs no log: it counts only when every pod has it, and then nobody replays across it.

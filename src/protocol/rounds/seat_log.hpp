@@ -1,4 +1,5 @@
 // One seat's exchanges at all levels, and the budget that their logs share.
+// See journal/open-array-memory.md.
 #pragma once
 
 #include <memory>
@@ -19,6 +20,7 @@ class SeatLog {
   void start(Image image, const Orders& orders);
   void take(from_worker::Send part);
   void attach_to(Image& image) const;
+  void note_state(const Image& image);  // the budget follows its size
 
   // Whether workers in that superstep of the level must not pass its round, for want of room.
   bool holds_back(Level level, Round round, Superstep superstep, const Orders& orders) const;
@@ -31,13 +33,16 @@ class SeatLog {
   bool awaits_outer_round() const;
   std::uint64_t bytes() const;
   std::uint64_t memory_bytes() const;
-  bool is_full() const { return bytes() > limit(); }
+  std::uint64_t budget_bytes() const;
+  bool is_full() const;
   // The level that has most of the log, if that calls for a save.
-  std::optional<Level> pressed_level(std::uint64_t state_bytes) const;
+  std::optional<Level> pressed_level() const;
 
  private:
   std::uint64_t limit() const;
-  bool has_outgrown(std::uint64_t state_bytes) const;
+  std::uint64_t sum_of(std::uint64_t (Exchange::*bytes_of)() const) const;
+  std::uint64_t state_bytes() const;
+  bool has_outgrown_the_state() const;
   bool may_be_over_budget() const;
   Blob logged_pieces(PublicationStore::Arrivals arrivals) const;
   bool fit_in_memory();
@@ -48,7 +53,8 @@ class SeatLog {
   Seat seat_;
   Range<Level> outer_levels_;
   std::vector<std::unique_ptr<Exchange>> exchanges_;
-  bool fits_ = false;  // known to fit in memory since it last grew
+  std::uint64_t saved_bytes_ = 0;  // of the largest state so far
+  bool fits_ = false;              // known to fit in memory since it last grew
 };
 
 }  // namespace polder

@@ -64,7 +64,9 @@ std::optional<Image> SeatWorkers::take(Rank rank, FromWorker message) {
     log_.take(std::move(*part));
   } else if (auto* saved = std::get_if<from_worker::Saved>(&message)) {
     worker.position = saved->position;
-    return saves_.collect(rank, std::move(*saved));
+    std::optional<Image> image = saves_.collect(rank, std::move(*saved));
+    if (image) log_.note_state(*image);
+    return image;
   } else if (const auto* done = std::get_if<from_worker::Done>(&message)) {
     worker = {done->position, true};
   } else if (auto* ahead = std::get_if<from_worker::Ahead>(&message)) {
@@ -125,7 +127,7 @@ Condition SeatWorkers::condition() const {
                      return worker.done && worker.ended;
                    });
   condition.full = log_.is_full();
-  condition.pressed = log_.pressed_level(saves_.state_bytes());
+  condition.pressed = log_.pressed_level();
   return condition;
 }
 

@@ -34,7 +34,7 @@ void CopyReceiver::accept(const Contact& from, const Item& item, std::optional<F
   copier_.remember(*frame);
   if (orders_.any_log_full && !workers_by_seat_.contains(item.seat)) {
     log_spiller_.make_room(item.seat, publication_store_.superseded_pieces(item.seat),
-                           context_.settings.log_budget_bytes);
+                           log_budget(context_.settings, size_of(frame->attachments)));
   }
   context_.post.send(from, Mirrored{item});
 }

@@ -72,7 +72,6 @@ std::optional<Image> SeatSaves::collect(Rank rank, from_worker::Saved saved) {
   if (forming.states.size() < worker_count_) return std::nullopt;
 
   Image image = std::move(forming_.extract(saved.point).mapped());
-  state_bytes_ = size_of(encode(image).attachments);
   log_.attach_to(image);
   taken_.push_back(image.save);
   save_bytes_ = size_of(encode(image).attachments);

@@ -19,7 +19,6 @@ class SeatSaves {
   bool holds_back(Level level, const Position& position, const Orders::Standing& orders) const;
 
   Burden burden() const { return {stall_, save_bytes_, log_.bytes()}; }
-  std::uint64_t state_bytes() const { return state_bytes_; }  // in the last save
 
  private:
   bool awaits_line(const Orders::Standing& orders) const;
@@ -32,7 +31,6 @@ class SeatSaves {
   std::map<SavePoint, Image> forming_;
   std::vector<Save> taken_;     // since the base
   bool room_is_known_ = false;  // to the workers, since their last save
-  std::uint64_t state_bytes_ = 0;
   Duration stall_{};
   std::uint64_t save_bytes_ = 0;
 };

@@ -4,6 +4,7 @@
 
 #include "model/codec.hpp"
 #include "model/read_size.hpp"
+#include "os/ipc/shared_memory.hpp"
 
 namespace polder::worker {
 namespace {
@@ -129,7 +130,7 @@ bool AgentConnection::account_due() const {
 void AgentConnection::send_account(std::optional<double> fraction_done) {
   last_account_ = Time::clock::now();
   spent_.total = last_account_ - started_;
-  send(from_worker::Account{spent_, fraction_done, shown_});
+  send(from_worker::Account{spent_, fraction_done, shown_, private_resident_bytes()});
 }
 
 }  // namespace polder::worker

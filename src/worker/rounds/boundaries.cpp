@@ -243,7 +243,7 @@ void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo 
       continue;
     part.publication[space_id(SpaceKind::kArray, index(id))] =
         cargo.frozen ? Version{cargo.frozen->at(id).snapshot(allocator)}
-                     : catalog_[id].tile().publish(allocator);
+                     : catalog_[id].tile().publish(agent_.prefaulted_memory());
   }
   packer_.plan(traffic, cargo);
   in_flight.own_parcel = carrier_.send(std::move(part), doing, packer_);

@@ -44,6 +44,13 @@ bool covers(std::span<const PageRef> pages, const Segment& segment) {
   });
 }
 
+// What the later segments supersede still takes memory, in two saves and on two machines.
+bool has_outgrown_its_first(const Chain& chain, std::uint64_t added_bytes) {
+  if (chain.empty()) return false;
+  for (const Segment& segment : std::span(chain).subspan(1)) added_bytes += size_of(segment.pages);
+  return added_bytes > size_of(chain.front().pages) / 4;
+}
+
 bool are_adjacent(std::span<const PageRef> pages) {
   return std::ranges::adjacent_find(pages, [](const PageRef& a, const PageRef& b) {
            return a.bytes + kPageBytes != b.bytes;
@@ -124,7 +131,9 @@ void update_chain(Chain& chain, std::vector<PageRef> pages, Allocator& allocator
 
   Chain absorbed;  // keeps alive the pages that are copied from older segments
   bool merged = false;
-  while (!chain.empty() && size_of(chain.back().pages) <= 2 * pages.size() * kPageBytes) {
+  const bool merges_all = has_outgrown_its_first(chain, pages.size() * kPageBytes);
+  while (!chain.empty() &&
+         (merges_all || size_of(chain.back().pages) <= 2 * pages.size() * kPageBytes)) {
     if (!covers(pages, chain.back())) {
       std::vector<PageRef> both;
       std::ranges::set_union(pages, pages_of(chain.back()), std::back_inserter(both), {},

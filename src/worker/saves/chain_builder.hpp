@@ -25,8 +25,8 @@ bool is_all_zero(std::span<const std::byte> bytes);  // of a page at most
 std::vector<PageRef> pages_of(const Segment& segment);
 
 // Makes `chain` hold these pages, which are in order. Those that have not changed cost nothing.
-// Each segment stays over twice as large as the next, so a chain is short, and under twice the size
-// of its first segment.
+// Each segment stays over twice as large as the next, so a chain is short. It is at most a quarter
+// larger than its first segment.
 void update_chain(Chain& chain, std::vector<PageRef> pages, Allocator& allocator, Purpose purpose);
 
 // A space that holds one byte string of any length, for a save.

@@ -1,23 +1,14 @@
 #include "worker/saves/prefaulted_memory.hpp"
 
-#include <unistd.h>
-
-#include <fstream>
 #include <utility>
+
+#include "os/ipc/shared_memory.hpp"
 
 namespace polder::worker {
 namespace {
 
 // Fewer are not worth a thread.
 constexpr std::size_t kMinBatchPieces = 16;
-
-std::uint64_t private_resident_bytes() {
-  std::uint64_t mapped = 0;
-  std::uint64_t resident = 0;
-  std::uint64_t shared = 0;
-  std::ifstream("/proc/self/statm") >> mapped >> resident >> shared;
-  return (resident - shared) * static_cast<std::uint64_t>(::getpagesize());
-}
 
 }  // namespace
 

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "../worker/hub.hpp"
 #include "core/digest.hpp"
 #include "core/mix.hpp"
@@ -148,6 +150,56 @@ TEST(Forecast, GoesOnFromASaveAmongPuddles) {
   Problem problem = puddles(199, 211, 19);
   problem.gauge_every = 3.25;
   expect_serial_results(problem, "2x2", 11, true);
+}
+
+class KeptBulletins final : public Bulletins {
+ public:
+  KeptBulletins(const Problem& problem, Kept& kept) : results_(problem, kept) {}
+
+  void clear() override {}
+  void show(const Tables&) override {}
+  const Results& results() const override { return results_; }
+
+ private:
+  KeptResults results_;
+};
+
+// The run ends between two reports, and is lengthened there.
+TEST(Forecast, GoesOnFromEverySaveAmongUpdatesAndResultsSoFar) {
+  Problem problem = crowded_basin(41, 100);
+  problem.time_step.reset();
+  problem.duration = 23;
+  problem.gauge_every = 5;
+  problem.rains[0].rate.feed = 1;
+  const auto duration = [](double now, double) { return Series::constant(now < 23 ? 23 : 40); };
+  const auto rain = [](double now, double) { return Series{{now}, {1e-5 * (1 + now)}}; };
+  problem.feeds = {{"duration", duration}, {"rain", rain}};
+  Kept expected = room_for(problem);
+  KeptResults collector(problem, expected);
+  const std::string digest = digest_line(run_serial(problem, &collector).digest);
+  ASSERT_EQ(expected.reports.size(), 9);
+  EXPECT_EQ(expected.reports[5].time, 25);
+
+  std::once_flag has_slept;
+  problem.feeds[0].read = [&](double now, double asked) {
+    const auto until_rasters_are_due = [] { std::this_thread::sleep_for(std::chrono::seconds(3)); };
+    if (now > 0) std::call_once(has_slept, until_rasters_are_due);
+    return duration(now, asked);
+  };
+  Kept kept = room_for(problem);
+  Kept so_far = room_for(problem);
+  const auto hub = polder::testing::run_and_replay("2x2", [&](polder::Job& job) {
+    KeptBulletins bulletins(problem, so_far);
+    run_forecast(
+        job, problem, 40, [&] { return std::make_unique<KeptResults>(problem, kept); }, {},
+        &bulletins);
+  });
+  ASSERT_FALSE(hub->lines.empty());
+  EXPECT_EQ(hub->lines.back(), digest);
+  EXPECT_TRUE(numbers_of(kept) == numbers_of(expected));
+  ASSERT_THAT(so_far.reports.size(), testing::AllOf(testing::Gt(1), testing::Lt(9)));
+  EXPECT_EQ(so_far.reports.back().balance.stored,
+            expected.reports[so_far.reports.size() - 1].balance.stored);
 }
 
 }  // namespace

@@ -33,7 +33,8 @@ std::optional<Options> parse_options(int argc, char** argv) {
   CLI::App app("Forecasts a river or coastal flood.");
   auto* scenario = app.add_option("scenario", options.scenario, "A scenario file");
   auto* out = app.add_option("--out", options.out, "The folder for gauges, rasters and the map");
-  app.add_option("--repeat", options.repeat, "An earlier run's forcing.csv, to get its bits again")
+  app.add_option("--repeat", options.repeat,
+                 "An earlier run's forcing_used.csv, to get its bits again")
       ->type_name("FILE")
       ->needs(scenario);
   auto* synthetic = app.add_option("--synthetic", options.synthetic, "A made-up terrain instead")

@@ -81,7 +81,7 @@ def assert_repeats(result, path):
     out, again = path.with_suffix(""), path.with_name("again")
     for series in ("rain.csv", "tide.csv"):
         path.with_name(series).unlink()
-    options = "--repeat", out / "forcing.csv"
+    options = "--repeat", out / "forcing_used.csv"
     assert (
         run(*flood(path, *options, out=again, name="polder-flood-serial")).digest == result.digest
     )
@@ -269,7 +269,7 @@ def test_a_resume_may_lengthen_the_duration_and_its_series(tmp_path, start_job):
     assert result.digest == run(*flood(path, out=tmp_path / "whole")).digest
     for name in ("gauges.csv", "balance.csv", "greatest_depth.tif"):
         assert (out / name).read_bytes() == (tmp_path / "whole" / name).read_bytes()
-    assert run(*flood(path, "--repeat", out / "forcing.csv", out=tmp_path / "again")).digest
+    assert run(*flood(path, "--repeat", out / "forcing_used.csv", out=tmp_path / "again")).digest
     assert files(tmp_path / "again") == files(out)
 
 

@@ -254,7 +254,7 @@ def test_a_new_forecast_leaves_nothing_that_shows_the_last(folder):
         (folder.out / name).touch()
     folder.outcome(gauge())
     results = "gauges.csv balance.csv final_depth.tif greatest_depth.tif arrival_time.tif map.png"
-    others = "results.zarr", "state.zarr", "forcing.csv"
+    others = "results.zarr", "state.zarr", "forcing_used.csv"
     assert {file.name for file in folder.out.iterdir()} == {*results.split(), *others, *mine}
 
 

@@ -79,12 +79,12 @@ class Forecast {
     for (const polder::Step& outer : job_.supersteps()) {
       if (meetings_ && meetings_->catch_up(outer)) stretch_.reset();
       if (outer.number() > 0) clock = outer.get(clock_);
+      show_progress(clock.time());
       if (!clock.finished(problem_)) {
         take_stretch(clock);
         if (clock.ends_period()) end_period(outer, clock);
       }
       outer.set(clock_, clock);
-      show_progress(clock.time());
       if (clock.finished(problem_)) break;
     }
     if (meetings_) meetings_->catch_up(job_);
@@ -105,10 +105,10 @@ class Forecast {
     for (const polder::Step& step : job_.once()) {
       if (step.rank() != kEditor) continue;
       if (asked_duration_ > problem_.duration) {
-        step.print(fmt::format(
+        tell({fmt::format(
             "the run has ended at {:.12g} s. To go on to {:.12g} s, give its state.zarr to a new "
             "run as initial_state",
-            problem_.duration, asked_duration_));
+            problem_.duration, asked_duration_)});
       }
       const std::vector<std::uint64_t> parts = step.get(digests);
       step.print(size_line(problem_, clock.steps()));
@@ -166,8 +166,9 @@ class Forecast {
       stretch_.reset();
     }
     if (clock.finished(problem_)) return;
-    for (const polder::Step& step : outer.pod().supersteps(is_guessed || has_news ? 1 : 0)) {
+    for (const polder::Step& step : outer.pod().once()) {
       if (is_guessed) stands ? fields_.stencil().keep(step) : fields_.stencil().revert(step);
+      // A longer duration may have moved the last report.
       if (recorder_ && (has_news || !stands)) recorder_->go_back(step, clock);
     }
     if (stands && meetings_) meetings_->show_results(clock);

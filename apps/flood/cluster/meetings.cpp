@@ -5,12 +5,8 @@
 #include "cluster/swap.hpp"
 
 namespace flood {
-namespace {
 
 using polder::Step;
-using namespace std::chrono_literals;
-
-}  // namespace
 
 Meetings::Meetings(polder::Job& job, Updates& updates, const Recorder* recorder,
                    Bulletins* bulletins)
@@ -20,9 +16,7 @@ Meetings::Meetings(polder::Job& job, Updates& updates, const Recorder* recorder,
       bulletins_(bulletins),
       taken_(job.list<FeedRow>("rows taken from feeds")),
       news_(job.list<FeedRow>("new rows of feeds")),
-      due_(job.state<Due>("results that are due")),
-      tables_pace_(1s, 0.01),
-      rasters_pace_(3s, 0.04) {}
+      due_(job.state<Due>("results that are due")) {}
 
 void Meetings::begin() {
   const Problem& problem = updates_.problem();
@@ -78,7 +72,7 @@ void Meetings::show_tables(const Clock& clock) {
   }
 }
 
-// One that a crash has held up says little about the next.
+// It goes by the shorter of the last two, since a crash may have held one up.
 void Meetings::Pace::time(const std::function<void()>& chore) {
   const Timer::time_point began = Timer::now();
   chore();

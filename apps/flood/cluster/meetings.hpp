@@ -63,8 +63,8 @@ class Meetings {
   polder::State<Due> due_;
 
   // On the editor. None of these is saved.
-  Pace tables_pace_;
-  Pace rasters_pace_;
+  Pace tables_pace_{std::chrono::seconds(1), 0.01};
+  Pace rasters_pace_{std::chrono::seconds(3), 0.04};
   bool has_looked_ = false;  // rather than been handed the last look back, as in a replay
 };
 

@@ -119,7 +119,7 @@ std::vector<std::string> Updates::describe(std::span<const FeedRow> rows) const 
   return lines;
 }
 
-void tell(std::span<const std::string> lines) {
+void tell(const std::vector<std::string>& lines) {
   for (const std::string& line : lines) fmt::print(stderr, "{}\n", line);
 }
 

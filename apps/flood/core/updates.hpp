@@ -40,6 +40,6 @@ class Updates {
 };
 
 // On standard error, since a resume would drop what is printed in supersteps that it takes again.
-void tell(std::span<const std::string> lines);
+void tell(const std::vector<std::string>& lines);
 
 }  // namespace flood

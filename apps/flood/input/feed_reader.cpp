@@ -84,12 +84,12 @@ class LiveSeries {
   std::variant<Series, InputError> last_;
 };
 
-// A run's forcing.csv, whose last column is for people.
+// A run's forcing_used.csv, whose last column is for people.
 std::vector<FeedRow> read_record(const fs::path& path) {
   polder::declare_input(path);
   LineReader lines(path);
   if (!lines.next().value_or("").starts_with("taken_at,series,time,value")) {
-    refuse(path.string(), "this is not the forcing.csv of an earlier run");
+    refuse(path.string(), "this is not the forcing_used.csv of an earlier run");
   }
   std::vector<FeedRow> rows;
   while (const std::optional<std::string_view> line = lines.next()) {

@@ -41,7 +41,7 @@ struct Scenario {
 };
 
 // Reads a scenario file. Rasters stay open and are read by window, so their values are checked only
-// then. Both throw InputError. `record` is empty, or the forcing.csv of a run to repeat.
+// then. Both throw InputError. `record` is empty, or the forcing_used.csv of a run to repeat.
 Scenario read_scenario(const std::filesystem::path& file, const std::filesystem::path& record);
 
 }  // namespace flood

@@ -34,20 +34,13 @@ std::vector<Layer> layers_of(const Problem& problem) {
   return layers;
 }
 
-constexpr std::array kFlows{
-    Layer{"east_flow", "Flow through a cell's east face", "m2/s", &FinalCell::east},
-    Layer{"south_flow", "Flow through a cell's south face", "m2/s", &FinalCell::south}};
-
-// A made-up forecast has no scenario that could go on from its state.
-bool has_state(const Problem& problem, Stage stage) {
-  return stage == Stage::kFinal && !problem.feeds.empty();
-}
-
+// None if no state is written. A made-up forecast has no scenario that could go on from one.
 std::vector<Layer> state_layers_of(const Problem& problem, Stage stage) {
-  if (!has_state(problem, stage)) return {};
+  if (stage == Stage::kSoFar || problem.feeds.empty()) return {};
   std::vector<Layer> layers = layers_of(problem);
   layers.front().name = "depth";
-  layers.insert(layers.end(), kFlows.begin(), kFlows.end());
+  layers.push_back({"east_flow", "Flow through a cell's east face", "m2/s", &FinalCell::east});
+  layers.push_back({"south_flow", "Flow through a cell's south face", "m2/s", &FinalCell::south});
   return layers;
 }
 
@@ -85,12 +78,12 @@ void copy_layer(const Plane<const FinalCell>& cells, float FinalCell::*member, f
 
 class DraftFiles final : public Draft {
  public:
-  DraftFiles(const Scenario& scenario, Stage stage, Staging staging,
+  DraftFiles(const Scenario& scenario, std::vector<Layer> state_layers, Staging staging,
              std::span<const BlockSizes> sizes)
       : scenario_(scenario),
         blocks_(scenario.problem.grid()),
         layers_(layers_of(scenario.problem)),
-        state_layers_(state_layers_of(scenario.problem, stage)),
+        state_layers_(std::move(state_layers)),
         staging_(std::move(staging)),
         sizes_(sizes.begin(), sizes.end()),
         offsets_(layers_.size()) {
@@ -201,8 +194,6 @@ class DraftFiles final : public Draft {
   void clear_unasked(const fs::path& folder) const {
     std::error_code still_written;
     fs::remove_all(folder / kSoFarFolder, still_written);
-    if (state_layers_.empty()) fs::remove_all(folder / kStateStore);
-    if (scenario_.problem.feeds.empty()) fs::remove(folder / "forcing.csv");
     if (scenario_.problem.lines.empty()) fs::remove(folder / "discharges.csv");
     if (scenario_.problem.hazard != Hazard::kNone) return;
     for (const char* name : {"greatest_speed.tif", "greatest_hazard.tif"}) {
@@ -225,7 +216,7 @@ class DraftFiles final : public Draft {
   const Scenario& scenario_;
   Blocks blocks_;
   std::vector<Layer> layers_;
-  std::vector<Layer> state_layers_;  // none if there is no state
+  std::vector<Layer> state_layers_;
   Staging staging_;
   std::vector<BlockSizes> sizes_;
   std::vector<std::vector<std::uint64_t>> offsets_;  // of each block, in each TIFF
@@ -235,9 +226,9 @@ class ResultFiles final : public Results {
  public:
   ResultFiles(const Scenario& scenario, fs::path folder, Stage stage)
       : scenario_(scenario),
-        stage_(stage),
         blocks_(scenario.problem.grid()),
         layers_(layers_of(scenario.problem)),
+        state_layers_(state_layers_of(scenario.problem, stage)),
         folder_(std::move(folder)) {}
 
   const Blocks& blocks() const override { return blocks_; }
@@ -264,10 +255,9 @@ class ResultFiles final : public Results {
         packed.summary.append(reinterpret_cast<const char*>(&size), sizeof size);
       }
     }
-    for (std::size_t flow = 0; flow < kFlows.size() && has_state(scenario_.problem, stage_);
-         ++flow) {
-      copy_layer(cells, kFlows[flow].member, scenario_.problem.dry_depth, plane);
-      append(2 * layers_.size() + flow, pack_chunk(values));
+    for (std::size_t flow = layers_.size(); flow < state_layers_.size(); ++flow) {
+      copy_layer(cells, state_layers_[flow].member, scenario_.problem.dry_depth, plane);
+      append(layers_.size() + flow, pack_chunk(values));
     }
     packed.body.shrink_to_fit();
     Overview overview(scenario_.problem.grid(), block);
@@ -279,14 +269,14 @@ class ResultFiles final : public Results {
 
   std::unique_ptr<Draft> draft(std::uint64_t number,
                                std::span<const BlockSizes> sizes) const override {
-    return std::make_unique<DraftFiles>(scenario_, stage_, Staging(folder_, number), sizes);
+    return std::make_unique<DraftFiles>(scenario_, state_layers_, Staging(folder_, number), sizes);
   }
 
  private:
   const Scenario& scenario_;
-  Stage stage_;
   Blocks blocks_;
   std::vector<Layer> layers_;
+  std::vector<Layer> state_layers_;
   fs::path folder_;
 };
 

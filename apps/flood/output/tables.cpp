@@ -76,7 +76,7 @@ StoreFiles table_files(const Scenario& scenario, const Tables& tables) {
   const Problem& problem = scenario.problem;
   StoreFiles files;
   if (!problem.feeds.empty())
-    files.emplace_back("forcing.csv", forcing_table(problem, tables.forcing));
+    files.emplace_back("forcing_used.csv", forcing_table(problem, tables.forcing));
   files.emplace_back("gauges.csv", gauge_table(scenario, tables.reports));
   files.emplace_back("balance.csv", balance_table(problem, tables.reports));
   if (!problem.lines.empty())

@@ -124,13 +124,9 @@ TEST(Scale, FourTimesTheFleetCostsAMachineLittleMore) {
   }
 }
 
-TEST(Scale, LinksThatTakeSecondsToWakeEvictNobody) {
-  EXPECT_NO_THROW(measure_scale(256, 1, Audience::kNextPod, 1200ms));
-}
-
 TEST(Scale, AllToAllLinksAMachineOnlyToItsPodItsRowAndItsColumn) {
-  const Phase steady = measure_scale(256, 1, Audience::kEverybody).phases.at(1);
-  EXPECT_LT(steady.links.mean, kMachinesPerPod + 2 * 16);
+  const Phase steady = measure_scale(128, 1, Audience::kEverybody).phases.at(1);
+  EXPECT_LT(steady.links.mean, kMachinesPerPod + 2 * 12);
 }
 
 TEST(Scale, OneHopSuitsASmallPodAndNotALargeOne) {

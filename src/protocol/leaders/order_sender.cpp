@@ -1,7 +1,12 @@
 #include "protocol/leaders/order_sender.hpp"
 
+#include "protocol/membership/failure_detector.hpp"
+
 namespace polder {
 namespace {
+
+// While a pod is whole, only the deputies need to hear from their leader at every heartbeat.
+constexpr std::size_t kBeatsBetweenRepeats = 4;
 
 // Each member's new copy changes the holders. Telling all members of each at once would cost the
 // square of the pod's size, on the thread that carries the leader's halos.
@@ -39,7 +44,13 @@ void OrderSender::send(const Orders::Standing& standing, const std::vector<Order
 
   Orders orders{standing, limits, context_.decisions, {}, pod_summaries_.own().spread.slowest};
   if (sharing_board_.allows(context_.now, 1s)) orders.summaries = pod_summaries_.for_members();
-  for (const Member& machine : machines_of(view_)) {
+  const bool is_repeat =
+      !changed && orders.summaries.empty() && standing.all_running && standing.copies_whole;
+  const std::vector<Member> machines = machines_of(view_);
+  ++beats_;
+  for (std::size_t place = 0; place < machines.size(); ++place) {
+    if (is_repeat && place > kDeputies && (place + beats_) % kBeatsBetweenRepeats != 0) continue;
+    const Member& machine = machines[place];
     if (!reports.contains(machine.id)) context_.post.send(machine, ViewNews{pod_, view_});
     context_.post.send(machine, orders);
   }

@@ -25,6 +25,7 @@ class OrderSender {
   Orders::Standing sent_;
   JobDecisions sent_decisions_;
   std::vector<Round> sent_permits_;
+  std::size_t beats_ = 0;
   Throttle heartbeat_;
   Throttle sharing_board_;
 };

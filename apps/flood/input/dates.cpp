@@ -10,6 +10,7 @@
 #include <chrono>
 #pragma GCC diagnostic pop
 
+#include <cmath>
 #include <regex>
 #include <sstream>
 #include <vector>
@@ -84,6 +85,18 @@ bool looks_like_clock_time(std::string_view text) {
 bool looks_like_zone(std::string_view text) {
   static const std::regex zone(R"((UTC|GMT)([-+][\d:]+)?|[A-Z]{1,3}[SDE]T|MES?Z)");
   return matches(text, zone);
+}
+
+std::string moment_text(double seconds, std::optional<Instant> start) {
+  if (!start) return fmt::format("{} s", seconds);
+  const Instant instant = *start + milliseconds(std::llround(seconds * 1000));
+  return date::format("%F %T UTC", std::chrono::round<std::chrono::seconds>(instant));
+}
+
+void refuse_dates_without_start(std::string_view place) {
+  refuse(place,
+         "this file has dates, so the scenario must say when the run begins, as in "
+         "start = 2024-01-31T18:00:00Z");
 }
 
 DateReader::DateReader(std::string zone, std::string format)

@@ -20,6 +20,11 @@ bool looks_like_clock_time(std::string_view text);
 // Such as "UTC" or "EDT".
 bool looks_like_zone(std::string_view text);
 
+// For a message: so many seconds into the run, as a date if the run's start has one.
+std::string moment_text(double seconds, std::optional<Instant> start);
+
+[[noreturn]] void refuse_dates_without_start(std::string_view place);
+
 // Turns the dates of one file, in their order, into instants. Throws InputError rather than guess.
 class DateReader {
  public:

@@ -16,12 +16,6 @@ using Array = std::shared_ptr<GDALMDArray>;
 // Coordinates are often floats, which resolve half a metre of a northing.
 constexpr double kUnevenCells = 0.05;
 
-std::string attribute(const GDALIHasAttribute& owner, const char* name) {
-  const auto found = owner.GetAttribute(name);
-  const char* text = found ? found->ReadAsString() : nullptr;
-  return text != nullptr ? text : "";
-}
-
 Array choose_array(const GDALGroup& group, const RasterFile& file, const std::string& name) {
   if (!name.empty()) {
     if (Array array = group.OpenMDArrayFromFullname(name.starts_with('/') ? name : "/" + name)) {
@@ -64,12 +58,9 @@ struct Axis {
 
 Axis read_axis(const GDALDimension& dimension, const std::string& path) {
   const Array variable = dimension.GetIndexingVariable();
-  std::vector<double> centres(dimension.GetSize());
-  const GUInt64 first = 0;
+  const std::vector<double> centres = variable ? numbers_of(*variable) : std::vector<double>();
   const std::size_t count = centres.size();
-  if (!variable || variable->GetDimensionCount() != 1 || count < 2 ||
-      !variable->Read(&first, &count, nullptr, nullptr, GDALExtendedDataType::Create(GDT_Float64),
-                      centres.data())) {
+  if (count < 2 || count != dimension.GetSize()) {
     refuse(
         path,
         "it has no position or cell size. Give its dimension \"{}\" a variable of the same name, "
@@ -85,7 +76,9 @@ Axis read_axis(const GDALDimension& dimension, const std::string& path) {
         "its coordinates \"{}\" are not evenly spaced, as at {}. Interpolate it to a regular grid.",
         dimension.GetName(), centres[cell]);
   }
-  return {centres.front() - step / 2, step, variable->GetUnit()};
+  const bool is_longitude =
+      variable->GetUnit().empty() && lower_case(dimension.GetName()).starts_with("lon");
+  return {centres.front() - step / 2, step, is_longitude ? "degrees_east" : variable->GetUnit()};
 }
 
 // GDAL knows its own attribute, and netCDF's grid mappings. The rest are rioxarray's.
@@ -127,55 +120,100 @@ bool holds_labelled_arrays(const std::string& path) {
   return GDALIdentifyDriverEx(path.c_str(), GDAL_OF_RASTER, drivers.data(), nullptr) != nullptr;
 }
 
-StoredBand open_labelled_array(const RasterFile& file) {
+LabelledArray::LabelledArray(const RasterFile& file)
+    : path_(file.path), store_((fs::absolute(file.path) / "").lexically_normal().parent_path()) {
   // The coordinate system of an array that is named by its folder lies in the group around it.
-  fs::path store = (fs::absolute(file.path) / "").lexically_normal().parent_path();
   std::string name = file.variable;
-  if (fs::exists(store / ".zarray") && fs::exists(store.parent_path() / ".zgroup")) {
-    name = store.filename();
-    store = store.parent_path();
+  if (fs::exists(store_ / ".zarray") && fs::exists(store_.parent_path() / ".zgroup")) {
+    name = store_.filename();
+    store_ = store_.parent_path();
   }
   const GdalErrors errors;
   const GDALDatasetUniquePtr container(
-      GDALDataset::Open(store.c_str(), GDAL_OF_MULTIDIM_RASTER | GDAL_OF_VERBOSE_ERROR));
-  const auto group = container ? container->GetRootGroup() : nullptr;
-  if (!group) refuse(file.path, "cannot read this as a raster: {}", errors.first());
-  const Array array = choose_array(*group, file, name);
+      GDALDataset::Open(store_.c_str(), GDAL_OF_MULTIDIM_RASTER | GDAL_OF_VERBOSE_ERROR));
+  group_ = container ? container->GetRootGroup() : nullptr;
+  if (!group_) refuse(path_, "cannot read this as a raster: {}", errors.first());
+  array_ = choose_array(*group_, file, name);
 
   const auto x =
-      find_axis(*array, GDAL_DIM_TYPE_HORIZONTAL_X, "x.?|x_.*|lon(gitude)?|e(ast(ing)?s?)?");
+      find_axis(*array_, GDAL_DIM_TYPE_HORIZONTAL_X, "x.?|x_.*|r?lon(gitude)?|e(ast(ing)?s?)?");
   const auto y =
-      find_axis(*array, GDAL_DIM_TYPE_HORIZONTAL_Y, "y.?|y_.*|lat(itude)?|n(orth(ing)?s?)?");
+      find_axis(*array_, GDAL_DIM_TYPE_HORIZONTAL_Y, "y.?|y_.*|r?lat(itude)?|n(orth(ing)?s?)?");
   if (!x || !y) {
-    refuse(file.path,
+    refuse(path_,
            "it does not say which dimensions of \"{}\" run east and north. Name them x and y.",
-           array->GetName());
+           array_->GetName());
   }
-  const auto& dimensions = array->GetDimensions();
-  for (std::size_t other = 0; other < dimensions.size(); ++other) {
-    if (other == x || other == y || dimensions[other]->GetSize() == 1) continue;
-    refuse(file.path, "it has {} grids along \"{}\". Extract one.", dimensions[other]->GetSize(),
-           dimensions[other]->GetName());
-  }
-  const Axis east = read_axis(*dimensions[*x], file.path);
-  const Axis north = read_axis(*dimensions[*y], file.path);
+  x_ = *x;
+  y_ = *y;
+  const Axis east = read_axis(*array_->GetDimensions()[x_], path_);
+  const Axis north = read_axis(*array_->GetDimensions()[y_], path_);
+  transform_ = {east.edge, east.step, 0, north.edge, 0, north.step};
+  axis_unit_ = east.unit;
+  crs_ = file.crs.empty() ? find_crs(*group_, *array_, file) : parse_crs(file.crs, path_);
+}
 
+std::vector<std::size_t> LabelledArray::other_dimensions() const {
+  std::vector<std::size_t> others;
+  for (std::size_t other = 0; other < array_->GetDimensionCount(); ++other) {
+    if (other != x_ && other != y_) others.push_back(other);
+  }
+  return others;
+}
+
+StoredBand LabelledArray::band(std::optional<std::size_t> dimension, Index index) const {
+  std::vector<Index> place(array_->GetDimensionCount());
+  std::vector<std::string> slices(place.size(), ":");
+  for (const std::size_t other : other_dimensions()) {
+    const GDALDimension& along = *array_->GetDimensions()[other];
+    if (other != dimension && along.GetSize() != 1) {
+      refuse(path_, "it has {} grids along \"{}\". Extract one.", along.GetSize(), along.GetName());
+    }
+    place[other] = other == dimension ? index : 0;
+    slices[other] = std::to_string(place[other]);
+  }
+  const GdalErrors errors;
   // Through the cache of blocks, so that a thin window does not unpack the same chunks again.
   const CPLConfigOptionSetter cached("GDAL_FORCE_CACHING", "YES", false);
-  StoredBand band{.dataset = GDALDatasetUniquePtr(array->AsClassicDataset(*x, *y)),
-                  .transform = {east.edge, east.step, 0, north.edge, 0, north.step},
-                  .axis_unit = east.unit,
-                  .array_name = array->GetName(),
-                  .transposed = x < y};
-  const Array mask = array->GetMask(nullptr);
-  if (!band.dataset || !mask) refuse(file.path, "cannot read this as a raster: {}", errors.first());
-  band.validity.reset(mask->AsClassicDataset(*x, *y));
-  if (file.crs.empty()) band.crs = find_crs(*group, *array, file);
-  if (fs::is_directory(store)) {
-    band.chunks.emplace(fs::exists(store / ".zarray") ? store : store.concat(array->GetFullName()),
-                        *x, *y);
+  const auto grid_of = [&](const Array& array) {
+    const Array grid =
+        array ? array->GetView(fmt::format("[{}]", fmt::join(slices, ","))) : nullptr;
+    GDALDatasetUniquePtr dataset(grid ? grid->AsClassicDataset(x_ > y_, y_ > x_) : nullptr);
+    if (!dataset) refuse(path_, "cannot read this as a raster: {}", errors.first());
+    return dataset;
+  };
+  StoredBand band{.dataset = grid_of(array_),
+                  .validity = grid_of(array_->GetMask(nullptr)),
+                  .transform = transform_,
+                  .crs = crs_,
+                  .axis_unit = axis_unit_,
+                  .array_name = array_->GetName(),
+                  .transposed = x_ < y_,
+                  .index = index};
+  if (fs::is_directory(store_)) {
+    const bool is_array = fs::exists(store_ / ".zarray");
+    band.chunks.emplace(is_array ? store_ : fs::path(store_).concat(array_->GetFullName()), place,
+                        x_, y_);
   }
   return band;
+}
+
+std::string attribute(const GDALIHasAttribute& owner, const char* name) {
+  const auto found = owner.GetAttribute(name);
+  const char* text = found ? found->ReadAsString() : nullptr;
+  return text != nullptr ? text : "";
+}
+
+std::vector<double> numbers_of(const GDALMDArray& array) {
+  std::vector<std::size_t> counts;
+  for (const auto& dimension : array.GetDimensions()) counts.push_back(dimension->GetSize());
+  const std::vector<GUInt64> first(counts.size());
+  std::vector<double> numbers(array.GetTotalElementsCount());
+  if (numbers.empty() || !array.Read(first.data(), counts.data(), nullptr, nullptr,
+                                     GDALExtendedDataType::Create(GDT_Float64), numbers.data())) {
+    return {};
+  }
+  return numbers;
 }
 
 }  // namespace flood

@@ -1,12 +1,46 @@
 #pragma once
 
+#include <filesystem>
+
 #include "input/raster_file.hpp"
 
 namespace flood {
 
-// NetCDF and Zarr. GDAL's plain view of them takes the last dimension for x, whatever it is called,
-// and misses most of what xarray and the CF conventions say of a grid. So they are read as arrays.
 bool holds_labelled_arrays(const std::string& path);
-StoredBand open_labelled_array(const RasterFile& file);
+
+// An array of a netCDF file or a Zarr store. GDAL's plain view of those takes the last dimension
+// for x, whatever it is called, and misses most of what xarray and the CF conventions say of a
+// grid.
+class LabelledArray {
+ public:
+  // Throws InputError, as all else does.
+  explicit LabelledArray(const RasterFile& file);
+
+  const GDALGroup& group() const { return *group_; }
+  const GDALMDArray& array() const { return *array_; }
+
+  // The dimensions besides those of a grid.
+  std::vector<std::size_t> other_dimensions() const;
+
+  // The grid at `index` along one of those. The rest must have one place only.
+  StoredBand band(std::optional<std::size_t> dimension = {}, Index index = 0) const;
+
+ private:
+  std::string path_;
+  std::filesystem::path store_;
+  std::shared_ptr<GDALGroup> group_;
+  std::shared_ptr<GDALMDArray> array_;
+  std::size_t x_ = 0;
+  std::size_t y_ = 0;
+  std::array<double, 6> transform_{};
+  std::string axis_unit_;
+  OGRSpatialReference crs_;
+};
+
+// Empty if there is none.
+std::string attribute(const GDALIHasAttribute& owner, const char* name);
+
+// All of a small array. Empty if it cannot be read.
+std::vector<double> numbers_of(const GDALMDArray& array);
 
 }  // namespace flood

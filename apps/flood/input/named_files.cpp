@@ -1,6 +1,7 @@
 #include "input/named_files.hpp"
 
 #include <cmath>
+#include <regex>
 
 #include "input/refuse.hpp"
 
@@ -33,27 +34,27 @@ Section statements(const Section& section, std::string_view key, Raster::Holds h
   return section.table(key, {"file", "variable", "nodata", "crs"});
 }
 
+// What may be stated of any raster.
+RasterFile stated_raster(const Section& stated, std::string_view key) {
+  RasterFile file{.path = stated.path("file"),
+                  .key = std::string(key),
+                  .as_written = stated.text("file"),
+                  .statements = stated.as_text(),
+                  .variable = text_or(stated, "variable"),
+                  .crs = text_or(stated, "crs")};
+  if (stated.has("nodata")) file.nodata = stated.numbers("nodata");
+  return file;
+}
+
 }  // namespace
 
 RasterFile raster_file(const Section& section, std::string_view key, Raster::Holds holds) {
   if (!section.has_table(key)) return {section.path(key), std::string(key), section.text(key)};
   const Section stated = statements(section, key, holds);
-  RasterFile file{
-      .path = stated.path("file"),
-      .key = std::string(key),
-      .as_written = stated.text("file"),
-      .statements = stated.as_text(),
-      .variable = text_or(stated, "variable"),
-      .crs = text_or(stated, "crs"),
-      .map_unit = unit(stated, "map_unit", kDistances),
-      .unit = unit(stated, "unit", holds == Raster::Holds::kRates ? kRainRates : kHeights)};
-  if (stated.has("nodata")) file.nodata = stated.numbers("nodata");
-  if (stated.has("positive")) {
-    file.downwards = stated.text("positive") == "down";
-    if (!*file.downwards && stated.text("positive") != "up") {
-      refuse(stated.place("positive"), R"(positive must be "up" or "down")");
-    }
-  }
+  RasterFile file = stated_raster(stated, key);
+  file.map_unit = unit(stated, "map_unit", kDistances);
+  file.unit = unit(stated, "unit", holds == Raster::Holds::kRates ? kRainRates : kHeights);
+  if (stated.has("positive")) file.downwards = stated.choice("positive", {"up", "down"}) == 1;
   return file;
 }
 
@@ -92,6 +93,32 @@ SeriesFile series_file(const Section& section, const Quantity& quantity, const S
     }
     file.column = static_cast<std::size_t>(column);
   }
+  return file;
+}
+
+// Other formats of grids count too, so that their refusal says what is wrong.
+bool names_rain_grids(const Section& section) {
+  static const std::regex endings(R"(\.(nc\d?|(net)?cdf|tiff?|gri?b2?|h(df)?5))",
+                                  std::regex::icase);
+  const std::filesystem::path path = section.named_file("rate");
+  std::error_code error;
+  return std::filesystem::is_directory(path, error) ||
+         std::regex_match(path.extension().string(), endings);
+}
+
+RainFile rain_file(const Section& section, const Section& scenario) {
+  if (!section.has_table("rate")) {
+    return {raster_file(section, "rate", Raster::Holds::kRates), start_of(scenario)};
+  }
+  const Section stated = section.table(
+      "rate", {"file", "variable", "nodata", "crs", "unit", "period", "gaps", "spacing"});
+  RainFile file{stated_raster(stated, "rate"), start_of(scenario), text_or(stated, "unit")};
+  if (stated.has("period")) {
+    file.period = static_cast<RainFile::Period>(
+        stated.choice("period", {"before", "after", "running total"}));
+  }
+  file.gaps_are_dry = stated.has("gaps") && stated.choice("gaps", {"refuse", "dry"}) == 1;
+  file.is_uneven = stated.has("spacing") && stated.choice("spacing", {"even", "uneven"}) == 1;
   return file;
 }
 

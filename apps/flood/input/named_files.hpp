@@ -1,5 +1,6 @@
 #pragma once
 
+#include "input/rain_file.hpp"
 #include "input/raster.hpp"
 #include "input/section.hpp"
 #include "input/series_file.hpp"
@@ -18,5 +19,9 @@ std::optional<Instant> start_of(const Section& scenario);
 // live, or that `may_be_gone`, need not exist.
 SeriesFile series_file(const Section& section, const Quantity& quantity, const Section& scenario,
                        bool may_be_gone);
+
+// Whether `rate` names grids of rain, and not a series.
+bool names_rain_grids(const Section& section);
+RainFile rain_file(const Section& section, const Section& scenario);
 
 }  // namespace flood

@@ -2,13 +2,16 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
+#include <complex>
+#include <numbers>
 
 #include "input/refuse.hpp"
-#include "input/text.hpp"
 
 namespace flood {
 namespace {
+
+constexpr double kFarthestTideGauge = 200'000;  // m
+constexpr double kSharpestTurn = 0.75 * std::numbers::pi;
 
 struct Box {
   double west, south, east, north;
@@ -184,20 +187,51 @@ Line line_along(const Section& section, const Terrain& terrain) {
 }
 
 Edge open_edge(const Section& section, const Terrain& terrain) {
-  const std::map<std::string, Edge> edges{{"north", Edge::kNorth},
-                                          {"south", Edge::kSouth},
-                                          {"west", Edge::kWest},
-                                          {"east", Edge::kEast}};
-  const std::string name = section.text("edge");
-  const auto found = edges.find(lower_case(name));
-  if (found == edges.end()) {
-    refuse(section.place("edge"), "edge must be north, south, east or west, not \"{}\"", name);
-  }
-  if (!has_ground(cells_on(found->second, terrain.grid()), terrain)) {
+  const auto edge = static_cast<Edge>(section.choice("edge", {"north", "south", "west", "east"}));
+  if (!has_ground(cells_on(edge, terrain.grid()), terrain)) {
     refuse(section.place("edge"),
-           "the {} edge of the terrain is all NODATA, which is a wall. Crop the terrain.", name);
+           "the {} edge of the terrain is all NODATA, which is a wall. Crop the terrain.",
+           section.text("edge"));
   }
-  return found->second;
+  return edge;
+}
+
+LevelPoint level_point(const Section& section, const Terrain& terrain) {
+  const Placement& map = terrain.placement();
+  const double x = section.number("x");
+  const double y = section.number("y");
+  const double reach = kFarthestTideGauge / map.metres_per_unit;
+  if (centres_in({x - reach, y - reach, x + reach, y + reach}, terrain).empty()) {
+    refuse(section.place(),
+           "x = {}, y = {} is over {} km from the terrain. Use the terrain's own map coordinates.",
+           x, y, kFarthestTideGauge / 1000);
+  }
+  return {.row = map.row(y), .column = map.column(x)};
+}
+
+void line_up(Level& level, const Section& section) {
+  std::vector<LevelPoint>& points = level.points;
+  if (level.edge) {
+    const bool runs_south = level.edge == Edge::kWest || level.edge == Edge::kEast;
+    for (LevelPoint& point : points) (runs_south ? point.column : point.row) = 0;
+    std::ranges::stable_sort(points, {}, runs_south ? &LevelPoint::row : &LevelPoint::column);
+  }
+  const auto way_to = [&](std::size_t point) {
+    return std::complex(points[point].row - points[point - 1].row,
+                        points[point].column - points[point - 1].column);
+  };
+  for (std::size_t point = 1; point < points.size(); ++point) {
+    if (std::abs(way_to(point)) < 0.01) {
+      refuse(section.place(), "two of its points are at one place along the {}",
+             level.edge ? "edge" : "coast");
+    }
+    if (point > 1 && std::abs(std::arg(way_to(point) / way_to(point - 1))) > kSharpestTurn) {
+      refuse(section.place(),
+             "the line through its points turns back at point {}. List them in their order along "
+             "the coast. If they are, give that headland or bay a point on either side.",
+             point);
+    }
+  }
 }
 
 }  // namespace flood

@@ -26,4 +26,11 @@ Line line_along(const Section& section, const Terrain& terrain);
 
 Edge open_edge(const Section& section, const Terrain& terrain);
 
+// The place of `x` and `y`, which may lie off the terrain, with no level yet.
+LevelPoint level_point(const Section& section, const Terrain& terrain);
+
+// Moves the points of a level on an edge straight onto it, and sorts them. Those of a mask must be
+// in order already.
+void line_up(Level& level, const Section& section);
+
 }  // namespace flood

@@ -54,14 +54,15 @@ std::string beside(const std::string& path, const char* ending) {
 
 }  // namespace
 
-Raster::Raster(RasterFile file, Holds holds)
+Raster::Raster(RasterFile file, Holds holds, std::optional<StoredBand> band)
     : file_(std::move(file)),
       holds_(holds),
-      blocks_(file_.path, file_.stating("")),
-      band_(open_band(file_)),
+      blocks_(file_.path, file_.stating(band ? std::to_string(band->index) : "")),
+      band_(band ? std::move(*band) : open_band(file_)),
       values_(*band_.dataset->GetRasterBand(1)),
       mosaic_(*band_.dataset) {
   declare_side_files();
+  band_.crs.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
   // A depth of water is positive, whichever way its file counts.
   if (holds_ == Holds::kDepths) file_.downwards = false;
   if (!band_.array_name.empty()) values_.SetDescription(band_.array_name.c_str());

@@ -18,8 +18,8 @@ class Raster {
  public:
   enum class Holds { kHeights, kDepths, kRates, kNumbers };
 
-  // Throws InputError, as reading does.
-  Raster(RasterFile file, Holds holds);
+  // Throws InputError, as reading does. It opens the file, unless it is given the band.
+  Raster(RasterFile file, Holds holds, std::optional<StoredBand> band = {});
 
   const RasterFile& file() const { return file_; }
   const StoredBand& band() const { return band_; }

@@ -35,6 +35,7 @@ StoredBand open_image(const RasterFile& file) {
            "gdal_translate -a_ullr WEST NORTH EAST SOUTH");
   }
   if (const OGRSpatialReference* crs = band.dataset->GetSpatialRef()) band.crs = *crs;
+  if (!file.crs.empty()) band.crs = parse_crs(file.crs, file.path);
   return band;
 }
 
@@ -55,10 +56,7 @@ StoredBand open_band(const RasterFile& file) {
   start_gdal();
   if (std::error_code error; std::filesystem::is_empty(file.path, error))
     refuse(file.path, "it is empty");
-  StoredBand band = holds_labelled_arrays(file.path) ? open_labelled_array(file) : open_image(file);
-  if (!file.crs.empty()) band.crs = parse_crs(file.crs, file.path);
-  band.crs.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
-  return band;
+  return holds_labelled_arrays(file.path) ? LabelledArray(file).band() : open_image(file);
 }
 
 OGRSpatialReference parse_crs(const std::string& text, std::string_view place) {

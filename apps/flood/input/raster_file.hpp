@@ -37,6 +37,7 @@ struct StoredBand {
   std::string axis_unit;              // if the coordinates have one of their own
   std::string array_name;             // empty unless it is netCDF or Zarr
   bool transposed = false;            // the array, but not the dataset, has x before y
+  Index index = 0;                    // among the array's grids
   std::optional<ZarrChunks> chunks;
 };
 

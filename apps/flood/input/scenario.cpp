@@ -8,6 +8,7 @@
 #include "input/feed_reader.hpp"
 #include "input/named_files.hpp"
 #include "input/places.hpp"
+#include "input/rain_cube.hpp"
 #include "input/refuse.hpp"
 #include "input/state_file.hpp"
 #include "input/text.hpp"
@@ -61,14 +62,15 @@ class Reader {
       problem_.inflows.push_back(
           {area_cells(section, terrain_), feeds_->series(section, kDischarge)});
     }
-    for (const auto& section : top_.sections("level", {"edge", "mask", "level"})) {
+    for (const auto& section : top_.sections("level", {"edge", "mask", "level", "point"})) {
       problem_.levels.push_back(level(section));
     }
     for (const auto& section : top_.sections("outflow", {"edge"})) {
       problem_.outflows.push_back(claim_edge(section));
     }
     for (const auto& section : top_.sections("rain", {"box", "rate"})) {
-      problem_.rains.push_back(rain(section));
+      names_rain_grids(section) ? problem_.rain_grids.push_back(rain_grid(section))
+                                : problem_.rains.push_back(rain(section));
     }
     for (const auto& section : top_.sections("gauge", {"name", "x", "y"})) {
       problem_.gauges.push_back(gauge(section));
@@ -160,18 +162,32 @@ class Reader {
 
   Level level(const Section& section) {
     section.require_at_most_one("edge", "mask");
-    Level level{.points = {{feeds_->series(section, kLevel)}}};
+    section.require_at_most_one("level", "point");
+    Level level;
+    for (const Section& point : section.sections("point", {"x", "y", "level"})) {
+      level.points.push_back(level_point(point, terrain_));
+      level.points.back().level = feeds_->series(point, kLevel);
+    }
+    if (level.points.empty()) level.points = {{feeds_->series(section, kLevel)}};
     if (section.has("mask")) {
       level.mask = terrain_.mask(raster(section, "mask", Raster::Holds::kNumbers));
     } else {
       level.edge = claim_edge(section);
     }
+    line_up(level, section);
     return level;
   }
 
   Rain rain(const Section& section) {
     return {section.has("box") ? box_cells(section, terrain_) : terrain_.grid(),
             feeds_->series(section, kRainRate)};
+  }
+
+  RainGrid rain_grid(const Section& section) {
+    RainGrid grid = read_rain_grid(rain_file(section, top_), terrain_, problem_.start_time,
+                                   problem_.duration, fingerprint_);
+    if (section.has("box")) grid.cells = box_cells(section, terrain_);
+    return grid;
   }
 
   Gauge gauge(const Section& section) {

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "input/refuse.hpp"
+#include "input/text.hpp"
 
 namespace flood {
 
@@ -72,6 +73,16 @@ std::string Section::text(std::string_view key) const {
   return value;
 }
 
+std::size_t Section::choice(std::string_view key, Keys words) const {
+  const std::string given = get(key).value_or("");
+  const auto* const found = std::ranges::find(words, lower_case(given), lower_case);
+  if (found == words.end()) {
+    refuse(place(key), "{} must be \"{}\"{}", key, fmt::join(words, "\" or \""),
+           given.empty() ? "" : fmt::format(", not \"{}\"", given));
+  }
+  return found - words.begin();
+}
+
 bool Section::flag(std::string_view key) const {
   if (!get(key).is_boolean()) refuse(place(key), "{} must be true or false, with no quotes", key);
   return get(key).value_or(false);
@@ -91,6 +102,11 @@ std::string Section::path(std::string_view key) const {
   return path;
 }
 
+std::filesystem::path Section::named_file(std::string_view key) const {
+  const std::string name = (has_table(key) ? table_[key]["file"] : table_[key]).value_or("");
+  return name.empty() ? "" : file_.parent_path() / name;
+}
+
 std::string Section::date(std::string_view key) const {
   if (has_text(key)) return text(key);
   if (!get(key).is_date_time() && !get(key).is_date()) {
@@ -106,7 +122,9 @@ Section Section::table(std::string_view key, Keys known) const {
 std::vector<Section> Section::sections(std::string_view key, Keys known) const {
   std::vector<Section> sections;
   if (!has(key)) return sections;
-  const std::string name = fmt::format("[[{}]]", key);
+  const std::string name = name_.starts_with("[[")
+                               ? fmt::format("{}.{}]]", name_.substr(0, name_.size() - 2), key)
+                               : fmt::format("[[{}]]", key);
   const toml::array* array = get(key).as_array();
   if (array == nullptr || !(array->empty() || array->is_array_of_tables())) {
     refuse(place(key), "write each {} as a section that starts with {}", key, name);

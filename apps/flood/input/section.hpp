@@ -31,10 +31,12 @@ class Section {
   std::vector<double> numbers(std::string_view key) const;                // a list, or one
   std::vector<std::array<double, 2>> points(std::string_view key) const;  // a list of [x, y]
   std::string text(std::string_view key) const;
+  std::size_t choice(std::string_view key, Keys words) const;  // which of them, in any case
   bool flag(std::string_view key) const;
   std::string location(std::string_view key) const;  // a path
   std::string path(std::string_view key) const;      // of something that exists
   std::string date(std::string_view key) const;      // as text, whether it has quotes or not
+  std::filesystem::path named_file(std::string_view key) const;  // unchecked, and empty with none
   Section table(std::string_view key, Keys known) const;
   std::vector<Section> sections(std::string_view key, Keys known) const;
 

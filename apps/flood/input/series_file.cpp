@@ -137,11 +137,7 @@ class SeriesReader {
 
   // The clock time and the zone may have columns of their own, and the zone may be in the label.
   double seconds_in(const Row& row, DateReader& dates) const {
-    if (!file_.start) {
-      refuse(row.place,
-             "this series has dates, so the scenario must say when the run begins, as in "
-             "start = 2024-01-31T18:00:00Z");
-    }
+    if (!file_.start) refuse_dates_without_start(row.place);
     std::size_t column = table_.time_column;
     std::string text = row.cell(column);
     if (looks_like_clock_time(row.cell(column + 1))) text += " " + row.cell(++column);

@@ -9,18 +9,20 @@ namespace flood {
 
 namespace fs = std::filesystem;
 
-ZarrChunks::ZarrChunks(fs::path folder, std::size_t x, std::size_t y)
-    : folder_(std::move(folder)), x_(x), y_(y) {
+ZarrChunks::ZarrChunks(fs::path folder, std::vector<Index> place, std::size_t x, std::size_t y)
+    : folder_(std::move(folder)), x_(x), y_(y), first_chunk_(std::move(place)) {
   const auto array = nlohmann::json::parse(std::ifstream(folder_ / ".zarray"), nullptr, false);
   if (!array.contains("chunks")) refuse(folder_.string(), "its .zarray is missing or damaged");
   if (array.value("dimension_separator", nlohmann::json()) == "/") separator_ = "/";
-  dimensions_ = array["chunks"].size();
+  for (std::size_t dimension = 0; dimension < first_chunk_.size(); ++dimension) {
+    first_chunk_[dimension] /= array["chunks"][dimension].get<Index>();
+  }
   chunk_rows_ = array["chunks"][y];
   chunk_columns_ = array["chunks"][x];
 }
 
 fs::path ZarrChunks::file(Index chunk_row, Index chunk_column) const {
-  std::vector<Index> indices(dimensions_);
+  std::vector<Index> indices = first_chunk_;
   indices[y_] = chunk_row;
   indices[x_] = chunk_column;
   return folder_ / fmt::to_string(fmt::join(indices, separator_));

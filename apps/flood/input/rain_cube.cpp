@@ -1,0 +1,158 @@
+#include "input/rain_cube.hpp"
+
+#include <cmath>
+#include <regex>
+
+#include "input/pixel_finder.hpp"
+#include "input/rain_periods.hpp"
+#include "input/refuse.hpp"
+#include "input/units.hpp"
+
+namespace flood {
+namespace {
+
+constexpr Measure kRainDepths{"mm", 1e-3, 1000};
+
+// In mm. Packing values into few bits takes a dry period's depth a little below 0.
+constexpr double kPackingError = 0.05;
+
+struct RainUnit {
+  double size = 1;  // in mm, or in mm/h
+  bool is_depth = false;
+};
+
+RainUnit rain_unit(const RainFile& file, const GDALMDArray& array) {
+  const std::string& text = file.unit.empty() ? array.GetUnit() : file.unit;
+  // A kilogram of water on a square metre is a millimetre deep.
+  static const std::regex mass(R"(kg *(/ *m(\^|\*\*)?2|\.?m(\^|\*\*)?-2))");
+  const std::string length = std::regex_replace(text.substr(0, 100), mass, "mm");
+  if (const auto size = unit_size(length, kRainRates)) return {*size, false};
+  if (const auto size = unit_size(length, kRainDepths)) return {*size, true};
+  refuse(file.raster.path, "{}. If it is a rate or a depth of rain, state its unit, as in {}",
+         text.empty() ? fmt::format("\"{}\" has no unit", array.GetName())
+                      : fmt::format("\"{:.60}\" is no unit of rain", text),
+         file.raster.stating(R"(unit = "mm/h")"));
+}
+
+LabelledArray open_cube(const RasterFile& file) {
+  start_gdal();
+  if (!holds_labelled_arrays(file.path)) {
+    refuse(file.path,
+           "this is neither netCDF nor Zarr. Grids of rain must be in one such file, with "
+           "dimensions of time, y and x.");
+  }
+  return LabelledArray(file);
+}
+
+class RainCube {
+ public:
+  RainCube(const RainFile& file, double from, double until)
+      : file_(file),
+        input_(file.raster.path),
+        cube_(open_cube(file.raster)),
+        axis_(read_time_axis(cube_, file.raster.path, file.start)),
+        unit_(rain_unit(file, cube_.array())),
+        periods_(rain_periods(file, axis_, unit_.is_depth, from, until)) {}
+
+  Raster grid(Index index) const {
+    return {file_.raster, Raster::Holds::kRates, cube_.band(axis_.dimension, index)};
+  }
+
+  // Nothing that depends on the run's length, which a resume may change.
+  void add_to(Fingerprint& fingerprint) const {
+    grid(0).add_to(fingerprint);
+    fingerprint.add(std::array{unit_.size, unit_.is_depth ? 1.0 : 0.0});
+    fingerprint.add(axis_.times);
+    for (const auto& ends : axis_.bounds) fingerprint.add(ends);
+  }
+
+  std::vector<double> times() const {
+    std::vector times{periods_.front().from};
+    for (const RainPeriod& period : periods_) times.push_back(period.until);
+    return times;
+  }
+
+  std::vector<double> rates(std::size_t number, std::span<const Pixel> pixels) const {
+    const RainPeriod& period = periods_[number];
+    if (!period.grid) return std::vector<double>(pixels.size());
+    const Raster raster = grid(*period.grid);
+    const std::vector<double> values = read(raster, *period.grid, pixels);
+    const std::vector<double> before = period.adds_to_last
+                                           ? read(grid(*period.grid - 1), *period.grid - 1, pixels)
+                                           : std::vector<double>(pixels.size());
+    const double hours = (period.until - period.from) / 3600;
+    std::vector<double> rates;
+    for (std::size_t at = 0; at < pixels.size(); ++at) {
+      const double rate = (values[at] - before[at]) * unit_.size / (unit_.is_depth ? hours : 1);
+      if (rate > kHeaviestRain || rate * (unit_.is_depth ? hours : 1) < -kPackingError) {
+        refuse_value(raster, period, pixels[at], values[at], rate);
+      }
+      rates.push_back(rate > 0 ? rate / kRateInMetresPerSecond : 0);
+    }
+    return rates;
+  }
+
+ private:
+  // NaN in a gap.
+  std::vector<double> read(const Raster& raster, Index index, std::span<const Pixel> pixels) const {
+    Window window;
+    for (const auto& [row, column] : pixels)
+      window = window | Window{row, column, row + 1, column + 1};
+    window = window & raster.grid();
+    const std::vector<double> all = raster.read(window);
+    const Plane<const double> plane{all.data(), window};
+    std::vector<double> values;
+    for (const Pixel& pixel : pixels) {
+      const bool is_inside = window.contains(pixel.row, pixel.column);
+      values.push_back(is_inside ? *plane.at(pixel.row, pixel.column) : std::nan(""));
+      if (!std::isnan(values.back()) || file_.gaps_are_dry) continue;
+      refuse(file_.raster.path, "{} {}, which is over the terrain. If that is to be dry, state {}",
+             is_inside ? fmt::format("its grid of {} has no value at", time_text(index))
+                       : "it does not reach",
+             position(raster, pixel), file_.raster.stating(R"(gaps = "dry")"));
+    }
+    return values;
+  }
+
+  [[noreturn]] void refuse_value(const Raster& raster, const RainPeriod& period, const Pixel& pixel,
+                                 double value, double rate) const {
+    std::vector<double> marks = file_.raster.nodata.value_or(std::vector<double>());
+    marks.push_back(raster.as_stored(value));
+    refuse(
+        file_.raster.path,
+        "the value {:.8g} at {} and {} would be {:.4g} mm/h. {} If it marks missing data, state {}",
+        marks.back(), position(raster, pixel), time_text(*period.grid), rate,
+        rate > 0              ? "Check its unit."
+        : period.adds_to_last ? "A running total cannot fall."
+                              : "Rain cannot be negative.",
+        file_.raster.stating(fmt::format("nodata = [{:.8g}]", fmt::join(marks, ", "))));
+  }
+
+  std::string time_text(Index index) const { return moment_text(axis_.times[index], file_.start); }
+
+  static std::string position(const Raster& raster, const Pixel& pixel) {
+    return fmt::format("x = {:.8g}, y = {:.8g}",
+                       raster.placement().x(static_cast<double>(pixel.column) + 0.5),
+                       raster.placement().y(static_cast<double>(pixel.row) + 0.5));
+  }
+
+  RainFile file_;
+  polder::InputInParts input_;  // before the file is opened
+  LabelledArray cube_;
+  TimeAxis axis_;
+  RainUnit unit_;
+  std::vector<RainPeriod> periods_;
+};
+
+}  // namespace
+
+RainGrid read_rain_grid(const RainFile& file, const Terrain& terrain, double from, double until,
+                        Fingerprint& fingerprint) {
+  const auto cube = std::make_shared<const RainCube>(file, from, until);
+  const PixelFinder finder(terrain, cube->grid(0));
+  finder.add_to(fingerprint);
+  cube->add_to(fingerprint);
+  return {terrain.grid(), finder, cube->times(), std::bind_front(&RainCube::rates, cube)};
+}
+
+}  // namespace flood

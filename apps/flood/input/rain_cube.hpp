@@ -1,0 +1,13 @@
+#pragma once
+
+#include "input/rain_file.hpp"
+#include "input/terrain.hpp"
+
+namespace flood {
+
+// The rain of a netCDF file or Zarr store on all of the terrain, between two times. The file stays
+// open, and its values are checked as they are read. Both throw InputError.
+RainGrid read_rain_grid(const RainFile& file, const Terrain& terrain, double from, double until,
+                        Fingerprint& fingerprint);
+
+}  // namespace flood

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "input/dates.hpp"
+#include "input/labelled_array.hpp"
+
+namespace flood {
+
+// The times of an array's grids, in seconds from the start of the run.
+struct TimeAxis {
+  std::size_t dimension = 0;
+  std::vector<double> times;                  // they rise
+  std::vector<std::array<double, 2>> bounds;  // from and until, if the file gives them
+};
+
+// By the CF conventions. Throws InputError.
+TimeAxis read_time_axis(const LabelledArray& cube, const std::string& path,
+                        std::optional<Instant> start);
+
+}  // namespace flood

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "core/scheme.hpp"
 
@@ -31,6 +32,9 @@ constexpr Index kLeastPeriod = 32;
 constexpr Index kMostPeriod = 1024;
 constexpr Index kPeriodGrowth = 4;
 constexpr double kMostRise = 0.2;  // of the pace, that one period should see
+
+// The fastest water needs half as many to cross a cell (journal/flood-forcing.md).
+constexpr Index kStepsToCatchUp = 8;
 
 // The shares of the scheme's two limits that a guess aims at, and that a period may use. The cap
 // keeps every flow under its limit, so one that comes near is taken to have been held back.
@@ -89,7 +93,10 @@ Clock::Clock(const Problem& problem, const Survey& initial)
     : Clock(problem, initial, {problem.start_time}) {}
 
 Clock::Clock(const Problem& problem, const Survey& water, const Moment& from)
-    : now_(from), longest_step_(problem.time_step.value_or(0)), reports_(report_count(problem)) {
+    : now_(from),
+      longest_step_(problem.time_step.value_or(0)),
+      caught_up_to_(from.time),
+      reports_(report_count(problem)) {
   if (problem.time_step) return;
   needed_pace_ = pace_for(problem, water, kAim);
   begin_period(needed_pace_, kLeastPeriod);
@@ -124,11 +131,14 @@ Tick Clock::next(const Problem& problem) {
   }
   const double due = report_time(problem, now_.next_report);
   const double length = (due - now_.time) / static_cast<double>(steps_to_report_);
-  const Tick tick{now_.time, length, now_.next_report, --steps_to_report_ == 0};
+  Tick tick{now_.time, length, now_.next_report, --steps_to_report_ == 0};
   if (tick.ends_report) ++now_.next_report;
   now_.time = tick.ends_report ? due : tick.end();
   ++now_.steps;
   longest_taken_ = std::max(longest_taken_, length);
+  if (steps_to_report_ % kStepsToCatchUp == 0 || awaits_review()) {
+    tick.catches_up_from = std::exchange(caught_up_to_, now_.time);
+  }
   return tick;
 }
 
@@ -139,6 +149,7 @@ bool Clock::review(const Problem& problem, const Survey& found) {
     steps_taken_back_ += now_.steps - start_.steps;
     doubted_until_ = now_.time;
     now_ = start_;
+    caught_up_to_ = now_.time;
     // An unstable step exaggerates the need, and a flow that is held back hides it.
     begin_period(std::clamp(needed, 1.25 * pace, 2 * pace), period_steps_ / kPeriodGrowth);
     return false;

@@ -15,6 +15,10 @@ struct Tick {
   std::size_t report = 0;  // the first that includes this step
   bool ends_report = false;
 
+  // Rain grids and infiltration cost a pass over all cells, and change a depth by little. So they
+  // act only in some steps, for all the time since they last did, which this is.
+  std::optional<double> catches_up_from;
+
   double end() const { return start + length; }
 };
 
@@ -84,11 +88,12 @@ class Clock {
   void begin_period(double pace, Index steps);
 
   Moment now_;
-  Moment start_;               // of the period
-  double longest_step_ = 0;    // that the period may take
-  double longest_taken_ = 0;   // in the period, which reports may have made shorter
-  double needed_pace_ = 0;     // by the period before, in steps a second
-  double doubted_until_ = 0;   // the end of the last failed period: no step lengthens before
+  Moment start_;              // of the period
+  double longest_step_ = 0;   // that the period may take
+  double longest_taken_ = 0;  // in the period, which reports may have made shorter
+  double needed_pace_ = 0;    // by the period before, in steps a second
+  double doubted_until_ = 0;  // the end of the last failed period: no step lengthens before
+  double caught_up_to_ = 0;
   Index period_steps_ = 0;     // 0 if the time step is given
   Index steps_to_report_ = 0;  // 0 if they must be counted again
   Index steps_taken_back_ = 0;

@@ -111,7 +111,8 @@ std::vector<Shower> Rainfall::showers(const Tick& tick, const Window& cells) {
   std::vector<Shower> showers;
   for (std::size_t source = 0; source < sources_.size(); ++source) {
     auto& [patchwork, spell] = sources_[source];
-    for (double time = tick.start; time < tick.end(); time = spell->until) {
+    const double from = source == 0 ? tick.start : tick.catches_up_from.value_or(tick.end());
+    for (double time = from; time < tick.end(); time = spell->until) {
       if (!spell || time < spell->from || time >= spell->until) {
         Spell next = source == 0 ? spell_of_boxes(time) : spell_of_grid(source - 1, time);
         for (std::size_t patch = 0; patch < next.falls.size(); ++patch) {

@@ -19,7 +19,7 @@ struct Spell {
   std::vector<Window> wet;     // around the patches on which it rains
 };
 
-// The part of a spell that lies in one step.
+// The part of a spell that falls in one step.
 struct Shower {
   std::shared_ptr<const Spell> spell;
   double from = 0;

@@ -71,7 +71,7 @@ void Stretch::step_slice(const Slice& slice) {
   recorder_->record(slice, next.depth, step->tick, moved);
   // Before the step, since a speed needs the cells around its own.
   if (problem_.hazard != Hazard::kNone)
-    record_hazards(problem_, old, fields_.hazard_peaks(slice), owned);
+    kernel::record_hazards(problem_, old, fields_.hazard_peaks(slice), owned);
 }
 
 void Stretch::note(const Survey& survey) {

@@ -9,6 +9,3 @@ target_link_libraries(flood_core PUBLIC fmt::fmt PRIVATE PkgConfig::HWY)
 if(POLDER_SANITIZE STREQUAL "thread")
   target_compile_options(flood_core PRIVATE -fno-sanitize=thread)
 endif()
-# Or these loops stay scalar. Neither changes a result.
-set_source_files_properties(cell_loops.cpp PROPERTIES COMPILE_OPTIONS
-                            "-fno-math-errno;-fno-trapping-math")

@@ -1,20 +1,42 @@
 #include "core/cell_loops.hpp"
 
 #include <algorithm>
-#include <cmath>
 
-#include "core/scheme.hpp"
+#include "core/hazard.hpp"
+#include "core/vector_targets.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "core/cell_loops.cpp"
-#define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4)
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "core/columns-inl.hpp"
+
 HWY_BEFORE_NAMESPACE();
-namespace flood::HWY_NAMESPACE {
+namespace flood::kernel::HWY_NAMESPACE {
 
 constexpr auto kGrain = static_cast<float>(scheme::kGrain);
+
+std::int64_t AddRain(const std::int32_t* grains, const Plane<const float>& bed,
+                     const Plane<float>& depth, const Window& box) {
+  const hn::RebindToSigned<Wide> whole;
+  const Columns columns(depth, box, 0);
+  const std::int32_t* const line = grains - (box.left - columns.first);
+  std::int64_t total = 0;
+  for (Index row = box.top; row < box.bottom; ++row) {
+    const float* const beds = bed.at(row, columns.first);
+    float* const depths = depth.at(row, columns.first);
+    auto sum = hn::Zero(whole);
+    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
+      const auto is_ground = hn::RebindMask(whole, load(beds + at) < all(kWall));
+      const auto added = hn::IfThenElseZero(is_ground, hn::LoadU(whole, line + at));
+      sum += added;
+      lanes.store(fused(hn::ConvertTo(Wide(), added), all(kGrain), load(depths + at)), depths + at);
+    });
+    total += static_cast<std::uint32_t>(hn::GetLane(hn::SumOfLanes(whole, sum)));
+  }
+  return total;
+}
 
 // A step may be due less than a grain. So it gets the whole grains that are due by its end, less
 // those that were due by its start.
@@ -24,6 +46,7 @@ HWY_INLINE float grains_due(float rate, double from, double until) {
                             (rate * (from / scheme::kGrain) + kRounder));
 }
 
+// Plain loops, of which the compiler makes vectors.
 Volume SoakAway(const GroundView& ground, const Plane<float>& depth, const Window& box, double from,
                 double until) {
   std::int64_t total = 0;
@@ -50,74 +73,57 @@ Volume SoakAway(const GroundView& ground, const Plane<float>& depth, const Windo
   return volume_of(kGrain) * total;
 }
 
-// A cell's speed is that of the water which leaves it. What enters may come from a deep neighbour,
-// and says nothing of a cell that is just getting wet.
-//
-// At an open edge of the grid no face carries the water away. The face across the cell then stands
-// for the closed one, with the greater depth of its two sides.
-struct OpenSide {
-  Index west = 0;
-  Index east = 0;
-  Index north = 0;
-  Index south = 0;
-};
-
-void raise_hazards(const Problem& problem, const WaterView& water, const HazardPeaks& peaks,
-                   const Window& box, const OpenSide& open) {
-  // A thinner film's speed tells only of the time step.
-  const float least_depth = std::max(problem.dry_depth, 0.01F);
-  const bool is_rating = problem.hazard == Hazard::kRating;
-  const float added_speed = is_rating ? 0.5F : 0;
-  const float shallow_debris = is_rating ? 0.5F : 0;
-  const float deep_debris = is_rating ? 1 : 0;
-  const Index columns = box.columns();
+void RaiseHazards(const Problem& problem, const WaterView& water, const HazardPeaks& peaks,
+                  const Window& box, const OpenSide& open) {
+  const Vector least_depth = all(std::max(problem.dry_depth, kLeastHazardDepth));
+  const Vector half = all(problem.hazard == Hazard::kRating ? 0.5F : 0);
+  const Columns columns(water.depth, box, 0);
+  const Index left = columns.first;
   for (Index row = box.top; row < box.bottom; ++row) {
-    const float* const depths = water.depth.at(row, box.left);
+    const float* const depths = water.depth.at(row, left);
     const float* const inner =
-        water.depth.at(row + open.north - open.south, box.left + open.west - open.east);
-    const float* const west = water.east.at(row, box.left - 1 + open.west);
-    const float* const east = water.east.at(row, box.left - open.east);
-    const float* const north = water.south.at(row - 1 + open.north, box.left);
-    const float* const south = water.south.at(row - open.south, box.left);
-    const auto raise = [=](float* HWY_RESTRICT speeds, float* HWY_RESTRICT hazards) HWY_ATTR {
-      for (Index at = 0; at < columns; ++at) {
-        const float depth = depths[at];
-        const float eastward = std::max(east[at], 0.0F) + std::min(west[at], 0.0F);
-        const float southward = std::max(south[at], 0.0F) + std::min(north[at], 0.0F);
-        const float flow = std::sqrt(eastward * eastward + southward * southward);
-        const float speed = flow / std::max(std::max(depth, inner[at]), least_depth);
-        const float hazard =
-            depth * (speed + added_speed) + (depth > 0.25F ? deep_debris : shallow_debris);
-        speeds[at] = std::max(speeds[at], depth >= least_depth ? speed : 0.0F);
-        hazards[at] = std::max(hazards[at], depth >= least_depth ? hazard : 0.0F);
-      }
-    };
-    raise(peaks.speed.at(row, box.left), peaks.hazard.at(row, box.left));
+        water.depth.at(row + open.north - open.south, left + open.west - open.east);
+    const float* const west = water.east.at(row, left - 1 + open.west);
+    const float* const east = water.east.at(row, left - open.east);
+    const float* const north = water.south.at(row - 1 + open.north, left);
+    const float* const south = water.south.at(row - open.south, left);
+    float* const speeds = peaks.speed.at(row, left);
+    float* const hazards = peaks.hazard.at(row, left);
+    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR __attribute__((always_inline)) {
+      const Vector depth = lanes.keep(load(depths + at));
+      const auto counts = depth >= least_depth;
+      if (hn::AllFalse(Wide(), counts)) return;
+      const auto leaving = [&](const float* before, const float* after) HWY_ATTR {
+        return hn::Max(load(after + at), all(0)) + hn::Min(load(before + at), all(0));
+      };
+      const Vector eastward = leaving(west, east);
+      const Vector southward = leaving(north, south);
+      const Vector speed =
+          hn::Sqrt(eastward * eastward + southward * southward) / hn::Max(depth, load(inner + at));
+      const Vector debris = hn::IfThenElse(depth > all(kDebrisDepth), half + half, half);
+      const auto raise = [&](float* cells, Vector values) HWY_ATTR {
+        lanes.store(hn::Max(load(cells + at), hn::IfThenElseZero(counts, values)), cells + at);
+      };
+      raise(speeds, speed);
+      raise(hazards, depth * (speed + half) + debris);
+    });
   }
 }
 
-void RecordHazards(const Problem& problem, const WaterView& water, const HazardPeaks& peaks,
-                   const Window& box) {
-  raise_hazards(problem, water, peaks, box, {});
-  const auto raise_on = [&](Edge edge) HWY_ATTR {
-    raise_hazards(
-        problem, water, peaks, cells_on(edge, problem.grid()) & box,
-        {edge == Edge::kWest, edge == Edge::kEast, edge == Edge::kNorth, edge == Edge::kSouth});
-  };
-  for (const Edge edge : problem.outflows) raise_on(edge);
-  for (const Level& level : problem.levels) {
-    if (level.edge) raise_on(*level.edge);
-  }
-}
-
-}  // namespace flood::HWY_NAMESPACE
+}  // namespace flood::kernel::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace flood {
+namespace flood::kernel {
 
+HWY_EXPORT(AddRain);
 HWY_EXPORT(SoakAway);
-HWY_EXPORT(RecordHazards);
+HWY_EXPORT(RaiseHazards);
+
+std::int64_t add_rain(const std::int32_t* grains, const Plane<const float>& bed,
+                      const Plane<float>& depth, const Window& box) {
+  return HWY_DYNAMIC_DISPATCH(AddRain)(grains, bed, depth, box);
+}
 
 Volume soak_away(const GroundView& ground, const Plane<float>& depth, const Window& box,
                  double from, double until) {
@@ -126,8 +132,10 @@ Volume soak_away(const GroundView& ground, const Plane<float>& depth, const Wind
 
 void record_hazards(const Problem& problem, const WaterView& water, const HazardPeaks& peaks,
                     const Window& box) {
-  HWY_DYNAMIC_DISPATCH(RecordHazards)(problem, water, peaks, box);
+  for_each_side(problem, box, [&](const Window& cells, const OpenSide& open) {
+    if (!cells.empty()) HWY_DYNAMIC_DISPATCH(RaiseHazards)(problem, water, peaks, cells, open);
+  });
 }
 
-}  // namespace flood
+}  // namespace flood::kernel
 #endif

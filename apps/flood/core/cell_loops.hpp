@@ -3,9 +3,14 @@
 #include "core/ground.hpp"
 #include "core/volume.hpp"
 
-// Plain loops beside the kernel, which the compiler turns into the kernel's vectors. Each operation
-// is exactly rounded, so every width gives the same bits.
-namespace flood {
+// Vector loops that only some problems need, under the rules of kernel.hpp.
+namespace flood::kernel {
+
+// Adds a line of grains to the ground in each row of the box, and returns how many. The line has
+// kLineCells zeros on either side. A row's sum has 32 bits: at this width, 4 m of rain in one step.
+inline constexpr Index kRainColumns = 512;
+std::int64_t add_rain(const std::int32_t* grains, const Plane<const float>& bed,
+                      const Plane<float>& depth, const Window& box);
 
 // Takes from the depths in `box` what soaks away between two times, and returns how much.
 Volume soak_away(const GroundView& ground, const Plane<float>& depth, const Window& box,
@@ -16,4 +21,4 @@ Volume soak_away(const GroundView& ground, const Plane<float>& depth, const Wind
 void record_hazards(const Problem& problem, const WaterView& water, const HazardPeaks& peaks,
                     const Window& box);
 
-}  // namespace flood
+}  // namespace flood::kernel

@@ -90,7 +90,8 @@ Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const Plane<f
   }
   for (const Shower& shower : dose.showers) moved.rain += shower.fall(ground, depth, box);
   if (problem_.has_infiltration() && dose.tick.catches_up_from) {
-    moved.infiltration = soak_away(ground, depth, box, *dose.tick.catches_up_from, dose.tick.end());
+    moved.infiltration =
+        kernel::soak_away(ground, depth, box, *dose.tick.catches_up_from, dose.tick.end());
   }
   const auto continuity = static_cast<float>(dose.tick.length / problem_.cell_size);
   for (const Edge edge : problem_.outflows)

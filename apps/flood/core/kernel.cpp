@@ -6,85 +6,20 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 
-// Highway compiles this file once for each instruction set. Those without fused multiply-add could
-// not give the same bits, and vectors of unknown size cannot be members.
-#define HWY_DISABLED_TARGETS \
-  (HWY_SSSE3 | HWY_SSE4 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128)
+#include "core/vector_targets.hpp"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "core/kernel.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "core/scheme-inl.hpp"
+#include "core/columns-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace flood::kernel::HWY_NAMESPACE {
 
-constexpr Index kLanes = hn::MaxLanes(Wide());
 constexpr Index kPanelColumns = 2048;  // a wider box is stepped in parts
-
-HWY_INLINE Vector load(const float* cells) { return hn::LoadU(Wide(), cells); }
-
-// The lanes of a vector that lie wholly in a box.
-struct AllLanes {
-  static constexpr bool kIsInner = true;
-
-  static HWY_INLINE Vector keep(Vector values) { return values; }
-  static HWY_INLINE void store(Vector values, float* cells) { hn::StoreU(values, Wide(), cells); }
-};
-
-// The same at the end of a row. Another thread may be writing the cells beyond it.
-struct SomeLanes {
-  static constexpr bool kIsInner = false;
-
-  HWY_INLINE SomeLanes(Index first, Index end)
-      : mask(hn::AndNot(hn::FirstN(Wide(), std::clamp<Index>(first, 0, kLanes)),
-                        hn::FirstN(Wide(), std::clamp<Index>(end, 0, kLanes)))) {}
-
-  HWY_INLINE Vector keep(Vector values) const { return hn::IfThenElseZero(mask, values); }
-  HWY_INLINE void store(Vector values, float* cells) const {
-#if HWY_ARCH_X86
-    hn::BlendedStore(values, mask, Wide(), cells);
-#else  // where BlendedStore writes the other lanes back
-    std::array<float, kLanes> lanes;
-    std::array<float, kLanes> chosen;
-    hn::StoreU(values, Wide(), lanes.data());
-    hn::StoreU(keep(all(1)), Wide(), chosen.data());
-    for (Index lane = 0; lane < kLanes; ++lane) {
-      if (chosen[lane] != 0) cells[lane] = lanes[lane];
-    }
-#endif
-  }
-
-  hn::Mask<Wide> mask;
-};
-
-// The aligned vectors that cover a box's columns, and `before` more to the west.
-struct Columns {
-  HWY_INLINE Columns(const Plane<const float>& plane, const Window& box, Index before)
-      : first(
-            box.left - before -
-            static_cast<Index>(std::bit_cast<std::uintptr_t>(plane.at(box.top, box.left - before)) /
-                               sizeof(float) % kLanes)),
-        last((box.right - 1 - first) / kLanes * kLanes),
-        head(box.left - first, box.right - first),
-        tail(0, box.right - first - last) {}
-
-  // Calls `action(columns from the first, lanes)` from west to east.
-  template <class Action>
-  HWY_INLINE void for_each(Action action) const {
-    action(0, head);
-    for (Index at = kLanes; at < last; at += kLanes) action(at, AllLanes());
-    if (last > 0) action(last, tail);
-  }
-
-  Index first;
-  Index last;
-  SomeLanes head;
-  SomeLanes tail;
-};
 
 // A row's old values from one column on, and the faces of its cells.
 template <bool kUniform>
@@ -289,28 +224,6 @@ void RecordPeaks(const Plane<const float>& depth, const Peaks& peaks, const Wind
   }
 }
 
-std::int64_t AddRain(const std::int32_t* grains, const Plane<const float>& bed,
-                     const Plane<float>& depth, const Window& box) {
-  const hn::RebindToSigned<Wide> whole;
-  const Columns columns(depth, box, 0);
-  const std::int32_t* const line = grains - (box.left - columns.first);
-  std::int64_t total = 0;
-  for (Index row = box.top; row < box.bottom; ++row) {
-    const float* const beds = bed.at(row, columns.first);
-    float* const depths = depth.at(row, columns.first);
-    auto sum = hn::Zero(whole);
-    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
-      const auto is_ground = hn::RebindMask(whole, load(beds + at) < all(kWall));
-      const auto added = hn::IfThenElseZero(is_ground, hn::LoadU(whole, line + at));
-      sum += added;
-      lanes.store(fused(hn::ConvertTo(Wide(), added), all(scheme::kGrain), load(depths + at)),
-                  depths + at);
-    });
-    total += static_cast<std::uint32_t>(hn::GetLane(hn::SumOfLanes(whole, sum)));
-  }
-  return total;
-}
-
 }  // namespace flood::kernel::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -320,7 +233,6 @@ namespace flood::kernel {
 HWY_EXPORT(MoveWater);
 HWY_EXPORT(IsStill);
 HWY_EXPORT(RecordPeaks);
-HWY_EXPORT(AddRain);
 
 float move_water(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
                  const Water& next, const Window& box, Cells cells) {
@@ -334,11 +246,6 @@ bool is_still(const WaterView& water, const Window& box, float dry_depth) {
 void record_peaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
                   float dry_depth, float time) {
   if (!box.empty()) HWY_DYNAMIC_DISPATCH(RecordPeaks)(depth, peaks, box, dry_depth, time);
-}
-
-std::int64_t add_rain(const std::int32_t* grains, const Plane<const float>& bed,
-                      const Plane<float>& depth, const Window& box) {
-  return HWY_DYNAMIC_DISPATCH(AddRain)(grains, bed, depth, box);
 }
 
 namespace {

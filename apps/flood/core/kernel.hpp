@@ -27,12 +27,6 @@ bool is_still(const WaterView& water, const Window& box, float dry_depth);
 void record_peaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
                   float dry_depth, float time);
 
-// Adds a line of grains to the ground in each row of the box, and returns how many. The line has
-// kLineCells zeros on either side. A row's sum has 32 bits: at this width, 4 m of rain in one step.
-inline constexpr Index kRainColumns = 512;
-std::int64_t add_rain(const std::int32_t* grains, const Plane<const float>& bed,
-                      const Plane<float>& depth, const Window& box);
-
 // The instruction sets that this processor can run, the widest first. That one is the default.
 std::vector<std::string> instruction_sets();
 

@@ -4,7 +4,7 @@
 #include <array>
 #include <limits>
 
-#include "core/kernel.hpp"
+#include "core/cell_loops.hpp"
 #include "core/scheme.hpp"
 
 namespace flood {

@@ -13,8 +13,10 @@ class Reference {
   // As Model::step, for the whole grid.
   Model::Outcome step(const Tick& tick);
 
+  // As kernel::record_hazards, for the water before the last step.
+  void record_hazards(const HazardPeaks& peaks) const;
+
   Water water() { return now_.water(); }
-  WaterView water_before() const { return before_.water(); }  // the last step
   const GroundView& ground() const { return ground_.view(); }
 
  private:

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "core/cell_loops.hpp"
 #include "core/digest.hpp"
 #include "core/ledger.hpp"
 #include "core/reference.hpp"
@@ -28,8 +27,7 @@ class Record {
         *peaks.arrival_time.at(row, column) = static_cast<float>(tick.end());
       greatest = std::max(greatest, *water.depth.at(row, column));
     });
-    if (problem_->hazard != Hazard::kNone)
-      record_hazards(*problem_, model.water_before(), hazard_peaks(), grid_);
+    if (problem_->hazard != Hazard::kNone) model.record_hazards(hazard_peaks());
     ledger_.add_moved(tick.report, moved);
     if (!tick.ends_report) return;
     // A longer duration may have moved the report.

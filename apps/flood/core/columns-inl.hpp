@@ -1,0 +1,83 @@
+// A box's rows as aligned vectors. Highway includes this once for each instruction set.
+#if defined(FLOOD_COLUMNS_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef FLOOD_COLUMNS_INL
+#undef FLOOD_COLUMNS_INL
+#else
+#define FLOOD_COLUMNS_INL
+#endif
+
+#include <array>
+#include <bit>
+
+#include "core/scheme-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace flood::kernel::HWY_NAMESPACE {
+
+inline constexpr Index kLanes = hn::MaxLanes(Wide());
+
+HWY_INLINE Vector load(const float* cells) { return hn::LoadU(Wide(), cells); }
+
+// The lanes of a vector that lie wholly in a box.
+struct AllLanes {
+  static constexpr bool kIsInner = true;
+
+  static HWY_INLINE Vector keep(Vector values) { return values; }
+  static HWY_INLINE void store(Vector values, float* cells) { hn::StoreU(values, Wide(), cells); }
+};
+
+// The same at the end of a row. Another thread may be writing the cells beyond it.
+struct SomeLanes {
+  static constexpr bool kIsInner = false;
+
+  HWY_INLINE SomeLanes(Index first, Index end)
+      : mask(hn::AndNot(hn::FirstN(Wide(), std::clamp<Index>(first, 0, kLanes)),
+                        hn::FirstN(Wide(), std::clamp<Index>(end, 0, kLanes)))) {}
+
+  HWY_INLINE Vector keep(Vector values) const { return hn::IfThenElseZero(mask, values); }
+  HWY_INLINE void store(Vector values, float* cells) const {
+#if HWY_ARCH_X86
+    hn::BlendedStore(values, mask, Wide(), cells);
+#else  // where BlendedStore writes the other lanes back
+    std::array<float, kLanes> lanes;
+    std::array<float, kLanes> chosen;
+    hn::StoreU(values, Wide(), lanes.data());
+    hn::StoreU(keep(all(1)), Wide(), chosen.data());
+    for (Index lane = 0; lane < kLanes; ++lane) {
+      if (chosen[lane] != 0) cells[lane] = lanes[lane];
+    }
+#endif
+  }
+
+  hn::Mask<Wide> mask;
+};
+
+// The aligned vectors that cover a box's columns, and `before` more to the west.
+struct Columns {
+  HWY_INLINE Columns(const Plane<const float>& plane, const Window& box, Index before)
+      : first(
+            box.left - before -
+            static_cast<Index>(std::bit_cast<std::uintptr_t>(plane.at(box.top, box.left - before)) /
+                               sizeof(float) % kLanes)),
+        last((box.right - 1 - first) / kLanes * kLanes),
+        head(box.left - first, box.right - first),
+        tail(0, box.right - first - last) {}
+
+  // Calls `action(columns from the first, lanes)` from west to east.
+  template <class Action>
+  HWY_INLINE void for_each(Action action) const {
+    action(0, head);
+    for (Index at = kLanes; at < last; at += kLanes) action(at, AllLanes());
+    if (last > 0) action(last, tail);
+  }
+
+  Index first;
+  Index last;
+  SomeLanes head;
+  SomeLanes tail;
+};
+
+}  // namespace flood::kernel::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import xarray
 
 from flood_scenarios import NORTH, WEST, final_balance, read_raster, write_raster
 from local_cluster import program, run
@@ -60,6 +61,51 @@ def test_no_row_is_lost_or_doubled_when_the_writer_dies(tmp_path, start_job):
     job.signal_machine(next(m for m in machines if any(w["rank"] == 0 for w in m["workers"])))
     assert_same_as_serial(job, scenario)
     assert [pod["rollbacks"] > 0 for pod in job.status()["pods"]] == [True, False]
+
+
+def add_weather(scenario, duration):
+    """A radar in degrees, a tide at two points, and all that a warning needs."""
+    folder, random = scenario.parent, np.random.default_rng(3)
+    times = np.arange(0, duration, 500)
+    rates = random.uniform(-40, 60, (len(times), 9, 12)).clip(0)
+    axes = {
+        "time": ("time", times, {"units": "s"}),
+        "lat": 51.446 + 0.001 * np.arange(9),
+        "lon": 2.998 + 0.001 * np.arange(12),
+    }
+    radar = xarray.Dataset({"rain": (tuple(axes), rates, {"units": "mm/h"})}, axes)
+    radar.to_zarr(folder / "radar.zarr", mode="w", encoding={"rain": {"chunks": (1, 9, 12)}})
+    write_raster(folder / "soil.tif", random.uniform(0, 20, (40, 40)))
+    tide = f"{{x = {WEST}, y = {NORTH}, level = 0.9}}, {{x = {WEST}, y = {NORTH - 400}, level = 1}}"
+    more = f"""
+        rain = [{{rate = "radar.zarr"}}]
+        level = [{{edge = "west", point = [{tide}]}}]
+        infiltration = "soil.tif"
+        hazard = "UK"
+        line = [{{name = "across", points = [[{WEST}, {NORTH}], [{WEST + 390}, {NORTH - 400}]]}}]
+        """
+    scenario.write_text(scenario.read_text() + more)
+
+
+def test_weather_and_warnings_come_through_a_crash(tmp_path, start_job):
+    scenario = write_scenario(tmp_path, rows=40, duration=15_000)
+    add_weather(scenario, 15_000)
+    job = start_until_saved(start_job, scenario)
+    job.crash_in_pod(1)
+    assert_same_as_serial(job, scenario)
+    assert job.status()["pods"][1]["rollbacks"] > 0
+    balance = final_balance(tmp_path / "polder-flood")
+    assert balance["rain"] > 0 and balance["infiltration"] > 0
+
+
+def test_a_hole_in_the_last_rain_stops_the_job_before_its_first_step(tmp_path, start_job):
+    scenario = write_scenario(tmp_path, rows=40, duration=100_000)
+    add_weather(scenario, 100_000)
+    (tmp_path / "radar.zarr/rain/199.0.0").unlink()
+    job = start_job(CLUSTER, *forecast(scenario))
+    result = job.finish()
+    assert result.status == 1 and "199.0.0: this Zarr chunk is missing" in result.stderr
+    assert not any(pod["saved"] for pod in job.status()["pods"])
 
 
 def start_until_saved(start_job, scenario):

@@ -141,45 +141,49 @@ def test_grids_and_boxes_add_up(folder):
     )
 
 
-def places(epsg, terrain_epsg, x, y):
+def from_utm(crs, x, y):
     systems = [osr.SpatialReference(), osr.SpatialReference()]
-    for system, code in zip(systems, (terrain_epsg, epsg)):
-        system.ImportFromEPSG(code)
+    for system, text in zip(systems, (f"EPSG:{UTM}", crs)):
+        system.SetFromUserInput(text)
         system.SetAxisMappingStrategy(osr.OAMS_TRADITIONAL_GIS_ORDER)
     points = np.stack([x.ravel(), y.ravel()], 1)
     moved = np.array(osr.CoordinateTransformation(*systems).TransformPoints(points))
     return moved[:, 0].reshape(x.shape), moved[:, 1].reshape(x.shape)
 
 
+POLAR = "+proj=stere +lat_0=90 +lat_ts=60 +lon_0=10 +R=6370040 +units=km"
+ROTATED = "+proj=ob_tran +o_proj=longlat +o_lon_p=0 +o_lat_p=40 +lon_0=10 +R=6371229 +type=crs"
+POLE = {"grid_north_pole_latitude": 40.0, "grid_north_pole_longitude": -170.0}
+
+
 @pytest.mark.parametrize(
-    "epsg, left, top, size, shape",
+    "crs, mapping, size, across",
     [
-        (3035, 3_600_000, 3_260_000, 1000, (99, 99)),
-        (4326, -0.4, 51.9, 0.01, (90, 90)),
-        (4326, -0.125, 52, 0.25, (4, 1440)),  # the terrain lies on both ends of the globe
+        ("EPSG:3035", {"crs_wkt": osr.GetUserInputAsWKT("EPSG:3035")}, 1000, 60),
+        (POLAR, {"proj4_params": POLAR}, 1, 60),
+        (ROTATED, {"grid_mapping_name": "rotated_latitude_longitude", **POLE}, 0.02, 60),
+        ("EPSG:4326", None, 0.01, 60),
+        ("EPSG:4326", None, 0.25, 1440),  # from 0 to 360, so the terrain lies at both ends
     ],
 )
-def test_each_cell_gets_the_pixel_over_it_in_another_projection(
-    folder, epsg, left, top, size, shape
-):
+def test_each_cell_gets_the_pixel_over_it_in_another_projection(folder, crs, mapping, size, across):
     west, north, cell = 283_000, 5_720_000, 50
     write_raster(folder.path / "dem.tif", np.zeros((150, 300)), (west, cell, 0, north, 0, -cell))
-    rates = np.random.default_rng(5).integers(1, 99, shape)
-    x, y = left + size * (np.arange(shape[1]) + 0.5), top - size * (np.arange(shape[0]) + 0.5)
-    data = cube(np.stack([rates] * 3), x=x, y=y)
-    if epsg == 4326:
-        data = data.rename(x="lon", y="lat")
+    centres = np.meshgrid(np.arange(300) + 0.5, np.arange(150) + 0.5)
+    x, y = from_utm(crs, west + cell * centres[0], north - cell * centres[1])
+    left, top = x.min() - size if across < 1440 else 0, y.max() + size
+    rates = np.random.default_rng(5).integers(1, 99, (40, across))
+    pixels = np.arange(across) + 0.5
+    data = cube(np.stack([rates] * 3), x=left + size * pixels, y=top - size * pixels[:40])
+    if mapping:
+        data.rain.attrs["grid_mapping"] = "projection"
+        data["projection"] = ((), 0, mapping)
     else:
-        data.rain.attrs["grid_mapping"] = "crs"
-        data["crs"] = ((), 0, {"crs_wkt": osr.GetUserInputAsWKT(f"EPSG:{epsg}")})
-    centres = np.meshgrid(
-        west + cell * (np.arange(300) + 0.5), north - cell * (np.arange(150) + 0.5)
-    )
-    x, y = places(epsg, UTM, *centres)
+        data = data.rename(x="lon", y="lat")
     columns, rows = (x - left) / size, (top - y) / size
     expected = rates[np.floor(rows).astype(int), np.floor(columns).astype(int)] / 2000
     near_edge = np.minimum(abs(columns - columns.round()), abs(rows - rows.round())) < 0.002
-    assert len(np.unique(expected)) > 1 and near_edge.mean() < 0.02
+    assert len(np.unique(expected)) > 1 and near_edge.mean() < 0.03
     for name in "rain.nc", "rain.zarr":
         write(folder, data, name)
         folder.outcome(rain(name=name), **SETTINGS)

@@ -76,12 +76,26 @@ Axis read_axis(const GDALDimension& dimension, const std::string& path) {
         "its coordinates \"{}\" are not evenly spaced, as at {}. Interpolate it to a regular grid.",
         dimension.GetName(), centres[cell]);
   }
-  const bool is_longitude =
-      variable->GetUnit().empty() && lower_case(dimension.GetName()).starts_with("lon");
+  static const std::regex longitude("lon(gitude)? (deg.*)?|.* degrees?_?e.*", std::regex::icase);
+  const bool is_longitude = std::regex_match(
+      fmt::format("{:.20} {:.20}", dimension.GetName(), variable->GetUnit()), longitude);
   return {centres.front() - step / 2, step, is_longitude ? "degrees_east" : variable->GetUnit()};
 }
 
-// GDAL knows its own attribute, and netCDF's grid mappings. The rest are rioxarray's.
+// Of a weather model, whose pole lies elsewhere. GDAL's arrays do not know it.
+OGRSpatialReference rotated_globe(const GDALMDArray& mapping, const std::string& path) {
+  const auto degrees = [&](const char* name) {
+    const auto found = mapping.GetAttribute(name);
+    return found ? found->ReadAsDouble() : 0;
+  };
+  OGRSpatialReference crs = parse_crs("EPSG:4326", path);
+  crs.SetDerivedGeogCRSWithPoleRotationNetCDFCFConvention(
+      "Rotated pole", degrees("grid_north_pole_latitude"), degrees("grid_north_pole_longitude"),
+      degrees("north_pole_grid_longitude"));
+  return crs;
+}
+
+// GDAL knows its own attribute, and netCDF's projections. The rest are rioxarray's and the radars'.
 OGRSpatialReference find_crs(const GDALGroup& group, const GDALMDArray& array,
                              const RasterFile& file) {
   const std::string named = attribute(array, "grid_mapping");
@@ -97,11 +111,19 @@ OGRSpatialReference find_crs(const GDALGroup& group, const GDALMDArray& array,
   for (const std::string& text : {attribute(array, "crs"), attribute(group, "crs")}) {
     if (!text.empty()) return parse_crs(text, file.path);
   }
-  if (!named.empty() && group.OpenMDArray(named) && !file.map_unit) {
-    refuse(file.path, "its grid mapping \"{}\" has no crs_wkt. State its coordinate system: {}",
-           named, file.stating(R"(crs = "EPSG:CODE")"));
+  const Array mapping = named.empty() ? nullptr : group.OpenMDArray(named);
+  if (!mapping || file.map_unit) return OGRSpatialReference();
+  const std::string kind = attribute(*mapping, "grid_mapping_name");
+  if (kind == "latitude_longitude") return parse_crs("EPSG:4326", file.path);
+  if (kind == "rotated_latitude_longitude") return rotated_globe(*mapping, file.path);
+  for (const auto& other : mapping->GetAttributes()) {
+    const std::string text = attribute(*mapping, other->GetName().c_str());
+    if (text.starts_with("+proj=")) return parse_crs(text, file.path);
   }
-  return OGRSpatialReference();
+  refuse(file.path,
+         "its grid mapping \"{}\" has no crs_wkt. State its coordinate system, by a code or as "
+         "\"+proj=...\": {}",
+         named, file.stating(R"(crs = "EPSG:CODE")"));
 }
 
 void refuse_zarr_3(const fs::path& store) {

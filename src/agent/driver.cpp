@@ -1,6 +1,7 @@
 #include "agent/driver.hpp"
 
 #include <fmt/core.h>
+#include <sched.h>
 
 #include <asio/post.hpp>
 
@@ -238,7 +239,9 @@ void Driver::stay_awake() {
     awake_until_ = now + (workers_.leave_a_core() ? kAwakeAfterDelivery : Duration());
   }
   is_staying_awake_ = now <= awake_until_ && now < rung_ + kLongestAwake;
-  if (is_staying_awake_) asio::post(loop_, [this] { stay_awake(); });
+  if (!is_staying_awake_) return;
+  ::sched_yield();  // to a worker that spins on this core
+  asio::post(loop_, [this] { stay_awake(); });
 }
 
 void Driver::on_turn() {

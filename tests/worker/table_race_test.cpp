@@ -78,5 +78,40 @@ TEST(TableOnThreads, LosesNoWakeUpAndReusesNoBufferTooSoon) {
   }
 }
 
+// Now and then each worker needs the agent, which is otherwise rung only every few turns.
+void serve_oneself(Table& table, Rank rank) {
+  Duration waiting{};
+  worker::TableWorkerSide place(table, Shape{{kSeat.count}}, rank, false, waiting);
+  for (std::uint64_t turn = 1; turn <= kTurns; ++turn) {
+    const std::string claim = parcel_of(Rank{}, turn);
+    RoundBuffer round_buffer =
+        place.begin({{Progress{Round{turn}}}}, RoundBuffer::room_for(claim.size()));
+    round_buffer.add(Label::kClaim, bytes_in(claim));
+    place.post(round_buffer);
+    if (turn % (29 + index(rank)) == 0 || turn == kTurns) place.delivery();
+    place.await_all_parts();
+    for (const Rank mate : kSeat) EXPECT_TRUE(place.part_of(mate, claim));
+  }
+}
+
+TEST(TableOnThreads, ThatServesItselfLosesNoRing) {
+  const auto table = SharedTable::create(kSeat);
+  const Shape shape{{kSeat.count}};
+  std::size_t heard = 0;
+  TableAgentSide agent_side(*table, shape, heap(), [&](Rank, const FromWorker& message) {
+    heard += 1 + std::get<from_worker::Send>(message).followers;
+  });
+  std::vector<std::jthread> workers;
+  for (const Rank rank : kSeat) workers.emplace_back([&, rank] { serve_oneself(*table, rank); });
+
+  for (std::uint64_t turn = 1; turn <= kTurns; ++turn) {
+    for (; heard < turn * kSeat.count; agent_side.collect()) {
+      if (!agent_side.is_behind()) await_ring(*table);
+    }
+    for (const Rank rank : kSeat)
+      EXPECT_TRUE(agent_side.carry(rank, to_worker::Deliver{.total = Tally{}}));
+  }
+}
+
 }  // namespace
 }  // namespace polder

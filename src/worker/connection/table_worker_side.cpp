@@ -15,6 +15,9 @@ constexpr std::size_t kRoomsBytes = std::size_t{8} << 20;
 // With more, the others' work hides the network anyway, and each extra switch costs cold caches.
 constexpr std::size_t kMostWhoMakeWay = 8;
 
+// A wait this short costs less than a sleep and a wake-up, however little work has come before it.
+constexpr Duration kFreeSpin = std::chrono::microseconds(100);
+
 }  // namespace
 
 RoundBuffer TableWorkerSide::begin(const Position& position, std::size_t item_bytes) {
@@ -41,14 +44,13 @@ Table::Room& TableWorkerSide::free_room(std::size_t size) {
   if (room_count_ < 2 || (may_add && table_.delivered().turn < frees_oldest)) {
     ++room_count_;
   } else {
-    await(table_.delivered(), frees_oldest);
+    await_agent(frees_oldest);
     std::rotate(rooms_.begin(), rooms_.begin() + 1, rooms_.begin() + room_count_);
   }
   rooms_[room_count_ - 1].turn = turn_;
   return rooms_[room_count_ - 1].room;
 }
 
-// An agent that has yet to deliver the turn before looks at the table when it does.
 void TableWorkerSide::post(RoundBuffer round_buffer) {
   round_buffer.close();
   desk_.posted.turn = turn_;
@@ -57,8 +59,16 @@ void TableWorkerSide::post(RoundBuffer round_buffer) {
     table_.all_posted().turn = turn_;
     table_.wake(table_.all_posted());
   }
-  if (posted_last_ && table_.delivered().turn.load() + 1 == turn_) table_.ring();
+  if (posted_last_ && is_time_to_ring()) table_.ring();
   table_.wake(desk_.posted);
+}
+
+// An agent that is at work looks at the table after each delivery. Where nobody needs those, it is
+// woken for several turns at once.
+bool TableWorkerSide::is_time_to_ring() const {
+  const Turn delivered = table_.delivered().turn;
+  if (!serves_itself_) return delivered + 1 == turn_;
+  return table_.idlers() > 0 || delivered + Table::kRoundBuffers / 2 == turn_;
 }
 
 void TableWorkerSide::make_way() const {
@@ -81,20 +91,27 @@ std::optional<RoundBuffer> TableWorkerSide::part_of(Rank mate, std::string_view 
 void TableWorkerSide::await_all_parts() { await(table_.all_posted(), turn_); }
 
 RoundBuffer TableWorkerSide::delivery() {
-  if (table_.delivered().turn.load() < turn_) {
-    ++table_.idlers();
-    await(table_.delivered(), turn_);
-    --table_.idlers();
-  }
+  await_agent(turn_);
   return table_.round_buffer_at(desk_.delivery);
 }
 
+// Either the last to post sees an idler, or the first idler sees the post.
+void TableWorkerSide::await_agent(Turn turn) {
+  if (table_.delivered().turn >= turn) return;
+  const bool is_first = table_.idlers()++ == 0;
+  if (serves_itself_ && is_first &&
+      table_.all_posted().turn.load() > table_.delivered().turn.load())
+    table_.ring();
+  await(table_.delivered(), turn);
+  --table_.idlers();
+}
+
 void TableWorkerSide::end_turn() {
-  if (turn_ == held_turn_) delivery();
+  if (turn_ == held_turn_) await_agent(turn_);
 }
 
 void TableWorkerSide::catch_up() {
-  await(table_.delivered(), turn_);
+  await_agent(turn_);
   ++said_;
 }
 
@@ -106,7 +123,7 @@ void TableWorkerSide::await(Table::Counter& counter, Turn turn) {
   const auto has_news = [&] { return counter.turn >= turn || desk_.orders != orders_seen_; };
   const Table::Condition is_done = std::cref(has_news);
   while (counter.turn < turn) {
-    if (!crowded_) spin(is_done);
+    if (!crowded_) spin(is_done, started);
     table_.await(counter, is_done);
     if (const std::uint64_t before = std::exchange(orders_seen_, desk_.orders);
         before != orders_seen_)
@@ -115,7 +132,9 @@ void TableWorkerSide::await(Table::Counter& counter, Turn turn) {
   waiting_ += now() - started;
 }
 
-void TableWorkerSide::spin(const Table::Condition& is_done) {
+void TableWorkerSide::spin(const Table::Condition& is_done, Time waiting_since) {
+  table_.spin(is_done, waiting_since + kFreeSpin);
+  if (is_done()) return;
   const Duration used = thread_cpu_time();
   spin_budget_.earn(used - std::exchange(cpu_time_after_spin_, used));
   if (spin_budget_.left() == Duration()) return;

@@ -58,7 +58,9 @@ class TableWorkerSide {
   };
 
   Table::Room& free_room(std::size_t size);
-  void spin(const Table::Condition& is_done);
+  bool is_time_to_ring() const;
+  void await_agent(Turn turn);
+  void spin(const Table::Condition& is_done, Time waiting_since);
 
   Table& table_;
   Table::Desk& desk_;

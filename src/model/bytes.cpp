@@ -27,6 +27,15 @@ class TinyBuffer : public Buffer {
   alignas(std::max_align_t) std::byte storage_[kMostBytes];  // NOLINT(*-avoid-c-arrays)
 };
 
+class SharedBytes : public Buffer {
+ public:
+  SharedBytes(std::span<const std::byte> bytes, std::shared_ptr<const void> owner)
+      : Buffer({const_cast<std::byte*>(bytes.data()), bytes.size()}), owner_(std::move(owner)) {}
+
+ private:
+  std::shared_ptr<const void> owner_;
+};
+
 class Heap : public Allocator {
  public:
   std::shared_ptr<Buffer> allocate(std::size_t size) override {
@@ -81,6 +90,15 @@ Blob to_blob(std::span<const std::byte> bytes, Allocator& allocator) {
     std::copy_n(bytes.begin(), buffer->size(), buffer->bytes().begin());
     bytes = bytes.subspan(buffer->size());
     blob.push_back(buffer);
+  }
+  return blob;
+}
+
+Blob blob_over(std::span<const std::byte> bytes, const std::shared_ptr<const void>& owner) {
+  Blob blob;
+  for (; !bytes.empty(); bytes = bytes.subspan(blob.back()->size())) {
+    blob.push_back(
+        std::make_shared<SharedBytes>(bytes.first(std::min(bytes.size(), kMaxPieceBytes)), owner));
   }
   return blob;
 }

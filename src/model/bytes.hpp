@@ -78,6 +78,8 @@ Allocator& heap();
 
 std::size_t size_of(const Blob& blob);
 Blob to_blob(std::span<const std::byte> bytes, Allocator& allocator = heap());
+// Makes no copy. The bytes must outlast the blob, which keeps `owner` alive for that.
+Blob blob_over(std::span<const std::byte> bytes, const std::shared_ptr<const void>& owner = {});
 std::vector<std::byte> to_bytes(const Blob& blob);
 
 }  // namespace polder

@@ -18,8 +18,9 @@ enum class Label : std::uint32_t {
   kLines,
   kWrote,
   kCollectives,
-  kMates,  // in an open round's delivery: the ranks whose own parts have a parcel for this one
-  kAside,  // the rest is in a Send or Deliver on the worker's line
+  kLargePart,  // of a collective, after the numbers of its state and its rank
+  kMates,      // in an open round's delivery: the ranks whose own parts have a parcel for this one
+  kAside,      // the rest is in a Send or Deliver on the worker's line
   kEnd
 };
 
@@ -49,8 +50,9 @@ class RoundBuffer {
     return step_over(size);
   }
   void add(Label label, Bytes bytes) { copy_bytes(bytes, add(label, bytes.size()).data()); }
-  void add(Label label, const Blob& blob) {
-    auto out = add(label, size_of(blob)).begin();
+  void add(Label label, const Blob& blob, Bytes prefix = {}) {
+    auto out =
+        std::copy(prefix.begin(), prefix.end(), add(label, prefix.size() + size_of(blob)).begin());
     for (const Piece& piece : blob) out = std::copy_n(piece->bytes().begin(), piece->size(), out);
   }
   void close() { add(Label::kEnd, 0); }
@@ -84,23 +86,22 @@ class RoundBuffer {
   std::span<std::byte> rest_;  // a multiple of kEmptyBytes
 };
 
-// A tally, without its claim and its large parts, on its way into a round buffer.
+// A tally, without its claim, on its way into a round buffer.
 class TallyItems {
  public:
-  TallyItems() = default;
-  explicit TallyItems(const Tally& tally);
+  explicit TallyItems(const Tally& tally);  // which must outlast this
 
   std::size_t room() const;
   void add_to(RoundBuffer& buffer) const;
 
  private:
-  bool wrote_ = false;
-  std::string lines_;
+  const Tally& tally_;
   std::string collectives_;
 };
 
-// Merges the item in, if it is kWrote or kCollectives. Throws Malformed.
-void merge(Tally& into, const RoundBuffer::Item& item);
+// Merges the item in, if it is one of a tally's other than its lines. A large part is copied to
+// `allocator`, or without one stays in the buffer. Throws Malformed.
+void merge(Tally& into, const RoundBuffer::Item& item, Allocator* allocator = nullptr);
 
 // Of a kSources or kMates item.
 void for_each_rank(Bytes ranks, auto visit) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/frame.hpp"
 #include "model/operations.hpp"
 
 namespace polder {
@@ -34,15 +35,13 @@ std::optional<std::string> mismatch(const Claim& a, const Claim& b) {
 }
 
 Tally make_tally(bool wrote, Collectives collectives, const std::vector<Line>& lines,
-                 std::size_t group_size, Allocator& allocator) {
+                 Allocator& allocator) {
   Tally tally{.wrote = wrote, .collectives = std::move(collectives)};
   for (auto& [state, collective] : tally.collectives.by_result) {
-    // Small parts stay in the message itself, which is quicker as long as the total fits a round
-    // buffer.
-    const std::size_t senders = collective.kind == Collective::Kind::kGather ? group_size : 1;
     for (auto& [rank, part] : collective.parts) {
-      if (part.size() * senders <= kMaxPieceBytes) continue;
-      tally.large_parts[state][rank] = to_blob(bytes_in(std::exchange(part, {})), allocator);
+      if (part.size() < kMinAttachedBytes) continue;
+      const auto owner = std::make_shared<const std::string>(std::exchange(part, {}));
+      tally.large_parts[state][rank] = blob_over(bytes_in(*owner), owner);
     }
   }
   if (lines.empty()) return tally;
@@ -52,20 +51,23 @@ Tally make_tally(bool wrote, Collectives collectives, const std::vector<Line>& l
   return tally;
 }
 
-std::string result_of(const Tally& total, core::StateId state) {
+void write_result(const Tally& total, core::StateId state, std::string& result) {
   const Collective& collective = total.collectives.by_result.at(state);
   const auto large = total.large_parts.find(state);
-  if (large == total.large_parts.end()) return collective.result();
+  if (large == total.large_parts.end()) {
+    result = collective.result();
+    return;
+  }
   std::size_t size = 0;
   for (const auto& [rank, part] : collective.parts) size += part.size();
   for (const auto& [rank, part] : large->second) size += size_of(part);
-  std::string joined;
-  joined.reserve(size);
+  if (result.capacity() / 2 > size) std::string().swap(result);
+  result.clear();
+  result.reserve(size);
   for (const auto& [rank, part] : collective.parts) {
-    joined += part;
-    if (large->second.contains(rank)) append(joined, large->second.at(rank));
+    result += part;
+    if (large->second.contains(rank)) append(result, large->second.at(rank));
   }
-  return joined;
 }
 
 std::string text_of(const std::vector<Printout>& lines) {

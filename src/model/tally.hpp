@@ -46,12 +46,12 @@ struct Tally {
   POLDER_FIELDS(claim, wrote, collectives, lines, large_parts)
 };
 
-// One worker's, in a group of that many.
+// One worker's.
 Tally make_tally(bool wrote, Collectives collectives, const std::vector<Line>& lines,
-                 std::size_t group_size, Allocator& allocator);
+                 Allocator& allocator);
 
-// What a collective gives, once the tally is the whole group's.
-std::string result_of(const Tally& total, core::StateId state);
+// What a collective gives, once the tally is the whole group's. It reuses the memory of `result`.
+void write_result(const Tally& total, core::StateId state, std::string& result);
 
 std::string text_of(const std::vector<Printout>& lines);
 

@@ -6,19 +6,6 @@
 #include "model/codec.hpp"
 
 namespace polder {
-namespace {
-
-// The part of a granted slot that the worker has filled.
-class Filled : public Buffer {
- public:
-  Filled(Piece slot, std::size_t size)
-      : Buffer({const_cast<std::byte*>(slot->bytes().data()), size}), slot_(std::move(slot)) {}
-
- private:
-  Piece slot_;
-};
-
-}  // namespace
 
 AgentEnd::AgentEnd(asio::io_context& loop, Arena& arena, Descriptors descriptors, Handlers handlers)
     : arena_(arena),
@@ -115,8 +102,9 @@ AgentEnd::Loans::iterator AgentEnd::find_loan(std::uint64_t offset) {
 // A piece that comes again, as in successive snapshots, is the same object and keeps its digest.
 Piece AgentEnd::resolve(const Reference& reference) {
   Loan& loan = find_loan(reference.offset)->second;
+  if (reference.size == 0) throw Malformed("a piece is empty");
   if (std::exchange(loan.blank, false) && reference.size < loan.piece->size()) {
-    loan.piece = std::make_shared<Filled>(loan.piece, reference.size);
+    loan.piece = blob_over(loan.piece->bytes().first(reference.size), loan.piece).front();
   }
   if (reference.size != loan.piece->size()) throw Malformed("a piece has the wrong size");
   if (reference.digest) loan.piece->adopt_digest(*reference.digest);

@@ -72,12 +72,12 @@ bool TableAgentSide::carry(Rank rank, const ToWorker& message) {
 
 // The worker has sent its part of this turn, so it is done with the delivery before.
 bool TableAgentSide::set_down(Rank rank, const to_worker::Deliver& delivery) {
-  const TallyItems total = delivery.total ? TallyItems(*delivery.total) : TallyItems();
+  const Tally none;
+  const TallyItems total(delivery.total ? *delivery.total : none);
   std::size_t bytes = total.room();
   for (const Parcel& parcel : delivery.parcels)
     bytes += RoundBuffer::room_for(size_of(parcel.body));
-  const bool fits = !guest(rank).stands_aside && bytes <= RoundBuffer::kMostBytes &&
-                    (!delivery.total || delivery.total->large_parts.empty());
+  const bool fits = !guest(rank).stands_aside && bytes <= RoundBuffer::kMostBytes;
 
   const Bytes senders = std::as_bytes(std::span(guest(rank).senders));
   Table::Room& room = guest(rank).delivery;
@@ -157,7 +157,7 @@ void TableAgentSide::add_to(from_worker::Send& part, Rank rank, RoundBuffer roun
     } else if (label == Label::kLines) {
       part.tally.lines.push_back({rank, to_blob(bytes, allocator_)});
     } else {
-      merge(part.tally, *item);
+      merge(part.tally, *item, &allocator_);
     }
   }
 }

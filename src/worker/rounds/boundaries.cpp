@@ -162,8 +162,7 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
   };
   const bool has_packets = in_flight_[index(level)].has_packets = swapping_ == level;
   send(level, doing,
-       make_tally(batch.wrote, std::move(collectives), batch.lines,
-                  agent_.shape().group(level, agent_.rank()).count, agent_.allocator()),
+       make_tally(batch.wrote, std::move(collectives), batch.lines, agent_.allocator()),
        {.carries = carries,
         .records = std::move(batch.records),
         .packets = has_packets ? outgoing_packets_ : std::span<const core::Packet>(),
@@ -177,7 +176,7 @@ void Boundaries::receive_outward(Level level, const std::string& doing, bool was
   FrozenTiles frozen = std::exchange(in_flight_[index(level)].frozen, {});
   if (total) {
     for (const auto& [state, collective] : total->collectives.by_result) {
-      catalog_[state].edit() = result_of(*total, state);
+      write_result(*total, state, catalog_[state].edit());
     }
   }
   const bool wrote = total && total->wrote;

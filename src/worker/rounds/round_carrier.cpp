@@ -23,7 +23,7 @@ Blob RoundCarrier::send(Part part, const std::string& doing, const ParcelPacker&
 
 bool RoundCarrier::post(TableWorkerSide& table, const Part& part, const std::string& doing,
                         const ParcelPacker& parcels) {
-  if (!part.publication.empty() || !part.tally.large_parts.empty()) return false;
+  if (!part.publication.empty()) return false;
   const TallyItems tally(part.tally);
   const Bytes sources = std::as_bytes(part.sources.value_or(std::span<const Rank>()));
   const std::size_t room = RoundBuffer::room_for(doing.size()) +

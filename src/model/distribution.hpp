@@ -24,8 +24,11 @@ class Distribution {
   Box3 tile(std::size_t member) const;
   std::size_t owner(const Point3& point) const {  // the point must be in bounds
     std::size_t member = 0;
-    for (std::size_t d = 0; d < 3; ++d) member += axes_[d].weights[axes_[d].slice_of(point[d])];
+    for (std::size_t d = 0; d < 3; ++d) member += owner_along(d, point[d]);
     return member;
+  }
+  std::size_t owner_along(std::size_t d, Index index) const {  // one dimension's term of that sum
+    return axes_[d].weights[axes_[d].slice_of(index)];
   }
 
   // The non-empty parts of `box` that lie in each tile.

@@ -81,13 +81,15 @@ class SharedArray {
   void locate(std::span<const Index> indices, Visit& visit) {
     const Distribution& cut = distribution(pod_);
     const Box<N> inside = core::narrow<N>(cut.bounds());
-    const Rank first = first_rank(pod_);
+    Rank first = first_rank(pod_);
+    for (std::size_t d = 0; d < 3 - N; ++d) first = first + cut.owner_along(d, 0);
     for (std::size_t number = 0; number < indices.size() / N; ++number) {
       Point<N> given;
       for (std::size_t d = 0; d < N; ++d) given[d] = indices[number * N + d];
       const Point3 point = core::widen(given);
       if (!inside.contains(given)) refuse(point);
-      const Rank owner = first + cut.owner(point);
+      Rank owner = first;
+      for (std::size_t d = 3 - N; d < 3; ++d) owner = owner + cut.owner_along(d, point[d]);
       visit(number, owner, peer(owner).format.offset(point));
     }
   }

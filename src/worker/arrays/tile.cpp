@@ -104,11 +104,13 @@ void Tile::apply_pieces(Operation operation, std::span<const Write> writes) {
   for (const Write& write : writes) mark_written(write);
 }
 
-void Tile::apply_to_cells(Operation operation, Bytes records, std::size_t value_at) {
+void Tile::apply_to_cells(Operation operation, Bytes records, RecordLayout layout) {
   const auto size = static_cast<std::size_t>(format_.element_bytes);
+  const std::size_t value_at = layout.value_at;
   const std::size_t stride = value_at + size;
-  const auto offset_at = [&](std::size_t at) {
-    return load_unaligned<std::uint64_t>(&records[at]);
+  const auto offset_at = [records, is_wide = layout.offset_bytes == 8](std::size_t at) {
+    return is_wide ? load_unaligned<std::uint64_t>(&records[at])
+                   : load_unaligned<std::uint32_t>(&records[at]);
   };
   const std::size_t ahead = kCellsFetchedAhead * stride;
   std::byte* const front = front_.data();
@@ -122,7 +124,8 @@ void Tile::apply_to_cells(Operation operation, Bytes records, std::size_t value_
       if (back != nullptr) std::memcpy(back + offset, front + offset, size);
     }
   });
-  for (std::size_t at = 0; at < records.size(); at += stride) {
+  for (std::size_t at = 0; at < records.size() && (patchable_ || dirty_bytes() < format_.bytes);
+       at += stride) {
     mark_written({offset_at(at), records.subspan(at + value_at, size)});
   }
   if (!dense_ && dirty_bytes() > format_.bytes / 2) expect_dense();

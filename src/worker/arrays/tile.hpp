@@ -60,8 +60,12 @@ class Tile {
   void apply(Operation operation, const Write& write);
   void apply_pieces(Operation operation, std::span<const Write> writes);  // that do not overlap
 
-  // Each record starts with a cell's offset in 8 bytes, and ends with a value from `value_at` on.
-  void apply_to_cells(Operation operation, Bytes records, std::size_t value_at);
+  // Each record starts with a cell's offset, in 4 or 8 bytes, and ends with a value.
+  struct RecordLayout {
+    std::size_t offset_bytes = 0;
+    std::size_t value_at = 0;
+  };
+  void apply_to_cells(Operation operation, Bytes records, RecordLayout layout);
 
   // Of the newest values. Saves and the publications of all levels share this one chain.
   const Chain& snapshot(Allocator& allocator, Purpose purpose);

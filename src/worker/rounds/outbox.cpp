@@ -1,7 +1,5 @@
 #include "worker/rounds/outbox.hpp"
 
-#include "worker/arrays/by_owner.hpp"
-
 namespace polder::worker {
 namespace {
 
@@ -40,20 +38,33 @@ void Outbox::scatter(SharedArray& array, Operation operation, std::span<const In
   require_operation(array, operation);
   array.require_values(values.size(), static_cast<Index>(points.size() / array.dimensions()));
   const std::size_t size = array.element().size;
-  ByOwner<OutgoingBytes> records;
-  const auto find = [&](Rank owner) -> OutgoingBytes& { return records_for(array, owner); };
-  // With a size that the compiler knows, a record is three stores.
-  const auto write_each = [&](auto value_bytes) {
-    const auto target = static_cast<std::uint16_t>(array.id());
-    array.locate(points, [&](std::size_t number, Rank owner, std::uint64_t offset) {
-      const WriteHeader header{offset, value_bytes, target, operation};
-      records.at(owner, find)
-          .append(header, {&values[number * value_bytes], value_bytes}, allocator);
-    });
-  };
-  if (size == 4) return write_each(std::integral_constant<std::uint32_t, 4>{});
-  if (size == 8) return write_each(std::integral_constant<std::uint32_t, 8>{});
-  write_each(static_cast<std::uint32_t>(size));
+  const std::size_t dimensions = array.dimensions();
+  for (std::size_t first = 0; first * size < values.size();) {
+    const std::size_t count =
+        std::min(values.size() / size - first, CellSorter::most_points(array));
+    scatter_some(array, operation, points.subspan(first * dimensions, count * dimensions),
+                 values.subspan(first * size, count * size), allocator);
+    first += count;
+  }
+}
+
+void Outbox::scatter_some(SharedArray& array, Operation operation, std::span<const Index> points,
+                          Bytes values, Allocator& allocator) {
+  const std::size_t size = array.element().size;
+  WriteHeader header = header_for(array, operation, 0);
+  const auto runs = values.size() > size ? sorter_.sort(array, points, values)
+                                         : std::span<const CellSorter::Run>();
+  for (const auto& [owner, cells] : runs) {
+    header.kind = RecordKind::kCells;
+    header.size = cells.size();
+    records_for(array, owner).append(header, cells, allocator);
+  }
+  if (!runs.empty()) return;
+  header.size = size;
+  array.locate(points, [&](std::size_t number, Rank owner, std::uint64_t offset) {
+    header.offset = offset;
+    records_for(array, owner).append(header, values.subspan(number * size, size), allocator);
+  });
 }
 
 void Outbox::write_box(SharedArray& array, Operation operation, const Box3& box, Bytes values,
@@ -104,7 +115,8 @@ void Outbox::hand_over(SharedArray& array, const Tile& old, Allocator& allocator
 
 void Outbox::post(Level level, Rank to, core::MailboxId mailbox, std::size_t element_size,
                   Bytes values, Allocator& allocator) {
-  const WriteHeader header{.target = static_cast<std::uint16_t>(mailbox), .message = true};
+  const WriteHeader header{.target = static_cast<std::uint16_t>(mailbox),
+                           .kind = RecordKind::kMessages};
   append(batches_[index(level)].records[to], header, element_size, values, allocator);
 }
 

@@ -5,17 +5,25 @@
 
 #include "model/tally.hpp"
 #include "worker/arrays/catalog.hpp"
+#include "worker/rounds/cell_sorter.hpp"
 #include "worker/rounds/outgoing_bytes.hpp"
 
 namespace polder::worker {
 
-// Comes before the values of each write or run of messages, in an outbox and in a parcel.
+// Saves hold records, so these numbers must stay.
+enum class RecordKind : std::uint8_t {
+  kSpan,
+  kMessages,
+  kCells  // each is a CellOffset and one value
+};
+
+// Comes before the values of each record, in an outbox and in a parcel.
 struct WriteHeader {
-  std::uint64_t offset = 0;  // in the owner's tile
+  std::uint64_t offset = 0;  // of a span, in the owner's tile
   std::uint32_t size = 0;    // of the values, in bytes
   std::uint16_t target = 0;  // an array or a mailbox
   Operation operation{};
-  bool message = false;
+  RecordKind kind{};
 };
 static_assert(std::has_unique_object_representations_v<WriteHeader>);
 
@@ -48,9 +56,12 @@ class Outbox {
   POLDER_FIELDS(batches_)
 
  private:
+  void scatter_some(SharedArray& array, Operation operation, std::span<const Index> points,
+                    Bytes values, Allocator& allocator);
   OutgoingBytes& records_for(SharedArray& array, Rank owner);
 
   std::vector<Batch> batches_;
+  CellSorter sorter_;
 };
 
 }  // namespace polder::worker

@@ -6,7 +6,6 @@
 
 #include "model/bytes.hpp"
 #include "model/operations.hpp"
-#include "worker/parallel.hpp"
 #include "worker/rounds/blob_stream.hpp"
 
 namespace polder::worker {
@@ -16,23 +15,12 @@ namespace polder::worker {
 class OutgoingBytes {
  public:
   void append(Bytes bytes, Allocator& allocator) {
-    if (used_ + bytes.size() >= kMaxPieceBytes) bytes = fill_pieces(bytes, allocator);
-    if (used_ + bytes.size() > room_.size()) {
-      room_.resize(std::min(2 * (used_ + bytes.size()), kMaxPieceBytes));
-    }
+    if (used_ + bytes.size() >= room_.size()) [[unlikely]] bytes = make_room(bytes, allocator);
     copy_bytes(bytes, room_.data() + std::exchange(used_, used_ + bytes.size()));
   }
-
-  template <class Header>
-  [[gnu::always_inline]] void append(const Header& header, Bytes values, Allocator& allocator) {
-    const std::size_t end = used_ + sizeof header + values.size();
-    if (end >= room_.size()) [[unlikely]] {
-      append(core::bytes_of(header), allocator);
-      return append(values, allocator);
-    }
-    std::byte* to = room_.data() + std::exchange(used_, end);
-    std::memcpy(to, &header, sizeof header);
-    std::memcpy(to + sizeof header, values.data(), values.size());
+  void append(const auto& header, Bytes values, Allocator& allocator) {
+    append(core::bytes_of(header), allocator);
+    append(values, allocator);
   }
 
   std::size_t size() const { return pieces_.size() * kMaxPieceBytes + used_; }
@@ -59,24 +47,13 @@ class OutgoingBytes {
  private:
   Bytes tail() const { return {room_.data(), used_}; }
 
-  // Returns the bytes that are left over.
-  Bytes fill_pieces(Bytes bytes, Allocator& allocator) {
-    std::vector<std::shared_ptr<Buffer>> pieces((used_ + bytes.size()) / kMaxPieceBytes);
-    for (auto& piece : pieces) piece = allocator.allocate_cold();
-    pieces.front()->warm();
-    copy_bytes(tail(), pieces.front()->bytes().data());
-    for_each_in_parallel(pieces.size(), kMaxPieceBytes, [&](std::size_t i) {
-      pieces[i]->warm();
-      const auto room = pieces[i]->bytes().subspan(i == 0 ? used_ : 0);
-      const std::size_t end = (i + 1) * kMaxPieceBytes - used_;
-      copy_bytes(bytes.first(end).last(room.size()), room.data());
-    });
-    pieces_.insert(pieces_.end(), pieces.begin(), pieces.end());
-    return bytes.subspan(pieces.size() * kMaxPieceBytes - std::exchange(used_, 0));
-  }
+  // Both return the bytes that are still to be copied.
+  Bytes make_room(Bytes bytes, Allocator& allocator);
+  Bytes fill_pieces(Bytes bytes, Allocator& allocator);
 
   Blob pieces_;
-  std::vector<std::byte> room_;  // for the tail
+  std::shared_ptr<Buffer> buffer_;  // for the tail
+  std::span<std::byte> room_;       // its bytes
   std::size_t used_ = 0;
 };
 

@@ -90,7 +90,8 @@ class Unpacker {
     const Bytes bytes = reader.peek();
     if (bytes.size() < sizeof(WriteHeader)) return false;
     const auto first = load_unaligned<WriteHeader>(bytes.data());
-    if (first.message || frozen_.contains(core::ArrayId{first.target})) return false;
+    if (first.kind != RecordKind::kSpan || frozen_.contains(core::ArrayId{first.target}))
+      return false;
     SharedArray& array = catalog_[core::ArrayId{first.target}];
     if (first.size != array.element().size) return false;
 
@@ -104,17 +105,37 @@ class Unpacker {
     }
     if (end == 0) return false;
     written_.insert(array.id());
-    array.tile().apply_to_cells(first.operation, bytes.first(end), sizeof first);
+    array.tile().apply_to_cells(first.operation, bytes.first(end),
+                                {sizeof first.offset, sizeof first});
     reader.skip(end);
     return true;
   }
 
   void record(Rank sender, BlobReader& reader) {
     const auto header = reader.read<WriteHeader>();
-    if (header.message) return deliver(sender, header, reader);
+    if (header.kind == RecordKind::kMessages) return deliver(sender, header, reader);
     SharedArray& array = catalog_[core::ArrayId{header.target}];
     written_.insert(array.id());
+    if (header.kind == RecordKind::kCells) return land_cells(array, header, reader);
     land(array, header.operation, {header.offset, header.size}, reader);
+  }
+
+  // One at a time, where a cell lies across two pieces or a frozen tile needs it too.
+  void land_cells(SharedArray& array, const WriteHeader& header, BlobReader& reader) {
+    const std::size_t stride = sizeof(CellOffset) + array.element().size;
+    const bool is_frozen = frozen_.contains(array.id());
+    for (std::size_t left = header.size; left > 0;) {
+      const Bytes next = reader.peek();
+      const std::size_t together = is_frozen ? 0 : std::min(next.size(), left) / stride * stride;
+      if (together > 0) {
+        array.tile().apply_to_cells(header.operation, next.first(together),
+                                    {sizeof(CellOffset), sizeof(CellOffset)});
+        reader.skip(together);
+      } else {
+        land(array, header.operation, {reader.read<CellOffset>(), array.element().size}, reader);
+      }
+      left -= std::max(together, stride);
+    }
   }
 
   void fill(SharedArray& array, const Box3& box, BlobReader& reader) {

@@ -255,6 +255,93 @@ TEST_F(OneMachine, NamesTheHeirOfEachSeatThatItStrikes) {
             (Heirs{{Seat{1}, "m1:7400"}, {Seat{4}, "m5:7400"}}));
 }
 
+TEST_F(OneMachine, FetchesASuspectsImageAsASpareAndStartsFromItOnceSeated) {
+  join(kSpare);
+  const Save line = save_at(kJobLevel, 3);
+  const Item item = Item::image(Seat{4}, line.point);
+  hear(3, Forewarning{item, machine(5)});
+  EXPECT_EQ(sent_to<WantImage>(5).value().item, item);
+  hear(5, Offer{item, encode(Image{line}).header});
+  hear(3, ViewNews{Pod{1}, numbered(1, view_of({3, kSpare, 5}))});
+  EXPECT_EQ(sent_to<Report>(3).value().standing.images, std::vector{Holding(Seat{4}, line)});
+}
+
+TEST_F(OneMachine, FetchesOneSuspectsImageAtATime) {
+  join(kSpare);
+  const auto fetches = [&](int seat) {
+    const Item item = Item::image(static_cast<Seat>(seat), {kJobLevel, Superstep{3}});
+    hear(3, Forewarning{item, machine(5)});
+    return sent_to<WantImage>(5).has_value();
+  };
+  EXPECT_TRUE(fetches(4));
+  EXPECT_FALSE(fetches(1));
+  for (int turn = 0; turn < 25; ++turn) hear(3, Pulse{});
+  EXPECT_TRUE(fetches(1));
+}
+
+TEST_F(OneMachine, ForewarnsTheSpareThatItWouldSeatBeforeItEvictsAnybody) {
+  join(4);
+  const Save line = save_at(kJobLevel, 3);
+  hear(3, Orders{{.start = line, .base = line}, std::vector<Orders::Limits>(2)});
+  for (int turn = 0; turn < 4; ++turn) hear(5, Pulse{});
+  list_spares({kSpare});
+  hear(kSpare, Pulse{});
+  const Forewarning warning = sent_to<Forewarning>(kSpare).value();
+  EXPECT_EQ(warning.item, Item::image(Seat{3}, line.point));
+  EXPECT_EQ(warning.holder, machine(4));
+  EXPECT_FALSE(did<effect::Transact>());
+}
+
+// As the leader of pod 1, whose members have all that they should.
+class Protection : public OneMachine {
+ protected:
+  Protection() {
+    join(3);
+    for (const int mate : {4, 5}) hear_from(mate, StoreHealth::kSound);
+  }
+
+  void hear_from(int mate, StoreHealth store) {
+    const std::vector<Round> rounds(2);
+    hear(
+        mate,
+        Report{
+            {.running = true, .condition = {.store = store}, .has_handed_on = true, .base = start_},
+            Spread{start_.position, start_.position},
+            rounds,
+            rounds});
+  }
+
+  void hear_of_pod_0(StoreHealth store) {
+    hear(0, Bulletin{{{.edition = {ViewNumber{0}, ++edition_},
+                       .standing = {.base = start_, .condition = {.store = store}},
+                       .spread = {start_.position, start_.position},
+                       .reach = start_.position,
+                       .floors = std::vector<Round>(2)}}});
+  }
+
+  bool is_protected() const { return machine_->status().pods[1].is_protected; }
+
+  const Save start_ = save_at(kJobLevel, 0);
+  std::uint64_t edition_ = 0;
+};
+
+TEST_F(Protection, LapsesWhileTheStoreNeedsAMemberOfThePod) {
+  EXPECT_TRUE(is_protected());
+  hear_from(4, StoreHealth::kFragile);
+  EXPECT_FALSE(is_protected());
+  hear_from(4, StoreHealth::kSound);
+  EXPECT_TRUE(is_protected());
+  take(input::StoreExamined{StoreHealth::kFragile});
+  EXPECT_FALSE(is_protected());
+}
+
+TEST_F(Protection, LapsesForAnotherPodsKeepersOnlyIfTheStoreIsDown) {
+  hear_of_pod_0(StoreHealth::kFragile);
+  EXPECT_TRUE(is_protected());
+  hear_of_pod_0(StoreHealth::kDown);
+  EXPECT_FALSE(is_protected());
+}
+
 // As m3, which has saved a line and then learns that it was evicted.
 class EvictedAlive : public OneMachine {
  protected:

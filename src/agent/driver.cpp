@@ -27,6 +27,8 @@ constexpr Duration kLeaderReportGap = 200ms;
 constexpr Duration kMemberReportGap = 500ms;
 constexpr Duration kLongestReportDelay = 1s;
 constexpr Duration kTrimGap = 60s;
+constexpr Duration kTendingGap = 1s;
+constexpr std::uint64_t kMemoryStepBytes = std::uint64_t{32} << 20;
 constexpr Duration kTurnSlack = 1ms;  // not worth setting the timer again
 
 // How long queued frames get to leave, and how long a keeper stays so that all hear of the ending.
@@ -251,6 +253,7 @@ void Driver::on_turn() {
       machine_ && std::exchange(probe_time_, probe_time) != probe_time) {
     on_input(input::Probed{probe_time});
   }
+  tend_memory();
   workers_.tick(clock());
   if (inputs_.failure()) workers_.fail(*inputs_.failure());
   if (!advance_is_due_) advance();
@@ -271,6 +274,18 @@ void Driver::on_turn() {
         self_.member.name, format_bytes(arena_.bytes_in_use())));
   }
   await_turn(advance_is_due_ ? now + kTurnAtEase : next_turn());  // the advance brings it forward
+}
+
+// Seated machines tell how much memory their workers use, and spares keep that much warm.
+void Driver::tend_memory() {
+  if (!machine_ || clock() < tending_due_) return;
+  tending_due_ = clock() + kTendingGap;
+  const Status status = machine_->status(Status::Scope::kMachine);
+  if (!status.pod) return warm_memory_.hold_at_least(status.seat_memory_bytes);
+  warm_memory_.release();
+  const std::uint64_t used =
+      workers_.memory_bytes() / std::max<std::size_t>(status.seats.size(), 1);
+  if (used >= status.seat_memory_bytes + kMemoryStepBytes) on_input(input::Weighed{used});
 }
 
 void Driver::heed_signals() {
@@ -362,6 +377,7 @@ void Driver::transmit(effect::Transmit effect) {
 
 void Driver::perform(effect::StartWorker effect) {
   has_news_ = true;
+  warm_memory_.release();
   workers_.start(effect.rank);
 }
 

@@ -8,6 +8,7 @@
 #include "agent/drill/network_faults.hpp"
 #include "agent/inputs/gate.hpp"
 #include "agent/output/program_output.hpp"
+#include "agent/warm_memory.hpp"
 #include "agent/workers/workers.hpp"
 #include "control/control.hpp"
 #include "os/net/network.hpp"
@@ -51,6 +52,7 @@ class Driver {
   void give_up_if_the_run_is_gone();
   bool may_exit(Time now) const;
   void examine_store();
+  void tend_memory();
   void publish(Time now);
 
   void perform(effect::Transmit effect);
@@ -98,6 +100,8 @@ class Driver {
   Time published_;
   Time report_due_;
   Time trim_due_;
+  Time tending_due_;
+  WarmMemory warm_memory_;
   std::optional<Time> exit_began_;
   std::optional<Ending> ending_;
   std::optional<DiskRecord> once_printed_;

@@ -1,6 +1,7 @@
 #include "agent/host.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <array>
 #include <csignal>
@@ -66,6 +67,14 @@ std::uint64_t available_memory_bytes() {
     for (const MemoryFiles& files : kVersions) room = room_in(group, files, room);
   }
   return room;
+}
+
+std::uint64_t private_memory_bytes(pid_t process) {
+  std::uint64_t mapped = 0;
+  std::uint64_t resident = 0;
+  std::uint64_t shared = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", process)) >> mapped >> resident >> shared;
+  return (resident - shared) * ::getpagesize();
 }
 
 std::uint64_t out_of_memory_kills() { return read_field("/proc/vmstat", "oom_kill").value_or(0); }

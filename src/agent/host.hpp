@@ -13,6 +13,9 @@ namespace polder {
 // What can still be taken before the kernel starts to kill. Reads a few files.
 std::uint64_t available_memory_bytes();
 
+// What is resident, and is neither shared nor a file's. 0 if the process has ended.
+std::uint64_t private_memory_bytes(pid_t process);
+
 // With less than this available, a job ends itself with a message, while it still can.
 inline constexpr std::uint64_t kMemoryReserveBytes = std::uint64_t{48} << 20;
 

@@ -99,16 +99,22 @@ struct Probed {
   ProbeTime probe_time{};
 };
 
+// The private memory of one seat's workers, in steps so coarse that a change is worth telling.
+struct Weighed {
+  std::uint64_t bytes = 0;
+};
+
 struct StopAsked {};   // save the job and halt it
 struct DrainAsked {};  // move this machine's ranks away, and leave
 
 }  // namespace input
 
-using Input = std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
-                           input::StoreChanged, input::StoreListed, input::StoreAnswered,
-                           input::StoreExamined, input::FileWritten, input::RecordWritten,
-                           input::FileRead, input::Spilled, input::DiskFailed, input::Printed,
-                           input::PrintFailed, input::Probed, input::StopAsked, input::DrainAsked>;
+using Input =
+    std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
+                 input::StoreChanged, input::StoreListed, input::StoreAnswered,
+                 input::StoreExamined, input::FileWritten, input::RecordWritten, input::FileRead,
+                 input::Spilled, input::DiskFailed, input::Printed, input::PrintFailed,
+                 input::Probed, input::Weighed, input::StopAsked, input::DrainAsked>;
 
 namespace effect {
 

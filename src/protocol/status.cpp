@@ -7,7 +7,8 @@ namespace polder {
 Status status_of(const Context& context, const PodMember* pod_member, Status::Scope scope) {
   Status status{.started = context.plan.has_value(),
                 .saved = context.decisions.in_memory(),
-                .job_save = context.decisions.recorded};
+                .job_save = context.decisions.recorded,
+                .seat_memory_bytes = context.decisions.seat_memory_bytes};
   if (!context.plan) return status;
   const Superstep origin = context.plan->superstep;
   if (origin > Superstep{}) status.resumed_from = origin;

@@ -31,6 +31,7 @@ struct Status {
   std::uint64_t log_bytes = 0;  // on this machine
   std::uint64_t log_memory_bytes = 0;  // of a log over its budget, only the data still in memory
   std::uint64_t log_budget_bytes = 0;
+  std::uint64_t seat_memory_bytes = 0;  // that a spare will need for its workers
 };
 
 // A spare has no pod member.

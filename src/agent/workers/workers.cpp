@@ -121,6 +121,14 @@ bool Workers::is_launching() const {
   return std::ranges::any_of(running_, [](const auto& one) { return !one.second.has_started(); });
 }
 
+std::uint64_t Workers::memory_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [rank, worker] : running_) {
+    if (worker.has_started()) bytes += private_memory_bytes(worker.process->pid());
+  }
+  return bytes;
+}
+
 void Workers::give_up(Rank rank, std::string_view why) {
   running_.erase(rank);
   const from_worker::Fail failure{fmt::format("cannot start a worker: {}", why)};

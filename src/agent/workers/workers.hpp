@@ -42,6 +42,7 @@ class Workers {
   void fail(std::string message);
 
   bool is_launching() const;
+  std::uint64_t memory_bytes() const;  // of their own
 
   // Fills in the workers, their time, their forecast and their hints. It leaves out those not
   // started yet.

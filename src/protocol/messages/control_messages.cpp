@@ -16,6 +16,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   recorded = std::max(recorded, other.recorded);
   observes = observes || other.observes;
   shared = std::max(shared, other.shared);
+  seat_memory_bytes = std::max(seat_memory_bytes, other.seat_memory_bytes);
 }
 
 void Spread::include(const Spread& other) {

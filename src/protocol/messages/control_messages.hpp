@@ -32,6 +32,8 @@ struct JobDecisions {
   bool observes = false;
   Superstep shared{};
 
+  std::uint64_t seat_memory_bytes = 0;  // about the most that a seat's workers have used
+
   // What a halt that loses no copy resumes from, at least.
   Superstep in_memory() const {
     return observes ? std::min(saved, std::max(shared, job_save)) : saved;
@@ -45,7 +47,7 @@ struct JobDecisions {
 
   bool operator==(const JobDecisions&) const = default;
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
-                recorded, observes, shared)
+                recorded, observes, shared, seat_memory_bytes)
 };
 
 // The slowest and the fastest of some workers.

@@ -106,7 +106,7 @@ void Machine::Parts::handle(Input input, Time now) {
   keep_time(now);
   if (std::holds_alternative<input::StoreAnswered>(input)) {
     applicant_.note_store_answered();
-    if (pod_member_) context_.directory.doubt(pod_member_->pod());  // it had proposed something
+    if (pod_member_) pod_member_->note_store_answered();
   }
   const bool is_from_peer = std::holds_alternative<input::Received>(input) ||
                             std::holds_alternative<input::Refused>(input);

@@ -192,6 +192,12 @@ void PodMember::note_spilled(const input::Spilled& spilled) {
 
 void PodMember::receive(const input::StoreListed& spares) { term_->view_changer.receive(spares); }
 
+// It had proposed something.
+void PodMember::note_store_answered() {
+  context_.directory.doubt(pod_);
+  term_->view_changer.note_answer();
+}
+
 bool PodMember::directs() const {
   return job_leader_ && term_->has_orders && context_.now >= context_.dazed_until;
 }

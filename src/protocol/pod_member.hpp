@@ -30,6 +30,7 @@ class PodMember {
   void note_spilled(const input::Spilled& spilled);
   void note_printed();
   void receive(const input::StoreListed& spares);
+  void note_store_answered();
 
   // What the step path needs, after every input.
   void deliver();

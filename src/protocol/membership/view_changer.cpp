@@ -22,6 +22,10 @@ Duration roll_call(const Settings& settings) {
   return std::max(kRollCall, wake_time(settings) / 3);
 }
 
+// Many pods may lose a machine at once, and the keepers also have workers to run. So a list of
+// spares serves for this long, unless a proposal is answered.
+constexpr Duration kRelisting = 5 * kHeartbeat;
+
 constexpr Duration kFollowUp = 5 * kHeartbeat;
 
 // A job can run without the store, so a pod does not stand still for long just to be faster.
@@ -196,7 +200,7 @@ PodView ViewChanger::draft(const Change& change) const {
 
 void ViewChanger::prepare_to_replace(std::vector<Member> suspects, const Save& base) {
   if (suspects.empty()) return;
-  scout(kHeartbeat);
+  scout(candidates_ ? kRelisting : kHeartbeat);
   if (ordinal(base) == 0 || live_spares().empty() || !warning_.allows(context_.now, kHeartbeat))
     return;
   const PodView next = draft({.evicted = std::move(suspects)});
@@ -237,7 +241,7 @@ void ViewChanger::propose(const Change& change, const Save& base) {
                       fmt::format("pod {} could not reach the control store", index(pod_)));
   }
   if (!change.evicted.empty() || change.drained) {
-    scout(kHeartbeat);
+    scout(candidates_ ? kRelisting : kHeartbeat);
     if (!is_search_settled()) return;
   }
   if (!trying_.allows(context_.now, kHeartbeat)) return;

@@ -33,6 +33,7 @@ class ViewChanger {
   // Looks for spares and checks that they live. Call it for as long as one may be needed.
   void scout(Duration period);
   void receive(const input::StoreListed& listing);
+  void note_answer() { listing_.release(); }  // to a proposal, whose spare may have been taken
   // Has spares fetch what they would start from. Call it on every turn.
   void prepare_to_replace(std::vector<Member> suspects, const Save& base);
   bool would_seat_a_spare(const Change& change) const;

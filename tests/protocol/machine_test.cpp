@@ -292,6 +292,17 @@ TEST_F(OneMachine, ForewarnsTheSpareThatItWouldSeatBeforeItEvictsAnybody) {
   EXPECT_FALSE(did<effect::Transact>());
 }
 
+TEST_F(OneMachine, ListsTheSparesAgainForAnAnswerAndNotAtEachHeartbeat) {
+  join(4);
+  hear(3, Pulse{});
+  while (!did<effect::ListStore>()) hear(5, Pulse{});
+  list_spares({kSpare});
+  hear(5, Pulse{});
+  EXPECT_FALSE(did<effect::ListStore>());
+  take(input::StoreAnswered{});
+  EXPECT_TRUE(did<effect::ListStore>());
+}
+
 // As the leader of pod 1, whose members have all that they should.
 class Protection : public OneMachine {
  protected:

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "control/ports.hpp"
+#include "os/process/cores.hpp"
 
 namespace polder::control {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPredecessorLimit = 1s;
+constexpr std::size_t kMostThreads = 4;
 
 // A leader's death is then noticed after 300 to 650 ms, which is before any agent suspects it. A
 // large fleet needs longer, as its requests can hold up the leader's heartbeats.
@@ -108,8 +110,10 @@ void Keeper::launch() {
 
 Command Keeper::command(StoreId store, const std::vector<std::string>& members,
                         std::string_view state) const {
+  // With more threads than cores, a busy store would starve this machine's workers.
+  const std::string threads = fmt::format("GOMAXPROCS={}", std::min(usable_cores(), kMostThreads));
   // The environment is cleared, as etcd would obey ETCD_* and proxy settings in it.
-  Command command{.arguments = {"env", "-i", "GOMAXPROCS=4", options_.program}};
+  Command command{.arguments = {"env", "-i", threads, options_.program}};
   static const EtcdVersion kVersion = check_etcd(options_.program);
   std::ranges::copy(tuning_flags(kVersion), std::back_inserter(command.arguments));
   const auto set = [&](const std::string& flag, std::string_view value) {

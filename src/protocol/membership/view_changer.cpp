@@ -114,7 +114,8 @@ ViewChanger::ViewChanger(Context& context, Pod pod) : context_(context), pod_(po
 }
 
 void ViewChanger::scout(Duration period) {
-  if (listing_.allows(context_.now, period)) context_.emit(effect::ListStore{prefix_});
+  if (listing_.allows(context_.now, candidates_ ? period : std::min(period, kHeartbeat)))
+    context_.emit(effect::ListStore{prefix_});
   if (!candidates_ || !calling_.allows(context_.now, kHeartbeat)) return;
   for (const Member& spare : *candidates_) context_.post.ask(spare, Pulse{});
 }
@@ -200,7 +201,7 @@ PodView ViewChanger::draft(const Change& change) const {
 
 void ViewChanger::prepare_to_replace(std::vector<Member> suspects, const Save& base) {
   if (suspects.empty()) return;
-  scout(candidates_ ? kRelisting : kHeartbeat);
+  scout(kRelisting);
   if (ordinal(base) == 0 || live_spares().empty() || !warning_.allows(context_.now, kHeartbeat))
     return;
   const PodView next = draft({.evicted = std::move(suspects)});
@@ -241,7 +242,7 @@ void ViewChanger::propose(const Change& change, const Save& base) {
                       fmt::format("pod {} could not reach the control store", index(pod_)));
   }
   if (!change.evicted.empty() || change.drained) {
-    scout(candidates_ ? kRelisting : kHeartbeat);
+    scout(kRelisting);
     if (!is_search_settled()) return;
   }
   if (!trying_.allows(context_.now, kHeartbeat)) return;

@@ -156,20 +156,6 @@ void Canvas::for_each_stepped_row(const Box3& box, auto visit) const {
 
 void Canvas::mirror(const Box3& box) const { for_each_stepped_row(box, copy_if_different); }
 
-void Canvas::fetch(const Box3& box) const {
-  constexpr std::size_t kLineBytes = 64;
-  for (std::size_t field = 0; field < fields_.size(); ++field) {
-    const std::size_t size = element_bytes(field);
-    for_each_row(box, [&](const Point3& first) {
-      const std::size_t begin = frame_->addressing.offset(first) * size;
-      for (std::size_t at = begin; at < begin + box.extent(2) * size; at += kLineBytes) {
-        __builtin_prefetch(buffers_[0][field] + at, 0, 2);
-        __builtin_prefetch(buffers_[1][field] + at, 0, 2);
-      }
-    });
-  }
-}
-
 bool Canvas::is_mirrored(const Box3& box) const {
   bool is_same = true;
   for_each_stepped_row(box, [&](const std::byte* now, const std::byte* next, std::size_t bytes) {

@@ -26,14 +26,12 @@ class Canvas {
   // A stepped field has two buffers. The step that is so many after the present reads `now` and
   // writes `next`.
   core::RawSlice slice(const Box3& box, Index steps_ahead = 0) const;
-  void pass(Index steps) { present_ = (present_ + steps) % 2; }
+  void pass(Index steps) { present_ += steps; }
+  Index present() const { return present_; }
 
   // Gives the other buffer the present values.
   void mirror(const Box3& box) const;
   bool is_mirrored(const Box3& box) const;
-
-  // Starts to bring these cells of all buffers into the cache.
-  void fetch(const Box3& box) const;
 
   std::span<const core::FieldSpec> fields() const { return fields_; }
   std::size_t element_bytes(std::size_t field) const { return fields_[field].outside.size(); }

@@ -66,14 +66,14 @@ void fill_in_and_bound(std::vector<double>& speeds) {
 
 }  // namespace
 
-Report make_report(const Grid& grid, const Box3& box, const RestMap& rest_map, double speed) {
+Report make_report(const Grid& grid, const Box3& box, const Onsets& onsets, double speed) {
   Report report{box};
   for (Index part = 0; part < Report::kParts; ++part) {
-    const double share = rest_map.moving_share(part_of(grid, box, part));
+    const double share = onsets.moving_share(part_of(grid, box, part));
     report.moving.at(part) = static_cast<std::uint8_t>(std::lround(share * kFull));
   }
   // The time of a team whose cells nearly all rest says little about its speed.
-  if (rest_map.moving_share(box) >= kWeightAtRest) report.speed = speed;
+  if (onsets.moving_share(box) >= kWeightAtRest) report.speed = speed;
   return report;
 }
 

@@ -3,8 +3,12 @@
 // others, further away at each stage (Bruck's all-gather).
 #pragma once
 
+#include <chrono>
+#include <functional>
+
+#include "polder/core.hpp"
 #include "stencil/cuts.hpp"
-#include "stencil/rest_map.hpp"
+#include "stencil/onsets.hpp"
 
 namespace polder::stencil {
 
@@ -19,7 +23,7 @@ struct Report {
 static_assert(sizeof(Report) == sizeof(Box3) + sizeof(double) + Report::kParts,
               "it travels as bytes");
 
-Report make_report(const Grid& grid, const Box3& box, const RestMap& rest_map, double speed);
+Report make_report(const Grid& grid, const Box3& box, const Onsets& onsets, double speed);
 
 // A team's speed of late, all its overheads included. It is not saved: a report carries it as an
 // observed value.

@@ -4,149 +4,71 @@
 
 namespace polder::stencil {
 
-RestMap::RestMap(const Grid& grid)
-    : grid_(grid), block_size_(grid.first_axis == 0 ? Point3{8, 8, 32} : Point3{1, 32, 32}) {}
-
-Box3 RestMap::blocks_over(const Box3& cells) const {
-  Box3 blocks;
-  if (cells.empty()) return blocks;
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    blocks.begin[axis] = cells.begin[axis] / block_size_[axis];
-    blocks.end[axis] = ceiling_of(cells.end[axis], block_size_[axis]);
-  }
-  return blocks;
-}
-
-Box3 RestMap::cells_of(const Box3& blocks) const {
-  Box3 cells = blocks;
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    cells.begin[axis] *= block_size_[axis];
-    cells.end[axis] *= block_size_[axis];
-  }
-  return cells;
-}
-
-void RestMap::cover(const Box3& cells) {
-  const Box3 covered = blocks_over(cells);
+void RestMap::cover_canvas() {
+  const Box3 covered = blocks_.over(canvas_.cells());
   if (covered == covered_) return;
-  std::vector<Block> blocks(covered.size());
+  std::vector<Block> found(covered.size(), Block::kStale);
   for_each_point(intersection(covered, covered_),
-                 [&](const Point3& block) { blocks[ordinal_in(covered, block)] = (*this)[block]; });
+                 [&](const Point3& block) { found[ordinal_in(covered, block)] = (*this)[block]; });
   covered_ = covered;
-  blocks_ = std::move(blocks);
+  found_ = std::move(found);
 }
 
 void RestMap::forget(const Box3& cells) {
-  for_each_point(blocks_over(cells),
-                 [&](const Point3& block) { (*this)[block].is_known_to_rest = false; });
+  for_each_point(blocks_.over(cells), [&](const Point3& block) { (*this)[block] = Block::kStale; });
 }
 
-// Whether any cell can rest.
-bool RestMap::begin(const Survey& survey) {
-  steps_ = survey.steps;
-  all_move_ = !survey.rules.rests;
-  for (Block& block : blocks_) block.onset = kNever;
-  return !all_move_;
-}
-
-void RestMap::survey_box(const Survey& survey, const Box3& box, Threads& threads) {
+Onsets RestMap::survey_box(const Survey& survey, const Box3& box, const Box3& seen,
+                           const Box3& unseen) {
   constexpr Index kBlocksTogether = 256;
-  if (!begin(survey)) return;
-  const std::vector<Box3> bands = bands_of(blocks_over(box), kBlocksTogether);
-  threads.for_each(bands.size(), [&](std::size_t band) {
+  constexpr Index kLegsBetweenLooks = 8;  // at a block that moved, since each look is a cache miss
+  if (!survey.rules.rests) return Onsets(grid_);
+  const Box3 hidden = blocks_.over(unseen);
+  const std::vector<Box3> bands = bands_of(blocks_.over(seen), kBlocksTogether);
+  threads_.for_each(bands.size(), [&](std::size_t band) {
     for_each_point(bands[band], [&](const Point3& at) {
       Block& block = (*this)[at];
-      if (block.is_known_to_rest) return;
-      const Box3 cells = intersection(box, cells_of({at, plus(at, {1, 1, 1})}));
-      block.is_known_to_rest = survey.rules.rests(survey.canvas.slice(cells));
-      block.is_known_to_rest ? survey.canvas.mirror(cells) : static_cast<void>(block.onset = 0);
+      if (block == Block::kRests || hidden.contains(at)) return;
+      if (block == Block::kMoved && (survey.number + at[1]) % kLegsBetweenLooks != 0) return;
+      const Box3 cells = intersection(box, blocks_.cells_of(at));
+      block = survey.rules.rests(canvas_.slice(cells)) ? Block::kRests : Block::kMoved;
+      if (block == Block::kRests) canvas_.mirror(cells);
     });
   });
-  finish(survey);
+  std::vector<Point3> moving;
+  for_each_point(blocks_.over(box), [&](const Point3& at) {
+    if ((*this)[at] == Block::kMoved) moving.push_back(at);
+  });
+  return spread_from(std::move(moving), survey);
 }
 
 // Flights share blocks, so each first gathers its own findings.
-void RestMap::survey_staircases(const Survey& survey, std::span<const Box3> flights,
-                                Threads& threads) {
-  if (!begin(survey)) return;
-  std::vector<std::vector<Point3>> moving(flights.size());
-  threads.for_each(flights.size(), [&](std::size_t flight) {
-    for_each_point(blocks_over(flights[flight]), [&](const Point3& at) {
-      const Box3 cells = intersection(flights[flight], cells_of({at, plus(at, {1, 1, 1})}));
-      if ((*this)[at].is_known_to_rest) return;
-      if (survey.rules.rests(survey.canvas.slice(cells)) && survey.canvas.is_mirrored(cells))
-        return;
-      moving[flight].push_back(at);
+Onsets RestMap::survey_staircases(const Survey& survey, std::span<const Box3> flights) {
+  if (!survey.rules.rests) return Onsets(grid_);
+  std::vector<std::vector<Point3>> found(flights.size());
+  threads_.for_each(flights.size(), [&](std::size_t flight) {
+    for_each_point(blocks_.over(flights[flight]), [&](const Point3& at) {
+      if ((*this)[at] == Block::kRests) return;
+      const Box3 cells = intersection(flights[flight], blocks_.cells_of(at));
+      if (survey.rules.rests(canvas_.slice(cells)) && canvas_.is_mirrored(cells)) return;
+      found[flight].push_back(at);
     });
   });
-  for (const Point3& at : std::views::join(moving)) (*this)[at].onset = 0;
-  finish(survey);
+  std::vector<Point3> moving;
+  std::ranges::copy(std::views::join(found), std::back_inserter(moving));
+  return spread_from(std::move(moving), survey);
 }
 
-void RestMap::finish(const Survey& survey) {
+Onsets RestMap::spread_from(std::vector<Point3> moving, const Survey& survey) {
   for (const Box3& box : survey.stirred) {
-    for_each_point(blocks_over(overlap(box, survey.canvas.cells())),
-                   [&](const Point3& at) { (*this)[at].onset = 0; });
+    for_each_point(blocks_.over(overlap(box, canvas_.cells())),
+                   [&](const Point3& at) { moving.push_back(at); });
   }
-  for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) spread_onsets(axis);
-  for (Block& block : blocks_) {
-    if (block.onset < steps_) block.is_known_to_rest = false;
-  }
-}
-
-// A change needs as many steps as its longest way along any one axis.
-void RestMap::spread_onsets(std::size_t axis) {
-  const Index radius = ceiling_of(std::max<Index>(steps_, 1) * grid_.reach, block_size_[axis]);
-  Index stride = 1;
-  for (std::size_t inner = axis + 1; inner < 3; ++inner) stride *= covered_.extent(inner);
-  const std::vector<Block> before = blocks_;
-  Index at = 0;
-  for_each_point(covered_, [&](const Point3& block) {
-    Index onset = before[at].onset;
-    for (Index away = 1; away <= radius; ++away) {
-      const Index delay = (away - 1) * block_size_[axis] / grid_.reach;
-      if (delay >= onset) break;
-      const auto reach_from = [&](Index other) {
-        onset = std::min(onset, std::max<Index>(delay, before[other].onset));
-      };
-      if (block[axis] - away >= covered_.begin[axis]) reach_from(at - away * stride);
-      if (block[axis] + away < covered_.end[axis]) reach_from(at + away * stride);
-    }
-    blocks_[at++].onset = static_cast<std::int32_t>(onset);
+  Onsets onsets(grid_, covered_, moving, survey.steps);
+  for_each_point(covered_, [&](const Point3& at) {
+    if ((*this)[at] == Block::kRests && onsets.ever_moves(at)) (*this)[at] = Block::kStale;
   });
-}
-
-void RestMap::find_moving(const Box3& box, Index step, std::vector<Box3>& parts) const {
-  parts.clear();
-  if (all_move_) return parts.push_back(box);
-  const Box3 blocks = blocks_over(box);
-  for_each_row(blocks, [&](const Point3& first) {
-    const Block* row = &(*this)[first];
-    for (Index at = 0; at < blocks.extent(2); ++at) {
-      const Index begin = at;
-      while (at < blocks.extent(2) && row[at].onset <= step) ++at;
-      if (at == begin) continue;
-      const Box3 run =
-          intersection(box, cells_of({plus(first, {0, 0, begin}), plus(first, {1, 1, at})}));
-      // A kernel is fastest on large boxes, so a run joins the one above it if they are alike.
-      const auto above = std::ranges::find_if(parts, [&](const Box3& part) {
-        return part.begin[0] == run.begin[0] && part.end[1] == run.begin[1] &&
-               part.begin[2] == run.begin[2] && part.end[2] == run.end[2];
-      });
-      above == parts.end() ? parts.push_back(run) : static_cast<void>(above->end[1] = run.end[1]);
-    }
-  });
-}
-
-double RestMap::moving_share(const Box3& box) const {
-  if (all_move_ || box.empty()) return 1;
-  const Index steps = std::max<Index>(steps_, 1);
-  double moving = 0;
-  for_each_point(blocks_over(box), [&](const Point3& at) {
-    const Index cells = intersection(box, cells_of({at, plus(at, {1, 1, 1})})).size();
-    moving += static_cast<double>(cells * std::max<Index>(0, steps - (*this)[at].onset));
-  });
-  return moving / static_cast<double>(steps) / static_cast<double>(box.size());
+  return onsets;
 }
 
 }  // namespace polder::stencil

@@ -1,64 +1,50 @@
-// Which blocks of cells a leg can leave alone, and for how long. It follows from the cells, so it
-// is not saved.
+// Which blocks of cells are at rest. It follows from the cells, so it is not saved.
 #pragma once
 
-#include <limits>
-
 #include "stencil/canvas.hpp"
+#include "stencil/onsets.hpp"
 
 namespace polder::stencil {
 
 class RestMap {
  public:
-  explicit RestMap(const Grid& grid);
+  RestMap(const Grid& grid, const Canvas& canvas, Threads& threads)
+      : grid_(grid), blocks_(grid), canvas_(canvas), threads_(threads) {}
 
-  // Keeps what it knows of the blocks that it covered before.
-  void cover(const Box3& cells);
+  // Follows the canvas, and keeps what it knows of the blocks that it covered before.
+  void cover_canvas();
 
   // These cells have been written to.
   void forget(const Box3& cells);
 
-  // These work out when each block can first change in the next steps. Until then it has the same
-  // values in both buffers. The first is for a team's pyramid, and the second for the gaps.
   struct Survey {
-    const Canvas& canvas;
     const core::RawRules& rules;
+    Index number = 0;  // of the leg
     Index steps = 0;
     std::vector<Box3> stirred;
   };
-  void survey_box(const Survey& survey, const Box3& box, Threads& threads);
-  void survey_staircases(const Survey& survey, std::span<const Box3> flights, Threads& threads);
 
-  // The parts of `box` that take that step of the surveyed ones.
-  void find_moving(const Box3& box, Index step, std::vector<Box3>& parts) const;
+  // For the pyramid over `box`. It looks at the blocks of `seen` that lie outside `unseen`, and
+  // takes all others as it last found them. The result holds for what follows from the blocks that
+  // it has looked at in this leg.
+  Onsets survey_box(const Survey& survey, const Box3& box, const Box3& seen, const Box3& unseen);
 
-  // For how much of the surveyed steps the cells of `box` are stepped, from 0 to 1.
-  double moving_share(const Box3& box) const;
+  // For the gaps.
+  Onsets survey_staircases(const Survey& survey, std::span<const Box3> flights);
 
  private:
-  static constexpr Index kNever = std::numeric_limits<std::int32_t>::max();
+  // What the last look found. A block that rested is stale once a change may have reached it.
+  enum class Block : std::uint8_t { kMoved, kRests, kStale };
 
-  struct Block {
-    bool is_known_to_rest = false;
-    std::int32_t onset = 0;
-  };
-
-  Box3 blocks_over(const Box3& cells) const;
-  Box3 cells_of(const Box3& blocks) const;
-  Block& operator[](const Point3& block) { return blocks_[ordinal_in(covered_, block)]; }
-  const Block& operator[](const Point3& block) const {
-    return blocks_[ordinal_in(covered_, block)];
-  }
-  bool begin(const Survey& survey);
-  void finish(const Survey& survey);
-  void spread_onsets(std::size_t axis);
+  Block& operator[](const Point3& block) { return found_[ordinal_in(covered_, block)]; }
+  Onsets spread_from(std::vector<Point3> moving, const Survey& survey);
 
   Grid grid_;
-  Point3 block_size_;
+  Blocks blocks_;
+  const Canvas& canvas_;
+  Threads& threads_;
   Box3 covered_;
-  std::vector<Block> blocks_;
-  Index steps_ = 0;
-  bool all_move_ = true;
+  std::vector<Block> found_;
 };
 
 }  // namespace polder::stencil

@@ -12,6 +12,9 @@ constexpr Index kMostLegSteps = 256;
 // A longer leg would hold up saves, and leave the cuts behind the machines' speeds.
 constexpr Seconds kLongestLeg{1};
 
+// Long enough to tell a machine's speed.
+constexpr Seconds kShortLeg{0.06};
+
 // What a superstep costs by itself.
 constexpr Seconds kBoundary{0.002};
 
@@ -81,11 +84,26 @@ Rhythm::Rhythm(const Grid& grid, const Teams& teams, const StencilOptions& optio
   if (options.exchange_every && teams.pod_count() > 1) leg_steps_ = *options.exchange_every;
 }
 
-// As even as they can be.
-Leg Rhythm::leg(Index total, Index number) const {
-  const Index count = legs(total);
-  const auto start = [&](Index leg) { return total / count * leg + std::min(leg, total % count); };
-  return {start(number), start(number + 1) - start(number)};
+Rhythm::Course::Course(const Rhythm& rhythm, Index steps, Index empty_legs, Index short_legs)
+    : steps_(steps),
+      empty_legs_(empty_legs),
+      short_steps_(static_cast<Index>(kShortLeg / rhythm.step_time_) + 1),
+      short_legs_(2 * short_steps_ < rhythm.leg_steps_ && steps > short_legs * rhythm.leg_steps_
+                      ? short_legs
+                      : 0),
+      long_legs_(ceiling_of(steps - short_legs_ * short_steps_, rhythm.leg_steps_)) {}
+
+// The long legs are as even as they can be.
+Leg Rhythm::Course::operator[](Index number) const {
+  if (number < empty_legs_) return {};
+  const auto start = [&](Index leg) {
+    const Index opening = std::min(leg, short_legs_) * short_steps_;
+    const Index rest = steps_ - short_legs_ * short_steps_;
+    leg = std::max<Index>(leg - short_legs_, 0);
+    return opening + rest / long_legs_ * leg + std::min(leg, rest % long_legs_);
+  };
+  const Index leg = number - empty_legs_;
+  return {start(leg), start(leg + 1) - start(leg), number + 1 < legs()};
 }
 
 }  // namespace polder::stencil

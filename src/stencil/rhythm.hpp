@@ -12,15 +12,28 @@ namespace polder::stencil {
 struct Leg {
   Index first = 0;
   Index steps = 0;
+  bool is_followed = false;  // by another of the same advance
 };
 
 class Rhythm {
  public:
   Rhythm(const Grid& grid, const Teams& teams, const StencilOptions& options);
 
-  // Of an advance by `total` steps.
-  Index legs(Index total) const { return ceiling_of(total, leg_steps_); }
-  Leg leg(Index total, Index number) const;
+  // The legs of one advance. It may open with legs of no steps, and then short ones.
+  class Course {
+   public:
+    Course(const Rhythm& rhythm, Index steps, Index empty_legs, Index short_legs);
+
+    Index legs() const { return empty_legs_ + short_legs_ + long_legs_; }
+    Leg operator[](Index number) const;
+
+   private:
+    Index steps_;
+    Index empty_legs_;
+    Index short_steps_;
+    Index short_legs_;
+    Index long_legs_;
+  };
 
   Index leg_steps() const { return leg_steps_; }  // at most
 

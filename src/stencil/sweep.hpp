@@ -1,13 +1,10 @@
-// Takes a leg's steps over one zone after another.
+// Takes a leg's steps over one zone.
 //
-// A zone is cut into tiles that stay in the cache for all the steps. A tile moves back by the reach
-// at each step, so it needs only the tiles before it, and two buffers are enough.
+// The zone is cut into tiles that stay in the cache for all the steps. A tile moves back by the
+// reach at each step, so it needs only the tiles before it, and two buffers are enough.
 #pragma once
 
-#include <atomic>
-
-#include "stencil/rest_map.hpp"
-#include "stencil/rhythm.hpp"
+#include "stencil/stepper.hpp"
 #include "stencil/wavefront.hpp"
 #include "stencil/zones.hpp"
 
@@ -15,14 +12,17 @@ namespace polder::stencil {
 
 class Sweep {
  public:
-  Sweep(const Grid& grid, const Canvas& canvas, const RestMap& rest_map,
-        const core::RawRules& rules, const Leg& leg);
+  Sweep(Stepper stepper, Onsets onsets, Zone zone, int threads);
 
-  // The caller's thread first does `errand`.
-  void step(const Zone& zone, Threads& threads, const std::function<void()>& errand = {});
+  // Takes all steps that are left. The caller's thread first does `errand`.
+  void finish(Threads& threads, const std::function<void()>& errand = {});
 
-  Index useful_cells() const { return useful_cells_; }
-  Index repeated_cells() const { return repeated_cells_; }
+  // Takes those that are left outside `funnel`, which is the zone from then on.
+  void narrow(const Frustum& funnel, Threads& threads);
+
+  // One thread's part of finish(). The wavefront can halt it.
+  void work();
+  Wavefront& wavefront() { return wavefront_; }
 
  private:
   struct Tiling {
@@ -32,19 +32,15 @@ class Sweep {
     LatticePoint counts{};  // of columns, rows, planes, and runs of steps
   };
 
-  std::optional<Tiling> tile(const Zone& zone, int threads) const;
-  void step_tile(const Zone& zone, const Tiling& tiling, const LatticePoint& point);
-  void step_around(Box3 box, std::span<const Frustum> holes, const Box3& owned, Index step);
-  void step_box(const Box3& box, const Box3& owned, Index step);
+  Tiling tile(int threads) const;
+  void step_tile(const Zone& zone, const LatticePoint& point) const;
+  void step_around(Box3 box, std::span<const Frustum> holes, Index step) const;
 
-  const Grid& grid_;
-  const Canvas& canvas_;
-  const RestMap& rest_map_;
-  const core::RawRules& rules_;
-  Leg leg_;
-  std::vector<bool> watched_;  // by step
-  std::atomic<Index> useful_cells_ = 0;
-  std::atomic<Index> repeated_cells_ = 0;
+  Stepper stepper_;
+  Onsets onsets_;
+  Zone zone_;
+  Tiling tiling_;
+  Wavefront wavefront_;
 };
 
 }  // namespace polder::stencil

@@ -5,8 +5,10 @@
 
 namespace polder::stencil {
 
-Threads::Threads(int count) {
-  while (std::ssize(helpers_) + 1 < count) helpers_.emplace_back([this] { serve(); });
+Threads::Threads(int count, bool may_leave) : count_(count) {
+  for (int helper = may_leave ? 0 : 1; helper < count; ++helper) {
+    helpers_.emplace_back([this] { serve(); });
+  }
 }
 
 Threads::~Threads() {
@@ -17,14 +19,15 @@ Threads::~Threads() {
 
 void Threads::serve() {
   std::unique_lock lock(mutex_);
-  for (std::uint64_t seen = 0;; seen = jobs_) {
-    posted_.wait(lock, [&] { return closing_ || (job_ != nullptr && jobs_ != seen); });
+  while (true) {
+    posted_.wait(lock, [&] { return closing_ || places_ > 0; });
     if (closing_) return;
-    const std::function<void()>& job = *job_;
+    --places_;
     ++busy_;
     lock.unlock();
-    attempt(job);
+    attempt(job_);
     lock.lock();
+    places_ = 0;  // a job returns only when it has nothing more to give
     if (--busy_ == 0) ended_.notify_one();
   }
 }
@@ -38,18 +41,26 @@ void Threads::attempt(const std::function<void()>& job) {
   }
 }
 
-void Threads::run(const std::function<void()>& job, const std::function<void()>& errand) {
+void Threads::post(std::function<void()> job, int places) {
   std::unique_lock lock(mutex_);
-  job_ = &job;
-  ++jobs_;
+  job_ = std::move(job);
+  places_ = places;
   lock.unlock();
-  posted_.notify_all();
-  if (errand) attempt(errand);
-  attempt(job);
-  lock.lock();
-  job_ = nullptr;
+  while (places-- > 0) posted_.notify_one();
+}
+
+void Threads::join() {
+  std::unique_lock lock(mutex_);
+  places_ = 0;
   ended_.wait(lock, [&] { return busy_ == 0; });
   if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
+}
+
+void Threads::run(const std::function<void()>& job, const std::function<void()>& errand) {
+  post(job, count_ - 1);
+  if (errand) attempt(errand);
+  attempt(job);
+  join();
 }
 
 void Threads::for_each(std::size_t count, const std::function<void(std::size_t)>& task) {

@@ -1,5 +1,7 @@
 #include "stencil/zones.hpp"
 
+#include "stencil/onsets.hpp"
+
 namespace polder::stencil {
 namespace {
 
@@ -9,21 +11,6 @@ constexpr Index kFlights = 5;
 constexpr Index kShortestFlight = 8;
 
 Point3 negated(const Point3& point) { return minus({}, point); }
-
-// The largest part of `box` that one cut after another leaves clear of `taken`.
-Box3 clear_of(const Box3& box, const Box3& taken) {
-  if (intersection(box, taken).empty()) return box;
-  Box3 best;
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    std::array sides{box, box};
-    sides[0].end[axis] = taken.begin[axis];
-    sides[1].begin[axis] = taken.end[axis];
-    for (const Box3& side : sides) {
-      if (side.size() > best.size()) best = side;
-    }
-  }
-  return best;
-}
 
 std::vector<Box3> around(const Box3& box, const Box3& hole) {
   return difference({&box, 1}, {&hole, 1});
@@ -80,17 +67,69 @@ Manifest Zones::manifest(const Box3& box, const Box3& next) const {
   return manifest;
 }
 
-// The core is a funnel, which opens into the room that the rim leaves.
-std::array<Zone, 2> Zones::rim_and_core(const Box3& box, std::span<const Box3> others_next) const {
-  Box3 mouth = grown(box, grid_.travel(steps_), grid_.travel(steps_));
-  for (const Box3& next : others_next) {
-    mouth = clear_of(mouth, grown(next, grid_.travel(flight_), grid_.travel(flight_)));
+// Each side moves inward as far as a change travels in so many steps.
+Box3 Zones::moved_in(const Box3& box, Index steps, Index steps_at_edge) const {
+  if (box.empty()) return {};
+  Box3 inner = box;
+  for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
+    const auto way = [&](bool is_at_edge) {
+      return (is_at_edge ? steps_at_edge : steps) * grid_.reach;
+    };
+    inner.begin[axis] += way(box.begin[axis] == grid_.bounds.begin[axis]);
+    inner.end[axis] -= way(box.end[axis] == grid_.bounds.end[axis]);
   }
-  Frustum funnel{mouth, {negated(grid_.travel(1)), grid_.travel(1)}};
-  funnel.first = funnel.at(1 - steps_);
-  return {Zone{{pyramid(box), {others_next.empty() ? Box3{} : box}}, {funnel}, box},
-          Zone{{pyramid(box), funnel}, {}, box}};
+  return inner;
 }
+
+// Rest is judged block by block, and a block that a heart has yet to step cannot be judged.
+Box3 Zones::whole_blocks(const Box3& box) const {
+  const Point3 size = Blocks(grid_).size();
+  Box3 whole = overlap(box, grid_.bounds);
+  for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
+    whole.begin[axis] = ceiling_of(whole.begin[axis], size[axis]) * size[axis];
+    if (whole.end[axis] < grid_.bounds.end[axis]) whole.end[axis] -= whole.end[axis] % size[axis];
+  }
+  return overlap(whole, box);
+}
+
+// Others need nothing from a side on which the next box takes in the whole gap.
+Box3 Zones::room_for_core(const Box3& box, const Box3& next) const {
+  if (next.empty()) return {};
+  const Box3 needed_by = grid_.origin_of(box, steps_);
+  Box3 kept = next;
+  for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
+    if (kept.begin[axis] <= needed_by.begin[axis]) kept.begin[axis] = grid_.bounds.begin[axis];
+    if (kept.end[axis] >= needed_by.end[axis]) kept.end[axis] = grid_.bounds.end[axis];
+  }
+  return whole_blocks(moved_in(kept, flight_));
+}
+
+Frustum Zones::funnel_in(const Box3& cells) const {
+  if (cells.empty()) return {};
+  Frustum funnel{moved_in(cells, 1, -steps_), {negated(grid_.travel(1)), grid_.travel(1)}};
+  funnel.first = funnel.at(1 - steps_);
+  return funnel;
+}
+
+Box3 Zones::room_for_heart(const Box3& box, const Box3& next) const {
+  return overlap(room_for_core(box, next), whole_blocks(above_stairs(box)));
+}
+
+Box3 Zones::spared_by_rim(const Box3& box, const Box3& next) const {
+  const Box3 base = overlap(funnel_in(room_for_core(box, next)).first, box);
+  return whole_blocks(moved_in(base, 1));
+}
+
+Zone Zones::rim(const Box3& box, const Box3& next) const {
+  const Box3 room = room_for_core(box, next);
+  return {{pyramid(box), {room == grid_.bounds ? Box3{} : box}}, {funnel_in(room)}, box};
+}
+
+Zone Zones::shell(const Box3& box, const Box3& next, const Box3& heart_cells) const {
+  return {{pyramid(box), funnel_in(room_for_core(box, next))}, {funnel_in(heart_cells)}, box};
+}
+
+Zone Zones::heart(const Box3& cells) const { return {{funnel_in(cells), {cells}}, {}, cells}; }
 
 Zone Zones::gaps(std::span<const Box3> boxes, const Box3& next) const {
   const Point3 spread = grid_.travel(steps_ - 1);

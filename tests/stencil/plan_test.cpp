@@ -1,6 +1,8 @@
 // Cuts, legs and the census at the sizes of real fleets, with no cells.
 #include <gtest/gtest.h>
 
+#include <utility>
+
 #include <numeric>
 
 #include "stencil/census.hpp"
@@ -140,12 +142,28 @@ TEST(Plan, KeepsLegsShortBesideSmallBoxes) {
 
 TEST(Plan, ExchangesAsRarelyAsTheProgramAsks) {
   const Rhythm rhythm(kGrid, fleet(3), {.exchange_every = 500});
-  ASSERT_EQ(rhythm.legs(5000), 10);
+  const Rhythm::Course course(rhythm, 5000, 0, 0);
+  ASSERT_EQ(course.legs(), 10);
   for (Index number = 0; number < 10; ++number) {
-    EXPECT_EQ(rhythm.leg(5000, number).first, 500 * number);
-    EXPECT_EQ(rhythm.leg(5000, number).steps, 500);
+    EXPECT_EQ(course[number].first, 500 * number);
+    EXPECT_EQ(course[number].steps, 500);
   }
-  EXPECT_GT(Rhythm(kGrid, fleet(3), {}).legs(5000), 20);
+  EXPECT_GT(Rhythm::Course(Rhythm(kGrid, fleet(3), {}), 5000, 0, 0).legs(), 20);
+}
+
+TEST(Plan, OpensALongAdvanceWithShortLegs) {
+  const Rhythm rhythm(kGrid, fleet(3), {});
+  for (const Index steps : {0, 1, 300, 5001}) {
+    const Rhythm::Course course(rhythm, steps, 3, 6);
+    Index taken = 0;
+    for (Index number = 3; number < course.legs(); ++number) {
+      EXPECT_EQ(course[number].first, std::exchange(taken, taken + course[number].steps));
+      EXPECT_LE(course[number].steps, rhythm.leg_steps() / (steps > 5000 && number < 9 ? 4 : 1));
+      EXPECT_EQ(course[number].is_followed, taken < steps);
+    }
+    EXPECT_EQ(taken, steps);
+    EXPECT_EQ(course[2].steps, 0);
+  }
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ void Stretch::take(const Clock& clock, Index steps, bool surveys) {
   clock_ = clock;
   origin_ = clock.steps();
   steps_ = steps;
+  first_prepared_ = 0;
   prepared_.clear();
   const polder::Rules<2> rules{
       .kernel = [&](const Slice& slice) { step_slice(slice); },
@@ -38,8 +39,8 @@ void Stretch::take(const Clock& clock, Index steps, bool surveys) {
 // A worker that starts again in the middle of a stretch winds its clock forward.
 std::vector<polder::Box<2>> Stretch::prepare(const Window& cells, Index first, Index end) {
   while (clock_.steps() < origin_ + first) clock_.next(problem_);
+  earlier_ = std::exchange(prepared_, {});
   first_prepared_ = first;
-  prepared_.clear();
   while (clock_.steps() < origin_ + std::min(end, steps_)) {
     prepared_.push_back(model_.terms(clock_.next(problem_), cells));
   }
@@ -51,6 +52,7 @@ std::vector<polder::Box<2>> Stretch::prepare(const Window& cells, Index first, I
 // Null for the survey, and on a worker that has no cells.
 const Model::Terms* Stretch::terms(Index step) const {
   const Index at = step - first_prepared_;
+  if (at < 0) return &earlier_.end()[at];
   return at < std::ssize(prepared_) ? &prepared_[at] : nullptr;
 }
 
@@ -65,7 +67,8 @@ void Stretch::step_slice(const Slice& slice) {
     return note(survey(old, owned, problem_.dry_depth));
   }
   const auto [deepest, moved] =
-      model_.step(*step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{});
+      model_.step(*step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{},
+ kernel::Cells::kInSkewedTile);
   if (!problem_.time_step) note({.deepest = deepest});
   if (!recorder_) return;
   recorder_->record(slice, next.depth, step->tick, moved);

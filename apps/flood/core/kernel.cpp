@@ -101,10 +101,44 @@ class Row {
   Index stride_;
 };
 
+// Fetches what a skewed tile takes in at its next steps: the row above it, and the line to the west
+// of each row. The processor stalls at a few dozen fetches in a row, so each row asks for its share.
+class Outskirts {
+ public:
+  HWY_INLINE Outskirts(const GroundView& ground, const WaterView& old, const Water& next,
+                       const Window& box)
+      : planes_{old.depth,  old.east,   old.south,  next.depth,
+                next.east,  next.south, ground.bed, ground.is_uniform() ? ground.bed : ground.roughness},
+        box_(box),
+        column_(box.left - kLineCells),
+        cells_each_row_((box.columns() / kLineCells / box.rows() + 1) * kLineCells) {}
+
+  HWY_INLINE void fetch_with(Index row) {
+    for (const Index end = std::min(column_ + cells_each_row_, box_.right); column_ < end;
+         column_ += kLineCells) {
+      fetch(box_.top - 2, column_);
+    }
+    if ((row + box_.left) % (kLineCells / 2) == 0) fetch(row, box_.left - 2 - kLineCells);
+  }
+
+ private:
+  HWY_INLINE void fetch(Index row, Index column) const {
+    constexpr int kSecondLevel = 2;
+    for (const Plane<const float>& plane : planes_) {
+      __builtin_prefetch(plane.at(row, column), 0, kSecondLevel);
+    }
+  }
+
+  std::array<Plane<const float>, 2 * Water::kPlaneCount + 2> planes_;
+  Window box_;
+  Index column_;
+  Index cells_each_row_;
+};
+
 // One pass, in which each vector hands its last east face to the next, and each row its south
 // faces. The time goes with the number of instructions, so the common cases have loops of their
 // own.
-template <bool kUniform, bool kSkipsDry, bool kFetches>
+template <bool kUniform, bool kSkipsDry, Cells kCells>
 HWY_NOINLINE float move_over(const scheme::Coefficients step, const GroundView& ground,
                              const WaterView& old, const Water& next, const Window box) {
   const Columns columns(old.depth, box, 1);
@@ -115,6 +149,7 @@ HWY_NOINLINE float move_over(const scheme::Coefficients step, const GroundView& 
     hn::Store(above.south(step, above.south_forces(step, at), at).moved, Wide(), &moved_north[at]);
   }
 
+  Outskirts outskirts(ground, old, next, box);
   Vector deepest = all(0);
   Row<kUniform> cells = above;
   const Index stride = next.depth.stride;
@@ -126,13 +161,14 @@ HWY_NOINLINE float move_over(const scheme::Coefficients step, const GroundView& 
     new_depth += stride;
     new_east += stride;
     new_south += stride;
+    if constexpr (kCells == Cells::kInSkewedTile) outskirts.fetch_with(row);
     Vector carried = closed.moved;
     const auto forces_at = [&](Index at) HWY_ATTR __attribute__((always_inline)) {
       return std::pair(cells.east_forces(step, at), cells.south_forces(step, at));
     };
     auto forces = forces_at(0);
     columns.for_each([&](Index at, const auto& lanes) HWY_ATTR __attribute__((always_inline)) {
-      if constexpr (kFetches) cells.fetch_ahead(at);
+      if constexpr (kCells == Cells::kInMemory) cells.fetch_ahead(at);
       // The next vector's roots and quotients are under way while this one is finished.
       auto own = forces;
       if (!kSkipsDry && (lanes.kIsInner || at < columns.last)) forces = forces_at(at + kLanes);
@@ -168,10 +204,10 @@ bool looks_wet(const Plane<const float>& depth, const Window& box, float dry_dep
   return true;
 }
 
-template <bool kFetches>
+template <Cells kCells>
 auto loop_for(bool uniform, bool wet) {
-  if (uniform) return wet ? move_over<true, false, kFetches> : move_over<true, true, kFetches>;
-  return wet ? move_over<false, false, kFetches> : move_over<false, true, kFetches>;
+  if (uniform) return wet ? move_over<true, false, kCells> : move_over<true, true, kCells>;
+  return wet ? move_over<false, false, kCells> : move_over<false, true, kCells>;
 }
 
 float MoveWater(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
@@ -180,8 +216,9 @@ float MoveWater(const scheme::Coefficients& step, const GroundView& ground, cons
   for (Index left = box.left; left < box.right; left += kPanelColumns) {
     const Window panel{box.top, left, box.bottom, std::min(left + kPanelColumns, box.right)};
     const bool wet = looks_wet(old.depth, panel, step.dry_depth);
-    const auto move =
-        (cells == Cells::kInCache ? loop_for<false> : loop_for<true>)(ground.is_uniform(), wet);
+    constexpr std::array kLoops{loop_for<Cells::kInCache>, loop_for<Cells::kInSkewedTile>,
+                                loop_for<Cells::kInMemory>};
+    const auto move = kLoops.at(static_cast<std::size_t>(cells))(ground.is_uniform(), wet);
     deepest = std::max(deepest, move(step, ground, old, next, panel));
   }
   return deepest;

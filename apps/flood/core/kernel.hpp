@@ -11,9 +11,9 @@
 // the box, but may load up to a line of the cache beyond either end of the rows that they read.
 namespace flood::kernel {
 
-// Fetching ahead makes a pass over memory 1.6 times as fast, and one in cache 6% slower. So it is
-// for callers that take one step at a time (journal/mpi-stencil-peers.md).
-enum class Cells { kInCache, kInMemory };
+// Where the box's cells are, which tells what is worth fetching ahead. A skewed tile is in the cache
+// but for the row and the column by which it moves back at each step (journal/stencil-tiling.md).
+enum class Cells { kInCache, kInSkewedTile, kInMemory };
 
 // Sets the box in `next` from the cells within one of it in `old`, and returns its greatest old
 // depth.

@@ -79,7 +79,7 @@ class TwoBuffers final : public Skipping {
 
   void step(const Box& box, Index step) override {
     wet_.for_each_active(window_of(box), [this, step](const Window& part) {
-      step_into(water(step + 1), part, step, Cells::kInCache);
+      step_into(water(step + 1), part, step, Cells::kInSkewedTile);
       wet_.survey_shore(part, rests_in(water(step + 1)));
     });
   }

@@ -249,7 +249,9 @@ void Driver::stay_awake() {
 void Driver::on_turn() {
   heed_signals();
   give_up_if_the_run_is_gone();
-  if (const ProbeTime probe_time = cpu_probe_ ? cpu_probe_->probe_time() : ProbeTime();
+  // A stencil gives a slow machine fewer cells, which costs far less than swapping it for a spare.
+  const bool tells_speed = cpu_probe_ && !workers_.hold_cells();
+  if (const ProbeTime probe_time = tells_speed ? cpu_probe_->probe_time() : ProbeTime();
       machine_ && std::exchange(probe_time_, probe_time) != probe_time) {
     on_input(input::Probed{probe_time});
   }

@@ -21,6 +21,8 @@ constexpr std::size_t kErrorLinesKept = 5;
 constexpr std::size_t kMaxHints = 16;
 constexpr std::size_t kFootprintsKept = 1024;  // of each rank: a minute or two
 
+bool has_stepped_cells(const TimeSpent& spent) { return spent.effort.stepping > Duration(); }
+
 }  // namespace
 
 Workers::Workers(asio::io_context& loop, Arena& arena, const AgentOptions& options,
@@ -293,6 +295,11 @@ void Workers::measure_memory(AgentReport& report) const {
   for (const auto& [rank, worker] : running_) report.memory_bytes += worker.private_bytes;
 }
 
+bool Workers::hold_cells() const {
+  return std::ranges::any_of(running_,
+                             [](const auto& rank) { return has_stepped_cells(rank.second.spent); });
+}
+
 void Workers::describe(AgentReport& report, Time now) {
   std::map<Rank, TimeSpent> spent = spent_by_ended_;
   for (auto& [rank, worker] : running_) {
@@ -302,9 +309,7 @@ void Workers::describe(AgentReport& report, Time now) {
     add(spent[rank], worker.spent);
     report.workers.push_back({rank, worker.process->pid(), worker.ordinal, now - worker.moved});
   }
-  const auto holds_cells = [](const auto& rank) {
-    return rank.second.effort.stepping > Duration();
-  };
+  const auto holds_cells = [](const auto& rank) { return has_stepped_cells(rank.second); };
   report.cell_holders = static_cast<std::uint32_t>(std::ranges::count_if(spent, holds_cells));
   for (const auto& rank : spent) {
     if (report.cell_holders == 0 || holds_cells(rank)) add(report.spent, rank.second);

@@ -44,6 +44,8 @@ class Workers {
   bool is_launching() const;
   std::uint64_t memory_bytes() const;  // of their own
 
+  bool hold_cells() const;  // of a stencil
+
   // Fills in the workers, their time, their forecast and their hints. It leaves out those not
   // started yet.
   void describe(AgentReport& report, Time now);

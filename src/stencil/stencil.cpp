@@ -173,7 +173,8 @@ class Stencil : public core::Stencil, public core::Keepsake {
     is_in_use_ = true;
     if (!captain_ && teams.is_captain(rank)) {
       const int workers = teams_.size(teams_.team_of(rank));
-      captain_ = std::make_unique<Captain>(worker_, grid_, teams, workers, rhythm_, fields_, has_threads_);
+      captain_ =
+          std::make_unique<Captain>(worker_, grid_, teams, workers, rhythm_, fields_, has_threads_);
     }
     return captain_.get();
   }

@@ -72,7 +72,8 @@ std::optional<Index> Wavefront::take(std::optional<Index> finished) {
 // A point has most of its data from the one before it, and the rest from earlier in its lane. So a
 // thread finds all of that in its own caches while it keeps a lane to itself.
 Index Wavefront::choose(std::optional<Index> finished) const {
-  if (finished && (*finished + 1) % extents_.back() != 0 && ready_.contains(*finished + 1)) return *finished + 1;
+  if (finished && (*finished + 1) % extents_.back() != 0 && ready_.contains(*finished + 1))
+    return *finished + 1;
   const auto is_free = [&](Index at) { return !busy_lanes_.contains(at / lane_length_); };
   const auto free = std::ranges::find_if(ready_, is_free);
   return free == ready_.end() ? *ready_.begin() : *free;

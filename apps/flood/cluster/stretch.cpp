@@ -68,7 +68,7 @@ void Stretch::step_slice(const Slice& slice) {
   }
   const auto [deepest, moved] =
       model_.step(*step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{},
- kernel::Cells::kInSkewedTile);
+                  kernel::Cells::kInSkewedTile);
   if (!problem_.time_step) note({.deepest = deepest});
   if (!recorder_) return;
   recorder_->record(slice, next.depth, step->tick, moved);

@@ -102,13 +102,16 @@ class Row {
 };
 
 // Fetches what a skewed tile takes in at its next steps: the row above it, and the line to the west
-// of each row. The processor stalls at a few dozen fetches in a row, so each row asks for its share.
+// of each row. The processor stalls at a few dozen fetches in a row, so each row asks for its
+// share.
 class Outskirts {
  public:
   HWY_INLINE Outskirts(const GroundView& ground, const WaterView& old, const Water& next,
                        const Window& box)
-      : planes_{old.depth,  old.east,   old.south,  next.depth,
-                next.east,  next.south, ground.bed, ground.is_uniform() ? ground.bed : ground.roughness},
+      : planes_{old.depth,  old.east,
+                old.south,  next.depth,
+                next.east,  next.south,
+                ground.bed, ground.is_uniform() ? ground.bed : ground.roughness},
         box_(box),
         column_(box.left - kLineCells),
         cells_each_row_((box.columns() / kLineCells / box.rows() + 1) * kLineCells) {}

@@ -11,8 +11,9 @@
 // the box, but may load up to a line of the cache beyond either end of the rows that they read.
 namespace flood::kernel {
 
-// Where the box's cells are, which tells what is worth fetching ahead. A skewed tile is in the cache
-// but for the row and the column by which it moves back at each step (journal/stencil-tiling.md).
+// Where the box's cells are, which tells what is worth fetching ahead. A skewed tile is in the
+// cache but for the row and the column by which it moves back at each step
+// (journal/stencil-tiling.md).
 enum class Cells { kInCache, kInSkewedTile, kInMemory };
 
 // Sets the box in `next` from the cells within one of it in `old`, and returns its greatest old

@@ -37,6 +37,8 @@ class User:
             variables["PKG_CONFIG_PATH"] = prefix / "lib/pkgconfig"
             variables["PYTHONPATH"] = prefix / "lib/python3/dist-packages"
         self._shell = [*enter, *(NOBODY if os.geteuid() == 0 else []), "env", "-C", str(home)]
+        # A compiler cache of whoever runs the tests is not this user's to write to.
+        self._shell += ["-u", "CMAKE_C_COMPILER_LAUNCHER", "-u", "CMAKE_CXX_COMPILER_LAUNCHER"]
         self._shell += [f"{name}={value}" for name, value in variables.items()]
 
     def run(self, line):

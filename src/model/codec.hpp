@@ -16,6 +16,7 @@
 
 #include "model/errors.hpp"
 #include "model/frame.hpp"
+#include "model/snapshot.hpp"
 
 namespace polder {
 
@@ -93,6 +94,20 @@ void load(Decoder& in, cereal::SizeTag<T>& tag) {
 template <class Archive, class T>
 requires std::is_same_v<Archive, Encoder> || std::is_same_v<Archive, Decoder>
 void serialize(Archive& archive, cereal::NameValuePair<T>& pair) { archive(pair.value); }
+
+// As any other vector, but in one go, since a gather has a span for each cell.
+inline void save(Encoder& out, const std::vector<ByteSpan>& spans) {
+  out(cereal::make_size_tag(spans.size()));
+  if (!spans.empty()) out.write(spans.data(), std::span(spans).size_bytes());
+}
+
+inline void load(Decoder& in, std::vector<ByteSpan>& spans) {
+  cereal::size_type count = 0;
+  in(cereal::make_size_tag(count));
+  in.require(count * sizeof(ByteSpan));
+  spans.resize(count);
+  in.read(spans.data(), std::span(spans).size_bytes());
+}
 
 inline void save(Encoder& out, const Piece& piece) {
   out(static_cast<std::uint32_t>(piece->size()));

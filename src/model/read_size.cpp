@@ -1,6 +1,7 @@
 #include "model/read_size.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 namespace polder {
 
@@ -19,10 +20,16 @@ ReadSize size_of(const std::vector<Lookup>& lookups) {
   return size;
 }
 
-std::vector<Instalment> cut_into_instalments(const std::vector<Lookup>& lookups) {
-  const ReadSize share{std::max(kLargestRead.bytes / lookups.size(), kMaxPieceBytes),
-                       kLargestRead.spans / lookups.size() + 1};
+std::vector<Instalment> cut_into_instalments(std::vector<Lookup> lookups) {
   std::vector<Instalment> instalments;
+  if (size_of(lookups).fits(kInstalment)) {
+    std::vector<std::size_t> places(lookups.size());
+    std::iota(places.begin(), places.end(), 0);
+    instalments.push_back({std::move(lookups), std::move(places)});
+    return instalments;
+  }
+  const ReadSize share{std::max(kInstalment.bytes / lookups.size(), kMaxPieceBytes),
+                       kInstalment.spans / lookups.size() + 1};
   for (std::size_t place = 0; place < lookups.size(); ++place) {
     const Lookup& whole = lookups[place];
     std::size_t begun = 0;

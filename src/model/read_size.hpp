@@ -12,8 +12,11 @@ struct ReadSize {
   bool fits(ReadSize limit) const { return bytes <= limit.bytes && spans <= limit.spans; }
 };
 
-// Either takes a few hundredths of a second. A worker asks for a larger read in instalments.
+// Either takes a few hundredths of a second.
 inline constexpr ReadSize kLargestRead{std::uint64_t{32} << 20, std::uint64_t{128} << 10};
+
+// A worker asks for no more at once, so that an answer is still in the cache when it is copied.
+inline constexpr ReadSize kInstalment{std::uint64_t{8} << 20, kLargestRead.spans};
 
 std::size_t answer_size(const Lookup& lookup);
 ReadSize size_of(const std::vector<Lookup>& lookups);
@@ -25,6 +28,6 @@ struct Instalment {
 };
 
 // Each has a share of every lookup that is not done yet, so that all owners keep working.
-std::vector<Instalment> cut_into_instalments(const std::vector<Lookup>& lookups);
+std::vector<Instalment> cut_into_instalments(std::vector<Lookup> lookups);
 
 }  // namespace polder

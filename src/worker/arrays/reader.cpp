@@ -4,7 +4,6 @@
 
 #include "model/spaces.hpp"
 #include "worker/arrays/by_owner.hpp"
-#include "worker/rounds/blob_stream.hpp"
 
 namespace polder::worker {
 namespace {
@@ -13,24 +12,37 @@ constexpr std::size_t kCacheBlockBytes = 512;
 constexpr std::size_t kMaxCacheBlocks = 16 * 1024;
 
 // A call of memcpy would cost more than most cells.
-void copy_cell(const std::byte* from, std::span<std::byte> to) {
-  if (to.size() == 8) {
-    std::memcpy(to.data(), from, 8);
-  } else if (to.size() == 4) {
-    std::memcpy(to.data(), from, 4);
+void copy_cell(const std::byte* from, std::byte* to, std::size_t size) {
+  if (size == 8) {
+    std::memcpy(to, from, 8);
+  } else if (size == 4) {
+    std::memcpy(to, from, 4);
   } else {
-    std::memcpy(to.data(), from, to.size());
+    std::memcpy(to, from, size);
   }
 }
 
-// Visits each row of `part` of `box`, with its offset in the owner's tile and its place in `out`.
-void for_each_row_of(const TileFormat& format, const Box3& part, const Box3& box,
-                     std::span<std::byte> out, auto visit) {
-  const auto size = static_cast<std::size_t>(format.element_bytes);
-  for_each_row(part, [&](const Point3& first) {
-    visit(format.offset(first), out.subspan(ordinal_in(box, first) * size, part.extent(2) * size));
-  });
-}
+// Copies scattered cells in batches, so that their cache misses overlap.
+class CellCopier {
+ public:
+  explicit CellCopier(std::size_t size) : size_(size) {}
+
+  void add(const std::byte* from, std::byte* to) {
+    __builtin_prefetch(from);
+    waiting_[count_++] = {from, to};
+    if (count_ == waiting_.size()) flush();
+  }
+  void flush() {
+    for (const auto& [from, to] : std::span(waiting_).first(std::exchange(count_, 0))) {
+      copy_cell(from, to, size_);
+    }
+  }
+
+ private:
+  std::size_t size_;
+  std::array<std::pair<const std::byte*, std::byte*>, 64> waiting_;
+  std::size_t count_ = 0;
+};
 
 }  // namespace
 
@@ -38,51 +50,68 @@ void Reader::gather(SharedArray& array, std::span<const Index> points, std::span
   const std::size_t count = points.size() / array.dimensions();
   array.require_values(out.size(), static_cast<Index>(count));
   if (count == 1) return read_one(array, array.point_at(points), out);
+  while (!try_gather(array, points, out)) continue;
+}
+
+// Returns false if a window moved meanwhile, which each does once in a round at most.
+bool Reader::try_gather(SharedArray& array, std::span<const Index> points,
+                        std::span<std::byte> out) {
   const std::size_t size = array.element().size;
-  Requests requests;
+  RemoteRead remote;
+  std::map<Rank, Source> sources;
+  ByOwner<Source> by_owner;
+  const auto find = [&](Rank owner) -> Source& {
+    const auto [entry, is_new] = sources.try_emplace(owner);
+    return is_new ? entry->second = find_source(array, owner, remote) : entry->second;
+  };
+  CellCopier copier(size);
   // A popular cell is asked for once, or its owner would answer most of every machine's reads.
-  std::vector<std::pair<const std::byte*, std::span<std::byte>>> repeats;
-  do {
-    requests.clear();
-    repeats.clear();
-    ByOwner<Request> by_owner;
-    const auto find = [&](Rank owner) -> Request& { return request_to(requests, array, owner); };
-    array.locate(points, [&](std::size_t number, Rank owner, std::uint64_t offset) {
-      Request& request = by_owner.at(owner, find);
-      const auto cell = out.subspan(number * size, size);
-      if (!request.nearby.cells.empty()) return copy_cell(&request.nearby.cells[offset], cell);
-      const std::vector<ByteSpan>& spans = request.lookup.spans;
-      if (spans.empty() || spans.back().offset + spans.back().size != offset + size)
-        return ask(request, offset, cell);
-      repeats.emplace_back(request.destinations.back().last(size).data(), cell);
-    });
-  } while (
-      !std::ranges::all_of(requests, [](auto& one) { return one.second.nearby.held_still(); }));
-  fetch(requests, [] {});
-  for (const auto& [first, cell] : repeats) copy_cell(first, cell);
+  std::vector<std::pair<const std::byte*, std::byte*>> repeats;
+  array.locate(points, [&](std::size_t number, Rank owner, std::uint64_t offset) {
+    const Source& source = by_owner.at(owner, find);
+    std::byte* const cell = &out[number * size];
+    if (!source.nearby.cells.empty()) return copier.add(&source.nearby.cells[offset], cell);
+    const std::byte* first = source.remote ? source.remote->find_repeat(offset, size) : nullptr;
+    if (first == nullptr) return source.ask(offset, {cell, size});
+    repeats.emplace_back(first, cell);
+  });
+  copier.flush();
+  for (const auto& [owner, source] : sources) {
+    if (!source.nearby.held_still()) return false;
+  }
+  remote.fetch(agent_, [] {});
+  for (const auto& [first, cell] : repeats) copier.add(first, cell);
+  copier.flush();
+  return true;
 }
 
 void Reader::read_box(SharedArray& array, const Box3& box, std::span<std::byte> out) {
   array.require_inside(box);
   array.require_values(out.size(), box.size());
-  Requests requests;
-  std::vector<SharedArray::Share> nearby;
+  const auto for_each_row_of = [&](const SharedArray::Share& share, auto visit) {
+    const TileFormat& format = array.format_of(share.owner);
+    const std::size_t size = array.element().size;
+    for_each_row(share.box, [&](const Point3& first) {
+      visit(format.offset(first),
+            out.subspan(ordinal_in(box, first) * size, share.box.extent(2) * size));
+    });
+  };
+  RemoteRead remote;
+  std::vector<std::pair<SharedArray::Share, Nearby>> nearby;
   for (const SharedArray::Share& share : array.shares(box)) {
-    Request& request = request_to(requests, array, share.owner);
-    if (!request.nearby.cells.empty()) {
-      nearby.push_back(share);
-      continue;
+    const Source source = find_source(array, share.owner, remote);
+    if (source.nearby.cells.empty()) {
+      for_each_row_of(share, [&](std::uint64_t offset, auto row) { source.ask(offset, row); });
+    } else {
+      nearby.emplace_back(share, source.nearby);
     }
-    for_each_row_of(array.format_of(share.owner), share.box, box, out,
-                    [&](std::uint64_t offset, auto row) { ask(request, offset, row); });
   }
-  fetch(requests, [&] {
-    for (const auto& [owner, part] : nearby) {
-      requests[owner].nearby.read([&, &owner = owner, &part = part](Bytes cells) {
-        for_each_row_of(array.format_of(owner), part, box, out,
-                        [&](std::uint64_t offset, auto row) {
-                          copy_bytes(cells.subspan(offset, row.size()), row.data());
-                        });
+  remote.fetch(agent_, [&] {
+    for (auto& entry : nearby) {
+      entry.second.read([&](Bytes cells) {
+        for_each_row_of(entry.first, [&](std::uint64_t offset, auto row) {
+          copy_bytes(cells.subspan(offset, row.size()), row.data());
+        });
       });
     }
   });
@@ -105,7 +134,8 @@ void Reader::read_one(SharedArray& array, const Point3& point, std::span<std::by
   const Level level = readable_level(array, owner);
   const TileFormat& format = array.format_of(owner);
   if (Nearby nearby = find_nearby(array, owner); !nearby.cells.empty()) {
-    return nearby.read([&](Bytes cells) { copy_cell(&cells[format.offset(point)], out); });
+    return nearby.read(
+        [&](Bytes cells) { copy_cell(&cells[format.offset(point)], out.data(), out.size()); });
   }
   Cache& cache = caches_[index(level)];
   const Round round = boundaries_.position()[level].passed;
@@ -133,62 +163,21 @@ Reader::Nearby Reader::find_nearby(SharedArray& array, Rank owner) {
   return {window->cells(), window};
 }
 
-Reader::Request& Reader::request_to(Requests& requests, SharedArray& array, Rank owner) {
+Reader::Source Reader::find_source(SharedArray& array, Rank owner, RemoteRead& remote) {
   const Level level = readable_level(array, owner);
-  const auto [entry, is_new] = requests.try_emplace(owner);
-  Request& request = entry->second;
-  if (!is_new) return request;
-  request.lookup.owner = owner;
-  request.lookup.level = level;
-  request.lookup.round = boundaries_.position()[level].passed;
-  request.lookup.space = space_id(SpaceKind::kArray, index(array.id()));
-  request.nearby = find_nearby(array, owner);
-  request.is_blank = !boundaries_.published(array.id(), level);
-  if (request.is_blank && owner != agent_.rank() && array.is_inherited()) {
-    throw UsageError(fmt::format(
-        "array '{}' is inherited, so others can read it only after a boundary", array.name()));
+  if (const Nearby nearby = find_nearby(array, owner); !nearby.cells.empty()) return {nearby};
+  if (boundaries_.published(array.id(), level)) {
+    return {.remote = &remote.add_part({owner, level, boundaries_.position()[level].passed,
+                                        space_id(SpaceKind::kArray, index(array.id()))})};
   }
-  return request;
+  if (!array.is_inherited()) return {};
+  throw UsageError(fmt::format(
+      "array '{}' is inherited, so others can read it only after a boundary", array.name()));
 }
 
-void Reader::ask(Request& request, std::uint64_t offset, std::span<std::byte> out) {
-  if (request.is_blank) {
-    std::memset(out.data(), 0, out.size());
-    return;
-  }
-  Lookup& lookup = request.lookup;
-  auto& destinations = request.destinations;
-  const bool is_new = destinations.empty();
-  request.size += out.size();
-  if (!is_new && lookup.spans.back().offset + lookup.spans.back().size == offset) {
-    lookup.spans.back().size += out.size();
-  } else {
-    lookup.spans.push_back({offset, out.size()});
-  }
-  // Rows that are read in one go can be copied by several threads.
-  if (!is_new && std::to_address(destinations.back().end()) == out.data()) {
-    destinations.back() = {destinations.back().data(), destinations.back().size() + out.size()};
-  } else {
-    destinations.push_back(out);
-  }
-}
-
-void Reader::fetch(Requests& requests, const std::function<void()>& meanwhile) {
-  std::vector<Lookup> lookups;
-  for (auto& [owner, request] : requests) {
-    if (!request.destinations.empty()) lookups.push_back(std::move(request.lookup));
-  }
-  if (lookups.empty()) return meanwhile();
-  const Answers answers = agent_.look_up(std::move(lookups), meanwhile);
-  AnswerCursor cursor;
-  for (const auto& [owner, request] : requests) {
-    if (request.destinations.empty()) continue;
-    const std::size_t at = cursor.pass(request.size);
-    BlobReader reader = Answers::is_short(request.size)
-                            ? BlobReader(bytes_in(answers.short_ones).subspan(at, request.size))
-                            : BlobReader(answers.long_ones[at]);
-    for (const auto destination : request.destinations) reader.read(destination);
-  }
+void Reader::Source::ask(std::uint64_t offset, std::span<std::byte> out) const {
+  if (remote != nullptr) return remote->add(offset, out);
+  std::memset(out.data(), 0, out.size());
 }
 
 }  // namespace polder::worker

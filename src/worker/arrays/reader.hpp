@@ -2,6 +2,7 @@
 // published.
 #pragma once
 
+#include "worker/arrays/remote_read.hpp"
 #include "worker/rounds/boundaries.hpp"
 
 namespace polder::worker {
@@ -27,15 +28,14 @@ class Reader {
     }
   };
 
-  // What to ask of one owner, and where the answer's bytes belong.
-  struct Request {
-    Lookup lookup;
-    std::vector<std::span<std::byte>> destinations;
-    std::size_t size = 0;  // of them all
+  // How one read gets an owner's cells. With neither way, the array is newer than the last
+  // boundary, and they are zeros.
+  struct Source {
     Nearby nearby;
-    bool is_blank = false;  // the array was declared after the last boundary
+    RemoteRead::Part* remote = nullptr;
+
+    void ask(std::uint64_t offset, std::span<std::byte> out) const;  // unless they are nearby
   };
-  using Requests = std::map<Rank, Request>;
 
   // Short stretches of rows, good for as long as their round is the level's last.
   struct Cache {
@@ -46,9 +46,8 @@ class Reader {
   Level readable_level(SharedArray& array, Rank owner) const;
   void read_one(SharedArray& array, const Point3& point, std::span<std::byte> out);
   Nearby find_nearby(SharedArray& array, Rank owner);
-  Request& request_to(Requests& requests, SharedArray& array, Rank owner);
-  static void ask(Request& request, std::uint64_t offset, std::span<std::byte> out);
-  void fetch(Requests& requests, const std::function<void()>& meanwhile);
+  Source find_source(SharedArray& array, Rank owner, RemoteRead& remote);
+  bool try_gather(SharedArray& array, std::span<const Index> points, std::span<std::byte> out);
 
   AgentConnection& agent_;
   const Boundaries& boundaries_;

@@ -3,7 +3,6 @@
 #include <functional>
 
 #include "model/codec.hpp"
-#include "model/read_size.hpp"
 #include "os/ipc/shared_memory.hpp"
 
 namespace polder::worker {
@@ -58,34 +57,9 @@ to_worker::Deliver AgentConnection::await_delivery(Level level, Round round) {
   return std::move(deliveries_.extract({level, round}).mapped());
 }
 
-Answers AgentConnection::look_up(std::vector<Lookup> lookups, std::function<void()> meanwhile) {
+Answers AgentConnection::await_answers() {
   const ScopedTimer stopwatch(spent_.reading);
-  if (size_of(lookups).fits(kLargestRead)) return read(std::move(lookups), std::move(meanwhile));
-  std::vector<Blob> joined(lookups.size());
-  for (const Instalment& instalment : cut_into_instalments(lookups)) {
-    Answers parts = read(instalment.lookups, std::exchange(meanwhile, {}));
-    AnswerCursor cursor;
-    auto place = instalment.places.begin();
-    for (const Lookup& lookup : instalment.lookups) {
-      const std::size_t size = answer_size(lookup);
-      const std::size_t at = cursor.pass(size);
-      Blob part = Answers::is_short(size) ? to_blob(bytes_in(parts.short_ones).subspan(at, size))
-                                          : std::move(parts.long_ones.at(at));
-      std::ranges::move(part, std::back_inserter(joined[*place++]));
-    }
-  }
-  Answers answers;
-  for (Blob& answer : joined) answers.add(std::move(answer));
-  return answers;
-}
-
-Answers AgentConnection::read(std::vector<Lookup> lookups, std::function<void()> meanwhile) {
-  AnswerCursor end;
-  for (const Lookup& lookup : lookups) end.pass(answer_size(lookup));
-  send(from_worker::Read{std::move(lookups)});
-  if (meanwhile) meanwhile();
   while (!found_) receive_one();
-  POLDER_ASSERT(end.is_at_end(*found_));
   return *std::exchange(found_, std::nullopt);
 }
 

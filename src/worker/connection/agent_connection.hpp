@@ -37,8 +37,7 @@ class AgentConnection {
 
   void send(FromWorker message);
   to_worker::Deliver await_delivery(Level level, Round round);
-  // Calls `meanwhile` once, when the first of them are on their way.
-  Answers look_up(std::vector<Lookup> lookups, std::function<void()> meanwhile);
+  Answers await_answers();  // to the Read that it has sent
 
   // Call it once for each superstep that ends.
   bool take_save_order(const SavePoint& point);
@@ -51,7 +50,6 @@ class AgentConnection {
 
  private:
   void drop_periodic_order();
-  Answers read(std::vector<Lookup> lookups, std::function<void()> meanwhile);
   void receive_one();
   void receive_orders();
 

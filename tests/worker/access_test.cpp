@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "hub.hpp"
 
@@ -25,6 +26,28 @@ TEST(Writes, ApplyViewsThenInnerLevelsThenRankThenProgramOrder) {
       for (int i = 0; i < 2; ++i) expected += static_cast<float>(term(rank, i));
     }
     EXPECT_EQ(job.get(cells, 3), expected);
+  });
+}
+
+TEST(Reads, OfManyInstalmentsOrOfCrowdedPointsGiveEveryCell) {
+  run_and_replay("2", [](Job& job) {
+    constexpr Index kEach = 1'200'001;
+    const auto cells = job.array<Index>("cells", {2 * kEach});
+    for (auto& step : job.once()) {
+      Index* const own = step.update(cells).row();
+      std::iota(own, own + kEach, job.rank() * kEach);
+    }
+    for (auto& step : job.once()) {
+      std::vector<Index> all(2 * kEach);
+      step.get(cells, {0, 2 * kEach}, all);
+      EXPECT_TRUE(std::ranges::equal(all, std::views::iota(Index{0}, 2 * kEach)));
+      for (const Index spread : {kEach / 1000, 2 * kEach}) {
+        std::vector<Index> wanted(3000);
+        for (Index i = 0; Index & index : wanted)
+          index = kEach - spread / 2 + i++ / 2 * 7919 % spread;
+        EXPECT_EQ(step.gather(cells, std::vector<Point<1>>(wanted.begin(), wanted.end())), wanted);
+      }
+    }
   });
 }
 

@@ -28,7 +28,7 @@ TEST(Chains, StayRightShortAndSmall) {
     ASSERT_TRUE(read == space);
     std::size_t stored = 0;
     for (const Segment& segment : chain) stored += size_of(segment.pages);
-    ASSERT_LT(stored, 2 * space.size());
+    ASSERT_LE(stored, space.size() * 5 / 4);
     ASSERT_LE(chain.size(), 9);
   }
 }

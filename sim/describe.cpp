@@ -31,8 +31,8 @@ std::string text(SavePoint point) {
 std::string text(const Save& save) { return text(save.point); }
 
 std::string text(const Item& item) {
-  return fmt::format("{} L{}:{} of seat {}",
-                     item.kind == Item::Kind::kImage ? "image" : "publication", index(item.level),
+  constexpr std::array kKinds{"image", "publication", "former image"};
+  return fmt::format("{} L{}:{} of seat {}", kKinds.at(index(item.kind)), index(item.level),
                      item.number, index(item.seat));
 }
 

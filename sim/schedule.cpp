@@ -6,6 +6,7 @@
 #include "check/progress.hpp"
 #include "check/restarts.hpp"
 #include "check/stalls.hpp"
+#include "check/two_sides.hpp"
 #include "describe.hpp"
 #include "nemesis.hpp"
 #include "program/generator.hpp"
@@ -15,6 +16,8 @@
 
 namespace polder::sim {
 namespace {
+
+constexpr const char* kWithoutMajority = "resumed without a majority";
 
 Features features_of(std::uint64_t seed) {
   Random random(mix(seed, 3));
@@ -53,9 +56,14 @@ class Schedule : Observer {
     while (true) {
       run_once(all_hosts);
       if (has_finished()) break;
+      if (!coverage_.contains(kWithoutMajority))
+        require_one_side_at_most(world_, Random(world_.agents.size()));
       const bool was_refused = prepare_resume(all_hosts);
       all_hosts = was_refused || world_.random.percent(70);
-      if (all_hosts && !was_refused && halted_whole()) {
+      const bool was_whole = all_hosts && !was_refused && halted_whole();
+      if (!was_refused && world_.random.percent(was_whole ? 20 : 50)) {
+        change_machines();
+      } else if (was_whole) {
         copies_.expect_to_resume_from_memory();
         ++coverage_["halted with every copy"];
       }
@@ -94,7 +102,9 @@ class Schedule : Observer {
   // is the user's job, and what is left of the old one is cleared away.
   void on_commit(const StoreEntry& entry) override {
     was_cut_at_end_ = was_cut_at_end_ || (ledger_.has_finished() && world_.network.is_cut());
-    if (entry.key != keys::kPlan || ledger_.plan()->run > 1) return;
+    if (entry.key != keys::kPlan) return;
+    if (ledger_.plan()->former_seat_count) ++coverage_["resumed on other seats"];
+    if (ledger_.plan()->run > 1) return;
     for (Host& host : world_.hosts) host.disk = {.full = host.disk.full};
   }
 
@@ -169,6 +179,18 @@ class Schedule : Observer {
     return faults_in_run_.contains(kLongCut) && std::ranges::all_of(faults_in_run_, loses_nothing);
   }
 
+  void change_machines() {
+    Settings& settings = world_.settings;
+    const std::size_t pods = settings.shape.pod_count();
+    const std::size_t least = settings.lone || !settings.protect ? pods : kDomains * pods;
+    const std::size_t most = std::max(settings.shape.rank_count(), least + 1);
+    const std::size_t drawn = world_.random.between(least, most - 1);
+    settings.machines = drawn == std::min(settings.machines, most) ? most : drawn;
+    while (world_.hosts.size() < settings.machines) {
+      world_.add_host(fmt::format("d{}", settings.lone ? 0 : world_.hosts.size()));
+    }
+  }
+
   // Does what a user would, and only what the refusal asks for. True if there was one.
   bool prepare_resume(bool had_all_hosts) {
     const auto& farewells = ledger_.farewells();
@@ -177,7 +199,7 @@ class Schedule : Observer {
     if (refusal == farewells.end()) {
       require(was_faulted_, "a run with no fault {}",
               farewells.empty() ? "ended" : describe(farewells.front().ending));
-      world_.settings = scenario_.settings;
+      world_.settings.without_majority = world_.settings.start_over = false;
       return false;
     }
     if (was_faulted_ || !had_all_hosts) return true;
@@ -187,7 +209,12 @@ class Schedule : Observer {
       require(lost_a_record && !world_.settings.without_majority,
               "a resume was wrongly refused: {}", reason);
       world_.settings.without_majority = true;
-      ++coverage_["resumed without a majority"];
+      ++coverage_[kWithoutMajority];
+    } else if (reason.ends_with("stop the job")) {
+      const std::size_t machines = std::stoul(reason.substr(reason.rfind("on ") + 3));
+      require(std::exchange(world_.settings.machines, machines) != machines,
+              "a resume was wrongly refused: {}", reason);
+      ++coverage_["had to resume on as many machines"];
     } else {
       require(reason.ends_with("--start-over") && !copies_.job_save_survives(),
               "a resume was wrongly refused: {}", reason);

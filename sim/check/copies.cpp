@@ -227,21 +227,24 @@ std::size_t CopyCheck::domains_holding(const Versions& versions) const {
 
 bool CopyCheck::is_on_disks(Superstep oldest, const std::vector<const Host*>& hosts,
                             std::size_t copies, bool corrupt) const {
-  const Seating seating(world_.settings.shape, world_.settings.machines);
+  const Shape& shape = world_.settings.shape;
   // A pod may start from its origin or from a line, but all its seats start from the same.
   using Domains = std::map<Seat, std::set<std::string_view>>;
-  std::map<std::tuple<JobId, std::uint64_t, Superstep>, std::map<std::uint64_t, Domains>> saves;
+  using Name = std::tuple<std::size_t, std::uint64_t, Superstep>;  // the seats and the run first
+  std::map<Name, std::map<std::uint64_t, Domains>> saves;
   for (const Host* host : hosts) {
     for (const auto& [name, image, is_corrupt] : host->disk.files) {
-      const bool is_origin =
-          !origins_.empty() && name.save == origins_[index(seating.pod_of(name.seat))];
+      if (name.job != job_ || (is_corrupt && !corrupt)) continue;
+      const Pod pod = Seating(shape, name.seat_count).pod_of(name.seat);
+      const bool is_origin = name.save == origins_[index(pod)];
       const Superstep superstep = is_origin ? origin_superstep_ : name.save.point.superstep;
-      if ((!is_origin && !is_line(name.save)) || superstep < oldest || (is_corrupt && !corrupt))
-        continue;
-      saves[{name.job, name.run, superstep}][ordinal(name.save)][name.seat].insert(host->domain);
+      if ((!is_origin && !is_line(name.save)) || superstep < oldest) continue;
+      saves[{name.seat_count, name.run, superstep}][ordinal(name.save)][name.seat].insert(
+          host->domain);
     }
   }
   return std::ranges::any_of(saves, [&](const auto& save) {
+    const Seating seating(shape, std::get<0>(save.first));
     std::set<Pod> whole;
     for (const auto& [order, seats] : save.second) {
       std::map<Pod, std::size_t> found;
@@ -250,7 +253,7 @@ bool CopyCheck::is_on_disks(Superstep oldest, const std::vector<const Host*>& ho
         if (domains.size() >= copies && ++found[pod] == seating.seats(pod).count) whole.insert(pod);
       }
     }
-    return std::get<JobId>(save.first) == job_ && whole.size() == seating.pods().count;
+    return whole.size() == seating.pods().count;
   });
 }
 

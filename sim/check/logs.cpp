@@ -22,6 +22,7 @@ LogCheck::LogCheck(World& world)
     : world_(world), seating_(world.settings.shape, world.settings.machines) {}
 
 void LogCheck::on_run() {
+  seating_ = Seating(world_.settings.shape, world_.settings.machines);
   furthest_.clear();
   lead_ = 0;
 }

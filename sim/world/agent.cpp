@@ -216,7 +216,6 @@ void Agent::carry_out(effect::DeleteFile& deletion) {
 void Agent::carry_out(effect::WriteRecord& write) {
   use_disk([this, write = std::move(write)] {
     if (host_.disk.full) return post(input::DiskFailed{"No space left on device"});
-    if (write.bequest) host_.disk.bequest = *write.bequest;
     host_.disk.record = write.record;
     post(input::RecordWritten{write.record});
   });

@@ -24,18 +24,17 @@ struct Disk {
     const auto file = std::ranges::find(files, name, &File::name);
     return file == files.end() || file->corrupt ? nullptr : &*file;
   }
-  // On a real disk, a line has one name in all runs.
+  // By what a real file's name holds.
   void erase(const SaveFile& name) {
     std::erase_if(files, [&](const File& file) {
       const SaveFile& other = file.name;
       return other.job == name.job && other.seat == name.seat && other.save == name.save &&
-             (is_line(name.save) || other.run == name.run);
+             other.run == name.run && other.seat_count == name.seat_count;
     });
   }
 
   std::vector<File> files;
   std::optional<DiskRecord> record;
-  Bequest bequest;
   bool full = false;
 };
 

@@ -27,19 +27,22 @@ void World::begin_run() {
   for (Observer* observer : observers) observer->on_run();
 }
 
-Agent& World::boot(Host& host, bool founder, bool standby) {
-  Volunteer self{.member = {.id = static_cast<MachineId>(random.next()),
-                            .name = fmt::format("m{}", agents.size()),
-                            .address = host.address,
-                            .domain = host.domain},
-                 .founder = founder,
-                 .standby = standby,
+Volunteer offer_of(const Host& host) {
+  Volunteer self{.member = {.address = host.address, .domain = host.domain},
                  .fingerprint = {{"program", "random"}},
-                 .record = host.disk.record,
-                 .bequest = host.disk.bequest};
+                 .record = host.disk.record};
   for (const Disk::File& file : host.disk.files) {
     if (!file.corrupt) self.files.push_back(file.name);
   }
+  return self;
+}
+
+Agent& World::boot(Host& host, bool founder, bool standby) {
+  Volunteer self = offer_of(host);
+  self.member.id = static_cast<MachineId>(random.next());
+  self.member.name = fmt::format("m{}", agents.size());
+  self.founder = founder;
+  self.standby = standby;
   for (Observer* observer : observers) observer->on_boot(self);
   Agent& agent = agents.emplace_back(*this, host, store(), std::move(self));
   agents_by_id_[agent.member().id] = &agent;

@@ -25,6 +25,9 @@ class Observer {
   virtual void on_death(Agent&) {}
 };
 
+// What an agent would find on that host's disk.
+Volunteer offer_of(const Host& host);
+
 class World {
  public:
   World(std::uint64_t seed, Settings settings, Weather weather, WorkerMain worker_main);

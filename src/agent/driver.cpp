@@ -56,9 +56,7 @@ bool leads_a_pod(const Status& status, MachineId id) {
 
 std::optional<Archive> archive_of(const AgentOptions& options) {
   if (options.archive.empty()) return std::nullopt;
-  return Archive(options.archive,
-                 Seating(options.settings.shape, options.settings.machines).seats(),
-                 options.settings.start_over);
+  return Archive(options.archive, options.settings.start_over);
 }
 
 }  // namespace
@@ -78,8 +76,8 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
                std::bind_front(&inputs::Gate::pass, &inputs_),
                std::bind_front(&Driver::on_ring, this)) {
   publish(clock());
-  self_.bequest = read_bequest(options.directory);
   if (evicted) {
+    self_.record = read_record(options.directory).record;  // for its votes
     disk_.set_files_aside();
   } else {
     disk_.offer_to(self_);

@@ -30,8 +30,7 @@ Fingerprint fingerprint_of(const std::vector<std::string>& program, const Settin
   const auto arguments = program | std::views::drop(1);
   Fingerprint fingerprint{{kProgramFact, digest_of_file(find_program(program.front()))},
                           {"arguments", fmt::format("{}", fmt::join(arguments, " "))},
-                          {"shape", settings.shape.text()},
-                          {"machines", std::to_string(settings.machines)}};
+                          {"shape", settings.shape.text()}};
   for (const std::string& argument : arguments) {
     std::error_code ignored;
     if (!std::filesystem::is_regular_file(argument, ignored)) continue;

@@ -169,7 +169,6 @@ struct DeleteFile {
 
 struct WriteRecord {
   DiskRecord record;
-  std::optional<Bequest> bequest;  // replaces the last one, before the record is written
 };
 
 // Copies pieces of a seat's log to the disk, for as long as the copies are held. Needs no sync.

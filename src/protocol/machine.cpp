@@ -36,6 +36,7 @@ class Machine::Parts {
       : context_(std::move(settings), self.member, now, allocator),
         self_(std::move(self)),
         real_now_(now) {
+    self_.machines = context_.settings.machines;
     context_.table_of = std::move(table_of);
   }
 
@@ -71,7 +72,7 @@ class Machine::Parts {
   Volunteer self_;
   Time real_now_;
   Witness witness_{context_};
-  DiskRecorder disk_recorder_{context_, self_};
+  DiskRecorder disk_recorder_{context_, self_.record};
   Applicant applicant_{context_, self_, disk_recorder_};
   SpareContacts spare_contacts_{context_};
   Copier copier_{context_};
@@ -236,6 +237,10 @@ void Machine::Parts::begin(Plan plan) {
   if (const auto changed = difference(plan.fingerprint, without_files(self_.fingerprint))) {
     return leave(Ending{Outcome::kRefused, "this is not the job that is running: " + *changed});
   }
+  if (plan.machines != self_.machines) {
+    return leave(Ending{Outcome::kRefused, fmt::format("the job is running on {} machines, not {}",
+                                                       plan.machines, self_.machines)});
+  }
   if (would_discard(plan, self_, context_.settings)) {
     return leave(
         Ending{Outcome::kRefused,
@@ -250,7 +255,8 @@ void Machine::Parts::begin(Plan plan) {
                             .secured = plan.job_save,
                             .printed = plan.printed,
                             .saved = origin,
-                            .recorded = plan.job_save});
+                            .recorded = plan.job_save,
+                            .voters = plan.voters});
   context_.directory.begin(plan);
   context_.plan = std::move(plan);
   spare_file_server_.emplace(context_, copier_, self_.files);
@@ -278,10 +284,7 @@ void Machine::Parts::install(Pod pod, PodView view) {
   if (context_.roster->install(pod, std::move(view))) {
     context_.stirred = true;
     choose_keepers();
-    if (pod_member_ && !context_.roster->pod_of(context_.self.id)) {
-      pod_member_->resign();
-      return leave(std::nullopt);
-    }
+    if (pod_member_ && !context_.roster->pod_of(context_.self.id)) return leave(std::nullopt);
     if (pod_member_) pod_member_->note_new_view(pod);
     // It had been replaced when it found that, and a later try would name the new view.
     if (pod_member_ && pod_member_->is_leaving() && context_.verdict &&

@@ -225,8 +225,6 @@ void PodMember::note_printed() {
 }
 
 bool PodMember::start_workers() {
-  // Otherwise a resume could find a save's files, and no disk that claims their seats.
-  if (ordinal(*orders_.standing.start) == 0 && !disk_recorder_.has_synced()) return false;
   bool all = true;
   for (auto& [seat, seat_workers] : workers_by_seat_) {
     if (seat_workers.is_started()) continue;
@@ -307,7 +305,7 @@ void PodMember::report() {
     standing.condition.include(seat_workers.condition());
   }
   standing.condition.store = context_.store_health;
-  standing.condition.recorded = disk_recorder_.recorded();
+  disk_recorder_.report(standing.condition);
   // A full log holds the workers up, and only fresh positions can free it.
   const Duration period = standing.condition.pressed ? kHeartbeat / 10 : kHeartbeat;
   if (!term_->heartbeat.allows(context_.now, period) && standing == term_->reported) return;
@@ -378,7 +376,7 @@ DiskRecord PodMember::record() const {
 
 // The mark of what is printed moves with every round, so it is written only when it matters.
 void PodMember::keep_record() {
-  const bool due = context_.decisions.secured != disk_recorder_.record()->job_save ||
+  const bool due = disk_recorder_.is_behind() ||
                    (unrecorded_lines_ && recording_.allows(context_.now, kPatience));
   if (!due) return;
   unrecorded_lines_ = false;
@@ -389,8 +387,6 @@ void PodMember::stop_workers() {
   for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.stop();
   reads_.forget_all();
 }
-
-void PodMember::resign() { disk_recorder_.write(disk_recorder_.draft()); }
 
 void PodMember::close(const Ending& ending) {
   const Outcome outcome = ending.outcome;

@@ -44,7 +44,6 @@ class PodMember {
   bool is_leaving() const { return !includes(view().seats, context_.self.id); }
   bool has_left() const;
   void stop_workers();
-  void resign();  // its seats are another's, so its disk must not count for them in a resume
   void close(const Ending& ending);
   std::optional<DiskRecord> record_once_printed()
       const;  // after `close`, if lines are on their way

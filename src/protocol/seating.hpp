@@ -1,5 +1,5 @@
 // How ranks are cut into seats. It depends on the shape and the machine count alone, so it holds
-// for the whole job, whichever machines come and go.
+// for a whole run, whichever machines come and go.
 #pragma once
 
 #include "model/shape.hpp"

@@ -56,14 +56,20 @@ TEST_F(DiskTest, SpilledPiecesReadTheSameAndLeaveNoFile) {
   EXPECT_TRUE(fs::is_empty(directory_ / "saves"));
 }
 
-TEST_F(DiskTest, KeepsABequestThroughLaterRecords) {
-  const Bequest bequest{JobId{7}, Superstep{3}, {{Seat{1}, "m2:7400"}}};
-  EXPECT_EQ(read_bequest(directory_), Bequest());
-  with_disk([&](Disk& disk) {
-    disk.perform(effect::WriteRecord{{JobId{7}, 1}, bequest});
-    disk.perform(effect::WriteRecord{{JobId{7}, 2}});
-  });
-  EXPECT_EQ(read_bequest(directory_), bequest);
+TEST_F(DiskTest, KeepsEveryFieldOfARecordAndArgumentsOfAnyBytes) {
+  const DiskRecord record{JobId{~std::uint64_t{0}},
+                          2,
+                          {{"arguments", "caf\xe9"}},
+                          {Seat{3}},
+                          Superstep{4},
+                          Round{5},
+                          true,
+                          6,
+                          7,
+                          {{1, 2, 3}, {MachineId{8}}, {MachineId{9}}},
+                          {MachineId{8}}};
+  with_disk([&](Disk& disk) { disk.perform(effect::WriteRecord{record}); });
+  EXPECT_EQ(read_record(directory_).record, record);
 }
 
 TEST_F(DiskTest, SaysWhichRecordItHasWritten) {

@@ -9,11 +9,11 @@
 
 #include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
+#include "agent/disk/stored_form.hpp"
 #include "cli/commands.hpp"
 #include "cli/status/job_status.hpp"
 #include "model/codec.hpp"
 #include "os/files/files.hpp"
-#include "os/files/frame_file.hpp"
 #include "os/net/address.hpp"
 #include "os/process/spawn.hpp"
 
@@ -55,16 +55,16 @@ class Sighted : public testing::Test {
     const SaveFolder saves(machine_);
     create_directories_durably(saves.path());
     for (const Superstep superstep : {Superstep{6}, Superstep{9}}) {
-      const SaveFile file{
-          record_.job, Seat{0}, {{kJobLevel, superstep}, {{{.superstep = superstep}}}}};
-      write_frame_file(saves.path_of(file), encode(file).header, encode(file));
+      const Save save{{kJobLevel, superstep}, {{{.superstep = superstep}}}};
+      const SaveFile file{.job = record_.job, .save = save, .seat_count = 1};
+      write_save_file(saves.path_of(file), file, encode(file));
     }
     write_record();
     report_.status.pods.push_back({.view = {.seats = {report_.member}}});
   }
   ~Sighted() override { fs::remove_all(job_); }
 
-  void write_record() { write_frame_file(machine_ / kRecordFile, kRecordFile, encode(record_)); }
+  void write_record() { write_record_file(machine_ / kRecordFile, record_); }
   JobStatus status() const { return read_job_status(job_).value(); }
 
   const fs::path job_ = fs::temp_directory_path() / fmt::format("polder-sighted-{}", ::getpid());

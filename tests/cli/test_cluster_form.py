@@ -67,6 +67,21 @@ def test_ctrl_c_on_one_machine_halts_all_and_they_resume(start_machine, dawdler)
     assert machines[0].status()["resumed_from"] >= 2
 
 
+def test_a_halted_job_resumes_on_more_machines_and_then_on_fewer(start_machine, dawdler):
+    saved = 0
+    for count in (3, 5):
+        machines = [start_machine(number, machines=count) for number in range(count)]
+        status = machines[0].wait_for_superstep(saved + 2)
+        assert len(status["machines"]) == count and (status["resumed_from"] or 0) == saved
+        os.killpg(machines[0].launcher.pid, signal.SIGINT)
+        assert [machine.finish().status for machine in machines] == [75] * count
+        saved = machines[0].status()["saved"]
+    machines = [start_machine(number, machines=4) for number in range(4)]
+    assert machines[0].wait_for_superstep(saved + 2)["resumed_from"] == saved
+    assert "running on 4 machines, not 5" in start_machine(4, machines=5).finish().stderr
+    finish(machines, dawdler)
+
+
 def test_a_wrong_key_is_refused_and_sigterm_drains(start_machine, dawdler, tmp_path):
     machines = [start_machine(number) for number in range(3)]
     machines[0].wait_for_superstep(2)

@@ -268,7 +268,8 @@ TEST_F(ThirdCopies, AreSoughtWhereAnEarlierViewMayHavePutThem) {
 
 TEST_F(ThirdCopies, AreLentFromTheirFiles) {
   Copier copier(context_);
-  ImageStore image_store(context_, copier, Pod{1}, {{context_.plan->job, Seat{0}, job_save_, 1}});
+  ImageStore image_store(context_, copier, Pod{1},
+                         {{.save = job_save_, .run = 1, .seat_count = 6}});
   image_store.serve({}, Item::image(Seat{0}, job_save_.point));
   EXPECT_TRUE(std::get<effect::ReadFile>(context_.effects.at(0)).in_place);
 }

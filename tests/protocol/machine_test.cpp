@@ -47,7 +47,8 @@ class OneMachine : public testing::Test {
   void hear_the_plan(int number, std::optional<DiskRecord> record = {}) {
     boot(number, std::move(record));
     const Save start{{}, {std::vector<Progress>(2)}};
-    const Plan plan{kJob, 2, {}, {view_of({0, 1, 2}), view_of({3, 4, 5})}, {start, start}};
+    Plan plan{kJob, 2, {}, {view_of({0, 1, 2}), view_of({3, 4, 5})}, {start, start}};
+    plan.machines = plan.first_seat_count = 6;
     take(input::StoreChanged{{.key = keys::kPlan, .value = encode(plan).header}});
   }
 
@@ -152,16 +153,6 @@ TEST_F(OneMachine, ShowsItsPodsPresentStepAndNoneFromBeforeARollback) {
   EXPECT_EQ(machine_->status().pods[1].position, start.position);
 }
 
-TEST_F(OneMachine, StartsANewJobsWorkersOnlyOnceItsDiskClaimsTheirSeat) {
-  hear_the_plan(4);
-  const DiskRecord record = did<effect::WriteRecord>().value().record;
-  const Save start{{}, {std::vector<Progress>(2)}};
-  hear(3, Orders{{.start = start, .base = start}, std::vector<Orders::Limits>(2)});
-  EXPECT_FALSE(did<effect::StartWorker>());
-  take(input::RecordWritten{record});
-  EXPECT_TRUE(did<effect::StartWorker>());
-}
-
 TEST_F(OneMachine, DoesNotTakeTwoSilencesOfAPodForOne) {
   join(0);
   // Its own pod is always heard. Of the other, only the leader speaks unasked.
@@ -238,21 +229,12 @@ TEST_F(OneMachine, SpreadsAHaltIfTheStoreNeverAnswers) {
   EXPECT_EQ(sent_to<Ending>(0).value().outcome, Outcome::kHalted);
 }
 
-TEST_F(OneMachine, StrikesItsSeatFromItsRecordWhenEvicted) {
-  join(4);
-  EXPECT_EQ(did<effect::WriteRecord>().value().record.seats, std::set{Seat{4}});
-  hear(3, ViewNews{Pod{1}, numbered(1, view_of({3, 5, 5}))});
-  EXPECT_TRUE(did<effect::WriteRecord>().value().record.seats.empty());
-}
-
-TEST_F(OneMachine, NamesTheHeirOfEachSeatThatItStrikes) {
-  using Heirs = std::map<Seat, std::string>;
-  join(4, DiskRecord{kJob, 1, {}, {Seat{1}}});
-  EXPECT_EQ(did<effect::WriteRecord>().value().bequest.value().heirs,
-            (Heirs{{Seat{1}, "m1:7400"}}));
-  hear(3, ViewNews{Pod{1}, numbered(1, view_of({3, 5, 5}))});
-  EXPECT_EQ(did<effect::WriteRecord>().value().bequest.value().heirs,
-            (Heirs{{Seat{1}, "m1:7400"}, {Seat{4}, "m5:7400"}}));
+TEST_F(OneMachine, KeepsTheVotesOfItsDiskOnlyForTheSameJob) {
+  const MachineId earlier{77};
+  join(4, DiskRecord{.job = kJob, .run = 1, .ids = {earlier}});
+  EXPECT_EQ(did<effect::WriteRecord>().value().record.ids, (std::set{earlier, self_.id}));
+  join(4, DiskRecord{.job = JobId{6}, .run = 1, .ids = {earlier}});
+  EXPECT_EQ(did<effect::WriteRecord>().value().record.ids, std::set{self_.id});
 }
 
 TEST_F(OneMachine, FetchesASuspectsImageAsASpareAndStartsFromItOnceSeated) {
@@ -516,13 +498,13 @@ TEST_F(UnrecordedSave, IsNamedByAHaltOnlyIfEveryRecordNamesAnEarlierOne) {
   }
 }
 
-TEST_F(OneMachine, StrikesItsOldSeatAsASpareOnceThereIsANewerJobSave) {
-  join(kSpare, DiskRecord{kJob, 1, {}, {Seat{4}}});
+TEST_F(OneMachine, RecordsAsASpareThatItIsNoLongerAVoter) {
+  const MachineId earlier{77};
+  join(kSpare, DiskRecord{.job = kJob, .run = 1, .ids = {earlier}});
   EXPECT_FALSE(did<effect::WriteRecord>());
-  hear(0, Bulletin{{}, {.job_save = Superstep{8}, .secured = Superstep{8}}});
-  const DiskRecord record = did<effect::WriteRecord>().value().record;
-  EXPECT_EQ(std::tuple(record.run, record.seats.size(), record.job_save),
-            std::tuple(2, 0, Superstep{8}));
+  const Voters voters{{2, 0, 1}, {machine(0).id}, {earlier}};
+  hear(0, Bulletin{{}, {.voters = voters}});
+  EXPECT_EQ(did<effect::WriteRecord>().value().record.voters, voters);
 }
 
 }  // namespace

@@ -30,14 +30,28 @@ class Planner : public testing::Test {
     line.position[kJobLevel].sent = line.position[kJobLevel].passed = Round{superstep};
     return line;
   }
+  static std::vector<MachineId> ids_of(std::initializer_list<int> numbers) {
+    std::vector<MachineId> ids;
+    for (const int number : numbers) ids.push_back(machine(number).id);
+    return ids;
+  }
+  void add_blank(std::initializer_list<int> numbers) {
+    for (const int number : numbers) {
+      volunteers.push_back({.member = machine(number), .fingerprint = volunteers[0].fingerprint});
+    }
+  }
   // Every machine has its own seat's file and its neighbour's.
   void save_job_at(std::uint64_t superstep) {
     for (std::uint32_t seat = 0; seat < 6; ++seat) {
       Volunteer& disk = volunteers[seat];
       disk.record = {kOldJob, 3, disk.fingerprint, {Seat{seat}}, Superstep{superstep}};
-      const Save save = line_at(superstep);
-      disk.files.push_back({kOldJob, Seat{seat}, save});
-      disk.files.push_back({kOldJob, Seat{(seat + 1) % 6}, save});
+      disk.record->seat_count = disk.record->first_seat_count = 6;
+      disk.record->voters = {{3, 0, 1}, ids_of({0, 1, 2, 3, 4, 5})};
+      disk.record->ids = {disk.member.id};
+      for (const Seat held : {Seat{seat}, Seat{(seat + 1) % 6}}) {
+        disk.files.push_back(
+            {.job = kOldJob, .seat = held, .save = line_at(superstep), .seat_count = 6});
+      }
     }
   }
   void halt_at(Pod pod, std::uint64_t superstep, std::uint64_t floor) {
@@ -45,7 +59,7 @@ class Planner : public testing::Test {
       Volunteer& disk = volunteers[index(seat)];
       disk.record->printed = Round{100};
       disk.files.push_back(
-          {kOldJob, seat, detached(line_at(superstep)), 0, {Round{floor}, Round{}}, true});
+          {kOldJob, seat, detached(line_at(superstep)), 0, {Round{floor}, Round{}}, true, 6});
     }
   }
   std::vector<std::uint64_t> origins() const {
@@ -101,15 +115,13 @@ TEST_F(Planner, RefusesAProtectedPodOnTwoHosts) {
   EXPECT_THAT(refusal(), HasSubstr("three failure domains"));
 }
 
-TEST_F(Planner, LeavesNoneOfTheLastRunsMachinesOutForABlankFounder) {
+TEST_F(Planner, SeatsMachinesWhereTheirFilesAre) {
   save_job_at(10);
-  wipe({1});
-  for (const int number : {6, 7, 8}) {
-    volunteers.push_back({machine(number), true, false, volunteers[0].fingerprint});
-  }
+  std::swap(volunteers[1].member, volunteers[4].member);
+  for (const int number : {0, 1, 2}) volunteers[number].founder = true;
   const Plan plan = std::get<Plan>(draw());
-  EXPECT_EQ(names(plan.views[0].seats), "m6 m0 m2");
-  EXPECT_EQ(names(plan.views[1].seats), "m3 m4 m5");
+  EXPECT_EQ(names(plan.views[0].seats), "m0 m4 m2");
+  EXPECT_EQ(names(plan.views[1].seats), "m3 m1 m5");
 }
 
 TEST_F(Planner, ResumesFromTheNewestSaveThatIsWhole) {
@@ -193,30 +205,41 @@ TEST_F(Planner, NeverStartsFromScratchOverAJobSave) {
 TEST_F(Planner, NeedsAMajorityOfTheLastRun) {
   save_job_at(10);
   wipe({0, 2, 4});
-  EXPECT_THAT(refusal(), HasSubstr("only 3 of the last run's 6"));
+  EXPECT_THAT(refusal(), HasSubstr("--without-majority"));
   settings.without_majority = true;
   EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
 }
 
-TEST_F(Planner, CountsASeatThatWasMovingBetweenTwoOfTheseDisks) {
+TEST_F(Planner, NeedsAMajorityOfBothListsWhileTheVotersChange) {
   save_job_at(10);
-  for (const std::uint32_t seat : {0, 2, 4}) volunteers[seat].record->seats.clear();
-  EXPECT_THAT(refusal(), HasSubstr("only 3 of"));
-  volunteers[0].bequest = {kOldJob, Superstep{10}, {{Seat{0}, machine(2).address}}};
-  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
-  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
+  const auto resumes = [&](std::initializer_list<int> present, std::initializer_list<int> former) {
+    volunteers[2].record->voters = {{3, 0, 2}, ids_of(present), ids_of(former)};
+    return std::holds_alternative<Plan>(draw());
+  };
+  EXPECT_TRUE(resumes({0, 1, 7}, {0, 1, 8}));
+  EXPECT_FALSE(resumes({0, 1, 7}, {0, 8, 9}));
+  EXPECT_FALSE(resumes({0, 8, 9}, {0, 1, 7}));
+  EXPECT_FALSE(resumes({0, 8, 9}, {})) << "one disk knows that the others were replaced";
 }
 
-TEST_F(Planner, CountsNoSeatThatMayBeOnAnotherSideOfACut) {
+TEST_F(Planner, ResumesOnOtherSeatsOnlyWhereAllPodsHaveEndedOneSuperstep) {
+  settings.shape = Shape::parse("2x4");
+  settings.machines = 8;
   save_job_at(10);
-  for (const std::uint32_t seat : {0, 2, 4}) volunteers[seat].record->seats.clear();
-  const auto bequeath = [&](int from, int to, std::uint64_t until) {
-    volunteers[from].bequest = {kOldJob, Superstep{until}, {{Seat{0}, machine(to).address}}};
-    return refusal();
-  };
-  EXPECT_THAT(bequeath(0, 2, 9), HasSubstr("only 3 of"));
-  EXPECT_THAT(bequeath(2, 7, 10), HasSubstr("only 3 of"));
-  EXPECT_THAT(bequeath(0, 2, 10), HasSubstr("only 3 of"));
+  add_blank({6, 7});
+  halt_at(Pod{0}, 25, 18);
+  halt_at(Pod{1}, 18, 18);
+  EXPECT_EQ(origins(), (std::vector<std::uint64_t>{10, 10}));
+  EXPECT_EQ(std::get<Plan>(draw()).former_seat_count, 6);
+  for (Volunteer& disk : volunteers | std::views::take(6)) disk.record->job_save = Superstep{18};
+  EXPECT_THAT(refusal(), HasSubstr("fits only 6 machines"));
+  halt_at(Pod{0}, 18, 10);
+  EXPECT_EQ(origins(), (std::vector<std::uint64_t>{18, 18}));
+}
+
+TEST_F(Planner, RefusesMachinesThatWereToldOfDifferentNumbers) {
+  volunteers[3].machines = 7;
+  EXPECT_THAT(refusal(), HasSubstr("m3 was told of 7 machines"));
 }
 
 TEST_F(Planner, ALateDiskIsNotDiscardedByBlankMachines) {

@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <random>
 #include <ranges>
+#include <utility>
 
-#include "model/codec.hpp"
+#include "agent/disk/stored_form.hpp"
 #include "os/files/files.hpp"
 #include "os/files/frame_file.hpp"
 
@@ -16,39 +17,45 @@ namespace {
 namespace fs = std::filesystem;
 
 // A machine that was given up for lost may still be writing, so each draft has its own name.
-void replace(const fs::path& path, std::string_view label, const Frame& frame) {
+void replace(const fs::path& path, const std::function<void(const fs::path&)>& write) {
   const fs::path draft = fmt::format("{}.draft-{:08x}", path.string(), std::random_device()());
-  write_frame_file(draft, label, frame);
+  write(draft);
   rename_durably(draft, path);
 }
 
-// What a machine knows, once it has read the archive's record as well as its own.
+// What a machine knows, once it has read the archive's record as well as its own. An archive can
+// be resumed with no other disk, so it has all votes.
 DiskRecord combine(DiskRecord archived, const std::optional<DiskRecord>& own) {
+  archived.seats.clear();
+  archived.ids = {archived.voters.present.begin(), archived.voters.present.end()};
+  archived.ids.insert(archived.voters.former.begin(), archived.voters.former.end());
   if (!own) return archived;
   if (own->job != archived.job) return own->run > archived.run ? *own : archived;
   archived.run = std::max(archived.run, own->run);
   archived.job_save = std::max(archived.job_save, own->job_save);
   archived.printed = std::max(archived.printed, own->printed);
   archived.finished |= own->finished;
+  archived.voters = std::max(archived.voters, own->voters);
+  archived.ids.insert(own->ids.begin(), own->ids.end());
   return archived;
 }
 
-std::vector<SaveFile> newest_whole_save(const std::vector<SaveFile>& files, JobId job,
-                                        std::size_t seats) {
-  std::map<std::pair<Superstep, std::uint64_t>, std::vector<SaveFile>> saves;
+std::vector<SaveFile> newest_whole_save(const std::vector<SaveFile>& files, JobId job) {
+  std::map<std::tuple<Superstep, std::uint64_t, std::size_t>, std::vector<SaveFile>> saves;
   for (const SaveFile& file : files) {
-    if (file.job == job) saves[{file.save.point.superstep, file.run}].push_back(file);
+    if (file.job == job)
+      saves[{file.save.point.superstep, file.run, file.seat_count}].push_back(file);
   }
-  for (const auto& [superstep_and_run, parts] : std::views::reverse(saves)) {
-    if (parts.size() == seats) return parts;
+  for (const auto& [key, parts] : std::views::reverse(saves)) {
+    if (parts.size() == parts.front().seat_count) return parts;
   }
   return {};
 }
 
 }  // namespace
 
-Archive::Archive(const fs::path& directory, Range<Seat> seats, bool may_discard)
-    : directory_(directory), saves_(directory), seats_(seats), may_discard_(may_discard) {
+Archive::Archive(const fs::path& directory, bool may_discard)
+    : directory_(directory), saves_(directory), may_discard_(may_discard) {
   create_directories_durably(saves_.path());
 }
 
@@ -60,37 +67,39 @@ void Archive::offer_to(Volunteer& self) const {
   if (self.founder && self.lost_record.empty()) self.lost_record = loss;
   if (!record) return;
   const SaveListing listing = saves_.labelled_files();
-  const std::vector<SaveFile> files = newest_whole_save(listing.files, record->job, seats_.count);
+  const std::vector<SaveFile> files = newest_whole_save(listing.files, record->job);
   if (!self.founder) {
     self.unlisted_files = files;
     return;
   }
   if (self.unread_file.empty()) self.unread_file = listing.unread;
   for (const SaveFile& file : files) {
-    record->seats.insert(file.seat);
     if (std::ranges::count(self.files, file) == 0) self.files.push_back(file);
   }
   self.record = combine(std::move(*record), self.record);
 }
 
 void Archive::keep(const SaveFile& file, const Frame& image) const {
-  if (is_line(file.save) && own_seats_.contains(file.seat))
-    replace(saves_.path_of(file), encode(file).header, image);
+  if (!is_line(file.save) || !own_seats_.contains(file.seat)) return;
+  replace(saves_.path_of(file),
+          [&](const fs::path& draft) { write_save_file(draft, file, image); });
 }
 
 void Archive::follow(const DiskRecord& record, const SaveFolder& disk) {
   if (std::exchange(own_seats_, record.seats) != record.seats) {
     for (const SaveFile& file : disk.labelled_files().files) {
       const bool is_needed = own_seats_.contains(file.seat) && file.job == record.job &&
+                             file.seat_count == record.seat_count &&
                              file.save.point.superstep >= record.job_save;
       if (!is_needed || fs::exists(saves_.path_of(file))) continue;
       if (const auto image = if_sound([&] { return disk.read(file, heap()); })) keep(file, *image);
     }
   }
-  if (!own_seats_.contains(seats_.first)) return;
+  if (!own_seats_.contains(Seat{0})) return;
   if (!keeps_record_ && !may_discard_) require_no_other_job(record.job);
   keeps_record_ = true;
-  replace(directory_ / kRecordFile, kRecordFile, encode(record));
+  replace(directory_ / kRecordFile,
+          [&](const fs::path& draft) { write_record_file(draft, record); });
   if (record.finished || record.job_save > tidied_for_) delete_old_saves(record);
 }
 
@@ -111,7 +120,7 @@ void Archive::require_no_other_job(JobId job) const {
 
 // A save that counts on the disks may not be whole here yet, just after a seat has moved.
 void Archive::delete_old_saves(const DiskRecord& record) {
-  const auto newest = newest_whole_save(saves_.labelled_files().files, record.job, seats_.count);
+  const auto newest = newest_whole_save(saves_.labelled_files().files, record.job);
   if (!record.finished && (newest.empty() || job_superstep(newest.front().save) < record.job_save))
     return;
   // A job that failed before its first save has finished too, and is no reason to drop another's.

@@ -10,7 +10,7 @@ namespace polder {
 class Archive {
  public:
   // Unless it `may_discard` another job's save, one that it finds there is an error.
-  Archive(const std::filesystem::path& directory, Range<Seat> seats, bool may_discard = false);
+  Archive(const std::filesystem::path& directory, bool may_discard = false);
 
   // Adds the newest whole save to what `self` offers. No file is verified until it is read.
   void offer_to(Volunteer& self) const;
@@ -31,7 +31,6 @@ class Archive {
 
   std::filesystem::path directory_;
   SaveFolder saves_;
-  Range<Seat> seats_;
   bool may_discard_;
   bool keeps_record_ = false;
   std::set<Seat> own_seats_;

@@ -2,9 +2,8 @@
 
 #include <asio/post.hpp>
 
-#include "model/codec.hpp"
+#include "agent/disk/stored_form.hpp"
 #include "os/files/files.hpp"
-#include "os/files/frame_file.hpp"
 
 namespace polder {
 
@@ -40,7 +39,7 @@ void Disk::offer_archive_to(Volunteer& self) const {
 void Disk::perform(effect::WriteFile effect) {
   enqueue([this, effect = std::move(effect)] {
     std::erase(set_aside_, effect.file);
-    write_frame_file(saves_.path_of(effect.file), encode(effect.file).header, effect.image);
+    write_save_file(saves_.path_of(effect.file), effect.file, effect.image);
     if (archive_) archive_->keep(effect.file, effect.image);
     answer(input::FileWritten{effect.file});
   });
@@ -60,9 +59,8 @@ void Disk::perform(effect::DeleteFile effect) {
 }
 
 void Disk::perform(effect::WriteRecord effect) {
-  enqueue([this, record = std::move(effect.record), bequest = std::move(effect.bequest)] {
-    if (bequest) write_frame_file(directory_ / kBequestFile, kBequestFile, encode(*bequest));
-    write_frame_file(directory_ / kRecordFile, kRecordFile, encode(record));
+  enqueue([this, record = std::move(effect.record)] {
+    write_record_file(directory_ / kRecordFile, record);
     if (archive_) archive_->follow(record, saves_);
     std::erase_if(set_aside_, [&](const SaveFile& file) {
       return file.job == record.job && job_superstep(file.save) < record.job_save &&

@@ -5,7 +5,8 @@
 #include <algorithm>
 #include <regex>
 
-#include "model/codec.hpp"
+#include "agent/disk/format_1.hpp"
+#include "agent/disk/stored_form.hpp"
 #include "os/files/files.hpp"
 #include "os/files/frame_file.hpp"
 
@@ -23,7 +24,7 @@ struct SaveName {
 // None for a file that Polder did not name, such as a user's copy of a save.
 std::optional<SaveName> parse_name(const fs::path& path) {
   static const std::regex kForm(
-      R"(job-([0-9a-f]{16})-superstep-(\d{1,19})-seat-\d+(?:-run-\d+-at-\d+)?)"
+      R"(job-([0-9a-f]{16})-superstep-(\d{1,19})(?:-run-\d+-at-\d+-seats-\d+)?-seat-\d+)"
       R"(((\.draft-[0-9a-f]{8})?(\.partial|\.corrupt)?))");
   const std::string name = path.filename();
   std::smatch parts;
@@ -37,7 +38,7 @@ std::optional<SaveName> parse_name(const fs::path& path) {
 RecordReading read_record(const fs::path& directory) {
   const fs::path path = directory / kRecordFile;
   try {
-    if (fs::exists(fs::symlink_status(path))) return {decode<DiskRecord>(read_frame_file(path))};
+    if (fs::exists(fs::symlink_status(path))) return {read_record_file(path)};
     if (!SaveFolder(directory).holds_anything()) return {};
     return {.loss =
                 fmt::format("{} is missing, although there are saves beside it", path.string())};
@@ -49,24 +50,13 @@ RecordReading read_record(const fs::path& directory) {
   }
 }
 
-Bequest read_bequest(const fs::path& directory) {
-  try {
-    return decode<Bequest>(read_frame_file(directory / kBequestFile));
-  } catch (const std::runtime_error&) {
-    return {};
-  }
-}
-
 SaveFolder::SaveFolder(const fs::path& directory) : path_(directory / kSavesFolder) {}
 
 fs::path SaveFolder::path_of(const SaveFile& file) const {
-  const Save& save = file.save;
-  if (is_line(save)) {
-    return path_ / fmt::format("job-{:016x}-superstep-{}-seat-{}", index(file.job),
-                               index(save.point.superstep), index(file.seat));
-  }
-  return path_ / fmt::format("job-{:016x}-superstep-{}-seat-{}-run-{}-at-{}", index(file.job),
-                             index(job_superstep(save)), index(file.seat), file.run, ordinal(save));
+  if (const std::optional<fs::path> old = format_1::find(path_, file)) return *old;
+  return path_ / fmt::format("job-{:016x}-superstep-{}-run-{}-at-{}-seats-{}-seat-{}",
+                             index(file.job), index(job_superstep(file.save)), file.run,
+                             ordinal(file.save), file.seat_count, index(file.seat));
 }
 
 SaveListing SaveFolder::list(bool verify) const {
@@ -75,7 +65,7 @@ SaveListing SaveFolder::list(bool verify) const {
     const std::optional<SaveName> name = parse_name(path);
     if (!name || !name->suffix.empty()) continue;
     try {
-      auto file = decode<SaveFile>(read_frame_label(path));
+      SaveFile file = read_save_label(path);
       if (path_of(file) != path) throw Malformed(path.string() + " holds another save");
       if (verify) map_frame_file(path);
       listing.files.push_back(std::move(file));
@@ -96,7 +86,7 @@ bool SaveFolder::holds_anything() const {
 }
 
 void SaveFolder::check_label(const SaveFile& file) const {
-  if (decode<SaveFile>(read_frame_label(path_of(file))) != file) {
+  if (read_save_label(path_of(file)) != file) {
     throw Malformed(path_of(file).string() + " holds another save");
   }
 }

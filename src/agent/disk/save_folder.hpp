@@ -19,9 +19,6 @@ struct RecordReading {
 // Throws UsageError if it is in another release's format, because any run would overwrite it.
 RecordReading read_record(const std::filesystem::path& directory);
 
-// Empty if it cannot be read, which only makes a resume wait for more disks.
-Bequest read_bequest(const std::filesystem::path& directory);
-
 struct SaveListing {
   std::vector<SaveFile> files;
   std::string unread;  // what is wrong with the first file that was left out

@@ -23,7 +23,7 @@ void check_against_disks(Ending& halt, const std::filesystem::path& directory,
   }
   if (!archive.empty() && is_directory(archive)) {
     disks.emplace_back().founder = true;
-    Archive(archive, {Seat{0}, seats}).offer_to(disks.back());
+    Archive(archive).offer_to(disks.back());
   }
   const std::optional<Superstep> origin = resume_point(disks, shape, seats);
   const auto is_in_doubt = [](const Volunteer& disk) {

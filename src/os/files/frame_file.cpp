@@ -22,7 +22,7 @@ static_assert(std::endian::native == std::endian::little);
 
 constexpr std::array<char, 8> kMagic{'P', 'O', 'L', 'D', 'E', 'R', '\r', '\n'};
 // Also of all that these files hold. Every version keeps the Front as it is.
-constexpr std::uint32_t kVersion = 1;
+constexpr std::uint32_t kVersion = 2;
 
 struct Front {
   std::array<char, 8> magic = kMagic;
@@ -70,13 +70,15 @@ class Reader {
     read(std::as_writable_bytes(std::span(&front_, 1)));
     require(front_.magic == kMagic, "it is not a Polder file");
     require(front_.front == checksum_of(front_), "it is corrupt");
-    if (front_.version != kVersion) {
-      throw OtherFormat(fmt::format("{}: it has format {}, and this Polder reads only format {}",
-                                    what_, front_.version, kVersion));
+    if (front_.version > kVersion) {
+      throw OtherFormat(
+          fmt::format("{}: it has format {}, and this Polder reads only formats up to {}", what_,
+                      front_.version, kVersion));
     }
     require(front_.file_bytes == file_bytes, "it has the wrong length");
   }
 
+  std::uint32_t version() const { return front_.version; }
   std::string label() { return part<std::string>(front_.label_bytes, front_.label); }
 
   Frame frame(Allocator& allocator) {
@@ -175,6 +177,8 @@ void write_frame_file(const fs::path& path, std::string_view label, const Frame&
   front.front = checksum_of(front);
   write_durably(path, parts, pieces);
 }
+
+std::uint32_t read_frame_version(const fs::path& path) { return Reader(path).version(); }
 
 std::string read_frame_label(const fs::path& path) { return Reader(path).label(); }
 

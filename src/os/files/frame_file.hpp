@@ -14,7 +14,7 @@ namespace polder {
 
 inline constexpr std::size_t kMaxLabelBytes = std::size_t{1} << 20;
 
-// A sound file from another release.
+// A sound file from a later release.
 struct OtherFormat : Malformed {
   using Malformed::Malformed;
 };
@@ -24,7 +24,8 @@ void write_frame_file(const std::filesystem::path& path, std::string_view label,
                       const Frame& frame);
 
 // These throw Malformed if the file is corrupt or cut short, and OtherFormat for its version.
-// The first checks the file's length, but reads and verifies nothing beyond the label.
+// The first two check the file's length, but read and verify nothing beyond the label.
+std::uint32_t read_frame_version(const std::filesystem::path& path);
 std::string read_frame_label(const std::filesystem::path& path);
 Frame read_frame_file(const std::filesystem::path& path, Allocator& allocator = heap());
 

@@ -65,6 +65,7 @@ void JobLeader::think() {
   if (context_.settings.protect) {
     commit_lines();
     announce_line();
+    renew_voters();
     complete_job_save();
     announce_job_save();
     name_line();
@@ -112,6 +113,18 @@ void JobLeader::announce_line() {
   decisions_.saved = std::max(decisions_.saved, line);
 }
 
+void JobLeader::renew_voters() {
+  const auto has_recorded = [&](const Summary& pod) {
+    return pod.edition.first == context_.roster->view(pod.pod).number &&
+           pod.standing.condition.voters == decisions_.voters.edition;
+  };
+  if (!context_.directory.knows_all() ||
+      !std::ranges::all_of(pod_summaries_.summaries(), has_recorded))
+    return;
+  decisions_.voters = next_voters(decisions_.voters, *context_.roster, context_.plan->run,
+                                  context_.seating.pods().count, context_.settings.machines);
+}
+
 void JobLeader::complete_job_save() {
   const Superstep line = decisions_.storing;
   // What a pod stored in an earlier view may be on other disks than it should be on now.
@@ -119,7 +132,8 @@ void JobLeader::complete_job_save() {
     const Condition& condition = pod.standing.condition;
     return condition.stored == line && condition.placement == context_.roster->placement(pod.pod);
   };
-  if (context_.directory.knows_all() && line > decisions_.secured && line <= decisions_.saved &&
+  if (context_.directory.knows_all() && line > decisions_.secured &&
+      !decisions_.voters.present.empty() && line <= decisions_.saved &&
       std::ranges::all_of(pod_summaries_.summaries(), has_stored)) {
     if (line > decisions_.job_save) stored_ = storing_since_;
     decisions_.job_save = decisions_.secured = line;

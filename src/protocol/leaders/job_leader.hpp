@@ -18,6 +18,7 @@ class JobLeader {
   bool was_missed(Superstep line) const;
   void commit_lines();
   void announce_line();
+  void renew_voters();
   void complete_job_save();
   void announce_job_save();
   bool is_job_save_due() const;

@@ -40,7 +40,8 @@ void Applicant::consider(const std::vector<StoreEntry>& listing) {
   // Several founders may draw at once. The store lets one of them decide.
   Transaction transaction{{{keys::kPlan, 0}, {keys::kEnding, 0}}, {}, {}};
   if (const auto* plan = std::get_if<Plan>(&drawn)) {
-    transaction.put = entries_of(*plan, context_.seating, watched_pods(context_.settings));
+    const Seating saved(context_.settings.shape, plan->former_seat_count.value_or(plan->machines));
+    transaction.put = entries_of(*plan, saved, watched_pods(context_.settings));
   } else if (const auto* ending = std::get_if<Ending>(&drawn)) {
     transaction.put[keys::kEnding] = encode(*ending).header;
   }
@@ -76,26 +77,16 @@ void Applicant::think() {
       context_.post.ask(*leader, StandingBy{context_.decisions.stopping});
     }
   }
-  if (context_.plan) return disclaim_old_seats();
+  if (context_.plan) {
+    // Or spares that once were voters could resume the job beside it.
+    if (disk_recorder_.is_behind()) disk_recorder_.write(disk_recorder_.draft());
+    return;
+  }
   if (was_stopped_) context_.conclude_as_asked();
   const Duration period = std::max<Duration>(kPatience, kListingCost * context_.settings.machines);
   if (self_.founder && offered_ && planning_.allows(context_.now, period)) {
     context_.emit(effect::ListStore{keys::kVolunteers});
   }
-}
-
-// Or spares that once had seats could make a majority, and resume from the old save on their disks.
-// A newer job save shows that the machines now in those seats have recorded them.
-void Applicant::disclaim_old_seats() {
-  const std::optional<DiskRecord>& record = disk_recorder_.record();
-  const Superstep job_save = context_.decisions.job_save;
-  if (!record || record->job != context_.plan->job || record->seats.empty() ||
-      job_save <= context_.plan->superstep) {
-    return;
-  }
-  DiskRecord seatless = disk_recorder_.draft();
-  seatless.printed = record->printed;
-  disk_recorder_.write(std::move(seatless));
 }
 
 void Applicant::withdraw() {

@@ -27,7 +27,6 @@ class Applicant {
  private:
   void offer_itself();
   std::optional<Member> contact();
-  void disclaim_old_seats();
 
   Context& context_;
   const Volunteer& self_;

@@ -2,38 +2,45 @@
 
 namespace polder {
 
+void DiskRecorder::report(Condition& condition) const {
+  if (!synced_ || synced_->seats != record_->seats) return;
+  condition.recorded = synced_->job_save;
+  condition.voters = synced_->voters.edition;
+}
+
 DiskRecord DiskRecorder::draft() const {
   const Plan& plan = *context_.plan;
   const JobDecisions& decisions = context_.decisions;
-  return {plan.job, plan.run, plan.fingerprint, {}, decisions.secured, decisions.printed};
-}
-
-Superstep DiskRecorder::recorded() const {
-  return synced_ && synced_->seats == record_->seats ? synced_->job_save : Superstep{};
-}
-
-// False if there was nothing to give away.
-bool DiskRecorder::bequeath_all_but(const std::set<Seat>& kept) {
-  const JobId job = context_.plan->job;
-  if (!record_ || record_->job != job) return false;
-  std::map<Seat, std::string> heirs;
-  for (const Seat seat : record_->seats) {
-    if (kept.contains(seat) || !context_.seating.seats().contains(seat)) continue;
-    if (!context_.roster->has(context_.seating.pod_of(seat))) continue;
-    heirs[seat] = context_.roster->occupant(seat).address;
+  DiskRecord draft{.job = plan.job,
+                   .run = plan.run,
+                   .fingerprint = plan.fingerprint,
+                   .job_save = decisions.secured,
+                   .printed = decisions.printed,
+                   .seat_count = context_.seating.seats().count,
+                   .first_seat_count = plan.first_seat_count,
+                   .voters = decisions.voters};
+  if (is_of_this_job()) {
+    draft.ids = record_->ids;
+    // A machine that returns to its run has yet to hear of what it once knew.
+    if (record_->run == plan.run) {
+      draft.job_save = std::max(draft.job_save, record_->job_save);
+      draft.printed = std::max(draft.printed, record_->printed);
+      draft.voters = std::max(draft.voters, record_->voters);
+    }
   }
-  if (heirs.empty()) return false;
+  draft.ids.insert(context_.self.id);
+  return draft;
+}
+
+bool DiskRecorder::is_behind() const {
   const JobDecisions& decisions = context_.decisions;
-  if (bequest_.holds_for(job, decisions.job_save)) heirs.merge(bequest_.heirs);
-  bequest_ = {job, std::max(decisions.job_save, decisions.storing), std::move(heirs)};
-  return true;
+  return is_of_this_job() &&
+         (decisions.secured > record_->job_save || decisions.voters > record_->voters);
 }
 
 void DiskRecorder::write(DiskRecord record) {
-  const bool has_bequeathed = bequeath_all_but(record.seats);
   record_ = std::move(record);
-  context_.emit(
-      effect::WriteRecord{*record_, has_bequeathed ? std::optional(bequest_) : std::nullopt});
+  context_.emit(effect::WriteRecord{*record_});
 }
 
 }  // namespace polder

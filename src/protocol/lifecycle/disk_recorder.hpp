@@ -1,6 +1,4 @@
-// Keeps the record on this machine's disk. A seat counts toward a resume's majority on the disk
-// that lists it, and no write can take it off one disk and put it on another. So before a seat
-// leaves the record, a bequest names the machine that it goes to.
+// Keeps the record on this machine's disk.
 #pragma once
 
 #include "protocol/context.hpp"
@@ -9,28 +7,27 @@ namespace polder {
 
 class DiskRecorder {
  public:
-  DiskRecorder(Context& context, const Volunteer& self)
-      : context_(context), record_(self.record), bequest_(self.bequest) {}
+  DiskRecorder(Context& context, std::optional<DiskRecord> found)
+      : context_(context), record_(std::move(found)) {}
 
   // The last that was written, also by an earlier agent or for another job.
   const std::optional<DiskRecord>& record() const { return record_; }
+  // Adds what a resume would find on this disk, for all the seats that it has now.
+  void report(Condition& condition) const;
 
-  // A record of this run and its newest job save, with no seats.
+  // Of all that this machine knows now, with no seats.
   DiskRecord draft() const;
+  bool is_behind() const;  // the record lacks a job save or a change of voters
+
   void write(DiskRecord record);
   void note_written(DiskRecord record) { synced_ = std::move(record); }
-  bool has_synced() const { return synced_.has_value(); }  // any record of this run
-
-  // The job save that a resume would find on this disk, for all the seats that it has now.
-  Superstep recorded() const;
 
  private:
-  bool bequeath_all_but(const std::set<Seat>& kept);
+  bool is_of_this_job() const { return record_ && record_->job == context_.plan->job; }
 
   Context& context_;
   std::optional<DiskRecord> record_;
   std::optional<DiskRecord> synced_;
-  Bequest bequest_;
 };
 
 }  // namespace polder

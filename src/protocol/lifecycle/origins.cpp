@@ -17,15 +17,13 @@ struct Candidate {
 
 using Candidates = std::map<std::uint64_t, Candidate>;  // by ordinal
 
-// A line has no log.
-Round floor_of(const SaveFile& file, Level level) {
-  return is_line(file.save) ? file.save.position[level].passed : file.floors.at(index(level));
-}
-
 class Search {
  public:
-  Search(const Shape& shape, std::size_t machines)
-      : shape_(shape), seating_(shape, machines), pods_(shape.pod_count()) {
+  Search(const Shape& shape, std::size_t seat_count, bool keeps_seats)
+      : shape_(shape),
+        seating_(shape, seat_count),
+        keeps_seats_(keeps_seats),
+        pods_(shape.pod_count()) {
     const Save start{{}, {std::vector<Progress>(shape.depth())}};
     for (Candidates& candidates : pods_)
       candidates[0] = {start, std::vector<Round>(shape.depth()), {}, false};
@@ -33,16 +31,20 @@ class Search {
 
   void add(const SaveFile& file, const Member& holder) {
     // Such a file is of a job with another shape, which is about to be refused.
-    if (!seating_.seats().contains(file.seat) || file.save.position.levels.size() != shape_.depth())
+    if (file.seat_count < pods_.size() || !seating_.seats().contains(file.seat) ||
+        file.save.position.levels.size() != shape_.depth())
       return;
+    // Logs are addressed to seats, so other seats can start only where no pod needs any.
+    if (!keeps_seats_ && !ends_job_superstep(file.save)) return;
+    const bool has_log = keeps_seats_ && !is_line(file.save);
     Candidate& candidate = pods_[index(seating_.pod_of(file.seat))][ordinal(file.save)];
     candidate.save = file.save;
     candidate.can_replay = candidate.can_replay && file.can_replay;
     candidate.holders[file.seat].push_back(holder);
     candidate.floors.resize(shape_.depth());
     for (const Level level : shape_.levels()) {
-      candidate.floors[index(level)] =
-          std::max(candidate.floors[index(level)], floor_of(file, level));
+      const Round floor = has_log ? file.floors.at(index(level)) : file.save.position[level].passed;
+      candidate.floors[index(level)] = std::max(candidate.floors[index(level)], floor);
     }
   }
 
@@ -57,7 +59,7 @@ class Search {
       });
     }
     while (step_back()) continue;
-    Origins origins;
+    Origins origins{.seat_count = seating_.seats().count};
     for (const Pod pod : seating_.pods()) {
       origins.saves.push_back(newest(pod).save);
       origins.holders.insert(newest(pod).holders.begin(), newest(pod).holders.end());
@@ -96,7 +98,8 @@ class Search {
   }
 
   const Shape& shape_;
-  Seating seating_;
+  Seating seating_;  // of the files
+  bool keeps_seats_;
   std::vector<Candidates> pods_;
 };
 
@@ -108,18 +111,22 @@ Superstep Origins::superstep() const {
 
 Origins find_origins(const std::vector<Volunteer>& disks, const DiskRecord& record,
                      const Shape& shape, std::size_t machines, Usable usable) {
-  std::map<std::uint64_t, Search> runs;
+  const std::size_t seat_count = Seating(shape, machines).seats().count;
+  std::map<std::tuple<std::uint64_t, bool, std::size_t>, Search> runs;  // the best come last
   for (const Volunteer& disk : disks) {
     for (const SaveFile& file : disk.files) {
       if (file.job != record.job || (usable == Usable::kOnlyLines && !is_line(file.save))) continue;
-      runs.try_emplace(file.run, shape, machines).first->second.add(file, disk.member);
+      const bool keeps_seats = file.seat_count == seat_count;
+      runs.try_emplace({file.run, keeps_seats, file.seat_count}, shape, file.seat_count,
+                       keeps_seats)
+          .first->second.add(file, disk.member);
     }
   }
   // A later run's saves come first, unless they are from before a job save that was recorded.
-  Origins best = Search(shape, machines).settle({});
-  for (auto& [run, search] : runs) {
+  Origins best = Search(shape, seat_count, true).settle({});
+  for (auto& [key, search] : runs) {
     Origins origins = search.settle(record.printed);
-    origins.run = run;
+    origins.run = std::get<0>(key);
     if (!origins.holders.empty() &&
         origins.superstep() >= std::min(best.superstep(), record.job_save)) {
       best = std::move(origins);

@@ -12,6 +12,7 @@ struct Origins {
   std::vector<Save> saves;  // by pod. All are the program's start if the disks have nothing
   std::map<Seat, std::vector<Member>> holders;
   std::uint64_t run = 0;
+  std::size_t seat_count = 0;  // of their files, by which `holders` goes
 
   Superstep superstep() const;  // of the job, in the pod that is furthest behind
 };

@@ -16,40 +16,15 @@ namespace {
 // How long to wait for machines that would make a better plan, once there are enough for one.
 constexpr Duration kStragglers = 3s;
 
-// What the disks say of the job that ran last.
+// What the disks together say of the job that ran last.
 struct Past {
   std::optional<DiskRecord> last;  // none if there is nothing to go on with
   std::uint64_t runs = 0;
   std::optional<JobId> finished;
-  std::set<Seat> seats;     // of the last run, whose disks are here
-  std::set<Seat> moving;    // and those that were on their way from one of these disks to another
   std::string unread_file;  // as in Volunteer, from any of them
+
+  bool has_majority() const { return last->voters.are_mostly_among(last->ids); }
 };
-
-// The last run may have died before its number reached most disks.
-bool is_recent(const std::optional<DiskRecord>& record, const Past& past) {
-  return record && record->job == past.last->job && record->run + 1 >= past.runs;
-}
-
-// Such a seat is on no disk's record yet. It cannot count on another side of a cut, unless it was
-// passed on to a machine that is not here.
-std::set<Seat> moving_seats(const Past& past, const std::vector<Volunteer>& volunteers) {
-  std::set<std::string_view> present;
-  for (const Volunteer& volunteer : volunteers) present.insert(volunteer.member.address);
-  std::set<Seat> moving;
-  std::set<Seat> gone = past.seats;
-  for (const Volunteer& giver : volunteers) {
-    if (!is_recent(giver.record, past) ||
-        !giver.bequest.holds_for(past.last->job, past.last->job_save)) {
-      continue;
-    }
-    for (const auto& [seat, heir] : giver.bequest.heirs) {
-      (present.contains(heir) ? moving : gone).insert(seat);
-    }
-  }
-  std::erase_if(moving, [&](Seat seat) { return gone.contains(seat); });
-  return moving;
-}
 
 Past recall(const std::vector<Volunteer>& volunteers, bool start_over) {
   Past past;
@@ -70,11 +45,11 @@ Past recall(const std::vector<Volunteer>& volunteers, bool start_over) {
     last.finished = last.finished || record.finished;
     last.job_save = std::max(last.job_save, record.job_save);
     last.printed = std::max(last.printed, record.printed);
-    if (is_recent(record, past)) past.seats.insert(record.seats.begin(), record.seats.end());
+    last.voters = std::max(last.voters, record.voters);
+    last.ids.insert(record.ids.begin(), record.ids.end());
   }
   if (start_over) return {.runs = past.runs};
   if (last.finished) return {.runs = past.runs, .finished = last.job};
-  past.moving = moving_seats(past, volunteers);
   return past;
 }
 
@@ -109,10 +84,9 @@ void spread_domains(std::vector<PodView>& views, std::list<Volunteer>& spares) {
 
 // The founders go to pod 0, where the keepers belong, and others back to where their files are.
 // The rest are dealt around the pods, host by host, which spreads each pod over the domains.
-// The last run's machines come before any other, even a founder: they must record the new run, or
-// they could still make a majority of the old one.
-std::vector<PodView> seat_machines(const Seating& seating, const std::vector<Volunteer>& volunteers,
-                                   JobId job) {
+std::vector<PodView> seat_machines(const Settings& settings,
+                                   const std::vector<Volunteer>& volunteers, JobId job) {
+  const Seating seating(settings.shape, settings.machines);
   std::list<Volunteer> pool(volunteers.begin(), volunteers.end());
   std::vector<PodView> views;
   for (const Pod pod : seating.pods()) {
@@ -128,14 +102,11 @@ std::vector<PodView> seat_machines(const Seating& seating, const std::vector<Vol
   };
   const auto old_seat = [&](const Volunteer& volunteer) -> std::optional<Seat> {
     const auto& record = volunteer.record;
-    if (!record || record->job != job || record->seats.empty()) return std::nullopt;
-    return *record->seats.begin();
+    if (volunteer.standby || !record || record->job != job || record->seats.empty())
+      return std::nullopt;
+    const Seating before(settings.shape, record->seat_count);
+    return seating.seat_of(before.ranks(*record->seats.begin()).first);
   };
-
-  const auto had_seat = [&](const Volunteer& volunteer) { return old_seat(volunteer).has_value(); };
-  auto openings = -std::ranges::count_if(pool, had_seat);
-  for (const PodView& view : views) openings += std::ssize(view.seats);
-  std::ranges::stable_partition(pool, had_seat);
 
   std::erase_if(pool, [&](const Volunteer& volunteer) {
     const std::optional<Seat> seat = old_seat(volunteer);
@@ -145,7 +116,7 @@ std::vector<PodView> seat_machines(const Seating& seating, const std::vector<Vol
            try_seat(volunteer.member, index(pod), seating.seats(pod).offset(*seat), true);
   });
   std::erase_if(pool, [&](const Volunteer& volunteer) {
-    if (!volunteer.founder || (!had_seat(volunteer) && openings-- <= 0)) return false;
+    if (!volunteer.founder) return false;
     for (std::size_t at = 0; at < views[0].seats.size(); ++at) {
       if (try_seat(volunteer.member, 0, at, true)) return true;
     }
@@ -167,8 +138,6 @@ std::vector<PodView> seat_machines(const Seating& seating, const std::vector<Vol
 }
 
 Ending refusal(std::string reason) { return {Outcome::kRefused, std::move(reason)}; }
-
-bool has_majority(std::size_t here, std::size_t seats) { return 2 * here > seats; }
 
 // None if the saved job may go on although its fingerprint has changed.
 std::optional<Ending> refuse_change(const Settings& settings, const Fingerprint& before,
@@ -205,12 +174,18 @@ std::optional<Origins> newest_usable(const Settings& settings, const Past& past,
   return origins;
 }
 
+Superstep reach_of(const std::optional<Origins>& origins) {
+  return origins ? origins->superstep() : Superstep{};
+}
+
 // Fills in where the plan starts from, or says why it cannot.
 std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
                                     const std::vector<Volunteer>& disks, Plan& plan) {
   const Seating seating(settings.shape, settings.machines);
   const Save start{{}, {std::vector<Progress>(settings.shape.depth())}};
   plan.origins.assign(seating.pods().count, start);
+  plan.first_seat_count = seating.seats().count;
+  plan.voters.edition = {plan.run};
   if (!past.last) return std::nullopt;
   const DiskRecord& last = *past.last;
   std::optional<Origins> origins = newest_usable(settings, past, disks, Usable::kAllSaves);
@@ -225,6 +200,14 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
     origins = newest_usable(settings, past, disks, Usable::kOnlyLines);
   }
 
+  if (const Settings before{.shape = settings.shape, .machines = last.seat_count};
+      reach_of(origins) < last.job_save && last.seat_count != seating.seats().count &&
+      reach_of(newest_usable(before, past, disks, Usable::kAllSaves)) >= last.job_save) {
+    return refusal(fmt::format(
+        "the pods of this job save are at different steps, so it fits only {0} machines. Resume "
+        "on {0}, and then stop the job",
+        last.seat_count));
+  }
   if (!origins && !past.unread_file.empty()) {
     return refusal(fmt::format(
         "parts of the job save at superstep {} have no sound copy here: {}. Nothing was deleted. "
@@ -237,18 +220,19 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
                     "Start the machines that hold them, or pass --start-over",
                     index(last.job_save)));
   }
-  const std::size_t here = past.seats.size() + past.moving.size();
-  if (was_saved && !settings.without_majority && !has_majority(here, seating.seats().count)) {
+  if (was_saved && !settings.without_majority && !past.has_majority()) {
     return refusal(
-        fmt::format("only {} of the last run's {} machines are here, so the others may "
-                    "be running the job. If they are not, pass --without-majority",
-                    here, seating.seats().count));
+        "half or more of the machines that ran the job last are not here, so they may be running "
+        "it. If they are not, pass --without-majority");
   }
   plan.job = last.job;
   plan.printed = last.printed;
   plan.superstep = origins->superstep();
   plan.job_save = std::min(last.job_save, plan.superstep);
   plan.origin_run = origins->run;
+  if (origins->seat_count != seating.seats().count) plan.former_seat_count = origins->seat_count;
+  plan.first_seat_count = last.first_seat_count;
+  plan.voters = last.voters;
   plan.origins = std::move(origins->saves);
   plan.origin_holders = std::move(origins->holders);
   for (const Save& origin : plan.origins) {
@@ -318,11 +302,17 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
       return refusal(fmt::format("{} was not given the same job as {}: {}", other.member.name,
                                  first.member.name, *changed));
     }
+    if (other.machines != first.machines) {
+      return refusal(fmt::format("{} was told of {} machines, and {} of {}", other.member.name,
+                                 other.machines, first.member.name, first.machines));
+    }
   }
 
-  const Seating seating(settings.shape, settings.machines);
   const Past past = recall(volunteers, settings.start_over);
-  Plan plan{.job = fresh, .run = past.runs + 1, .fingerprint = first.fingerprint};
+  Plan plan{.job = fresh,
+            .run = past.runs + 1,
+            .fingerprint = first.fingerprint,
+            .machines = settings.machines};
   std::optional<Ending> obstacle = choose_origin(settings, past, volunteers, plan);
   if (!obstacle && plan.superstep == Superstep{} && !settings.start_over) {
     obstacle = refuse_to_start_anew(volunteers);
@@ -338,18 +328,15 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
       return file.job == plan.job && job_superstep(file.save) > plan.superstep;
     });
   };
-  const std::size_t seats = seating.seats().count;
   // Disks that know of no save may be those of machines that left before there was one. And a
   // minority of the disks may be from before the newest save.
-  const bool falls_short =
-      settings.protect && past.last && plan.job == past.last->job &&
-      (plan.superstep < std::max(past.last->job_save, Superstep{1}) ||
-       !has_majority(past.seats.size(), seats) ||
-       (past.seats.size() < seats && std::ranges::any_of(volunteers, has_newer)));
+  const bool falls_short = settings.protect && past.last && plan.job == past.last->job &&
+                           (plan.superstep < std::max(past.last->job_save, Superstep{1}) ||
+                            !past.has_majority() || std::ranges::any_of(volunteers, has_newer));
   if (patient && (obstacle || falls_short)) return KeepWaiting{};
   if (obstacle) return *obstacle;
 
-  plan.views = seat_machines(seating, volunteers, plan.job);
+  plan.views = seat_machines(settings, volunteers, plan.job);
   for (const PodView& view : plan.views) {
     if (!settings.protect || settings.lone || count_domains(view.seats) >= kDomains) continue;
     if (patient) return KeepWaiting{};

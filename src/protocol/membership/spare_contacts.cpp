@@ -13,10 +13,10 @@ void SpareContacts::receive(const Contact& from, const StandingBy& word) {
   context_.post.send(from, Bulletin{{}, context_.decisions});
 }
 
-// A spare that is cut off names the job save too.
+// A spare keeps its record too, and names the job save if it is cut off.
 void SpareContacts::tell_of_job_save() {
   const JobDecisions& decisions = context_.decisions;
-  const std::pair news(decisions.secured, decisions.recorded);
+  const std::tuple news(decisions.secured, decisions.recorded, decisions.voters.edition);
   if (std::exchange(told_, news) == news) return;
   for (const Contact& spare : spares()) context_.post.send(spare, Bulletin{{}, decisions});
 }

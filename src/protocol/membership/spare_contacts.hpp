@@ -22,7 +22,7 @@ class SpareContacts {
 
   Context& context_;
   std::map<MachineId, Spare> spares_;
-  std::pair<Superstep, Superstep> told_;  // the job save, and the one that is recorded
+  std::tuple<Superstep, Superstep, Voters::Edition> told_;
 };
 
 }  // namespace polder

@@ -14,6 +14,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   stopping = stopping || other.stopping;
   saved = std::max(saved, other.saved);
   recorded = std::max(recorded, other.recorded);
+  if (other.voters > voters) voters = other.voters;
   observes = observes || other.observes;
   shared = std::max(shared, other.shared);
   seat_memory_bytes = std::max(seat_memory_bytes, other.seat_memory_bytes);
@@ -33,6 +34,7 @@ void Burden::include(const Burden& other) {
 void Condition::include(const Condition& other) {
   stored = std::min(stored, other.stored);
   recorded = std::min(recorded, other.recorded);
+  voters = std::min(voters, other.voters);
   owes_third = owes_third || other.owes_third;
   files_whole = files_whole && other.files_whole;
   // Machines that go by different views may each leave a file to the other.

@@ -27,6 +27,8 @@ struct JobDecisions {
   Superstep saved{};     // the newest committed line that every pod's base has reached
   Superstep recorded{};  // the job save that users are told of: every seat's record names it
 
+  Voters voters;
+
   // Pods that observe would not send the same again after a resume, so they can resume only from
   // one superstep. In such a job all keep the newest line that all have, even past their own saves.
   bool observes = false;
@@ -47,7 +49,7 @@ struct JobDecisions {
 
   bool operator==(const JobDecisions&) const = default;
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
-                recorded, observes, shared, seat_memory_bytes)
+                recorded, voters, observes, shared, seat_memory_bytes)
 };
 
 // The slowest and the fastest of some workers.
@@ -68,10 +70,11 @@ enum class StoreHealth : std::uint8_t {
 
 // What a machine, or all machines of a pod, can say for themselves.
 struct Condition {
-  Superstep stored{};       // equals JobDecisions::storing once its files of that are synced
-  Superstep recorded{};     // the job save that its synced record names
-  bool owes_third = false;  // of that line, it has yet to sync a copy that only its disk needs
-  bool files_whole = true;  // it has its files of the last job save
+  Superstep stored{};        // equals JobDecisions::storing once its files of that are synced
+  Superstep recorded{};      // the job save that its synced record names
+  Voters::Edition voters{};  // and the voters
+  bool owes_third = false;   // of that line, it has yet to sync a copy that only its disk needs
+  bool files_whole = true;   // it has its files of the last job save
   std::optional<std::uint64_t> placement;  // the Roster::placement that it went by for those
   bool done = false;                       // its workers have finished and exited
   std::optional<Level> pressed;            // a log has passed half its budget, mostly at this level
@@ -81,7 +84,8 @@ struct Condition {
   void include(const Condition& other);
 
   bool operator==(const Condition&) const = default;
-  POLDER_FIELDS(stored, recorded, owes_third, files_whole, placement, done, pressed, full, store)
+  POLDER_FIELDS(stored, recorded, voters, owes_third, files_whole, placement, done, pressed, full,
+                store)
 };
 
 struct Holding {

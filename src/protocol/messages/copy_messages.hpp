@@ -10,15 +10,20 @@ namespace polder {
 
 // The name of a thing that is copied. Things of one name are interchangeable, whoever made them.
 struct Item {
-  enum class Kind : std::uint8_t { kImage, kPublication };
+  enum class Kind : std::uint8_t { kImage, kPublication, kFormerImage };
 
   Kind kind{};
   Seat seat{};
   Level level{};
-  std::uint64_t number = 0;  // an image's superstep, or a publication's round
+  std::uint64_t number = 0;  // an image's superstep, a publication's round, or a former seat
 
   static Item image(Seat seat, SavePoint point) {
     return {Kind::kImage, seat, point.level, index(point.superstep)};
+  }
+  // Of the save that a resume on another number of machines starts from. `heir` gets its first
+  // rank.
+  static Item former_image(Seat former, Seat heir) {
+    return {Kind::kFormerImage, heir, kJobLevel, index(former)};
   }
   static Item publication(Seat seat, Level level, Round round) {
     return {Kind::kPublication, seat, level, index(round)};

@@ -1,5 +1,5 @@
-// What the protocol writes to the control store and to disks. Save, SaveFile, DiskRecord and
-// Bequest outlive a release: see docs/formats.md before changing them.
+// What the protocol writes to the control store and to disks. Save, SaveFile and DiskRecord
+// outlive a release: see docs/formats.md before changing them.
 #pragma once
 
 #include <map>
@@ -11,6 +11,7 @@
 #include "model/position.hpp"
 #include "model/shape.hpp"
 #include "protocol/fingerprint.hpp"
+#include "protocol/lifecycle/voters.hpp"
 
 namespace polder {
 
@@ -41,6 +42,9 @@ struct Save {
 inline constexpr Level kDetached{255};
 
 inline bool is_line(const Save& save) { return save.point.level == kJobLevel; }
+inline bool ends_job_superstep(const Save& save) {
+  return is_line(save) || save.point.level == kDetached;
+}
 inline Save detached(const Save& line) {
   return {{kDetached, line.point.superstep}, line.position};
 }
@@ -60,16 +64,10 @@ struct SaveFile {
   std::vector<Round> floors;
   // Whether its pod would send again what it sent after this save, so that others may start later.
   bool can_replay = false;
+  std::size_t seat_count = 0;  // of the whole job
 
   bool operator==(const SaveFile&) const = default;
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(job, seat, save);
-    if constexpr (requires { archive.at_end(); }) {
-      if (archive.at_end()) return;  // a label of release 0.1.0
-    }
-    archive(run, floors, can_replay);
-  }
+  POLDER_FIELDS(job, seat, save, run, floors, can_replay, seat_count)
 };
 
 // What a disk knows of the last run that it took part in.
@@ -80,23 +78,15 @@ struct DiskRecord {
   std::set<Seat> seats;
   Superstep job_save{};
   Round printed{};
-  bool finished = false;  // with an empty fingerprint, it is over but may be run again
-  bool reserved = false;
+  bool finished = false;             // with an empty fingerprint, it is over but may be run again
+  std::size_t seat_count = 0;        // of that run
+  std::size_t first_seat_count = 0;  // of the job's first run
+  Voters voters;
+  std::set<MachineId> ids;  // under which it votes
 
   bool operator==(const DiskRecord&) const = default;
-  POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, reserved)
-};
-
-// Where the seats went that a disk has struck from its record.
-struct Bequest {
-  JobId job{};
-  Superstep until{};                  // a later job save shows that the heirs have recorded them
-  std::map<Seat, std::string> heirs;  // their addresses
-
-  bool holds_for(JobId of, Superstep job_save) const { return job == of && job_save <= until; }
-
-  bool operator==(const Bequest&) const = default;
-  POLDER_FIELDS(job, until, heirs)
+  POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
+                first_seat_count, voters, ids)
 };
 
 // How an agent offers itself to a run.
@@ -108,11 +98,11 @@ struct Volunteer {
   std::optional<DiskRecord> record;
   std::vector<SaveFile> files;           // only those whose checksums hold
   std::vector<SaveFile> unlisted_files;  // it can read these too, but leaves others to offer them
-  Bequest bequest;
-  std::string lost_record;  // why it cannot tell what its disk or the archive holds
-  std::string unread_file;  // why a file of a save is not among `files`, for the first such
-  POLDER_FIELDS(member, founder, standby, fingerprint, record, files, bequest, lost_record,
-                unread_file)
+  std::string lost_record;               // why it cannot tell what its disk or the archive holds
+  std::string unread_file;   // why a file of a save is not among `files`, for the first such
+  std::size_t machines = 0;  // that it was told the run has
+  POLDER_FIELDS(member, founder, standby, fingerprint, record, files, lost_record, unread_file,
+                machines)
 };
 
 // A worker that ended before its time.
@@ -157,8 +147,13 @@ struct Plan {
   Superstep superstep{};         // of the origins, the earliest
   Superstep job_save{};          // the last that had all its copies. The origins may have only one
   std::uint64_t origin_run = 0;  // as in their files
+  // If they were saved on another number of seats. `origin_holders` then goes by those.
+  std::optional<std::size_t> former_seat_count;
+  std::size_t machines = 0;
+  std::size_t first_seat_count = 0;  // as in the record
+  Voters voters;
   POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep, job_save,
-                origin_run)
+                origin_run, former_seat_count, machines, first_seat_count, voters)
 };
 
 // The same for one pod that the plan in the store does not cover.

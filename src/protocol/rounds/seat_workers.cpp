@@ -22,11 +22,14 @@ void SeatWorkers::stop() {
 void SeatWorkers::start(Image image, const Orders& orders, ObservedByRank observed) {
   const Settings& settings = context_.settings;
   const std::vector<Rank> seat_starts = context_.seating.first_ranks();
+  const std::vector<Rank> first_seat_starts =
+      Seating(settings.shape, context_.plan->first_seat_count).first_ranks();
   for (const Rank rank : ranks_) {
     to_worker::Start start{.shape = settings.shape, .rank = rank, .crowded = settings.crowded};
     start.edition = edition_of(context_.plan->fingerprint);
     start.printed = context_.plan->printed;
-    start.seat_starts = start.first_seat_starts = seat_starts;
+    start.seat_starts = seat_starts;
+    start.first_seat_starts = first_seat_starts;
     if (settings.protect) start.save_every = settings.save_every;
     start.keeps_observed = settings.protect;
     start.observed = std::move(observed[rank]);

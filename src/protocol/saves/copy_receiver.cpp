@@ -13,8 +13,8 @@ void CopyReceiver::receive(const Contact& from, Offer offer) {
     const auto seat_workers = workers_by_seat_.find(item.seat);
     const bool restoring =
         seat_workers != workers_by_seat_.end() && !seat_workers->second.is_started();
-    const auto urgency = item.kind == Item::Kind::kPublication || restoring ? Urgency::kAwaited
-                                                                            : Urgency::kBackground;
+    const auto urgency =
+        item.kind != Item::Kind::kImage || restoring ? Urgency::kAwaited : Urgency::kBackground;
     accept(from, item, copier_.receive(from, std::move(offer), urgency));
   }
 }
@@ -26,7 +26,7 @@ void CopyReceiver::receive(const Contact& from, Pieces& pieces) {
 void CopyReceiver::accept(const Contact& from, const Item& item, std::optional<Frame> frame) {
   if (!frame) return;
   try {
-    if (item.kind == Item::Kind::kImage) return image_store_.keep(item, std::move(*frame));
+    if (item.kind != Item::Kind::kPublication) return image_store_.keep(item, std::move(*frame));
     publication_store_.mirror(item, *frame, from.id);
   } catch (const Malformed&) {
     return;  // as if it had been lost

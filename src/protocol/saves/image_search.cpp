@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/saves/former_seats.hpp"
+
 namespace polder {
 namespace {
 
@@ -28,7 +30,11 @@ std::vector<Member> due_holders(const Context& context, const Item& item,
     return found;
   }
   const Plan& plan = *context.plan;
-  if (item == file_item(context, item.seat, plan.superstep)) {
+  if (item.kind == Item::Kind::kFormerImage) {
+    std::ranges::for_each(plan.origin_holders.at(static_cast<Seat>(item.number)), add);
+    return found;
+  }
+  if (item == file_item(context, item.seat, plan.superstep) && !plan.former_seat_count) {
     std::ranges::for_each(plan.origin_holders.at(item.seat), add);
   }
   std::ranges::for_each(roster.file_holders(item.seat), add);

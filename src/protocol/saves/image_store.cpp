@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/codec.hpp"
+#include "protocol/saves/former_seats.hpp"
 
 namespace polder {
 namespace {
@@ -117,18 +118,37 @@ void ImageStore::seek(const Item& item, const Orders::Standing& orders, bool is_
   search.renewed = context_.now;
   if (files_.is_synced(item)) {
     read(item);
-  } else if (!copier_.is_receiving(item) && !waits_its_turn(item, search)) {
+  } else if (!copier_.is_receiving(item) && !waits_its_turn(item, search) &&
+             !regroup(item, orders)) {
     search.ask(context_, item, orders);
   }
+}
+
+// Returns whether it has made the image. Other machines get that from the occupant.
+bool ImageStore::regroup(const Item& item, const Orders::Standing& orders) {
+  const std::set<Item> parts = former_parts(context_, item);
+  if (parts.empty() || context_.roster->occupant(item.seat).id != context_.self.id) return false;
+  for (const Item& part : parts) holds(part) ? renew_loan(part) : seek(part, orders);
+  if (!std::ranges::all_of(parts, std::bind_front(&ImageStore::holds, this))) return false;
+
+  Image whole{context_.directory.origin(*pod_)};
+  for (const Item& part : parts) take_ranks(*image(part), context_.seating.ranks(item.seat), whole);
+  hold(item, whole.save, encode(whole));
+  renew_loan(item);  // until it is written
+  return true;
+}
+
+void ImageStore::renew_loan(const Item& item) {
+  images_.at(item).lent_until = context_.now + kLoan;
 }
 
 // In place, if this machine will never start from it, nor count it as a copy in memory. A spare may
 // yet be seated anywhere.
 SaveFiles::Reading& ImageStore::read(const Item& item) {
   const Save& save = files_.find(item)->save;
-  const bool is_only_lent =
-      pod_ && (context_.seating.pod_of(item.seat) != pod_ ||
-               (context_.is_job_save(save, *pod_) && save.position.ordinal() < base_.ordinal()));
+  const bool is_only_lent = pod_ && (context_.seating.pod_of(item.seat) != pod_ ||
+                                     (is_own_image(item) && context_.is_job_save(save, *pod_) &&
+                                      save.position.ordinal() < base_.ordinal()));
   return files_.read(item, is_only_lent);
 }
 
@@ -148,13 +168,11 @@ void ImageStore::serve(const Contact& asker, const Item& item) {
 
 void ImageStore::note_use(const Item& item) {
   const auto held = images_.find(item);
-  if (held != images_.end() && held->second.lent_until != Time{}) {
-    held->second.lent_until = context_.now + kLoan;
-  }
+  if (held != images_.end() && held->second.lent_until != Time{}) renew_loan(item);
 }
 
 void ImageStore::note_read(input::FileRead read) {
-  const Item item = Item::image(read.file.seat, read.file.save.point);
+  const Item item = item_of(context_, read.file);
   const std::optional<SaveFiles::Reading> reading = files_.note_read(item, read.image.has_value());
   if (!reading) return;
   if (reading->in_place) {
@@ -163,7 +181,7 @@ void ImageStore::note_read(input::FileRead read) {
   } else {
     hold(item, read.file.save, std::move(*read.image));
   }
-  images_.at(item).lent_until = context_.now + kLoan;
+  renew_loan(item);
   for (const Contact& asker : reading->askers) serve(asker, item);
 }
 
@@ -218,6 +236,10 @@ void ImageStore::write_own_saves(const Save& base, bool can_replay) {
   }
 }
 
+bool ImageStore::is_own_image(const Item& item) const {
+  return item.kind == Item::Kind::kImage && context_.seating.pod_of(item.seat) == pod_;
+}
+
 bool ImageStore::is_third(Seat seat) const { return std::ranges::count(memory_duties_, seat) == 0; }
 
 bool ImageStore::has_synced(Seat seat, Superstep line) const {
@@ -242,13 +264,11 @@ void ImageStore::drop_torn(const Orders::Standing& orders) {
     const auto is_of = [&](const Stock& stock) {
       return Item::image(item.seat, stock.save.point) == item;
     };
-    return item.kind == Item::Kind::kImage && context_.seating.pod_of(item.seat) == pod_ &&
-           std::ranges::none_of(orders.stock, is_of);
+    return is_own_image(item) && std::ranges::none_of(orders.stock, is_of);
   });
   std::erase_if(images_, [&](const auto& entry) {
     const Save& save = entry.second.save;
-    return context_.seating.pod_of(entry.first.seat) == pod_ &&
-           ordinal(save) > ordinal(*orders.start) &&
+    return is_own_image(entry.first) && ordinal(save) > ordinal(*orders.start) &&
            std::ranges::count(orders.stock, save, &Stock::save) == 0;
   });
 }
@@ -256,7 +276,7 @@ void ImageStore::drop_torn(const Orders::Standing& orders) {
 void ImageStore::drop_unneeded(const Orders::Standing& orders) {
   std::erase_if(images_, [&](const auto& entry) {
     const auto& [item, held] = entry;
-    const bool own = context_.seating.pod_of(item.seat) == pod_;
+    const bool own = is_own_image(item);
     const bool spare = is_third(item.seat) && files_.find(item) && orders.copies_whole;
     const bool torn = held.save.point == orders.torn;
     return (!own || spare || torn || !context_.must_keep(held.save, orders.base)) &&
@@ -270,7 +290,7 @@ void ImageStore::drop_unneeded(const Orders::Standing& orders) {
 std::vector<Holding> ImageStore::holdings(const Save& base) const {
   std::vector<Holding> holdings;
   for (const auto& [item, held] : images_) {
-    if (context_.seating.pod_of(item.seat) == pod_ && context_.must_keep(held.save, base)) {
+    if (is_own_image(item) && context_.must_keep(held.save, base)) {
       holdings.push_back({item.seat, held.save});
     }
   }

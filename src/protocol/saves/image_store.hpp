@@ -55,11 +55,14 @@ class ImageStore {
 
   void hold(const Item& item, Save save, Frame frame);
   void seek(const Item& item, const Orders::Standing& orders, bool is_repair = false);
+  bool regroup(const Item& item, const Orders::Standing& orders);
+  void renew_loan(const Item& item);
   bool waits_its_turn(const Item& item, const ImageSearch& search) const;
   SaveFiles::Reading& read(const Item& item);
   void copy_stock(const Orders::Standing& orders);
   void store(Superstep line, const Orders::Standing& orders);
-  bool is_third(Seat seat) const;  // this machine keeps no copy of it in memory
+  bool is_own_image(const Item& item) const;  // of a seat of this pod
+  bool is_third(Seat seat) const;             // this machine keeps no copy of it in memory
   bool has_synced(Seat seat, Superstep line) const;
   bool has_stored(Superstep line) const;
   void drop_unneeded(const Orders::Standing& orders);

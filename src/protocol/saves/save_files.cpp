@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/codec.hpp"
+#include "protocol/saves/former_seats.hpp"
 
 namespace polder {
 namespace {
@@ -24,7 +25,7 @@ SaveFiles::SaveFiles(Context& context, bool is_seated, const std::vector<SaveFil
     : context_(context) {
   for (const SaveFile& file : files) {
     if (is_of_this_history(file)) {
-      files_[Item::image(file.seat, file.save.point)] = {file, true};
+      files_[item_of(context, file)] = {file, true};
     } else if (is_seated && file.job == context.plan->job && !is_line(file.save) &&
                file.run >= context.plan->origin_run) {
       context.emit(effect::DeleteFile{file});  // the job has gone on without it, perhaps changed
@@ -37,7 +38,12 @@ SaveFiles::SaveFiles(Context& context, bool is_seated, const std::vector<SaveFil
 // What an earlier run saved beyond this run's start, this one need not compute again.
 bool SaveFiles::is_of_this_history(const SaveFile& file) const {
   const Plan& plan = *context_.plan;
-  if (file.job != plan.job || !context_.seating.seats().contains(file.seat)) return false;
+  if (file.job != plan.job || index(file.seat) >= file.seat_count) return false;
+  if (file.seat_count != context_.seating.seats().count) {
+    return file.run == plan.origin_run && file.seat_count == plan.former_seat_count &&
+           ends_job_superstep(file.save) && job_superstep(file.save) == plan.superstep &&
+           find(item_of(context_, file)) == nullptr;
+  }
   if (file.run != plan.origin_run) return file.run == plan.run;
   if (is_line(file.save)) return file.save.point.superstep <= plan.superstep;
   const Pod pod = context_.seating.pod_of(file.seat);
@@ -57,11 +63,7 @@ bool SaveFiles::is_synced(const Item& item) const {
 
 void SaveFiles::write(SaveFile name, const Frame& frame) {
   if (!is_line(name.save)) name.floors = floors_of(decode<Image>(frame), context_.settings.shape);
-  // A line of an earlier run has the same place on the disk.
-  std::erase_if(foreign_files_, [&](const SaveFile& file) {
-    return is_line(file.save) && file.job == name.job && file.seat == name.seat &&
-           file.save.point == name.save.point;
-  });
+  name.seat_count = context_.seating.seats().count;
   files_[Item::image(name.seat, name.save.point)] = {name};
   context_.emit(effect::WriteFile{std::move(name), frame});
 }

@@ -1,0 +1,54 @@
+#include "agent/disk/format_1.hpp"
+
+#include <fmt/core.h>
+
+#include <cereal/types/tuple.hpp>
+
+#include "agent/disk/folder.hpp"
+#include "agent/disk/stored_form.hpp"
+#include "model/codec.hpp"
+#include "os/files/frame_file.hpp"
+#include "protocol/seating.hpp"
+
+namespace polder::format_1 {
+
+namespace fs = std::filesystem;
+
+// Its seats were its votes, so their numbers stand in for the ids of machines.
+DiskRecord read_record(const fs::path& path) {
+  DiskRecord record;
+  std::tie(record.job, record.run, record.fingerprint, record.seats, record.job_save,
+           record.printed, record.finished, std::ignore) =
+      decode<std::tuple<JobId, std::uint64_t, Fingerprint, std::set<Seat>, Superstep, Round, bool,
+                        bool>>(read_frame_file(path));
+  const auto machines = record.fingerprint.extract("machines");
+  if (!machines) throw Malformed(path.string() + " lacks the number of machines");
+  const Seating seating(Shape::parse(record.fingerprint["shape"]), std::stoul(machines.mapped()));
+  record.seat_count = record.first_seat_count = seating.seats().count;
+  record.voters.edition = {record.run};
+  const auto id_of = [&](Seat seat) { return MachineId{index(seat)}; };
+  for (const Seat seat : seating.seats()) record.voters.present.push_back(id_of(seat));
+  for (const Seat seat : record.seats) record.ids.insert(id_of(seat));
+  return record;
+}
+
+// A job could not change its number of seats then. Its files count as those of run 0.
+SaveFile read_label(const fs::path& path) {
+  SaveFile file;
+  std::tie(file.job, file.seat, file.save) =
+      decode<std::tuple<JobId, Seat, Save>>(read_frame_label(path));
+  const fs::path record = path.parent_path().parent_path() / kRecordFile;
+  file.seat_count = read_record_file(record).first_seat_count;
+  return file;
+}
+
+std::optional<fs::path> find(const fs::path& saves, const SaveFile& file) try {
+  if (file.run > 0) return std::nullopt;
+  const fs::path path = saves / fmt::format("job-{:016x}-superstep-{}-seat-{}", index(file.job),
+                                            index(file.save.point.superstep), index(file.seat));
+  return read_save_label(path) == file ? std::optional(path) : std::nullopt;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+}  // namespace polder::format_1

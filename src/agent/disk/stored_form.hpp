@@ -1,0 +1,20 @@
+// A record and a save's label as files hold them: with named fields, so that a later release can
+// add some. docs/formats.md lists them.
+#pragma once
+
+#include <filesystem>
+
+#include "model/frame.hpp"
+#include "protocol/messages/records.hpp"
+
+namespace polder {
+
+// As in frame_file.hpp, these block and throw.
+void write_record_file(const std::filesystem::path& path, const DiskRecord& record);
+void write_save_file(const std::filesystem::path& path, const SaveFile& file, const Frame& image);
+
+// These also read format 1.
+DiskRecord read_record_file(const std::filesystem::path& path);
+SaveFile read_save_label(const std::filesystem::path& path);
+
+}  // namespace polder

@@ -1,0 +1,68 @@
+"""A halted job goes on with another number of machines, to the same bits."""
+
+import re
+
+import pytest
+
+from faults.injuries import crash, members, polder, wait_for_halt, wait_until_whole, wipe
+from faults.mixer import Mixer
+from local_cluster import program, run
+
+
+def stop(job, superstep):
+    job.wait_for_superstep(superstep)
+    assert polder("stop", job).status == 0
+    return wait_for_halt(job)
+
+
+@pytest.mark.parametrize("counts", [(6, 9, 7), (10, 6, 2)], ids=str)
+def test_a_local_job(start_job, tmp_path, counts):
+    mixer = Mixer(tmp_path / "mixer", "2x5")
+    output, saved = "", 0
+    for machines in counts:
+        options = f"--shape 2x5 --local {machines}" + (machines < 6) * " --protect off"
+        job = start_job(options, *mixer.command, directory=tmp_path / "job")
+        if machines == counts[-1]:
+            mixer.finish(job, earlier=output)
+        else:
+            last, saved = saved, stop(job, saved + 5)
+            assert (job.status()["resumed_from"] or 0) == last
+            output += job.stdout
+    assert job.status()["resumed_from"] == saved
+
+
+def test_the_save_gets_its_copies_on_the_new_machines(start_job, tmp_path):
+    mixer = Mixer(tmp_path / "mixer", "2x4")
+
+    def start(machines):
+        options = f"--shape 2x4 --local {machines} --save-every job=100000"
+        return start_job(options, *mixer.command, directory=tmp_path / "job")
+
+    first = start(8)
+    saved = stop(first, 3)
+    second = start(6)
+    crash(members(wait_until_whole(second), 1)[:1])
+    status = wait_until_whole(second, saved=saved)
+    second.kill()
+    for path in second.directory.glob("m*/saves/*-seats-8-*"):
+        path.unlink()
+    wipe(members(status, 0))
+    third = start(7)
+    mixer.finish(third, earlier=first.stdout + second.stdout, printer_lost=True)
+    assert third.status()["resumed_from"] == saved
+
+
+@pytest.mark.parametrize("before, after", [(6, 8), (8, 6)])
+def test_a_forecast_steps_on_all_the_new_machines(start_job, tmp_path, before, after):
+    arguments = "--synthetic wet --cells 256 --steps 30000".split()
+    forecast = [program("polder-flood"), *arguments, "--out", tmp_path / "out"]
+    directory = tmp_path / "job"
+    saved = stop(start_job(f"--shape 2x4 --local {before}", *forecast, directory=directory), 10)
+    job = start_job(f"--shape 2x4 --local {after} --summary", *forecast, directory=directory)
+    result = job.finish()
+    useful = re.findall(r"^  m\d+ +([\d.]+) ", result.stderr, re.MULTILINE)
+    assert len(useful) == after and all(float(share) > 0 for share in useful)
+    serial = run(program("polder-flood-serial"), *arguments, "--out", tmp_path / "serial")
+    assert result.digest == serial.digest and job.status()["resumed_from"] == saved
+    for file in [*tmp_path.glob("serial/*.csv"), *tmp_path.glob("serial/*.tif")]:
+        assert (tmp_path / "out" / file.name).read_bytes() == file.read_bytes()

@@ -140,10 +140,6 @@ class Keepsake {
   virtual ~Keepsake() = default;
   virtual std::vector<Bytes> save() = 0;  // parts of one string, good until the next call
   virtual void load(Bytes saved) = 0;
-  // Comes before a save, while private state can still be set in that superstep.
-  virtual void settle(Iteration /*at*/) {}
-  // False while it or private state shows whether there has been a save.
-  virtual bool is_comparable() const { return true; }
   // Of 128 KiB or so that the seed picks, and that a right replay computes alike.
   virtual std::uint64_t digest_of_sample(std::uint64_t /*seed*/) const { return 0; }
 };

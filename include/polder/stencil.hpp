@@ -131,8 +131,7 @@ struct Rules {
   std::function<bool(const Slice<N>&)> rests;
 
   // Comes before this worker takes the steps [first, end) anywhere in `cells`. Returns the boxes
-  // that those steps stir: where cells may change although all around them rests. Some steps of the
-  // call before may still follow, in that call's cells.
+  // that those steps stir: where cells may change although all around them rests.
   std::function<std::vector<Box<N>>(const Box<N>& cells, Index first, Index end)> prepare;
 
   // After each step that it `watches`, `watch` may read the new values of every cell once, also of
@@ -140,9 +139,8 @@ struct Rules {
   std::function<bool(Index step)> watches;
   std::function<void(const Slice<N>&)> watch;
 
-  // Moves what the other callbacks have counted into private state, and does nothing else. It comes
-  // in each superstep and before each save, so the state must end up the same however the counts
-  // are split among its calls, as a sum or a sorted list does.
+  // Ends each superstep in which this worker was prepared. A save may follow, so this is where to
+  // move what the other callbacks have counted into private state.
   std::function<void(const Step&)> settle;
 };
 

@@ -26,8 +26,7 @@ class Canvas {
   // A stepped field has two buffers. The step that is so many after the present reads `now` and
   // writes `next`.
   core::RawSlice slice(const Box3& box, Index steps_ahead = 0) const;
-  void pass(Index steps) { present_ += steps; }
-  Index present() const { return present_; }
+  void pass(Index steps) { present_ = (present_ + steps) % 2; }
 
   // Gives the other buffer the present values.
   void mirror(const Box3& box) const;

@@ -1,7 +1,6 @@
 // The worker that holds a team's cells, and takes them through one leg after another.
 #pragma once
 
-#include "stencil/backlog.hpp"
 #include "stencil/cargo.hpp"
 #include "stencil/census.hpp"
 #include "stencil/rest_map.hpp"
@@ -13,7 +12,7 @@ class Captain {
  public:
   // It starts with an equal share among the `teams`, and a thread for each of `workers`.
   Captain(core::Worker& worker, const Grid& grid, const Teams& teams, int workers,
-          const Rhythm& rhythm, std::span<const core::FieldSpec> fields, bool has_threads);
+          const Rhythm& rhythm, std::span<const core::FieldSpec> fields);
 
   // Goes on as one of other teams. The cuts must give it the box that it holds.
   void join(const Teams& teams, Cuts cuts);
@@ -24,15 +23,8 @@ class Captain {
   void forget_rest() { rest_map_.forget(canvas_.cells()); }
 
   // All of a superstep, its boundary included. It ends at the `goal`, if all teams are given one.
-  // Otherwise the threads may still be at its heart, unless it is the last leg.
   void take(core::Iteration at, const Leg& leg, const core::RawRules& rules,
             const Cuts* goal = nullptr);
-
-  // Takes the steps that are left, so that all cells are at the same one.
-  void catch_up();
-
-  // After an exception, as the rules are about to go.
-  void abandon() noexcept;
 
   // The bytes last until the packer's next use.
   std::vector<core::Bytes> save(Packer& packer, std::string& header);
@@ -44,8 +36,7 @@ class Captain {
   struct Dealings {
     std::vector<std::size_t> teams;
     std::vector<Manifest> manifests;
-    std::vector<Box3>
-        boxes;  // of those that deal in cells: their next if they take, else their present
+    std::vector<Box3> boxes;  // that the senders of cells begin with
   };
 
   const Box3& box() const { return cuts_.box(team_); }
@@ -54,26 +45,19 @@ class Captain {
             const Dealings& in);
   void receive(const Dealings& in, Index steps, std::span<const core::Packet> packets);
   void hold(const Box3& needed);
-  Report observe_report(core::StepId step, const Onsets& onsets, double share_behind);
-  Box3 choose_heart(const Zones& zones, const Leg& leg, Cuts next) const;
-  void count_work();
+  Report observe_report(core::StepId step, const Onsets& onsets);
 
   core::Worker& worker_;
   Grid grid_;
   const Teams* teams_;
   const Rhythm& rhythm_;
   std::size_t team_;
-  bool has_threads_;
   Threads threads_;
-  Timekeeper time_;
   Cuts cuts_;
   Census census_;
   SpeedMeter meter_;
   Canvas canvas_;
   RestMap rest_map_;
-  CellCounts counts_;
-  Backlog backlog_;
-  std::chrono::nanoseconds busy_counted_{};
   Packer packer_;
 };
 

@@ -18,17 +18,15 @@ void RestMap::forget(const Box3& cells) {
   for_each_point(blocks_.over(cells), [&](const Point3& block) { (*this)[block] = Block::kStale; });
 }
 
-Onsets RestMap::survey_box(const Survey& survey, const Box3& box, const Box3& seen,
-                           const Box3& unseen) {
+Onsets RestMap::survey_box(const Survey& survey, const Box3& box) {
   constexpr Index kBlocksTogether = 256;
   constexpr Index kLegsBetweenLooks = 8;  // at a block that moved, since each look is a cache miss
   if (!survey.rules.rests) return Onsets(grid_);
-  const Box3 hidden = blocks_.over(unseen);
-  const std::vector<Box3> bands = bands_of(blocks_.over(seen), kBlocksTogether);
+  const std::vector<Box3> bands = bands_of(blocks_.over(box), kBlocksTogether);
   threads_.for_each(bands.size(), [&](std::size_t band) {
     for_each_point(bands[band], [&](const Point3& at) {
       Block& block = (*this)[at];
-      if (block == Block::kRests || hidden.contains(at)) return;
+      if (block == Block::kRests) return;
       if (block == Block::kMoved && (survey.number + at[1]) % kLegsBetweenLooks != 0) return;
       const Box3 cells = intersection(box, blocks_.cells_of(at));
       block = survey.rules.rests(canvas_.slice(cells)) ? Block::kRests : Block::kMoved;

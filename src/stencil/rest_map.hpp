@@ -24,12 +24,8 @@ class RestMap {
     std::vector<Box3> stirred;
   };
 
-  // For the pyramid over `box`. It looks at the blocks of `seen` that lie outside `unseen`, and
-  // takes all others as it last found them. The result holds for what follows from the blocks that
-  // it has looked at in this leg.
-  Onsets survey_box(const Survey& survey, const Box3& box, const Box3& seen, const Box3& unseen);
-
-  // For the gaps.
+  // The first is for a team's pyramid, and the second for the gaps.
+  Onsets survey_box(const Survey& survey, const Box3& box);
   Onsets survey_staircases(const Survey& survey, std::span<const Box3> flights);
 
  private:

@@ -103,7 +103,7 @@ Leg Rhythm::Course::operator[](Index number) const {
     return opening + rest / long_legs_ * leg + std::min(leg, rest % long_legs_);
   };
   const Index leg = number - empty_legs_;
-  return {start(leg), start(leg + 1) - start(leg), number + 1 < legs()};
+  return {start(leg), start(leg + 1) - start(leg)};
 }
 
 }  // namespace polder::stencil

@@ -12,7 +12,6 @@ namespace polder::stencil {
 struct Leg {
   Index first = 0;
   Index steps = 0;
-  bool is_followed = false;  // by another of the same advance
 };
 
 class Rhythm {

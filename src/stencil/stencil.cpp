@@ -33,10 +33,10 @@ struct SavedTeams {
 // As polder::Loop, which needs a source_location.
 template <class Body>
 void run_loop(core::Worker& worker, int level, Index count, core::Site site, Body body) {
-  for (core::Iteration at = worker.open_loop(level, count, site); at.step != core::StepId{};) {
+  for (core::Iteration at = worker.open_loop(level, count, site); at.step != core::StepId{};
+       at = worker.end_superstep(at.step, false)) {
     try {
       body(at);
-      at = worker.end_superstep(at.step, false);
     } catch (...) {
       worker.abandon(at.step);
       throw;
@@ -54,7 +54,6 @@ class Stencil : public core::Stencil, public core::Keepsake {
                options.threads),
         first_teams_(options.threads ? teams_.led_by(worker.first_seat_starts()) : teams_),
         rhythm_(grid, first_teams_, options),
-        has_threads_(options.threads),
         spare_(std::move(spare)),
         has_advanced_(worker.declare_state("stencil has advanced", core::element_of<bool>(),
                                            core::bytes_of(false))) {}
@@ -95,25 +94,14 @@ class Stencil : public core::Stencil, public core::Keepsake {
     const Index opening = is_first ? Census::legs_to_act(first_teams_.count()) : 0;
     const Rhythm::Course course(rhythm_, steps, rules.rests ? opening : 0, 2 * opening);
     bool has_new_rules = true;
-    const auto take_leg = [&](core::Iteration at) {
+    run_loop(worker_, 0, course.legs(), site, [&](core::Iteration at) {
       count_in_pod(site);
       worker_.view_keepsake(at.step);
       worker_.set_state(at.step, has_advanced_, core::bytes_of(true), false);
       if (captain() && std::exchange(has_new_rules, false)) captain()->forget_rest();
-      has_caught_up_ = false;
       const Leg leg = course[at.number];
       former_teams_ ? regroup(at, leg, rules) : take(at, leg, rules);
-    };
-    rules_ = &rules;
-    try {
-      run_loop(worker_, 0, course.legs(), site, take_leg);
-    } catch (...) {
-      if (captain_) captain_->abandon();
-      rules_ = nullptr;
-      throw;
-    }
-    rules_ = nullptr;
-    has_caught_up_ = false;
+    });
   }
 
   void keep(core::StepId step) override {
@@ -128,14 +116,6 @@ class Stencil : public core::Stencil, public core::Keepsake {
     load(bytes_in(spare_->bytes));
   }
 
-  void settle(core::Iteration at) override {
-    if (!captain_ || !rules_ || std::exchange(has_caught_up_, true)) return;
-    captain_->catch_up();
-    if (rules_->settle) rules_->settle(at);
-  }
-
-  bool is_comparable() const override { return !has_caught_up_; }
-
   std::vector<Bytes> save() override {
     auto parts = captain_ ? captain_->save(packer_, saved_header_) : std::vector<Bytes>{};
     saved_teams_ = encode(encode(SavedTeams{holders().captains(), are_even_}).header).header;
@@ -148,7 +128,6 @@ class Stencil : public core::Stencil, public core::Keepsake {
     const auto size = load_unaligned<std::uint32_t>(saved.data());
     auto [captains, are_even] = decode<SavedTeams>(chars_in(saved.subspan(sizeof size, size)));
     are_even_ = are_even;
-    has_caught_up_ = rules_ != nullptr;
     if (captains != holders().captains()) {
       captain_.reset();
       former_teams_.reset();
@@ -173,15 +152,19 @@ class Stencil : public core::Stencil, public core::Keepsake {
     is_in_use_ = true;
     if (!captain_ && teams.is_captain(rank)) {
       const int workers = teams_.size(teams_.team_of(rank));
-      captain_ =
-          std::make_unique<Captain>(worker_, grid_, teams, workers, rhythm_, fields_, has_threads_);
+      captain_ = std::make_unique<Captain>(worker_, grid_, teams, workers, rhythm_, fields_);
     }
     return captain_.get();
   }
 
   void take(core::Iteration at, const Leg& leg, const core::RawRules& rules,
             const Cuts* goal = nullptr) {
-    captain() ? captain()->take(at, leg, rules, goal) : pass_alone(at);
+    if (captain()) {
+      captain()->take(at, leg, rules, goal);
+      if (rules.settle) rules.settle(at);
+    } else {
+      pass_alone(at);
+    }
   }
 
   // A new captain does not know where the cuts have drifted to, so they first go where it can tell.
@@ -220,15 +203,12 @@ class Stencil : public core::Stencil, public core::Keepsake {
   std::optional<Teams> former_teams_;
   bool are_even_ = false;  // the first of those has given them equal areas
   Rhythm rhythm_;
-  bool has_threads_;
   std::shared_ptr<Spare> spare_;
   core::StateId has_advanced_;
   std::vector<core::FieldSpec> fields_;
   std::vector<std::byte*> nowhere_;  // by field
   bool is_in_use_ = false;
   std::unique_ptr<Captain> captain_;
-  const core::RawRules* rules_ = nullptr;  // while it advances
-  bool has_caught_up_ = false;             // for a save, since the last leg
   Packer packer_;
   std::string saved_header_;
   std::string saved_teams_;

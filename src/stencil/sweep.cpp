@@ -23,23 +23,22 @@ constexpr Index kManyTilesForEachThread = 32;
 
 }  // namespace
 
-Sweep::Sweep(Stepper stepper, Onsets onsets, Zone zone, int threads)
-    : stepper_(std::move(stepper)),
-      onsets_(std::move(onsets)),
-      zone_(std::move(zone)),
-      tiling_(tile(threads)),
-      wavefront_(tiling_.counts) {}
-
-Sweep::Tiling Sweep::tile(int threads) const {
-  const Grid& grid = stepper_.grid();
-  Box3 covered;  // by the tiles, at the first step
-  for (Index step = 0; step < stepper_.steps(); ++step) {
-    covered = hull(covered, shifted(zone_.outline_at(step), grid.travel(step)));
+Sweep::Sweep(const Grid& grid, const Canvas& canvas, const core::RawRules& rules, const Leg& leg)
+    : grid_(grid), canvas_(canvas), rules_(rules), leg_(leg) {
+  for (Index step = 0; step < leg.steps; ++step) {
+    watched_.push_back(rules.watches && rules.watches(leg.first + step));
   }
-  if (covered.empty()) return {};
+}
+
+std::optional<Sweep::Tiling> Sweep::tile(const Zone& zone, int threads) const {
+  Box3 covered;  // by the tiles, at the first step
+  for (Index step = 0; step < leg_.steps; ++step) {
+    covered = hull(covered, shifted(zone.outline_at(step), grid_.travel(step)));
+  }
+  if (covered.empty()) return std::nullopt;
 
   Index cell_bytes = 0;
-  for (const core::FieldSpec& field : stepper_.canvas().fields()) {
+  for (const core::FieldSpec& field : canvas_.fields()) {
     cell_bytes += std::ssize(field.outside) * (field.kind == core::FieldKind::kStepped ? 2 : 1);
   }
   Tiling tiling{covered.begin};
@@ -50,76 +49,87 @@ Sweep::Tiling Sweep::tile(int threads) const {
     tiling.size[axis] = ceiling_of(even, unit) * unit;
     tiles *= tiling.counts.at(2 - axis) = ceiling_of(extent, tiling.size[axis]);
   };
-  const bool is_solid = grid.first_axis == 0;
+  const bool is_solid = grid_.first_axis == 0;
   cut(2, is_solid ? kSolidTileColumns : kTileColumns, kVectorCells);
   const Index rows = (is_solid ? kSolidTileBytes : kTileBytes) / std::max<Index>(cell_bytes, 1) /
                      std::max(tiling.size[2], kTileColumns / 3);
   cut(1, is_solid ? static_cast<Index>(std::sqrt(rows)) : rows, 1);
   cut(0, rows / tiling.size[1], 1);
   tiling.steps_together = tiles >= kManyTilesForEachThread * threads ? kLongRun : kShortRun;
-  tiling.counts[3] = ceiling_of(stepper_.steps(), tiling.steps_together);
+  tiling.counts[3] = ceiling_of(leg_.steps, tiling.steps_together);
   return tiling;
 }
 
-void Sweep::work() {
-  wavefront_.work([&](const LatticePoint& point) { step_tile(zone_, point); });
-}
-
-void Sweep::finish(Threads& threads, const std::function<void()>& errand) {
-  if (wavefront_.share_left() > 0) {
-    threads.run([&] { work(); }, errand);
+void Sweep::step(const Zone& zone, const Onsets& onsets, Threads& threads,
+                 const std::function<void()>& errand) {
+  onsets_ = &onsets;
+  if (const std::optional<Tiling> tiling = tile(zone, threads.count())) {
+    const auto task = [&](const LatticePoint& point) { step_tile(zone, *tiling, point); };
+    run_wavefront(tiling->counts, task, threads, errand);
   } else if (errand) {
     errand();
   }
 }
 
-void Sweep::narrow(const Frustum& funnel, Threads& threads) {
-  Zone outside = zone_;
-  outside.without.push_back(funnel);
-  Wavefront pass(tiling_.counts);
-  threads.run([&] {
-    pass.work([&](const LatticePoint& point) {
-      if (!wavefront_.is_done(point)) step_tile(outside, point);
-    });
-  });
-  zone_.within[0] = funnel;
-}
-
-void Sweep::step_tile(const Zone& zone, const LatticePoint& point) const {
+void Sweep::step_tile(const Zone& zone, const Tiling& tiling, const LatticePoint& point) {
   Point3 corner;
   for (std::size_t axis = 0; axis < 3; ++axis) {
-    corner[axis] = tiling_.origin[axis] + point.at(2 - axis) * tiling_.size[axis];
+    corner[axis] = tiling.origin[axis] + point.at(2 - axis) * tiling.size[axis];
   }
   const auto cells_at = [&](Index step) {
-    const Point3 begin = minus(corner, stepper_.grid().travel(step));
-    return Box3{begin, plus(begin, tiling_.size)};
+    const Point3 begin = minus(corner, grid_.travel(step));
+    return Box3{begin, plus(begin, tiling.size)};
   };
-  const Index first = point[3] * tiling_.steps_together;
-  const Index last = std::min(first + tiling_.steps_together, stepper_.steps()) - 1;
+  const Index first = point[3] * tiling.steps_together;
+  const Index last = std::min(first + tiling.steps_together, leg_.steps) - 1;
   const auto swallows = [&](const Frustum& hole) {
     return hole.at(first).covers(cells_at(first)) && hole.at(last).covers(cells_at(last));
   };
-  if (std::ranges::any_of(zone.without, swallows) ||
-      stepper_.is_idle(hull(cells_at(first), cells_at(last)), first, last, onsets_)) {
-    return;
-  }
+  if (std::ranges::any_of(zone.without, swallows)) return;
+  if (is_idle(hull(cells_at(first), cells_at(last)), first, last)) return;
   for (Index step = first; step <= last; ++step) {
-    step_around(intersection(cells_at(step), zone.outline_at(step)), zone.without, step);
+    step_around(intersection(cells_at(step), zone.outline_at(step)), zone.without, zone.owned,
+                step);
   }
 }
 
-void Sweep::step_around(Box3 box, std::span<const Frustum> holes, Index step) const {
+bool Sweep::is_idle(const Box3& cells, Index first, Index last) const {
+  const auto end = watched_.begin() + last + 1;
+  return !onsets_->any_moves(cells, last) && std::find(watched_.begin() + first, end, true) == end;
+}
+
+void Sweep::step_around(Box3 box, std::span<const Frustum> holes, const Box3& owned, Index step) {
   if (box.empty()) return;
-  if (holes.empty()) return stepper_.step(box, zone_.owned, step, onsets_);
+  if (holes.empty()) return step_box(box, owned, step);
   const Box3 hole = holes.front().at(step);
-  if (intersection(box, hole).empty()) return step_around(box, holes.subspan(1), step);
-  for (std::size_t axis = stepper_.grid().first_axis; axis < 3; ++axis) {
+  if (intersection(box, hole).empty()) return step_around(box, holes.subspan(1), owned, step);
+  for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
     Box3 before = box;
     Box3 after = box;
     before.end[axis] = box.begin[axis] = std::max(box.begin[axis], hole.begin[axis]);
     after.begin[axis] = box.end[axis] = std::min(box.end[axis], hole.end[axis]);
-    step_around(before, holes.subspan(1), step);
-    step_around(after, holes.subspan(1), step);
+    step_around(before, holes.subspan(1), owned, step);
+    step_around(after, holes.subspan(1), owned, step);
+  }
+}
+
+void Sweep::step_box(const Box3& box, const Box3& owned, Index step) {
+  const auto slice_of = [&](const Box3& cells, Index steps_ahead) {
+    core::RawSlice slice = canvas_.slice(cells, steps_ahead);
+    slice.owned = overlap(cells, owned);
+    slice.step = leg_.first + step;
+    return slice;
+  };
+  thread_local std::vector<Box3> parts;
+  onsets_->find_moving(box, step, parts);
+  for (const Box3& part : parts) {
+    const core::RawSlice slice = slice_of(part, step);
+    rules_.kernel(slice);
+    useful_cells_.fetch_add(slice.owned.size(), std::memory_order_relaxed);
+    repeated_cells_.fetch_add(part.size() - slice.owned.size(), std::memory_order_relaxed);
+  }
+  if (const Box3 seen = overlap(box, owned); watched_[step] && !seen.empty()) {
+    rules_.watch(slice_of(seen, step + 1));
   }
 }
 

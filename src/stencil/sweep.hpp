@@ -1,10 +1,14 @@
-// Takes a leg's steps over one zone.
+// Takes a leg's steps over one zone after another.
 //
-// The zone is cut into tiles that stay in the cache for all the steps. A tile moves back by the
-// reach at each step, so it needs only the tiles before it, and two buffers are enough.
+// A zone is cut into tiles that stay in the cache for all the steps. A tile moves back by the reach
+// at each step, so it needs only the tiles before it, and two buffers are enough.
 #pragma once
 
-#include "stencil/stepper.hpp"
+#include <atomic>
+
+#include "stencil/canvas.hpp"
+#include "stencil/onsets.hpp"
+#include "stencil/rhythm.hpp"
 #include "stencil/wavefront.hpp"
 #include "stencil/zones.hpp"
 
@@ -12,17 +16,14 @@ namespace polder::stencil {
 
 class Sweep {
  public:
-  Sweep(Stepper stepper, Onsets onsets, Zone zone, int threads);
+  Sweep(const Grid& grid, const Canvas& canvas, const core::RawRules& rules, const Leg& leg);
 
-  // Takes all steps that are left. The caller's thread first does `errand`.
-  void finish(Threads& threads, const std::function<void()>& errand = {});
+  // The caller's thread first does `errand`.
+  void step(const Zone& zone, const Onsets& onsets, Threads& threads,
+            const std::function<void()>& errand = {});
 
-  // Takes those that are left outside `funnel`, which is the zone from then on.
-  void narrow(const Frustum& funnel, Threads& threads);
-
-  // One thread's part of finish(). The wavefront can halt it.
-  void work();
-  Wavefront& wavefront() { return wavefront_; }
+  Index useful_cells() const { return useful_cells_; }
+  Index repeated_cells() const { return repeated_cells_; }
 
  private:
   struct Tiling {
@@ -32,15 +33,20 @@ class Sweep {
     LatticePoint counts{};  // of columns, rows, planes, and runs of steps
   };
 
-  Tiling tile(int threads) const;
-  void step_tile(const Zone& zone, const LatticePoint& point) const;
-  void step_around(Box3 box, std::span<const Frustum> holes, Index step) const;
+  std::optional<Tiling> tile(const Zone& zone, int threads) const;
+  void step_tile(const Zone& zone, const Tiling& tiling, const LatticePoint& point);
+  bool is_idle(const Box3& cells, Index first, Index last) const;
+  void step_around(Box3 box, std::span<const Frustum> holes, const Box3& owned, Index step);
+  void step_box(const Box3& box, const Box3& owned, Index step);
 
-  Stepper stepper_;
-  Onsets onsets_;
-  Zone zone_;
-  Tiling tiling_;
-  Wavefront wavefront_;
+  const Grid& grid_;
+  const Canvas& canvas_;
+  const core::RawRules& rules_;
+  Leg leg_;
+  const Onsets* onsets_ = nullptr;  // of the present zone
+  std::vector<bool> watched_;       // by step
+  std::atomic<Index> useful_cells_ = 0;
+  std::atomic<Index> repeated_cells_ = 0;
 };
 
 }  // namespace polder::stencil

@@ -5,10 +5,8 @@
 
 namespace polder::stencil {
 
-Threads::Threads(int count, bool may_leave) : count_(count) {
-  for (int helper = may_leave ? 0 : 1; helper < count; ++helper) {
-    helpers_.emplace_back([this] { serve(); });
-  }
+Threads::Threads(int count) {
+  while (std::ssize(helpers_) + 1 < count) helpers_.emplace_back([this] { serve(); });
 }
 
 Threads::~Threads() {
@@ -19,15 +17,14 @@ Threads::~Threads() {
 
 void Threads::serve() {
   std::unique_lock lock(mutex_);
-  while (true) {
-    posted_.wait(lock, [&] { return closing_ || places_ > 0; });
+  for (std::uint64_t seen = 0;; seen = jobs_) {
+    posted_.wait(lock, [&] { return closing_ || (job_ != nullptr && jobs_ != seen); });
     if (closing_) return;
-    --places_;
+    const std::function<void()>& job = *job_;
     ++busy_;
     lock.unlock();
-    attempt(job_);
+    attempt(job);
     lock.lock();
-    places_ = 0;  // a job returns only when it has nothing more to give
     if (--busy_ == 0) ended_.notify_one();
   }
 }
@@ -41,26 +38,18 @@ void Threads::attempt(const std::function<void()>& job) {
   }
 }
 
-void Threads::post(std::function<void()> job, int places) {
-  std::unique_lock lock(mutex_);
-  job_ = std::move(job);
-  places_ = places;
-  lock.unlock();
-  while (places-- > 0) posted_.notify_one();
-}
-
-void Threads::join() {
-  std::unique_lock lock(mutex_);
-  places_ = 0;
-  ended_.wait(lock, [&] { return busy_ == 0; });
-  if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
-}
-
 void Threads::run(const std::function<void()>& job, const std::function<void()>& errand) {
-  post(job, count_ - 1);
+  std::unique_lock lock(mutex_);
+  job_ = &job;
+  ++jobs_;
+  lock.unlock();
+  posted_.notify_all();
   if (errand) attempt(errand);
   attempt(job);
-  join();
+  lock.lock();
+  job_ = nullptr;
+  ended_.wait(lock, [&] { return busy_ == 0; });
+  if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
 }
 
 void Threads::for_each(std::size_t count, const std::function<void(std::size_t)>& task) {

@@ -1,7 +1,5 @@
 #include "stencil/zones.hpp"
 
-#include "stencil/onsets.hpp"
-
 namespace polder::stencil {
 namespace {
 
@@ -67,69 +65,22 @@ Manifest Zones::manifest(const Box3& box, const Box3& next) const {
   return manifest;
 }
 
-// Each side moves inward as far as a change travels in so many steps.
-Box3 Zones::moved_in(const Box3& box, Index steps, Index steps_at_edge) const {
-  if (box.empty()) return {};
-  Box3 inner = box;
-  for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
-    const auto way = [&](bool is_at_edge) {
-      return (is_at_edge ? steps_at_edge : steps) * grid_.reach;
-    };
-    inner.begin[axis] += way(box.begin[axis] == grid_.bounds.begin[axis]);
-    inner.end[axis] -= way(box.end[axis] == grid_.bounds.end[axis]);
+// The core is a funnel, which opens into the room that the rim leaves. Others need nothing from a
+// side on which the next box takes in the whole gap.
+std::array<Zone, 2> Zones::rim_and_core(const Box3& box, const Box3& next) const {
+  const Box3 reached = grid_.origin_of(box, steps_);
+  const Box3 open = grown(box, grid_.travel(steps_), grid_.travel(steps_));
+  const Point3 margin = grid_.travel(flight_);
+  Box3 mouth = open;
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    if (next.begin[axis] > reached.begin[axis]) mouth.begin[axis] = next.begin[axis] + margin[axis];
+    if (next.end[axis] < reached.end[axis]) mouth.end[axis] = next.end[axis] - margin[axis];
   }
-  return inner;
-}
-
-// Rest is judged block by block, and a block that a heart has yet to step cannot be judged.
-Box3 Zones::whole_blocks(const Box3& box) const {
-  const Point3 size = Blocks(grid_).size();
-  Box3 whole = overlap(box, grid_.bounds);
-  for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
-    whole.begin[axis] = ceiling_of(whole.begin[axis], size[axis]) * size[axis];
-    if (whole.end[axis] < grid_.bounds.end[axis]) whole.end[axis] -= whole.end[axis] % size[axis];
-  }
-  return overlap(whole, box);
-}
-
-// Others need nothing from a side on which the next box takes in the whole gap.
-Box3 Zones::room_for_core(const Box3& box, const Box3& next) const {
-  if (next.empty()) return {};
-  const Box3 needed_by = grid_.origin_of(box, steps_);
-  Box3 kept = next;
-  for (std::size_t axis = grid_.first_axis; axis < 3; ++axis) {
-    if (kept.begin[axis] <= needed_by.begin[axis]) kept.begin[axis] = grid_.bounds.begin[axis];
-    if (kept.end[axis] >= needed_by.end[axis]) kept.end[axis] = grid_.bounds.end[axis];
-  }
-  return whole_blocks(moved_in(kept, flight_));
-}
-
-Frustum Zones::funnel_in(const Box3& cells) const {
-  if (cells.empty()) return {};
-  Frustum funnel{moved_in(cells, 1, -steps_), {negated(grid_.travel(1)), grid_.travel(1)}};
+  Frustum funnel{mouth, {negated(grid_.travel(1)), grid_.travel(1)}};
   funnel.first = funnel.at(1 - steps_);
-  return funnel;
+  return {Zone{{pyramid(box), {mouth == open ? Box3{} : box}}, {funnel}, box},
+          Zone{{pyramid(box), funnel}, {}, box}};
 }
-
-Box3 Zones::room_for_heart(const Box3& box, const Box3& next) const {
-  return overlap(room_for_core(box, next), whole_blocks(above_stairs(box)));
-}
-
-Box3 Zones::spared_by_rim(const Box3& box, const Box3& next) const {
-  const Box3 base = overlap(funnel_in(room_for_core(box, next)).first, box);
-  return whole_blocks(moved_in(base, 1));
-}
-
-Zone Zones::rim(const Box3& box, const Box3& next) const {
-  const Box3 room = room_for_core(box, next);
-  return {{pyramid(box), {room == grid_.bounds ? Box3{} : box}}, {funnel_in(room)}, box};
-}
-
-Zone Zones::shell(const Box3& box, const Box3& next, const Box3& heart_cells) const {
-  return {{pyramid(box), funnel_in(room_for_core(box, next))}, {funnel_in(heart_cells)}, box};
-}
-
-Zone Zones::heart(const Box3& cells) const { return {{funnel_in(cells), {cells}}, {}, cells}; }
 
 Zone Zones::gaps(std::span<const Box3> boxes, const Box3& next) const {
   const Point3 spread = grid_.travel(steps_ - 1);

@@ -55,20 +55,8 @@ class Zones {
   // From the team that begins with `box` to the one that ends with `next`.
   Manifest manifest(const Box3& box, const Box3& next) const;
 
-  // A pyramid's rim ends in all that goes to other teams. Its core is the rest, which is a shell
-  // around a heart.
-  Zone rim(const Box3& box, const Box3& next) const;
-  Zone shell(const Box3& box, const Box3& next, const Box3& heart_cells) const;
-  Zone heart(const Box3& cells) const;
-
-  // The most cells that a heart may touch, if the gaps are not to need it.
-  Box3 room_for_heart(const Box3& box, const Box3& next) const;
-
-  // The cells that the rim neither reads nor writes.
-  Box3 spared_by_rim(const Box3& box, const Box3& next) const;
-
-  // The most that can be left for last, and then touches only these cells. It widens as it rises.
-  Frustum funnel_in(const Box3& cells) const;
+  // A pyramid's rim ends in all that goes to other teams. Its core is the rest.
+  std::array<Zone, 2> rim_and_core(const Box3& box, const Box3& next) const;
 
   // `boxes` are those that teams begin with, and must include all that send to this one, and its
   // own.
@@ -81,9 +69,6 @@ class Zones {
  private:
   Frustum pyramid(const Box3& box) const;
   Box3 above_stairs(const Box3& box) const;
-  Box3 room_for_core(const Box3& box, const Box3& next) const;
-  Box3 moved_in(const Box3& box, Index steps, Index steps_at_edge = 0) const;
-  Box3 whole_blocks(const Box3& box) const;
 
   Grid grid_;
   Index steps_;

@@ -159,7 +159,6 @@ TEST(Plan, OpensALongAdvanceWithShortLegs) {
     for (Index number = 3; number < course.legs(); ++number) {
       EXPECT_EQ(course[number].first, std::exchange(taken, taken + course[number].steps));
       EXPECT_LE(course[number].steps, rhythm.leg_steps() / (steps > 5000 && number < 9 ? 4 : 1));
-      EXPECT_EQ(course[number].is_followed, taken < steps);
     }
     EXPECT_EQ(taken, steps);
     EXPECT_EQ(course[2].steps, 0);

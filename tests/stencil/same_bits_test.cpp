@@ -296,32 +296,6 @@ TEST_P(OtherSeats, GiveTheSameBitsInTheSameRounds) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OtherSeats, ::testing::Range(0, 20));
 
-class SameBitsWithHearts : public SameBits {};
-
-// Boxes are large enough to have hearts, which only a save would finish in their own leg.
-TEST_P(SameBitsWithHearts, WhereverSavesFall) {
-  const bool is_solid = GetParam() % 6 == 0;
-  Blots blots = draw_blots(is_solid);
-  blots.grid.end = is_solid ? Point3{draw(60, 70), draw(30, 40), draw(20, 40)}
-                            : Point3{1, draw(250, 450), draw(250, 450)};
-  blots.reach = {is_solid, 1, 1};
-  blots.stirs.emplace(draw(0, 10), Point3{0, draw(0, 29), draw(0, 19)});
-  std::erase_if(blots.stirs, [&](const auto& stir) { return !blots.grid.contains(stir.second); });
-  const StencilOptions options{.cell_time = std::chrono::microseconds(10),
-                               .exchange_every = is_solid ? draw(1, 3) : draw(2, 9)};
-  Hub hub(is_solid ? "2x1" : GetParam() % 2 == 0 ? "2x2" : "3x1");
-  hub.save_every = {{kJobLevel, draw(3, 7)}, {Level{1}, draw(5, 11)}};
-  const Program program = [&](Job& job) {
-    is_solid ? Divided<3>(job, blots, options).run() : Divided<2>(job, blots, options).run();
-  };
-  ASSERT_EQ(hub.run(program), "");
-  EXPECT_EQ(hub.lines, std::vector{undivided(blots).text()});
-  const auto& saves = hub.workers[1].saves;
-  EXPECT_EQ(hub.replay(Rank{1}, saves.at(draw(0, std::ssize(saves) / 2)), program), "");
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, SameBitsWithHearts, ::testing::Range(0, 24));
-
 TEST(Cuts, FollowTheCellsThatMove) {
   const Blots blots{{{}, {1, 400, 400}}, {0, 1, 1}, {2, 12, 12}, {{0, {0, 20, 20}}}, true};
   Hub hub("2x2");

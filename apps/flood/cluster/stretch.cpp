@@ -39,7 +39,7 @@ void Stretch::take(const Clock& clock, Index steps, bool surveys) {
 // A worker that starts again in the middle of a stretch winds its clock forward.
 std::vector<polder::Box<2>> Stretch::prepare(const Window& cells, Index first, Index end) {
   while (clock_.steps() < origin_ + first) clock_.next(problem_);
-  earlier_ = std::exchange(prepared_, {});
+  prepared_.clear();
   first_prepared_ = first;
   while (clock_.steps() < origin_ + std::min(end, steps_)) {
     prepared_.push_back(model_.terms(clock_.next(problem_), cells));
@@ -52,7 +52,6 @@ std::vector<polder::Box<2>> Stretch::prepare(const Window& cells, Index first, I
 // Null for the survey, and on a worker that has no cells.
 const Model::Terms* Stretch::terms(Index step) const {
   const Index at = step - first_prepared_;
-  if (at < 0) return &earlier_.end()[at];
   return at < std::ssize(prepared_) ? &prepared_[at] : nullptr;
 }
 

@@ -35,7 +35,6 @@ class Stretch {
   Index steps_ = 0;
   Index first_prepared_ = 0;
   std::vector<Model::Terms> prepared_;
-  std::vector<Model::Terms> earlier_;  // the steps before those, some of which may yet be taken
 
   std::mutex mutex_;
   Survey noted_;  // in this superstep

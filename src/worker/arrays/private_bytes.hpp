@@ -27,7 +27,7 @@ class PrivateBytes {
 
   // From now on the bytes are the keepsake's, and exist only in saves.
   void stand_for(std::weak_ptr<core::Keepsake> keepsake) { keepsake_ = std::move(keepsake); }
-  std::shared_ptr<core::Keepsake> keepsake() const { return keepsake_.lock(); }
+  std::shared_ptr<const core::Keepsake> keepsake() const { return keepsake_.lock(); }
 
   Chain snapshot(Allocator& allocator) {
     if (const auto keepsake = keepsake_.lock()) return chain_of(keepsake->save(), allocator);

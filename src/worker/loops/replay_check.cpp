@@ -73,11 +73,11 @@ ReplayCheck::ReplayCheck(AgentConnection& agent, Catalog& catalog)
 void ReplayCheck::pass(const Position& position) {
   const std::uint64_t ordinal = position.ordinal();
   while (!ahead_.empty() && ahead_.front().ordinal < ordinal) ahead_ = ahead_.subspan(1);
-  if (ahead_.empty() ? !is_due(position) : ahead_.front().ordinal != ordinal) return;
-  for (const PrivateBytes& state : catalog_.states()) {
-    if (state.keepsake() && !state.keepsake()->is_comparable()) return;
+  if (ahead_.empty()) {
+    if (is_due(position)) agent_.send(take(ordinal));
+  } else if (ahead_.front().ordinal == ordinal) {
+    compare(ahead_.front());
   }
-  ahead_.empty() ? agent_.send(take(ordinal)) : compare(ahead_.front());
 }
 
 // Strides are powers of two, so the workers of a pod mostly pay in the same superstep.

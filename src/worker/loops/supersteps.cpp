@@ -117,12 +117,10 @@ core::Iteration Supersteps::end_superstep(core::StepId step, bool leave_loop) {
   boundaries_.expire_views();
   const SavePoint point = boundaries_.count_superstep(frame.level);
   replay_check_.pass(boundaries_.position());
-  const bool saves = agent_.take_save_order(point);
-  if (saves) settle_keepsakes({step, frame.number});
   loops_.advance(leave_loop);
   layouts_.record(Moment::kStart, frame.relayouts_before);
 
-  if (saves) save(point);
+  if (agent_.take_save_order(point)) save(point);
   if (agent_.expects_save()) prepare_save();
   if (agent_.account_due()) agent_.send_account(loops_.fraction_done());
   if (point == SavePoint{agent_.shape().pod_level(), kAdviseAt}) advise();
@@ -244,12 +242,6 @@ void Supersteps::prepare_save() {
   std::uint64_t bytes = 0;
   for (SharedArray& array : catalog_.arrays()) bytes += array.tile().dirty_bytes();
   agent_.prefaulted_memory().grow_toward(bytes);
-}
-
-void Supersteps::settle_keepsakes(core::Iteration at) {
-  for (const PrivateBytes& state : catalog_.states()) {
-    if (const auto keepsake = state.keepsake()) keepsake->settle(at);
-  }
 }
 
 void Supersteps::save(const SavePoint& point) {

@@ -48,7 +48,6 @@ class Supersteps {
   void complete_splits(Level outermost, const LoopFrame* except = nullptr);
   void refuse_stray_writes();
   void prepare_save();
-  void settle_keepsakes(core::Iteration at);
   void save(const SavePoint& point);
   void restore();
   void advise();

@@ -13,7 +13,7 @@ latest runs. In about 150 earlier histories, no read or write was wrong.
 | 52011, on real machines | After a crash in every pod, the slowest pod took 3.3 s to go on | requests no longer die with the store's leader, and pods choose different spares |
 | 31002 | A worker whose halos all came from its own machine ran past the save of a move, and so repeated a finished step | fixed in `ef5fa2a` |
 | 52103, 52104, on real machines | A one-way cut between odd and even machines got some evicted alive. They went back to joining, missed the halt, and still waited two minutes later | fixed in `728e68c`. In 53001, two such machines exited 15 s after their eviction. Only one of two such cuts evicted anybody |
-| 53001, on real machines | Beside crashes in 11 pods, pod 0 stood still for 0.94 s. One read of a dead machine's cells took 0.4 s, and the next step's reads up to 0.6 s, whoever owned the cells | open. In the same burst on one host, etcd and the agent took 35 to 60% of each keeper's core for about a second, and 15 to 25% when calm. Slower cores would have none left for workers at niceness 10. That was not tried on such machines |
+| 53001, on real machines | Beside crashes in 11 pods, pod 0 stood still for 0.94 s. One read of a dead machine's cells took 0.4 s, and the next step's reads up to 0.6 s, whoever owned the cells | The store's four threads starved the workers on its one-core keepers. [Reproduced and fixed](recovery.md#a-pod-that-was-not-hit-stood-still) on one host |
 | 41006 | In a cut, one pod of a program that observes saved by itself and dropped the last common line. The halt named superstep 2, and the resume began at 0 | fixed in `e41a47b` |
 | the ripple in `test_promises.py` | With a job save at every superstep, a pod on two machines left two spares standing for 13 s. `b48aecc` did so in one of two tries | fixed in `41ab2d6` |
 

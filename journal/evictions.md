@@ -8,7 +8,7 @@ the last copy of something. Observed values then needed a second such guess, and
 Now a view lists the evicted until the copies are whole, and one that wakes serves them as a draining machine does. The detector asks only for silence
 and a witness. The next leader has every survivor's report, so it knows what it lacks, and only then waits. That took 183 lines out of the protocol: the three
 sources of inventory, the stakes, the witnesses' holdings, the wait for a lent third copy, the leader that stopped taking reports, and the plea for observed values.
-The members' word on what was promised stays.
+The members' word on what was promised [went later](which-save-counts.md), with the rule below on a single former member.
 
 - **The price** is a rollback where two machines of a pod stall together. Before, the pod stood still until they woke, and lost nothing.
 - **A pod that is left on one machine** must let its former members go, since they may be the only spares to come. It first fetches what only they have.

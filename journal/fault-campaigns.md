@@ -85,7 +85,7 @@ In a one-way cut, the odd machines did not hear the even ones.
 | 53004 | tiler, 16x6, all arrays closed | a crash in every pod at once, the root included. A long one-way cut | held |
 
 - In 53001, pod 0 stood still for up to 0.94 s beside the 11 crashes, where the checker allows 0.5 s. It was reading other pods' cells.
-  One read of a dead machine's took 0.4 s, and reads in the next step took up to 0.6 s, of live machines' too. The cause is not known.
+  One read of a dead machine's took 0.4 s, and reads in the next step took up to 0.6 s, of live machines' too. [The store had starved its workers](recovery.md#a-pod-that-was-not-hit-stood-still).
   Pod 0's machines also keep the control store, which recorded 11 views meanwhile.
 - In 53003, the two crashes in one pod were a mistake of aim, and the history failed `detection` until they were marked as more than
   a job must survive. The pod had lost both copies, so the job halted and began again.

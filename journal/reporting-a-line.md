@@ -11,7 +11,7 @@ the excuse, 5 of the first 1,500 schedules failed.
 | A new leader with such a line waits for the root's word | One crash in every pod can take the root just after it has committed and reported. Then nobody knows, and the wait has only delayed the recovery |
 | Report a line only when every member has said that it knows | The report comes one round trip of the leaders' tree later |
 
-We built only the last. Members already told their leader their base, and a new leader hears all members before it
+We built only the last, and it has since become [the rule for every save](which-save-counts.md). Members already told their leader their base, and a new leader hears all members before it
 starts, so any survivor brings the news. Committing, trimming logs and recovering are unchanged. The status, the `save`
 events and job saves wait for the answer. With that, 10,000 schedules pass the stricter check.
 

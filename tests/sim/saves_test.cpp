@@ -112,5 +112,18 @@ TEST_F(Saves, ReachTheDisksWithinThreeMinutesHoweverRareCrashesAre) {
   EXPECT_LT(longest_gap_s("job_save", std::nullopt), 150);
 }
 
+// These saves are so dear that job saves are as far apart as they may be.
+TEST_F(Saves, ReachTheDisksWithinThreeMinutesThroughAStormOfCrashes) {
+  start(21s, {.round = 1s});
+  for (std::size_t crash = 0; crash < 20; ++crash) {
+    run_for(20s);
+    Host& victim = *leaders_.at(static_cast<Pod>(1 + crash % 2));
+    world_->crash(victim, false);
+    run_for(1s);
+    world_->boot(victim, false, true);
+  }
+  EXPECT_LT(longest_gap_s("job_save", std::nullopt), 150);
+}
+
 }  // namespace
 }  // namespace polder::sim

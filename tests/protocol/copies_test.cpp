@@ -47,13 +47,14 @@ class NewLeader : public testing::Test {
 
   void report(int from, const Save& base, std::vector<Holding> images, const Copied& copied) {
     context_.post.accept({machine(from), machine(9).id});
-    leader_->receive(machine(from).id, {.standing = {.view = ViewNumber{1},
-                                                     .images = images,
-                                                     .base = base,
-                                                     .copied = copied.value_or(*kNone),
-                                                     .is_newcomer = !copied},
-                                        .floors = std::vector<Round>(2),
-                                        .logged = std::vector<Round>(2)});
+    Report report;
+    report.standing.view = ViewNumber{1};
+    report.standing.images = std::move(images);
+    report.standing.base = base;
+    report.standing.is_newcomer = !copied;
+    if (copied) report.standing.copied = *copied;
+    report.floors = report.logged = std::vector<Round>(2);
+    leader_->receive(machine(from).id, std::move(report));
     leader_->think();
   }
   // They lack the last seat's image of the line.

@@ -24,6 +24,9 @@ own duration is the lower bound. Measuring the loss itself, by the steps around 
 
 The first such run under `storm` had six crashes. They cost 7.6 s at the median and 10.8 s at worst, with saves about 5 s apart.
 
+A simulated storm, in which one pod ran ever further ahead of those that crashed, still left 167 s between job saves. A line took up to 32 s until the last pod
+reached it, and one that was on its way delayed the next. So a job save is now due earlier by twice the time that the last line took.
+
 ## The interval
 
 The old rule held the interval at 7 s until Young's reached 12 s, and then rose steeply to meet it at 15 s. A save of 22 MB costs about 0.32 s, where

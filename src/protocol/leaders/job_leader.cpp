@@ -157,22 +157,26 @@ void JobLeader::announce_job_save() {
                              {{"superstep", index(line)}}});
 }
 
+// Where some pods are far ahead, lines are long on their way. If this one is not for the disks, the
+// next can be named only after it.
+bool JobLeader::are_disks_behind() const {
+  return decisions_.storing <= decisions_.job_save &&
+         context_.now + 2 * line_took_ - stored_ >= kLongestJobSaveGap;
+}
+
 bool JobLeader::is_job_save_due() const {
   if (decisions_.storing > decisions_.job_save) return was_missed(decisions_.storing);
-  const Duration spacing = std::clamp<Duration>(
-      std::max(kJobSaveSpacing * pod_summaries_.save_cost(), kStandstillSpacing * stood_still_),
-      kShortestJobSaveGap, kLongestJobSaveGap);
-  return stop_after_ || context_.now - stored_ >= spacing;
+  const Duration spacing = std::max({kJobSaveSpacing * pod_summaries_.save_cost(),
+                                     kStandstillSpacing * stood_still_, kShortestJobSaveGap});
+  return stop_after_ || are_disks_behind() || context_.now - stored_ >= spacing;
 }
 
 bool JobLeader::is_line_due() const {
   if (context_.save_interval(kJobLevel) > 0) return was_missed(decisions_.storing);
   // Pods that save at fixed intervals need lines only for the disks.
   if (!context_.settings.save_every.empty()) return is_job_save_due();
-  const bool are_disks_behind =
-      decisions_.storing <= decisions_.job_save && context_.now - stored_ >= kLongestJobSaveGap;
   return all_pods([&](const Summary::Standing& pod) { return pod.has_room(decisions_); }) &&
-         (are_disks_behind || context_.now - named_ >= pod_summaries_.save_interval());
+         (are_disks_behind() || context_.now - named_ >= pod_summaries_.save_interval());
 }
 
 void JobLeader::name_line() {
@@ -182,6 +186,7 @@ void JobLeader::name_line() {
                        return !pod.wants_line && !pod.condition.pressed;
                      });
   const Superstep named = decisions_.next_line.superstep;
+  if (named > decisions_.committed) line_took_ = context_.now - named_;
   // The job stands still for a full log, so the very next superstep cannot be missed for long.
   const bool full = pod_summaries_.is_any_log_full();
   const auto aim = [&] {

@@ -21,6 +21,7 @@ class JobLeader {
   void renew_voters();
   void complete_job_save();
   void announce_job_save();
+  bool are_disks_behind() const;
   bool is_job_save_due() const;
   bool is_line_due() const;
   void name_line();
@@ -31,7 +32,8 @@ class JobLeader {
   JobDecisions& decisions_;
   SavePointPicker save_point_picker_;
   Time named_;
-  Time stored_;  // when the last job save's line was named
+  Duration line_took_{};  // the last, from its naming until it was committed
+  Time stored_;           // when the last job save's line was named
   Time storing_since_;
   Duration stood_still_{};  // at most, for that job save
   bool hurried_ = false;

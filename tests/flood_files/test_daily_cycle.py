@@ -273,6 +273,17 @@ def test_a_resume_may_lengthen_the_duration_and_its_series(tmp_path, start_job):
     assert files(tmp_path / "again") == files(out)
 
 
+def test_a_saved_run_no_longer_needs_its_initial_state(tmp_path, start_job):
+    run(*flood(scenario(tmp_path, "first", "duration = 100")))
+    path = scenario(tmp_path, "out", f"duration = {LONG // 2}\n{STATE}")
+    expected = run(*flood(path, out=tmp_path / "calm")).digest
+    job = start_job(CLUSTER, *flood(path))
+    wait_for(job, (tmp_path / "out/gauges.csv").exists, "the first row")
+    stop(job)
+    shutil.rmtree(tmp_path / "first")
+    assert start_job(CLUSTER, *flood(path), directory=job.directory).finish().digest == expected
+
+
 def test_the_example_of_two_cycles(tmp_path):
     """On cells three times as wide."""
     run(shutil.copy(ROOT / "examples/river-town/make_terrain.py", tmp_path))

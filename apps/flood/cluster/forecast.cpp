@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <numeric>
 
 #include "cluster/format_1/old_forecast.hpp"
@@ -16,7 +17,8 @@ namespace {
 
 void check_inputs(polder::Job& job, const Problem& problem, bool keeps_results) {
   // Saved state comes back as it was.
-  const std::uint64_t inputs = mix(mix(problem.fingerprint) + keeps_results);
+  const std::uint64_t inputs = mix(mix(problem.fingerprint) + keeps_results) +
+                               std::bit_cast<std::uint64_t>(problem.start_time);
   if (job.get(job.state("inputs", inputs)) == inputs) return;
   throw InputError(
       "the scenario, a file that it names, or an option has changed since this job began, or "

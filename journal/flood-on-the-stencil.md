@@ -36,7 +36,7 @@ Peaks are 9 to 13% of those runs.
 ## What moving boxes changed
 
 - **Nobody has a fixed share of the results.** Each worker lists what it has counted, by report, in exact integers, and the
-  lists are added at the end. Gauge rows are sorted before they enter the state, since threads find them in any order.
+  lists are added later ([daily-cycle.md](daily-cycle.md)).
 - **Forcing has no tables for each row.** It meets each source's bounds with the box. All masks of held levels are one constant
   field, which names the last level that has the cell.
 - **The survey for the time step needs the cells around each one,** which only a kernel has. So a period ends with one more

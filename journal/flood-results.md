@@ -27,6 +27,8 @@ on who holds what, so the files have the same bytes for every shape.
 Rank 0 makes a hidden folder with a random name, and the others look for it. If one cannot see it, they still compress,
 and rank 0 fetches and writes the packed blocks. `--collect` sends everything to one host anyway.
 
+Pieces, summaries and bodies first travelled in open arrays. [daily-cycle.md](daily-cycle.md) says why they are now swapped.
+
 ## Crashes
 
 One pod may replay the writing long after the files were published. If that is rank 0's, it makes the hidden folder

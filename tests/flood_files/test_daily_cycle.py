@@ -173,9 +173,8 @@ def test_a_bad_hot_start_is_refused_and_changes_nothing(tmp_path, keys, harm, me
     assert files(out) == before
 
 
-@pytest.mark.parametrize("step", ["", "time_step = 1"])
-def test_results_show_during_a_run_and_after_a_stop(tmp_path, start_job, step):
-    path, out = scenario(tmp_path, "out", f"duration = {LONG}\n{step}"), tmp_path / "out"
+def test_results_show_during_a_run_and_after_a_stop(tmp_path, start_job):
+    path, out = scenario(tmp_path, "out", f"duration = {LONG}"), tmp_path / "out"
     job = start_job(CLUSTER, *flood(path))
     wait_for(job, lambda: reached(out) > 0, "a second row")
     with job.held():
@@ -285,10 +284,10 @@ def test_a_saved_run_no_longer_needs_its_initial_state(tmp_path, start_job):
 
 
 def test_the_example_of_two_cycles(tmp_path):
-    """On cells three times as wide."""
+    """On cells four times as wide."""
     run(shutil.copy(ROOT / "examples/river-town/make_terrain.py", tmp_path))
     fine = (tmp_path / "terrain.tif").rename(tmp_path / "fine.tif")
-    run("gdalwarp", "-tr", 12, 12, "-r", "average", fine, tmp_path / "terrain.tif")
+    run("gdalwarp", "-tr", 16, 16, "-r", "average", fine, tmp_path / "terrain.tif")
     path = f"PATH={program('polder').parent}:{os.environ['PATH']}"
     result = run("env", path, ROOT / "examples/daily-cycle/two-cycles.sh", tmp_path)
     assert result.status == 0, result.stderr

@@ -62,4 +62,5 @@ Peak MiB of a machine, by `bench/machine-memory`.
 | the same | 76 | 1,165 to 1,268 | 1,089 to 1,165 | Publishing on demand. Its log was already pressed by the budget. |
 
 So five times the state is still missed by such an array. It has two buffers, two versions for its pod, and three or four
-for the job, which the partner has too. Fewer would mean holding the job back for each line.
+for the job, which the partner has too. Fewer would mean holding the job back for each line,
+[as it now is](open-array-memory.md). Dense tiles are now [read in place](windows.md).

@@ -31,7 +31,7 @@ one core, as much as a TLS stream.
 ## Getting memory ready
 
 The protocol tells the arena what a log has just kept. If that repeats, a thread gets twice as much ready. One
-large publication alone, or a save, takes nothing extra.
+large publication alone, or a save, takes nothing extra. [This was later removed.](open-array-memory.md)
 
 | way | ms for 16 MiB | verdict |
 |---|---|---|

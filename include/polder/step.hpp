@@ -72,7 +72,8 @@ class Step : public Scope {
   }
 
   // Changes the tile in place, so this worker's own reads see each change at once. Others see it
-  // after the boundary. Needs no second buffer. Not with write() or overwrite() in one superstep.
+  // after the boundary. A closed array needs no second buffer for it. Not with write() or
+  // overwrite() in one superstep.
   template <class T, std::size_t N>
   View<T, N> update(Array<T, N> array, const Some<Value<Box<N>>>& boxes) const {
     return view<T, N>(array.id, core::ViewMode::kUpdate, boxes.span());

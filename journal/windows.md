@@ -1,0 +1,49 @@
+# A dense tile is read where it lies
+
+**The problem.** [Publishing on demand](publishing-on-demand.md) made an unread array free, but not a read one. For a single `get`, its owner
+compared, copied and hashed all that had changed, in every step. The agent copied the cells again and the reader a third time, even
+on one machine. A transpose by `get` took 1.5 to 1.8 times as long as MPI's there, and the copy was one more state in memory.
+
+| option | verdict |
+|---|---|
+| Read the owner's memory with `process_vm_readv` | Not built. It needs the right to trace, which hosts withhold in several ways, and each scattered cell costs a page walk. |
+| Hand mates the owner's list of published pieces | Not built. It spares the agent's copy, but not the owner's, which is the dear one. |
+| Keep all tiles in shared memory | Not built. There a page takes memory as soon as it is read, so a sparse tile would fill up. |
+| **Move a tile there once it has been revealed, and is at least half in use** | Chosen. Unread arrays stay in private memory, and sparse ones are still published by copy. |
+
+After each round of the pod the owner says which of its two buffers has that round's values. Views write to the other one. An open round
+is a barrier, so nobody still reads when the buffers change roles. A mate that is early waits on a counter, and the agent leaves a flag.
+
+`update` changes the very buffer that is shown. The owner first brings the second buffer up to date, which copies only the boxes of the last
+step, and moves the window there. A reader looks at the window again after its copy, and repeats it if the window has moved. Giving
+the view the other buffer would need no such check, but a read view taken earlier must see each change at once.
+
+Shared memory gets no huge pages unasked on Debian. `MADV_COLLAPSE` gives them all the same, from Linux 6.1, provided that the table is mapped at a multiple of 2 MiB.
+We did not time it without them. Freeing a large table would silence the agent, so a thread does that.
+
+## What each change gave
+
+In ms a step, with three workers on four cores of a host whose load average was 40 to 180. These are single runs, so only large steps mean much.
+[The docs](../docs/performance-operations.md#small-kernels) have figures from an idle host.
+
+| change | case | before | after |
+|---|---|---|---|
+| windows | `transpose 4200`, one machine | 110 | 49, 30 |
+| | `transpose 600`, one machine | 2.3 | 0.89, 0.54 |
+| | `transpose 4200`, three machines | 163 | 119, 104 |
+| cells are copied in batches of 64, after a prefetch | 50,000 points a worker, one machine | 4.7 | 2.4 |
+| instalments of 8 MiB and not 32, each copied out while the next travels | `transpose 4200`, three machines | 163, 165 | 173, 160 |
+
+The last was meant to keep answers in the cache, and gained no time. It stays because a reader no longer holds a whole answer beside its own buffer.
+Two more changes were not timed by themselves: points that lie within 64 bytes of each other on average are fetched as one stretch, and a list of spans is encoded in one go.
+
+## What is left
+
+**Between machines,** a transpose is bound by the cores. Of all CPU time on three machines, TLS took 15%, the bulk lane's system calls 12%, squeezing 11% and
+copies 15%, against 10% for the kernel itself. AES runs at 2.4 GB/s on each side here, and MPI encrypts nothing. An array that `update` changes is also copied once in each step
+although nobody reads it, since its owner cannot know that.
+
+**A few cells from other machines** cost a query and an answer for each machine, and the agents' profile is flat: system calls, TLS and `malloc`. With 32 workers on 16
+machines that share four cores, windows took a gather of 8 cells in the pod from 4.8 to 4.0 ms, and did nothing for 8 cells anywhere.
+Only a cache that outlasts boundaries would spare those trips. We did not build one. It helps only arrays that nobody changes, every tally would have to say which did,
+and random reads hit only once a worker has copied most of what the others hold, which breaks [the bound on memory](open-array-memory.md).

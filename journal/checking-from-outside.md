@@ -51,6 +51,9 @@ The last ten, where "all pods" is `--plan crashes_at_a_save crashes_in_a_replay 
   A first try of 42008 halted by itself as it resumed, with a pod silent for 8 s, and is not counted. All four had a namespace
   for each machine, and a load near 200 or as many runnable tasks. But sleepers woke under 0.2 s late around the evictions and the halt, so
   the host was not shown to be the cause. 42008 held at half that load.
+  A later reading of their records found one thing in common: the machine that was evicted, that gave up on a link, or whose pod was being read, was a keeper each time.
+  A sleeper shows how late a thread wakes, not what share of a core a busy one gets, and a keeper's agent shares its cores with the store's four threads.
+  That fits [the stall of 53001](recovery.md#a-pod-that-was-not-hit-stood-still), but was not shown. The kernel's input queues had dropped nothing.
 - 43042 printed again the 24 lines of the last 0.2 s before a power cut, which promise 3 allows. It holds without them.
 - 45002 and 45006 finished before their last fault, and were checked as they stood. 41008 and 41011 waited for a pod's own save, which a stencil
   then never took, and are not counted.

@@ -20,11 +20,24 @@ About a thousand of the new lines are of other features, most of them observed v
 
 Later fixes are in the last column, but not in these lines.
 
-## Not done
+## The second attempt
 
-- **Which save counts** is still judged by the leader and by the root, from reports.
-- **The resume's majority** still goes by seats and bequests. Stable ids for disks would need a new record.
-- **Small and large fleets** are still two modes. With the large one alone, a machine's status would show only its own pod.
+It grew again. These are the changes to saves and membership alone, after `b2200c5`. Routing, the resume's majority and format 2 came in the same hours.
+
+| change | lines | `if` | special cases that went | that came |
+|---|---|---|---|---|
+| [One place counts a save](which-save-counts.md) | +37 | −6 | a member's guess at what was promised, and its reset in each view; the promised flag; no wait for one former member; the wait for an unheard commit; a second mark for reporting a base | a newcomer cannot tell what was copied; no line is named before the last counts everywhere |
+| One way to lead a fleet | −3 | −1 | seven of the eight tests for a small fleet | |
+| One judge of "protected" | +23, and −21 outside | 0 | the status's own rule; the agent's two; the command's for a lost store | the store's health in reports |
+| [A spare fetches early, and keeps memory warm](recovery.md) | +128 | +14 | | a forewarning, and its lapse; the size of a seat's workers |
+| A periodic order cancels the last; fewer listings of spares; a job save in time | +25 | +1 | | lines that are long on their way |
+| A cheaper schedule | +28 | +3 | | |
+| Splitting the seat's workers and the image store | +231 | 0 | | |
+
+So sixteen cases went and seven came. Half of the growth is the headers and constructors of four new classes. The two files that had several jobs, of
+351 and 428 lines, are now six, of which the longest has about 310.
+
+Saves are still aimed by guessing how far workers will be, with a miss as the price. A permit beyond which workers may not run would remove most of that. It was not tried.
 
 ## Schedules
 

@@ -244,6 +244,7 @@ def test_a_live_series_must_be_whole_at_the_start(tmp_path, start_job):
     (tmp_path / "rain.csv").write_text("0,20\n500,0\n")
     result = start_job(CLUSTER, *flood(path)).finish()
     assert result.status == 1 and "rain.csv: it ends at 500 s" in result.stderr
+    assert "observe" not in result.stderr
 
 
 def test_a_resume_may_lengthen_the_duration_and_its_series(tmp_path, start_job):

@@ -34,12 +34,22 @@ void Meetings::look(const Step& step, double now) {
   Due due;
   has_looked_ = false;
   if (step.rank() == kEditor) {
-    Updates::News news;
+    std::vector<std::string> refusals;
     rows = step.observe([&] {
       has_looked_ = true;
-      return (news = updates_.look(now)).rows;
+      Updates::News news;
+      try {
+        news = updates_.look(now);
+      } catch (const InputError& error) {  // which is the user's mistake, and not this program's
+        news.refusals = {error.what()};
+      }
+      refusals = news.refusals;
+      return news.rows;
     });
-    tell(news.refusals);
+    if (rows.empty() && updates_.taken().empty()) {
+      step.fail(refusals.empty() ? "a live file was refused. Run again" : refusals.front());
+    }
+    tell(refusals);
     due = step.observe([&] {
       return Due{tables_pace_.is_due() || !rows.empty(), rasters_pace_.is_due()};
     });

@@ -50,8 +50,9 @@ void SeatLog::start(Image image, const Orders& orders) {
 }
 
 void SeatLog::take(from_worker::Send part) {
-  if (outer_levels_.contains(part.level)) fits_ = false;
-  exchange(part.level).take(std::move(part));
+  const Level level = part.level;
+  if (outer_levels_.contains(level)) fits_ = false;
+  exchange(level).take(std::move(part));
 }
 
 bool SeatLog::admits_delivery(Level level) {

@@ -8,8 +8,10 @@ SHAPE = "--shape 2x2 --local 2 --protect off"
 
 
 def test_every_call(start_job):
-    result = start_job(SHAPE, program("c-tour")).finish()
+    job = start_job(SHAPE, program("c-tour"))
+    result = job.finish()
     assert (result.status, result.stdout) == (0, "toured with 4\n")
+    assert job.status()["progress"] == {"start": 1, "now": 3, "end": 4, "unit": "stops"}
 
 
 @pytest.mark.parametrize(

@@ -119,6 +119,7 @@ int main(int argc, char** argv) {
   tour_pods(polder_rank());
   tour_states(polder_rank(), polder_group_size(0));
   if (argc > 1) misuse(argv[1]);
+  polder_show_progress(3, 4, "stops", 1);
   if (polder_rank() == 0) polder_printf(polder_job(), "toured with %d", polder_group_size(0));
   polder_finish();
 }

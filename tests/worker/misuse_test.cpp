@@ -1,6 +1,7 @@
 // Each misuse ends the job with a message that names the rank and the superstep.
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <thread>
 
 #include "hub.hpp"
@@ -37,6 +38,11 @@ void expect_refusal(const std::string& words, Mistake mistake) {
   });
   EXPECT_THAT(message, AllOf(HasSubstr("rank 1"), HasSubstr("superstep 2 of misuse_test.cpp:"),
                              HasSubstr(words)));
+}
+
+TEST(Misuse, ProgressThatCannotBeShown) {
+  expect_refusal("finite numbers", [](Step& step, Things&) { step.show_progress(NAN, 1, "s"); });
+  expect_refusal("one line", [](Step& step, Things&) { step.show_progress(0, 1, "s\n"); });
 }
 
 TEST(Misuse, IndexOutOfRange) {

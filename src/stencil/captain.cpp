@@ -20,9 +20,8 @@ struct SavedHeader {
   POLDER_FIELDS(version, cuts, census)
 };
 
-// Without the moves, or a team that has just moved would look slow and move again.
 std::chrono::nanoseconds busy_time(const core::Effort& effort) {
-  return effort.stepping + effort.packing;
+  return effort.stepping + effort.packing + effort.planning;
 }
 
 }  // namespace
@@ -127,8 +126,9 @@ void Captain::take(core::Iteration at, const Leg& leg, const core::RawRules& rul
   time.step([&] { sweep.step(rim_and_core[1], onsets, threads_, dispatch); });
 
   // Only now, as the next box may be far away, and all that it lacks has been packed.
+  std::chrono::nanoseconds moving{};
   hold(needed_next);
-  time.book(effort.planning);
+  time.book(moving);
   const std::vector<core::Packet> packets = worker_.end_swap(at.step);
   time.book(effort.waiting);
   receive(in, leg.steps, packets);
@@ -142,7 +142,9 @@ void Captain::take(core::Iteration at, const Leg& leg, const core::RawRules& rul
 
   effort.useful_cells += sweep.useful_cells();
   effort.repeated_cells += sweep.repeated_cells();
-  meter_.count(sweep.useful_cells(), busy_time(effort) - busy_before);
+  // Without the move, or a team that has just moved would look slow and move again.
+  meter_.count(sweep.useful_cells(), box().size() * leg.steps, busy_time(effort) - busy_before);
+  effort.planning += moving;
 }
 
 void Captain::send(core::StepId step, const Dealings& out, std::vector<std::vector<Bytes>> cargo,

@@ -77,12 +77,15 @@ Report make_report(const Grid& grid, const Box3& box, const Onsets& onsets, doub
   return report;
 }
 
-void SpeedMeter::count(Index cells, Seconds busy) {
+void SpeedMeter::count(Index stepped_cells, Index all_cells, Seconds busy) {
   // The first steps mostly wait for memory that was never used.
-  if (cells == 0 || !std::exchange(is_warm_, true)) return;
+  if (stepped_cells == 0 || !std::exchange(is_warm_, true)) return;
+  const double cells =
+      static_cast<double>(stepped_cells) +
+      kWeightAtRest * static_cast<double>(std::max<Index>(all_cells - stepped_cells, 0));
   for (Average* average : {&recent_, &lasting_}) {
     const double kept = std::exp(-busy / average->memory);
-    average->cells = average->cells * kept + static_cast<double>(cells);
+    average->cells = average->cells * kept + cells;
     average->busy = average->busy * kept + busy;
   }
 }

@@ -29,7 +29,8 @@ Report make_report(const Grid& grid, const Box3& box, const Onsets& onsets, doub
 // observed value.
 class SpeedMeter {
  public:
-  void count(Index cells, std::chrono::duration<double> busy);
+  // A cell at rest counts as it does when the work is shared out, whatever it has really cost.
+  void count(Index stepped_cells, Index all_cells, std::chrono::duration<double> busy);
   double speed() const;
 
  private:

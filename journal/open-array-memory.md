@@ -48,8 +48,9 @@ The changes were measured only together. With 8 MiB a machine and scattered boxe
 
 ## The default's other terms
 
-A stencil keeps little and sends much: a few MB a second, for the 7 s between lines. A budget of 3 S would make it save more often than pays. So the default is at least 256 MiB, and at least 32
-of the seat's largest rounds, up to the old 1 GiB. These are estimates from the sizes of the benchmarks' swaps.
+A stencil keeps little and sends much: a few MB a second, for the 7 s between lines. A budget of 3 S would make it save more often than pays. So the default is at least 256 MiB, and at least 64
+of the seat's largest rounds, up to the old 1 GiB. By [the sizes of their legs](stencil-bytes.md), the forecast at `quarter` then asks for a line after about 20 s, which is later than it saves
+anyway, and `heat3d` keeps about the budget that it had.
 
 **A wrong first version** had a full log wait for any job save under way. But a line may be brought forward, so that the one for the disks is still ahead, and the job then
 waited for ever (seeds 222, 557 and 1108 of that day's simulator). It now waits only for a line that counts.

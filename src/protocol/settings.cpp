@@ -12,7 +12,7 @@ std::uint64_t log_budget(const Settings& settings, std::uint64_t state_bytes,
                          std::uint64_t sent_bytes) {
   // These keep a job that sends much and holds little from saving more often than pays.
   constexpr std::uint64_t kLeastBytes = std::uint64_t{256} << 20;
-  constexpr std::uint64_t kRounds = 32;
+  constexpr std::uint64_t kRounds = 64;
   constexpr std::uint64_t kMostBytesForRounds = std::uint64_t{1} << 30;
   return settings.log_budget_bytes.value_or(
       std::max({kStatesInLogBudget * state_bytes, kLeastBytes,

@@ -27,7 +27,8 @@ void Publisher::reveal_if(const auto& is_wanted) {
     Tile& tile = catalog_[id].tile();
     message.versions[space_id(SpaceKind::kArray, index(id))] =
         tile.publish_earlier(std::exchange(interest.offered, nullptr), agent_.allocator());
-    interest.wants_window = tile.format().bytes <= std::max(2 * tile.used_bytes(), kSmallTileBytes);
+    interest.wants_window =
+        tile.format().bytes <= std::max(2 * tile.history().used_bytes(), kSmallTileBytes);
   }
   if (!message.versions.empty()) agent_.send(std::move(message));
 }

@@ -10,15 +10,6 @@ namespace {
 // Updates in place leave the back buffer behind. Past this many boxes, it catches up.
 constexpr std::size_t kMaxStaleBoxes = 256;
 
-// Rows that are closer are marked as one run. A page that is marked in vain costs one comparison in
-// the next snapshot, but marking is paid for in every step.
-constexpr Index kMaxMarkedGapBytes = 8 * kPageBytes;
-
-// Patches give way to whole pages once they hold this many words for each page that they touch.
-// By then they take an eighth of those pages' memory.
-constexpr std::size_t kMaxWordsInPage = 32;
-constexpr std::size_t kMaxPatchedWords = std::size_t{1} << 22;
-
 constexpr std::size_t kCellsFetchedAhead = 24;
 
 }  // namespace
@@ -47,7 +38,7 @@ std::byte* Tile::open_view(core::ViewMode mode, std::span<const Box3> boxes) {
 
 void Tile::commit() {
   if (!has_writable_view()) return;
-  mark_dirty(written_);
+  history_.mark_boxes(format_, written_);
   if (!in_place_) {
     refresh_all_of_back();
     std::swap(front_, *back_);
@@ -61,8 +52,8 @@ void Tile::commit() {
 std::optional<Point3> Tile::find_stray_write() {
   if (has_writable_view() || !std::exchange(may_have_strayed_, false)) return std::nullopt;
   for (const std::uint64_t page : front_.resident_pages()) {
-    if (dirty_.contains(page)) continue;
-    if (const auto cell = find_difference(page, bytes_of_page(chain_, page))) return cell;
+    if (history_.is_dirty(page)) continue;
+    if (const auto cell = find_difference(page, bytes_of_page(history_.chain(), page))) return cell;
   }
   if (!back_) return std::nullopt;
   refresh_all_of_back();
@@ -95,13 +86,13 @@ const std::byte* Tile::newest(const Box3& box) {
 
 void Tile::apply(Operation operation, const Write& write) {
   combine(operation, write);
-  mark_written(write);
+  history_.mark_bytes(write.offset, write.values.size());
 }
 
 void Tile::apply_pieces(Operation operation, std::span<const Write> writes) {
   for_each_in_parallel(writes.size(), kMaxPieceBytes,
                        [&](std::size_t i) { combine(operation, writes[i]); });
-  for (const Write& write : writes) mark_written(write);
+  for (const Write& write : writes) history_.mark_bytes(write.offset, write.values.size());
 }
 
 void Tile::apply_to_cells(Operation operation, Bytes records, RecordLayout layout) {
@@ -124,11 +115,11 @@ void Tile::apply_to_cells(Operation operation, Bytes records, RecordLayout layou
       if (back != nullptr) std::memcpy(back + offset, front + offset, size);
     }
   });
-  for (std::size_t at = 0; at < records.size() && (patchable_ || dirty_bytes() < format_.bytes);
+  for (std::size_t at = 0; at < records.size() && history_.needs_marks(format_.bytes);
        at += stride) {
-    mark_written({offset_at(at), records.subspan(at + value_at, size)});
+    history_.mark_bytes(offset_at(at), size);
   }
-  if (!dense_ && dirty_bytes() > format_.bytes / 2) expect_dense();
+  if (!dense_ && history_.dirty_bytes() > format_.bytes / 2) expect_dense();
 }
 
 void Tile::combine(Operation operation, const Write& write) const {
@@ -140,52 +131,27 @@ void Tile::combine(Operation operation, const Write& write) const {
 
 const Chain& Tile::snapshot(Allocator& allocator, Purpose purpose) {
   if (writing_back()) refresh_all_of_back();
-  mark_dirty(written_);
-  copy_dirty_pages(writing_back() ? back_->data() : front_.data(), allocator, purpose);
-  dirty_ = {};
-  patchable_ = true;
-  return chain_;
-}
-
-void Tile::copy_dirty_pages(const std::byte* buffer, Allocator& allocator, Purpose purpose) {
-  std::vector<PageRef> pages;
-  pages.reserve(dirty_.size());
-  for (const std::uint64_t page : dirty_.sorted()) {
-    pages.push_back({page, buffer + page * kPageBytes});
-  }
-  update_chain(chain_, std::move(pages), allocator, purpose);
-  patches_.clear();
-  unpatched_.clear();
+  history_.mark_boxes(format_, written_);
+  return history_.snapshot(writing_back() ? back_->data() : front(), allocator, purpose);
 }
 
 Version Tile::publish_earlier(const std::byte* buffer, Allocator& allocator) {
   if (buffer == front() && !has_writable_view()) return publish(allocator);
-  copy_dirty_pages(buffer, allocator, Purpose::kPublication);
-  patchable_ = false;
-  return {chain_};
+  return {history_.snapshot_earlier(buffer, allocator)};
 }
 
 Version Tile::publish(Allocator& allocator) {
-  if (!patchable_ || has_writable_view()) return {snapshot(allocator, Purpose::kPublication)};
-  std::ranges::sort(unpatched_);
-  unpatched_.erase(std::unique(unpatched_.begin(), unpatched_.end()), unpatched_.end());
-  if (patched_words() > most_patched_words()) {
-    return {snapshot(allocator, Purpose::kPublication)};
+  if (!has_writable_view()) {
+    if (std::optional<Version> patched = history_.patch(front(), allocator))
+      return std::move(*patched);
   }
-  std::vector<Word> words(unpatched_.size());
-  for (std::size_t i = 0; i < words.size(); ++i) {
-    words[i].number = unpatched_[i];
-    std::memcpy(words[i].bytes.data(), front_.data() + unpatched_[i] * kWordBytes, kWordBytes);
-  }
-  unpatched_.clear();
-  add_patch(patches_, std::move(words), allocator);
-  return {chain_, patches_};
+  return {snapshot(allocator, Purpose::kPublication)};
 }
 
 void Tile::restore(Chain chain) {
-  chain_ = std::move(chain);
-  if (!chain_.empty() && size_of(chain_.front().pages) > format_.bytes / 2) expect_dense();
-  for (const Segment& segment : chain_) {
+  history_ = TileHistory(std::move(chain));
+  if (history_.used_bytes() > format_.bytes / 2) expect_dense();
+  for (const Segment& segment : history_.chain()) {
     const std::vector<PageRef> pages = pages_of(segment);
     for_each_in_parallel(pages.size(), kPageBytes, [&](std::size_t i) {
       POLDER_ASSERT(pages[i].number < format_.bytes / kPageBytes);
@@ -207,36 +173,20 @@ const std::byte* Tile::copy_front() {
   return back_->data();
 }
 
-std::uint64_t Tile::used_bytes() const {
-  const std::uint64_t whole = chain_.empty() ? 0 : size_of(chain_.front().pages);
-  return std::max(whole, patchable_ ? dirty_bytes() : 0);
-}
-
-std::vector<std::uint64_t> Tile::touched_pages() const {
-  PageSet used = dirty_;
-  for (const Segment& segment : chain_) {
-    for (const PageRun& run : segment.runs) {
-      used.add_bytes(run.first * kPageBytes, run.count * kPageBytes);
-    }
-  }
-  return used.sorted();
-}
-
 // The buffers stay where they are, since views may still point into them.
 void Tile::clear() {
   front_.clear();
   if (back_) back_->clear();
   stale_.clear();
   written_.clear();
-  chain_.clear();
-  dirty_ = {};
+  history_ = TileHistory();
 }
 
 void Tile::create_back() {
   back_.emplace(format_.bytes);
   if (dense_) back_->expect_dense();
   if (!room_for_back_.empty()) back_->move_to(room_for_back_);
-  for (const std::uint64_t page : touched_pages()) {
+  for (const std::uint64_t page : history_.touched_pages()) {
     std::memcpy(back_->data() + page * kPageBytes, front_.data() + page * kPageBytes, kPageBytes);
   }
 }
@@ -266,43 +216,6 @@ void Tile::copy_to_back(std::span<const Box3> boxes) {
       std::memcpy(back_->data() + offset, front_.data() + offset, size);
     });
   }
-}
-
-void Tile::mark_dirty(std::span<const Box3> boxes) {
-  for (const Box3& box : boxes) {
-    patchable_ = false;
-    const Index width = box.extent(2) * format_.element_bytes;
-    if (format_.row_bytes - width >= kMaxMarkedGapBytes) {
-      format_.for_each_span(box, [&](auto offset, auto size) { dirty_.add_bytes(offset, size); });
-      continue;
-    }
-    for (Index plane = box.begin[0]; plane < box.end[0]; ++plane) {
-      dirty_.add_bytes(format_.offset({plane, box.begin[1], box.begin[2]}),
-                       (box.extent(1) - 1) * format_.row_bytes + width);
-    }
-  }
-}
-
-inline void Tile::mark_written(const Write& write) {
-  const std::uint64_t offset = write.offset;
-  const std::uint64_t size = write.values.size();
-  dirty_.add_bytes(offset, size);
-  if (size > kMaxWordsInPage * kWordBytes || unpatched_.size() >= most_patched_words()) {
-    patchable_ = false;
-  }
-  for (auto word = offset / kWordBytes; patchable_ && word * kWordBytes < offset + size; ++word) {
-    unpatched_.push_back(word);
-  }
-}
-
-std::size_t Tile::most_patched_words() const {
-  return std::min(kMaxWordsInPage * dirty_.size(), kMaxPatchedWords);
-}
-
-std::size_t Tile::patched_words() const {
-  std::size_t words = unpatched_.size();
-  for (const Patch& patch : patches_) words += word_count(patch);
-  return words;
 }
 
 void Tile::expect_dense() {

@@ -4,10 +4,7 @@
 #include <optional>
 
 #include "model/operations.hpp"
-#include "model/tile_format.hpp"
-#include "model/version.hpp"
-#include "worker/arrays/sparse_memory.hpp"
-#include "worker/saves/chain_builder.hpp"
+#include "worker/arrays/tile_history.hpp"
 
 namespace polder::worker {
 
@@ -39,15 +36,7 @@ class Tile {
   // Makes the back buffer equal to the front, and returns it. Views that update() leave it so.
   const std::byte* copy_front();
 
-  // About as much as the tile has in pages that are not zeros, right after a publication.
-  std::uint64_t used_bytes() const;
-
-  // All other pages are zeros.
-  std::vector<std::uint64_t> touched_pages() const;  // in order
-  // If not, the page is all zeros.
-  bool has_touched(std::uint64_t page) const {
-    return dirty_.contains(page) || !find_page(chain_, page).empty();
-  }
+  const TileHistory& history() const { return history_; }
 
   // The buffer in which `box` has its newest values, those of open views included.
   const std::byte* newest(const Box3& box);
@@ -67,29 +56,23 @@ class Tile {
   };
   void apply_to_cells(Operation operation, Bytes records, RecordLayout layout);
 
-  // Of the newest values. Saves and the publications of all levels share this one chain.
+  // Of the newest values.
   const Chain& snapshot(Allocator& allocator, Purpose purpose);
   Version publish(Allocator& allocator);  // the same, but scattered writes copy no pages
   // The same for what was front() at the last boundary. Since then there may have been views and a
   // commit(), but no change in place, and no snapshot of newer values.
   Version publish_earlier(const std::byte* buffer, Allocator& allocator);
-  std::uint64_t dirty_bytes() const { return dirty_.size() * kPageBytes; }
   void restore(Chain chain);
   void clear();  // to zeros, which take no memory
 
  private:
   bool writing_back() const { return has_writable_view() && !in_place_; }
   std::optional<Point3> find_difference(std::uint64_t page, const std::byte* other) const;
-  void copy_dirty_pages(const std::byte* buffer, Allocator& allocator, Purpose purpose);
   void create_back();
   void refresh_back(std::span<const Box3> boxes);
   void refresh_all_of_back();
   void copy_to_back(std::span<const Box3> boxes);
-  void mark_dirty(std::span<const Box3> boxes);
   void combine(Operation operation, const Write& write) const;
-  void mark_written(const Write& write);
-  std::size_t patched_words() const;
-  std::size_t most_patched_words() const;
 
   TileFormat format_;
   core::Type type_;
@@ -101,13 +84,7 @@ class Tile {
   std::vector<Box3> written_;      // what open views may change
   bool in_place_ = false;          // open views write to the front
   bool may_have_strayed_ = false;  // a view has named less than the tile, since the last search
-  Chain chain_;
-  PageSet dirty_;  // where the front may differ from the chain
-
-  // While only short writes have come since the chain, these two cover all of them.
-  bool patchable_ = true;
-  std::vector<Patch> patches_;
-  std::vector<std::uint64_t> unpatched_;  // numbers of words, in any order
+  TileHistory history_;            // of the front
 };
 
 }  // namespace polder::worker

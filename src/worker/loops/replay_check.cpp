@@ -34,7 +34,7 @@ std::uint64_t sum_over_pages(std::uint64_t pages, std::uint64_t seed, const auto
 std::uint64_t sample(const Tile& tile, std::uint64_t seed) {
   return sum_over_pages(tile.format().bytes / kPageBytes, seed, [&](std::uint64_t page) {
     // Reading an untouched page would take memory. It counts as zeros, which count for nothing.
-    if (!tile.has_touched(page)) return std::uint64_t{0};
+    if (!tile.history().has_touched(page)) return std::uint64_t{0};
     std::uint64_t sum = 0;
     tile.format().for_each_span_in_page(page, [&](std::uint64_t offset, std::uint64_t size) {
       const Bytes cells(tile.front() + offset, size);

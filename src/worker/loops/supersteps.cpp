@@ -240,7 +240,7 @@ void Supersteps::refuse_stray_writes() {
 
 void Supersteps::prepare_save() {
   std::uint64_t bytes = 0;
-  for (SharedArray& array : catalog_.arrays()) bytes += array.tile().dirty_bytes();
+  for (SharedArray& array : catalog_.arrays()) bytes += array.tile().history().dirty_bytes();
   agent_.prefaulted_memory().grow_toward(bytes);
 }
 

@@ -108,7 +108,7 @@ void Outbox::hand_over(SharedArray& array, const Tile& old, Allocator& allocator
       }
     }
   };
-  for (const std::uint64_t page : old.touched_pages()) {
+  for (const std::uint64_t page : old.history().touched_pages()) {
     from.for_each_span_in_page(page, hand_over_span);
   }
 }

@@ -136,6 +136,19 @@ def test_ctrl_c_saves_and_a_second_kills_and_the_hosts_may_be_reordered(lab, lau
     assert third.status()["resumed_from"] == saved
 
 
+def test_a_resume_on_fewer_agents_finds_the_disks_of_all(launch, ticker):
+    first = launch("--shape 9 --machines 9")
+    first.wait_for_superstep(2)
+    os.killpg(first.launcher.pid, signal.SIGINT)
+    assert first.finish().status == 75
+    saved = first.status()["job_save"]
+
+    second = launch("--shape 9 --machines 3")
+    assert [machine["pod"] for machine in second.wait_for(is_protected)["machines"]].count(0) == 3
+    assert (first.stdout.splitlines() + ticker.finish(second)) == ticker.LINES
+    assert second.status()["resumed_from"] == saved
+
+
 def test_drain_and_stop_work_from_the_launching_machine(lab, launch):
     job = launch("--shape 3 --spares 1", "a\nb\nc\nd\n")
     job.wait_for(lambda status: is_protected(status) and len(status["machines"]) == 4)

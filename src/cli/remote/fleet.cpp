@@ -18,10 +18,12 @@ std::size_t divide_up(std::size_t amount, std::size_t parts) {
   return (amount + parts - 1) / parts;
 }
 
-// Saves fit only the number of machines that made them, whatever has become of the hosts.
+// Whatever has become of the hosts, as many agents find all their disks again.
 unsigned machines_of_saved_job(const RunOptions& options) {
   const std::optional<JobStatus> job = read_job_status(options.directory);
-  if (!job || job->state == JobState::kFinished || job->job_save == Superstep{}) return 0;
+  if (!job || job->state == JobState::kFinished ||
+      std::max(job->job_save, job->saved) == Superstep{})
+    return 0;
   if (options.start_over || job->shape.text() != Shape::parse(options.shape).text()) return 0;
   unsigned machines = 0;
   for (const PodStatus& pod : job->pods) machines += pod.view.seats.size();
@@ -67,13 +69,22 @@ Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options
   return fleet;
 }
 
-Fleet assemble_fleet(const RunOptions& given) {
-  RunOptions options = given;
-  if (options.machines == 0) options.machines = machines_of_saved_job(options);
+Fleet assemble_fleet(const RunOptions& options) {
   const bool uses_slurm = options.host_file.empty();
-  Fleet fleet = deal_out(
-      uses_slurm ? remote::slurm_hosts() : remote::read_host_file(options.host_file), options);
+  const auto hosts = uses_slurm ? remote::slurm_hosts() : remote::read_host_file(options.host_file);
+  RunOptions saved = options;
+  saved.machines = machines_of_saved_job(options);
+  Fleet fleet = deal_out(hosts, options.machines > 0 ? options : saved);
   fleet.uses_slurm = uses_slurm;
+  if (saved.machines <= fleet.machines) return fleet;
+
+  // The agents that are left over come as spares, for the files on their disks.
+  for (AgentSlot& old : deal_out(hosts, saved).slots) {
+    const auto is_same = [&](const AgentSlot& slot) {
+      return slot.host.name == old.host.name && slot.place == old.place;
+    };
+    if (std::ranges::none_of(fleet.slots, is_same)) fleet.slots.push_back(std::move(old));
+  }
   return fleet;
 }
 

@@ -75,7 +75,7 @@ for CI to meet again, and a seed means nothing to the next build, so most have a
 | 2035275 | With `--without-majority`, the first stale disk to come decided the resume, 4 ms before a newer one. |
 | 1614870 | A pod was `protected` before its publications had two copies again, so its next crash stalled other pods' reads. |
 | 2252710 | A pod evicted the last holder of a line that it had announced, and a root that woke from a pause committed it ([evictions](evictions.md)). |
-| 2086809 | A seat that moved in a resume was on neither disk when the power failed, and the job lost its majority ([moving seats](moving-seats.md)). |
+| 2086809 | A seat that moved in a resume was on neither disk when the power failed, and the job lost its majority ([the majority](resume-majority.md)). |
 | 10108568, with `--favour` | The answer to an eviction was lost and the suspect woke, so a pod never learnt of its own new view. A spare in the next pod did, and no job save could count. |
 | 10500458, with `--favour` | A root reported a job save as it was cut off. Its successor halted before it had counted that save, and had the last word on where to resume. |
 | 3268647 | One old disk among blank ones had the last word, although a later run had gone on from a newer save that it held. |

@@ -52,6 +52,16 @@ def test_the_save_gets_its_copies_on_the_new_machines(start_job, tmp_path):
     assert third.status()["resumed_from"] == saved
 
 
+def test_an_archive_alone(start_job, tmp_path):
+    mixer = Mixer(tmp_path / "mixer", "2x4")
+    options = f"--shape 2x4 --archive {tmp_path / 'archive'} --local"
+    first = start_job(f"{options} 6", *mixer.command)
+    saved = stop(first, 3)
+    second = start_job(f"{options} 8", *mixer.command)
+    mixer.finish(second, earlier=first.stdout)
+    assert second.status()["resumed_from"] == saved and second.directory != first.directory
+
+
 @pytest.mark.parametrize("before, after", [(6, 8), (8, 6)])
 def test_a_forecast_steps_on_all_the_new_machines(start_job, tmp_path, before, after):
     arguments = "--synthetic wet --cells 256 --steps 30000".split()

@@ -50,6 +50,10 @@ def test_a_rebuilt_program_resumes_once_it_is_accepted(fixture, resume):
     check_end(resume("--accept-changed-program"), fixture)
 
 
+def test_it_resumes_on_another_number_of_machines(fixture, resume):
+    check_end(resume("--accept-changed-program --local 6"), fixture)
+
+
 def test_it_stays_accepted_before_it_has_saved_anything(fixture, resume):
     stalled = resume("--accept-changed-program", env={"VETERAN_STALLS": "1"})
     old = records(fixture / "job")

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <vector>
 
+#include "agent/disk/format_1.hpp"
 #include "agent/disk/save_folder.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
@@ -36,22 +37,8 @@ std::vector<std::string> reserved_names(FolderUse use) {
 
 bool is_there(const fs::path& path) { return fs::exists(fs::symlink_status(path)); }
 
-bool file_starts_with(const fs::path& path, std::string_view text) {
-  std::string start(text.size(), '\0');
-  return fs::is_regular_file(path) && std::ifstream(path).read(start.data(), std::ssize(start)) &&
-         start == text;
-}
-
-// Folders of format 1 have no mark, but what they hold tells as much.
 bool is_polders(const fs::path& folder) {
-  if (is_there(folder / kMarkFile) || file_starts_with(folder / kRecordFile, "POLDER\r\n") ||
-      SaveFolder(folder).holds_anything()) {
-    return true;
-  }
-  const fs::path lock = folder / kLockFile;
-  return fs::is_regular_file(lock) && fs::is_empty(lock) &&
-         (file_starts_with(folder / kHistoryFile, R"({"time":)") ||
-          is_there(folder / kControlFolder / "tls") || is_there(folder / "claim" / kLockFile));
+  return is_there(folder / kMarkFile) || format_1::is_polders(folder);
 }
 
 // Such as a disk that is mounted there.

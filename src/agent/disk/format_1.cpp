@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 
 #include <cereal/types/tuple.hpp>
+#include <fstream>
 
 #include "agent/disk/folder.hpp"
+#include "agent/disk/save_folder.hpp"
 #include "agent/disk/stored_form.hpp"
 #include "model/codec.hpp"
 #include "os/files/frame_file.hpp"
@@ -12,7 +14,27 @@
 
 namespace polder::format_1 {
 
+namespace {
+
 namespace fs = std::filesystem;
+
+bool file_starts_with(const fs::path& path, std::string_view text) {
+  std::string start(text.size(), '\0');
+  return fs::is_regular_file(path) && std::ifstream(path).read(start.data(), std::ssize(start)) &&
+         start == text;
+}
+
+}  // namespace
+
+bool is_polders(const fs::path& folder) {
+  if (file_starts_with(folder / kRecordFile, "POLDER\r\n") || SaveFolder(folder).holds_anything()) {
+    return true;
+  }
+  const fs::path lock = folder / kLockFile;
+  return fs::is_regular_file(lock) && fs::is_empty(lock) &&
+         (file_starts_with(folder / kHistoryFile, R"({"time":)") ||
+          fs::exists(folder / "control/tls") || fs::exists(folder / "claim" / kLockFile));
+}
 
 // Its seats were its votes, so their numbers stand in for the ids of machines.
 DiskRecord read_record(const fs::path& path) {

@@ -8,6 +8,9 @@
 
 namespace polder::format_1 {
 
+// Folders had no mark, but what they hold tells as much.
+bool is_polders(const std::filesystem::path& folder);
+
 DiskRecord read_record(const std::filesystem::path& path);
 SaveFile read_label(const std::filesystem::path& path);
 

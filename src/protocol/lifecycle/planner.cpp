@@ -3,9 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <list>
-#include <ranges>
 
+#include "protocol/lifecycle/first_views.hpp"
 #include "protocol/lifecycle/origins.hpp"
 #include "protocol/membership/roster.hpp"
 #include "protocol/timer.hpp"
@@ -51,90 +50,6 @@ Past recall(const std::vector<Volunteer>& volunteers, bool start_over) {
   if (start_over) return {.runs = past.runs};
   if (last.finished) return {.runs = past.runs, .finished = last.job};
   return past;
-}
-
-// Dealing can leave a pod short of domains that another pod has to spare. This trades machines
-// wherever that helps.
-void spread_domains(std::vector<PodView>& views, std::list<Volunteer>& spares) {
-  const auto spread = [](const PodView& view) {
-    return std::min(count_domains(view.seats), kDomains);
-  };
-  const auto try_trade = [&](PodView& needy, Member& theirs, const PodView* other) {
-    const auto total = [&] { return spread(needy) + (other ? spread(*other) : 0); };
-    const std::size_t before = total();
-    for (Member& ours : std::views::reverse(needy.seats)) {
-      std::swap(ours, theirs);
-      if (total() > before) return;
-      std::swap(ours, theirs);
-    }
-  };
-  for (PodView& needy : views) {
-    if (needy.seats.size() < kDomains) continue;
-    for (PodView& other : std::views::reverse(views)) {
-      if (spread(needy) == kDomains) break;
-      for (Member& theirs : std::views::reverse(other.seats)) {
-        try_trade(needy, theirs, &other);
-      }
-    }
-    for (Volunteer& spare : spares) {
-      if (spread(needy) < kDomains) try_trade(needy, spare.member, nullptr);
-    }
-  }
-}
-
-// The founders go to pod 0, where the keepers belong, and others back to where their files are.
-// The rest are dealt around the pods, host by host, which spreads each pod over the domains.
-std::vector<PodView> seat_machines(const Settings& settings,
-                                   const std::vector<Volunteer>& volunteers, JobId job) {
-  const Seating seating(settings.shape, settings.machines);
-  std::list<Volunteer> pool(volunteers.begin(), volunteers.end());
-  std::vector<PodView> views;
-  for (const Pod pod : seating.pods()) {
-    views.push_back({.seats = std::vector<Member>(seating.machine_count(pod))});
-  }
-  const auto try_seat = [&](const Member& member, std::size_t pod, std::size_t at, bool choosy) {
-    std::vector<Member>& seats = views[pod].seats;
-    if (at >= seats.size() || !seats[at].address.empty()) return false;
-    if (choosy && std::ranges::find(seats, member.domain, &Member::domain) != seats.end())
-      return false;
-    seats[at] = member;
-    return true;
-  };
-  const auto old_seat = [&](const Volunteer& volunteer) -> std::optional<Seat> {
-    const auto& record = volunteer.record;
-    if (volunteer.standby || !record || record->job != job || record->seats.empty())
-      return std::nullopt;
-    const Seating before(settings.shape, record->seat_count);
-    return seating.seat_of(before.ranks(*record->seats.begin()).first);
-  };
-
-  std::erase_if(pool, [&](const Volunteer& volunteer) {
-    const std::optional<Seat> seat = old_seat(volunteer);
-    if (!seat) return false;
-    const Pod pod = seating.pod_of(*seat);
-    return volunteer.founder == (pod == Pod{0}) &&
-           try_seat(volunteer.member, index(pod), seating.seats(pod).offset(*seat), true);
-  });
-  std::erase_if(pool, [&](const Volunteer& volunteer) {
-    if (!volunteer.founder) return false;
-    for (std::size_t at = 0; at < views[0].seats.size(); ++at) {
-      if (try_seat(volunteer.member, 0, at, true)) return true;
-    }
-    return false;
-  });
-  for (const bool choosy : {true, false}) {
-    for (std::size_t at = 0; at < views[0].seats.size(); ++at) {
-      for (std::size_t pod = 0; pod < views.size(); ++pod) {
-        if (at >= views[pod].seats.size() || !views[pod].seats[at].address.empty()) continue;
-        const auto seated = std::ranges::find_if(pool, [&](const Volunteer& volunteer) {
-          return try_seat(volunteer.member, pod, at, choosy);
-        });
-        if (seated != pool.end()) pool.erase(seated);
-      }
-    }
-  }
-  spread_domains(views, pool);
-  return views;
 }
 
 Ending refusal(std::string reason) { return {Outcome::kRefused, std::move(reason)}; }

@@ -1,0 +1,52 @@
+#include "protocol/lifecycle/voters.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fixtures.hpp"
+#include "protocol/membership/roster.hpp"
+
+namespace polder {
+namespace {
+
+TEST(Voters, ChangeInTwoStepsAndOneChangeAtATime) {
+  Roster roster(Seating(Shape::parse("3"), 3), {view_of({0, 1, 2})});
+  const auto step = [&](const Voters& voters) { return next_voters(voters, roster, 1, 1, 3); };
+  const auto replace = [&](PodView view) {
+    view.number = roster.view(Pod{0}).number + 1;
+    roster.install(Pod{0}, std::move(view));
+  };
+  const Voters first = step({});
+  EXPECT_EQ(step(first), first);
+
+  replace(view_of({0, 1, 1}));
+  const Voters joint = step(first);
+  EXPECT_EQ(joint.present, (std::vector{machine(0).id, machine(1).id}));
+  EXPECT_EQ(joint.former, first.present);
+
+  replace(view_of({0, 1, 7}));
+  const Voters settled = step(joint);
+  EXPECT_TRUE(settled.present == joint.present && settled.former.empty());
+  EXPECT_TRUE(first < joint && joint < settled && settled < step(settled));
+}
+
+TEST(Voters, OfALargeJobOutlastAPodOrTheFirstMachineOfEveryPod) {
+  for (const auto& [pods, size] : {std::pair<int, int>{3, 8}, {5, 3}, {16, 3}, {64, 4}}) {
+    std::vector<PodView> views(pods);
+    for (int number = 0; number < pods * size; ++number) {
+      views[number / size].seats.push_back(machine(number));
+    }
+    const Roster roster(Seating(Shape::parse(fmt::format("{}x8", pods)), pods * size), views);
+    const Voters voters = next_voters({}, roster, 1, pods, pods * size);
+    EXPECT_EQ(voters.present.size(), 15);
+    std::set<MachineId> other_pods;
+    std::set<MachineId> mates;
+    for (int number = 0; number < pods * size; ++number) {
+      if (number >= size) other_pods.insert(machine(number).id);
+      if (number % size > 0) mates.insert(machine(number).id);
+    }
+    EXPECT_TRUE(voters.are_mostly_among(other_pods) && voters.are_mostly_among(mates));
+  }
+}
+
+}  // namespace
+}  // namespace polder

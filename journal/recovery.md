@@ -51,6 +51,12 @@ starts workers. The pages are marked `MADV_FREE`, so they cannot push anything o
 | Suspect sooner, only for the fetch | Every pause of 200 ms would then set off a copy |
 | Push a save's pieces, where today it is offered and pulled | The offer already leaves as the save is taken. Pulling costs one round trip, and lets the receiver skip what it has and set the pace |
 
+## What the saves cost
+
+We profiled `wet` at 2x6 with `quarter`'s cells on each machine, for 4,500 steps, once with `--protect off` and once with five job saves. The kernel had 82.1% and 78.6% of
+all CPU time, so protection cost 4.4%. A quarter of that was the first touch of memory for saves and logs, a quarter the bulk lane, and most of the rest packing cells and the agent's loop. Nothing stood
+out to be cut. On real machines the network's own CPU time comes on top.
+
 ## A pod that was not hit stood still
 
 Beside crashes in 11 pods, on one-core machines, pod 0 stood still for 0.94 s ([history 53001](fault-campaigns.md)). Its machines keep the store.

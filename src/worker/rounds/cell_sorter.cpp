@@ -9,7 +9,8 @@ std::size_t CellSorter::most_points(const SharedArray& array) {
   return std::max<std::size_t>(kMaxPieceBytes / 2 / (sizeof(CellOffset) + array.element().size), 1);
 }
 
-void CellSorter::copy_cells(Bytes values, auto value_bytes) {
+void CellSorter::copy_cells(Bytes values, auto size) {
+  const std::uint32_t value_bytes = size;  // still a constant, if `size` is one
   std::byte* const cells = cells_.data();
   std::uint32_t* const ends = ends_.data();
   const std::byte* value = values.data();

@@ -29,7 +29,7 @@ class CellSorter {
     CellOffset offset;
   };
 
-  void copy_cells(Bytes values, auto value_bytes);
+  void copy_cells(Bytes values, auto size);
 
   std::vector<Place> places_;
   std::vector<std::uint32_t> ends_;  // by rank: first its count of cells, then where its next goes

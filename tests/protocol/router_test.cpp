@@ -128,6 +128,19 @@ TEST_F(Scattering, GoesDirectInTheEndIfARelayAnswersAndPassesNothingOn) {
   EXPECT_EQ(first_hop_to(4), "direct");
 }
 
+TEST_F(Scattering, AReadTriesTheOtherCornerAlthoughEverybodySpeaks) {
+  scatter();
+  Reads reads(context_);
+  reads.begin(Rank{0}, {{{.owner = Rank{8}, .level = kJobLevel, .spans = {{0, 8}}}}});
+  const Time began = context_.now;
+  for (; !take_bundled().contains("m3"); reads.chase()) {
+    ASSERT_LT(context_.now - began, 200ms);
+    context_.now += 10ms;
+    for (const int number : {1, 2, 4, 5})
+      context_.post.accept({.from = machine(number), .to = machine(0).id, .message = Pulse{}});
+  }
+}
+
 TEST_F(Scattering, WideReadsOfAMachineShareTheirQueries) {
   Reads reads(context_);
   from_worker::Read read;

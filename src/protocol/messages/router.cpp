@@ -1,5 +1,6 @@
 #include "protocol/messages/router.hpp"
 
+#include <algorithm>
 #include <cmath>
 
 #include "protocol/context.hpp"
@@ -12,6 +13,9 @@ constexpr std::size_t kDirectForEachColumn = 4;
 constexpr std::size_t kAlwaysDirect = 32;
 
 constexpr Duration kMemory = 60s;
+
+// A relay that has owed an answer for no longer is as good as any.
+constexpr Duration kUsualAnswer = 40ms;
 
 // A machine has two links for each column, and a message on each costs it up to 0.1 ms.
 constexpr Duration kBeatForEachColumn = 400us;
@@ -48,28 +52,39 @@ void Router::note_traffic(Seat seat) {
   if (is_wide(recent_.size())) scatters_until_ = context_.now + kMemory;
 }
 
-Contact Router::route(Seat from, Seat to, const Member& machine) {
+// Within the smallest group of both seats, so that they never wait for a crash outside it.
+std::vector<Endpoint> Router::first_hops(Seat from, Seat to, const Member& machine) {
   const Seating& seating = context_.seating;
-  const Post& post = context_.post;
-  Contact contact(machine);
-  // The last resort is for a relay that hears the sender and cannot reach the receiver.
-  if (context_.now >= scatters_until_ || seating.pod_of(from) == seating.pod_of(to) ||
-      post.silence(machine.id) > context_.settings.cut_off / 8) {
-    return contact;
-  }
-  // Within their smallest group, so that they never wait for a crash outside it.
   const Level level =
       context_.settings.shape.level_between(seating.ranks(from).first, seating.ranks(to).first);
+  std::vector<Endpoint> hops;
   for (const Seat corner : corners_between(seating.group(level, from), from, to)) {
     const Pod pod = seating.pod_of(corner);
     if (!context_.directory.knows(pod) && !context_.roster->has(pod)) continue;
     const Member& occupant = context_.roster->occupant(corner);
-    const Member& relay = occupant.id == context_.self.id || corner == to ? machine : occupant;
-    if (post.is_gone(relay.id)) continue;
-    if (!contact.via || post.silence(relay.id) < post.silence(contact.via->id))
-      contact.via = Contact(relay);
-    if (post.silence(relay.id) < kPatience) break;
+    const bool is_needless = occupant.id == context_.self.id || corner == to ||
+                             (!hops.empty() && hops.front().id == occupant.id);
+    const Member& hop = is_needless ? machine : occupant;
+    if (!context_.post.is_gone(hop.id)) hops.push_back({hop.id, hop.address});
   }
+  return hops;
+}
+
+Contact Router::route(Seat from, Seat to, const Member& machine, Corner corner) {
+  const Post& post = context_.post;
+  Contact contact(machine);
+  // The last resort is for relays that hear the sender and cannot reach the receiver.
+  if (context_.now >= scatters_until_ ||
+      context_.seating.pod_of(from) == context_.seating.pod_of(to) ||
+      post.silence(machine.id) > context_.settings.cut_off / 8) {
+    return contact;
+  }
+  std::vector<Endpoint> hops = first_hops(from, to, machine);
+  if (hops.empty()) return contact;
+  if (corner == Corner::kOther) std::ranges::reverse(hops);
+  contact.via = std::ranges::min(hops, {}, [&](const Endpoint& hop) {
+    return std::max<Duration>(post.silence(hop.id), kUsualAnswer);
+  });
   return contact;
 }
 

@@ -34,10 +34,14 @@ class Router {
   // Call it for all the seats of a round or a read, before the first is routed.
   void note_traffic(Seat seat);
 
-  // `machine` fills the seat `to`, or stands in for it.
-  Contact route(Seat from, Seat to, const Member& machine);
+  // `machine` fills the seat `to`, or stands in for it. A relay may speak and yet pass nothing on,
+  // so whoever cannot wait for that to show tries the other corner too.
+  enum class Corner : bool { kUsual, kOther };
+  Contact route(Seat from, Seat to, const Member& machine, Corner corner = Corner::kUsual);
 
  private:
+  std::vector<Endpoint> first_hops(Seat from, Seat to, const Member& machine);
+
   Context& context_;
   std::size_t most_direct_;
   std::set<Seat> recent_;

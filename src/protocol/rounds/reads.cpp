@@ -83,12 +83,13 @@ void Reads::try_next_holder(Part& part) {
   const Pod pod = context_.seating.pod_of(part.seat);
   if (!context_.directory.knows(pod)) return;  // it stays due
   const Seat own = context_.seating.seat_of(part.places.front().reader);
+  const auto corner = part.tries / 2 % 2 == 0 ? Router::Corner::kUsual : Router::Corner::kOther;
   const Contact occupant =
-      context_.router.route(own, part.seat, context_.roster->occupant(part.seat));
+      context_.router.route(own, part.seat, context_.roster->occupant(part.seat), corner);
   const auto partner = [&] {
     const Range<Seat> ring = context_.seating.seats(pod);
     return context_.router.route(own, ring.first + (ring.offset(part.seat) + 1) % ring.count,
-                                 context_.roster->holders(part.seat).back());
+                                 context_.roster->holders(part.seat).back(), corner);
   };
   const bool occupant_is_silent = context_.post.owes_answer(occupant.id);
   const bool mirrored = context_.settings.protect &&

@@ -275,6 +275,16 @@ def test_mistakes_are_named(folder, data, statements, cause):
     assert cause in refusal(folder, rain(statements))
 
 
+@pytest.mark.parametrize("dtype", ["int8", "int16", "float32"])
+def test_a_file_that_is_cut_short_is_refused(folder, dtype):
+    data = cube().reindex(x=X[0] + 40 * np.arange(900), fill_value=0).astype(dtype)
+    write(folder, data)
+    assert_rain(folder, rain())
+    whole = (folder.path / "rain.nc").read_bytes()
+    (folder.path / "rain.nc").write_bytes(whole[:-2000])
+    assert "cut short" in refusal(folder, rain())
+
+
 def test_mistakes_around_the_file_are_named(folder):
     write(folder, cube().rename(x="lon", y="lat").assign_coords(lon=X / 1e5, lat=Y / 1e5))
     assert "must say when the run begins" in refusal(folder, rain(), start=None)

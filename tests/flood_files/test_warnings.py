@@ -113,6 +113,8 @@ def test_each_cell_keeps_the_rain_that_its_own_ground_does_not_take(folder):
         folder.outcome("[[rain]]\nrate = 20\n", infiltration=file, duration=3600, dry_depth=0.5)
         np.testing.assert_allclose(read_raster(folder.out / "final_depth.tif"), expected, atol=2e-6)
         final_balance(folder.out)
+    write_raster(folder.path / "si.tif", np.abs(rates) / 3.6e9)
+    assert 'unit = "m/s"' in folder.refusal(infiltration='"si.tif"')
 
 
 @pytest.mark.parametrize(

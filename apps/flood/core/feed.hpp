@@ -2,11 +2,14 @@
 
 #include <cstdint>
 #include <functional>
+#include <span>
 #include <string>
 
 #include "core/series.hpp"
 
 namespace flood {
+
+struct RainGrid;
 
 // Something that a scenario takes from a file, and of which a run may take a newer version.
 struct Feed {
@@ -21,6 +24,10 @@ struct Feed {
   double datum = 0;
 
   bool is_live = false;  // it may change at any moment
+
+  // Only for grids of rain, whose one value numbers a version. What those give when each is laid
+  // over the ones before. Throws InputError.
+  std::function<std::vector<RainGrid>(std::span<const double> versions, double duration)> grids;
 
   Series for_model(Series series) const {
     for (double& value : series.values) value = value / per_unit - datum;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <set>
 
 #include "core/cell_loops.hpp"
 #include "core/scheme.hpp"
@@ -104,9 +105,7 @@ std::vector<Shower> Rainfall::showers(const Tick& tick, const Window& cells) {
   if ((cells | held_) != held_) {
     // With a margin, since a machine's cells keep moving a little.
     held_ = cells.grown(kStripColumns + std::min(cells.rows(), cells.columns()) / 8);
-    for (std::size_t grid = 0; grid < problem_.rain_grids.size(); ++grid) {
-      sources_[1 + grid] = {std::make_shared<Patchwork>(problem_.rain_grids[grid], held_)};
-    }
+    std::fill(sources_.begin() + 1, sources_.end(), Source());
   }
   std::vector<Shower> showers;
   for (std::size_t source = 0; source < sources_.size(); ++source) {
@@ -136,13 +135,15 @@ Spell Rainfall::spell_of_boxes(double time) const {
 }
 
 // Each period is rounded to grains by itself, so that nobody has to read the ones before it.
-Spell Rainfall::spell_of_grid(std::size_t grid, double time) const {
+Spell Rainfall::spell_of_grid(std::size_t grid, double time) {
   const RainGrid& rain = problem_.rain_grids[grid];
-  Spell spell{-kForever, kForever, sources_[1 + grid].patchwork};
+  Spell spell{-kForever, kForever};
   narrow(spell, rain.times, time);
-  if (spell.from == -kForever || spell.until == kForever || spell.patchwork->cells().empty()) {
+  if (spell.from == -kForever || spell.until == kForever || (rain.cells & held_).empty())
     return spell;
-  }
+  std::shared_ptr<const Patchwork>& patchwork = sources_[1 + grid].patchwork;
+  if (!patchwork) patchwork = std::make_shared<Patchwork>(rain, held_);
+  spell.patchwork = patchwork;
   const auto period = std::ranges::upper_bound(rain.times, time) - rain.times.begin() - 1;
   for (const double rate : rain.rates(period, spell.patchwork->pixels())) {
     spell.falls.push_back({.since = spell.from, .rate = rate});
@@ -150,14 +151,20 @@ Spell Rainfall::spell_of_grid(std::size_t grid, double time) const {
   return spell;
 }
 
-void check_rain_grids(const Problem& problem, const Window& cells) {
-  for (const RainGrid& rain : problem.rain_grids) {
-    const Patchwork patchwork(rain, cells);
-    if (patchwork.cells().empty()) continue;
-    for (std::size_t period = 0; period + 1 < rain.times.size(); ++period) {
-      rain.rates(period, patchwork.pixels());
-    }
+void check_rain_grid(const RainGrid& rain, const Window& cells) {
+  constexpr Index kRowsAtOnce = 1024;  // the patchwork of a whole country would fill the memory
+  std::set<Pixel> found;
+  for (Index top = cells.top; top < cells.bottom; top += kRowsAtOnce) {
+    const Patchwork patchwork(rain, cells.rows_between(top, top + kRowsAtOnce));
+    found.insert(patchwork.pixels().begin(), patchwork.pixels().end());
   }
+  if (found.empty()) return;
+  const std::vector<Pixel> pixels(found.begin(), found.end());
+  for (std::size_t period = 0; period + 1 < rain.times.size(); ++period) rain.rates(period, pixels);
+}
+
+void check_rain_grids(const Problem& problem, const Window& cells) {
+  for (const RainGrid& rain : problem.rain_grids) check_rain_grid(rain, cells);
 }
 
 }  // namespace flood

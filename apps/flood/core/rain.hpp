@@ -40,7 +40,7 @@ class Rainfall {
 
  private:
   Spell spell_of_boxes(double time) const;
-  Spell spell_of_grid(std::size_t grid, double time) const;
+  Spell spell_of_grid(std::size_t grid, double time);
 
   const Problem& problem_;
   std::vector<RunningTotal> totals_;  // by box
@@ -56,6 +56,7 @@ class Rainfall {
 
 // Reads all that the grids of rain have for these cells, so that a hole in the last hour stops a
 // forecast before its first step. Throws InputError.
+void check_rain_grid(const RainGrid& rain, const Window& cells);
 void check_rain_grids(const Problem& problem, const Window& cells);
 
 }  // namespace flood

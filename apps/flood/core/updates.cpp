@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <utility>
 
 namespace flood {
@@ -41,6 +42,7 @@ std::optional<std::size_t> first_change(const Series& old, const Series& now) {
 
 Updates::Updates(Problem problem)
     : problem_(std::move(problem)),
+      fixed_grids_(problem_.rain_grids),
       in_force_(problem_.feeds.size()),
       refusals_(problem_.feeds.size()) {}
 
@@ -52,6 +54,21 @@ Series Updates::offer_of(std::size_t feed, double now) const {
     put(series, offer.times[row], offer.values[row]);
   }
   return series;
+}
+
+// Once `more` rows have been taken.
+std::vector<RainGrid> Updates::live_grids(std::span<const FeedRow> more, double duration) const {
+  std::map<std::size_t, std::vector<double>> versions;
+  for (const std::span<const FeedRow> rows : {std::span(taken_), more}) {
+    for (const FeedRow& row : rows) {
+      if (problem_.feeds[row.feed].grids) versions[row.feed].push_back(row.value);
+    }
+  }
+  std::vector<RainGrid> grids;
+  for (const auto& [feed, numbers] : versions) {
+    std::ranges::move(problem_.feeds[feed].grids(numbers, duration), std::back_inserter(grids));
+  }
+  return grids;
 }
 
 void Updates::check_duration(double duration, double now, std::span<const Series> series) const {
@@ -74,7 +91,10 @@ Updates::News Updates::look(double now) {
     try {
       Series offer = offer_of(feed, now);
       if (const std::optional<std::size_t> first = first_change(series[feed], offer)) {
-        if (feed == kDurationFeed) check_duration(offer.values[0], now, series);
+        if (feed == kDurationFeed) {
+          check_duration(offer.values[0], now, series);
+          live_grids(news.rows, offer.values[0]);
+        }
         for (std::size_t row = *first; row < offer.times.size(); ++row) {
           news.rows.push_back({now, feed, offer.times[row], offer.values[row]});
         }
@@ -98,6 +118,8 @@ bool Updates::catch_up(std::span<const FeedRow> rows) {
     taken_.push_back(row);
   }
   problem_.duration = in_force_[kDurationFeed].values[0];
+  problem_.rain_grids = fixed_grids_;
+  std::ranges::move(live_grids({}, problem_.duration), std::back_inserter(problem_.rain_grids));
   for (Series* series : series_of(problem_)) {
     if (!series->feed) continue;
     Series rows_for_model = problem_.feeds[*series->feed].for_model(in_force_[*series->feed]);

@@ -31,9 +31,11 @@ class Updates {
 
  private:
   Series offer_of(std::size_t feed, double now) const;
+  std::vector<RainGrid> live_grids(std::span<const FeedRow> more, double duration) const;
   void check_duration(double duration, double now, std::span<const Series> series) const;
 
   Problem problem_;
+  std::vector<RainGrid> fixed_grids_;
   std::vector<FeedRow> taken_;
   std::vector<Series> in_force_;       // by feed, in the user's units
   std::vector<std::string> refusals_;  // by feed, of the last look

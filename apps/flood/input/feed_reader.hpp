@@ -8,9 +8,6 @@
 
 namespace flood {
 
-// In mm/h. The heaviest rain in m/s is less.
-inline constexpr double kLightestRain = 0.01;
-
 // Throws InputError unless `level` is a water level in metres.
 void check_level(double level, const std::string& place);
 
@@ -25,9 +22,9 @@ class FeedReader {
   // In the model's units. A live or recorded one is zero until the run has looked at its feeds.
   Series series(const Section& section, const Quantity& quantity);
 
- private:
-  std::size_t add(Feed feed);
+  std::size_t add(Feed feed);  // returns its number
 
+ private:
   const Section& top_;
   Problem& problem_;
   double datum_;

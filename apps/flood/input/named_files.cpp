@@ -35,8 +35,8 @@ Section statements(const Section& section, std::string_view key, Raster::Holds h
 }
 
 // What may be stated of any raster.
-RasterFile stated_raster(const Section& stated, std::string_view key) {
-  RasterFile file{.path = stated.path("file"),
+RasterFile stated_raster(const Section& stated, std::string_view key, bool may_be_gone = false) {
+  RasterFile file{.path = may_be_gone ? stated.location("file") : stated.path("file"),
                   .key = std::string(key),
                   .as_written = stated.text("file"),
                   .statements = stated.as_text(),
@@ -98,7 +98,7 @@ SeriesFile series_file(const Section& section, const Quantity& quantity, const S
 
 // Other formats of grids count too, so that their refusal says what is wrong.
 bool names_rain_grids(const Section& section) {
-  static const std::regex endings(R"(\.(nc\d?|(net)?cdf|tiff?|gri?b2?|h(df)?5))",
+  static const std::regex endings(R"(\.(zarr|nc\d?|(net)?cdf|tiff?|gri?b2?|h(df)?5))",
                                   std::regex::icase);
   const std::filesystem::path path = section.named_file("rate");
   std::error_code error;
@@ -111,12 +111,15 @@ RainFile rain_file(const Section& section, const Section& scenario) {
     return {raster_file(section, "rate", Raster::Holds::kRates), start_of(scenario)};
   }
   const Section stated = section.table(
-      "rate", {"file", "variable", "nodata", "crs", "unit", "period", "gaps", "spacing"});
-  RainFile file{stated_raster(stated, "rate"), start_of(scenario), text_or(stated, "unit")};
+      "rate", {"file", "variable", "nodata", "crs", "unit", "period", "gaps", "spacing", "live"});
+  const bool is_live = stated.has("live") && stated.flag("live");
+  RainFile file{stated_raster(stated, "rate", is_live), start_of(scenario),
+                text_or(stated, "unit")};
   if (stated.has("period")) {
     file.period = static_cast<RainFile::Period>(
         stated.choice("period", {"before", "after", "running total"}));
   }
+  file.is_live = is_live;
   file.gaps_are_dry = stated.has("gaps") && stated.choice("gaps", {"refuse", "dry"}) == 1;
   file.is_uneven = stated.has("spacing") && stated.choice("spacing", {"even", "uneven"}) == 1;
   return file;

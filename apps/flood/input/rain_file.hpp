@@ -16,6 +16,7 @@ struct RainFile {
   std::optional<Period> period;
   bool gaps_are_dry = false;
   bool is_uneven = false;  // a longer interval between two times is no gap
+  bool is_live = false;    // each version may then cover only some of the run
 };
 
 }  // namespace flood

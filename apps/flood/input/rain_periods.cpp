@@ -68,6 +68,12 @@ Periods all_periods(const RainFile& file, const TimeAxis& axis, bool holds_depth
 
 }  // namespace
 
+void refuse_gap(const RainFile& file, double from, double until, std::string_view more) {
+  refuse(file.raster.path, "it has no rain from {} to {}. If that time is to be dry, state {}{}",
+         moment_text(from, file.start), moment_text(until, file.start),
+         file.raster.stating(R"(gaps = "dry")"), more);
+}
+
 std::vector<RainPeriod> rain_periods(const RainFile& file, const TimeAxis& axis, bool holds_depths,
                                      double from, double until) {
   const std::string& path = file.raster.path;
@@ -76,13 +82,12 @@ std::vector<RainPeriod> rain_periods(const RainFile& file, const TimeAxis& axis,
   Periods periods;
   const auto reached = [&] { return periods.empty() ? from : periods.back().until; };
   const auto pass_gap = [&](double end, bool is_inside) {
-    if (end <= reached()) return;
+    if (end <= reached() || (file.is_live && !is_inside)) return;
     if (!file.gaps_are_dry) {
-      refuse(path, "it has no rain from {} to {}. If that time is to be dry, state {}{}",
-             text(reached()), text(end), file.raster.stating(R"(gaps = "dry")"),
-             is_inside && (axis.bounds.empty() || file.period)
-                 ? R"(. If its times are uneven on purpose, state spacing = "uneven".)"
-                 : "");
+      refuse_gap(file, reached(), end,
+                 is_inside && (axis.bounds.empty() || file.period)
+                     ? R"(. If its times are uneven on purpose, state spacing = "uneven".)"
+                     : "");
     }
     periods.push_back({reached(), end});
   };

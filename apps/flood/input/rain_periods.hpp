@@ -17,4 +17,7 @@ struct RainPeriod {
 std::vector<RainPeriod> rain_periods(const RainFile& file, const TimeAxis& axis, bool holds_depths,
                                      double from, double until);
 
+[[noreturn]] void refuse_gap(const RainFile& file, double from, double until,
+                             std::string_view more = "");
+
 }  // namespace flood

@@ -6,12 +6,12 @@
 #include <sstream>
 
 #include "input/feed_reader.hpp"
+#include "input/live_rain.hpp"
 #include "input/named_files.hpp"
 #include "input/places.hpp"
 #include "input/rain_cube.hpp"
 #include "input/refuse.hpp"
 #include "input/state_file.hpp"
-#include "input/text.hpp"
 
 namespace flood {
 namespace {
@@ -54,7 +54,10 @@ class Reader {
     if (const std::optional<Instant> start = start_of(top_)) scenario_.start = in_utc(*start);
     read_ground();
     if (top_.has("infiltration")) read_infiltration();
-    if (top_.has("hazard")) problem_.hazard = hazard();
+    if (top_.has("hazard")) {
+      problem_.hazard =
+          top_.choice("hazard", {"DV", "UK"}) == 0 ? Hazard::kProduct : Hazard::kRating;
+    }
     if (top_.has("initial_state")) read_initial_state(top_, terrain_, scenario_);
     read_times();
     feeds_.emplace(top_, problem_, terrain_.datum(), record);
@@ -69,8 +72,7 @@ class Reader {
       problem_.outflows.push_back(claim_edge(section));
     }
     for (const auto& section : top_.sections("rain", {"box", "rate"})) {
-      names_rain_grids(section) ? problem_.rain_grids.push_back(rain_grid(section))
-                                : problem_.rains.push_back(rain(section));
+      read_rain(section);
     }
     for (const auto& section : top_.sections("gauge", {"name", "x", "y"})) {
       problem_.gauges.push_back(gauge(section));
@@ -152,14 +154,6 @@ class Reader {
     problem_.infiltration = static_cast<float>(rate / kRateInMetresPerSecond);
   }
 
-  Hazard hazard() const {
-    const std::string name = top_.has_text("hazard") ? lower_case(top_.text("hazard")) : "";
-    if (name == "dv") return Hazard::kProduct;
-    if (name == "uk") return Hazard::kRating;
-    refuse(top_.place("hazard"),
-           R"(hazard must be "DV" for depth times speed, or "UK" for the rating with debris)");
-  }
-
   Level level(const Section& section) {
     section.require_at_most_one("edge", "mask");
     section.require_at_most_one("level", "point");
@@ -178,16 +172,17 @@ class Reader {
     return level;
   }
 
-  Rain rain(const Section& section) {
-    return {section.has("box") ? box_cells(section, terrain_) : terrain_.grid(),
-            feeds_->series(section, kRainRate)};
-  }
-
-  RainGrid rain_grid(const Section& section) {
-    RainGrid grid = read_rain_grid(rain_file(section, top_), terrain_, problem_.start_time,
-                                   problem_.duration, fingerprint_);
-    if (section.has("box")) grid.cells = box_cells(section, terrain_);
-    return grid;
+  void read_rain(const Section& section) {
+    const Window cells = section.has("box") ? box_cells(section, terrain_) : terrain_.grid();
+    if (!names_rain_grids(section)) {
+      problem_.rains.push_back({cells, feeds_->series(section, kRainRate)});
+    } else if (const RainFile file = rain_file(section, top_); file.is_live) {
+      feeds_->add(live_rain(file, terrain_, cells, problem_.start_time));
+    } else {
+      problem_.rain_grids.push_back(
+          read_rain_grid(file, terrain_, problem_.start_time, problem_.duration, fingerprint_));
+      problem_.rain_grids.back().cells = cells;
+    }
   }
 
   Gauge gauge(const Section& section) {

@@ -20,7 +20,7 @@ constexpr double kGreatestReading = 1e8;
 class SeriesReader {
  public:
   SeriesReader(const SeriesFile& file, const Quantity& quantity)
-      : file_(file), quantity_(quantity), table_(read_table(file.path)), rows_(table_.rows) {
+      : file_(file), quantity_(quantity), shared_table_(read_table(file.path)), table_(*shared_table_), rows_(table_.rows) {
     if (rows_.empty() && table_.notes.empty()) refuse(file.path, "the file is empty");
     if (rows_.empty()) {
       refuse(table_.notes[0].place,
@@ -124,7 +124,7 @@ class SeriesReader {
 
   static double number_in(const Row& row, std::size_t column, std::string_view name) {
     const std::string& cell = row.cell(column);
-    if (cell.empty()) refuse(row.place, "this row has no {}. Fill it in, or delete the row.", name);
+    if (cell.empty()) {refuse(row.place, "this row has no {} in column {}. Fill it in, or delete the row.", name, column + 1);}
     const auto number = parse_number(cell);
     if (!number) {
       refuse(row.place,
@@ -260,7 +260,8 @@ class SeriesReader {
 
   const SeriesFile& file_;
   const Quantity& quantity_;
-  Table table_;
+  std::shared_ptr<const Table> shared_table_;
+  const Table& table_;
   const std::vector<Row>& rows_;
   std::size_t column_ = 1;
 };

@@ -24,6 +24,7 @@ struct Line {
   std::string place;
   std::string text;
 
+  bool operator==(const Line&) const = default;
   std::string_view before_comment() const { return {text.data(), comment_start()}; }
   std::size_t comment_start() const { return std::min(text.find('#'), text.size()); }
 };
@@ -161,6 +162,28 @@ void read_preamble(std::span<const Line> lines, Table& table) {
   }
 }
 
+Table table_of(const std::vector<Line>& lines) {
+  Table table{.separator = choose_separator(lines)};
+  if (!find_times(lines, table)) {
+    if (!lines.empty()) table.notes.push_back({lines.back().place, {lines.back().text}});
+    return table;
+  }
+
+  std::span<const Line> preamble;
+  for (const Line& line : lines) {
+    Row row{line.place, cut(line.before_comment(), table.separator)};
+    if (table.rows.empty() && !starts_data(line, row, table)) {
+      preamble = {lines.data(), preamble.size() + 1};
+      continue;
+    }
+    if (!row.cells.empty()) table.rows.push_back(std::move(row));
+    const std::string comment = line.text.substr(line.comment_start());
+    if (!comment.empty()) table.notes.push_back({line.place, {comment}});
+  }
+  read_preamble(preamble, table);
+  return table;
+}
+
 }  // namespace
 
 const std::string& Row::cell(std::size_t column) const {
@@ -193,30 +216,15 @@ bool labels_time(const std::string& label) {
   return !words.empty() && std::regex_match(words[0].substr(0, words[0].find('/')), time);
 }
 
-Table read_table(const std::string& path) {
+std::shared_ptr<const Table> read_table(const std::string& path) {
   std::vector<Line> lines;
   for (LineReader reader(path); const auto text = reader.next();) {
     if (!trimmed(*text, " \t,;\"").empty()) lines.push_back({reader.place(), std::string(*text)});
   }
-  Table table{.separator = choose_separator(lines)};
-  if (!find_times(lines, table)) {
-    if (!lines.empty()) table.notes.push_back({lines.back().place, {lines.back().text}});
-    return table;
-  }
-
-  std::span<const Line> preamble;
-  for (const Line& line : lines) {
-    Row row{line.place, cut(line.before_comment(), table.separator)};
-    if (table.rows.empty() && !starts_data(line, row, table)) {
-      preamble = {lines.data(), preamble.size() + 1};
-      continue;
-    }
-    if (!row.cells.empty()) table.rows.push_back(std::move(row));
-    const std::string comment = line.text.substr(line.comment_start());
-    if (!comment.empty()) table.notes.push_back({line.place, {comment}});
-  }
-  read_preamble(preamble, table);
-  return table;
+  // Hundreds of points along a coast may each take a column of one file.
+  static thread_local std::pair<std::vector<Line>, std::shared_ptr<const Table>> last;
+  if (!last.second || lines != last.first) last = {lines, std::make_shared<Table>(table_of(lines))};
+  return last.second;
 }
 
 }  // namespace flood

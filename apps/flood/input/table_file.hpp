@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -26,7 +27,7 @@ struct Table {
   std::size_t width() const;  // of the widest row
 };
 
-Table read_table(const std::string& path);
+std::shared_ptr<const Table> read_table(const std::string& path);
 
 // The texts in the round or square brackets of a label.
 std::vector<std::string> bracketed(const std::string& label);

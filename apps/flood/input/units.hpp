@@ -21,6 +21,7 @@ inline constexpr Measure kDistances{"m", 1e-3, 2000};
 inline constexpr Measure kFlows{"m3/s", 1e-8, 1e6};
 inline constexpr Measure kRainRates{"mm/h", 1e-3, 1e7};
 
+inline constexpr double kLightestRain = 0.01;  // mm/h: the heaviest rain in m/s is less
 inline constexpr double kHeaviestRain = 2500;  // mm/h: more than in any minute on record
 inline constexpr double kRateInMetresPerSecond = 1000 * 3600;  // mm/h
 

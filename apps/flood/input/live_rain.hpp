@@ -1,0 +1,14 @@
+#pragma once
+
+#include "input/rain_file.hpp"
+#include "input/terrain.hpp"
+
+namespace flood {
+
+// Grids of rain that another program may replace while the run goes on. They are too large to send
+// to all machines. So each version is copied into a folder beside the file, and the feed's one
+// value is the copy's number.
+Feed live_rain(const RainFile& file, const Terrain& terrain, const Window& cells,
+               double start_time);
+
+}  // namespace flood

@@ -19,7 +19,7 @@ all rates are steady through a *spell*, which is made again only when some rate 
 We weighed two other forms on paper. A constant field of pixel numbers costs a gather for each vector and room in the cache. Bands across
 the whole machine change in every row once the radar lies askew, because some boundary always moves.
 
-| share of a step | in every step | in every eighth |
+| share of a step | in every step (`bffa2ef`) | in every eighth |
 |---|---|---|
 | pixels of 1 km, along the grid | 13% | 2% |
 | pixels of 0.01 degrees | 13% | 2% |
@@ -67,11 +67,20 @@ of a pixel, and exact arithmetic does the rest. The nodes are in the inputs' fin
 A depth with no bounds may have fallen before its time, after it, or since the model began, and agencies use all three. A longer interval may
 be a lost scan or a model's change from one hour to three. Each guess would be wrong in silence, so the scenario must say.
 
+## Live grids
+
+A series' new rows travel to all machines and into the saves. A cube is too large for that, so rank 0 copies it under a number made from
+its content, checks the copy over the whole terrain, and sends the number. Each version is laid over the earlier ones for the times that it
+has. Cutting at the time when it was taken would have restarted a period's rounding, so that even an unchanged period gave other bits.
+
+Classic netCDF reads as zeros beyond its end, so half of a download was a dry forecast. Its size is now held against its arrays'. A cut
+within a header's length of the end still passes.
+
 ## Tides
 
 Weights by the distance to the two nearest points jump where the second changes, and a jump in a held level drives a current. The nearest
 place on a line through the points is linear along any straight coast. The place fits in the 32 bits that named a mask's level, so it
-costs no memory.
+costs no memory. With 400 points in the columns of one file, each parsed all of it, and a worker took 18 s to start. The last table is now kept.
 
 ## Speed and hazard
 

@@ -171,10 +171,10 @@ replays count, so a storm is forgotten within half an hour, and a day of calm do
 keeps its own count. A spare that becomes the root starts again from `--crash-every`, which is too rare to be worth a
 handover. Unit tests hold these figures. The run on real machines was not repeated.
 
-## 14. All-to-all boundaries (open)
+## 14. All-to-all boundaries
 
 In `hot`, a pod's superstep took 59 ms, but each job boundary took seconds: 20 supersteps came to about 10 s in the longer
-run. Every machine sends to 189 others there. We did not find out how much of that is the links and how much the saves.
+run. Every machine sends to 189 others there. Much of the time turned out to be in the reads: see [routing.md](routing.md).
 
 ## 15. Replays, once steps and saves were cheaper (open)
 
@@ -187,11 +187,46 @@ Two crashes now account for up to 56 of the 74 s that are lost. Saves and replay
 while a save costs 1.3 s. So 95% needs another design: replay of only the lost seat, which would not help much while a pod has
 three machines, or saves that cost a fifth as much.
 
+## 16. What a reading found before 1,000 machines
+
+On such a fleet an idle link can take seconds to wake, and a keeper has one core. We read the start-up, the store's traffic and the
+failure detector with that in mind. The counts are arithmetic for 960 machines, and none of these faults had been seen on real machines.
+
+| found | cure |
+|---|---|
+| A new member had 1.4 s to be heard, and a new leader as long to reach all its members | 10 ms for each machine of the fleet, on a link that has been idle for 20 s. Three times that at the start |
+| A witness's own link to the suspect is usually idle, so it confirmed anything | Such a witness waits as long. Members keep their links to the two deputies awake, so those answer at once |
+| All 63 members accused a dead leader, each with new connections to the store and to eight spares | Only the deputies do. The others follow one by one, after that same wait |
+| A pod gave up on the spares after 0.3 s, and would restart twice | A third of that wait |
+| A leader called every machine of a neighbouring pod whose leader was late: 512 for the root | Three of each |
+| Each waiting machine repeated its offer every second: 1,000 writes and 1,000 reads | Every 10 s, once it is answered |
+| Each greeted every join host up to 8 times a second, until it had joined | Every 3 ms for each caller |
+| After the plan all machines call the store at once, and each hedged after 0.15 s, on a new connection | After 1 ms for each machine, up to 1 s. So long is etcd's election timeout |
+| With waits spread evenly over 1 s, a third of the fleet would publish the same input's record if the store took 0.3 s. Each goes to 2,000 watches | Early waits are exponentially rarer, which leaves about 8 |
+| A leader of 64 handled 1,300 messages a second | 900: while the pod is whole, most members get every fourth repeat of the orders |
+
+`polder-sim --scale 960 --wake 3000` evicts a live machine with the first cure's wait set to zero. With it, none is evicted at 3 or 4 s. At 256 machines and 1.2 s both pass.
+
+The changes to the store's client are not tested at size. We started 300 agents on three shared cores, and neither the old code nor
+the new got all pods running, so that showed nothing. If each machine reads its own part of an input, N records still go to 2N watches.
+
+## 17. Protection waited for the replay
+
+After a crash in every pod, `fleet` once took 44 s to be protected. We ran `bench-swaps` at `4x3` with one spare, with 20 MiB of state a machine,
+each in a network namespace whose link carried 60 MB/s. One machine of each pod was killed 6 s after a save, and started again 6 s later. One run each:
+
+| seconds after the crashes | new views | all pods protected | three pods move to the returned machines | protected again |
+|---|---|---|---|---|
+| files are repaired after the replay | 0.8 | 9.1 | 10.2 | 15.5 |
+| beside it | 0.5 | 2.8 | 10.1 | 13.1 |
+
+Repair had been put off so as to leave the replay its cores. But the same work then slowed the steps after it, and a machine with two seats replays at half speed, so
+the wait could be twice the interval between saves. It is gone. This program sleeps in place of work, so it cannot show what that costs a real replay. We expect
+0.4 s, for 60 MB. What is left is near the links' limit: a new member fetches two images and three files.
+
 ## Left as they are
 
 - **The root hears of every pod.** Lines, job saves and the status are decided from all summaries. Folding
   them on the way up would remove the last linear cost, which matters from about 33,000 machines.
-- **There are no relays.** A program that sends from all to all has N² messages whatever carries them, and
-  relays would add a hop to each.
-- **Spares repeat their offer every second.** It looked like waste. But a transaction that fails makes the
-  client catch up on what its watch has missed, and 64 requests a second are no load.
+- **Spares repeat their offer,** every second in a small fleet. It looked like waste. But a transaction that fails makes the
+  client catch up on what its watch has missed.

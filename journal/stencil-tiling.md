@@ -69,8 +69,7 @@ more than about N/18 steps. That is 0.6 s at `quarter` and 0.1 s at `district`, 
 These are single runs, and the optimum is flat within their noise. The factors in `rhythm.cpp` are round guesses that land in that flat
 part; they were not fitted. [Small boxes](stencil-on-one-host.md) get shorter legs. The leg follows from the geometry alone, because workers without cells must count the same supersteps.
 
-**Not built:** banking work. A machine that waits could step the inside of its next pyramid. In a replay of measured speeds, a second leg of
-slack was worth 6%. But the state at a superstep's end would then depend on timing.
+[A second leg of slack](stencil-slack.md) was built later, and gained nothing.
 
 ## Tiles
 
@@ -88,6 +87,23 @@ network, and 1.3 to 1.4 with one. To split that up, tiles of one run took turns 
 Ragged row ends add about 7% by count, since a tile moves by one column at each step. Tiles of 256 KiB, 512 KiB and 1 MB, and of 384 or 768
 columns, gave 6.56 to 6.66 ms at `trial`: what a taller tile saves in new rows, it loses to its sibling's use of the cache. In three dimensions,
 32 by 32 whole rows took 0.236 ns a cell where 512 KiB took 0.30.
+
+### The row that a tile takes in
+
+The table above hid a loss. The library fetched the next row in one burst of 175 lines, and a core stalls once a few dozen are in flight. To find the rest we timed tiles in turn in one
+thread, on both cores of six machines. Figures are the time over the roofline's box, as the mean of the six.
+
+| | |
+|---|---|
+| a box that stays, with water that has flowed for 200 steps and with the buffers swapped | 0.99 |
+| the same in rows of 2,900 cells; in rows of 3,072 with no stagger between buffers | 1.01; 1.13 |
+| 46 by 384, unaligned | 1.04 |
+| that, moving back in columns only; in rows only; in both | 1.05; 1.16; 1.18 |
+| **both, with the row and the column fetched a few lines with each row of the kernel** | 1.12 |
+| that, as 24 by 512 (kept, as 28 by 512); 23 by 768; 12 by 1,024 | 1.13; 1.13; 1.21 |
+
+Our guesses that zero flows flatter the roofline, and that strides or pages cost much, were wrong. In whole runs the burst had gained 0.5%, and the spread fetch gains 3 to 5%. Only a kernel can spread it, so it moved from the library into the
+flood's kernel (`c14f0ca`), where the MPI peers have it too. Giving each thread a column of tiles to itself, so that the row comes from its own cache, gained 1.5% in legs that took turns on 12 machines.
 
 ## Fresh memory
 

@@ -107,3 +107,10 @@ The simulator counts the schedules that would break a tighter bound. In 20,000, 
 The lead was needed in none of those, and in about one of 100,000 elsewhere. In seed 3459771 a pod ran ten
 supersteps before the others had begun, and a log passed its budget by 3.3 supersteps. The check had missed that lead, as it
 looked only when the leading rank sent.
+
+## Why the bound is no tighter
+
+A log may pass its budget by three supersteps' traffic. Of the three, one is the superstep under way.
+The rest cannot be avoided: a burst shows only once it is sent, and by then another pod may be in a later
+superstep, which it must finish before it can save. A tighter bound would take a barrier of all pods at every
+superstep, or a rollback of pods that lost nothing.

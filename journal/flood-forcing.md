@@ -48,13 +48,27 @@ What it costs, for an hour of 100 mm/h on 200 by 200 cells of hills, as a grid a
 
 Boxes still act in every step, because the benchmark's basin has one and its digests are the record.
 
+Those shares leave out reading the file, and the peaks that rain keeps raising. For the whole cost, we took all of a run's samples in 6,000
+more steps, over the kernel's. Plain CPU times, as medians of seven turns, are beside them, and varied by 20% either way.
+
+| added to a step | over waves: samples, CPU time | over a lake at rest, whose peaks never change |
+|---|---|---|
+| pixels of 1 km | 1%, 0% | 9%, 7% |
+| 1 km, turned | 2%, 16% | 10%, 22% |
+| 250 m, turned | 10%, 33% | 18%, 19% |
+| 15,876 boxes | 22%, 31% | 29%, 13% |
+
+So a turned grid whose pixels are only 25 cells wide can miss the target. Its bands are one or two rows high. Keeping only what changes
+from one band to the next would be the next thing to try.
+
 ## Reading little
 
 Depths come in whole grains, by rounding a running total. For a grid that total starts again with each period, at an error of at most
 0.24 micrometres a period. Otherwise a machine that restarts, or whose cells move, would read all earlier periods.
 
 Reading on demand would find a hole in hour 29 after 29 hours, and the mended scenario could not resume. So each machine reads its pixels
-of all periods once before the first step, and not again after a crash.
+of all periods once before the first step, and not again after a crash. For 7,000 by 7,000 cells and 360 grids of 1,100 by 900 pixels, that
+took 0.26 s with chunks of 256 pixels square, and 2.1 s with a chunk for each grid. The index took 0.04 s.
 
 ## Another projection
 
@@ -80,7 +94,7 @@ within a header's length of the end still passes.
 
 Weights by the distance to the two nearest points jump where the second changes, and a jump in a held level drives a current. The nearest
 place on a line through the points is linear along any straight coast. The place fits in the 32 bits that named a mask's level, so it
-costs no memory. With 400 points in the columns of one file, each parsed all of it, and a worker took 18 s to start. The last table is now kept.
+costs no memory. With 400 points in the columns of one file, each parsed all of it, and a worker took 18 s to start. The last table is now kept, which makes that 4 s.
 
 ## Speed and hazard
 

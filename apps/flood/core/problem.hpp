@@ -108,7 +108,8 @@ struct Line {
   Window bounds;  // of those cells
 };
 
-// How depth d and speed v make a hazard.
+// How depth d and speed v make a hazard. A warning needs one, but it makes a step a third longer,
+// so there is none unless the scenario asks (journal/flood-forcing.md).
 enum class Hazard {
   kNone,     // neither it nor the speed is recorded
   kProduct,  // d v

@@ -20,7 +20,11 @@ constexpr double kGreatestReading = 1e8;
 class SeriesReader {
  public:
   SeriesReader(const SeriesFile& file, const Quantity& quantity)
-      : file_(file), quantity_(quantity), shared_table_(read_table(file.path)), table_(*shared_table_), rows_(table_.rows) {
+      : file_(file),
+        quantity_(quantity),
+        shared_table_(read_table(file.path)),
+        table_(*shared_table_),
+        rows_(table_.rows) {
     if (rows_.empty() && table_.notes.empty()) refuse(file.path, "the file is empty");
     if (rows_.empty()) {
       refuse(table_.notes[0].place,
@@ -124,7 +128,10 @@ class SeriesReader {
 
   static double number_in(const Row& row, std::size_t column, std::string_view name) {
     const std::string& cell = row.cell(column);
-    if (cell.empty()) {refuse(row.place, "this row has no {} in column {}. Fill it in, or delete the row.", name, column + 1);}
+    if (cell.empty()) {
+      refuse(row.place, "this row has no {} in column {}. Fill it in, or delete the row.", name,
+             column + 1);
+    }
     const auto number = parse_number(cell);
     if (!number) {
       refuse(row.place,

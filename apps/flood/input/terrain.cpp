@@ -201,8 +201,10 @@ Field Terrain::initial_depth(std::shared_ptr<const Raster> raster) const {
 
 Field Terrain::infiltration(std::shared_ptr<const Raster> raster) const {
   const double size = infiltration_unit(*raster);
-  if (misses_ground(field(raster, [size](const Sample& cell) { return cell.value * size >= kLightestRain; }))) {
-    refuse(raster->file().path, "it lets less than {} mm/h soak away anywhere. Check its unit, and state it as in {}",
+  if (misses_ground(field(
+          raster, [size](const Sample& cell) { return cell.value * size >= kLightestRain; }))) {
+    refuse(raster->file().path,
+           "it lets less than {} mm/h soak away anywhere. Check its unit, and state it as in {}",
            kLightestRain, raster->file().stating(R"(unit = "m/s")"));
   }
   return field(std::move(raster), [size](const Sample& cell) {

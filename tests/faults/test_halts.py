@@ -160,6 +160,13 @@ def test_stop_loses_no_work_and_repeats_no_line(start_mixer):
     assert third.status()["resumed_from"] == saved
 
 
+def test_a_stop_begins_no_job_save_after_its_own(start_mixer):
+    _, job = start_mixer("2x3", "--save-every job=1")
+    saved = stop(job)
+    names = [path.name for path in job.directory.glob("m*/saves/*")]
+    assert max(int(re.search(r"superstep-(\d+)", name)[1]) for name in names) == saved
+
+
 def test_a_resume_with_old_empty_and_corrupt_disks(start_mixer, tmp_path):
     mixer, job = start_mixer("3x3", "--no-respawn")
     old, empty, bad = (job.directory / members(wait_until_whole(job), p)[1]["id"] for p in range(3))

@@ -121,8 +121,10 @@ class JobChecker:
                 yield f"run {run.number} resumed from {start}, but no copy of {in_memory} was lost"
             newest = max((sample.job_save or 0 for sample in halted.samples), default=0)
             from_memory = start >= in_memory and not kinds & {"stop", "power-cut"}
-            due = min(start, newest) if from_memory else start
             for machine, sample in named.items():
+                # A local halt looks at its disks, and gives a later save there as saved in memory.
+                foretold = sample.saved == start and "stop" not in kinds
+                due = min(start, newest) if from_memory or foretold else start
                 save = sample.job_save or 0
                 if save < due and is_out_of_touch(halted, sample):
                     self.counts["older saves named"] += 1

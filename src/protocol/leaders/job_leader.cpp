@@ -138,7 +138,8 @@ void JobLeader::complete_job_save() {
     if (line > decisions_.job_save) stored_ = storing_since_;
     decisions_.job_save = decisions_.secured = line;
   }
-  if (context_.save_interval(kJobLevel) > 0 && (line == decisions_.job_save || was_missed(line))) {
+  if (context_.save_interval(kJobLevel) > 0 && !has_saved_for_the_stop() &&
+      (line == decisions_.job_save || was_missed(line))) {
     decisions_.storing = std::max(line, decisions_.committed);
   }
 }
@@ -180,7 +181,7 @@ bool JobLeader::is_line_due() const {
 }
 
 void JobLeader::name_line() {
-  if (stop_after_ && decisions_.job_save >= *stop_after_) return;  // only its records are due
+  if (has_saved_for_the_stop()) return;
   const bool fixed = context_.save_interval(kJobLevel) > 0;
   const bool hurry = stop_after_ || !all_pods([](const Summary::Standing& pod) {
                        return !pod.wants_line && !pod.condition.pressed;
@@ -222,6 +223,11 @@ void JobLeader::name_line() {
   }
   named_ = context_.now;
   hurried_ = hurry;
+}
+
+// Only its records are due then. A later save would be left half written.
+bool JobLeader::has_saved_for_the_stop() const {
+  return stop_after_ && decisions_.job_save >= *stop_after_;
 }
 
 void JobLeader::stop_if_asked() {

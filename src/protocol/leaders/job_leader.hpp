@@ -25,6 +25,7 @@ class JobLeader {
   bool is_job_save_due() const;
   bool is_line_due() const;
   void name_line();
+  bool has_saved_for_the_stop() const;
   void stop_if_asked();
 
   Context& context_;

@@ -15,8 +15,8 @@ using Mask = std::uint16_t;
 constexpr std::size_t kBlockBytes = 16;
 static_assert(kBlockBytes <= kLeastRecordBytes, "a block is predicted from finished bytes");
 
-// A write's header, and a value of 4, 8 or 16 bytes.
-constexpr std::array<std::size_t, 3> kRecordSizes{20, 24, 32};
+// A scattered write is an offset and a value, of 8, 12 or 20 bytes in all. Any multiple will do.
+constexpr std::array<std::size_t, 2> kRecordSizes{20, 24};
 constexpr std::size_t kSamples = 61;
 
 struct Layout {

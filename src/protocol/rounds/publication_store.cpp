@@ -38,9 +38,16 @@ std::uint64_t PublicationStore::publish(Seat seat, Level level, Round round,
   return fresh_bytes(item);
 }
 
+void PublicationStore::note_line(Seat seat, const Blob& pieces) {
+  lines_[seat].assign(pieces.begin(), pieces.end());
+}
+
 // A worker publishes nothing in a round that a second one will follow, so this looks back over two.
 std::uint64_t PublicationStore::fresh_bytes(const Item& item) const {
   std::unordered_set<const Buffer*> shared;
+  if (const auto line = lines_.find(item.seat); line != lines_.end()) {
+    for (const auto& piece : line->second) shared.insert(piece.lock().get());
+  }
   for (const std::uint64_t back : {1, 2}) {
     const auto before = entries_.find({item.kind, item.seat, item.level, item.number - back});
     if (before == entries_.end()) continue;
@@ -49,7 +56,7 @@ std::uint64_t PublicationStore::fresh_bytes(const Item& item) const {
   }
   std::uint64_t bytes = 0;
   for_each_piece(entries_.at(item).publication, [&](const Piece& piece) {
-    if (!shared.contains(piece.get())) bytes += piece->size();
+    if (!shared.contains(piece.get()) && !piece->is_dormant()) bytes += piece->size();
   });
   return bytes;
 }

@@ -12,8 +12,12 @@ class PublicationStore {
  public:
   PublicationStore(Context& context, Copier& copier) : context_(context), copier_(copier) {}
 
-  // Returns how many of its bytes the seat's previous publication does not share.
+  // Returns how many of its bytes the seat's previous publication and last line do not share.
   std::uint64_t publish(Seat seat, Level level, Round round, Publication publication);
+
+  // A save turns a tile's patches into whole pages, which the next publication shares. If those
+  // counted as log, each line would call for the next, and that would free nothing.
+  void note_line(Seat seat, const Blob& pieces);
 
   // Adds to what the owner has published in a round of its pod, and replaces nothing.
   void add(Rank owner, from_worker::Reveal reveal);
@@ -66,6 +70,7 @@ class PublicationStore {
   Copier& copier_;
   std::map<Item, Entry> entries_;
   std::set<Item> arrivals_;
+  std::map<Seat, std::vector<std::weak_ptr<const Buffer>>> lines_;
   Throttle checking_;
 };
 

@@ -90,7 +90,9 @@ std::uint64_t SeatLog::sum_of(std::uint64_t (Exchange::*bytes_of)() const) const
 std::uint64_t SeatLog::bytes() const { return sum_of(&Exchange::log_bytes); }
 
 void SeatLog::note_state(const Image& image) {
-  saved_bytes_ = std::max<std::uint64_t>(saved_bytes_, size_of(encode(image.states).attachments));
+  const Blob pieces = encode(image.states).attachments;
+  saved_bytes_ = std::max<std::uint64_t>(saved_bytes_, size_of(pieces));
+  if (is_line(image.save)) publication_store_.note_line(seat_, pieces);
 }
 
 // A publication may come before the first save.

@@ -66,7 +66,19 @@ For the writes we weighed a shorter record, which saves hold and which would lea
 code fails on records because one wide word in eight sets a block's width. Keeping only the bytes that differ from those one record before
 leaves under 6 bytes of `hot`'s 24, and changes no format on disk.
 
+The figures for bytes are of records of 24 bytes. Those have since been halved at the sender, and the code applies to them too.
+
 With three crashes and six pauses of 0.3 s, `16x3` on 48 machines gave the calm run's digest and reads after 300 supersteps.
+
+## A save at every boundary
+
+On 48 real machines, 60 supersteps at `16x64` then took 205 ms each against 330 at `b48aecc`, in one run each. Two fifths of that was still spent waiting for the job.
+A count of letters by kind and time showed why: every boundary copied each machine's whole state. A save turns a tile's patches into whole
+pages. The next publication shared those, and they counted as log. So the log had outgrown the state, which called for a line, which made new pages.
+
+A publication no longer counts the pages of its seat's last line, since another line would not free them. In 200 supersteps at `2x64`, saves fell
+from 11 to 5, and CPU time from 73 to 64 s. A pod's own saves still count, as any number of them can lie between two lines. While another pod keeps a line from counting,
+the log can hold one state more than it reports.
 
 ## In the simulator
 

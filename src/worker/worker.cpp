@@ -1,7 +1,9 @@
 #include "worker/worker.hpp"
 
 #include <fmt/core.h>
+
 #include <cmath>
+#include "worker/rounds/unpack.hpp"
 
 namespace polder::worker {
 namespace {

@@ -6,6 +6,7 @@
 
 #include "model/codec.hpp"
 #include "model/spaces.hpp"
+#include "worker/rounds/unpack.hpp"
 
 namespace polder::worker {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "worker/connection/agent_connection.hpp"
-#include "worker/rounds/parcels.hpp"
+#include "worker/rounds/parcel_packer.hpp"
 
 namespace polder::worker {
 

@@ -1,66 +1,7 @@
-#include "worker/rounds/parcels.hpp"
-
-#include "worker/rounds/swap.hpp"
+#include "worker/rounds/unpack.hpp"
 
 namespace polder::worker {
 namespace {
-
-using Routes = std::span<const Route>;
-
-// Saves hold parcels, so these numbers must stay.
-enum class Presence : std::uint8_t { kNone, kWhole, kInParts };
-
-Presence presence_of(const Route& route, const Cargo& cargo) {
-  if (!cargo.carries(route)) return Presence::kNone;
-  return route.halo || route.array != cargo.excerpt.array ? Presence::kWhole : Presence::kInParts;
-}
-
-// An empty box ends a list of parts.
-void for_each_part(const Route& route, const Excerpt& excerpt, auto visit) {
-  for (const Box3& box : excerpt.boxes) {
-    if (const Box3 part = intersection(box, route.box); !part.empty()) visit(part);
-  }
-  visit(Box3{});
-}
-
-void pack_box(SharedArray& array, const Box3& box, FrozenTiles* frozen, Allocator& allocator,
-              BlobWriter& writer) {
-  const TileFormat& format = array.tile().format();
-  if (frozen != nullptr) {
-    const Chain& chain = frozen->at(array.id()).snapshot(allocator);
-    format.for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
-      writer.produce(size, [&](auto done, auto part) { read_chain(chain, offset + done, part); });
-    });
-    return;
-  }
-  const std::byte* cells = array.tile().newest(box);
-  format.for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
-    writer.write({cells + offset, size});
-  });
-}
-
-// Visits what a parcel holds of these routes, in order: plain bytes, and boxes of cells.
-void walk_routes(Catalog& catalog, Routes routes, const Cargo& cargo, auto on_bytes, auto on_box) {
-  for (const Route& route : routes) {
-    SharedArray& array = catalog[route.array];
-    const Presence presence = presence_of(route, cargo);
-    on_bytes(core::bytes_of(presence));
-    if (presence == Presence::kWhole) on_box(array, route.box);
-    if (presence != Presence::kInParts) continue;
-    for_each_part(route, cargo.excerpt, [&](const Box3& part) {
-      on_bytes(core::bytes_of(shifted(part, minus({}, route.box.begin))));
-      if (!part.empty()) on_box(array, part);
-    });
-  }
-}
-
-std::size_t route_bytes(Catalog& catalog, Routes routes, const Cargo& cargo) {
-  std::size_t size = 0;
-  walk_routes(
-      catalog, routes, cargo, [&](Bytes bytes) { size += bytes.size(); },
-      [&](SharedArray& array, const Box3& box) { size += box.size() * array.element().size; });
-  return size;
-}
 
 class Unpacker {
  public:
@@ -175,65 +116,6 @@ class Unpacker {
 };
 
 }  // namespace
-
-void ParcelPacker::plan(const Traffic& traffic, const Cargo& cargo) {
-  cargo_ = &cargo;
-  plans_.clear();
-  for (Routes rest = traffic.outgoing; !rest.empty();) {
-    const Rank peer = rest.front().peer;
-    const Routes routes(rest.begin(), std::ranges::upper_bound(rest, peer, {}, &Route::peer));
-    plans_.push_back(
-        {.peer = peer, .routes = routes, .head_bytes = route_bytes(catalog_, routes, cargo)});
-    rest = rest.subspan(routes.size());
-  }
-  for (const core::Packet& packet : cargo.packets) {
-    Plan& plan = plan_for(static_cast<Rank>(packet.rank));
-    plan.packet = &packet;
-    plan.head_bytes += packet_bytes(packet);
-  }
-  for (const auto& [peer, records] : cargo.records) plan_for(peer).records = &records;
-  if (cargo.even_if_empty) return;
-  std::erase_if(plans_, [](const Plan& plan) { return plan.bytes() == plan.routes.size(); });
-}
-
-ParcelPacker::Plan& ParcelPacker::plan_for(Rank peer) {
-  const auto at = std::ranges::lower_bound(plans_, peer, {}, &Plan::peer);
-  return at != plans_.end() && at->peer == peer ? *at : *plans_.insert(at, {peer});
-}
-
-void ParcelPacker::write_head(const Plan& plan, BlobWriter& writer) const {
-  if (plan.packet != nullptr) write_packet(*plan.packet, writer);
-  walk_routes(
-      catalog_, plan.routes, *cargo_, [&](Bytes bytes) { writer.write(bytes); },
-      [&](SharedArray& array, const Box3& box) {
-        pack_box(array, box, cargo_->frozen, allocator_, writer);
-      });
-}
-
-std::size_t ParcelPacker::room() const {
-  std::size_t bytes = 0;
-  for (const Plan& plan : plans_) bytes += RoundBuffer::room_for(plan.bytes());
-  return bytes;
-}
-
-void ParcelPacker::pack_into(RoundBuffer& round_buffer) const {
-  for (const Plan& plan : plans_) {
-    BlobWriter writer(round_buffer.add(label_of(plan.peer), plan.bytes()));
-    write_head(plan, writer);
-    if (plan.records != nullptr) plan.records->write_to(writer);
-  }
-}
-
-std::vector<Parcel> ParcelPacker::pack(Rank from) const {
-  std::vector<Parcel> parcels;
-  for (const Plan& plan : plans_) {
-    BlobWriter writer(allocator_, plan.head_bytes);
-    write_head(plan, writer);
-    parcels.push_back({from, plan.peer, writer.finish()});
-    if (plan.records != nullptr) plan.records->add_to(parcels.back().body, allocator_);
-  }
-  return parcels;
-}
 
 void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
             FrozenTiles& frozen, IdSet<core::ArrayId>& written) {

@@ -140,6 +140,19 @@ TEST_F(NewLeader, CountsASaveOnlyOnceEveryMemberKnowsThatItWasCopied) {
   EXPECT_EQ(pod_summaries_->own().standing.base, own);
 }
 
+TEST_F(NewLeader, DetachesItsOwnSaveInAReplayAlthoughItHasALaterLine) {
+  begin({}, {});
+  context_.decisions.next_line.superstep = Superstep{8};
+  const Save own = save_at(kJobLevel, 5);
+  Orders::Standing orders{
+      .base = start_, .stock = {{line_}, {own}, {save_at(kJobLevel, 10)}}, .save_at = own.point};
+  const Spread spread{save_at(kJobLevel, 7).position, save_at(kJobLevel, 7).position};
+  SaveScheduler scheduler(context_, *pod_summaries_, orders, spread);
+  scheduler.observe(true);
+  scheduler.think({});
+  EXPECT_EQ(orders.detach, own);
+}
+
 TEST_F(NewLeader, DoesNotWaitForAJobSave) {
   begin({}, {machine(5), machine(0)});
   context_.decisions.job_save = line_.point.superstep;

@@ -70,17 +70,18 @@ bool SaveScheduler::is_save_due() const {
 // copies its log too, and so never goes back further because another pod is slow.
 void SaveScheduler::detach_line(const Burden& burden) {
   const JobDecisions& decisions = context_.decisions;
-  const Save* newest = orders_.stock.empty() ? nullptr : &orders_.stock.back().save;
+  const auto waits = [&](const Save& save) {
+    return is_line(save) && ordinal(save) > ordinal(orders_.base) &&
+           save.point.superstep > decisions.committed;
+  };
+  const Stock* own = orders_.save_at ? orders_.find(*orders_.save_at) : nullptr;
   orders_.detach.reset();
-  if (newest == nullptr || !is_line(*newest) || ordinal(*newest) <= ordinal(orders_.base) ||
-      newest->point.superstep <= decisions.committed) {
-    return;
-  }
-  // The next line waits for the pod's own save, and no other pod is known to have this one.
-  const bool is_in_the_way =
-      newest->point == orders_.save_at && newest->point.superstep < decisions.next_line.superstep;
-  if (is_in_the_way || timer_.is_tired_of_waiting(pod_summaries_.save_interval(), burden)) {
-    orders_.detach = *newest;
+  // The next line waits for the pod's own save, and no other pod is known to have that one.
+  if (own && waits(own->save) && own->save.point.superstep < decisions.next_line.superstep) {
+    orders_.detach = own->save;
+  } else if (!orders_.stock.empty() && waits(orders_.stock.back().save) &&
+             timer_.is_tired_of_waiting(pod_summaries_.save_interval(), burden)) {
+    orders_.detach = orders_.stock.back().save;
   }
 }
 

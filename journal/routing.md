@@ -84,15 +84,16 @@ the log can hold one state more than it reports.
 
 `polder-sim --scale N --all-to-all`, for the mean machine in the steady phase. Before, a parcel had 256 bytes, and now it has none.
 
-| machines | 256 | 512 | 1,024 |
-|---|---|---|---|
-| links, before | 251 | 503 | 1,007 |
-| links, 63 of them in its pod | 75 | 86 | 93 |
-| messages a second, before | 1,080 | 2,040 | 4,010 |
-| messages a second | 742 | 903 | 1,049 |
+| machines | 256 | 512 | 1,024 | 4,096 |
+|---|---|---|---|---|
+| links, before | 251 | 503 | 1,007 | |
+| links, 63 of them in its pod | 75 | 86 | 93 | 126 |
+| messages a second, before | 1,080 | 2,040 | 4,010 | |
+| messages a second | 742 | 903 | 1,049 | 1,419 |
 
 ## Left as it is
 
 - **Bytes and letters** still grow with the fleet, as the program's own data does. So does a machine's list of views.
 - **The barrier's list of senders** has N² entries in an all-to-all round, and each of the 16 machines at its top handles a sixteenth.
+- **Views.** After a crash in every pod, each machine looks up each pod as it hears of the change: 56 requests a machine at 4,096.
 - **Many senders with one receiver** are not routed, since none of them scatters. That receiver has N links. So has one that gets over 64 KiB from everybody.

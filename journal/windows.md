@@ -44,6 +44,13 @@ copies 15%, against 10% for the kernel itself. AES runs at 2.4 GB/s on each side
 although nobody reads it, since its owner cannot know that.
 
 **A few cells from other machines** cost a query and an answer for each machine, and the agents' profile is flat: system calls, TLS and `malloc`. With 32 workers on 16
-machines that share four cores, windows took a gather of 8 cells in the pod from 4.8 to 4.0 ms, and did nothing for 8 cells anywhere.
+machines that share four cores, a gather of 8 cells in the pod takes about as long as it did in the first release. On eight idle cores it took 2.1 ms against 1.8, and 8 cells
+anywhere 3.9 against 3.5. Two guesses at that loss were built, timed in turn with the build before, and dropped:
+
+| guess | change | ms a step | without it |
+|---|---|---|---|
+| A query often comes before the owner has taken the round in, and waking the agent again is dear. | The owner named its buffer as it sent the round, which holds if nobody wrote in it. | 2.7, 3.4, 3.3, 3.0, 3.5, 3.8 | 3.0, 3.3, 3.2, 3.0, 3.9, 3.8 |
+| A machine's own seat no longer counts toward the four that make workers wait to share packets. | Two seats were enough. | 3.7, 3.8, 3.8, 3.4 | 3.5, 2.9, 3.4, 3.4 |
+
 Only a cache that outlasts boundaries would spare those trips. We did not build one. It helps only arrays that nobody changes, every tally would have to say which did,
 and random reads hit only once a worker has copied most of what the others hold, which breaks [the bound on memory](open-array-memory.md).

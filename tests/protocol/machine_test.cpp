@@ -285,6 +285,14 @@ TEST_F(OneMachine, ListsTheSparesAgainForAnAnswerAndNotAtEachHeartbeat) {
   EXPECT_TRUE(did<effect::ListStore>());
 }
 
+// Otherwise a pod of newcomers could not take its logs from a machine that is leaving.
+TEST_F(OneMachine, TellsWhoHeldTheObservedValuesAlthoughItKnowsOfNone) {
+  join(kSpare);
+  hear(3, ViewNews{Pod{1}, numbered(1, view_of({3, kSpare, 5}))});
+  const auto testimony = std::get<LogTestimony>(sent_to<ObservationMessage>(3).value().body);
+  EXPECT_TRUE(testimony.history.contains(ViewNumber{1}));
+}
+
 // As the leader of pod 1, whose members have all that they should.
 class Protection : public OneMachine {
  protected:

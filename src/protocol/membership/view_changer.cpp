@@ -217,8 +217,8 @@ void ViewChanger::prepare_to_replace(std::vector<Member> suspects, const Save& b
 bool ViewChanger::would_leave_it_whole(const Change& change) const {
   const std::vector<Member> before = machines_of(context_.roster->view(pod_));
   const std::vector<Member> after = machines_of(draft(change));
-  return after.size() >= before.size() &&
-         count_domains(after) >= std::max(count_domains(before), kDomains);
+  return after.size() >= before.size() && count_domains(before) >= kDomains &&
+         count_domains(after) >= count_domains(before);
 }
 
 bool ViewChanger::would_seat_a_spare(const Change& change) const {

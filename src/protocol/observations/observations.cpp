@@ -65,7 +65,9 @@ void Observations::testify() {
   const bool is_settled = ruling_ && (!observes_ || ruling_->all_know);
   if (is_settled || !testifying_.allows(context_.now, kPatience)) return;
   LogTestimony testimony{observes_, is_informed_};
-  if (observes_ && !ruling_) {
+  // Whether or not it knows of any value: all who knew may have left, or none may be left to deny
+  // it.
+  if (!ruling_) {
     for (const auto& [seat, log] : logs_) testimony.logs[seat] = log.view;
     testimony.history = history_;
   }

@@ -49,6 +49,8 @@ class NewLeader : public testing::Test {
     context_.post.accept({machine(from), machine(9).id});
     Report report;
     report.standing.view = ViewNumber{1};
+    report.standing.running = running_;
+    if (running_) report.spread = {line_.position, line_.position};
     report.standing.images = std::move(images);
     report.standing.base = base;
     report.standing.is_newcomer = !copied;
@@ -70,6 +72,7 @@ class NewLeader : public testing::Test {
   Context context_{{.shape = Shape::parse("1x3"), .machines = 3}, machine(9), {}, heap()};
   std::optional<PodSummaries> pod_summaries_;
   std::optional<PodLeader> leader_;
+  bool running_ = false;  // as members say
 };
 
 TEST_F(NewLeader, WaitsForALeaverThatMayHaveTheRestOfACopiedSave) {
@@ -132,6 +135,10 @@ TEST_F(NewLeader, CountsASaveOnlyOnceEveryMemberKnowsThatItWasCopied) {
            {{static_cast<Seat>(seat), own}, {static_cast<Seat>((seat + 2) % 3), own}}, copied);
   };
   const std::map<int, int> seats{{9, 0}, {1, 1}, {2, 2}};
+  // Until they run, they may list what they are about to drop.
+  for (const auto& [number, seat] : seats) hold(number, seat, Copied{{ordinal(own)}});
+  EXPECT_EQ(pod_summaries_->own().standing.base, start_);
+  running_ = true;
   for (const auto& [number, seat] : seats) hold(number, seat, kNone);
   for (const auto& [number, seat] : seats) {
     EXPECT_EQ(pod_summaries_->own().standing.base, start_);

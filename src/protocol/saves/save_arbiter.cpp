@@ -99,10 +99,12 @@ bool SaveArbiter::choose_start() {
 }
 
 void SaveArbiter::count_saves() {
+  // A report from before the first orders may list parts of a torn save, which those have dropped.
+  if (!reports_.all([](const Report& report) { return report.standing.running; })) return;
   for (const Stock& stock : orders_.stock) {
     const Save& save = stock.save;
-    if (ordinal(save) <= ordinal(orders_.base)) continue;
-    if (has_its_copies(stock)) orders_.copied.insert(ordinal(save));
+    if (ordinal(save) <= ordinal(orders_.base) || !has_its_copies(stock)) continue;
+    orders_.copied.insert(ordinal(save));
     const auto knows_it_can = [&](const Report& report) {
       return can_start_from(save, report.standing.committed);
     };

@@ -25,8 +25,11 @@ A stencil's cells are with one captain for each seat.
 A leg already moves cells between any two sets of boxes. The first goes to equal areas among the old captains, which the new ones can work out. The second goes to equal
 areas among the new. The kept copy of `keep` may be older than both, so a save names its captains, and a `revert` may begin the move again.
 
-The count of rounds is also why legs keep the length that was planned for the first run's machines. On four times as many, the gaps are twice as wide as planned. We have not
-measured what that costs.
+The count of rounds is also why legs keep the length that was planned for the first run's machines. On four times as many, the gaps are twice as wide as planned.
+
+From one machine to three is the worst case, since a lone machine plans the longest legs. At `7db498c`, on three cores of a busy host, `--synthetic wet --cells 2000 --steps 4000`
+in shape `3` took 7.9 and 8.2 s on three machines from the start. Stopped on one machine at superstep 3 and resumed on three, it took 9.7 and 9.3 s more, with the same digest.
+The old captain steps most of two legs alone, of about 16. A long run was not measured.
 
 ## What the simulator found
 

@@ -55,3 +55,6 @@ job, which named whatever its disks had. The simulator took a run's start on tru
 | Never count the start, and take a new job save at once | That needs a job superstep, which may take an hour. Until then no pod could be called protected |
 | Treat the start as a line that is being stored | It may be no line, and would have to stay in memory until it is on three disks |
 | The root counts the start's files like any others (chosen) | One more mark: machines repair one save, while users are told of the one before |
+
+The honest local status then showed that a stop under `--save-every job=1` left a later save whole but uncounted, so the resume began past the one that was named.
+The root now begins none after the stop's own.

@@ -1,0 +1,117 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, what failed, and why one was chosen. An entry
+tells of its own time, so names and figures in it may be outdated. [The manual](../README.md#documents) describes the present.
+
+## Ground work
+
+- [What prior work teaches](prior-work.md)
+- [What the code assumes of others](assumptions.md)
+- [The baseline](baseline.md)
+
+## Rounds and the network
+
+- [Pods as the unit of rollback, and seats](pods-and-seats.md)
+- [Whom to wait for, and the barrier's shape](waiting.md)
+- [A pod's step without the agent](the-table.md)
+- [The channel between a worker and its agent](worker-channel.md)
+- [What the agent costs in a calm run](agent-cpu.md)
+- [Links between agents](links.md)
+- [Large frames travel on several links](stripes.md)
+- [Scattered traffic goes through a grid of relays](routing.md)
+- [Saves and halos on a slow network](slow-networks.md)
+- [Large calls and the heartbeats](large-calls.md)
+- [A protected write crosses two links in turn](two-crossings.md)
+- [The job key is a certificate authority](job-key.md)
+
+## Arrays and programs
+
+- [Two buffers, and one chain of pages for each tile](tiles-and-snapshots.md)
+- [Scattered writes are published as words, not pages](patches.md)
+- [Within a pod, publish only what is read](publishing-on-demand.md)
+- [A dense tile is read where it lies](windows.md)
+- [Open arrays stay within five states and the budget](open-array-memory.md)
+- [What a checked `view(y, x)` costs](checked-views.md)
+- [Changing an array's layout](changing-layouts.md)
+- [Sums are exact, and rounded once](exact-sums.md)
+- [What may stand between two inner loops](exact-re-entry.md)
+- [Observed values](observed-values.md)
+- [Python's views and loops](python-views-and-loops.md)
+- [Writing Zarr from uneven tiles](zarr-chunks.md)
+
+## Saves and logs
+
+- [Logs at the sender, and lines](logs-at-the-sender.md)
+- [When to save, and what a save waits for](when-to-save.md)
+- [One place decides that a save counts, and one that a pod is protected](which-save-counts.md)
+- [A line is reported once everybody knows that it counts](reporting-a-line.md)
+- [A save is a copy into warm memory, and is squeezed on its way](copying-saves.md)
+- [A machine holds two saves, and no more](five-copies.md)
+- [The protocol's size, before and after saves were redesigned](protocol-size.md)
+
+## Crashes and slow machines
+
+- [From a silent crash to the next step](recovery.md)
+- [Whom to wait for, and who gets a spare](evictions.md)
+- [Slow machines give way to spares](slow-machines.md)
+- [The control store: one fresh etcd for each run](etcd.md)
+- [Bottlenecks on the way to 4,096 machines](scale.md)
+- [Catching a replay that differs](replay-checks.md)
+
+## Halts and resumes
+
+- [An ending is committed first, and a halt writes what is in memory](endings.md)
+- [The majority that a resume needs](resume-majority.md)
+- [Resuming on another number of machines](another-number-of-machines.md)
+- [Resuming after an upgrade](resuming-after-an-upgrade.md)
+- [Resuming a forecast whose program was rewritten](taking-over-a-save.md)
+- [One version of a job's code and inputs](one-version-of-inputs.md)
+
+## The command
+
+- [Launching on other hosts](launching.md)
+- [Status is merged from the machines' own files](status-from-files.md)
+- [Output that is slow or fails](slow-readers.md)
+- [Trying faults on a user's program](drill-and-check.md)
+
+## Stencils
+
+- [The stencil library against MPI, on real machines](stencil-against-mpi.md)
+- [Moving a stencil's cuts](stencil-balance.md)
+- [The bytes that a stencil sends](stencil-bytes.md)
+- [The stencil in Python, and a kernel as a formula](stencil-in-python.md)
+- [The stencil library on one host](stencil-on-one-host.md)
+- [More slack for a stencil: the deferred heart](stencil-slack.md)
+- [How a stencil is cut in space and time](stencil-tiling.md)
+
+## The flood model
+
+- [How polder-flood reads and writes files](flood-files.md)
+- [Rain from a radar, and what a warning needs](flood-forcing.md)
+- [Frames during a forecast](flood-frames.md)
+- [What an input file means](flood-inputs.md)
+- [The flood kernel](flood-kernel.md)
+- [The flood model on the stencil library](flood-on-the-stencil.md)
+- [Uneven columns of pods, planned once](flood-plan.md)
+- [A scenario is rehearsed before its grid is cut](flood-rehearsal.md)
+- [Results are written by the workers that hold the cells](flood-results.md)
+- [The flood scheme, and its time step](flood-scheme.md)
+- [Slack that steps no cell twice](flood-slack.md)
+- [Several steps while the rows are in cache](flood-wavefront.md)
+- [Hot starts, results so far, and updates](daily-cycle.md)
+- [The margin in a chosen time step](time-step-margin.md)
+- [Exact pod edges, and what the ring costs](exact-pod-edges.md)
+
+## Testing
+
+- [The simulator](simulator.md)
+- [Long runs of the simulator](simulator-runs.md)
+- [Checking the promises from outside](checking-from-outside.md)
+- [Fault campaigns and recorded histories](fault-campaigns.md)
+- [Runs under sanitizers, and of the fuzzers](sanitizers-and-fuzzers.md)
+
+## Benchmarks
+
+- [One launcher and one fault schedule for all contenders](benchmark-harness.md)
+- [MPI peers that an expert would write](mpi-stencil-peers.md)
+- [The figures of `b48aecc` and before](figures-of-b48aecc.md)

@@ -14,7 +14,7 @@ of 200 steps, on one core of a loaded AMD EPYC host.
 A view whose address is taken lives in memory, and a store of an integer may change it, so all its bounds were loaded again for every cell.
 The clock's load cannot leave the loop, since it follows a branch that might not return. Folded in, it took the whole limit back into the loop.
 
-**So a checked view still takes about twice as long as a plain loop,** and 4 to 8 times if the plain loop is vectorised, as at `-O3` and with clang.
+**So a checked view still takes two to three times as long as a plain loop** (2.4 to 2.8 in `bench-views` on an idle host), and 4 to 8 times if the plain loop is vectorised, as at `-O3` and with clang.
 Neither compiler vectorises a loop that may stop at any cell.
 
 | option | verdict |

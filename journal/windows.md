@@ -24,7 +24,6 @@ We did not time it without them. Freeing a large table would silence the agent, 
 ## What each change gave
 
 In ms a step, with three workers on four cores of a host whose load average was 40 to 180. These are single runs, so only large steps mean much.
-[The docs](../docs/performance-operations.md#small-kernels) have figures from an idle host.
 
 | change | case | before | after |
 |---|---|---|---|
@@ -36,6 +35,16 @@ In ms a step, with three workers on four cores of a host whose load average was 
 
 The last was meant to keep answers in the cache, and gained no time. It stays because a reader no longer holds a whole answer beside its own buffer.
 Two more changes were not timed by themselves: points that lie within 64 bytes of each other on average are fetched as one stretch, and a list of spans is encoded in one go.
+
+## On an idle host
+
+`bench/kernels/compare` at `1a49b85`, on four cores of a 32-core AMD EPYC. These are three runs in ms a step, Polder's and then MPI's, and the ratio of the medians.
+
+| case | one machine | | three machines | |
+|---|---|---|---|---|
+| `stencil 6000` | 17.8, 19.0, 14.3 / 19.4, 16.4, 15.6 | 1.09 | 19.5, 18.0, 18.3 / 14.4, 16.1, 17.3 | 1.14 |
+| `transpose 4200` | 37.4, 38.4, 46.5 / 35.3, 37.1, 39.3 | 1.04 | 97, 101, 92 / 53, 48, 47 | 2.05 |
+| `transpose 600` | 0.48, 0.62, 0.30 / 0.36, 0.47, 0.22 | 1.34 | 2.9, 3.1, 2.9 / 0.55, 0.51, 0.53 | 5.5 |
 
 ## What is left
 

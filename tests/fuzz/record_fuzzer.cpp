@@ -1,0 +1,46 @@
+// Any bytes, in a file of either format whose checksums hold, are read as a record and as a save's
+// label, or are Malformed.
+#include <unistd.h>
+
+#include <fstream>
+
+#include "agent/disk/stored_form.hpp"
+#include "model/codec.hpp"
+#include "os/files/files.hpp"
+#include "os/files/frame_file.hpp"
+
+using namespace polder;
+
+namespace {
+
+// See docs/formats.md.
+constexpr std::size_t kVersionAt = 8;
+constexpr std::size_t kFrontChecksumAt = 88;
+
+void set_version(const std::filesystem::path& path, char version) {
+  std::string file = read_file(path);
+  file[kVersionAt] = version;
+  const Digest checksum = digest_of(std::as_bytes(std::span(file).first(kFrontChecksumAt)));
+  std::ofstream(path) << file.replace(kFrontChecksumAt, sizeof checksum, encode(checksum).header);
+}
+
+void read_or_refuse(auto read, const std::filesystem::path& path) try {
+  read(path);
+} catch (const Malformed&) {
+  return;
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const std::filesystem::path path = "/dev/shm/polder-record-" + std::to_string(::getpid());
+  const std::string bytes(reinterpret_cast<const char*>(data), size);
+  write_frame_file(path, bytes, {bytes, {}});
+  for (const char version : {'\2', '\1'}) {
+    set_version(path, version);
+    read_or_refuse(read_record_file, path);
+    read_or_refuse(read_save_label, path);
+  }
+  remove(path);
+  return 0;
+}

@@ -17,6 +17,12 @@ constexpr std::size_t kMaxJoinHosts = 9;  // each of them polls all the others
 constexpr Duration kCallLimit = 2s;
 constexpr Duration kSearchInterval = 1s;
 
+// See journal/scale.md. Keepers with two cores have served 200 machines without any.
+Duration slack_for(std::size_t machines) {
+  constexpr std::size_t kServedAtOnce = 256;
+  return 30ms * (std::clamp(machines, kServedAtOnce, 5 * kServedAtOnce) - kServedAtOnce);
+}
+
 ControlOptions completed(ControlOptions options) {
   if (options.join.empty() || options.join.size() > kMaxJoinHosts) {
     throw UsageError(fmt::format("--join takes 1 to {} hosts, not {}. Three is usual.",
@@ -68,14 +74,15 @@ Session::Session(asio::io_context& loop, ControlOptions options, ControlHandlers
       port_(claim_ports(loop, listen_address(options_))),
       identity_(write_identity(JobKey::load(options_.key_file).issue({host_of(own_.address)}),
                                options_.directory / "tls")),
-      http_(loop, identity_),
+      http_(loop, identity_, slack_for(options_.machines)),
       greeter_(http_, std::move(port_), identity_, own_,
                [this](const Greeting& greeting) { take_greeting(greeting); }),
       keeper_(http_, {find_etcd(), own_.machine, own_.address, listen_address(options_),
-                      options_.directory / "etcd", identity_, rush_time(options_.machines)}),
+                      options_.directory / "etcd", identity_,
+                      rush_time(options_.machines) + http_.slack() / 8}),
       address_book_(options_.directory / "keepers"),
       next_calls_(loop) {
-  finder_.emplace(loop, greeter_, keeper_, own_, options_.join,
+  finder_.emplace(http_, greeter_, keeper_, own_, options_.join,
                   StoreFinder::Handlers{[this](const auto& location) { try_store(location); },
                                         handlers_.waiting, handlers_.failed});
   for (const auto& address : address_book_.addresses()) finder_->ask(address);
@@ -131,7 +138,7 @@ void Session::try_store(const std::optional<Location>& location) {
   watch_.reset();
   client_.reset();
   if (!location) return;
-  client_.emplace(http_, own_.machine, *location, rush_time(options_.machines));
+  client_.emplace(http_, own_.machine, *location, rush_time(options_.machines) + http_.slack() / 8);
   // Machine ids are random, so this spreads the crowd evenly.
   const Duration turn = kTurnOfOneCaller * (index(own_.machine) % (finder_->crowd() + 1));
   watch_.emplace(*client_, turn,
@@ -176,10 +183,11 @@ void Session::obey_keeper_list() {
 
 void Session::call_on(const std::string& address) {
   if (address == own_.address || calls_.contains(address)) return;
-  calls_[address] = greeter_.greet(address, kCallLimit, [this, address](Greeter::Answer answer) {
-    calls_.erase(address);
-    if (answer.greeting) take_greeting(*answer.greeting);
-  });
+  calls_[address] =
+      greeter_.greet(address, kCallLimit + http_.slack(), [this, address](Greeter::Answer answer) {
+        calls_.erase(address);
+        if (answer.greeting) take_greeting(*answer.greeting);
+      });
 }
 
 // Join hosts that come back with empty disks know nobody but each other, and would found a second
@@ -192,7 +200,7 @@ void Session::call_on_join_hosts() {
 
 // The keepers may all have changed while this machine was frozen or cut off.
 void Session::search_again() {
-  if (now() < last_search_ + kSearchInterval) return;
+  if (now() < last_search_ + kSearchInterval + http_.slack()) return;
   last_search_ = now();
   for (const auto& address : options_.join) call_on(address);
   for (const auto& address : address_book_.addresses()) call_on(address);

@@ -73,9 +73,10 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
   std::string body_;
 };
 
-HttpClient::HttpClient(asio::io_context& loop, IdentityFiles identity)
+HttpClient::HttpClient(asio::io_context& loop, IdentityFiles identity, Duration slack)
     : loop_(loop),
       identity_(std::move(identity)),
+      slack_(slack),
       epoll_(loop, checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       timer_(loop),
       multi_(curl_multi_init(), curl_multi_cleanup) {

@@ -30,7 +30,11 @@ class HttpClient {
   using Done = std::function<void(HttpReply)>;
   using Received = std::function<void(std::string_view)>;
 
-  HttpClient(asio::io_context& loop, IdentityFiles identity);
+  HttpClient(asio::io_context& loop, IdentityFiles identity, Duration slack = {});
+
+  // What a large fleet adds to the time limits of its store. To give up on a request is to close
+  // its connection, so impatience with busy keepers would bury them in handshakes.
+  Duration slack() const { return slack_; }
 
   asio::io_context& loop() const { return loop_; }
 
@@ -50,6 +54,7 @@ class HttpClient {
 
   asio::io_context& loop_;
   IdentityFiles identity_;
+  Duration slack_;
   asio::posix::stream_descriptor epoll_;  // over all of libcurl's sockets
   Timer timer_;
   std::vector<std::weak_ptr<Transfer>> streams_with_news_;

@@ -99,8 +99,8 @@ void StoreClient::call(std::string path, const Json& body, Replied replied) {
   call->replied = std::move(replied);
   call->began = now();
   if (finished_ && now() > *finished_ + kMemory) latency_ = std::min(latency_, kUsualLatency);
-  call->patience = std::clamp(3 * latency_, least_patience_, kMostPatience);
-  call->deadline.start(kDeadline, [this, call] { finish(call, std::nullopt); });
+  call->patience = std::max(least_patience_, std::min(3 * latency_, kMostPatience));
+  call->deadline.start(kDeadline + http_.slack(), [this, call] { finish(call, std::nullopt); });
   attempt(call, keeper_after(best_keeper_, 0));
 }
 
@@ -118,7 +118,7 @@ void StoreClient::attempt(CallPlace call, const std::string& keeper) {
   };
   call->keeper = keeper;
   const std::string url = url_of(keeper, Service::kEtcdClients) + call->path;
-  call->attempts.push_back(http_.post(url, call->body, kDeadline, done));
+  call->attempts.push_back(http_.post(url, call->body, kDeadline + http_.slack(), done));
   call->next_attempt.start(call->patience + kPatiencePerByte * call->body.size(), [this, call] {
     call->patience = std::min(2 * call->patience, std::max(kMostPatience, 2 * least_patience_));
     attempt(call, keeper_after(call->keeper, 1));

@@ -63,7 +63,8 @@ void StoreWatch::catch_up() {
 }
 
 void StoreWatch::reopen(Stream& stream) {
-  const Duration backoff = kRetryStep * std::min(stream.failures, kMaxRetrySteps);
+  const Duration step = kRetryStep + client_.http().slack() / kMaxRetrySteps;
+  const Duration backoff = step * std::min(stream.failures, kMaxRetrySteps);
   stream.timer.start(any_open() ? backoff + turn_ : backoff, [this, &stream] { open(stream); });
 }
 
@@ -78,11 +79,11 @@ void StoreWatch::open(Stream& stream) {
       client_.gateway().watch(heard_).dump(), kRequireLeader,
       [this, &stream](std::string_view data) { receive(stream, data); },
       [this, &stream](const HttpReply&) { fail(stream); });
-  stream.timer.start(kOpenLimit, [this, &stream] { fail(stream); });
+  stream.timer.start(kOpenLimit + client_.http().slack(), [this, &stream] { fail(stream); });
 }
 
 void StoreWatch::receive(Stream& stream, std::string_view data) {
-  stream.timer.start(kSilenceLimit, [this, &stream] { fail(stream); });
+  stream.timer.start(kSilenceLimit + client_.http().slack(), [this, &stream] { fail(stream); });
   // A message may bring a keeper list that closes this very stream.
   for (std::size_t end; stream.request && (end = data.find('\n')) != data.npos;) {
     stream.unread += data.substr(0, end);

@@ -4,7 +4,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <asio/ip/tcp.hpp>
 #include <random>
+
+#include "os/net/address.hpp"
 
 namespace polder::control {
 namespace {
@@ -33,6 +36,18 @@ constexpr Duration kStragglerLimit = 500ms;
 // An earlier job with its own key may still be leaving those ports.
 constexpr Duration kStrangerLimit = 2s;
 
+// Whether that address, perhaps a name, is this agent's. It may block on a name lookup.
+bool leads_to(asio::io_context& loop, const std::string& address, const std::string& own) {
+  const HostPort named = parse_address(address).value();
+  if (named.port != parse_address(own).value().port) return false;
+  std::error_code unknown;
+  const std::vector<std::string> ips = local_ips();
+  const auto found = asio::ip::tcp::resolver(loop).resolve(named.host, "0", unknown);
+  return address == own || std::any_of(found.begin(), found.end(), [&](const auto& entry) {
+           return std::ranges::count(ips, entry.endpoint().address().to_string()) > 0;
+         });
+}
+
 StoreId random_store_id() {
   std::random_device random;
   return StoreId{std::uniform_int_distribution<std::uint64_t>()(random)};
@@ -40,23 +55,35 @@ StoreId random_store_id() {
 
 }  // namespace
 
-StoreFinder::StoreFinder(asio::io_context& loop, Greeter& greeter, Keeper& keeper, Greeting& own,
+StoreFinder::StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Greeting& own,
                          std::vector<std::string> join, Handlers handlers)
-    : loop_(loop),
+    : loop_(http.loop()),
+      slack_(http.slack()),
       greeter_(greeter),
       keeper_(keeper),
       own_(own),
       join_(std::move(join)),
       handlers_(std::move(handlers)),
-      next_report_(loop) {
+      next_report_(loop_) {
+  // In a large fleet the join hosts get a head start, and the rest come one after another.
+  const auto is_own = [&](const std::string& address) {
+    return leads_to(loop_, address, own_.address);
+  };
+  if (slack_ > Duration::zero() && std::ranges::none_of(join_, is_own)) {
+    constexpr std::size_t kTurns = 1024;
+    first_turn_ += slack_ / 4 + slack_ / kTurns * (index(own_.machine) % kTurns);
+  }
   for (const auto& address : join_) ask(address);
-  next_report_.start(kReportInterval, [this] { report_waiting(); });
+  next_report_.start(first_turn_ - started_ + kReportInterval, [this] { report_waiting(); });
 }
 
 void StoreFinder::ask(const std::string& address) {
   if (contacts_.size() >= kMaxContacts) return;
   const auto [place, fresh] = contacts_.try_emplace(address, loop_);
-  if (fresh) greet(place->first, place->second);
+  if (!fresh) return;
+  if (now() >= first_turn_) return greet(place->first, place->second);
+  place->second.next.start(first_turn_ - now(),
+                           [this, place = place] { greet(place->first, place->second); });
 }
 
 std::size_t StoreFinder::crowd() const {
@@ -67,12 +94,13 @@ std::size_t StoreFinder::crowd() const {
 }
 
 void StoreFinder::greet(const std::string& address, Contact& contact) {
-  contact.request = greeter_.greet(address, kGreetingLimit, [&, this](Greeter::Answer answer) {
-    if (failed_) return;
-    contact.answer = std::move(answer);
-    contact.next.start(pause(), [&, this] { greet(address, contact); });
-    reconsider();
-  });
+  contact.request =
+      greeter_.greet(address, kGreetingLimit + slack_, [&, this](Greeter::Answer answer) {
+        if (failed_) return;
+        contact.answer = std::move(answer);
+        contact.next.start(pause(), [&, this] { greet(address, contact); });
+        reconsider();
+      });
 }
 
 // The few join hosts negotiate quickly. The rest of the fleet asks less often the longer it waits,
@@ -80,7 +108,8 @@ void StoreFinder::greet(const std::string& address, Contact& contact) {
 Duration StoreFinder::pause() const {
   const Duration pause = std::clamp<Duration>((now() - started_) / 32, 15ms, 125ms);
   if (std::ranges::count(join_hosts(), own_.machine, &Greeting::machine) > 0) return pause;
-  return std::clamp<Duration>(kTurnOfOneCaller * crowd(), 8 * pause, kLongestPause);
+  const auto in_turn = std::clamp<Duration>(kTurnOfOneCaller * crowd(), 8 * pause, kLongestPause);
+  return in_turn + (live_run() ? slack_ : Duration());  // then it only waits for the keepers
 }
 
 void StoreFinder::reconsider() {
@@ -150,7 +179,8 @@ void StoreFinder::propose_if_first() {
   if (willing.size() < majority()) return majority_since_.reset();
   if (!majority_since_) majority_since_ = now();
   if (willing.front()->machine != own_.machine) return;
-  if (willing.size() < join_.size() && now() < *majority_since_ + kStragglerLimit) return;
+  if (willing.size() < join_.size() && now() < *majority_since_ + kStragglerLimit + slack_ / 4)
+    return;
 
   Proposal proposal{.store = random_store_id()};
   for (const Greeting* host : willing) {
@@ -185,7 +215,7 @@ void StoreFinder::check_key() {
   }
   if (join_.size() - strangers.size() >= majority()) return strangers_since_.reset();
   if (!strangers_since_) strangers_since_ = now();
-  if (now() < *strangers_since_ + kStrangerLimit) return;
+  if (now() < *strangers_since_ + kStrangerLimit + slack_) return;
   fail(fmt::format(
       "what listens at {} has another job key, or is no agent. Give every machine the same "
       "--key file, and check --join.",

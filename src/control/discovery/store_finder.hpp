@@ -26,7 +26,7 @@ class StoreFinder {
     std::function<void(std::string)> failed;
   };
 
-  StoreFinder(asio::io_context& loop, Greeter& greeter, Keeper& keeper, Greeting& own,
+  StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Greeting& own,
               std::vector<std::string> join, Handlers handlers);
 
   void ask(const std::string& address);
@@ -64,6 +64,7 @@ class StoreFinder {
   std::size_t majority() const { return join_.size() / 2 + 1; }
 
   asio::io_context& loop_;
+  Duration slack_;
   Greeter& greeter_;
   Keeper& keeper_;
   Greeting& own_;
@@ -75,7 +76,8 @@ class StoreFinder {
   std::optional<Time> majority_since_;
   std::optional<Time> strangers_since_;
   Time signed_at_;
-  Duration founding_limit_ = std::chrono::seconds(5);
+  Time first_turn_ = started_;  // to greet anybody
+  Duration founding_limit_ = std::chrono::seconds(5) + slack_;
   bool founded_ = false;  // the signed proposal has been acted on
   bool failed_ = false;
   Timer next_report_;

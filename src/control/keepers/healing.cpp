@@ -20,8 +20,10 @@ bool is_wanted(const Membership& membership, const EtcdMember& member) {
 
 bool is_dead(const Membership& membership, const EtcdMember& member) {
   if (!member.silent_for) return false;
-  return !is_wanted(membership, member) ||
-         *member.silent_for >= (member.learner && !member.refused ? kCatchUpPatience : kPatience);
+  const Duration patience = member.refused   ? kPatience
+                            : member.learner ? kCatchUpPatience + membership.slack
+                                             : kPatience + 2 * membership.slack;
+  return !is_wanted(membership, member) || *member.silent_for >= patience;
 }
 
 std::optional<MembershipChange> settle_learner(const Membership& membership,

@@ -20,6 +20,7 @@ struct Membership {
   EtcdMemberId invited{};              // the learner that an agent has been told to start
   std::vector<std::string> wanted;     // empty until the protocol has chosen
   std::vector<std::string> available;  // wanted, not members, and their agents answer
+  Duration slack{};                    // more patience with a wanted member that may only be busy
 };
 
 struct MembershipChange {

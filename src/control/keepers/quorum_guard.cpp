@@ -43,7 +43,7 @@ std::size_t QuorumGuard::count_ailing() const {
     if (address == address_ && !keeper_.running()) return true;
     const auto voter = voters_.find(address);
     return voter != voters_.end() &&
-           (voter->second.is_gone || voter->second.useless_for >= kAilingAfter);
+           (voter->second.is_gone || voter->second.useless_for >= kAilingAfter + http_.slack() / 2);
   });
 }
 
@@ -60,9 +60,10 @@ void QuorumGuard::make_a_round() {
 }
 
 void QuorumGuard::probe(const std::string& address, Voter& voter) {
-  const auto done = [&voter, start = now()](const HttpReply& reply) {
+  const Duration limit = kProbeLimit + http_.slack() / 4;
+  const auto done = [&voter, limit, start = now()](const HttpReply& reply) {
     const std::optional<Json> status = parse_reply(reply);
-    const Duration took = std::clamp(now() - start, kRoundGap, kProbeLimit);
+    const Duration took = std::clamp(now() - start, kRoundGap, limit);
     const bool is_useful = status && number(*status, "leader") != 0;
     voter.is_gone = reply.refused || (voter.is_gone && !is_useful);
     voter.useless_for = is_useful ? Duration() : voter.useless_for + took;
@@ -70,7 +71,7 @@ void QuorumGuard::probe(const std::string& address, Voter& voter) {
     voter.probe.reset();
   };
   voter.probe = http_.post(url_of(address, Service::kEtcdClients) + "/v3/maintenance/status", "{}",
-                           kProbeLimit, done);
+                           limit, done);
 }
 
 void QuorumGuard::revive_if_needed() {
@@ -78,8 +79,9 @@ void QuorumGuard::revive_if_needed() {
   if (!lacks_quorum()) return;
   const int factor = 1 << std::min(revivals_, kMostDoublings);
   Voter& own = voters_.at(address_);
-  const bool is_due = keeper_.running() ? own.silent_for >= factor * kHungAfter
-                                        : now() >= revived_ + factor * kRevivalGap;
+  const bool is_due = keeper_.running()
+                          ? own.silent_for >= factor * (kHungAfter + 2 * http_.slack())
+                          : now() >= revived_ + factor * kRevivalGap;
   if (!is_due) return;
   keeper_.revive();
   own.silent_for = {};

@@ -210,6 +210,20 @@ failure detector with that in mind. The counts are arithmetic for 960 machines, 
 The changes to the store's client are not tested at size. We started 300 agents on three shared cores, and neither the old code nor
 the new got all pods running, so that showed nothing. If each machine reads its own part of an input, N records still go to 2N watches.
 
+**That was not enough.** On 1,000 real one-core machines that started in the same second, no plan was ever made, nor when their starts were spread over 38 s.
+The keepers had up to 1,000 callers on the greeting port, the tunnel took 45% of their core, and members of the store were restarted or removed.
+The reading had counted requests, and missed what follows when a time limit runs out:
+
+| limit | what it set off |
+|---|---|
+| 5 s to open a watch | Its agent greeted every join host each second, with 2 s for each, and so with a new handshake each time |
+| 2 s of silence, by probes of 0.5 s; 8 s without a quorum; 5 s for the founding | A busy member was removed, killed or founded anew, and all its clients connected again |
+| 0.5 s for the last join host | The store began with two members |
+| 5 s for a call | Its connection was closed |
+
+We inferred these from the code, and took no trace. Each limit now grows by a share of one *slack*: 30 ms for each machine beyond 256, up to 31 s. Join hosts start
+first, and the others are spread over the slack. So 960 machines take 27 s or more to start, and the loss of a keeper costs them 4 to 7 s. This change was tried only with six agents that were told of 500.
+
 ## 17. Protection waited for the replay
 
 After a crash in every pod, `fleet` once took 44 s to be protected. We ran `bench-swaps` at `4x3` with one spare, with 20 MiB of state a machine,

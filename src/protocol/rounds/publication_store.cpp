@@ -35,7 +35,18 @@ std::uint64_t PublicationStore::publish(Seat seat, Level level, Round round,
   if (in_pod) return 0;
 
   offer_if_due(item, entry);
-  return fresh_bytes(item);
+  const std::uint64_t bytes = fresh_bytes(item, lines_[seat]);
+  entry.line_bytes = std::max(entry.line_bytes, fresh_bytes(item, {}) - bytes);
+  return bytes;
+}
+
+std::uint64_t PublicationStore::bytes_shared_with_lines(Seat seat) const {
+  std::uint64_t bytes = 0;
+  const auto end =
+      entries_.lower_bound(Item::publication(seat, context_.settings.shape.pod_level(), Round{}));
+  for (auto at = entries_.lower_bound(Item::publication(seat, kJobLevel, Round{})); at != end; ++at)
+    bytes += at->second.line_bytes;
+  return bytes;
 }
 
 void PublicationStore::note_line(Seat seat, const Blob& pieces) {
@@ -43,11 +54,9 @@ void PublicationStore::note_line(Seat seat, const Blob& pieces) {
 }
 
 // A worker publishes nothing in a round that a second one will follow, so this looks back over two.
-std::uint64_t PublicationStore::fresh_bytes(const Item& item) const {
+std::uint64_t PublicationStore::fresh_bytes(const Item& item, const Line& line) const {
   std::unordered_set<const Buffer*> shared;
-  if (const auto line = lines_.find(item.seat); line != lines_.end()) {
-    for (const auto& piece : line->second) shared.insert(piece.lock().get());
-  }
+  for (const auto& piece : line) shared.insert(piece.lock().get());
   for (const std::uint64_t back : {1, 2}) {
     const auto before = entries_.find({item.kind, item.seat, item.level, item.number - back});
     if (before == entries_.end()) continue;

@@ -18,6 +18,7 @@ class PublicationStore {
   // A save turns a tile's patches into whole pages, which the next publication shares. If those
   // counted as log, each line would call for the next, and that would free nothing.
   void note_line(Seat seat, const Blob& pieces);
+  std::uint64_t bytes_shared_with_lines(Seat seat) const;  // which may outlast those
 
   // Adds to what the owner has published in a round of its pod, and replaces nothing.
   void add(Rank owner, from_worker::Reveal reveal);
@@ -55,14 +56,17 @@ class PublicationStore {
   void replace_pieces(const Replacer& replace);
 
  private:
+  using Line = std::vector<std::weak_ptr<const Buffer>>;
+
   struct Entry {
     Publication publication;
     std::vector<MachineId> also_on;
     bool is_to_hand_on = false;
     Throttle offering;
+    std::uint64_t line_bytes = 0;
   };
 
-  std::uint64_t fresh_bytes(const Item& item) const;
+  std::uint64_t fresh_bytes(const Item& item, const Line& line) const;
   std::vector<Member> missing_mirrors(const Item& item, const Entry& entry) const;
   void offer_if_due(const Item& item, Entry& entry);
 
@@ -70,7 +74,7 @@ class PublicationStore {
   Copier& copier_;
   std::map<Item, Entry> entries_;
   std::set<Item> arrivals_;
-  std::map<Seat, std::vector<std::weak_ptr<const Buffer>>> lines_;
+  std::map<Seat, Line> lines_;
   Throttle checking_;
 };
 

@@ -123,7 +123,7 @@ bool SeatLog::may_be_over_budget() const {
   for (const Level level : outer_levels_) {
     if (publication_store_.has_later_than(seat_, level, exchange(level).last_logged())) return true;
   }
-  return bytes() > budget_bytes();
+  return bytes() + publication_store_.bytes_shared_with_lines(seat_) > budget_bytes();
 }
 
 Blob SeatLog::logged_pieces(PublicationStore::Arrivals arrivals) const {

@@ -57,7 +57,7 @@ class Schedule : Observer {
       run_once(all_hosts);
       if (has_finished()) break;
       if (!coverage_.contains(kWithoutMajority))
-        require_one_side_at_most(world_, Random(world_.agents.size()));
+        require_one_side_at_most(world_, first_run_, Random(world_.agents.size()));
       const bool was_refused = prepare_resume(all_hosts);
       all_hosts = was_refused || world_.random.percent(70);
       const bool was_whole = all_hosts && !was_refused && halted_whole();
@@ -104,6 +104,7 @@ class Schedule : Observer {
     was_cut_at_end_ = was_cut_at_end_ || (ledger_.has_finished() && world_.network.is_cut());
     if (entry.key != keys::kPlan) return;
     if (ledger_.plan()->former_seat_count) ++coverage_["resumed on other seats"];
+    if (ledger_.plan()->superstep == Superstep{}) first_run_ = ledger_.plan()->run;
     if (ledger_.plan()->run > 1) return;
     for (Host& host : world_.hosts) host.disk = {.full = host.disk.full};
   }
@@ -241,7 +242,8 @@ class Schedule : Observer {
   Coverage coverage_;
   std::set<FaultKind> faults_in_run_;
   std::size_t booting_ = 0;
-  std::uint64_t looks_ = 0;  // that programs have taken, to observe something
+  std::uint64_t first_run_ = 0;  // the last that began from the start
+  std::uint64_t looks_ = 0;      // that programs have taken, to observe something
 
   bool was_cut_at_end_ = false;  // so some could not be told that the job had finished
   bool was_faulted_ = false;     // in this run

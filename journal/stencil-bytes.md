@@ -36,5 +36,5 @@ that was not measured.
 
 ## Left as it is
 
-A leg's packets leave together, after the rim, and are copied twice more than they need to be. At 4.5 MB in 0.7 s, one copy is under 0.1% of a leg, and the wait for the network is 3%. So
-we did not build sending by parcel, or trays in the arena.
+A leg's packets leave together, after the rim, and are copied twice more than they need to be. At 4.5 MB in 0.7 s, one copy is under 0.1% of a leg, and the wait for the network is 3%. [Cutting
+them later](round-path.md#large-parcels) saved page faults, and no time that showed.

@@ -24,8 +24,8 @@ describes. Two other designs were reasoned through and not built:
 With the table the protocol is as it was. A porter turns trays into the same messages, one round at a
 time. It needed one addition: a worker may be eight rounds ahead of what the protocol has heard, so the porter
 also reports that position. Otherwise a save would be ordered at a superstep that the worker had passed.
-The price is two more copies of what crosses machines, so a pod that declares over 1 MiB a worker keeps to
-the socket. That limit is a judgement, and was not measured.
+The price is two more copies of what crosses machines, so large parts keep to
+the socket. [Open rounds followed later](round-path.md#small-rounds).
 
 | | before | with the table |
 |---|---|---|

@@ -16,6 +16,7 @@ constexpr std::size_t kRoomsBytes = std::size_t{8} << 20;
 constexpr std::size_t kMostWhoMakeWay = 8;
 
 // A wait this short costs less than a sleep and a wake-up, however little work has come before it.
+// The spin budget takes it for work, so a wait that is a little longer is spun through too.
 constexpr Duration kFreeSpin = std::chrono::microseconds(100);
 
 }  // namespace

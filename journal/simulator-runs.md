@@ -14,13 +14,13 @@ The journal lists [the faults that were found and mended](simulator.md#what-it-f
 
 ## Planted bugs
 
-`--plant NAME` tampers with what goes into and out of the protocol. Of seeds 1 to 300, at `8924a5f`:
+`--plant NAME` tampers with what goes into and out of the protocol. Of seeds 1 to 300, at `c4dbb05`:
 
 | name | bug | schedules that fail | how |
 |---|---|---|---|
-| `early-count` | a save counts before its copy exists | 154 | a save lacks a copy |
-| `early-sync` | a file counts before it is written | 75 | a job save lacks a copy |
-| `early-trim` | a log is trimmed before the save | 63 | one crash halts the job |
-| `missed-duplicate` | a resent batch is taken as the next round's | 129 | a wrong read |
+| `early-count` | a save counts before its copy exists | 139 | a save lacks a copy |
+| `early-sync` | a file counts before it is written | 94 | a job save lacks a copy |
+| `early-trim` | a log is trimmed before the save | 55 | one crash halts the job |
+| `missed-duplicate` | a resent batch is taken as the next round's | 106 | a wrong read |
 | `stale-version` | reads get the version before | 148 | a wrong read |
-| `shared-domain` | two copies on one host | 24 | a save lacks a copy |
+| `shared-domain` | two copies on one host | 20 | a save lacks a copy |

@@ -34,6 +34,18 @@ host, the release build took 4.5 s of CPU, and 2.4 s with link-time and profile-
 mimalloc. Mimalloc alone gained 7%, and tcmalloc was 2 to 17% quicker still. Free lists with no locks in place of
 tcmalloc, with a fresh profile and a static C++ library, gained another 4%: 6.4 s against 6.7 s for seeds 1 to 300.
 
+We tried again after the protocol had gained routing, observed values and more checks, and hoped for a factor of several. We got 1.5, and a sixth on top. These are CPU times on a host
+with a load of 140, where a core's other thread is always busy:
+
+| 400 schedules from seed 5000 | ms each |
+|---|---|
+| `b2200c5`, release build | 107, 103 |
+| `cd475d9`, release build: more protocol, but no whole status after each turn, and no copies of members to find a partner | 110 |
+| `c4dbb05` by `scripts/build-campaign`: link-time and profile-guided optimization, and tcmalloc | 76, 70 |
+
+Huge pages for the heap then took 100 schedules from 7.2 and 6.0 s to 6.3 and 5.0 s. A schedule has about 7,000 messages, and no function takes over 3%. The dearest tenth of the
+schedules take 46% of the time, mostly by saving at every superstep or with a tiny log. Making those rarer, or passing letters unencoded, would check less.
+
 ## What it found
 
 Seeds are those of the build that found each bug. Any change of timing gives a seed another run.
@@ -109,6 +121,17 @@ The power failed 55 ms into a job of one seat on five machines (seed 540032 at `
 save's only file, and the seat's own disk had not yet synced its first record. The resume found whole files and no majority of
 seats, and asked for `--without-majority` although every machine was there. The planner cannot tell that from a seat that runs
 elsewhere, so a new job's workers now wait for the record. A replacement's do not, since a busy disk would slow each recovery.
+
+Campaigns after [saves came to count in one place](which-save-counts.md) found these.
+
+| seed | cause | fix |
+|---|---|---|
+| 3101819, with `--favour` | A relay that was cut off one way still seemed alive, and every try of a read went through it. | Later tries take the grid's other corner. |
+| 5001066 | A replaying pod's own save was a line that no other pod had. It also held a later line, and only the newest could be detached. The next line waited for ever. | Its own is detached first. |
+| 5009129, 5028809 | A move and a crash left a pod with newcomers only. They knew of no observed value, so they did not say who had held the logs, and the leaver's were not trusted. | All say so. A pod of two domains no longer swaps. |
+| 5112975, with `--favour` | A report from before the first orders listed a part of a torn save, and the next report was lost. The same save, taken again, counted with one copy of that part. | Nothing counts until every member runs. |
+| 6004298, and 5 more | Pages that a line had shared were left out of the log's size, and so were never spilled. | They call for no save, but count for memory. |
+| 5028508 | An evicted machine that knew of no job save began again with blank ones, under the job's old id. The check for two resumes took that for the same job. | The check was wrong, and tells them apart. |
 
 ## What it found that we left
 

@@ -18,6 +18,7 @@ namespace {
 
 constexpr std::size_t kMaxProcesses = 256;
 constexpr time_t kMaxProcessorSeconds = 120;  // for one seed
+constexpr std::uint64_t kProgressEvery = 50'000;
 
 // Shared by all processes of the pool.
 struct Scoreboard {
@@ -35,6 +36,13 @@ struct Scoreboard {
   std::atomic<std::uint64_t> passed;
   std::atomic<std::uint64_t> failed;
   std::array<Slot, kMaxProcesses> slots;
+
+  void pass() {
+    if (const std::uint64_t count = ++passed; count % kProgressEvery == 0) {
+      fmt::print("{} passed so far\n", count);
+      std::fflush(stdout);
+    }
+  }
 
   void fail(std::uint64_t seed, std::string_view why) {
     ++failed;
@@ -67,7 +75,7 @@ void add(Coverage& sum, const Coverage& more) {
     try {
       add(coverage, attempt(slot.seed));
       slot.coverage_size = encode(coverage).header.copy(slot.coverage.data(), slot.coverage.size());
-      ++board.passed;
+      board.pass();
     } catch (const std::exception& error) {
       board.fail(slot.seed, error.what());
     }

@@ -354,7 +354,10 @@ void PodMember::change_view_if_needed() {
   view_changer.prepare_to_replace(term_->failure_detector.suspects(), base);
   if (term_->casualty) return view_changer.propose(*term_->casualty, base);
   if (!term_->leader) return;
-  if (term_->leader->needs_another_start()) return view_changer.propose({}, base);
+  const Orders::Standing& pod = orders_.standing;
+  const bool may_lack_logs = term_->has_orders && !pod.all_running && !pod.dismissed;
+  if (term_->leader->needs_another_start() || (may_lack_logs && observations_.has_lost_a_source()))
+    return view_changer.propose({}, base);
   term_->rank_mover->think(base, printer_.is_idle());
 }
 

@@ -42,6 +42,22 @@ TEST(ObservationLogs, ComeFromThePartnerAfterACrash) {
             "m1");
 }
 
+TEST(ObservationLogs, NeedAnotherRulingIfTheFormerMemberThatHasOneFallsSilent) {
+  Context context({.shape = Shape::parse("1"), .machines = 2}, machine(3), {}, heap());
+  PodView view = view_of({3, 4});
+  view.number = ViewNumber{1};
+  view.evicted = {machine(0)};
+  context.roster.emplace(context.seating, std::vector{view});
+  LogArbiter arbiter(context, Pod{0});
+  context.post.accept({machine(0), machine(3).id});
+  arbiter.receive(machine(0), {.observes = true, .logs = {{Seat{0}, ViewNumber{0}}}});
+  for (const int seated : {3, 4})
+    arbiter.receive(machine(seated), {.history = {{view.number, {}}}});
+  EXPECT_FALSE(arbiter.has_lost_a_source());
+  context.now += 2 * context.settings.dead_after;
+  EXPECT_TRUE(arbiter.has_lost_a_source());
+}
+
 TEST(ObservationLogs, AreLostWithBothHoldersOnlyIfTheProgramObserves) {
   const auto after_two = [] { return Logs({{0, 1}, {3, 2}}).newcomer(3); };
   EXPECT_EQ(after_two().veteran(2, {}).source({3, 2}), "lost");

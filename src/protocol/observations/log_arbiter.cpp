@@ -113,6 +113,13 @@ void LogArbiter::think() {
   }
 }
 
+bool LogArbiter::has_lost_a_source() const {
+  return ruling_ && std::ranges::any_of(std::views::values(ruling_->sources), [&](MachineId id) {
+           return !includes(view_.seats, id) &&
+                  !context_.post.heard_within(id, context_.settings.dead_after);
+         });
+}
+
 void LogArbiter::tell(const Contact& to) {
   context_.post.send(to, ObservationMessage{view_.number, *ruling_});
 }

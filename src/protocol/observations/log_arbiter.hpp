@@ -17,6 +17,7 @@ class LogArbiter {
 
   void receive(const Contact& from, LogTestimony testimony);
   void think();
+  bool has_lost_a_source() const;  // a former member, whom nobody watches, has fallen silent
 
  private:
   bool has_heard_all() const;

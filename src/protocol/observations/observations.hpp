@@ -35,6 +35,8 @@ class Observations {
   // This machine has every log that it should hold in this view.
   bool is_whole() const;
 
+  bool has_lost_a_source() const { return arbiter_ && arbiter_->has_lost_a_source(); }
+
   // True on every seated machine of the pod before any value leaves a seat.
   bool has_observed() const { return observes_; }
 

@@ -200,6 +200,7 @@ void Session::call_on_join_hosts() {
 
 // The keepers may all have changed while this machine was frozen or cut off.
 void Session::search_again() {
+  if (http_.slack() > Duration::zero() && !watch_->is_lost()) return;  // they may only be busy
   if (now() < last_search_ + kSearchInterval + http_.slack()) return;
   last_search_ = now();
   for (const auto& address : options_.join) call_on(address);

@@ -97,6 +97,10 @@ HttpClient::HttpClient(asio::io_context& loop, IdentityFiles identity, Duration 
   await_sockets();
 }
 
+Duration HttpClient::jitter() {
+  return Duration(std::uniform_int_distribution<Duration::rep>(0, slack_.count())(random_));
+}
+
 HttpClient::Request HttpClient::get(const std::string& url, Duration timeout, Done done) {
   auto transfer = std::make_shared<Transfer>(*this, std::move(done));
   transfer->set(CURLOPT_URL, url.c_str());

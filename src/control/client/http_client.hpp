@@ -5,6 +5,7 @@
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <optional>
+#include <random>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,7 @@ class HttpClient {
   // What a large fleet adds to the time limits of its store. To give up on a request is to close
   // its connection, so impatience with busy keepers would bury them in handshakes.
   Duration slack() const { return slack_; }
+  Duration jitter();  // a random share of that
 
   asio::io_context& loop() const { return loop_; }
 
@@ -55,6 +57,7 @@ class HttpClient {
   asio::io_context& loop_;
   IdentityFiles identity_;
   Duration slack_;
+  std::minstd_rand random_{std::random_device()()};
   asio::posix::stream_descriptor epoll_;  // over all of libcurl's sockets
   Timer timer_;
   std::vector<std::weak_ptr<Transfer>> streams_with_news_;

@@ -120,7 +120,7 @@ void StoreClient::attempt(CallPlace call, const std::string& keeper) {
   const std::string url = url_of(keeper, Service::kEtcdClients) + call->path;
   call->attempts.push_back(http_.post(url, call->body, kDeadline + http_.slack(), done));
   call->next_attempt.start(call->patience + kPatiencePerByte * call->body.size(), [this, call] {
-    call->patience = std::min(2 * call->patience, std::max(kMostPatience, 2 * least_patience_));
+    call->patience = std::min(2 * call->patience, kMostPatience + http_.slack());
     attempt(call, keeper_after(call->keeper, 1));
   });
 }

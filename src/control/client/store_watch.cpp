@@ -65,7 +65,10 @@ void StoreWatch::catch_up() {
 void StoreWatch::reopen(Stream& stream) {
   const Duration step = kRetryStep + client_.http().slack() / kMaxRetrySteps;
   const Duration backoff = step * std::min(stream.failures, kMaxRetrySteps);
-  stream.timer.start(any_open() ? backoff + turn_ : backoff, [this, &stream] { open(stream); });
+  // A keeper's streams all break at once.
+  const Duration jitter = stream.keeper.empty() ? Duration() : client_.http().jitter();
+  stream.timer.start(backoff + jitter + (any_open() ? turn_ : Duration()),
+                     [this, &stream] { open(stream); });
 }
 
 void StoreWatch::open(Stream& stream) {

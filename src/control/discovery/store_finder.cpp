@@ -69,10 +69,8 @@ StoreFinder::StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Gre
   const auto is_own = [&](const std::string& address) {
     return leads_to(loop_, address, own_.address);
   };
-  if (slack_ > Duration::zero() && std::ranges::none_of(join_, is_own)) {
-    constexpr std::size_t kTurns = 1024;
-    first_turn_ += slack_ / 4 + slack_ / kTurns * (index(own_.machine) % kTurns);
-  }
+  if (slack_ > Duration::zero() && std::ranges::none_of(join_, is_own))
+    first_turn_ += slack_ / 4 + http.jitter();
   for (const auto& address : join_) ask(address);
   next_report_.start(first_turn_ - started_ + kReportInterval, [this] { report_waiting(); });
 }

@@ -22,7 +22,7 @@ bool is_dead(const Membership& membership, const EtcdMember& member) {
   if (!member.silent_for) return false;
   const Duration patience = member.refused   ? kPatience
                             : member.learner ? kCatchUpPatience + membership.slack
-                                             : kPatience + 2 * membership.slack;
+                                             : kPatience + kSlacksForABusyMember * membership.slack;
   return !is_wanted(membership, member) || *member.silent_for >= patience;
 }
 

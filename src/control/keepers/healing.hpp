@@ -5,6 +5,10 @@
 
 namespace polder::control {
 
+// A member that starts anew has all its clients to greet again, so a large fleet waits long for one
+// whose process and agent are alive.
+inline constexpr int kSlacksForABusyMember = 8;
+
 struct EtcdMember {
   EtcdMemberId id{};
   std::string address;

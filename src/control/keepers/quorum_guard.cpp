@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/client/gateway.hpp"
+#include "control/keepers/healing.hpp"
 #include "control/ports.hpp"
 
 namespace polder::control {
@@ -79,9 +80,10 @@ void QuorumGuard::revive_if_needed() {
   if (!lacks_quorum()) return;
   const int factor = 1 << std::min(revivals_, kMostDoublings);
   Voter& own = voters_.at(address_);
-  const bool is_due = keeper_.running()
-                          ? own.silent_for >= factor * (kHungAfter + 2 * http_.slack())
-                          : now() >= revived_ + factor * kRevivalGap;
+  const bool is_due =
+      keeper_.running()
+          ? own.silent_for >= factor * (kHungAfter + kSlacksForABusyMember * http_.slack())
+          : now() >= revived_ + factor * kRevivalGap;
   if (!is_due) return;
   keeper_.revive();
   own.silent_for = {};

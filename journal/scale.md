@@ -210,8 +210,15 @@ failure detector with that in mind. The counts are arithmetic for 960 machines, 
 The changes to the store's client are not tested at size. We started 300 agents on three shared cores, and neither the old code nor
 the new got all pods running, so that showed nothing. If each machine reads its own part of an input, N records still go to 2N watches.
 
-**That was not enough.** On 1,000 real one-core machines that started in the same second, no plan was ever made, nor when their starts were spread over 38 s.
-The keepers had up to 1,000 callers on the greeting port, the tunnel took 45% of their core, and members of the store were restarted or removed.
+**That was not enough.** On 1,000 real one-core machines, at `e1c45b5`, no job ran to its end. These tries cost 361 core-hours, 189 of them to start the machines.
+
+| try | what happened |
+|---|---|
+| 1. All start in the same second | The join hosts could not reach each other at 3 s, and only two founded the store. A member was restarted at about 40 s. No plan, and a halt at 75 s |
+| 2. The join hosts get 8 s alone, and the rest are spread over 30 s | No plan. The tunnel took 45% of a keeper's core, with 566 to 1,000 callers on the greeting port. One member was restarted and one was gone |
+| 3a. `64x64` on 480, staggered likewise | A plan at 33 s, a member restarted at about 40 s, and a halt at 92 s for want of the store |
+| 3b. `7x64` on 448, beside it | A plan at 33 s and three supersteps by 48 s, and no more. A member was gone by 83 s. The keepers' cores were full, and the median machine's at 10% |
+
 The reading had counted requests, and missed what follows when a time limit runs out:
 
 | limit | what it set off |
@@ -221,8 +228,13 @@ The reading had counted requests, and missed what follows when a time limit runs
 | 0.5 s for the last join host | The store began with two members |
 | 5 s for a call | Its connection was closed |
 
-We inferred these from the code, and took no trace. Each limit now grows by a share of one *slack*: 30 ms for each machine beyond 256, up to 31 s. Join hosts start
-first, and the others are spread over the slack. So 960 machines take 27 s or more to start, and the loss of a keeper costs them 4 to 7 s. This change was tried only with six agents that were told of 500.
+We inferred these from the code, and took no trace. Each limit now grows by a multiple of one *slack*: 30 ms for each machine beyond 256, up to 31 s. Join hosts start
+first, and first greetings and reopened watches are spread over the slack. A member whose process lives gets eight slacks. It is still replaced in the end, as it may be hung.
+The price at 960 machines is a start of 27 s or more, 4 to 7 s for the loss of a keeper, and up to 26 s before a returning machine is a spare.
+
+On one host, 30 agents were told of 480 machines, and all three members were frozen for 12 s, three times, with a second between. Before, no member
+outlived that, and 739 connections were opened. Now all three do, with 480. **The change has not been tried at size.** It stops the store from making its own overload worse. It does not show
+that three cores can serve 1,000 machines at all.
 
 ## 17. Protection waited for the replay
 

@@ -14,6 +14,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Pods as the unit of rollback, and seats](pods-and-seats.md)
 - [Whom to wait for, and the barrier's shape](waiting.md)
 - [A pod's step without the agent](the-table.md)
+- [The path of a round](round-path.md)
 - [The channel between a worker and its agent](worker-channel.md)
 - [What the agent costs in a calm run](agent-cpu.md)
 - [Links between agents](links.md)

@@ -29,10 +29,13 @@ SHAPES = {
     "cuts": ["3x4", "2x6"],
     "disks": ["2x4", "2x6", "3x3"],
     "slow": ["4x3", "4x6", "2x2x3"],
+    "sides": ["2x4", "2x6", "6"],
+    "wide": ["14x3", "2x7x3"],
 }
 ON_A_CLUSTER = {  # lost machines come back only at a resume, so few crashes fit
-    "cuts": [*CUTS, "pause", "kill_worker", "freeze", "power_cut"],
+    "cuts": ["short_cut", "long_cut", "one_way_cut", "pause", "kill_worker", "freeze", "power_cut"],
     "disks": ["power_cut"] * 4 + ["kill", "freeze_at_save", "kill_worker"],
+    "sides": ["resume_on_both_sides"] * 3 + ["kill", "freeze", "drain", "stop"],
     "slow": [*SWAPS, "crash_in_a_swap", "crash_in_a_swap", "drain"],
 }
 
@@ -47,15 +50,17 @@ def draw_workload(kind: str, program: str, seed: int, faults: int, draw: random.
         return Workload(shape, seed, epochs, draw.choice([25, 40]), 8, program, size)
     if kind == "large":
         return Workload(shape, seed, 14 * faults, 8, 30, program, draw.choice([100_003, 270_000]))
-    epochs = {"deep": 3, "flat": 13, "slow": 24}.get(kind, 8) * faults
+    if kind == "wide":
+        return Workload(shape, seed, 6 * faults, 30, 40, program, 13)
+    epochs = {"sides": 18, "deep": 3, "flat": 13, "slow": 24}.get(kind, 8) * faults
     return Workload(
         shape, seed, epochs, 30, 15, program, draw.choice([1, 13, 600, 600, 5000, 5000])
     )
 
 
-def draw_flags(kind: str, draw: random.Random) -> list[str]:
+def draw_flags(kind: str, flat: bool, draw: random.Random) -> list[str]:
     saves = draw.choice(["", "pod=1 job=1", "pod=7 job=3", "pod=40 job=5"]).split()
-    if kind == "flat":
+    if flat:
         saves = saves[1:]
     flags = [word for save in saves for word in ("--save-every", save)]
     if kind == "tight" or (kind in ("large", "disks") and draw.random() < 0.5):
@@ -102,6 +107,7 @@ def main() -> int:
     parser.add_argument(
         "--program", choices=[*ORACLES, "ripple", "flood"], help="by default it is drawn"
     )
+    parser.add_argument("--resize", action="store_true", help="resume on other numbers of machines")
     parser.add_argument("--programs", type=Path, default=PROGRAMS)
     given = parser.parse_args()
     kind, draw = given.kind, random.Random(given.seed)
@@ -115,11 +121,12 @@ def main() -> int:
     plan = given.plan or draw.sample(names, min(given.faults, len(names)))
     program = given.program or draw.choice(["recorder", "tiler", "tiler", "shifter"])
     workload = draw_workload(kind, program, given.seed, len(plan), draw)
-    flags = draw_flags(kind, draw)
+    flags = draw_flags(kind, len(workload.sizes) == 1, draw)
     print(kind, workload, *flags, *plan, flush=True)
     setup = Setup(workload, given.programs, 0.3 if kind in ON_A_CLUSTER else 0.05, kind == "disks")
-    if kind == "slow":
-        setup = dataclasses.replace(setup, spares=8, slowable=True, volatile_disks=True)
+    setup = dataclasses.replace(setup, resizes=given.resize, spares=6 if given.resize else 2)
+    if kind in ("slow", "sides"):
+        setup = dataclasses.replace(setup, spares=8, slowable=kind == "slow", volatile_disks=True)
     with bad_network(given.programs, given.seed) if kind == "lossy" else contextlib.nullcontext():
         checker = play(setup, given.root, plan, flags, cluster=kind in ON_A_CLUSTER)
     print(host.summary(given.root / "host.jsonl"))

@@ -38,7 +38,7 @@ class JobChecker:
     def __init__(self, history: History, lines: list[str], skew_seconds: float = 0) -> None:
         self.history, self.lines, self.skew = history, lines, skew_seconds
         self.counts: collections.Counter[str] = collections.Counter()
-        self.for_each_run = [self.rollbacks, self.swaps, self.detection, self.endings]
+        self.for_each_run = [self.rollbacks, self.swaps, self.detection, self.endings, self.sides]
         self.for_the_job = [self.resumes, self.output]
 
     def violations(self) -> dict[str, list[str]]:
@@ -99,10 +99,18 @@ class JobChecker:
         if last and not any(sample.state == "finished" for sample in run.samples):
             yield "no status says that the job finished"
 
+    def sides(self, run: Run) -> Iterator[str]:
+        """A view of a pod is the same everywhere, so two sides of a cut never both run the job."""
+        first: dict[tuple[int, int], set[str]] = {}
+        for view in (event for event in run.events if event["kind"] == "view"):
+            seats = first.setdefault((view["pod"], view["view"]), seated_in(view))
+            if seats != seated_in(view):
+                yield f"{view['text']}, and in the same view on {sorted(seats)}"
+
     def resumes(self) -> Iterator[str]:
         """A resume starts at the last job save, which is the one that the halt named, or at the
         newer save that the halt wrote from memory. After a plain cut it must be that."""
-        for halted, run in itertools.pairwise(self.history.runs):
+        for halted, run in itertools.pairwise(self.history.begun()):
             running = [sample for sample in run.samples if sample.state == "running"]
             starts = {sample.resumed_from or 0 for sample in running}
             if len(starts) != 1:
@@ -178,7 +186,7 @@ class Checker(JobChecker):
             lines += self._oracles[run.number].lines[len(lines) :][: len(run.lines)]
         super().__init__(history, lines + self.oracle.lines[len(lines) :], skew_seconds)
         self.for_each_run += [self.values, self.saved, self.isolation, self.progress]
-        self.for_the_job += [self.coverage]
+        self.for_the_job += [self.coverage, self.stops]
 
     def values(self, run: Run) -> Iterator[str]:
         """Every read and write, in a replay too, is what a run with no failure would have."""
@@ -206,6 +214,19 @@ class Checker(JobChecker):
         for rank, turns in enumerate(self.oracle.turns):
             if missing := set(range(len(turns))) - taken[rank]:
                 yield f"rank {rank} never took {len(missing)} turns, the first being {min(missing)}"
+
+    def stops(self) -> Iterator[str]:
+        """A stop loses no superstep of the job that a worker had finished when it was asked for."""
+        for halted, run in itertools.pairwise(self.history.runs):
+            ends = [fault for fault in halted.faults if fault.beyond]
+            if not ends or ends[-1].kind != "stop":
+                continue
+            self.counts["stops"] += 1
+            steps = (pair for worker in halted.incarnations for pair in self._pod_steps(worker))
+            begun = max((turn.epoch for r, turn in steps if r.time < ends[-1].time), default=0)
+            starts = (s.resumed_from or 0 for s in run.samples if s.state == "running")
+            if (start := min(starts, default=begun)) < begun:
+                yield f"run {run.number} resumed from {start}, but {begun} began before the stop"
 
     def saved(self, run: Run) -> Iterator[str]:
         """No superstep runs after anybody reported it saved, at the level of the pod or the job."""

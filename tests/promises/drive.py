@@ -35,7 +35,7 @@ SURVIVABLE = (
     "crash_beside_a_repair",
 )
 DISASTERS = ("lose_both_copies", "lose_pod", "power_cut", "crash_in_a_repair", "stop")
-CUTS = ("short_cut", "long_cut", "one_way_cut")
+CUTS = ("short_cut", "long_cut", "one_way_cut", "resume_on_both_sides")
 SWAPS = ("swap", "crash_in_a_swap", "crashes_in_a_swap", "power_cut_in_a_swap", "stop_in_a_swap")
 
 
@@ -179,6 +179,21 @@ class Driver:
     def one_way_cut(self) -> None:
         self.long_cut(one_way=True)
 
+    def resume_on_both_sides(self) -> None:
+        """After a power cut, two sides that each have enough machines try to go on alone."""
+        fleet = self._network()
+        self.faults.append(Fault("power-cut", EVERY_MACHINE, time.time(), beyond=True))
+        fleet.end_run()
+        self.run += 1
+        names = self.random.sample(list(fleet.addresses), len(fleet.addresses))
+        sides = names[::2], names[1::2]
+        fleet.heal()
+        fleet.cut(sides[0], one_way=False)
+        for side in sides:
+            fleet.start_side(self.run, side)
+        time.sleep(2 * CUT_OFF_SECONDS)
+        self.power_cut()
+
     def swap(self) -> None:
         with self._swap_begun(early=False):
             self._settle()
@@ -244,6 +259,8 @@ class Driver:
     def _resume(self) -> None:
         self.fleet.end_run()
         self.run += 1
+        if self.fleet.setup.resizes:
+            self.fleet.size = self.random.choice(self.fleet.sizes)
         self.fleet.start(self.run)
 
     def _settle(self) -> None:

@@ -26,6 +26,7 @@ def send(pids: Iterable[int], number: signal.Signals) -> None:
 class Fleet(ABC):
     def __init__(self, setup: Setup, root: Path, machines: int, flags: list[str]) -> None:
         self.setup, self.root, self.size, self.flags = setup, root, machines, flags
+        self.sizes = range(machines, machines + setup.spares + 1)  # that a resume may have
         self.recordings: dict[str, Recording] = {}
         self._last_end = 0.0
 
@@ -125,10 +126,15 @@ class NamespaceFleet(Fleet):
             self._inside(name, "ip -batch -", links)
 
     def start(self, run: int) -> None:
-        join = ",".join(list(self.addresses.values())[:3])
-        flags = ["--machines", str(self.size), "--join", join, "--key", str(self.root / "key")]
         self.heal()
-        for name in self.addresses:
+        self.start_side(run, list(self.addresses))
+
+    def start_side(self, run: int, names: list[str]) -> None:
+        """Gives the command to these machines, which know of no others."""
+        join = ",".join(self.addresses[name] for name in names[:3])
+        flags = ["--machines", str(min(self.size, len(names))), "--join", join]
+        flags += ["--key", str(self.root / "key")]
+        for name in names:
             self.recordings[name] = Recording(
                 self.setup,
                 self.root / f"records/{name}/run{run}",

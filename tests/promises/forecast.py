@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,6 +18,26 @@ from promises.nest import Workload
 CELL = 10
 EPOCH_SECONDS = 100  # of the forecast
 FRAMES = "frames.zarr"
+TABLES = "gauges.csv", "balance.csv", "forcing_used.csv", "so_far/gauges.csv"
+EARLIER_SECONDS = 250  # of the run that a hot start goes on from
+
+
+def is_live(workload: Workload) -> bool:
+    return workload.seed % 2 == 1
+
+
+def is_hot(workload: Workload) -> bool:
+    return workload.seed % 4 >= 2
+
+
+def write_river(folder: Path, times: np.ndarray, draw: np.random.Generator) -> None:
+    bursts = (draw.random(len(times)) < 0.05) * draw.uniform(100, 3000, len(times))
+    np.savetxt(folder / "river.new", np.c_[times, bursts], "%.3f", ",")
+    (folder / "river.new").rename(folder / "river.csv")
+
+
+def series_times(workload: Workload) -> np.ndarray:
+    return np.linspace(0, workload.epochs * EPOCH_SECONDS, 8 * workload.epochs + 1)
 
 
 def write_scenario(folder: Path, workload: Workload) -> None:
@@ -31,28 +52,28 @@ def write_scenario(folder: Path, workload: Workload) -> None:
     np.savetxt(
         folder / "dem.asc", ground, "%.3f", header=f"{header}\nNODATA_value -9999", comments=""
     )
-    times = np.linspace(0, duration, 8 * workload.epochs + 1)
-    bursts = (draw.random(len(times)) < 0.05) * draw.uniform(100, 3000, len(times))
-    for name, values in (("river", bursts), ("tide", 2 * np.sin(times / 400))):
-        np.savetxt(folder / f"{name}.csv", np.c_[times, values], "%.3f", ",")
+    times = series_times(workload)
+    write_river(folder, times, draw)
+    np.savetxt(folder / "tide.csv", np.c_[times, 2 * np.sin(times / 400)], "%.3f", ",")
+    river = '{file = "river.csv", live = true}' if is_live(workload) else '"river.csv"'
     dry = np.argwhere(ground > -9999)
     gauges = (
         f'{{name = "g{row}-{at}", x = {(at + 0.5) * CELL}, y = {side - (row + 0.5) * CELL}}}'
         for row, at in draw.choice(dry, 12, replace=False)
     )
-    (folder / "scenario.toml").write_text(
-        f"""terrain = "dem.asc"
+    keys = f"""terrain = "dem.asc"
 manning = 0.03
-duration = {duration}
 gauge_every = {draw.choice([10, 50])}
 frame_every = {draw.choice([35, 100])}
-inflow = [{{x = {0.7 * side}, y = {0.4 * side}, radius = 40, discharge = "river.csv"}}]
+inflow = [{{x = {0.7 * side}, y = {0.4 * side}, radius = 40, discharge = {river}}}]
 level = [{{edge = "west", level = "tide.csv"}}]
 outflow = [{{edge = "south"}}]
 rain = [{{rate = 40, box = [{0.8 * side}, 0, {side}, {0.3 * side}]}}]
 gauge = [{", ".join(gauges)}]
 """
-    )
+    (folder / "earlier.toml").write_text(f"duration = {EARLIER_SECONDS}\n{keys}")
+    state = 'initial_state = "earlier/state.zarr"\n' if is_hot(workload) else ""
+    (folder / "scenario.toml").write_text(f"duration = {duration}\n{state}{keys}")
 
 
 def contents(out: Path) -> dict[str, str]:
@@ -70,26 +91,30 @@ def frames(out: Path, last: int = 0) -> set[tuple[float, int]]:
 
 class Forecast:
     def __init__(self, folder: Path, workload: Workload, programs: Path) -> None:
-        self.folder, self.programs = folder.resolve(), programs
-        self.shown: set[tuple[float, int]] = set()
+        self.folder, self.workload, self.programs = folder.resolve(), workload, programs
+        self.frames_shown: dict[tuple[float, int], float] = {}  # each with when it first did
+        self.tables_shown: dict[tuple[str, str], float] = {}
         write_scenario(folder, workload)
+        if is_hot(workload):
+            self._run("polder-flood-serial", *self.arguments("earlier", "earlier.toml"))
 
-    def arguments(self, out: str = "job") -> tuple[str, ...]:
-        return str(self.folder / "scenario.toml"), "--out", str(self.folder / out)
+    def arguments(self, out: str = "job", scenario: str = "scenario.toml") -> tuple[str, ...]:
+        return str(self.folder / scenario), "--out", str(self.folder / out)
 
     def run_alone(self, program: str) -> list[str]:
-        command = [str(self.programs / program), *self.arguments(program)]
-        return subprocess.check_output(command, text=True).splitlines()
+        repeat = "--repeat", str(self.folder / "job/forcing_used.csv")
+        return self._run(program, *self.arguments(program), *repeat * is_live(self.workload))
 
     @contextlib.contextmanager
     def watched(self) -> Iterator[None]:
-        """Keeps reading the newest frame, as a forecaster would."""
-        done = threading.Event()
+        """Keeps reading the newest frame and the tables, and feeds a live river."""
+        done, draw = threading.Event(), np.random.default_rng([self.workload.seed, 1])
 
         def watch() -> None:
             while not done.wait(0.1):
-                with contextlib.suppress(KeyError, ValueError):  # there is no store yet
-                    self.shown |= frames(self.folder / "job", last=1)
+                self._look(self.folder / "job")
+                if is_live(self.workload) and draw.random() < 0.1:
+                    write_river(self.folder, series_times(self.workload), draw)
 
         reader = threading.Thread(target=watch)
         reader.start()
@@ -99,12 +124,27 @@ class Forecast:
             done.set()
             reader.join()
 
+    def _look(self, out: Path) -> None:
+        with contextlib.suppress(KeyError, ValueError):  # there is no store yet
+            for frame in frames(out, last=1):
+                self.frames_shown.setdefault(frame, time.time())
+        for name in TABLES:
+            with contextlib.suppress(FileNotFoundError):
+                self.tables_shown.setdefault((name, (out / name).read_text()), time.time())
+
+    def _run(self, program: str, *arguments: str) -> list[str]:
+        command = [str(self.programs / program), *arguments]
+        return subprocess.check_output(command, text=True).splitlines()
+
 
 class ForecastChecker(JobChecker):
     def __init__(self, history: History, forecast: Forecast) -> None:
         super().__init__(history, forecast.run_alone("polder-flood-serial"))
         self.forecast = forecast
-        self.for_the_job += [self.files, self.frames]
+        self.for_the_job += [self.files, self.frames, self.tables]
+        # A resume takes a live file afresh, so what showed before the last one need not stand.
+        live = is_live(history.workload) and len(history.runs) > 1
+        self._since = history.runs[-1].events[0]["time"] if live else 0
 
     def files(self) -> Iterator[str]:
         """The results have the scalar loop's bytes, and nothing else is left beside them."""
@@ -116,8 +156,19 @@ class ForecastChecker(JobChecker):
         """Every frame that ever showed is that of one process, since the scalar loop has none."""
         self.forecast.run_alone("polder-flood")
         got, due = (frames(self.forecast.folder / out) for out in ("job", "polder-flood"))
-        self.counts.update({"frames": len(due), "frames read early": len(self.forecast.shown)})
-        for time, _ in sorted(got ^ due):
-            yield f"the frame at {time} is wrong or missing"
-        for time, _ in sorted(self.forecast.shown - due):
-            yield f"a wrong frame showed at {time}"
+        shown = {frame for frame, when in self.forecast.frames_shown.items() if when > self._since}
+        self.counts.update({"frames": len(due), "frames read early": len(shown)})
+        for seconds, _ in sorted(got ^ due):
+            yield f"the frame at {seconds} is wrong or missing"
+        for seconds, _ in sorted(shown - due):
+            yield f"a wrong frame showed at {seconds}"
+
+    def tables(self) -> Iterator[str]:
+        """A table only ever shows whole first rows of the final one, so a crash loses no update."""
+        for (name, text), when in self.forecast.tables_shown.items():
+            if when <= self._since:
+                continue
+            self.counts["tables read early"] += 1
+            final = (self.forecast.folder / "job" / Path(name).name).read_text()
+            if not (text.endswith("\n") and final.startswith(text)):
+                yield f"{name} showed other rows at {when}"

@@ -86,6 +86,10 @@ class History:
     runs: list[Run]
     complete: bool  # no machine lost its records
 
+    def begun(self) -> list[Run]:
+        """Leaves out tries to resume that came to nothing. The last must not be one."""
+        return [run for run in self.runs if run.events or run is self.runs[-1]]
+
 
 def seated_in(view: Event) -> set[str]:
     """From an event such as "pod 1 runs on a, b, c"."""

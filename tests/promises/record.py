@@ -32,6 +32,7 @@ class Setup:
     sample_seconds: float = 0.1
     volatile_disks: bool = False  # a power cut takes all that was not synced
     spares: int = 2  # of a cluster, where a lost machine comes back only at a resume
+    resizes: bool = False  # each resume draws its number of machines
     slowable: bool = False  # a machine's cores seem slow while its records hold a file `slow`
     clock: str | None = None  # the host whose clock all machines measure theirs against
     arguments: tuple[str, ...] = ()  # in place of the workload's

@@ -360,6 +360,24 @@ def halt_names_another_save(history):
     history.runs[0].samples[-1].job_save = -1
 
 
+def halt_foretells_the_resume_but_names_an_older_job_save(history):
+    halt_names_another_save(history)
+    history.runs[0].samples[-1].saved = history.runs[1].samples[-1].resumed_from or 0
+
+
+def stop_that_loses_a_superstep(history):
+    first, second = history.runs
+    first.faults.append(Fault("stop", "*", second.start, beyond=True))
+    for sample in second.samples:
+        sample.resumed_from = 0
+
+
+def both_sides_resume(history):
+    events = history.runs[1].events
+    view = next(event for event in events if event["kind"] == "view")
+    events.append(view | {"text": f"pod {view['pod']} runs on x, y, z"})
+
+
 def evicted_machine_names_an_older_save(history):
     first = history.runs[0]
     first.faults.append(Fault("cut", "evicted", first.start))
@@ -454,6 +472,9 @@ def swapped_lines(history):
         (wrong_exit_status_after_a_return, "endings"),
         (lost_job_save, "resumes"),
         (halt_names_another_save, "resumes"),
+        (halt_foretells_the_resume_but_names_an_older_job_save, "resumes"),
+        (stop_that_loses_a_superstep, "stops"),
+        (both_sides_resume, "sides"),
         (seated_machine_names_an_older_save, "resumes"),
         (spare_in_touch_names_an_older_save, "resumes"),
         (machine_that_left_for_no_reason_names_an_older_save, "resumes"),

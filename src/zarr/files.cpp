@@ -3,6 +3,7 @@
 #include <blosc.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <zlib.h>
 #include <zstd.h>
@@ -38,6 +39,18 @@ void make_folder(const fs::path& folder) {
   make_folder(folder.parent_path());
   fs::create_directory(folder);
   sync_folder(folder.parent_path());
+}
+
+// Sets errno if it fails. A machine that was given up for lost may still be writing, so each draft
+// has its own name.
+bool write_through_draft(const fs::path& path, std::string_view bytes, const fs::path& drafts) {
+  if (::mkdir(drafts.c_str(), 0777) != 0 && errno != EEXIST) return false;
+  std::random_device random;
+  const fs::path draft = drafts / fmt::format("{:08x}{:08x}", random(), random());
+  const File file = open_file(draft, "wxe");
+  return file && std::fwrite(bytes.data(), 1, bytes.size(), file.get()) == bytes.size() &&
+         std::fflush(file.get()) == 0 && ::fsync(fileno(file.get())) == 0 &&
+         std::rename(draft.c_str(), path.c_str()) == 0;
 }
 
 bool inflate_into(std::string& packed, std::string& out) {
@@ -82,19 +95,14 @@ std::optional<std::string> read_file(const fs::path& path) {
   return bytes;
 }
 
-void replace_file(const fs::path& path, std::string_view bytes) {
-  // A machine that was given up for lost may still be writing, so each draft has its own name.
-  std::random_device random;
-  const fs::path folder = fs::absolute(path).parent_path();
-  const fs::path draft = folder / fmt::format(".draft-{:08x}{:08x}", random(), random());
-  make_folder(folder);
-  const File file = open_file(draft, "wxe");
-  if (!file || std::fwrite(bytes.data(), 1, bytes.size(), file.get()) != bytes.size() ||
-      std::fflush(file.get()) != 0 || ::fsync(fileno(file.get())) != 0) {
-    cannot("write", path);
+void replace_file(const fs::path& path, std::string_view bytes, const fs::path& drafts) {
+  constexpr int kMostDrafts = 3;
+  make_folder(drafts.parent_path());
+  make_folder(path.parent_path());
+  for (int attempt = 1; !write_through_draft(path, bytes, drafts); ++attempt) {
+    if ((errno != ENOENT && errno != ESTALE) || attempt == kMostDrafts) cannot("write", path);
   }
-  fs::rename(draft, path);
-  sync_folder(folder);
+  sync_folder(path.parent_path());
 }
 
 void remove_file(const fs::path& path) {

@@ -14,8 +14,10 @@ std::optional<std::string> read_file(const std::filesystem::path& path);
 // Durably. The file may be missing.
 void remove_file(const std::filesystem::path& path);
 
-// Writes durably and by rename, so that any number of writers of the same bytes may race.
-void replace_file(const std::filesystem::path& path, std::string_view bytes);
+// Writes durably and by rename, so that any number of writers of the same bytes may race. The
+// file is drafted in the folder `drafts`, which another writer may remove at any time.
+void replace_file(const std::filesystem::path& path, std::string_view bytes,
+                  const std::filesystem::path& drafts);
 
 inline constexpr int kBloscLevel = 5;
 

@@ -54,10 +54,11 @@ void Mosaic::write_tile(const Step& step, const Writer& writer, const Cells& cel
 }
 
 void Mosaic::publish(Index frame, const Describe& describe) const {
-  const std::string zarray = writer(frame, false).description(dtype_of<float>());
-  for (const auto& [name, bytes] : describe(frame, zarray)) {
-    replace_file(folder_.parent_path() / name, bytes);
+  const Writer to = writer(frame, false);
+  for (const auto& [name, bytes] : describe(frame, to.description(dtype_of<float>()))) {
+    to.replace(folder_.parent_path() / name, bytes);
   }
+  to.tidy();
 }
 
 void Mosaic::write(const Cells& cells, const Describe& describe) const {

@@ -55,11 +55,11 @@ void Output::write() const {
   };
   const auto publish = [&](Index written, const Writer& writer) {
     if (!framed || written == 0) {
-      replace_file(folder_.parent_path() / ".zgroup", Json{{"zarr_format", 2}}.dump());
-      replace_file(folder_ / ".zattrs",
-                   Json{{"_ARRAY_DIMENSIONS", dimensions_}}.dump(2, ' ', true));
+      writer.replace(folder_.parent_path() / ".zgroup", Json{{"zarr_format", 2}}.dump());
+      writer.replace(folder_ / ".zattrs",
+                     Json{{"_ARRAY_DIMENSIONS", dimensions_}}.dump(2, ' ', true));
     }
-    replace_file(folder_ / ".zarray", writer.description(dtype_));
+    writer.replace(folder_ / ".zarray", writer.description(dtype_));
   };
   write_in_phases(group_, written_, folder_, {writer_for, withdraw, write_tile, publish});
 }

@@ -29,8 +29,8 @@ void Writer::write_tile(const Block& cells) const {
     const Box<3> box = shared(chunk) ? intersection(chunk, tiles_[member_]) : chunk;
     std::string bytes(box.size() * element_size_, '\0');
     copy_cells(cells, {bytes, box, element_size_});
-    replace_file(shared(chunk) ? piece_path(chunk, member_) : folder_ / grid_.file_of(chunk),
-                 blosc_lz4(bytes, element_size_));
+    replace(shared(chunk) ? piece_path(chunk, member_) : folder_ / grid_.file_of(chunk),
+            blosc_lz4(bytes, element_size_));
   }
 }
 
@@ -44,6 +44,15 @@ void Writer::remove_pieces() const {
   for (const Box<3>& chunk : own_chunks()) {
     if (shared(chunk)) fs::remove(piece_path(chunk, member_));
   }
+}
+
+void Writer::replace(const fs::path& path, std::string_view bytes) const {
+  replace_file(path, bytes, half_written());
+}
+
+void Writer::tidy() const {
+  std::error_code still_written;
+  fs::remove_all(half_written(), still_written);
 }
 
 void Writer::settle_draft(std::optional<Index> frame) const {
@@ -95,6 +104,8 @@ fs::path Writer::piece_path(const Box<3>& chunk, int member) const {
   return folder_ / fmt::format(".piece-{}-{}", grid_.file_of(chunk), member);
 }
 
+fs::path Writer::half_written() const { return folder_ / fmt::format(".draft-of-{}", member_); }
+
 void Writer::join(const Box<3>& chunk) const {
   const fs::path path = folder_ / grid_.file_of(chunk);
   std::string bytes(chunk.size() * element_size_, '\0');
@@ -112,7 +123,7 @@ void Writer::join(const Box<3>& chunk) const {
     }
     copy_cells({*piece, box, element_size_}, {bytes, chunk, element_size_});
   }
-  replace_file(path, blosc_lz4(bytes, element_size_));
+  replace(path, blosc_lz4(bytes, element_size_));
 }
 
 void write_in_phases(const Group& group, State<Index> written, const fs::path& folder,
@@ -132,6 +143,7 @@ void write_in_phases(const Group& group, State<Index> written, const fs::path& f
       } else {
         writer.remove_pieces();
         if (leads) phases.publish(earlier, writer);
+        writer.tidy();
       }
     } catch (const std::runtime_error& error) {
       fail_to_write(step, folder, error);

@@ -24,6 +24,11 @@ class Writer {
   void join_pieces() const;
   void remove_pieces() const;
 
+  // Any file of the store. What this member has left half written stays until `tidy`, which every
+  // replay comes to as well.
+  void replace(const std::filesystem::path& path, std::string_view bytes) const;
+  void tidy() const;
+
   // Moves the chunks that this member has joined or written into a frame, or else removes them.
   void settle_draft(std::optional<Index> frame) const;
 
@@ -34,6 +39,7 @@ class Writer {
   std::vector<Box<3>> own_chunks() const { return grid_.chunks_in(tiles_[member_]); }
   bool shared(const Box<3>& chunk) const;
   std::filesystem::path piece_path(const Box<3>& chunk, int member) const;
+  std::filesystem::path half_written() const;
   void join(const Box<3>& chunk) const;
 
   std::filesystem::path folder_;

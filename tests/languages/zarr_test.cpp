@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <fstream>
+
 namespace polder {
 namespace {
 
@@ -21,7 +23,11 @@ TEST(Zarr, ReadsBackStructsFromATileOfSeveralChunks) {
     step.put(written, {-3, 10}, {0.5, 1});
     step.put(written, {1499, 1010}, {1.5, 2});
   }
+  const std::filesystem::path left_by_a_crash = store / "written" / ".draft-of-0";
+  create_directories(left_by_a_crash);
+  std::ofstream(left_by_a_crash / "half") << "of a chunk";
   zarr::Output(job, written, store, {"y", "x"}).write();
+  EXPECT_FALSE(exists(left_by_a_crash));
   EXPECT_TRUE(exists(store / "written" / "1.0"));
   zarr::read(job, read, store / "written");
   EXPECT_EQ(job.get(read, {0, 0}).real, 0.5);

@@ -87,9 +87,10 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
 }
 
 void Driver::forget_finish_if_inputs_changed() {
-  if (!self_.record || !self_.record->finished || self_.record->fingerprint != self_.fingerprint)
-    return;
-  if (const auto name = inputs::find_changed_input(options_.directory)) {
+  if (!self_.record || !self_.record->finished || self_.record->fingerprint.empty()) return;
+  if (const auto change = difference(self_.record->fingerprint, self_.fingerprint)) {
+    reporter_.say(fmt::format("the job had finished, and runs again from its start: {}", *change));
+  } else if (const auto name = inputs::find_changed_input(options_.directory)) {
     reporter_.say(fmt::format("{} has changed since the job finished, so it runs again", *name));
     self_.record->fingerprint.clear();
   }

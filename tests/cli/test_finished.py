@@ -43,7 +43,9 @@ def test_it_runs_again_only_when_told_to(run, rain):
         assert (again.status, again.stdout) == (0, "")
         assert "already finished" in again.stderr.splitlines()[-1]
     assert run("--start-over").stdout == "drizzle\n"
-    assert run("", "another argument").stdout == "drizzle\n"
+    other = run("", "another argument")
+    assert other.stdout == "drizzle\n"
+    assert other.stderr.count("had finished, and runs again from its start") == 1
 
 
 def test_a_changed_input_makes_another_job(run, rain):

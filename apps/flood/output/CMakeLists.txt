@@ -1,6 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(BLOSC REQUIRED IMPORTED_TARGET blosc)
-pkg_check_modules(CAIRO REQUIRED IMPORTED_TARGET cairo)
+pkg_check_modules(CAIRO REQUIRED IMPORTED_TARGET cairo libpng)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(flood_output STATIC ${sources})

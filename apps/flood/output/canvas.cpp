@@ -1,6 +1,7 @@
 #include "output/canvas.hpp"
 
 #include <cpl_string.h>
+#include <png.h>
 
 #include <algorithm>
 #include <cmath>
@@ -12,7 +13,7 @@
 namespace flood {
 
 Canvas::Canvas(int width, int height)
-    : surface_(cairo_image_surface_create(CAIRO_FORMAT_RGB24, width, height),
+    : surface_(cairo_image_surface_create(CAIRO_FORMAT_ARGB32, width, height),
                cairo_surface_destroy),
       pen_(cairo_create(surface_.get()), cairo_destroy) {
   cairo_set_line_join(pen_.get(), CAIRO_LINE_JOIN_ROUND);
@@ -92,23 +93,32 @@ void Canvas::picture(const Frame& frame, const Picture& picture, double scale) {
   cairo_pattern_set_extend(cairo_get_source(pen), CAIRO_EXTEND_PAD);
   // Where cells are large enough to see, smoothing would show detail that the model does not have.
   cairo_pattern_set_filter(cairo_get_source(pen),
-                           scale > 4 ? CAIRO_FILTER_NEAREST : CAIRO_FILTER_BEST);
+                           scale > 4 ? CAIRO_FILTER_NEAREST : CAIRO_FILTER_GOOD);
   cairo_fill(pen);
   cairo_restore(pen);
   cairo_surface_destroy(source);
 }
 
+// The whole job waits for this, and Cairo's own encoder cannot be told to hurry.
 std::string Canvas::png() const {
-  std::string bytes;
-  const auto append = [](void* to, const unsigned char* data, unsigned size) {
-    static_cast<std::string*>(to)->append(reinterpret_cast<const char*>(data), size);
-    return CAIRO_STATUS_SUCCESS;
-  };
-  for (const cairo_status_t status :
-       {cairo_status(pen_.get()),
-        cairo_surface_write_to_png_stream(surface_.get(), append, &bytes)}) {
-    if (status != CAIRO_STATUS_SUCCESS) cannot_write("map.png", cairo_status_to_string(status));
+  if (const cairo_status_t status = cairo_status(pen_.get()); status != CAIRO_STATUS_SUCCESS) {
+    cannot_write("map.png", cairo_status_to_string(status));
   }
+  cairo_surface_t* surface = surface_.get();
+  cairo_surface_flush(surface);
+  png_image image{.version = PNG_IMAGE_VERSION,
+                  .width = static_cast<png_uint_32>(cairo_image_surface_get_width(surface)),
+                  .height = static_cast<png_uint_32>(cairo_image_surface_get_height(surface)),
+                  .format = PNG_FORMAT_BGRA,
+                  .flags = PNG_IMAGE_FLAG_FAST};
+  std::size_t size = PNG_IMAGE_PNG_SIZE_MAX(image);
+  std::string bytes(size, '\0');
+  if (png_image_write_to_memory(&image, bytes.data(), &size, 0,
+                                cairo_image_surface_get_data(surface),
+                                cairo_image_surface_get_stride(surface), nullptr) == 0) {
+    cannot_write("map.png", image.message);
+  }
+  bytes.resize(size);
   return bytes;
 }
 

@@ -84,12 +84,14 @@ bool Staging::contribute(int writer, const std::function<void()>& write) const {
 }
 
 void Staging::replace(const std::string& name, std::string_view bytes) const {
-  contribute(0, [&] {
+  try {
     write_file(path_ / name, bytes);
     std::error_code error;
     if (fs::rename(path_ / name, folder_ / name, error); error)
       cannot_write(folder_ / name, error.message());
-  });
+  } catch (const InputError&) {
+    if (exists()) throw;
+  }
 }
 
 bool Staging::publish(int writers) const {

@@ -6,8 +6,10 @@ import shutil
 import signal
 from collections import Counter
 
+import numpy as np
 import pytest
 
+from flood_scenarios import write_raster
 from lab import HEAD, Ssh
 from local_cluster import SANITIZER, program, run, wait_until
 
@@ -156,6 +158,25 @@ def test_drain_and_stop_work_from_the_launching_machine(lab, launch):
     lab.run(HEAD, program("polder"), "stop", "--dir", "job")
     assert job.finish().status == 75
     assert job.status()["pods"][0]["rollbacks"] == 0
+
+
+def test_results_so_far_are_collected_and_go_when_the_forecast_finishes(lab, launch):
+    folder = lab.shared / "scenario"
+    folder.mkdir()
+    write_raster(folder / "dem.tif", np.random.default_rng(2).random((40, 41)))
+    keys = 'terrain = "dem.tif"\nmanning = 0.04\ntime_step = 0.5\nrain = [{rate = 1}]\nduration = '
+    (folder / "rain.toml").write_text(f"{keys}1e7")
+    command = [program("polder-flood"), folder / "rain.toml", "--out", "out"]
+    job = launch("--shape 3 --collect out", command=command)
+    wait_until((lab.work / "out/so_far/map.png").exists, "the map so far")
+    os.killpg(job.launcher.pid, signal.SIGINT)
+    assert job.finish().status == 75
+    assert (lab.work / "out/so_far/greatest_depth.tif").exists()
+
+    (folder / "rain.toml").write_text(f"{keys}10")
+    short = launch("--shape 3 --collect out --start-over", "c\na\nb\n", command)
+    assert short.finish().status == 0
+    assert (lab.work / "out/map.png").exists() and not (lab.work / "out/so_far").exists()
 
 
 def test_the_forecast_resumes_from_its_archive_on_new_machines(lab, ssh, launch):

@@ -78,12 +78,13 @@ void copy_layer(const Plane<const FinalCell>& cells, float FinalCell::*member, f
 
 class DraftFiles final : public Draft {
  public:
-  DraftFiles(const Scenario& scenario, std::vector<Layer> state_layers, Staging staging,
+  DraftFiles(const Scenario& scenario, Stage stage, Staging staging,
              std::span<const BlockSizes> sizes)
       : scenario_(scenario),
         blocks_(scenario.problem.grid()),
         layers_(layers_of(scenario.problem)),
-        state_layers_(std::move(state_layers)),
+        state_layers_(state_layers_of(scenario.problem, stage)),
+        stage_(stage),
         staging_(std::move(staging)),
         sizes_(sizes.begin(), sizes.end()),
         offsets_(layers_.size()) {
@@ -106,6 +107,10 @@ class DraftFiles final : public Draft {
         for (const Layer& layer : *layers) prepare_folder(folder / store / layer.name);
       }
     });
+    if (stage_ == Stage::kSoFar) {
+      write_file(staging_.path().parent_path() / ".until-finished",
+                 "polder run --collect removes its copy of this folder when the job finishes.\n");
+    }
   }
 
   bool is_visible() const override { return staging_.exists(); }
@@ -217,6 +222,7 @@ class DraftFiles final : public Draft {
   Blocks blocks_;
   std::vector<Layer> layers_;
   std::vector<Layer> state_layers_;
+  Stage stage_;
   Staging staging_;
   std::vector<BlockSizes> sizes_;
   std::vector<std::vector<std::uint64_t>> offsets_;  // of each block, in each TIFF
@@ -229,6 +235,7 @@ class ResultFiles final : public Results {
         blocks_(scenario.problem.grid()),
         layers_(layers_of(scenario.problem)),
         state_layers_(state_layers_of(scenario.problem, stage)),
+        stage_(stage),
         folder_(std::move(folder)) {}
 
   const Blocks& blocks() const override { return blocks_; }
@@ -269,7 +276,7 @@ class ResultFiles final : public Results {
 
   std::unique_ptr<Draft> draft(std::uint64_t number,
                                std::span<const BlockSizes> sizes) const override {
-    return std::make_unique<DraftFiles>(scenario_, state_layers_, Staging(folder_, number), sizes);
+    return std::make_unique<DraftFiles>(scenario_, stage_, Staging(folder_, number), sizes);
   }
 
  private:
@@ -277,6 +284,7 @@ class ResultFiles final : public Results {
   Blocks blocks_;
   std::vector<Layer> layers_;
   std::vector<Layer> state_layers_;
+  Stage stage_;
   fs::path folder_;
 };
 

@@ -128,4 +128,11 @@ void FileReceiver::receive(const FilePart& part) {
   fs::rename(draft_, target);
 }
 
+void remove_interim_folders(const fs::path& folder) {
+  std::error_code ignored;  // the results are whole either way
+  for (const fs::path& entry : fs::directory_iterator(folder, ignored)) {
+    if (fs::exists(entry / ".until-finished", ignored)) fs::remove_all(entry, ignored);
+  }
+}
+
 }  // namespace polder::remote

@@ -55,4 +55,8 @@ class FileReceiver {
   std::filesystem::path draft_;
 };
 
+// Once the job has finished and all its files have arrived: removes the subfolders that the program
+// has marked as of use only until then. Hosts that wrote them may be gone, so none can say so.
+void remove_interim_folders(const std::filesystem::path& folder);
+
 }  // namespace polder::remote

@@ -9,6 +9,7 @@
 #include "agent/signals.hpp"
 #include "cli/launch/agent_processes.hpp"
 #include "cli/remote/assignments.hpp"
+#include "cli/remote/collect.hpp"
 #include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
 #include "os/process/process.hpp"
@@ -191,6 +192,7 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
             fmt::format("the program finished, but some of its results may still be in {} on {}",
                         options_.collect.string(), fleet_.slots[slot].host.name)};
   }
+  remote::remove_interim_folders(options_.collect);
   return ending;
 }
 

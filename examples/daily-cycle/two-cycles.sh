@@ -5,7 +5,7 @@ here=$(dirname "$0")
 mkdir -p "${1:?give a folder to work in}"
 cp "$here"/*.toml "$here"/*.csv "$here"/../river-town/make_terrain.py "$1"
 cd "$1"
-[ -e terrain.tif ] || ./make_terrain.py
+[ -e terrain.tif ] || ./make_terrain.py 2
 
 polder run --shape 4 --local 4 --dir monday-job -- polder-flood monday.toml --out monday
 

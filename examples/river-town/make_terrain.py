@@ -1,6 +1,10 @@
 #!/usr/bin/python3
-"""Writes terrain.tif: a made-up valley with a winding river, and a town behind a breached dike."""
+"""Writes terrain.tif: a made-up valley with a winding river, and a town behind a breached dike.
 
+With an argument N, each cell is the mean of N by N, and a forecast has N**3 times less to do.
+"""
+
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -51,13 +55,14 @@ def terrain() -> Field:
 def main() -> None:
     gdal.UseExceptions()
     path = Path(__file__).with_name("terrain.tif")
-    raster = gdal.GetDriverByName("GTiff").Create(str(path), COLUMNS, ROWS, 1, gdal.GDT_Float32)
+    raster = gdal.GetDriverByName("MEM").Create("", COLUMNS, ROWS, 1, gdal.GDT_Float32)
     raster.SetGeoTransform((WEST, CELL_METRES, 0, SOUTH + ROWS * CELL_METRES, 0, -CELL_METRES))
     utm_zone_31_north = osr.SpatialReference()
     utm_zone_31_north.ImportFromEPSG(32631)
     raster.SetSpatialRef(utm_zone_31_north)
     raster.GetRasterBand(1).WriteArray(terrain())
-    raster.FlushCache()
+    cell = CELL_METRES * (int(sys.argv[1]) if sys.argv[1:] else 1)
+    gdal.Translate(str(path), raster, xRes=cell, yRes=cell, resampleAlg="average")
 
 
 if __name__ == "__main__":

@@ -121,6 +121,8 @@ def test_a_hot_start_needs_no_history_and_may_count_peaks_anew(tmp_path, start_j
     balance = read_table(out / "balance.csv")
     assert [float(row["time"]) for row in balance] == [425, *range(450, 901, 50)]
     assert balance[0] == read_table(tmp_path / "first/balance.csv")[-1]
+    for table in ("balance.csv", "gauges.csv", "discharges.csv"):
+        assert read_table(out / table)[-1]["date"] == "2024-01-31T18:15:00Z"
     assert abs(float(balance[-1]["error"])) < 0.01
     assert read_raster(out / "arrival_time.tif").clip(0).flatten().tolist().count(425) > 1000
     assert list(xarray.open_zarr(out / "frames.zarr", chunks=None).time) == [425, 600, 900]
@@ -155,7 +157,8 @@ STATE = 'initial_state = "first/state.zarr"'
         ('duration = 200\ninitial_state = "first/final_depth.tif"', "", "as initial_depth"),
         ('duration = 200\ninitial_state = "never/state.zarr"', "", "does not exist"),
         (f"duration = 200\n{STATE}", "chunk", "east_flow"),
-        (f"duration = 200\n{STATE}", "terrain", "does not cover the whole terrain"),
+        (f"duration = 200\n{STATE}", "larger", "the state of another terrain"),
+        (f"duration = 200\n{STATE}", "smaller", "It has 41 by 40 cells"),
         (f"duration = 200\n{STATE}", "same out", "Give each run its own --out"),
     ],
 )
@@ -165,8 +168,8 @@ def test_a_bad_hot_start_is_refused_and_changes_nothing(tmp_path, keys, harm, me
     shutil.copytree(tmp_path / "first", tmp_path / "second")
     if harm == "chunk":
         (tmp_path / "first/state.zarr/east_flow/0.0").unlink()
-    if harm == "terrain":
-        write_raster(tmp_path / "dem.tif", np.zeros((50, 50)))
+    if harm in ("larger", "smaller"):
+        write_raster(tmp_path / "dem.tif", np.zeros((40, 50 if harm == "larger" else 35)))
     before = files(out)
     result = run(*flood(scenario(tmp_path, "second", keys), out=out))
     assert result.status == 1 and message in result.stderr, result.stderr
@@ -222,15 +225,16 @@ def test_updates_are_taken_through_a_crash_and_can_be_repeated(tmp_path, start_j
     offer(f"0,20\n{LONG},3", "its last line has no end")
     offer(f"0,20\n50,many\n{LONG},3\n", "rain.csv:2")
     offer(None, "No such file")
-    offer(f"0,77\n{LONG},77\n", "took the new rain.csv")
+    offer(f"{LONG + 3600},9\n", "but it changes nothing from now to the end")
+    offer(f"0,77\n{LONG},77\n", "took the new rain.csv\n")
     with job.held():
         rain.write_text("0,7")
         job.crash_in_pod(0)
-    offer(f"{LONG - 1000},33\n{LONG},0\n", "took the new rain.csv")
+    offer(f"{LONG - 1000},33\n{LONG},0\n", "took the new rain.csv\n")
     result = job.finish()
     assert result.status == 0 and job.status()["pods"][0]["rollbacks"] > 0
 
-    first, second = map(float, re.findall(r"at (\S+) s, took", result.stderr))
+    first, second = map(float, re.findall(r"at (\S+) s, took the new rain.csv\n", result.stderr))
     fallen = 20 * 70 + 60 * 430 + (first - 500) + 77 * (LONG - 1000 - first) + 33 * 1000
     assert 500 < first < second < LONG - 1000
     assert float(read_table(out / "balance.csv")[-1]["rain"]) == pytest.approx(
@@ -285,10 +289,8 @@ def test_a_saved_run_no_longer_needs_its_initial_state(tmp_path, start_job):
 
 
 def test_the_example_of_two_cycles(tmp_path):
-    """On cells four times as wide."""
-    run(shutil.copy(ROOT / "examples/river-town/make_terrain.py", tmp_path))
-    fine = (tmp_path / "terrain.tif").rename(tmp_path / "fine.tif")
-    run("gdalwarp", "-tr", 16, 16, "-r", "average", fine, tmp_path / "terrain.tif")
+    """On cells of 16 m."""
+    run(shutil.copy(ROOT / "examples/river-town/make_terrain.py", tmp_path), 4)
     path = f"PATH={program('polder').parent}:{os.environ['PATH']}"
     result = run("env", path, ROOT / "examples/daily-cycle/two-cycles.sh", tmp_path)
     assert result.status == 0, result.stderr

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <map>
 #include <utility>
 
@@ -38,13 +39,25 @@ std::optional<std::size_t> first_change(const Series& old, const Series& now) {
   return same == 0 ? 0 : same - 1;
 }
 
+bool agree(const Series& one, const Series& other, double from, double until) {
+  const auto agree_near = [&](double time) {
+    const double within = std::clamp(time, from, std::nextafter(until, from));
+    return one.at(within) == other.at(within);
+  };
+  return std::ranges::all_of(one.times, agree_near) && std::ranges::all_of(other.times, agree_near);
+}
+
 }  // namespace
 
 Updates::Updates(Problem problem)
     : problem_(std::move(problem)),
       fixed_grids_(problem_.rain_grids),
       in_force_(problem_.feeds.size()),
-      refusals_(problem_.feeds.size()) {}
+      refusals_(problem_.feeds.size()) {
+  for (const Series* series : series_of(problem_)) {
+    if (series->feed) in_force_[*series->feed].between = series->between;
+  }
+}
 
 // The feed's rows in force, with those of its file put in.
 Series Updates::offer_of(std::size_t feed, double now) const {
@@ -104,7 +117,7 @@ Updates::News Updates::look(double now) {
     } catch (const InputError& error) {
       if (taken_.empty()) throw;
       if (std::exchange(refusals_[feed], error.what()) == error.what()) continue;
-      news.refusals.push_back(fmt::format("at {:.6g} s, kept the old {}: {}", now,
+      news.refusals.push_back(fmt::format("at {:.1f} s, kept the old {}: {}", now,
                                           problem_.feeds[feed].name, error.what()));
     }
   }
@@ -131,12 +144,21 @@ bool Updates::catch_up(std::span<const FeedRow> rows) {
 
 std::vector<std::string> Updates::describe(std::span<const FeedRow> rows) const {
   std::vector<std::string> lines;
-  std::optional<std::uint64_t> last;
+  std::map<std::uint64_t, Series> updated;
   for (const FeedRow& row : rows) {
-    if (std::exchange(last, row.feed) == row.feed) continue;
-    lines.push_back(
-        fmt::format("at {:.6g} s, took the new {}{}", row.taken_at, problem_.feeds[row.feed].name,
-                    row.feed == kDurationFeed ? fmt::format(" of {:.12g} s", row.value) : ""));
+    put(updated.try_emplace(row.feed, in_force_[row.feed]).first->second, row.time, row.value);
+  }
+  const double duration =
+      updated.contains(kDurationFeed) ? updated[kDurationFeed].values[0] : problem_.duration;
+  for (const auto& [feed, series] : updated) {
+    const double now = rows.front().taken_at;
+    std::string line = fmt::format("at {:.1f} s, took the new {}", now, problem_.feeds[feed].name);
+    if (feed == kDurationFeed) {
+      line += fmt::format(" of {:.12g} s", series.values[0]);
+    } else if (agree(in_force_[feed], series, now, duration)) {
+      line += ", but it changes nothing from now to the end";
+    }
+    lines.push_back(line);
   }
   return lines;
 }

@@ -66,7 +66,8 @@ const date::time_zone& find_zone(const std::string& name, const std::string& pla
 
 }  // namespace
 
-std::string in_utc(Instant instant) {
+std::string in_utc(Instant start, double seconds) {
+  const Instant instant = start + milliseconds(std::llround(seconds * 1000));
   const auto whole = std::chrono::floor<std::chrono::seconds>(instant);
   return whole == instant ? date::format("%FT%TZ", whole) : date::format("%FT%TZ", instant);
 }

@@ -9,8 +9,8 @@ namespace flood {
 
 using Instant = std::chrono::sys_time<std::chrono::milliseconds>;
 
-// As a scenario can have it: 2024-01-31T18:00:00Z.
-std::string in_utc(Instant instant);
+// So many seconds after `start`, as a scenario can have it: 2024-01-31T18:00:00Z.
+std::string in_utc(Instant start, double seconds = 0);
 
 // Whether `text` begins as dates do. It need not be one that can be read.
 bool looks_like_date(std::string_view text);

@@ -51,7 +51,7 @@ class Reader {
   Scenario read(std::string title, const std::filesystem::path& record) {
     scenario_ = {
         .title = std::move(title), .placement = terrain_.placement(), .datum = terrain_.datum()};
-    if (const std::optional<Instant> start = start_of(top_)) scenario_.start = in_utc(*start);
+    scenario_.start = start_of(top_);
     read_ground();
     if (top_.has("infiltration")) read_infiltration();
     if (top_.has("hazard")) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "core/problem.hpp"
+#include "input/dates.hpp"
 
 namespace flood {
 
@@ -29,7 +30,7 @@ struct Scenario {
   std::string title;
   Placement placement;
   double datum = 0;                     // the real height of the problem's level 0
-  std::string start;                    // the date of time 0 in UTC, if it has one
+  std::optional<Instant> start;         // the date of time 0
   std::filesystem::path initial_state;  // empty if it has none
 
   // For a problem that lies nowhere: its south-west corner is the origin.

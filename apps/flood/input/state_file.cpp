@@ -1,6 +1,7 @@
 #include "input/state_file.hpp"
 
 #include <bit>
+#include <cmath>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -62,6 +63,28 @@ Attributes read_attributes(const std::filesystem::path& store) {
   }
 }
 
+// Other rasters may be larger, or be warped to fit. Either would lose water here.
+void check_cells(const Raster& state, const Terrain& terrain) {
+  const Placement& ours = terrain.placement();
+  const Placement& theirs = state.placement();
+  const auto has_corner = [&](double row, double column) {
+    return std::hypot(theirs.row(ours.y(row)) - row, theirs.column(ours.x(column)) - column) < 0.01;
+  };
+  const Window grid = terrain.grid();
+  if (state.grid() == grid && has_corner(0, 0) &&
+      has_corner(static_cast<double>(grid.rows()), static_cast<double>(grid.columns()))) {
+    return;
+  }
+  const auto describe = [](const Window& cells, const Placement& map) {
+    return fmt::format("{} by {} cells of {:.6g} from x = {:.10g}, y = {:.10g}", cells.columns(),
+                       cells.rows(), map.cell_width, map.west, map.north);
+  };
+  refuse(state.file().path,
+         "this is the state of another terrain. It has {}, and the terrain {}. Name a state of "
+         "this terrain, or start from depths alone with initial_depth.",
+         describe(state.grid(), theirs), describe(grid, ours));
+}
+
 // A worker that starts again from a save needs none of the cells.
 Field opened_late(std::function<Field()> open) {
   return [open = std::move(open), field = Field()](const Window& window,
@@ -81,7 +104,7 @@ std::string describe_state(const Scenario& scenario, const Report& report) {
   // The totals are a text, which tools that rewrite attributes leave as it is.
   return Json{{"polder_flood_state", kFormat},
               {"time", report.time},
-              {"start", scenario.start},
+              {"start", scenario.start ? in_utc(*scenario.start) : ""},
               {"hazard", name_of(scenario.problem.hazard)},
               {"totals", totals.dump()}}
       .dump();
@@ -98,12 +121,15 @@ void read_initial_state(const Section& top, const Terrain& terrain, Scenario& sc
     stated ? stated->path("file") : top.path(kKey);
   }
   const Attributes earlier = read_attributes(store.path);
-  if (scenario.start.empty()) scenario.start = earlier.start;
-  if (!earlier.start.empty() && scenario.start != earlier.start) {
-    refuse(top.place("start"),
-           "time still counts from the start of the first run. Write start = {}, and add {:.12g} s "
-           "to the time that this run should take.",
-           earlier.start, earlier.time);
+  if (!earlier.start.empty()) {
+    const Instant start = DateReader("", "").read(earlier.start, "", store.path);
+    if (scenario.start.value_or(start) != start) {
+      refuse(top.place("start"),
+             "this start is {}, but time still counts from the start of the first run. Write "
+             "start = {}, and add {:.12g} s to the time that this run should take.",
+             in_utc(scenario.start.value_or(start)), earlier.start, earlier.time);
+    }
+    scenario.start = start;
   }
 
   const auto layer = [&](const char* name, bool is_signed = false) {
@@ -111,8 +137,9 @@ void read_initial_state(const Section& top, const Terrain& terrain, Scenario& sc
     file.variable = name;
     file.statements["variable"] = fmt::format("{:?}", name);
     return opened_late([terrain, file, is_signed] {
-      return terrain.state(std::make_shared<const Raster>(file, Raster::Holds::kNumbers),
-                           is_signed);
+      const auto raster = std::make_shared<const Raster>(file, Raster::Holds::kNumbers);
+      check_cells(*raster, terrain);
+      return terrain.state(raster, is_signed);
     });
   };
   scenario.initial_state = store.path;

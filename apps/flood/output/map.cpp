@@ -89,16 +89,18 @@ class Page {
     const double area =
         static_cast<double>(overview.flooded_cells()) * problem_.cell_size * problem_.cell_size;
     const TimeUnit unit = time_unit(end_time_);
+    const std::string end =
+        scenario_.start ? moment_text(end_time_, scenario_.start)
+                        : label(std::round(10 * end_time_ / unit.seconds) / 10) + " " + unit.name;
     canvas_.text({kMargin, 54}, scenario_.title, {.size = 28, .colour = kInk, .bold = true});
-    canvas_.text(
-        {kMargin, 86},
-        fmt::format(
-            "Greatest depth up to {:.3g} {}  ·  {} under water  ·  {} × {} cells of "
-            "{:.3g} m",
-            end_time_ / unit.seconds, unit.name,
-            area >= 1e5 ? fmt::format("{:.2f} km²", area / 1e6) : fmt::format("{:.0f} m²", area),
-            problem_.columns, problem_.rows, problem_.cell_size),
-        {.size = 17});
+    canvas_.text({kMargin, 86},
+                 fmt::format("Greatest depth up to {}  ·  {} under water  ·  {} × {} cells of "
+                             "{:.3g} m",
+                             end,
+                             area >= 1e5 ? fmt::format("{:.2f} km²", area / 1e6)
+                                         : fmt::format("{:.0f} m²", area),
+                             problem_.columns, problem_.rows, problem_.cell_size),
+                 {.size = 17});
   }
 
   void draw_coordinates() {

@@ -17,46 +17,67 @@ std::string text_cell(std::string text) {
   return (std::ostringstream() << std::quoted(text, '"', '"')).str();
 }
 
+// The text of a table whose rows begin with a time, and end with its date if the scenario has one.
+class TimedTable {
+ public:
+  TimedTable(const Scenario& scenario, std::string_view labels)
+      : start_(scenario.start), text_(fmt::format("time,{}{}\n", labels, start_ ? ",date" : "")) {}
+
+  void add(double time, std::string_view cells) {
+    text_ += fmt::format("{:.12g},{}{}\n", time, cells,
+                         start_ ? fmt::format(",{}", in_utc(*start_, time)) : "");
+  }
+
+  const std::string& text() const { return text_; }
+
+ private:
+  std::optional<Instant> start_;
+  std::string text_;
+};
+
 std::string gauge_table(const Scenario& scenario, std::span<const Report> reports) {
   std::vector<std::string> names;
   names.reserve(scenario.problem.gauges.size());
   for (const Gauge& gauge : scenario.problem.gauges) names.push_back(text_cell(gauge.name));
 
-  std::string table = "time,gauge,depth,level\n";
+  TimedTable table(scenario, "gauge,depth,level");
   for (const Report& report : reports) {
     for (std::size_t gauge = 0; gauge < names.size(); ++gauge) {
       const GaugeReading& reading = report.gauges[gauge];
-      table += fmt::format("{:.12g},{},{:.6f},{:.6f}\n", report.time, names[gauge], reading.depth,
-                           reading.level + scenario.datum);
+      table.add(report.time, fmt::format("{},{:.6f},{:.6f}", names[gauge], reading.depth,
+                                         reading.level + scenario.datum));
     }
   }
-  return table;
+  return table.text();
 }
 
-std::string discharge_table(const Problem& problem, std::span<const Report> reports) {
-  std::string table = "time,line,discharge\n";
+std::string discharge_table(const Scenario& scenario, std::span<const Report> reports) {
+  const auto& lines = scenario.problem.lines;
+  TimedTable table(scenario, "line,discharge");
   for (const Report& report : reports) {
-    for (std::size_t line = 0; line < problem.lines.size(); ++line) {
-      table += fmt::format("{:.12g},{},{:.6f}\n", report.time, text_cell(problem.lines[line].name),
-                           report.discharges[line]);
+    for (std::size_t line = 0; line < lines.size(); ++line) {
+      table.add(report.time,
+                fmt::format("{},{:.6f}", text_cell(lines[line].name), report.discharges[line]));
     }
   }
-  return table;
+  return table.text();
 }
 
-std::string balance_table(const Problem& problem, std::span<const Report> reports) {
-  std::string table = fmt::format("time,stored,inflow,rain,level,outflow,{}error\n",
-                                  problem.has_infiltration() ? "infiltration," : "");
+std::string balance_table(const Scenario& scenario, std::span<const Report> reports) {
+  const bool soaks = scenario.problem.has_infiltration();
+  TimedTable table(scenario, fmt::format("stored,inflow,rain,level,outflow,{}error",
+                                         soaks ? "infiltration," : ""));
   for (const Report& report : reports) {
     const Balance& volume = report.balance;
     const double expected = volume.initial + volume.inflow + volume.rain + volume.level -
                             volume.outflow - volume.infiltration;
-    table += fmt::format("{:.12g},{:.10g},{:.10g},{:.10g},{:.10g},{:.10g},", report.time,
-                         volume.stored, volume.inflow, volume.rain, volume.level, volume.outflow);
-    if (problem.has_infiltration()) table += fmt::format("{:.10g},", volume.infiltration);
-    table += fmt::format("{:.4g}\n", volume.stored - expected);
+    table.add(report.time,
+              fmt::format("{:.10g},{:.10g},{:.10g},{:.10g},{:.10g},{}{:.4g}", volume.stored,
+                          volume.inflow, volume.rain, volume.level, volume.outflow,
+                          soaks ? fmt::format("{:.10g},", volume.infiltration) : "",
+                          volume.stored - expected));
   }
-  return table;
+  return table.text();
 }
 
 // Numbers have all their digits, so that the file can repeat the run.
@@ -78,9 +99,9 @@ StoreFiles table_files(const Scenario& scenario, const Tables& tables) {
   if (!problem.feeds.empty())
     files.emplace_back("forcing_used.csv", forcing_table(problem, tables.forcing));
   files.emplace_back("gauges.csv", gauge_table(scenario, tables.reports));
-  files.emplace_back("balance.csv", balance_table(problem, tables.reports));
+  files.emplace_back("balance.csv", balance_table(scenario, tables.reports));
   if (!problem.lines.empty())
-    files.emplace_back("discharges.csv", discharge_table(problem, tables.reports));
+    files.emplace_back("discharges.csv", discharge_table(scenario, tables.reports));
   return files;
 }
 

@@ -76,7 +76,7 @@ Before (`f0383bc`) and after (`b508667`), in turn, on 3 cores of a 32-core host 
 | its first hour, with `time_step = 0.2` | 9.96, 8.63, 8.51 | 10.58, 8.73, 10.19 | 544, 610 |
 
 The synthetic steps are the same code, so we take their gain for noise. These short scenarios lose up to 1.7 s, or 1% to 20%. They write one set of results so far,
-which comes before its cost is known, and the state. We did not time those apart, nor a long run, nor any on real machines.
+which comes before its cost is known, and the state. Most of it was [the map](first-use-of-the-cycle.md#the-cost-of-results-so-far). We did not time a long run, nor any on real machines.
 
 Twelve hot starts with live rain had up to four faults each: kills, mostly of rank 0's machine, pauses of up to 2.5 s, and stops. Two had
 none, as they ended first. Two faults fell in a draft of the results so far, a third of the updates were cut short, and four runs had a folder for each

@@ -77,7 +77,7 @@ SeriesFile series_file(const Section& section, const Quantity& quantity, const S
   }
   const Section stated = section.table(
       quantity.key, {"file", "column", "unit", "time_unit", "time_zone", "date_format", "live"});
-  file.is_live = stated.has("live") && stated.flag("live");
+  file.is_live = stated.flag("live", false);
   locate(stated, "file");
   file.unit = unit(stated, "unit", quantity.measure);
   file.time_unit = unit(stated, "time_unit", kTimes);
@@ -112,7 +112,7 @@ RainFile rain_file(const Section& section, const Section& scenario) {
   }
   const Section stated = section.table(
       "rate", {"file", "variable", "nodata", "crs", "unit", "period", "gaps", "spacing", "live"});
-  const bool is_live = stated.has("live") && stated.flag("live");
+  const bool is_live = stated.flag("live", false);
   RainFile file{stated_raster(stated, "rate", is_live), start_of(scenario),
                 text_or(stated, "unit")};
   if (stated.has("period")) {

@@ -83,7 +83,8 @@ std::size_t Section::choice(std::string_view key, Keys words) const {
   return found - words.begin();
 }
 
-bool Section::flag(std::string_view key) const {
+bool Section::flag(std::string_view key, bool if_left_out) const {
+  if (!has(key)) return if_left_out;
   if (!get(key).is_boolean()) refuse(place(key), "{} must be true or false, with no quotes", key);
   return get(key).value_or(false);
 }

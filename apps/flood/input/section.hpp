@@ -32,7 +32,7 @@ class Section {
   std::vector<std::array<double, 2>> points(std::string_view key) const;  // a list of [x, y]
   std::string text(std::string_view key) const;
   std::size_t choice(std::string_view key, Keys words) const;  // which of them, in any case
-  bool flag(std::string_view key) const;
+  bool flag(std::string_view key, bool if_left_out) const;
   std::string location(std::string_view key) const;  // a path
   std::string path(std::string_view key) const;      // of something that exists
   std::string date(std::string_view key) const;      // as text, whether it has quotes or not

@@ -149,7 +149,7 @@ void read_initial_state(const Section& top, const Terrain& terrain, Scenario& sc
   problem.earlier = {.east = layer("east_flow", true),
                      .south = layer("south_flow", true),
                      .totals = earlier.totals};
-  if (stated && stated->has("keep_peaks") && !stated->flag("keep_peaks")) return;
+  if (stated && !stated->flag("keep_peaks", true)) return;
 
   problem.earlier.greatest_depth = layer("greatest_depth");
   problem.earlier.arrival_time = layer("arrival_time");

@@ -47,7 +47,9 @@ def gauge_series(out: Path, name: str, column: str):
 def final_balance(out: Path) -> dict[str, float]:
     """The last row of balance.csv, once the water in it and in final_depth.tif is accounted for."""
     rows = read_table(out / "balance.csv")
-    first, last = ({key: float(value) for key, value in rows[at].items()} for at in (0, -1))
+    first, last = (
+        {key: float(row[key]) for key in row if key != "date"} for row in (rows[0], rows[-1])
+    )
     depth = gdal.Open(str(out / "final_depth.tif"))
     stored = np.maximum(depth.ReadAsArray(), 0).sum(dtype=float) * depth.GetGeoTransform()[1] ** 2
     supplied = first["stored"] + last["inflow"] + last["rain"]

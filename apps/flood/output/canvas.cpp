@@ -13,7 +13,7 @@
 namespace flood {
 
 Canvas::Canvas(int width, int height)
-    : surface_(cairo_image_surface_create(CAIRO_FORMAT_ARGB32, width, height),
+    : surface_(cairo_image_surface_create(CAIRO_FORMAT_RGB24, width, height),
                cairo_surface_destroy),
       pen_(cairo_create(surface_.get()), cairo_destroy) {
   cairo_set_line_join(pen_.get(), CAIRO_LINE_JOIN_ROUND);
@@ -109,13 +109,15 @@ std::string Canvas::png() const {
   png_image image{.version = PNG_IMAGE_VERSION,
                   .width = static_cast<png_uint_32>(cairo_image_surface_get_width(surface)),
                   .height = static_cast<png_uint_32>(cairo_image_surface_get_height(surface)),
-                  .format = PNG_FORMAT_BGRA,
+                  .format = PNG_FORMAT_BGR,
                   .flags = PNG_IMAGE_FLAG_FAST};
+  const unsigned char* const padded = cairo_image_surface_get_data(surface);  // to four bytes each
+  std::vector<unsigned char> pixels(PNG_IMAGE_SIZE(image));
+  for (std::size_t at = 0; at < pixels.size() / 3; ++at)
+    std::copy_n(padded + 4 * at, 3, &pixels[3 * at]);
   std::size_t size = PNG_IMAGE_PNG_SIZE_MAX(image);
   std::string bytes(size, '\0');
-  if (png_image_write_to_memory(&image, bytes.data(), &size, 0,
-                                cairo_image_surface_get_data(surface),
-                                cairo_image_surface_get_stride(surface), nullptr) == 0) {
+  if (png_image_write_to_memory(&image, bytes.data(), &size, 0, pixels.data(), 0, nullptr) == 0) {
     cannot_write("map.png", image.message);
   }
   bytes.resize(size);

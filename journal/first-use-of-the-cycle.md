@@ -19,7 +19,7 @@ a tide at two points, a soil raster, a hazard and a line. All ran on three cores
 
 A hot start on six machines had the rasters of an unbroken run, byte for byte. So had a run that was stopped on six machines, lengthened and
 resumed on one. `--repeat` gave every file of a run that had taken three updates and refused five. Of 53 spreadsheet forms of a dated
-series, 34 gave the same rows, and 19 were refused. None was misread.
+series, 34 gave the expected rows, and 19 were refused. None was misread.
 
 ## What got in the way, in the order met
 
@@ -44,7 +44,7 @@ Times in messages also had six digits, which would have become `1.03681e+06 s` o
 
 Short runs had become up to 1.7 s slower. A trace of `examples/river-town` showed all workers but rank 0 done with `so_far` in 0.1 s, and
 rank 0 in 1.3 s. The state was not the cause: the map was. In a run of 200 simulated seconds, 38% of the samples were in Cairo's PNG
-encoder and 11% in its best filter. libpng's fast mode and the bilinear filter make the file 1.0 MB in place of 0.7 MB.
+encoder and 11% in its best filter. libpng's fast mode and the bilinear filter make the file 0.9 MB in place of 0.7 MB.
 
 | three runs each, in turn, at a load of about 160 | before | after |
 |---|---|---|

@@ -35,7 +35,7 @@ cannot show a difference of a few percent. A figure with a range is the median o
 | `storm`: from a silent crash until the pod steps | 1.5 s at p50, 3 s at worst | met at `district` and at `box` |
 | `storm`: all time lost to a crash | 3 s at p50 | missed at `district`: 4.3 s. Met at `box` |
 | `lossy` | at most twice the time of `kestrel` | met: at `district`, steps take at most 1.16 times as long |
-| `heavy`: memory, stall for a save, time lost to a crash | 5 times, 100 ms, 10 s | met, but for the memory of values that cannot be squeezed: see [reads, writes and large saves](../docs/performance-operations.md) |
+| `heavy`: memory, stall for a save, time lost to a crash | 5 times, 100 ms, 10 s | met, but for the memory of values that cannot be squeezed: see [reads, writes and large saves](figures-of-operations.md) |
 | the flood model at 64x64, with a crash in every pod at once | the serial digest | met: see [Scaling](../docs/scaling.md) |
 
 ## Real machines

@@ -65,4 +65,4 @@ The bare link gains nothing from 16. We did not find out why a job does. Each li
 buffers, so a strand's thread and links start only when a large frame needs them.
 
 So the target is met with cores, where there are cores. With one link, or a network no faster than one stream, two
-crossings in turn stay under 50%. [The figures](../docs/performance-operations.md#large-regions) show both cases.
+crossings in turn stay under 50%. [The figures](figures-of-operations.md#large-regions) show both cases.

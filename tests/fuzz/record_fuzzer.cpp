@@ -33,14 +33,17 @@ void read_or_refuse(auto read, const std::filesystem::path& path) try {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  const std::filesystem::path path = "/dev/shm/polder-record-" + std::to_string(::getpid());
+  const std::filesystem::path folder = "/dev/shm/polder-record-" + std::to_string(::getpid());
+  const std::filesystem::path record = folder / "record";  // a label of format 1 depends on it
   const std::string bytes(reinterpret_cast<const char*>(data), size);
-  write_frame_file(path, bytes, {bytes, {}});
+  create_directories(folder / "saves");
+  write_frame_file(record, bytes, {bytes, {}});
+  create_hard_link(record, folder / "saves/file");
   for (const char version : {'\2', '\1'}) {
-    set_version(path, version);
-    read_or_refuse(read_record_file, path);
-    read_or_refuse(read_save_label, path);
+    set_version(record, version);
+    read_or_refuse(read_record_file, record);
+    read_or_refuse(read_save_label, folder / "saves/file");
   }
-  remove(path);
+  remove_all(folder);
   return 0;
 }

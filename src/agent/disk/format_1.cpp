@@ -24,6 +24,12 @@ bool file_starts_with(const fs::path& path, std::string_view text) {
          start == text;
 }
 
+Seating seating_of(const Fingerprint& fingerprint, const fs::path& path) try {
+  return {Shape::parse(fingerprint.at("shape")), std::stoul(fingerprint.at("machines"))};
+} catch (const std::exception&) {
+  throw Malformed(path.string() + " lacks a shape or a number of machines");
+}
+
 }  // namespace
 
 bool is_polders(const fs::path& folder) {
@@ -43,9 +49,8 @@ DiskRecord read_record(const fs::path& path) {
            record.printed, record.finished, std::ignore) =
       decode<std::tuple<JobId, std::uint64_t, Fingerprint, std::set<Seat>, Superstep, Round, bool,
                         bool>>(read_frame_file(path));
-  const auto machines = record.fingerprint.extract("machines");
-  if (!machines) throw Malformed(path.string() + " lacks the number of machines");
-  const Seating seating(Shape::parse(record.fingerprint["shape"]), std::stoul(machines.mapped()));
+  const Seating seating = seating_of(record.fingerprint, path);
+  record.fingerprint.erase("machines");
   record.seat_count = record.first_seat_count = seating.seats().count;
   record.voters.edition = {record.run};
   const auto id_of = [&](Seat seat) { return MachineId{index(seat)}; };

@@ -12,9 +12,9 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 ## Rounds and the network
 
 - [Pods as the unit of rollback, and seats](pods-and-seats.md)
+- [The path of a round](round-path.md)
 - [Whom to wait for, and the barrier's shape](waiting.md)
 - [A pod's step without the agent](the-table.md)
-- [The path of a round](round-path.md)
 - [The channel between a worker and its agent](worker-channel.md)
 - [What the agent costs in a calm run](agent-cpu.md)
 - [Links between agents](links.md)
@@ -116,3 +116,4 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [One launcher and one fault schedule for all contenders](benchmark-harness.md)
 - [MPI peers that an expert would write](mpi-stencil-peers.md)
 - [The figures of `b48aecc` and before](figures-of-b48aecc.md)
+- [Earlier figures of reads, writes and large saves](figures-of-operations.md)

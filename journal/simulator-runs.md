@@ -4,9 +4,15 @@
 
     polder-sim --count 1000000 --jobs 24 --max-failures 1000
 
-At `8998bfc`, 999,999 passed and one failed, so a million in a row have not passed yet.
+A million in a row have not passed yet.
 
-The million took 63 minutes, or 58 ms of CPU a schedule, on a busy AMD EPYC virtual machine of 32 cores. It was built with
+| commit | first seed | passed | failed |
+|---|---|---|---|
+| `8998bfc` | the default | 999,999 | one |
+| `898da54` | 100000000 | 54,232, and stopped | 100025751, which `6641bd4` mends |
+| `6641bd4` | 110000000 | 33,885 when this was written | 110024663, which is [left](simulator.md#what-it-found-that-we-left) |
+
+The first took 63 minutes, or 58 ms of CPU a schedule, on a busy AMD EPYC virtual machine of 32 cores. It was built with
 link-time and profile-guided optimization and a free-list allocator.
 
 `--favour` meets rare races several times as often: 4 of 60,000 schedules failed at `ba8f66c`, and none of 60,000 at `9d7d893`.

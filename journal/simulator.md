@@ -132,7 +132,7 @@ Campaigns after [saves came to count in one place](which-save-counts.md) found t
 | 5112975, with `--favour` | A report from before the first orders listed a part of a torn save, and the next report was lost. The same save, taken again, counted with one copy of that part. | Nothing counts until every member runs. |
 | 6004298, and 5 more | Pages that a line had shared were left out of the log's size, and so were never spilled. | They call for no save, but count for memory. |
 | 100025751 | A former member was named as the source of a log of observed values, and died before it had sent that. Another had it too. | The leader makes a new view, and rules again. |
-| 5028508 | An evicted machine that knew of no job save began again with blank ones, under the job's old id. The check for two resumes took that for the same job. | The check was wrong, and tells them apart. |
+| 5028508 | An evicted machine that knew of no job save began again with blank ones, under the job's old id. The check for two resumes took that for the same job. | The check tells them apart by their runs. The shared id is a fault that is left: see below. |
 
 ## What it found that we left
 
@@ -143,6 +143,11 @@ Campaigns after [saves came to count in one place](which-save-counts.md) found t
 - If blank machines make a full set before any machine with a record has come, they start a new job.
   They have no way to know of the old one. A machine that holds its save refuses to join them, so
   nothing is deleted.
+- A job that begins again, because no disk that came knows of a job save, keeps its id. Two sides that both do so also have the same run
+  number, and both can later resume (seed 110024663, which still fails). If their disks are then brought together, a resume may take files
+  from both. That is harmless unless the program observes values, but it is a fault. A fresh id alone would be worse: a late disk of the old job
+  has a lower run number, so its saves would be deleted, where today they can be resumed. The likely cure is a fresh id with the old run number,
+  so that such a disk refuses to join, as it does with blank machines. The mark of printed lines and the wait for stragglers must carry over. It is not tried.
 - The protocol does not know whether a lost keeper has a successor. The agent does, and holds back
   `protected` until then, so the simulator spares the other keepers meanwhile.
 

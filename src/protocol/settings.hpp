@@ -36,7 +36,7 @@ struct Settings {
   bool start_over = false;              // ignore job saves
   bool accept_changed_program = false;  // resume although the program or its scripts differ
   bool accept_changed_inputs = false;   // or its settings and other data files
-  bool without_majority = false;  // resume although half the voters or more are absent
+  bool without_majority = false;        // resume although half the voters or more are absent
   BarrierShape barrier;
   std::optional<std::size_t> watched_pods;       // overrides the function of that name
   std::optional<std::size_t> most_direct_seats;  // overrides the Router's own limit

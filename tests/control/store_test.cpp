@@ -31,7 +31,8 @@ class Store : public Fleet {
   Location locate() {
     const Greeting own;
     Greeter greeter(http(), listen_on(loop_, address(9), Service::kGreeter),
-                    write_identity(JobKey::load(root_ / "key").issue(), root_ / "greeter"), own, {});
+                    write_identity(JobKey::load(root_ / "key").issue(), root_ / "greeter"), own,
+                    {});
     std::optional<Greeter::Answer> answer;
     const auto request = greeter.greet(address(0), 10s, [&](auto got) { answer = got; });
     await("a greeting", [&] { return answer.has_value(); });

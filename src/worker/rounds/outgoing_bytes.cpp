@@ -13,7 +13,9 @@ constexpr std::size_t kMostHeapBytes = std::size_t{64} << 10;
 Bytes OutgoingBytes::make_room(Bytes bytes, Allocator& allocator) {
   if (used_ + bytes.size() >= kMaxPieceBytes) bytes = fill_pieces(bytes, allocator);
   const std::size_t needed = used_ + bytes.size();
-  std::shared_ptr<Buffer> larger = needed <= kMostHeapBytes / 2 && pieces_.empty() ? heap().allocate(2 * needed) : allocator.allocate(kMaxPieceBytes);
+  std::shared_ptr<Buffer> larger = needed <= kMostHeapBytes / 2 && pieces_.empty()
+                                       ? heap().allocate(2 * needed)
+                                       : allocator.allocate(kMaxPieceBytes);
   copy_bytes(tail(), larger->bytes().data());
   buffer_ = std::move(larger);
   room_ = buffer_->bytes();

@@ -15,7 +15,8 @@ namespace polder::worker {
 class OutgoingBytes {
  public:
   void append(Bytes bytes, Allocator& allocator) {
-    if (used_ + bytes.size() >= room_.size()) [[unlikely]] bytes = make_room(bytes, allocator);
+    if (used_ + bytes.size() >= room_.size()) [[unlikely]]
+      bytes = make_room(bytes, allocator);
     copy_bytes(bytes, room_.data() + std::exchange(used_, used_ + bytes.size()));
   }
   void append(const auto& header, Bytes values, Allocator& allocator) {

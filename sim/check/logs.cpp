@@ -78,13 +78,12 @@ void LogCheck::on_turn(Agent& agent) {
   const bool has_sent = std::exchange(has_sent_, false);
   const Status status = agent.status(Status::Scope::kMachine);
   if (!status.pod) return;
-  if (!has_sent && status.log_memory_bytes <= status.log_budget_bytes) return;
+  const std::uint64_t budget = status.seats.size() * log_budget(world_.settings);
+  if (!has_sent && status.log_memory_bytes <= budget) return;
   const Occupant& occupant = occupants_[agent.member().id];
-  std::uint64_t budget = 0;
   std::uint64_t data = 0;
   std::uint64_t charged = 0;
   for (const Seat seat : status.seats) {
-    budget += log_budget(world_.settings);
     for (const Rank rank : seating_.ranks(seat)) {
       for (const auto& [level, flow] : flows_[rank]) {
         data += flow.most.parcels + flow.most.publications;

@@ -52,5 +52,7 @@ A stencil keeps little and sends much: a few MB a second, for the 7 s between li
 of the seat's largest rounds, up to the old 1 GiB. By [the sizes of their legs](stencil-bytes.md), the forecast at `quarter` then asks for a line after about 20 s, which is later than it saves
 anyway, and `heat3d` keeps about the budget that it had.
 
+On an idle host, 20,000 steps of `wet` at `box` took 42.4, 41.5 and 41.4 s just before `78187e4`, and 41.7, 41.5 and 41.4 s with it, each with 68 saves.
+
 **A wrong first version** had a full log wait for any job save under way. But a line may be brought forward, so that the one for the disks is still ahead, and the job then
 waited for ever (seeds 222, 557 and 1108 of that day's simulator). It now waits only for a line that counts.

@@ -46,6 +46,21 @@ Two more changes were not timed by themselves: points that lie within 64 bytes o
 | `transpose 4200` | 37.4, 38.4, 46.5 / 35.3, 37.1, 39.3 | 1.04 | 97, 101, 92 / 53, 48, 47 | 2.05 |
 | `transpose 600` | 0.48, 0.62, 0.30 / 0.36, 0.47, 0.22 | 1.34 | 2.9, 3.1, 2.9 / 0.55, 0.51, 0.53 | 5.5 |
 
+Sizes that nothing was tuned to, and `--python`, at `78187e4`. These are medians of three. NumPy is held against MPI in C++, and its stencil takes five passes over the tile.
+
+| case | one machine | | three machines | |
+|---|---|---|---|---|
+| `stencil 9003` | 34.6 / 31.4 | 1.10 | 36.4 / 37.6 | 0.97 |
+| `stencil 1503` | 0.67 / 0.74 | 0.90 | 2.0 / 0.57 | 3.5 |
+| `transpose 6303` | 100 / 92 | 1.08 | 256 / 124 | 2.06 |
+| `transpose 1203` | 3.1 / 2.7 | 1.15 | 11.9 / 3.5 | 3.4 |
+| NumPy: `stencil 6000` | 101 / 15.4 | 6.6 | 97 / 16.9 | 5.7 |
+| `transpose 4200` | 77 / 44 | 1.8 | 131 / 53 | 2.5 |
+| `updates 200000 --skewed` | 13.2 / 4.9 | 2.7 | 18.9 / 6.3 | 3.0 |
+| `sparse 300000` | 7.3 / 3.3 | 2.2 | 12.0 / 3.9 | 3.1 |
+
+We did not profile `stencil 1503` on three machines, where a step takes 1.4 ms longer than MPI's. At 600 it takes only 0.3 ms longer.
+
 ## What is left
 
 **Between machines,** a transpose is bound by the cores. Of all CPU time on three machines, TLS took 15%, the bulk lane's system calls 12%, squeezing 11% and

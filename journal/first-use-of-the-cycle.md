@@ -36,7 +36,7 @@ series, 34 gave the expected rows, and 19 were refused. None was misread.
 | After a stop, the tables were up to a few seconds of wall time old. A run of 4 s had no `so_far` | Left: a program does not hear of a stop |
 | A longer `duration` for a job that had just finished ran it all again, without a word | The launcher says so, and why |
 | Tomorrow's `duration` must be worked out in seconds from the first cycle's start | Left. A wrong one that is too short gets the right number |
-| A classic netCDF file that lacks fewer bytes than its header has passes the check of its size, and its last values read as 0 | Left. The library does not tell the header's size |
+| A classic netCDF file that lacks fewer bytes than its header has passes the check of its size, and its last values read as 0 | [Refused](flood-forcing.md) |
 
 Times in messages also had six digits, which would have become `1.03681e+06 s` on the twelfth day.
 

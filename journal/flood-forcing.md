@@ -87,8 +87,8 @@ A series' new rows travel to all machines and into the saves. A cube is too larg
 its content, checks the copy over the whole terrain, and sends the number. Each version is laid over the earlier ones for the times that it
 has. Cutting at the time when it was taken would have restarted a period's rounding, so that even an unchanged period gave other bits.
 
-Classic netCDF reads as zeros beyond its end, so half of a download was a dry forecast. Its size is now held against its arrays'. A cut
-within a header's length of the end still passes.
+Classic netCDF reads as zeros beyond its end, so half of a download was a dry forecast. We first held its size against its arrays', which let a cut
+within a header's length of the end pass. The header is now opened in memory twice, before different padding, and each array's last value must be the same.
 
 ## Tides
 

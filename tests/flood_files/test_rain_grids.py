@@ -281,8 +281,9 @@ def test_a_file_that_is_cut_short_is_refused(folder, dtype):
     write(folder, data)
     assert_rain(folder, rain())
     whole = (folder.path / "rain.nc").read_bytes()
-    (folder.path / "rain.nc").write_bytes(whole[:-2000])
-    assert "cut short" in refusal(folder, rain())
+    for missing in 4, 100, 2000, len(whole) // 2:
+        (folder.path / "rain.nc").write_bytes(whole[:-missing])
+        assert "cut short" in refusal(folder, rain())
 
 
 def test_mistakes_around_the_file_are_named(folder):

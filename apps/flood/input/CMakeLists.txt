@@ -1,6 +1,7 @@
 find_package(date REQUIRED)
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(GDAL REQUIRED IMPORTED_TARGET GLOBAL gdal)
+pkg_check_modules(NETCDF REQUIRED IMPORTED_TARGET netcdf)
 pkg_check_modules(UDUNITS REQUIRED IMPORTED_TARGET udunits)
 pkg_check_modules(TOML REQUIRED IMPORTED_TARGET tomlplusplus)
 
@@ -8,4 +9,4 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(flood_input STATIC ${sources})
 target_link_libraries(flood_input PUBLIC flood_core polder::polder PkgConfig::GDAL
                       PRIVATE date::date-tz nlohmann_json::nlohmann_json PkgConfig::TOML
-                              PkgConfig::UDUNITS PkgConfig::xxhash)
+                              PkgConfig::NETCDF PkgConfig::UDUNITS PkgConfig::xxhash)

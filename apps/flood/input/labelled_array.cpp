@@ -2,10 +2,9 @@
 
 #include <cmath>
 #include <filesystem>
-#include <fstream>
-#include <iomanip>
 #include <regex>
 
+#include "input/classic_netcdf.hpp"
 #include "input/refuse.hpp"
 #include "input/text.hpp"
 
@@ -128,29 +127,6 @@ OGRSpatialReference find_crs(const GDALGroup& group, const GDALMDArray& array,
          named, file.stating(R"(crs = "EPSG:CODE")"));
 }
 
-// GDAL's arrays widen signed bytes to 16 bits, and its plain view does not.
-std::size_t stored_size(const GDALMDArray& array, const fs::path& path) {
-  if (array.GetDataType().GetNumericDataType() != GDT_Int16) return array.GetDataType().GetSize();
-  const std::string name = fmt::format("NETCDF:\"{}\":{}", path.string(), array.GetName());
-  const GDALDatasetUniquePtr plain(GDALDataset::Open(name.c_str(), GDAL_OF_RASTER));
-  if (!plain || plain->GetRasterCount() == 0) return 1;
-  return GDALGetDataTypeSizeBytes(plain->GetRasterBand(1)->GetRasterDataType());
-}
-
-// Classic netCDF reads as zeros beyond its end. It is not compressed, so its size gives it away.
-void refuse_cut_short(const GDALGroup& group, const fs::path& path) {
-  if (std::string magic; !(std::ifstream(path) >> std::setw(3) >> magic) || magic != "CDF") return;
-  std::uintmax_t bytes = 0;
-  for (const std::string& name : group.GetMDArrayNames()) {
-    const Array array = group.OpenMDArray(name);
-    if (!array || array->GetDataType().GetClass() != GEDTC_NUMERIC) continue;
-    bytes += array->GetTotalElementsCount() * stored_size(*array, path);
-  }
-  if (fs::file_size(path) < bytes) {
-    refuse(path.string(), "it is cut short, at {} of over {} bytes", fs::file_size(path), bytes);
-  }
-}
-
 void refuse_zarr_3(const fs::path& store) {
   if (!fs::exists(store / "zarr.json")) return;
   refuse(store.string(),
@@ -180,7 +156,7 @@ LabelledArray::LabelledArray(const RasterFile& file)
       GDALDataset::Open(store_.c_str(), GDAL_OF_MULTIDIM_RASTER | GDAL_OF_VERBOSE_ERROR));
   group_ = container ? container->GetRootGroup() : nullptr;
   if (!group_) refuse(path_, "cannot read this as a raster: {}", errors.first());
-  refuse_cut_short(*group_, store_);
+  refuse_if_cut_short(store_);
   array_ = choose_array(*group_, file, name);
 
   const auto x =

@@ -60,7 +60,7 @@ def test_a_halt_names_only_what_the_disks_still_have(start_mixer, tmp_path, spar
     resumed = job.again()
     origin = wait_until_whole(resumed)["resumed_from"]
     if archived:
-        assert origin >= 10 and re.search(r"superstep (\d+)", last_line)[1] == str(origin)
+        assert origin >= 10 and re.findall(r"superstep (\d+)", last_line)[0] == str(origin)
     else:
         assert origin is None and "superstep" not in last_line
         assert "nothing can be resumed. The same command starts from the beginning" in last_line
@@ -164,7 +164,7 @@ def test_a_stop_begins_no_job_save_after_its_own(start_mixer):
     _, job = start_mixer("2x3", "--save-every job=1")
     saved = stop(job)
     names = [path.name for path in job.directory.glob("m*/saves/*")]
-    assert max(int(re.search(r"superstep-(\d+)", name)[1]) for name in names) == saved
+    assert max(int(re.findall(r"superstep-(\d+)", name)[0]) for name in names) == saved
 
 
 def test_a_resume_with_old_empty_and_corrupt_disks(start_mixer, tmp_path):

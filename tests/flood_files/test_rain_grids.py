@@ -153,7 +153,7 @@ def from_utm(crs, x, y):
 
 POLAR = "+proj=stere +lat_0=90 +lat_ts=60 +lon_0=10 +R=6370040 +units=km"
 ROTATED = "+proj=ob_tran +o_proj=longlat +o_lon_p=0 +o_lat_p=40 +lon_0=10 +R=6371229 +type=crs"
-POLE = {"grid_north_pole_latitude": 40.0, "grid_north_pole_longitude": -170.0}
+POLE: dict = {"grid_north_pole_latitude": 40.0, "grid_north_pole_longitude": -170.0}
 
 
 @pytest.mark.parametrize(

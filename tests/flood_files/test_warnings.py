@@ -55,7 +55,7 @@ def test_a_still_lake_has_no_speed_and_only_the_hazard_of_its_depth(folder):
     folder.outcome("", initial_level=0.75, hazard='"UK"')
     depth = 0.75 - GROUND
     rating = np.select([depth < 0.01, depth <= 0.25], [0, depth / 2 + 0.5], depth / 2 + 1)
-    for name, values in ("speed", 0), ("hazard", rating):
+    for name, values in ("speed", np.zeros_like(rating)), ("hazard", rating):
         expected = np.where(GROUND == NODATA, NODATA, values)
         np.testing.assert_allclose(read_raster(folder.out / f"greatest_{name}.tif"), expected)
 
@@ -66,7 +66,7 @@ def final_discharges(folder):
 
 
 def test_any_line_from_the_left_bank_to_the_right_has_the_whole_discharge(folder):
-    lines = {
+    lines: dict[str, tuple[list[tuple[float, float]], float]] = {
         "square": ([(20, 0), (20, 4)], 1),
         "askew": ([(3.2, 0.1), (31, 4)], 1),
         "bent": ([(30, 0), (5, 3), (9, 1), (12, 4)], 1),

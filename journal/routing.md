@@ -46,7 +46,8 @@ wait only for their sources, and a relay would be one more to wait for. Relays c
 **A silent relay.** A question through a relay is also a question to it, and one that owes an answer is passed over for the grid's other corner.
 That was not enough. In seed 3101819, with `--favour "overload,machine cut,freeze,crash in every pod,long cut,drain"`, a read waited 960 ms for a relay
 that was cut off one way, and so still spoke. A read's later tries now take the other corner whatever the first relay says. Going direct at once
-would open N links whenever one machine is slow, so that waits for an eighth of the cut-off time.
+would open N links whenever one machine is slow, so that waits for an eighth of the cut-off time. A late try of a read also goes direct if both
+relays have been silent for 150 ms, because two crashes can take both (seeds 110039611 and 110047226).
 
 ## What each change gained
 

@@ -132,6 +132,7 @@ Campaigns after [saves came to count in one place](which-save-counts.md) found t
 | 5112975, with `--favour` | A report from before the first orders listed a part of a torn save, and the next report was lost. The same save, taken again, counted with one copy of that part. | Nothing counts until every member runs. |
 | 6004298, and 5 more | Pages that a line had shared were left out of the log's size, and so were never spilled. | They call for no save, but count for memory. |
 | 100025751 | A former member was named as the source of a log of observed values, and died before it had sent that. Another had it too. | The leader makes a new view, and rules again. |
+| 110039611, 110047226 | Two crashes took both relays between a reader and a live holder. The read waited 0.75 s, until their eviction. | A late try goes direct if both have been silent for 150 ms. |
 | 5028508 | An evicted machine that knew of no job save began again with blank ones, under the job's old id. The check for two resumes took that for the same job. | The check tells them apart by their runs. The shared id is a fault that is left: see below. |
 
 ## What it found that we left

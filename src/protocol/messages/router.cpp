@@ -17,6 +17,9 @@ constexpr Duration kMemory = 60s;
 // A relay that has owed an answer for no longer is as good as any.
 constexpr Duration kUsualAnswer = 40ms;
 
+// Both corners may have crashed. Whoever cannot wait for their eviction goes direct after this.
+constexpr Duration kLostRelay = 150ms;
+
 // A machine has two links for each column, and a message on each costs it up to 0.1 ms.
 constexpr Duration kBeatForEachColumn = 400us;
 
@@ -82,9 +85,10 @@ Contact Router::route(Seat from, Seat to, const Member& machine, Corner corner) 
   std::vector<Endpoint> hops = first_hops(from, to, machine);
   if (hops.empty()) return contact;
   if (corner == Corner::kOther) std::ranges::reverse(hops);
-  contact.via = std::ranges::min(hops, {}, [&](const Endpoint& hop) {
+  const Endpoint best = std::ranges::min(hops, {}, [&](const Endpoint& hop) {
     return std::max<Duration>(post.silence(hop.id), kUsualAnswer);
   });
+  if (corner == Corner::kUsual || post.silence(best.id) < kLostRelay) contact.via = best;
   return contact;
 }
 

@@ -29,3 +29,20 @@ Each skips 18, which need an option or a plain build.
 
 The counts are of ten minutes each at `00d9000`, from no corpus. All ran at once on a busy host, and each had eight
 CPU minutes. They found nothing. `fuzz_machine` is slow, so it ran with `-len_control=0 -max_len=64`.
+
+## Partial runs on an overloaded host
+
+These shared three cores, on a host with a load average of 100 to 360. No sanitizer made a report.
+
+| commit | preset | passed | failed or left out |
+|---|---|---|---|
+| `4f6253b` | `asan` | 175 process tests, and the C++ tests of the control store and the flood's core | `Schedules.KeepThePromises` and a planted bug ran out of time, and the simulator's run was given up |
+| | `tsan` | 44 process tests | four or more tests of the control store failed, three by a timeout and one in its choice of founders. They were not repeated |
+| `c4dbb05` | `asan` | 503 C++ tests, and 14 process tests | the simulator, the control store and the flood's core were not run |
+| | `tsan` | 391 C++ tests, and 10 process tests | the same, and the stencil's tests did not finish. One job of `test_windows.py` halted for a silent machine |
+
+Eleven fuzzers ran at `2c15fe4` for 10 to 17 minutes each, but got only 30 to 75 s of CPU time. `fuzz_record` found that a record of
+format 1 with sound checksums and a bad shape threw the wrong kind of error, which is mended. `fuzz_flood_text` found a leak in UDUNITS'
+parser. It and `fuzz_machine` are slow, and saw only 12,000 and 650 inputs. The others saw 45,000 to 720,000.
+
+The fuzzers were once built only by their own preset, and a rename broke one unnoticed. So every build now compiles them.

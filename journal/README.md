@@ -100,6 +100,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Slack that steps no cell twice](flood-slack.md)
 - [Several steps while the rows are in cache](flood-wavefront.md)
 - [Hot starts, results so far, and updates](daily-cycle.md)
+- [A first use of the daily cycle, from the manual alone](first-use-of-the-cycle.md)
 - [The margin in a chosen time step](time-step-margin.md)
 - [Exact pod edges, and what the ring costs](exact-pod-edges.md)
 

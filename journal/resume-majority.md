@@ -49,6 +49,30 @@ New: no job save counts before there are voters, spares record the list too, and
 
 We had hoped for less code, and the second option would have given that. It would also have kept the fault.
 
+## Beginning again
+
+Machines that know of no save need no majority to begin again. They kept the job's id and took the next run number, so two sides that both did
+wrote files with the same labels, and a resume could mix them (seeds 110024663 and 120088605). That matters once a program observes values.
+
+| option | flaw |
+|---|---|
+| Ask for a majority here too | Refuses a job that has nothing to lose, and before the first list there are no voters |
+| A fresh id and the next run number | A late disk has a lower run number, so it would join, and its saves would be deleted |
+| A fresh id and the same run number (built) | Jobs tie on their run number more often |
+
+A late disk with a job save now refuses to join, as it does with blank machines. The mark of printed lines and the wait for stragglers carry over.
+With `--without-majority`, and so under `--local`, the job keeps its id as before.
+
+A tie goes to the newer job save, then to a finished job, then to the one that has printed more, and then to the higher count in the voters' edition,
+which a job that begins again carries on. Counting each job's disks was tried first. It chose an abandoned job after the fleet had shrunk, and a line was printed twice
+(seed 13403, favouring full disk, power cut, stop, crash of a pod and crash of neighbours). If both sides have saved and their disks meet, one job wins whole, or the resume refuses.
+
+One limit is as it was: a disk joins any job with a higher run number than its own, and drops its saves once that job has one. Here that takes
+a run that went on without the disk and recorded no job save, and then a start from the beginning. The old saves can no longer be resumed in between.
+
+The check of two sides goes by the id alone again. The simulator now clears only the disks that stand in a new job's way, so that ties are tested.
+Those include a disk with a later mark of printed lines, as the output check has forgotten the old job's lines (seed 14493, with the same faults).
+
 ## Format 2
 
 Voters needed new fields, and positional ones cannot grow. Records and labels are now CBOR with names. JSON would refuse an argument that is not UTF-8, and

@@ -10,8 +10,8 @@ A million in a row have not passed yet.
 |---|---|---|---|
 | `8998bfc` | the default | 999,999 | one |
 | `898da54` | 100000000 | 54,232, and stopped | 100025751, which `6641bd4` mends |
-| `6641bd4` | 110000000 | 152,178, and stopped | 110024663, which is [left](simulator.md#what-it-found-that-we-left); 110039611 and 110047226, which `c7476ea` mends |
-| `c7476ea` | 120000000 | 254,223, and stopped | 120088605, by the same check as 110024663; 120199397, whose resume began from superstep 0 although its halt had lost no copy of 2, and which is not traced |
+| `6641bd4` | 110000000 | 152,178, and stopped | 110024663, [since mended](resume-majority.md#beginning-again); 110039611 and 110047226, which `c7476ea` mends |
+| `c7476ea` | 120000000 | 254,223, and stopped | 120088605, the same fault as 110024663; 120199397, whose resume began from superstep 0 although its halt had lost no copy of 2, and which is not traced |
 
 The first took 63 minutes, or 58 ms of CPU a schedule, on a busy AMD EPYC virtual machine of 32 cores. It was built with
 link-time and profile-guided optimization and a free-list allocator.

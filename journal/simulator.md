@@ -144,11 +144,6 @@ Campaigns after [saves came to count in one place](which-save-counts.md) found t
 - If blank machines make a full set before any machine with a record has come, they start a new job.
   They have no way to know of the old one. A machine that holds its save refuses to join them, so
   nothing is deleted.
-- A job that begins again, because no disk that came knows of a job save, keeps its id. Two sides that both do so also have the same run
-  number, and both can later resume (seed 110024663, which still fails). If their disks are then brought together, a resume may take files
-  from both. That is harmless unless the program observes values, but it is a fault. A fresh id alone would be worse: a late disk of the old job
-  has a lower run number, so its saves would be deleted, where today they can be resumed. The likely cure is a fresh id with the old run number,
-  so that such a disk refuses to join, as it does with blank machines. The mark of printed lines and the wait for stragglers must carry over. It is not tried.
 - The protocol does not know whether a lost keeper has a successor. The agent does, and holds back
   `protected` until then, so the simulator spares the other keepers meanwhile.
 

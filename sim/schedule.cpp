@@ -11,6 +11,7 @@
 #include "nemesis.hpp"
 #include "program/generator.hpp"
 #include "program/player.hpp"
+#include "protocol/lifecycle/planner.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/messages/letter.hpp"
 
@@ -57,7 +58,7 @@ class Schedule : Observer {
       run_once(all_hosts);
       if (has_finished()) break;
       if (!coverage_.contains(kWithoutMajority))
-        require_one_side_at_most(world_, first_run_, Random(world_.agents.size()));
+        require_one_side_at_most(world_, Random(world_.agents.size()));
       const bool was_refused = prepare_resume(all_hosts);
       all_hosts = was_refused || world_.random.percent(70);
       const bool was_whole = all_hosts && !was_refused && halted_whole();
@@ -98,15 +99,21 @@ class Schedule : Observer {
     ++coverage_[resumes ? "resumed from a job save" : "noted: " + note->kind];
   }
 
-  // Blank machines that make a full set before the others come start a new job. From then on that
-  // is the user's job, and what is left of the old one is cleared away.
+  // Machines that know of no save, and make a full set before the others come, start a new job.
+  // From then on that is the user's job, and the disks that stand in its way are cleared.
   void on_commit(const StoreEntry& entry) override {
     was_cut_at_end_ = was_cut_at_end_ || (ledger_.has_finished() && world_.network.is_cut());
     if (entry.key != keys::kPlan) return;
     if (ledger_.plan()->former_seat_count) ++coverage_["resumed on other seats"];
-    if (ledger_.plan()->superstep == Superstep{}) first_run_ = ledger_.plan()->run;
-    if (ledger_.plan()->run > 1) return;
-    for (Host& host : world_.hosts) host.disk = {.full = host.disk.full};
+    const Plan& plan = *ledger_.plan();
+    for (Host& host : world_.hosts) {
+      const std::optional<DiskRecord>& record = host.disk.record;
+      const bool is_ahead =
+          record && record->job != plan.job &&
+          std::tie(record->run, record->printed) > std::tie(plan.run, plan.printed);
+      if (is_ahead || would_discard(plan, offer_of(host), world_.settings))
+        host.disk = {.full = host.disk.full};
+    }
   }
 
   void run_once(bool all_hosts) {
@@ -242,8 +249,7 @@ class Schedule : Observer {
   Coverage coverage_;
   std::set<FaultKind> faults_in_run_;
   std::size_t booting_ = 0;
-  std::uint64_t first_run_ = 0;  // the last that began from the start
-  std::uint64_t looks_ = 0;      // that programs have taken, to observe something
+  std::uint64_t looks_ = 0;  // that programs have taken, to observe something
 
   bool was_cut_at_end_ = false;  // so some could not be told that the job had finished
   bool was_faulted_ = false;     // in this run

@@ -24,15 +24,17 @@ void OutputCheck::require_complete() const {
           printings_.size(), places_.size());
 }
 
-// A job that starts over is a new job. CopyCheck decides whether it had the right to.
+// A job that starts over is a new job. CopyCheck decides whether it had the right to. One that only
+// begins again inherits the mark of what was printed.
 void OutputCheck::on_commit(const StoreEntry& entry) {
   if (entry.key != keys::kPlan) return;
   const Plan& plan = *ledger_.plan();
-  if (std::exchange(job_, plan.job) != plan.job) printings_.clear();
+  const auto before = std::exchange(job_, plan.job);
+  if (before != plan.job && plan.printed == Round{}) printings_.clear();
   for (Printing& printing : printings_) {
     const Host& host = printing.by->host();
     const bool mark_is_here = host.agent && ledger_.pod_of(*host.agent) && host.disk.record &&
-                              host.disk.record->job == plan.job &&
+                              host.disk.record->job == before &&
                               host.disk.record->run >= printing.run;
     printing.was_forgotten = printing.was_forgotten || printing.by->struck_at || !mark_is_here;
   }

@@ -9,30 +9,27 @@ namespace {
 constexpr int kPartings = 24;
 
 // A job that has no job save may begin again anywhere.
-std::optional<std::pair<JobId, bool>> resumed_by(std::vector<Volunteer> side, Settings settings,
-                                                 std::uint64_t first_run) {
+std::optional<JobId> resumed_by(std::vector<Volunteer> side, Settings settings) {
   settings.start_over = settings.without_majority = settings.protect = false;
   side.resize(std::max(side.size(), settings.machines), offer_of(Host()));
   for (std::size_t number = 0; Volunteer & machine : side)
     machine.member.address += std::to_string(++number);
   const auto drawn = draw_up_plan(settings, std::move(side), settings.cut_off, JobId{});
   const auto* plan = std::get_if<Plan>(&drawn);
-  if (!plan || plan->job_save == Superstep{}) return std::nullopt;
-  return std::pair(plan->job, plan->run > first_run);
+  return plan && plan->job_save > Superstep{} ? std::optional(plan->job) : std::nullopt;
 }
 
 }  // namespace
 
-void require_one_side_at_most(const World& world, std::uint64_t first_run, Random random) {
+void require_one_side_at_most(const World& world, Random random) {
   std::vector<Volunteer> disks;
   for (const Host& host : world.hosts) disks.push_back(offer_of(host));
   for (const Host& host : world.wrecks) disks.push_back(offer_of(host));
   for (int parting = 0; parting < kPartings; ++parting) {
     std::array<std::vector<Volunteer>, 2> sides;
     for (const Volunteer& disk : disks) sides.at(random.below(2)).push_back(disk);
-    const auto job = resumed_by(sides[0], world.settings, first_run);
-    require(!job || job != resumed_by(sides[1], world.settings, first_run),
-            "two sides could both resume");
+    const std::optional<JobId> job = resumed_by(sides[0], world.settings);
+    require(!job || job != resumed_by(sides[1], world.settings), "two sides could both resume");
   }
 }
 

@@ -253,6 +253,39 @@ TEST_F(Planner, ALateDiskIsNotDiscardedByBlankMachines) {
   EXPECT_FALSE(would_discard(std::get<Plan>(draw()), late, settings));
 }
 
+TEST_F(Planner, EachSideThatBeginsAgainIsAJobOfItsOwn) {
+  save_job_at(10);
+  const std::vector<Volunteer> saved = volunteers;
+  wipe({1, 2, 3, 4, 5});
+  volunteers[0].files.clear();
+  volunteers[0].record->job_save = {};
+  volunteers[0].record->printed = Round{2};
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
+  const Plan again = std::get<Plan>(draw());
+  EXPECT_EQ(again.job, kNewJob);
+  EXPECT_EQ(again.printed, Round{2});
+  EXPECT_TRUE(would_discard(again, saved[1], settings)) << "so a late disk refuses to join";
+
+  volunteers[0].record = {again.job, again.run, again.fingerprint};
+  std::ranges::copy(saved | std::views::drop(1), volunteers.begin() + 1);
+  const Plan reunited = std::get<Plan>(draw());
+  EXPECT_EQ(reunited.job, kOldJob);
+  EXPECT_EQ(reunited.superstep, Superstep{10});
+}
+
+TEST_F(Planner, PrefersAJobThatBeganAgainToADiskThatItLeftBehind) {
+  const DiskRecord left{JobId{6}, 3, volunteers[0].fingerprint};
+  volunteers[0].record = left;
+  const Plan again = std::get<Plan>(draw());
+  save_job_at(10);
+  for (Volunteer& disk : volunteers) {
+    disk.record->job_save = {};
+    disk.record->voters.edition = again.voters.edition;
+  }
+  volunteers[0].record = left;
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
+}
+
 TEST_F(Planner, NeverTakesARecordThatCannotBeReadForNoSave) {
   const Plan blank = std::get<Plan>(draw());
   volunteers[2].lost_record = "m2/record is corrupt";

@@ -27,8 +27,12 @@ struct Past {
 
 Past recall(const std::vector<Volunteer>& volunteers, bool start_over) {
   Past past;
-  // Two jobs that never met may have the same run number. The one with more to lose wins.
-  const auto age = [](const DiskRecord& record) { return std::pair(record.run, record.job_save); };
+  // Two jobs may have the same run number. The one with more to lose wins, or else the one that
+  // began again after the other, and so counted on from its voters' edition.
+  const auto age = [](const DiskRecord& record) {
+    return std::tuple(record.run, record.job_save, record.finished, record.printed,
+                      record.voters.edition.back());
+  };
   for (const Volunteer& volunteer : volunteers) {
     if (volunteer.record && (!past.last || age(*volunteer.record) > age(*past.last))) {
       past.last = volunteer.record;
@@ -140,8 +144,15 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
         "half or more of the machines that ran the job last are not here, so they may be running "
         "it. If they are not, pass --without-majority");
   }
-  plan.job = last.job;
   plan.printed = last.printed;
+  // Any side of a cut may begin again, so each is a job of its own, whose files mix with no others.
+  // It takes no higher run number, which would entitle it to discard another side's saves.
+  if (!was_saved && !settings.without_majority) {
+    plan.run = last.run;
+    plan.voters.edition = {plan.run, 0, last.voters.edition.back() + 1};
+    return std::nullopt;
+  }
+  plan.job = last.job;
   plan.superstep = origins->superstep();
   plan.job_save = std::min(last.job_save, plan.superstep);
   plan.origin_run = origins->run;
@@ -245,7 +256,8 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
   };
   // Disks that know of no save may be those of machines that left before there was one. And a
   // minority of the disks may be from before the newest save.
-  const bool falls_short = settings.protect && past.last && plan.job == past.last->job &&
+  const bool falls_short = settings.protect && past.last &&
+                           (plan.job == past.last->job || plan.run == past.last->run) &&
                            (plan.superstep < std::max(past.last->job_save, Superstep{1}) ||
                             !past.has_majority() || std::ranges::any_of(volunteers, has_newer));
   if (patient && (obstacle || falls_short)) return KeepWaiting{};

@@ -15,7 +15,7 @@
 
 namespace polder {
 
-// Random. A job keeps its id through every resume.
+// Random. A job keeps its id through every resume from a save.
 enum class JobId : std::uint64_t {};
 
 struct Member {

@@ -59,6 +59,24 @@ The last ten, where "all pods" is `--plan crashes_at_a_save crashes_in_a_replay 
   then never took, and are not counted.
 - With the default `cell_time`, the boxes of small three-dimensional ripples never moved. The seed now varies the plan.
 
+## Relays, other machines and the daily cycle
+
+The driver gained resumes on other numbers of machines, a resume on both sides of a cut, a fleet wide enough for relays, and a forecast that starts
+hot while its river is rewritten about once a second. No oracle can know when an update is taken, so the scalar loop repeats the job's own
+`forcing_used.csv`. [The runs](fault-campaigns.md#with-relays-voters-and-live-forecasts) had no wrong read, digest, file, frame or row.
+
+- **Blank machines began again beside a resume** (63012). The three `--join` hosts of one side had only ever been spares. They drew up a plan from
+  superstep 0, under a second before two machines with saves joined them. Those two refused, the other side resumed, and the next resume of all
+  lost nothing. But the first lines were printed again. This is [a known limit](simulator.md#what-it-found-that-we-left), and the driver now makes
+  machines with a record the `--join` hosts.
+- **A pod on two machines passes the memory bound.** `hoarder update 64`, as 2x3 with a budget of 192 MiB, may take 572 MiB, and took 560 with no fault.
+  When a crash left a pod without a spare, the machine that took the ranks had 763 to 785 MiB, and the next highest 671 to 693. In the one run that named it,
+  the other survivor had 629. It holds all copies then, and the manual now says so.
+- **Live keepers were evicted** in 63009, 63010 and 64002, 3 to 5 s after a start or a resume, with over 200 runnable tasks on 32 cores. In 63010 no sleeper
+  woke even 0.1 s late at that time. We guessed that a keeper's agent waits for its disk, but a trace of a calm job showed no sync on its main thread between
+  its start and its end. The cause is still not shown.
+- The driver's own `polder status` calls are a load. With 42 machines beside 20 on nine cores, steps of 15 ms took 1.5 s, and 64002 never reached its first fault.
+
 ## Where the checker was wrong
 
 | seeds | mistake | lesson |
@@ -75,7 +93,7 @@ The last ten, where "all pods" is `--plan crashes_at_a_save crashes_in_a_replay 
 | 33010 | `resumes` let only a machine that was cut off name an older save. One that is swapped out just before a `stop` also misses the halt, and the docs had named only evictions | A swap ends in the same return as an eviction, and meets it on one host |
 | 21011 | `progress` blamed a crash for a gap of 0.73 s. On that host, 14% of steps far from any fault stood as long | `host.py` logs the host's own stalls |
 
-`output` is stricter than promise 3, and seeds 20016, 21601 and 31033 broke only that: the last lines were printed again after
+`output` is stricter than promise 3, and seeds 20016, 21601, 31033 and 61002 broke only that: the last lines were printed again after
 the machine that prints was lost or lost power.
 
 Seeds draw other faults whenever the driver gains one, so an old seed needs its old commit.

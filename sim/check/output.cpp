@@ -30,7 +30,13 @@ void OutputCheck::on_commit(const StoreEntry& entry) {
   if (entry.key != keys::kPlan) return;
   const Plan& plan = *ledger_.plan();
   const auto before = std::exchange(job_, plan.job);
-  if (before != plan.job && plan.printed == Round{}) printings_.clear();
+  const auto has_mark = [&](const Host& host) {
+    const std::optional<DiskRecord>& record = host.disk.record;
+    return host.agent && ledger_.pod_of(*host.agent) && record && record->job == before &&
+           record->printed > Round{};
+  };
+  const bool is_due = !world_.settings.start_over && std::ranges::any_of(world_.hosts, has_mark);
+  if (before != plan.job && plan.printed == Round{} && !is_due) printings_.clear();
   for (Printing& printing : printings_) {
     const Host& host = printing.by->host();
     const bool mark_is_here = host.agent && ledger_.pod_of(*host.agent) && host.disk.record &&

@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import threading
 import time
 
 import numpy as np
@@ -249,6 +250,15 @@ def test_a_live_series_must_be_whole_at_the_start(tmp_path, start_job):
     result = start_job(CLUSTER, *flood(path)).finish()
     assert result.status == 1 and "rain.csv: it ends at 500 s" in result.stderr
     assert "observe" not in result.stderr
+
+
+def test_a_start_waits_for_a_live_series_that_is_being_written(tmp_path):
+    path, rain = scenario(tmp_path, "out", "duration = 100", LIVE), tmp_path / "rain.csv"
+    whole = rain.read_text()
+    rain.write_text("")
+    threading.Timer(0.7, rain.write_text, [whole]).start()
+    run(*flood(path))
+    assert reached(tmp_path / "out") == 100
 
 
 def test_a_resume_may_lengthen_the_duration_and_its_series(tmp_path, start_job):

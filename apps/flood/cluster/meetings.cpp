@@ -1,5 +1,6 @@
 #include "cluster/meetings.hpp"
 
+#include <thread>
 #include <utility>
 
 #include "cluster/swap.hpp"
@@ -7,6 +8,26 @@
 namespace flood {
 
 using polder::Step;
+
+namespace {
+
+// A run cannot start without its live files, so it waits a moment for one that is being written.
+Updates::News news_of(Updates& updates, double now) {
+  constexpr int kTriesAtTheStart = 10;
+  constexpr std::chrono::milliseconds kBetweenTries{200};
+  Updates::News news;
+  for (int tries = 1;; ++tries) {
+    try {
+      return updates.look(now);
+    } catch (const InputError& error) {  // which is the user's mistake, and not this program's
+      news.refusals = {error.what()};
+    }
+    if (!updates.taken().empty() || tries == kTriesAtTheStart) return news;
+    std::this_thread::sleep_for(kBetweenTries);
+  }
+}
+
+}  // namespace
 
 Meetings::Meetings(polder::Job& job, Updates& updates, const Recorder* recorder,
                    Bulletins* bulletins)
@@ -37,12 +58,7 @@ void Meetings::look(const Step& step, double now) {
     std::vector<std::string> refusals;
     rows = step.observe([&] {
       has_looked_ = true;
-      Updates::News news;
-      try {
-        news = updates_.look(now);
-      } catch (const InputError& error) {  // which is the user's mistake, and not this program's
-        news.refusals = {error.what()};
-      }
+      const Updates::News news = news_of(updates_, now);
       refusals = news.refusals;
       return news.rows;
     });

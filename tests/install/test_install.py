@@ -1,6 +1,7 @@
 """Polder once it is installed, used outside the checkout by an ordinary user."""
 
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -117,7 +118,7 @@ def test_the_debian_package(top, system):
     quickly = "CPACK_DEBIAN_COMPRESSION_TYPE=zstd"
     must("cpack", "--config", BUILD / "CPackConfig.cmake", "-D", quickly, "-B", top)
     (package,) = top.glob("*.deb")
-    assert "etcd" not in must("dpkg-deb", "--field", package, "Depends", "Recommends")
+    assert not re.search(r"\betcd", must("dpkg-deb", "--field", package, "Depends", "Recommends"))
     must(*system, "dpkg", "--install", package)
     assert not any(word in must(*system, "dpkg", "-L", "polder") for word in ("systemd", "/etc/"))
     check_everything(User(top / "home", Path("/usr"), system))

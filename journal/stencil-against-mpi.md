@@ -1,7 +1,7 @@
 # The stencil library against MPI, on real machines
 
-The aim was a lead of 1.5 under faults, and 58% of the roofline. We reached 1.29 and 50%. These are the runs behind
-[docs/performance.md](../docs/performance.md). All are of `8924a5f`, on five sets of two-core machines at once, with seeds fixed beforehand.
+The aim was a lead of 1.5 under faults, and 58% of the roofline. We reached about 1.3 and 50%. [The last section](#after-a-second-attempt) has the runs behind
+[docs/performance.md](../docs/performance.md). All before it are of `8924a5f`, on five sets of two-core machines at once, with seeds fixed beforehand.
 Compare only within a set.
 
 ## The peer moved too
@@ -86,8 +86,67 @@ For `quarter`, `wet`, `pauses`, from the median machine's account. The steps bet
 So even with no waiting the share would only just reach 58%. What each change gained by itself is in [tiling](stencil-tiling.md),
 [moving cuts](stencil-balance.md), [bytes](stencil-bytes.md) and [the kernel](flood-on-the-stencil.md).
 
+## After a second attempt
+
+These are of `b1c2929`: after [the deferred heart](stencil-slack.md), [the spread fetch](stencil-tiling.md#the-row-that-a-tile-takes-in), which MPI has too, and [faster restarts](recovery.md).
+All sets were part of one fleet of 252, whose tunnels cost more: 15 to 16% of the cores were idle or taken, against 12 to 13% on 52 machines alone. There, a little earlier, `pauses` took 5.31 and 5.61 ms
+against MPI's 6.43, a share of 54 and 51%. So compare the leads with those above, and not the times. MPI's settings were not searched again, but for `heat3d`: 52.8 ms at an exchange of 16, and 56.9 at 24.
+
+| ms a step, by round | Polder | MPI |
+|---|---|---|
+| `quarter`, `wet`, `kestrel`, seeds from 6201 | 6.410, 6.642, 6.321 | 8.455, 8.451, 9.211 |
+| the same machines, calm, 9,000 steps | 6.329, 5.971, 6.473; unprotected 5.597, 5.723, 6.068 | |
+| `quarter`, `wet`, `pauses`, seeds from 6301 | none; 6.027 | 6.939, 6.862; MPICH 7.752 |
+| the same, `--exchange-every 500` | 7.046, 7.242 | |
+| `quarter`, `basin`, `pauses`, seeds from 6401 | none; 2.374, 2.350 | 4.879, 4.943, 5.853 |
+| `district`, `wet`, `pauses`, seeds from 6501 | 1.866, 1.906, 1.938 | exchange 32: 2.449, 2.356, 2.642; MPICH at 64: 2.425, 2.415, 2.502 |
+| `trial`, `heat3d`, `pauses`, seeds from 6701 | 58.7, 65.5, 70.9 | 62.0, 61.6, 62.5 |
+| `quarter`, `wet`, `storm`, seed 6601, 48,000 steps, digest unchecked | 7.682, through 386 pauses and 18 crashes | |
+| `fleet`, `wet`, `kestrel`, seeds from 6101 | 6.540, 6.787 | 8.533, 8.329 |
+| `fleet`, `basin`, `pauses`, seed 6110 | 2.737 | 4.844 |
+| `fleet`, `hot`, 100 steps | 294; 613 at `b48aecc`, with the same digest. Medians on rank 0: 130 and 527 | |
+
+The first Polder runs of `pauses` and `basin` did not start, as an agent of ours from an earlier test still held a port. The report of the third round of `pauses` was lost, which leaves it one pair. MPI met a second crash in the first round at `fleet`, as its run was longer.
+MPI on `basin` took 3.7 ms at `8924a5f` over 24,000 steps, and 4.9 here over 40,000 on other machines. We do not know how much of that is the water's moving and how much one slow machine, so
+the lead of 2 is not shown to be our gain.
+
+**The lead under `kestrel` did not move beyond the noise:** 1.32, 1.27 and 1.46, after 1.29, 1.29 and 1.26. Four of our six crashes under `kestrel` lost 14 to 18 s. The one that we traced fell at the end of an interval of 14 to 16 s, to which the
+interval grows after three minutes with no crash. Young's own interval would be a third longer. By the model in [when-to-save.md](when-to-save.md) it would gain 0.3% of the wall time, and break the limit of 10 s for a crash.
+
+A step under `kestrel` at `quarter`, from the median machine's account:
+
+| | ms a step | share |
+|---|---|---|
+| the kernel in cache, on all cores | 2.9 | 100% |
+| the kernel in place | 3.6 | 81% |
+| and packing, planning and saving | 3.9 | 75% |
+| and cores taken by the tunnel, the agent or a pause | 4.9 | 59% |
+| and waiting for slow neighbours, and for replays | 6.3 | 46% |
+| and starting and ending | 6.4 | 45% |
+
+A lead of 1.5 needs 5.6 ms. Of a machine's 200% of CPU, the tunnel and its interrupts took about 20 and the agent 5, for 10 MB/s each way. Three fifths of those bytes are halos, at about 26 bits a cell, and
+most of the rest is saves.
+
+### The global array on 12 machines
+
+One protected pod of 24 workers against 24 ranks of Open MPI, in three rounds. These are mean ms a step, and all digests agreed.
+
+| | Polder | MPI |
+|---|---|---|
+| stencil, 12,000 square | 43.0, 43.9, 40.5 | 18.9, 18.9, 19.0 |
+| transpose, 7,200 square | 1,421, 1,031, 1,078 | 491, 483, 369 |
+| updates, 20,000 a worker | 15.5, 14.5, 11.5 | 36.6, 38.4, 32.8 |
+| sparse product, 6 million rows | 566, 566, 575 | no step within 35 s, three times |
+
+### A crash in every pod
+
+At `fleet`, the machine with each pod's rank 32 was frozen at the same instant, one keeper among them. They came back as empty spares 6.5 s later. The job gave the calm digest. In the logs that we kept, of 63 pods,
+only the frozen were evicted. A pod was protected again after 2.9 s at the median and 6.7 s at worst. Since there were 8 spares, 55 pods then moved to a returned machine, and the last was protected after 33.6 s.
+
+A first try cut the power of 64 machines that we had picked by number. Two of them were in one pod, so the job halted, as promise 5 says.
+
 ## What to try next
 
-- A second leg of slack, worth 6% in a replay of measured speeds.
-- A replay that shares a crashed machine's box among its pod. Today a crash under `kestrel` costs up to 8% of a run.
-- In three dimensions, halos that are squeezed and sent straight from the captain's memory.
+- A replay that shares a crashed machine's box among idle machines. A crash under `kestrel` still costs up to 7% of a run.
+- A census that is awaited a leg later, worth 3% in a model that has been too hopeful once.
+- In three dimensions, cheaper packing and saves.

@@ -117,3 +117,13 @@ In turn on C, from the launch to the exit. Each commit repeats its own digest. N
 | `8924a5f` | 14.16, 12.34, 13.57 | |
 | `6da13b4` | 24.33, 21.86, 23.59 | 1.72, 1.77, 1.74 |
 | `e4b42d5`, the baseline | 45.97, 41.27, 40.18 | 3.25, 3.34, 2.96 |
+
+## Again at `16c1dca`
+
+On one host, three times in turn with the baseline. With `--steps 3000`, the command above took 7.39, 7.24 and 7.79 s, and the baseline 21.2, 20.0 and 22.3: 2.87, 2.77 and 2.87 times as long.
+Starting weighs more in so short a run. MPI's setting was not searched again.
+
+| ms a step | Polder | `nested` |
+|---|---|---|
+| `wet`, 6,000 steps, exchange 16 | 1.976, 1.959, 2.078 | 2.501, 2.374, 2.523 |
+| `basin`, 10,000 steps, exchange 32 | 0.727, 0.795, 0.755 | 0.980, 1.127, 0.935 |

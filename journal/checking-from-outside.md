@@ -69,6 +69,9 @@ hot while its river is rewritten about once a second. No oracle can know when an
   superstep 0, under a second before two machines with saves joined them. Those two refused, the other side resumed, and the next resume of all
   lost nothing. But the first lines were printed again. This is [a known limit](simulator.md#what-it-found-that-we-left), and the driver now makes
   machines with a record the `--join` hosts.
+- **Both sides began again, and one won whole** (66001). The power went before the first job save, so both had the right to. Each observed its own values, and
+  saved superstep 11 under the same run number. When the disks met, every later read was right for one side's values, which is what
+  [a job of its own](resume-majority.md#beginning-again) is for. The checker knows only one job, so this took removing the other side's records by hand.
 - **A pod on two machines passes the memory bound.** `hoarder update 64`, as 2x3 with a budget of 192 MiB, may take 572 MiB, and took 560 with no fault.
   When a crash left a pod without a spare, the machine that took the ranks had 763 to 785 MiB, and the next highest 671 to 693. In the one run that named it,
   the other survivor had 629. It holds all copies then, and the manual now says so.

@@ -69,6 +69,23 @@ Stencils, forecasts, observed values and changing layouts were checked in the sa
 and 13 resumes, at loads of up to 97 ([seeds](checking-from-outside.md#stencils-observed-values-and-moving-layouts)).
 No read, line, digest, result file or frame was wrong. In one, a live machine was evicted, which cost its pod a rollback.
 
+### With relays, voters and live forecasts
+
+These ran on 9 cores of a shared 32-core host, two to four at once. Most drew another number of machines at each resume.
+
+| commit | seeds | load up to | histories | crashes | power cuts | resumes | broke a check |
+|---|---|---|---|---|---|---|---|
+| `13b9a71` | 61001 to 61014, 62001, 62002, 62007 | 255 | 16 | 78 | 15 | 30 | 61002, 61004 |
+| `c9e17e0` | 63001 to 63015 | 214 | 15 | 100 | 19 | 34 | 63002, 63009, 63010, 63012 |
+| `b04fdbc` | 64001 to 64016 | 168 | 15 | 121 | 21 | 30 | 64003 |
+| `85f0d4b` | 65001 to 65012 | 113 | 12 | 90 | 10 | 18 | |
+| `d317705` | 66001 to 66008 | 58 | 8 | 22 | 19 | 26 | 66001 |
+
+- 61004, 63002, 63009 and 64003 broke `progress`, by gaps of 0.51 to 0.88 s, and in 63009 and 63010 a live keeper was evicted. All were at loads over 160.
+  64002 never reached a fault, and is not counted. Nor is 61006, whose build lacked a library. The other six were run once more, on `b04fdbc` at loads of 59 to 112, and held.
+- 61002 printed again 20 lines of 0.27 s before a power cut, which promise 3 allows.
+- In 63012 and 66001, a side of a cut [began the job again](checking-from-outside.md#relays-other-machines-and-the-daily-cycle).
+
 ### On real machines
 
 Three jobs of 96 workers ran on 48 one-core virtual machines and 4 spares, with `--cut-off-after 15`

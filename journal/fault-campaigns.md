@@ -120,3 +120,9 @@ None of their 2.5 million records was wrong. Four histories failed:
 |---|---|---|
 | 32030, 32033, of kind `slow` | `progress` | Beside one crash in each, other pods stood still for up to 1.7 s. The host was stalling then: steps far from any fault took up to 4.9 s |
 | 52103, 52104, on real machines | `endings` | In one-way cuts, five machines were evicted alive and never exited. `728e68c` fixed that |
+
+## Seed 72001, on 52 real machines
+
+At `d317705`, the recorder ran at `12x8` on 48 machines through 368 pauses, 50 crashes and 12 killed workers. A cut halted it, and it resumed on 36. A power loss of all followed, and it resumed on 48.
+None of its 156,831 records was wrong, and no other pod was held up. **It did not reach its end:** the script's limit of 108 s for the last run ended it 44 turns short, while it was still stepping.
+So the checks of endings, coverage and the last 456 lines failed. One rollback with no fault of its own came 0.06 s before the last event, as the machines were being killed.

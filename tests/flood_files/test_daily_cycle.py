@@ -178,7 +178,11 @@ def test_a_bad_hot_start_is_refused_and_changes_nothing(tmp_path, keys, harm, me
 
 
 def test_results_show_during_a_run_and_after_a_stop(tmp_path, start_job):
-    path, out = scenario(tmp_path, "out", f"duration = {LONG}"), tmp_path / "out"
+    duration = 5 * LONG  # as it must outlast the seconds between two showings, on a fast host too
+    path, out = scenario(tmp_path, "out", f"duration = {duration}"), tmp_path / "out"
+    for series, value in ("rain.csv", 1), ("tide.csv", 0.6):
+        with (tmp_path / series).open("a") as rows:
+            rows.write(f"{duration},{value}\n")
     job = start_job(CLUSTER, *flood(path))
     wait_for(job, lambda: reached(out) > 0, "a second row")
     with job.held():
@@ -195,10 +199,11 @@ def test_results_show_during_a_run_and_after_a_stop(tmp_path, start_job):
     wait_for(job, has_rasters, "the greatest depth so far")
     stop(job)
     assert (
-        f"of {LONG} s simulated" in run(program("polder"), "status", "--dir", job.directory).stdout
+        f"of {duration} s simulated"
+        in run(program("polder"), "status", "--dir", job.directory).stdout
     )
     assert not (out / "greatest_depth.tif").exists()
-    assert shown <= reached(out / "so_far") <= reached(out) < LONG
+    assert shown <= reached(out / "so_far") <= reached(out) < duration
     so_far = read_raster(out / "so_far/greatest_depth.tif")
     rows = (out / "gauges.csv").read_text()
 

@@ -2,27 +2,40 @@
 
 #include <utility>
 
+#include "expiry.hpp"
+
 namespace polder::python {
 namespace {
 
 using py::detail::array_proxy;
 using py::detail::npy_api;
 
-// Takes no arithmetic, and NumPy's complaints about that show its name.
-py::dtype expired_dtype() {
-  py::list fields;
-  fields.append(py::make_tuple("polder view used after its superstep", "V0"));
-  fields.append(py::make_tuple("take it again", "V0"));
-  return py::dtype::from_args(fields);
+// Objects that Python's collector tracks, among them all that were made since the last call. Older
+// generations are listed only if a collection may have moved some there.
+py::list young_objects() {
+  constexpr int kGenerations = 3;
+  static const py::handle collector = py::module_::import("gc").release();
+  static std::array<py::ssize_t, kGenerations> collections{-1, -1, -1};
+  const py::list statistics = collector.attr("get_stats")();
+  bool has_collected = false;
+  for (int generation = 0; generation < kGenerations; ++generation) {
+    const auto count = statistics[generation]["collections"].cast<py::ssize_t>();
+    if (std::exchange(collections.at(generation), count) != count) has_collected = true;
+  }
+  return has_collected ? collector.attr("get_objects")() : collector.attr("get_objects")(0);
 }
 
-void retire(py::handle array) {
-  static const py::handle expired = expired_dtype().release();
-  auto& fields = *array_proxy(array.ptr());
-  std::fill_n(fields.dimensions, fields.nd, 0);
-  fields.flags &= ~npy_api::NPY_ARRAY_WRITEABLE_;
-  Py_DECREF(std::exchange(fields.descr, expired.inc_ref().ptr()));
-  Py_XDECREF(std::exchange(fields.base, py::none().release().ptr()));
+// What a memoryview, an instance of a subclass or the helper of `as_strided` was made from.
+const PyObject* wrapped_by(py::handle object) {
+  if (PyMemoryView_Check(object.ptr())) {
+    const auto* view = reinterpret_cast<const PyMemoryViewObject*>(object.ptr());
+    return (view->flags & _Py_MEMORYVIEW_RELEASED) != 0 ? nullptr : view->view.obj;
+  }
+  const PyTypeObject* type = Py_TYPE(object.ptr());
+  if ((type->tp_flags & Py_TPFLAGS_HEAPTYPE) == 0) return nullptr;
+  if (py::isinstance<py::array>(object)) return array_proxy(object.ptr())->base;
+  if (std::string_view(type->tp_name) != "DummyArray") return nullptr;
+  return py::getattr(object, "base", py::none()).ptr();
 }
 
 }  // namespace
@@ -47,12 +60,16 @@ py::array Views::wrap(const py::dtype& dtype, std::vector<py::ssize_t> shape,
   py::array anchor(dtype, shape, strides, first, py::none());
   if (!writable) array_proxy(anchor.ptr())->flags &= ~npy_api::NPY_ARRAY_WRITEABLE_;
   py::array view(dtype, std::move(shape), std::move(strides), first, anchor);
-  taken_.push_back({std::move(anchor), view});
+  py::ssize_t bytes = view.size() == 0 ? 0 : dtype.itemsize();
+  for (py::ssize_t d = 0; d < view.ndim() && bytes > 0; ++d)
+    bytes += (view.shape(d) - 1) * view.strides(d);
+  taken_.push_back({std::move(anchor), view, {first, static_cast<std::size_t>(bytes)}});
   return view;
 }
 
 bool Views::retire_all() {
-  for (const Taken& taken : taken_) retire(taken.view);
+  for (const Taken& taken : taken_) expire_array(taken.view);
+  find_wrappers();
   auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
   for (; frame && !frame.is_none() && any_left(); frame = frame.attr("f_back")) {
     retire_among(frame.attr("f_locals"));
@@ -61,20 +78,46 @@ bool Views::retire_all() {
   if (any_left()) PyGC_Collect();
   const bool all_retired = !any_left();
   taken_.clear();
+  wrappers_.clear();
   return all_retired;
+}
+
+void Views::find_wrappers() {
+  if (std::ranges::none_of(taken_, [](const Taken& each) { return each.view.ref_count() > 1; }))
+    return;
+  for (const py::handle object : young_objects()) {
+    if (is_view(wrapped_by(object))) wrappers_.emplace_back(object);
+  }
+}
+
+bool Views::is_view(const PyObject* object) const {
+  return std::ranges::any_of(taken_, [&](const Taken& each) { return each.view.ptr() == object; });
+}
+
+bool Views::holds(const void* address) const {
+  return std::ranges::any_of(taken_, [&](const Taken& each) {
+    return address >= each.memory.data() && address < each.memory.data() + each.memory.size();
+  });
 }
 
 void Views::retire_among(const py::object& variables) const {
   for (const auto& [name, value] : py::dict(variables)) {
-    if (!py::isinstance<py::array>(value)) continue;
-    const PyObject* base = array_proxy(value.ptr())->base;
-    const auto is_base = [&](const Taken& taken) { return taken.anchor.ptr() == base; };
-    if (std::ranges::any_of(taken_, is_base)) retire(value);
+    if (PyMemoryView_Check(value.ptr()) && wrapped_by(value) != nullptr &&
+        holds(PyMemoryView_GET_BUFFER(value.ptr())->buf)) {
+      if (reinterpret_cast<PyMemoryViewObject*>(value.ptr())->exports == 0) value.attr("release")();
+    } else if (py::isinstance<py::array>(value)) {
+      const auto& array = *array_proxy(value.ptr());
+      const auto is_base = [&](const Taken& each) { return each.anchor.ptr() == array.base; };
+      if (holds(array.data) || is_view(array.base) || std::ranges::any_of(taken_, is_base))
+        expire_array(value);
+    }
   }
 }
 
 bool Views::any_left() const {
-  return std::ranges::any_of(taken_, [](const Taken& each) { return each.anchor.ref_count() > 1; });
+  const auto has_slices = [](const Taken& each) { return each.anchor.ref_count() > 1; };
+  const auto still_wraps = [&](const py::weakref& each) { return is_view(wrapped_by(each())); };
+  return std::ranges::any_of(taken_, has_slices) || std::ranges::any_of(wrappers_, still_wraps);
 }
 
 }  // namespace polder::python

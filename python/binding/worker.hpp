@@ -27,7 +27,8 @@ struct Worker {
 
   void refuse_survivor() const {
     job->fail(
-        "a slice of a view outlived the last superstep, in a list, an attribute or a return value. "
+        "a slice or wrapper of a view outlived the last superstep, in a list, an attribute or a "
+        "return value. "
         "Keep a copy() instead");
   }
 

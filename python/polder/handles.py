@@ -50,8 +50,8 @@ class Handle(Generic[T]):
     id: int
     dtype: np.dtype[T]
 
-    def _values(self, values: ArrayLike) -> NDArray[T]:
-        return convert(values, self.dtype)
+    def _values(self, values: ArrayLike, may_wrap: bool = False) -> NDArray[T]:
+        return convert(values, self.dtype, may_wrap)
 
 
 @dataclass(frozen=True)
@@ -69,6 +69,8 @@ class Array(Handle[T]):
 
     def _points(self, points: ArrayLike) -> tuple[NDArray[np.int64], tuple[int, ...]]:
         """The indices, and the shape of the values that go with them."""
+        if np.asarray(points).dtype == bool:
+            return self._points_of_mask(unmasked(points))
         indices = convert(points, INDEX)
         dimensions = len(self.bounds)
         if (dimensions == 1 and not isinstance(points, tuple)) or indices.shape == (0,):
@@ -79,6 +81,16 @@ class Array(Handle[T]):
                 f"Give many as an array of shape (count, {dimensions})"
             )
         return indices, indices.shape[:-1]
+
+    def _points_of_mask(self, mask: NDArray[Any]) -> tuple[NDArray[np.int64], tuple[int, ...]]:
+        corners = self._corners(self.bounds)
+        if mask.shape != extents_of(corners):
+            raise IndexError(
+                f"a boolean mask of array '{self.name}' has its shape, {extents_of(corners)}, and "
+                f"not {mask.shape}. For a part of it, add the part's origin to np.argwhere(mask)"
+            )
+        indices = convert(np.argwhere(mask) + corners[0], INDEX)
+        return indices, indices.shape[:1]
 
 
 class State(Handle[T]):
@@ -103,13 +115,30 @@ def plain_dtype(element: Element[T]) -> np.dtype[T]:
     return dtype
 
 
-def convert(values: Any, dtype: np.dtype[T]) -> NDArray[T]:
-    """Contiguous values of `dtype`, copied only if need be. Fractions are never cut off."""
-    if dtype.kind in "iu":
-        given = np.asarray(values)
-        if given.dtype.kind not in "iub" and given.size > 0:
+def unmasked(values: Any, dtype: Optional[np.dtype[Any]] = None) -> NDArray[Any]:
+    """Refuses to take what lies under a mask for values."""
+    if isinstance(values, np.ma.MaskedArray) and b"\x01" in values.mask.tobytes():  # records too
+        raise ValueError("the array has masked cells. Pass its filled(value) or compressed()")
+    return np.asarray(values, dtype)
+
+
+def convert(values: Any, dtype: np.dtype[T], may_wrap: bool = False) -> NDArray[T]:
+    """Contiguous values of `dtype`, copied only if need be. No part of a number is cut off.
+
+    With `may_wrap`, integers wrap round, as their sums do.
+    """
+    given = unmasked(values, dtype if dtype.names else None)  # a tuple may be one record
+    if given.dtype != dtype and given.size > 0:
+        if dtype.kind in "iu" and given.dtype.kind not in "iub":
             raise TypeError(f"expected integers, not {given.dtype}")
-    return np.asarray(values, dtype, order="C")
+        if dtype.kind == "f" and given.dtype.kind == "c":
+            raise TypeError(f"expected real numbers, not {given.dtype}")
+        if dtype.kind in "iu" and not may_wrap and not np.can_cast(given.dtype, dtype):
+            limits = np.iinfo(dtype.str)
+            for extreme in int(given.min()), int(given.max()):
+                if not limits.min <= extreme <= limits.max:
+                    raise OverflowError(f"{extreme} does not fit {dtype}. To wrap it, use astype")
+    return np.asarray(given, dtype, order="C")
 
 
 def layout_of(extents: Extents) -> tuple[Corners, Sequence[Sequence[int]]]:
@@ -134,6 +163,11 @@ def corners_of(box: Boxes, bounds: Box, name: str) -> Corners:
             raise IndexError(f"a box is made of slices with no step, not {span!r}")
         begin.append(bound.start if span.start is None else span.start)
         end.append(bound.stop if span.stop is None else span.stop)
+        if end[-1] < min(0, bound.start) and end[-1] < begin[-1]:
+            raise IndexError(
+                f"a box of '{name}' ends at {end[-1]}. Its ends are global indices, which do not "
+                f"count from the back: write {bound.stop + end[-1]}"
+            )
     return begin, end
 
 

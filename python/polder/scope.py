@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from polder import _core
 from polder.handles import Array, Box, Boxes, Handle, List, Mailbox, Point, State, T
-from polder.handles import Corners, Extents, extents_of, is_box, layout_of
+from polder.handles import Corners, Extents, extents_of, is_box, layout_of, unmasked
 
 # As in polder/core.hpp.
 _PUT, _ADD, _MIN, _MAX = range(4)
@@ -113,7 +113,7 @@ class Scope:
         ...
 
     def get(self, source: Handle[T], where: Any = None) -> Any:
-        """A copy of private state, or of an open array at a point, a box or an array of points."""
+        """A copy of private state, or of an open array at a point, a box, points or a mask."""
         if not isinstance(source, Array):
             _require(source, (State, List))
             values = np.frombuffer(self._worker.get_state(self._id, source.id), source.dtype)
@@ -142,7 +142,7 @@ class Scope:
 
         def look_once() -> NDArray[np.uint8]:
             file = io.BytesIO()
-            np.save(file, look(), allow_pickle=False)
+            np.save(file, unmasked(look()), allow_pickle=False)
             return np.frombuffer(file.getbuffer(), np.uint8)
 
         return np.load(io.BytesIO(self._worker.observe(self._id, look_once)))[()]
@@ -255,13 +255,14 @@ class Step(Scope):
 
     def _apply(self, array: Array[T], operation: int, where: Any, values: ArrayLike) -> None:
         _require(array, Array)
+        values = array._values(values, may_wrap=operation == _ADD)
         if is_box(where):
             corners = array._corners(where)
-            cells = _spread(array._values(values), extents_of(corners))
+            cells = _spread(values, extents_of(corners))
             self._worker.write_box(self._id, array.id, operation, corners, cells)
         else:
             points, shape = array._points(where)
-            cells = _spread(array._values(values), shape)
+            cells = _spread(values, shape)
             self._worker.scatter(self._id, array.id, operation, points, cells)
 
     def _reduce(self, result: State[T], operation: int, values: ArrayLike) -> None:
@@ -271,7 +272,10 @@ class Step(Scope):
                 "min_at or max_at on an array"
             )
         _require(result, State)
-        self._worker.reduce(self._id, result.id, operation, result._values(values))
+        if isinstance(values, np.ma.MaskedArray):
+            values = values.data[~np.broadcast_to(values.mask, values.shape)]
+        values = result._values(values, may_wrap=operation == _ADD)
+        self._worker.reduce(self._id, result.id, operation, values)
 
 
 def _require(handle: object, kind: Union[type, tuple[type, ...]]) -> None:

@@ -216,6 +216,9 @@ class Worker {
   // It is saved for as long as it lives.
   virtual void declare_keepsake(std::string_view name, std::weak_ptr<Keepsake> keepsake) = 0;
   virtual void declare_input(const std::string& path) = 0;
+  // The job is going to write in this folder, and counts those writes in a state of type Index.
+  // It may take the folder for an input only after its last write.
+  virtual void will_write(const std::string& folder, StateId writes) = 0;
 
   virtual std::optional<Predecessor> take_over(std::string_view name) = 0;
   virtual void inherit(ArrayId array) = 0;

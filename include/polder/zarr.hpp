@@ -23,10 +23,12 @@ std::string dtype_of() {
 struct ReadOptions {
   std::optional<Index> frame;  // which frame, if the stored array has one more dimension
   bool fill_missing = false;   // whether a missing chunk stands for the fill value, or is an error
+  bool as_stored = false;  // whether to pass over a scale, an offset and marks of missing values
 };
 
-// Fills an array from the stored one at `path`, of the same type and extents, and declares that an
-// input. Call it outside all loops.
+// Fills an array from the stored one at `path`, of the same extents, and declares that an input.
+// The types must be the same too, unless packed values are unpacked into floats. Call it outside
+// all loops.
 void read(Job& job, core::ArrayId array, const std::string& dtype,
           const std::filesystem::path& path, const ReadOptions& options);
 template <class T, std::size_t N>
@@ -34,6 +36,9 @@ void read(Job& job, Array<T, N> array, const std::filesystem::path& path,
           const ReadOptions& options = {}) {
   read(job, array.id, dtype_of<T>(), path, options);
 }
+
+struct Grid;
+class Writer;
 
 // An array's place in a store: STORE/NAME, or STORE/NAME_podP for each copy of a pod array.
 class Output {
@@ -52,17 +57,20 @@ class Output {
   void write() const;
 
  private:
+  Writer writer(Index written) const;
+  void withdraw(const Writer& to) const;
+  void publish(const Writer& to) const;
+
   core::Worker* worker_;
   core::ArrayId array_;
   std::string dtype_;
   std::vector<std::string> dimensions_;
+  bool framed_ = false;
+  Point<3> frame_chunk_;  // all frames have one size of chunk, however the tiles move
   Group group_;
   std::filesystem::path folder_;
   State<Index> written_;
 };
-
-struct Grid;
-class Writer;
 
 // Frames of a raster of floats that is no single array, in a store that the program describes.
 class Mosaic {
@@ -95,7 +103,7 @@ class Mosaic {
   Grid grid(Index frame, bool is_draft) const;
   Writer writer(Index frame, bool is_draft) const;
   void write_tile(const Step& step, const Writer& writer, const Cells& cells) const;
-  void publish(Index frame, const Describe& describe) const;
+  void publish(const Writer& to, const Describe& describe) const;
 
   Group group_;
   Box<3> bounds_;

@@ -275,10 +275,11 @@ void bind_states(py::class_<Worker>& type) {
 }
 
 void bind_zarr(py::module_& module) {
-  module.def("read_zarr", [](Worker& worker, std::uint32_t array, const std::string& dtype,
-                             const std::string& path, std::optional<Index> frame, bool fill) {
-    zarr::read(*worker.job, ArrayId{array}, dtype, path, {frame, fill});
-  });
+  module.def("read_zarr",
+             [](Worker& worker, std::uint32_t array, const std::string& dtype,
+                const std::string& path, std::optional<Index> frame, bool fill, bool as_stored) {
+               zarr::read(*worker.job, ArrayId{array}, dtype, path, {frame, fill, as_stored});
+             });
   py::class_<zarr::Output>(module, "ZarrOutput")
       .def(py::init([](Worker& worker, std::uint32_t array, const std::string& dtype,
                        const std::string& store, const std::vector<std::string>& dimensions) {

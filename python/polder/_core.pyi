@@ -127,5 +127,12 @@ class ZarrOutput:
     def write(self, worker: Worker, /) -> None: ...
 
 def read_zarr(
-    worker: Worker, array: int, dtype: str, path: str, frame: Optional[int], fill_missing: bool, /
+    worker: Worker,
+    array: int,
+    dtype: str,
+    path: str,
+    frame: Optional[int],
+    fill_missing: bool,
+    as_stored: bool,
+    /,
 ) -> None: ...

@@ -12,13 +12,21 @@ from polder.job import Job, Path
 
 
 def read(
-    job: Job, array: Array[Any], path: Path, frame: Optional[int] = None, fill_missing: bool = False
+    job: Job,
+    array: Array[Any],
+    path: Path,
+    frame: Optional[int] = None,
+    fill_missing: bool = False,
+    as_stored: bool = False,
 ) -> None:
     """Fills `array` from the stored one at `path`, or from one frame of it. Call it outside loops.
 
-    A missing chunk is an error, unless `fill_missing` lets it stand for the fill value.
+    A missing chunk is an error, unless `fill_missing` lets it stand for the fill value. Floats get
+    what packed values mean, and NaN for missing ones, unless `as_stored` is set.
     """
-    _core.read_zarr(job._worker, array.id, array.dtype.str, os.fspath(path), frame, fill_missing)
+    _core.read_zarr(
+        job._worker, array.id, array.dtype.str, os.fspath(path), frame, fill_missing, as_stored
+    )
 
 
 class Output:

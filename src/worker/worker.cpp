@@ -145,9 +145,16 @@ void Worker::declare_keepsake(std::string_view name, std::weak_ptr<core::Keepsak
 
 void Worker::declare_input(const std::string& path) {
   declaration([&] {
+    paths_.read(path, [&](StateId writes) {
+      return loops_.reentering() || load_unaligned<Index>(catalog_[writes].bytes().data()) > 0;
+    });
     catalog_.add_input(path);
     return std::monostate{};
   });
+}
+
+void Worker::will_write(const std::string& folder, StateId writes) {
+  running([&] { paths_.write(folder, writes); });
 }
 
 std::optional<core::Predecessor> Worker::take_over(std::string_view name) {

@@ -4,6 +4,7 @@
 #include "worker/arrays/reader.hpp"
 #include "worker/loops/observer.hpp"
 #include "worker/loops/supersteps.hpp"
+#include "worker/used_paths.hpp"
 
 namespace polder::worker {
 
@@ -29,6 +30,7 @@ class Worker : public core::Worker {
                                   Access access) override;
   void declare_keepsake(std::string_view name, std::weak_ptr<core::Keepsake> keepsake) override;
   void declare_input(const std::string& path) override;
+  void will_write(const std::string& folder, core::StateId writes) override;
 
   std::optional<core::Predecessor> take_over(std::string_view name) override;
   void inherit(core::ArrayId array) override;
@@ -106,6 +108,7 @@ class Worker : public core::Worker {
   Reader reader_;
   Observer observer_{agent_};
   LoopStack loops_;
+  UsedPaths paths_;
   Supersteps supersteps_;
   Status status_ = Status::kRunning;
   std::string failure_;

@@ -43,11 +43,13 @@ void make_folder(const fs::path& folder) {
 
 // Sets errno if it fails. A machine that was given up for lost may still be writing, so each draft
 // has its own name.
-bool write_through_draft(const fs::path& path, std::string_view bytes, const fs::path& drafts) {
+bool write_through_draft(const fs::path& path, std::string_view bytes, const fs::path& drafts,
+                         const std::function<bool()>& is_wanted) {
   if (::mkdir(drafts.c_str(), 0777) != 0 && errno != EEXIST) return false;
   std::random_device random;
   const fs::path draft = drafts / fmt::format("{:08x}{:08x}", random(), random());
   const File file = open_file(draft, "wxe");
+  if (file && !is_wanted()) return ::unlink(draft.c_str()) == 0;
   return file && std::fwrite(bytes.data(), 1, bytes.size(), file.get()) == bytes.size() &&
          std::fflush(file.get()) == 0 && ::fsync(fileno(file.get())) == 0 &&
          std::rename(draft.c_str(), path.c_str()) == 0;
@@ -95,11 +97,12 @@ std::optional<std::string> read_file(const fs::path& path) {
   return bytes;
 }
 
-void replace_file(const fs::path& path, std::string_view bytes, const fs::path& drafts) {
+void replace_file(const fs::path& path, std::string_view bytes, const fs::path& drafts,
+                  const std::function<bool()>& is_wanted) {
   constexpr int kMostDrafts = 3;
   make_folder(drafts.parent_path());
   make_folder(path.parent_path());
-  for (int attempt = 1; !write_through_draft(path, bytes, drafts); ++attempt) {
+  for (int attempt = 1; !write_through_draft(path, bytes, drafts, is_wanted); ++attempt) {
     if ((errno != ENOENT && errno != ESTALE) || attempt == kMostDrafts) cannot("write", path);
   }
   sync_folder(path.parent_path());

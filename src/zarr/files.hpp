@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -16,8 +17,10 @@ void remove_file(const std::filesystem::path& path);
 
 // Writes durably and by rename, so that any number of writers of the same bytes may race. The
 // file is drafted in the folder `drafts`, which another writer may remove at any time.
+// `is_wanted` is asked once the draft exists. So a writer that stalls, and whose successor has
+// removed `drafts`, asks again before it can rename anything.
 void replace_file(const std::filesystem::path& path, std::string_view bytes,
-                  const std::filesystem::path& drafts);
+                  const std::filesystem::path& drafts, const std::function<bool()>& is_wanted);
 
 inline constexpr int kBloscLevel = 5;
 

@@ -3,10 +3,12 @@
 
 #include <limits>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "polder/zarr.hpp"
 #include "zarr/files.hpp"
 #include "zarr/grid.hpp"
+#include "zarr/packing.hpp"
 
 namespace polder::zarr {
 namespace {
@@ -22,15 +24,35 @@ void require(bool condition, fmt::format_string<Arguments...> format, Arguments&
   throw std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
-Json read_metadata(const fs::path& path, const std::string& dtype) {
+Json read_metadata(const fs::path& path) {
   const auto text = read_file(path / ".zarray");
   require(text.has_value(), "it has no .zarray. Name one array of a format 2 store: STORE/NAME");
   Json stored = Json::parse(*text);
-  require(stored.at("dtype") == dtype, "it holds {}, but the array holds \"{}\"",
-          stored.at("dtype").dump(), dtype);
   require(stored.at("order") == "C", "it is in Fortran order. Store it with order='C'");
   require(stored.value("filters", Json()).empty(), "it has filters. Store it without them");
   return stored;
+}
+
+Json read_attributes(const fs::path& path) {
+  // Python writes NaN and Infinity as bare words, which are no JSON.
+  static const std::regex bare(R"(([:,\[]\s*)(NaN|-?Infinity)(?=\s*[,\]}]))");
+  return Json::parse(
+      std::regex_replace(read_file(path / ".zattrs").value_or("{}"), bare, "$1null"));
+}
+
+// How stored values become those of an array of `dtype`. Nothing if they are the same.
+std::optional<Packing> packing_for(const fs::path& path, const Json& stored,
+                                   const std::string& dtype, bool as_stored) {
+  const Packing packing(stored, as_stored ? Json::object() : read_attributes(path));
+  const bool takes_floats = dtype == dtype_of<float>() || dtype == dtype_of<double>();
+  require(
+      takes_floats || !packing.changes_numbers(),
+      "its values are packed by scale_factor, add_offset or _Unsigned. Read it into an array of "
+      "floats, or set as_stored");
+  if (packing.changes_numbers()) return packing;
+  require(stored.at("dtype") == dtype, "it holds {}, but the array holds \"{}\"",
+          stored.at("dtype").dump(), dtype);
+  return takes_floats && packing.marks_missing() ? std::optional(packing) : std::nullopt;
 }
 
 // One cell of the fill value.
@@ -40,7 +62,7 @@ std::string fill_of(const Json& fill, const std::string& dtype, std::size_t size
   };
   const char kind = dtype[1];
   if (kind == 'f' && (size == 4 || size == 8) && !fill.is_null()) {
-    const double value = fill.is_string() ? std::stod(fill.get<std::string>()) : fill.get<double>();
+    const double value = number_in(fill);
     return size == 4 ? low_bytes(static_cast<float>(value)) : low_bytes(value);
   }
   if (kind == 'b' && fill.is_boolean()) return low_bytes(fill.get<bool>());
@@ -54,8 +76,10 @@ class Reader {
   Reader(const core::ArrayInfo& info, const Box<3>& bounds, const std::string& dtype, fs::path path,
          const ReadOptions& options)
       : path_(std::move(path)),
-        stored_(read_metadata(path_, dtype)),
+        stored_(read_metadata(path_)),
+        packing_(packing_for(path_, stored_, dtype, options.as_stored)),
         element_size_(info.element.size),
+        stored_size_(packing_ ? packing_->stored_size() : element_size_),
         fill_missing_(options.fill_missing),
         grid_{.bounds = bounds,
               .dimensions = info.dimensions,
@@ -64,7 +88,7 @@ class Reader {
     std::vector<Index> chunks = stored_.at("chunks");
     require(chunks.size() == shape.size() && !chunks.empty() && std::ranges::min(chunks) > 0,
             "its chunks do not fit its shape");
-    auto bytes = static_cast<double>(element_size_);
+    auto bytes = static_cast<double>(stored_size_);
     for (const Index extent : chunks) bytes *= static_cast<double>(extent);
     require(bytes <= kMaxChunkBytes, "its chunks are over 2 GiB. Store it with smaller ones");
     if (const auto frame = options.frame) {
@@ -84,6 +108,7 @@ class Reader {
   void read_tile(const core::RawView& view) const {
     for (const Box<3>& chunk : grid_.chunks_in(view.tile)) {
       std::string bytes = read_chunk(chunk);
+      if (packing_) bytes = packing_->unpack(bytes, element_size_);
       Block frame(bytes, chunk, element_size_);
       frame.origin += frame_in_chunk_ * chunk.size() * element_size_;
       copy_cells(frame, {view, element_size_});
@@ -93,7 +118,7 @@ class Reader {
  private:
   std::string read_chunk(const Box<3>& chunk) const {
     const std::string name = grid_.file_of(chunk);
-    const std::size_t size = frames_per_chunk_ * chunk.size() * element_size_;
+    const std::size_t size = frames_per_chunk_ * chunk.size() * stored_size_;
     if (auto packed = read_file(path_ / name)) {
       const Json& compressor = stored_.at("compressor");
       const std::string codec = compressor.is_null() ? "" : compressor.at("id");
@@ -103,7 +128,7 @@ class Reader {
     }
     require(fill_missing_,
             "chunk {} is missing. If the store leaves out empty chunks, set fill_missing", name);
-    const std::string cell = fill_of(stored_.at("fill_value"), stored_.at("dtype"), element_size_);
+    const std::string cell = fill_of(stored_.at("fill_value"), stored_.at("dtype"), stored_size_);
     std::string bytes;
     while (bytes.size() < size) bytes += cell;
     return bytes;
@@ -111,7 +136,9 @@ class Reader {
 
   fs::path path_;
   Json stored_;
+  std::optional<Packing> packing_;
   std::size_t element_size_;
+  std::size_t stored_size_;
   bool fill_missing_;
   Grid grid_;
   Index frames_per_chunk_ = 1;

@@ -40,7 +40,11 @@ Grid Mosaic::grid(Index frame, bool is_draft) const {
 }
 
 Writer Mosaic::writer(Index frame, bool is_draft) const {
-  return {folder_, grid(frame, is_draft), tiles_, group_.member(), sizeof(float)};
+  return {{folder_, frame, is_draft, group_.member()},
+          grid(frame, is_draft),
+          tiles_,
+          group_.member(),
+          sizeof(float)};
 }
 
 void Mosaic::write_tile(const Step& step, const Writer& writer, const Cells& cells) const {
@@ -53,24 +57,23 @@ void Mosaic::write_tile(const Step& step, const Writer& writer, const Cells& cel
        sizeof(float)});
 }
 
-void Mosaic::publish(Index frame, const Describe& describe) const {
-  const Writer to = writer(frame, false);
-  for (const auto& [name, bytes] : describe(frame, to.description(dtype_of<float>()))) {
-    to.replace(folder_.parent_path() / name, bytes);
+void Mosaic::publish(const Writer& to, const Describe& describe) const {
+  const Progress& progress = to.progress();
+  for (const auto& [name, bytes] : describe(progress.write(), to.description(dtype_of<float>()))) {
+    progress.replace(folder_.parent_path() / name, bytes);
   }
-  to.tidy();
 }
 
 void Mosaic::write(const Cells& cells, const Describe& describe) const {
-  const auto withdraw = [&](Index frame) {
-    if (frame > 0) return;
+  const auto withdraw = [&](const Writer& to) {
+    if (to.progress().write() > 0) return;
     remove_file(folder_.parent_path() / ".zmetadata");
     remove_file(folder_ / ".zarray");
   };
   write_in_phases(group_, written_, folder_,
                   {[&](Index frame) { return writer(frame, false); }, withdraw,
                    [&](const Step& step, const Writer& to) { write_tile(step, to, cells); },
-                   [&](Index frame, const Writer&) { publish(frame, describe); }});
+                   [&](const Writer& to) { publish(to, describe); }});
 }
 
 Drafts::Drafts(Job& job, const Mosaic& mosaic)
@@ -85,8 +88,8 @@ void Drafts::add(const Mosaic::Cells& cells, double label) const {
     step.append(waiting_, Draft{label, mosaic_.tiles_[step.rank()]});
   };
   write_in_phases(mosaic_.group_, added_, mosaic_.folder_,
-                  {[&](Index draft) { return mosaic_.writer(draft, true); }, [](Index) {},
-                   write_tile, [](Index, const Writer&) {}});
+                  {[&](Index draft) { return mosaic_.writer(draft, true); }, [](const Writer&) {},
+                   write_tile, [](const Writer&) {}});
 }
 
 void Drafts::publish(const Describe& describe) const {
@@ -96,15 +99,21 @@ void Drafts::publish(const Describe& describe) const {
     const Index first_draft = step.get(added_) - std::ssize(drafts);
     const Index first_frame = step.get(mosaic_.written_);
     try {
+      const bool shows = describe && step.rank() == 0 && !drafts.empty();
+      if (shows && step.number() == kMove)
+        mosaic_.writer(first_frame, false).progress().begin(step, [] {});
       for (Index at = 0; at < std::ssize(drafts); ++at) {
         if (step.number() == kMove) {
-          Writer(mosaic_.folder_, mosaic_.grid(first_draft + at, true), {drafts[at].tile}, 0,
-                 sizeof(float))
+          Writer({mosaic_.folder_, first_draft + at, true, step.rank()},
+                 mosaic_.grid(first_draft + at, true), {drafts[at].tile}, 0, sizeof(float))
               .settle_draft(describe ? std::optional(first_frame + at) : std::nullopt);
-        } else if (describe && step.rank() == 0) {
-          mosaic_.publish(first_frame + at, [&](Index frame, const std::string& zarray) {
+        } else if (shows) {
+          const Writer to = mosaic_.writer(first_frame + at, false);
+          mosaic_.publish(to, [&](Index frame, const std::string& zarray) {
             return describe(frame, drafts[at].label, zarray);
           });
+          to.progress().end();
+          to.progress().tidy();
         }
       }
     } catch (const std::runtime_error& error) {

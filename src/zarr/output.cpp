@@ -7,9 +7,32 @@
 #include "zarr/writer.hpp"
 
 namespace polder::zarr {
+namespace {
 
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
+
+std::vector<Box<3>> tiles_of(core::Worker& worker, core::ArrayId array, const Group& group) {
+  std::vector<Box<3>> tiles;
+  tiles.reserve(group.size());
+  for (int member = 0; member < group.size(); ++member) {
+    tiles.push_back(worker.tile(array, group.first_rank() + member));
+  }
+  return tiles;
+}
+
+// The chunk of the frames that the folder holds, if it shows any.
+std::optional<Point<3>> stored_chunk(const fs::path& folder, std::size_t dimensions) {
+  const auto text = read_file(folder / ".zarray");
+  if (!text) return std::nullopt;
+  const std::vector<Index> extents = Json::parse(*text).at("chunks");
+  if (extents.size() != dimensions + 1) throw std::runtime_error("it holds another array's frames");
+  Point<3> chunk{1, 1, 1};
+  std::copy(extents.begin() + 1, extents.end(), chunk.at.end() - dimensions);
+  return chunk;
+}
+
+}  // namespace
 
 Output::Output(Job& job, core::ArrayId array, std::string dtype, const fs::path& store,
                std::vector<std::string> dimensions)
@@ -30,38 +53,59 @@ Output::Output(Job& job, core::ArrayId array, std::string dtype, const fs::path&
   folder_ = fs::absolute(store) / info.name;
   if (info.per_pod) folder_ += fmt::format("_pod{}", group_.index());
   written_ = job.state<Index>(fmt::format("writes of '{}'", info.name));
+  framed_ = dimensions_.size() > info.dimensions;
+  frame_chunk_ = chunk_for(tiles_of(*worker_, array, group_), info.element.size);
+  worker_->will_write(folder_, written_.id);
+}
+
+Writer Output::writer(Index written) const {
+  const core::ArrayInfo info = worker_->info(array_);
+  std::vector<Box<3>> tiles = tiles_of(*worker_, array_, group_);
+  Grid grid{.bounds = worker_->bounds(array_),
+            .chunk = framed_ ? frame_chunk_ : chunk_for(tiles, info.element.size),
+            .dimensions = info.dimensions,
+            .frame = framed_ ? std::optional(written) : std::nullopt};
+  if (framed_ && written > 0) {
+    grid.chunk = stored_chunk(folder_, info.dimensions).value_or(grid.chunk);
+  }
+  return {{folder_, written, false, group_.member()},
+          grid,
+          std::move(tiles),
+          group_.member(),
+          info.element.size};
+}
+
+void Output::withdraw(const Writer& to) const {
+  remove_file(folder_.parent_path() / ".zmetadata");  // a summary, which xarray would trust
+  const Index written = to.progress().write();
+  if (!framed_ || written == 0) return remove_file(folder_ / ".zarray");
+  // After a resume the store may show frames that are about to be written again.
+  const auto text = read_file(folder_ / ".zarray");
+  if (!text) return;
+  Json array = Json::parse(*text);
+  if (std::exchange(array["shape"][0], written) != written)
+    to.progress().replace(folder_ / ".zarray", array.dump(2));
+}
+
+void Output::publish(const Writer& to) const {
+  const Progress& progress = to.progress();
+  if (!framed_ || progress.write() == 0) {
+    progress.replace(folder_.parent_path() / ".zgroup", Json{{"zarr_format", 2}}.dump());
+    progress.replace(folder_ / ".zattrs",
+                     Json{{"_ARRAY_DIMENSIONS", dimensions_}}.dump(2, ' ', true));
+  }
+  progress.replace(folder_ / ".zarray", to.description(dtype_));
 }
 
 void Output::write() const {
-  const core::ArrayInfo info = worker_->info(array_);
-  const bool framed = dimensions_.size() > info.dimensions;
-  const auto writer_for = [&](Index written) {
-    std::vector<Box<3>> tiles;
-    for (int member = 0; member < group_.size(); ++member) {
-      tiles.push_back(worker_->tile(array_, group_.first_rank() + member));
-    }
-    const Grid grid{.bounds = worker_->bounds(array_),
-                    .chunk = chunk_for(tiles, info.element.size),
-                    .dimensions = info.dimensions,
-                    .frame = framed ? std::optional(written) : std::nullopt};
-    return Writer(folder_, grid, std::move(tiles), group_.member(), info.element.size);
+  worker_->will_write(folder_, written_.id);
+  const auto write_tile = [&](const Step& step, const Writer& to) {
+    to.write_tile({worker_->view(step.step_id(), array_, core::ViewMode::kRead, {}),
+                   worker_->info(array_).element.size});
   };
-  const auto withdraw = [&](Index written) {
-    if (!framed || written == 0) remove_file(folder_ / ".zarray");
-  };
-  const auto write_tile = [&](const Step& step, const Writer& writer) {
-    writer.write_tile(
-        {worker_->view(step.step_id(), array_, core::ViewMode::kRead, {}), info.element.size});
-  };
-  const auto publish = [&](Index written, const Writer& writer) {
-    if (!framed || written == 0) {
-      writer.replace(folder_.parent_path() / ".zgroup", Json{{"zarr_format", 2}}.dump());
-      writer.replace(folder_ / ".zattrs",
-                     Json{{"_ARRAY_DIMENSIONS", dimensions_}}.dump(2, ' ', true));
-    }
-    writer.replace(folder_ / ".zarray", writer.description(dtype_));
-  };
-  write_in_phases(group_, written_, folder_, {writer_for, withdraw, write_tile, publish});
+  write_in_phases(group_, written_, folder_,
+                  {std::bind_front(&Output::writer, this), std::bind_front(&Output::withdraw, this),
+                   write_tile, std::bind_front(&Output::publish, this)});
 }
 
 }  // namespace polder::zarr

@@ -16,43 +16,37 @@ constexpr Index kMaxChunkBytes = 8 << 20;
 
 }  // namespace
 
-Writer::Writer(fs::path folder, const Grid& grid, std::vector<Box<3>> tiles, int member,
+Writer::Writer(Progress progress, const Grid& grid, std::vector<Box<3>> tiles, int member,
                std::size_t element_size)
-    : folder_(std::move(folder)),
+    : progress_(std::move(progress)),
       grid_(grid),
       tiles_(std::move(tiles)),
       member_(member),
       element_size_(element_size) {}
 
 void Writer::write_tile(const Block& cells) const {
+  if (progress_.is_past()) return;
   for (const Box<3>& chunk : own_chunks()) {
     const Box<3> box = shared(chunk) ? intersection(chunk, tiles_[member_]) : chunk;
     std::string bytes(box.size() * element_size_, '\0');
     copy_cells(cells, {bytes, box, element_size_});
-    replace(shared(chunk) ? piece_path(chunk, member_) : folder_ / grid_.file_of(chunk),
-            blosc_lz4(bytes, element_size_));
+    progress_.replace(shared(chunk) ? piece_path(chunk, member_) : path_of(chunk),
+                      blosc_lz4(bytes, element_size_));
   }
 }
 
 void Writer::join_pieces() const {
+  if (progress_.is_past()) return;
   for (const Box<3>& chunk : own_chunks()) {
     if (shared(chunk) && tiles_[member_].contains(chunk.begin)) join(chunk);
   }
 }
 
 void Writer::remove_pieces() const {
+  if (!grid_.frame && progress_.is_overtaken()) return;  // a later write's have the same names
   for (const Box<3>& chunk : own_chunks()) {
     if (shared(chunk)) fs::remove(piece_path(chunk, member_));
   }
-}
-
-void Writer::replace(const fs::path& path, std::string_view bytes) const {
-  replace_file(path, bytes, half_written());
-}
-
-void Writer::tidy() const {
-  std::error_code still_written;
-  fs::remove_all(half_written(), still_written);
 }
 
 void Writer::settle_draft(std::optional<Index> frame) const {
@@ -61,10 +55,10 @@ void Writer::settle_draft(std::optional<Index> frame) const {
   shown.is_draft = false;
   for (const Box<3>& chunk : own_chunks()) {
     if (!tiles_[member_].contains(chunk.begin)) continue;
-    const fs::path draft = folder_ / grid_.file_of(chunk);
+    const fs::path draft = path_of(chunk);
     if (!frame) {
       fs::remove(draft);
-    } else if (const fs::path path = folder_ / shown.file_of(chunk);
+    } else if (const fs::path path = progress_.folder() / shown.file_of(chunk);
                fs::exists(draft) || !fs::exists(path)) {
       fs::rename(draft, path);  // unless a replay finds it moved
     }
@@ -101,13 +95,15 @@ bool Writer::shared(const Box<3>& chunk) const {
 }
 
 fs::path Writer::piece_path(const Box<3>& chunk, int member) const {
-  return folder_ / fmt::format(".piece-{}-{}", grid_.file_of(chunk), member);
+  return progress_.folder() / fmt::format(".piece-{}-{}", grid_.file_of(chunk), member);
 }
 
-fs::path Writer::half_written() const { return folder_ / fmt::format(".draft-of-{}", member_); }
+fs::path Writer::path_of(const Box<3>& chunk) const {
+  return progress_.folder() / grid_.file_of(chunk);
+}
 
 void Writer::join(const Box<3>& chunk) const {
-  const fs::path path = folder_ / grid_.file_of(chunk);
+  const fs::path path = path_of(chunk);
   std::string bytes(chunk.size() * element_size_, '\0');
   for (int member = 0; member < std::ssize(tiles_); ++member) {
     const Box<3> box = intersection(chunk, tiles_[member]);
@@ -123,7 +119,7 @@ void Writer::join(const Box<3>& chunk) const {
     }
     copy_cells({*piece, box, element_size_}, {bytes, chunk, element_size_});
   }
-  replace(path, blosc_lz4(bytes, element_size_));
+  progress_.replace(path, blosc_lz4(bytes, element_size_));
 }
 
 void write_in_phases(const Group& group, State<Index> written, const fs::path& folder,
@@ -132,18 +128,22 @@ void write_in_phases(const Group& group, State<Index> written, const fs::path& f
   const bool leads = group.member() == 0;
   for (auto& step : group.supersteps(kPhases)) {
     const Index earlier = step.get(written);
-    const Writer writer = phases.writer(earlier);
     try {
+      const Writer writer = phases.writer(earlier);
+      const Progress& progress = writer.progress();
       if (step.number() == kWithdraw) {
-        if (leads) phases.withdraw(earlier);
+        if (leads) progress.begin(step, [&] { phases.withdraw(writer); });
       } else if (step.number() == kWrite) {
         phases.write_tile(step, writer);
       } else if (step.number() == kJoin) {
         writer.join_pieces();
       } else {
         writer.remove_pieces();
-        if (leads) phases.publish(earlier, writer);
-        writer.tidy();
+        if (leads) {
+          phases.publish(writer);
+          progress.end();
+        }
+        progress.tidy();
       }
     } catch (const std::runtime_error& error) {
       fail_to_write(step, folder, error);

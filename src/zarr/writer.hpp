@@ -7,6 +7,7 @@
 
 #include "polder/job.hpp"
 #include "zarr/grid.hpp"
+#include "zarr/progress.hpp"
 
 namespace polder::zarr {
 
@@ -17,17 +18,14 @@ Point<3> chunk_for(std::span<const Box<3>> tiles, std::size_t element_size);
 class Writer {
  public:
   // `tiles` are those of all members.
-  Writer(std::filesystem::path folder, const Grid& grid, std::vector<Box<3>> tiles, int member,
+  Writer(Progress progress, const Grid& grid, std::vector<Box<3>> tiles, int member,
          std::size_t element_size);
 
   void write_tile(const Block& cells) const;
   void join_pieces() const;
   void remove_pieces() const;
 
-  // Any file of the store. What this member has left half written stays until `tidy`, which every
-  // replay comes to as well.
-  void replace(const std::filesystem::path& path, std::string_view bytes) const;
-  void tidy() const;
+  const Progress& progress() const { return progress_; }
 
   // Moves the chunks that this member has joined or written into a frame, or else removes them.
   void settle_draft(std::optional<Index> frame) const;
@@ -39,27 +37,25 @@ class Writer {
   std::vector<Box<3>> own_chunks() const { return grid_.chunks_in(tiles_[member_]); }
   bool shared(const Box<3>& chunk) const;
   std::filesystem::path piece_path(const Box<3>& chunk, int member) const;
-  std::filesystem::path half_written() const;
+  std::filesystem::path path_of(const Box<3>& chunk) const;
   void join(const Box<3>& chunk) const;
 
-  std::filesystem::path folder_;
+  Progress progress_;
   Grid grid_;
   std::vector<Box<3>> tiles_;
   int member_;
   std::size_t element_size_;
 };
 
-// What differs between kinds of output. Only the first member withdraws and publishes, and both
-// are given the number of earlier writes.
+// What differs between kinds of output. Only the first member withdraws and publishes.
 struct Phases {
-  std::function<Writer(Index written)> writer;
-  std::function<void(Index written)> withdraw;  // what is overwritten must not pass for complete
+  std::function<Writer(Index written)> writer;         // given the number of earlier writes
+  std::function<void(const Writer& writer)> withdraw;  // what is overwritten must not look whole
   std::function<void(const Step& step, const Writer& writer)> write_tile;
-  std::function<void(Index written, const Writer& writer)> publish;
+  std::function<void(const Writer& writer)> publish;
 };
 
-// Runs one write as a loop of `group`, and counts it in `written`. A pod may repeat any phase long
-// after the others have finished all of them. Each is harmless then.
+// Runs one write as a loop of `group`, and counts it in `written`.
 void write_in_phases(const Group& group, State<Index> written, const std::filesystem::path& folder,
                      const Phases& phases);
 

@@ -92,6 +92,38 @@ def test_a_missing_chunk_passes_only_on_request(run_script, tmp_path):
     np.testing.assert_array_equal(np.load(tmp_path / "in.npy"), zarr.load(str(path)))
 
 
+HEIGHTS = np.where(VALUES[0] % 7 == 3, np.nan, VALUES[0] / 4 + 100)
+
+
+@pytest.mark.parametrize(
+    "encoding",
+    [
+        {"scale_factor": 0.25, "add_offset": 100.0, "dtype": "float32"},
+        {"scale_factor": 0.25, "add_offset": 200.0, "dtype": "int16", "_FillValue": -32768},
+        {"scale_factor": 0.25, "dtype": "uint16", "_FillValue": 0},
+        {"_FillValue": -9999.9},
+        {"missing_value": 1e20},
+    ],
+)
+def test_floats_get_what_xarray_shows(run_script, tmp_path, encoding):
+    data = xarray.Dataset({"height": (("y", "x"), HEIGHTS, {"valid_max": np.inf})})
+    data.to_zarr(tmp_path / "in", encoding={"height": {**encoding, "chunks": (10, 7)}})
+    result = run_script(reader(tmp_path / "in/height"))
+    assert result.status == 0, result.stderr
+    np.testing.assert_array_equal(np.load(tmp_path / "in/height.npy"), HEIGHTS)
+
+
+def test_integers_get_packed_values_only_on_request(run_script, tmp_path):
+    path, stored = tmp_path / "in", VALUES[0].astype(np.int8)
+    zarr.array(stored, store=str(path)).attrs["_Unsigned"] = "true"
+    result = run_script(reader(path, dtype="int8"))
+    assert result.status == 1 and "or set as_stored" in result.stderr
+    assert run_script(reader(path, "as_stored=True", dtype="int8")).status == 0
+    assert np.array_equal(np.load(tmp_path / "in.npy"), stored)
+    assert run_script(reader(path)).status == 0
+    assert np.array_equal(np.load(tmp_path / "in.npy"), stored.view(np.uint8))
+
+
 @pytest.mark.parametrize(
     "arguments, message",
     [

@@ -1,0 +1,44 @@
+#include "worker/used_paths.hpp"
+
+#include <fmt/core.h>
+
+#include "polder/error.hpp"
+
+namespace polder::worker {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path resolved(const fs::path& path) {
+  std::error_code unreachable;  // which the read or the write reports
+  return fs::weakly_canonical(fs::absolute(path), unreachable);
+}
+
+bool lies_in(const fs::path& path, const fs::path& folder) {
+  return !folder.empty() && std::ranges::mismatch(folder, path).in1 == folder.end();
+}
+
+[[noreturn]] void refuse(const fs::path& folder) {
+  throw UsageError(fmt::format(
+      "the job reads '{}' and then writes it, so a replay would read the output in place of the "
+      "input. Write to another store, and rename that once the job has finished",
+      folder.string()));
+}
+
+}  // namespace
+
+void UsedPaths::read(const fs::path& path, const std::function<bool(core::StateId)>& has_written) {
+  const fs::path& input = *inputs_.insert(resolved(path)).first;
+  for (const auto& [folder, writes] : outputs_) {
+    if (lies_in(input, folder) && !has_written(writes)) refuse(folder);
+  }
+}
+
+void UsedPaths::write(const fs::path& folder, core::StateId writes) {
+  const fs::path& output = outputs_.emplace(resolved(folder), writes).first->first;
+  for (const fs::path& input : inputs_) {
+    if (lies_in(input, output)) refuse(output);
+  }
+}
+
+}  // namespace polder::worker

@@ -1,0 +1,26 @@
+// Keeps a job from writing over its own input, which a replay would then read in place of the
+// first.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "polder/core.hpp"
+
+namespace polder::worker {
+
+// Both calls throw UsageError if the job would write a folder after reading from it.
+class UsedPaths {
+ public:
+  void read(const std::filesystem::path& path,
+            const std::function<bool(core::StateId writes)>& has_written);
+  void write(const std::filesystem::path& folder, core::StateId writes);
+
+ private:
+  std::set<std::filesystem::path> inputs_;
+  std::map<std::filesystem::path, core::StateId> outputs_;
+};
+
+}  // namespace polder::worker

@@ -1,0 +1,166 @@
+"""A store stays what a run without faults makes it, through new layouts, replays and resumes."""
+
+import numpy as np
+import pytest
+import xarray
+import zarr
+
+from local_cluster import wait_until
+from scripted import PROTECTED, PYTHON_ENV, script
+
+# With no save, a pod replays from the start.
+NO_SAVES = f"{PROTECTED} --save-every job=1000 --save-every pod=1000"
+
+
+def gated(folder, body):
+    """`stand(name)` notes that the worker has come there, and waits while a file NAME exists."""
+    head = f"""
+        import os, time
+        os.chdir("{folder}")
+        def stand(name):
+            open(f"{{name}}.{{job.rank}}", "w").close()
+            while os.path.exists(name):
+                time.sleep(0.01)
+    """
+    return script(folder, head + body)
+
+
+def await_ranks(folder, name, ranks):
+    wait_until(lambda: all((folder / f"{name}.{rank}").exists() for rank in ranks), name)
+
+
+def crash_and_await(job, folder, pod, name):
+    """Holds the replay of `pod` at `name`."""
+    ranks = range(3 * pod, 3 * pod + 3)
+    job.wait_for(lambda status: all(p["protected"] for p in status["pods"]), "protection")
+    (folder / name).touch()
+    for rank in ranks:
+        (folder / f"{name}.{rank}").unlink()
+    job.crash_in_pod(pod)
+    await_ranks(folder, name, ranks)
+
+
+@pytest.mark.parametrize("pod", [0, 1])
+@pytest.mark.parametrize("names", [["x"], ["time", "x"]])
+def test_a_replay_leaves_the_store_alone(start_job, tmp_path, pod, names):
+    body = f"""
+        a = job.array("a", polder.Layout(np.s_[:600,], [[100, 200, 300, 400, 500]]), np.int64)
+        output = polder.zarr.Output(job, a, "out.zarr", {names})
+        for epoch in job.supersteps(2):
+            for step in job.once():
+                step.update(a)[...] = epoch.number + 1
+                stand(f"before-{{epoch.number}}")
+            output.write()
+            for step in job.once():
+                step.relayout(a, polder.Layout(a.bounds, [[50, 100, 200, 400, 500]]))
+        stand("end")
+    """
+    expected: list = [2] * 600 if names == ["x"] else [[1] * 600, [2] * 600]
+    (tmp_path / "end").touch()
+    job = start_job(NO_SAVES, *gated(tmp_path, body), env=PYTHON_ENV)
+    await_ranks(tmp_path, "end", range(6))
+    crash_and_await(job, tmp_path, pod, "before-1")
+    assert zarr.open_array(str(tmp_path / "out.zarr/a"), "r")[...].tolist() == expected
+    for gate in "before-1", "end":
+        (tmp_path / gate).unlink()
+    assert job.finish().status == 0
+    assert zarr.open_array(str(tmp_path / "out.zarr/a"), "r")[...].tolist() == expected
+    assert not [*tmp_path.glob("out.zarr/a/.piece*"), *tmp_path.glob("out.zarr/a/.draft*")]
+
+
+def test_a_replay_leaves_the_pieces_of_a_later_write(start_job, tmp_path):
+    body = """
+        a = job.array("a", polder.Layout(np.s_[:600,], [[10, 20, 30, 200, 400]]), np.int64)
+        output = polder.zarr.Output(job, a, "out.zarr", ["x"])
+        for epoch in job.supersteps(2):
+            for step in job.once():
+                step.update(a)[...] = epoch.number + 1
+                stand(f"before-{epoch.number}")
+            output.write()
+        stand("end")
+    """
+    (tmp_path / "end").touch()
+    job = start_job(NO_SAVES, *gated(tmp_path, body), env=PYTHON_ENV)
+    await_ranks(tmp_path, "end", range(6))
+    piece = tmp_path / "out.zarr/a/.piece-0-3"  # as if rank 0 had yet to join it
+    piece.write_text("of the second write")
+    crash_and_await(job, tmp_path, 1, "before-1")
+    assert piece.read_text() == "of the second write"
+
+
+@pytest.mark.parametrize("names", [["x"], ["time", "x"]])
+def test_a_resume_that_observes_otherwise_writes_again(start_job, tmp_path, names):
+    body = f"""
+        a = job.array("a", 600, np.int64)
+        output = polder.zarr.Output(job, a, "out.zarr", {names})
+        for epoch in job.supersteps(3):
+            for step in job.once():
+                is_first = step.observe(lambda: os.path.exists("end"))
+                step.update(a)[...] = epoch.number + (1 if is_first else 10)
+            output.write()
+            if epoch.number == 1 and not is_first:
+                break
+        stand("end")
+    """
+    (tmp_path / "end").touch()
+    command = gated(tmp_path, body)
+    job = start_job(NO_SAVES, *command, env=PYTHON_ENV)
+    await_ranks(tmp_path, "end", range(6))
+    job.kill()
+    (tmp_path / "end").unlink()
+    again = start_job(NO_SAVES, *command, directory=job.directory, env=PYTHON_ENV).finish()
+    assert again.status == 0, again.stderr
+    expected: list = [11] * 600 if names == ["x"] else [[10] * 600, [11] * 600]
+    assert zarr.open_array(str(tmp_path / "out.zarr/a"), "r")[...].tolist() == expected
+
+
+def test_frames_outlast_a_new_layout(run_script, tmp_path):
+    result = run_script(
+        f"""
+        heat = job.array("heat", (40, 40), np.int64)
+        frames = polder.zarr.Output(job, heat, "{tmp_path / 'out'}", ["time", "y", "x"])
+        for epoch in job.supersteps(3):
+            for step in job.once():
+                rows, columns = np.mgrid[job.tile(heat)]
+                step.overwrite(heat)[...] = 1600 * epoch.number + 40 * rows + columns
+            frames.write()
+            for step in job.once():
+                step.relayout(heat, polder.Layout(heat.bounds, [[5, 20, 30 + epoch.number], []]))
+        """
+    )
+    assert result.status == 0, result.stderr
+    assert zarr.open(tmp_path / "out")["heat"][...].ravel().tolist() == list(range(4800))
+
+
+def test_xarray_reads_an_array_that_replaced_its_own(run_script, tmp_path):
+    old = xarray.Dataset({"heat": (("x"), np.ones(40))})
+    old.to_zarr(tmp_path / "out", encoding={"heat": {"chunks": 7}}, consolidated=True)
+    result = run_script(
+        f"""
+        heat = job.array("heat", 40, np.float64)
+        for step in job.once():
+            step.overwrite(heat)[...] = np.r_[job.tile(heat)]
+        polder.zarr.Output(job, heat, "{tmp_path / 'out'}", ["x"]).write()
+        """
+    )
+    assert result.status == 0, result.stderr
+    with pytest.warns(RuntimeWarning, match="consolidated"):
+        new = xarray.open_zarr(tmp_path / "out", chunks=None)
+    assert new["heat"].values.tolist() == list(range(40))
+
+
+READ = 'polder.zarr.read(job, water, "{folder}/current/water")'
+DECLARE = 'output = polder.zarr.Output(job, water, "{folder}/state", ["x"])'
+
+
+@pytest.mark.parametrize(
+    "lines", [[READ, DECLARE], [DECLARE, READ], [DECLARE, "output.write()", READ, "output.write()"]]
+)
+def test_writing_what_was_read_is_refused(run_script, tmp_path, lines):
+    zarr.save_array(str(tmp_path / "state/water"), np.arange(1, 9))
+    (tmp_path / "current").symlink_to("state")
+    body = "\n".join(['water = job.array("water", 8, np.int64)', *lines])
+    result = run_script(body.format(folder=tmp_path))
+    assert result.status == 1 and "Write to another store" in result.stderr
+    if "output.write()" not in lines:
+        assert zarr.load(str(tmp_path / "state/water")).tolist() == list(range(1, 9))

@@ -102,7 +102,7 @@ TEST_F(ReadSeries, NamesTheLineOfAMistake) {
 TEST_F(ReadSeries, NamesWhatItCannotRead) {
   expect_refusal("", "the file is empty");
   expect_refusal("t,q\n0,1 l/s\n3600,2 l/s", R"(as a plain number, up to "3600,2 l/s")");
-  expect_refusal("t,q\n0,#N/A\n60,1\n3600,2", "series.csv:2: this row has no discharge");
+  expect_refusal("t,q\n0,#N/A\n60,1\n3600,2", "series.csv:2: \"#N/A\" is not a number");
   expect_refusal("2007-06-08 00:00,1\n2007-06-08 01:00,2", "must say when the run begins");
   expect_refusal("00:00,1\n01:00,2", "A clock time needs its date");
   expect_refusal("\xff\xfet", "UTF-16");
@@ -277,6 +277,156 @@ TEST_F(ReadSeries, FollowsTheClocksAsTheyChange) {
   expect_hour(export_with_zones);
   file_.time_zone = "-04:00";
   expect_refusal(export_with_zones, "this time is in EST");
+}
+
+TEST_F(ReadSeries, SplitsCellsAsSpreadsheetsJoinThem) {
+  file_.column = "flow";
+  for (const char* remark :
+       {R"("the ""old"" staff, left bank")", R"("6"" over the sill, rising")", R"("Pump #3")",
+        "MILL CREEK #2", "\"weed on the sensor,\ncleared\"", "\"weed\n\"", R"(6" pipe)", "#N/A"}) {
+    expect_hour(
+        fmt::format("time,remark,stage,flow,flag\n0,{},7,1.5,good\n3600,,7,2,fair", remark));
+  }
+  expect_hour("time,\"flow\n(l/s)\"\n0,1500\n3600,2");
+  expect_hour("time,flow,remark\n0,1.5,weed, cleared\n3600,2,ok");
+  expect_hour("time,flow,remark\n0,1.5,\"\n3600,2,\"");
+  expect_hour("\"Storm of the year\ntime,flow\n0,1.5\n3600,2");
+  expect_hour("\"time\",\"stage\",\"flow\",\"flag\"\n\"1\",0,7,1.5,\"a\"\n\"2\",3600,7,2,\"a\"");
+  for (const char* row : {"old staff, left bank,7,240,a", "gate 1, 2,7,240,a", ",7,1,240,a"}) {
+    expect_refusal(fmt::format("time,remark,stage,flow,flag\n0,,7,1,a\n60,{}\n3600,,7,1,a", row),
+                   "series.csv:3: this row has more columns");
+  }
+}
+
+TEST_F(ReadSeries, TellsTimesFromRowNumbers) {
+  file_.column = "flow";
+  expect_hour(",lead_time,flow\n0,0,1.5\n1,3600,2");
+  expect_hour("step,model time (min),flow\n0,0,1.5\n1,60,2");
+  expect_refusal(",lead,flow\n0,0,1.5\n1,3600,2", "only to number the rows");
+  expect_refusal("time,stage,flow,flag\n1,0,7,1.5,a\n2,3600,7,2,a", "only to number the rows");
+}
+
+TEST_F(ReadSeries, FindsDateAndClockWhereverTheyStand) {
+  start_at("2024-07-01T21:00:00Z");
+  file_.time_zone = "UTC";
+  for (const char* text : {
+           "time,date,flow\n21:00,2024-07-01,1.5\n22:00,2024-07-01,2",
+           "date,site,time,flow\n2024-07-01,Weir,21:00,1.5\n2024-07-01,Weir,22:00,2",
+           "2024-07-01 09:00 PM 1.5\n2024-07-01 10:00 PM 2",
+           "G1  2024-07-01 21:00  1.5\nG1  2024-07-01 22:00  2",
+           "2024-07-01 21:00:00.000000,1.5\n2024-07-01 22:00:00.000000000,2",
+           "1 July 2024 21:00,1.5\n01Jul2024 22:00,2",
+           "2024-07-01 24:00+03:00,1.5\n2024-07-01 22:00,2",
+       }) {
+    expect_hour(text);
+  }
+  const std::string rows = "\n2024-07-01 21:00 1.5 7\n2024-07-01 22:00 2 7";
+  file_.column = std::size_t{3};
+  expect_hour("Date Time Flow Stage" + rows);
+  expect_refusal(rows, "Add a line of labels");
+  file_.column = "Flow";
+  expect_hour("Date Time Flow Stage" + rows);
+  expect_hour("Date Time Flow Stage\n2024-07-01 21:00 1.5 7 A\n2024-07-01 22:00 2 7 A");
+  expect_hour("time,stage,flow,flag\n1,2024-07-01 21:00,7,1.5,a\n2,2024-07-01 22:00,7,2,a");
+  expect_hour(
+      "TOA5,weir,CR300\nTIMESTAMP,RECORD,Flow\nTS,RN,l/s\n,,Avg\n2024-07-01 21:00,1,1500\n"
+      "2024-07-01 22:00,2,2");
+  expect_refusal("date,hour,Flow\n2024-07-01,21,1.5\n2024-07-02,21,2", "date_format");
+
+  file_.column = {};
+  for (const auto& [format, first, last] : std::vector<std::array<const char*, 3>>{
+           {"%Y%m%d%H%M", "202407012100", "202407012200"},
+           {"%B %d %Y %H:%M", "July 1 2024 21:00", "July 1 2024 22:00"},
+           {"%d/%m/%Y %H:%M%z", "01/07/2024 22:00+0100", "01/07/2024 23:00+01:00"},
+           {"%Y-%m-%dT%H:%M:%S.%fZ", "2024-07-01T21:00:00.000000Z", "2024-07-01T22:00:00.0Z"}}) {
+    file_.date_format = format;
+    for (const char separator : {';', ' '}) {
+      expect_hour(fmt::format("{0}{2}1.5\n{1}{2}2", first, last, separator));
+    }
+  }
+}
+
+TEST_F(ReadSeries, HonoursOrRefusesEveryZoneThatAFileNames) {
+  start_at("2024-07-01T12:00:00Z");
+  file_.time_zone = "Europe/Amsterdam";
+  const auto table = [](const char* header, int hour, const char* format) {
+    const auto row = [&](int at) { return fmt::format(fmt::runtime(format), at, "1.5"); };
+    return fmt::format("{}\n{}\n{}", header, row(hour), row(hour + 1));
+  };
+  const char* plain = "2024-07-01 {}:00,{}";
+  expect_hour(table("time (UTC +10),flow", 22, plain));
+  expect_hour(table("time (GMT\u221205:00),flow", 7, plain));
+  expect_hour(table("time (UTC + 10:00),flow", 22, plain));
+  expect_hour(table("time_utc,flow", 12, plain));
+  expect_hour(table("timeUTC,flow", 12, plain));
+  expect_hour(table("time [America/New_York],flow", 8, plain));
+  expect_hour(table("date (UTC),time,flow", 12, "2024-07-01,{}:00,{}"));
+  expect_hour(table("time,offset,flow", 7, "2024-07-01 {}:00,-05:00,{}"));
+  expect_hour(table("time,flow,zone", 12, "2024-07-01 {}:00,{},UTC"));
+  expect_hour(table("# retrieved 2024-07-03 10:00 EDT, times in CEST\ntime,flow", 14, plain));
+  for (const std::string& text :
+       {table("time,flow,zone", 8, "2024-07-01 {}:00,{},EDT"), table("time_est,flow", 7, plain),
+        table("# all times are UTC\ntime,flow", 12, plain),
+        table("Local standard time\n\ntime,flow", 13, plain)}) {
+    expect_refusal(text, "its own time_zone");
+  }
+  file_.time_zone = "+02:00";
+  expect_refusal(table("time (EDT),flow", 8, plain), "its own time_zone");
+  file_.has_own_zone = true;
+  expect_hour(table("time (UTC),flow", 14, plain));
+}
+
+TEST_F(ReadSeries, HonoursOrRefusesEveryFactorAndUnit) {
+  const std::string rows = "\n0,1\n3600,1";
+  const std::string ask = "State the unit in the scenario";
+  expect_hour("t,Q (10³ m³/s)" + rows, 1000);
+  expect_hour("t,水位（cm）" + rows, 0.01, kLevel);
+  expect_hour("t,h [㎝]" + rows, 0.01, kLevel);
+  expect_hour("t,rain (mm 3h-1)" + rows, 1. / 3, kRainRate);
+  expect_hour("Culvert of 2 x 10 m\n\nt,Q100 (m3/s)" + rows, 1);
+  for (const char* header : {"t,Q (m3/s) x 1000", "t,Q (m3/s) (×100)", "t,Q*1000", "t,Q [m3/s]/10",
+                             "# in thousands\nt,Q (m3/s)", "# unit: Sekundenliter\nt,Q",
+                             "t,Abfluss in Liter pro Sekunde"}) {
+    expect_refusal(header + rows, ask);
+  }
+  expect_refusal("t,Wasserstand in Zentimeter" + rows, ask, kLevel);
+  expect_refusal("t,q (m3/s),unit\n0,1,l/s\n3600,1,l/s", "contradicts the label");
+  expect_refusal("t,value,unit\n0,1,m\n3600,1,m", ask);
+  expect_refusal("t,value,unit\n0,1,m3/s\n3600,1,m3/s", ask, kLevel);
+  expect_refusal("t,value,unit\n0,1,mm\n3600,1,mm", "mm/15min", kRainRate);
+  expect_refusal("# unit: mm\nt,rain" + rows, "mm/15min", kRainRate);
+  expect_refusal("# Precipitation, total, inches\nt,rain" + rows, "inches/15min", kRainRate);
+  expect_hour("# Gauge in Leeds, elevation (m): 35\nt,rain" + rows, 1, kRainRate);
+  for (const char* header : {"t,rain_accum", "t,precipTotal"}) {
+    expect_refusal(header + rows, "a running total", kRainRate);
+  }
+}
+
+TEST_F(ReadSeries, JudgesANumberByItsNeighbours) {
+  expect_refusal("0\t950\n1800\t1.200\n3600\t980", "thousands or decimals");
+  expect_refusal("0,950\n1800,1.200\n3600,980", "thousands or decimals");
+  EXPECT_EQ(read("0\t1\n1800\t1.125\n3600\t2").values[1], 1.125);
+  const auto river = [](const char* usual, const char* middle) {
+    return fmt::format("0,{0}\n900,{0}\n1800,{1}\n2000,{1}\n2700,{0}\n3600,{0}", usual, middle);
+  };
+  expect_refusal(river("70", "999.9"), "series.csv:3: 999.9 looks like a mark");
+  expect_refusal(river("900", "9999"), "series.csv:3: 9999 looks like a mark");
+  expect_refusal(river("6", "9.99"), "series.csv:3: 9.99 looks like a mark", kLevel);
+  EXPECT_EQ(read(river("700", "999.9")).at(1800), 999.9);
+}
+
+TEST_F(ReadSeries, BridgesNoGapThatItsFileShows) {
+  start_at("2024-07-01T12:00:00Z");
+  file_.time_zone = "UTC";
+  const std::string before = "2024-06-01 12:00,1\n2024-06-01 12:15,1\n2024-06-01 12:30,1\n";
+  const std::string after = "2024-07-20 12:00,1\n2024-07-20 12:15,1";
+  expect_refusal(before + after, "series.csv:4: 1176 hours of readings are missing");
+  EXPECT_EQ(read(before + "2024-07-01 12:00,5\n" + after).at(0), 5);
+
+  const std::string first = "from,to,rain\n2024-07-01 12:00,2024-07-01 12:15,8\n";
+  expect_refusal(first + "2024-07-01 12:45,2024-07-01 13:00,0", "this rain ends at", kRainRate);
+  EXPECT_EQ(read(first + "2024-07-01 12:15,2024-07-01 13:00,0", kRainRate).integral(0, 3600), 7200);
+  expect_refusal("time_end,rain\n0,0\n3600,8", "seem to end their periods", kRainRate);
 }
 
 }  // namespace

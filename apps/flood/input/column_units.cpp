@@ -22,7 +22,7 @@ bool is_remark(const std::string& text) {
 // "A 24 hour storm" and "300 ft from the bridge" say nothing of a column.
 std::string without_amounts(const std::string& note) {
   static const std::regex amount(R"((^|[\s(#])\d[\d.,]{0,9}[ -]?[A-Za-z]{1,7}\b(?![/\d]))");
-  return std::regex_replace(note, amount, " ");
+  return std::regex_replace(note.substr(0, 1000), amount, " ");
 }
 
 class UnitFinder {
@@ -34,6 +34,7 @@ class UnitFinder {
 
   void read_labels(const Table& table, std::size_t column) {
     for (const Row& header : table.headers) read_certain(header.cell(column), header.place);
+    for (const Row& header : table.headers) refuse_factor(header.cell(column), header.place);
     if (size_) return;
     for (const Row& header : table.headers) {
       const std::string& label = header.cell(column);
@@ -53,6 +54,47 @@ class UnitFinder {
                mention.text, how_to_state(mention.text), measure_.unit);
       }
       size_ = 1;
+    }
+  }
+
+  // A column that repeats the unit in every row. It must agree with the label.
+  void read_cell(const std::string& cell, const std::string& place) {
+    const auto size = unit_size(cell, measure_);
+    if (!size) refuse_unknown(cell, place);
+    if (!size_) return read_words(cell, place);
+    if (!same_size(*size, *size_)) {
+      refuse(place, R"("{:.60}" contradicts the label's unit. {})", cell, how_to_state(cell));
+    }
+  }
+
+  // For titles that name no unit of this measure.
+  void refuse_other_unit(const std::string& title, const std::string& place) const {
+    static const std::regex on_units(R"(^\W*(units?|einheit)\s*[:=,;\t]+\s*([^,;]+))",
+                                     std::regex::icase);
+    if (std::smatch found;
+        std::regex_search(title, found, on_units) && !unit_size(found.str(2), kTimes)) {
+      refuse_unknown(found.str(2), place);
+    }
+    if (&measure_ != &kRainRates) return;
+    for (const Mention& depth : units_in(title, kHeights)) {
+      // Metres and feet are of the gauge's site.
+      if (depth.size < 0.03 && words_of(depth.text).size() == 1) refuse_unknown(depth.text, place);
+    }
+  }
+
+  // "Q (m3/s) x 1000" could be multiplied or divided.
+  void refuse_factor(const std::string& text, const std::string& place) const {
+    std::string rest = normalized(text.substr(0, 1000));
+    for (const std::string& unit : bracketed(rest)) {
+      if (unit_size(unit, measure_)) rest.erase(rest.find(unit), unit.size());
+    }
+    static const std::regex factor(
+        R"(((^|[^\w ]|\D |_)(x|×)|\*|[)\]]\s*/)\s*(1(,?0)+|0\.0*1|1e-?\d)(?![\w.])|10\^|'000|)"
+        R"(\b(thousands|millions|hundreds|tenths|hundredths|10+s|1/10+)\b)",
+        std::regex::icase);
+    if (std::smatch found; std::regex_search(rest, found, factor)) {
+      refuse(place, R"("{:.60}" seems to give the values a factor. {})", text,
+             how_to_state(fmt::format("1000 {}", measure_.unit)));
     }
   }
 
@@ -121,30 +163,65 @@ class UnitFinder {
   std::optional<double> size_;
 };
 
+// The one right of the values, or else the only one that is labelled so.
+std::optional<std::size_t> column_of_units(const Table& table, std::size_t column) {
+  static const std::regex units(R"(\b(units?|uom|einheit|eenheid)\b)", std::regex::icase);
+  const std::string& next = table.rows[0].cell(column + 1);
+  const auto is_of = [&](const Measure* measure) { return unit_size(next, *measure).has_value(); };
+  // A lone letter is rather a flag.
+  const bool is_unit = next.size() > 1 && words_of(next).size() == 1 && !parse_number(next) &&
+                       std::ranges::any_of(std::array{&kFlows, &kRainRates, &kHeights}, is_of);
+  if (table.has_label(column + 1, units) || (table.headers.empty() && is_unit)) return column + 1;
+  std::vector<std::size_t> found;
+  for (std::size_t other = 0; other < table.width(); ++other) {
+    if (other == column || other == table.time_column || !table.has_label(other, units)) continue;
+    // One that follows other numbers is theirs.
+    if (other == 0 || !parse_number(table.rows[0].cell(other - 1)) ||
+        (other - 1 == table.time_column && table.dated))
+      found.push_back(other);
+  }
+  return found.size() == 1 ? std::optional(found[0]) : std::nullopt;
+}
+
+void refuse_other_meanings(const Table& table, std::size_t column, const std::regex& words,
+                           const Quantity& quantity) {
+  if (!table.has_label(column, words)) return;
+  refuse(table.headers[0].place,
+         "\"{:.60}\" seems to be a depth or a running total, or to count downwards, which a {} "
+         "does not. "
+         "Convert the values, or if they are right, state the unit in the scenario.",
+         table.label(column), quantity.name);
+}
+
 }  // namespace
 
 std::optional<double> value_unit(const Table& table, std::size_t column, const Quantity& quantity) {
-  static const std::regex other_meaning(R"(cumul|\bbelow\b)", std::regex::icase);
-  for (const Row& header : table.headers) {
-    if (!std::regex_search(header.cell(column), other_meaning)) continue;
-    refuse(header.place,
-           "\"{:.60}\" seems to be a running total or to count downwards, which a {} does not. "
-           "Convert the values, or if they are right, state the unit in the scenario.",
-           header.cell(column), quantity.name);
-  }
+  static const std::regex other_meaning(R"(cumul|\bac+um|\bbelow\b)", std::regex::icase);
+  refuse_other_meanings(table, column, other_meaning, quantity);
   UnitFinder finder(quantity, quantity.measure, "unit");
   finder.read_labels(table, column);
+  std::set<std::string> seen{""};
+  if (const auto units = column_of_units(table, column)) {
+    for (const Row& row : table.rows) {
+      if (seen.insert(row.cell(*units)).second) finder.read_cell(row.cell(*units), row.place);
+    }
+  }
+  for (const Row& note : table.notes) finder.refuse_factor(note.cell(0), note.place);
   if (finder.size()) return finder.size();
   for (const Row& note : table.notes) finder.read_words(without_amounts(note.cell(0)), note.place);
-  // Some exports have a column that repeats the unit in every row.
-  std::set<std::string> seen;
   for (const Row& row : table.rows) {
     for (const std::string& cell : row.cells) {
       if (cell.empty() || std::isalpha(cell[0] & 0xff) == 0 || !seen.insert(cell).second) continue;
       if (unit_size(cell, quantity.measure)) finder.read_words(cell, row.place);
     }
   }
-  return finder.size();
+  if (finder.size()) return finder.size();
+  for (const Row& note : table.notes)
+    finder.refuse_other_unit(without_amounts(note.cell(0)), note.place);
+  static const std::regex total(R"(\b(acc|tot|total|sum|summe|running|depth|amount)\b)",
+                                std::regex::icase);
+  if (&quantity == &kRainRate) refuse_other_meanings(table, column, total, quantity);
+  return std::nullopt;
 }
 
 std::optional<double> time_unit(const Table& table, const Quantity& quantity) {

@@ -16,12 +16,12 @@
 #include <vector>
 
 #include "input/refuse.hpp"
+#include "input/zones.hpp"
 
 namespace flood {
 namespace {
 
 using std::chrono::milliseconds;
-using std::chrono::minutes;
 
 constexpr std::size_t kLongestDate = 60;
 
@@ -29,29 +29,58 @@ bool matches(std::string_view text, const std::regex& pattern) {
   return text.size() <= kLongestDate && std::regex_match(text.begin(), text.end(), pattern);
 }
 
-std::optional<minutes> offset_of(const std::string& zone) {
-  static const std::regex offset(R"((?:Z|UTC|GMT)|(?:UTC|GMT)?([-+])(\d\d?):?(\d\d)?)",
-                                 std::regex::icase);
-  std::smatch parts;
-  if (!std::regex_match(zone, parts, offset)) return std::nullopt;
-  const auto number = [&](int part) { return parts[part].matched ? std::stoi(parts[part]) : 0; };
-  return minutes((parts[1] == "-" ? -1 : 1) * (60 * number(2) + number(3)));
-}
-
 // Only those in which nobody could take the day for the month.
 std::vector<std::string> plain_formats(const std::string& text) {
   static const std::regex year_first(R"(\d{4}[-/].*)");
-  static const std::regex year_last(R"(\d\d?(\.\d\d?\.|[- ][A-Za-z]{3}[- ])\d{4}.*)");
+  static const std::regex year_last(R"(\d\d?(\.\d\d?\.|[- ]?[A-Za-z]{3,9}[- ]?)\d{4}.*)");
   std::vector<std::string> days;
   if (matches(text, year_first)) days = {"%Y-%m-%d", "%Y/%m/%d"};
   if (matches(text, year_last)) days = {"%d.%m.%Y", "%d-%b-%Y", "%d %b %Y"};
   std::vector<std::string> formats;
   for (const std::string& day : days) {
-    for (const char* time : {" %H:%M", "T%H:%M:%S", " %H:%M:%S", "T%H:%M", ""}) {
+    for (const char* time :
+         {" %H:%M", "T%H:%M:%S", " %H:%M:%S", "T%H:%M", " %I:%M %p", " %I:%M:%S %p", ""}) {
       formats.push_back(day + time);
     }
   }
   return formats;
+}
+
+struct Zoned {
+  std::string time;
+  std::string zone;
+};
+
+// The zone is read apart from the rest, whether or not a format has %z for it.
+Zoned split_zone(const std::string& text, const std::string& format) {
+  static const std::regex after_clock(
+      R"((.*:[\d.]+(?: ?[AP]M)?) ?((?:UTC|GMT)?[-+][\d:]+|Z|[A-Z]{3,5}))");
+  static const std::regex after_any(R"((.*\d) ?((?:UTC|GMT)?[-+]\d\d:?\d\d|Z|[A-Z]{3,5}))");
+  const bool has_place = format.ends_with('z') || format.ends_with("%Z");
+  std::smatch parts;
+  if (text.size() <= kLongestDate && (std::regex_match(text, parts, after_clock) ||
+                                      (has_place && std::regex_match(text, parts, after_any)))) {
+    return {parts[1], parts[2]};
+  }
+  return {text, ""};
+}
+
+// Since 1970 began, by the clock on the wall.
+std::optional<milliseconds> parse(const std::string& text, const std::string& format) {
+  if (text.size() > kLongestDate) return std::nullopt;
+  // Seconds may have any decimals, and hydrologists end a day at 24:00.
+  static const std::regex decimals(R"((:\d\d\.\d{3})\d+)");
+  static const std::regex day_end(R"(([ T])24(:?00(:00)?)$)");
+  static const std::regex extras(R"(\.%f| ?%[E:]?[zZ]$|Z$)");
+  std::string plain =
+      text.find('.') == std::string::npos ? text : std::regex_replace(text, decimals, "$1");
+  const bool ends_day = plain.ends_with("00") && std::regex_search(plain, day_end);
+  if (ends_day) plain = std::regex_replace(plain, day_end, "$0100$2");
+  std::istringstream stream(plain);
+  date::local_time<milliseconds> local;
+  date::from_stream(stream, std::regex_replace(format, extras, "").c_str(), local);
+  if (stream.fail() || stream.peek() != EOF) return std::nullopt;
+  return local.time_since_epoch() + date::days(ends_day ? 1 : 0);
 }
 
 const date::time_zone& find_zone(const std::string& name, const std::string& place) {
@@ -74,8 +103,14 @@ std::string in_utc(Instant start, double seconds) {
 
 bool looks_like_date(std::string_view text) {
   static const std::regex date(
-      R"(\d{1,4}([-/.]|(?= [A-Za-z]) )(\d\d?|[A-Za-z]{3})\1\d{1,4}(\D.*)?)");
+      R"((\d{1,4}([-/.]|(?= [A-Za-z]) )(\d\d?|[A-Za-z]{3})\2\d{1,4}|)"
+      R"(\d\d? ?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]* ?\d{4})(\D.*)?)",
+      std::regex::icase);
   return matches(text, date);
+}
+
+bool fits_date_format(const std::string& text, const std::string& format) {
+  return !format.empty() && parse(split_zone(text, format).time, format);
 }
 
 bool looks_like_clock_time(std::string_view text) {
@@ -100,28 +135,26 @@ void refuse_dates_without_start(std::string_view place) {
          "start = 2024-01-31T18:00:00Z");
 }
 
-DateReader::DateReader(std::string zone, std::string format)
-    : zone_(std::move(zone)), format_(std::move(format)) {}
+DateReader::DateReader(std::string zone, std::string format, bool is_stated)
+    : zone_(std::move(zone)), format_(std::move(format)), is_stated_(is_stated) {}
 
 Instant DateReader::read(const std::string& text, const std::string& zone_beside,
                          const std::string& place) {
-  static const std::regex with_zone(
-      R"((.*:[\d.]+(?: ?[AP]M)?) ?((?:UTC|GMT)?[-+][\d:]+|Z|[A-Z]{3,5}))");
-  std::smatch parts;
-  const bool has_zone = text.size() <= kLongestDate && std::regex_match(text, parts, with_zone);
-  const Local local = local_time(has_zone ? parts.str(1) : text, place);
-  const std::string zone = has_zone ? parts.str(2) : zone_beside;
-  const auto offset = offset_of(zone);
-  previous_ = offset ? Instant(local - *offset) : in_zone(local, zone, place);
+  const auto [time, zone_within] = split_zone(text, format_);
+  const Local local = local_time(time, place);
+  const std::string& zone = zone_within.empty() ? zone_beside : zone_within;
+  if (const auto offset = offset_of(zone)) {
+    previous_ = Instant(local - *offset);
+  } else {
+    previous_ =
+        is_zone_name(zone) ? in_zone(local, zone, "", place) : in_zone(local, zone_, zone, place);
+  }
   return *previous_;
 }
 
 DateReader::Local DateReader::local_time(const std::string& text, const std::string& place) const {
   for (const std::string& format : format_.empty() ? plain_formats(text) : std::vector{format_}) {
-    std::istringstream stream(text);
-    date::local_time<milliseconds> local;
-    date::from_stream(stream, format.c_str(), local);
-    if (!stream.fail() && stream.peek() == EOF) return local.time_since_epoch();
+    if (const auto local = parse(text, format)) return *local;
   }
   if (!format_.empty()) refuse(place, R"("{:.60}" does not fit date_format "{}")", text, format_);
   refuse(place,
@@ -132,28 +165,32 @@ DateReader::Local DateReader::local_time(const std::string& text, const std::str
 
 // Abbreviations are not unique in the world, so they only check the zone, and tell apart the two
 // hours that share a name when the clocks go back.
-Instant DateReader::in_zone(Local local, const std::string& abbreviation,
+Instant DateReader::in_zone(Local local, const std::string& zone, const std::string& abbreviation,
                             const std::string& place) {
-  if (zone_.empty()) {
+  if (zone.empty()) {
     refuse(place,
            "this date has no offset from UTC. State its time_zone in the scenario, such as "
            R"("UTC", "+01:00" or "America/New_York".)");
   }
-  if (const auto offset = offset_of(zone_)) {
+  if (const auto offset = offset_of(zone)) {
     if (!first_abbreviation_) first_abbreviation_ = abbreviation;
-    if (abbreviation != first_abbreviation_ || (!abbreviation.empty() && zone_ == "UTC")) {
-      refuse(place, R"(this time is in {}. Give a time_zone such as "America/New_York", not "{}".)",
-             abbreviation, zone_);
+    const bool fits = abbreviation.empty() || is_abbreviation(abbreviation, offset) ||
+                      (is_stated_ && zone != "UTC");
+    if (abbreviation != first_abbreviation_ || !fits) {
+      refuse(place,
+             R"(this time is in {}, and not in "{}". Give the series its own time_zone, such as )"
+             R"("America/New_York" or "-05:00".)",
+             abbreviation, zone);
     }
     return Instant(local - *offset);
   }
   const date::local_info info =
-      find_zone(zone_, place).get_info(date::local_time<milliseconds>(local));
+      find_zone(zone, place).get_info(date::local_time<milliseconds>(local));
   if (info.result == date::local_info::nonexistent) {
     refuse(place,
            "the clocks of {} skipped this time. If the file ignores summer time, give its "
            R"(time_zone as an offset, such as "+01:00".)",
-           zone_);
+           zone);
   }
   const bool later = info.result == date::local_info::ambiguous &&
                      (abbreviation.empty() ? previous_ >= Instant(local - info.first.offset)
@@ -163,7 +200,7 @@ Instant DateReader::in_zone(Local local, const std::string& abbreviation,
     refuse(place,
            "this time is in {}, but {} was then on {}. Give the series its own time_zone, by name "
            R"(or as an offset such as "-05:00".)",
-           abbreviation, zone_, rule.abbrev);
+           abbreviation, zone, rule.abbrev);
   }
   return Instant(local - rule.offset);
 }

@@ -15,6 +15,9 @@ std::string in_utc(Instant start, double seconds = 0);
 // Whether `text` begins as dates do. It need not be one that can be read.
 bool looks_like_date(std::string_view text);
 
+// False for an empty format.
+bool fits_date_format(const std::string& text, const std::string& format);
+
 bool looks_like_clock_time(std::string_view text);
 
 // Such as "UTC" or "EDT".
@@ -29,8 +32,8 @@ std::string moment_text(double seconds, std::optional<Instant> start);
 class DateReader {
  public:
   // `zone` is for dates that give no offset: a name such as "Europe/London", or "+01:00". `format`
-  // is that of strptime. Either may be empty.
-  DateReader(std::string zone, std::string format);
+  // is that of strptime. Either may be empty. `is_stated`: the zone was given for this very file.
+  DateReader(std::string zone, std::string format, bool is_stated = false);
 
   // `text` may end in an offset from UTC, or in the abbreviation of a zone. If it does not, the one
   // that the file gives elsewhere counts.
@@ -40,10 +43,12 @@ class DateReader {
   using Local = std::chrono::milliseconds;  // since 1970 began, by the clock on the wall
 
   Local local_time(const std::string& text, const std::string& place) const;
-  Instant in_zone(Local local, const std::string& abbreviation, const std::string& place);
+  Instant in_zone(Local local, const std::string& zone, const std::string& abbreviation,
+                  const std::string& place);
 
   std::string zone_;
   std::string format_;
+  bool is_stated_;
   std::optional<Instant> previous_;
   std::optional<std::string> first_abbreviation_;
 };

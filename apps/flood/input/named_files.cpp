@@ -82,6 +82,7 @@ SeriesFile series_file(const Section& section, const Quantity& quantity, const S
   file.unit = unit(stated, "unit", quantity.measure);
   file.time_unit = unit(stated, "time_unit", kTimes);
   file.time_zone = text_or(stated, "time_zone", file.time_zone);
+  file.has_own_zone = stated.has("time_zone");
   file.date_format = text_or(stated, "date_format");
   if (stated.has_text("column")) {
     file.column = stated.text("column");

@@ -5,8 +5,9 @@
 #include <regex>
 
 #include "input/column_units.hpp"
-#include "input/missing_marks.hpp"
 #include "input/refuse.hpp"
+#include "input/series_checks.hpp"
+#include "input/table_dates.hpp"
 #include "input/table_file.hpp"
 #include "input/text.hpp"
 
@@ -22,7 +23,7 @@ class SeriesReader {
   SeriesReader(const SeriesFile& file, const Quantity& quantity)
       : file_(file),
         quantity_(quantity),
-        shared_table_(read_table(file.path)),
+        shared_table_(read_table(file.path, file.date_format)),
         table_(*shared_table_),
         rows_(table_.rows) {
     if (rows_.empty() && table_.notes.empty()) refuse(file.path, "the file is empty");
@@ -38,16 +39,13 @@ class SeriesReader {
   }
 
   Series read(double from, double duration) const {
-    Series series{.between = quantity_.between};
-    DateReader dates(file_.time_zone, file_.date_format);
-    for (const Row& row : rows_) {
-      series.times.push_back(table_.dated ? seconds_in(row, dates)
-                                          : number_in(row, table_.time_column, "time"));
-      series.values.push_back(number_in(row, column_, quantity_.name));
-      check_other_cells(row);
-    }
-    refuse_thousands();
-    refuse_marks(series.values);
+    Series series{times_in(table_.time_column), numbers_in(column_, quantity_.name),
+                  quantity_.between};
+    refuse_stray_cells(table_, column_, file_.column.index() != 0, quantity_);
+    refuse_row_numbers(table_, column_);
+    refuse_thousands(table_, column_);
+    refuse_marks(table_, series.values, quantity_);
+    check_periods(series);
 
     const auto unit = file_.unit ? file_.unit : value_unit(table_, column_, quantity_);
     for (double& value : series.values) value *= unit.value_or(1);
@@ -58,6 +56,7 @@ class SeriesReader {
       if (seconds.value_or(1) != 1) time = std::round(time * *seconds * 1e6) / 1e6;
     }
     check_rows(series);
+    refuse_gaps(table_, series, from, duration);
     check_span(series, from, duration, seconds.has_value());
     return series;
   }
@@ -65,12 +64,7 @@ class SeriesReader {
  private:
   std::size_t choose_column() const {
     if (const auto* label = std::get_if<std::string>(&file_.column)) return find_label(*label);
-    if (const auto* number = std::get_if<std::size_t>(&file_.column)) {
-      if (*number - 1 == table_.time_column) {
-        refuse(rows_[0].place, "column {} holds the times. Columns count from 1.", *number);
-      }
-      return *number - 1;
-    }
+    if (const auto* number = std::get_if<std::size_t>(&file_.column)) return numbered(*number);
     const std::size_t width = table_.width();
     // The next that is in use, and not one of text with a label or beside a date.
     for (std::size_t column = table_.time_column + 1; column < width; ++column) {
@@ -84,6 +78,25 @@ class SeriesReader {
     return table_.time_column > 0 ? table_.time_column - 1 : 1;
   }
 
+  // Between spaces, some count a date and its clock time as one column, and some as two.
+  std::size_t numbered(std::size_t number) const {
+    const Row& row = rows_[0];
+    const std::size_t column = number - 1;
+    if (column == table_.time_column)
+      refuse(row.place, "column {} holds the times. Columns count from 1.", number);
+    if (table_.separator != ' ' || !table_.dated || column < table_.time_column) return column;
+    if (column == table_.time_column + 1 && looks_like_clock_time(row.cell(column)))
+      return column + 1;
+    const bool is_joined = row.cell(table_.time_column).find(' ') != std::string::npos;
+    if (!is_joined || !table_.headers.empty() || !parse_number(row.cell(column - 1))) return column;
+    if (!parse_number(row.cell(column))) return column - 1;
+    refuse(
+        row.place,
+        "column {} is {} if date and clock time count as one, and {} if they count as two. Add a "
+        "line of labels, such as: date time flow stage",
+        number, row.cell(column), row.cell(column - 1));
+  }
+
   std::size_t find_label(const std::string& wanted) const {
     const auto is_wanted = [&](const std::string& label) {
       const std::string name = label.substr(0, label.find_first_of("(["));
@@ -95,35 +108,7 @@ class SeriesReader {
       if (count > 1) refuse(header.place, "several columns are \"{}\". Give its number.", wanted);
       if (count == 1) return std::ranges::find_if(header.cells, is_wanted) - header.cells.begin();
     }
-    refuse(file_.path, "no column is labelled \"{}\". {}", wanted, choices());
-  }
-
-  std::string choices() const {
-    if (table_.headers.empty()) return "Give its number, counted from 1.";
-    return fmt::format("Give its number, counted from 1, or one of \"{:.200}\".",
-                       fmt::to_string(fmt::join(table_.headers[0].cells, "\", \"")));
-  }
-
-  // A further number could be the value, or the decimals of one.
-  void check_other_cells(const Row& row) const {
-    const bool chosen = file_.column.index() != 0;
-    const std::size_t usual = table_.headers.empty() || table_.separator == ' '
-                                  ? rows_[0].cells.size()
-                                  : table_.headers[0].cells.size();
-    if (chosen && table_.separator == ' ' && row.cells.size() < usual) {
-      refuse(row.place, "this row has fewer columns than the first, so they may have moved up");
-    }
-    for (std::size_t column = chosen ? usual : 0; column < row.cells.size(); ++column) {
-      if (column == column_ || column == table_.time_column || !parse_number(row.cells[column])) {
-        continue;
-      }
-      if (chosen) refuse(row.place, "this row has more columns than the first");
-      refuse(row.place,
-             "more than one number here could be the {}. Unless a comma has split one, choose the "
-             R"(column in the scenario, as in {} = {{ file = "...", column = {} }}. {})",
-             quantity_.name, quantity_.key, std::max(column_, table_.time_column + 1) + 1,
-             choices());
-    }
+    refuse(file_.path, "no column is labelled \"{}\". {}", wanted, table_.choices());
   }
 
   static double number_in(const Row& row, std::size_t column, std::string_view name) {
@@ -142,72 +127,40 @@ class SeriesReader {
     return *number;
   }
 
-  // The clock time and the zone may have columns of their own, and the zone may be in the label.
-  double seconds_in(const Row& row, DateReader& dates) const {
-    if (!file_.start) refuse_dates_without_start(row.place);
-    std::size_t column = table_.time_column;
-    std::string text = row.cell(column);
-    if (looks_like_clock_time(row.cell(column + 1))) text += " " + row.cell(++column);
-    const std::string zone =
-        looks_like_zone(row.cell(column + 1)) ? row.cell(column + 1) : zone_in_label(column);
-    const Instant instant = dates.read(text, zone, row.place);
-    return std::chrono::duration<double>(instant - *file_.start).count();
+  std::vector<double> numbers_in(std::size_t column, std::string_view name) const {
+    std::vector<double> numbers;
+    numbers.reserve(rows_.size());
+    for (const Row& row : rows_) numbers.push_back(number_in(row, column, name));
+    return numbers;
   }
 
-  std::string zone_in_label(std::size_t column) const {
-    for (const Row& header : table_.headers) {
-      for (const std::string_view word : split(header.cell(column), " _()[]")) {
-        if (looks_like_zone(word)) return std::string(word);
-      }
+  // Rain holds until the next row. A file that says otherwise must mean the same.
+  void check_periods(const Series& series) const {
+    static const std::regex end(R"(\b(end|ending|to|until|bis|ende)\b)", std::regex::icase);
+    if (series.between != Series::Between::kHeld) return;
+    if (table_.has_label(table_.time_column, end)) {
+      refuse(table_.headers[0].place,
+             "these times seem to end their periods, but a rate holds from its row's time to the "
+             "next. Give the times at which the periods begin.");
     }
-    return {};
-  }
-
-  // "1,250" is 1250 to some and 1.25 to others, and so is "1.250" among semicolons. Such a number
-  // is taken only if another in the file shows that its mark is the decimal one.
-  void refuse_thousands() const {
-    static const std::regex grouped(R"([-+]?[1-9]\d{0,2}[.,]\d{3})");
-    std::vector columns{column_};
-    if (!table_.dated) columns.push_back(table_.time_column);
-    const auto is_decimal_mark = [&](char mark) {
-      return std::ranges::any_of(rows_, [&](const Row& row) {
-        return std::ranges::any_of(columns, [&](std::size_t column) {
-          const std::string& cell = row.cell(column);
-          return cell.find(mark) != std::string::npos && !std::regex_match(cell, grouped);
-        });
-      });
-    };
-    const bool comma_is_safe = is_decimal_mark(',');
-    const bool point_is_safe = is_decimal_mark('.') || (table_.separator != ';' && !comma_is_safe);
-    for (const Row& row : rows_) {
-      for (const std::size_t column : columns) {
-        const std::string& cell = row.cell(column);
-        const bool safe = cell.find(',') != std::string::npos ? comma_is_safe : point_is_safe;
-        if (safe || !std::regex_match(cell, grouped)) continue;
-        refuse(row.place,
-               "\"{}\" could be thousands or decimals. Leave out thousands separators, or add a "
-               "fourth decimal.",
-               cell);
+    for (std::size_t column = 0; column < table_.width(); ++column) {
+      const std::string& first = rows_[0].cell(column);
+      const bool is_time = table_.dated ? looks_like_date(first) : parse_number(first).has_value();
+      if (column == column_ || !is_time || !table_.has_label(column, end)) continue;
+      const std::vector<double> ends = times_in(column);
+      for (std::size_t row = 0; row + 1 < rows_.size(); ++row) {
+        // A period may be written as ending a minute before the next.
+        const double slack = table_.dated ? 60 : 0;
+        if (series.values[row] == 0 || series.times[row + 1] - ends[row] <= slack) continue;
+        refuse(rows_[row].place,
+               "this rain ends at {}, before the next row begins. Add a row for the time between.",
+               rows_[row].cell(column));
       }
     }
   }
 
-  // A customary mark that lies far outside the range of the other values. Floods rise from nothing,
-  // so a discharge or a rain rate must be further out than a level.
-  void refuse_marks(const std::vector<double>& values) const {
-    std::vector<double> readings = values;
-    std::erase_if(readings, is_customary_mark);
-    if (readings.size() == values.size()) return;
-    if (readings.empty()) readings = {0};
-    const auto [least, most] = std::ranges::minmax(readings);
-    const double margin = &quantity_ == &kLevel ? std::max(most - least, 5.0) : 10 * most + 300;
-    for (std::size_t row = 0; row < values.size(); ++row) {
-      if (values[row] >= least - margin && values[row] <= most + margin) continue;
-      refuse(rows_[row].place,
-             "{} looks like a mark for missing data. Delete the row, or if it is a real {}, change "
-             "its last digit.",
-             values[row], quantity_.name);
-    }
+  std::vector<double> times_in(std::size_t column) const {
+    return table_.dated ? seconds_of_dates(table_, column, file_) : numbers_in(column, "time");
   }
 
   void check_rows(const Series& series) const {

@@ -33,6 +33,7 @@ struct SeriesFile {
   std::string date_format;
   std::string as_written;  // the path, relative to the scenario
   bool is_live = false;
+  bool has_own_zone = false;  // or else `time_zone` is the scenario's, below what the file says
 };
 
 // Reads a series in seconds and in its measure's unit. The rows must cover the time from `from` to

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <regex>
 #include <string>
 #include <vector>
 
@@ -24,15 +25,19 @@ struct Table {
   std::size_t time_column = 0;
   bool dated = false;  // or else times are numbers
 
-  std::size_t width() const;  // of the widest row
+  std::size_t width() const;                                         // of the widest row
+  std::string label(std::size_t column) const;                       // in the first header, if any
+  bool has_label(std::size_t column, const std::regex& part) const;  // in any header
+  std::string choices() const;  // tells a user how to choose a column
 };
 
-std::shared_ptr<const Table> read_table(const std::string& path);
+// What fits a `date_format` that is not empty counts as a date.
+std::shared_ptr<const Table> read_table(const std::string& path, const std::string& date_format);
 
 // The texts in the round or square brackets of a label.
 std::vector<std::string> bracketed(const std::string& label);
 
-// Whether a label, such as "Zeit (s)", begins as those of times do.
+// Whether a label, such as "Zeit (s)" or "lead_time", is one of times.
 bool labels_time(const std::string& label);
 
 }  // namespace flood

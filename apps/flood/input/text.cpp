@@ -1,11 +1,14 @@
 #include "input/text.hpp"
 
 #include <cpl_conv.h>
+#include <utf8proc.h>
 
 #include <algorithm>
 #include <charconv>
 #include <cmath>
 #include <cstring>
+#include <memory>
+#include <regex>
 
 #include "input/refuse.hpp"
 
@@ -25,6 +28,14 @@ std::string lower_case(std::string_view text) {
   std::string lower(text);
   for (char& letter : lower) letter = static_cast<char>(std::tolower(letter & 0xff));
   return lower;
+}
+
+std::string normalized(std::string_view text) {
+  static const std::regex power("(\\d)(?=\xc2?[\xb2\xb3]|\xc2\xb9|\xe2\x81[\xb0\xb4-\xb9\xbb])");
+  const std::string marked = std::regex_replace(std::string(text), power, "$1^");
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> plain(
+      utf8proc_NFKC(reinterpret_cast<const utf8proc_uint8_t*>(marked.c_str())), std::free);
+  return plain ? reinterpret_cast<const char*>(plain.get()) : marked;
 }
 
 std::optional<double> parse_number(std::string_view text) {

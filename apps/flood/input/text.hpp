@@ -13,6 +13,9 @@ std::vector<std::string_view> split(std::string_view text, std::string_view sepa
 
 std::string lower_case(std::string_view text);
 
+// With the wide and the compound letters of Unicode as plain ones, and "10³" as "10^3".
+std::string normalized(std::string_view text);
+
 // The finite number that is all of `text`, with a decimal point or a decimal comma.
 std::optional<double> parse_number(std::string_view text);
 

@@ -64,6 +64,7 @@ std::string for_udunits(Words words) {
       respelling(R"(\b(mins|minuten|minutos)\b)", "min"),
       respelling(R"(\b(secs|sek|sekunden?|seconde[sn]?|segundos)\b)", "s"),
       respelling(R"(^(m|cm|ft)(a?m?sl|aod|ahd|navd\d*|ngvd\d*|nap|nh?n|ü)$)", "$1"),
+      respelling(R"( (\d+) ?([a-z]+) ?\^?-1\b)", "/($1 $2)"),
       respelling(R"(/(\d+) ?([a-z]+))", "/($1 $2)")};
   return respelt(fmt::to_string(fmt::join(words, " ")), rules);
 }
@@ -141,14 +142,20 @@ std::vector<std::string> words_of(std::string_view text) {
   static const std::array rules{
       respelling("\xc2?\xb3", "3"),
       respelling("\xc2?\xb2", "2"),
-      respelling("\xe2\x81\xbb\xc2\xb9", "-1"),
+      respelling("\u2212", "-"),
+      respelling("\u3010|\u3011", " "),
+      respelling("[cz]ent(i|\u00ed)m(e|\u00e8)t(ers?|res?|ros?|ri)", "cm"),
+      respelling("mill?(i|\u00ed)m(e|\u00e8)t(ers?|res?|ros?|ri)", "mm"),
+      respelling(R"(\b(kubi(k|eke )meter|metros c\S{1,2}bicos|m\S{1,2}tres cubes))", "m3"),
+      respelling(R"(\blitros\b)", "l"),
+      respelling("\\b(pieds|pies|fu(\u00df|ss))(?![a-z])", "ft"),
       respelling(R"(\xc2\xb7|\xc2\xa0|[_,;:=+"'\s()\[\]{}]|[-.](?!\d))", " "),
       respelling(R"(\b(u ?s *(survey *)?(ft|foot|feet)|(ft|foot|feet) *us)\b)", "usfoot"),
       respelling(R"(\b(cubic|cu) +([a-z]+))", "$2^3"),
       respelling(R"(\b(q|flow|discharge|level|stage|wl|rain|time)(?=[a-z]{2}))", "$1 "),
-      respelling(R"( +per +| */ *)", "/"),
+      respelling(R"( +(per|pro|par|por|je) +| */ *)", "/"),
       Respelling{std::regex(R"(([a-z]|ü)([A-Z]))"), "$1 $2"}};
-  const std::string spaced = respelt(std::string(text.substr(0, kMostLetters)), rules);
+  const std::string spaced = respelt(normalized(text.substr(0, kMostLetters)), rules);
   const auto words = split(spaced, " ");
   return {words.begin(), words.end()};
 }
@@ -164,7 +171,8 @@ std::optional<double> unit_size(std::string_view text, const Measure& measure) {
     unit = leading_unit(words, measure);
   }
   // What follows may name a datum, but must not change the size or the direction.
-  static const std::regex arithmetic(R"(.*[/*^].*|.*-\d|(x|×)?10+|below|thousands?|millions?)");
+  static const std::regex arithmetic(
+      R"(.*[/*^].*|.*-\d|(x|×)?10+|(x|×)?1e\d|below|thousands?|millions?)");
   const auto is_arithmetic = [](const std::string& word) {
     return std::regex_match(word, arithmetic);
   };

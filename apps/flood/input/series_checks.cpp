@@ -1,0 +1,200 @@
+#include "input/series_checks.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <regex>
+
+#include "input/missing_marks.hpp"
+#include "input/refuse.hpp"
+#include "input/text.hpp"
+
+namespace flood {
+namespace {
+
+bool is_grouped(const std::string& cell) {
+  static const std::regex grouped(R"([-+]?[1-9]\d{0,2}[.,]\d{3})");
+  return cell.size() < 10 && std::regex_match(cell, grouped);
+}
+
+// Whether the whole numbers of a column suit "1.200" as 1200, and not as 1.2.
+bool suits_thousands(const Table& table, std::size_t column) {
+  double largest_grouped = 0;
+  std::vector<double> wholes;
+  for (const Row& row : table.rows) {
+    const std::string& cell = row.cell(column);
+    const double size = std::abs(parse_number(cell).value_or(0));
+    if (is_grouped(cell)) largest_grouped = std::max(largest_grouped, size);
+    if (cell.find('.') == std::string::npos) wholes.push_back(size);
+  }
+  // Those who write points for thousands hardly ever separate with commas.
+  return std::ranges::count_if(wholes, [&](double whole) { return whole > 10 * largest_grouped; }) >
+         (table.separator == ',' ? 1 : 0);
+}
+
+// Whether a run of equal marks, from `first` to before `end`, stands out from the rows beside it.
+bool is_spike(const std::vector<double>& values, std::size_t first, std::size_t end,
+              bool is_level) {
+  std::vector<double> beside;
+  if (first > 0) beside.push_back(values[first - 1]);
+  if (end < values.size()) beside.push_back(values[end]);
+  if (beside.empty() || values.size() < 4) return false;
+  const auto [least, most] = std::ranges::minmax(beside);
+  const double mark = values[first];
+  // A design flood may well peak at 99 or 255 between two small values.
+  if (!is_level) return mark >= 999 && mark > 3 * most;
+  double greatest_step = 0.4;
+  for (std::size_t row = 1; row < values.size(); ++row) {
+    if (values[row] == mark || values[row - 1] == mark) continue;
+    greatest_step = std::max(greatest_step, std::abs(values[row] - values[row - 1]));
+  }
+  return std::max(mark - most, least - mark) > 5 * greatest_step;
+}
+
+bool is_number(const std::string& cell) { return parse_number(cell).has_value(); }
+
+// A remark in the last column may hold separators. Any other that does moves numbers into columns
+// of text, or text into those of numbers.
+bool keeps_its_columns(const Table& table, const Row& row, std::size_t usual) {
+  for (std::size_t column = 0; column < row.cells.size(); ++column) {
+    if (row.cells[column].empty()) continue;
+    const auto agrees = [&](const Row& other) {
+      return other.cells.size() > usual || other.cell(column).empty() ||
+             is_number(other.cell(column)) == is_number(row.cells[column]);
+    };
+    if (column >= usual ? is_number(row.cells[column]) : !std::ranges::all_of(table.rows, agrees))
+      return false;
+  }
+  return true;
+}
+
+std::optional<std::vector<double>> rising_numbers(const Table& table, std::size_t column) {
+  std::vector<double> numbers;
+  for (const Row& row : table.rows) {
+    const auto number = parse_number(row.cell(column));
+    if (!number || (!numbers.empty() && *number <= numbers.back())) return std::nullopt;
+    numbers.push_back(*number);
+  }
+  return numbers;
+}
+
+}  // namespace
+
+// "1,250" is 1250 to some and 1.25 to others, and so is "1.250" among semicolons or large whole
+// numbers. Such a number is taken only if another in the file shows that its mark is the decimal
+// one.
+void refuse_thousands(const Table& table, std::size_t column) {
+  std::vector columns{column};
+  if (!table.dated) columns.push_back(table.time_column);
+  const auto is_decimal_mark = [&](char mark) {
+    return std::ranges::any_of(table.rows, [&](const Row& row) {
+      return std::ranges::any_of(columns, [&](std::size_t each) {
+        return row.cell(each).find(mark) != std::string::npos && !is_grouped(row.cell(each));
+      });
+    });
+  };
+  const bool comma_is_safe = is_decimal_mark(',');
+  const bool point_is_safe = is_decimal_mark('.') || (table.separator != ';' && !comma_is_safe &&
+                                                      !suits_thousands(table, column));
+  for (const Row& row : table.rows) {
+    for (const std::size_t each : columns) {
+      const std::string& cell = row.cell(each);
+      const bool safe = cell.find(',') != std::string::npos ? comma_is_safe : point_is_safe;
+      if (safe || !is_grouped(cell)) continue;
+      refuse(row.place,
+             "\"{}\" could be thousands or decimals. Leave out thousands separators, or add a "
+             "fourth decimal.",
+             cell);
+    }
+  }
+}
+
+// A customary mark that lies far outside the range of the other values, or far from its neighbours
+// in time. Floods rise from nothing, so a discharge or a rain rate must be further out than a
+// level.
+void refuse_marks(const Table& table, const std::vector<double>& values, const Quantity& quantity) {
+  std::vector<double> readings = values;
+  std::erase_if(readings, is_customary_mark);
+  if (readings.size() == values.size()) return;
+  if (readings.empty()) readings = {0};
+  const bool is_level = &quantity == &kLevel;
+  const auto [least, most] = std::ranges::minmax(readings);
+  const double margin = is_level ? std::max(most - least, 5.0) : 10 * most + 300;
+  for (std::size_t row = 0, end = 0; row < values.size(); row = end) {
+    while (end < values.size() && values[end] == values[row]) ++end;
+    if (!is_customary_mark(values[row])) continue;
+    if (values[row] >= least - margin && values[row] <= most + margin &&
+        !is_spike(values, row, end, is_level))
+      continue;
+    refuse(table.rows[row].place,
+           "{} looks like a mark for missing data. Delete the row, or if it is a real {}, change "
+           "its last digit.",
+           values[row], quantity.name);
+  }
+}
+
+// A logger's readings are evenly spaced. A hydrograph made by hand is not, and may have any gaps.
+void refuse_gaps(const Table& table, const Series& series, double from, double duration) {
+  constexpr double kLongGap = 6 * 3600;
+  constexpr double kManyReadings = 20;
+  const std::vector<double>& times = series.times;
+  const auto gap_before = [&](std::size_t row) { return times[row] - times[row - 1]; };
+  for (std::size_t row = 3; table.dated && row + 1 < times.size(); ++row) {
+    const double usual = gap_before(row - 1);
+    const double gap = gap_before(row);
+    const bool is_dry = series.between == Series::Between::kHeld && series.values[row - 1] == 0;
+    if (gap_before(row - 2) != usual || gap_before(row + 1) != usual || is_dry) continue;
+    if (gap <= std::max(kLongGap, kManyReadings * usual) || times[row] <= from ||
+        times[row - 1] >= duration)
+      continue;
+    refuse(table.rows[row].place,
+           "{:.4g} hours of readings are missing before this row, where they come every {:g} s. "
+           "Add a row within the gap, with the value that the run should take.",
+           gap / 3600, usual);
+  }
+}
+
+void refuse_stray_cells(const Table& table, std::size_t column, bool is_chosen,
+                        const Quantity& quantity) {
+  const std::size_t usual = table.headers.empty() || table.separator == ' '
+                                ? table.rows[0].cells.size()
+                                : table.headers[0].cells.size();
+  for (const Row& row : table.rows) {
+    if (is_chosen && table.separator == ' ' && row.cells.size() < usual) {
+      refuse(row.place, "this row has fewer columns than the first, so they may have moved up");
+    }
+    if (is_chosen && row.cells.size() > usual && !keeps_its_columns(table, row, usual)) {
+      refuse(row.place,
+             "this row has more columns than the first, so they may have moved. Put quotes round a "
+             "remark that holds the separator, and leave out thousands separators.");
+    }
+    for (std::size_t other = 0; !is_chosen && other < row.cells.size(); ++other) {
+      if (other == column || other == table.time_column || !is_number(row.cells[other])) continue;
+      refuse(row.place,
+             "more than one number here could be the {}. Unless a comma has split one, choose the "
+             R"(column in the scenario, as in {} = {{ file = "...", column = {} }}. {})",
+             quantity.name, quantity.key, std::max(column, table.time_column + 1) + 1,
+             table.choices());
+    }
+  }
+}
+
+void refuse_row_numbers(const Table& table, std::size_t value_column) {
+  const auto counted = table.dated ? std::nullopt : rising_numbers(table, table.time_column);
+  if (!counted || counted->back() - counted->front() != static_cast<double>(counted->size() - 1))
+    return;
+  // Labels that are one short of the rows may belong a column further right.
+  const bool labels_fit =
+      table.headers.empty() || table.headers[0].cells.size() >= table.rows[0].cells.size();
+  if (labels_fit && labels_time(table.label(table.time_column))) return;
+  for (std::size_t column = 0; column < table.width(); ++column) {
+    if (column == table.time_column || (column == value_column && labels_fit)) continue;
+    const auto rising = rising_numbers(table, column);
+    if (!rising || (rising->front() > 0 && rising->size() < 3)) continue;
+    refuse(table.rows[0].place,
+           "column {} seems only to number the rows, and column {} could hold the times. Give "
+           R"(every column a label, and call that of the times "time".)",
+           table.time_column + 1, column + 1);
+  }
+}
+
+}  // namespace flood

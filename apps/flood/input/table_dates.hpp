@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "input/series_file.hpp"
+#include "input/table_file.hpp"
+
+namespace flood {
+
+// The dates in a column, as seconds from the start. The clock time may have a column of its own,
+// and the zone may stand in any column, label or title. Throws InputError rather than guess.
+std::vector<double> seconds_of_dates(const Table& table, std::size_t column,
+                                     const SeriesFile& file);
+
+}  // namespace flood

@@ -1,0 +1,91 @@
+#include "input/zones.hpp"
+
+#include <date/tz.h>
+
+#include <algorithm>
+#include <map>
+#include <regex>
+#include <set>
+
+#include "input/text.hpp"
+
+namespace flood {
+namespace {
+
+using std::chrono::minutes;
+
+const std::multimap<std::string, minutes>& abbreviations() {
+  static const auto all = [] {
+    using namespace std::chrono;
+    std::set<std::pair<std::string, minutes>> found{{"MEZ", 1h}, {"MESZ", 2h}};
+    for (const date::time_zone& zone : date::get_tzdb().zones) {
+      for (const sys_days day : {sys_days(2024y / 1 / 15), sys_days(2024y / 7 / 15)}) {
+        const date::sys_info rule = zone.get_info(day);
+        found.emplace(rule.abbrev, duration_cast<minutes>(rule.offset));
+      }
+    }
+    return std::multimap(found.begin(), found.end());
+  }();
+  return all;
+}
+
+std::string upper_case(std::string text) {
+  for (char& letter : text) letter = static_cast<char>(std::toupper(letter & 0xff));
+  return text;
+}
+
+}  // namespace
+
+std::optional<minutes> offset_of(const std::string& zone) {
+  static const std::regex offset(R"((?:Z|UTC|GMT)|(?:UTC|GMT)?([-+])(\d\d?):?(\d\d)?)",
+                                 std::regex::icase);
+  std::smatch parts;
+  if (!std::regex_match(zone, parts, offset)) return std::nullopt;
+  const auto number = [&](int part) { return parts[part].matched ? std::stoi(parts[part]) : 0; };
+  return minutes((parts[1] == "-" ? -1 : 1) * (60 * number(2) + number(3)));
+}
+
+bool is_zone_name(const std::string& text) {
+  const auto has_name = [&](const date::time_zone& zone) { return zone.name() == text; };
+  return text.find('/') != std::string::npos &&
+         std::ranges::any_of(date::get_tzdb().zones, has_name);
+}
+
+bool is_abbreviation(const std::string& text, std::optional<minutes> offset) {
+  const auto [first, end] = abbreviations().equal_range(text);
+  return std::any_of(first, end, [&](const auto& one) { return !offset || one.second == offset; });
+}
+
+std::string zone_within(const std::string& text, bool in_any_case) {
+  constexpr std::size_t kMostLetters = 1000;  // std::regex recurses for each
+  static const std::regex minus("\u2212|\u2013");
+  const std::string plain =
+      std::regex_replace(normalized(text.substr(0, kMostLetters)), minus, "-");
+  static const std::regex offset(
+      R"((?:UTC|GMT)[ _]*[-+] *\d[\d:.]*|(?:^|[ (\[])([-+]\d\d:?\d\d)(?![\d.:])|[(\[ _](Z)[)\]]?$)",
+      std::regex::icase);
+  if (std::smatch found; std::regex_search(plain, found, offset)) {
+    std::string zone = found[1].matched ? found[1] : found[2].matched ? found[2] : found[0];
+    std::erase_if(zone, [](char letter) { return letter == ' ' || letter == '_'; });
+    return upper_case(std::string(zone.substr(0, zone.find_last_not_of('.') + 1)));
+  }
+  for (const std::string_view word : split(plain, " ()[],;:=\"")) {
+    if (is_zone_name(std::string(word))) return std::string(word);
+  }
+  static const std::regex universal("UTC|GMT|Zulu", std::regex::icase);
+  static const std::regex standard(R"((standard|winter)[ _]time|\bL[SD]T\b)", std::regex::icase);
+  static const std::regex word("[A-Z]{3,5}(?![a-z])|[A-Za-z][a-z]*");
+  for (auto at = std::sregex_iterator(plain.begin(), plain.end(), word);
+       at != std::sregex_iterator(); ++at) {
+    if (std::regex_match(at->str(), universal)) return "UTC";
+    const std::string capitals = in_any_case ? upper_case(at->str()) : at->str();
+    const bool may_be_one =
+        capitals.size() >= 3 && capitals.size() <= 4 && capitals == upper_case(capitals) &&
+        (capitals.ends_with('T') || capitals.ends_with('Z') || capitals == "MSK");
+    if (may_be_one && is_abbreviation(capitals)) return capitals;
+  }
+  std::smatch found;
+  return std::regex_search(plain, found, standard) ? found.str() : "";
+}
+
+}  // namespace flood

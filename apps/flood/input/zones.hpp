@@ -1,0 +1,23 @@
+// How files name time zones.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+
+namespace flood {
+
+// Of such as "UTC", "Z", "+01:00" or "GMT-5".
+std::optional<std::chrono::minutes> offset_of(const std::string& zone);
+
+// Such as "Europe/London".
+bool is_zone_name(const std::string& text);
+
+// Whether some place's clocks go by this abbreviation, such as "EDT", at that offset.
+bool is_abbreviation(const std::string& text, std::optional<std::chrono::minutes> offset = {});
+
+// The first offset, name or abbreviation of a zone within a label, a title or a cell, spelt as
+// above. Empty if there is none. Small letters count for an abbreviation only if `in_any_case`.
+std::string zone_within(const std::string& text, bool in_any_case);
+
+}  // namespace flood

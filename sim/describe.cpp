@@ -157,7 +157,7 @@ std::string describe(const PodView& view) {
 }
 
 std::string describe(const Ending& ending) {
-  constexpr std::array kOutcomes{"finished", "failed", "refused", "halted"};
+  constexpr std::array kOutcomes{"finished", "failed", "refused", "halted", "lost touch"};
   return fmt::format("{} with job save {}: {}", kOutcomes.at(index(ending.outcome)),
                      index(ending.job_save), ending.reason);
 }

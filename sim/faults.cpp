@@ -14,7 +14,7 @@ void Faults::on_run() {
 
 void Faults::on_effect(Agent& agent, Effect& effect) {
   const auto* exit = std::get_if<effect::Exit>(&effect);
-  if (exit && !exit->ending) respawn(agent.host());
+  if (exit && (!exit->ending || exit->ending->outcome == Outcome::kUnknown)) respawn(agent.host());
 }
 
 // Few planned faults would meet the moment at which a swap has left copies outside the pod.
@@ -49,6 +49,7 @@ bool Faults::attempt(FaultKind kind, Agent& victim) {
   }
   if (kind <= kBriefCut || kind == kCutPod) return inflict_mild(kind, victim);
   if (kind <= kDrain) return inflict_on_machines(kind, victim);
+  if (kind == kDrainSeveral) return drain_several(victim);
   if (kind == kOverload) return overload();
   inflict_severe(kind, victim);
   return true;
@@ -88,10 +89,28 @@ bool Faults::inflict_on_machines(FaultKind kind, Agent& victim) {
     ail(victim, length);
     cut(victims, length);
   } else if (kind == kDrain) {
-    victim.strike();
-    victim.post(input::DrainAsked{});
+    drain(victim);
   } else {
     crash(victims);
+  }
+  return true;
+}
+
+// Within the promise every pod keeps two domains, so that none depends on a spare. A machine that
+// has not heard of its seat yet leaves like one that crashes.
+bool Faults::drain_several(Agent& victim) {
+  if (scenario_.within_promise && !is_all_well()) return false;
+  Agents victims = world_.random.percent(50) ? pod_of(victim) : world_.living();
+  if (world_.random.percent(70)) victims = some_of(victims);
+  for (Agent* agent : victims) {
+    const std::optional<Pod> pod = ledger_.pod_of(*agent);
+    std::set<std::string_view> domains;
+    for (const Agent* mate : pod_of(*agent)) {
+      if (mate != agent && !mate->ailing) domains.insert(mate->host().domain);
+    }
+    const bool is_safe =
+        agent->is_alive() && agent->status().pod == pod && (!pod || domains.size() >= 2);
+    if (is_safe || !scenario_.within_promise) drain(*agent);
   }
   return true;
 }
@@ -216,6 +235,11 @@ bool Faults::may_strand() {
     if (ledger_.is_whole(pod)) return true;
   }
   return false;
+}
+
+void Faults::drain(Agent& victim) {
+  victim.strike();
+  victim.post(input::DrainAsked{});
 }
 
 void Faults::crash(const Agents& victims) {

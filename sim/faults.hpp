@@ -27,6 +27,7 @@ class Faults : public Observer {
   bool inflict_mild(FaultKind kind, Agent& victim);
   bool inflict_on_machines(FaultKind kind, Agent& victim);
   void slow_down(Agent& victim);
+  bool drain_several(Agent& victim);
   bool overload();
   bool is_all_well();
   void inflict_severe(FaultKind kind, Agent& victim);
@@ -39,6 +40,7 @@ class Faults : public Observer {
   bool is_second_crash(const Agent& victim);
   bool may_strand();
 
+  void drain(Agent& victim);
   void crash(const Agents& victims);
   void ail(Agent& victim, Duration length);
   void cut(const Agents& side, Duration length);

@@ -10,7 +10,8 @@ const std::map<std::string, Plant>& plants_by_name() {
   static const std::map<std::string, Plant> plants{
       {"early-count", kEarlyCount},     {"early-sync", kEarlySync},
       {"early-trim", kEarlyTrim},       {"missed-duplicate", kMissedDuplicate},
-      {"stale-version", kStaleVersion}, {"shared-domain", kSharedDomain}};
+      {"stale-version", kStaleVersion}, {"shared-domain", kSharedDomain},
+      {"early-leave", kEarlyLeave}};
   return plants;
 }
 
@@ -42,6 +43,8 @@ void Saboteur::tamper(LetterBody& message) {
     claim_all_copies(*report);
   } else if (auto* orders = std::get_if<Orders>(&message); orders && plant_ == kEarlyTrim) {
     trim_passed_rounds(*orders);
+  } else if (orders && plant_ == kEarlyLeave) {
+    orders->standing.released = orders->standing.copies_whole;
   } else if (auto* round = std::get_if<RoundMessage>(&message);
              round && plant_ == kMissedDuplicate) {
     mistake_resent_batch(*round);

@@ -15,6 +15,7 @@ enum class Plant : std::uint8_t {
   kMissedDuplicate,  // a batch that was sent twice is taken again, as the next round's
   kStaleVersion,     // a read is answered from the publication before the right one
   kSharedDomain,     // agents on one host take themselves for separate failure domains
+  kEarlyLeave,       // a drained machine leaves as soon as its pod's copies in memory are whole
 };
 
 const std::map<std::string, Plant>& plants_by_name();

@@ -85,7 +85,7 @@ FaultKind random_kind(Random& random, const Scenario& scenario,
   if (scenario.settings.lone) return random.one_of({kPause, kKillWorker, kKillWorker});
   if (random.percent(15)) return random.one_of({kPause, kStoreOutage, kBriefCut});
   return random.one_of({kKillWorker, kCrash, kCrash, kCrash, kCrashInEveryPod, kCrashInEveryPod,
-                        kFreeze, kCutMachine, kCutPod, kDrain, kOverload});
+                        kFreeze, kCutMachine, kCutPod, kDrain, kDrainSeveral, kOverload});
 }
 
 // Each comes just before another fault, which may then meet the move that it causes.
@@ -108,25 +108,11 @@ bool hits_machines_singly(FaultKind kind) {
 }
 
 std::string_view name_of(FaultKind kind) {
-  constexpr std::array kNames{"pause",
-                              "store outage",
-                              "brief cut",
-                              "slow-down",
-                              "killed worker",
-                              "crash",
-                              "crash in every pod",
-                              "freeze",
-                              "machine cut",
-                              "pod cut",
-                              "drain",
-                              "overload",
-                              "stop",
-                              "power cut",
-                              "long cut",
-                              "crash of neighbours",
-                              "crash of a pod",
-                              "full disk",
-                              "corrupt disk"};
+  constexpr std::array kNames{
+      "pause",    "store outage",        "brief cut",      "slow-down",   "killed worker",
+      "crash",    "crash in every pod",  "freeze",         "machine cut", "pod cut",
+      "drain",    "several drains",      "overload",       "stop",        "power cut",
+      "long cut", "crash of neighbours", "crash of a pod", "full disk",   "corrupt disk"};
   return kNames.at(index(kind));
 }
 

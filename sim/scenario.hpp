@@ -22,7 +22,8 @@ enum class FaultKind : std::uint8_t {
   kCutMachine,
   kCutPod,
   kDrain,
-  kOverload,  // many machines stall at once, and those that are evicted come back
+  kDrainSeveral,  // beyond the promise, also more than their pods can do without
+  kOverload,      // many machines stall at once, and those that are evicted come back
   // These may halt the job, which must then resume.
   kStop,
   kPowerCut,

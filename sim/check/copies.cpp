@@ -4,6 +4,7 @@
 
 #include "check/violation.hpp"
 #include "model/codec.hpp"
+#include "protocol/membership/roster.hpp"
 #include "protocol/seating.hpp"
 
 namespace polder::sim {
@@ -35,6 +36,8 @@ void CopyCheck::on_run() {
   for (PodRecord& pod : pods_) pod = {std::move(pod.saves)};
   pods_.resize(world_.settings.shape.pod_count());
   has_begun_ = false;
+  gone_back_.reset();
+  departed_.clear();
 }
 
 void CopyCheck::on_commit(const StoreEntry&) {
@@ -75,6 +78,7 @@ void CopyCheck::begin(const Plan& plan) {
 }
 
 void CopyCheck::on_input(Agent& agent, Input& input) {
+  if (std::holds_alternative<input::DrainAsked>(input)) drained_.insert(&agent);
   const std::optional<DiskRecord>& record = agent.host().disk.record;
   if (std::holds_alternative<input::RecordWritten>(input) && record && record->job == job_) {
     for (const Seat seat : record->seats) {
@@ -93,7 +97,12 @@ void CopyCheck::on_input(Agent& agent, Input& input) {
 }
 
 void CopyCheck::on_effect(Agent& agent, Effect& effect) {
-  if (const auto* exit = std::get_if<effect::Exit>(&effect); exit && exit->ending) {
+  const auto* exit = std::get_if<effect::Exit>(&effect);
+  if (exit && !exit->ending && drained_.contains(&agent)) check_departure(agent);
+  if (exit && exit->ending) {
+    require(!gone_back_ || exit->ending->outcome != Outcome::kFinished,
+            "pod {} went back beyond a save that was reported, and no halt followed",
+            index(gone_back_.value_or(Pod{})));
     if (exit->ending->outcome == Outcome::kHalted && agent.status().pod) {
       hear_job_save(agent, exit->ending->job_save);
       // A halt cannot wait for the records of a later save, but all must name one.
@@ -112,18 +121,52 @@ void CopyCheck::check_start(const Agent& agent, const to_worker::Start& start) {
       start.state ? ordinals_.find({start.rank, identity_of(*start.state)}) : ordinals_.end();
   require(!start.state || known != ordinals_.end(), "rank {} starts from a state it never saved",
           index(start.rank));
-  if (!within_promise_) return;
   const Pod pod = world_.settings.shape.pod_of(start.rank);
   const PodRecord& record = pods_[index(pod)];
   const ViewNumber view = agent.status().pods[index(pod)].view.number;
   const std::uint64_t ordinal = start.state ? known->second : 0;
-  require(ordinal >= record.reported_before[index(view)],
-          "pod {} went back beyond a save that was reported", index(pod));
-  if (view < ledger_.view(pod).number) return;  // the others have left this view
   const Superstep from =
       start.state ? record.saves.at(ordinal).position[kJobLevel].superstep : Superstep{};
-  require(ordinal >= record.reported_line && from >= std::max(saved_, job_save_),
-          "pod {} went back beyond a line that was reported", index(pod));
+  const bool is_outdated = view < ledger_.view(pod).number;  // the others have left this view
+  const bool keeps_saves = ordinal >= record.reported_before[index(view)];
+  const bool keeps_lines =
+      is_outdated || (ordinal >= record.reported_line && from >= std::max(saved_, job_save_));
+  if (keeps_saves && keeps_lines) return;
+  require(!within_promise_, "pod {} went back beyond a {} that was reported", index(pod),
+          keeps_saves ? "line" : "save");
+  gone_back_ = pod;
+}
+
+// What crashes have taken still counts: they may have come after the machine was let go.
+void CopyCheck::check_departure(const Agent& leaver) {
+  const std::string& name = leaver.member().name;
+  require(ledger_.plan().has_value(), "{} says that a job goes on which has not begun", name);
+  const Status status = leaver.status();
+  departed_.insert(&leaver);
+  if (!status.pod || ledger_.has_finished()) return;
+  require(!includes(ledger_.view(*status.pod).seats, leaver.member().id),
+          "{} leaves although it has a seat", name);
+  const std::uint64_t reported = pods_[index(*status.pod)].reported;
+  require(reported == 0 ||
+              is_held(*status.pod, [&](const Position& at) { return at.ordinal() >= reported; }),
+          "{} leaves with a copy of its pod's save", name);
+
+  std::vector<const Host*> hosts;
+  for (const Host& host : world_.wrecks) hosts.push_back(&host);
+  for (const Host& host : world_.hosts) {
+    const auto took_it = [&](const Agent* agent) { return &agent->host() == &host; };
+    const bool is_back = host.agent != nullptr && host.agent != &leaver;
+    if (is_back || std::ranges::none_of(departed_, took_it)) hosts.push_back(&host);
+  }
+  // Where hosts share domains, a move may leave a third domain for another pod to make up.
+  std::set<std::string_view> domains;
+  for (const Host& host : world_.hosts) domains.insert(host.domain);
+  const std::size_t copies = std::min<std::size_t>(domains.size() < world_.hosts.size() ? 2 : 3,
+                                                   fewest_domains(status.pods));
+  const auto is_whole = [&] { return is_on_disks(job_save_, hosts, copies, true); };
+  if (job_save_ == Superstep{} || is_whole()) return;
+  hosts.push_back(&leaver.host());
+  require(!is_whole(), "{} leaves with a copy of job save {}", name, index(job_save_));
 }
 
 void CopyCheck::hear(const Agent& reporter, const Status& status) {
@@ -217,6 +260,7 @@ bool CopyCheck::is_held(Pod pod, const std::function<bool(const Position&)>& is_
 std::size_t CopyCheck::domains_holding(const Versions& versions) const {
   std::set<std::string_view> domains;
   for (const Agent& agent : world_.agents | std::views::drop(first_agent_)) {
+    if (departed_.contains(&agent)) continue;
     const auto has = [&](const Digest& digest) { return agent.holdings().has(digest); };
     for (const std::vector<Digest>& version : versions) {
       if (std::ranges::all_of(version, has)) domains.insert(agent.host().domain);

@@ -5,11 +5,13 @@
 namespace polder::sim {
 
 // Promise 1. What is reported as saved is held in two domains, or on three disks for a job save,
-// which every seat's record names. No pod or resume goes back beyond it. The check looks at the
-// bytes in agents' memories and disks, not at what the protocol believes.
+// which every seat's record names. No pod or resume goes back beyond it, and no drained machine
+// takes a copy away that the job relies on. The check looks at the bytes in agents' memories and
+// disks, not at what the protocol believes.
 class CopyCheck : public Observer {
  public:
   // Beyond the promise, a pod may start from an older save before it finds that it must halt.
+  // The run may then not finish.
   CopyCheck(World& world, Ledger& ledger, bool within_promise);
 
   // Whether the disks of this run's unhurt machines hold every seat's part of the last job save, or
@@ -44,6 +46,7 @@ class CopyCheck : public Observer {
 
   void begin(const Plan& plan);
   void check_start(const Agent& agent, const to_worker::Start& start);
+  void check_departure(const Agent& leaver);
   void hear(const Agent& reporter, const Status& status);
   void hear_saves(const Agent& reporter, const Status& status);
   void hear_job_save(const Agent& reporter, Superstep superstep);
@@ -70,6 +73,9 @@ class CopyCheck : public Observer {
   Superstep claimed_{};              // or that was put in a record, which comes first
   std::vector<Superstep> recorded_;  // by seat: the newest job save that a disk with it has named
   bool has_begun_ = false;
+  std::optional<Pod> gone_back_;  // beyond a save that was reported, in this run
+  std::set<const Agent*> drained_;
+  std::set<const Agent*> departed_;  // of those, and with status 0
 };
 
 }  // namespace polder::sim

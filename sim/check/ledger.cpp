@@ -65,7 +65,7 @@ void Ledger::on_run() {
 void Ledger::on_effect(Agent& agent, Effect& effect) {
   if (const auto* exit = std::get_if<effect::Exit>(&effect); exit && exit->ending) {
     farewells_.push_back({&agent, *exit->ending});
-    is_over_ = true;
+    is_over_ = is_over_ || exit->ending->outcome != Outcome::kUnknown;
   } else if (const auto* note = std::get_if<effect::Note>(&effect)) {
     if (!finished_at_ && note->kind == "finish") finished_at_ = world_.clock.now();
     next_poll_[agent.member().id] = {};

@@ -235,7 +235,8 @@ void Agent::carry_out(effect::Exit& exit) {
   for (const Action& operation : std::exchange(disk_queue_, {})) operation();
   if (exit.once_printed && !host_.disk.full) host_.disk.record = exit.once_printed;
   host_.refuses = true;
-  keeps_store_until_ = world_.clock.now() + (exit.ending ? kLinger : kHandover);
+  const bool hands_over = !exit.ending || exit.ending->outcome == Outcome::kUnknown;
+  keeps_store_until_ = world_.clock.now() + (hands_over ? kHandover : kLinger);
   die();
 }
 

@@ -37,8 +37,10 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
       reporter.say(fmt::format("{} was replaced, and returns as a spare", options.member.name));
       options.hints = driver.peers();
     } else if (is_resumable(*ending) && options.resume_attempts > 0) {
-      reporter.say(fmt::format("halted: {}. Resuming", ending->reason));
+      reporter.say(fmt::format(
+          "{}{}. Resuming", ending->outcome == Outcome::kHalted ? "halted: " : "", ending->reason));
       --options.resume_attempts;
+      options.is_resume_attempt = true;
       options.settings.start_over = false;
     } else {
       return ending;

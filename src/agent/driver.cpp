@@ -6,6 +6,7 @@
 #include <asio/post.hpp>
 
 #include <algorithm>
+#include <future>
 
 #include "agent/host.hpp"
 #include "agent/inputs/finished_inputs.hpp"
@@ -45,6 +46,9 @@ constexpr Duration kLongestAwake = 2ms;
 constexpr Duration kAwakeAfterDelivery = 200us;
 
 constexpr std::size_t kMaxPeers = 16;
+
+// The cut that halted a job has already lasted for one cut-off time.
+constexpr int kCutOffsInAnAttempt = 5;
 
 Time clock() { return std::chrono::steady_clock::now(); }
 
@@ -160,8 +164,11 @@ std::optional<Ending> Driver::run() {
   loop_.run();
   if (once_printed_ && output_.has_printed_all())
     disk_.perform(effect::WriteRecord{*once_printed_});
-  disk_.finish();
+  // A launcher takes a machine for lost if its reports stop.
+  const auto writing = std::async(std::launch::async, [this] { disk_.finish(); });
+  while (writing.wait_for(kMemberReportGap) != std::future_status::ready) publish(clock());
   keep_finished_inputs();
+  has_written_all_ = true;
   publish(clock());
   return ending_;
 }
@@ -296,31 +303,31 @@ void Driver::heed_signals() {
   if (exit_began_ || (!stop && !drain)) return;
 
   if (signals().kill || !machine_) {
-    effect::Exit exit;
-    if (stop) exit.ending = {Outcome::kHalted, "it was interrupted"};
-    return perform(std::move(exit));
+    return perform(effect::Exit{stop ? Ending{Outcome::kHalted, "it was interrupted"}
+                                     : Ending{Outcome::kUnknown, kDrainedBeforeARun}});
   }
   if (stop && !std::exchange(stop_was_asked_, true)) on_input(input::StopAsked{});
   if (drain && !std::exchange(drain_was_asked_, true)) on_input(input::DrainAsked{});
 }
 
-// A machine that the user starts waits for a run to begin. One that returns to a run which has
-// ended meanwhile would wait for ever.
+// A machine that the user starts waits for a run to begin. One that comes back by itself would
+// wait for ever if the job had ended without it.
 void Driver::give_up_if_the_run_is_gone() {
-  if (!evicted_ || machine_ || exit_began_) return;
+  if ((!evicted_ && !options_.is_resume_attempt) || machine_ || exit_began_) return;
   unjoined_ += Machine::turn_of(options_.settings);
-  if (unjoined_ <= options_.settings.cut_off) return;
-  perform(effect::Exit{Ending{.outcome = Outcome::kHalted,
-                              .reason = "this machine was replaced, and found no job to return to",
-                              .job_save = evicted_->job_save,
-                              .remains = Remains::kUnseen}});
+  if (unjoined_ <= options_.settings.cut_off * (evicted_ ? 1 : kCutOffsInAnAttempt)) return;
+  perform(effect::Exit{Ending{Outcome::kUnknown,
+                              evicted_ ? "this machine was replaced, and found no job to return to"
+                                       : "this machine found no others to resume the job with",
+                              evicted_ ? evicted_->job_save : Superstep{}}});
 }
 
 bool Driver::may_exit(Time now) const {
   if (!exit_began_ || (output_.is_busy() && !signals().kill)) return false;
   if (options_.join.empty()) return true;
   // An overload can get two live keepers evicted, and the store must outlast both.
-  const bool hands_over = !ending_ && (drain_was_asked_ || !signals().terminate);
+  const bool may_go_on = !ending_ || ending_->outcome == Outcome::kUnknown;
+  const bool hands_over = may_go_on && (drain_was_asked_ || !signals().terminate);
   Duration linger = kLinger;
   if (control_->keeps_store()) linger = hands_over ? kKeeperHandover : kKeeperLinger;
   return now >= *exit_began_ + linger;
@@ -353,6 +360,7 @@ void Driver::publish(Time now) {
       .seats = Seating(options_.settings.shape, options_.settings.machines).seats().count,
       .archive_folder = options_.archive};
   report.has_lines_to_write = output_.is_busy() || reporter_.has_lines_to_write();
+  report.has_files_to_write = exit_began_ && !has_written_all_;
   if (machine_) report.status = machine_->status();
   for (const Lane lane : {Lane::kStep, Lane::kBulk}) {
     if (network_) report.bytes_sent += network_->traffic(lane).bytes_sent;
@@ -423,7 +431,7 @@ void Driver::perform(effect::Exit effect) {
   workers_.stop_all();
   once_printed_ = std::move(effect.once_printed);
   if (!ending_) output_.abandon();  // the next root prints them
-  if (ending_) control_->close_to_newcomers();
+  if (ending_ && ending_->outcome != Outcome::kUnknown) control_->close_to_newcomers();
 }
 
 }  // namespace polder

@@ -87,6 +87,7 @@ class Driver {
 
   bool advance_is_due_ = false;
   bool is_staying_awake_ = false;
+  bool has_written_all_ = false;
   bool stop_was_asked_ = false;
   bool drain_was_asked_ = false;
   std::string holdup_;

@@ -23,7 +23,8 @@ struct AgentOptions {
   // directory, and over ssh or Slurm it is this machine's.
   std::optional<std::filesystem::path> job_directory;
   unsigned resume_attempts = 0;
-  std::filesystem::path archive;  // empty for none
+  std::filesystem::path archive;   // empty for none
+  bool is_resume_attempt = false;  // so no user has just started it
 };
 
 }  // namespace polder

@@ -66,12 +66,19 @@ int serve_status(const fs::path& directory, const std::string& address) {
 
 int stop_job(const fs::path& directory) {
   JobStatus job = require_job(directory);
+  const std::optional<pid_t> runner = DirectoryLock::holder(directory);
   // Asking again reaches the machines that have started since.
   for (; !job.has_ended(); job = require_job(directory)) {
     for (const MachineStatus& machine : job.machines) {
       if (machine.live) send_signal(machine, SIGUSR1);
     }
     pause_briefly();
+  }
+  // The job may have halted before it heard of the stop, and be about to be resumed.
+  const auto is_here = [](const MachineStatus& one) { return one.report.host == host_name(); };
+  if (runner > 0 && runner == DirectoryLock::holder(directory) && !job.machines.empty() &&
+      std::ranges::all_of(job.machines, is_here)) {
+    ::kill(*runner, SIGUSR1);
   }
   while (DirectoryLock::is_held(directory)) pause_briefly();
   terminal().say(job.ending ? describe(*job.ending) : "halted: no machine of the job is running");
@@ -91,8 +98,13 @@ int drain_machine(const fs::path& directory, const std::string& name) {
   }
   send_signal(machines[chosen], SIGTERM);
   while (DirectoryLock::is_held(machines[chosen].directory)) pause_briefly();
-  terminal().say(names[chosen] + " has left");
-  return 0;
+  const std::optional<AgentReport> last = read_report(machines[chosen].directory);
+  if (!last || !last->ending) {
+    terminal().say(names[chosen] + " has left");
+    return 0;
+  }
+  terminal().say(describe(*last->ending));
+  return exit_status(last->ending->outcome);
 }
 
 }  // namespace polder

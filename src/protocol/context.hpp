@@ -47,6 +47,7 @@ struct Context {
   Directory directory{*this};
   JobDecisions decisions;
   StoreHealth store_health{};
+  std::optional<Time> draining_since;
 
   // Something changed that others should hear of before the next heartbeat.
   bool stirred = false;
@@ -59,8 +60,10 @@ struct Context {
   void conclude(Outcome outcome, std::string reason) {
     if (!verdict) verdict = Ending{outcome, std::move(reason)};
   }
-  void conclude_as_asked() {
-    if (!verdict) verdict = {Outcome::kHalted, "it was asked to stop", {}, true};
+  void conclude_as_asked(std::string reason = "it was asked to stop") {
+    if (verdict) return;
+    verdict = {Outcome::kHalted, std::move(reason), {}, true};
+    verdict->was_saved_first = true;
   }
 
   // The fixed interval between saves at a level, or 0.

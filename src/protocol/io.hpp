@@ -38,7 +38,7 @@ struct WorkerSaid {
 struct WorkerEnded {
   Rank rank{};
   bool success = false;  // exit status 0
-  bool killed = false;   // by SIGKILL, so probably from outside
+  bool killed = false;   // by a signal that as a rule comes from outside
   std::string how;       // as in "exited with status 3: <the end of its standard error>"
 };
 

@@ -10,6 +10,7 @@
 #include "protocol/lifecycle/ending_proposal.hpp"
 #include "protocol/lifecycle/planner.hpp"
 #include "protocol/lifecycle/spare_file_server.hpp"
+#include "protocol/membership/departure.hpp"
 #include "protocol/membership/spare_contacts.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/pod_member.hpp"
@@ -26,7 +27,6 @@ constexpr Duration kLongestTurn = 100ms;
 constexpr Duration kAlertAfterNews = 10ms;
 
 constexpr Duration kDaze = 3 * kHeartbeat;
-constexpr Duration kLongestDrain = 25s;
 
 }  // namespace
 
@@ -60,6 +60,7 @@ class Machine::Parts {
   void choose_keepers();
   void receive(const input::StoreListed& listing);
   void drain();
+  void leave_if_it_may();
 
   Duration choose_turn() const;
   void think();
@@ -83,8 +84,7 @@ class Machine::Parts {
   std::vector<Member> keepers_;
   MachineId root_{};
 
-  std::optional<Time> draining_since_;
-  ConditionTimer leaving_;
+  Departure departure_{context_, self_.files};
   std::optional<EndingProposal> proposal_;
   std::optional<EndingBroadcast> ending_broadcast_;  // once the job has ended
   bool exited_ = false;
@@ -284,7 +284,8 @@ void Machine::Parts::install(Pod pod, PodView view) {
   if (context_.roster->install(pod, std::move(view))) {
     context_.stirred = true;
     choose_keepers();
-    if (pod_member_ && !context_.roster->pod_of(context_.self.id)) return leave(std::nullopt);
+    if (pod_member_ && !context_.roster->pod_of(context_.self.id))
+      return leave(departure_.farewell());
     if (pod_member_) pod_member_->note_new_view(pod);
     // It had been replaced when it found that, and a later try would name the new view.
     if (pod_member_ && pod_member_->is_leaving() && context_.verdict &&
@@ -304,7 +305,7 @@ void Machine::Parts::take_seat() {
     knows_all = context_.directory.knows(pod) && knows_all;
   }
   if (!knows_all) return;
-  if (!context_.roster->pod_of(context_.self.id)) return leave(std::nullopt);
+  if (!context_.roster->pod_of(context_.self.id)) return leave(departure_.farewell());
   spare_file_server_.reset();
   std::vector<SaveFile> files = self_.files;
   files.insert(files.end(), self_.unlisted_files.begin(), self_.unlisted_files.end());
@@ -335,14 +336,22 @@ void Machine::Parts::receive(const input::StoreListed& listing) {
 }
 
 void Machine::Parts::drain() {
+  departure_.ask_to_drain();
+  if (!pod_member_) applicant_.withdraw();
+}
+
+void Machine::Parts::leave_if_it_may() {
   if (!pod_member_) {
+    if (!departure_.may_leave(applicant_.silence())) return;
     applicant_.withdraw();
-    leave(std::nullopt);
-  } else if (!context_.settings.protect || context_.settings.lone) {
+    leave(departure_.farewell(applicant_.silence()));
+  } else if (pod_member_->is_leaving()) {
+    departure_.check_silence(pod_member_->since_last_orders());
+    const Orders::Standing* orders = pod_member_->orders();
+    if (orders && departure_.may_leave(context_.roster->view(pod_member_->pod()), *orders))
+      leave(departure_.farewell());
+  } else if (context_.draining_since && (!context_.settings.protect || context_.settings.lone)) {
     context_.decisions.stopping = true;  // its ranks have nowhere to go
-  } else {
-    pod_member_->drain();
-    draining_since_ = draining_since_.value_or(context_.now);
   }
 }
 
@@ -388,19 +397,12 @@ void Machine::Parts::think() {
   if (checking_.allows(context_.now, kHeartbeat)) check_silence();
   context_.directory.think();
   if (proposal_) return;
+  leave_if_it_may();
+  if (exited_) return;
   prefetcher_.think();
   if (!pod_member_) return applicant_.think();
   pod_member_->think();
   spare_contacts_.tell_of_job_save();
-  // Its copies may be the last, so it takes them to its disk rather than away.
-  if (leaving_.held(context_.now, pod_member_->is_leaving()) >
-      kLongestDrain + context_.settings.cut_off) {
-    context_.conclude(Outcome::kHalted, "this machine was replaced, and its pod did not recover");
-  }
-  if (pod_member_->has_left() ||
-      (draining_since_ && context_.now - *draining_since_ > kLongestDrain)) {
-    leave(std::nullopt);
-  }
 }
 
 void Machine::Parts::check_silence() {
@@ -420,7 +422,7 @@ void Machine::Parts::check_silence() {
                                   index(*context_.roster->pod_of(id)), seconds(cut_off)));
   }
   // Nobody tells a machine that is leaving of the next view.
-  if (pod_member_ && (draining_since_ || pod_member_->is_leaving()))
+  if (pod_member_ && (context_.draining_since || pod_member_->is_leaving()))
     context_.directory.doubt(pod_member_->pod());
   spare_contacts_.forget_silent();
   context_.post.forget_idle_peers();
@@ -429,12 +431,18 @@ void Machine::Parts::check_silence() {
 void Machine::Parts::propose_verdict() {
   Ending ending = *context_.verdict;
   ending.job_save = context_.decisions.named_by_a_halt();
-  if (pod_member_ && !ending.was_asked) ending.in_memory = context_.decisions.in_memory();
+  if (pod_member_ && !ending.was_saved_first) ending.in_memory = context_.decisions.in_memory();
+  ending.was_asked = ending.was_asked || context_.decisions.stopping;
+  // A run goes on without a machine that has no seat in it.
+  const bool is_seated = pod_member_ && !pod_member_->is_leaving();
+  if (context_.plan && !is_seated && ending.outcome == Outcome::kHalted)
+    ending.outcome = Outcome::kUnknown;
   // A machine that hears nobody is the one at fault. It goes quietly, so that it can be replaced.
   const bool deaf =
       context_.settings.machines > 1 && ending.outcome == Outcome::kHalted &&
       context_.now - context_.post.last_heard_anybody() > context_.settings.cut_off / 2;
-  if (deaf || !pod_member_ || pod_member_->is_leaving()) {
+  if (deaf || !is_seated) {
+    ending.was_alone = is_seated;
     if (pod_member_) pod_member_->close(ending);
     if (!pod_member_) ending.remains = Remains::kUnseen;
     return leave(ending);
@@ -452,6 +460,7 @@ void Machine::Parts::end(Ending ending) {
     context_.emit(effect::Note{kind, ending.reason, {}, {{"job_save", index(ending.job_save)}}});
   }
   ending.job_save = std::max(ending.job_save, context_.decisions.named_by_a_halt());
+  ending.was_asked = ending.was_asked || context_.decisions.stopping;
   context_.decisions.merge({.job_save = ending.job_save, .secured = ending.job_save});
   ending_broadcast_.emplace(context_, ending);
   for (const Contact& spare : spare_contacts_.spares()) ending_broadcast_->tell(spare);

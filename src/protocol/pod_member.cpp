@@ -68,7 +68,7 @@ void PodMember::enter_view() {
   if (!leads) return;
   pod_summaries_.take_the_lead();
   term_->leader.emplace(context_, pod_summaries_, pod_);
-  term_->rank_mover.emplace(context_, view(), *term_->leader, term_->view_changer);
+  term_->rank_mover.emplace(context_, pod_, *term_->leader, term_->view_changer);
   const auto number = static_cast<std::int64_t>(index(view().number));
   if (!view().fault.empty()) context_.emit(effect::Note{"fault", view().fault, pod_});
   if (!view().swap.reason.empty()) context_.emit(effect::Note{"slow", view().swap.reason, pod_});
@@ -137,6 +137,7 @@ void PodMember::pass_on(const Contact& from, RoundMessage message) {
 
 void PodMember::obey(Orders orders) {
   pod_summaries_.learn(std::exchange(orders.summaries, {}));
+  term_->ordered = context_.now;
   // Until the leader has heard from all, it knows less than this machine does.
   if (!orders.standing.start) return;
   context_.stirred = context_.stirred || orders.standing != orders_.standing;
@@ -200,6 +201,16 @@ void PodMember::note_store_answered() {
 
 bool PodMember::directs() const {
   return job_leader_ && term_->has_orders && context_.now >= context_.dazed_until;
+}
+
+// The next view may be long in coming, as while the store elects a leader.
+bool PodMember::sees_a_fault() const {
+  return term_->casualty || !term_->failure_detector.suspects().empty();
+}
+
+bool PodMember::is_protected() const {
+  return term_->has_orders && orders_.standing.is_protected && !sees_a_fault() &&
+         since_last_orders() <= context_.settings.dead_after;
 }
 
 void PodMember::deliver() {
@@ -282,8 +293,9 @@ bool PodMember::is_at_ease() const {
     const Condition condition = entry.second.condition();
     return condition.pressed || condition.done || entry.second.keeps_others_waiting();
   };
-  return term_->has_orders && is_whole && !draining_ && !term_->casualty && reads_.is_idle() &&
-         term_->failure_detector.is_at_ease() && std::ranges::none_of(workers_by_seat_, is_busy);
+  return term_->has_orders && is_whole && !context_.draining_since && !term_->casualty &&
+         reads_.is_idle() && term_->failure_detector.is_at_ease() &&
+         std::ranges::none_of(workers_by_seat_, is_busy);
 }
 
 void PodMember::report() {
@@ -291,7 +303,7 @@ void PodMember::report() {
   Report::Standing& standing = report.standing;
   standing = {.view = view().number,
               .running = term_->has_orders,
-              .draining = draining_,
+              .draining = context_.draining_since.has_value(),
               .condition = image_store_.condition(),
               .images = image_store_.holdings(orders_.standing.base),
               .base = orders_.standing.base,
@@ -300,6 +312,8 @@ void PodMember::report() {
               .is_newcomer = is_newcomer_};
   standing.has_handed_on = term_->reported.has_handed_on ||
                            (publication_store_.has_handed_on() && observations_.is_whole());
+  standing.has_files =
+      term_->reported.has_files || (term_->has_orders && image_store_.has_its_files());
   for (const auto& [seat, seat_workers] : workers_by_seat_) {
     standing.running = standing.running && seat_workers.is_started();
     standing.condition.include(seat_workers.condition());
@@ -314,6 +328,7 @@ void PodMember::report() {
   report.waits =
       std::ranges::all_of(workers_by_seat_, [](const auto& entry) { return entry.second.waits(); });
   report.decisions = context_.decisions;
+  report.draining_for = context_.now - context_.draining_since.value_or(context_.now);
   report.logged.resize(orders_.limits.size());
   for (const Orders::Limits& limits : orders_.limits) report.floors.push_back(limits.floor);
   for (const auto& [seat, seat_workers] : workers_by_seat_) {
@@ -333,7 +348,7 @@ void PodMember::report() {
 }
 
 void PodMember::lead() {
-  term_->leader->think();
+  term_->leader->think(sees_a_fault());
   if (directs()) job_leader_->think();
   term_->leader->send_orders();
   pod_summaries_.circulate();
@@ -343,7 +358,7 @@ void PodMember::change_view_if_needed() {
   ViewChanger& view_changer = term_->view_changer;
   const Save& base = orders_.standing.base;
   if (is_leaving()) return;
-  if (term_->has_orders && orders_.standing.copies_whole) view_changer.note_copies_whole();
+  if (term_->has_orders && orders_.standing.released) view_changer.release_former_members();
   const std::vector<Member> lost = term_->failure_detector.think();
   if (!lost.empty()) {
     const std::string fault = fmt::format("lost {}", names_of(lost));
@@ -367,8 +382,8 @@ Position PodMember::position() const {
   return term_->leader ? pod_summaries_.own().spread.slowest : orders_.slowest.value_or(base);
 }
 
-bool PodMember::has_left() const {
-  return is_leaving() && term_->has_orders && orders_.standing.dismissed;
+const Orders::Standing* PodMember::orders() const {
+  return term_->has_orders ? &orders_.standing : nullptr;
 }
 
 DiskRecord PodMember::record() const {
@@ -401,7 +416,7 @@ void PodMember::close(const Ending& ending) {
   if (last.finished && outcome == Outcome::kFailed) last.fingerprint.clear();
   disk_recorder_.write(std::move(last));
   if (outcome == Outcome::kFinished) image_store_.files().delete_all();
-  if (outcome == Outcome::kHalted && !ending.was_asked)
+  if ((outcome == Outcome::kHalted || outcome == Outcome::kUnknown) && !ending.was_saved_first)
     image_store_.write_own_saves(orders_.standing.base, !observations_.has_observed());
 }
 

@@ -40,9 +40,9 @@ class PodMember {
   // Whether the pod is whole and running, and nothing here waits for a short timer.
   bool is_at_ease() const;
 
-  void drain() { draining_ = true; }
   bool is_leaving() const { return !includes(view().seats, context_.self.id); }
-  bool has_left() const;
+  const Orders::Standing* orders() const;  // null before the first of this view
+  Duration since_last_orders() const { return context_.now - term_->ordered; }
   void stop_workers();
   void close(const Ending& ending);
   std::optional<DiskRecord> record_once_printed()
@@ -50,6 +50,7 @@ class PodMember {
 
   Pod pod() const { return pod_; }
   Position position() const;  // of the pod's slowest worker, and never from an earlier view
+  bool is_protected() const;  // by the leader's word, unless this machine has cause to doubt it
   bool is_root() const { return job_leader_.has_value(); }
   const PodSummaries& pod_summaries() const { return pod_summaries_; }
   CopyReceiver& copy_receiver() { return copy_receiver_; }
@@ -59,10 +60,12 @@ class PodMember {
  private:
   // What lasts for one view only.
   struct Term {
-    Term(Context& context, Pod pod) : failure_detector(context, pod), view_changer(context, pod) {}
+    Term(Context& context, Pod pod)
+        : failure_detector(context, pod), view_changer(context, pod), ordered(context.now) {}
 
     FailureDetector failure_detector;
     ViewChanger view_changer;
+    Time ordered;  // last, or else when the view began
     std::optional<PodLeader> leader;
     std::optional<RankMover> rank_mover;  // with the leader
     std::optional<Change> casualty;
@@ -76,6 +79,7 @@ class PodMember {
   void obey(Orders orders);
   void pass_on(const Contact& from, RoundMessage message);
   bool directs() const;
+  bool sees_a_fault() const;
   bool is_running(Rank rank) const;
   void pass_on(Rank rank, FromWorker message);
   bool start_workers();
@@ -109,7 +113,6 @@ class PodMember {
   CopyReceiver copy_receiver_{context_,     copier_,          publication_store_, log_spiller_,
                               image_store_, workers_by_seat_, orders_.standing};
   bool is_newcomer_ = view().number > ViewNumber{};  // until its first orders
-  bool draining_ = false;
   bool unrecorded_lines_ = false;
   Throttle recording_;
 };

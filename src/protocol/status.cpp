@@ -33,8 +33,11 @@ Status status_of(const Context& context, const PodMember* pod_member, Status::Sc
     const bool is_current = summary.edition.first == view.number;
     const Position position =
         summary.pod == status.pod ? pod_member->position() : summary.spread.slowest;
-    status.pods[index(summary.pod)] = {view, position, standing.base.position,
-                                       is_current && standing.is_protected,
+    const bool is_protected =
+        summary.pod == status.pod
+            ? pod_member->is_protected()
+            : is_current && standing.is_protected && pod_member->pod_summaries().is_fresh(summary);
+    status.pods[index(summary.pod)] = {view, position, standing.base.position, is_protected,
                                        !is_current || standing.recovering};
   }
   return status;

@@ -5,12 +5,14 @@ import os
 import random
 import signal
 import socket
+import time
 
 import pytest
 
 from local_cluster import SANITIZER, program, run, wait_until
 
 PORTS_PER_AGENT = 4
+LOST_TOUCH = 69
 
 
 @pytest.fixture
@@ -124,7 +126,9 @@ def test_a_machine_that_returns_from_an_eviction_to_no_job_exits(start_machine, 
     assert [machine.finish().status for machine in machines] == [75] * 3
 
     os.killpg(absent.launcher.pid, signal.SIGCONT)
-    assert absent.finish().status == 75
+    result = absent.finish()
+    # The news of the stop may have waited in its sockets.
+    assert result.status == (75 if "asked to stop" in result.stderr else LOST_TOUCH)
     assert known <= absent.status()["job_save"] <= machines[0].status()["job_save"]
 
 
@@ -137,3 +141,37 @@ def test_survivors_resume_by_themselves(start_machine, dawdler):
     wait_until(lambda: "Resuming" in machines[0].stderr, "the survivor to halt")
     finish([machines[0], start_machine(1, options), start_machine(2, options)], dawdler)
     assert machines[0].status()["resumed_from"] > 0
+
+
+@pytest.mark.parametrize("attempts", [0, 1])
+def test_a_spare_that_misses_the_end_claims_nothing_and_exits(start_machine, dawdler, attempts):
+    options = f"--cut-off-after 4 --save-every job=2 --resume-attempts {attempts}"
+    machines = [start_machine(number, options) for number in range(3)]
+    machines[0].wait_for(lambda status: status["job_save"] > 0)
+    spare = start_machine(3, options)
+    spare.wait_for(lambda status: status["job_save"] > 0)
+    for machine in machines:
+        machine.kill()
+    result = spare.finish()
+    assert result.status == LOST_TOUCH and "superstep" not in result.stderr.splitlines()[-1]
+    assert result.stderr.count("Resuming") == attempts
+    assert spare.status()["state"] == "unknown"
+
+
+def test_sigterm_to_every_agent_saves_and_halts(start_machine, dawdler):
+    machines = [start_machine(number, "--cut-off-after 5") for number in range(3)]
+    reached = machines[0].wait_for_superstep(2)["superstep"]
+    with machines[0].held():  # so that no move is made before all have the signal
+        for machine in machines:
+            machine.launcher.terminate()
+        time.sleep(1)
+    assert [machine.finish().status for machine in machines] == [75] * 3
+    finish([start_machine(number) for number in range(3)], dawdler)
+    assert machines[0].status()["resumed_from"] > reached
+
+
+def test_sigterm_before_a_run_does_not_say_that_the_job_goes_on(start_machine):
+    machine = start_machine(0)
+    machine.wait_for(lambda status: status["state"] == "starting")
+    machine.launcher.terminate()
+    assert machine.finish().status == LOST_TOUCH

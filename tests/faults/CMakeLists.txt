@@ -4,3 +4,7 @@ foreach(name IN ITEMS mixer misuser stencil_misuser wide_halos sparse_writer shu
   add_executable(${name} ${name}.cpp)
   target_link_libraries(${name} PRIVATE polder::polder CLI11::CLI11)
 endforeach()
+
+add_library(held_syncs MODULE held_syncs.cpp)
+target_compile_options(held_syncs PRIVATE -fno-sanitize=all)
+set_target_properties(held_syncs PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)

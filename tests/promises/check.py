@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from promises.history import EVERY_MACHINE, Event, Fault, History, Incarnation, Record, Run, load
-from promises.history import Sample, seated_in, slow_in
+from promises.history import seated_in, slow_in
 from promises.nest import Oracle, Turn, Workload
 from promises.recorder import Recorder
 from promises.shifter import Shifter
@@ -23,7 +23,7 @@ ORACLES: dict[str, Callable[[Workload], Oracle[Any]]] = {
     "shifter": Shifter,
     "tiler": Tiler,
 }
-HALTED = 75
+HALTED, LOST_TOUCH = 75, 69
 MOVES = {"crash": 1, "drain": 2}  # of a pod's ranks, with no rollback, that one fault can bring
 DETECTION_SECONDS = 3  # by then the status shows a fault, on every machine
 EVENT_LAG_SECONDS = 0.05  # how long after its workers a start may be logged
@@ -94,7 +94,9 @@ class JobChecker:
         losses = [fault for fault in run.faults if fault.kind in ("crash", "power-cut")]
         for machine, status in run.exits.items():
             lost = {fault.machine for fault in losses if fault.time > run.joined[machine]}
-            if not lost & {machine, EVERY_MACHINE} and status != (0 if last else HALTED):
+            if status == LOST_TOUCH and not last and is_out_of_touch(run, machine):
+                self.counts["out of touch"] += 1
+            elif not lost & {machine, EVERY_MACHINE} and status != (0 if last else HALTED):
                 yield f"{machine} exited with {status}"
         if last and not any(sample.state == "finished" for sample in run.samples):
             yield "no status says that the job finished"
@@ -133,10 +135,7 @@ class JobChecker:
                 # A local halt looks at its disks, and gives a later save there as saved in memory.
                 foretold = sample.saved == start and "stop" not in kinds
                 due = min(start, newest) if from_memory or foretold else start
-                save = sample.job_save or 0
-                if save < due and is_out_of_touch(halted, sample):
-                    self.counts["older saves named"] += 1
-                elif save != due:
+                if (save := sample.job_save or 0) != due:
                     yield f"run {run.number} resumed from {start}, but {machine} named {save}"
             if start < newest:
                 yield f"run {run.number} resumed from {start}, but job save {newest} was reported"
@@ -355,16 +354,15 @@ def views_around(run: Run, event: Event) -> tuple[Event | None, Event | None]:
     return next(reversed(before), None), next(iter(views[len(before) :]), None)
 
 
-def is_out_of_touch(run: Run, halt: Sample) -> bool:
-    """Whether a machine with no seat missed the halt, and names the last job save it heard of."""
-    machine = halt.machine
+def is_out_of_touch(run: Run, machine: str) -> bool:
+    """Whether a machine with no seat had cause to miss the halt, and claims nothing of it."""
     own = [s for s in run.samples if s.machine == machine and s.time > run.joined[machine]]
-    if halt.seated or any((sample.job_save or 0) > (halt.job_save or 0) for sample in own):
+    if not own or own[-1].seated or own[-1].state != "unknown":
         return False
     if any(f.kind == "cut" and f.machine in (machine, EVERY_MACHINE) for f in run.faults):
         return True
     swapped_out = any(e["kind"] == "slow" and slow_in(e) == machine for e in run.events)
-    states = [sample.state for sample in own if sample.state != "halted"]
+    states = [sample.state for sample in own if sample.state != "unknown"]
     return swapped_out and states[-1:] == ["starting"]  # it had not yet come back as a spare
 
 

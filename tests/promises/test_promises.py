@@ -71,16 +71,16 @@ def test_promises_hold_for_halos_and_transfers_past_the_log_budget(tmp_path):
     [
         (Workload("2x3", 5, 12, 30, 15, "shifter", width=600), "replayed"),
         (Workload("2x6", 6, 40, 25, 30, "ripple", width=200), "boxes moved"),
-        (Workload("2x3", 7, 100, 0, 0, "flood", width=97), "frames read early"),
+        (Workload("2x3", 7, 600, 0, 0, "flood", width=97), "frames read early"),
     ],
     ids=lambda value: getattr(value, "program", ""),
 )
 def test_promises_hold_while_values_are_observed_and_cells_move(tmp_path, workload, count):
     setup = Setup(workload, Path(program("polder")).parent)
-    plan = ["crashes_at_a_save"] + ["stop"] * bool(workload.pace_ms)  # a forecast is soon over
-    checker = play(setup, tmp_path, plan, ["--save-every", "job=1"])
+    checker = play(setup, tmp_path, ["crashes_at_a_save", "stop"], ["--save-every", "job=1"])
     assert checker.violations() == {}
     assert checker.counts[count] > 0 and checker.counts["rollbacks"] >= 2
+    assert checker.counts["resumes"] > 0
 
 
 def test_a_clock_is_corrected_between_and_beyond_its_measurements():
@@ -380,9 +380,11 @@ def both_sides_resume(history):
 
 def evicted_machine_names_an_older_save(history):
     first = history.runs[0]
-    first.faults.append(Fault("cut", "evicted", first.start))
-    first.joined["evicted"], first.exits["evicted"] = first.start, 75
+    joined = max(fault.time for fault in first.faults)  # so that the power cut is no excuse
+    first.faults.append(Fault("cut", "evicted", joined))
+    first.joined["evicted"], first.exits["evicted"] = joined, 75
     changes = {"machine": "evicted", "seated": False, "state": "halted", "job_save": -1}
+    changes["time"] = joined + 1
     first.samples.append(dataclasses.replace(first.samples[-1], **changes))
     return first.samples[-1]
 
@@ -394,32 +396,37 @@ def swapped_machine_names_an_older_save(history, before="starting"):
     first.samples.insert(-1, dataclasses.replace(halt, state=before))
 
 
+def claim_nothing(history):
+    history.runs[0].exits["evicted"] = 69
+    history.runs[0].samples[-1].state = "unknown"
+
+
 @pytest.mark.parametrize(
     "doctor", [evicted_machine_names_an_older_save, swapped_machine_names_an_older_save]
 )
-def test_checker_accepts_an_older_save_from_a_machine_that_missed_the_halt(recorded, doctor):
+def test_checker_accepts_a_machine_that_missed_the_halt_if_it_claims_nothing(recorded, doctor):
     history = copy.deepcopy(recorded)
     doctor(history)
+    claim_nothing(history)
     checker = Checker(history)
-    assert list(checker.resumes()) == [] and checker.counts["older saves named"] == 1
+    assert list(checker.resumes()) == list(checker.endings(history.runs[0])) == []
+    assert checker.counts["out of touch"] == 1
 
 
-def seated_machine_names_an_older_save(history):
+def seated_machine_claims_nothing(history):
     evicted_machine_names_an_older_save(history).seated = True
+    claim_nothing(history)
 
 
-def spare_in_touch_names_an_older_save(history):
+def spare_in_touch_claims_nothing(history):
     swapped_machine_names_an_older_save(history, before="running")
+    claim_nothing(history)
 
 
-def machine_that_left_for_no_reason_names_an_older_save(history):
+def machine_that_left_for_no_reason_claims_nothing(history):
     swapped_machine_names_an_older_save(history)
     history.runs[0].events.pop()
-
-
-def evicted_machine_forgets_a_save(history):
-    halt = evicted_machine_names_an_older_save(history)
-    history.runs[0].samples.insert(-1, dataclasses.replace(halt, state="running", job_save=1))
+    claim_nothing(history)
 
 
 def repeated_line(history):
@@ -475,10 +482,11 @@ def swapped_lines(history):
         (halt_foretells_the_resume_but_names_an_older_job_save, "resumes"),
         (stop_that_loses_a_superstep, "stops"),
         (both_sides_resume, "sides"),
-        (seated_machine_names_an_older_save, "resumes"),
-        (spare_in_touch_names_an_older_save, "resumes"),
-        (machine_that_left_for_no_reason_names_an_older_save, "resumes"),
-        (evicted_machine_forgets_a_save, "resumes"),
+        (evicted_machine_names_an_older_save, "resumes"),
+        (swapped_machine_names_an_older_save, "resumes"),
+        (seated_machine_claims_nothing, "endings"),
+        (spare_in_touch_claims_nothing, "endings"),
+        (machine_that_left_for_no_reason_claims_nothing, "endings"),
         (repeated_line, "output"),
         (lost_line, "output"),
         (swapped_lines, "output"),

@@ -153,6 +153,26 @@ TEST_F(OneMachine, ShowsItsPodsPresentStepAndNoneFromBeforeARollback) {
   EXPECT_EQ(machine_->status().pods[1].position, start.position);
 }
 
+TEST_F(OneMachine, ShowsNoPodAsProtectedWhoseLeaderIsGoneOrSilent) {
+  join(4);
+  const Save start{{}, {std::vector<Progress>(2)}};
+  Orders orders{{.start = start, .base = start, .is_protected = true},
+                std::vector<Orders::Limits>(2)};
+  orders.summaries = {{.pod = Pod{0},
+                       .edition = {ViewNumber{0}, 1},
+                       .standing = {.base = start, .is_protected = true},
+                       .spread = {start.position, start.position},
+                       .reach = start.position,
+                       .floors = std::vector<Round>(2)}};
+  hear(3, orders);
+  EXPECT_TRUE(machine_->status().pods[0].is_protected);
+  for (int beat = 0; beat < 30; ++beat) hear(3, orders);
+  EXPECT_FALSE(machine_->status().pods[0].is_protected);
+  EXPECT_TRUE(machine_->status().pods[1].is_protected);
+  take(input::Refused{machine(3).address});
+  EXPECT_FALSE(machine_->status().pods[1].is_protected);
+}
+
 TEST_F(OneMachine, DoesNotTakeTwoSilencesOfAPodForOne) {
   join(0);
   // Its own pod is always heard. Of the other, only the leader speaks unasked.

@@ -16,6 +16,10 @@ class Logs {
     }
   }
 
+  Logs& without_a_ruling_in(std::uint64_t view) {
+    history_.at(ViewNumber{view}).clear();
+    return *this;
+  }
   Logs& veteran(int number, std::optional<std::uint64_t> log, bool observes = true) {
     LogTestimony& testimony = testimonies_[machine(number).id] = {observes, true, {}, history_};
     if (log) testimony.logs[Seat{0}] = ViewNumber{*log};
@@ -71,6 +75,13 @@ TEST(ObservationLogs, OfAnOlderViewCountOnlyIfAHolderOfEachLaterOneIsHere) {
   };
   EXPECT_EQ(moved(3).source({3, 2}), "m0");
   EXPECT_EQ(moved(4).source({4, 2}), "lost");
+}
+
+// m0 crashed with a podmate, and the spare that took its seat in view 1 was dead too.
+TEST(ObservationLogs, OfAnOlderViewCountIfNoLaterOneHadItsRuling) {
+  Logs logs({{0, 1}, {3, 4}, {5, 1}});
+  EXPECT_EQ(Logs(logs).veteran(1, 0).newcomer(5).source({5, 1}), "lost");
+  EXPECT_EQ(logs.without_a_ruling_in(1).veteran(1, 0).newcomer(5).source({5, 1}), "m1");
 }
 
 }  // namespace

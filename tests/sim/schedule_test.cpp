@@ -35,6 +35,15 @@ TEST(Schedules, KeepThePromisesWhileSlowMachinesAreSwapped) {
   EXPECT_GT(score.coverage["noted: slow"], 50);
 }
 
+TEST(Schedules, KeepThePromisesWhileSeveralMachinesAreDrained) {
+  const Seeds seeds{.count = 500, .processes = std::thread::hardware_concurrency()};
+  Score score = try_seeds(seeds, [](std::uint64_t seed) {
+    return run_schedule(seed, Verbosity::kSilent, Plant::kNone, {FaultKind::kDrainSeveral});
+  });
+  EXPECT_EQ(score.passed, seeds.count);
+  EXPECT_GT(score.coverage["fault: several drains"], 200);
+}
+
 // A schedule's own check lets a pod that has swapped restart any number of times.
 TEST(Schedules, ASwapAloneCostsOneRestartAndNoRollback) {
   const Seeds seeds{.count = 500, .processes = std::thread::hardware_concurrency()};
@@ -110,6 +119,10 @@ TEST(PlantedBug, StaleVersion) {
 TEST(PlantedBug, TwoCopiesInOneDomain) {
   EXPECT_THAT(first_violation(Plant::kSharedDomain, "lost both copies"),
               ContainsRegex("lacks a copy"));
+}
+
+TEST(PlantedBug, DrainedMachineLeavesBeforeItsFilesAreCopied) {
+  EXPECT_THAT(first_violation(Plant::kEarlyLeave), ContainsRegex("leaves with a copy of job save"));
 }
 
 TEST(Scale, FourTimesTheFleetCostsAMachineLittleMore) {

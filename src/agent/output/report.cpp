@@ -94,7 +94,8 @@ void add(TimeSpent& sum, const TimeSpent& more, int times) {
 }
 
 bool is_resumable(const Ending& ending) {
-  return ending.outcome == Outcome::kHalted && !ending.was_asked;
+  return (ending.outcome == Outcome::kHalted || ending.outcome == Outcome::kUnknown) &&
+         !ending.was_asked;
 }
 
 }  // namespace polder

@@ -50,6 +50,7 @@ struct AgentReport {
   bool left = false;  // it has exited, or is about to
   std::optional<Ending> ending;
   bool has_lines_to_write = false;  // and it will not exit before their reader has taken them
+  bool has_files_to_write = false;  // as it exits
   std::uint64_t seats = 0;          // of the whole job
   std::string archive_folder;
   // Only in the copy that a stand-in keeps: where the agent runs, and so where `group` and the
@@ -58,7 +59,7 @@ struct AgentReport {
   POLDER_FIELDS(shape, member, host, pid, group, written, holdup, keeper, status, workers, spent,
                 forecast, hints, shared_memory_bytes, memory_bytes, bytes_sent, left, ending,
                 has_lines_to_write, seats, archive_folder, remote_host, cell_holders, agent_cpu,
-                shown)
+                shown, has_files_to_write)
 };
 
 // Readers see the old report or the new one. Not synced. False if the disk refused.
@@ -72,7 +73,8 @@ std::optional<AgentReport> parse_report(std::string_view file);
 
 void add(TimeSpent& sum, const TimeSpent& more, int times = 1);
 
-// Whether `--resume-attempts` applies: the job halted, and not because the user stopped it.
+// Whether `--resume-attempts` applies: the job has halted, or may have, and nobody asked it to
+// stop.
 bool is_resumable(const Ending& ending);
 
 }  // namespace polder

@@ -239,8 +239,9 @@ void Workers::on_error_line(Rank rank, Worker& worker, std::string_view line) {
 }
 
 void Workers::on_end(Rank rank, const Worker& worker, ProcessEnd end) {
-  input::WorkerEnded ended{rank, end.success(), end.signal == SIGKILL, end.describe()};
-  if (ended.killed) {
+  const bool killed = end.signal == SIGKILL || end.signal == SIGTERM || end.signal == SIGHUP;
+  input::WorkerEnded ended{rank, end.success(), killed, end.describe()};
+  if (end.signal == SIGKILL) {
     // The kernel would only kill it again, so this is not a fault to recover from without limit.
     const std::uint64_t before = std::exchange(out_of_memory_kills_, out_of_memory_kills());
     if (out_of_memory_kills_ > before) {

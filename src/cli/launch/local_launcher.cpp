@@ -27,7 +27,7 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr Duration kLookGap = 100ms;
-constexpr Duration kExitTime = 5s;      // for agents to sync their disks once the job has ended
+constexpr Duration kExitTime = 5s;      // for agents that have nothing to write to exit
 constexpr Duration kLostDiskTime = 5s;  // until `protected` surely speaks of after the loss
 constexpr Duration kStartUpTime = 60s;  // after a loss during start-up
 constexpr std::size_t kMaxFrozen = 8;   // kept in case they wake
@@ -231,7 +231,7 @@ void LocalRun::clear_away_lost_machines(const JobStatus& job) {
   std::size_t frozen = 0;
   for (const LocalMachine& machine : std::views::reverse(machines_)) {
     if (!machine.lost || machine.pid == 0) continue;
-    if (++frozen > kMaxFrozen ||
+    if ((++frozen > kMaxFrozen && is_repaired) ||
         Time::clock::now() > *machine.lost + settings_.cut_off + kStartUpTime) {
       processes_.kill_group_of(machine.pid);
     }

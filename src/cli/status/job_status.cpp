@@ -74,14 +74,34 @@ void account_for_absent_members(JobStatus& job, bool is_local) {
 // ending.
 std::optional<Ending> merge_endings(const std::vector<MachineStatus>& machines) {
   const auto weakness = [](const AgentReport& report) {
-    return std::pair(!report.status.pod, report.ending->outcome);
+    const Outcome outcome = report.ending->outcome;
+    return std::tuple(outcome == Outcome::kUnknown, !report.status.pod, outcome);
   };
   const AgentReport* best = nullptr;
   for (const MachineStatus& machine : machines) {
     const AgentReport& report = machine.report;
     if (report.ending && (!best || weakness(report) < weakness(*best))) best = &report;
   }
-  return best ? best->ending : std::nullopt;
+  if (!best) return std::nullopt;
+  Ending ending = *best->ending;
+  ending.was_asked = std::ranges::any_of(machines,
+                                         [](const MachineStatus& machine) {
+                                           return machine.report.status.pod &&
+                                                  machine.report.ending &&
+                                                  machine.report.ending->was_asked;
+                                         }) ||
+                     ending.was_asked;
+  return ending;
+}
+
+// With all machines in sight, nothing is left to guess.
+void resolve_doubt(std::optional<Ending>& ending, bool any_live) {
+  if (!ending) return;
+  ending->was_alone = false;
+  if (ending->outcome != Outcome::kUnknown) return;
+  ending->outcome = Outcome::kHalted;
+  ending->remains = Remains::kUnseen;
+  if (any_live) ending.reset();
 }
 
 // Until such a machine reports again, it would be listed as a spare.
@@ -122,6 +142,7 @@ void settle_state(JobStatus& job, bool is_local, bool is_held) {
     if (report.ending) job.job_save = std::max(job.job_save, report.ending->job_save);
   }
   job.ending = merge_endings(job.machines);
+  if (is_local) resolve_doubt(job.ending, any_live);
   if (job.ending) job.ending->job_save = job.job_save;
 
   const Outcome outcome = job.ending ? job.ending->outcome : Outcome::kHalted;
@@ -135,7 +156,7 @@ void settle_state(JobStatus& job, bool is_local, bool is_held) {
   } else if (!started && !job.ending && (any_live || is_held)) {
     job.state = JobState::kStarting;
   } else {
-    job.state = JobState::kHalted;
+    job.state = outcome == Outcome::kUnknown ? JobState::kUnknown : JobState::kHalted;
   }
 }
 
@@ -215,7 +236,7 @@ bool is_seated(const JobStatus& job, MachineId machine) {
 }
 
 int exit_status(Outcome outcome) {
-  constexpr std::array kByOutcome{0, 1, 2, EX_TEMPFAIL};
+  constexpr std::array kByOutcome{0, 1, 2, EX_TEMPFAIL, EX_UNAVAILABLE};
   return kByOutcome.at(index(outcome));
 }
 

@@ -6,7 +6,8 @@
 
 namespace polder {
 
-enum class JobState : std::uint8_t { kStarting, kRunning, kHalted, kFailed, kFinished };
+// Only the folder of one machine, which has lost touch with its job, has an unknown one.
+enum class JobState : std::uint8_t { kStarting, kRunning, kUnknown, kHalted, kFailed, kFinished };
 
 struct JobStatus {
   JobState state{};

@@ -67,7 +67,8 @@ bool is_winding_up(const MachineStatus& machine) {
 }
 
 bool is_still_writing(const MachineStatus& machine) {
-  return is_winding_up(machine) && machine.report.has_lines_to_write &&
+  return is_winding_up(machine) &&
+         (machine.report.has_lines_to_write || machine.report.has_files_to_write) &&
          silence_of(machine.report) <= kAbsentSilence;
 }
 

@@ -23,7 +23,7 @@ bool is_in_use(const std::filesystem::path& directory);
 // Whether a job that has ended should wait for this machine, before it says what is left.
 bool is_winding_up(const MachineStatus& machine);
 
-// And whether for as long as a slow reader takes.
+// And whether for as long as a slow reader or a slow disk takes.
 bool is_still_writing(const MachineStatus& machine);
 
 }  // namespace polder

@@ -53,7 +53,7 @@ std::string pod_table(const JobStatus& job) {
 }  // namespace
 
 std::string_view name_of(JobState state) {
-  constexpr std::array kNames{"starting", "running", "halted", "failed", "finished"};
+  constexpr std::array kNames{"starting", "running", "unknown", "halted", "failed", "finished"};
   return kNames.at(index(state));
 }
 
@@ -73,6 +73,18 @@ std::string describe(const Ending& ending) {
     return ending.reason.empty() ? "finished" : ending.reason;
   if (ending.outcome == Outcome::kFailed) return "failed: " + ending.reason;
   if (ending.outcome == Outcome::kRefused) return ending.reason;
+  if (ending.outcome == Outcome::kUnknown) {
+    return ending.reason +
+           ". The job may be running, halted or finished: see `polder status` on its other "
+           "machines";
+  }
+  if (ending.was_alone) {
+    Ending if_all_halted = ending;
+    if_all_halted.was_alone = false;
+    if_all_halted.reason +=
+        ". This machine hears no other, so what follows holds only if they have halted too";
+    return describe(if_all_halted);
+  }
   if (ending.remains == Remains::kParts || ending.remains == Remains::kNothing) {
     return fmt::format(
         "halted: {}. The job save was lost with the disks, so nothing can be resumed. {} from the "

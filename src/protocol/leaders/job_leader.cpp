@@ -18,6 +18,8 @@ constexpr Duration kShortestJobSaveGap = 5s;
 // old.
 constexpr Duration kLongestJobSaveGap = 120s;
 constexpr Duration kLongestStartUp = 30s;
+// A machine that is being drained may be switched off long before the job superstep ends.
+constexpr Duration kLongestStopForADrain = 10s;
 
 }  // namespace
 
@@ -68,6 +70,7 @@ void JobLeader::think() {
     renew_voters();
     complete_job_save();
     announce_job_save();
+    check_origin();
     name_line();
   }
   stop_if_asked();
@@ -110,6 +113,9 @@ void JobLeader::announce_line() {
   for (const Summary& pod : pod_summaries_.summaries()) {
     line = std::min(line, job_superstep(pod.standing.base));
   }
+  // The resume after a stop starts from its job save, so no later line may be announced.
+  if (stop_after_ && decisions_.storing >= *stop_after_ && !was_missed(decisions_.storing))
+    line = std::min(line, decisions_.storing);
   decisions_.saved = std::max(decisions_.saved, line);
 }
 
@@ -158,6 +164,21 @@ void JobLeader::announce_job_save() {
                              {{"superstep", index(line)}}});
 }
 
+void JobLeader::check_origin() {
+  decisions_.is_origin_placed =
+      decisions_.is_origin_placed || context_.plan->superstep == Superstep{} ||
+      decisions_.job_save > context_.plan->superstep || all_pods([](const Summary::Standing& pod) {
+        return !pod.recovering && pod.condition.files_whole;
+      });
+}
+
+// The job save cannot be repaired, so only a new one protects the job.
+bool JobLeader::lacks_a_file() const {
+  const Superstep line = decisions_.job_save;
+  return line > Superstep{} && decisions_.storing <= line &&
+         !all_pods([&](const Summary::Standing& pod) { return pod.condition.unfound != line; });
+}
+
 // Where some pods are far ahead, lines are long on their way. If this one is not for the disks, the
 // next can be named only after it.
 bool JobLeader::are_disks_behind() const {
@@ -169,7 +190,7 @@ bool JobLeader::is_job_save_due() const {
   if (decisions_.storing > decisions_.job_save) return was_missed(decisions_.storing);
   const Duration spacing = std::max({kJobSaveSpacing * pod_summaries_.save_cost(),
                                      kStandstillSpacing * stood_still_, kShortestJobSaveGap});
-  return stop_after_ || are_disks_behind() || context_.now - stored_ >= spacing;
+  return stop_after_ || lacks_a_file() || are_disks_behind() || context_.now - stored_ >= spacing;
 }
 
 bool JobLeader::is_line_due() const {
@@ -183,7 +204,7 @@ bool JobLeader::is_line_due() const {
 void JobLeader::name_line() {
   if (has_saved_for_the_stop()) return;
   const bool fixed = context_.save_interval(kJobLevel) > 0;
-  const bool hurry = stop_after_ || !all_pods([](const Summary::Standing& pod) {
+  const bool hurry = stop_after_ || lacks_a_file() || !all_pods([](const Summary::Standing& pod) {
                        return !pod.wants_line && !pod.condition.pressed;
                      });
   const Superstep named = decisions_.next_line.superstep;
@@ -232,9 +253,19 @@ bool JobLeader::has_saved_for_the_stop() const {
 
 void JobLeader::stop_if_asked() {
   if (!decisions_.stopping) return;
-  if (!stop_after_) stop_after_ = pod_summaries_.own().spread.slowest[kJobLevel].superstep + 1;
-  if (!context_.settings.protect || decisions_.recorded >= *stop_after_) {
-    context_.conclude_as_asked();
+  const Superstep reached = pod_summaries_.own().spread.slowest[kJobLevel].superstep;
+  if (!stop_after_) stop_after_ = std::max(reached, decisions_.saved) + 1;
+  const bool is_saved = !context_.settings.protect || decisions_.recorded >= *stop_after_;
+  if (!decisions_.undrained) {
+    if (is_saved) context_.conclude_as_asked();
+    return;
+  }
+  const std::string reason = fmt::format("pod {} had no spare for a machine that was being drained",
+                                         index(*decisions_.undrained));
+  if (is_saved) context_.conclude_as_asked(reason);
+  if (stopping_for_a_drain_.held(context_.now, decisions_.saved < *stop_after_) >
+      kLongestStopForADrain) {
+    context_.conclude(Outcome::kHalted, reason);
   }
 }
 

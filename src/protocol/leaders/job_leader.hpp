@@ -21,6 +21,8 @@ class JobLeader {
   void renew_voters();
   void complete_job_save();
   void announce_job_save();
+  void check_origin();
+  bool lacks_a_file() const;
   bool are_disks_behind() const;
   bool is_job_save_due() const;
   bool is_line_due() const;
@@ -39,6 +41,7 @@ class JobLeader {
   Duration stood_still_{};  // at most, for that job save
   bool hurried_ = false;
   std::optional<Superstep> stop_after_;
+  ConditionTimer stopping_for_a_drain_;
 };
 
 }  // namespace polder

@@ -50,12 +50,13 @@ bool MemberReports::do_all_wait() const {
   return std::ranges::all_of(reports_, [](const auto& entry) { return entry.second.waits; });
 }
 
-std::optional<Member> MemberReports::draining_member() const {
+std::vector<Member> MemberReports::draining_members() const {
+  std::vector<Member> draining;
   for (const Member& machine : machines_) {
     const auto report = reports_.find(machine.id);
-    if (report != reports_.end() && report->second.standing.draining) return machine;
+    if (report != reports_.end() && report->second.standing.draining) draining.push_back(machine);
   }
-  return std::nullopt;
+  return draining;
 }
 
 }  // namespace polder

@@ -30,7 +30,7 @@ class MemberReports {
   Condition condition() const;  // of the seated machines
   Burden burden() const;
   bool do_all_wait() const;
-  std::optional<Member> draining_member() const;
+  std::vector<Member> draining_members() const;
 
  private:
   Context& context_;

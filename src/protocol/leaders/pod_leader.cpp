@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/membership/departure.hpp"
+
 namespace polder {
 
 namespace {
@@ -34,7 +36,7 @@ void PodLeader::receive(MachineId from, Report report) {
   member_reports_.receive(from, std::move(report));
 }
 
-void PodLeader::think() {
+void PodLeader::think(bool sees_a_fault) {
   // Nobody watches a former member, so its copies count only while it speaks.
   for (const Member& former : former_members(view_)) {
     if (!context_.post.heard_within(former.id, context_.settings.dead_after))
@@ -71,7 +73,7 @@ void PodLeader::think() {
     count_saves();
     if (is_running()) scheduler_.think(member_reports_.burden());
   }
-  follow_recovery();
+  follow_recovery(sees_a_fault);
   summarize();
   set_log_limits();
   check_logs_remain();
@@ -192,7 +194,7 @@ std::set<Superstep> PodLeader::missed_lines() const {
   return missed;
 }
 
-void PodLeader::follow_recovery() {
+void PodLeader::follow_recovery(bool sees_a_fault) {
   const auto all_say = [&](bool Report::Standing::*word) {
     return member_reports_.all([&](const Report& report) { return report.standing.*word; });
   };
@@ -201,6 +203,8 @@ void PodLeader::follow_recovery() {
   orders_.dismissed = context_.settings.protect && all_say(&Report::Standing::has_handed_on) &&
                       arbiter_.is_repaired();
   orders_.copies_whole = orders_.dismissed && is_running();
+  orders_.released = needs_no_former_member(context_.decisions, orders_, member_reports_);
+  orders_.is_protected = !sees_a_fault && is_protected(member_reports_.condition());
 }
 
 void PodLeader::summarize() {
@@ -212,7 +216,7 @@ void PodLeader::summarize() {
                                .lines = arbiter_.votes(),
                                .missed = missed_lines(),
                                .condition = condition,
-                               .is_protected = is_protected(condition),
+                               .is_protected = orders_.is_protected,
                                .recovering = !orders_.all_running,
                                .wants_line = scheduler_.wants_line(),
                                .saves_alone = orders_.save_at.has_value()},

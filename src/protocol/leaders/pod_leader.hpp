@@ -15,16 +15,19 @@ class PodLeader {
   PodLeader(Context& context, PodSummaries& pod_summaries, Pod pod);
 
   void receive(MachineId from, Report report);
-  void think();
+  void think(bool sees_a_fault = false);  // which no view has recorded yet
   void send_orders();
   void announce() { order_sender_.hurry(); }  // the next orders go out at once
 
-  std::optional<Member> draining_member() const { return member_reports_.draining_member(); }
+  const MemberReports& reports() const { return member_reports_; }
 
   bool is_running() const { return orders_.start && !is_stranded(context_, view_); }
   bool can_move() const {
     return orders_.copies_whole || (member_reports_.is_complete() && !is_running());
   }
+
+  // It waits for nothing but spares.
+  bool is_settled() const { return orders_.released || is_stranded(context_, view_); }
 
   // A save and a restart. None until the pod is protected and has been seen to step in this view.
   std::optional<Duration> cost_of_a_move() const;
@@ -42,7 +45,7 @@ class PodLeader {
   void check_logs_remain();
   bool is_protected(const Condition& condition) const;
   std::set<Superstep> missed_lines() const;
-  void follow_recovery();
+  void follow_recovery(bool sees_a_fault);
   void summarize();
   void set_log_limits();
   Position reach() const;

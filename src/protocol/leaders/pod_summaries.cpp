@@ -17,6 +17,9 @@ constexpr Duration kBurst = 5ms;
 // With all of them, the root would dial hundreds of machines whenever leaders are late.
 constexpr std::size_t kAskedInSilentPod = 3;
 
+// Members hear of other pods once a second.
+constexpr Duration kFreshness = 2500ms;
+
 constexpr Duration kFirstGuessAtSaveCost = 10ms;
 
 // With this interval a crash costs under 10 s, the restart included.
@@ -70,6 +73,12 @@ bool PodSummaries::is_outdated(const Summary& summary) const {
   return roster.has(summary.pod) && roster.view(summary.pod).number > summary.edition.first;
 }
 
+bool PodSummaries::is_fresh(const Summary& summary) const {
+  const auto renewed = renewed_.find(summary.pod);
+  return renewed != renewed_.end() &&
+         context_.now - renewed->second <= kFreshness * context_.settings.overload;
+}
+
 std::span<const Summary> PodSummaries::group(Level level) const {
   if (level == kJobLevel) return summaries_;
   const Range<Pod> pods = context_.settings.shape.pods(level, pod_);
@@ -110,6 +119,7 @@ void PodSummaries::learn(std::vector<Summary> summaries) {
 void PodSummaries::replace(Summary summary) {
   Summary& known = *std::ranges::lower_bound(summaries_, summary.pod, {}, &Summary::pod);
   if (summary.rollbacks > known.rollbacks) crash_rate_.note_crash(context_.now);
+  renewed_[summary.pod] = context_.now;
   known = std::move(summary);
 }
 

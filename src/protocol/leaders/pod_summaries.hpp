@@ -21,6 +21,8 @@ class PodSummaries {
   const Summary& own() const { return *find(pod_); }
   // Its pod has changed its view since, and may have lost copies with the machines that left.
   bool is_outdated(const Summary& summary) const;
+  // Of a pod whose leader is lost, nothing more comes until it has another.
+  bool is_fresh(const Summary& summary) const;
   const std::vector<Pod>& neighbours() const { return neighbours_; }
 
   void learn(std::vector<Summary> summaries);
@@ -65,6 +67,7 @@ class PodSummaries {
   std::map<Pod, ConditionTimer> silences_;  // of the neighbours' leaders
   std::vector<Summary> summaries_;          // in the order of their pods
   std::map<Pod, std::set<Pod>> concerns_;   // of each child's branch
+  std::map<Pod, Time> renewed_;             // of the summaries
   Outlook outlook_;
   CrashRate crash_rate_;
   JobDecisions circulated_;

@@ -6,21 +6,20 @@ void RankMover::think(const Save& base, bool has_printed_all) {
   std::optional<Change> change = needed_move();
   const SaveScheduler::Move move =
       change ? SaveScheduler::Move::kNeeded : SaveScheduler::Move::kWanted;
+  const Duration waited =
+      change && change->drained ? leader_.reports().of(*change->drained).draining_for : Duration();
   if (!change) change = faster_seating();
-  leader_.scheduler().set_moving(change ? std::optional(move) : std::nullopt);
+  leader_.scheduler().set_moving(change ? std::optional(move) : std::nullopt, waited);
   const bool is_ready = !leader_.is_running() || leader_.scheduler().is_ready_to_move();
   if (change && is_ready && has_printed_all) view_changer_.propose(*change, base);
 }
 
 std::optional<Change> RankMover::needed_move() {
-  std::optional<Member> draining = leader_.draining_member();
+  const std::vector<Member> asking = leader_.reports().draining_members();
   const bool doubled_up = machines_.size() < view_.seats.size();
-  const bool is_urgent = draining || domains_ < context_.copies_needed();
-  if (doubled_up || draining) view_changer_.scout(is_urgent ? kHeartbeat : 5 * kHeartbeat);
-  if (draining && domains_ <= context_.copies_needed() &&
-      !view_changer_.would_seat_a_spare({.drained = draining})) {
-    draining.reset();
-  }
+  const bool is_urgent = !asking.empty() || domains_ < context_.copies_needed();
+  if (doubled_up || !asking.empty()) view_changer_.scout(is_urgent ? kHeartbeat : 5 * kHeartbeat);
+  const std::optional<Member> draining = drain_judge_.grant(asking, leader_.is_settled());
   const bool is_needed = draining || (doubled_up && view_changer_.would_seat_a_spare({}));
   if (!is_needed || !leader_.can_move()) return std::nullopt;
   return Change{.drained = draining};

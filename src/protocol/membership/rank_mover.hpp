@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/leaders/pod_leader.hpp"
+#include "protocol/membership/departure.hpp"
 #include "protocol/membership/stragglers.hpp"
 #include "protocol/membership/view_changer.hpp"
 
@@ -10,8 +11,12 @@ namespace polder {
 // Lives for one view, on the leader.
 class RankMover {
  public:
-  RankMover(const Context& context, PodView view, PodLeader& leader, ViewChanger& view_changer)
-      : context_(context), view_(std::move(view)), leader_(leader), view_changer_(view_changer) {}
+  RankMover(Context& context, Pod pod, PodLeader& leader, ViewChanger& view_changer)
+      : context_(context),
+        view_(context.roster->view(pod)),
+        leader_(leader),
+        view_changer_(view_changer),
+        drain_judge_(context, pod, view_changer) {}
 
   // Finds spares, has the pod save and wait, and then proposes the view. Call it on every turn.
   // A new root would print again whatever is still on its way, so a move waits for that.
@@ -27,6 +32,7 @@ class RankMover {
   std::size_t domains_ = count_domains(machines_);
   PodLeader& leader_;
   ViewChanger& view_changer_;
+  DrainJudge drain_judge_;
   Stragglers stragglers_{context_, view_};
 };
 

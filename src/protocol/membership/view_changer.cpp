@@ -192,7 +192,7 @@ PodView ViewChanger::draft(const Change& change) const {
   const Roster& roster = *context_.roster;
   const PodView& view = roster.view(pod_);
   PodView next = next_view(view, change, spares_for(change), roster.is_another_stranded(pod_));
-  if (has_been_whole_) return next;
+  if (has_released_) return next;
   next.evicted.insert(next.evicted.end(), view.evicted.begin(), view.evicted.end());
   if (next.leaving && view.leaving) next.evicted.push_back(*view.leaving);
   if (!next.leaving) next.leaving = view.leaving;

@@ -37,11 +37,14 @@ class ViewChanger {
   // Has spares fetch what they would start from. Call it on every turn.
   void prepare_to_replace(std::vector<Member> suspects, const Save& base);
   bool would_seat_a_spare(const Change& change) const;
+  std::size_t domains_after(const Change& change) const {
+    return count_domains(draft(change).seats);
+  }
   // With as many machines and domains, and with enough to go on if one of them is lost.
   bool would_leave_it_whole(const Change& change) const;
 
-  // Until the members have all their copies, later views keep the former members.
-  void note_copies_whole() { has_been_whole_ = true; }
+  // Until this call, later views keep them.
+  void release_former_members() { has_released_ = true; }
 
   // Call it until the view changes.
   void propose(const Change& change, const Save& base);
@@ -66,7 +69,7 @@ class ViewChanger {
   Time store_answered_;
   Time proposed_;
   std::optional<Time> tried_;
-  bool has_been_whole_ = false;
+  bool has_released_ = false;
   ConditionTimer proposing_;
   Throttle listing_;
   Throttle calling_;

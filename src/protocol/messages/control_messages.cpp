@@ -18,6 +18,8 @@ void JobDecisions::merge(const JobDecisions& other) {
   observes = observes || other.observes;
   shared = std::max(shared, other.shared);
   seat_memory_bytes = std::max(seat_memory_bytes, other.seat_memory_bytes);
+  is_origin_placed = is_origin_placed || other.is_origin_placed;
+  undrained = std::max(undrained, other.undrained);
 }
 
 void Spread::include(const Spread& other) {
@@ -44,6 +46,7 @@ void Condition::include(const Condition& other) {
   pressed = std::max(pressed, other.pressed);
   full = full || other.full;
   store = std::max(store, other.store);
+  unfound = std::max(unfound, other.unfound);
 }
 
 bool Summary::Standing::has_room(const JobDecisions& decisions) const {

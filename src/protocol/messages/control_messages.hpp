@@ -36,6 +36,9 @@ struct JobDecisions {
 
   std::uint64_t seat_memory_bytes = 0;  // about the most that a seat's workers have used
 
+  bool is_origin_placed = false;  // the seated machines need no spare's files of it
+  std::optional<Pod> undrained;   // the job is stopping because this pod cannot grant a drain
+
   // What a halt that loses no copy resumes from, at least.
   Superstep in_memory() const {
     return observes ? std::min(saved, std::max(shared, job_save)) : saved;
@@ -49,7 +52,7 @@ struct JobDecisions {
 
   bool operator==(const JobDecisions&) const = default;
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
-                recorded, voters, observes, shared, seat_memory_bytes)
+                recorded, voters, observes, shared, seat_memory_bytes, is_origin_placed, undrained)
 };
 
 // The slowest and the fastest of some workers.
@@ -80,12 +83,13 @@ struct Condition {
   std::optional<Level> pressed;            // a log has passed half its budget, mostly at this level
   bool full = false;                       // a log has passed all of it
   StoreHealth store{};
+  Superstep unfound{};  // a job save of which it has long sought a file in vain
 
   void include(const Condition& other);
 
   bool operator==(const Condition&) const = default;
   POLDER_FIELDS(stored, recorded, voters, owes_third, files_whole, placement, done, pressed, full,
-                store)
+                store, unfound)
 };
 
 struct Holding {
@@ -121,10 +125,11 @@ struct Report {
     std::set<std::uint64_t> copied;
     Superstep committed{};
     bool is_newcomer = false;  // it has had no orders yet, so it cannot tell what was copied
+    bool has_files = false;    // of the job saves that there were when this view began, or newer
 
     bool operator==(const Standing&) const = default;
     POLDER_FIELDS(view, running, draining, condition, images, has_handed_on, base, copied,
-                  committed, is_newcomer)
+                  committed, is_newcomer, has_files)
   };
 
   Standing standing;
@@ -134,7 +139,8 @@ struct Report {
   Burden burden;
   JobDecisions decisions;
   bool waits = false;  // for a round above the pod
-  POLDER_FIELDS(standing, spread, floors, logged, burden, decisions, waits)
+  Duration draining_for{};
+  POLDER_FIELDS(standing, spread, floors, logged, burden, decisions, waits, draining_for)
 };
 
 // One pod as the other pods see it.
@@ -215,14 +221,16 @@ struct Orders {
     std::set<SavePoint> park_at;    // ranks are about to move: go no further than one of these
     bool all_running = false;
     bool copies_whole = false;
-    bool dismissed = false;     // former members have nothing that the seated ones lack
+    bool dismissed = false;     // former members have nothing in memory that the seated ones lack
     bool any_log_full = false;  // in the whole job
+    bool released = false;      // see needs_no_former_member
+    bool is_protected = false;  // as in the summary
 
     const Stock* find(SavePoint point) const;  // null if it is not in stock
 
     bool operator==(const Standing&) const = default;
     POLDER_FIELDS(view, start, base, stock, copied, save_at, torn, detach, relief_at, park_at,
-                  all_running, copies_whole, dismissed, any_log_full)
+                  all_running, copies_whole, dismissed, any_log_full, released, is_protected)
   };
 
   // Rounds of one level.

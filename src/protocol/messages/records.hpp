@@ -107,9 +107,10 @@ struct Volunteer {
 
 // A worker that ended before its time.
 struct Casualty {
-  std::uint64_t ordinal = 0;  // of its position
-  std::uint32_t times = 0;    // in a row, at that position
-  POLDER_FIELDS(ordinal, times)
+  std::uint64_t ordinal = 0;                 // of its position
+  std::uint32_t times = 0;                   // that one has died by itself at that position
+  std::map<MachineId, std::uint32_t> kills;  // from outside, at that position
+  POLDER_FIELDS(ordinal, times, kills)
 };
 
 // A slow machine that gave its seats to a spare.
@@ -129,8 +130,8 @@ struct PodView {
   std::string fault;         // what caused this view, if it was not planned
   std::optional<Save> base;  // as its proposer knew it, in case all who did are lost
   Swap swap;
-  // Since the copies were last whole. They may only have stalled, and then hand out their copies
-  // too.
+  // Since the pod last needed no former member. They may only have stalled, or have left before
+  // `leaving`, and then hand out their copies too.
   std::vector<Member> evicted;
   POLDER_FIELDS(number, seats, leaving, evicted, rollbacks, casualty, fault, base, swap)
 };
@@ -172,7 +173,10 @@ enum class Outcome : std::uint8_t {
   kFailed,   // the program is at fault
   kRefused,  // the command cannot start or resume this job
   kHalted,   // the same command resumes it
+  kUnknown,  // only this machine's part is over, and it cannot tell how the job stands
 };
+
+inline constexpr const char* kDrainedBeforeARun = "this machine was drained before it found a run";
 
 // What a halt leaves of the job save.
 enum class Remains : std::uint8_t {
@@ -186,11 +190,14 @@ struct Ending {
   Outcome outcome{};
   std::string reason;
   Superstep job_save{};    // the newest that is known
-  bool was_asked = false;  // the user stopped it
+  bool was_asked = false;  // the user stopped it, even if something else halted it first
   Remains remains = Remains::kSave;
   Superstep
       in_memory{};  // a halt writes this to the disks too. The resume needs those of every pod
-  POLDER_FIELDS(outcome, reason, job_save, was_asked, remains, in_memory)
+  bool was_saved_first = false;  // by a stop, so the memories have nothing to add
+  bool was_alone = false;        // its finder heard nobody, so the others may have gone on
+  POLDER_FIELDS(outcome, reason, job_save, was_asked, remains, in_memory, was_saved_first,
+                was_alone)
 };
 
 }  // namespace polder

@@ -17,7 +17,7 @@ bool is_last_log(Seat seat, ViewNumber view, const HolderHistory& history,
   const ViewNumber now = history.rbegin()->first;
   return std::ranges::all_of(history, [&](const auto& entry) {
     const auto& [number, holders] = entry;
-    if (number <= view || number == now) return true;
+    if (number <= view || number == now || holders.empty()) return true;
     return holders.contains(seat) && std::ranges::any_of(holders.at(seat), is_present);
   });
 }
@@ -59,7 +59,8 @@ LogArbiter::LogArbiter(Context& context, Pod pod)
 
 void LogArbiter::receive(const Contact& from, LogTestimony testimony) {
   LogTestimony& known = testimonies_[from.id];
-  if (testimony.observes || !known.observes) known = std::move(testimony);
+  if (testimony.observes >= known.observes && testimony.has_ruling >= known.has_ruling)
+    known = std::move(testimony);
   const std::optional<LogRuling> before = ruling_;
   rule();
   const bool was_told = ruling_ != before && includes(view_.seats, from.id);
@@ -73,7 +74,7 @@ bool LogArbiter::has_heard_all() const {
 
 bool LogArbiter::knows(const Member& machine) const {
   const auto found = testimonies_.find(machine.id);
-  return found != testimonies_.end() && found->second.observes;
+  return found != testimonies_.end() && found->second.observes && found->second.has_ruling;
 }
 
 Duration LogArbiter::patience() const {

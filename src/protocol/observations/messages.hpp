@@ -46,7 +46,8 @@ struct LogReceipt {
   POLDER_FIELDS(seat, attempt, end)
 };
 
-// For each view, the machines that held each seat's log in it.
+// For each view, the machines that held each seat's log in it. None if no value can have left a
+// seat in that view.
 using HolderHistory = std::map<ViewNumber, std::map<Seat, std::vector<MachineId>>>;
 
 // From a machine to its leader: what it brings into this view.
@@ -55,7 +56,8 @@ struct LogTestimony {
   bool is_informed = false;  // it would know, if a value had ever left its seat
   std::map<Seat, ViewNumber> logs;
   HolderHistory history;  // no view ran that it lacks between its first and its last
-  POLDER_FIELDS(observes, is_informed, logs, history)
+  bool has_ruling = false;
+  POLDER_FIELDS(observes, is_informed, logs, history, has_ruling)
 };
 
 // From the leader: where each seat's log comes from in this view.
@@ -63,7 +65,8 @@ struct LogRuling {
   std::map<Seat, MachineId> sources;  // none if all logs start empty
   bool is_lost = false;               // some seat's log may be on no machine
   bool observes = false;
-  bool all_know = false;  // every seated machine knows that the program observes
+  bool all_know =
+      false;  // every seated machine has this ruling, and knows that the program observes
 
   bool operator==(const LogRuling&) const = default;
   POLDER_FIELDS(sources, is_lost, observes, all_know)

@@ -9,6 +9,8 @@ namespace polder {
 void Observations::enter_view() {
   if (!context_.settings.protect) return;
   const PodView& view = context_.roster->view(pod_);
+  // No value leaves a seat before every seated machine has the ruling.
+  if (!ruling_ && history_.contains(view_)) history_[view_].clear();
   view_ = view.number;
   duties_.clear();
   arbiter_.reset();
@@ -64,7 +66,8 @@ void Observations::note_observing() {
 void Observations::testify() {
   const bool is_settled = ruling_ && (!observes_ || ruling_->all_know);
   if (is_settled || !testifying_.allows(context_.now, kPatience)) return;
-  LogTestimony testimony{observes_, is_informed_};
+  LogTestimony testimony{
+      .observes = observes_, .is_informed = is_informed_, .has_ruling = ruling_.has_value()};
   // Whether or not it knows of any value: all who knew may have left, or none may be left to deny
   // it.
   if (!ruling_) {
@@ -80,6 +83,7 @@ void Observations::obey(const LogRuling& ruling) {
     ruling_ = ruling;
     if (!ruling.is_lost) adopt(ruling);
     is_informed_ = is_informed_ || (!ruling.is_lost && !history_.empty());
+    testifying_.release();
     context_.stirred = true;
   }
   if (ruling.observes) note_observing();

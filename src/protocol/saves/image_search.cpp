@@ -9,6 +9,7 @@ namespace {
 
 // After these, every other try is at a stranger.
 constexpr std::size_t kTriesAtDueHolders = 6;
+constexpr std::size_t kTriesInVain = 100;  // in ten seconds
 
 std::vector<Member> due_holders(const Context& context, const Item& item,
                                 const Orders::Standing& orders) {
@@ -38,13 +39,24 @@ std::vector<Member> due_holders(const Context& context, const Item& item,
     std::ranges::for_each(plan.origin_holders.at(item.seat), add);
   }
   std::ranges::for_each(roster.file_holders(item.seat), add);
+  const Pod pod = context.seating.pod_of(item.seat);
+  for (const Pod either : {pod, roster.next(pod)}) {
+    for (const Member& former : former_members(roster.view(either))) {
+      if (!context.post.is_gone(former.id)) add(former);
+    }
+  }
   return found;
 }
 
-// A file stays where an earlier view put it, which can be on any machine of the next pod.
+// A file stays where an earlier view put it, which can be on any machine of the next pod, or
+// of the seat's own.
 std::vector<Member> strangers(const Context& context, Seat seat) {
   const Roster& roster = *context.roster;
-  return machines_of(roster.view(roster.next(context.seating.pod_of(seat))));
+  const Pod pod = context.seating.pod_of(seat);
+  std::vector<Member> machines = machines_of(roster.view(roster.next(pod)));
+  if (roster.next(pod) != pod)
+    std::ranges::copy(machines_of(roster.view(pod)), std::back_inserter(machines));
+  return machines;
 }
 
 }  // namespace
@@ -52,6 +64,8 @@ std::vector<Member> strangers(const Context& context, Seat seat) {
 Item file_item(const Context& context, Seat seat, Superstep job_save) {
   return Item::image(seat, context.part_of(job_save, context.seating.pod_of(seat)));
 }
+
+bool ImageSearch::is_in_vain() const { return due_holders_tried + strangers_tried > kTriesInVain; }
 
 void ImageSearch::ask(Context& context, const Item& item, const Orders::Standing& orders) {
   if (!asking.allows(context.now, kHeartbeat)) return;

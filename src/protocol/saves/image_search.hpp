@@ -11,6 +11,7 @@ Item file_item(const Context& context, Seat seat, Superstep job_save);
 struct ImageSearch {
   // Call it until the image is on its way.
   void ask(Context& context, const Item& item, const Orders::Standing& orders);
+  bool is_in_vain() const;
 
   bool is_only_repair = true;  // of a job save's file
   Time renewed;

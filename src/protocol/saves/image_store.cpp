@@ -297,15 +297,27 @@ std::vector<Holding> ImageStore::holdings(const Save& base) const {
   return holdings;
 }
 
+bool ImageStore::has_its_files() const {
+  const JobDecisions& decisions = context_.decisions;
+  return has_stored(decisions.job_save) &&
+         (decisions.storing > decisions.saved || has_stored(decisions.storing));
+}
+
 Condition ImageStore::condition() const {
   const JobDecisions& decisions = context_.decisions;
+  const bool seeks_in_vain = std::ranges::any_of(searches_, [&](const auto& entry) {
+    const auto& [item, search] = entry;
+    return search.is_only_repair && search.is_in_vain() && !copier_.is_receiving(item) &&
+           item == file_item(context_, item.seat, decisions.job_save);
+  });
   return {.stored = has_stored(decisions.storing) ? decisions.storing : Superstep{},
           .owes_third = std::ranges::any_of(
               file_duties_,
               [&](Seat seat) { return is_third(seat) && !has_synced(seat, decisions.storing); }),
           .files_whole = has_stored(decisions.job_save),
           .placement = context_.roster->placement(*pod_),
-          .done = true};
+          .done = true,
+          .unfound = seeks_in_vain ? decisions.job_save : Superstep{}};
 }
 
 }  // namespace polder

@@ -44,6 +44,8 @@ class ImageStore {
 
   std::vector<Holding> holdings(const Save& base) const;
   Condition condition() const;
+  // Of the job save, and of the next if another disk may have a part of that.
+  bool has_its_files() const;
 
  private:
   struct Held {

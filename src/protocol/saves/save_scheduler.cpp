@@ -8,6 +8,7 @@ namespace {
 // A pod that finishes no superstep in this time is moved with a rollback, because a spot machine
 // has only 30 s.
 constexpr Duration kLongestParking = 15s;
+constexpr Duration kShortestParking = 2s;
 constexpr std::uint64_t kLineIsNear = 2;  // supersteps
 
 }  // namespace
@@ -115,9 +116,9 @@ void SaveScheduler::relieve_logs() {
   }
 }
 
-void SaveScheduler::set_moving(std::optional<Move> move) {
+void SaveScheduler::set_moving(std::optional<Move> move, Duration waited) {
   if (std::exchange(move_, move) == move) return;
-  moving_since_ = context_.now;
+  move_due_ = context_.now + std::max(kLongestParking - waited, kShortestParking);
   orders_.park_at.clear();
 }
 
@@ -140,7 +141,7 @@ void SaveScheduler::park() {
 }
 
 bool SaveScheduler::is_ready_to_move() const {
-  const bool is_overdue = move_ == Move::kNeeded && context_.now - moving_since_ > kLongestParking;
+  const bool is_overdue = move_ == Move::kNeeded && context_.now > move_due_;
   SavePoint saved = orders_.base.point;
   if (saved.level == kDetached) saved.level = kJobLevel;
   return move_ && (orders_.park_at.contains(saved) || is_overdue);

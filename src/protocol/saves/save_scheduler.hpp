@@ -25,9 +25,9 @@ class SaveScheduler {
   const Save* pending_save() const;
 
   // To move ranks without a rollback, the pod saves and goes no further. If that takes too long, a
-  // move that is needed is made all the same.
+  // move that is needed is made all the same. The time that it has `waited` for its turn counts.
   enum class Move { kNeeded, kWanted };
-  void set_moving(std::optional<Move> move);
+  void set_moving(std::optional<Move> move, Duration waited = {});
   bool is_ready_to_move() const;  // of a pod that runs
   bool wants_line() const;
 
@@ -46,7 +46,7 @@ class SaveScheduler {
   SaveTimer timer_{context_, pod_summaries_.own().save_cost};
   std::uint64_t base_when_named_ = 0;  // its ordinal, as `save_at` was set
   std::optional<Move> move_;
-  Time moving_since_;
+  Time move_due_;
   Time full_ = context_.now;  // when memory last had no room for a save
 };
 

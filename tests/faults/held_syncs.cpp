@@ -1,0 +1,26 @@
+// Preloaded, this holds up the sync of each save file while the file HELD_SYNCS_WHILE exists.
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <filesystem>
+#include <string>
+
+namespace {
+
+int sync_in_the_end(long call, int file) {
+  std::error_code closed;
+  const std::string path =
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), closed);
+  const char* marker = std::getenv("HELD_SYNCS_WHILE");
+  const bool is_held = marker != nullptr && path.find("/saves/job-") != std::string::npos;
+  while (is_held && ::access(marker, F_OK) == 0) ::usleep(10'000);
+  return static_cast<int>(::syscall(call, file));
+}
+
+}  // namespace
+
+// NOLINTBEGIN: glibc's names differ
+extern "C" int fsync(int file) { return sync_in_the_end(SYS_fsync, file); }
+extern "C" int fdatasync(int file) { return sync_in_the_end(SYS_fdatasync, file); }
+// NOLINTEND

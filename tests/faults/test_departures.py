@@ -1,0 +1,210 @@
+"""Nobody leaves with a last copy, and a stop that was asked for stays stopped."""
+
+import signal
+import subprocess
+import time
+
+import pytest
+
+from faults.injuries import (
+    HALTED,
+    crash,
+    members,
+    polder,
+    spares,
+    wait_until_protected,
+    wait_until_whole,
+    wipe,
+)
+from local_cluster import SANITIZER, has_exited, program, signal_processes, wait_until
+from scripted import PYTHON_ENV, script
+
+NO_JOB_SAVES = "--save-every job=100000"
+
+
+class Counter:
+    """A program that counts until it is told to end, and waits in superstep 20 while `long`."""
+
+    def __init__(self, start_job, folder):
+        self._start_job = start_job
+        self._folder = folder
+        self.long, self.slow_disks, self._end = (folder / name for name in ("long", "slow", "end"))
+        self._command = script(
+            folder,
+            f"""
+            import os, time
+            total = job.state("total", np.int64)
+            for step in job.supersteps(1000):
+                for inner in step.pod.supersteps(1):
+                    while step.number == 20 and os.path.exists("{self.long}"):
+                        time.sleep(0.05)
+                    if not os.path.exists("{self._end}"):
+                        time.sleep(0.1)
+                step.set(total, step.get(total) + 1)
+            if job.rank == 0:
+                job.print(f"digest {{job.get(total)}}")
+            """,
+        )
+
+    def start(self, options):
+        env = PYTHON_ENV | {
+            "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
+            "ASAN_OPTIONS": "verify_asan_link_order=0",
+            "HELD_SYNCS_WHILE": str(self.slow_disks),
+        }
+        return self._start_job(options, *self._command, directory=self._folder / "job", env=env)
+
+    def finish(self, job):
+        self.long.unlink(missing_ok=True)
+        self._end.touch()
+        assert job.finish().digest == "1000"
+
+
+@pytest.fixture
+def counter(start_job, tmp_path):
+    return Counter(start_job, tmp_path)
+
+
+def terminate(machines):
+    signal_processes([machine["pid"] for machine in machines], signal.SIGTERM)
+
+
+def wait_for_exits(machines):
+    wait_until(lambda: all(has_exited(machine["pid"]) for machine in machines), "exits")
+
+
+def wait_in_the_long_superstep(job, without=()):
+    return wait_until_protected(
+        job, without, lambda now: all(pod["saved"] == 20 for pod in now["pods"])
+    )
+
+
+def strand_pod_1(job):
+    first, second, _ = members(wait_until_whole(job), 1)
+    crash([first])
+    wait_until_protected(job, without=[first])
+    crash([second])
+
+
+def test_drained_machines_stay_until_the_job_save_is_on_other_disks(counter):
+    options = f"--shape 2x4 --local 8 --spares 3 --no-respawn {NO_JOB_SAVES}"
+    first = counter.start(options)
+    first.wait_for_superstep(3)
+    polder("stop", first)
+    job = counter.start(options)
+    status = wait_until_whole(job, 4, saved=1)
+    job.wait_for(lambda now: len(spares(now)) == 3)
+    going = members(status, 1)[1:]
+
+    counter.slow_disks.touch()
+    terminate(going)
+    names = {machine["id"] for machine in going}
+    job.wait_for(lambda now: len({m["id"] for m in members(now, 1)} - names) == 4, "three moves")
+    assert not any(has_exited(machine["pid"]) for machine in going)
+    counter.slow_disks.unlink()
+    wait_for_exits(going)
+    job.kill()
+    wipe(going)
+    last = counter.start(options)
+    counter.finish(last)
+    assert last.status()["resumed_from"] >= status["saved"]
+
+
+def test_a_drained_spare_stays_while_a_resume_needs_its_files(counter):
+    first = counter.start(f"--shape 6 --local 6 {NO_JOB_SAVES}")
+    first.wait_for_superstep(3)
+    polder("stop", first)
+    counter.slow_disks.touch()
+    job = counter.start(f"--shape 6 --local 3 --no-respawn {NO_JOB_SAVES}")
+    status = job.wait_for(lambda now: now["state"] == "running" and len(spares(now)) == 3)
+    terminate(spares(status))
+    job.wait_for_superstep(status["superstep"] + 20)
+    assert not any(has_exited(machine["pid"]) for machine in spares(status))
+    counter.slow_disks.unlink()
+    wait_for_exits(spares(status))
+    counter.finish(job)
+
+
+def test_three_drains_in_a_long_superstep_lose_no_save(counter):
+    counter.long.touch()
+    job = counter.start(f"--shape 1x4 --local 4 --spares 3 {NO_JOB_SAVES} --save-every pod=10")
+    going = members(wait_in_the_long_superstep(job), 0)[:3]
+    terminate(going)
+    wait_for_exits(going)
+    counter.finish(job)
+    assert {e["superstep"] for e in job.events() if e["kind"] in ("restart", "rollback")} == {20}
+
+
+@pytest.mark.parametrize("is_long", [False, True], ids=["a stop", "a halt in a long superstep"])
+def test_a_drain_that_cannot_be_granted_saves_and_halts(counter, is_long):
+    options = f"--shape 2x3 --local 6 --cut-off-after 5 {NO_JOB_SAVES} --save-every pod=10"
+    if is_long:
+        counter.long.touch()
+    job = counter.start(f"{options} --no-respawn --resume-attempts 1")
+    gone, refused, _ = members(
+        wait_in_the_long_superstep(job) if is_long else wait_until_whole(job), 1
+    )
+    assert polder("drain", job, gone["id"]).status == 0
+    reached = 19 if is_long else job.status()["superstep"]
+    drain = polder("drain", job, refused["id"])
+    assert drain.status == HALTED and "pod 1 had no spare" in drain.stderr
+    assert job.finish().status == HALTED
+    resumed = counter.start(options)
+    counter.finish(resumed)
+    assert resumed.status()["resumed_from"] >= reached
+
+
+def test_shutdowns_in_one_superstep_are_no_fault_of_the_program(counter):
+    counter.long.touch()
+    job = counter.start(f"--shape 1x3 --local 3 {NO_JOB_SAVES} --save-every pod=10")
+    for count in range(5):
+        status = wait_until_protected(job, also=lambda now: now["pods"][0]["rollbacks"] == count)
+        wait_in_the_long_superstep(job)
+        worker = members(status, 0)[count % 3]["workers"][0]
+        signal_processes([worker["pid"]], [signal.SIGTERM, signal.SIGHUP][count % 2])
+    counter.finish(job)
+
+
+def test_a_worker_that_is_killed_every_time_halts_the_job(start_job, tmp_path):
+    body = "import os\nif job.rank == 1:\n    os.kill(os.getpid(), 9)"
+    result = start_job("--shape 3", *script(tmp_path, body), env=PYTHON_ENV).finish()
+    assert result.status == HALTED and "5 times" in result.stderr.splitlines()[-1]
+
+
+def test_the_launcher_waits_for_the_saves_that_a_halt_writes(counter):
+    options = f"--shape 2x3 --local 6 --cut-off-after 5 {NO_JOB_SAVES} --save-every pod=1"
+    counter.slow_disks.touch()
+    job = counter.start(f"{options} --no-respawn")
+    job.wait_for(lambda now: now["pods"] and all(pod["saved"] > 5 for pod in now["pods"]))
+    strand_pod_1(job)
+    job.wait_for(lambda now: now["state"] == "halted")
+    time.sleep(7)
+    assert job.launcher.poll() is None
+    counter.slow_disks.unlink()
+    assert job.finish().status == HALTED
+    resumed = counter.start(options)
+    counter.finish(resumed)
+    assert resumed.status()["resumed_from"] >= 5
+
+
+def test_a_stop_stays_stopped_if_something_else_halts_the_job_first(counter):
+    options = f"--shape 2x3 --local 6 --cut-off-after 5 {NO_JOB_SAVES} --save-every pod=1"
+    job = counter.start(f"{options} --no-respawn --resume-attempts 1")
+    job.wait_for(lambda now: now["pods"] and all(pod["saved"] > 5 for pod in now["pods"]))
+    strand_pod_1(job)
+    stopping = subprocess.Popen([program("polder"), "stop", "--dir", job.directory])
+    wait_until(lambda: job.launcher.poll() is not None or "Resuming" in job.stderr, "the halt")
+    assert "Resuming" not in job.stderr
+    assert (job.finish().status, stopping.wait()) == (HALTED, 0)
+    assert job.status()["saved_in_memory"] >= 5
+
+
+def test_a_stop_announces_no_save_in_memory_that_its_resume_lacks(counter):
+    counter.slow_disks.touch()
+    job = counter.start("--shape 2x3 --local 6 --save-every job=100")
+    wait_until_whole(job)
+    job.launcher.terminate()
+    shown = job.wait_for_superstep(115)["saved_in_memory"]
+    counter.slow_disks.unlink()
+    assert job.finish().status == HALTED
+    assert job.status()["saved"] >= shown

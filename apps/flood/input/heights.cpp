@@ -1,6 +1,7 @@
 #include "input/heights.hpp"
 
 #include <fstream>
+#include <regex>
 
 #include "input/refuse.hpp"
 #include "input/text.hpp"
@@ -40,6 +41,18 @@ std::optional<double> declared_unit(GDALDataset& dataset, const OGRSpatialRefere
       refuse(file.path, R"(it gives its values both in "{}" and in "{}". {})", named, text, remedy);
     }
     if (!size) std::tie(size, named) = std::pair(other, text);
+  }
+  if (size) return size;
+  // "2 m DEM" and "10 ft grid" name the cells.
+  static const std::regex amount(R"(\d[\d.]*[ -]?[A-Za-z]+)");
+  for (const std::string& title :
+       {attribute(dataset, "long_name"), std::string(dataset.GetRasterBand(1)->GetDescription())}) {
+    for (const Mention& mention :
+         units_in(std::regex_replace(title.substr(0, 200), amount, " "), kHeights)) {
+      if (mention.size == 1) continue;
+      refuse(file.path, R"(its values are called "{:.60}". State their unit, as in {})", title,
+             file.stating(fmt::format("unit = {:?}", mention.text)));
+    }
   }
   return size;
 }

@@ -7,6 +7,7 @@
 #include "input/classic_netcdf.hpp"
 #include "input/refuse.hpp"
 #include "input/text.hpp"
+#include "input/units.hpp"
 
 namespace flood {
 namespace {
@@ -14,7 +15,8 @@ namespace {
 namespace fs = std::filesystem;
 using Array = std::shared_ptr<GDALMDArray>;
 
-// Coordinates are often floats, which resolve half a metre of a northing.
+// Coordinates are often rounded. Floats may be out by more: they resolve half a metre of a
+// northing.
 constexpr double kUnevenCells = 0.05;
 
 Array choose_array(const GDALGroup& group, const RasterFile& file, const std::string& name) {
@@ -69,9 +71,13 @@ Axis read_axis(const GDALDimension& dimension, const std::string& path) {
         dimension.GetName());
   }
   const double step = (centres.back() - centres.front()) / static_cast<double>(count - 1);
+  const bool is_single = variable->GetDataType().GetNumericDataType() == GDT_Float32;
+  const double rounding =
+      is_single ? 0x1p-23 * std::max(std::abs(centres.front()), std::abs(centres.back())) : 0;
+  const double allowed = std::clamp(rounding, kUnevenCells * std::abs(step), std::abs(step));
   for (std::size_t cell = 0; cell < count; ++cell) {
     const double off = centres[cell] - (centres.front() + step * static_cast<double>(cell));
-    if (std::abs(off) < kUnevenCells * std::abs(step)) continue;
+    if (std::abs(off) < allowed) continue;
     refuse(
         path,
         "its coordinates \"{}\" are not evenly spaced, as at {}. Interpolate it to a regular grid.",
@@ -83,36 +89,54 @@ Axis read_axis(const GDALDimension& dimension, const std::string& path) {
   return {centres.front() - step / 2, step, is_longitude ? "degrees_east" : variable->GetUnit()};
 }
 
+double number_of(const GDALMDArray& mapping, const char* name) {
+  const auto found = mapping.GetAttribute(name);
+  return found ? found->ReadAsDouble() : 0;
+}
+
 // Of a weather model, whose pole lies elsewhere. GDAL's arrays do not know it.
 OGRSpatialReference rotated_globe(const GDALMDArray& mapping, const std::string& path) {
-  const auto degrees = [&](const char* name) {
-    const auto found = mapping.GetAttribute(name);
-    return found ? found->ReadAsDouble() : 0;
-  };
   OGRSpatialReference crs = parse_crs("EPSG:4326", path);
   crs.SetDerivedGeogCRSWithPoleRotationNetCDFCFConvention(
-      "Rotated pole", degrees("grid_north_pole_latitude"), degrees("grid_north_pole_longitude"),
-      degrees("north_pole_grid_longitude"));
+      "Rotated pole", number_of(mapping, "grid_north_pole_latitude"),
+      number_of(mapping, "grid_north_pole_longitude"),
+      number_of(mapping, "north_pole_grid_longitude"));
+  return crs;
+}
+
+// CF gives a false origin in the unit of the axes, and GDAL takes it for metres. So do some files,
+// whose origin would otherwise lie off the Earth.
+OGRSpatialReference with_false_origin(OGRSpatialReference crs, const GDALMDArray& mapping,
+                                      const std::string& axis_unit) {
+  constexpr double kFarthestOrigin = 2e7;
+  const double size = unit_size(axis_unit, kDistances).value_or(1);
+  const double east = number_of(mapping, SRS_PP_FALSE_EASTING);
+  const double north = number_of(mapping, SRS_PP_FALSE_NORTHING);
+  if (size == 1 || !crs.IsProjected() || (east == 0 && north == 0)) return crs;
+  const double metres = std::hypot(east, north) * size > kFarthestOrigin ? 1 : size;
+  crs.SetNormProjParm(SRS_PP_FALSE_EASTING, east * metres);
+  crs.SetNormProjParm(SRS_PP_FALSE_NORTHING, north * metres);
   return crs;
 }
 
 // GDAL knows its own attribute, and netCDF's projections. The rest are rioxarray's and the radars'.
 OGRSpatialReference find_crs(const GDALGroup& group, const GDALMDArray& array,
-                             const RasterFile& file) {
+                             const RasterFile& file, const std::string& axis_unit) {
   const std::string named = attribute(array, "grid_mapping");
   for (const std::string& name : {named, std::string("spatial_ref"), std::string("crs")}) {
-    const Array mapping = name.empty() ? nullptr : group.OpenMDArray(name);
-    if (!mapping) continue;
+    const Array holder = name.empty() ? nullptr : group.OpenMDArray(name);
+    if (!holder) continue;
     for (const char* key : {"crs_wkt", "spatial_ref"}) {
-      const std::string text = attribute(*mapping, key);
+      const std::string text = attribute(*holder, key);
       if (!text.empty()) return parse_crs(text, file.path);
     }
   }
-  if (const auto crs = array.GetSpatialRef()) return *crs;
+  const Array mapping = named.empty() ? nullptr : group.OpenMDArray(named);
+  if (const auto crs = array.GetSpatialRef())
+    return mapping ? with_false_origin(*crs, *mapping, axis_unit) : *crs;
   for (const std::string& text : {attribute(array, "crs"), attribute(group, "crs")}) {
     if (!text.empty()) return parse_crs(text, file.path);
   }
-  const Array mapping = named.empty() ? nullptr : group.OpenMDArray(named);
   if (!mapping || file.map_unit) return OGRSpatialReference();
   const std::string kind = attribute(*mapping, "grid_mapping_name");
   if (kind == "latitude_longitude") return parse_crs("EPSG:4326", file.path);
@@ -174,7 +198,8 @@ LabelledArray::LabelledArray(const RasterFile& file)
   const Axis north = read_axis(*array_->GetDimensions()[y_], path_);
   transform_ = {east.edge, east.step, 0, north.edge, 0, north.step};
   axis_unit_ = east.unit;
-  crs_ = file.crs.empty() ? find_crs(*group_, *array_, file) : parse_crs(file.crs, path_);
+  crs_ =
+      file.crs.empty() ? find_crs(*group_, *array_, file, axis_unit_) : parse_crs(file.crs, path_);
 }
 
 std::vector<std::size_t> LabelledArray::other_dimensions() const {
@@ -207,7 +232,7 @@ StoredBand LabelledArray::band(std::optional<std::size_t> dimension, Index index
     return dataset;
   };
   StoredBand band{.dataset = grid_of(array_),
-                  .validity = grid_of(array_->GetMask(nullptr)),
+                  .valid = ValidValues(*array_),
                   .transform = transform_,
                   .crs = crs_,
                   .axis_unit = axis_unit_,
@@ -236,6 +261,11 @@ std::vector<double> numbers_of(const GDALMDArray& array) {
   if (numbers.empty() || !array.Read(first.data(), counts.data(), nullptr, nullptr,
                                      GDALExtendedDataType::Create(GDT_Float64), numbers.data())) {
     return {};
+  }
+  if (array.GetScale() == 1 && array.GetOffset() == 0) return numbers;
+  const ValidValues valid(array);
+  for (double& number : numbers) {
+    number = valid.has(number) ? number * array.GetScale() + array.GetOffset() : std::nan("");
   }
   return numbers;
 }

@@ -40,7 +40,7 @@ class LabelledArray {
 // Empty if there is none.
 std::string attribute(const GDALIHasAttribute& owner, const char* name);
 
-// All of a small array. Empty if it cannot be read.
+// All of a small array, unpacked. Empty if it cannot be read.
 std::vector<double> numbers_of(const GDALMDArray& array);
 
 }  // namespace flood

@@ -135,17 +135,20 @@ double map_unit(const Raster& terrain) {
 
 }  // namespace
 
+void require_unit(const Raster& lengths, const Placement& map) {
+  if (map.metres_per_unit >= 1 || lengths.heights().unit) return;
+  refuse(lengths.file().path,
+         "its coordinates are in units of {:.4g} m, and it does not say what its heights are in. "
+         "State that, as in {}",
+         map.metres_per_unit, lengths.file().stating(R"(unit = "ft")"));
+}
+
 Placement place_on_ground(const Raster& terrain) {
   const RasterFile& file = terrain.file();
   Placement map = terrain.placement();
   map.metres_per_unit = map_unit(terrain);
   if (terrain.band().crs.IsGeographic()) map.crs_wkt.clear();  // the scenario has overruled it
-  if (map.metres_per_unit < 1 && !terrain.heights().unit) {
-    refuse(file.path,
-           "its coordinates are in units of {:.4g} m, and it does not say what its heights are in. "
-           "State that, as in {}",
-           map.metres_per_unit, file.stating(R"(unit = "ft")"));
-  }
+  require_unit(terrain, map);
   if (terrain.is_rotated()) refuse(file.path, "it is rotated. {}.", terrain.warp_remedy(""));
   if (std::abs(map.cell_width / map.cell_height - 1) > 1e-3) {
     const double side = std::min(map.cell_width, map.cell_height);
@@ -155,6 +158,28 @@ Placement place_on_ground(const Raster& terrain) {
         terrain.warp_remedy(fmt::format("{0}-tr {1:.6g} {1:.6g}", source_option(terrain), side)));
   }
   return map;
+}
+
+double distance_between_systems(const Raster& terrain, const Raster& other) {
+  OGRSpatialReference ours = terrain.band().crs;
+  OGRSpatialReference theirs = other.band().crs;
+  if (!ours.IsProjected() || !theirs.IsProjected()) return 0;
+  ours.StripVertical();
+  theirs.StripVertical();
+  if (ours.IsSame(&theirs)) return 0;
+  for (OGRSpatialReference* crs : {&ours, &theirs})
+    crs->SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
+  const std::unique_ptr<OGRCoordinateTransformation> transformation(
+      OGRCreateCoordinateTransformation(&ours, &theirs));
+  const Placement& map = terrain.placement();
+  const std::array x{map.west, map.x(static_cast<double>(terrain.grid().columns()))};
+  const std::array y{map.north, map.y(static_cast<double>(terrain.grid().rows()))};
+  std::array moved_x = x;
+  std::array moved_y = y;
+  if (!transformation || transformation->Transform(2, moved_x.data(), moved_y.data()) == 0)
+    return HUGE_VAL;
+  return std::max(std::hypot(moved_x[0] - x[0], moved_y[0] - y[0]),
+                  std::hypot(moved_x[1] - x[1], moved_y[1] - y[1]));
 }
 
 std::string same_crs_options(const Raster& raster, const Raster& terrain) {

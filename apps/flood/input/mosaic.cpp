@@ -9,6 +9,25 @@
 #include "input/units.hpp"
 
 namespace flood {
+namespace {
+
+void require_heights(GDALDataset& tile, const Heights& heights, const RasterFile& file) {
+  const OGRSpatialReference* crs = tile.GetSpatialRef();
+  RasterFile unstated = file;
+  unstated.path = tile.GetDescription();
+  // A stated unit can stand in for one that is unknown, but cannot mend a mix of two.
+  if (unit_size(tile.GetRasterBand(1)->GetUnitType(), kHeights)) unstated.unit.reset();
+  const Heights own = heights_of(tile, crs != nullptr ? *crs : OGRSpatialReference(), unstated);
+  if ((own.unit && !same_size(*own.unit, heights.unit.value_or(1))) ||
+      (own.downwards && !heights.downwards)) {
+    refuse(file.path,
+           "it is read with {}, but its tile {} has {}. If all tiles have, state that: {}. If "
+           "not, convert those that differ.",
+           heights.statement(), unstated.path, own.statement(), file.stating(own.statement()));
+  }
+}
+
+}  // namespace
 
 Mosaic::Mosaic(GDALDataset& dataset) : scale_(dataset.GetRasterBand(1)->GetScale()) {
   const auto folder = std::filesystem::path(dataset.GetDescription()).parent_path();
@@ -18,56 +37,48 @@ Mosaic::Mosaic(GDALDataset& dataset) : scale_(dataset.GetRasterBand(1)->GetScale
     const auto text = [&](const char* key, const char* otherwise = "") {
       return std::string(CPLGetXMLValue(source.get(), key, otherwise));
     };
-    const double top = CPLAtof(text("DstRect.yOff").c_str());
-    const double left = CPLAtof(text("DstRect.xOff").c_str());
-    const double bottom = top + CPLAtof(text("DstRect.ySize", "2e9").c_str());
-    const double right = left + CPLAtof(text("DstRect.xSize", "2e9").c_str());
+    const auto rectangle = [&](const std::string& name) {
+      const auto number = [&](const char* key, const char* otherwise) {
+        return CPLAtof(text((name + key).c_str(), otherwise).c_str());
+      };
+      const double top = number(".yOff", "0");
+      const double left = number(".xOff", "0");
+      return Window{std::llround(top), std::llround(left),
+                    std::llround(top + number(".ySize", "2e9")),
+                    std::llround(left + number(".xSize", "2e9"))};
+    };
     const bool relative = text("SourceFilename.relativeToVRT") == "1";
-    tiles_.push_back(
-        {(relative ? folder : "") / text("SourceFilename"),
-         {std::llround(top), std::llround(left), std::llround(bottom), std::llround(right)},
-         text("ScaleRatio", "1") != "1" || !text("LUT").empty()});
+    tiles_.push_back({(relative ? folder : "") / text("SourceFilename"), rectangle("DstRect"),
+                      rectangle("SrcRect"),
+                      text("ScaleRatio", "1") != "1" || !text("LUT").empty()});
   }
 }
 
-void Mosaic::require(const Heights& heights, const Window& window, const RasterFile& file) {
+void Mosaic::require(const Heights* heights, const Window& window, const RasterFile& file) {
   for (Tile& tile : tiles_) {
-    if (tile.settled || (tile.cells & window).empty()) continue;
-    // Reading the mosaic reports a tile that is missing.
-    const GDALDatasetUniquePtr dataset(GDALDataset::Open(tile.path.c_str(), GDAL_OF_RASTER));
-    if (dataset && dataset->GetRasterCount() > 0 &&
-        dataset->GetRasterBand(1)->GetScale() == scale_) {
-      const OGRSpatialReference* crs = dataset->GetSpatialRef();
-      RasterFile unstated = file;
-      unstated.path = tile.path;
-      // A stated unit can stand in for one that is unknown, but cannot mend a mix of two.
-      if (unit_size(dataset->GetRasterBand(1)->GetUnitType(), kHeights)) unstated.unit.reset();
-      const Heights own =
-          heights_of(*dataset, crs != nullptr ? *crs : OGRSpatialReference(), unstated);
-      if ((own.unit && !same_size(*own.unit, heights.unit.value_or(1))) ||
-          (own.downwards && !heights.downwards)) {
-        refuse(file.path,
-               "it is read with {}, but its tile {} has {}. If all tiles have, state that: {}. If "
-               "not, convert those that differ.",
-               heights.statement(), tile.path, own.statement(), file.stating(own.statement()));
+    const Window part = tile.cells & window;
+    if (part.empty()) continue;
+    const Heights* own_heights = tile.is_rescaled ? nullptr : heights;
+    if (!tile.inner) {
+      // Reading the mosaic reports a tile that is missing.
+      const GDALDatasetUniquePtr dataset(GDALDataset::Open(tile.path.c_str(), GDAL_OF_RASTER));
+      if (!dataset || dataset->GetRasterCount() == 0) continue;
+      refuse_if_incomplete(*dataset);
+      if (own_heights != nullptr && dataset->GetRasterBand(1)->GetScale() == scale_) {
+        require_heights(*dataset, *heights, file);
       }
+      tile.inner = std::make_unique<Mosaic>(*dataset);
     }
-    tile.settled = true;
-  }
-}
-
-void Mosaic::blank_gaps(const Plane<double>& values) const {
-  if (tiles_.empty()) return;
-  std::vector<std::uint8_t> covered(values.window.size());
-  const Plane<std::uint8_t> plane{covered.data(), values.window};
-  for (const Tile& tile : tiles_) {
-    const Window cells = tile.cells & values.window;
-    for (Index row = cells.top; row < cells.bottom; ++row) {
-      std::fill_n(plane.at(row, cells.left), cells.columns(), 1);
-    }
-  }
-  for (std::size_t cell = 0; cell < covered.size(); ++cell) {
-    if (covered[cell] == 0) values.data[cell] = std::nan("");
+    const auto row = [&](Index at) {
+      return tile.source.top + (at - tile.cells.top) * tile.source.rows() / tile.cells.rows();
+    };
+    const auto column = [&](Index at) {
+      return tile.source.left +
+             (at - tile.cells.left) * tile.source.columns() / tile.cells.columns();
+    };
+    tile.inner->require(own_heights,
+                        {row(part.top), column(part.left), row(part.bottom), column(part.right)},
+                        file);
   }
 }
 

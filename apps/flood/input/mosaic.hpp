@@ -5,24 +5,23 @@
 
 namespace flood {
 
-// The tiles of a VRT. It forgets their units, and reads as 0 where it has neither a tile nor
-// NODATA.
+// The tiles of a VRT, and of the VRTs among them. It forgets their units.
 class Mosaic {
  public:
   explicit Mosaic(GDALDataset& dataset);  // any other raster has no tiles
 
-  // Throws InputError if a tile in the window says otherwise of its values. A tile is opened only
-  // when its cells are first read, because there may be thousands.
-  void require(const Heights& heights, const Window& window, const RasterFile& file);
-
-  // Sets the cells between tiles to NaN.
-  void blank_gaps(const Plane<double>& values) const;
+  // Throws InputError if a tile in the window is incomplete, or says otherwise of its values than
+  // `heights`, if given. A tile is opened only when its cells are first read, because there may be
+  // thousands.
+  void require(const Heights* heights, const Window& window, const RasterFile& file);
 
  private:
   struct Tile {
     std::string path;
     Window cells;
-    bool settled;  // checked, or rescaled by the mosaic
+    Window source;  // the same, in the tile's own grid
+    bool is_rescaled;
+    std::unique_ptr<Mosaic> inner;  // once it has been checked
   };
 
   std::vector<Tile> tiles_;

@@ -122,7 +122,7 @@ RainFile rain_file(const Section& section, const Section& scenario) {
   }
   file.is_live = is_live;
   file.gaps_are_dry = stated.has("gaps") && stated.choice("gaps", {"refuse", "dry"}) == 1;
-  file.is_uneven = stated.has("spacing") && stated.choice("spacing", {"even", "uneven"}) == 1;
+  if (stated.has("spacing")) file.is_uneven = stated.choice("spacing", {"even", "uneven"}) == 1;
   return file;
 }
 

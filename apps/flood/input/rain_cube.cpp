@@ -77,22 +77,79 @@ class RainCube {
     if (!period.grid) return std::vector<double>(pixels.size());
     const Raster raster = grid(*period.grid);
     const std::vector<double> values = read(raster, *period.grid, pixels);
-    const std::vector<double> before = period.adds_to_last
-                                           ? read(grid(*period.grid - 1), *period.grid - 1, pixels)
-                                           : std::vector<double>(pixels.size());
+    const Totals totals = period.adds_to_last ? totals_around(period, pixels, values) : Totals{};
     const double hours = (period.until - period.from) / 3600;
     std::vector<double> rates;
     for (std::size_t at = 0; at < pixels.size(); ++at) {
-      const double rate = (values[at] - before[at]) * unit_.size / (unit_.is_depth ? hours : 1);
-      if (rate > kHeaviestRain || rate * (unit_.is_depth ? hours : 1) < -kPackingError) {
+      const double rate = period.adds_to_last
+                              ? totals.rate(at)
+                              : values[at] * unit_.size / (unit_.is_depth ? hours : 1);
+      const bool is_packed_depth = unit_.is_depth || period.adds_to_last;
+      if (rate > kHeaviestRain || rate * (is_packed_depth ? hours : 1) < -kPackingError) {
         refuse_value(raster, period, pixels[at], values[at], rate);
       }
+      if (rate >= kLeastMarkInRates && raster.may_be_mark(values[at]))
+        refuse_if_alone(raster, period, pixels[at], values[at], rate);
       rates.push_back(rate > 0 ? rate / kRateInMetresPerSecond : 0);
     }
     return rates;
   }
 
  private:
+  // A running total, in the file's unit, and its time.
+  struct Reading {
+    double total = 0;
+    double time = 0;
+  };
+
+  struct Totals {
+    std::vector<Reading> before;  // by pixel
+    std::vector<Reading> after;
+    double size = 1;
+
+    double rate(std::size_t at) const {
+      return (after[at].total - before[at].total) * size /
+             ((after[at].time - before[at].time) / 3600);
+    }
+  };
+
+  // Where a grid has a hole, the totals on either side of it still say how much fell.
+  Totals totals_around(const RainPeriod& period, std::span<const Pixel> pixels,
+                       const std::vector<double>& own) const {
+    constexpr Index kMostMissing = 6;
+    const auto nearest = [&](Index index, Index step) {
+      const std::vector<double>& times = axis_.times;
+      std::vector<Reading> readings(pixels.size(), {std::nan("")});
+      const auto is_missing = [](const Reading& reading) { return std::isnan(reading.total); };
+      for (Index at = index;
+           std::abs(at - index) <= kMostMissing && at >= 0 && at < std::ssize(times); at += step) {
+        const bool has_bounds = !file_.period;
+        if ((has_bounds && axis_.bounds[at][0] != period.since) ||
+            std::ranges::none_of(readings, is_missing))
+          break;
+        const double end = has_bounds ? axis_.bounds[at][1] : times[at];
+        const double hours = unit_.is_depth ? 1 : (end - period.since) / 3600;
+        const std::vector<double> values = at == *period.grid ? own : read(grid(at), at, pixels);
+        for (std::size_t pixel = 0; pixel < pixels.size(); ++pixel) {
+          if (is_missing(readings[pixel])) readings[pixel] = {values[pixel] * hours, end};
+        }
+      }
+      return readings;
+    };
+    return {nearest(*period.grid - 1, -1), nearest(*period.grid, 1), unit_.size};
+  }
+
+  void refuse_if_alone(const Raster& raster, const RainPeriod& period, const Pixel& pixel,
+                       double value, double rate) const {
+    for (const Index other : {*period.grid - 1, *period.grid + 1}) {
+      if (other < 0 || other >= std::ssize(axis_.times)) continue;
+      const double beside =
+          grid(other).read({pixel.row, pixel.column, pixel.row + 1, pixel.column + 1})[0];
+      if (beside != value && 3 * beside > value) return;
+    }
+    refuse_value(raster, period, pixel, value, rate);
+  }
+
   // NaN in a gap.
   std::vector<double> read(const Raster& raster, Index index, std::span<const Pixel> pixels) const {
     Window window;
@@ -122,7 +179,8 @@ class RainCube {
         file_.raster.path,
         "the value {:.8g} at {} and {} would be {:.4g} mm/h. {} If it marks missing data, state {}",
         marks.back(), position(raster, pixel), time_text(*period.grid), rate,
-        rate > 0              ? "Check its unit."
+        rate > kHeaviestRain  ? "Check its unit."
+        : rate > 0            ? "If that is real, state nodata = []."
         : period.adds_to_last ? "A running total cannot fall."
                               : "Rain cannot be negative.",
         file_.raster.stating(fmt::format("nodata = [{:.8g}]", fmt::join(marks, ", "))));

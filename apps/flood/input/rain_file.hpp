@@ -15,8 +15,8 @@ struct RainFile {
   std::string unit;
   std::optional<Period> period;
   bool gaps_are_dry = false;
-  bool is_uneven = false;  // a longer interval between two times is no gap
-  bool is_live = false;    // each version may then cover only some of the run
+  std::optional<bool> is_uneven;  // a longer interval between two times is no gap
+  bool is_live = false;           // each version may then cover only some of the run
 };
 
 }  // namespace flood

@@ -10,17 +10,37 @@ namespace {
 using Period = RainFile::Period;
 using Periods = std::vector<RainPeriod>;
 
-// Of the shortest interval. A radar's times waver by less, and a missing grid makes it 2.
+// Of the usual interval. A radar's times waver by less, and a missing grid makes it 2.
 constexpr double kLongestInterval = 1.5;
 
-Periods from_bounds(const TimeAxis& axis, bool holds_depths) {
+Periods from_bounds(const TimeAxis& axis) {
   Periods periods;
   for (Index grid = 0; grid < std::ssize(axis.bounds); ++grid) {
     const auto [from, until] = axis.bounds[grid];
-    const bool adds = holds_depths && grid > 0 && from == axis.bounds[grid - 1][0];
-    periods.push_back({adds ? axis.bounds[grid - 1][1] : from, until, grid, adds});
+    const bool adds = grid > 0 && from == axis.bounds[grid - 1][0];
+    periods.push_back({adds ? axis.bounds[grid - 1][1] : from, until, grid, adds, from});
   }
   return periods;
+}
+
+// The lower quartile, which neither an extra scan nor many missing ones move.
+double usual_interval(const RainFile& file, const std::vector<double>& times,
+                      const std::vector<double>& lengths) {
+  std::vector<double> sorted = lengths;
+  std::ranges::sort(sorted);
+  const double usual = sorted[sorted.size() / 4];
+  for (std::size_t at = 2; at < lengths.size() && file.gaps_are_dry && !file.is_uneven.has_value();
+       ++at) {
+    if (lengths[at] <= kLongestInterval * usual || lengths[at] != lengths[at - 1] ||
+        lengths[at] != lengths[at - 2])
+      continue;
+    refuse(
+        file.raster.path,
+        R"(its grids come every {:g} s, but every {:g} s from {}. If that is on purpose, state {}. If grids are missing there, state spacing = "even".)",
+        usual, lengths[at], moment_text(times[at - 2], file.start),
+        file.raster.stating(R"(spacing = "uneven")"));
+  }
+  return usual;
 }
 
 Periods from_times(const RainFile& file, const std::vector<double>& times, Period period) {
@@ -31,9 +51,9 @@ Periods from_times(const RainFile& file, const std::vector<double>& times, Perio
   for (std::size_t next = 1; next < times.size(); ++next) {
     lengths.push_back(times[next] - times[next - 1]);
   }
-  const double shortest = std::ranges::min(lengths);
+  const double usual = usual_interval(file, times, lengths);
   const auto has_gap = [&](Index interval) {
-    return !file.is_uneven && lengths[interval] > kLongestInterval * shortest;
+    return file.is_uneven != true && lengths[interval] > kLongestInterval * usual;
   };
   Periods periods;
   for (Index grid = 0; grid < std::ssize(times); ++grid) {
@@ -44,7 +64,7 @@ Periods from_times(const RainFile& file, const std::vector<double>& times, Perio
       if (has_other) periods.push_back({times[other], times[grid], grid, true});
       continue;
     }
-    const double length = has_gap(interval) ? shortest : lengths[interval];
+    const double length = has_gap(interval) ? usual : lengths[interval];
     const double end = has_other && !has_gap(interval)
                            ? times[other]
                            : times[grid] + static_cast<double>(other - grid) * length;
@@ -58,12 +78,12 @@ Periods all_periods(const RainFile& file, const TimeAxis& axis, bool holds_depth
     refuse(file.raster.path, "it holds rates, and a running total must be a depth such as mm");
   }
   if (file.period) return from_times(file, axis.times, *file.period);
-  if (!axis.bounds.empty()) return from_bounds(axis, holds_depths);
-  if (!holds_depths) return from_times(file, axis.times, Period::kAfter);
+  if (!axis.bounds.empty()) return from_bounds(axis);
+  if (!holds_depths && !axis.has_periods) return from_times(file, axis.times, Period::kAfter);
   refuse(file.raster.path,
-         "it holds depths of rain, and its times have no bounds that say when those fell. If each "
+         "it holds {} of rain, and its times have no bounds that say when those fell. If each "
          R"(fell since the time before, state {}. Other periods are "after" and "running total".)",
-         file.raster.stating(R"(period = "before")"));
+         holds_depths ? "depths" : "mean rates", file.raster.stating(R"(period = "before")"));
 }
 
 }  // namespace

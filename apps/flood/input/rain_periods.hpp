@@ -10,6 +10,7 @@ struct RainPeriod {
   double until = 0;
   std::optional<Index> grid;  // none in a gap
   bool adds_to_last = false;  // the grid is a running total, which holds the grid before it
+  double since = 0;           // if that is a mean rate, when the time that it is the mean of begins
 };
 
 // The periods that overlap the time between `from` and `until`, each beginning where the last ends.

@@ -10,6 +10,7 @@
 #include "input/missing_marks.hpp"
 #include "input/refuse.hpp"
 #include "input/units.hpp"
+#include "input/vrt_cover.hpp"
 
 namespace flood {
 namespace {
@@ -60,7 +61,8 @@ Raster::Raster(RasterFile file, Holds holds, std::optional<StoredBand> band)
       blocks_(file_.path, file_.stating(band ? std::to_string(band->index) : "")),
       band_(band ? std::move(*band) : open_band(file_)),
       values_(*band_.dataset->GetRasterBand(1)),
-      mosaic_(*band_.dataset) {
+      mosaic_(*band_.dataset),
+      cover_(band_.array_name.empty() ? cover_of(*band_.dataset) : nullptr) {
   declare_side_files();
   band_.crs.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
   // A depth of water is positive, whichever way its file counts.
@@ -81,7 +83,10 @@ void Raster::place() {
                 .north = std::max(y, y + y_step * static_cast<double>(grid().rows())),
                 .cell_width = std::abs(x_step),
                 .cell_height = std::abs(y_step)};
-  if (char* text = nullptr; !band_.crs.IsEmpty() && band_.crs.exportToWkt(&text) == OGRERR_NONE) {
+  // Results are depths, speeds and times, which a vertical system would call heights.
+  OGRSpatialReference map = band_.crs;
+  if (map.IsCompound()) map.StripVertical();
+  if (char* text = nullptr; !map.IsEmpty() && map.exportToWkt(&text) == OGRERR_NONE) {
     placement_.crs_wkt = text;
     CPLFree(text);
   }
@@ -107,10 +112,8 @@ std::vector<double> Raster::read(const Window& window) const {
     stored.right = grid().right - window.left;
   }
   std::vector<double> values = fetch(stored);
-  if (holds_lengths()) {
-    mosaic_.require(heights_, stored, file_);
-    if (!file_.nodata) refuse_marks({values.data(), stored});
-  }
+  mosaic_.require(holds_lengths() ? &heights_ : nullptr, stored, file_);
+  if (holds_lengths() && !file_.nodata) refuse_marks({values.data(), stored});
   const double scale = values_.GetScale();
   const double offset = values_.GetOffset();
   const double factor = heights_.factor();
@@ -129,6 +132,10 @@ double Raster::as_stored(double value) const {
   return (value / heights_.factor() - values_.GetOffset()) / values_.GetScale();
 }
 
+bool Raster::may_be_mark(double value) const {
+  return !file_.nodata && is_customary_mark(as_stored(value));
+}
+
 // Stored values, with NaN for whatever is declared to be missing.
 std::vector<double> Raster::fetch(const Window& stored) const {
   return blocks_.read(stored, grid(), std::bind_front(&Raster::decode, this));
@@ -143,14 +150,21 @@ std::vector<double> Raster::decode(const Window& stored) const {
       if (!(valid[cell] > 0)) values[cell] = std::nan("");
     }
   };
-  if (band_.validity) {
-    blank_where_zero(*band_.validity->GetRasterBand(1));
+  if (band_.valid) {
+    std::ranges::replace_if(
+        values, [&](double value) { return !band_.valid->has(value); }, std::nan(""));
   } else if (values_.GetMaskFlags() != GMF_ALL_VALID) {
     blank_where_zero(*values_.GetMaskBand());
   }
   // GDAL's mask follows an alpha band only if that holds integers, and there is no NODATA.
   if (band_.dataset->GetRasterCount() == 2) blank_where_zero(*band_.dataset->GetRasterBand(2));
-  mosaic_.blank_gaps({values.data(), stored});
+  if (cover_) {
+    const auto covered =
+        cells_of<float>(*cover_->GetRasterBand(1), GDT_Float32, stored, file_.path);
+    for (std::size_t cell = 0; cell < values.size(); ++cell) {
+      if (std::isnan(covered[cell])) values[cell] = std::nan("");
+    }
+  }
   for (const double mark : file_.nodata.value_or(std::vector<double>())) {
     const auto is_mark = [&](double value) {
       return std::abs(value - mark) <= 2e-7 * std::abs(mark);

@@ -38,6 +38,9 @@ class Raster {
   // A value that read() gave, as the file holds it.
   double as_stored(double value) const;
 
+  // Whether people write that for missing data, and the scenario has not said what is missing.
+  bool may_be_mark(double value) const;
+
   // What to run and to write so that a copy which gdalwarp made with `options` takes its place.
   std::string warp_remedy(const std::string& options) const;
 
@@ -58,6 +61,7 @@ class Raster {
   StoredBand band_;
   GDALRasterBand& values_;
   mutable Mosaic mosaic_;
+  GDALDatasetUniquePtr cover_;  // of a VRT
   Heights heights_;
   Placement placement_;
 };

@@ -4,6 +4,7 @@
 
 #include "input/labelled_array.hpp"
 #include "input/refuse.hpp"
+#include "input/text.hpp"
 
 namespace flood {
 namespace {
@@ -34,12 +35,53 @@ StoredBand open_image(const RasterFile& file) {
            "it has no position or cell size. If its first row is the northernmost, set them with: "
            "gdal_translate -a_ullr WEST NORTH EAST SOUTH");
   }
+  refuse_if_incomplete(*band.dataset);
   if (const OGRSpatialReference* crs = band.dataset->GetSpatialRef()) band.crs = *crs;
   if (!file.crs.empty()) band.crs = parse_crs(file.crs, file.path);
   return band;
 }
 
+// GDAL takes a short ENVI file for a sparse one.
+void refuse_short_envi(GDALDataset& dataset) {
+  GDALDataset::RawBinaryLayout layout;
+  VSIStatBufL file{};
+  if (!dataset.GetRawBinaryLayout(layout) || VSIStatL(layout.osRawFilename.c_str(), &file) != 0)
+    return;
+  const GIntBig size = static_cast<GIntBig>(layout.nImageOffset) +
+                       layout.nLineOffset * (dataset.GetRasterYSize() - 1) +
+                       layout.nPixelOffset * (dataset.GetRasterXSize() - 1) +
+                       GDALGetDataTypeSizeBytes(layout.eDataType);
+  if (file.st_size >= size) return;
+  refuse(dataset.GetDescription(), "it has only {} of its {} bytes. Copy it again.", file.st_size,
+         size);
+}
+
+// GDAL gives missing points NODATA only in some files.
+void refuse_sparse_xyz(GDALDataset& dataset) {
+  int has_nodata = 0;
+  dataset.GetRasterBand(1)->GetNoDataValue(&has_nodata);
+  const std::string path = dataset.GetDescription();
+  if (has_nodata != 0 || path.ends_with(".gz")) return;
+  Index missing = Index{dataset.GetRasterXSize()} * dataset.GetRasterYSize();
+  for (LineReader reader(path); const auto line = reader.next();) {
+    const auto words = split(*line, " \t,;");
+    if (!words.empty() && parse_number(words[0])) --missing;
+  }
+  if (missing <= 0) return;
+  refuse(
+      path,
+      "{} points of its grid are missing, and would lie at 0 m. Make a raster with NODATA of it, "
+      "as with gdal_grid, or add those points with the height -9999 and state nodata = -9999.",
+      missing);
+}
+
 }  // namespace
+
+void refuse_if_incomplete(GDALDataset& dataset) {
+  const std::string driver = dataset.GetDriverName();
+  if (driver == "ENVI") refuse_short_envi(dataset);
+  if (driver == "XYZ") refuse_sparse_xyz(dataset);
+}
 
 std::string RasterFile::stating(std::string_view statement) const {
   std::string line = fmt::format("{} = {{ file = {:?}, ", key, as_written);

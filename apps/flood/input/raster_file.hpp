@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "input/gdal.hpp"
+#include "input/valid_values.hpp"
 #include "input/zarr_chunks.hpp"
 
 namespace flood {
@@ -31,7 +32,7 @@ struct RasterFile {
 // One band as it is stored, with all that its file says of its position.
 struct StoredBand {
   GDALDatasetUniquePtr dataset;
-  GDALDatasetUniquePtr validity;  // of an array, whose conventions GDAL's mask band does not know
+  std::optional<ValidValues> valid;   // of an array
   std::array<double, 6> transform{};  // as GDAL's, from the corner of the first cell
   OGRSpatialReference crs{nullptr};   // empty if unknown
   std::string axis_unit;              // if the coordinates have one of their own
@@ -43,6 +44,9 @@ struct StoredBand {
 
 // Throws InputError.
 StoredBand open_band(const RasterFile& file);
+
+// Throws InputError if the file lacks cells for which GDAL would silently give 0.
+void refuse_if_incomplete(GDALDataset& dataset);
 
 // Throws InputError if `text`, such as "EPSG:27700" or some WKT, is no coordinate system.
 OGRSpatialReference parse_crs(const std::string& text, std::string_view place);

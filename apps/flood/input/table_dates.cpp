@@ -61,7 +61,7 @@ class DateColumn {
 
   // In a column of zones. A bare number there is hours east of UTC.
   static std::string zone_in(const std::string& cell) {
-    const std::string zone = zone_within(" " + cell, true);
+    std::string zone = zone_within(" " + cell, true);
     if (!zone.empty() || cell.empty()) return zone;
     return std::isdigit(cell[0] & 0xff) != 0 ? "+" + cell : cell;
   }

@@ -11,6 +11,8 @@
 namespace flood {
 namespace {
 
+constexpr double kGreatestInMask = 255;  // which many programs write for inside
+
 // One value of a raster, at a cell of the terrain's grid.
 struct Sample {
   double value;
@@ -32,6 +34,10 @@ struct Sample {
     const std::string statement = fmt::format("nodata = [{:.8g}]", fmt::join(marks, ", "));
     reject(fmt::format("{}. If it marks missing data, state {}", reason,
                        raster.file().stating(statement)));
+  }
+
+  [[noreturn]] void reject_as_mark() const {
+    reject_unless_missing("looks like a mark. If it is real, state nodata = []");
   }
 };
 
@@ -86,6 +92,13 @@ Window locate(const Raster& terrain, const Raster& other) {
   }
   if ((window & other.grid()) != window) {
     refuse(other.file().path, "it does not cover the whole terrain. {}.", fix());
+  }
+  if (!(distance_between_systems(terrain, other) < ours.cell_width / 2)) {
+    refuse(
+        other.file().path,
+        "its coordinate system is {}, and the terrain's {}, so it lies elsewhere. Name a file of "
+        "this terrain, or if one of the two systems is wrong, state the right crs for that file.",
+        other.band().crs.GetName(), terrain.band().crs.GetName());
   }
   return window;
 }
@@ -192,6 +205,7 @@ Field Terrain::manning(std::shared_ptr<const Raster> raster) const {
 }
 
 Field Terrain::initial_depth(std::shared_ptr<const Raster> raster) const {
+  require_unit(*raster, placement_);
   return field(std::move(raster), [](const Sample& cell) {
     if (std::isnan(cell.value)) return 0.0;
     if (cell.value >= 0 && cell.value <= kGreatestHeight) return cell.value;
@@ -210,6 +224,7 @@ Field Terrain::infiltration(std::shared_ptr<const Raster> raster) const {
   return field(std::move(raster), [size](const Sample& cell) {
     if (std::isnan(cell.value)) return 0.0;
     const double rate = cell.value * size;
+    if (rate >= kLeastMarkInRates && cell.raster.may_be_mark(cell.value)) cell.reject_as_mark();
     if (rate >= 0 && rate <= kHeaviestRain) return rate / kRateInMetresPerSecond;
     cell.reject_unless_missing("is not a rate of infiltration in mm/h");
   });
@@ -227,6 +242,7 @@ Field Terrain::mask(std::shared_ptr<const Raster> raster) const {
   Field mask = field(raster, [](const Sample& cell) {
     if (cell.value < 0)
       cell.reject_unless_missing("is negative, and a mask holds 0 outside and 1 inside");
+    if (cell.value > kGreatestInMask && cell.raster.may_be_mark(cell.value)) cell.reject_as_mark();
     return cell.value > 0;
   });
   if (misses_ground(mask)) {

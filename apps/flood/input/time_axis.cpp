@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <regex>
 
 #include "input/refuse.hpp"
 #include "input/text.hpp"
@@ -39,12 +40,11 @@ Array find_times(const GDALGroup& group, const GDALDimension& dimension) {
 Instant read_epoch(const GDALMDArray& variable, const std::string& text, const std::string& path) {
   std::string calendar = lower_case(attribute(variable, "calendar"));
   if (calendar.empty() || calendar == "gregorian") calendar = "standard";
-  try {
-    const Instant epoch = DateReader("UTC", "").read(text, "", path);
+  if (const auto seconds = epoch_of(text)) {
+    const Instant epoch{std::chrono::milliseconds(std::llround(*seconds * 1000))};
     constexpr std::chrono::sys_days kFirstGregorianDay{std::chrono::year{1582} / 10 / 15};
     if (calendar == "proleptic_gregorian") return epoch;
     if (calendar == "standard" && epoch >= kFirstGregorianDay) return epoch;
-  } catch (const InputError&) {  // its advice is for a series
   }
   refuse(path,
          R"(its times count from "{:.60}" in the calendar "{:.60}". Write them in the standard )"
@@ -114,6 +114,10 @@ TimeAxis read_time_axis(const LabelledArray& cube, const std::string& path,
   // xarray drops the bounds from a selection of variables, and keeps the attribute.
   const std::string name = attribute(*variable, "bounds");
   const Array bounds = name.empty() ? nullptr : cube.group().OpenMDArray(name);
+  static const std::regex over_time(R"((time|step)\w*: *(mean|sum)|avg|accum)");
+  const std::string method =
+      attribute(cube.array(), "cell_methods") + " " + attribute(cube.array(), "GRIB_stepType");
+  axis.has_periods = !name.empty() || std::regex_search(method, over_time);
   if (!bounds) return axis;
   const std::vector<double> ends =
       (bounds->GetUnit().empty() ? unit : TimeUnit(*bounds, path, start)).read(*bounds);
@@ -124,6 +128,7 @@ TimeAxis read_time_axis(const LabelledArray& cube, const std::string& path,
     axis.bounds.push_back({ends[at], ends[at + 1]});
   if (std::ranges::all_of(axis.bounds, [](const auto& pair) { return pair[0] == pair[1]; })) {
     axis.bounds.clear();
+    axis.has_periods = false;
   }
   return axis;
 }

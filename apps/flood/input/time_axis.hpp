@@ -10,6 +10,7 @@ struct TimeAxis {
   std::size_t dimension = 0;
   std::vector<double> times;                  // they rise
   std::vector<std::array<double, 2>> bounds;  // from and until, if the file gives them
+  bool has_periods = false;  // the file says that its values are of periods, with or without bounds
 };
 
 // By the CF conventions. Throws InputError.

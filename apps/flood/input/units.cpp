@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <cmath>
 #include <memory>
 #include <regex>
@@ -178,6 +179,26 @@ std::optional<double> unit_size(std::string_view text, const Measure& measure) {
   };
   if (!unit || std::ranges::any_of(words.subspan(unit->words), is_arithmetic)) return std::nullopt;
   return unit->size;
+}
+
+std::optional<double> epoch_of(const std::string& text) {
+  const Unit unit = parse("s since " + text);
+  const Unit own = parse("s since 2001-01-01");  // from which UDUNITS counts
+  const std::unique_ptr<cv_converter, decltype(&cv_free)> converter(
+      unit ? ut_get_converter(unit.get(), own.get()) : nullptr, cv_free);
+  if (!converter) return std::nullopt;
+  int year = 0;
+  int month = 0;
+  int day = 0;
+  int hour = 0;
+  int minute = 0;
+  double second = 0;
+  double resolution = 0;
+  ut_decode_time(cv_convert_double(converter.get(), 0), &year, &month, &day, &hour, &minute,
+                 &second, &resolution);
+  const std::chrono::sys_days date = std::chrono::year(year) / month / day;
+  return static_cast<double>(date.time_since_epoch().count()) * 86400 + hour * 3600 + minute * 60 +
+         second;
 }
 
 std::vector<Mention> units_in(std::string_view text, const Measure& measure) {

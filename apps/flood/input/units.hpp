@@ -21,12 +21,17 @@ inline constexpr Measure kDistances{"m", 1e-3, 2000};
 inline constexpr Measure kFlows{"m3/s", 1e-8, 1e6};
 inline constexpr Measure kRainRates{"mm/h", 1e-3, 1e7};
 
-inline constexpr double kLightestRain = 0.01;  // mm/h: the heaviest rain in m/s is less
-inline constexpr double kHeaviestRain = 2500;  // mm/h: more than in any minute on record
+inline constexpr double kLightestRain = 0.01;     // mm/h: the heaviest rain in m/s is less
+inline constexpr double kHeaviestRain = 2500;     // mm/h: more than in any minute on record
+inline constexpr double kLeastMarkInRates = 250;  // mm/h: packed rain is often 99 or 999 below that
 inline constexpr double kRateInMetresPerSecond = 1000 * 3600;  // mm/h
 
 // The size of the unit that `text` states, such as "cfs", "mm per day" or "ft above NAVD88".
 std::optional<double> unit_size(std::string_view text, const Measure& measure);
+
+// The moment that UDUNITS reads from what follows "since" in a unit of time, in seconds since 1970
+// began. Its date is taken for one of the Gregorian calendar, however early.
+std::optional<double> epoch_of(const std::string& text);
 
 struct Mention {
   std::string text;

@@ -78,7 +78,7 @@ std::string zone_within(const std::string& text, bool in_any_case) {
   for (auto at = std::sregex_iterator(plain.begin(), plain.end(), word);
        at != std::sregex_iterator(); ++at) {
     if (std::regex_match(at->str(), universal)) return "UTC";
-    const std::string capitals = in_any_case ? upper_case(at->str()) : at->str();
+    std::string capitals = in_any_case ? upper_case(at->str()) : at->str();
     const bool may_be_one =
         capitals.size() >= 3 && capitals.size() <= 4 && capitals == upper_case(capitals) &&
         (capitals.ends_with('T') || capitals.ends_with('Z') || capitals == "MSK");

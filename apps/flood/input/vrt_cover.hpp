@@ -1,0 +1,12 @@
+#pragma once
+
+#include "input/gdal.hpp"
+
+namespace flood {
+
+// A VRT reads as 0 wherever it has no value, unless it declares NODATA, and passes that on to the
+// VRTs and warps that are made from it. This gives a twin of it that reads as NaN there. Null for
+// a raster that needs none.
+GDALDatasetUniquePtr cover_of(GDALDataset& dataset);
+
+}  // namespace flood

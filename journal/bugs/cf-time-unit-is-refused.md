@@ -1,0 +1,16 @@
+# CF units of time were refused
+
+**Found by** independent testing of the programming interfaces, by a model.
+
+**How it showed.** the flood model's input files
+
+**Cause.** `hours since 2024-07-01 12`, and two other forms that UDUNITS reads, were refused.
+
+**Fix.** The epoch went through the reader of series' dates.
+
+**Cost.** UDUNITS reads it. Its calendar is Julian before 1582, so the date is taken from it and counted again, which keeps
+proleptic files as they were.
+
+**Test.** None.
+
+`test_further_forms_of_one_storm` in `tests/flood_files/test_file_claims.py`.

@@ -67,7 +67,7 @@ void run(polder::Job& job, const Options& options) {
 
   std::vector<std::uint64_t> words;
   for (core::Iteration at = worker.open_loop(0, options.steps, {__FILE__, __LINE__});
-       at.step != core::StepId{}; at = worker.end_superstep(at.step, false)) {
+       at.step != core::StepId{}; at = worker.end_superstep(at.step, core::Ending::kNext)) {
     worker.view_keepsake(at.step);
     // Supersteps take from 0.8 to 1.2 times the mean, a quarter of it before the swap.
     noise->seed = mix(noise->seed + job.rank());

@@ -28,6 +28,7 @@ enum class ViewMode : std::uint8_t { kRead, kWrite, kOverwrite, kUpdate };
 struct Element {
   Type type = Type::kPlain;
   std::size_t size = 0;
+  bool has_no_padding = false;  // for sure. A right program leaves padding undefined
 };
 
 template <class T>
@@ -42,6 +43,22 @@ constexpr Element element_of() {
   } else {
     return {kWide ? Type::kUint64 : Type::kUint32, sizeof(T)};
   }
+}
+
+// The same, with what the compiler can tell of padding.
+template <class T>
+Element declared_element() {
+  Element element = element_of<T>();
+  element.has_no_padding = std::has_unique_object_representations_v<T>;
+#if __has_builtin(__builtin_clear_padding)
+  if constexpr (sizeof(T) <= 4096) {
+    alignas(T) std::array<unsigned char, sizeof(T)> bytes;
+    bytes.fill(0xff);
+    __builtin_clear_padding(reinterpret_cast<T*>(bytes.data()));
+    element.has_no_padding = std::ranges::min(bytes) == 0xff;
+  }
+#endif
+  return element;
 }
 
 // Each counts from 1, so that a handle that was never assigned is caught.
@@ -115,6 +132,10 @@ struct Iteration {
   StepId step{};  // 0 if the loop has ended
   Index number = 0;
 };
+
+// How a superstep ends. After kBreak, the program goes on as if the loop had run out. After kJump,
+// as by a `return`, it goes elsewhere. C and C++ cannot tell those two apart. Saves hold these.
+enum class Ending : std::uint8_t { kNext, kBreak, kJump, kBreakOrJump };
 
 struct RawView {
   std::byte* origin = nullptr;  // of the cell at tile.begin
@@ -235,7 +256,7 @@ class Worker {
 
   // A negative count makes the loop open-ended.
   virtual Iteration open_loop(int level, Index count, Site site) = 0;
-  virtual Iteration end_superstep(StepId step, bool leave_loop) = 0;
+  virtual Iteration end_superstep(StepId step, Ending ending) = 0;
   virtual void abandon(StepId step) noexcept = 0;  // an exception has left the superstep
   virtual void arrive(StepId step) = 0;
   virtual void arrive_with(StepId step, ArrayId array, std::span<const Box<3>> boxes) = 0;
@@ -256,7 +277,8 @@ class Worker {
   virtual RawView view(StepId step, ArrayId array, ViewMode mode,
                        std::span<const Box<3>> boxes) = 0;
   // This superstep is about to use a keepsake's memory, to which the rules of a view apply.
-  virtual void view_keepsake(StepId step) = 0;
+  // False on the way back in, where that memory has yet to be loaded, and nothing in it counts.
+  virtual bool view_keepsake(StepId step) = 0;
   [[noreturn]] virtual void refuse_view(ArrayId array, const RawView& view, Point<3> point) = 0;
 
   // `points` holds one index for each of the array's own dimensions, point after point.

@@ -72,11 +72,11 @@ class Job : public Scope {
   // Whatever outlives a superstep and is in no array belongs in private state.
   template <Plain T>
   State<T> state(std::string_view name, const T& initial = {}) {
-    return {worker_->declare_state(name, core::element_of<T>(), core::bytes_of(initial))};
+    return {worker_->declare_state(name, core::declared_element<T>(), core::bytes_of(initial))};
   }
   template <Plain T>
   List<T> list(std::string_view name) {
-    return {worker_->declare_state(name, core::element_of<T>(), {})};
+    return {worker_->declare_state(name, core::declared_element<T>(), {})};
   }
 
   // Like an open array, a mailbox makes each boundary that it spans wait for the whole group.
@@ -120,7 +120,7 @@ class Job : public Scope {
                       ArrayOptions options) {
     const auto wide = [&](int pod) { return core::widen(layout(pod)); };
     return {worker_->declare_array(
-        {std::move(name), core::element_of<T>(), N, per_pod, wide, std::move(options)})};
+        {std::move(name), core::declared_element<T>(), N, per_pod, wide, std::move(options)})};
   }
 
   std::unique_ptr<core::Worker> owned_;

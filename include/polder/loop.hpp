@@ -8,14 +8,14 @@
 namespace polder {
 
 // The range in `for (auto& step : group.supersteps(n))`. Leaving it by `break` or `return` ends the
-// superstep with its boundary. After a rollback, a loop that had finished yields nothing, and one
-// that had not goes on where it was.
+// superstep with its boundary. After a rollback, a loop that had run out yields nothing, one that
+// was left early yields that last superstep with no effects, and an open one goes on where it was.
 class [[nodiscard]] Loop {
  public:
   struct Iterator {
     Loop* loop;
     Step& operator*() const { return loop->step_; }
-    void operator++() { loop->end_superstep(false); }
+    void operator++() { loop->end_superstep(core::Ending::kNext); }
     bool operator==(std::default_sentinel_t) const { return !loop->running(); }
   };
 
@@ -28,7 +28,7 @@ class [[nodiscard]] Loop {
     if (std::uncaught_exceptions() > exceptions_) {
       worker_.abandon(step_.id_);
     } else {
-      end_superstep(true);
+      end_superstep(core::Ending::kBreakOrJump);
     }
   }
 
@@ -40,7 +40,9 @@ class [[nodiscard]] Loop {
 
  private:
   bool running() const { return step_.id_ != core::StepId{}; }
-  void end_superstep(bool leave) { step_ = {worker_, worker_.end_superstep(step_.id_, leave)}; }
+  void end_superstep(core::Ending ending) {
+    step_ = {worker_, worker_.end_superstep(step_.id_, ending)};
+  }
 
   core::Worker& worker_;
   int level_;

@@ -81,19 +81,20 @@ class Slice {
   }
 
   // Sets each cell of the box to `formula(y, x)` or `formula(z, y, x)`, in loops that a compiler
-  // turns into whole vectors. Some cells come up twice, so the formula must not read what it sets.
-  // All of it is compiled into the caller, with the caller's instruction set.
+  // turns into whole vectors. In a kernel, some cells come up twice. In a slice of own(), each
+  // comes up once. All of it is compiled into the caller, with the caller's instruction set.
   template <class T, class Formula>
   [[gnu::always_inline]] void set(Field<T> field, Formula formula) const {
     const FieldView<T, N> cells = write(field);
     const Box<3> box = raw_.box;
     const Index x = box.begin[2];
+    const bool in_place = raw_.now[field.id] == raw_.next[field.id];
     for (Index z = box.begin[0]; z < box.end[0] && !box.empty(); ++z) {
       for (Index y = box.begin[1]; y < box.end[1]; ++y) {
         if constexpr (N == 2) {
-          core::fill_row(&cells(y, x), x, box.extent(2), formula, y);
+          core::fill_row(&cells(y, x), x, box.extent(2), in_place, formula, y);
         } else {
-          core::fill_row(&cells(z, y, x), x, box.extent(2), formula, z, y);
+          core::fill_row(&cells(z, y, x), x, box.extent(2), in_place, formula, z, y);
         }
       }
     }
@@ -127,7 +128,8 @@ struct Rules {
   std::function<void(const Slice<N>&)> kernel;
 
   // Whether all cells of the box are at rest, judged by those cells alone. A cell that has only
-  // such cells in reach must keep its values, unless it is stirred. It is then not stepped.
+  // such cells in reach must keep its values, unless it is stirred. It is then stepped once, and
+  // further steps, which may be left out, must change none of its records.
   std::function<bool(const Slice<N>&)> rests;
 
   // Comes before this worker takes the steps [first, end) anywhere in `cells`. Returns the boxes
@@ -167,7 +169,8 @@ class Stencil {
     return {core_->add_field({core::FieldKind::kRecord, std::vector<std::byte>(sizeof(T))})};
   }
   // `load` sets the cells of a box in the grid, always to the same values. It is called from the
-  // program's own thread, whenever this worker comes to need more cells.
+  // program's own thread and in a superstep, whenever this worker comes to need more cells. It may
+  // read the job's arrays and states.
   template <Plain T>
   Constant<T> constant(std::function<void(const Box<N>&, const FieldView<T, N>&)> load,
                        const Value<T>& outside = {}) {

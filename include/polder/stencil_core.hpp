@@ -44,12 +44,13 @@ struct Addressing {
 
 // Sets cells[at] to formula(row..., x + at), a cache line at a time. The first and the last line's
 // worth overlap their neighbours, which is cheaper than a remainder, and leaves all others aligned.
+// Cells that are set `in_place` may be what the formula reads, so each comes up only once.
 template <class T, class Formula>
-[[gnu::always_inline]] inline void fill_row(T* cells, Index x, Index count, Formula& formula,
-                                            auto... row) {
+[[gnu::always_inline]] inline void fill_row(T* cells, Index x, Index count, bool in_place,
+                                            Formula& formula, auto... row) {
   constexpr Index kLineBytes = 64;
   constexpr Index kRun = std::max<Index>(kLineBytes / sizeof(T), 1);
-  if (count < kRun) {
+  if (count < kRun || in_place) {
     for (Index at = 0; at < count; ++at) cells[at] = formula(row..., x + at);
     return;
   }
@@ -87,6 +88,7 @@ struct RawRules {
   std::function<bool(Index step)> watches;
   std::function<void(const RawSlice&)> watch;
   std::function<void(Iteration)> settle;
+  bool has_checked_views = false;  // so the kernel cannot read beyond its reach
 };
 
 class Stencil {

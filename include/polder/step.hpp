@@ -92,7 +92,7 @@ class Step : public Scope {
 
   // One-sided writes to an open array. Each takes effect at the next boundary of the smallest group
   // that holds this worker and the owner: after views, then inner levels before outer, then by the
-  // writer's rank, then in program order. Integers wrap around.
+  // writer's rank, then in program order. Integers wrap around, and a NaN wins a min or max.
   template <class T, std::size_t N>
   void put(Array<T, N> array, Value<Point<N>> point, const Value<T>& value) const {
     worker_->scatter(id_, array.id, core::Operation::kPut, point.at, core::bytes_of(value));
@@ -198,7 +198,7 @@ class Step : public Scope {
   // error. Each of the two is also a boundary of all inner levels, and does nothing the second
   // time.
   //
-  // In a pod's superstep, views stay good until wait(): write the edges, arrive, write the rest.
+  // This superstep's views stay good until wait(): write the edges, arrive, write the rest.
   // After wait(), the superstep may read results and run inner loops, but take no writable view.
   void arrive() const { worker_->arrive(id_); }
   void wait() const { worker_->wait(id_); }  // without arrive(), the whole boundary at once

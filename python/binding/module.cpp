@@ -3,6 +3,7 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
+#include "loop.hpp"
 #include "polder/error.hpp"
 #include "polder/zarr.hpp"
 #include "stencil.hpp"
@@ -19,74 +20,15 @@ using core::StepId;
 using Cut = std::pair<Corners, std::vector<Indices>>;  // a layout
 using Points = py::array_t<Index, py::array::c_style>;
 
-// The iterator of a `for` statement, which drops it at `break`, at `return` and at an exception.
-class Loop {
- public:
-  Loop(Worker& worker, int level, Index count, std::string file, std::uint32_t line,
-       py::function make_step)
-      : worker_(worker),
-        level_(level),
-        count_(count),
-        file_(std::move(file)),
-        line_(line),
-        make_step_(std::move(make_step)) {}
-
-  // Null at the end.
-  py::object next() {
-    if (std::exchange(opened_, true) && step_ == StepId{}) return {};
-    const StepId ending = std::exchange(step_, {});
-    const core::Iteration iteration = ending == StepId{}
-                                          ? worker_.core().open_loop(level_, count_, {file_, line_})
-                                          : worker_.core().end_superstep(ending, false);
-    step_ = iteration.step;
-    worker_.retire_views();
-    if (step_ == StepId{}) return {};
-    return make_step_(static_cast<std::uint64_t>(step_), iteration.number);
+// Whether the fields of a record type cover all its bytes. Long doubles have padding of their own.
+bool has_no_padding(const py::dtype& dtype) {
+  if (!dtype.has_fields()) return dtype.char_() != 'g' && dtype.char_() != 'G';
+  py::ssize_t covered = 0;
+  for (const py::handle name : dtype.attr("names")) {
+    const py::dtype field = dtype[name];
+    if (has_no_padding(field.attr("base"))) covered += field.itemsize();
   }
-
-  void drop() noexcept {
-    if (step_ == StepId{}) return;
-    if (PyErr_Occurred() != nullptr && PyErr_ExceptionMatches(PyExc_GeneratorExit) == 0) {
-      return worker_.core().abandon(step_);
-    }
-    const py::error_scope pending;
-    try {
-      worker_.core().end_superstep(step_, true);
-      worker_.retire_views();
-    } catch (const UsageError&) {
-      // It has been reported, and the next call raises it again.
-    }
-  }
-
- private:
-  Worker& worker_;
-  int level_;
-  Index count_;
-  std::string file_;
-  std::uint32_t line_;
-  py::function make_step_;
-  bool opened_ = false;
-  StepId step_{};
-};
-
-// pybind11 hides a pending exception from destructors, and ends an iteration by a C++ throw, which
-// costs more than a superstep. So these two slots are filled by hand.
-void set_loop_slots(PyHeapTypeObject* heap_type) {
-  heap_type->ht_type.tp_iter = PyObject_SelfIter;
-  heap_type->ht_type.tp_iternext = [](PyObject* self) -> PyObject* {
-    try {
-      return py::handle(self).cast<Loop&>().next().release().ptr();
-    } catch (...) {
-      py::detail::apply_exception_translators(
-          py::detail::get_internals().registered_exception_translators);
-      return nullptr;
-    }
-  };
-  heap_type->ht_type.tp_dealloc = [](PyObject* self) {
-    auto held = reinterpret_cast<py::detail::instance*>(self)->get_value_and_holder();
-    if (held.holder_constructed()) held.value_ptr<Loop>()->drop();
-    Py_TYPE(self)->tp_base->tp_dealloc(self);
-  };
+  return covered == dtype.itemsize();
 }
 
 core::Element element_of(const py::dtype& dtype) {
@@ -97,7 +39,7 @@ core::Element element_of(const py::dtype& dtype) {
   if (dtype.kind() == 'f') return either(core::Type::kFloat, core::Type::kDouble);
   if (dtype.kind() == 'i') return either(core::Type::kInt32, core::Type::kInt64);
   if (dtype.kind() == 'u') return either(core::Type::kUint32, core::Type::kUint64);
-  return {core::Type::kPlain, size};
+  return {core::Type::kPlain, size, has_no_padding(dtype)};
 }
 
 Layout<3> widen_layout(const Cut& given, std::size_t dimensions) {
@@ -178,7 +120,7 @@ void bind_control(py::class_<Worker>& type) {
     self.retire_views();
   });
   type.def("finish", [](Worker& self) { self.core().finish(); });
-  type.def("fail", [](Worker& self, std::string_view message) { self.core().fail(message); });
+  type.def("fail", [](Worker& self, std::string_view message) { self.job->fail(message); });
   type.def("print", [](Worker& self, std::uint64_t step, std::string_view line) {
     self.core().print(StepId{step}, line);
   });
@@ -303,9 +245,7 @@ PYBIND11_MODULE(_core, module) {
   bind_states(worker);
   bind_zarr(module);
   bind_stencil(module);
-  py::class_<Loop>(module, "Loop", py::custom_type_setup(set_loop_slots))
-      .def(py::init<Worker&, int, Index, std::string, std::uint32_t, py::function>(),
-           py::keep_alive<1, 2>());
+  bind_loop(module);
 }
 
 }  // namespace polder::python

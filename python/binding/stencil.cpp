@@ -52,7 +52,7 @@ class Stencil {
   void advance(Index steps, const py::function& kernel, const Rule& rests, const Rule& prepare,
                const Rule& watches, const Rule& watch, const Rule& settle, const std::string& file,
                std::uint32_t line) {
-    core::RawRules rules{with_slice(kernel, Use::kKernel)};
+    core::RawRules rules{.kernel = with_slice(kernel, Use::kKernel), .has_checked_views = true};
     if (rests) rules.rests = with_slice(*rests, Use::kRests);
     if (watch) rules.watch = with_slice(*watch, Use::kWatch);
     if (watches) {
@@ -77,6 +77,7 @@ class Stencil {
         worker_.retire_own_slices();
       };
     }
+    worker_.end_left_loops();
     worker_.retire_own_slices();
     {
       const py::gil_scoped_release unlock;

@@ -75,6 +75,7 @@ class Loop(Generic[_T]):
         file: str,
         line: int,
         make_step: Callable[[int, int], _T],
+        guard: object,
         /,
     ) -> None: ...
     def __iter__(self) -> Loop[_T]: ...

@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 from polder import _core
 from polder.handles import Array, Box, Boxes, Handle, List, Mailbox, Point, State, T
 from polder.handles import Corners, Extents, extents_of, is_box, layout_of, unmasked
+from polder.loop_guard import LoopGuard
 
 # As in polder/core.hpp.
 _PUT, _ADD, _MIN, _MAX = range(4)
@@ -38,7 +39,8 @@ class Loop:
         caller = sys._getframe(1)
         make_step = functools.partial(Step, self._worker)
         file, line = caller.f_code.co_filename, caller.f_lineno
-        return _core.Loop(self._worker, self._level, self._count, file, line, make_step)
+        guard = LoopGuard(self._worker, caller, self._count)
+        return _core.Loop(self._worker, self._level, self._count, file, line, make_step, guard)
 
 
 class Group:

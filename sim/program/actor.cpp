@@ -103,12 +103,14 @@ Op Actor::locate(Rank rank) {
 
 Op Actor::look(Rank rank, std::size_t array, const Box<3>& box) {
   Cells cells = cells_of(box);
-  std::vector<Bits> expected = read(rank, array, cells);
+  interpreter_.take_view(rank);
+  std::vector<Bits> expected = read(rank, array, cells, &Interpreter::look);
   return op::Look{array, std::move(cells), std::move(expected)};
 }
 
 Op Actor::paint(Rank rank, std::size_t array, const Licence& licence) {
   const Box<3>& tile = atlas_.tile(array, rank);
+  interpreter_.take_view(rank);
   const bool overwrites = licence.may_overwrite && random_.percent(40);
   const ViewMode buffered = overwrites ? ViewMode::kOverwrite : ViewMode::kWrite;
   op::Paint paint{array, licence.in_place ? ViewMode::kUpdate : buffered,
@@ -118,6 +120,13 @@ Op Actor::paint(Rank rank, std::size_t array, const Licence& licence) {
     const Cell target = cell(rank, array, paint.cells.points[i]);
     if (paint.mode != ViewMode::kOverwrite) paint.expected.push_back(interpreter_.draft(target));
     interpreter_.paint(target, paint.values[i], licence.in_place);
+  }
+  Random place(paint.values.front());
+  paint.beside.points = points_of(random_box(place, tile, 4));
+  std::erase_if(paint.beside.points,
+                [&](const Point<3>& at) { return paint.cells.box->contains(at); });
+  for (const Point<3>& point : paint.beside.points) {
+    paint.expected.push_back(interpreter_.draft(cell(rank, array, point)));
   }
   return paint;
 }
@@ -198,11 +207,11 @@ Box<3> Actor::with_halo(Rank rank, std::size_t array) const {
   return box;
 }
 
-std::vector<Bits> Actor::read(Rank rank, std::size_t array, const Cells& cells) {
+std::vector<Bits> Actor::read(Rank rank, std::size_t array, const Cells& cells, Sight sight) {
   const Box<3>& bounds = atlas_.bounds(array, script_.shape.pod_of(rank));
   std::vector<Bits> found;
   for (const Point<3>& point : cells.points) {
-    last_read_ = bounds.contains(point) ? interpreter_.read(rank, cell(rank, array, point)) : 0;
+    last_read_ = bounds.contains(point) ? (interpreter_.*sight)(rank, cell(rank, array, point)) : 0;
     found.push_back(last_read_);
   }
   return found;

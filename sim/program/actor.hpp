@@ -45,7 +45,9 @@ class Actor {
 
   Cells reachable_cells(Rank rank, std::size_t array, const std::set<Level>& barred);
   Box<3> with_halo(Rank rank, std::size_t array) const;
-  std::vector<Bits> read(Rank rank, std::size_t array, const Cells& cells);
+  using Sight = Bits (Interpreter::*)(Rank, Cell) const;
+  std::vector<Bits> read(Rank rank, std::size_t array, const Cells& cells,
+                         Sight sight = &Interpreter::read);
   std::vector<Bits> values(core::Type type, std::size_t count);
   std::vector<Bits> with_observed(std::vector<Bits> values);
   Cell cell(Rank rank, std::size_t array, const Point<3>& point) const;

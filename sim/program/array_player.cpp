@@ -37,6 +37,7 @@ class TypedPlayer : public ArrayPlayer {
                                                               : step.overwrite(array_, box);
     std::vector<Bits> before;
     if (paint.mode != ViewMode::kOverwrite) before = through(view, paint.cells);
+    std::ranges::copy(through(view, paint.beside), std::back_inserter(before));
     for (std::size_t i = 0; i < paint.values.size(); ++i) {
       view[narrow(paint.cells.points[i])] = from_bits<T>(paint.values[i]);
     }
@@ -56,9 +57,12 @@ class TypedPlayer : public ArrayPlayer {
     }
   }
 
-  void relayout(const Step& step, const op::Relayout& relayout) const override {
-    if (!per_pod_) return step.relayout(array_, narrow(relayout.layouts.front()));
-    step.relayout(array_, [&](int pod) { return narrow(relayout.layouts[pod]); });
+  void relayout(const Step& step, const op::Relayout& relayout,
+                const std::function<void()>& on_call) const override {
+    step.relayout(array_, [&](int pod) {
+      on_call();
+      return narrow(relayout.layouts[pod]);
+    });
   }
 
   bool finds(const Scope& scope, const op::Locate& locate) const override {

@@ -18,7 +18,8 @@ class ArrayPlayer {
   virtual std::vector<Bits> look(const Step& step, const Cells& cells) const = 0;
   virtual std::vector<Bits> paint(const Step& step, const op::Paint& paint) const = 0;
   virtual void write(const Step& step, const op::Write& write) const = 0;
-  virtual void relayout(const Step& step, const op::Relayout& relayout) const = 0;
+  virtual void relayout(const Step& step, const op::Relayout& relayout,
+                        const std::function<void()>& on_call) const = 0;
   virtual bool finds(const Scope& scope, const op::Locate& locate) const = 0;
 };
 

@@ -11,7 +11,7 @@ namespace {
 class Generator {
  public:
   Generator(std::uint64_t seed, const Shape& shape, Features features)
-      : random_(seed), script_(random_declarations(random_, shape, features)) {
+      : random_(seed), aside_(~seed), script_(random_declarations(random_, shape, features)) {
     script_.ranks.resize(shape.rank_count());
     for (Block& block : script_.ranks) blocks_.push_back(&block);
     state_for(Source::kOwn, 0);
@@ -72,12 +72,19 @@ class Generator {
       blocks_[index(rank)] = &std::get<op::Loop>(block(rank).back()).supersteps.emplace_back();
     }
     body();
+    interpreter_.settle(place.level, place.first);
     blocks_ = outer;
     if (place.level == kJobLevel) ++script_.job_supersteps;
   }
 
+  Index planned_count(std::uint64_t count) {
+    if (count > 0 && random_.percent(30)) return -1;
+    return static_cast<Index>(count + (count > 0 && aside_.percent(20) ? 2 : 0));
+  }
+
   void loop(Place place, std::uint64_t count) {
-    tell_all(place, op::Loop{place.level, count > 0 && random_.percent(30)});
+    tell_all(place, op::Loop{place.level, planned_count(count)});
+    interpreter_.settle(place.level, place.first);
     ++place.nesting;
     place.licence = {.in_superstep = true, .split = place.licence.split};
     for (; count > 0; --count) in_superstep(place, [&] { superstep(place); });
@@ -148,7 +155,11 @@ class Generator {
     }
     atlas_ = std::move(next);
     declare_transfers();
-    tell_all(place, op::Relayout{array, atlas_.layouts(array)});
+    for (const Rank rank : ranks(place)) {
+      op::Relayout change{array, atlas_.layouts(array)};
+      if (aside_.percent(50)) change.recall = std::get<op::Recall>(actor_.recall(rank, 0));
+      block(rank).push_back(std::move(change));
+    }
     return true;
   }
 
@@ -223,7 +234,7 @@ class Generator {
 
   // One superstep in which the last writes land, and one in which each rank checks all it holds.
   void audit(const Place& job) {
-    tell_all(job, op::Loop{kJobLevel, false});
+    tell_all(job, op::Loop{kJobLevel, 2});
     in_superstep(job, [&] { interpreter_.boundary(kJobLevel, job.first); });
     in_superstep(job, [&] {
       for (const Rank rank : ranks(job)) actor_.audit(rank, block(rank));
@@ -233,6 +244,7 @@ class Generator {
   }
 
   Random random_;
+  Random aside_;  // for what changes no result, and so leaves the rest of a seed's program as it is
   Script script_;
   Atlas atlas_{script_.shape, script_.arrays};
   Interpreter interpreter_{script_.shape, atlas_.cells_by_rank()};

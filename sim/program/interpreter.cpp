@@ -84,6 +84,21 @@ Bits Interpreter::read(Rank reader, Cell cell) const {
   return owner.tiers[index(shape_.level_between(reader, cell.owner))].seen[cell.slot];
 }
 
+void Interpreter::take_view(Rank rank) {
+  Member& viewer = member(rank);
+  viewer.has_view = true;
+  if (!viewer.early || std::exchange(viewer.early->is_viewed, true)) return;
+  viewer.own = viewer.early->own;
+  viewer.draft = viewer.early->draft;
+}
+
+Bits Interpreter::look(Rank reader, Cell cell) const {
+  const std::optional<Early>& early = member(reader).early;
+  if (!early || reader == cell.owner) return read(reader, cell);
+  return early->seen->at(index(cell.owner))[index(shape_.level_between(reader, cell.owner))]
+      .seen[cell.slot];
+}
+
 void Interpreter::write(Rank writer, Operation operation, Cell cell, Bits value) {
   const Level level = shape_.level_between(writer, cell.owner);
   tier(writer, level).outbound.writes.push_back({operation, cell, value});
@@ -122,13 +137,29 @@ std::vector<Bits> Interpreter::collect(Rank rank) {
 }
 
 void Interpreter::boundary(Level level, Rank rank) {
-  arrive(level, rank);
+  inner_boundaries(level, rank);
+  send(level, rank);
   land(level, rank);
 }
 
 void Interpreter::arrive(Level level, Rank rank) {
+  std::vector<Rank> viewers;
+  for (const Rank each : shape_.group(level, rank)) {
+    if (member(each).has_view) viewers.push_back(each);
+  }
+  settle(level, rank);
+  if (level != shape_.pod_level()) {
+    const auto seen = std::make_shared<std::vector<std::vector<Tier>>>();
+    for (const Member& each : members_) seen->push_back(each.tiers);
+    for (const Rank each : shape_.group(level, rank)) {
+      member(each).early = Early{member(each).own, member(each).draft, seen};
+    }
+  }
+  is_arriving_ = true;
   inner_boundaries(level, rank);
+  is_arriving_ = false;
   send(level, rank);
+  for (const Rank each : viewers) take_view(each);
 }
 
 void Interpreter::wait(Level level, Rank rank) {
@@ -136,7 +167,17 @@ void Interpreter::wait(Level level, Rank rank) {
   land(level, rank);
 }
 
+void Interpreter::settle(Level level, Rank rank) {
+  for (const Rank each : shape_.group(level, rank)) {
+    Member& owner = member(each);
+    owner.has_view = false;
+    const std::optional<Early> early = std::exchange(owner.early, std::nullopt);
+    if (early && early->is_viewed) apply(early->writes, owner.draft);
+  }
+}
+
 void Interpreter::inner_boundaries(Level level, Rank rank) {
+  if (!is_arriving_) settle(level, rank);
   if (level == shape_.pod_level()) return;
   for (const Rank each : shape_.group(level, rank)) {
     if (each == shape_.group(level + 1, each).first) boundary(level + 1, each);
@@ -177,6 +218,7 @@ void Interpreter::land(Level level, Rank rank) {
     Tier& here = tier(each, level);
     const Traffic received = std::exchange(here.inbound, {});
     apply(received.writes, owner.draft);
+    if (owner.early) append(owner.early->writes, received.writes);
     append(owner.mail, received.letters);
     for (const auto& [state, values] : received.gifts) {
       owner.states[state] = reduce(sources_[state], values);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "program/script.hpp"
 
@@ -28,7 +29,9 @@ class Interpreter {
   Bits read(Rank reader, Cell cell) const;
   void write(Rank writer, core::Operation operation, Cell cell, Bits value);
 
-  // The owner's writable view.
+  // A rank's views. Before wait(), they show nothing of what its arrive() has landed further in.
+  void take_view(Rank rank);
+  Bits look(Rank reader, Cell cell) const;
   Bits draft(Cell cell) const { return member(cell.owner).draft[cell.slot]; }
   void paint(Cell cell, Bits value, bool in_place);
 
@@ -42,6 +45,8 @@ class Interpreter {
   void boundary(Level level, Rank rank);
   void arrive(Level level, Rank rank);
   void wait(Level level, Rank rank);
+  void settle(Level level,
+              Rank rank);  // where views end: before a loop, and after a superstep
 
   const std::vector<std::string>& output() const { return output_; }
 
@@ -70,6 +75,14 @@ class Interpreter {
     Traffic inbound;
     std::vector<std::pair<Cell, Cell>> transfers;  // to this member
   };
+  // A member as it was at arrive(), and the writes that the inner boundaries of that have landed.
+  struct Early {
+    Memory own;
+    Memory draft;
+    std::shared_ptr<const std::vector<std::vector<Tier>>> seen;  // of all members
+    std::vector<Write> writes;
+    bool is_viewed = false;
+  };
   struct Member {
     Memory own;    // what its own reads see
     Memory draft;  // the same, with all that its views have changed
@@ -77,6 +90,8 @@ class Interpreter {
     std::vector<std::vector<Bits>> states;
     std::vector<Letter> mail;
     std::vector<std::string> lines;
+    bool has_view = false;
+    std::optional<Early> early;  // from arrive() to the next boundary
   };
 
   Member& member(Rank rank) { return members_[index(rank)]; }
@@ -92,6 +107,7 @@ class Interpreter {
   std::vector<Member> members_;
   std::vector<Source> sources_;
   std::vector<std::string> output_;
+  bool is_arriving_ = false;
 };
 
 }  // namespace polder::sim

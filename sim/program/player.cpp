@@ -124,7 +124,9 @@ class Player {
   void play(const op::Observe& observe, const Step* step) { sightings_.observe(observe, step); }
   void play(const op::Reconcile&, const Step* step) { sightings_.reconcile(*step); }
   void play(const op::Relayout& relayout, const Step* step) {
-    arrays_[relayout.array]->relayout(*step, relayout);
+    arrays_[relayout.array]->relayout(*step, relayout, [&] {
+      if (relayout.recall) play(*relayout.recall, step);
+    });
   }
   void play(const op::Locate& locate, const Step* step) {
     if (arrays_[locate.array]->finds(scope(step), locate)) return;
@@ -133,14 +135,21 @@ class Player {
   void play(const op::Arrive&, const Step* step) { step->arrive(); }
   void play(const op::Wait&, const Step* step) { step->wait(); }
 
-  void play(const op::Loop& loop, const Step*) {
+  // Returns whether it has left the loop early.
+  bool run(const op::Loop& loop) {
     const Group group = job_.group(index(loop.level));
-    const auto count = static_cast<Index>(loop.supersteps.size());
-    for (const Step& step : loop.open_ended ? group.supersteps() : group.supersteps(count)) {
+    const Index count = std::ssize(loop.supersteps);
+    for (const Step& step : loop.count < 0 ? group.supersteps() : group.supersteps(loop.count)) {
       pace_();
       play(loop.supersteps.at(step.number()), &step);
-      if (loop.open_ended && step.number() + 1 == count) break;
+      if (loop.count != count && step.number() + 1 == count) return true;
     }
+    return false;
+  }
+
+  void play(const op::Loop& loop, const Step*) {
+    if (run(loop) == (loop.count != std::ssize(loop.supersteps))) return;
+    job_.fail("wrong read: a loop was left in another way");
   }
 
   Job& job_;

@@ -102,8 +102,9 @@ struct Paint {
   std::size_t array;
   core::ViewMode mode;
   Cells cells;
-  std::vector<Bits> expected;  // before, unless the view overwrites
+  std::vector<Bits> expected;  // before, unless the view overwrites; and then those `beside`
   std::vector<Bits> values;
+  Cells beside;  // cells that it only reads, outside its box
 };
 
 struct Write {
@@ -152,6 +153,7 @@ struct Reconcile {};
 struct Relayout {
   std::size_t array;
   std::vector<Layout<3>> layouts;  // as in ArrayPlan
+  std::optional<Recall> recall;    // in the function that gives them
 };
 
 // Asks who owns what.
@@ -175,7 +177,7 @@ using Block = std::vector<Op>;
 
 struct op::Loop {
   Level level;
-  bool open_ended;
+  Index count;  // it may return from the last of its supersteps. Negative if open-ended
   std::vector<Block> supersteps;
 };
 

@@ -201,11 +201,11 @@ polder_step polder_open_loop(int level, int64_t count, const char* file, int lin
 }
 
 void polder_next(polder_step* step) noexcept {
-  *step = step_of(worker().end_superstep(id(*step), false));
+  *step = step_of(worker().end_superstep(id(*step), core::Ending::kNext));
 }
 
 void polder_leave(polder_step* step) noexcept {
-  if (step->id != 0) *step = step_of(worker().end_superstep(id(*step), true));
+  if (step->id != 0) *step = step_of(worker().end_superstep(id(*step), core::Ending::kBreakOrJump));
 }
 
 void polder_arrive(polder_step step) noexcept { worker().arrive(id(step)); }
@@ -253,8 +253,16 @@ void* polder_cell(const polder_view* view, const int64_t* point) noexcept {
 void polder_gather(polder_step step, polder_array array, const int64_t* points, size_t count,
                    void* out) noexcept {
   const core::ArrayInfo about = info(array);
-  worker().gather(id(step), id(array), {points, count * about.dimensions},
-                  {static_cast<std::byte*>(out), count * about.element.size});
+  std::span<const int64_t> indices(points, count * about.dimensions);
+  const std::span room(static_cast<std::byte*>(out), count * about.element.size);
+  // A gather may read its points again after it has written values.
+  std::vector<int64_t> copy;
+  const std::less<const void*> before;
+  if (before(points, room.data() + room.size()) && before(out, points + indices.size())) {
+    copy.assign(indices.begin(), indices.end());
+    indices = copy;
+  }
+  worker().gather(id(step), id(array), indices, room);
 }
 
 void polder_scatter(polder_step step, polder_array array, polder_operation operation,

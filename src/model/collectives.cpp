@@ -1,7 +1,5 @@
 #include "model/collectives.hpp"
 
-#include <cmath>
-#include <compare>
 #include <limits>
 
 #include "model/operations.hpp"
@@ -19,15 +17,9 @@ T identity(Kind kind) {
   return 0;
 }
 
-// Gives the same bits in any order: all NaNs become one, and -0 is less than +0.
 template <class T>
 T combine(Kind kind, T a, T b) {
-  if constexpr (std::is_integral_v<T>) {
-    if (kind == Kind::kSum) return static_cast<T>(std::uint64_t(a) + std::uint64_t(b));
-  } else if (std::isnan(a) || std::isnan(b)) {
-    return std::numeric_limits<T>::quiet_NaN();
-  }
-  return std::is_lt(std::strong_order(a, b)) == (kind == Kind::kMin) ? a : b;
+  return kind == Kind::kSum ? wrapping_sum(a, b) : extreme_of(a, b, kind == Kind::kMin);
 }
 
 template <class T>

@@ -1,7 +1,9 @@
 // What put, add, min and max do to the bytes of elements.
 #pragma once
 
+#include <cmath>
 #include <cstring>
+#include <limits>
 #include <string>
 
 #include "model/errors.hpp"
@@ -58,8 +60,19 @@ T wrapping_sum(T a, T b) {
   }
 }
 
+// The lesser or the greater, with the same bits in any order: a NaN wins, all NaNs become one, and
+// -0 is less than +0.
+template <class T>
+T extreme_of(T a, T b, bool is_min) {
+  if constexpr (std::is_floating_point_v<T>) {
+    if (std::isnan(a) || std::isnan(b)) return std::numeric_limits<T>::quiet_NaN();
+    if (a == b) return std::signbit(a) == is_min ? a : b;
+  }
+  return (a < b) == is_min ? a : b;
+}
+
 // Calls `use` with a function that applies one value of `size` bytes to one cell. Integers wrap
-// around, and min and max are std::min and std::max with the cell as their first argument.
+// around.
 template <class Use>
 void with_combiner(Operation operation, core::Type type, std::size_t size, Use use) {
   if (type == core::Type::kPlain && operation == Operation::kPut) {
@@ -78,9 +91,9 @@ void with_combiner(Operation operation, core::Type type, std::size_t size, Use u
       case Operation::kAdd:
         return use_rule([](T a, T b) { return wrapping_sum(a, b); });
       case Operation::kMin:
-        return use_rule([](T a, T b) { return std::min(a, b); });
+        return use_rule([](T a, T b) { return extreme_of(a, b, true); });
       case Operation::kMax:
-        return use_rule([](T a, T b) { return std::max(a, b); });
+        return use_rule([](T a, T b) { return extreme_of(a, b, false); });
     }
   });
 }

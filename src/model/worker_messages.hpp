@@ -122,7 +122,9 @@ struct Account {
 struct Footprint {
   std::uint64_t ordinal = 0;  // of its position
   std::vector<std::uint64_t> digests;
-  POLDER_FIELDS(ordinal, digests)
+  bool is_whole = false;           // or else they are of samples
+  std::vector<std::string> names;  // by digest, under `polder check`
+  POLDER_FIELDS(ordinal, digests, is_whole, names)
 };
 
 // Advice for the user, such as an array that could be closed.

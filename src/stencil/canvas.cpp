@@ -1,6 +1,7 @@
 #include "stencil/canvas.hpp"
 
 #include <cstring>
+#include <utility>
 
 namespace polder::stencil {
 namespace {
@@ -64,7 +65,9 @@ void Canvas::hold(const Box3& cells) {
   if (!stays) reframe(snug, kept);
   cells_ = cells;
   for (const Box3& box : difference({&window, 1}, {&grid_.bounds, 1})) set_outside(box);
-  for (const Box3& box : difference({&cells, 1}, {&kept, 1})) load_constants(box);
+  for (Box3& box : unloaded_) box = overlap(box, kept);
+  std::erase(unloaded_, Box3{});
+  std::ranges::copy(difference({&cells, 1}, {&kept, 1}), std::back_inserter(unloaded_));
 }
 
 // Rows keep their order, so none is overwritten if those that move back go first to last, and the
@@ -128,11 +131,13 @@ void Canvas::set_outside(const Box3& box) const {
   }
 }
 
-void Canvas::load_constants(const Box3& box) const {
-  for (std::size_t field = 0; field < fields_.size(); ++field) {
-    if (!fields_[field].load) continue;
-    const std::span buffer(&buffers_[0][field], 1);
-    fields_[field].load({box, box, 0, frame_->addressing, buffer, buffer});
+void Canvas::load_constants() {
+  for (const Box3& box : std::exchange(unloaded_, {})) {
+    for (std::size_t field = 0; field < fields_.size(); ++field) {
+      if (!fields_[field].load) continue;
+      const std::span buffer(&buffers_[0][field], 1);
+      fields_[field].load({box, box, 0, frame_->addressing, buffer, buffer});
+    }
   }
 }
 

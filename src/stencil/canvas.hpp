@@ -17,9 +17,11 @@ class Canvas {
   Canvas(const Grid& grid, std::span<const core::FieldSpec> fields, bool may_move, Threads& threads)
       : grid_(grid), fields_(fields), may_move_(may_move), threads_(threads) {}
 
-  // Makes these the cells that it holds, and loads their constants. Those that it held before keep
-  // their values in both buffers.
+  // Makes these the cells that it holds. Those that it held before keep their values in both
+  // buffers.
   void hold(const Box3& cells);
+  // Of the cells that are new to it. The program may read the job's arrays for that.
+  void load_constants();
   const Box3& cells() const { return cells_; }
   bool is_laid_out() const { return frame_.has_value(); }
 
@@ -50,13 +52,13 @@ class Canvas {
   void reframe(const Frame& frame, const Box3& kept);
   void fit_buffers(Index capacity);
   void set_outside(const Box3& box) const;
-  void load_constants(const Box3& box) const;
 
   Grid grid_;
   std::span<const core::FieldSpec> fields_;
   bool may_move_;
   Threads& threads_;
   Box3 cells_;
+  std::vector<Box3> unloaded_;
   std::optional<Frame> frame_;
   std::deque<Pages> pages_;
   Index capacity_ = 0;                              // of each, in elements

@@ -1,11 +1,14 @@
 #include "stencil/captain.hpp"
 
+#include <fmt/core.h>
+
 #include <random>
 #include <utility>
 
 #include "model/codec.hpp"
 #include "model/operations.hpp"
 #include "os/process/cores.hpp"
+#include "stencil/reach_check.hpp"
 #include "stencil/sweep.hpp"
 #include "stencil/timekeeper.hpp"
 
@@ -89,6 +92,18 @@ std::array<Captain::Dealings, 2> Captain::plan_out_and_in(const Zones& zones,
   return {out, in};
 }
 
+void Captain::check_reach(const Leg& leg, const core::RawRules& rules, const Onsets& onsets) const {
+  if (leg.steps == 0 || rules.has_checked_views) return;
+  const std::optional<Point3> cell =
+      find_overreach(grid_, canvas_, box(), onsets, rules, leg.first);
+  if (!cell) return;
+  worker_.fail(
+      fmt::format("the kernel's result for cell {} depends on cells beyond the stencil's reach of "
+                  "{}. Declare a "
+                  "greater reach",
+                  describe(*cell, 3 - grid_.first_axis), grid_.reach));
+}
+
 void Captain::take(core::Iteration at, const Leg& leg, const core::RawRules& rules,
                    const Cuts* goal) {
   core::Effort& effort = worker_.effort();
@@ -100,11 +115,14 @@ void Captain::take(core::Iteration at, const Leg& leg, const core::RawRules& rul
   if (goal == nullptr) next.swing(leg.steps * grid_.reach);
   const Box3 needed_next = grid_.origin_of(next.box(team_), leg.steps);
   hold(box());
+  load_constants();
   RestMap::Survey survey{rules, at.number, leg.steps};
   if (const Box3 cells = hull(box(), needed_next); rules.prepare && !cells.empty()) {
     survey.stirred = rules.prepare(cells, leg.first, leg.first + leg.steps);
   }
   const Onsets onsets = rest_map_.survey_box(survey, box());
+  const Onsets& settling = rest_map_.settling();
+  check_reach(leg, rules, onsets);
   census_.begin_if_due([&] { return observe_report(at.step, onsets); });
 
   const Zones zones(grid_, leg.steps);
@@ -117,13 +135,13 @@ void Captain::take(core::Iteration at, const Leg& leg, const core::RawRules& rul
   Sweep sweep(grid_, canvas_, rules, leg);
   time.book(effort.planning);
 
-  time.step([&] { sweep.step(rim_and_core[0], onsets, threads_); });
+  time.step([&] { sweep.step(rim_and_core[0], onsets, settling, threads_); });
   auto cargo = packer_.pack(canvas_, leg.steps, out.manifests, threads_);
   time.book(effort.packing);
   const auto dispatch = [&] {
     time.step_aside(effort.packing, [&] { send(at.step, out, std::move(cargo), in); });
   };
-  time.step([&] { sweep.step(rim_and_core[1], onsets, threads_, dispatch); });
+  time.step([&] { sweep.step(rim_and_core[1], onsets, settling, threads_, dispatch); });
 
   // Only now, as the next box may be far away, and all that it lacks has been packed.
   std::chrono::nanoseconds moving{};
@@ -131,12 +149,15 @@ void Captain::take(core::Iteration at, const Leg& leg, const core::RawRules& rul
   time.book(moving);
   const std::vector<core::Packet> packets = worker_.end_swap(at.step);
   time.book(effort.waiting);
+  load_constants();  // or it could read no array, between the halves of the boundary
+  time.book(moving);
   receive(in, leg.steps, packets);
   time.book(effort.packing);
   const Onsets in_gaps =
       rest_map_.survey_staircases(survey, zones.under_gaps(in.boxes, next.box(team_)));
   time.book(effort.planning);
-  time.step([&] { sweep.step(zones.gaps(in.boxes, next.box(team_)), in_gaps, threads_); });
+  const Onsets all(grid_);  // nothing is known of the past of others' cells
+  time.step([&] { sweep.step(zones.gaps(in.boxes, next.box(team_)), in_gaps, all, threads_); });
   canvas_.pass(leg.steps);
   cuts_ = std::move(next);
 
@@ -207,6 +228,7 @@ std::uint64_t Captain::digest_of_sample(std::uint64_t seed) const {
   for (int row = 0; row < kRows; ++row) {
     const Point3 first{draw(box.extent(0)), draw(box.extent(1)), draw(box.extent(2) - columns + 1)};
     for (std::size_t field = 0; field < cells.now.size(); ++field) {
+      if (canvas_.fields()[field].kind == core::FieldKind::kConstant) continue;
       const std::size_t size = canvas_.element_bytes(field);
       const Index at = cells.addressing.offset(plus(box.begin, first));
       sum += digest_of({cells.now[field] + at * size, columns * size})[0];

@@ -18,6 +18,7 @@ class Captain {
   void join(const Teams& teams, Cuts cuts);
 
   core::RawSlice own();
+  void load_constants() { canvas_.load_constants(); }
 
   // The next rules may see rest elsewhere.
   void forget_rest() { rest_map_.forget(canvas_.cells()); }
@@ -45,6 +46,7 @@ class Captain {
             const Dealings& in);
   void receive(const Dealings& in, Index steps, std::span<const core::Packet> packets);
   void hold(const Box3& needed);
+  void check_reach(const Leg& leg, const core::RawRules& rules, const Onsets& onsets) const;
   Report observe_report(core::StepId step, const Onsets& onsets);
 
   core::Worker& worker_;

@@ -3,6 +3,15 @@
 #include <ranges>
 
 namespace polder::stencil {
+namespace {
+
+std::vector<Point3> joined(const std::vector<std::vector<Point3>>& lists) {
+  std::vector<Point3> all;
+  std::ranges::copy(std::views::join(lists), std::back_inserter(all));
+  return all;
+}
+
+}  // namespace
 
 void RestMap::cover_canvas() {
   const Box3 covered = blocks_.over(canvas_.cells());
@@ -23,6 +32,7 @@ Onsets RestMap::survey_box(const Survey& survey, const Box3& box) {
   constexpr Index kLegsBetweenLooks = 8;  // at a block that moved, since each look is a cache miss
   if (!survey.rules.rests) return Onsets(grid_);
   const std::vector<Box3> bands = bands_of(blocks_.over(box), kBlocksTogether);
+  std::vector<std::vector<Point3>> settled(bands.size());
   threads_.for_each(bands.size(), [&](std::size_t band) {
     for_each_point(bands[band], [&](const Point3& at) {
       Block& block = (*this)[at];
@@ -30,9 +40,13 @@ Onsets RestMap::survey_box(const Survey& survey, const Box3& box) {
       if (block == Block::kMoved && (survey.number + at[1]) % kLegsBetweenLooks != 0) return;
       const Box3 cells = intersection(box, blocks_.cells_of(at));
       block = survey.rules.rests(canvas_.slice(cells)) ? Block::kRests : Block::kMoved;
-      if (block == Block::kRests) canvas_.mirror(cells);
+      if (block != Block::kRests) return;
+      canvas_.mirror(cells);
+      settled[band].push_back(at);
+      if (survey.steps == 0) block = Block::kStale;  // it has yet to be stepped
     });
   });
+  settling_ = Onsets(grid_, covered_, joined(settled), 0);
   std::vector<Point3> moving;
   for_each_point(blocks_.over(box), [&](const Point3& at) {
     if ((*this)[at] == Block::kMoved) moving.push_back(at);
@@ -52,9 +66,7 @@ Onsets RestMap::survey_staircases(const Survey& survey, std::span<const Box3> fl
       found[flight].push_back(at);
     });
   });
-  std::vector<Point3> moving;
-  std::ranges::copy(std::views::join(found), std::back_inserter(moving));
-  return spread_from(std::move(moving), survey);
+  return spread_from(joined(found), survey);
 }
 
 Onsets RestMap::spread_from(std::vector<Point3> moving, const Survey& survey) {

@@ -28,6 +28,9 @@ class RestMap {
   Onsets survey_box(const Survey& survey, const Box3& box);
   Onsets survey_staircases(const Survey& survey, std::span<const Box3> flights);
 
+  // What survey_box() has newly found at rest moves at step 0 in here.
+  const Onsets& settling() const { return settling_; }
+
  private:
   // What the last look found. A block that rested is stale once a change may have reached it.
   enum class Block : std::uint8_t { kMoved, kRests, kStale };
@@ -41,6 +44,7 @@ class RestMap {
   Threads& threads_;
   Box3 covered_;
   std::vector<Block> found_;
+  Onsets settling_{grid_};
 };
 
 }  // namespace polder::stencil

@@ -34,7 +34,7 @@ struct SavedTeams {
 template <class Body>
 void run_loop(core::Worker& worker, int level, Index count, core::Site site, Body body) {
   for (core::Iteration at = worker.open_loop(level, count, site); at.step != core::StepId{};
-       at = worker.end_superstep(at.step, false)) {
+       at = worker.end_superstep(at.step, core::Ending::kNext)) {
     try {
       body(at);
     } catch (...) {
@@ -70,8 +70,11 @@ class Stencil : public core::Stencil, public core::Keepsake {
   }
 
   core::RawSlice own(core::StepId step) override {
-    worker_.view_keepsake(step);
-    return captain() ? captain()->own() : core::RawSlice{.now = nowhere_, .next = nowhere_};
+    const bool counts = worker_.view_keepsake(step);
+    if (!captain()) return {.now = nowhere_, .next = nowhere_};
+    const core::RawSlice cells = captain()->own();
+    if (counts) captain()->load_constants();
+    return cells;
   }
 
   void advance(Index steps, const core::RawRules& rules, core::Site site) override {
@@ -111,7 +114,7 @@ class Stencil : public core::Stencil, public core::Keepsake {
   }
 
   void revert(core::StepId step) override {
-    worker_.view_keepsake(step);
+    if (!worker_.view_keepsake(step)) return;
     if (captain() && spare_->bytes.empty()) worker_.fail("revert() must follow a keep()");
     load(bytes_in(spare_->bytes));
   }

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "stencil/sketch.hpp"
+
 namespace polder::stencil {
 namespace {
 
@@ -60,9 +62,12 @@ std::optional<Sweep::Tiling> Sweep::tile(const Zone& zone, int threads) const {
   return tiling;
 }
 
-void Sweep::step(const Zone& zone, const Onsets& onsets, Threads& threads,
+void Sweep::step(const Zone& zone, const Onsets& onsets, const Onsets& settling, Threads& threads,
                  const std::function<void()>& errand) {
   onsets_ = &onsets;
+  const bool has_records =
+      std::ranges::count(canvas_.fields(), core::FieldKind::kRecord, &core::FieldSpec::kind) > 0;
+  settling_ = rules_.rests && (has_records || rules_.settle) ? &settling : nullptr;
   if (const std::optional<Tiling> tiling = tile(zone, threads.count())) {
     const auto task = [&](const LatticePoint& point) { step_tile(zone, *tiling, point); };
     run_wavefront(tiling->counts, task, threads, errand);
@@ -94,6 +99,7 @@ void Sweep::step_tile(const Zone& zone, const Tiling& tiling, const LatticePoint
 }
 
 bool Sweep::is_idle(const Box3& cells, Index first, Index last) const {
+  if (first == 0 && settling_ != nullptr && settling_->any_moves(cells, 0)) return false;
   const auto end = watched_.begin() + last + 1;
   return !onsets_->any_moves(cells, last) && std::find(watched_.begin() + first, end, true) == end;
 }
@@ -128,8 +134,23 @@ void Sweep::step_box(const Box3& box, const Box3& owned, Index step) {
     useful_cells_.fetch_add(slice.owned.size(), std::memory_order_relaxed);
     repeated_cells_.fetch_add(part.size() - slice.owned.size(), std::memory_order_relaxed);
   }
+  if (step == 0 && settling_ != nullptr) record_rest(overlap(box, owned), parts);
   if (const Box3 seen = overlap(box, owned); watched_[step] && !seen.empty()) {
     rules_.watch(slice_of(seen, step + 1));
+  }
+}
+
+// On a sketch, so that ground which stays zero still takes no memory.
+void Sweep::record_rest(const Box3& cells, std::span<const Box3> moving) const {
+  if (cells.empty()) return;
+  std::vector<Box3> settling;
+  settling_->find_moving(cells, 0, settling);
+  for (const Box3& part : difference(settling, moving)) {
+    core::RawSlice slice = canvas_.slice(part);
+    slice.step = leg_.first;
+    const Sketch sketch(grid_, canvas_, slice);
+    rules_.kernel(sketch.slice());
+    sketch.hand_back_records();
   }
 }
 

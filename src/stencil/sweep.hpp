@@ -18,8 +18,9 @@ class Sweep {
  public:
   Sweep(const Grid& grid, const Canvas& canvas, const core::RawRules& rules, const Leg& leg);
 
-  // The caller's thread first does `errand`.
-  void step(const Zone& zone, const Onsets& onsets, Threads& threads,
+  // Cells that rest take the first step for their records alone, where they are `settling`. The
+  // caller's thread first does `errand`.
+  void step(const Zone& zone, const Onsets& onsets, const Onsets& settling, Threads& threads,
             const std::function<void()>& errand = {});
 
   Index useful_cells() const { return useful_cells_; }
@@ -38,13 +39,15 @@ class Sweep {
   bool is_idle(const Box3& cells, Index first, Index last) const;
   void step_around(Box3 box, std::span<const Frustum> holes, const Box3& owned, Index step);
   void step_box(const Box3& box, const Box3& owned, Index step);
+  void record_rest(const Box3& cells, std::span<const Box3> moving) const;
 
   const Grid& grid_;
   const Canvas& canvas_;
   const core::RawRules& rules_;
   Leg leg_;
-  const Onsets* onsets_ = nullptr;  // of the present zone
-  std::vector<bool> watched_;       // by step
+  const Onsets* onsets_ = nullptr;    // of the present zone
+  const Onsets* settling_ = nullptr;  // the same, or null if there is nothing to record
+  std::vector<bool> watched_;         // by step
   std::atomic<Index> useful_cells_ = 0;
   std::atomic<Index> repeated_cells_ = 0;
 };

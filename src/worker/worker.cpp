@@ -13,8 +13,13 @@ using core::MailboxId;
 using core::StateId;
 using core::StepId;
 
-void copy_unless_same(Bytes value, std::span<std::byte> out) {
-  if (value.data() != out.data()) copy_bytes(value, out.data());
+// A reprise has zeros for a read that its journal did not keep.
+void copy_unless_same(std::optional<Bytes> value, std::span<std::byte> out) {
+  if (!value || value->empty()) {
+    std::ranges::fill(out, std::byte{});
+  } else if (value->data() != out.data()) {
+    copy_bytes(*value, out.data());
+  }
 }
 
 std::vector<int> as_ints(const std::vector<Rank>& ranks) {
@@ -88,12 +93,13 @@ void Worker::effect(StepId step, Call call) {
 }
 
 template <class Call>
-Bytes Worker::journalled(StepId step, std::uint64_t source, Call call, Reread reread) {
-  return running([&] {
+std::optional<Bytes> Worker::journalled(StepId step, std::uint64_t source, Call call,
+                                        Reread reread) {
+  return running([&]() -> std::optional<Bytes> {
     loops_.find(step);
     if (loops_.reentering()) return loops_.replay(source);
     const Bytes value = call();
-    loops_.record(source, value, std::move(reread));
+    loops_.journal().record(source, value, std::move(reread));
     return value;
   });
 }
@@ -163,13 +169,13 @@ std::optional<core::Predecessor> Worker::take_over(std::string_view name) {
 
 void Worker::inherit(ArrayId array) {
   running([&] {
-    if (!loops_.reentering()) supersteps_.inherited_state().give(catalog_, array);
+    if (!loops_.reentering()) supersteps_.inherit(array);
   });
 }
 
 void Worker::inherit(StateId state) {
   running([&] {
-    if (!loops_.reentering()) supersteps_.inherited_state().give(catalog_, state);
+    if (!loops_.reentering()) supersteps_.inherit(state);
   });
 }
 
@@ -199,6 +205,9 @@ int Worker::owner(ArrayId array, const Point3& point) {
 }
 
 void Worker::relayout(StepId step, ArrayId array, const core::LayoutOfPod& layout) {
+  // On the way back in too, since `layout` may get values.
+  Relayout change =
+      running([&] { return catalog_.plan_relayout(array, loops_.find(step).level, layout); });
   effect(step, [&](LoopFrame& frame) {
     const std::string& name = catalog_[array].name();
     if (frame.phase != LoopFrame::Phase::kRunning || &frame != &loops_.innermost()) {
@@ -206,7 +215,6 @@ void Worker::relayout(StepId step, ArrayId array, const core::LayoutOfPod& layou
           "relayout() of array '{}' must come before arrive() and wait(), and outside inner loops",
           name));
     }
-    Relayout change = catalog_.plan_relayout(array, frame.level, layout);
     std::erase_if(frame.relayouts, [&](const Relayout& other) { return other.array == array; });
     frame.relayouts.push_back(std::move(change));
   });
@@ -216,8 +224,8 @@ core::Iteration Worker::open_loop(int level, Index count, core::Site site) {
   return running([&] { return supersteps_.open_loop(to_level(level), count, site); });
 }
 
-core::Iteration Worker::end_superstep(StepId step, bool leave_loop) {
-  return running([&] { return supersteps_.end_superstep(step, leave_loop); });
+core::Iteration Worker::end_superstep(StepId step, core::Ending ending) {
+  return running([&] { return supersteps_.end_superstep(step, ending); });
 }
 
 // The frames stay, so that a later message names the superstep that the exception came from.
@@ -225,26 +233,30 @@ void Worker::abandon(StepId) noexcept {
   if (status_ == Status::kRunning) status_ = Status::kAbandoned;
 }
 
-void Worker::arrive(StepId step) {
-  effect(step, [&](LoopFrame& frame) {
-    loops_.settle();
-    supersteps_.arrive(frame);
-  });
-}
+void Worker::arrive(StepId step) { arrive(step, Excerpt{}); }
 
 void Worker::arrive_with(StepId step, ArrayId array, std::span<const Box3> boxes) {
+  running([&] {
+    SharedArray& found = catalog_[array];
+    for (const Box3& box : boxes) found.require_owned(box);
+  });
+  arrive(step, {array, boxes});
+}
+
+// In an inner superstep, it ends the views.
+void Worker::arrive(StepId step, const Excerpt& excerpt) {
+  running([&] {
+    if (&loops_.find(step) != &loops_.innermost()) supersteps_.note_boundary();
+  });
   effect(step, [&](LoopFrame& frame) {
-    for (const Box3& box : boxes) catalog_[array].require_owned(box);
-    loops_.settle();
-    supersteps_.arrive(frame, {catalog_[array].id(), boxes});
+    loops_.journal().settle();
+    supersteps_.arrive(frame, excerpt);
   });
 }
 
 void Worker::wait(StepId step) {
-  effect(step, [&](LoopFrame& frame) {
-    loops_.settle();
-    supersteps_.wait(frame);
-  });
+  running([&] { supersteps_.note_boundary(); });
+  effect(step, [&](LoopFrame& frame) { supersteps_.wait(frame); });
   if (loops_.reentering()) checked([&] { supersteps_.skip_wait(loops_.find(step)); });
 }
 
@@ -268,29 +280,31 @@ void Worker::finish() {
   status_ = Status::kFinished;
 }
 
+std::byte* Worker::open_view(SharedArray& array, core::ViewMode mode, std::span<const Box3> boxes) {
+  for (const Box3& box : boxes) array.require_owned(box);
+  if (loops_.reentering()) return supersteps_.stand_ins().tile(array).open_view(mode, boxes);
+  if (mode != core::ViewMode::kRead && loops_.innermost().phase == LoopFrame::Phase::kPassed) {
+    throw UsageError(fmt::format(
+        "a writable view of array '{}' was taken after wait(), so no boundary would follow it. "
+        "Take it in an inner loop, or in the next superstep",
+        array.name()));
+  }
+  // A split boundary shows others the whole tile, with the cells that are yet to be set. They get
+  // their old values, unless this loop has shown that it does not split.
+  const bool shown = catalog_.traffic(agent_.shape().pod_level()).watched.contains(array.id()) &&
+                     (loops_.innermost().number == 0 || boundaries_.may_split_pod());
+  if (mode == core::ViewMode::kOverwrite && shown) mode = core::ViewMode::kWrite;
+  supersteps_.stand_ins().note_view(array.id(), mode);
+  if (mode == core::ViewMode::kUpdate) boundaries_.publisher().prepare_update(array.id());
+  return array.tile().open_view(mode, boxes);
+}
+
 core::RawView Worker::view(StepId step, ArrayId id, core::ViewMode mode,
                            std::span<const Box3> boxes) {
+  begin_view(step);
+  boundaries_.open_view();
+  std::byte* const buffer = checked([&] { return open_view(catalog_[id], mode, boxes); });
   const bool writable = mode != core::ViewMode::kRead;
-  std::byte* buffer = nullptr;
-  effect(step, [&](LoopFrame&) {
-    SharedArray& array = catalog_[id];
-    if (writable && loops_.innermost().phase == LoopFrame::Phase::kPassed) {
-      throw UsageError(fmt::format(
-          "a writable view of array '{}' was taken after wait(), so no boundary would follow it. "
-          "Take it in an inner loop, or in the next superstep",
-          array.name()));
-    }
-    for (const Box3& box : boxes) array.require_owned(box);
-    // A split boundary shows others the whole tile, with the cells that are yet to be set. They get
-    // their old values, unless this loop has shown that it does not split.
-    const bool shown = catalog_.traffic(agent_.shape().pod_level()).watched.contains(id) &&
-                       (loops_.innermost().number == 0 || boundaries_.may_split_pod());
-    if (mode == core::ViewMode::kOverwrite && shown) mode = core::ViewMode::kWrite;
-    if (mode == core::ViewMode::kUpdate) boundaries_.publisher().prepare_update(id);
-    buffer = array.tile().open_view(mode, boxes);
-    loops_.innermost().viewed = true;
-  });
-  checked([&] { loops_.require_arrived(); });
   const TileFormat& format = catalog_[id].tile().format();
   const std::uint64_t& clock = boundaries_.view_clock();
   return {buffer + format.origin,
@@ -302,9 +316,15 @@ core::RawView Worker::view(StepId step, ArrayId id, core::ViewMode mode,
           clock};
 }
 
-void Worker::view_keepsake(StepId step) {
-  effect(step, [&](LoopFrame&) { loops_.innermost().viewed = true; });
-  checked([&] { loops_.require_arrived(); });
+void Worker::begin_view(StepId step) {
+  effect(step, [](LoopFrame&) {});
+  checked([&] { loops_.note_view(); });
+}
+
+bool Worker::view_keepsake(StepId step) {
+  begin_view(step);
+  loops_.journal().note_gap();
+  return !loops_.reentering();
 }
 
 void Worker::refuse_view(ArrayId id, const core::RawView& view, Point3 point) {
@@ -354,8 +374,9 @@ void Worker::write_box(StepId step, ArrayId array, Operation operation, const Bo
 }
 
 Bytes Worker::get_state(StepId step, StateId state) {
-  return journalled(step, source_of_value(ValueKind::kState, index(state)),
-                    [&] { return catalog_[state].bytes(); });
+  const auto read = [&] { return catalog_[state].bytes(); };
+  const auto value = journalled(step, source_of_value(ValueKind::kState, index(state)), read);
+  return value ? *value : checked(read);
 }
 
 void Worker::set_state(StepId step, StateId state, Bytes value, bool append) {
@@ -420,10 +441,12 @@ void Worker::send(StepId step, MailboxId id, int rank, Bytes values) {
 }
 
 Bytes Worker::receive(StepId step, MailboxId mailbox) {
-  return journalled(step, source_of_value(ValueKind::kMailbox, index(mailbox)), [&] {
-    messages_ = take_messages(catalog_[mailbox]);
-    return bytes_in(messages_);
-  });
+  const auto take = [&] {
+    returned_ = take_messages(catalog_[mailbox]);
+    return bytes_in(returned_);
+  };
+  return journalled(step, source_of_value(ValueKind::kMailbox, index(mailbox)), take)
+      .value_or(Bytes{});
 }
 
 Bytes Worker::observe(StepId step, const core::Observation& look, std::size_t size) {
@@ -445,11 +468,12 @@ Bytes Worker::observe(StepId step, const core::Observation& look, std::size_t si
     report(fmt::format("the function given to observe() threw: {}", what));
     std::rethrow_exception(thrown);
   };
-  return journalled(step, source_of_value(ValueKind::kObserved, 0, size), [&] {
+  const auto known = journalled(step, source_of_value(ValueKind::kObserved, 0, size), [&] {
     const Bytes value = observer_.observe(boundaries_.position(), guarded);
     if (size == 0 || value.size() == size) return value;
     throw UsageError("the program is not deterministic: a replay observes a value of another size");
   });
+  return known ? *known : bytes_in(returned_ = chars_in(guarded()));
 }
 
 void Worker::show_progress(double now, double end, std::string_view unit, double start) {

@@ -45,7 +45,7 @@ class Worker : public core::Worker {
   void relayout(core::StepId step, core::ArrayId array, const core::LayoutOfPod& layout) override;
 
   core::Iteration open_loop(int level, Index count, core::Site site) override;
-  core::Iteration end_superstep(core::StepId step, bool leave_loop) override;
+  core::Iteration end_superstep(core::StepId step, core::Ending ending) override;
   void abandon(core::StepId step) noexcept override;
   void arrive(core::StepId step) override;
   void arrive_with(core::StepId step, core::ArrayId array, std::span<const Box3> boxes) override;
@@ -58,7 +58,7 @@ class Worker : public core::Worker {
 
   core::RawView view(core::StepId step, core::ArrayId array, core::ViewMode mode,
                      std::span<const Box3> boxes) override;
-  void view_keepsake(core::StepId step) override;
+  bool view_keepsake(core::StepId step) override;
   [[noreturn]] void refuse_view(core::ArrayId array, const core::RawView& view,
                                 Point3 point) override;
   void gather(core::StepId step, core::ArrayId array, std::span<const Index> points,
@@ -93,10 +93,14 @@ class Worker : public core::Worker {
   auto declaration(Call call);
   template <class Call>
   void effect(core::StepId step, Call call);  // skipped on the way back in
+  // Handed back on the way in. None if a reprise has to do without.
   template <class Call>
-  Bytes journalled(core::StepId step, std::uint64_t source, Call call,
-                   Reread reread = {});  // handed back on the way in
+  std::optional<Bytes> journalled(core::StepId step, std::uint64_t source, Call call,
+                                  Reread reread = {});
 
+  void arrive(core::StepId step, const Excerpt& excerpt);
+  void begin_view(core::StepId step);
+  std::byte* open_view(SharedArray& array, core::ViewMode mode, std::span<const Box3> boxes);
   Level to_level(int level) const;
   Rank to_rank(int rank) const;
   Collective& collective(LoopFrame& frame, core::StateId result, Collective::Kind kind,
@@ -112,7 +116,7 @@ class Worker : public core::Worker {
   Supersteps supersteps_;
   Status status_ = Status::kRunning;
   std::string failure_;
-  std::string messages_;  // what receive() last returned
+  std::string returned_;  // by the last call, if nothing else holds those bytes
 };
 
 }  // namespace polder::worker

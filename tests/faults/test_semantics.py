@@ -102,3 +102,38 @@ def test_a_2_tb_array_costs_what_was_written(start_job, record_figure, tmp_path)
 def test_halos_too_large_for_round_buffers_arrive_all_the_same(start_job):
     result = start_job("--shape 9 --local 3", program("wide_halos")).finish(seconds=60)
     assert result.status == 0 and result.stdout == "right at 1\nright at 200000\n"
+
+
+def still_open(kind, slug):
+    return pytest.param(kind, marks=pytest.mark.xfail(strict=True, reason=slug))
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "sound",
+        still_open("return", "early-exit-forgotten-on-reentry"),
+        still_open("local", "local-variable-of-a-loop-is-lost-silently"),
+        still_open("one-rank", "replay-check-misses-changed-values"),
+    ],
+)
+def test_after_a_crash_the_result_is_right_or_the_job_fails(start_job, tmp_path, kind):
+    options = "--shape 3 --local 3 --save-every job=5"
+    job = start_job(options, program("forgetful"), kind, tmp_path)
+    victim = members(wait_until_whole(job, saved=5), 0)[2]
+    crash([victim])
+    job.wait_for(lambda status: rollbacks(status) != [0] or status["state"] == "failed")
+    (tmp_path / "go").touch()
+    result = job.finish()
+    assert result.stdout == "right\n" or (result.status == 1 and kind != "sound")
+
+
+@pytest.mark.xfail(strict=True, reason="colliding-writes-in-job-loops-depend-on-shape")
+def test_colliding_puts_land_alike_in_every_shape(run_script):
+    body = """
+        cells = job.array("cells", 4, np.int64)
+        for step in job.once():
+            step.put(cells, np.s_[:], job.rank)
+        job.print(*job.get(cells, np.s_[:]))
+    """
+    assert run_script(body, "2x2").stdout == run_script(body, "4").stdout

@@ -192,17 +192,26 @@ def test_stale_views_and_slices_reach_no_tile(run_script):
 
 
 @pytest.mark.parametrize("arrival", ["arrive()", "arrive_with(cells, [])"])
-def test_arriving_above_the_pod_ends_a_view(run_script, arrival):
+def test_above_the_pod_a_view_lasts_until_wait(run_script, arrival):
     result = run_script(
         f"""
         cells = job.array("cells", 8, np.int64)
         for step in job.once():
             view = step.update(cells)
             step.{arrival}
+            view += 1
+            step.wait()
+            step.print(step.get(cells, 2 * job.rank))
+        for step in job.once():
+            pass  # which prints those lines
+        for step in job.once():
+            view = step.update(cells)
+            step.{arrival}
+            step.wait()
             view * 2
         """
     )
-    assert "polder view used after its superstep" in result.stderr
+    assert result.stdout == "1\n" * 4 and "polder view used after its superstep" in result.stderr
 
 
 MISUSES = {

@@ -24,6 +24,12 @@ static void tour_arrays(int64_t rank, int64_t ranks) {
   EXPECT(got[0] == ranks - 1 && got[1] == 10 * ranks);
   polder_gather(polder_job(), far, (int64_t[]){last, 0}, 2, got);
   EXPECT(got[0] == 10 * ranks && got[1] == 0);
+
+  // The values may go where the points are.
+  int64_t cells[1500];
+  for (int i = 0; i < 1000; ++i) cells[i] = last;
+  polder_gather(polder_job(), far, cells, 1000, cells + 500);
+  for (int i = 500; i < 1500; ++i) EXPECT(cells[i] == 10 * ranks);
 }
 
 static void tour_pods(int64_t rank) {

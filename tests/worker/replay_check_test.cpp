@@ -25,13 +25,13 @@ std::string replay_with_a_local(Declare declare, Body body) {
 TEST(Replay, FailsIfAStateDiffers) {
   EXPECT_THAT(replay_with_a_local([](Job& job) { return job.state<int>("count"); },
                                   [](const Step& step, auto state, int n) { step.set(state, n); }),
-              AllOf(HasSubstr("not deterministic"), HasSubstr("in state 'count' than")));
+              AllOf(HasSubstr("not deterministic"), HasSubstr("in its state 'count' than")));
 }
 
 TEST(Replay, FailsIfOneCellOfASmallArrayDiffers) {
   const auto declare = [](Job& job) { return job.array<int>("cells", {9, 9, 90}, {halo(1)}); };
   const auto body = [](const Step& step, auto cells, int n) { step.update(cells)(8, 8, 89) = n; };
-  EXPECT_THAT(replay_with_a_local(declare, body), HasSubstr("in array 'cells' than"));
+  EXPECT_THAT(replay_with_a_local(declare, body), HasSubstr("in its array 'cells' than"));
 }
 
 TEST(Replay, FailsIfMuchOfALargeArrayDiffers) {
@@ -39,7 +39,44 @@ TEST(Replay, FailsIfMuchOfALargeArrayDiffers) {
   const auto body = [](const Step& step, auto cells, int n) {
     std::fill_n(step.update(cells).row(), 1 << 17, n);
   };
-  EXPECT_THAT(replay_with_a_local(declare, body), HasSubstr("in array 'cells' than"));
+  EXPECT_THAT(replay_with_a_local(declare, body), HasSubstr("in its array 'cells' than"));
+}
+
+// Of a run's footprints, only the first is whole whatever the clock says.
+TEST(Replay, FailsIfOneCellOfALargeArrayDiffers) {
+  int local = 0;
+  const Program program = [&](Job& job) {
+    const auto cells = job.array<int>("cells", {1 << 24});
+    for (auto& step : job.supersteps(2)) step.update(cells, Box<1>{5000, 5001})(5000) = ++local;
+  };
+  Hub first("1");
+  ASSERT_EQ(first.run(program), "");
+  const from_worker::Saved& save = first.workers[0].saves.at(0);
+  Hub resumed("1");
+  resumed.origins = {save.state};
+  ASSERT_EQ(resumed.run(program), "");
+  EXPECT_THAT(resumed.replay({}, save, program), HasSubstr("in its array 'cells' than"));
+}
+
+template <class Struct>
+std::string replay_with_a_local_in(std::size_t byte) {
+  const auto declare = [](Job& job) { return job.array<Struct>("cells", {9}); };
+  return replay_with_a_local(declare, [&](const Step& step, auto cells, int n) {
+    reinterpret_cast<char*>(&step.update(cells)(3))[byte] = static_cast<char>(n);
+  });
+}
+
+TEST(Replay, ComparesStructsButNotTheirPadding) {
+  struct Packed {
+    double level;
+    std::int64_t count;
+  };
+  struct Padded {
+    double level;
+    char kind;
+  };
+  EXPECT_THAT(replay_with_a_local_in<Packed>(9), HasSubstr("in its array 'cells' than"));
+  EXPECT_EQ(replay_with_a_local_in<Padded>(9), "");
 }
 
 TEST(Replay, MayDifferInTheMarginsOfRows) {
@@ -75,6 +112,18 @@ TEST(StrayWrite, FailsTheJobAtASaveOrAtTheEnd) {
       EXPECT_THAT(stray(mode, saves, 40, 999), HasSubstr("cell [40, 999] of array 'cells'"));
     }
   }
+}
+
+TEST(StrayWrite, FailsTheJobThoughOtherViewsNameThatCell) {
+  Hub hub("1");
+  hub.save_every.clear();
+  const auto program = [](Job& job) {
+    const auto cells = job.array<int>("cells", {9});
+    for (auto& step : job.once()) std::fill_n(step.write(cells).row(), 9, 1);
+    for (auto& step : job.once()) std::fill_n(step.write(cells, Box<1>{0, 1}).row(), 2, 0);
+    for (auto& step : job.once()) step.write(cells)(8) = 2;
+  };
+  EXPECT_THAT(hub.run(program), HasSubstr("cell [1] of array 'cells'"));
 }
 
 // The page is saved whole, but of two buffers only one has the value.

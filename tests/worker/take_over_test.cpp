@@ -85,5 +85,91 @@ TEST(TakeOver, RefusesWhatWouldGiveWrongValues) {
               HasSubstr("before all loops"));
 }
 
+TEST(TakeOver, BringsHalosUpToDateAtTheFirstBoundary) {
+  Hub old("2x1");
+  ASSERT_EQ(old.run([](Job& job) {
+    const auto cells = job.array<int>("cells", {2}, {halo(1)});
+    for (auto& epoch : job.supersteps(2)) {
+      epoch.arrive();
+      for (auto& step : epoch.pod().once()) step.update(cells)(job.rank()) += 1;
+    }
+  }),
+            "");
+  Hub hub("2x1");
+  for (const Hub::Worker& worker : old.workers) hub.origins.push_back(worker.saves.back().state);
+  const auto program = [](Job& job) {
+    job.take_over("cells");
+    const auto cells = job.inherit(job.array<int>("cells", {2}, {halo(1)}));
+    for (auto& step : job.once()) step.wait();
+    for (auto& step : job.once()) EXPECT_EQ(step.read(cells)(1 - job.rank()), 2);
+  };
+  EXPECT_EQ(hub.run(program), "");
+}
+
+// Runs `heir` from the last save of `old`, and again from each of its own.
+std::string succeed(const Program& old, const Program& heir, Round printed = {}) {
+  Hub before("1");
+  EXPECT_EQ(before.run(old), "");
+  Hub hub("1");
+  hub.origins = {before.workers[0].saves.back().state};
+  hub.printed = printed;
+  std::string failure = hub.run(heir);
+  for (const auto& save : hub.workers[0].saves) failure += hub.replay({}, save, heir);
+  return failure;
+}
+
+void pass(const Job& job) {
+  for (auto& step : job.once()) step.wait();
+}
+
+void twins(Job& job) {
+  job.state<int>("twin", 1);
+  job.state<int>("twin", 2);
+  job.state<int>("other");
+  pass(job);
+}
+
+TEST(TakeOver, AnswersForSeveralNames) {
+  const auto heir = [](Job& job) {
+    EXPECT_FALSE(job.take_over("new"));
+    EXPECT_TRUE(job.take_over("twin"));
+    EXPECT_TRUE(job.take_over("other"));
+    EXPECT_FALSE(job.take_over("newer"));
+    job.state<int>("new");
+    job.state<int>("newer");
+    pass(job);
+  };
+  EXPECT_EQ(succeed(twins, heir), "");
+}
+
+TEST(TakeOver, MatchesNamesakesInOrderOrRefuses) {
+  for (const int count : {1, 2, 3}) {
+    const auto heir = [&](Job& job) {
+      job.take_over("other");
+      for (int twin = 1; twin <= count; ++twin) {
+        EXPECT_EQ(job.get(job.inherit(job.state<int>("twin"))), twin);
+      }
+      pass(job);
+    };
+    EXPECT_EQ(succeed(twins, heir).find("'twin' 2 times") == std::string::npos, count == 2);
+  }
+}
+
+TEST(TakeOver, RunsNoTransferForRoundsThatThePredecessorHasHad) {
+  const auto heir = [](Job& job) {
+    job.take_over("other");
+    const auto from = job.array<int>("from", {1});
+    const auto to = job.inherit(job.array<int>("to", {1}));
+    job.transfer(0, from.part({0, 1}), to.part({0, 1}));
+    for (auto& step : job.once()) EXPECT_EQ(step.get(to, 0), 7);
+  };
+  const auto old = [](Job& job) {
+    job.state<int>("other");
+    const auto to = job.array<int>("to", {1});
+    for (auto& step : job.once()) step.put(to, 0, 7);
+  };
+  EXPECT_EQ(succeed(old, heir, Round{5}), "");
+}
+
 }  // namespace
 }  // namespace polder::testing

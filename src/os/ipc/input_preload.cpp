@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdarg>
 #include <cstdio>
@@ -18,11 +19,14 @@ namespace {
 
 using polder::input_socket::Act;
 
+std::atomic<std::uint64_t> opened_to_write = 0;
+
 // The path to use in place of the program's.
 class Redirected {
  public:
   Redirected(Act act, int folder, const char* path) {
     const int error = errno;
+    if (act == Act::kWrite) ++opened_to_write;
     const char* answer = polder::input_socket::ask(act, folder, path, other_);
     path_ = answer != nullptr ? answer : path;
     errno = error;
@@ -76,6 +80,7 @@ int open_at(int folder, const char* path, int flags, mode_t mode) {
 extern "C" {
 
 void polder_redirects_reads() {}
+std::uint64_t polder_files_opened_to_write() { return opened_to_write; }
 
 int open(const char* path, int flags, ...) {
   va_list rest;

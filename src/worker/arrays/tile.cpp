@@ -24,15 +24,17 @@ std::byte* Tile::open_view(core::ViewMode mode, std::span<const Box3> boxes) {
     throw UsageError("update() cannot share a superstep with write() or overwrite()");
   }
   in_place_ = in_place;
-  if (in_place && !has_writable_view() && stale_.size() > kMaxStaleBoxes) refresh_all_of_back();
+  if (in_place && !has_writable_view() && stale_.size() > kMaxStaleBoxes) refresh_back();
 
   Index cells = 0;
   for (const Box3& box : boxes) cells += box.size();
+  if (may_have_strayed_ && back_ && !has_writable_view()) look_for_stray_write(boxes);
   may_have_strayed_ |= std::ranges::find(boxes, format_.tile) == boxes.end();
   if (!dense_ && cells > format_.tile.size() / 2) expect_dense();
   if (!in_place && !back_) create_back();
-  if (mode == core::ViewMode::kWrite) refresh_back(boxes);
+  if (mode == core::ViewMode::kWrite) refresh_back();
   std::ranges::copy_if(boxes, std::back_inserter(written_), std::not_fn(&Box3::empty));
+  if (mode == core::ViewMode::kOverwrite) refresh_back();
   return in_place ? front_.data() : back_->data();
 }
 
@@ -40,7 +42,6 @@ void Tile::commit() {
   if (!has_writable_view()) return;
   history_.mark_boxes(format_, written_);
   if (!in_place_) {
-    refresh_all_of_back();
     std::swap(front_, *back_);
     std::swap(stale_, written_);
   } else if (back_) {
@@ -49,14 +50,28 @@ void Tile::commit() {
   written_.clear();
 }
 
+// A stray write is in one buffer only, which shows until a view names that cell.
+void Tile::look_for_stray_write(std::span<const Box3> boxes) {
+  if (std::ranges::equal(boxes, stale_)) return;
+  for (const Box3& box : difference(boxes, stale_)) {
+    format_.for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
+      const std::byte* cells = front() + offset;
+      if (stray_ || std::memcmp(cells, back_->data() + offset, size) == 0) return;
+      const std::byte* at = std::mismatch(cells, cells + size, back_->data() + offset).first;
+      stray_ = format_.cell_at(at - front());
+    });
+  }
+}
+
 std::optional<Point3> Tile::find_stray_write() {
+  if (stray_) return stray_;
   if (has_writable_view() || !std::exchange(may_have_strayed_, false)) return std::nullopt;
   for (const std::uint64_t page : front_.resident_pages()) {
     if (history_.is_dirty(page)) continue;
     if (const auto cell = find_difference(page, bytes_of_page(history_.chain(), page))) return cell;
   }
   if (!back_) return std::nullopt;
-  refresh_all_of_back();
+  refresh_back();
   for (const SparseMemory* buffer : {&front_, &*back_}) {
     for (const std::uint64_t page : buffer->resident_pages()) {
       if (const auto cell = find_difference(page, back_->data() + page * kPageBytes)) return cell;
@@ -76,12 +91,6 @@ std::optional<Point3> Tile::find_difference(std::uint64_t page, const std::byte*
     if (at != end && !cell) cell = format_.cell_at(at - front());
   });
   return cell;
-}
-
-const std::byte* Tile::newest(const Box3& box) {
-  if (!writing_back()) return front_.data();
-  refresh_back(std::span(&box, 1));
-  return back_->data();
 }
 
 void Tile::apply(Operation operation, const Write& write) {
@@ -125,14 +134,14 @@ void Tile::apply_to_cells(Operation operation, Bytes records, RecordLayout layou
 void Tile::combine(Operation operation, const Write& write) const {
   const auto [offset, values] = write;
   POLDER_ASSERT(offset <= format_.bytes && values.size() <= format_.bytes - offset);
+  if (writing_back()) return apply_operation(operation, type_, back_->data() + offset, values);
   apply_operation(operation, type_, front_.data() + offset, values);
   if (back_) std::memcpy(back_->data() + offset, front_.data() + offset, values.size());
 }
 
 const Chain& Tile::snapshot(Allocator& allocator, Purpose purpose) {
-  if (writing_back()) refresh_all_of_back();
   history_.mark_boxes(format_, written_);
-  return history_.snapshot(writing_back() ? back_->data() : front(), allocator, purpose);
+  return history_.snapshot(newest(), allocator, purpose);
 }
 
 Version Tile::publish_earlier(const std::byte* buffer, Allocator& allocator) {
@@ -169,7 +178,7 @@ void Tile::move_to(std::span<std::byte> first, std::span<std::byte> second) {
 
 const std::byte* Tile::copy_front() {
   if (!back_) create_back();
-  refresh_all_of_back();
+  refresh_back();
   return back_->data();
 }
 
@@ -191,31 +200,15 @@ void Tile::create_back() {
   }
 }
 
-void Tile::refresh_back(std::span<const Box3> boxes) {
+void Tile::refresh_back() {
   // A stencil names the same boxes in every step, and then this frees and allocates nothing.
   if (stale_.empty() || stale_ == written_) return stale_.clear();
-  stale_ = difference(stale_, written_);
-  std::vector<Box3> wanted;
-  for (const Box3& behind : stale_) {
-    for (const Box3& box : boxes) {
-      const Box3 both = intersection(behind, box);
-      if (!both.empty()) wanted.push_back(both);
-    }
-  }
-  copy_to_back(wanted);
-}
-
-void Tile::refresh_all_of_back() {
-  copy_to_back(difference(stale_, written_));
-  stale_.clear();
-}
-
-void Tile::copy_to_back(std::span<const Box3> boxes) {
-  for (const Box3& box : boxes) {
+  for (const Box3& box : difference(stale_, written_)) {
     format_.for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
       std::memcpy(back_->data() + offset, front_.data() + offset, size);
     });
   }
+  stale_.clear();
 }
 
 void Tile::expect_dense() {

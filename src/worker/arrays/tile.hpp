@@ -37,11 +37,12 @@ class Tile {
   const std::byte* copy_front();
 
   const TileHistory& history() const { return history_; }
+  TileHistory& history() { return history_; }
 
-  // The buffer in which `box` has its newest values, those of open views included.
-  const std::byte* newest(const Box3& box);
+  // The buffer with the newest values, those of open views included.
+  const std::byte* newest() const { return writing_back() ? back_->data() : front(); }
 
-  // No view may be open.
+  // While a view is open, only apply() may be used, and it changes newest() alone.
   struct Write {
     std::uint64_t offset = 0;
     Bytes values;
@@ -68,10 +69,9 @@ class Tile {
  private:
   bool writing_back() const { return has_writable_view() && !in_place_; }
   std::optional<Point3> find_difference(std::uint64_t page, const std::byte* other) const;
+  void look_for_stray_write(std::span<const Box3> boxes);
   void create_back();
-  void refresh_back(std::span<const Box3> boxes);
-  void refresh_all_of_back();
-  void copy_to_back(std::span<const Box3> boxes);
+  void refresh_back();  // but for what open views may change
   void combine(Operation operation, const Write& write) const;
 
   TileFormat format_;
@@ -84,6 +84,7 @@ class Tile {
   std::vector<Box3> written_;      // what open views may change
   bool in_place_ = false;          // open views write to the front
   bool may_have_strayed_ = false;  // a view has named less than the tile, since the last search
+  std::optional<Point3> stray_;    // that a later view would have hidden
   TileHistory history_;            // of the front
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace polder::worker {
 namespace {
@@ -43,8 +44,10 @@ const Chain& TileHistory::snapshot_earlier(const std::byte* cells, Allocator& al
 void TileHistory::copy_dirty_pages(const std::byte* cells, Allocator& allocator, Purpose purpose) {
   std::vector<PageRef> pages;
   pages.reserve(dirty_.size());
-  for (const std::uint64_t page : dirty_.sorted())
+  for (const std::uint64_t page : dirty_.sorted()) {
     pages.push_back({page, cells + page * kPageBytes});
+    if (undigested_) undigested_->add_bytes(page * kPageBytes, 1);
+  }
   update_chain(chain_, std::move(pages), allocator, purpose);
   patches_.clear();
   unpatched_.clear();
@@ -76,6 +79,20 @@ std::vector<std::uint64_t> TileHistory::touched_pages() const {
     }
   }
   return used.sorted();
+}
+
+std::uint64_t TileHistory::digest(
+    const std::function<std::uint64_t(std::uint64_t)>& digest_of_page) {
+  const auto renew = [&](std::uint64_t page) {
+    const std::uint64_t now = digest_of_page(page);
+    digest_ += now - std::exchange(digests_[page], now);
+  };
+  for (const std::uint64_t page : undigested_ ? undigested_->sorted() : touched_pages()) {
+    if (!is_dirty(page)) renew(page);
+  }
+  std::ranges::for_each(dirty_.sorted(), renew);
+  undigested_.emplace();
+  return digest_;
 }
 
 std::uint64_t TileHistory::used_bytes() const {

@@ -2,6 +2,9 @@
 // all levels share this one chain.
 #pragma once
 
+#include <functional>
+#include <unordered_map>
+
 #include "model/tile_format.hpp"
 #include "model/version.hpp"
 #include "worker/arrays/sparse_memory.hpp"
@@ -42,6 +45,9 @@ class TileHistory {
   bool has_touched(std::uint64_t page) const {
     return is_dirty(page) || !find_page(chain_, page).empty();
   }
+  // The sum of `digest_of_page` over those. It is called only for what may have changed since the
+  // last call, and must give 0 for a page of zeros.
+  std::uint64_t digest(const std::function<std::uint64_t(std::uint64_t)>& digest_of_page);
   // About as much as is in pages that are not zeros, right after a publication.
   std::uint64_t used_bytes() const;
 
@@ -58,6 +64,10 @@ class TileHistory {
 
   Chain chain_;
   PageSet dirty_;
+
+  std::optional<PageSet> undigested_;  // beside the dirty ones. None before the first digest
+  std::unordered_map<std::uint64_t, std::uint64_t> digests_;  // by page
+  std::uint64_t digest_ = 0;
 
   // While only short writes have come since the chain, these two cover all of them.
   bool patchable_ = true;

@@ -18,7 +18,7 @@ class LayoutJournal {
   // If they have changed since the catalog had that count.
   void record(Moment moment, std::uint64_t count_before) {
     if (catalog_.relayout_count() == count_before) return;
-    loops_.record(source_of(moment), bytes_in(catalog_.save_layouts()));
+    loops_.journal().record(source_of(moment), bytes_in(catalog_.save_layouts()));
   }
 
   void replay(Moment moment) {

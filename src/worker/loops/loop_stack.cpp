@@ -5,34 +5,24 @@
 #include <ranges>
 #include <utility>
 
+#include "model/codec.hpp"
+#include "os/ipc/input_socket.hpp"
 #include "worker/fingerprint.hpp"
 
 namespace polder::worker {
 namespace {
 
-// Less is cheaper to copy than to read twice, or to describe.
-constexpr std::size_t kMostCopiedBytes = std::size_t{1} << 20;
-constexpr std::size_t kLeastDeferredBytes = 512;
-
-struct EntryHeader {
-  std::uint64_t source;
-  std::uint64_t size;
-};
+using core::Ending;
 
 std::string site_text(core::Site site) {
   return fmt::format("{}:{}", site.file.substr(site.file.rfind('/') + 1), site.line);
 }
 
-}  // namespace
-
-bool has_value_of(ValueKind kind, const LoopFrame& frame) {
-  for (Bytes rest = bytes_in(frame.journal); !rest.empty();) {
-    const auto header = load_unaligned<EntryHeader>(rest.data());
-    if ((header.source >> 16 & 0xf) == index(kind)) return true;
-    rest = rest.subspan(sizeof header + header.size);
-  }
-  return false;
+std::string signature_of(Level level, Index count) {
+  return fmt::format("{} {}", index(level), count);
 }
+
+}  // namespace
 
 void LoopStack::reenter(std::vector<LoopFrame> saved, bool same_edition) {
   POLDER_ASSERT(saved.size() > 1);
@@ -55,7 +45,7 @@ void LoopStack::refuse_way_in() const {
       "the program took another path on its way back to the saved loop at {}. It must be the same "
       "program with the same arguments, and keep whatever outlives a superstep in arrays or "
       "private state",
-      frames_[depth() + 1].site));
+      frames_[in_reprise() ? frames_.size() - 1 : depth() + 1].site));
 }
 
 bool LoopStack::open(Level level, Index count, core::Site site) {
@@ -67,7 +57,7 @@ bool LoopStack::open(Level level, Index count, core::Site site) {
                     "at level {}",
                     where, index(level), index(outer.level)));
   }
-  if (outer.viewed) {
+  if (outer.journal.has_viewed()) {
     throw UsageError(fmt::format(
         "this superstep took a view before its inner loop at {}, and that work could not be "
         "repeated exactly after a rollback. Move it into a superstep of its own: "
@@ -80,9 +70,9 @@ bool LoopStack::open(Level level, Index count, core::Site site) {
         "pass the boundary first with wait()",
         where));
   }
-  const std::string signature = fmt::format("{} {}", index(level), count);
+  const std::string signature = signature_of(level, count);
   if (reentering()) return reopen(signature, std::move(where));
-  settle();
+  outer.journal.settle();
   ++outer.loops_opened;
   outer.trail = mix(outer.trail, signature);
   outer.sites = mix(outer.sites, where);
@@ -91,30 +81,84 @@ bool LoopStack::open(Level level, Index count, core::Site site) {
 }
 
 bool LoopStack::reopen(std::string_view signature, std::string site) {
-  LoopFrame& outer = innermost();
   way_in_->sites = mix(way_in_->sites, site);
   way_in_->trail = mix(way_in_->trail, signature);
-  if (++way_in_->loops_opened < outer.loops_opened) return false;
-  if (way_in_->trail != outer.trail || way_in_->journal_at != outer.journal.size()) refuse_way_in();
-  if (same_edition_ && way_in_->sites != outer.sites) refuse_way_in();
-  outer.sites = way_in_->sites;
+  const auto left = replay_if_next(source_of_value(ValueKind::kExit, 0, ++way_in_->loops_opened));
+  if (!left) return enter_if_open(std::move(site));
+
+  auto [exit, frame] = decode<std::pair<Exit, LoopFrame>>(chars_in(*left));
+  if (signature != signature_of(frame.level, frame.count)) refuse_way_in();
+  if (exit.has_gap && exit.has_written_file) {
+    throw UsageError(fmt::format(
+        "the superstep that left the loop at {} took a large view and wrote a file, so it cannot "
+        "be run "
+        "again on the way back in. Leave that loop with a plain `break`, or write the file in a "
+        "superstep of its own",
+        site));
+  }
+  frame.site = std::move(site);
+  const std::size_t inner = depth() + 1;
+  frames_.insert(frames_.begin() + static_cast<std::ptrdiff_t>(inner), std::move(frame));
+  reprises_.push_back({exit, std::exchange(*way_in_, WayIn{inner})});
+  return true;
+}
+
+bool LoopStack::has_retraced() const {
+  const LoopFrame& frame = frames_[depth()];
+  return way_in_->trail == frame.trail &&
+         (way_in_->place.has_viewed || frame.journal.is_at_end(way_in_->place));
+}
+
+bool LoopStack::enter_if_open(std::string site) {
+  if (in_reprise() || way_in_->loops_opened < innermost().loops_opened) return false;
+  if (!has_retraced() || (same_edition_ && way_in_->sites != innermost().sites)) refuse_way_in();
+  innermost().sites = way_in_->sites;
   way_in_ = WayIn{depth() + 1};
   innermost().site = std::move(site);
   if (depth() + 1 == frames_.size()) way_in_.reset();
   return true;
 }
 
-void LoopStack::advance(bool leave) {
+// A reprise that goes by values which were not kept may not leave. For a `break`, it comes to the
+// same.
+bool LoopStack::end_reprise(Ending ending) {
+  const Exit& exit = reprises_.back().exit;
+  if (ending == Ending::kNext && exit.has_gap && exit.ending == Ending::kJump) {
+    throw UsageError(
+        "on the way back in, this superstep did not leave its loop as it had at first. Large views "
+        "no "
+        "longer show the values of that time, so decide that by a state, or leave with `break`");
+  }
+  if (!has_retraced() || (ending == Ending::kNext && !exit.has_gap)) refuse_way_in();
+  std::string site = std::move(innermost().site);
+  frames_.erase(frames_.begin() + static_cast<std::ptrdiff_t>(depth()));
+  way_in_ = std::move(reprises_.back().outer);
+  reprises_.pop_back();
+  return enter_if_open(std::move(site));
+}
+
+// A reprise would fill the file from other values. So if this may be a `break`, it is taken for
+// one.
+void LoopStack::record_exit(Ending ending) {
+  const LoopFrame& frame = innermost();
+  const Exit exit{ending, frame.journal.has_viewed(), frame.journal.has_gap(),
+                  frame.files_before != input_socket::files_opened_to_write()};
+  if (ending == Ending::kBreakOrJump && exit.has_gap && exit.has_written_file) return;
+  Encoder record;
+  record(exit, frame);
+  outer_journal().record(source_of_value(ValueKind::kExit, 0, frames_[depth() - 1].loops_opened),
+                         bytes_in(record.frame.header));
+}
+
+void LoopStack::advance(Ending ending) {
+  if (ending == Ending::kJump || ending == Ending::kBreakOrJump) record_exit(ending);
   LoopFrame& frame = innermost();
-  const Index next = frame.number + 1;
-  std::string journal = std::move(frame.journal);  // large reads would fault its memory in again
-  journal.clear();
-  frame = {.level = frame.level,
-           .site = std::move(frame.site),
-           .count = leave ? next : frame.count,
-           .number = next,
-           .journal = std::move(journal),
-           .relayouts_before = frame.relayouts_before};
+  ++frame.number;
+  if (ending != Ending::kNext) frame.count = frame.number;
+  frame.phase = LoopFrame::Phase::kRunning;
+  frame.loops_opened = frame.trail = frame.sites = 0;
+  frame.journal.clear();
+  frame.id = {};
 }
 
 core::Iteration LoopStack::yield() {
@@ -123,6 +167,7 @@ core::Iteration LoopStack::yield() {
     frames_.pop_back();
     return {};
   }
+  frame.files_before = input_socket::files_opened_to_write();
   frame.id = last_id_ = last_id_ + 1;
   return {frame.id, frame.number};
 }
@@ -134,47 +179,25 @@ LoopFrame& LoopStack::find(core::StepId step) {
   throw UsageError("a Step was used after its superstep had ended");
 }
 
-void LoopStack::record(std::uint64_t source, Bytes value) { record(source, value, {}); }
-
-void LoopStack::record(std::uint64_t source, Bytes value, Reread reread) {
-  LoopFrame& frame = innermost();
-  if (frame.viewed) return;
-  std::string& end = frame.deferred.empty() ? frame.journal : frame.after_deferred;
-  end += chars_in(core::bytes_of(EntryHeader{source, value.size()}));
-  if (reread && value.size() >= kLeastDeferredBytes &&
-      (!frame.deferred.empty() || end.size() + value.size() > kMostCopiedBytes)) {
-    frame.deferred.push_back(
-        {std::exchange(frame.after_deferred, {}), value.size(), std::move(reread)});
-  } else {
-    end += chars_in(value);
-  }
+void LoopStack::note_view() {
+  if (!reentering()) return journal().note_view();
+  if (!in_reprise() || !reprises_.back().exit.has_viewed) refuse_way_in();
+  way_in_->place.has_viewed = true;
 }
 
-void LoopStack::settle() {
-  LoopFrame& frame = innermost();
-  if (frame.deferred.empty() || frame.viewed) return;
-  std::string& journal = frame.journal;
-  for (const auto& [before, size, reread] : std::exchange(frame.deferred, {})) {
-    journal += before;
-    journal.resize(journal.size() + size);
-    reread(std::as_writable_bytes(std::span(journal)).last(size));
-  }
-  journal += std::exchange(frame.after_deferred, {});
+void LoopStack::note_wait() {
+  reentering() ? journal().replay_wait(way_in_->place) : journal().note_wait();
 }
 
-Bytes LoopStack::replay(std::uint64_t source) {
+std::optional<Bytes> LoopStack::replay(std::uint64_t source) {
   const std::optional<Bytes> value = replay_if_next(source);
-  if (!value) refuse_way_in();
-  return *value;
+  if (!value && !way_in_->place.has_viewed) refuse_way_in();
+  return value;
 }
 
 std::optional<Bytes> LoopStack::replay_if_next(std::uint64_t source) {
-  const Bytes rest = bytes_in(innermost().journal).subspan(way_in_ ? way_in_->journal_at : 0);
-  if (rest.empty()) return std::nullopt;
-  const auto header = load_unaligned<EntryHeader>(rest.data());
-  if (header.source != source) return std::nullopt;
-  if (way_in_) way_in_->journal_at += sizeof header + header.size;
-  return rest.subspan(sizeof header, header.size);
+  Journal::Place first;
+  return journal().replay(way_in_ ? way_in_->place : first, source);
 }
 
 std::string LoopStack::describe() const {

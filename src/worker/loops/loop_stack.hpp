@@ -1,33 +1,16 @@
 // Where a program is in its loops, and how it finds its way back there after a rollback.
+//
+// On that way, a loop that ran out yields nothing. One that was left early yields the superstep
+// that left it once more, with its values handed back and no effects, so that the program leaves it
+// the same way. That is a reprise.
 #pragma once
-
-#include <optional>
-#include <string>
-#include <vector>
 
 #include "model/bytes.hpp"
 #include "model/collectives.hpp"
-#include "model/operations.hpp"
 #include "worker/arrays/layouts.hpp"
+#include "worker/loops/journal.hpp"
 
 namespace polder::worker {
-
-// Where a value in a journal came from. Saves hold these numbers.
-enum class ValueKind : std::uint8_t {
-  kArray,
-  kState = 2,
-  kMailbox,
-  kPredecessor = 13,
-  kLayouts,
-  kObserved
-};
-
-// `detail` is the value's size, wherever the caller has fixed that.
-inline std::uint64_t source_of_value(ValueKind kind, std::size_t number, std::uint64_t detail = 0) {
-  return detail << 20 | index(kind) << 16 | number;
-}
-
-using Reread = std::function<void(std::span<std::byte> out)>;
 
 // One open loop, in its current superstep. The outermost frame stands for the job itself.
 struct LoopFrame {
@@ -42,25 +25,14 @@ struct LoopFrame {
   std::uint64_t loops_opened = 0;  // in this superstep
   std::uint64_t trail = 0;         // a fingerprint of those loops' levels and counts
   std::uint64_t sites = 0;         // and one of where they stand in the source
-  std::string journal;             // the values got in this superstep, outside its inner loops
+  Journal journal;                 // of this superstep, outside its inner loops
   POLDER_FIELDS(level, site, count, number, phase, collectives, loops_opened, trail, sites, journal)
 
-  // The end of the journal. Only a save in an inner loop needs it. So until one opens, or the
-  // values can change, a large read is kept as the way to read it again.
-  struct Deferred {
-    std::string before;
-    std::size_t size = 0;
-    Reread reread;
-  };
-  std::vector<Deferred> deferred;
-  std::string after_deferred;
   core::StepId id{};
   std::vector<Relayout> relayouts;     // for the boundary, before which no inner loop may then come
   std::uint64_t relayouts_before = 0;  // the catalog's count when this loop opened
-  bool viewed = false;  // then no inner loop may follow, and so no save falls in this superstep
+  std::uint64_t files_before = 0;      // opened for writing, when this superstep began
 };
-
-bool has_value_of(ValueKind kind, const LoopFrame& frame);  // in its journal
 
 // Its functions throw UsageError.
 class LoopStack {
@@ -71,13 +43,15 @@ class LoopStack {
   // saved them, its loops may have moved in the source.
   void reenter(std::vector<LoopFrame> saved, bool same_edition);
   bool reentering() const { return way_in_.has_value(); }
+  bool in_reprise() const { return !reprises_.empty(); }
   void require_arrived() const;
   std::vector<LoopFrame> start_afresh();  // instead, and returns the saved frames
 
   // Whether the loop has a frame, which is then the innermost. A finished loop has none.
   bool open(Level level, Index count, core::Site site);
-  void advance(bool leave);  // the innermost loop, to its next superstep
-  core::Iteration yield();   // that superstep; or closes the loop, if it has no more
+  bool end_reprise(core::Ending ending);  // the same, for the loop of the reprise
+  void advance(core::Ending ending);      // the innermost loop, to its next superstep
+  core::Iteration yield();                // that superstep; or closes the loop, if it has no more
 
   std::span<LoopFrame> frames() { return std::span(frames_).first(depth() + 1); }
   LoopFrame& innermost() { return frames_[depth()]; }
@@ -85,11 +59,13 @@ class LoopStack {
   LoopFrame& find(core::StepId step);
   const std::vector<LoopFrame>& save() const { return frames_; }
 
-  // `source` says what a value came from, so that a different way in is noticed.
-  void record(std::uint64_t source, Bytes value);
-  void record(std::uint64_t source, Bytes value, Reread reread);
-  void settle();  // before a boundary that an inner loop may follow
-  Bytes replay(std::uint64_t source);
+  // These are about the innermost journal. On the way back in, only a reprise may take a view.
+  Journal& journal() { return innermost().journal; }
+  Journal& outer_journal() { return frames_[depth() - 1].journal; }
+  void note_view();
+  void note_wait();
+  // None if a reprise asks, after a view, for what its superstep had not asked for.
+  std::optional<Bytes> replay(std::uint64_t source);
   // The same if the next value is from that source. On arrival, the next is the frame's first.
   std::optional<Bytes> replay_if_next(std::uint64_t source);
   std::uint64_t loops_opened() {
@@ -106,15 +82,33 @@ class LoopStack {
     std::uint64_t loops_opened = 0;
     std::uint64_t trail = 0;
     std::uint64_t sites = 0;
-    std::size_t journal_at = 0;
+    Journal::Place place;
+  };
+
+  // How a superstep left its loop. In the outer journal, its frame follows.
+  struct Exit {
+    core::Ending ending{};
+    bool has_viewed = false;
+    bool has_gap = false;  // in its journal
+    bool has_written_file = false;
+    POLDER_FIELDS(ending, has_viewed, has_gap, has_written_file)
+  };
+
+  struct Reprise {
+    Exit exit;
+    WayIn outer;
   };
 
   std::size_t depth() const { return way_in_ ? way_in_->depth : frames_.size() - 1; }
   bool reopen(std::string_view signature, std::string site);
+  bool enter_if_open(std::string site);
+  bool has_retraced() const;
+  void record_exit(core::Ending ending);
   [[noreturn]] void refuse_way_in() const;
 
-  std::vector<LoopFrame> frames_;
+  std::vector<LoopFrame> frames_;  // those of reprises stand among the saved ones
   std::optional<WayIn> way_in_;
+  std::vector<Reprise> reprises_;
   bool same_edition_ = true;
   core::StepId last_id_{};
 };

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <cstdlib>
+#include <limits>
+
 #include "worker/fingerprint.hpp"
 
 namespace polder::worker {
@@ -10,14 +13,16 @@ namespace {
 
 constexpr std::chrono::milliseconds kShortestGap{50};
 
-// Of each array or state. A larger one counts by other pages in each footprint.
+// Of each array or state. A larger one counts by other pages in each footprint that is not whole.
 constexpr std::uint64_t kMostPages = 32;
 
 // Further arrays and states share these, so that a footprint stays small.
 constexpr std::size_t kMostDigests = 32;
 
-// A struct may have padding, which a right program leaves undefined.
-bool is_comparable(const core::Element& element) {
+// A footprint of all that has changed takes at most one part in so many of a worker's time.
+constexpr int kTimeForEachWhole = 200;
+
+bool is_number(const core::Element& element) {
   return element.type != core::Type::kPlain || element.size <= 2;
 }
 
@@ -31,50 +36,67 @@ std::uint64_t sum_over_pages(std::uint64_t pages, std::uint64_t seed, const auto
   return sum;
 }
 
-std::uint64_t sample(const Tile& tile, std::uint64_t seed) {
-  return sum_over_pages(tile.format().bytes / kPageBytes, seed, [&](std::uint64_t page) {
-    // Reading an untouched page would take memory. It counts as zeros, which count for nothing.
-    if (!tile.history().has_touched(page)) return std::uint64_t{0};
-    std::uint64_t sum = 0;
-    tile.format().for_each_span_in_page(page, [&](std::uint64_t offset, std::uint64_t size) {
-      const Bytes cells(tile.front() + offset, size);
-      if (!is_all_zero(cells)) sum += mix(offset, chars_in(cells));
-    });
-    return sum;
+// Zeros count for nothing, since a replay may have touched other pages in vain.
+std::uint64_t digest_of_page(const Tile& tile, std::uint64_t page) {
+  std::uint64_t sum = 0;
+  tile.format().for_each_span_in_page(page, [&](std::uint64_t offset, std::uint64_t size) {
+    const Bytes cells(tile.front() + offset, size);
+    if (!is_all_zero(cells)) sum += mix(offset, chars_in(cells));
   });
+  return sum;
 }
 
-std::uint64_t sample(const PrivateBytes& state, std::uint64_t seed) {
-  if (state.keepsake() != nullptr) return state.keepsake()->digest_of_sample(seed);
+std::uint64_t digest(Tile& tile, const from_worker::Footprint& footprint) {
+  if (footprint.is_whole) {
+    return tile.history().digest([&](std::uint64_t page) { return digest_of_page(tile, page); });
+  }
+  return sum_over_pages(tile.format().bytes / kPageBytes, footprint.ordinal,
+                        [&](std::uint64_t page) {
+                          // Reading an untouched page would take memory.
+                          return tile.history().has_touched(page) ? digest_of_page(tile, page) : 0;
+                        });
+}
+
+std::uint64_t digest(const PrivateBytes& state, const from_worker::Footprint& footprint) {
+  if (state.keepsake() != nullptr) return state.keepsake()->digest_of_sample(footprint.ordinal);
   const std::string_view bytes = chars_in(state.bytes());
-  return sum_over_pages(bytes.size() / kPageBytes + 1, seed, [&](std::uint64_t page) {
+  if (footprint.is_whole) return mix(0, bytes);
+  return sum_over_pages(bytes.size() / kPageBytes + 1, footprint.ordinal, [&](std::uint64_t page) {
     return mix(bytes.size() + page, bytes.substr(page * kPageBytes, kPageBytes));
   });
 }
 
 // Gives `visit` the number of each array's or state's digest, its kind and name, and its content.
-void for_each_comparable(Catalog& catalog, const auto& visit) {
+void for_each_comparable(Catalog& catalog, std::size_t most_digests, const auto& visit) {
   std::size_t count = 0;
   for (SharedArray& array : catalog.arrays()) {
-    if (!is_comparable(array.element())) continue;
-    visit(count++ % kMostDigests, "array", array.name(), array.tile());
+    if (!is_number(array.element()) && !array.element().has_no_padding) continue;
+    visit(count++ % most_digests, "array", array.name(), array.tile());
   }
+  // A kernel's notes may differ harmlessly, as a replay steps other cells that rest.
+  const bool has_stencil = std::ranges::any_of(
+      catalog.states(), [](const PrivateBytes& state) { return state.keepsake() != nullptr; });
   for (const PrivateBytes& state : catalog.states()) {
-    if (!is_comparable(state.element())) continue;
-    visit(count++ % kMostDigests, "state", state.name(), state);
+    if (!is_number(state.element()) && (has_stencil || !state.element().has_no_padding)) continue;
+    visit(count++ % most_digests, "state", state.name(), state);
   }
 }
 
 }  // namespace
 
 ReplayCheck::ReplayCheck(AgentConnection& agent, Catalog& catalog)
-    : agent_(agent), catalog_(catalog), ahead_(agent.footprints()) {}
+    : agent_(agent),
+      catalog_(catalog),
+      ahead_(agent.footprints()),
+      is_under_check_(std::getenv("POLDER_CHECK") != nullptr),
+      most_digests_(is_under_check_ ? std::numeric_limits<std::size_t>::max() : kMostDigests) {}
 
 void ReplayCheck::pass(const Position& position) {
   const std::uint64_t ordinal = position.ordinal();
+  if (is_under_check_) return agent_.send(take(ordinal, true));  // which compares them itself
   while (!ahead_.empty() && ahead_.front().ordinal < ordinal) ahead_ = ahead_.subspan(1);
   if (ahead_.empty()) {
-    if (is_due(position)) agent_.send(take(ordinal));
+    if (is_due(position)) leave(ordinal);
   } else if (ahead_.front().ordinal == ordinal) {
     compare(ahead_.front());
   }
@@ -92,25 +114,36 @@ bool ReplayCheck::is_due(const Position& position) {
   return true;
 }
 
-from_worker::Footprint ReplayCheck::take(std::uint64_t ordinal) {
-  from_worker::Footprint footprint{ordinal};
-  for_each_comparable(catalog_, [&](std::size_t number, auto, const auto&, const auto& content) {
-    if (number == footprint.digests.size()) footprint.digests.emplace_back();
-    footprint.digests[number] += sample(content, ordinal);
-  });
+void ReplayCheck::leave(std::uint64_t ordinal) {
+  const bool is_whole = last_taken_ >= whole_due_;
+  agent_.send(take(ordinal, is_whole));
+  if (is_whole) whole_due_ = last_taken_ + kTimeForEachWhole * (Time::clock::now() - last_taken_);
+}
+
+from_worker::Footprint ReplayCheck::take(std::uint64_t ordinal, bool is_whole) {
+  from_worker::Footprint footprint{.ordinal = ordinal, .is_whole = is_whole};
+  for_each_comparable(catalog_, most_digests_,
+                      [&](std::size_t number, auto kind, const auto& name, auto& content) {
+                        if (is_under_check_)
+                          footprint.names.push_back(fmt::format("{} '{}'", kind, name));
+                        if (number == footprint.digests.size()) footprint.digests.emplace_back();
+                        footprint.digests[number] += digest(content, footprint);
+                      });
   return footprint;
 }
 
 void ReplayCheck::compare(const from_worker::Footprint& before) {
-  const std::vector<std::uint64_t> now = take(before.ordinal).digests;
+  const std::vector<std::uint64_t> now = take(before.ordinal, before.is_whole).digests;
   if (now == before.digests) return;
   std::vector<std::string> names;
-  for_each_comparable(catalog_, [&](std::size_t number, auto kind, const auto& name, const auto&) {
-    if (number < before.digests.size() && now[number] == before.digests[number]) return;
-    names.push_back(fmt::format("{} '{}'", kind, name));
-  });
+  for_each_comparable(catalog_, most_digests_,
+                      [&](std::size_t number, auto kind, const auto& name, const auto&) {
+                        if (number < before.digests.size() && now[number] == before.digests[number])
+                          return;
+                        names.push_back(fmt::format("{} '{}'", kind, name));
+                      });
   throw UsageError(fmt::format(
-      "the program is not deterministic: a replay left other values in {} than the first time. "
+      "the program is not deterministic: a replay left other values in its {} than the first time. "
       "Keep whatever outlives a superstep in arrays or private state. `polder check` helps to find "
       "the cause",
       fmt::join(names, " and ")));

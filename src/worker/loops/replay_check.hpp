@@ -18,14 +18,18 @@ class ReplayCheck {
 
  private:
   bool is_due(const Position& position);
-  from_worker::Footprint take(std::uint64_t ordinal);
+  void leave(std::uint64_t ordinal);
+  from_worker::Footprint take(std::uint64_t ordinal, bool is_whole);
   void compare(const from_worker::Footprint& before);
 
   AgentConnection& agent_;
   Catalog& catalog_;
   std::span<const from_worker::Footprint> ahead_;
+  bool is_under_check_;  // of `polder check`, which wants all there is, at every superstep
+  std::size_t most_digests_;
   std::uint64_t stride_ = 1;  // in supersteps
   Time last_taken_ = Time::clock::now();
+  Time whole_due_;
 };
 
 }  // namespace polder::worker

@@ -43,18 +43,22 @@ std::optional<core::Predecessor> Supersteps::take_over(std::string_view name) {
   if (!catalog_.declarations().empty() || loops_.loops_opened() > 0 || !loops_.outside_loops()) {
     throw UsageError("take_over() must come before all declarations and loops");
   }
-  if (!loops_.reentering()) return std::nullopt;
   const std::uint64_t source = source_of_value(ValueKind::kPredecessor, 0, mix(0, name));
-  if (const auto known = loops_.replay_if_next(source)) {
+  if (!loops_.reentering()) return predecessor_ ? answer(source, name) : std::nullopt;
+  const std::optional<Bytes> known = loops_.replay_if_next(source);
+  if (known && !known->empty()) {
     core::Predecessor predecessor;
     std::tie(predecessor, idle_supersteps_) = decode<Succession>(chars_in(*known));
     return predecessor;
   }
   core::Predecessor predecessor{names_in(saved_control_.declarations)};
-  if (!predecessor.declared(name)) return std::nullopt;
+  if (known || !predecessor.declared(name)) {
+    names_denied_.push_back(source);
+    return std::nullopt;
+  }
 
   for (const LoopFrame& frame : loops_.start_afresh()) {
-    if (has_value_of(ValueKind::kLayouts, frame)) {
+    if (frame.journal.has_value_of(ValueKind::kLayouts)) {
       throw UsageError("cannot take over a save in which an array's layout has changed");
     }
     predecessor.loops.push_back(
@@ -65,18 +69,38 @@ std::optional<core::Predecessor> Supersteps::take_over(std::string_view name) {
   inherited_state_.emplace(std::move(saved_control_.declarations), std::exchange(saved_state_, {}));
   const Round sent = boundaries_.position()[kJobLevel].sent;
   idle_supersteps_ = static_cast<Index>(index(std::max(agent_.printed(), sent)) - index(sent));
-  loops_.record(source, bytes_in(encode(Succession{predecessor, idle_supersteps_}).header));
-  return predecessor;
+  for (const std::uint64_t denied : names_denied_) loops_.journal().record(denied, {});
+  predecessor_ = std::move(predecessor);
+  return answer(source, name);
+}
+
+// A rollback must get the same, whatever names this program's own saves have.
+std::optional<core::Predecessor> Supersteps::answer(std::uint64_t source, std::string_view name) {
+  const bool has_name = predecessor_->declared(name);
+  const std::string known =
+      has_name ? encode(Succession{*predecessor_, idle_supersteps_}).header : "";
+  loops_.journal().record(source, bytes_in(known));
+  return has_name ? predecessor_ : std::nullopt;
 }
 
 // The predecessor may have run on after its save, and no lines are printed for rounds that it has
-// had. So those pass idle.
+// had. So those pass idle, without transfers.
 void Supersteps::end_take_over() {
+  if (inherited_state_) inherited_state_->require_as_many_namesakes(catalog_);
   inherited_state_.reset();
   if (idle_supersteps_ == 0) return;
+  boundaries_.hold_transfers(true);
   core::Iteration at = open_loop(kJobLevel, std::exchange(idle_supersteps_, 0), {"take_over", 0});
-  while (at.step != core::StepId{}) at = end_superstep(at.step, false);
+  while (at.step != core::StepId{}) at = end_superstep(at.step, core::Ending::kNext);
+  boundaries_.hold_transfers(false);
 }
+
+void Supersteps::inherit(core::ArrayId array) {
+  inherited_state().give(catalog_, array);
+  boundaries_.mark_changed(array);  // the save's halos may lag behind
+}
+
+void Supersteps::inherit(core::StateId state) { inherited_state().give(catalog_, state); }
 
 InheritedState& Supersteps::inherited_state() {
   if (inherited_state_) return *inherited_state_;
@@ -85,18 +109,22 @@ InheritedState& Supersteps::inherited_state() {
 
 core::Iteration Supersteps::open_loop(Level level, Index count, core::Site site) {
   end_take_over();
-  const bool was_reentering = loops_.reentering();
-  if (!loops_.open(level, count, site)) {
+  if (loops_.reentering()) return go_on_in(loops_.open(level, count, site));
+  loops_.open(level, count, site);
+  loops_.innermost().relayouts_before = catalog_.relayout_count();
+  boundaries_.open_inner_loop();
+  complete_splits(level);
+  return yield();
+}
+
+core::Iteration Supersteps::go_on_in(bool has_entered_loop) {
+  if (!has_entered_loop) {
     layouts_.replay(Moment::kAfterInnerLoop);
     return {};
   }
   loops_.innermost().relayouts_before = catalog_.relayout_count();
-  if (was_reentering) {
-    layouts_.replay(Moment::kStart);
-    if (!loops_.reentering()) restore();
-  } else {
-    complete_splits(level);
-  }
+  layouts_.replay(Moment::kStart);
+  if (!loops_.reentering()) restore();
   return yield();
 }
 
@@ -107,17 +135,28 @@ core::Iteration Supersteps::yield() {
   return next;
 }
 
-core::Iteration Supersteps::end_superstep(core::StepId step, bool leave_loop) {
-  loops_.require_arrived();
+core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending) {
+  if (!loops_.in_reprise()) loops_.require_arrived();
   LoopFrame& frame = loops_.find(step);
   if (&frame != &loops_.innermost()) throw UsageError("a superstep ended before its inner loop");
+  if (loops_.in_reprise()) {
+    boundaries_.expire_views();
+    stand_ins_.end_superstep();
+    skip_wait(frame);
+    return go_on_in(loops_.end_reprise(ending));
+  }
   input_socket::report_loaded_code();
+  if (ending == core::Ending::kJump || ending == core::Ending::kBreakOrJump) {
+    frame.journal.settle();
+    stand_ins_.keep_viewed();
+  }
+  stand_ins_.end_superstep();
   wait(frame);
   complete_splits(frame.level);
   boundaries_.expire_views();
   const SavePoint point = boundaries_.count_superstep(frame.level);
   replay_check_.pass(boundaries_.position());
-  loops_.advance(leave_loop);
+  loops_.advance(ending);
   layouts_.record(Moment::kStart, frame.relayouts_before);
 
   if (agent_.take_save_order(point)) save(point);
@@ -133,7 +172,9 @@ void Supersteps::arrive(LoopFrame& frame, const Excerpt& excerpt) {
     throw UsageError("a boundary that changes a layout cannot be split. Leave out arrive()");
   }
   complete_splits(frame.level);
-  boundaries_.arrive(frame.level, claim(frame), frame.collectives, excerpt);
+  using Views = Boundaries::Views;
+  boundaries_.arrive(frame.level, claim(frame), frame.collectives, excerpt,
+                     &frame == &loops_.innermost() ? Views::kStayOpen : Views::kEnd);
   frame.phase = Phase::kArrived;
 }
 
@@ -167,6 +208,12 @@ void Supersteps::relayout(LoopFrame& frame, const std::string& doing) {
 
 void Supersteps::skip_wait(const LoopFrame& frame) {
   if (&frame == &loops_.innermost()) layouts_.replay(Moment::kAfterWait);
+}
+
+void Supersteps::note_boundary() {
+  stand_ins_.keep_viewed();
+  stand_ins_.pass_boundary();
+  loops_.note_wait();
 }
 
 // A level has one round in flight at a time, and a boundary takes rounds at all levels inside it.

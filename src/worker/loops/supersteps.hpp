@@ -3,6 +3,7 @@
 
 #include "worker/loops/layout_journal.hpp"
 #include "worker/loops/replay_check.hpp"
+#include "worker/loops/stand_ins.hpp"
 #include "worker/rounds/boundaries.hpp"
 #include "worker/saves/inherited_state.hpp"
 
@@ -14,16 +15,19 @@ class Supersteps {
   Supersteps(AgentConnection& agent, Catalog& catalog, Boundaries& boundaries, LoopStack& loops);
 
   core::Iteration open_loop(Level level, Index count, core::Site site);
-  core::Iteration end_superstep(core::StepId step, bool leave_loop);
+  core::Iteration end_superstep(core::StepId step, core::Ending ending);
   void arrive(LoopFrame& frame, const Excerpt& excerpt = {});
   void begin_swap(LoopFrame& frame, std::span<const core::Packet> packets,
                   std::span<const int> sources);
   void wait(LoopFrame& frame);
   void skip_wait(const LoopFrame& frame);  // on the way back in
+  void note_boundary();                    // that the program calls for, also on the way back in
+  StandIns& stand_ins() { return stand_ins_; }
   void finish();
 
   std::optional<core::Predecessor> take_over(std::string_view name);
-  InheritedState& inherited_state();
+  void inherit(core::ArrayId array);
+  void inherit(core::StateId state);
 
   // On the way back in, the newest declaration must be the one that the save has.
   void check_declaration() const;
@@ -42,7 +46,10 @@ class Supersteps {
   const std::string& claim(const LoopFrame& frame);
   const std::string& sign_claim();
 
+  InheritedState& inherited_state();
+  std::optional<core::Predecessor> answer(std::uint64_t source, std::string_view name);
   void end_take_over();
+  core::Iteration go_on_in(bool has_entered_loop);
   core::Iteration yield();
   void relayout(LoopFrame& frame, const std::string& doing);
   void complete_splits(Level outermost, const LoopFrame* except = nullptr);
@@ -66,6 +73,9 @@ class Supersteps {
   // Held until the program is back at the saved position.
   Snapshot saved_state_;
   Control saved_control_;
+  StandIns stand_ins_{catalog_, loops_, saved_state_};
+  std::optional<core::Predecessor> predecessor_;   // that this process has taken over
+  std::vector<std::uint64_t> names_denied_;        // by take_over(), as sources of a journal
   std::optional<InheritedState> inherited_state_;  // from a take-over to the first loop
   Index idle_supersteps_ = 0;                      // that must come before that loop
 };

@@ -9,6 +9,13 @@
 #include "worker/rounds/unpack.hpp"
 
 namespace polder::worker {
+namespace {
+
+// An empty collective for no state. After writes, the members of a pod that have split its boundary
+// need a second round, which the others must then take too.
+constexpr core::StateId kSomeMemberSplits{};
+
+}  // namespace
 
 Boundaries::Boundaries(AgentConnection& agent, Catalog& catalog)
     : agent_(agent),
@@ -34,19 +41,17 @@ void Boundaries::pass(Level level, const std::string& doing, Collectives collect
 
 // Sibling groups may differ in whether they split, so only the inner rounds' claims say so.
 void Boundaries::arrive(Level level, const std::string& doing, Collectives collectives,
-                        const Excerpt& excerpt) {
+                        const Excerpt& excerpt, Views views) {
   const bool in_pod = level == agent_.shape().pod_level();
-  splits_pod_ = in_pod;
+  const bool keeps_views = in_pod || views == Views::kStayOpen;
+  splits_pod_ = keeps_views;
   has_split_pod_ |= in_pod;
-  if (in_pod) {
-    publisher_.reveal_all();
-    for (SharedArray& array : catalog_.arrays()) {
-      if (array.tile().has_writable_view()) control_.changed[index(level)].insert(array.id());
-    }
-  } else {
-    commit_views();
-    pass_inner_outward(level, "arriving early, " + doing);
+  keeps_views ? show_open_views() : commit_views();
+  if (in_pod && catalog_.traffic(level).undeclared) {
+    collectives.by_result[kSomeMemberSplits] = {Collective::Kind::kGather};
   }
+  lands_early_ = keeps_views && !in_pod;
+  if (!in_pod) pass_inner_outward(level, "arriving early, " + doing);
   send_outward(level, doing, std::move(collectives), excerpt);
   if (has_peers(level)) {
     for (const core::ArrayId id : catalog_.traffic(level).watched) {
@@ -58,6 +63,8 @@ void Boundaries::arrive(Level level, const std::string& doing, Collectives colle
   }
   if (!in_pod) {
     pass_inward("arriving early, " + doing);
+    splits_pod_ = lands_early_ = false;
+    if (has_open_views_) early_writes_.take_back();
     publisher_.reveal_popular();
   } else if (agent_.place()) {
     agent_.place()->make_way();
@@ -122,6 +129,20 @@ SavePoint Boundaries::count_superstep(Level level) {
   return {level, finished};
 }
 
+void Boundaries::open_view() {
+  has_open_views_ = true;
+  early_writes_.take_back();
+}
+
+void Boundaries::show_open_views() {
+  publisher_.reveal_all();
+  for (SharedArray& array : catalog_.arrays()) {
+    if (!array.tile().has_writable_view()) continue;
+    mark_changed(array.id());
+    has_split_pod_ = true;
+  }
+}
+
 void Boundaries::commit_views() {
   expire_views();
   for (SharedArray& array : catalog_.arrays()) {
@@ -129,6 +150,7 @@ void Boundaries::commit_views() {
     array.tile().commit();
     mark_changed(array.id());
   }
+  early_writes_.settle();
 }
 
 void Boundaries::mark_changed(core::ArrayId array) {
@@ -159,7 +181,8 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
   Batch batch = control_.outbox.take(level);
   auto& changed = control_.changed[index(level)];
   const auto carries = [&](const Route& route) {
-    return !last && (!route.halo || changed.contains(route.array));  // nobody reads after the last
+    if (last) return false;  // nobody reads after it
+    return route.halo ? changed.contains(route.array) : !holds_transfers_;
   };
   const bool has_packets = in_flight_[index(level)].has_packets = swapping_ == level;
   send(level, doing,
@@ -177,7 +200,7 @@ void Boundaries::receive_outward(Level level, const std::string& doing, bool was
   FrozenTiles frozen = std::exchange(in_flight_[index(level)].frozen, {});
   if (total) {
     for (const auto& [state, collective] : total->collectives.by_result) {
-      write_result(*total, state, catalog_[state].edit());
+      if (state != kSomeMemberSplits) write_result(*total, state, catalog_[state].edit());
     }
   }
   const bool wrote = total && total->wrote;
@@ -185,7 +208,8 @@ void Boundaries::receive_outward(Level level, const std::string& doing, bool was
   if (!has_peers(level) || !(wrote || catalog_.traffic(level).transfers_show)) return;
 
   // What the others have just been shown lacks this boundary's writes.
-  if (!publishes_with_rounds(level) && !catalog_.traffic(level).has_halos) return;
+  const bool some_split = total && total->collectives.by_result.contains(kSomeMemberSplits);
+  if (!publishes_with_rounds(level) && !some_split && !catalog_.traffic(level).has_halos) return;
   if (!was_split) return show_changes(level, doing);
   const auto carries = [&](const Route& route) {
     return route.halo && written_.contains(route.array);
@@ -261,7 +285,8 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   if (level == agent_.shape().pod_level()) publisher_.withdraw();
   if (std::exchange(in_flight.has_packets, false)) incoming_packets_.take(parcels);
   written_.clear();
-  unpack(catalog_, catalog_.traffic(level), parcels, in_flight.frozen, written_);
+  unpack(catalog_, catalog_.traffic(level), parcels, in_flight.frozen, written_,
+         lands_early_ ? &early_writes_ : nullptr);
   parcels.clear();
   received_.bodies.clear();
   for (const core::ArrayId array : written_) mark_changed(array);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "worker/arrays/publisher.hpp"
+#include "worker/rounds/early_writes.hpp"
 #include "worker/rounds/round_carrier.hpp"
 #include "worker/rounds/swap.hpp"
 
@@ -18,15 +19,19 @@ class Boundaries {
     POLDER_FIELDS(position, outbox, changed, published)
   };
 
+  // Across an arrive() above the pod. They end if they are those of an inner superstep.
+  enum class Views : bool { kEnd, kStayOpen };
+
   Boundaries(AgentConnection& agent, Catalog& catalog);
 
   // `doing` is the claim, which all members must share. The three give the collectives' results to
   // their states.
   void pass(Level level, const std::string& doing, Collectives collectives);
   void arrive(Level level, const std::string& doing, Collectives collectives,
-              const Excerpt& excerpt);
+              const Excerpt& excerpt, Views views);
   void wait(Level level, const std::string& doing);
   void pass_last(const std::string& doing);
+  void hold_transfers(bool holds) { holds_transfers_ = holds; }
 
   // Right after pass() at that level.
   void relayout(Level level, const std::string& doing, std::span<const Relayout> changes);
@@ -47,7 +52,14 @@ class Boundaries {
 
   // Views are good until this changes.
   const std::uint64_t& view_clock() const { return view_clock_; }
-  void expire_views() { ++view_clock_; }
+  void open_view();  // before the tile does
+  void expire_views() {
+    ++view_clock_;
+    has_open_views_ = false;
+  }
+  // Then an arrive() before it has been a boundary like any other to the inner levels.
+  void open_inner_loop() { early_writes_.settle(); }
+  void mark_changed(core::ArrayId array);  // so that its halos travel
 
   const Control& save(Snapshot& state);
   void restore(Control control, Snapshot& state);
@@ -62,7 +74,7 @@ class Boundaries {
   };
 
   void commit_views();
-  void mark_changed(core::ArrayId array);
+  void show_open_views();
   void pass_inner_outward(Level level, const std::string& doing);
   void pass_inward(const std::string& doing);
   void send_outward(Level level, const std::string& doing, Collectives collectives,
@@ -88,9 +100,13 @@ class Boundaries {
   IdSet<core::ArrayId> written_;     // in the last round that was received
   RoundCarrier::Received received_;  // like the next, kept for its capacity
   std::vector<Rank> sources_;
-  bool splits_pod_ = false;     // from arrive() to the end of wait(), at the pod's level
+  EarlyWrites early_writes_;
+  bool lands_early_ = false;  // during an arrive() above the pod
+  bool splits_pod_ = false;   // during that too, and until the end of wait() at the pod's level
+  bool has_open_views_ = false;
   bool has_split_pod_ = false;  // like the next, since this process started
   bool has_passed_ = false;
+  bool holds_transfers_ = false;
   std::optional<Level> swapping_;
   std::span<const core::Packet> outgoing_packets_;  // from begin_swap() to the end of arrive()
   IncomingPackets incoming_packets_;

@@ -30,7 +30,7 @@ void pack_box(SharedArray& array, const Box3& box, FrozenTiles* frozen, Allocato
     });
     return;
   }
-  const std::byte* cells = array.tile().newest(box);
+  const std::byte* cells = array.tile().newest();
   format.for_each_span(box, [&](std::uint64_t offset, std::uint64_t size) {
     writer.write({cells + offset, size});
   });

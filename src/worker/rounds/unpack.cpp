@@ -5,8 +5,8 @@ namespace {
 
 class Unpacker {
  public:
-  Unpacker(Catalog& catalog, FrozenTiles& frozen, IdSet<core::ArrayId>& written)
-      : catalog_(catalog), frozen_(frozen), written_(written) {}
+  Unpacker(Catalog& catalog, FrozenTiles& frozen, IdSet<core::ArrayId>& written, EarlyWrites* early)
+      : catalog_(catalog), frozen_(frozen), written_(written), early_(early) {}
 
   void route(const Route& route, BlobReader& reader) {
     const auto presence = reader.read<Presence>();
@@ -26,12 +26,16 @@ class Unpacker {
   }
 
  private:
+  bool needs_each_write(core::ArrayId array) const {
+    return early_ != nullptr || frozen_.contains(array);
+  }
+
   // Takes a run of records that each do the same to one cell, so that their cache misses overlap.
   bool land_single_cells(BlobReader& reader) {
     const Bytes bytes = reader.peek();
     if (bytes.size() < sizeof(WriteHeader)) return false;
     const auto first = load_unaligned<WriteHeader>(bytes.data());
-    if (first.kind != RecordKind::kSpan || frozen_.contains(core::ArrayId{first.target}))
+    if (first.kind != RecordKind::kSpan || needs_each_write(core::ArrayId{first.target}))
       return false;
     SharedArray& array = catalog_[core::ArrayId{first.target}];
     if (first.size != array.element().size) return false;
@@ -61,13 +65,13 @@ class Unpacker {
     land(array, header.operation, {header.offset, header.size}, reader);
   }
 
-  // One at a time, where a cell lies across two pieces or a frozen tile needs it too.
+  // One at a time, where a cell lies across two pieces or more than the tile needs it.
   void land_cells(SharedArray& array, const WriteHeader& header, BlobReader& reader) {
     const std::size_t stride = sizeof(CellOffset) + array.element().size;
-    const bool is_frozen = frozen_.contains(array.id());
+    const bool one_by_one = needs_each_write(array.id());
     for (std::size_t left = header.size; left > 0;) {
       const Bytes next = reader.peek();
-      const std::size_t together = is_frozen ? 0 : std::min(next.size(), left) / stride * stride;
+      const std::size_t together = one_by_one ? 0 : std::min(next.size(), left) / stride * stride;
       if (together > 0) {
         array.tile().apply_to_cells(header.operation, next.first(together),
                                     {sizeof(CellOffset), sizeof(CellOffset)});
@@ -90,7 +94,9 @@ class Unpacker {
     const std::size_t unit = operation == Operation::kPut ? 1 : array.element().size;
     std::vector<Tile::Write> pieces;
     reader.consume(span.size, unit, [&](std::size_t done, Bytes values) {
-      if (values.size() > kMaxPieceBytes / 2) {
+      if (early_ != nullptr) {
+        early_->land(array.tile(), operation, {span.offset + done, values});
+      } else if (values.size() > kMaxPieceBytes / 2) {
         pieces.push_back({span.offset + done, values});
       } else {
         array.tile().apply(operation, {span.offset + done, values});
@@ -113,13 +119,14 @@ class Unpacker {
   Catalog& catalog_;
   FrozenTiles& frozen_;
   IdSet<core::ArrayId>& written_;
+  EarlyWrites* early_;
 };
 
 }  // namespace
 
 void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
-            FrozenTiles& frozen, IdSet<core::ArrayId>& written) {
-  Unpacker unpacker(catalog, frozen, written);
+            FrozenTiles& frozen, IdSet<core::ArrayId>& written, EarlyWrites* early) {
+  Unpacker unpacker(catalog, frozen, written, early);
   for (const Route& route : traffic.incoming) {
     const auto parcel = std::ranges::lower_bound(parcels, route.peer, {}, &OpenParcel::from);
     if (parcel != parcels.end() && parcel->from == route.peer)

@@ -1,15 +1,17 @@
 // Puts what parcels bring into tiles and mailboxes.
 #pragma once
 
+#include "worker/rounds/early_writes.hpp"
 #include "worker/rounds/parcels.hpp"
 
 namespace polder::worker {
 
 // Applies parcels, which are sorted by sender, in the one fixed order: routes as declared, then
 // records by sender and in program order. Writes go to the live tile, and to the frozen one if
-// there is any. Adds the arrays whose own cells were written to `written`.
+// there is any. Adds the arrays whose own cells were written to `written`. They go through `early`,
+// if that is given.
 void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
-            FrozenTiles& frozen, IdSet<core::ArrayId>& written);
+            FrozenTiles& frozen, IdSet<core::ArrayId>& written, EarlyWrites* early);
 
 // A mailbox holds messages as they came. This puts them in order of sender, and empties it.
 std::string take_messages(PrivateBytes& mailbox);

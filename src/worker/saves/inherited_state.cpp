@@ -18,6 +18,14 @@ std::vector<Declaration> of_kind(std::span<const Declaration> declarations, std:
   return found;
 }
 
+std::vector<std::size_t> numbers_of(const Declaration& wanted, std::span<const Declaration> among) {
+  std::vector<std::size_t> numbers;
+  for (std::size_t at = 0; at < among.size(); ++at) {
+    if (among[at].fingerprint == wanted.fingerprint) numbers.push_back(at);
+  }
+  return numbers;
+}
+
 }  // namespace
 
 std::vector<std::string> names_in(std::span<const Declaration> declarations) {
@@ -30,16 +38,33 @@ std::vector<std::string> names_in(std::span<const Declaration> declarations) {
   return names;
 }
 
-// Both numbers count from 0, among the declarations of one kind.
+// Both numbers count from 0, among the declarations of one kind. Namesakes go in their order.
 std::size_t InheritedState::number_in_save(const Catalog& catalog, std::string_view kind,
-                                           std::size_t number) const {
-  const Declaration wanted = of_kind(catalog.declarations(), kind).at(number);
-  const std::vector<Declaration> saved = of_kind(declarations_, kind);
-  const auto found = std::ranges::find(saved, wanted.fingerprint, &Declaration::fingerprint);
-  if (found != saved.end()) return found - saved.begin();
+                                           std::size_t number) {
+  const std::vector<Declaration> declared = of_kind(catalog.declarations(), kind);
+  const Declaration& wanted = declared.at(number);
+  const std::vector<std::size_t> saved = numbers_of(wanted, of_kind(declarations_, kind));
+  if (saved.size() == 1) return saved.front();
+  if (!saved.empty()) {
+    namesakes_.push_back(wanted);
+    const std::size_t earlier = numbers_of(wanted, std::span(declared).first(number)).size();
+    if (earlier < saved.size()) return saved[earlier];
+    require_as_many_namesakes(catalog);
+  }
   throw UsageError(fmt::format(
       "the save has no {} to inherit. Declare it with the type, layout and options that it had",
       wanted.what));
+}
+
+void InheritedState::require_as_many_namesakes(const Catalog& catalog) const {
+  for (const Declaration& wanted : namesakes_) {
+    const std::size_t saved = numbers_of(wanted, declarations_).size();
+    if (numbers_of(wanted, catalog.declarations()).size() == saved) continue;
+    throw UsageError(fmt::format(
+        "the save has {} {} times, so it is unclear which to inherit. Declare it as many times, in "
+        "the same order and before the first loop",
+        wanted.what, saved));
+  }
 }
 
 void InheritedState::give(Catalog& catalog, core::ArrayId array) {

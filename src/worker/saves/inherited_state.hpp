@@ -17,13 +17,14 @@ class InheritedState {
   // Gives it its saved values. Throws UsageError if the save has none that was declared alike.
   void give(Catalog& catalog, core::ArrayId array);
   void give(Catalog& catalog, core::StateId state);
+  void require_as_many_namesakes(const Catalog& catalog) const;  // once all are declared
 
  private:
-  std::size_t number_in_save(const Catalog& catalog, std::string_view kind,
-                             std::size_t number) const;
+  std::size_t number_in_save(const Catalog& catalog, std::string_view kind, std::size_t number);
 
   std::vector<Declaration> declarations_;
   Snapshot state_;
+  std::vector<Declaration> namesakes_;  // that were inherited, and that the save has several of
 };
 
 }  // namespace polder::worker

@@ -1,0 +1,136 @@
+"""Follows the `for` statement that runs a loop, of which an iterator learns next to nothing."""
+
+from __future__ import annotations
+
+import inspect
+import os
+import sys
+import warnings
+from types import CodeType, FrameType
+from typing import Iterator, Optional
+
+from polder import _core
+from polder.statement import ForStatement, code_of, doing, statement_at
+
+# As in polder/core.hpp.
+_BREAK, _JUMP, _BREAK_OR_JUMP = range(1, 4)
+
+# Each has a count or a place of its own, which a rollback loses.
+_COUNTING_WRAPPERS = {"enumerate", "zip", "islice"}
+
+_REMEDY = (
+    "Keep what outlives a superstep in a state, a list or an array of the job, and count with "
+    "step.number. If no result depends on a variable, start its name with `_`"
+)
+
+
+class LoopGuard:
+    """_core.Loop calls it, from the frame that is using the iterator."""
+
+    def __init__(self, worker: _core.Worker, maker: FrameType, count: int):
+        self._worker = worker
+        self._count = count
+        self._maker: Optional[FrameType] = maker
+        self._made_at = (maker.f_code, maker.f_lasti)
+        self._is_direct = doing(maker) == "GET_ITER"
+        # The statements that have asked for the present superstep. A generator's frame is not
+        # kept, or closing the generator would not drop what that holds.
+        self._wrappers: dict[CodeType, ForStatement] = {}
+        self._consumer: Optional[tuple[FrameType, ForStatement]] = None
+
+    def advancing(self) -> bool:
+        """Returns whether it must hear of each further superstep, and of each call of Polder."""
+        caller = sys._getframe(1)
+        self.forget()
+        for frame, statement in _statements_from(caller):
+            if _is_generator(frame):
+                self._wrappers[frame.f_code] = statement
+            else:
+                self._consumer = frame, statement
+        maker, self._maker = self._maker, None
+        self._is_direct &= maker is caller and not _is_generator(caller)
+        return not self._is_direct
+
+    def opened(self, number: Optional[int]) -> None:
+        """With the first superstep that the loop yields. Only a rollback leaves any out."""
+        if not (self._consumer or self._wrappers) or self._count == 0:
+            return
+        frame, statement = self._consumer or [*_statements_from(sys._getframe(1))][-1]
+        if self._is_direct and not statement.suspects:
+            return
+        variables = {**frame.f_globals, **frame.f_locals}
+        within = [f"`{name}`" for name in statement.lost(variables, within=True)]
+        after = [f"`{name}`" for name in statement.lost(variables, within=False)]
+        within += self._counting_wrappers(statement)
+        lost = after if number is None else within if number > 0 else []
+        file, line = frame.f_code.co_filename, frame.f_lineno
+        if lost and "POLDER_CHECK" not in os.environ:  # which shows what comes of it
+            self._worker.fail(
+                f"the program has hidden state: the loop at {os.path.basename(file)}:{line} "
+                f"changes {' and '.join(lost)}, which the rollback has lost. {_REMEDY}"
+            )
+        if (within or after) and self._worker.rank() == 0:
+            names = " and ".join(sorted({*within, *after}))
+            text = (
+                f"this loop changes {names}, so a crash or a resume would fail the job. {_REMEDY}"
+            )
+            registry = frame.f_globals.setdefault("__warningregistry__", {})
+            warnings.warn_explicit(text, RuntimeWarning, file, line, registry=registry)
+
+    def has_been_left(self) -> bool:
+        """Although something holds the iterator."""
+        if not self._consumer:
+            return False
+        frame, statement = self._consumer
+        for running in sys._current_frames().values():
+            while running is not frame and running.f_back:
+                running = running.f_back
+            if running is frame:
+                return not statement.holds(frame.f_lasti)
+        return True
+
+    def has_returned(self) -> bool:
+        """Otherwise none can tell whether it was left by `break`, or by an exception."""
+        assert self._consumer
+        frame, statement = self._consumer
+        return doing(frame).startswith("RETURN_") and statement.holds(frame.f_lasti)
+
+    def forget(self) -> None:
+        self._wrappers.clear()
+        self._consumer = None
+
+    def ending(self, is_closing_generator: bool) -> Optional[int]:
+        """When the iterator is dropped in a superstep. None if an exception may have done that."""
+        if not (self._consumer or self._wrappers):
+            return None if is_closing_generator else _BREAK_OR_JUMP
+        frame = sys._getframe(1)
+        while frame.f_back and doing(frame) in ("YIELD_VALUE", "RESUME"):
+            frame = frame.f_back  # a generator is closed by what happens further out
+        statement = self._wrappers.get(frame.f_code)
+        if self._consumer and frame is self._consumer[0]:
+            statement = self._consumer[1]
+        if statement and doing(frame) in ("POP_TOP", "FOR_ITER") and statement.holds(frame.f_lasti):
+            return _BREAK if statement.is_plain_break(frame.f_lasti) else _JUMP
+        return None
+
+    def _counting_wrappers(self, statement: ForStatement) -> list[str]:
+        if self._is_direct:
+            return []
+        maker = code_of(self._made_at[0])
+        names = maker.names_on_line_of(maker.place(self._made_at[1]))
+        names |= statement.code.names_on_line_of(statement.head)
+        return [f"the place of {name}()" for name in sorted(names & _COUNTING_WRAPPERS)]
+
+
+def _statements_from(frame: Optional[FrameType]) -> Iterator[tuple[FrameType, ForStatement]]:
+    """Those that are asking for a value, from the inside out, up to one outside a generator."""
+    while frame:
+        if doing(frame) == "FOR_ITER":
+            yield frame, statement_at(frame.f_code, frame.f_lasti)
+            if not _is_generator(frame):
+                return
+        frame = frame.f_back
+
+
+def _is_generator(frame: FrameType) -> bool:
+    return bool(frame.f_code.co_flags & inspect.CO_GENERATOR)

@@ -1,0 +1,67 @@
+#include "stencil/sketch.hpp"
+
+#include <cstring>
+
+namespace polder::stencil {
+namespace {
+
+constexpr Index kMarginCells = 4;    // beyond the reach
+constexpr Index kPaddingCells = 64;  // for vector loads, whatever the element's size
+constexpr std::size_t kLineBytes = 64;
+
+}  // namespace
+
+void Sketch::for_each_row_of(std::size_t field, const Box3& box, auto visit) const {
+  const std::size_t size = canvas_.element_bytes(field);
+  for_each_row(box, [&](const Point3& first) {
+    visit(now_[field] + slice_.addressing.offset(first) * size,
+          original_.now[field] + original_.addressing.offset(first) * size, box.extent(2) * size);
+  });
+}
+
+Sketch::Sketch(const Grid& grid, const Canvas& canvas, const core::RawSlice& cells,
+               std::byte filler)
+    : canvas_(canvas), original_(cells), slice_(cells) {
+  const Box3 reached = grown(cells.box, grid.travel(1), grid.travel(1));
+  const Point3 margin{grid.first_axis == 0 ? kMarginCells : 0, kMarginCells, kMarginCells};
+  const Box3 window = grown(reached, margin, margin);
+  slice_.addressing = {window.begin, window.extent(1) * window.extent(2), window.extent(2)};
+  const auto take_buffer = [&](std::size_t size) {
+    std::size_t room = (window.size() + 2 * kPaddingCells) * size + kLineBytes;
+    void* start = memory_.emplace_back(room, filler).data();
+    return static_cast<std::byte*>(std::align(kLineBytes, 0, start, room)) + kPaddingCells * size;
+  };
+  for (std::size_t field = 0; field < canvas.fields().size(); ++field) {
+    const core::FieldKind kind = canvas.fields()[field].kind;
+    const std::size_t size = canvas.element_bytes(field);
+    now_.push_back(take_buffer(size));
+    next_.push_back(kind == core::FieldKind::kStepped ? take_buffer(size) : now_.back());
+    for_each_row_of(field, kind == core::FieldKind::kRecord ? cells.box : reached,
+                    [&](std::byte* copy, const std::byte* row, std::size_t bytes) {
+                      std::memcpy(copy, row, bytes);
+                      // A kernel may leave a struct's padding as it finds it.
+                      std::memmove(next_[field] + (copy - now_[field]), row, bytes);
+                    });
+  }
+  slice_.now = now_;
+  slice_.next = next_;
+}
+
+std::vector<std::byte> Sketch::next_values() const {
+  std::vector<std::byte> values;
+  for (std::size_t field = 0; field < now_.size(); ++field) {
+    for_each_row_of(field, slice_.box, [&](const std::byte* copy, auto, std::size_t bytes) {
+      std::copy_n(next_[field] + (copy - now_[field]), bytes, std::back_inserter(values));
+    });
+  }
+  return values;
+}
+
+void Sketch::hand_back_records() const {
+  for (std::size_t field = 0; field < now_.size(); ++field) {
+    if (canvas_.fields()[field].kind != core::FieldKind::kRecord) continue;
+    for_each_row_of(field, slice_.owned, copy_if_different);
+  }
+}
+
+}  // namespace polder::stencil

@@ -1,0 +1,32 @@
+// A copy of some cells and of those in their reach, on which a kernel takes one step that leaves
+// the canvas as it is.
+#pragma once
+
+#include "stencil/canvas.hpp"
+
+namespace polder::stencil {
+
+class Sketch {
+ public:
+  // `cells` is a slice of the canvas. Every byte beyond its reach is `filler`.
+  Sketch(const Grid& grid, const Canvas& canvas, const core::RawSlice& cells,
+         std::byte filler = {});
+
+  const core::RawSlice& slice() const { return slice_; }
+
+  std::vector<std::byte> next_values() const;  // of the box, field after field
+  void hand_back_records() const;              // which takes no memory if they stay zeros
+
+ private:
+  // Visits each row of `box` here and in the canvas, with its length.
+  void for_each_row_of(std::size_t field, const Box3& box, auto visit) const;
+
+  const Canvas& canvas_;
+  core::RawSlice original_;
+  core::RawSlice slice_;
+  std::vector<std::vector<std::byte>> memory_;
+  std::vector<std::byte*> now_;
+  std::vector<std::byte*> next_;
+};
+
+}  // namespace polder::stencil

@@ -1,0 +1,243 @@
+"""Python's loops: however one is left or wrapped, the result is right or the job fails."""
+
+import pytest
+
+from local_cluster import program, run, wait_until
+from scripted import PYTHON_ENV, script
+
+# It stands still in its first run, and ends at once when it is resumed.
+HOLD = """
+        import os, time
+        for step in job.supersteps(2000):
+            if step.number == 0 and job.rank == 0:
+                step.print("holding")
+            if not os.path.exists(GO):
+                time.sleep(0.05)
+"""
+
+
+@pytest.fixture
+def stop_and_resume(start_job, tmp_path):
+    """Stops the job once it has printed `holding`, and returns the result of its resume."""
+
+    def play(body):
+        go = tmp_path / "go"
+        command = script(tmp_path, body.replace("GO", repr(str(go))))
+        job = start_job("--shape 2 --local 1", *command, env=PYTHON_ENV)
+        wait_until(lambda: "holding" in job.stdout or job.launcher.poll() is not None, "output")
+        run(program("polder"), "stop", "--dir", job.directory)
+        assert job.finish().status == 75, job.stderr
+        go.touch()
+        options = "--shape 2 --local 1"
+        return start_job(options, *command, directory=job.directory, env=PYTHON_ENV).finish()
+
+    return play
+
+
+def test_loops_are_left_the_same_way_after_a_resume(stop_and_resume):
+    body = """
+        cells = job.array("cells", 2**18, np.float64, access=polder.Access.CLOSED)
+        greatest = job.state("greatest", np.float64)
+
+        def has_converged(step):
+            step.update(cells)[...] /= 2
+            step.max(greatest, 1 / (1 + step.number))
+            step.wait()
+            return step.get(greatest) < 0.2
+
+        def solve(steps):
+            for step in steps:
+                if has_converged(step):
+                    return step.number
+
+        def with_progress(steps):
+            yield from steps
+
+        answers = [solve(job.supersteps(9)), solve(with_progress(job.supersteps(9)))]
+        for step in job.supersteps(9):
+            if has_converged(step):
+                break
+        else:
+            answers.append("ran out")
+        found = False
+        for step in job.supersteps(9):
+            if has_converged(step):
+                found = True
+                break
+    """
+    end = """
+        if job.rank == 0:
+            job.print(answers, found)
+    """
+    result = stop_and_resume(body + HOLD + end)
+    assert (result.status, result.stdout) == (0, "[5, 5] True\n"), result.stderr
+    assert "Warning" not in result.stderr
+
+
+def test_a_break_writes_no_file_again(stop_and_resume, tmp_path):
+    body = f"""
+        cells = job.array("cells", 2**18, np.int64, access=polder.Access.CLOSED)
+        for step in job.supersteps():
+            step.update(cells)[...] += 1
+            if job.rank == 0:
+                np.save("{tmp_path}/cells.npy", step.read(cells)[0])
+            if step.number == 2:
+                break
+    """
+    assert stop_and_resume(body + HOLD).status == 0
+    assert (tmp_path / "cells.npy").read_bytes()[-8] == 3
+
+
+def test_a_return_writes_no_file_from_other_values(stop_and_resume, tmp_path):
+    body = f"""
+        cells = job.array("cells", 2**18, np.int64, access=polder.Access.CLOSED)
+
+        def count():
+            for step in job.supersteps():
+                step.update(cells)[...] += 1
+                np.save(f"{tmp_path}/cells{{job.rank}}.npy", step.read(cells)[0])
+                if step.number == 2:
+                    return True
+
+        count()
+    """
+    result = stop_and_resume(body + HOLD)
+    assert result.status == 1 and "took a large view and wrote a file" in result.stderr
+    assert (tmp_path / "cells0.npy").read_bytes()[-8] == 3
+
+
+def test_a_resume_refuses_a_variable_that_it_has_lost(stop_and_resume):
+    body = """
+        total = 0
+        for step in job.supersteps(3):
+            total += step.number
+    """
+    result = stop_and_resume(body + HOLD + "        job.print(total)")
+    assert result.status == 1 and "program.py:6 changes `total`" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "before, steps, inside, after, lost",
+    [
+        ("x = 0", "step in LOOP", "x += 1", "", "`x`"),
+        ("x = 0", "step in LOOP", "x = step.number", "print(x)", "`x`"),
+        ("x = []", "step in LOOP", "x.append(1)", "", "`x`"),
+        ("x = np.zeros(2)", "step in LOOP", "x[0] += 1", "", "`x`"),
+        ("x = np.zeros(2)", "step in LOOP", "x[step.number] = 1", "print(x)", "`x`"),
+        ("x = lambda: 0; x.time = 0", "step in LOOP", "x.time += 1", "", "`x`"),
+        ("", "x, step in enumerate(LOOP)", "pass", "", "the place of enumerate()"),
+        ("x = 0", "step in LOOP", "x = 1; print(x)", "", None),
+        ("_x = 0", "step in LOOP", "_x += 1", "print(_x)", None),
+        ("x = np.zeros(2)", "step in LOOP", "x[:] = 1; x[0] += 1", "", None),
+        ("x = np.zeros(2)", "step in LOOP", "x[:] = 1; x += 1", "", None),
+        ("x = np.zeros(2)", "step in LOOP", "np.add(1, 2, out=x); x += 1", "", None),
+        ("x = job.list('x', np.int64)", "step in LOOP", "step.append(x, 1)", "", None),
+    ],
+)
+def test_a_variable_that_would_be_lost_is_named_at_once(
+    tmp_path, before, steps, inside, after, lost
+):
+    body = f"""
+        def main():
+            {before}
+            for {steps.replace("LOOP", "job.supersteps(2)")}:
+                {inside}
+            {after}
+        main()
+    """
+    variables = [f"{name}={value}" for name, value in PYTHON_ENV.items()]
+    result = run("env", *variables, *script(tmp_path, body))
+    assert result.status == 0
+    assert f"changes {lost}, so" in result.stderr if lost else not result.stderr
+
+
+WRAPPER = """
+        total = job.state("total", np.int64)
+
+        def with_progress(steps):
+            for step in steps:
+                yield step
+
+        def work(step, last=None):
+            step.sum(total, 1 + step.number)
+            if step.number == last:
+                raise OSError("no such file")
+"""
+
+
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "for step in with_progress(job.supersteps(9)): work(step, 2)",
+        "steps = with_progress(job.supersteps(9))\n            for step in steps: work(step, 2)",
+        "[work(step, 2) for step in job.supersteps(9)]",
+        "for _ in (work(step, 2) for step in with_progress(job.supersteps(9))): pass",
+    ],
+)
+def test_no_wrapper_commits_half_a_superstep(run_script, loop):
+    body = f"""
+        try:
+            {loop}
+        except OSError:
+            pass
+        job.print(job.get(total))
+    """
+    result = run_script(WRAPPER + body)
+    assert (result.status, result.stdout) == (1, "") and "in superstep 2" in result.stderr
+
+
+def test_a_wrapper_ends_no_loop_at_an_uncaught_exception(start_job, tmp_path):
+    body = f"""
+        import os, time
+
+        def slowly_closed(steps):
+            try:
+                yield from steps
+            finally:
+                time.sleep(0.5)
+
+        for step in slowly_closed(job.supersteps(20)):
+            time.sleep(0.02)
+            work(step, None if os.path.exists("{tmp_path}/mended") else 9)
+        if job.rank == 0:
+            job.print(job.get(total))
+    """
+    options, command = "--shape 3 --local 3 --save-every job=5", script(tmp_path, WRAPPER + body)
+    job = start_job(options, *command, env=PYTHON_ENV)
+    result = job.finish()
+    assert result.status == 1 and "in superstep 9" in result.stderr and "OSError" in result.stderr
+    (tmp_path / "mended").touch()
+    result = start_job(options, *command, directory=job.directory, env=PYTHON_ENV).finish()
+    assert (result.status, result.stdout) == (0, "60\n")
+
+
+def test_break_passes_the_boundary_through_wrappers(run_script):
+    body = """
+        for step in with_progress(with_progress(job.supersteps())):
+            work(step)
+            if step.number == 2:
+                break
+        assert job.get(total) == 12
+        steps = with_progress(job.supersteps(2))
+        for step in steps:
+            work(step)
+        assert job.get(total) == 8
+        [work(step) for step in job.supersteps(4)]
+        assert job.get(total) == 16
+    """
+    result = run_script(WRAPPER + body)
+    assert result.status == 0, result.stderr
+
+
+@pytest.mark.parametrize("loads", ["1, 2, 3", "1,"])
+def test_a_held_iterator_that_is_left_early_is_refused(run_script, loads):
+    body = f"""
+        pairs = zip(job.supersteps(), ({loads}))
+        for step, load in pairs:
+            work(step)
+            if load == 2:
+                break
+        job.print(job.get(total))
+    """
+    result = run_script(WRAPPER + body)
+    assert (result.status, result.stdout) == (1, "") and "still held its iterator" in result.stderr

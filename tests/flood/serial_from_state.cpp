@@ -25,13 +25,13 @@ int main(int argc, char** argv) {
     });
   }
 
-  const auto look = [&] { return survey(model.water(), grid, problem.dry_depth); };
+  const auto look = [&] { return Survey{deepest_in(model.water().depth, grid)}; };
   const WaterBuffer at_start(grid);
   for (Clock clock(problem, {look().deepest}, moment); !clock.finished(problem);) {
     copy(model.water(), at_start.water(), grid);
     Survey found;
     while (!clock.finished(problem) && !clock.awaits_review()) {
-      found = found | Survey{model.step(clock.next(problem)).deepest};
+      found = found | model.step(clock.next(problem)).found;
     }
     if (!problem.time_step && !clock.review(problem, found | look())) {
       copy(at_start.water(), model.water(), grid);

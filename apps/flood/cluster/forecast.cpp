@@ -124,14 +124,10 @@ class Forecast {
     if (meetings_) job_.show_progress(time, problem_.duration, "s simulated", problem_.start_time);
   }
 
-  // Speeds need the cells around a worker's own. The first review will see them.
+  // Only a step finds speeds. The first review will see them.
   void begin_first_period(const polder::Step& step) const {
     const Plane<const float> depth = fields_.water(fields_.stencil().own(step)).depth;
-    float deepest = 0;
-    for_each_cell(depth.window, [&](Index row, Index column) {
-      deepest = std::max(deepest, *depth.at(row, column));
-    });
-    step.max(deepest_, deepest);
+    step.max(deepest_, deepest_in(depth, depth.window));
     fields_.stencil().keep(step);
   }
 

@@ -63,12 +63,12 @@ void Stretch::step_slice(const Slice& slice) {
   const Model::Terms* const step = terms(slice.step());
   if (!step) {
     copy(old, next, box);
-    return note(survey(old, owned, problem_.dry_depth));
+    return note({.deepest = deepest_in(old.depth, owned)});
   }
-  const auto [deepest, moved] =
+  const auto [found, moved] =
       model_.step(*step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{},
                   kernel::Cells::kInSkewedTile);
-  if (!problem_.time_step) note({.deepest = deepest});
+  if (!problem_.time_step) note(found);
   if (!recorder_) return;
   recorder_->record(slice, next.depth, step->tick, moved);
   // Before the step, since a speed needs the cells around its own.

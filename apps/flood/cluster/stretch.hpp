@@ -14,8 +14,8 @@ class Stretch {
   Stretch(const Problem& problem, const Fields& fields, Recorder* recorder,
           polder::State<Survey> found);
 
-  // Takes the clock's next `steps` steps. With `surveys`, one more pass then looks at the water and
-  // leaves it as it is, since only a pass has the cells around a worker's own.
+  // Takes the clock's next `steps` steps. With `surveys`, one more pass then finds the depths that
+  // the last step has left, and changes nothing.
   void take(const Clock& clock, Index steps, bool surveys);
 
  private:

@@ -17,11 +17,12 @@ namespace flood::kernel::HWY_NAMESPACE {
 
 constexpr auto kGrain = static_cast<float>(scheme::kGrain);
 
-std::int64_t AddRain(const std::int32_t* grains, const Plane<const float>& bed,
-                     const Plane<float>& depth, const Window& box) {
+std::int64_t AddRain(const std::int32_t* before, const std::int32_t* grains,
+                     const Plane<const float>& bed, const Plane<float>& depth, const Window& box) {
   const hn::RebindToSigned<Wide> whole;
   const Columns columns(depth, box, 0);
   const std::int32_t* const line = grains - (box.left - columns.first);
+  const std::int32_t* const totals = before - (box.left - columns.first);
   std::int64_t total = 0;
   for (Index row = box.top; row < box.bottom; ++row) {
     const float* const beds = bed.at(row, columns.first);
@@ -29,7 +30,14 @@ std::int64_t AddRain(const std::int32_t* grains, const Plane<const float>& bed,
     auto sum = hn::Zero(whole);
     columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
       const auto is_ground = hn::RebindMask(whole, load(beds + at) < all(kWall));
-      const auto added = hn::IfThenElseZero(is_ground, hn::LoadU(whole, line + at));
+      const auto size = hn::ConvertTo(
+          whole, grain_scale(lanes.keep(load(depths + at))) * all(1 / scheme::kGrainScale));
+      // Only the total's remainder counts, which keeps these sums from wrapping.
+      const auto remainder = hn::AndNot(hn::Neg(size), hn::LoadU(whole, totals + at));
+      const auto from = remainder + hn::ShiftRight<1>(size);
+      const auto due =
+          ((from + hn::LoadU(whole, line + at)) & hn::Neg(size)) - (from & hn::Neg(size));
+      const auto added = hn::IfThenElseZero(is_ground, due);
       sum += added;
       lanes.store(fused(hn::ConvertTo(Wide(), added), all(kGrain), load(depths + at)), depths + at);
     });
@@ -40,10 +48,12 @@ std::int64_t AddRain(const std::int32_t* grains, const Plane<const float>& bed,
 
 // A step may be due less than a grain. So it gets the whole grains that are due by its end, less
 // those that were due by its start.
-HWY_INLINE float grains_due(float rate, double from, double until) {
-  constexpr double kRounder = 0x1.8p52;  // doubles near it are whole
-  return static_cast<float>((rate * (until / scheme::kGrain) + kRounder) -
-                            (rate * (from / scheme::kGrain) + kRounder));
+HWY_INLINE Grains grains_due(float rate, double from, double until) {
+  const auto by = [rate](double time) HWY_ATTR {
+    constexpr double kRounder = 0x1.8p52;  // doubles near it are whole, and count in their low bits
+    return std::bit_cast<std::int64_t>(rate * (time / scheme::kGrain) + kRounder);
+  };
+  return Grains::between(by(from), by(until));
 }
 
 // Plain loops, of which the compiler makes vectors.
@@ -55,13 +65,15 @@ Volume SoakAway(const GroundView& ground, const Plane<float>& depth, const Windo
     float* HWY_RESTRICT const depths = depth.at(row, box.left);
     std::int64_t in_row = 0;
     for (Index at = 0; at < columns; ++at) {
-      const auto grains = static_cast<std::int32_t>(std::min(depths[at] / kGrain, due(at)));
+      const auto [before, more] = due(at);
+      const auto grains = static_cast<std::int32_t>(std::min(
+          depths[at] / kGrain, static_cast<float>(scheme::due_at(depths[at], before, more))));
       depths[at] -= static_cast<float>(grains) * kGrain;
       in_row += grains;
     }
     total += in_row;
   };
-  const float everywhere = grains_due(ground.uniform_infiltration, from, until);
+  const Grains everywhere = grains_due(ground.uniform_infiltration, from, until);
   for (Index row = box.top; row < box.bottom; ++row) {
     if (ground.infiltration.data) {
       const float* const rates = ground.infiltration.at(row, box.left);
@@ -120,9 +132,9 @@ HWY_EXPORT(AddRain);
 HWY_EXPORT(SoakAway);
 HWY_EXPORT(RaiseHazards);
 
-std::int64_t add_rain(const std::int32_t* grains, const Plane<const float>& bed,
-                      const Plane<float>& depth, const Window& box) {
-  return HWY_DYNAMIC_DISPATCH(AddRain)(grains, bed, depth, box);
+std::int64_t add_rain(const std::int32_t* before, const std::int32_t* grains,
+                      const Plane<const float>& bed, const Plane<float>& depth, const Window& box) {
+  return HWY_DYNAMIC_DISPATCH(AddRain)(before, grains, bed, depth, box);
 }
 
 Volume soak_away(const GroundView& ground, const Plane<float>& depth, const Window& box,

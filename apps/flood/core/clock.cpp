@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "core/scheme.hpp"
 
@@ -23,8 +22,22 @@ double earlier_reports(const Problem& problem) {
   return std::floor(problem.start_time / problem.gauge_every + kRounding);
 }
 
-Index steps_to(const Problem& problem, std::size_t report, double from, double longest_step) {
-  return static_cast<Index>(whole_parts(report_time(problem, report) - from, longest_step));
+// Where a report would be due in a run that went on. Only with `gauge_every`.
+double whole_report_time(const Problem& problem, std::size_t report) {
+  return (earlier_reports(problem) + static_cast<double>(report)) * problem.gauge_every;
+}
+
+// The length of a given step from this time. It does not depend on the duration, so a run that is
+// lengthened has the steps of a long one.
+double given_step(const Problem& problem, std::size_t report, double from) {
+  const double step = *problem.time_step;
+  if (problem.gauge_every <= 0) {
+    const double taken = std::floor((from - problem.start_time) / step + kRounding);
+    return problem.start_time + (taken + 1) * step - from;
+  }
+  const double rest =
+      std::max(whole_report_time(problem, report), report_time(problem, report)) - from;
+  return rest / whole_parts(rest, step);
 }
 
 // A period's end makes all machines wait for each other, so periods grow while the water allows.
@@ -33,27 +46,21 @@ constexpr Index kMostPeriod = 1024;
 constexpr Index kPeriodGrowth = 4;
 constexpr double kMostRise = 0.2;  // of the pace, that one period should see
 
-// The fastest water needs half as many to cross a cell (journal/flood-forcing.md).
-constexpr Index kStepsToCatchUp = 8;
-
-// The shares of the scheme's two limits that a guess aims at, and that a period may use. The cap
-// keeps every flow under its limit, so one that comes near is taken to have been held back.
+// The shares of the scheme's two limits that a guess aims at, and that a period may use.
 struct Shares {
   double wave;
   double flow;
 };
 constexpr Shares kAim{0.95, 0.88};
-constexpr Shares kAllowed{1, 0.98};
+constexpr Shares kAllowed{1, 1};
 
 // The steps a second that water needs.
 double pace_for(const Problem& problem, const Survey& water, Shares shares) {
   constexpr float kLeastDepth = 0.1F;  // dry ground would allow any step
-  constexpr double kMostFroude = 4;    // the equations say nothing of faster water
   const double wave =
       std::sqrt(scheme::kGravity * std::max({water.deepest, kLeastDepth, problem.dry_depth}));
-  const double flow = std::min<double>(water.fastest, kMostFroude * wave);
   return std::max(wave / (shares.wave * scheme::kWaveLimit),
-                  flow / (shares.flow * scheme::kFlowLimit)) /
+                  water.fastest / (shares.flow * scheme::kFlowLimit)) /
          problem.cell_size;
 }
 
@@ -69,7 +76,7 @@ std::size_t report_count(const Problem& problem) {
 double report_time(const Problem& problem, std::size_t report) {
   if (report + 1 == report_count(problem)) return problem.duration;
   if (report == 0) return problem.start_time;
-  return (earlier_reports(problem) + static_cast<double>(report)) * problem.gauge_every;
+  return whole_report_time(problem, report);
 }
 
 bool ends_frame(const Problem& problem, const Tick& tick) {
@@ -84,7 +91,9 @@ bool ends_frame(const Problem& problem, const Tick& tick) {
 Index fixed_step_count(const Problem& problem) {
   Index steps = 0;
   for (std::size_t report = 1; report < report_count(problem); ++report) {
-    steps += steps_to(problem, report, report_time(problem, report - 1), *problem.time_step);
+    const double from = report_time(problem, report - 1);
+    steps += static_cast<Index>(
+        whole_parts(report_time(problem, report) - from, given_step(problem, report, from)));
   }
   return steps;
 }
@@ -93,10 +102,7 @@ Clock::Clock(const Problem& problem, const Survey& initial)
     : Clock(problem, initial, {problem.start_time}) {}
 
 Clock::Clock(const Problem& problem, const Survey& water, const Moment& from)
-    : now_(from),
-      longest_step_(problem.time_step.value_or(0)),
-      caught_up_to_(from.time),
-      reports_(report_count(problem)) {
+    : now_(from), longest_step_(problem.time_step.value_or(0)), reports_(report_count(problem)) {
   if (problem.time_step) return;
   needed_pace_ = pace_for(problem, water, kAim);
   begin_period(needed_pace_, kLeastPeriod);
@@ -125,21 +131,28 @@ void Clock::follow(const Problem& problem) {
 }
 
 Tick Clock::next(const Problem& problem) {
-  // Equal steps up to the next report, which then falls exactly on the end of one.
-  if (steps_to_report_ == 0) {
-    steps_to_report_ = steps_to(problem, now_.next_report, now_.time, longest_step_);
-  }
-  const double due = report_time(problem, now_.next_report);
-  const double length = (due - now_.time) / static_cast<double>(steps_to_report_);
-  Tick tick{now_.time, length, now_.next_report, --steps_to_report_ == 0};
-  if (tick.ends_report) ++now_.next_report;
-  now_.time = tick.ends_report ? due : tick.end();
+  const Tick tick = problem.time_step ? next_given(problem) : next_chosen(problem);
+  now_.time = tick.ends_report ? report_time(problem, now_.next_report++) : tick.end();
   ++now_.steps;
-  longest_taken_ = std::max(longest_taken_, length);
-  if (steps_to_report_ % kStepsToCatchUp == 0 || awaits_review()) {
-    tick.catches_up_from = std::exchange(caught_up_to_, now_.time);
-  }
+  longest_taken_ = std::max(longest_taken_, tick.length);
   return tick;
+}
+
+// Only the run's last step may be shorter than those before it.
+Tick Clock::next_given(const Problem& problem) const {
+  const double length = given_step(problem, now_.next_report, now_.time);
+  const double rest = report_time(problem, now_.next_report) - now_.time;
+  const bool ends_report = whole_parts(rest, length) == 1;
+  return {now_.time, ends_report ? rest : length, now_.next_report, ends_report};
+}
+
+// Equal steps up to the next report, which then falls exactly on the end of one.
+Tick Clock::next_chosen(const Problem& problem) {
+  const double rest = report_time(problem, now_.next_report) - now_.time;
+  if (steps_to_report_ == 0)
+    steps_to_report_ = static_cast<Index>(whole_parts(rest, longest_step_));
+  const double length = rest / static_cast<double>(steps_to_report_);
+  return {now_.time, length, now_.next_report, --steps_to_report_ == 0};
 }
 
 bool Clock::review(const Problem& problem, const Survey& found) {
@@ -149,7 +162,6 @@ bool Clock::review(const Problem& problem, const Survey& found) {
     steps_taken_back_ += now_.steps - start_.steps;
     doubted_until_ = now_.time;
     now_ = start_;
-    caught_up_to_ = now_.time;
     // An unstable step exaggerates the need, and a flow that is held back hides it.
     begin_period(std::clamp(needed, 1.25 * pace, 2 * pace), period_steps_ / kPeriodGrowth);
     return false;
@@ -177,14 +189,29 @@ float stable_depth(const Problem& problem, double step) {
   return static_cast<float>(wave * wave / scheme::kGravity);
 }
 
-void refuse_unstable(const Problem& problem, const Tick& tick, float depth, Index row,
-                     Index column) {
-  // Water also deepens by moving: a bore doubles at a wall, and a front falls into a ditch.
-  const double advice = 1 / pace_for(problem, {.deepest = 2 * depth + 1}, kAim);
-  throw InputError(fmt::format(
-      "a time step of {:.3g} s is unstable at {:.6g} s, where the water in row {}, column {} is "
-      "{:.3g} m deep: set time_step = {:.2g}, or leave it out",
-      tick.length, tick.start, row, column, depth, advice));
+bool is_too_long(const Problem& problem, const Tick& tick, const Survey& water) {
+  if (!problem.time_step) return false;
+  return water.deepest > stable_depth(problem, tick.length) ||
+         (!problem.may_hold_currents &&
+          water.fastest * tick.length > scheme::kFlowLimit * problem.cell_size);
+}
+
+void refuse_step(const Problem& problem, const Tick& tick, const Survey& water, Index row,
+                 Index column) {
+  // Water also deepens by moving: a bore doubles at a wall, and a front falls into a ditch. Any of
+  // it may come to run as fast as the scheme allows.
+  const float depth = 2 * water.deepest + 1;
+  const double advice =
+      1 / pace_for(problem, {depth, std::sqrt(depth * scheme::kMostSquaredSpeed)}, kAim);
+  const bool is_unstable = is_too_long(problem, tick, {.deepest = water.deepest});
+  throw InputError(
+      fmt::format("a time step of {:.3g} s {} at {:.6g} s, where the water in row {}, column {} "
+                  "{}: set time_step = {:.2g}, or leave it out",
+                  tick.length, is_unstable ? "is unstable" : "would hold a current back",
+                  tick.start, row, column,
+                  is_unstable ? fmt::format("is {:.3g} m deep", water.deepest)
+                              : fmt::format("runs at {:.3g} m/s", water.fastest),
+                  advice));
 }
 
 }  // namespace flood

@@ -15,10 +15,6 @@ struct Tick {
   std::size_t report = 0;  // the first that includes this step
   bool ends_report = false;
 
-  // Rain grids and infiltration cost a pass over all cells, and change a depth by little. So they
-  // act only in some steps, for all the time since they last did, which this is.
-  std::optional<double> catches_up_from;
-
   double end() const { return start + length; }
 };
 
@@ -73,7 +69,7 @@ class Clock {
   // two multiples of `gauge_every`, its last report is due again, later.
   void follow(const Problem& problem);
 
-  // `found` has the deepest water in any state of the period, and the fastest in its last. Returns
+  // `found` has the deepest and the fastest water of the whole period. Returns
   // whether the period stands. If not, the clock is back at its start, and all else must follow.
   bool review(const Problem& problem, const Survey& found);
 
@@ -85,6 +81,8 @@ class Clock {
   Index steps_taken_back() const { return steps_taken_back_; }
 
  private:
+  Tick next_given(const Problem& problem) const;
+  Tick next_chosen(const Problem& problem);
   void begin_period(double pace, Index steps);
 
   Moment now_;
@@ -93,9 +91,9 @@ class Clock {
   double longest_taken_ = 0;  // in the period, which reports may have made shorter
   double needed_pace_ = 0;    // by the period before, in steps a second
   double doubted_until_ = 0;  // the end of the last failed period: no step lengthens before
-  double caught_up_to_ = 0;
-  Index period_steps_ = 0;     // 0 if the time step is given
-  Index steps_to_report_ = 0;  // 0 if they must be counted again
+  [[maybe_unused]] double unused_ = 0;  // saves hold a clock as its bytes
+  Index period_steps_ = 0;              // 0 if the time step is given
+  Index steps_to_report_ = 0;           // 0 if they must be counted again
   Index steps_taken_back_ = 0;
   std::size_t reports_ = 0;
 };
@@ -103,8 +101,11 @@ class Clock {
 // The deepest water in which a step of this length is stable.
 float stable_depth(const Problem& problem, double step);
 
-// Throws InputError, naming a time step that would do, if a step is too long for this depth.
-[[noreturn]] void refuse_unstable(const Problem& problem, const Tick& tick, float depth, Index row,
-                                  Index column);
+// Whether the time step is given, and would make this water unstable or hold its current back.
+bool is_too_long(const Problem& problem, const Tick& tick, const Survey& water);
+
+// Throws InputError about such water in a cell, naming a time step that would do.
+[[noreturn]] void refuse_step(const Problem& problem, const Tick& tick, const Survey& water,
+                              Index row, Index column);
 
 }  // namespace flood

@@ -12,26 +12,36 @@
 namespace flood {
 namespace {
 
-// Beyond an outflow the ground goes on falling as it does at the edge, and at least this steeply.
-constexpr float kLeastOutflowSlope = 0.001F;
+// Beyond an outflow the ground goes on falling as it does at the edge, or else this steeply.
+constexpr float kFlatOutflowSlope = 0.001F;
 
-// Returns the number of cells that are not walls.
-Index add_depth(float amount, const GroundView& ground, const Plane<float>& depth,
-                const Window& cells) {
-  Index count = 0;
-  for (Index row = cells.top; row < cells.bottom; ++row) {
-    const float* const bed = ground.bed.at(row, cells.left);
-    float* const values = depth.at(row, cells.left);
-    const Index columns = cells.columns();
-    std::int32_t in_row = 0;  // as wide as a float, so that the compiler makes vectors
-    for (Index at = 0; at < columns; ++at) {
-      const bool is_ground = bed[at] < kWall;
-      values[at] += is_ground ? amount : 0.0F;
-      in_row += is_ground;
-    }
-    count += in_row;
+// Adds to all cells but walls, and returns how much.
+Volume add_depth(const Grains& grains, const GroundView& ground, const Plane<float>& depth,
+                 const Window& cells) {
+  constexpr auto kGrain = static_cast<float>(scheme::kGrain);
+  std::int64_t total = 0;
+  for_each_cell(cells, [&](Index row, Index column) {
+    if (ground.is_wall(row, column)) return;
+    float& value = *depth.at(row, column);
+    const std::int32_t due = scheme::due_at(value, grains.before, grains.more);
+    value += static_cast<float>(due) * kGrain;
+    total += due;
+  });
+  return volume_of(kGrain) * total;
+}
+
+// What leaves a cell in a step, at `rate` times the power 5/3 of the depth that is left. With the
+// depth before, a longer step would draw the edge down.
+float outflow_from(float depth, float rate) {
+  constexpr int kNewtonSteps = 3;
+  float drop = 0;
+  for (int step = 0; step < kNewtonSteps; ++step) {
+    const float left = depth - drop;
+    const float leaving = rate * left * left * left * left *
+                          static_cast<float>(scheme::kPowerScale) / scheme::scaled_power(left);
+    drop += (leaving - drop) / (1 + 5 * leaving / (3 * left));
   }
-  return count;
+  return std::min(drop, depth / 2);
 }
 
 // Returns the gain.
@@ -64,10 +74,10 @@ Forcing::Dose Forcing::dose(const Tick& tick, const Window& cells) {
   Dose dose{.tick = tick, .showers = rainfall_.showers(tick, cells)};
   for (const Supply& supply : supplies_) {
     // In whole grains, so that a step gets one whenever another is due.
-    const auto depth_until = [&](double time) {
-      return std::round(supply.volume.until(time) / supply.area / scheme::kGrain) * scheme::kGrain;
+    const auto grains_until = [&](double time) {
+      return std::llround(supply.volume.until(time) / supply.area / scheme::kGrain);
     };
-    dose.inflows.push_back(static_cast<float>(depth_until(tick.end()) - depth_until(tick.start)));
+    dose.inflows.push_back(Grains::between(grains_until(tick.start), grains_until(tick.end())));
   }
   for (const Level& level : problem_.levels) {
     for (const LevelPoint& point : level.points) {
@@ -82,16 +92,15 @@ Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const Plane<f
   Volumes moved;
   if (box.empty()) return moved;
   for (std::size_t inflow = 0; inflow < supplies_.size(); ++inflow) {
-    const float amount = dose.inflows[inflow];
-    if (amount <= 0 || (supplies_[inflow].bounds & box).empty()) continue;
+    const Grains& amount = dose.inflows[inflow];
+    if (amount.more <= 0 || (supplies_[inflow].bounds & box).empty()) continue;
     for (const Window& cells : problem_.inflows[inflow].cells) {
-      moved.inflow += volume_of(amount) * add_depth(amount, ground, depth, cells & box);
+      moved.inflow += add_depth(amount, ground, depth, cells & box);
     }
   }
   for (const Shower& shower : dose.showers) moved.rain += shower.fall(ground, depth, box);
-  if (problem_.has_infiltration() && dose.tick.catches_up_from) {
-    moved.infiltration =
-        kernel::soak_away(ground, depth, box, *dose.tick.catches_up_from, dose.tick.end());
+  if (problem_.has_infiltration()) {
+    moved.infiltration = kernel::soak_away(ground, depth, box, dose.tick.start, dose.tick.end());
   }
   const auto continuity = static_cast<float>(dose.tick.length / problem_.cell_size);
   for (const Edge edge : problem_.outflows)
@@ -110,15 +119,12 @@ Volume Forcing::drain(Edge edge, float continuity, const GroundView& ground,
     const float inner = *ground.bed.at(row + (edge == Edge::kNorth) - (edge == Edge::kSouth),
                                        column + (edge == Edge::kWest) - (edge == Edge::kEast));
     const float fall = inner >= kWall ? 0 : inner - *ground.bed.at(row, column);
-    const float slope = std::max(fall / static_cast<float>(problem_.cell_size), kLeastOutflowSlope);
-    const float five_thirds = depth * depth * depth * depth *
-                              static_cast<float>(scheme::kPowerScale) / scheme::scaled_power(depth);
-    const float flow = five_thirds * std::sqrt(slope / ground.roughness_at(row, column));
-    // The flow belongs to the depth that is left, or a longer step would draw the edge down. This
-    // is one Newton step towards that.
-    const float drop = flow * continuity / (1 + 5 * flow * continuity / (3 * depth));
-    const float rounded = std::min(drop, depth / 2) + scheme::kGrainRounder;
-    lost -= replace(depth, std::max(0.0F, depth - (rounded - scheme::kGrainRounder)));
+    const float slope =
+        fall > 0 ? fall / static_cast<float>(problem_.cell_size) : kFlatOutflowSlope;
+    const float drop =
+        outflow_from(depth, continuity * std::sqrt(slope / ground.roughness_at(row, column)));
+    const float rounder = 1.5F * scheme::grain_scale(depth);
+    lost -= replace(depth, std::max(0.0F, depth - ((drop + rounder) - rounder)));
   });
   return lost;
 }
@@ -149,7 +155,7 @@ Volume Forcing::hold_levels(const Dose& dose, const GroundView& ground, const Pl
 std::vector<Window> Forcing::stirred(std::span<const Dose> doses) const {
   std::vector<Window> windows;
   for (std::size_t inflow = 0; inflow < supplies_.size(); ++inflow) {
-    const auto adds = [&](const Dose& dose) { return dose.inflows[inflow] > 0; };
+    const auto adds = [&](const Dose& dose) { return dose.inflows[inflow].more > 0; };
     if (std::ranges::any_of(doses, adds)) windows.push_back(supplies_[inflow].bounds);
   }
   std::set<const Spell*> seen;

@@ -19,7 +19,7 @@ class Forcing {
   // What the sources do in one tick.
   struct Dose {
     Tick tick;
-    std::vector<float> inflows;  // the depth that each adds
+    std::vector<Grains> inflows;  // the depth that each adds
     std::vector<Shower> showers;
     std::vector<float> levels;  // at the points of all levels
   };

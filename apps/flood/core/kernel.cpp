@@ -142,10 +142,10 @@ class Outskirts {
 // faces. The time goes with the number of instructions, so the common cases have loops of their
 // own.
 template <bool kUniform, bool kSkipsDry, Cells kCells>
-HWY_NOINLINE float move_over(const scheme::Coefficients step, const GroundView& ground,
-                             const WaterView& old, const Water& next, const Window box) {
+HWY_NOINLINE Survey move_over(const scheme::Coefficients step, const GroundView& ground,
+                              const WaterView& old, const Water& next, const Window box) {
   const Columns columns(old.depth, box, 1);
-  const Faces closed{all(0), all(scheme::kGrainRounder)};
+  const Faces closed{all(0), all(0), all(0)};
   alignas(HWY_MAX_BYTES) std::array<float, kPanelColumns + 2 * kLanes> moved_north;
   const Row<kUniform> above(ground, old, box.top - 1, columns.first);
   for (Index at = 0; at <= columns.last; at += kLanes) {
@@ -154,6 +154,7 @@ HWY_NOINLINE float move_over(const scheme::Coefficients step, const GroundView& 
 
   Outskirts outskirts(ground, old, next, box);
   Vector deepest = all(0);
+  Vector fastest = all(0);
   Row<kUniform> cells = above;
   const Index stride = next.depth.stride;
   float* new_depth = next.depth.at(box.top - 1, columns.first);
@@ -188,13 +189,15 @@ HWY_NOINLINE float move_over(const scheme::Coefficients step, const GroundView& 
       const Vector depth = cells.depth(at);
       carried = rotated;
       deepest = hn::Max(deepest, lanes.keep(depth));
+      fastest = hn::Max(fastest, lanes.keep(hn::Max(east.speed, south.speed)));
       hn::Store(south.moved, Wide(), &moved_north[at]);
       lanes.store(hn::Max(depth + gain, all(0)), new_depth + at);
       lanes.store(east.flow, new_east + at);
       lanes.store(south.flow, new_south + at);
     });
   }
-  return hn::GetLane(hn::MaxOfLanes(Wide(), deepest));
+  return {hn::GetLane(hn::MaxOfLanes(Wide(), deepest)),
+          hn::GetLane(hn::MaxOfLanes(Wide(), fastest))};
 }
 
 // Looking for dry vectors costs 3% where there are none, and halves the time where all are.
@@ -213,18 +216,18 @@ auto loop_for(bool uniform, bool wet) {
   return wet ? move_over<false, false, kCells> : move_over<false, true, kCells>;
 }
 
-float MoveWater(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
-                const Water& next, const Window& box, Cells cells) {
-  float deepest = 0;
+Survey MoveWater(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
+                 const Water& next, const Window& box, Cells cells) {
+  Survey found;
   for (Index left = box.left; left < box.right; left += kPanelColumns) {
     const Window panel{box.top, left, box.bottom, std::min(left + kPanelColumns, box.right)};
     const bool wet = looks_wet(old.depth, panel, step.dry_depth);
     constexpr std::array kLoops{loop_for<Cells::kInCache>, loop_for<Cells::kInSkewedTile>,
                                 loop_for<Cells::kInMemory>};
     const auto move = kLoops.at(static_cast<std::size_t>(cells))(ground.is_uniform(), wet);
-    deepest = std::max(deepest, move(step, ground, old, next, panel));
+    found = found | move(step, ground, old, next, panel);
   }
-  return deepest;
+  return found;
 }
 
 bool IsStill(const WaterView& water, const Window& box, float dry_depth) {
@@ -274,9 +277,10 @@ HWY_EXPORT(MoveWater);
 HWY_EXPORT(IsStill);
 HWY_EXPORT(RecordPeaks);
 
-float move_water(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
-                 const Water& next, const Window& box, Cells cells) {
-  return box.empty() ? 0 : HWY_DYNAMIC_DISPATCH(MoveWater)(step, ground, old, next, box, cells);
+Survey move_water(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
+                  const Water& next, const Window& box, Cells cells) {
+  return box.empty() ? Survey()
+                     : HWY_DYNAMIC_DISPATCH(MoveWater)(step, ground, old, next, box, cells);
 }
 
 bool is_still(const WaterView& water, const Window& box, float dry_depth) {

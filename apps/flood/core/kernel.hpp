@@ -6,6 +6,7 @@
 
 #include "core/ground.hpp"
 #include "core/scheme.hpp"
+#include "core/survey.hpp"
 
 // The vector loops over a box of cells. Every width gives the same bits. They write nothing beyond
 // the box, but may load up to a line of the cache beyond either end of the rows that they read.
@@ -17,9 +18,9 @@ namespace flood::kernel {
 enum class Cells { kInCache, kInSkewedTile, kInMemory };
 
 // Sets the box in `next` from the cells within one of it in `old`, and returns its greatest old
-// depth.
-float move_water(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
-                 const Water& next, const Window& box, Cells cells = Cells::kInCache);
+// depth and the fastest current through its cells' east and south faces.
+Survey move_water(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
+                  const Water& next, const Window& box, Cells cells = Cells::kInCache);
 
 // Whether the box has no flow, and no cell as deep as `dry_depth`.
 bool is_still(const WaterView& water, const Window& box, float dry_depth);

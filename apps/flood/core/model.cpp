@@ -9,16 +9,19 @@ Model::Terms Model::terms(const Tick& tick, const Window& cells) {
 Model::Outcome Model::step(const Terms& terms, const GroundView& ground, const WaterView& old,
                            const Water& next, const Window& box, const Window& counted,
                            kernel::Cells cells) const {
-  const float deepest = kernel::move_water(terms.coefficients, ground, old, next, box, cells);
-  if (problem_.time_step && deepest > stable_depth(problem_, terms.tick.length)) {
+  const Survey found = kernel::move_water(terms.coefficients, ground, old, next, box, cells);
+  if (is_too_long(problem_, terms.tick, found)) {
+    // The same faces once more, one at a time, to name the place.
     for_each_cell(box, [&](Index row, Index column) {
-      if (*old.depth.at(row, column) < deepest) return;
-      refuse_unstable(problem_, terms.tick, deepest, row, column);
+      const Survey here = kernel::move_water(terms.coefficients, ground, old, next,
+                                             {row, column, row + 1, column + 1});
+      if (is_too_long(problem_, terms.tick, here))
+        refuse_step(problem_, terms.tick, here, row, column);
     });
   }
   for (const Window& part : box.around(counted))
     forcing_.apply(terms.dose, ground, next.depth, part);
-  return {deepest, forcing_.apply(terms.dose, ground, next.depth, counted)};
+  return {found, forcing_.apply(terms.dose, ground, next.depth, counted)};
 }
 
 bool Model::rests(const GroundView& ground, const WaterView& water, const Window& box) const {

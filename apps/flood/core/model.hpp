@@ -22,12 +22,12 @@ class Model {
   Terms terms(const Tick& tick, const Window& cells);
 
   struct Outcome {
-    float deepest = 0;  // in the box, before the step
-    Volumes moved;      // in `counted`
+    Survey found;   // in the box: depths before the step, and currents in it
+    Volumes moved;  // in `counted`
   };
 
   // Sets `box` in `next` from the cells within one of it. `counted` is part of the box. Throws
-  // InputError if a given time step is too long for the box's depths.
+  // InputError if a given time step is too long for the box's water.
   Outcome step(const Terms& terms, const GroundView& ground, const WaterView& old,
                const Water& next, const Window& box, const Window& counted = {},
                kernel::Cells cells = kernel::Cells::kInCache) const;

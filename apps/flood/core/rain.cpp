@@ -31,19 +31,24 @@ Volume fall_on_panel(const Shower& shower, const GroundView& ground, const Plane
   };
   std::array<std::int32_t, kernel::kRainColumns + 2 * kLineCells> padded_line{};
   const Plane<std::int32_t> line{&padded_line[kLineCells], {0, panel.left, 1, panel.right}};
+  auto padded_totals = padded_line;
+  const Plane<std::int32_t> totals{&padded_totals[kLineCells], line.window};
   const auto enter_band = [&](Strip& strip) {
     std::fill(line.at(0, strip.left), line.at(0, strip.right), 0);
+    std::fill(totals.at(0, strip.left), totals.at(0, strip.right), 0);
     strip.is_wet = false;
     for (const auto& [left, right, patch] : strip.band->runs) {
       if (right <= strip.left || left >= strip.right) continue;
       const Accrual& fall = shower.spell->falls[patch];
-      const auto grains = static_cast<std::int32_t>(grains_until(fall, shower.until) -
-                                                    grains_until(fall, shower.from));
-      if (grains == 0) continue;
-      strip.is_wet = true;
-      std::for_each(line.at(0, std::max(left, strip.left)),
-                    line.at(0, std::min(right, strip.right)),
-                    [grains](std::int32_t& cell) { cell += grains; });
+      const auto grains =
+          Grains::between(grains_until(fall, shower.from), grains_until(fall, shower.until));
+      strip.is_wet |= grains.more != 0;
+      for (Index column = std::max(left, strip.left); column < std::min(right, strip.right);
+           ++column) {
+        *line.at(0, column) += grains.more;
+        *totals.at(0, column) =
+            static_cast<std::int32_t>(std::int64_t{*totals.at(0, column)} + grains.before);
+      }
     }
   };
 
@@ -67,7 +72,7 @@ Volume fall_on_panel(const Shower& shower, const GroundView& ground, const Plane
       rows.bottom = std::min(rows.bottom, strip.band->bottom);
     }
     if (std::ranges::none_of(strips, &Strip::is_wet)) continue;
-    grains += kernel::add_rain(line.data, ground.bed, depth, rows);
+    grains += kernel::add_rain(totals.data, line.data, ground.bed, depth, rows);
   }
   return volume_of(static_cast<float>(scheme::kGrain)) * grains;
 }
@@ -110,8 +115,7 @@ std::vector<Shower> Rainfall::showers(const Tick& tick, const Window& cells) {
   std::vector<Shower> showers;
   for (std::size_t source = 0; source < sources_.size(); ++source) {
     auto& [patchwork, spell] = sources_[source];
-    const double from = source == 0 ? tick.start : tick.catches_up_from.value_or(tick.end());
-    for (double time = from; time < tick.end(); time = spell->until) {
+    for (double time = tick.start; time < tick.end(); time = spell->until) {
       if (!spell || time < spell->from || time >= spell->until) {
         Spell next = source == 0 ? spell_of_boxes(time) : spell_of_grid(source - 1, time);
         for (std::size_t patch = 0; patch < next.falls.size(); ++patch) {

@@ -31,20 +31,20 @@ scheme::Face Reference::step_face(const scheme::Coefficients& step, const Water&
 
 Model::Outcome Reference::step(const Tick& tick) {
   const scheme::Coefficients step(tick.length, problem_.cell_size, problem_.dry_depth);
-  const float limit = problem_.time_step ? stable_depth(problem_, tick.length) : kWall;
   std::swap(now_, before_);
   const Water old = before_.water();
   const Water now = now_.water();
-  float deepest = 0;
+  Survey found;
   std::vector<scheme::Face> north(problem_.columns);
   for (Index row = 0; row < problem_.rows; ++row) {
     scheme::Face west;
     for (Index column = 0; column < problem_.columns; ++column) {
       const float depth = *old.depth.at(row, column);
-      if (depth > limit) refuse_unstable(problem_, tick, depth, row, column);
-      deepest = std::max(deepest, depth);
       const scheme::Face east = step_face(step, old, row, column, false);
       const scheme::Face south = step_face(step, old, row, column, true);
+      const Survey here{depth, std::max(east.speed, south.speed)};
+      if (is_too_long(problem_, tick, here)) refuse_step(problem_, tick, here, row, column);
+      found = found | here;
       *now.east.at(row, column) = east.flow;
       *now.south.at(row, column) = south.flow;
       const float gain = (west.moved - east.moved) + (north[column].moved - south.moved);
@@ -53,8 +53,8 @@ Model::Outcome Reference::step(const Tick& tick) {
       *now.depth.at(row, column) = std::max(0.0F, depth + gain);
     }
   }
-  return {deepest, forcing_.apply(forcing_.dose(tick, problem_.grid()), ground(), now.depth,
-                                  problem_.grid())};
+  return {found, forcing_.apply(forcing_.dose(tick, problem_.grid()), ground(), now.depth,
+                                problem_.grid())};
 }
 
 void Reference::record_hazards(const HazardPeaks& peaks) const {

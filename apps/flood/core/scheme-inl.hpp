@@ -60,15 +60,22 @@ HWY_INLINE Vector scaled_power(Vector x) { return all(scheme::scaled_power(hn::G
 
 #endif
 
+HWY_INLINE Vector grain_scale(Vector depth) {
+  const hn::RebindToSigned<Wide> bits;
+  return hn::And(hn::Max(depth, all(scheme::kGrainScale)),
+                 hn::BitCast(Wide(), hn::Set(bits, scheme::kExponentBits)));
+}
+
 // As scheme::Face.
 struct Faces {
   Vector flow;
   Vector moved;
+  Vector speed;
 };
 
-// The first half of scheme::step_face, which ends in the division.
+// The first half of scheme::step_face.
 struct Forces {
-  Vector force;  // may be no number at all where the face is dry
+  Vector pushed;  // may be no number at all where the face is dry
   hn::Mask<Wide> wet;
 };
 
@@ -78,24 +85,31 @@ HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vecto
                             Vector friction) {
   const Vector level = bed + depth;
   const Vector next_level = next_bed + next_depth;
-  const Vector face =
-      hn::Min(hn::Max(level, next_level) - hn::Max(bed, next_bed), hn::Max(depth, next_depth));
+  const Vector deeper = hn::Max(depth, next_depth);
+  const Vector face = hn::Min(hn::Max(level, next_level) - hn::Max(bed, next_bed), deeper);
   const Vector drag = hn::Sqrt(fused(crossing * all(0.0625F), crossing, flow * flow)) * friction;
   const Vector power = scaled_power(face);
-  return {fused(face * (next_level - level), power, drag * flow) /
-              fused(drag, all(2 * step.gravity), power),
-          face >= all(step.dry_depth)};
+  const Vector gravity =
+      all(step.gravity) *
+      hn::Max(flow * flow * all(scheme::kHaste) / (deeper * deeper * deeper), all(1));
+  const Vector force = fused(face * (next_level - level), power, drag * flow) /
+                       fused(drag, gravity + gravity, power);
+  return {fused_minus(gravity, force, flow), face >= all(step.dry_depth)};
 }
 
 HWY_INLINE Faces apply(const scheme::Coefficients& step, const Forces& forces, Vector flow,
                        Vector depth, Vector next_depth) {
-  const Vector pushed = fused_minus(all(step.gravity), forces.force, flow);
-  const Vector capped = hn::IfThenElseZero(
-      forces.wet, hn::Min(hn::Max(pushed, next_depth * all(-step.cap)), depth * all(step.cap)));
+  const Vector pushed = hn::IfThenElseZero(forces.wet, forces.pushed);
+  const Vector giver = hn::IfThenElse(pushed > all(0), depth, next_depth);
+  const Vector most_speed = hn::Sqrt(giver * all(scheme::kMostSquaredSpeed));
+  const Vector most = giver * hn::Min(most_speed, all(step.cap));
+  const Vector capped = hn::Min(hn::Max(pushed, hn::Neg(most)), most);
+  const Vector rounder = all(1.5F) * grain_scale(hn::Max(depth, next_depth));
   const Vector kept =
       fused(capped, all(scheme::kNewShare), fused(flow, all(scheme::kOldShare), all(step.rounder)));
   return {hn::IfThenElseZero(forces.wet, kept - all(step.rounder)),
-          fused(capped, all(step.continuity), all(scheme::kGrainRounder))};
+          fused(capped, all(step.continuity), rounder) - rounder,
+          hn::Min(hn::Abs(pushed) / hn::Max(giver, all(step.dry_depth)), most_speed)};
 }
 
 }  // namespace flood::kernel::HWY_NAMESPACE

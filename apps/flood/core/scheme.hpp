@@ -24,6 +24,18 @@ inline constexpr double kWaveLimit = 0.68;
 // A face takes at most this much of a cell's water in a step, so no depth can fall below zero.
 inline constexpr double kFlowLimit = 0.25;
 
+// Nor is a current faster than this many times the waves of the cell that gives it. The film on the
+// brink of a wall would otherwise be too fast for any step.
+inline constexpr double kMostFroude = 2;
+inline constexpr float kMostSquaredSpeed = static_cast<float>(kMostFroude * kMostFroude * kGravity);
+
+// With no advection, a flow breaks into surges once a flood wave, at 5/3 of the current, outruns
+// the equations' own waves. So fast water has as much less inertia as keeps their squared speed at
+// this many times the current's. A steady flow stays as it is. The number suffices at any angle to
+// the grid, and within kFlowLimit it keeps the waves within kWaveLimit.
+inline constexpr double kWaveOverCurrent = 7;
+inline constexpr float kHaste = static_cast<float>(kWaveOverCurrent / kGravity);
+
 // Adding this and taking it away rounds a flow to a multiple of 2^-20 m2/s. Finer bits are noise
 // that would cost a third of the bytes of halos and saves. Still water then never decays into slow
 // denormal arithmetic either, and no flow is -0.
@@ -34,11 +46,27 @@ inline float flow_rounder(double time_step) {
   return std::ldexp(12.0F, std::min(std::ilogb(4 * time_step), 0));
 }
 
-// Water moves between cells, and enters them, in whole grains of depth. Up to a depth of 8 m that
-// is exact. Otherwise a steady gain of less than the spacing of floats is rounded away at every
-// step.
+// Water moves between cells, and enters them, in whole grains of depth, which is exact. Otherwise a
+// steady gain of less than the spacing of floats is rounded away at every step. From a depth of 8 m
+// on, a grain is that spacing.
 inline constexpr double kGrain = 0x1p-21;
-inline constexpr float kGrainRounder = 6;  // floats near it are one grain apart
+inline constexpr float kGrainScale = 4;  // floats from here to its double are kGrain apart
+inline constexpr std::int32_t kExponentBits = 0x7f800000;
+
+// The power of two from which on floats are one of this depth's grains apart.
+inline float grain_scale(float depth) {
+  return std::bit_cast<float>(std::bit_cast<std::int32_t>(std::max(depth, kGrainScale)) &
+                              kExponentBits);
+}
+
+// What a depth gets when a running total of kGrain rises from `before` by `more`: as many of its
+// own grains as fall due. The total may wrap.
+inline std::int32_t due_at(float depth, std::int32_t before, std::int32_t more) {
+  const auto size = static_cast<std::uint32_t>(grain_scale(depth) / kGrainScale);
+  const std::uint32_t from = static_cast<std::uint32_t>(before) + size / 2;
+  return static_cast<std::int32_t>(((from + static_cast<std::uint32_t>(more)) & -size) -
+                                   (from & -size));
+}
 
 // The friction's power starts from a guess at x^(-1/3) that is made of the float's bits, and takes
 // one step of Newton's method. Its scale is the one that saves a multiplication.
@@ -68,7 +96,7 @@ struct Coefficients {
   float dry_depth;
   float gravity;     // g dt / dx, with the lead
   float friction;    // dx / 2, in the scale of the power
-  float cap;         // the most flow for each metre of depth
+  float cap;         // the fastest current that the step can carry
   float continuity;  // dt / dx
   float rounder;
 };
@@ -83,8 +111,9 @@ struct Side {
 
 // What a step does at a face.
 struct Face {
-  float flow = 0;               // m2/s, for the next step
-  float moved = kGrainRounder;  // m, in whole grains, plus kGrainRounder
+  float flow = 0;   // m2/s, for the next step
+  float moved = 0;  // m, in whole grains of the deeper side
+  float speed = 0;  // m/s, that the water which is given would have but for the step's cap
 };
 
 // `flow` is the old flow from `here` to `next`.
@@ -94,21 +123,29 @@ struct Face {
 inline Face step_face(const Coefficients& step, float flow, const Side& here, const Side& next) {
   const float level = here.bed + here.depth;
   const float next_level = next.bed + next.depth;
+  const float deeper = std::max(here.depth, next.depth);
   // Rounding could make a face deeper than both its cells, and skipping dry cells inexact.
-  const float face = std::min(std::max(level, next_level) - std::max(here.bed, next.bed),
-                              std::max(here.depth, next.depth));
+  const float face = std::min(std::max(level, next_level) - std::max(here.bed, next.bed), deeper);
   if (face < step.dry_depth) return {};
 
   const float crossing = here.crossing + next.crossing;
   const float speed = std::sqrt(std::fma(crossing * 0.0625F, crossing, flow * flow));
   const float drag = speed * ((here.roughness + next.roughness) * step.friction);
   const float power = scaled_power(face);
+  const float gravity =
+      step.gravity * std::max(flow * flow * kHaste / (deeper * deeper * deeper), 1.0F);
   const float force = std::fma(face * (next_level - level), power, drag * flow) /
-                      std::fma(drag, 2 * step.gravity, power);
-  const float capped = std::clamp(std::fma(-step.gravity, force, flow), -(next.depth * step.cap),
-                                  here.depth * step.cap);
+                      std::fma(drag, gravity + gravity, power);
+  const float pushed = std::fma(-gravity, force, flow);
+
+  const float giver = pushed > 0 ? here.depth : next.depth;
+  const float most_speed = std::sqrt(giver * kMostSquaredSpeed);
+  const float most = giver * std::min(most_speed, step.cap);
+  const float capped = std::clamp(pushed, -most, most);
   const float kept = std::fma(capped, kNewShare, std::fma(flow, kOldShare, step.rounder));
-  return {kept - step.rounder, std::fma(capped, step.continuity, kGrainRounder)};
+  const float rounder = 1.5F * grain_scale(deeper);
+  return {kept - step.rounder, std::fma(capped, step.continuity, rounder) - rounder,
+          std::min(std::abs(pushed) / std::max(giver, step.dry_depth), most_speed)};
 }
 
 }  // namespace flood::scheme

@@ -78,7 +78,7 @@ Summary run_serial(const Problem& given, Results* results) {
   std::optional<Record> record;
   if (results) record.emplace(problem, *model);
 
-  Clock clock(problem, {.deepest = survey(model->water(), grid, problem.dry_depth).deepest});
+  Clock clock(problem, {.deepest = deepest_in(model->water().depth, grid)});
   const WaterBuffer kept(grid);
   while (!clock.finished(problem)) {
     copy(model->water(), kept.water(), grid);
@@ -87,11 +87,11 @@ Summary run_serial(const Problem& given, Results* results) {
     do {
       const Tick tick = clock.next(problem);
       const Model::Outcome outcome = model->step(tick);
-      found.deepest = std::max(found.deepest, outcome.deepest);
+      found = found | outcome.found;
       if (record) record->after(tick, outcome.moved, *model);
     } while (!clock.ends_period());
     if (clock.awaits_review() &&
-        !clock.review(problem, found | survey(model->water(), grid, problem.dry_depth))) {
+        !clock.review(problem, found | Survey{deepest_in(model->water().depth, grid)})) {
       copy(kept.water(), model->water(), grid);
       record = kept_record;
     } else if (take_news(updates, clock.time())) {

@@ -7,7 +7,7 @@ namespace flood {
 // What limits the time step.
 struct Survey {
   float deepest = 0;  // m
-  float fastest = 0;  // m/s
+  float fastest = 0;  // m/s, as scheme::Face::speed
 
   // The survey of two parts together.
   Survey operator|(const Survey& other) const {
@@ -15,11 +15,6 @@ struct Survey {
   }
 };
 
-// Of the cells in `window`. It reads one cell beyond them.
-//
-// A speed is that of the flow through a cell and both its neighbours along a row or a column. So it
-// tells of a river or a slope, and not of the film on the brink of a wall, which no step could
-// follow, and which passes on what it gets whatever its depth.
-Survey survey(const WaterView& water, const Window& window, float dry_depth);
+float deepest_in(const Plane<const float>& depth, const Window& window);
 
 }  // namespace flood

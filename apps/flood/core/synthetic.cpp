@@ -152,6 +152,7 @@ Problem synthetic_problem(std::string_view name, Index cells, Index steps, std::
   problem.rows = problem.columns = cells;
   problem.cell_size = kCellSize;
   problem.time_step = kTimeStep;
+  problem.may_hold_currents = true;
   problem.duration = static_cast<double>(steps) * kTimeStep;
   if (name == "wet") {
     make_wet(problem, seed);

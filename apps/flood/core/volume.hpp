@@ -18,6 +18,16 @@ inline double cubic_metres(Volume volume, double cell_size) {
   return static_cast<double>(volume) / kVolumeUnitsPerMetre * cell_size * cell_size;
 }
 
+// A step's part of a running total of depth, in grains. The total may wrap.
+struct Grains {
+  std::int32_t before = 0;
+  std::int32_t more = 0;
+
+  static Grains between(std::int64_t from, std::int64_t until) {
+    return {static_cast<std::int32_t>(from), static_cast<std::int32_t>(until - from)};
+  }
+};
+
 // What the forcing has moved.
 struct Volumes {
   Volume inflow = 0;

@@ -117,6 +117,12 @@ void append_faces(const Corner& from, const Corner& to, std::vector<CellFace>& f
   }
 }
 
+// Of a face that has a cell on one side only.
+Edge edge_of(const CellFace& face) {
+  if (face.is_south) return face.row < 0 ? Edge::kNorth : Edge::kSouth;
+  return face.column < 0 ? Edge::kWest : Edge::kEast;
+}
+
 [[noreturn]] void refuse_wall(const Section& section) {
   refuse(section.place(), "the terrain has only NODATA here, which is a wall. Move it to ground.");
 }
@@ -154,7 +160,7 @@ std::vector<Window> area_cells(const Section& section, const Terrain& terrain) {
   return cells;
 }
 
-Line line_along(const Section& section, const Terrain& terrain) {
+Line line_along(const Section& section, const Terrain& terrain, const std::set<Edge>& open_edges) {
   std::vector<Corner> corners;
   for (const auto& [x, y] : section.points("points")) {
     cell_under(x, y, section, terrain);
@@ -169,6 +175,7 @@ Line line_along(const Section& section, const Terrain& terrain) {
     return Window{face.row, face.column, face.row + (face.is_south ? 2 : 1),
                   face.column + (face.is_south ? 1 : 2)};
   };
+  const std::vector<CellFace> drawn = line.faces;
   std::erase_if(line.faces, [&](const CellFace& face) {
     return (both_cells(face) & terrain.grid()) != both_cells(face);
   });
@@ -181,6 +188,14 @@ Line line_along(const Section& section, const Terrain& terrain) {
         return terrain.ground(both_cells(face)) != std::vector{true, true};
       })) {
     refuse_wall(section);
+  }
+  for (const CellFace& face : drawn) {
+    const Window inside = both_cells(face) & terrain.grid();
+    if (inside.size() != 1 || !open_edges.contains(edge_of(face)) || !has_ground(inside, terrain))
+      continue;
+    refuse(section.place("points"),
+           "part of this line runs along an edge with a level or an outflow, where it would miss "
+           "the water that crosses. Keep it a cell away from that edge.");
   }
   for (const CellFace& face : line.faces) line.bounds = line.bounds | both_cells(face);
   return line;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include <vector>
 
 #include "input/section.hpp"
@@ -22,7 +24,7 @@ std::vector<Window> area_cells(const Section& section, const Terrain& terrain);
 
 // The faces along `points`, from each cell's corner to the next. Flow to the line's left is
 // positive.
-Line line_along(const Section& section, const Terrain& terrain);
+Line line_along(const Section& section, const Terrain& terrain, const std::set<Edge>& open_edges);
 
 Edge open_edge(const Section& section, const Terrain& terrain);
 

@@ -78,7 +78,7 @@ class Reader {
       problem_.gauges.push_back(gauge(section));
     }
     for (const auto& section : top_.sections("line", {"name", "points"})) {
-      problem_.lines.push_back(line_along(section, terrain_));
+      problem_.lines.push_back(line_along(section, terrain_, open_edges_));
       problem_.lines.back().name = claim_name(section, "line");
     }
     problem_.fingerprint = fingerprint_.value();

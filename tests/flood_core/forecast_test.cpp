@@ -157,6 +157,8 @@ class KeptBulletins final : public Bulletins {
   KeptBulletins(const Problem& problem, Kept& kept) : results_(problem, kept) {}
 
   void clear() override {}
+  std::vector<FeedRow> shown_forcing() const override { return {}; }
+  void show_forcing(std::span<const FeedRow>) override {}
   void show(const Tables&) override {}
   const Results& results() const override { return results_; }
 

@@ -82,7 +82,7 @@ def test_merewether_has_the_scalar_digest_through_a_crash(tmp_path, start_job, c
 
 def test_environment_agency_test_4(forecast, cases, time_step):
     out, steps = forecast("ea-test4")
-    assert steps == 36_000 if time_step == "given" else steps <= 16_500
+    assert steps == 36_000 if time_step == "given" else steps <= 21_500
     peaks = np.loadtxt(cases / "ea-test4" / "gauges.csv", delimiter=",", skiprows=1, usecols=3)
     reference = np.loadtxt(
         cases / "ea-test4" / "reference-acc-1m-every-600s.csv", delimiter=",", skiprows=1

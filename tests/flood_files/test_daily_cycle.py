@@ -15,6 +15,7 @@ from local_cluster import ROOT, program, run, wait_until
 
 CLUSTER = "--shape 2x3 --local 6 --spares 1"
 LONG = 40_000  # seconds of a run that lasts long enough to be disturbed
+STEP = "time_step = 1"
 LIVE = '{file = "rain.csv", live = true}'
 
 
@@ -177,9 +178,45 @@ def test_a_bad_hot_start_is_refused_and_changes_nothing(tmp_path, keys, harm, me
     assert files(out) == before
 
 
-def test_results_show_during_a_run_and_after_a_stop(tmp_path, start_job):
+def test_a_hot_start_on_other_heights_must_say_what_to_keep(tmp_path):
+    def lake(name, bed, keys):
+        write_raster(tmp_path / f"{name}.tif", np.tile([bed] * 4 + [110.5] * 4, (4, 1)))
+        path = tmp_path / f"{name}.toml"
+        path.write_text(f'terrain = "{name}.tif"\nmanning = 0.04\n{keys}')
+        return run(*flood(path))
+
+    assert lake("first", 107, "initial_level = 110\nduration = 10").digest
+    result = lake("second", 109, f"duration = 500\n{STATE}")
+    assert result.status == 1 and 'keep = "levels"' in result.stderr
+    for keep, depths in ("levels", [1] * 4 + [0] * 4), ("depths", [2.25] * 4 + [0.75] * 4):
+        state = f'initial_state = {{file = "first/state.zarr", keep = "{keep}"}}'
+        assert lake("second", 109, f"duration = 5000\n{state}").digest
+        assert read_raster(tmp_path / "second/final_depth.tif")[0] == pytest.approx(depths, abs=0.05)
+
+
+def test_the_balance_keeps_the_infiltration_of_an_earlier_run(tmp_path):
+    run(*flood(scenario(tmp_path, "first", "duration = 100\ninfiltration = 5")))
+    run(*flood(scenario(tmp_path, "second", f"duration = 200\n{STATE}")))
+    before, after = (read_table(tmp_path / name / "balance.csv") for name in ("first", "second"))
+    assert after[-1]["infiltration"] == before[-1]["infiltration"] != "0"
+
+
+def test_a_failed_forecast_leaves_none_of_the_last_one_beside_its_tables(tmp_path):
+    out = tmp_path / "out"
+    run(*flood(scenario(tmp_path, "out", 'duration = 100\nhazard = "DV"')))
+    before = files(out)
+    for _ in range(2):
+        assert run(*flood(scenario(tmp_path, "out", "duration = 900\ntime_step = 50"))).status == 1
+        assert {path.suffix for path in out.glob("[!.]*")} == {".csv", ""}
+        assert files(out / "previous_forecast") == before
+    assert run(*flood(scenario(tmp_path, "out", "duration = 100"))).digest
+    assert not (out / "previous_forecast").exists()
+
+
+@pytest.mark.parametrize("step", ["", STEP])
+def test_results_show_during_a_run_and_after_a_stop(tmp_path, start_job, step):
     duration = 5 * LONG  # as it must outlast the seconds between two showings, on a fast host too
-    path, out = scenario(tmp_path, "out", f"duration = {duration}"), tmp_path / "out"
+    path, out = scenario(tmp_path, "out", f"duration = {duration}\n{step}"), tmp_path / "out"
     for series, value in ("rain.csv", 1), ("tide.csv", 0.6):
         with (tmp_path / series).open("a") as rows:
             rows.write(f"{duration},{value}\n")
@@ -249,6 +286,45 @@ def test_updates_are_taken_through_a_crash_and_can_be_repeated(tmp_path, start_j
     assert_repeats(result, path)
 
 
+def offer_while_held(job, file, text):
+    with job.held():
+        answers = job.stderr.count("took the new")
+        file.write_text(text)
+    wait_for(job, lambda: job.stderr.count("took the new") > answers, "the update")
+
+
+SELDOM_SAVED = "--shape 2 --save-every job=1000000"
+
+
+@pytest.mark.parametrize("step", ["", STEP])
+def test_updates_that_no_save_has_outlast_a_power_cut(tmp_path, start_job, step):
+    path, out = scenario(tmp_path, "out", f"duration = {LONG}\n{step}", LIVE), tmp_path / "out"
+    job = start_job(SELDOM_SAVED, *flood(path))
+    wait_for(job, lambda: reached(out) >= 0, "the first row")
+    stop(job)
+    job = start_job(SELDOM_SAVED, *flood(path), directory=job.directory)
+    offer_while_held(job, tmp_path / "rain.csv", f"{LONG - 2000},61\n{LONG},61\n")
+    offer_while_held(job, tmp_path / "rain.csv", f"{LONG - 1000},2\n{LONG},2\n")
+    job.kill()
+    taken = (out / "forcing_used.csv").read_text()
+    assert ",61,rain.csv" in taken and ",2,rain.csv" in taken
+    result = start_job(SELDOM_SAVED, *flood(path), directory=job.directory).finish()
+    assert result.digest and (out / "forcing_used.csv").read_text() == taken
+    assert_repeats(result, path)
+
+
+@pytest.mark.xfail(strict=True, reason="halt-before-the-first-save-needs-the-old-live-file")
+def test_updates_outlast_a_power_cut_before_the_first_save(tmp_path, start_job):
+    path, out = scenario(tmp_path, "out", f"duration = {5 * LONG}", LIVE), tmp_path / "out"
+    for series in ("rain.csv", "tide.csv"):
+        (tmp_path / series).write_text(f"0,0.6\n{5 * LONG},0.6\n")
+    job = start_job(SELDOM_SAVED, *flood(path))
+    wait_for(job, lambda: reached(out) >= 0, "the first row")
+    offer_while_held(job, tmp_path / "rain.csv", f"{4 * LONG},2\n{5 * LONG},2\n")
+    job.kill()
+    assert start_job(SELDOM_SAVED, *flood(path), directory=job.directory).finish().status == 0
+
+
 def test_a_live_series_must_be_whole_at_the_start(tmp_path, start_job):
     path = scenario(tmp_path, "out", "duration = 1000", LIVE)
     (tmp_path / "rain.csv").write_text("0,20\n500,0\n")
@@ -292,15 +368,21 @@ def test_a_resume_may_lengthen_the_duration_and_its_series(tmp_path, start_job):
     assert files(tmp_path / "again") == files(out)
 
 
-def test_a_saved_run_no_longer_needs_its_initial_state(tmp_path, start_job):
+@pytest.mark.parametrize("step, more", [("", 0), (STEP, 1000)])
+def test_a_saved_run_no_longer_needs_its_initial_state(tmp_path, start_job, step, more):
+    def lasting(seconds):
+        return scenario(tmp_path, "out", f"duration = {seconds}\n{STATE}\n{step}")
+
     run(*flood(scenario(tmp_path, "first", "duration = 100")))
-    path = scenario(tmp_path, "out", f"duration = {LONG // 2}\n{STATE}")
-    expected = run(*flood(path, out=tmp_path / "calm")).digest
+    expected = run(*flood(lasting(LONG // 2 + more), out=tmp_path / "calm")).digest
+    path = lasting(LONG // 2)
     job = start_job(CLUSTER, *flood(path))
     wait_for(job, (tmp_path / "out/gauges.csv").exists, "the first row")
     stop(job)
     shutil.rmtree(tmp_path / "first")
-    assert start_job(CLUSTER, *flood(path), directory=job.directory).finish().digest == expected
+    options = f"{CLUSTER} --accept-changed-inputs" if more else CLUSTER
+    resumed = start_job(options, *flood(lasting(LONG // 2 + more)), directory=job.directory)
+    assert resumed.finish().digest == expected
 
 
 def test_the_example_of_two_cycles(tmp_path):

@@ -77,6 +77,42 @@ def test_newer_grids_are_taken_through_a_crash_and_can_be_repeated(tmp_path, sta
     assert run(program("polder-flood-serial"), path, *again).digest == result.digest
 
 
+def start_held(start_job, path, change):
+    """Starts a job, and makes a change once it runs."""
+    out = path.with_name("out")
+    job = start_job("--shape 2", program("polder-flood"), path, "--exchange-every", 12, "--out", out)
+    wait_until((out / "balance.csv").exists, "the first row")
+    with job.held():
+        change()
+    return job
+
+
+def fallen_depth(out):
+    """In mm, in the west half."""
+    return final_balance(out)["rain"] / 1.5 / 400**2 * 1000
+
+
+def test_a_gap_in_a_later_version_leaves_the_older_rain(tmp_path, start_job):
+    path, radar = scenario(tmp_path, "radar.nc"), tmp_path / "radar.nc"
+    path.write_text(path.read_text().replace("live = true", 'live = true, gaps = "dry"'))
+    put(radar, 3.6)
+    put(tmp_path / "newer.nc", 7.2)
+    newer = xarray.load_dataset(tmp_path / "newer.nc").isel(time=[50, 51, 52, 57, 58, 59])
+    job = start_held(start_job, path, lambda: newer.to_netcdf(radar, engine="scipy"))
+    assert job.finish().status == 0
+    assert fallen_depth(tmp_path / "out") == pytest.approx(66, rel=1e-3)
+
+
+def test_a_chunk_that_is_overwritten_in_place_is_taken(tmp_path, start_job):
+    path, radar = scenario(tmp_path, "radar.zarr"), tmp_path / "radar.zarr"
+    put(radar, 3.6)
+    put(tmp_path / "newer.zarr", 7.2)
+    chunks = tmp_path / "newer.zarr/rain/0.0.0", radar / "rain/0.0.0"
+    result = start_held(start_job, path, lambda: shutil.copyfile(*chunks)).finish()
+    [taken] = map(float, re.findall(r"at (\S+) s, took", result.stderr))
+    assert fallen_depth(tmp_path / "out") == pytest.approx(120 - taken / 1000, rel=1e-3)
+
+
 def test_the_first_version_must_cover_the_run(tmp_path):
     arguments = program("polder-flood"), scenario(tmp_path, "radar.nc"), "--out", tmp_path / "out"
     assert "No such file" in run(*arguments).stderr

@@ -81,6 +81,12 @@ def test_any_line_from_the_left_bank_to_the_right_has_the_whole_discharge(folder
     assert final_discharges(folder) == pytest.approx({"north": 20, "south": -20}, rel=1e-3)
 
 
+def test_a_line_that_runs_along_an_open_edge_is_refused(folder):
+    along = line("a", (4, 0), (12, 4), (12, 8))
+    folder.outcome(INFLOW + along)
+    assert "Keep it a cell away" in folder.refusal(INFLOW + along + '[[outflow]]\nedge = "east"\n')
+
+
 def test_a_forecast_leaves_no_earlier_warnings_behind(folder):
     folder.outcome(INFLOW + line("a", (4, 0), (4, 8)), hazard='"DV"')
     folder.outcome()

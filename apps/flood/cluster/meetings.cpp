@@ -1,5 +1,7 @@
 #include "cluster/meetings.hpp"
 
+#include <fmt/format.h>
+
 #include <thread>
 #include <utility>
 
@@ -58,7 +60,7 @@ void Meetings::look(const Step& step, double now) {
     std::vector<std::string> refusals;
     rows = step.observe([&] {
       has_looked_ = true;
-      const Updates::News news = news_of(updates_, now);
+      const Updates::News news = next_news(now);
       refusals = news.refusals;
       return news.rows;
     });
@@ -77,9 +79,50 @@ void Meetings::look(const Step& step, double now) {
 bool Meetings::take_news(const Step& outer) {
   const std::vector<FeedRow> news = outer.get(news_);
   if (news.empty()) return false;
-  if (has_looked_) tell(updates_.describe(news));
+  const std::vector<std::string> lines =
+      has_looked_ ? updates_.describe(news) : std::vector<std::string>();
   outer.append(taken_, news);
-  return catch_up(outer);
+  const bool has_changed = catch_up(outer);
+  // No save has them yet, so they are on disk before anybody is told.
+  if (has_looked_ && bulletins_) bulletins_->show_forcing(with_owed(updates_.taken()));
+  tell(lines);
+  return has_changed;
+}
+
+// The rows that the job had taken beyond the save that it has resumed from. None if those that were
+// shown are of another run.
+std::span<const FeedRow> Meetings::owed() const {
+  const std::vector<FeedRow>& taken = updates_.taken();
+  const auto content = [](const FeedRow& row) { return std::tuple(row.feed, row.time, row.value); };
+  if (!shown_ || shown_->size() <= taken.size() ||
+      !std::ranges::equal(taken, std::span(*shown_).first(taken.size()), {}, content, content))
+    return {};
+  return std::span(*shown_).subspan(taken.size());
+}
+
+std::vector<FeedRow> Meetings::with_owed(std::vector<FeedRow> rows) const {
+  std::ranges::copy(owed(), std::back_inserter(rows));
+  return rows;
+}
+
+// Updates that are owed come first, each at the time that it had.
+Updates::News Meetings::next_news(double now) {
+  if (!shown_) {
+    shown_.emplace();
+    try {
+      if (bulletins_ && !updates_.taken().empty()) shown_ = bulletins_->shown_forcing();
+    } catch (const InputError& error) {
+      tell({fmt::format("updates since the last save may be lost: {}", error.what())});
+    }
+  }
+  const std::span<const FeedRow> rows = owed();
+  if (rows.empty()) return news_of(updates_, now);
+  Updates::News news;
+  for (const FeedRow& row : rows) {
+    if (row.taken_at > now || row.taken_at != rows.front().taken_at) break;
+    news.rows.push_back({now, row.feed, row.time, row.value});
+  }
+  return news;
 }
 
 void Meetings::show_results(const Clock& clock) {
@@ -94,7 +137,7 @@ void Meetings::show_results(const Clock& clock) {
 void Meetings::show_tables(const Clock& clock) {
   recorder_->collect();
   for (const Step& step : job_.pod().once()) {
-    if (has_looked_) bulletins_->show(recorder_->tables(step, clock, updates_.taken()));
+    if (has_looked_) bulletins_->show(recorder_->tables(step, clock, with_owed(updates_.taken())));
   }
 }
 

@@ -52,6 +52,9 @@ class Meetings {
     bool rasters = false;
   };
 
+  std::span<const FeedRow> owed() const;
+  std::vector<FeedRow> with_owed(std::vector<FeedRow> rows) const;
+  Updates::News next_news(double now);
   void show_tables(const Clock& clock);
 
   polder::Job& job_;
@@ -63,6 +66,7 @@ class Meetings {
   polder::State<Due> due_;
 
   // On the editor. None of these is saved.
+  std::optional<std::vector<FeedRow>> shown_;  // of feeds, when this process first looked
   Pace tables_pace_{std::chrono::seconds(1), 0.01};
   Pace rasters_pace_{std::chrono::seconds(3), 0.04};
   bool has_looked_ = false;  // rather than been handed the last look back, as in a replay

@@ -85,6 +85,8 @@ struct RainGrid {
 
   // In m/s, not negative. A pixel's rate must not depend on the others. Throws InputError.
   std::function<std::vector<double>(std::size_t period, std::span<const Pixel> pixels)> rates;
+
+  std::vector<std::size_t> gaps;  // the periods that are dry only because its file lacks them
 };
 
 struct Gauge {

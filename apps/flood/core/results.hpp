@@ -144,6 +144,11 @@ class Bulletins {
   virtual ~Bulletins() = default;
 
   virtual void clear() = 0;  // what an earlier run has left
+
+  // The rows of feeds that were shown last, which outlast a halt, and a call to show only those.
+  virtual std::vector<FeedRow> shown_forcing() const = 0;
+  virtual void show_forcing(std::span<const FeedRow> rows) = 0;
+
   virtual void show(const Tables& tables) = 0;
   virtual const Results& results() const = 0;  // as if the forecast had ended now
 };

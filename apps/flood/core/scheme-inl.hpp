@@ -89,9 +89,9 @@ HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vecto
   const Vector face = hn::Min(hn::Max(level, next_level) - hn::Max(bed, next_bed), deeper);
   const Vector drag = hn::Sqrt(fused(crossing * all(0.0625F), crossing, flow * flow)) * friction;
   const Vector power = scaled_power(face);
+  const Vector both = depth + next_depth;
   const Vector gravity =
-      all(step.gravity) *
-      hn::Max(flow * flow * all(scheme::kHaste) / (deeper * deeper * deeper), all(1));
+      all(step.gravity) * hn::Max(flow * flow * all(scheme::kHaste) / (both * both * both), all(1));
   const Vector force = fused(face * (next_level - level), power, drag * flow) /
                        fused(drag, gravity + gravity, power);
   return {fused_minus(gravity, force, flow), face >= all(step.dry_depth)};

@@ -26,15 +26,16 @@ inline constexpr double kFlowLimit = 0.25;
 
 // Nor is a current faster than this many times the waves of the cell that gives it. The film on the
 // brink of a wall would otherwise be too fast for any step.
-inline constexpr double kMostFroude = 2;
+inline constexpr double kMostFroude = 1.5;
 inline constexpr float kMostSquaredSpeed = static_cast<float>(kMostFroude * kMostFroude * kGravity);
 
 // With no advection, a flow breaks into surges once a flood wave, at 5/3 of the current, outruns
 // the equations' own waves. So fast water has as much less inertia as keeps their squared speed at
 // this many times the current's. A steady flow stays as it is. The number suffices at any angle to
-// the grid, and within kFlowLimit it keeps the waves within kWaveLimit.
+// the grid, and within kFlowLimit it keeps the waves within kWaveLimit. This current is the flow
+// over the mean of both depths: by the greater, a front would heap up.
 inline constexpr double kWaveOverCurrent = 7;
-inline constexpr float kHaste = static_cast<float>(kWaveOverCurrent / kGravity);
+inline constexpr float kHaste = static_cast<float>(8 * kWaveOverCurrent / kGravity);
 
 // Adding this and taking it away rounds a flow to a multiple of 2^-20 m2/s. Finer bits are noise
 // that would cost a third of the bytes of halos and saves. Still water then never decays into slow
@@ -132,8 +133,8 @@ inline Face step_face(const Coefficients& step, float flow, const Side& here, co
   const float speed = std::sqrt(std::fma(crossing * 0.0625F, crossing, flow * flow));
   const float drag = speed * ((here.roughness + next.roughness) * step.friction);
   const float power = scaled_power(face);
-  const float gravity =
-      step.gravity * std::max(flow * flow * kHaste / (deeper * deeper * deeper), 1.0F);
+  const float both = here.depth + next.depth;
+  const float gravity = step.gravity * std::max(flow * flow * kHaste / (both * both * both), 1.0F);
   const float force = std::fma(face * (next_level - level), power, drag * flow) /
                       std::fma(drag, gravity + gravity, power);
   const float pushed = std::fma(-gravity, force, flow);

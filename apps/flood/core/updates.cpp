@@ -28,6 +28,18 @@ void put(Series& series, double time, double value) {
   series.values.push_back(value);
 }
 
+// Keeps a linear series as it is until just before a row that is about to be put. Its last kept
+// row, however old, would otherwise be joined to that one.
+void pin_before(Series& series, double time, double value) {
+  constexpr double kSecondsToChange = 1;
+  const double pinned = time - kSecondsToChange;
+  const auto next = std::ranges::lower_bound(series.times, pinned);
+  if (series.between == Series::Between::kHeld || next == series.times.begin() ||
+      next == series.times.end() || *next < time || series.at(time) == value)
+    return;
+  put(series, pinned, series.at(pinned));
+}
+
 // The first row that must be put into `old` to make `now` of it, if any.
 std::optional<std::size_t> first_change(const Series& old, const Series& now) {
   std::size_t same = 0;
@@ -63,6 +75,7 @@ Updates::Updates(Problem problem)
 Series Updates::offer_of(std::size_t feed, double now) const {
   const Series offer = problem_.feeds[feed].read(now, problem_.duration);
   Series series = in_force_[feed];
+  if (offer.times[0] > now) pin_before(series, offer.times[0], offer.values[0]);
   for (std::size_t row = 0; row < offer.times.size(); ++row) {
     put(series, offer.times[row], offer.values[row]);
   }

@@ -84,9 +84,10 @@ class LiveSeries {
   std::variant<Series, InputError> last_;
 };
 
-// A run's forcing_used.csv, whose last column is for people.
+}  // namespace
+
+// Its last column is for people.
 std::vector<FeedRow> read_record(const fs::path& path) {
-  polder::declare_input(path);
   LineReader lines(path);
   if (!lines.next().value_or("").starts_with("taken_at,series,time,value")) {
     refuse(path.string(), "this is not the forcing_used.csv of an earlier run");
@@ -106,15 +107,16 @@ std::vector<FeedRow> read_record(const fs::path& path) {
   return rows;
 }
 
-}  // namespace
-
 void check_level(double level, const std::string& place) {
   if (!is_height(level) || level == -999) refuse(place, "{} is not a water level in metres", level);
 }
 
 FeedReader::FeedReader(const Section& top, Problem& problem, double datum, const fs::path& record)
     : top_(top), problem_(problem), datum_(datum), record_(record) {
-  if (!record.empty()) recorded_ = read_record(record);
+  if (!record.empty()) {
+    polder::declare_input(record);
+    recorded_ = read_record(record);
+  }
   add({"duration",
        [duration = problem.duration](double, double) { return Series::constant(duration); }});
 }

@@ -33,4 +33,7 @@ class FeedReader {
   std::map<std::filesystem::path, bool> is_live_;
 };
 
+// A run's forcing_used.csv. Throws InputError.
+std::vector<FeedRow> read_record(const std::filesystem::path& path);
+
 }  // namespace flood

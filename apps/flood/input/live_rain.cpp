@@ -1,10 +1,12 @@
 #include "input/live_rain.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <set>
+#include <utility>
 
 #include "core/rain.hpp"
 #include "core/results.hpp"
@@ -19,14 +21,24 @@ namespace fs = std::filesystem;
 
 constexpr std::uint64_t kVersionNumbers = 1'000'000'000'000;
 
-// A store's chunks are many, but a new one changes the time of its folder.
-using Stamp = std::map<fs::path, std::pair<fs::file_time_type, std::uintmax_t>>;
+// Each file's size, and when it last changed, which a copy cannot set back.
+using Stamp = std::map<fs::path, std::array<std::int64_t, 3>>;
 
-Stamp stamp_of(const fs::path& path) {
-  if (!fs::is_directory(path)) return {{path, {fs::last_write_time(path), fs::file_size(path)}}};
+// A file, or a folder and all in it.
+std::set<fs::path> all_in(const fs::path& path) {
+  std::set<fs::path> paths{path};
+  if (fs::is_directory(path)) paths.insert(fs::recursive_directory_iterator(path), {});
+  return paths;
+}
+
+Stamp stamp_of(const fs::path& store) {
   Stamp stamp;
-  for (const auto& entry : fs::directory_iterator(path))
-    stamp[entry] = {entry.last_write_time(), 0};
+  for (const fs::path& path : all_in(store)) {
+    struct stat file {};
+    if (::stat(path.c_str(), &file) != 0)
+      throw fs::filesystem_error("stat", path, {errno, std::generic_category()});
+    stamp[path] = {file.st_size, file.st_ctim.tv_sec, file.st_ctim.tv_nsec};
+  }
   return stamp;
 }
 
@@ -40,11 +52,9 @@ void sync_to_disk(const fs::path& path) {
 
 // Syncs a file or folder, and returns a digest of all in it.
 std::uint64_t seal(const fs::path& copy) {
-  std::set<fs::path> paths{copy};
-  if (fs::is_directory(copy)) paths.insert(fs::recursive_directory_iterator(copy), {});
   Fingerprint digest;
   std::string bytes(1 << 20, '\0');
-  for (const fs::path& path : paths) {
+  for (const fs::path& path : all_in(copy)) {
     digest.add(path.lexically_relative(copy).string());
     for (std::ifstream file(path); file.read(bytes.data(), std::ssize(bytes)).gcount() > 0;) {
       digest.add(std::string_view(bytes.data(), file.gcount()));
@@ -69,6 +79,21 @@ void lay_over(std::vector<RainGrid>& old, const RainGrid& newer) {
   old = std::move(parts);
 }
 
+// Its unbroken runs of periods, without the gaps between them.
+std::vector<RainGrid> runs_of(const RainGrid& grid) {
+  std::vector<RainGrid> runs;
+  std::vector<std::size_t> ends = grid.gaps;
+  ends.push_back(grid.times.size() - 1);
+  for (std::size_t first = 0; const std::size_t end : ends) {
+    if (first < end) {
+      for (double& time : runs.emplace_back(grid).times)
+        time = std::clamp(time, grid.times[first], grid.times[end]);
+    }
+    first = end + 1;
+  }
+  return runs;
+}
+
 class LiveRain {
  public:
   LiveRain(RainFile file, Terrain terrain, const Window& cells, double start_time)
@@ -79,7 +104,10 @@ class LiveRain {
         start_time_(start_time) {}
 
   Series read(double /*now*/, double duration) try {
-    if (const Stamp stamp = stamp_of(path_); stamp != stamp_) {
+    const Stamp stamp = stamp_of(path_);
+    // Nothing in a folder tells that it is half rewritten, so it must stand for two looks.
+    const bool stands = std::exchange(seen_, stamp) == stamp || stamp_.empty() || stamp.size() == 1;
+    if (stands && stamp != stamp_) {
       newest_ = copy(stamp);
       stamp_ = stamp;
     }
@@ -100,7 +128,9 @@ class LiveRain {
 
   std::vector<RainGrid> grids(std::span<const double> versions, double duration) {
     std::vector<RainGrid> grids;
-    for (const double version : versions) lay_over(grids, open(version, duration));
+    for (const double version : versions) {
+      for (const RainGrid& run : runs_of(open(version, duration))) lay_over(grids, run);
+    }
     double reached = start_time_;
     const auto reach = [&](double time) {
       if (time > reached && !file_.gaps_are_dry) refuse_gap(file_, reached, time);
@@ -166,7 +196,8 @@ class LiveRain {
   std::map<std::pair<double, double>, RainGrid> opened_;  // by version and duration
 
   // Of the last look.
-  Stamp stamp_;
+  Stamp seen_;
+  Stamp stamp_;  // of the newest version
   double newest_ = -1;
   std::pair<double, double> checked_;
   std::optional<std::string> refusal_;

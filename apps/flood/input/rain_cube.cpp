@@ -72,6 +72,14 @@ class RainCube {
     return times;
   }
 
+  std::vector<std::size_t> gaps() const {
+    std::vector<std::size_t> gaps;
+    for (std::size_t number = 0; number < periods_.size(); ++number) {
+      if (!periods_[number].grid) gaps.push_back(number);
+    }
+    return gaps;
+  }
+
   std::vector<double> rates(std::size_t number, std::span<const Pixel> pixels) const {
     const RainPeriod& period = periods_[number];
     if (!period.grid) return std::vector<double>(pixels.size());
@@ -210,7 +218,8 @@ RainGrid read_rain_grid(const RainFile& file, const Terrain& terrain, double fro
   const PixelFinder finder(terrain, cube->grid(0));
   finder.add_to(fingerprint);
   cube->add_to(fingerprint);
-  return {terrain.grid(), finder, cube->times(), std::bind_front(&RainCube::rates, cube)};
+  return {terrain.grid(), finder, cube->times(), std::bind_front(&RainCube::rates, cube),
+          cube->gaps()};
 }
 
 }  // namespace flood

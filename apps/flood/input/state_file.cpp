@@ -94,6 +94,36 @@ Field opened_late(std::function<Field()> open) {
   };
 }
 
+// What stays where the ground's height is not the state's.
+enum class Keep { kDepths, kLevels, kUnstated };
+
+Field on_new_ground(const Field& depth, const Field& ground, const Terrain& terrain, Keep keep,
+                    const RasterFile& store) {
+  constexpr double kTolerance = 0.005;  // m, well above a float's rounding of any height
+  return [=, bed = terrain.bed()](const Window& window, std::span<float> depths) {
+    std::vector<float> before(depths.size());
+    std::vector<float> now(depths.size());
+    depth(window, depths);
+    ground(window, before);
+    bed(window, now);
+    for (Index cell = 0; cell < std::ssize(depths); ++cell) {
+      const double rise = now[cell] + terrain.datum() - before[cell];
+      if (depths[cell] == 0 || std::abs(rise) < kTolerance) continue;
+      if (keep == Keep::kUnstated) {
+        refuse(store.path,
+               "the terrain's height under its water has changed, as in row {}, column {}. Say "
+               "what is to stay there: write {}, or \"depths\".",
+               window.top + cell / window.columns(), window.left + cell % window.columns(),
+               store.stating(R"(keep = "levels")"));
+      }
+      // A film that rain has left has no level to keep, and would fill ground that is now lower.
+      constexpr float kFilm = 0.01F;
+      if (depths[cell] > kFilm)
+        depths[cell] = static_cast<float>(std::max(depths[cell] - rise, 0.0));
+    }
+  };
+}
+
 }  // namespace
 
 std::string describe_state(const Scenario& scenario, const Report& report) {
@@ -112,7 +142,8 @@ std::string describe_state(const Scenario& scenario, const Report& report) {
 
 void read_initial_state(const Section& top, const Terrain& terrain, Scenario& scenario) {
   const std::optional<Section> stated =
-      top.has_table(kKey) ? std::optional(top.table(kKey, {"file", "keep_peaks"})) : std::nullopt;
+      top.has_table(kKey) ? std::optional(top.table(kKey, {"file", "keep_peaks", "keep"}))
+                          : std::nullopt;
   const RasterFile store{.path = stated ? stated->location("file") : top.location(kKey),
                          .key = kKey,
                          .as_written = stated ? stated->text("file") : top.text(kKey)};
@@ -145,7 +176,15 @@ void read_initial_state(const Section& top, const Terrain& terrain, Scenario& sc
   scenario.initial_state = store.path;
   Problem& problem = scenario.problem;
   problem.start_time = earlier.time;
-  problem.initial_depth = layer("depth");
+  const Keep keep = stated && stated->has("keep")
+                        ? static_cast<Keep>(stated->choice("keep", {"depths", "levels"}))
+                        : Keep::kUnstated;
+  problem.initial_depth = opened_late([store, terrain, keep, depth = layer("depth"),
+                                       ground = layer(kGroundLayer, true)] {
+    const bool has_ground = exists(std::filesystem::path(store.path) / kGroundLayer);
+    return has_ground && keep != Keep::kDepths ? on_new_ground(depth, ground, terrain, keep, store)
+                                               : depth;
+  });
   problem.earlier = {.east = layer("east_flow", true),
                      .south = layer("south_flow", true),
                      .totals = earlier.totals};

@@ -10,6 +10,7 @@ namespace flood {
 class Section;
 class Terrain;
 
+inline constexpr const char* kGroundLayer = "ground";
 inline constexpr const char* kStateStore = "state.zarr";
 
 // The text of the store's attributes, for the state at this report.

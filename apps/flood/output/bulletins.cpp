@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "input/feed_reader.hpp"
 #include "output/result_files.hpp"
 #include "output/staging.hpp"
 #include "output/tables.hpp"
@@ -19,22 +20,37 @@ class BulletinFiles final : public Bulletins {
         staging_(folder_, new_draft_number()),
         results_(open_result_files(scenario, folder_ / kSoFarFolder, Stage::kSoFar)) {}
 
-  void clear() override {
-    std::error_code error;
-    if (fs::remove_all(folder_ / kSoFarFolder, error); error)
-      cannot_write(folder_, error.message());
+  void clear() override try {
+    fs::remove_all(folder_ / kSoFarFolder);
+    set_results_aside(scenario_, folder_);
+  } catch (const fs::filesystem_error& error) {
+    cannot_write(folder_, error.code().message());
   }
 
-  // The final results sweep the staging folder away. It is made only once, so that a machine which
-  // was given up for lost cannot put its tables over those when it wakes.
+  std::vector<FeedRow> shown_forcing() const override {
+    if (!fs::exists(folder_ / kForcingTable)) return {};
+    return read_record(folder_ / kForcingTable);
+  }
+
+  void show_forcing(std::span<const FeedRow> rows) override {
+    replace(kForcingTable, forcing_table(scenario_.problem, rows));
+    sync_folder(folder_);
+  }
+
   void show(const Tables& tables) override {
-    if (!std::exchange(has_begun_, true)) staging_.create([](const fs::path&) {});
-    for (const auto& [name, text] : table_files(scenario_, tables)) staging_.replace(name, text);
+    for (const auto& [name, text] : table_files(scenario_, tables)) replace(name, text);
   }
 
   const Results& results() const override { return *results_; }
 
  private:
+  // The final results sweep the staging folder away. It is made only once, so that a machine which
+  // was given up for lost cannot put its tables over those when it wakes.
+  void replace(const std::string& name, std::string_view text) {
+    if (!std::exchange(has_begun_, true)) staging_.create([](const fs::path&) {});
+    staging_.replace(name, text);
+  }
+
   const Scenario& scenario_;
   fs::path folder_;
   Staging staging_;

@@ -12,8 +12,8 @@
 #include "output/zarr_store.hpp"
 
 // A block's body has two parts for each layer: its Zarr chunk, and then its TIFF tiles. The state
-// has the same chunks, and those of its flows, which come last. The summary has the sizes of those
-// tiles, and then its part of the overview.
+// has the same chunks, and those of its flows and its ground, which come last, in one part, each
+// after its size. The summary has the sizes of those tiles, and then its part of the overview.
 
 namespace flood {
 namespace {
@@ -41,10 +41,12 @@ std::vector<Layer> state_layers_of(const Problem& problem, Stage stage) {
   layers.front().name = "depth";
   layers.push_back({"east_flow", "Flow through a cell's east face", "m2/s", &FinalCell::east});
   layers.push_back({"south_flow", "Flow through a cell's south face", "m2/s", &FinalCell::south});
+  layers.push_back({kGroundLayer, "Height of the ground", "m", &FinalCell::bed});
   return layers;
 }
 
 constexpr const char* kStore = "results.zarr";
+constexpr const char* kAsideFolder = "previous_forecast";
 
 // No two blocks share a page of a file: on NFS, a host may write back all of a page that it
 // changed.
@@ -63,17 +65,29 @@ std::vector<Window> tiles_of(const Window& block) {
   return tiles;
 }
 
-void copy_layer(const Plane<const FinalCell>& cells, float FinalCell::*member, float dry_depth,
-                const Plane<float>& values) {
-  const float least_depth = member == &FinalCell::arrival_time ? dry_depth : 0;
+void copy_layer(const Plane<const FinalCell>& cells, float FinalCell::*member,
+                const Scenario& scenario, const Plane<float>& values) {
+  const float least_depth = member == &FinalCell::arrival_time ? scenario.problem.dry_depth : 0;
+  const float datum = member == &FinalCell::bed ? static_cast<float>(scenario.datum) : 0;
   for (Index row = cells.window.top; row < cells.window.bottom; ++row) {
     std::ranges::transform(std::span(cells.at(row, cells.window.left), cells.window.columns()),
                            values.at(row, cells.window.left), [&](const FinalCell& cell) {
                              const bool blank =
                                  cell.bed == kWall || cell.greatest_depth < least_depth;
-                             return blank ? kNoData : cell.*member;
+                             return blank ? kNoData : cell.*member + datum;
                            });
   }
+}
+
+std::string bytes_of(std::uint32_t size) {
+  return {reinterpret_cast<const char*>(&size), sizeof size};
+}
+
+std::uint32_t take_size(std::string_view& bytes) {
+  std::uint32_t size = 0;
+  std::memcpy(&size, bytes.data(), sizeof size);
+  bytes.remove_prefix(sizeof size);
+  return size;
 }
 
 class DraftFiles final : public Draft {
@@ -139,8 +153,10 @@ class DraftFiles final : public Draft {
       if (!state_layers_.empty()) write_chunk(kStateStore, state_layers_[layer], chunk);
       write_file(tiff_path(layer), take(2 * layer + 1), offsets_[layer][block]);
     }
-    for (std::size_t flow = layers_.size(); flow < state_layers_.size(); ++flow) {
-      write_chunk(kStateStore, state_layers_[flow], take(layers_.size() + flow));
+    for (std::size_t layer = layers_.size(); layer < state_layers_.size(); ++layer) {
+      const std::uint32_t size = take_size(body);
+      write_chunk(kStateStore, state_layers_[layer], body.substr(0, size));
+      body.remove_prefix(size);
     }
   }
 
@@ -185,9 +201,7 @@ class DraftFiles final : public Draft {
     for (Index block = 0; block < blocks_.count(); ++block) {
       std::uint64_t offset = offsets_[layer][block];
       for (const Window& tile : tiles_of(blocks_.window(block))) {
-        std::uint32_t size = 0;
-        std::memcpy(&size, summaries[block].data(), sizeof size);
-        summaries[block].remove_prefix(sizeof size);
+        const std::uint32_t size = take_size(summaries[block]);
         places[tile.top / kTileSide * across + tile.left / kTileSide] = {offset, size};
         offset += size;
       }
@@ -199,6 +213,7 @@ class DraftFiles final : public Draft {
   void clear_unasked(const fs::path& folder) const {
     std::error_code still_written;
     fs::remove_all(folder / kSoFarFolder, still_written);
+    fs::remove_all(folder / kAsideFolder, still_written);
     if (scenario_.problem.lines.empty()) fs::remove(folder / "discharges.csv");
     if (scenario_.problem.hazard != Hazard::kNone) return;
     for (const char* name : {"greatest_speed.tif", "greatest_hazard.tif"}) {
@@ -254,17 +269,18 @@ class ResultFiles final : public Results {
       return size;
     };
     for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
-      copy_layer(cells, layers_[layer].member, scenario_.problem.dry_depth, plane);
+      copy_layer(cells, layers_[layer].member, scenario_, plane);
       append(2 * layer, pack_chunk(values));
       for (const Window& tile : tiles_of(block)) {
         const std::uint32_t size =
             append(2 * layer + 1, pack_tile({plane.at(tile.top, tile.left), tile, plane.stride}));
-        packed.summary.append(reinterpret_cast<const char*>(&size), sizeof size);
+        packed.summary += bytes_of(size);
       }
     }
-    for (std::size_t flow = layers_.size(); flow < state_layers_.size(); ++flow) {
-      copy_layer(cells, state_layers_[flow].member, scenario_.problem.dry_depth, plane);
-      append(layers_.size() + flow, pack_chunk(values));
+    for (std::size_t layer = layers_.size(); layer < state_layers_.size(); ++layer) {
+      copy_layer(cells, state_layers_[layer].member, scenario_, plane);
+      const std::string chunk = pack_chunk(values);
+      append(2 * layers_.size(), bytes_of(static_cast<std::uint32_t>(chunk.size())) + chunk);
     }
     packed.body.shrink_to_fit();
     Overview overview(scenario_.problem.grid(), block);
@@ -289,6 +305,24 @@ class ResultFiles final : public Results {
 };
 
 }  // namespace
+
+void set_results_aside(const Scenario& scenario, const fs::path& folder) {
+  // The map goes last, so it tells of a finished forecast even after a crash in between.
+  std::vector<std::string> names{kForcingTable,    "gauges.csv", "balance.csv",
+                                 "discharges.csv", kStore,       kStateStore};
+  for (const Layer& layer : layers_of({.hazard = Hazard::kProduct}))
+    names.push_back(layer.name + std::string(".tif"));
+  if (scenario.problem.frame_every <= 0) names.emplace_back("frames.zarr");
+  names.emplace_back("map.png");
+  const bool is_finished = fs::exists(folder / names.back());
+  if (is_finished) fs::create_directories(folder / kAsideFolder);
+  for (const std::string& name : names) {
+    if (!fs::exists(folder / name)) continue;
+    remove_side_files(folder / name);
+    fs::remove_all(is_finished ? folder / kAsideFolder / name : folder / name);
+    if (is_finished) fs::rename(folder / name, folder / kAsideFolder / name);
+  }
+}
 
 std::unique_ptr<Results> open_result_files(const Scenario& scenario, const fs::path& folder,
                                            Stage stage) {

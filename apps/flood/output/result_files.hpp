@@ -17,4 +17,8 @@ std::unique_ptr<Results> open_result_files(const Scenario& scenario,
                                            const std::filesystem::path& folder,
                                            Stage stage = Stage::kFinal);
 
+// Moves an earlier forecast's files into a folder of their own, so that none passes for this one's.
+// The final results remove that folder.
+void set_results_aside(const Scenario& scenario, const std::filesystem::path& folder);
+
 }  // namespace flood

@@ -121,6 +121,8 @@ bool Staging::publish(int writers) const {
   return true;
 }
 
+void sync_folder(const fs::path& folder) { sync(folder); }
+
 void remove_side_files(const fs::path& file) {
   // Those of GDAL, ArcGIS and Erdas, and theirs in turn. Styles and notes are the user's own work.
   static const std::regex ending(R"((\.(ovr|aux|aux\.xml|msk|rrd|vat\.dbf|vat\.cpg|gmac))+)",

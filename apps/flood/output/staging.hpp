@@ -47,6 +47,9 @@ class Staging {
 // showing those in place of a new file's own values.
 void remove_side_files(const std::filesystem::path& file);
 
+// Makes the renames in it durable.
+void sync_folder(const std::filesystem::path& folder);
+
 // Durably, and cutting nothing off, so that several writers of the same bytes may race.
 void write_file(const std::filesystem::path& path, std::string_view bytes,
                 std::uint64_t offset = 0);

@@ -64,7 +64,8 @@ std::string discharge_table(const Scenario& scenario, std::span<const Report> re
 }
 
 std::string balance_table(const Scenario& scenario, std::span<const Report> reports) {
-  const bool soaks = scenario.problem.has_infiltration();
+  const bool soaks = scenario.problem.has_infiltration() ||
+                     scenario.problem.earlier.totals.moved.infiltration != 0;
   TimedTable table(scenario, fmt::format("stored,inflow,rain,level,outflow,{}error",
                                          soaks ? "infiltration," : ""));
   for (const Report& report : reports) {
@@ -80,6 +81,8 @@ std::string balance_table(const Scenario& scenario, std::span<const Report> repo
   return table.text();
 }
 
+}  // namespace
+
 // Numbers have all their digits, so that the file can repeat the run.
 std::string forcing_table(const Problem& problem, std::span<const FeedRow> rows) {
   std::string table = "taken_at,series,time,value,name\n";
@@ -90,14 +93,12 @@ std::string forcing_table(const Problem& problem, std::span<const FeedRow> rows)
   return table;
 }
 
-}  // namespace
-
 // What was used comes before what it gave.
 StoreFiles table_files(const Scenario& scenario, const Tables& tables) {
   const Problem& problem = scenario.problem;
   StoreFiles files;
   if (!problem.feeds.empty())
-    files.emplace_back("forcing_used.csv", forcing_table(problem, tables.forcing));
+    files.emplace_back(kForcingTable, forcing_table(problem, tables.forcing));
   files.emplace_back("gauges.csv", gauge_table(scenario, tables.reports));
   files.emplace_back("balance.csv", balance_table(scenario, tables.reports));
   if (!problem.lines.empty())

@@ -1,0 +1,52 @@
+"""Forecasts that were saved in format 2 go on, and a state of that release gives a hot start.
+
+format-2.tar.xz is from commit cd084d8. Never make it again: users have saves just like these. It
+has two jobs that were stopped early, with their tables, and the state of a run that finished.
+"""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from flood_scenarios import final_balance, read_raster, read_table
+from local_cluster import program, run
+
+
+@pytest.fixture
+def folder(tmp_path):
+    shutil.unpack_archive(Path(__file__).parent / "format-2.tar.xz", tmp_path)
+    return tmp_path
+
+
+def assert_ends_like_a_new_run(folder, out, scenario):
+    assert run(program("polder-flood"), folder / scenario, "--out", folder / "new").digest
+    depth = read_raster(folder / "new/final_depth.tif")
+    assert read_raster(out / "final_depth.tif") == pytest.approx(depth, abs=1e-3)
+    for column in ("inflow", "rain", "infiltration"):
+        expected = final_balance(folder / "new")[column]
+        assert final_balance(out)[column] == pytest.approx(expected, rel=1e-4)
+    assert abs(final_balance(out)["error"]) < 0.01
+
+
+@pytest.mark.parametrize("step, saved", [("chosen", 161), ("given", 227)])
+def test_a_save_resumes_and_keeps_its_rows(folder, start_job, step, saved):
+    shown = read_table(folder / step / "gauges.csv")
+    job = start_job(
+        "--shape 2x2 --accept-changed-program",
+        *(program("polder-flood"), f"{step}.toml", "--out", step, "--exchange-every", 12),
+        directory=folder / f"{step}-job",
+        prefix=["env", "-C", folder],
+    )
+    assert job.finish().digest
+    assert job.status()["resumed_from"] == saved
+    assert read_table(folder / step / "gauges.csv")[: len(shown)] == shown
+    assert_ends_like_a_new_run(folder, folder / step, f"{step}.toml")
+
+
+def test_a_state_gives_a_hot_start(folder):
+    keys = 'initial_state = "first/state.zarr"\n' + (folder / "chosen.toml").read_text()
+    (folder / "hot.toml").write_text(keys)
+    assert run(program("polder-flood"), folder / "hot.toml", "--out", folder / "hot").digest
+    assert read_table(folder / "hot/balance.csv")[0] == read_table(folder / "first/balance.csv")[-1]
+    assert_ends_like_a_new_run(folder, folder / "hot", "chosen.toml")

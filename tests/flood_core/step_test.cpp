@@ -1,0 +1,203 @@
+// No answer may depend on the time step, on how forcing is lumped, or on the depth of the water.
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "core/clock.hpp"
+#include "core/serial.hpp"
+#include "kept_results.hpp"
+#include "problems.hpp"
+
+namespace flood {
+namespace {
+
+constexpr double kMillimetresAnHour = 0.001 / 3600;
+
+struct Answer : Kept {
+  explicit Answer(const Problem& problem) : Kept(room_for(problem)) {
+    KeptResults results(problem, *this);
+    const auto steps = static_cast<double>(run_serial(problem, &results).steps);
+    mean_step = problem.duration / steps;
+  }
+
+  double imbalance() const {
+    const Balance& end = reports.back().balance;
+    const double entered = end.initial + end.inflow + end.rain;
+    return (entered - end.outflow - end.infiltration - end.stored) / entered;
+  }
+
+  double mean_step;
+};
+
+// One row of cells that falls to an outflow, with a line two thirds of the way down.
+Problem slope_of(double slope, double cell, Index columns, double duration) {
+  return {.rows = 1,
+          .columns = columns,
+          .cell_size = cell,
+          .bed = field_of([=](Index, Index column) { return -slope * cell * column; }),
+          .duration = duration,
+          .outflows = {Edge::kEast},
+          .lines = {{.faces = {{0, 2 * columns / 3}}, .bounds = {0, 0, 1, columns}}}};
+}
+
+// In m2/s.
+Problem fed(Problem problem, Series flow) {
+  for (double& value : flow.values) value *= problem.cell_size;
+  problem.inflows = {{{{0, 0, 1, 1}}, flow}};
+  return problem;
+}
+
+double normal_depth(double flow, double slope) {
+  return std::pow(0.03 * flow / std::sqrt(slope), 0.6);
+}
+
+RainGrid even_grid(const Problem& problem, double rate) {
+  return {problem.grid(),
+          [](Index, Index) { return Pixel(); },
+          {0, problem.duration},
+          [rate](std::size_t, std::span<const Pixel> pixels) {
+            return std::vector(pixels.size(), rate);
+          }};
+}
+
+Problem drawn_problem(std::uint64_t seed) {
+  std::uint64_t draws = mix(seed);
+  const auto draw = [&](double least, double most) {
+    return least * std::pow(most / least, static_cast<double>(mix(++draws) % 1000) / 1000);
+  };
+  const double cell = draw(2, 30);
+  const double begins = draw(200, 4000);
+  const double rises = draw(15, 60) * cell;
+  Problem problem = slope_of(draw(3e-4, 0.04), cell, 45, begins + 4 * rises + 100 * cell);
+  problem.manning = static_cast<float>(draw(0.025, 0.08));
+  problem.gauge_every = problem.duration / 20;
+  const double rain = draw(5, 100) * kMillimetresAnHour;
+  if (seed % 3 == 0) problem.rains = {{problem.grid(), Series::constant(rain)}};
+  if (seed % 3 == 1) problem.rain_grids = {even_grid(problem, rain)};
+  if (seed % 2 == 0) problem.infiltration = static_cast<float>(rain * draw(0.1, 0.8));
+  return fed(problem, {{begins, begins + rises, begins + 4 * rises}, {0, draw(0.1, 2), 0}});
+}
+
+// A front passes a line within a step or two. So each discharge is held against those that the
+// finer run has in the `near` reports on either side, of which it has `more` for each.
+void expect_like_discharges(const Answer& chosen, const Answer& fine, Index more, Index near) {
+  std::vector<double> flows;
+  for (const Report& report : fine.reports) flows.push_back(report.discharges[0]);
+  const double slack = 0.03 * std::ranges::max(flows);
+  for (Index report = 0; report < std::ssize(chosen.reports); ++report) {
+    const auto [least, most] =
+        std::minmax_element(flows.begin() + std::max<Index>(report * more - near, 0),
+                            flows.begin() + std::min(report * more + near + 1, std::ssize(flows)));
+    EXPECT_GE(chosen.reports[report].discharges[0], *least - slack) << report;
+    EXPECT_LE(chosen.reports[report].discharges[0], *most + slack) << report;
+  }
+}
+
+TEST(TimeStep, TheChosenOneAgreesWithOneTenTimesShorter) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem = drawn_problem(seed);
+    const Answer chosen(problem);
+    const auto steps_per_report =
+        static_cast<Index>(std::ceil(problem.gauge_every / chosen.mean_step));
+    problem.gauge_every /= static_cast<double>(steps_per_report);
+    problem.time_step = problem.gauge_every / 10;
+    const Answer fine(problem);
+    EXPECT_NEAR(chosen.imbalance(), 0, 1e-6);
+    for (Index cell = 0; cell < problem.columns; ++cell) {
+      ASSERT_NEAR(chosen.cells[cell].greatest_depth / fine.cells[cell].greatest_depth, 1, 0.03)
+          << cell;
+    }
+    expect_like_discharges(chosen, fine, steps_per_report, 1);
+  }
+}
+
+TEST(TimeStep, FastFlowKeepsItsNormalDepth) {
+  for (const double slope : {0.009, 0.012, 0.02, 0.03}) {  // Froude's number is 0.84 to 1.44
+    for (const std::optional<double> step : {std::optional<double>(), std::optional(0.04)}) {
+      Problem problem = fed(slope_of(slope, 2, 300, 1200), {{0, 600}, {0, 0.5}});
+      problem.time_step = step;
+      for (const FinalCell& cell : Answer(problem).cells) {
+        ASSERT_NEAR(cell.greatest_depth / normal_depth(0.5, slope), 1, 0.02) << slope;
+      }
+    }
+  }
+}
+
+TEST(TimeStep, TheChosenOneDoesNotBackUpAWeir) {
+  Problem problem = fed(slope_of(0, 10, 60, 8000), Series::constant(2));
+  problem.bed = field_of([](Index, Index column) { return (column == 30) - 0.01 * column; });
+  const float chosen = Answer(problem).cells[28].depth;
+  problem.time_step = 0.1;
+  EXPECT_NEAR(chosen / Answer(problem).cells[28].depth, 1, 0.01);
+}
+
+TEST(TimeStep, AGivenOneThatHoldsACurrentBackIsRefusedWithOneThatDoes) {
+  Problem problem = fed(slope_of(0.005, 10, 100, 6000), {{0, 2000}, {0, 2.357}});
+  problem.time_step = 1.5;
+  try {
+    run_serial(problem, nullptr);
+    FAIL() << "the step was taken";
+  } catch (const InputError& error) {
+    const std::string message = error.what();
+    ASSERT_THAT(message, testing::HasSubstr("would hold a current back"));
+    problem.time_step = std::stod(message.substr(message.rfind('=') + 1));
+  }
+  EXPECT_NEAR(Answer(problem).cells[50].depth, 1, 0.01);
+}
+
+TEST(TimeStep, GivenOnesDoNotDependOnTheDuration) {
+  for (const double gauge_every : {0, 100}) {
+    const Problem shorter{.duration = 250, .time_step = 0.7, .gauge_every = gauge_every};
+    Problem longer = shorter;
+    longer.duration = 333;
+    Clock one(shorter);
+    Clock other(longer);
+    while (one.time() < 249) ASSERT_EQ(one.next(shorter).length, other.next(longer).length);
+    while (!one.finished(shorter)) one.next(shorter);
+    EXPECT_EQ(one.steps(), fixed_step_count(shorter));
+  }
+}
+
+TEST(Outflow, KeepsAGentleRiverAtItsNormalDepth) {
+  for (const double slope : {1e-4, 3e-4}) {
+    for (const FinalCell& cell :
+         Answer(fed(slope_of(slope, 20, 50, 60'000), Series::constant(1))).cells) {
+      ASSERT_NEAR(cell.depth / normal_depth(1, slope), 1, 0.005) << slope;
+    }
+  }
+}
+
+TEST(Forcing, LosesNothingOnDeepWater) {
+  for (const float depth : {10.0F, 20.0F, 70.0F}) {
+    Problem lake = fed(slope_of(0, 10, 8, 36'000), Series::constant(80 * kMillimetresAnHour));
+    lake.outflows.clear();
+    lake.initial_level = depth;
+    lake.rains = {{lake.grid(), Series::constant(5 * kMillimetresAnHour)}};
+    lake.rain_grids = {even_grid(lake, 3 * kMillimetresAnHour)};
+    lake.infiltration = 2 * kMillimetresAnHour;
+    const Answer answer(lake);
+    EXPECT_NEAR(answer.cells[4].depth - depth, 0.07, 5e-4) << depth;
+    EXPECT_NEAR(answer.imbalance(), 0, 1e-9) << depth;
+  }
+}
+
+TEST(Forcing, GroundThatTakesAllTheRainStaysDry) {
+  Problem problem = slope_of(0.01, 30, 20, 7200);
+  problem.rains = {{problem.grid(), Series::constant(50 * kMillimetresAnHour)}};
+  problem.infiltration = 60 * kMillimetresAnHour;
+  for (const FinalCell& cell : Answer(problem).cells) ASSERT_LT(cell.greatest_depth, 1e-5);
+}
+
+TEST(Forcing, SteadyRunoffIsWhatFallsAndDoesNotSoakAway) {
+  for (const double soaks : {0, 30}) {
+    Problem problem = slope_of(0.02, 30, 5, 18'000);
+    problem.rain_grids = {even_grid(problem, 50 * kMillimetresAnHour)};
+    problem.infiltration = static_cast<float>(soaks * kMillimetresAnHour);
+    const double due = (50 - soaks) * kMillimetresAnHour * 4 * 30 * 30;
+    EXPECT_NEAR(Answer(problem).reports.back().discharges[0] / due, 1, 0.01) << soaks;
+  }
+}
+
+}  // namespace
+}  // namespace flood

@@ -191,7 +191,9 @@ def test_a_hot_start_on_other_heights_must_say_what_to_keep(tmp_path):
     for keep, depths in ("levels", [1] * 4 + [0] * 4), ("depths", [2.25] * 4 + [0.75] * 4):
         state = f'initial_state = {{file = "first/state.zarr", keep = "{keep}"}}'
         assert lake("second", 109, f"duration = 5000\n{state}").digest
-        assert read_raster(tmp_path / "second/final_depth.tif")[0] == pytest.approx(depths, abs=0.05)
+        assert read_raster(tmp_path / "second/final_depth.tif")[0] == pytest.approx(
+            depths, abs=0.05
+        )
 
 
 def test_the_balance_keeps_the_infiltration_of_an_earlier_run(tmp_path):

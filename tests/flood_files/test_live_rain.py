@@ -80,7 +80,9 @@ def test_newer_grids_are_taken_through_a_crash_and_can_be_repeated(tmp_path, sta
 def start_held(start_job, path, change):
     """Starts a job, and makes a change once it runs."""
     out = path.with_name("out")
-    job = start_job("--shape 2", program("polder-flood"), path, "--exchange-every", 12, "--out", out)
+    job = start_job(
+        "--shape 2", program("polder-flood"), path, "--exchange-every", 12, "--out", out
+    )
     wait_until((out / "balance.csv").exists, "the first row")
     with job.held():
         change()

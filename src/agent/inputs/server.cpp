@@ -8,6 +8,12 @@
 namespace polder::inputs {
 namespace {
 
+// A folder that was cleared away is no edit, so the job goes on with its copies of those files.
+bool has_lost_its_folder(const std::filesystem::path& file) {
+  std::error_code error;
+  return file.has_parent_path() && !exists(file.parent_path(), error);
+}
+
 using namespace std::chrono_literals;
 
 constexpr Duration kLookAroundEvery = 500ms;
@@ -180,7 +186,9 @@ void Server::restore(const Chain& chain, std::uint64_t edition) {
       std::erase_if(saved.ledger, [](auto& one) { return one.second.kind == Record::Kind::kCode; });
     }
     if (options_.settings.accept_changed_inputs) {
-      std::erase_if(saved.ledger, [](auto& one) { return one.second.is_whole_data(); });
+      std::erase_if(saved.ledger, [](auto& one) {
+        return one.second.is_whole_data() && !(one.second.copied && has_lost_its_folder(one.first));
+      });
     }
     checker_.learn(saved.ledger);
     for (const auto& [name, record] : saved.ledger) {

@@ -6,9 +6,9 @@
 
 **Cause:** Faces on the edge were dropped, though water leaves there.
 
-**Fix:** A line with a face on ground at an edge with a level or an outflow is refused, with the remedy. A held level has no flow
-through a face that could be counted.
+**Fix:** The line goes around each cell whose face on an open edge it takes, and so counts what enters that cell. We first refused
+such lines, but an ordinary one that ends in a corner has such a face too.
 
-**Cost:** Such scenarios must move their line.
+**Cost:** None.
 
-**Test:** `tests/flood_files/test_warnings.py`, `test_a_line_that_runs_along_an_open_edge_is_refused`.
+**Test:** `tests/flood_files/test_warnings.py`, `test_a_line_that_runs_along_an_open_edge_has_the_whole_discharge`.

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from flood_scenarios import final_balance, read_raster, read_table
+from flood_scenarios import read_raster, read_table
 from local_cluster import program, run
 
 
@@ -23,10 +23,11 @@ def assert_ends_like_a_new_run(folder, out, scenario):
     assert run(program("polder-flood"), folder / scenario, "--out", folder / "new").digest
     depth = read_raster(folder / "new/final_depth.tif")
     assert read_raster(out / "final_depth.tif") == pytest.approx(depth, abs=1e-3)
-    for column in ("inflow", "rain", "infiltration"):
-        expected = final_balance(folder / "new")[column]
-        assert final_balance(out)[column] == pytest.approx(expected, rel=1e-4)
-    assert abs(final_balance(out)["error"]) < 0.01
+    found, expected = (read_table(path / "balance.csv")[-1] for path in (out, folder / "new"))
+    # That release let up to seven steps' infiltration wait, which a save does not hold.
+    for column, share in ("inflow", 1e-6), ("rain", 1e-6), ("infiltration", 5e-4):
+        assert float(found[column]) == pytest.approx(float(expected[column]), rel=share)
+    assert abs(float(found["error"])) < 0.01
 
 
 @pytest.mark.parametrize("step, saved", [("chosen", 161), ("given", 227)])

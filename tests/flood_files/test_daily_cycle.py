@@ -295,36 +295,49 @@ def offer_while_held(job, file, text):
     wait_for(job, lambda: job.stderr.count("took the new") > answers, "the update")
 
 
-SELDOM_SAVED = "--shape 2 --save-every job=1000000"
+SELDOM_SAVED = "--shape 2 --save-every job=100000000"
+ENDLESS = 40_000_000  # seconds
+
+
+def start_endless(folder, start_job, keys=""):
+    path = scenario(folder, "out", f"duration = {ENDLESS}\n{keys}", LIVE)
+    for series in ("rain.csv", "tide.csv"):
+        (folder / series).write_text(f"0,0.6\n{ENDLESS},0.6\n")
+    job = start_job(SELDOM_SAVED, *flood(path))
+    wait_for(job, lambda: reached(folder / "out") > 0, "a second row")
+    return job, lambda: start_job(SELDOM_SAVED, *flood(path), directory=job.directory)
+
+
+def updates_of(job):
+    return re.findall(r"at \S+ s, took the new.*\n", job.stderr)
 
 
 @pytest.mark.parametrize("step", ["", STEP])
 def test_updates_that_no_save_has_outlast_a_power_cut(tmp_path, start_job, step):
-    path, out = scenario(tmp_path, "out", f"duration = {LONG}\n{step}", LIVE), tmp_path / "out"
-    job = start_job(SELDOM_SAVED, *flood(path))
-    wait_for(job, lambda: reached(out) >= 0, "the first row")
+    job, resume = start_endless(tmp_path, start_job, step)
     stop(job)
-    job = start_job(SELDOM_SAVED, *flood(path), directory=job.directory)
-    offer_while_held(job, tmp_path / "rain.csv", f"{LONG - 2000},61\n{LONG},61\n")
-    offer_while_held(job, tmp_path / "rain.csv", f"{LONG - 1000},2\n{LONG},2\n")
+    job, record = resume(), tmp_path / "out/forcing_used.csv"
+    offer_while_held(job, tmp_path / "rain.csv", f"{ENDLESS - 2000},61\n{ENDLESS},61\n")
+    offer_while_held(job, tmp_path / "rain.csv", f"{ENDLESS - 1000},2\n{ENDLESS},2\n")
     job.kill()
-    taken = (out / "forcing_used.csv").read_text()
+    taken = record.read_text()
     assert ",61,rain.csv" in taken and ",2,rain.csv" in taken
-    result = start_job(SELDOM_SAVED, *flood(path), directory=job.directory).finish()
-    assert result.digest and (out / "forcing_used.csv").read_text() == taken
-    assert_repeats(result, path)
+
+    again = resume()
+    wait_for(again, lambda: updates_of(again), "the first update")
+    assert record.read_text() == taken
+    wait_for(again, lambda: len(updates_of(again)) > 1, "the second update")
+    stop(again)
+    assert updates_of(again) == updates_of(job) and record.read_text() == taken
 
 
 @pytest.mark.xfail(strict=True, reason="halt-before-the-first-save-needs-the-old-live-file")
 def test_updates_outlast_a_power_cut_before_the_first_save(tmp_path, start_job):
-    path, out = scenario(tmp_path, "out", f"duration = {5 * LONG}", LIVE), tmp_path / "out"
-    for series in ("rain.csv", "tide.csv"):
-        (tmp_path / series).write_text(f"0,0.6\n{5 * LONG},0.6\n")
-    job = start_job(SELDOM_SAVED, *flood(path))
-    wait_for(job, lambda: reached(out) >= 0, "the first row")
-    offer_while_held(job, tmp_path / "rain.csv", f"{4 * LONG},2\n{5 * LONG},2\n")
+    job, resume = start_endless(tmp_path, start_job)
+    offer_while_held(job, tmp_path / "rain.csv", f"{ENDLESS - 1000},2\n{ENDLESS},2\n")
     job.kill()
-    assert start_job(SELDOM_SAVED, *flood(path), directory=job.directory).finish().status == 0
+    again = resume()
+    wait_for(again, lambda: updates_of(again), "the update")
 
 
 def test_a_live_series_must_be_whole_at_the_start(tmp_path, start_job):

@@ -81,7 +81,7 @@ def start_held(start_job, path, change):
     """Starts a job, and makes a change once it runs."""
     out = path.with_name("out")
     job = start_job(
-        "--shape 2", program("polder-flood"), path, "--exchange-every", 12, "--out", out
+        "--shape 2x3 --local 6", program("polder-flood"), path, "--exchange-every", 12, "--out", out
     )
     wait_until((out / "balance.csv").exists, "the first row")
     with job.held():

@@ -81,10 +81,11 @@ def test_any_line_from_the_left_bank_to_the_right_has_the_whole_discharge(folder
     assert final_discharges(folder) == pytest.approx({"north": 20, "south": -20}, rel=1e-3)
 
 
-def test_a_line_that_runs_along_an_open_edge_is_refused(folder):
-    along = line("a", (4, 0), (12, 4), (12, 8))
-    folder.outcome(INFLOW + along)
-    assert "Keep it a cell away" in folder.refusal(INFLOW + along + '[[outflow]]\nedge = "east"\n')
+def test_a_line_that_runs_along_an_open_edge_has_the_whole_discharge(folder):
+    run_river(folder, 0, line("a", (39.2, 0), (39.8, 4)) + line("b", (40, 4), (40, 1), (35, 0)))
+    assert final_discharges(folder) == pytest.approx({"a": 20, "b": -20}, rel=1e-3)
+    run_river(folder, 1, line("c", (0, 3), (1, 0), (4, 0)))
+    assert final_discharges(folder) == pytest.approx({"c": 20}, rel=1e-3)
 
 
 def test_a_forecast_leaves_no_earlier_warnings_behind(folder):

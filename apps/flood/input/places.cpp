@@ -123,6 +123,18 @@ Edge edge_of(const CellFace& face) {
   return face.column < 0 ? Edge::kWest : Edge::kEast;
 }
 
+// No face at an open edge has a flow. What leaves there has come through the cell's other faces.
+std::vector<CellFace> way_around(const CellFace& face, Index row, Index column) {
+  const auto points_out = [&](const CellFace& one) {
+    return one.row == row && one.column == column;
+  };
+  std::vector<CellFace> faces{
+      {row, column, false}, {row, column, true}, {row, column - 1, false}, {row - 1, column, true}};
+  for (CellFace& other : faces)
+    other.is_reversed = face.is_reversed != (points_out(other) == points_out(face));
+  return faces;
+}
+
 [[noreturn]] void refuse_wall(const Section& section) {
   refuse(section.place(), "the terrain has only NODATA here, which is a wall. Move it to ground.");
 }
@@ -176,9 +188,10 @@ Line line_along(const Section& section, const Terrain& terrain, const std::set<E
                   face.column + (face.is_south ? 1 : 2)};
   };
   const std::vector<CellFace> drawn = line.faces;
-  std::erase_if(line.faces, [&](const CellFace& face) {
+  const auto is_on_edge = [&](const CellFace& face) {
     return (both_cells(face) & terrain.grid()) != both_cells(face);
-  });
+  };
+  std::erase_if(line.faces, is_on_edge);
   if (line.faces.empty()) {
     refuse(section.place("points"),
            "this line runs between no two cells. Give it two or more points that are a cell apart, "
@@ -191,12 +204,11 @@ Line line_along(const Section& section, const Terrain& terrain, const std::set<E
   }
   for (const CellFace& face : drawn) {
     const Window inside = both_cells(face) & terrain.grid();
-    if (inside.size() != 1 || !open_edges.contains(edge_of(face)) || !has_ground(inside, terrain))
-      continue;
-    refuse(section.place("points"),
-           "part of this line runs along an edge with a level or an outflow, where it would miss "
-           "the water that crosses. Keep it a cell away from that edge.");
+    if (inside.size() == 1 && open_edges.contains(edge_of(face))) {
+      std::ranges::copy(way_around(face, inside.top, inside.left), std::back_inserter(line.faces));
+    }
   }
+  std::erase_if(line.faces, is_on_edge);
   for (const CellFace& face : line.faces) line.bounds = line.bounds | both_cells(face);
   return line;
 }

@@ -302,7 +302,7 @@ ENDLESS = 40_000_000  # seconds
 def start_endless(folder, start_job, keys=""):
     path = scenario(folder, "out", f"duration = {ENDLESS}\n{keys}", LIVE)
     for series in ("rain.csv", "tide.csv"):
-        (folder / series).write_text(f"0,0.6\n{ENDLESS},0.6\n")
+        (folder / series).write_text(f"0,0.5\n{ENDLESS},0.5\n")
     job = start_job(SELDOM_SAVED, *flood(path))
     wait_for(job, lambda: reached(folder / "out") > 0, "a second row")
     return job, lambda: start_job(SELDOM_SAVED, *flood(path), directory=job.directory)

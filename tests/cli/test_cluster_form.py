@@ -41,9 +41,9 @@ def start_machine(start_job, dawdler, reserve_ports, tmp_path):
     ports = [reserve_ports() for _ in range(5)]
     join = ",".join(f"localhost:{port}" for port in ports[:3])
 
-    def start(number, more="", key=key, machines=3, env=None):
+    def start(number, more="", key=key, machines=3, env=None, domain=None):
         job = f"--shape 6 --machines {machines} --join {join} --key {key} {more}"
-        options = f"{job} --port {ports[number]} --domain d{number}"
+        options = f"{job} --port {ports[number]} --domain {domain or f'd{number}'}"
         directory = tmp_path / f"machine{number}"
         return start_job(options, *dawdler.command, directory=directory, env=env)
 
@@ -175,3 +175,21 @@ def test_sigterm_before_a_run_does_not_say_that_the_job_goes_on(start_machine):
     machine.wait_for(lambda status: status["state"] == "starting")
     machine.launcher.terminate()
     assert machine.finish().status == LOST_TOUCH
+
+
+def test_a_pod_takes_back_a_third_domain(start_machine, dawdler):
+    machines = [start_machine(number) for number in range(3)]
+    machines[0].wait_for_superstep(2)
+
+    def seat(number, domain):
+        machines.append(start_machine(number, domain=domain))
+        machines[-1].wait_for(lambda status: any(m["workers"] for m in status["machines"]))
+        machines[-1].wait_for(lambda status: status["pods"] and status["pods"][0]["protected"])
+
+    machines.pop().kill()
+    seat(3, "d0")
+    seat(4, "d2")
+    wait_until(lambda: any("as a spare" in one.stderr for one in machines), "one to leave")
+    for machine in machines:
+        machine.wait_for(lambda status: status["state"] == "running")
+    finish(machines, dawdler)

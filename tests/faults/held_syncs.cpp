@@ -1,4 +1,5 @@
-// Preloaded, this holds up the sync of each save file while the file HELD_SYNCS_WHILE exists.
+// Preloaded, this holds up the sync of each save file while the file HELD_SYNCS_WHILE exists. A
+// relative name is looked for beside the save file.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -14,7 +15,9 @@ int sync_in_the_end(long call, int file) {
       std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), closed);
   const char* marker = std::getenv("HELD_SYNCS_WHILE");
   const bool is_held = marker != nullptr && path.find("/saves/job-") != std::string::npos;
-  while (is_held && ::access(marker, F_OK) == 0) ::usleep(10'000);
+  while (is_held &&
+         ::access((std::filesystem::path(path).parent_path() / marker).c_str(), F_OK) == 0)
+    ::usleep(10'000);
   return static_cast<int>(::syscall(call, file));
 }
 

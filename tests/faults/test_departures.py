@@ -199,12 +199,44 @@ def test_a_stop_stays_stopped_if_something_else_halts_the_job_first(counter):
     assert job.status()["saved_in_memory"] >= 5
 
 
-def test_a_stop_announces_no_save_in_memory_that_its_resume_lacks(counter):
+@pytest.mark.parametrize("saving", ["", "--save-every job=30"])
+def test_a_stop_computes_nothing_that_it_throws_away(counter, saving):
     counter.slow_disks.touch()
-    job = counter.start("--shape 2x3 --local 6 --save-every job=100")
+    job = counter.start(f"--shape 2x3 --local 6 {saving}")
     wait_until_whole(job)
     job.launcher.terminate()
-    shown = job.wait_for_superstep(115)["saved_in_memory"]
+    time.sleep(5)
+    shown = job.status()
     counter.slow_disks.unlink()
     assert job.finish().status == HALTED
-    assert job.status()["saved"] >= shown
+    assert job.status()["saved"] >= max(shown["saved_in_memory"], shown["superstep"] - 1)
+
+
+def test_a_job_keeps_within_two_intervals_of_its_disks(counter):
+    counter.slow_disks.touch()
+    job = counter.start("--shape 2x3 --local 6 --save-every job=5")
+    job.wait_for_superstep(10)
+    time.sleep(2)
+    assert job.status()["superstep"] == 10
+    counter.slow_disks.unlink()
+    job.wait_for_superstep(30)
+
+
+def test_a_pod_is_not_protected_while_its_store_has_two_keepers(counter):
+    job = counter.start("--shape 3 --local 3 --no-respawn")
+    lost = members(wait_until_whole(job), 0)[2:]
+    crash(lost)
+    status = job.wait_for(lambda now: now["pods"][0]["rollbacks"] == 1)
+    job.wait_for(lambda now: sum(machine["keeper"] for machine in now["machines"]) == 2)
+    assert not job.wait_for_superstep(status["superstep"] + 60)["pods"][0]["protected"]
+
+
+@pytest.mark.xfail(strict=True, reason="one-hung-disk-stops-the-saves-in-memory-of-every-pod")
+def test_one_hung_disk_holds_up_no_other_pods_saves(counter):
+    counter.slow_disks = "../hung"
+    job = counter.start("--shape 3x3 --local 9")
+    machine = members(wait_until_whole(job), 1)[1]
+    (job.directory / machine["id"] / "hung").touch()
+    wait_until(lambda: list(job.directory.glob(f"{machine['id']}/saves/*")), "a job save")
+    reached = job.status()["superstep"]
+    assert job.wait_for_superstep(reached + 200)["pods"][0]["saved"] > reached + 100

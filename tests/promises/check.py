@@ -359,7 +359,9 @@ def is_out_of_touch(run: Run, machine: str) -> bool:
     own = [s for s in run.samples if s.machine == machine and s.time > run.joined[machine]]
     if not own or own[-1].seated or own[-1].state != "unknown":
         return False
-    if any(f.kind == "cut" and f.machine in (machine, EVERY_MACHINE) for f in run.faults):
+    # A long cut also parts the spares on one side from a root on the other.
+    cuts = [fault for fault in run.faults if fault.kind == "cut"]
+    if any(cut.beyond or cut.machine in (machine, EVERY_MACHINE) for cut in cuts):
         return True
     swapped_out = any(e["kind"] == "slow" and slow_in(e) == machine for e in run.events)
     states = [sample.state for sample in own if sample.state != "unknown"]

@@ -36,6 +36,23 @@ TEST(Roster, SkipsMachinesOnTheSameHost) {
   EXPECT_EQ(names(roster.keepers()), "m0 m2 m3");
 }
 
+TEST(Roster, SpreadsTheCopiesOfARackOverAnother) {
+  PodView view;
+  for (int number = 0; number < 9; ++number)
+    view.seats.push_back(machine(number, std::array{"a", "b", "c"}.at(number / 3)));
+  const Roster roster({Shape::parse("9"), 9}, {view});
+  std::vector<Member> partners;
+  for (const Seat seat : Range<Seat>{Seat{0}, 9}) partners.push_back(roster.partner(seat));
+  EXPECT_EQ(names(partners), "m3 m4 m5 m6 m7 m8 m0 m1 m2");
+}
+
+TEST(Roster, FindsThreeDisksAndThreeKeepersInTwoDomains) {
+  const PodView view{.seats = {machine(0, "a"), machine(1, "b"), machine(2, "a")}};
+  const Roster roster({Shape::parse("3"), 3}, {view});
+  EXPECT_EQ(names(roster.file_holders(Seat{1})), "m1 m2 m0");
+  EXPECT_EQ(names(roster.keepers()), "m0 m1 m2");
+}
+
 TEST(Roster, PutsTheThirdCopyInTheNextPod) {
   const Roster roster({Shape::parse("2x3"), 6}, {view_of({0, 1, 2}), view_of({3, 4, 5})});
   EXPECT_EQ(names(roster.file_holders(Seat{2})), "m2 m0 m5");

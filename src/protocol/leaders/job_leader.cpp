@@ -220,7 +220,7 @@ void JobLeader::name_line() {
     if (decisions_.saved < named) return;  // some pod still has the save before
     const bool storing = decisions_.storing > decisions_.job_save;
     if (storing && !was_missed(decisions_.storing)) {
-      if (stop_after_ && !full) return;
+      if (stop_after_ && !full && (!fixed || named >= *stop_after_)) return;
       // For a full log, line upon line would lie in memory beside the one that is being written.
       if (full && !fixed && decisions_.storing <= decisions_.committed) {
         stood_still_ = context_.now - storing_since_;
@@ -237,6 +237,9 @@ void JobLeader::name_line() {
 
   const Superstep line = std::max(aim(), decisions_.committed + 1);
   decisions_.next_line = {decisions_.next_line.serial + 1, line};
+  // The workers wait there, and not at a line of the fixed interval that comes before it.
+  if (fixed && stop_after_ && (named < *stop_after_ || named > decisions_.committed))
+    stop_after_ = std::max(*stop_after_, line);
   if (!fixed && is_job_save_due()) {
     decisions_.storing = std::max(decisions_.storing, line);
     storing_since_ = context_.now;

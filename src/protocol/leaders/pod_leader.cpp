@@ -177,6 +177,8 @@ bool PodLeader::is_protected(const Condition& condition) const {
   const auto lacks_the_store = [&](const Summary& pod) {
     return pod.pod != pod_ && pod.standing.condition.store == StoreHealth::kDown;
   };
+  const std::vector<Member> keepers = context_.roster->keepers();
+  if (keepers.size() == 2 && includes(machines_, keepers.front().id)) return false;
   return orders_.copies_whole && orders_.all_running && condition.files_whole && has_third_copies &&
          condition.store == StoreHealth::kSound &&
          std::ranges::none_of(pod_summaries_.summaries(), lacks_the_store);

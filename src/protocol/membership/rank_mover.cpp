@@ -8,6 +8,7 @@ void RankMover::think(const Save& base, bool has_printed_all) {
       change ? SaveScheduler::Move::kNeeded : SaveScheduler::Move::kWanted;
   const Duration waited =
       change && change->drained ? leader_.reports().of(*change->drained).draining_for : Duration();
+  if (!change) change = wider_seating();
   if (!change) change = faster_seating();
   leader_.scheduler().set_moving(change ? std::optional(move) : std::nullopt, waited);
   const bool is_ready = !leader_.is_running() || leader_.scheduler().is_ready_to_move();
@@ -23,6 +24,19 @@ std::optional<Change> RankMover::needed_move() {
   const bool is_needed = draining || (doubled_up && view_changer_.would_seat_a_spare({}));
   if (!is_needed || !leader_.can_move()) return std::nullopt;
   return Change{.drained = draining};
+}
+
+// A pod on two domains gives a seat of a domain that it has twice to a spare from a third.
+std::optional<Change> RankMover::wider_seating() {
+  if (domains_ != kDomains - 1 || machines_.size() < kDomains || !context_.settings.protect)
+    return std::nullopt;
+  view_changer_.scout(10 * kHeartbeat);
+  const auto is_doubled = [&](const Member& machine) {
+    return std::ranges::count(machines_, machine.domain, &Member::domain) > 1;
+  };
+  const Change change{.drained = *std::find_if(machines_.rbegin(), machines_.rend(), is_doubled)};
+  const bool helps = leader_.is_settled() && view_changer_.domains_after(change) > domains_;
+  return widening_.held(context_.now, helps) > kDeference ? std::optional(change) : std::nullopt;
 }
 
 // Only a pod that could lose a machine at any moment of the move makes one for speed.

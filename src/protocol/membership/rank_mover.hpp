@@ -1,4 +1,5 @@
-// Planned changes of view: ranks leave a machine that is draining, has too many, or is slow.
+// Planned changes of view: ranks leave a machine that is draining, has too many, shares its
+// domain in a pod that lacks one, or is slow.
 #pragma once
 
 #include "protocol/leaders/pod_leader.hpp"
@@ -24,6 +25,7 @@ class RankMover {
 
  private:
   std::optional<Change> needed_move();
+  std::optional<Change> wider_seating();
   std::optional<Change> faster_seating();
 
   const Context& context_;
@@ -32,6 +34,7 @@ class RankMover {
   std::size_t domains_ = count_domains(machines_);
   PodLeader& leader_;
   ViewChanger& view_changer_;
+  ConditionTimer widening_;
   DrainJudge drain_judge_;
   Stragglers stragglers_{context_, view_};
 };

@@ -78,11 +78,18 @@ void Roster::add_next_domain(std::vector<Member>& chosen, Pod pod, Seat seat) co
 const Member& Roster::partner(Seat seat) const {
   const std::vector<Member>& ring = view(seating_.pod_of(seat)).seats;
   const std::size_t own = offset(seat);
+  // Neighbours in one domain take successive partners, or one machine would hold all their copies.
+  std::size_t passed_over = 0;
   for (std::size_t step = 1; step < ring.size(); ++step) {
-    const Member& member = ring[(own + step) % ring.size()];
-    if (member.domain != ring[own].domain) return member;
+    const Member& before = ring[(own + ring.size() - step) % ring.size()];
+    if (before.domain != ring[own].domain) break;
+    if (before.id != ring[own].id) ++passed_over;
   }
-  return ring[own];
+  for (std::size_t step = 1;; ++step) {
+    const Member& member = ring[(own + step) % ring.size()];
+    if (member.domain != ring[own].domain && passed_over-- == 0) return member;
+    if (step == ring.size() && has_one_domain(view(seating_.pod_of(seat)))) return ring[own];
+  }
 }
 
 std::vector<Member> Roster::holders(Seat seat) const {
@@ -98,7 +105,13 @@ std::vector<Member> Roster::file_holders(Seat seat) const {
   if (chosen.size() != 2) return chosen;
   add_next_domain(chosen, pod, seat);
   const std::vector<Member>& neighbours = view(next(pod)).seats;
-  if (next(pod) != pod) chosen.push_back(neighbours[offset(seat) % neighbours.size()]);
+  for (std::size_t step = 0; step < neighbours.size(); ++step) {
+    if (next(pod) == pod && chosen.size() > 2) break;
+    const Member& member = neighbours[(offset(seat) + step) % neighbours.size()];
+    if (includes(chosen, member.id)) continue;
+    chosen.push_back(member);
+    break;
+  }
   return chosen;
 }
 
@@ -122,6 +135,12 @@ std::vector<Member> Roster::keepers() const {
       if (together.size() == kKeepers) return together;
       if (scattered.size() < kKeepers && !shares_domain(scattered, member))
         scattered.push_back(member);
+    }
+  }
+  // Two keepers would not outlive the crash of either.
+  for (const Pod pod : keeping_pods_) {
+    for (const Member& member : view(pod).seats) {
+      if (scattered.size() == 2 && !includes(scattered, member.id)) scattered.push_back(member);
     }
   }
   return scattered;

@@ -31,9 +31,6 @@ constexpr Duration kFollowUp = 5 * kHeartbeat;
 // A job can run without the store, so a pod does not stand still for long just to be faster.
 constexpr Duration kLongestWaitToSwap = 3s;
 
-// Enough for a needier pod to detect a crash, find a spare and claim it.
-constexpr Duration kDeference = 1500ms;
-
 // How long a spare must have been free for a pod with these machines to take it.
 Duration deference(const Member& spare, const std::vector<Member>& staying) {
   const std::size_t domains = count_domains(staying);

@@ -6,6 +6,9 @@
 
 namespace polder {
 
+// Enough for a needier pod to detect a crash, find a spare and claim it.
+inline constexpr Duration kDeference = 1500ms;
+
 struct Change {
   std::vector<Member> evicted;
   std::optional<Member> drained;

@@ -88,6 +88,17 @@ bool SeatSaves::holds_back(Level level, const Position& position,
         fixed == kJobLevel ? context_.decisions.storing : orders.base.position[fixed].superstep;
     if (position[fixed].superstep >= counted + 2 * interval) return true;
   }
+  const JobDecisions& decisions = context_.decisions;
+  // Nor may they outrun the disks, except to reach a line that stands in for one that was missed.
+  if (const std::uint64_t interval = context_.save_interval(kJobLevel);
+      interval > 0 && level == kJobLevel) {
+    const Superstep limit = std::max(decisions.recorded, context_.plan->superstep) + 2 * interval;
+    const Superstep under_way = position[level].superstep;  // and done, but for this round
+    if (under_way + 1 >= limit && under_way >= decisions.next_line.superstep) return true;
+  }
+  // A stop would throw away whatever is computed beyond its line.
+  const SavePoint last_line{kJobLevel, std::max(decisions.next_line.superstep, decisions.storing)};
+  if (decisions.stopping && std::ranges::count(taken_, last_line, &Save::point) > 0) return true;
   // A line on top of a pod save that is still being copied would be a third save in memory.
   const bool ends_in_line =
       level == kJobLevel && position[level].superstep + 1 == context_.decisions.next_line.superstep;

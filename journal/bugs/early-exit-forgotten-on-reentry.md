@@ -18,9 +18,9 @@ the values of the save. The first design had only stand-ins. The random programs
 showed that this would fail right programs.
 
 - Python reads from its bytecode whether a `break` goes on as if the loop had run out, and then needs no reprise.
-- C and C++ cannot tell `break` from `return`. Where a superstep took a large view and opened a file for writing, a reprise
-  would fill that file from other values, so it is taken for a `break`. In Python, such a `return` fails the job on the way
-  back in.
+- C and C++ cannot tell `break` from `return`. Where a superstep took a large view and opened or held a file for writing, a
+  reprise would fill that file from other values, so it is taken for a `break`. In Python, such a `return` fails the job on
+  the way back in.
 
 **Cost.** A copy of each small tile in a superstep that calls `update` or `wait()`, and of up to 256 KiB of reads after a
 view. Up to 16 MiB of such tiles in a save for each open loop. A recovery runs one more superstep for each loop that was left
@@ -28,7 +28,8 @@ early within the open ones, or outside all loops. Saves of earlier releases have
 
 **Test.** `tests/worker/exit_test.cpp`, `tests/languages/test_python_loops.py` and the random programs.
 
-**Still open,** in a superstep that takes a large view. In C and C++, a `return` that goes by the view's cells, or that
-follows the opening of a file, is still forgotten (`tests/faults/test_semantics.py` has the expected failure). In all three
-languages, a value that is computed from the view and returned can be another. In C and C++, what that superstep writes from
-the view to a file that was opened earlier is written again with other values, also after a `break`, which is new.
+**Still open,** in a superstep that takes a large view. In C and C++, a `return` that goes by the view's cells, or that has a
+file open for writing, is still forgotten (`tests/faults/test_semantics.py` has the expected failure). In all three
+languages, a value that is computed from the view and returned can be another. One thing is new, and worse: C and C++ also
+run that superstep again after a `break`, so a program that checks the exact values of a large view there, or divides by a
+stencil's integer cells, now fails at a rollback.

@@ -112,6 +112,7 @@ def still_open(kind, slug):
     "kind",
     [
         "sound",
+        "file",
         still_open("return", "early-exit-forgotten-on-reentry"),
         still_open("local", "local-variable-of-a-loop-is-lost-silently"),
         still_open("one-rank", "replay-check-misses-changed-values"),
@@ -125,7 +126,7 @@ def test_after_a_crash_the_result_is_right_or_the_job_fails(start_job, tmp_path,
     job.wait_for(lambda status: rollbacks(status) != [0] or status["state"] == "failed")
     (tmp_path / "go").touch()
     result = job.finish()
-    assert result.stdout == "right\n" or (result.status == 1 and kind != "sound")
+    assert result.stdout == "right\n" or (result.status == 1 and kind not in ("sound", "file"))
 
 
 @pytest.mark.xfail(strict=True, reason="colliding-writes-in-job-loops-depend-on-shape")

@@ -102,7 +102,7 @@ def test_a_return_writes_no_file_from_other_values(stop_and_resume, tmp_path):
         count()
     """
     result = stop_and_resume(body + HOLD)
-    assert result.status == 1 and "took a large view and wrote a file" in result.stderr
+    assert result.status == 1 and "had a file open for writing" in result.stderr
     assert (tmp_path / "cells0.npy").read_bytes()[-8] == 3
 
 

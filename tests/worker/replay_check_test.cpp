@@ -25,13 +25,13 @@ std::string replay_with_a_local(Declare declare, Body body) {
 TEST(Replay, FailsIfAStateDiffers) {
   EXPECT_THAT(replay_with_a_local([](Job& job) { return job.state<int>("count"); },
                                   [](const Step& step, auto state, int n) { step.set(state, n); }),
-              AllOf(HasSubstr("not deterministic"), HasSubstr("in its state 'count' than")));
+              AllOf(HasSubstr("not deterministic"), HasSubstr("in state 'count' than")));
 }
 
 TEST(Replay, FailsIfOneCellOfASmallArrayDiffers) {
   const auto declare = [](Job& job) { return job.array<int>("cells", {9, 9, 90}, {halo(1)}); };
   const auto body = [](const Step& step, auto cells, int n) { step.update(cells)(8, 8, 89) = n; };
-  EXPECT_THAT(replay_with_a_local(declare, body), HasSubstr("in its array 'cells' than"));
+  EXPECT_THAT(replay_with_a_local(declare, body), HasSubstr("in array 'cells' than"));
 }
 
 TEST(Replay, FailsIfMuchOfALargeArrayDiffers) {
@@ -39,7 +39,7 @@ TEST(Replay, FailsIfMuchOfALargeArrayDiffers) {
   const auto body = [](const Step& step, auto cells, int n) {
     std::fill_n(step.update(cells).row(), 1 << 17, n);
   };
-  EXPECT_THAT(replay_with_a_local(declare, body), HasSubstr("in its array 'cells' than"));
+  EXPECT_THAT(replay_with_a_local(declare, body), HasSubstr("in array 'cells' than"));
 }
 
 // Of a run's footprints, only the first is whole whatever the clock says.
@@ -55,7 +55,7 @@ TEST(Replay, FailsIfOneCellOfALargeArrayDiffers) {
   Hub resumed("1");
   resumed.origins = {save.state};
   ASSERT_EQ(resumed.run(program), "");
-  EXPECT_THAT(resumed.replay({}, save, program), HasSubstr("in its array 'cells' than"));
+  EXPECT_THAT(resumed.replay({}, save, program), HasSubstr("in array 'cells' than"));
 }
 
 template <class Struct>
@@ -75,7 +75,7 @@ TEST(Replay, ComparesStructsButNotTheirPadding) {
     double level;
     char kind;
   };
-  EXPECT_THAT(replay_with_a_local_in<Packed>(9), HasSubstr("in its array 'cells' than"));
+  EXPECT_THAT(replay_with_a_local_in<Packed>(9), HasSubstr("in array 'cells' than"));
   EXPECT_EQ(replay_with_a_local_in<Padded>(9), "");
 }
 

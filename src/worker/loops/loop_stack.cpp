@@ -8,6 +8,7 @@
 #include "model/codec.hpp"
 #include "os/ipc/input_socket.hpp"
 #include "worker/fingerprint.hpp"
+#include "worker/loops/held_files.hpp"
 
 namespace polder::worker {
 namespace {
@@ -88,13 +89,12 @@ bool LoopStack::reopen(std::string_view signature, std::string site) {
 
   auto [exit, frame] = decode<std::pair<Exit, LoopFrame>>(chars_in(*left));
   if (signature != signature_of(frame.level, frame.count)) refuse_way_in();
-  if (exit.has_gap && exit.has_written_file) {
-    throw UsageError(fmt::format(
-        "the superstep that left the loop at {} took a large view and wrote a file, so it cannot "
-        "be run "
-        "again on the way back in. Leave that loop with a plain `break`, or write the file in a "
-        "superstep of its own",
-        site));
+  if (exit.could_spoil_file) {
+    throw UsageError(
+        fmt::format("the superstep that left the loop at {} took a large view and had a file open "
+                    "for writing, so it cannot be run again on the way back in. Leave that loop "
+                    "with a plain `break`, or open the file in a superstep of its own",
+                    site));
   }
   frame.site = std::move(site);
   const std::size_t inner = depth() + 1;
@@ -141,9 +141,12 @@ bool LoopStack::end_reprise(Ending ending) {
 // one.
 void LoopStack::record_exit(Ending ending) {
   const LoopFrame& frame = innermost();
-  const Exit exit{ending, frame.journal.has_viewed(), frame.journal.has_gap(),
-                  frame.files_before != input_socket::files_opened_to_write()};
-  if (ending == Ending::kBreakOrJump && exit.has_gap && exit.has_written_file) return;
+  const bool has_gap = frame.journal.has_gap();
+  const bool could_spoil_file =
+      has_gap &&
+      (frame.files_before != input_socket::files_opened_to_write() || holds_file_to_write());
+  if (ending == Ending::kBreakOrJump && could_spoil_file) return;
+  const Exit exit{ending, frame.journal.has_viewed(), has_gap, could_spoil_file};
   Encoder record;
   record(exit, frame);
   outer_journal().record(source_of_value(ValueKind::kExit, 0, frames_[depth() - 1].loops_opened),

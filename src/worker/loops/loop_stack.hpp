@@ -90,8 +90,8 @@ class LoopStack {
     core::Ending ending{};
     bool has_viewed = false;
     bool has_gap = false;  // in its journal
-    bool has_written_file = false;
-    POLDER_FIELDS(ending, has_viewed, has_gap, has_written_file)
+    bool could_spoil_file = false;
+    POLDER_FIELDS(ending, has_viewed, has_gap, could_spoil_file)
   };
 
   struct Reprise {

@@ -143,7 +143,7 @@ void ReplayCheck::compare(const from_worker::Footprint& before) {
                         names.push_back(fmt::format("{} '{}'", kind, name));
                       });
   throw UsageError(fmt::format(
-      "the program is not deterministic: a replay left other values in its {} than the first time. "
+      "the program is not deterministic: a replay left other values in {} than the first time. "
       "Keep whatever outlives a superstep in arrays or private state. `polder check` helps to find "
       "the cause",
       fmt::join(names, " and ")));

@@ -36,6 +36,7 @@ add_library(
   net/job_key.cpp
   net/link.cpp
   net/link_pool.cpp
+  net/lobby.cpp
   net/network.cpp
   net/stripes.cpp
   net/tls.cpp

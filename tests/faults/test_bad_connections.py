@@ -2,10 +2,12 @@
 
 import contextlib
 import random
+import resource
 import socket
 import ssl
 
 from faults.injuries import rollbacks, wait_until_whole
+from faults.mixer import Mixer
 from local_cluster import program, run
 
 PORTS_PER_AGENT = 4
@@ -46,3 +48,20 @@ def test_no_key_a_wrong_key_and_malformed_frames(start_mixer, tmp_path):
                 reply_to(port, junk, tls_context(job.directory / "key"))
     mixer.finish(job)
     assert rollbacks(job.status()) == [0, 0]
+
+
+def test_silent_callers_cannot_use_up_an_agents_files(start_job, tmp_path):
+    most_files = 400
+    mixer = Mixer(tmp_path / "mixer", "3")
+    options = "--shape 3 --local 3 --save-every job=5"
+    job = start_job(options, *mixer.command, prefix=["prlimit", f"--nofile={most_files}"])
+    agent = wait_until_whole(job)["machines"][0]
+    sockets = run("ss", "-Hltnp").stdout.splitlines()
+    addresses = [line.split()[3] for line in sockets if f"pid={agent['pid']}," in line]
+    assert len(addresses) == 2
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    with contextlib.ExitStack() as callers:
+        for address in addresses * most_files:
+            port = int(address.rsplit(":", 1)[1])
+            callers.enter_context(socket.create_connection(("127.0.0.1", port)))
+        mixer.finish(job)

@@ -32,7 +32,7 @@ std::optional<Greeting> read_greeting(std::string_view bytes) {
 
 // Speaks just the HTTP that greet() does. Its pending operation keeps it alive, so any error
 // closes the connection.
-class Greeter::Caller : public std::enable_shared_from_this<Caller> {
+class Greeter::Caller : public Lobby::Guest, public std::enable_shared_from_this<Caller> {
  public:
   Caller(Greeter& greeter, tcp::socket socket)
       : greeter_(greeter), stream_(std::move(socket), greeter.tls_), idle_(greeter.http_.loop()) {}
@@ -41,10 +41,18 @@ class Greeter::Caller : public std::enable_shared_from_this<Caller> {
     std::error_code ignored;
     stream_.next_layer().set_option(tcp::no_delay(true), ignored);
     limit_idleness();
+    greeter_.lobby_.enter(shared_from_this());
     stream_.async_handshake(asio::ssl::stream_base::server,
                             [self = shared_from_this()](std::error_code error) {
-                              if (!error) self->read_head(0);
+                              if (error) return;
+                              self->greeter_.lobby_.leave(*self);
+                              self->read_head(0);
                             });
+  }
+
+  void hang_up() override {
+    std::error_code ignored;
+    stream_.next_layer().close(ignored);
   }
 
  private:
@@ -55,10 +63,7 @@ class Greeter::Caller : public std::enable_shared_from_this<Caller> {
   }
 
   void limit_idleness() {
-    idle_.start(kIdleLimit, [this] {
-      std::error_code ignored;
-      stream_.next_layer().close(ignored);
-    });
+    idle_.start(kIdleLimit, [this] { hang_up(); });
   }
 
   void read_head(std::size_t) {

@@ -6,6 +6,7 @@
 
 #include "control/client/http_client.hpp"
 #include "control/discovery/greeting.hpp"
+#include "os/net/lobby.hpp"
 
 namespace polder::control {
 
@@ -33,6 +34,7 @@ class Greeter {
   const Greeting& own_;
   std::function<void(const Greeting&)> greeted_;
   std::shared_ptr<void> callers_ = std::make_shared<bool>();  // each holds a reference
+  Lobby lobby_;
   Timer retry_;
 };
 

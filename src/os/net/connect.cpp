@@ -19,7 +19,6 @@ using namespace std::chrono_literals;
 // The kernel would repeat a lost SYN only after a second, and then ever more slowly.
 constexpr std::array<Duration, 3> kConnectPatience{250ms, 500ms, 1s};
 constexpr Duration kHandshakePatience = 5s;
-constexpr std::size_t kMaxHandshakes = 512;
 constexpr std::size_t kMaxHelloBytes = 1024;
 
 // How long data may go unacknowledged. A bulk receiver may also keep its window shut for this long.
@@ -47,10 +46,8 @@ void tune(int socket, Lane lane) {
   }
 }
 
-}  // namespace
-
 // Takes a connected socket through TLS and the hello, which the client says and the server hears.
-class Handshake : public std::enable_shared_from_this<Handshake> {
+class Handshake : public Lobby::Guest, public std::enable_shared_from_this<Handshake> {
  public:
   Handshake(tcp::socket socket, const TlsContext& tls, std::optional<Hello> hello,
             std::function<void(Dialled)> done)
@@ -64,12 +61,12 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   void start() {
     tune(socket_.native_handle(), hello_ ? hello_->lane : Lane::kBulk);
     deadline_.async_wait([weak = weak_from_this()](std::error_code) {
-      if (const auto self = weak.lock()) self->abort();
+      if (const auto self = weak.lock()) self->hang_up();
     });
     step();
   }
 
-  void abort() { socket_.close(); }
+  void hang_up() override { socket_.close(); }
 
  private:
   void step() {
@@ -129,8 +126,6 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   std::optional<Hello> hello_;
   std::function<void(Dialled)> done_;
 };
-
-namespace {
 
 class Dial : public std::enable_shared_from_this<Dial> {
  public:
@@ -232,18 +227,12 @@ void Listener::accept() {
   });
 }
 
-// Callers who say nothing can hold only so many sockets, and cannot keep a newcomer out.
 void Listener::greet(tcp::socket socket) {
-  std::erase_if(handshakes_, [](const auto& handshake) { return handshake.expired(); });
-  if (handshakes_.size() == kMaxHandshakes) {
-    handshakes_.front().lock()->abort();
-    handshakes_.pop_front();
-  }
   const auto done = [this](Dialled result) {
     if (auto* connection = std::get_if<Connection>(&result)) on_connection_(std::move(*connection));
   };
   const auto handshake = std::make_shared<Handshake>(std::move(socket), tls_, std::nullopt, done);
-  handshakes_.push_back(handshake);
+  lobby_.enter(handshake);
   handshake->start();
 }
 

@@ -4,7 +4,6 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
-#include <deque>
 #include <functional>
 #include <variant>
 
@@ -12,6 +11,7 @@
 #include "model/lane.hpp"
 #include "os/descriptor.hpp"
 #include "os/net/address.hpp"
+#include "os/net/lobby.hpp"
 #include "os/net/tls.hpp"
 
 namespace polder {
@@ -41,8 +41,6 @@ using Dialled = std::variant<Connection, DialFailure>;
 void dial(asio::io_context& loop, const TlsContext& tls, Hello hello,
           std::function<void(Dialled)> done);
 
-class Handshake;
-
 // Its loop must have stopped before it is destroyed.
 class Listener {
  public:
@@ -60,7 +58,7 @@ class Listener {
   std::function<void(Connection)> on_connection_;
   asio::ip::tcp::acceptor acceptor_;
   asio::steady_timer pause_;
-  std::deque<std::weak_ptr<Handshake>> handshakes_;  // oldest first
+  Lobby lobby_;
 };
 
 }  // namespace polder

@@ -85,5 +85,40 @@ TEST_F(InALargeFleet, TheDeputiesAccuseALeaderFirstAndTheOthersInTurn) {
   EXPECT_LT(time_of(14), 15s);
 }
 
+// The machines that m1 calls on while it suspects its leader, and hears only `living`.
+std::set<int> witnesses_called(const std::vector<std::string>& racks, const std::set<int>& living,
+                               Duration span) {
+  Context context({.shape = Shape::parse("8"), .machines = 8}, machine(1, racks[1]), Time{} + 1h,
+                  heap());
+  PodView view{.number = ViewNumber{1}};
+  for (int number = 0; number < 8; ++number) view.seats.push_back(machine(number, racks[number]));
+  context.roster.emplace(context.seating, std::vector{view});
+  context.post.accept({.from = machine(0), .to = context.self.id, .message = Pulse{}});
+  FailureDetector detector(context, Pod{0});
+  for (const Time end = context.now + span; context.now < end; context.now += 10ms) {
+    for (const int other : living)
+      context.post.accept({.from = machine(other), .to = context.self.id, .message = Pulse{}});
+    EXPECT_TRUE(detector.think().empty());
+  }
+  std::set<int> called;
+  for (const Effect& effect : context.effects) {
+    const Letter letter = unseal(std::get<effect::Transmit>(effect).frame);
+    if (std::holds_alternative<Probe>(letter.message))
+      called.insert(static_cast<int>(index(letter.to)) - 1);
+  }
+  return called;
+}
+
+TEST(Witnesses, OneIsOutsideTheSuspectsDomain) {
+  EXPECT_TRUE(witnesses_called({"a", "b", "a", "a", "a", "a", "a", "c"}, {7}, 700ms).contains(7));
+}
+
+TEST(Witnesses, OnlyThoseThatAreSilentBringInOthers) {
+  const std::vector<std::string> racks{"a", "b", "c", "c", "c", "c", "b", "b"};
+  EXPECT_EQ(witnesses_called(racks, {2, 3, 4, 5, 6, 7}, 5s), (std::set{2, 3, 4, 5}));
+  EXPECT_TRUE(witnesses_called(racks, {6, 7}, 5s).contains(7));
+  EXPECT_TRUE(witnesses_called(racks, {}, 5s).contains(7));  // and nobody is convicted
+}
+
 }  // namespace
 }  // namespace polder

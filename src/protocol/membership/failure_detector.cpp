@@ -94,21 +94,31 @@ std::vector<Member> FailureDetector::suspects() const {
   return suspects;
 }
 
+// The first few of this pod and the next may be lost along with the suspect. So those that do not
+// answer are not counted, and one lies outside the suspect's domain.
 std::vector<Member> FailureDetector::witnesses(const Member& suspect) const {
+  const Settings& settings = context_.settings;
+  const auto answers = [&](const Member& member) {
+    return context_.post.unanswered(member.id) < std::max(settings.dead_after, wake_time(settings));
+  };
+  const auto is_apart = [&](const Member& member) { return member.domain != suspect.domain; };
   std::vector<Member> chosen;
-  const auto add_from = [&](const std::vector<Member>& members, std::size_t most) {
+  const auto add_from = [&](const std::vector<Member>& members, std::size_t most, auto suits) {
     for (const Member& member : members) {
       if (most == 0) return;
-      if (member.id == suspect.id || member.id == context_.self.id ||
+      if (member.id == suspect.id || member.id == context_.self.id || !suits(member) ||
           context_.post.is_gone(member.id) || includes(chosen, member.id)) {
         continue;
       }
       chosen.push_back(member);
-      --most;
+      if (answers(member)) --most;
     }
   };
-  add_from(machines_, kWitnessesFromEachPod);
-  add_from(context_.roster->view(context_.roster->next(pod_)).seats, kWitnessesFromEachPod);
+  const auto anybody = [](const Member&) { return true; };
+  const std::vector<Member>& next = context_.roster->view(context_.roster->next(pod_)).seats;
+  add_from(machines_, kWitnessesFromEachPod, anybody);
+  add_from(next, kWitnessesFromEachPod, anybody);
+  if (std::ranges::none_of(chosen, is_apart)) add_from(machines_, 1, is_apart);
   return chosen;
 }
 
@@ -117,7 +127,7 @@ bool FailureDetector::convicts(const Member& suspect) {
   const std::vector<Member> asked = witnesses(suspect);
   if (trial.probing.allows(context_.now, kHeartbeat)) {
     context_.post.ask(suspect, Pulse{});
-    for (const Member& witness : asked) context_.post.send(witness, Probe{suspect});
+    for (const Member& witness : asked) context_.post.ask(witness, Probe{suspect});
   }
   const bool is_confirmed = trial.confirmed && context_.now - *trial.confirmed <= kLapse;
   return (is_confirmed || asked.empty()) &&

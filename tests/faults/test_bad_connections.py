@@ -59,7 +59,8 @@ def test_silent_callers_cannot_use_up_an_agents_files(start_job, tmp_path):
     sockets = run("ss", "-Hltnp").stdout.splitlines()
     addresses = [line.split()[3] for line in sockets if f"pid={agent['pid']}," in line]
     assert len(addresses) == 2
-    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    _, own_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (own_limit, own_limit))
     with contextlib.ExitStack() as callers:
         for address in addresses * most_files:
             port = int(address.rsplit(":", 1)[1])

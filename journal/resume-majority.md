@@ -80,3 +80,9 @@ Protobuf would be a new dependency for two small types. A save's content is unch
 
 Format 1 is translated as it is read. Rewriting it would copy every save, change a shared archive from many machines at once, and leave a refused resume
 unreadable for the release that wrote it.
+
+## Since then
+
+A job that begins again keeps its id, since [runs have ids of their own](bugs/resume-mixes-the-saves-of-two-runs.md), and it
+[needs its voters too](bugs/both-sides-of-a-cut-run-before-the-first-job-save.md). The root [waits for a majority of the old
+list](bugs/two-sides-run-after-a-cut-takes-most-voters.md). [Run numbers decide nothing between jobs](bugs/host-with-a-finished-job-wipes-a-saved-job.md).

@@ -1,5 +1,6 @@
 #include "plants.hpp"
 
+#include "leftovers.hpp"
 #include "protocol/seating.hpp"
 
 namespace polder::sim {
@@ -10,13 +11,22 @@ const std::map<std::string, Plant>& plants_by_name() {
   static const std::map<std::string, Plant> plants{
       {"early-count", kEarlyCount},     {"early-sync", kEarlySync},
       {"early-trim", kEarlyTrim},       {"missed-duplicate", kMissedDuplicate},
-      {"stale-version", kStaleVersion}, {"shared-domain", kSharedDomain},
-      {"early-leave", kEarlyLeave}};
+      {"stale-version", kStaleVersion}, {"hidden-stranger", kHiddenStranger},
+      {"hidden-save", kHiddenSave},     {"every-vote", kEveryVote},
+      {"shared-domain", kSharedDomain}, {"early-leave", kEarlyLeave}};
   return plants;
 }
 
 void Saboteur::on_boot(Volunteer& volunteer) {
   if (plant_ == kSharedDomain) volunteer.member.domain += volunteer.member.address;
+  std::optional<DiskRecord>& record = volunteer.record;
+  if (!record) return;
+  if (plant_ == kHiddenSave && record->job != kSavedStranger) {
+record->job_save = {};
+volunteer.files.clear();
+}
+  if (plant_ == kEveryVote) record->ids = record->voters.all();
+  if (plant_ == kHiddenStranger && record->job == kSavedStranger) record.reset();
 }
 
 void Saboteur::on_input(Agent&, Input& input) {

@@ -14,6 +14,9 @@ enum class Plant : std::uint8_t {
   kEarlyTrim,        // logs are trimmed as soon as a round is passed, not when it is saved
   kMissedDuplicate,  // a batch that was sent twice is taken again, as the next round's
   kStaleVersion,     // a read is answered from the publication before the right one
+  kHiddenStranger,   // a disk with another job's save is offered as blank
+  kHiddenSave,       // disks are offered without their job save
+  kEveryVote,        // each disk casts all votes
   kSharedDomain,     // agents on one host take themselves for separate failure domains
   kEarlyLeave,       // a drained machine leaves as soon as its pod's copies in memory are whole
 };

@@ -5,13 +5,14 @@
 #include "check/output.hpp"
 #include "check/progress.hpp"
 #include "check/restarts.hpp"
+#include "check/resumes.hpp"
 #include "check/stalls.hpp"
 #include "check/two_sides.hpp"
 #include "describe.hpp"
+#include "leftovers.hpp"
 #include "nemesis.hpp"
 #include "program/generator.hpp"
 #include "program/player.hpp"
-#include "protocol/lifecycle/planner.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/messages/letter.hpp"
 
@@ -35,10 +36,14 @@ class Schedule : Observer {
         world_(mix(seed, 2), scenario_.settings, scenario_.weather,
                [this](Port& port) { play(port, script_, [this] { return mix(0, ++looks_); }); }),
         trace_(world_, verbosity),
-        saboteur_(world_, plant) {
-    world_.observers = {&saboteur_, &trace_, &ledger_,   &copies_, &output_,  &restarts_,
-                        &stalls_,   &logs_,  &progress_, &faults_, &nemesis_, this};
+        saboteur_(world_, plant),
+        random_(mix(seed, 4)) {
+    world_.observers = {&archive_keeper_, &saboteur_, &trace_,    &ledger_, &resumes_,
+                        &copies_,         &output_,   &restarts_, &stalls_, &logs_,
+                        &progress_,       &faults_,   &nemesis_,  this};
     for (const std::string& domain : scenario_.domains) world_.add_host(domain);
+    if (!scenario_.within_promise && random_.percent(20)) world_.archive.emplace();
+    if (random_.percent(20)) hand_out_foreign_disks(world_, random_, kFinishedStranger);
     faults_.on_fault = [this](FaultKind kind, const Agent& victim) {
       trace_.say(victim.member().name, fmt::format("FAULT: {}", name_of(kind)));
       ++coverage_[fmt::format("fault: {}", name_of(kind))];
@@ -57,7 +62,8 @@ class Schedule : Observer {
     while (true) {
       run_once(all_hosts);
       if (has_finished()) break;
-      if (!coverage_.contains(kWithoutMajority))
+      // An archive has all votes, and keeps runs apart by its lease.
+      if (!coverage_.contains(kWithoutMajority) && !world_.archive)
         require_one_side_at_most(world_, Random(world_.agents.size()));
       const bool was_refused = prepare_resume(all_hosts);
       all_hosts = was_refused || world_.random.percent(70);
@@ -68,6 +74,7 @@ class Schedule : Observer {
         copies_.expect_to_resume_from_memory();
         ++coverage_["halted with every copy"];
       }
+      if (!was_refused && !was_whole) change_disks();
     }
     output_.require_complete();
     if (looks_ > script_.tokens.size()) ++coverage_["observed a value afresh"];
@@ -99,21 +106,11 @@ class Schedule : Observer {
     ++coverage_[resumes ? "resumed from a job save" : "noted: " + note->kind];
   }
 
-  // Machines that know of no save, and make a full set before the others come, start a new job.
-  // From then on that is the user's job, and the disks that stand in its way are cleared.
   void on_commit(const StoreEntry& entry) override {
     was_cut_at_end_ = was_cut_at_end_ || (ledger_.has_finished() && world_.network.is_cut());
     if (entry.key != keys::kPlan) return;
     if (ledger_.plan()->former_seat_count) ++coverage_["resumed on other seats"];
-    const Plan& plan = *ledger_.plan();
-    for (Host& host : world_.hosts) {
-      const std::optional<DiskRecord>& record = host.disk.record;
-      const bool is_ahead =
-          record && record->job != plan.job &&
-          std::tie(record->run, record->printed) > std::tie(plan.run, plan.printed);
-      if (is_ahead || would_discard(plan, offer_of(host), world_.settings))
-        host.disk = {.full = host.disk.full};
-    }
+    job_ = ledger_.plan()->job;
   }
 
   void run_once(bool all_hosts) {
@@ -138,7 +135,11 @@ class Schedule : Observer {
       hosts.insert(hosts.begin() + world_.random.between(0, hosts.size()), &host);
     }
     const std::size_t machines = world_.settings.machines;
-    if (!all_hosts) hosts.resize(machines);
+    const std::vector<Host*> late(
+        hosts.begin() + (all_hosts ? std::ssize(hosts) : static_cast<std::ptrdiff_t>(machines)),
+        hosts.end());
+    hosts.resize(hosts.size() - late.size());
+    if (!late.empty() && random_.percent(50)) boot_late(late);
     const bool spares_stand_by = all_hosts && world_.random.percent(50);
     std::set<std::string> founding;
     for (Host* host : hosts) {
@@ -155,6 +156,29 @@ class Schedule : Observer {
     }
   }
 
+  void boot_late(const std::vector<Host*>& hosts) {
+    ++coverage_["hosts came late"];
+    for (Host* host : hosts) {
+      ++booting_;
+      world_.clock.after(random_.up_to(world_.settings.cut_off), [this, host] {
+        --booting_;
+        if (!host->agent && !ledger_.is_over() && world_.has_living())
+          world_.boot(*host, false, false);
+      });
+    }
+  }
+
+  void change_disks() {
+    if (random_.percent(30)) return_old_disks(world_, random_);
+    if (world_.archive && random_.percent(40)) {
+      for (Host& host : world_.hosts) world_.crash(host, true);
+      ++coverage_["moved to blank hosts with an archive"];
+    }
+    if (random_.percent(40)) {
+      hand_out_foreign_disks(world_, random_, random_.one_of({kFinishedStranger, kSavedStranger}));
+    }
+  }
+
   // A spare is told by the root or the store, and cannot be if it has yet to find either. Nor can
   // a pod tell a spare that it has just seated, before it hears so itself.
   bool may_miss_the_end(const Agent& agent) const {
@@ -165,7 +189,8 @@ class Schedule : Observer {
   // A power cut can come after the end is on a disk, and before any agent has said so.
   bool has_finished() const {
     bool finished = std::ranges::any_of(world_.hosts, [](const Host& host) {
-      return host.disk.record && host.disk.record->finished;
+      return host.disk.record && host.disk.record->finished &&
+             host.disk.record->job != kFinishedStranger;
     });
     for (const auto& [agent, ending] : ledger_.farewells()) {
       const bool may_halt = !scenario_.within_promise || may_miss_the_end(*agent);
@@ -199,6 +224,19 @@ class Schedule : Observer {
     }
   }
 
+  // The user's job is the one that ran last.
+  void clear_other_jobs(const std::string& reason) {
+    std::vector<Disk*> disks;
+    for (Host& host : world_.hosts) disks.push_back(&host.disk);
+    if (world_.archive) disks.push_back(&*world_.archive);
+    std::erase_if(disks, [&](const Disk* disk) {
+      return !disk->record || disk->record->job == job_ || disk->record->finished;
+    });
+    require(!disks.empty() || was_faulted_, "a resume was wrongly refused: {}", reason);
+    for (Disk* disk : disks) *disk = {};
+    ++coverage_["cleared another job's disks"];
+  }
+
   // Does what a user would, and only what the refusal asks for. True if there was one.
   bool prepare_resume(bool had_all_hosts) {
     const auto& farewells = ledger_.farewells();
@@ -208,21 +246,26 @@ class Schedule : Observer {
       require(was_faulted_, "a run with no fault {}",
               farewells.empty() ? "ended" : describe(farewells.front().ending));
       world_.settings.without_majority = world_.settings.start_over = false;
+      world_.settings.accept_older_save = false;
       return false;
     }
-    if (was_faulted_ || !had_all_hosts) return true;
     const std::string& reason = refusal->ending.reason;
-    if (reason.ends_with("--without-majority")) {
+    if (reason.ends_with("another --dir") || reason.ends_with("the folders of one") ||
+        reason.ends_with("clear that folder")) {
+      clear_other_jobs(reason);
+      return true;
+    }
+    if (was_faulted_ || !had_all_hosts || reason.ends_with("together")) return true;
+    if (reason.find("--accept-older-save") != std::string::npos) {
+      require(!copies_.job_save_survives(), "a resume was wrongly refused: {}", reason);
+      world_.settings.accept_older_save = true;
+      ++coverage_["went back to an older save"];
+    } else if (reason.ends_with("--without-majority")) {
       const bool lost_a_record = !world_.wrecks.empty() || coverage_.contains("fault: full disk");
       require(lost_a_record && !world_.settings.without_majority,
               "a resume was wrongly refused: {}", reason);
       world_.settings.without_majority = true;
       ++coverage_[kWithoutMajority];
-    } else if (reason.ends_with("stop the job")) {
-      const std::size_t machines = std::stoul(reason.substr(reason.rfind("on ") + 3));
-      require(std::exchange(world_.settings.machines, machines) != machines,
-              "a resume was wrongly refused: {}", reason);
-      ++coverage_["had to resume on as many machines"];
     } else {
       require(reason.ends_with("--start-over") && !copies_.job_save_survives(),
               "a resume was wrongly refused: {}", reason);
@@ -237,7 +280,10 @@ class Schedule : Observer {
   World world_;
   Trace trace_;
   Saboteur saboteur_;
+  Random random_;  // for what happens between runs
+  ArchiveKeeper archive_keeper_{world_};
   Ledger ledger_{world_};
+  ResumeCheck resumes_{world_, ledger_};
   CopyCheck copies_{world_, ledger_, scenario_.within_promise};
   OutputCheck output_{world_, ledger_, script_.lines};
   RestartCheck restarts_{world_, ledger_};
@@ -247,6 +293,7 @@ class Schedule : Observer {
   Faults faults_{world_, ledger_, scenario_};
   Nemesis nemesis_{world_, faults_, scenario_.faults};
   Coverage coverage_;
+  JobId job_{};
   std::set<FaultKind> faults_in_run_;
   std::size_t booting_ = 0;
   std::uint64_t looks_ = 0;  // that programs have taken, to observe something

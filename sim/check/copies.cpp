@@ -67,9 +67,9 @@ void CopyCheck::begin(const Plan& plan) {
           "the job resumed from superstep {}, although job save {} was reported", index(saved_),
           index(job_save_));
   // The start of a run is no job save until it has all its copies, like any other.
-  const Superstep most = plan.job == job_ ? saved_ : Superstep{};
-  job_save_ = std::min(job_save_, most);
-  claimed_ = std::min(claimed_, most);
+  saves_of_jobs_[job_] = {job_save_, claimed_};
+  job_save_ = std::min(saves_of_jobs_[plan.job].first, saved_);
+  claimed_ = std::min(saves_of_jobs_[plan.job].second, saved_);
   job_ = plan.job;
   origins_ = plan.origins;
   origin_superstep_ = plan.superstep;

@@ -72,6 +72,7 @@ class CopyCheck : public Observer {
   Superstep job_save_{};             // the newest that was reported
   Superstep claimed_{};              // or that was put in a record, which comes first
   std::vector<Superstep> recorded_;  // by seat: the newest job save that a disk with it has named
+  std::map<JobId, std::pair<Superstep, Superstep>> saves_of_jobs_;  // those two, by earlier job
   bool has_begun_ = false;
   std::optional<Pod> gone_back_;  // beyond a save that was reported, in this run
   std::set<const Agent*> drained_;

@@ -24,8 +24,8 @@ void OutputCheck::require_complete() const {
           printings_.size(), places_.size());
 }
 
-// A job that starts over is a new job. CopyCheck decides whether it had the right to. One that only
-// begins again inherits the mark of what was printed.
+// A job that starts over is a new job. CopyCheck decides whether it had the right to. An earlier
+// one may be resumed when its disks are back.
 void OutputCheck::on_commit(const StoreEntry& entry) {
   if (entry.key != keys::kPlan) return;
   const Plan& plan = *ledger_.plan();
@@ -36,11 +36,13 @@ void OutputCheck::on_commit(const StoreEntry& entry) {
            record->printed > Round{};
   };
   const bool is_due = !world_.settings.start_over && std::ranges::any_of(world_.hosts, has_mark);
-  if (before != plan.job && plan.printed == Round{} && !is_due) printings_.clear();
+  if (before != plan.job && (!is_due || set_aside_.contains(plan.job))) {
+    set_aside_[before] = std::exchange(printings_, set_aside_[plan.job]);
+  }
   for (Printing& printing : printings_) {
     const Host& host = printing.by->host();
     const bool mark_is_here = host.agent && ledger_.pod_of(*host.agent) && host.disk.record &&
-                              host.disk.record->job == before &&
+                              host.disk.record->job == plan.job &&
                               host.disk.record->run >= printing.run;
     printing.was_forgotten = printing.was_forgotten || printing.by->struck_at || !mark_is_here;
   }

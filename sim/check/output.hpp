@@ -31,7 +31,8 @@ class OutputCheck : public Observer {
   JobId job_{};
 
   std::map<std::string, std::size_t> places_;
-  std::vector<Printing> printings_;  // the last of each line so far
+  std::vector<Printing> printings_;                   // the last of each line so far
+  std::map<JobId, std::vector<Printing>> set_aside_;  // the same of earlier jobs
 };
 
 }  // namespace polder::sim

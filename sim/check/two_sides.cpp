@@ -8,15 +8,16 @@ namespace {
 
 constexpr int kPartings = 24;
 
-// A job that has no job save may begin again anywhere.
+// A job that has no voters yet may begin again anywhere.
 std::optional<JobId> resumed_by(std::vector<Volunteer> side, Settings settings) {
   settings.start_over = settings.without_majority = settings.protect = false;
+  settings.accept_older_save = true;
   side.resize(std::max(side.size(), settings.machines), offer_of(Host()));
   for (std::size_t number = 0; Volunteer & machine : side)
     machine.member.address += std::to_string(++number);
-  const auto drawn = draw_up_plan(settings, std::move(side), settings.cut_off, JobId{});
+  const auto drawn = draw_up_plan(settings, std::move(side), settings.cut_off, 0);
   const auto* plan = std::get_if<Plan>(&drawn);
-  return plan && plan->job_save > Superstep{} ? std::optional(plan->job) : std::nullopt;
+  return plan && !plan->voters.present.empty() ? std::optional(plan->job) : std::nullopt;
 }
 
 }  // namespace

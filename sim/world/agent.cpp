@@ -204,6 +204,7 @@ void Agent::carry_out(effect::WriteFile& write) {
 void Agent::carry_out(effect::ReadFile& read) {
   use_disk([this, read] {
     const Disk::File* file = host_.disk.find(read.file);
+    if (file == nullptr && world_.archive) file = world_.archive->find(read.file);
     if (file == nullptr) return post(input::FileRead{read.file, std::nullopt});
     post(input::FileRead{read.file, read.in_place ? file->image : holdings_.admit(file->image)});
   });

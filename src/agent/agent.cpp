@@ -32,6 +32,10 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
     std::optional<Ending> ending = driver.run();
     if (signals().ask_to_end()) return ending;
 
+    if (const std::optional<JobId> job = driver.job()) {
+      options.settings.own_job = job;
+      options.settings.accept_older_save = false;
+    }
     evicted = ending ? std::nullopt : std::optional(driver.eviction());
     if (evicted) {
       reporter.say(fmt::format("{} was replaced, and returns as a spare", options.member.name));
@@ -41,7 +45,6 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
           "{}{}. Resuming", ending->outcome == Outcome::kHalted ? "halted: " : "", ending->reason));
       --options.resume_attempts;
       options.is_resume_attempt = true;
-      options.settings.start_over = false;
     } else {
       return ending;
     }

@@ -15,6 +15,7 @@
 #include "os/net/stripes.hpp"
 #include "os/process/spawn.hpp"
 #include "os/process/thread_time.hpp"
+#include "protocol/lifecycle/ownership.hpp"
 #include "protocol/seating.hpp"
 #include "protocol/timer.hpp"
 
@@ -102,8 +103,7 @@ void Driver::forget_finish_if_inputs_changed() {
 
 // Without this list, a later run would take the job for finished whatever had changed.
 void Driver::keep_finished_inputs() {
-  if (!ending_ || ending_->outcome != Outcome::kFinished || !machine_ || !machine_->status().pod)
-    return;
+  if (!ending_ || ending_->outcome != Outcome::kFinished || !job()) return;
   try {
     inputs::keep_finished_inputs(options_.directory, inputs_.ledger());
   } catch (const std::system_error& error) {
@@ -128,7 +128,8 @@ void Driver::connect() {
       .failed =
           [this](std::string message) {
             perform(effect::Exit{Ending{Outcome::kRefused, std::move(message)}});
-          }};
+          },
+      .called = [this](MachineId id) { self_.callers.insert(id); }};
 
   const HostPort address = parse_address(self_.member.address).value();
   const bool loopback = is_loopback(address.host);
@@ -183,12 +184,17 @@ std::vector<std::string> Driver::peers() const {
   return addresses;
 }
 
+std::optional<JobId> Driver::job() const {
+  return machine_ ? machine_->status(Status::Scope::kMachine).job : std::nullopt;
+}
+
 Eviction Driver::eviction() const { return {machine_.value().status().job_save}; }
 
 void Driver::on_joined(bool founder) {
   holdup_.clear();
   self_.founder = founder;
-  disk_.offer_archive_to(self_);
+  if (founder) disk_.offer_archive_to(self_);
+  if (!founder) self_.callers.clear();
   machine_.emplace(options_.settings, self_, clock(), arena_,
                    std::bind_front(&Workers::table_of, &workers_));
   advance();
@@ -427,6 +433,12 @@ void Driver::perform(effect::Note effect) {
 void Driver::perform(effect::Exit effect) {
   exit_began_ = clock();
   ending_ = std::move(effect.ending);
+  if (ending_ && ending_->outcome != Outcome::kFinished) {
+    self_.start_over = options_.settings.start_over;
+    self_.own_job = options_.settings.own_job;
+    const Superstep known = job() ? machine_->status().job_save : job_save_known_to(self_);
+    ending_->job_save = std::max(ending_->job_save, known);
+  }
   has_news_ = true;
   workers_.stop_all();
   once_printed_ = std::move(effect.once_printed);

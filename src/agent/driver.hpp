@@ -32,7 +32,8 @@ class Driver {
 
   // The addresses of some machines that were in the run.
   std::vector<std::string> peers() const;
-  Eviction eviction() const;  // if `run` gave no ending
+  std::optional<JobId> job() const;  // if it has come to a run
+  Eviction eviction() const;         // if `run` gave no ending
 
  private:
   void forget_finish_if_inputs_changed();

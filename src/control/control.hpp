@@ -46,6 +46,9 @@ struct ControlHandlers {
 
   // This agent cannot go on, as with a wrong key. The message says how to fix it.
   std::function<void(std::string message)> failed;
+
+  // Optional. Before `joined`: that agent is looking for the store too.
+  std::function<void(MachineId)> called;
 };
 
 // No call blocks. Destroying it kills this machine's etcd member at once and wipes its data.

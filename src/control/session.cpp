@@ -164,6 +164,7 @@ void Session::take_change(StoreEntry entry) {
 }
 
 void Session::take_greeting(const Greeting& greeting) {
+  if (finder_ && !greeting.location && handlers_.called) handlers_.called(greeting.machine);
   if (!greeting.location) return;
   if (finder_) return finder_->ask(greeting.address);
   if (greeting.location->store == own_.location->store) adopt(greeting.location->keeper_list);

@@ -47,6 +47,7 @@ struct Context {
   Directory directory{*this};
   JobDecisions decisions;
   StoreHealth store_health{};
+  std::set<std::string> spare_addresses;  // of those that keep in touch with this machine
   std::optional<Time> draining_since;
 
   // Something changed that others should hear of before the next heartbeat.

@@ -72,6 +72,7 @@ struct RecordWritten {
 struct FileRead {
   SaveFile file;
   std::optional<Frame> image;  // none if the file is missing or corrupt
+  std::string complaint;       // about the archive's copy
 };
 
 // The answer to Spill.

@@ -8,7 +8,7 @@
 #include "protocol/lifecycle/applicant.hpp"
 #include "protocol/lifecycle/ending_broadcast.hpp"
 #include "protocol/lifecycle/ending_proposal.hpp"
-#include "protocol/lifecycle/planner.hpp"
+#include "protocol/lifecycle/ownership.hpp"
 #include "protocol/lifecycle/spare_file_server.hpp"
 #include "protocol/membership/departure.hpp"
 #include "protocol/membership/spare_contacts.hpp"
@@ -37,6 +37,8 @@ class Machine::Parts {
         self_(std::move(self)),
         real_now_(now) {
     self_.machines = context_.settings.machines;
+    self_.start_over = context_.settings.start_over;
+    self_.own_job = context_.settings.own_job;
     context_.table_of = std::move(table_of);
   }
 
@@ -241,12 +243,8 @@ void Machine::Parts::begin(Plan plan) {
     return leave(Ending{Outcome::kRefused, fmt::format("the job is running on {} machines, not {}",
                                                        plan.machines, self_.machines)});
   }
-  if (would_discard(plan, self_, context_.settings)) {
-    return leave(
-        Ending{Outcome::kRefused,
-               "this disk holds a saved job, but the other machines started a new one "
-               "without it. Stop them and start this machine first, or pass --start-over"});
-  }
+  if (const auto reason = reason_to_stay_out(plan, self_))
+    return leave(Ending{Outcome::kRefused, *reason});
   const Superstep origin = plan.superstep;
   context_.decisions.merge({.next_line = {0, origin},
                             .committed = origin,
@@ -261,11 +259,11 @@ void Machine::Parts::begin(Plan plan) {
   context_.plan = std::move(plan);
   spare_file_server_.emplace(context_, copier_, self_.files);
   if (context_.roster->leader(Pod{0}).id == context_.self.id) {
-    context_.emit(effect::Note{
-        "plan",
-        fmt::format("run {} starts from superstep {}", context_.plan->run, index(origin)),
-        std::nullopt,
-        {{"run", context_.plan->run}, {"superstep", index(origin)}}});
+    const std::uint64_t run = run_number(context_.plan->run);
+    context_.emit(effect::Note{"plan",
+                               fmt::format("run {} starts from superstep {}", run, index(origin)),
+                               std::nullopt,
+                               {{"run", run}, {"superstep", index(origin)}}});
   }
   choose_keepers();
   take_seat();
@@ -307,9 +305,7 @@ void Machine::Parts::take_seat() {
   if (!knows_all) return;
   if (!context_.roster->pod_of(context_.self.id)) return leave(departure_.farewell());
   spare_file_server_.reset();
-  std::vector<SaveFile> files = self_.files;
-  files.insert(files.end(), self_.unlisted_files.begin(), self_.unlisted_files.end());
-  pod_member_.emplace(context_, disk_recorder_, copier_, *appointment, files);
+  pod_member_.emplace(context_, disk_recorder_, copier_, *appointment, self_.files);
   if (auto image = prefetcher_.take())
     pod_member_->copy_receiver().accept(context_.self, image->first, std::move(image->second));
 }
@@ -464,7 +460,7 @@ void Machine::Parts::end(Ending ending) {
   context_.decisions.merge({.job_save = ending.job_save, .secured = ending.job_save});
   ending_broadcast_.emplace(context_, ending);
   for (const Contact& spare : spare_contacts_.spares()) ending_broadcast_->tell(spare);
-  if (!pod_member_) return;
+  if (!pod_member_) return applicant_.close(ending);
   ending_broadcast_->tell_pods(pod_member_->pod(), pod_member_->pod_summaries().neighbours());
   pod_member_->close(ending);
 }

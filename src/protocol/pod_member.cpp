@@ -91,6 +91,7 @@ void PodMember::receive(Letter letter) {
           [&](Query& query) { read_server_.receive(from, std::move(query)); },
           [&](Answer& answer) { reads_.receive(std::move(answer)); },
           [&](WantImage& want) { image_store_.serve(from, want.item); },
+          [&](ReadingImage& word) { image_store_.note_reading(word.item); },
           [&](Offer& offer) {
             if (term_->has_orders && letter.postmark.view == view().number)
               image_store_.expect(offer.item, from.id);
@@ -216,6 +217,7 @@ bool PodMember::is_protected() const {
 void PodMember::deliver() {
   read_server_.work();
   while (auto said = observations_.release()) pass_on(said->rank, std::move(said->message));
+  if (job_leader_ && job_leader_->is_outvoted()) return;  // and so all pods come to wait
   if (!printer_.is_backed_up()) {
     for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.deliver(orders_);
   }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "model/shape.hpp"
+#include "protocol/identity.hpp"
 
 namespace polder {
 
@@ -37,6 +38,10 @@ struct Settings {
   bool accept_changed_program = false;  // resume although the program or its scripts differ
   bool accept_changed_inputs = false;   // or its settings and other data files
   bool without_majority = false;        // resume although half the voters or more are absent
+  bool accept_older_save = false;       // or although parts of the job save are
+  bool has_every_disk = false;          // all the job's disks are on this host, so none can be late
+  // The job that this very command has run, or is to begin. `start_over` spares it.
+  std::optional<JobId> own_job;
   BarrierShape barrier;
   std::optional<std::size_t> watched_pods;       // overrides the function of that name
   std::optional<std::size_t> most_direct_seats;  // overrides the Router's own limit

@@ -10,6 +10,7 @@ Status status_of(const Context& context, const PodMember* pod_member, Status::Sc
                 .job_save = context.decisions.recorded,
                 .seat_memory_bytes = context.decisions.seat_memory_bytes};
   if (!context.plan) return status;
+  status.job = context.plan->job;
   const Superstep origin = context.plan->superstep;
   if (origin > Superstep{}) status.resumed_from = origin;
   if (!pod_member) return status;

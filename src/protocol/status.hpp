@@ -21,8 +21,9 @@ struct Status {
   enum class Scope : bool { kMachine, kJob };  // the first leaves `pods` empty
 
   bool started = false;
-  std::optional<Pod> pod;  // none for a spare
-  bool is_root = false;    // leads pod 0: it has the freshest news, and prints the output
+  std::optional<JobId> job;  // once it has started
+  std::optional<Pod> pod;    // none for a spare
+  bool is_root = false;      // leads pod 0: it has the freshest news, and prints the output
   std::optional<Superstep> resumed_from;
   Superstep saved{};            // the newest job superstep that survives one crash in every pod
   Superstep job_save{};         // the newest that is on disks

@@ -67,7 +67,9 @@ TEST_F(DiskTest, KeepsEveryFieldOfARecordAndArgumentsOfAnyBytes) {
                           6,
                           7,
                           {{1, 2, 3}, {MachineId{8}}, {MachineId{9}}},
-                          {MachineId{8}}};
+                          {MachineId{8}},
+                          {JobId{10}},
+                          11};
   with_disk([&](Disk& disk) { disk.perform(effect::WriteRecord{record}); });
   EXPECT_EQ(read_record(directory_).record, record);
 }
@@ -160,6 +162,28 @@ TEST_F(DiskTest, ACorruptReportIsNoReport) {
   EXPECT_EQ(read_report(directory_).value().pid, 811);
   std::fstream(directory_ / "status").seekp(sizeof(Digest) + 4).put(0);
   EXPECT_FALSE(read_report(directory_));
+}
+
+TEST_F(DiskTest, NoOtherUserCanOpenALock) {
+  fs::create_directories(directory_);
+  std::ofstream(directory_ / kLockFile).close();
+  fs::permissions(directory_ / kLockFile, fs::perms::others_read, fs::perm_options::add);
+  const DirectoryLock lock(directory_);
+  EXPECT_EQ(fs::status(directory_ / kLockFile).permissions(),
+            fs::perms::owner_read | fs::perms::owner_write);
+}
+
+TEST_F(DiskTest, AnArchiveKeepsItsRecordFromAnOlderRootOrRun) {
+  const SaveFolder disk(directory_ / "disk");
+  const auto follow = [&](std::uint64_t run, std::uint64_t job_save) {
+    const DiskRecord record{
+        .job = JobId{7}, .run = run, .seats = {Seat{0}}, .job_save = Superstep{job_save}};
+    Archive(directory_).follow(record, disk, [](const std::string&) {});
+  };
+  follow(2, 20);
+  follow(2, 10);
+  EXPECT_THROW(follow(1, 30), std::system_error);
+  EXPECT_EQ(read_record(directory_).record.value().job_save, Superstep{20});
 }
 
 TEST_F(DiskTest, AskingWhetherALockIsHeldDoesNotReleaseIt) {

@@ -109,7 +109,7 @@ def test_an_archive_keeps_another_jobs_save(start, start_job, dawdler, archive):
     for _ in range(2):  # so that this job has had more runs
         halt(start())
     result = start(f"--archive {archive}").finish()
-    assert result.status == HALTED and "another job's save" in result.stderr
+    assert result.status == REFUSED and "another job's save" in result.stderr
     assert theirs.items() <= contents(archive).items()
 
 

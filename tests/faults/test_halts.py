@@ -57,6 +57,10 @@ def test_a_halt_names_only_what_the_disks_still_have(start_mixer, tmp_path, spar
     result = job.finish()
     assert result.status == HALTED
     last_line = result.stderr.splitlines()[-1]
+    if spares and not archived:  # the spare's record still names the job save
+        assert "nothing can be resumed. Pass --start-over" in last_line
+        assert job.again().finish().status == 2
+        return
     resumed = job.again()
     origin = wait_until_whole(resumed)["resumed_from"]
     if archived:
@@ -97,7 +101,7 @@ def test_a_pod_that_is_down_to_one_machine_halts_if_no_spare_comes(start_mixer):
     resume(mixer, job, saved)
 
 
-def test_what_a_halt_wrote_is_a_job_save_only_once_it_has_third_copies(start_mixer):
+def test_what_a_halt_wrote_gives_way_to_a_job_save_at_once(start_mixer):
     options = "--save-every job=100000 --save-every pod=1 --cut-off-after 5 --no-respawn"
     mixer, job = start_mixer("2x3", options)
     job.wait_for(lambda now: now["pods"] and now["superstep"] >= 3)
@@ -111,12 +115,12 @@ def test_what_a_halt_wrote_is_a_job_save_only_once_it_has_third_copies(start_mix
     assert origin > 0
 
     resumed = job.again()
-    machines = members(wait_until_whole(resumed, saved=origin), 1)
+    status = wait_until_whole(resumed, saved=origin)
     resumed.kill()
-    wipe(machines)
+    wipe(members(status, 1))
     last = job.again()
     mixer.finish(last, earlier=job.stdout + resumed.stdout, printer_lost=True)
-    assert last.status()["resumed_from"] == origin
+    assert last.status()["resumed_from"] == status["saved"] > origin
 
 
 def test_a_second_silent_crash_is_not_waited_for_if_disks_have_the_save(start_mixer):

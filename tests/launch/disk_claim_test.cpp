@@ -4,6 +4,10 @@
 
 #include <fstream>
 
+#include "agent/disk/lock.hpp"
+#include "agent/disk/stored_form.hpp"
+#include "model/errors.hpp"
+
 namespace polder::remote {
 namespace {
 
@@ -13,9 +17,9 @@ class Disks : public testing::Test {
  protected:
   ~Disks() override { fs::remove_all(scratch_); }
 
-  // The lock is dropped at once, so the next caller sees none, as on another host.
-  std::string claim(const std::string& run, const std::string& machine) const {
-    return claim_disk(scratch_, run, machine).folder.filename();
+  std::string claim(const std::string& run, const std::string& machine,
+                    const std::string& owner = ".") const {
+    return claim_disk(scratch_, {owner, run, machine}).filename();
   }
 
   const fs::path scratch_ = testing::TempDir() + "polder-disks-" + std::to_string(::getpid());
@@ -27,6 +31,27 @@ TEST_F(Disks, AreNeverSharedEvenIfNoHostSeesAnothersLocks) {
   EXPECT_EQ(claim("first", "b/0"), "disk1");
   EXPECT_EQ(claim("second", "c/0"), "disk0");
   EXPECT_EQ(claim("second", "a/0"), "disk1");
+}
+
+TEST_F(Disks, StayWithTheirJobUntilItHasFinished) {
+  EXPECT_EQ(claim("first", "a", "one"), "disk0");
+  EXPECT_EQ(claim("second", "a", "two"), "disk1");
+  EXPECT_EQ(claim("third", "a", "two"), "disk1");
+
+  fs::create_directories(scratch_ / "disk0/saves");
+  std::ofstream(scratch_ / "disk0/saves/job-0000000000000007-superstep-1-seat-0").close();
+  EXPECT_THROW(claim("fourth", "a", "one, renamed"), UsageError);
+  write_record_file(scratch_ / "disk0/record", {.finished = true});
+  EXPECT_EQ(claim("fifth", "a", "three"), "disk0");
+  EXPECT_FALSE(fs::exists(scratch_ / "disk0/record"));
+}
+
+TEST_F(Disks, AreNotPassedOverForWhatIsLeftOfAnEarlierRun) {
+  EXPECT_EQ(claim("first", "a"), "disk0");
+  const DirectoryLock stranger(scratch_ / "disk0/claim");
+  EXPECT_EQ(claim("second", "a"), "disk0");
+  const DirectoryLock agent(scratch_ / "disk0");
+  EXPECT_THROW(claim("third", "a"), UsageError);
 }
 
 TEST_F(Disks, OfTheUsersOwnArePassedOver) {

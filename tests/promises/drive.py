@@ -186,8 +186,6 @@ class Driver:
         fleet.end_run()
         self.run += 1
         names = self.random.sample(list(fleet.addresses), len(fleet.addresses))
-        # Blank machines that meet only each other may start anew, so the others are the join hosts.
-        names.sort(key=lambda name: not (fleet.root / name / "record").exists())
         sides = names[::2], names[1::2]
         fleet.heal()
         fleet.cut(sides[0], one_way=False)

@@ -529,7 +529,7 @@ TEST_F(UnrecordedSave, IsNamedByAHaltOnlyIfEveryRecordNamesAnEarlierOne) {
 TEST_F(OneMachine, RecordsAsASpareThatItIsNoLongerAVoter) {
   const MachineId earlier{77};
   join(kSpare, DiskRecord{.job = kJob, .run = 1, .ids = {earlier}});
-  EXPECT_FALSE(did<effect::WriteRecord>());
+  EXPECT_EQ(did<effect::WriteRecord>().value().record.run, 2U);
   const Voters voters{{2, 0, 1}, {machine(0).id}, {earlier}};
   hear(0, Bulletin{{}, {.voters = voters}});
   EXPECT_EQ(did<effect::WriteRecord>().value().record.voters, voters);

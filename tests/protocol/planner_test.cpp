@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "fixtures.hpp"
+#include "protocol/lifecycle/ownership.hpp"
 #include "protocol/membership/roster.hpp"
 #include "protocol/timer.hpp"
 
@@ -15,6 +16,7 @@ using testing::HasSubstr;
 
 constexpr JobId kOldJob{7};
 constexpr JobId kNewJob{8};
+constexpr JobId kOtherJob{9};
 
 class Planner : public testing::Test {
  protected:
@@ -72,8 +74,16 @@ class Planner : public testing::Test {
       volunteers[number].files.clear();
     }
   }
-  std::variant<KeepWaiting, Plan, Ending> draw(Duration quiet = 10s) const {
-    return draw_up_plan(settings, volunteers, quiet, kNewJob);
+  std::variant<KeepWaiting, Plan, Ending> draw(Duration quiet = 61s) const {
+    return draw_up_plan(settings, volunteers, quiet, index(kNewJob));
+  }
+  void start_over(bool is_asked = true) {
+    for (Volunteer& volunteer : volunteers) volunteer.start_over = is_asked;
+  }
+  // With more runs and a later save.
+  DiskRecord stranger(bool finished) const {
+    return {kOtherJob, 9, volunteers[0].fingerprint,   {Seat{0}},       Superstep{99}, {}, finished,
+            6,         6, {{9}, ids_of({20, 21, 22})}, {machine(20).id}};
   }
   std::string refusal() const { return std::get<Ending>(draw()).reason; }
 
@@ -88,6 +98,8 @@ TEST_F(Planner, NeedsAMajorityForAJobSaveThatNoRecordNamesYet) {
   wipe({1, 3, 5});
   EXPECT_THAT(refusal(), HasSubstr("--without-majority"));
   wipe({2});  // and so no save is whole
+  EXPECT_THAT(refusal(), HasSubstr("--without-majority")) << "the others may be running";
+  settings.without_majority = true;
   EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{});
 }
 
@@ -115,6 +127,14 @@ TEST_F(Planner, RefusesAProtectedPodOnTwoHosts) {
   EXPECT_THAT(refusal(), HasSubstr("three failure domains"));
 }
 
+TEST_F(Planner, ResumesOnTheTwoHostsThatAreLeft) {
+  save_job_at(10);
+  for (int number = 0; number < 6; ++number) {
+    volunteers[number].member = machine(number, std::to_string(number % 2));
+  }
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
+}
+
 TEST_F(Planner, SeatsMachinesWhereTheirFilesAre) {
   save_job_at(10);
   std::swap(volunteers[1].member, volunteers[4].member);
@@ -124,16 +144,26 @@ TEST_F(Planner, SeatsMachinesWhereTheirFilesAre) {
   EXPECT_EQ(names(plan.views[1].seats), "m3 m1 m5");
 }
 
-TEST_F(Planner, ResumesFromTheNewestSaveThatIsWhole) {
+TEST_F(Planner, WaitsForTheJobSaveAndGoesBackOnlyWhenAsked) {
   save_job_at(10);
   save_job_at(20);
   volunteers[0].files.resize(2);
   volunteers[1].files.resize(2);
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(59s)));
+  EXPECT_THAT(refusal(), HasSubstr("superstep 20 (seat 1)"));
+  EXPECT_TRUE(std::get<Ending>(draw()).may_pass);
+  settings.accept_older_save = true;
   EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
   const Plan plan = std::get<Plan>(draw());
   EXPECT_EQ(plan.superstep, Superstep{10});
   EXPECT_EQ(plan.job, kOldJob);
-  EXPECT_EQ(plan.run, 4U);
+  EXPECT_EQ(run_number(plan.run), 4U);
+
+  settings.accept_older_save = false;
+  DiskRecord& later = *volunteers[3].record;
+  later.run = later.went_back_in = plan.went_back_in;
+  later.job_save = plan.job_save;
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10}) << "it is asked only once";
 }
 
 TEST_F(Planner, ResumesEachPodFromWhatItsHaltWrote) {
@@ -162,6 +192,14 @@ TEST_F(Planner, StartsNoPodAheadOfOneThatCannotReplay) {
   EXPECT_EQ(origins(), (std::vector<std::uint64_t>{10, 10}));
 }
 
+TEST_F(Planner, TellsWhichOriginsCannotReplay) {
+  save_job_at(10);
+  for (const Pod pod : {Pod{0}, Pod{1}}) halt_at(pod, 18, 18);
+  volunteers[4].files.back().can_replay = false;
+  EXPECT_TRUE(std::get<Plan>(draw()).resumes_a_halt);
+  EXPECT_EQ(std::get<Plan>(draw()).observers, std::set{Pod{1}});
+}
+
 TEST_F(Planner, SkipsNoOutputThatAHaltHadNotPrinted) {
   save_job_at(10);
   for (const Pod pod : {Pod{0}, Pod{1}}) halt_at(pod, 18, 18);
@@ -183,6 +221,7 @@ TEST_F(Planner, TakesAllFilesFromOneRun) {
   for (const int number : {0, 1}) {
     for (SaveFile& file : volunteers[number].files | std::views::drop(2)) file.run = 2;
   }
+  settings.accept_older_save = true;
   EXPECT_EQ(origins(), (std::vector<std::uint64_t>{10, 10}));
 }
 
@@ -198,7 +237,7 @@ TEST_F(Planner, NeverStartsFromScratchOverAJobSave) {
   save_job_at(10);
   wipe({0, 1});
   EXPECT_THAT(refusal(), HasSubstr("--start-over"));
-  settings.start_over = true;
+  start_over();
   EXPECT_EQ(std::get<Plan>(draw()).job, kNewJob);
 }
 
@@ -246,60 +285,90 @@ TEST_F(Planner, ALateDiskIsNotDiscardedByBlankMachines) {
   const Plan blank = std::get<Plan>(draw());
   save_job_at(10);
   const Volunteer late = volunteers[0];
-  EXPECT_TRUE(would_discard(blank, late, settings));
-  EXPECT_FALSE(would_discard(std::get<Plan>(draw()), late, settings));
+  EXPECT_TRUE(reason_to_stay_out(blank, late));
+  EXPECT_FALSE(reason_to_stay_out(std::get<Plan>(draw()), late));
   volunteers[4].record->finished = true;
   volunteers[4].record->fingerprint.clear();
-  EXPECT_FALSE(would_discard(std::get<Plan>(draw()), late, settings));
+  EXPECT_FALSE(reason_to_stay_out(std::get<Plan>(draw()), late));
 }
 
-TEST_F(Planner, EachSideThatBeginsAgainIsAJobOfItsOwn) {
+TEST_F(Planner, ALateDiskStaysOutOfARunThatBeganBehindItsSave) {
   save_job_at(10);
-  const std::vector<Volunteer> saved = volunteers;
+  const Volunteer late = volunteers[1];
   wipe({1, 2, 3, 4, 5});
   volunteers[0].files.clear();
-  volunteers[0].record->job_save = {};
-  volunteers[0].record->printed = Round{2};
+  volunteers[0].record = {kOldJob, 3, late.fingerprint, {}, {}, Round{2}};
   EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
   const Plan again = std::get<Plan>(draw());
-  EXPECT_EQ(again.job, kNewJob);
   EXPECT_EQ(again.printed, Round{2});
-  EXPECT_TRUE(would_discard(again, saved[1], settings)) << "so a late disk refuses to join";
-
-  volunteers[0].record = {again.job, again.run, again.fingerprint};
-  std::ranges::copy(saved | std::views::drop(1), volunteers.begin() + 1);
-  const Plan reunited = std::get<Plan>(draw());
-  EXPECT_EQ(reunited.job, kOldJob);
-  EXPECT_EQ(reunited.superstep, Superstep{10});
+  EXPECT_TRUE(reason_to_stay_out(again, late));
 }
 
-TEST_F(Planner, PrefersAJobThatBeganAgainToADiskThatItLeftBehind) {
-  const DiskRecord left{JobId{6}, 3, volunteers[0].fingerprint};
-  volunteers[0].record = left;
-  const Plan again = std::get<Plan>(draw());
+TEST_F(Planner, GivesEachResumeAnIdOfItsOwn) {
   save_job_at(10);
-  for (Volunteer& disk : volunteers) {
-    disk.record->job_save = {};
-    disk.record->voters.edition = again.voters.edition;
-  }
-  volunteers[0].record = left;
+  const auto run = [&](std::uint64_t random) {
+    return std::get<Plan>(draw_up_plan(settings, volunteers, 61s, random << 32)).run;
+  };
+  EXPECT_NE(run(1), run(2));
+}
+
+TEST_F(Planner, NeitherObeysNorTakesTheDiskOfAnotherJob) {
+  save_job_at(10);
+  wipe({2});
+  volunteers[2].record = stranger(true);
   EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
+
+  volunteers[2].record = stranger(false);
+  EXPECT_THAT(refusal(), HasSubstr("m2 holds another job's save"));
+  add_blank({6});
+  const Plan plan = std::get<Plan>(draw());
+  EXPECT_EQ(plan.superstep, Superstep{10});
+  for (const PodView& view : plan.views) EXPECT_FALSE(includes(view.seats, machine(2).id));
+  volunteers[2].record->run = 1;
+  EXPECT_TRUE(reason_to_stay_out(plan, volunteers[2]));
+
+  volunteers[0].record->retired = {kOtherJob};
+  EXPECT_FALSE(reason_to_stay_out(std::get<Plan>(draw()), volunteers[2]));
+}
+
+TEST_F(Planner, StartsOverOnlyOnce) {
+  save_job_at(10);
+  volunteers[0].start_over = true;
+  EXPECT_EQ(std::get<Plan>(draw()).retired, std::vector{kOldJob});
+  volunteers[1].own_job = kNewJob;
+  EXPECT_EQ(std::get<Plan>(draw()).job, kNewJob) << "no disk has the new job yet";
+  volunteers[1].own_job = kOldJob;
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
+}
+
+TEST_F(Planner, StartsOverWithoutTheArchiveOfAnotherJob) {
+  save_job_at(10);
+  start_over();
+  volunteers[0].archived.record = stranger(false);
+  EXPECT_THAT(refusal(), HasSubstr("holds another job's save"));
+}
+
+TEST_F(Planner, BeginsNoJobBeforeAllWhoCalledHaveCome) {
+  volunteers[0].callers = {machine(1).id, machine(6).id};
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
+  add_blank({6});
+  EXPECT_TRUE(std::holds_alternative<Plan>(draw(0s)));
 }
 
 TEST_F(Planner, NeverTakesARecordThatCannotBeReadForNoSave) {
   const Plan blank = std::get<Plan>(draw());
   volunteers[2].lost_record = "m2/record is corrupt";
   EXPECT_THAT(refusal(), HasSubstr("m2/record is corrupt"));
-  settings.start_over = true;
+  start_over();
   EXPECT_EQ(std::get<Plan>(draw()).job, kNewJob);
 
-  settings.start_over = false;
+  start_over(false);
   save_job_at(10);
   volunteers[2].record.reset();
   const Plan resumed = std::get<Plan>(draw());
   EXPECT_EQ(resumed.superstep, Superstep{10});
-  EXPECT_FALSE(would_discard(resumed, volunteers[2], settings));
-  EXPECT_TRUE(would_discard(blank, volunteers[2], settings));
+  EXPECT_FALSE(reason_to_stay_out(resumed, volunteers[2]));
+  EXPECT_TRUE(reason_to_stay_out(blank, volunteers[2]));
 }
 
 TEST_F(Planner, SaysWhatChanged) {

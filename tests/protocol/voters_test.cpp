@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "fixtures.hpp"
 #include "protocol/membership/roster.hpp"
 
@@ -10,7 +12,7 @@ namespace {
 
 TEST(Voters, ChangeInTwoStepsAndOneChangeAtATime) {
   Roster roster(Seating(Shape::parse("3"), 3), {view_of({0, 1, 2})});
-  const auto step = [&](const Voters& voters) { return next_voters(voters, roster, 1, 1, 3); };
+  const auto step = [&](const Voters& voters) { return next_voters(voters, roster, 1, 1); };
   const auto replace = [&](PodView view) {
     view.number = roster.view(Pod{0}).number + 1;
     roster.install(Pod{0}, std::move(view));
@@ -36,7 +38,7 @@ TEST(Voters, OfALargeJobOutlastAPodOrTheFirstMachineOfEveryPod) {
       views[number / size].seats.push_back(machine(number));
     }
     const Roster roster(Seating(Shape::parse(fmt::format("{}x8", pods)), pods * size), views);
-    const Voters voters = next_voters({}, roster, 1, pods, pods * size);
+    const Voters voters = next_voters({}, roster, 1, pods);
     EXPECT_EQ(voters.present.size(), 15);
     std::set<MachineId> other_pods;
     std::set<MachineId> mates;
@@ -45,6 +47,24 @@ TEST(Voters, OfALargeJobOutlastAPodOrTheFirstMachineOfEveryPod) {
       if (number % size > 0) mates.insert(machine(number).id);
     }
     EXPECT_TRUE(voters.are_mostly_among(other_pods) && voters.are_mostly_among(mates));
+  }
+}
+
+TEST(Voters, OutlastAnyOneCrashInEveryPod) {
+  for (const auto& [pods, size] : {std::pair<int, int>{2, 16}, {7, 3}, {16, 3}, {64, 4}}) {
+    std::vector<PodView> views(pods);
+    for (int number = 0; number < pods * size; ++number) {
+      views[number / size].seats.push_back(machine(number));
+    }
+    const Roster roster(Seating(Shape::parse(fmt::format("{}x16", pods)), pods * size), views);
+    const Voters voters = next_voters({}, roster, 1, pods);
+    std::set<MachineId> left = voters.all();
+    for (const PodView& view : views) {
+      const auto is_voter = [&](const Member& member) { return left.contains(member.id); };
+      const auto victim = std::ranges::find_if(view.seats, is_voter);
+      if (victim != view.seats.end()) left.erase(victim->id);
+    }
+    EXPECT_TRUE(voters.are_mostly_among(left)) << pods;
   }
 }
 

@@ -11,6 +11,7 @@ import pytest
 from local_cluster import program, wait_until
 
 FIXTURES = sorted(Path(__file__).parent.glob("format-*"))
+ARCHIVED = [fixture for fixture in FIXTURES if (fixture / "archive").exists()]
 SAVED = 7
 LINES_AFTER_THE_SAVE = 18
 REFUSED = 2
@@ -52,6 +53,14 @@ def test_a_rebuilt_program_resumes_once_it_is_accepted(fixture, resume):
 
 def test_it_resumes_on_another_number_of_machines(fixture, resume):
     check_end(resume("--accept-changed-program --local 6"), fixture)
+
+
+@pytest.mark.parametrize("fixture", ARCHIVED, ids=lambda path: path.name)
+@pytest.mark.parametrize("options", ["", "--local 6"])
+def test_it_resumes_from_its_archive_alone(fixture, start_job, tmp_path, options):
+    archive = shutil.copytree(fixture / "archive", tmp_path / "archive")
+    flags = f"--shape 2x2 --accept-changed-program --archive {archive} {options}"
+    check_end(start_job(flags, program("veteran-moved")), fixture)
 
 
 def test_it_stays_accepted_before_it_has_saved_anything(fixture, resume):

@@ -125,6 +125,18 @@ TEST(PlantedBug, DrainedMachineLeavesBeforeItsFilesAreCopied) {
   EXPECT_THAT(first_violation(Plant::kEarlyLeave), ContainsRegex("leaves with a copy of job save"));
 }
 
+TEST(PlantedBug, AnotherJobsDiskIsTakenForBlank) {
+  EXPECT_THAT(first_violation(Plant::kHiddenStranger), ContainsRegex("another job's save"));
+}
+
+TEST(PlantedBug, ResumeOverlooksTheJobSave) {
+  EXPECT_THAT(first_violation(Plant::kHiddenSave), ContainsRegex("resumed from superstep"));
+}
+
+TEST(PlantedBug, ResumeWithoutItsVoters) {
+  EXPECT_THAT(first_violation(Plant::kEveryVote), ContainsRegex("without most of its voters"));
+}
+
 TEST(Scale, FourTimesTheFleetCostsAMachineLittleMore) {
   const ScaleReport small_fleet = measure_scale(128, 1);
   const ScaleReport large_fleet = measure_scale(512, 1);

@@ -10,6 +10,7 @@
 #include "agent/disk/stored_form.hpp"
 #include "os/files/files.hpp"
 #include "os/files/frame_file.hpp"
+#include "protocol/lifecycle/ownership.hpp"
 
 namespace polder {
 namespace {
@@ -23,21 +24,23 @@ void replace(const fs::path& path, const std::function<void(const fs::path&)>& w
   rename_durably(draft, path);
 }
 
-// What a machine knows, once it has read the archive's record as well as its own. An archive can
-// be resumed with no other disk, so it has all votes.
-DiskRecord combine(DiskRecord archived, const std::optional<DiskRecord>& own) {
-  archived.seats.clear();
-  archived.ids = {archived.voters.present.begin(), archived.voters.present.end()};
-  archived.ids.insert(archived.voters.former.begin(), archived.voters.former.end());
-  if (!own) return archived;
-  if (own->job != archived.job) return own->run > archived.run ? *own : archived;
-  archived.run = std::max(archived.run, own->run);
-  archived.job_save = std::max(archived.job_save, own->job_save);
-  archived.printed = std::max(archived.printed, own->printed);
-  archived.finished |= own->finished;
-  archived.voters = std::max(archived.voters, own->voters);
-  archived.ids.insert(own->ids.begin(), own->ids.end());
-  return archived;
+// Why the run that keeps `own` must leave alone an archive whose record is `found`. Of two resumes
+// with one number, the first to write has won.
+std::optional<std::string> find_rival(const fs::path& directory, const DiskRecord& found,
+                                      const DiskRecord& own, bool has_written) {
+  if (found.run == own.run && found.job == own.job) return std::nullopt;
+  if (found.job != own.job && guards_a_save(found, own.retired)) {
+    return fmt::format("--archive {} holds another job's save. Give this job an archive of its own",
+                       directory.string());
+  }
+  const bool is_overtaken = found.job == own.job ? run_number(found.run) >= run_number(own.run)
+                                                 : std::ranges::count(found.retired, own.job) > 0;
+  if (!is_overtaken && (!has_written || found.job == own.job)) return std::nullopt;
+  return fmt::format("another run has taken over --archive {}", directory.string());
+}
+
+[[noreturn]] void fail(const std::string& reason) {
+  throw std::system_error(std::make_error_code(std::errc::device_or_resource_busy), reason);
 }
 
 std::vector<SaveFile> newest_whole_save(const std::vector<SaveFile>& files, JobId job) {
@@ -59,33 +62,46 @@ Archive::Archive(const fs::path& directory, bool may_discard)
   create_directories_durably(saves_.path());
 }
 
-// The founders' word is enough for a plan, and every list would have to pass through the store. A
-// machine with no saves of its own reads the archive too, so that the founders need not serve all.
+// Every list has to pass through the store, so older saves are left out. Beside a lost record, the
+// files still keep old disks from passing for the newest.
 void Archive::offer_to(Volunteer& self) const {
-  if (!self.founder && !self.files.empty()) return;
   auto [record, loss] = read_record(directory_);
-  if (self.founder && self.lost_record.empty()) self.lost_record = loss;
-  if (!record) return;
+  if (self.lost_record.empty()) self.lost_record = loss;
   const SaveListing listing = saves_.labelled_files();
-  const std::vector<SaveFile> files = newest_whole_save(listing.files, record->job);
-  if (!self.founder) {
-    self.unlisted_files = files;
-    return;
-  }
   if (self.unread_file.empty()) self.unread_file = listing.unread;
-  for (const SaveFile& file : files) {
-    if (std::ranges::count(self.files, file) == 0) self.files.push_back(file);
+  std::set<JobId> jobs;
+  for (const SaveFile& file : listing.files) jobs.insert(file.job);
+  std::vector<SaveFile>& files = self.archived.files;
+  for (const JobId job : jobs) {
+    std::ranges::copy(newest_whole_save(listing.files, job), std::back_inserter(files));
   }
-  self.record = combine(std::move(*record), self.record);
+  self.archived.folder = directory_;
+  if (!record) return;
+  // Disks may have what it lacks of the job save.
+  const auto is_job_save = [&record = *record](const SaveFile& file) {
+    return file.job == record.job && job_superstep(file.save) == record.job_save;
+  };
+  if (std::ranges::none_of(files, is_job_save))
+    std::ranges::copy_if(listing.files, std::back_inserter(files), is_job_save);
+  // It can be resumed with no other disk, so it has all votes.
+  record->ids = record->voters.all();
+  self.archived.record = std::move(record);
 }
 
 void Archive::keep(const SaveFile& file, const Frame& image) const {
   if (!is_line(file.save) || !own_seats_.contains(file.seat)) return;
+  if (file.run != run_ && fs::exists(saves_.path_of(file))) return;  // the run began with it
   replace(saves_.path_of(file),
           [&](const fs::path& draft) { write_save_file(draft, file, image); });
 }
 
-void Archive::follow(const DiskRecord& record, const SaveFolder& disk) {
+void Archive::follow(const DiskRecord& record, const SaveFolder& disk,
+                     const std::function<void(std::string)>& on_loss) {
+  run_ = record.run;
+  // The lease comes first, since the copying may take long.
+  const bool is_root = record.seats.contains(Seat{0});
+  if (is_root && !lease_) hold_lease(record, on_loss);
+  if (!is_root) release();
   if (std::exchange(own_seats_, record.seats) != record.seats) {
     for (const SaveFile& file : disk.labelled_files().files) {
       const bool is_needed = own_seats_.contains(file.seat) && file.job == record.job &&
@@ -95,27 +111,45 @@ void Archive::follow(const DiskRecord& record, const SaveFolder& disk) {
       if (const auto image = if_sound([&] { return disk.read(file, heap()); })) keep(file, *image);
     }
   }
-  if (!own_seats_.contains(Seat{0})) return;
-  if (!keeps_record_ && !may_discard_) require_no_other_job(record.job);
+  if (is_root) keep_record(record);
+}
+
+void Archive::hold_lease(const DiskRecord& record,
+                         const std::function<void(std::string)>& on_loss) {
+  lease_.emplace(directory_, [directory = directory_, record, on_loss, was_own = false]() mutable {
+    std::optional<DiskRecord> found;
+    try {
+      found = read_record_file(directory / kRecordFile);
+    } catch (const std::runtime_error&) {
+      return true;  // the next record says so, if it matters
+    }
+    const std::optional<std::string> rival = find_rival(directory, *found, record, was_own);
+    was_own = was_own || found->run == record.run;
+    if (rival) on_loss(*rival);
+    return !rival && !(found->run == record.run && found->finished);
+  });
+}
+
+void Archive::keep_record(DiskRecord record) {
+  if (const std::optional<DiskRecord> found = read_record(directory_).record) {
+    if (const auto rival = find_rival(directory_, *found, record, keeps_record_)) fail(*rival);
+    // A root that was replaced without its knowledge may still write what it knew.
+    if (found->run == record.run) {
+      if (found->finished || (found->job_save > record.job_save && !record.finished)) return;
+      record.printed = std::max(record.printed, found->printed);
+      record.voters = std::max(record.voters, found->voters);
+    }
+  } else if (!keeps_record_ && !may_discard_) {
+    for (const SaveFile& file : saves_.labelled_files().files) {
+      if (file.job == record.job || std::ranges::count(record.retired, file.job) > 0) continue;
+      fail(fmt::format("--archive {} holds another job's save, whose record is lost",
+                       directory_.string()));
+    }
+  }
   keeps_record_ = true;
   replace(directory_ / kRecordFile,
           [&](const fs::path& draft) { write_record_file(draft, record); });
   if (record.finished || record.job_save > tidied_for_) delete_old_saves(record);
-}
-
-void Archive::require_no_other_job(JobId job) const {
-  const RecordReading found = read_record(directory_);
-  const auto is_at_stake = [&](const SaveFile& file) {
-    if (file.job == job) return false;
-    const std::optional<DiskRecord>& record = found.record;
-    return !record ||
-           (file.job == record->job && record->job_save > Superstep{} && !record->finished);
-  };
-  if (std::ranges::none_of(saves_.labelled_files().files, is_at_stake)) return;
-  throw std::system_error(
-      std::make_error_code(std::errc::file_exists),
-      fmt::format("--archive {} holds another job's save. Give this job an archive of its own",
-                  directory_.string()));
 }
 
 // A save that counts on the disks may not be whole here yet, just after a seat has moved.

@@ -14,9 +14,9 @@ Disk::Disk(asio::io_context& loop, fs::path directory, Allocator& allocator,
     : loop_(loop),
       directory_(std::move(directory)),
       saves_(directory_),
-      archive_(std::move(archive)),
       allocator_(allocator),
-      on_input_(std::move(on_input)) {
+      on_input_(std::move(on_input)),
+      archive_(std::move(archive)) {
   create_directories_durably(saves_.path());
   saves_.remove_drafts();
 }
@@ -33,7 +33,14 @@ void Disk::offer_to(Volunteer& self) const {
 void Disk::set_files_aside() { set_aside_ = saves_.labelled_files().files; }
 
 void Disk::offer_archive_to(Volunteer& self) const {
-  if (archive_) archive_->offer_to(self);
+  if (!archive_) return;
+  self.archived.is_in_use = archive_->is_in_use();
+  archive_->offer_to(self);
+}
+
+void Disk::finish() {
+  thread_.finish();
+  if (archive_) archive_->release();
 }
 
 void Disk::perform(effect::WriteFile effect) {
@@ -47,10 +54,15 @@ void Disk::perform(effect::WriteFile effect) {
 
 void Disk::perform(effect::ReadFile effect) {
   enqueue([this, file = std::move(effect.file), in_place = effect.in_place] {
-    std::optional<Frame> image =
-        if_sound([&] { return in_place ? saves_.map(file) : saves_.read(file, allocator_); });
-    if (!image && archive_) image = archive_->read(file, allocator_);
-    answer(input::FileRead{file, std::move(image)});
+    input::FileRead read{file, if_sound([&] {
+                           return in_place ? saves_.map(file) : saves_.read(file, allocator_);
+                         })};
+    try {
+      if (!read.image && archive_) read.image = archive_->read(file, allocator_);
+    } catch (const std::system_error& error) {
+      read.complaint = error.what();
+    }
+    answer(std::move(read));
   });
 }
 
@@ -61,7 +73,10 @@ void Disk::perform(effect::DeleteFile effect) {
 void Disk::perform(effect::WriteRecord effect) {
   enqueue([this, record = std::move(effect.record)] {
     write_record_file(directory_ / kRecordFile, record);
-    if (archive_) archive_->follow(record, saves_);
+    const auto on_loss = [this](std::string reason) {
+      answer(input::DiskFailed{std::move(reason)});
+    };
+    if (archive_) archive_->follow(record, saves_, on_loss);
     std::erase_if(set_aside_, [&](const SaveFile& file) {
       return file.job == record.job && job_superstep(file.save) < record.job_save &&
              fs::remove(saves_.path_of(file));

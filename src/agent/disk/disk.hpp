@@ -23,7 +23,7 @@ class Disk {
   void offer_to(Volunteer& self) const;
   void set_files_aside();
 
-  // Also before any effect.
+  // Also before any effect, and only on a founder. It may block for seconds.
   void offer_archive_to(Volunteer& self) const;
 
   void perform(effect::WriteFile effect);
@@ -33,7 +33,7 @@ class Disk {
   void perform(effect::Spill effect);
 
   // Blocks until all effects are carried out. None may follow.
-  void finish() { thread_.finish(); }
+  void finish();
 
  private:
   void enqueue(std::function<void()> task);
@@ -42,10 +42,10 @@ class Disk {
   asio::io_context& loop_;
   std::filesystem::path directory_;
   SaveFolder saves_;
-  std::optional<Archive> archive_;
   Allocator& allocator_;
   std::function<void(Input)> on_input_;
   std::vector<SaveFile> set_aside_;
+  std::optional<Archive> archive_;
   TaskThread thread_;
 };
 

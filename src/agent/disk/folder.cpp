@@ -21,7 +21,7 @@ constexpr const char* kMarkFile = ".polder";
 constexpr const char* kControlFolder = "control";
 
 std::vector<std::string> reserved_names(FolderUse use) {
-  if (use == FolderUse::kArchive) return {kRecordFile, kSavesFolder};
+  if (use == FolderUse::kArchive) return {kRecordFile, kSavesFolder, kLeaseFile};
   std::vector<std::string> names{kHistoryFile, kUnreadOutputFile, kUnreadMessagesFile};
   if (use == FolderUse::kJob) {
     names.emplace_back(kKeyFile);
@@ -58,7 +58,9 @@ bool has_only_machine_names(const fs::path& folder) {
 std::optional<fs::path> find_obstacle(const fs::path& folder, FolderUse use) {
   const bool is_ours = is_polders(folder);
   for (const std::string& name : reserved_names(use)) {
-    if (!is_ours && is_there(folder / name)) return folder / name;
+    const fs::path path = folder / name;
+    const bool is_empty = name == kSavesFolder && fs::is_directory(path) && fs::is_empty(path);
+    if (!is_ours && is_there(path) && !is_empty) return path;
   }
   if (use != FolderUse::kJob) return std::nullopt;
   for (const auto& [number, path] : machine_directories(folder)) {

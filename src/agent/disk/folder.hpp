@@ -20,6 +20,7 @@ inline constexpr const char* kHistoryFile = "events.jsonl";
 inline constexpr const char* kReportFile = "status";
 inline constexpr const char* kReportDraftFile = "status.new";
 inline constexpr const char* kRecordFile = "record";
+inline constexpr const char* kLeaseFile = "lease";
 inline constexpr const char* kFinishedInputsFile = "finished-inputs";
 inline constexpr const char* kSavesFolder = "saves";
 inline constexpr const char* kAssignmentFile = "assignment";

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
+#include <fstream>
 #include <thread>
 
 #include "agent/disk/folder.hpp"
@@ -12,6 +15,9 @@
 
 namespace polder {
 namespace {
+
+// Whoever may read a file can hold a lock on it.
+constexpr mode_t kMode = 0600;
 
 constexpr std::chrono::seconds kExitTime{2};
 constexpr std::chrono::milliseconds kLookGap{20};
@@ -25,8 +31,10 @@ struct flock own_range() {
 Descriptor open_lock_file(const std::filesystem::path& directory) {
   try {
     create_directories_durably(directory);
-    const int fd = ::open((directory / kLockFile).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644);
-    return Descriptor(checked(fd, kLockFile));
+    const int fd = ::open((directory / kLockFile).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, kMode);
+    Descriptor file(checked(fd, kLockFile));
+    ::fchmod(file.get(), kMode);  // an earlier release may have made it
+    return file;
   } catch (const std::system_error& error) {
     throw UsageError(
         fmt::format("cannot use {} as --dir: {}", directory.string(), error.code().message()));
@@ -38,6 +46,21 @@ bool take(const Descriptor& file) {
   if (::fcntl(file.get(), F_OFD_SETLK, &lock) == 0) return true;
   if (errno == EAGAIN || errno == EACCES) return false;
   throw UsageError("the file system of --dir does not support locks. Choose a local disk");
+}
+
+// For another user, who may not open the file. A lock's line ends in "DEVICE:INODE FIRST LAST".
+std::optional<pid_t> listed_holder(const std::filesystem::path& path) {
+  struct stat file {};
+  if (::stat(path.c_str(), &file) != 0) return std::nullopt;
+  const std::string name =
+      fmt::format(" {:02x}:{:02x}:{} 0 ", major(file.st_dev), minor(file.st_dev), file.st_ino);
+  std::ifstream locks("/proc/locks");
+  for (std::string line; std::getline(locks, line);) {
+    const std::size_t at = line.find(name);
+    if (at != std::string::npos)
+      return static_cast<pid_t>(std::strtol(&line[at + name.size()], nullptr, 10) + 1);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -59,6 +82,7 @@ std::optional<DirectoryLock> DirectoryLock::try_take(const std::filesystem::path
 
 std::optional<pid_t> DirectoryLock::holder(const std::filesystem::path& directory) {
   const Descriptor file(::open((directory / kLockFile).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file && errno == EACCES) return listed_holder(directory / kLockFile);
   auto lock = own_range();
   if (!file || ::fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) {
     return std::nullopt;

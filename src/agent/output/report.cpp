@@ -94,6 +94,7 @@ void add(TimeSpent& sum, const TimeSpent& more, int times) {
 }
 
 bool is_resumable(const Ending& ending) {
+  if (ending.outcome == Outcome::kRefused) return ending.may_pass && !ending.was_asked;
   return (ending.outcome == Outcome::kHalted || ending.outcome == Outcome::kUnknown) &&
          !ending.was_asked;
 }

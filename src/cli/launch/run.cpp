@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <random>
 
 #include "agent/agent.hpp"
 #include "agent/disk/lock.hpp"
@@ -83,9 +84,10 @@ void take_over(const std::filesystem::path& directory) {
   remove_report(directory);
   const JobStatus job = await_earlier_run(directory);
   for (const MachineStatus& machine : job.machines) {
+    if (machine.report.host != host_name()) continue;  // its ids mean other processes here
     if (machine.report.remote_host.empty()) {
       if (machine.present) ::killpg(machine.report.group, SIGKILL);
-    } else if (machine.report.host == host_name() && DirectoryLock::is_held(machine.directory)) {
+    } else if (DirectoryLock::is_held(machine.directory)) {
       ::kill(machine.report.pid, SIGUSR2);
     }
   }
@@ -125,6 +127,10 @@ std::optional<Ending> checking_output(const std::filesystem::path& directory,
 
 // Launches the job, and again after each halt that --resume-attempts covers.
 Ending launch(const RunOptions& options, Settings settings, const std::optional<Fleet>& fleet) {
+  if (settings.start_over) {
+    std::random_device device;
+    settings.own_job = JobId{std::uniform_int_distribution<std::uint64_t>()(device)};
+  }
   for (unsigned attempts = options.resume_attempts;; --attempts) {
     Ending ending =
         checking_output(options.directory, [&] {
@@ -137,7 +143,7 @@ Ending launch(const RunOptions& options, Settings settings, const std::optional<
                        ? describe(ending)
                        : fmt::format("halted: {}. Resuming", ending.reason));
     take_over(options.directory);
-    settings.start_over = false;
+    settings.accept_older_save = false;
   }
 }
 
@@ -162,6 +168,7 @@ int run_job(RunOptions options) {
   std::optional<AgentOptions> agent;
   if (!fleet && !launches_locally(options)) {
     agent = agent_options_of(options);
+    agent->settings.has_every_disk = is_local_agent || settings.lone;
     JobKey::load(agent->key_file);
   }
   if (options.job_directory) {

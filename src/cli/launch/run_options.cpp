@@ -74,6 +74,8 @@ void add_job_flags(CLI::App& app, RunOptions& options) {
                "Resume with new versions of the settings and data files");
   app.add_flag("--without-majority", options.without_majority,
                "Resume although most machines are gone. Be sure that they are");
+  app.add_flag("--accept-older-save", options.accept_older_save,
+               "Resume from an older save if parts of the job save are lost");
 }
 
 void add_machine_flags(CLI::App& app, RunOptions& options) {
@@ -115,6 +117,8 @@ void add_machine_flags(CLI::App& app, RunOptions& options) {
   app.add_flag("--lone", options.lone);
   app.add_flag("--crowded", options.crowded);
   app.add_option("--overload", options.overload)->check(between(1, kMaxOverload));
+  app.add_option_function<std::uint64_t>(
+      "--own-job", [&options](std::uint64_t id) { options.own_job = JobId{id}; });
   app.add_option("--watched-pods", options.watched_pods)->check(CLI::PositiveNumber);
 }
 
@@ -248,6 +252,8 @@ Settings settings_of(const RunOptions& options) {
                     .accept_changed_program = options.accept_changed_program,
                     .accept_changed_inputs = options.accept_changed_inputs,
                     .without_majority = options.without_majority,
+                    .accept_older_save = options.accept_older_save,
+                    .own_job = options.own_job,
                     .watched_pods = options.watched_pods};
   // Machines that share a host are as fast as each other.
   if (options.replace_slow == "off" || launches_locally(options)) settings.slow_after.reset();
@@ -315,6 +321,8 @@ std::vector<std::string> flags_for(const Settings& settings) {
   if (settings.accept_changed_program) flags.emplace_back("--accept-changed-program");
   if (settings.accept_changed_inputs) flags.emplace_back("--accept-changed-inputs");
   if (settings.without_majority) flags.emplace_back("--without-majority");
+  if (settings.accept_older_save) flags.emplace_back("--accept-older-save");
+  if (const auto job = settings.own_job) flags.push_back(fmt::format("--own-job={}", index(*job)));
   if (settings.lone) flags.emplace_back("--lone");
   if (settings.crowded) flags.emplace_back("--crowded");
   if (settings.overload > 1) flags.push_back(fmt::format("--overload={}", settings.overload));

@@ -30,6 +30,8 @@ struct RunOptions {
   bool accept_changed_program = false;
   bool accept_changed_inputs = false;
   bool without_majority = false;
+  bool accept_older_save = false;
+  std::optional<JobId> own_job;
   unsigned resume_attempts = 0;
   std::filesystem::path directory;
   std::filesystem::path archive;

@@ -87,6 +87,9 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
           .scratch = fs::absolute(options.scratch.empty() ? options.directory : options.scratch),
           .key = new_key(options.directory / kKeyFile),
           .run = fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()())} {
+  common_.owner = fs::absolute(options.directory / "")
+                      .lexically_normal()
+                      .lexically_relative((fs::path(common_.scratch) / "").lexically_normal());
   std::vector<std::string> hosts;
   for (const AgentSlot& slot : std::span(fleet.slots).first(founders_for(settings))) {
     hosts.push_back(fleet.is_lone      ? kLoopback
@@ -152,9 +155,7 @@ Assignment Assignments::first(std::size_t slot) const {
 }
 
 Assignment Assignments::again(std::size_t slot, const std::vector<std::string>& hints) const {
-  Settings settings = settings_;
-  settings.start_over = false;  // that was meant for the saves of earlier runs
-  Assignment assignment = make(fleet_.slots.at(slot), settings, true);
+  Assignment assignment = make(fleet_.slots.at(slot), settings_, true);
   for (const std::string& hint : hints) assignment.order.flags.push_back("--hints=" + hint);
   return assignment;
 }

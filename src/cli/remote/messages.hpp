@@ -27,6 +27,7 @@ struct Order {
   std::map<std::string, std::string> environment;
   std::string working_directory;
   std::string scratch;  // holds the folders of the host's agents
+  std::string owner;    // as in Claimant
   std::string key;
   std::string run;  // random
   std::uint64_t workers_on_host = 0;
@@ -37,7 +38,7 @@ struct Order {
   // After a broken connection: the agent's folder, and how much of each stream has arrived.
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
-  POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, key, run,
+  POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, key, run,
                 workers_on_host, collect, marker, run_age, disk, offsets)
 };
 

@@ -6,6 +6,8 @@
 
 #include <csignal>
 
+#include "agent/disk/folder.hpp"
+#include "agent/disk/lock.hpp"
 #include "agent/host.hpp"
 #include "agent/output/receipt.hpp"
 #include "cli/launch/detach.hpp"
@@ -58,7 +60,6 @@ class Relay {
   Wire& wire_;
   Order order_;
   fs::path disk_;
-  std::optional<DiskClaim> claim_;
   pid_t agent_ = 0;  // zero once it has ended
   std::optional<ReceiptFile> receipts_;
   Delivery delivery_;
@@ -75,8 +76,7 @@ void Relay::start_agent() {
     throw UsageError(fmt::format("cannot enter {}: {}. Start from a folder that every host has",
                                  order_.working_directory, error.message()));
   }
-  claim_ = claim_disk(order_.scratch, order_.run, order_.name);
-  disk_ = claim_->folder;
+  disk_ = claim_disk(order_.scratch, {order_.owner, order_.run, order_.name});
   remove_report(disk_);
   write_durably(disk_ / kKeyFile, order_.key);
   std::vector<Descriptor> streams;
@@ -112,7 +112,7 @@ void Relay::find_agent() {
 
 bool Relay::agent_is_alive() {
   if (agent_ == 0) return false;
-  const bool is_child = claim_.has_value();
+  const bool is_child = order_.disk.empty();
   if (is_child ? ::waitpid(agent_, nullptr, WNOHANG) == 0 : DirectoryLock::is_held(disk_)) {
     return true;
   }

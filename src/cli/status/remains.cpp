@@ -21,11 +21,8 @@ void check_against_disks(Ending& halt, const std::filesystem::path& directory,
     disk.files = files;
     disk.unread_file = unread;
   }
-  if (!archive.empty() && is_directory(archive)) {
-    disks.emplace_back().founder = true;
-    Archive(archive).offer_to(disks.back());
-  }
-  const std::optional<Superstep> origin = resume_point(disks, shape, seats);
+  if (!archive.empty() && is_directory(archive)) Archive(archive).offer_to(disks.emplace_back());
+  const auto [origin, recorded] = resume_point(disks, shape, seats);
   const auto is_in_doubt = [](const Volunteer& disk) {
     return !disk.lost_record.empty() || !disk.unread_file.empty();
   };
@@ -39,10 +36,6 @@ void check_against_disks(Ending& halt, const std::filesystem::path& directory,
                  : was_saved && origin == Superstep{} ? Remains::kNothing
                                                       : Remains::kSave;
   // What is whole beyond the records has had no third copies.
-  Superstep recorded{};
-  for (const Volunteer& disk : disks) {
-    if (disk.record) recorded = std::max(recorded, disk.record->job_save);
-  }
   halt.in_memory = origin.value_or(Superstep{});
   halt.job_save = std::min(recorded, halt.in_memory);
 }

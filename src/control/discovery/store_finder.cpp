@@ -106,6 +106,8 @@ void StoreFinder::greet(const std::string& address, Contact& contact) {
 Duration StoreFinder::pause() const {
   const Duration pause = std::clamp<Duration>((now() - started_) / 32, 15ms, 125ms);
   if (std::ranges::count(join_hosts(), own_.machine, &Greeting::machine) > 0) return pause;
+  // So it is among the callers that join hosts which have just started will wait for.
+  if (slack_ == Duration::zero() && !live_run()) return std::min(8 * pause, kCallInterval);
   const auto in_turn = std::clamp<Duration>(kTurnOfOneCaller * crowd(), 8 * pause, kLongestPause);
   return in_turn + (live_run() ? slack_ : Duration());  // then it only waits for the keepers
 }

@@ -50,6 +50,8 @@ bool JobLeader::was_missed(Superstep line) const {
 }
 
 void JobLeader::think() {
+  voter_watch_.think();
+  if (is_outvoted()) return;
   const auto by_job_progress = [](const Summary& pod) {
     const Progress& progress = pod.spread.fastest[kJobLevel];
     return std::pair(progress.sent, progress.superstep);
@@ -128,7 +130,11 @@ void JobLeader::renew_voters() {
       !std::ranges::all_of(pod_summaries_.summaries(), has_recorded))
     return;
   decisions_.voters = next_voters(decisions_.voters, *context_.roster, context_.plan->run,
-                                  context_.seating.pods().count, context_.settings.machines);
+                                  context_.seating.pods().count);
+}
+
+bool JobLeader::fits_every_resume(Superstep line) const {
+  return line > context_.plan->superstep || !context_.plan->resumes_a_halt;
 }
 
 void JobLeader::complete_job_save() {
@@ -138,7 +144,7 @@ void JobLeader::complete_job_save() {
     const Condition& condition = pod.standing.condition;
     return condition.stored == line && condition.placement == context_.roster->placement(pod.pod);
   };
-  if (context_.directory.knows_all() && line > decisions_.secured &&
+  if (context_.directory.knows_all() && line > decisions_.secured && fits_every_resume(line) &&
       !decisions_.voters.present.empty() && line <= decisions_.saved &&
       std::ranges::all_of(pod_summaries_.summaries(), has_stored)) {
     if (line > decisions_.job_save) stored_ = storing_since_;
@@ -172,11 +178,12 @@ void JobLeader::check_origin() {
       });
 }
 
-// The job save cannot be repaired, so only a new one protects the job.
+// The job save cannot be repaired, or a halt wrote it. Only a new one protects the job.
 bool JobLeader::lacks_a_file() const {
   const Superstep line = decisions_.job_save;
   return line > Superstep{} && decisions_.storing <= line &&
-         !all_pods([&](const Summary::Standing& pod) { return pod.condition.unfound != line; });
+         (!fits_every_resume(line) ||
+          !all_pods([&](const Summary::Standing& pod) { return pod.condition.unfound != line; }));
 }
 
 // Where some pods are far ahead, lines are long on their way. If this one is not for the disks, the

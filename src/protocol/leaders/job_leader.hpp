@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/leaders/pod_summaries.hpp"
+#include "protocol/lifecycle/voter_watch.hpp"
 #include "protocol/saves/save_point_picker.hpp"
 
 namespace polder {
@@ -12,6 +13,7 @@ class JobLeader {
   JobLeader(Context& context, const PodSummaries& pod_summaries);
 
   void think();
+  bool is_outvoted() const { return voter_watch_.is_outvoted(); }
 
  private:
   bool all_pods(const auto& predicate) const;
@@ -23,6 +25,7 @@ class JobLeader {
   void announce_job_save();
   void check_origin();
   bool lacks_a_file() const;
+  bool fits_every_resume(Superstep line) const;
   bool are_disks_behind() const;
   bool is_job_save_due() const;
   bool is_line_due() const;
@@ -33,6 +36,7 @@ class JobLeader {
   Context& context_;
   const PodSummaries& pod_summaries_;
   JobDecisions& decisions_;
+  VoterWatch voter_watch_{context_};
   SavePointPicker save_point_picker_;
   Time named_;
   Duration line_took_{};  // the last, from its naming until it was committed

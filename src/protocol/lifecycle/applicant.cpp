@@ -34,9 +34,8 @@ void Applicant::consider(const std::vector<StoreEntry>& listing) {
   std::vector<Volunteer> volunteers;
   for (const StoreEntry& entry : listing) volunteers.push_back(decode<Volunteer>(entry.value));
   if (volunteers.size() != volunteers_.first) volunteers_ = {volunteers.size(), context_.now};
-  const auto drawn =
-      draw_up_plan(context_.settings, std::move(volunteers), context_.now - volunteers_.second,
-                   static_cast<JobId>(context_.self.id));
+  const auto drawn = draw_up_plan(context_.settings, std::move(volunteers),
+                                  context_.now - volunteers_.second, index(context_.self.id));
   // Several founders may draw at once. The store lets one of them decide.
   Transaction transaction{{{keys::kPlan, 0}, {keys::kEnding, 0}}, {}, {}};
   if (const auto* plan = std::get_if<Plan>(&drawn)) {
@@ -78,7 +77,7 @@ void Applicant::think() {
     }
   }
   if (context_.plan) {
-    // Or spares that once were voters could resume the job beside it.
+    // Or spares could begin the job again, or resume it beside this run.
     if (disk_recorder_.is_behind()) disk_recorder_.write(disk_recorder_.draft());
     return;
   }
@@ -87,6 +86,13 @@ void Applicant::think() {
   if (self_.founder && offered_ && planning_.allows(context_.now, period)) {
     context_.emit(effect::ListStore{keys::kVolunteers});
   }
+}
+
+void Applicant::close(const Ending& ending) {
+  if (!context_.plan) return;
+  DiskRecord last = disk_recorder_.draft();
+  last.finished = ending.outcome == Outcome::kFinished;
+  disk_recorder_.write(std::move(last));
 }
 
 void Applicant::withdraw() {

@@ -14,6 +14,7 @@ class Applicant {
   void think();
   void hurry();  // the next offer goes out at once
   void withdraw();
+  void close(const Ending& ending);  // of the job
 
   void consider(const std::vector<StoreEntry>& listing);  // of the volunteers
   void note_store_answered();

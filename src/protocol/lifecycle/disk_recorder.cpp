@@ -18,7 +18,9 @@ DiskRecord DiskRecorder::draft() const {
                    .printed = decisions.printed,
                    .seat_count = context_.seating.seats().count,
                    .first_seat_count = plan.first_seat_count,
-                   .voters = decisions.voters};
+                   .voters = decisions.voters,
+                   .retired = plan.retired,
+                   .went_back_in = plan.went_back_in};
   if (is_of_this_job()) {
     draft.ids = record_->ids;
     // A machine that returns to its run has yet to hear of what it once knew.
@@ -34,8 +36,8 @@ DiskRecord DiskRecorder::draft() const {
 
 bool DiskRecorder::is_behind() const {
   const JobDecisions& decisions = context_.decisions;
-  return is_of_this_job() &&
-         (decisions.secured > record_->job_save || decisions.voters > record_->voters);
+  return !is_of_this_job() || record_->run != context_.plan->run ||
+         decisions.secured > record_->job_save || decisions.voters > record_->voters;
 }
 
 void DiskRecorder::write(DiskRecord record) {

@@ -17,7 +17,7 @@ class DiskRecorder {
 
   // Of all that this machine knows now, with no seats.
   DiskRecord draft() const;
-  bool is_behind() const;  // the record lacks a job save or a change of voters
+  bool is_behind() const;  // the record lacks this run, a job save or a change of voters
 
   void write(DiskRecord record);
   void note_written(DiskRecord record) { synced_ = std::move(record); }

@@ -13,6 +13,7 @@ struct Candidate {
   std::vector<Round> floors;  // the highest of any file
   std::map<Seat, std::vector<Member>> holders;
   bool can_replay = true;
+  bool is_archived = false;
 };
 
 using Candidates = std::map<std::uint64_t, Candidate>;  // by ordinal
@@ -29,7 +30,8 @@ class Search {
       candidates[0] = {start, std::vector<Round>(shape.depth()), {}, false};
   }
 
-  void add(const SaveFile& file, const Member& holder) {
+  // The archive is no holder.
+  void add(const SaveFile& file, const Member* holder) {
     // Such a file is of a job with another shape, which is about to be refused.
     if (file.seat_count < pods_.size() || !seating_.seats().contains(file.seat) ||
         file.save.position.levels.size() != shape_.depth())
@@ -40,7 +42,9 @@ class Search {
     Candidate& candidate = pods_[index(seating_.pod_of(file.seat))][ordinal(file.save)];
     candidate.save = file.save;
     candidate.can_replay = candidate.can_replay && file.can_replay;
-    candidate.holders[file.seat].push_back(holder);
+    std::vector<Member>& holders = candidate.holders[file.seat];
+    if (holder != nullptr) holders.push_back(*holder);
+    candidate.is_archived = candidate.is_archived || holder == nullptr;
     candidate.floors.resize(shape_.depth());
     for (const Level level : shape_.levels()) {
       const Round floor = has_log ? file.floors.at(index(level)) : file.save.position[level].passed;
@@ -63,6 +67,8 @@ class Search {
     for (const Pod pod : seating_.pods()) {
       origins.saves.push_back(newest(pod).save);
       origins.holders.insert(newest(pod).holders.begin(), newest(pod).holders.end());
+      origins.is_archived = origins.is_archived || newest(pod).is_archived;
+      if (!is_line(newest(pod).save) && !newest(pod).can_replay) origins.observers.insert(pod);
     }
     return origins;
   }
@@ -113,14 +119,18 @@ Origins find_origins(const std::vector<Volunteer>& disks, const DiskRecord& reco
                      const Shape& shape, std::size_t machines, Usable usable) {
   const std::size_t seat_count = Seating(shape, machines).seats().count;
   std::map<std::tuple<std::uint64_t, bool, std::size_t>, Search> runs;  // the best come last
-  for (const Volunteer& disk : disks) {
-    for (const SaveFile& file : disk.files) {
+  const auto add = [&](const std::vector<SaveFile>& files, const Member* holder) {
+    for (const SaveFile& file : files) {
       if (file.job != record.job || (usable == Usable::kOnlyLines && !is_line(file.save))) continue;
       const bool keeps_seats = file.seat_count == seat_count;
       runs.try_emplace({file.run, keeps_seats, file.seat_count}, shape, file.seat_count,
                        keeps_seats)
-          .first->second.add(file, disk.member);
+          .first->second.add(file, holder);
     }
+  };
+  for (const Volunteer& disk : disks) {
+    add(disk.files, &disk.member);
+    add(disk.archived.files, nullptr);
   }
   // A later run's saves come first, unless they are from before a job save that was recorded.
   Origins best = Search(shape, seat_count, true).settle({});

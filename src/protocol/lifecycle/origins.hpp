@@ -13,6 +13,8 @@ struct Origins {
   std::map<Seat, std::vector<Member>> holders;
   std::uint64_t run = 0;
   std::size_t seat_count = 0;  // of their files, by which `holders` goes
+  bool is_archived = false;    // these two as in Plan
+  std::set<Pod> observers;
 
   Superstep superstep() const;  // of the job, in the pod that is furthest behind
 };

@@ -1,11 +1,14 @@
 #include "protocol/lifecycle/planner.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/lifecycle/first_views.hpp"
 #include "protocol/lifecycle/origins.hpp"
+#include "protocol/lifecycle/ownership.hpp"
 #include "protocol/membership/roster.hpp"
 #include "protocol/timer.hpp"
 
@@ -15,48 +18,16 @@ namespace {
 // How long to wait for machines that would make a better plan, once there are enough for one.
 constexpr Duration kStragglers = 3s;
 
-// What the disks together say of the job that ran last.
-struct Past {
-  std::optional<DiskRecord> last;  // none if there is nothing to go on with
-  std::uint64_t runs = 0;
-  std::optional<JobId> finished;
-  std::string unread_file;  // as in Volunteer, from any of them
-
-  bool has_majority() const { return last->voters.are_mostly_among(last->ids); }
-};
-
-Past recall(const std::vector<Volunteer>& volunteers, bool start_over) {
-  Past past;
-  // Two jobs may have the same run number. The one with more to lose wins, or else the one that
-  // began again after the other, and so counted on from its voters' edition.
-  const auto age = [](const DiskRecord& record) {
-    return std::tuple(record.run, record.job_save, record.finished, record.printed,
-                      record.voters.edition.back());
-  };
-  for (const Volunteer& volunteer : volunteers) {
-    if (volunteer.record && (!past.last || age(*volunteer.record) > age(*past.last))) {
-      past.last = volunteer.record;
-      past.runs = past.last->run;
-    }
-  }
-  if (!past.last) return past;
-  DiskRecord& last = *past.last;
-  for (const Volunteer& volunteer : volunteers) {
-    if (past.unread_file.empty()) past.unread_file = volunteer.unread_file;
-    if (!volunteer.record || volunteer.record->job != last.job) continue;
-    const DiskRecord& record = *volunteer.record;
-    last.finished = last.finished || record.finished;
-    last.job_save = std::max(last.job_save, record.job_save);
-    last.printed = std::max(last.printed, record.printed);
-    last.voters = std::max(last.voters, record.voters);
-    last.ids.insert(record.ids.begin(), record.ids.end());
-  }
-  if (start_over) return {.runs = past.runs};
-  if (last.finished) return {.runs = past.runs, .finished = last.job};
-  return past;
-}
+constexpr std::size_t kMostNamedSeats = 8;
 
 Ending refusal(std::string reason) { return {Outcome::kRefused, std::move(reason)}; }
+
+// For want of disks that may only be late, or beyond a cut.
+Ending shortage(const Settings& settings, std::string reason) {
+  return {.outcome = Outcome::kRefused,
+          .reason = std::move(reason),
+          .may_pass = !settings.has_every_disk};
+}
 
 // None if the saved job may go on although its fingerprint has changed.
 std::optional<Ending> refuse_change(const Settings& settings, const Fingerprint& before,
@@ -82,96 +53,130 @@ std::optional<Ending> refuse_change(const Settings& settings, const Fingerprint&
                 "--accept-changed-program to go on with it. ");
 }
 
-// None if there was a job save, and none is whole. The files decide, not the records: a halt writes
-// newer saves than it names, and these disks may have left the job before they recorded one.
-std::optional<Origins> newest_usable(const Settings& settings, const Past& past,
-                                     const std::vector<Volunteer>& disks, Usable usable) {
-  const DiskRecord last = past.last.value_or(DiskRecord{});
-  Origins origins = find_origins(past.last ? disks : std::vector<Volunteer>(), last, settings.shape,
-                                 settings.machines, usable);
-  if (origins.superstep() == Superstep{} && last.job_save > Superstep{}) return std::nullopt;
-  return origins;
+// The files decide, since a halt writes newer saves than it names.
+Origins newest_whole(const Settings& settings, const DiskRecord& last,
+                     const std::vector<Volunteer>& disks, Usable usable) {
+  return find_origins(disks, last, settings.shape, settings.machines, usable);
 }
 
-Superstep reach_of(const std::optional<Origins>& origins) {
-  return origins ? origins->superstep() : Superstep{};
+std::string missing_seats(const DiskRecord& last, const std::vector<Volunteer>& disks) {
+  std::set<Seat> found;
+  std::size_t count = last.seat_count;
+  for (const Volunteer& disk : disks) {
+    for (const std::vector<SaveFile>* files : {&disk.files, &disk.archived.files}) {
+      for (const SaveFile& file : *files) {
+        if (file.job != last.job || job_superstep(file.save) != last.job_save) continue;
+        found.insert(file.seat);
+        count = file.seat_count;
+      }
+    }
+  }
+  std::vector<std::string> names;
+  for (const Seat seat : Range<Seat>{{}, count}) {
+    if (!found.contains(seat)) names.push_back(std::to_string(index(seat)));
+  }
+  if (names.empty()) return "";  // but they are of several runs
+  return fmt::format(" (seat {}{})", fmt::join(names | std::views::take(kMostNamedSeats), ", "),
+                     names.size() > kMostNamedSeats ? ", ..." : "");
 }
 
-// Fills in where the plan starts from, or says why it cannot.
-std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
-                                    const std::vector<Volunteer>& disks, Plan& plan) {
+// `whole` is the newest save that this command could start from.
+Ending refuse_to_go_back(const Settings& settings, const DiskRecord& last,
+                         const std::vector<Volunteer>& disks, Superstep whole) {
+  const std::string way_back =
+      whole == Superstep{}
+          ? "pass --start-over"
+          : fmt::format("pass --accept-older-save to go back to superstep {}", index(whole));
+  const Settings before{.shape = settings.shape, .machines = last.seat_count};
+  if (newest_whole(before, last, disks, Usable::kAllSaves).superstep() >= last.job_save) {
+    return refusal(fmt::format(
+        "a halt wrote the job save at superstep {}, so it fits only {} machines and the same "
+        "program and inputs. Resume like that and then stop the job, or {}",
+        index(last.job_save), last.seat_count, way_back));
+  }
+  const auto unread =
+      std::ranges::find_if(disks, [](const Volunteer& disk) { return !disk.unread_file.empty(); });
+  return shortage(
+      settings,
+      fmt::format("parts of the job save at superstep {}{} {}. Nothing was deleted. Start the "
+                  "machines that hold other copies, or {}",
+                  index(last.job_save), missing_seats(last, disks),
+                  unread == disks.end() ? "are on none of these disks"
+                                        : "have no sound copy here: " + unread->unread_file,
+                  way_back));
+}
+
+void start_from(Origins origins, const DiskRecord& last, Plan& plan) {
+  plan.superstep = origins.superstep();
+  plan.resumes_a_halt = !std::ranges::all_of(origins.saves, is_line);
+  plan.job_save = std::min(last.job_save, plan.superstep);
+  plan.origin_run = origins.run;
+  if (origins.seat_count != plan.first_seat_count) plan.former_seat_count = origins.seat_count;
+  plan.first_seat_count = last.first_seat_count;
+  plan.origins = std::move(origins.saves);
+  plan.origin_holders = std::move(origins.holders);
+  plan.is_archived = origins.is_archived;
+  plan.observers = std::move(origins.observers);
+  for (const Save& origin : plan.origins) {
+    if (is_line(origin)) plan.printed = std::max(plan.printed, origin.position[kJobLevel].passed);
+  }
+}
+
+Plan plan_a_new_job(const Settings& settings, const Past& past,
+                    const std::vector<Volunteer>& volunteers, std::uint64_t random) {
   const Seating seating(settings.shape, settings.machines);
   const Save start{{}, {std::vector<Progress>(settings.shape.depth())}};
-  plan.origins.assign(seating.pods().count, start);
-  plan.first_seat_count = seating.seats().count;
-  plan.voters.edition = {plan.run};
-  if (!past.last) return std::nullopt;
+  const std::uint64_t run = run_after(past.latest_run, random);
+  return {.job = past.starts_over ? settings.own_job.value_or(JobId{random}) : JobId{random},
+          .run = run,
+          .fingerprint = volunteers.front().fingerprint,
+          .origins = std::vector(seating.pods().count, start),
+          .machines = settings.machines,
+          .first_seat_count = seating.seats().count,
+          .voters = {.edition = {run}},
+          .retired = past.retired,
+          .starts_over = past.starts_over};
+}
+
+// Makes the plan of a new job that of a resume, or says why it cannot.
+std::optional<Ending> resume(const Settings& settings, const Past& past,
+                             const std::vector<Volunteer>& disks, Plan& plan) {
   const DiskRecord& last = *past.last;
-  std::optional<Origins> origins = newest_usable(settings, past, disks, Usable::kAllSaves);
-  const bool was_saved = !origins || origins->superstep() > Superstep{};
+  Origins origins = newest_whole(settings, last, disks, Usable::kAllSaves);
   if (difference(last.fingerprint, plan.fingerprint)) {
-    if (!was_saved) return std::nullopt;
+    if (std::max(origins.superstep(), last.job_save) == Superstep{}) return std::nullopt;
     if (auto ending = refuse_change(settings, last.fingerprint, plan.fingerprint)) return ending;
   }
   // A changed program need not send what the logs of the old one hold. The fingerprint does not
   // show a change in its modules or libraries.
   if (settings.accept_changed_program || settings.accept_changed_inputs) {
-    origins = newest_usable(settings, past, disks, Usable::kOnlyLines);
+    origins = newest_whole(settings, last, disks, Usable::kOnlyLines);
   }
-
-  if (const Settings before{.shape = settings.shape, .machines = last.seat_count};
-      reach_of(origins) < last.job_save && last.seat_count != seating.seats().count &&
-      reach_of(newest_usable(before, past, disks, Usable::kAllSaves)) >= last.job_save) {
-    return refusal(fmt::format(
-        "the pods of this job save are at different steps, so it fits only {0} machines. Resume "
-        "on {0}, and then stop the job",
-        last.seat_count));
+  const bool goes_back = origins.superstep() < last.job_save;
+  if (goes_back && (!settings.accept_older_save || origins.superstep() == Superstep{})) {
+    return refuse_to_go_back(settings, last, disks, origins.superstep());
   }
-  if (!origins && !past.unread_file.empty()) {
-    return refusal(fmt::format(
-        "parts of the job save at superstep {} have no sound copy here: {}. Nothing was deleted. "
-        "Mend that, start the machines that hold other copies, or pass --start-over",
-        index(last.job_save), past.unread_file));
-  }
-  if (!origins) {
-    return refusal(
-        fmt::format("parts of the job save at superstep {} are on none of these disks. "
-                    "Start the machines that hold them, or pass --start-over",
-                    index(last.job_save)));
-  }
-  if (was_saved && !settings.without_majority && !past.has_majority()) {
-    return refusal(
-        "half or more of the machines that ran the job last are not here, so they may be running "
-        "it. If they are not, pass --without-majority");
-  }
-  plan.printed = last.printed;
-  // Any side of a cut may begin again, so each is a job of its own, whose files mix with no others.
-  // It takes no higher run number, which would entitle it to discard another side's saves.
-  if (!was_saved && !settings.without_majority) {
-    plan.run = last.run;
-    plan.voters.edition = {plan.run, 0, last.voters.edition.back() + 1};
-    return std::nullopt;
+  if (!settings.without_majority && !past.has_majority()) {
+    return shortage(settings,
+                    "half or more of the machines that ran the job last are not here, so they may "
+                    "be running it. If they are not, pass --without-majority");
   }
   plan.job = last.job;
-  plan.superstep = origins->superstep();
-  plan.job_save = std::min(last.job_save, plan.superstep);
-  plan.origin_run = origins->run;
-  if (origins->seat_count != seating.seats().count) plan.former_seat_count = origins->seat_count;
-  plan.first_seat_count = last.first_seat_count;
+  plan.printed = last.printed;
   plan.voters = last.voters;
-  plan.origins = std::move(origins->saves);
-  plan.origin_holders = std::move(origins->holders);
-  for (const Save& origin : plan.origins) {
-    if (is_line(origin)) plan.printed = std::max(plan.printed, origin.position[kJobLevel].passed);
-  }
+  plan.went_back_in = goes_back ? plan.run : last.went_back_in;
+  start_from(std::move(origins), last, plan);
   return std::nullopt;
 }
 
 // Any disk may know that an input has changed, and then has no fingerprint.
 bool has_finished_before(const Past& past, const std::vector<Volunteer>& volunteers) {
   return past.finished && std::ranges::none_of(volunteers, [&](const Volunteer& disk) {
-           return disk.record && disk.record->job == past.finished && disk.record->finished &&
-                  disk.record->fingerprint != disk.fingerprint;
+           const auto differs = [&](const std::optional<DiskRecord>& record) {
+             return record && record->job == past.finished && record->finished &&
+                    record->fingerprint != disk.fingerprint;
+           };
+           return differs(disk.record) || differs(disk.archived.record);
          });
 }
 
@@ -187,41 +192,7 @@ std::optional<Ending> refuse_to_start_anew(const std::vector<Volunteer>& volunte
   return std::nullopt;
 }
 
-}  // namespace
-
-std::optional<Superstep> resume_point(const std::vector<Volunteer>& disks, const Shape& shape,
-                                      std::size_t machines) {
-  const auto origins = newest_usable({.shape = shape, .machines = machines}, recall(disks, false),
-                                     disks, Usable::kAllSaves);
-  return origins ? std::optional(origins->superstep()) : std::nullopt;
-}
-
-bool would_discard(const Plan& plan, const Volunteer& disk, const Settings& settings) {
-  if (settings.start_over) return false;
-  if (const std::optional<DiskRecord>& record = disk.record) {
-    return record->job != plan.job && record->run >= plan.run && record->job_save > Superstep{} &&
-           !record->finished;
-  }
-  const auto is_foreign = [&](const SaveFile& file) { return file.job != plan.job; };
-  return !disk.lost_record.empty() && std::ranges::any_of(disk.files, is_foreign);
-}
-
-std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
-                                                     std::vector<Volunteer> volunteers,
-                                                     Duration quiet, JobId fresh) {
-  if (volunteers.size() < settings.machines) {
-    if (quiet < settings.cut_off) return KeepWaiting{};
-    return Ending{Outcome::kHalted,
-                  fmt::format("only {} of {} machines came", volunteers.size(), settings.machines)};
-  }
-  const bool patient = quiet < kStragglers;
-  const auto willing =
-      static_cast<std::size_t>(std::ranges::count(volunteers, false, &Volunteer::standby));
-  if (patient && willing < settings.machines) return KeepWaiting{};
-  std::ranges::sort(volunteers, {}, [](const Volunteer& volunteer) {
-    const Member& member = volunteer.member;
-    return std::tuple(volunteer.standby, member.domain.size(), member.domain, member.name);
-  });
+std::optional<Ending> refuse_unequal(const std::vector<Volunteer>& volunteers) {
   const Volunteer& first = volunteers.front();
   for (const Volunteer& other : volunteers) {
     if (const auto changed = difference(first.fingerprint, other.fingerprint)) {
@@ -233,22 +204,64 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
                                  other.machines, first.member.name, first.machines));
     }
   }
+  return std::nullopt;
+}
 
-  const Past past = recall(volunteers, settings.start_over);
-  Plan plan{.job = fresh,
-            .run = past.runs + 1,
-            .fingerprint = first.fingerprint,
-            .machines = settings.machines};
-  std::optional<Ending> obstacle = choose_origin(settings, past, volunteers, plan);
-  if (!obstacle && plan.superstep == Superstep{} && !settings.start_over) {
-    obstacle = refuse_to_start_anew(volunteers);
+// Agents that were cut off from their job wait for it. Any others were started by mistake.
+std::optional<Ending> refuse_archive_in_use(const std::vector<Volunteer>& volunteers) {
+  for (const Volunteer& founder : volunteers) {
+    if (!founder.archived.is_in_use) continue;
+    Ending ending = refusal(fmt::format(
+        "--archive {} is in use by a job that is running. Stop that first, or give this job an "
+        "archive of its own",
+        founder.archived.folder));
+    ending.may_pass = founder.archived.record && founder.archived.record->job == founder.own_job;
+    return ending;
   }
-  if (!obstacle && has_finished_before(past, volunteers)) {
-    obstacle = {
-        Outcome::kFinished,
-        "this job has already finished, so nothing was run. Pass --start-over to run it again"};
+  return std::nullopt;
+}
+
+// Fills in where the plan starts from, or says why it cannot.
+std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
+                                    const std::vector<Volunteer>& volunteers, Plan& plan) {
+  if (auto obstacle = refuse_archive_in_use(volunteers)) return obstacle;
+  if (!past.conflict.empty()) return refusal(past.conflict);
+  if (auto obstacle = past.last ? resume(settings, past, volunteers, plan) : std::nullopt)
+    return obstacle;
+  if (plan.superstep > Superstep{} || past.starts_over) return std::nullopt;
+  if (auto obstacle = refuse_to_start_anew(volunteers)) return obstacle;
+  if (!has_finished_before(past, volunteers)) return std::nullopt;
+  return Ending{
+      Outcome::kFinished,
+      "this job has already finished, so nothing was run. Pass --start-over to run it again"};
+}
+
+// Leaves out the disks that the run must not touch, and says so if too few are left.
+std::optional<Ending> leave_out_strangers(const Settings& settings, const Plan& plan,
+                                          std::vector<Volunteer>& volunteers) {
+  std::string reason;
+  std::erase_if(volunteers, [&](const Volunteer& disk) {
+    const std::optional<std::string> found = reason_to_stay_out(plan, disk);
+    reason = found.value_or(reason);
+    return found.has_value();
+  });
+  if (volunteers.size() >= settings.machines) return std::nullopt;
+  return shortage(settings, reason);
+}
+
+bool awaits_a_caller(const std::vector<Volunteer>& volunteers) {
+  std::set<MachineId> awaited;
+  for (const Volunteer& founder : volunteers) {
+    awaited.insert(founder.callers.begin(), founder.callers.end());
   }
-  // Any disk that is missing may have the rest of a newer save that a halt wrote.
+  for (const Volunteer& volunteer : volunteers) awaited.erase(volunteer.member.id);
+  return !awaited.empty();
+}
+
+// Whether a disk that is still on its way might let the run start further on.
+bool falls_short(const Past& past, const Plan& plan, const std::vector<Volunteer>& volunteers) {
+  if (!past.last || past.last->job != plan.job) return awaits_a_caller(volunteers);
+  // It may have the rest of a newer save that a halt wrote.
   const auto has_newer = [&](const Volunteer& disk) {
     return std::ranges::any_of(disk.files, [&](const SaveFile& file) {
       return file.job == plan.job && job_superstep(file.save) > plan.superstep;
@@ -256,17 +269,56 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
   };
   // Disks that know of no save may be those of machines that left before there was one. And a
   // minority of the disks may be from before the newest save.
-  const bool falls_short = settings.protect && past.last &&
-                           (plan.job == past.last->job || plan.run == past.last->run) &&
-                           (plan.superstep < std::max(past.last->job_save, Superstep{1}) ||
-                            !past.has_majority() || std::ranges::any_of(volunteers, has_newer));
-  if (patient && (obstacle || falls_short)) return KeepWaiting{};
+  return plan.superstep < std::max(past.last->job_save, Superstep{1}) || !past.has_majority() ||
+         std::ranges::any_of(volunteers, has_newer);
+}
+
+}  // namespace
+
+ResumePoint resume_point(const std::vector<Volunteer>& disks, const Shape& shape,
+                         std::size_t machines) {
+  const std::optional<DiskRecord> last = recall(disks).last;
+  if (!last) return {Superstep{}};
+  const Superstep whole =
+      find_origins(disks, *last, shape, machines, Usable::kAllSaves).superstep();
+  return {whole < last->job_save ? std::nullopt : std::optional(whole), last->job_save};
+}
+
+std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
+                                                     std::vector<Volunteer> volunteers,
+                                                     Duration quiet, std::uint64_t random) {
+  if (volunteers.size() < settings.machines) {
+    if (quiet < settings.cut_off) return KeepWaiting{};
+    return Ending{Outcome::kHalted,
+                  fmt::format("only {} of {} machines came", volunteers.size(), settings.machines),
+                  recall(volunteers).last.value_or(DiskRecord{}).job_save};
+  }
+  const bool patient = quiet < kStragglers;
+  const auto willing =
+      static_cast<std::size_t>(std::ranges::count(volunteers, false, &Volunteer::standby));
+  if (patient && willing < settings.machines) return KeepWaiting{};
+  std::ranges::sort(volunteers, {}, [](const Volunteer& volunteer) {
+    const Member& member = volunteer.member;
+    return std::tuple(volunteer.standby, member.domain.size(), member.domain, member.name);
+  });
+  if (auto obstacle = refuse_unequal(volunteers)) return *obstacle;
+
+  const Past past = recall(volunteers);
+  Plan plan = plan_a_new_job(settings, past, volunteers, random);
+  std::optional<Ending> obstacle = choose_origin(settings, past, volunteers, plan);
+  if (patient && (obstacle || (settings.protect && falls_short(past, plan, volunteers))))
+    return KeepWaiting{};
+  if (!obstacle) obstacle = leave_out_strangers(settings, plan, volunteers);
+  if (obstacle && (patient || (obstacle->may_pass && quiet < settings.cut_off)))
+    return KeepWaiting{};
   if (obstacle) return *obstacle;
 
   plan.views = seat_machines(settings, volunteers, plan.job);
   for (const PodView& view : plan.views) {
     if (!settings.protect || settings.lone || count_domains(view.seats) >= kDomains) continue;
     if (patient) return KeepWaiting{};
+    // A job that has outlived a domain goes on as it was, unprotected.
+    if (plan.superstep > Superstep{} && !has_one_domain(view)) continue;
     return refusal("a protected pod needs three failure domains. Add hosts, or pass --protect off");
   }
   return plan;

@@ -1,4 +1,5 @@
-// Draws up a run from the machines that have offered themselves, and from what their disks hold.
+// Draws up a run from the machines that have offered themselves, and from what their disks hold. A
+// resume never goes behind a job save that any record names, nor runs beside another.
 #pragma once
 
 #include <variant>
@@ -10,16 +11,18 @@ namespace polder {
 
 struct KeepWaiting {};
 
-// `quiet` is how long ago the last of them came, and `fresh` the id for a job that starts anew.
+// `quiet` is how long ago the last of them came. `random` makes the ids of the run, and of a new
+// job.
 std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
                                                      std::vector<Volunteer> volunteers,
-                                                     Duration quiet, JobId fresh);
+                                                     Duration quiet, std::uint64_t random);
 
-// The job save that these disks resume from, or 0 for the start. None if parts of it are missing.
-std::optional<Superstep> resume_point(const std::vector<Volunteer>& disks, const Shape& shape,
-                                      std::size_t machines);
+struct ResumePoint {
+  std::optional<Superstep> origin;  // 0 for the start. None if parts of the job save are missing
+  Superstep job_save{};             // that the records name
+};
 
-// Whether the plan was drawn without knowing of the job save on that disk.
-bool would_discard(const Plan& plan, const Volunteer& disk, const Settings& settings);
+ResumePoint resume_point(const std::vector<Volunteer>& disks, const Shape& shape,
+                         std::size_t machines);
 
 }  // namespace polder

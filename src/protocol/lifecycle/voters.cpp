@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/membership/roster.hpp"
+#include "protocol/settings.hpp"
 
 namespace polder {
 namespace {
@@ -12,6 +13,12 @@ constexpr std::size_t kMostVoters = 15;
 
 }  // namespace
 
+std::set<MachineId> Voters::all() const {
+  std::set<MachineId> ids(present.begin(), present.end());
+  ids.insert(former.begin(), former.end());
+  return ids;
+}
+
 bool Voters::are_mostly_among(const std::set<MachineId>& ids) const {
   const auto has_majority = [&](const std::vector<MachineId>& list) {
     const auto here = std::ranges::count_if(list, [&](MachineId id) { return ids.contains(id); });
@@ -20,16 +27,19 @@ bool Voters::are_mostly_among(const std::set<MachineId>& ids) const {
   return has_majority(present) && has_majority(former);
 }
 
-Voters next_voters(Voters voters, const Roster& roster, std::uint64_t run, std::size_t pods,
-                   std::size_t machines) {
+// One from each of a pod's domains, so that a crash in every pod takes at most half of them.
+Voters next_voters(Voters voters, const Roster& roster, std::uint64_t run, std::size_t pods) {
   const Voters::Edition next{run, index(roster.view(Pod{0}).number), voters.edition.back() + 1};
   if (!voters.former.empty()) return {next, std::move(voters.present), {}};
 
   std::set<MachineId> due;
-  const std::size_t count = std::min(machines, kMostVoters);
-  for (std::size_t voter = 0; voter < count; ++voter) {
-    const std::vector<Member>& seats = roster.view(static_cast<Pod>(voter * pods / count)).seats;
-    due.insert(seats[voter % seats.size()].id);
+  const std::size_t voting_pods = std::min(pods, kMostVoters / kDomains);
+  for (std::size_t number = 0; number < voting_pods; ++number) {
+    std::set<std::string_view> domains;
+    for (const Member& member : roster.view(static_cast<Pod>(number * pods / voting_pods)).seats) {
+      if (domains.size() < kMostVoters / voting_pods && domains.insert(member.domain).second)
+        due.insert(member.id);
+    }
   }
   if (std::ranges::equal(due, voters.present)) return voters;
   return {next, {due.begin(), due.end()}, std::move(voters.present)};

@@ -20,6 +20,7 @@ struct Voters {
   std::vector<MachineId> present;  // sorted. None until a new job's machines all have records
   std::vector<MachineId> former;   // until all have recorded the change, these vote too
 
+  std::set<MachineId> all() const;
   bool are_mostly_among(const std::set<MachineId>& ids) const;
 
   auto operator<=>(const Voters&) const = default;
@@ -28,7 +29,6 @@ struct Voters {
 
 // For the root, once every seated machine has recorded `voters`: the next step toward those
 // machines, or in a large job toward a few that are spread over the pods.
-Voters next_voters(Voters voters, const Roster& roster, std::uint64_t run, std::size_t pods,
-                   std::size_t machines);
+Voters next_voters(Voters voters, const Roster& roster, std::uint64_t run, std::size_t pods);
 
 }  // namespace polder

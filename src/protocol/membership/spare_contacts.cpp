@@ -9,6 +9,7 @@ constexpr Duration kForgotten = 5s;
 
 void SpareContacts::receive(const Contact& from, const StandingBy& word) {
   spares_[from.id] = {from, context_.now};
+  context_.spare_addresses.insert(from.address);
   context_.decisions.stopping = context_.decisions.stopping || word.stopping;
   context_.post.send(from, Bulletin{{}, context_.decisions});
 }
@@ -22,8 +23,12 @@ void SpareContacts::tell_of_job_save() {
 }
 
 void SpareContacts::forget_silent() {
-  std::erase_if(spares_,
-                [&](const auto& entry) { return context_.now - entry.second.heard > kForgotten; });
+  const auto is_silent = [&](const auto& entry) {
+    return context_.now - entry.second.heard > kForgotten;
+  };
+  if (std::erase_if(spares_, is_silent) == 0) return;
+  context_.spare_addresses.clear();
+  for (const Contact& spare : spares()) context_.spare_addresses.insert(spare.address);
 }
 
 std::vector<Contact> SpareContacts::spares() const {

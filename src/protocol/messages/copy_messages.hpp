@@ -38,6 +38,12 @@ struct WantImage {
   POLDER_FIELDS(item)
 };
 
+// The answer while its file is being read, which may take minutes.
+struct ReadingImage {
+  Item item;
+  POLDER_FIELDS(item)
+};
+
 // To a spare that will be given this image's seat, if its occupant stays silent.
 struct Forewarning {
   Item item;

@@ -42,7 +42,7 @@ struct Bundle {
 using LetterBody =
     std::variant<RoundMessage, Query, Answer, WantImage, Offer, Fetch, Pieces, Mirrored, Report,
                  Orders, Bulletin, ViewNews, Pulse, StandingBy, Gone, Probe, AlsoSilent, Ending,
-                 ObservationMessage, Bundle, Forewarning>;
+                 ObservationMessage, Bundle, Forewarning, ReadingImage>;
 
 // The newest view that a machine knows of its own pod.
 struct Postmark {

@@ -11,12 +11,10 @@
 #include "model/position.hpp"
 #include "model/shape.hpp"
 #include "protocol/fingerprint.hpp"
+#include "protocol/identity.hpp"
 #include "protocol/lifecycle/voters.hpp"
 
 namespace polder {
-
-// Random. A job keeps its id through every resume from a save.
-enum class JobId : std::uint64_t {};
 
 struct Member {
   MachineId id{};
@@ -83,10 +81,23 @@ struct DiskRecord {
   std::size_t first_seat_count = 0;  // of the job's first run
   Voters voters;
   std::set<MachineId> ids;  // under which it votes
+  // Earlier jobs that had finished, or that --start-over discarded. Their disks are free.
+  std::vector<JobId> retired;
+  // The last run that was let go behind the job save. What runs before it named does not count.
+  std::uint64_t went_back_in = 0;
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
-                first_seat_count, voters, ids)
+                first_seat_count, voters, ids, retired, went_back_in)
+};
+
+// What a founder has found in the archive, whose files every machine can read.
+struct ArchiveOffer {
+  std::string folder;
+  std::optional<DiskRecord> record;
+  std::vector<SaveFile> files;  // not verified
+  bool is_in_use = false;       // by a run that is alive
+  POLDER_FIELDS(folder, record, files, is_in_use)
 };
 
 // How an agent offers itself to a run.
@@ -96,13 +107,16 @@ struct Volunteer {
   bool standby = false;  // would rather be a spare
   Fingerprint fingerprint;
   std::optional<DiskRecord> record;
-  std::vector<SaveFile> files;           // only those whose checksums hold
-  std::vector<SaveFile> unlisted_files;  // it can read these too, but leaves others to offer them
-  std::string lost_record;               // why it cannot tell what its disk or the archive holds
+  std::vector<SaveFile> files;  // only those whose checksums hold
+  ArchiveOffer archived;
+  std::string lost_record;   // why it cannot tell what its disk or the archive holds
   std::string unread_file;   // why a file of a save is not among `files`, for the first such
   std::size_t machines = 0;  // that it was told the run has
-  POLDER_FIELDS(member, founder, standby, fingerprint, record, files, lost_record, unread_file,
-                machines)
+  bool start_over = false;   // these two as in its Settings
+  std::optional<JobId> own_job;
+  std::set<MachineId> callers;  // of a founder: who asked it for the store before there was one
+  POLDER_FIELDS(member, founder, standby, fingerprint, record, files, archived, lost_record,
+                unread_file, machines, start_over, own_job, callers)
 };
 
 // A worker that ended before its time.
@@ -143,7 +157,7 @@ struct Plan {
   Fingerprint fingerprint;
   std::vector<PodView> views;  // by pod
   std::vector<Save> origins;   // by pod: the save that it resumes from, or the program's start
-  std::map<Seat, std::vector<Member>> origin_holders;
+  std::map<Seat, std::vector<Member>> origin_holders;  // on their own disks
   Round printed{};
   Superstep superstep{};         // of the origins, the earliest
   Superstep job_save{};          // the last that had all its copies. The origins may have only one
@@ -153,8 +167,17 @@ struct Plan {
   std::size_t machines = 0;
   std::size_t first_seat_count = 0;  // as in the record
   Voters voters;
+  std::vector<JobId> retired;  // these two as in the record
+  std::uint64_t went_back_in = 0;
+  bool starts_over = false;
+  bool is_archived = false;  // the archive has files of the origins
+  // Some origin is a pod's own save. No archive holds that, and no changed program or other number
+  // of machines may be able to use it, so it never becomes a job save.
+  bool resumes_a_halt = false;
+  std::set<Pod> observers;  // whose origins cannot replay, as in SaveFile
   POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep, job_save,
-                origin_run, former_seat_count, machines, first_seat_count, voters)
+                origin_run, former_seat_count, machines, first_seat_count, voters, retired,
+                went_back_in, starts_over, is_archived, resumes_a_halt, observers)
 };
 
 // The same for one pod that the plan in the store does not cover.
@@ -196,8 +219,9 @@ struct Ending {
       in_memory{};  // a halt writes this to the disks too. The resume needs those of every pod
   bool was_saved_first = false;  // by a stop, so the memories have nothing to add
   bool was_alone = false;        // its finder heard nobody, so the others may have gone on
+  bool may_pass = false;         // a refusal that further machines, or the end of a cut, may lift
   POLDER_FIELDS(outcome, reason, job_save, was_asked, remains, in_memory, was_saved_first,
-                was_alone)
+                was_alone, may_pass)
 };
 
 }  // namespace polder

@@ -31,6 +31,7 @@ ImageStore::ImageStore(Context& context, Copier& copier, std::optional<Pod> pod,
     : context_(context), copier_(copier), pod_(pod), files_(context, pod.has_value(), files) {
   if (!pod) return;
   base_ = context.directory.origin(*pod).position;
+  files_.note_archived(*pod);
   note_new_view();
 }
 
@@ -95,7 +96,14 @@ std::optional<Image> ImageStore::fetch(Seat seat, const Save& save,
   return std::nullopt;
 }
 
-bool ImageStore::is_fetching() const { return !copier_.is_idle() || woken_ == context_.now; }
+bool ImageStore::is_fetching() const {
+  return !copier_.is_idle() || woken_ == context_.now || files_.is_reading() ||
+         (promised_ && context_.now - *promised_ < kLoan);
+}
+
+void ImageStore::note_reading(const Item& item) {
+  if (is_seeking(item)) promised_ = context_.now;
+}
 
 bool ImageStore::is_seeking(const Item& item) const {
   const auto search = searches_.find(item);
@@ -118,6 +126,8 @@ void ImageStore::seek(const Item& item, const Orders::Standing& orders, bool is_
   search.renewed = context_.now;
   if (files_.is_synced(item)) {
     read(item);
+  } else if (files_.is_archived(item)) {
+    if (!waits_its_turn(item, search)) files_.read(item, false);
   } else if (!copier_.is_receiving(item) && !waits_its_turn(item, search) &&
              !regroup(item, orders)) {
     search.ask(context_, item, orders);
@@ -162,7 +172,9 @@ void ImageStore::serve(const Contact& asker, const Item& item) {
     }
     note_use(item);
   } else if (files_.is_synced(item)) {
-    read(item).askers.push_back(asker);
+    std::vector<Contact>& askers = read(item).askers;
+    if (std::ranges::count(askers, asker.id, &Contact::id) == 0) return askers.push_back(asker);
+    context_.post.send(asker, ReadingImage{item});
   }
 }
 
@@ -171,7 +183,20 @@ void ImageStore::note_use(const Item& item) {
   if (held != images_.end() && held->second.lent_until != Time{}) renew_loan(item);
 }
 
+// Others are asked next, unless no disk had the file as the run began.
+void ImageStore::complain(const input::FileRead& read) {
+  const auto& holders = context_.plan->origin_holders;
+  const auto own = holders.find(read.file.seat);
+  if (pod_ && own != holders.end() && own->second.empty() &&
+      context_.roster->view(*pod_).number == ViewNumber{}) {
+    context_.conclude(Outcome::kHalted, read.complaint);
+  } else {
+    context_.emit(effect::Note{"fault", read.complaint});
+  }
+}
+
 void ImageStore::note_read(input::FileRead read) {
+  if (!read.complaint.empty()) complain(read);
   const Item item = item_of(context_, read.file);
   const std::optional<SaveFiles::Reading> reading = files_.note_read(item, read.image.has_value());
   if (!reading) return;
@@ -209,7 +234,9 @@ void ImageStore::store(Superstep line, const Orders::Standing& orders) {
       const Plan& plan = *context_.plan;
       const Save& save = held->second.save;
       const std::uint64_t run = line == plan.superstep ? plan.origin_run : plan.run;
-      files_.write({plan.job, seat, save, run, {}, !is_line(save)}, held->second.frame);
+      const bool observes = plan.observers.contains(context_.seating.pod_of(seat));
+      files_.write({plan.job, seat, save, run, {}, !is_line(save) && !observes},
+                   held->second.frame);
     } else {
       seek(item, orders, !is_new);
       lacks_third = lacks_third || is_third(seat);

@@ -26,7 +26,8 @@ class ImageStore {
 
   // The image, or else nothing and a search for it has begun. Call it until it comes.
   std::optional<Image> fetch(Seat seat, const Save& save, const Orders::Standing& orders);
-  bool is_fetching() const;  // something is on its way, from a peer or out of its dormant form
+  bool is_fetching() const;  // something is on its way, from a peer, a disk or its dormant form
+  void note_reading(const Item& item);  // a holder that was asked is doing that
 
   void follow(const Orders::Standing& orders);
   void note_new_view();
@@ -58,6 +59,7 @@ class ImageStore {
   void hold(const Item& item, Save save, Frame frame);
   void seek(const Item& item, const Orders::Standing& orders, bool is_repair = false);
   bool regroup(const Item& item, const Orders::Standing& orders);
+  void complain(const input::FileRead& read);
   void renew_loan(const Item& item);
   bool waits_its_turn(const Item& item, const ImageSearch& search) const;
   SaveFiles::Reading& read(const Item& item);
@@ -73,8 +75,9 @@ class ImageStore {
   Copier& copier_;
   std::optional<Pod> pod_;
   SaveFiles files_;
-  Position base_;              // as of the last orders
-  std::optional<Time> woken_;  // when it last left an image half awake
+  Position base_;                 // as of the last orders
+  std::optional<Time> woken_;     // when it last left an image half awake
+  std::optional<Time> promised_;  // when a holder last said that it was reading one
   std::vector<Seat> memory_duties_;
   std::vector<Seat> file_duties_;  // third copies first
   std::map<Item, Held> images_;

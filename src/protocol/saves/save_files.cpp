@@ -74,8 +74,28 @@ void SaveFiles::note_written(const SaveFile& file) {
   context_.stirred = true;
 }
 
+void SaveFiles::note_archived(Pod pod) {
+  const Plan& plan = *context_.plan;
+  const Save& origin = context_.directory.origin(pod);
+  if (!plan.is_archived || !is_line(origin)) return;
+  const Seating saved(context_.settings.shape, plan.former_seat_count.value_or(plan.machines));
+  for (const Seat seat : saved.seats(pod)) {
+    const SaveFile file{.job = plan.job,
+                        .seat = seat,
+                        .save = origin,
+                        .run = plan.origin_run,
+                        .seat_count = saved.seats().count};
+    archived_[item_of(context_, file)] = {file};
+  }
+}
+
+bool SaveFiles::is_reading() const {
+  const auto is_read = [](const auto& entry) { return entry.second.reading.has_value(); };
+  return std::ranges::any_of(files_, is_read) || std::ranges::any_of(archived_, is_read);
+}
+
 SaveFiles::Reading& SaveFiles::read(const Item& item, bool in_place) {
-  File& file = files_.at(item);
+  File& file = (is_synced(item) ? files_ : archived_).at(item);
   if (!file.reading) {
     file.reading = {in_place};
     context_.emit(effect::ReadFile{file.name, in_place});
@@ -84,10 +104,13 @@ SaveFiles::Reading& SaveFiles::read(const Item& item, bool in_place) {
 }
 
 std::optional<SaveFiles::Reading> SaveFiles::note_read(const Item& item, bool is_sound) {
-  const auto file = files_.find(item);
-  if (file == files_.end() || !file->second.reading) return std::nullopt;
-  if (is_sound) return std::exchange(file->second.reading, std::nullopt);
-  files_.erase(file);  // and so it is fetched and written again
+  for (std::map<Item, File>* files : {&archived_, &files_}) {
+    const auto file = files->find(item);
+    if (file == files->end() || !file->second.reading) continue;
+    if (is_sound) return std::exchange(file->second.reading, std::nullopt);
+    files->erase(file);  // and so it is fetched and written again
+    break;
+  }
   return std::nullopt;
 }
 

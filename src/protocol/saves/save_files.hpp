@@ -21,8 +21,13 @@ class SaveFiles {
   void write(SaveFile name, const Frame& frame);
   void note_written(const SaveFile& file);
 
-  // Begins to read a synced file, unless that is under way.
+  // The archive may have the run's origins. They can be read, but are on no disk for that.
+  bool is_archived(const Item& item) const { return archived_.contains(item); }
+  void note_archived(Pod pod);
+
+  // Begins to read a synced or archived file, unless that is under way.
   Reading& read(const Item& item, bool in_place);
+  bool is_reading() const;
   // None if the file was missing or corrupt, or is no longer wanted.
   std::optional<Reading> note_read(const Item& item, bool is_sound);
 
@@ -40,6 +45,7 @@ class SaveFiles {
 
   Context& context_;
   std::map<Item, File> files_;
+  std::map<Item, File> archived_;
   std::vector<SaveFile> foreign_files_;  // of earlier jobs, or that this run has left behind
 };
 

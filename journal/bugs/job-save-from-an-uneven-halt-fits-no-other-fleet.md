@@ -1,0 +1,13 @@
+# A job save from an uneven halt fitted no other number of machines
+
+**Found by** independent testing of the operator's tools, by a model.
+
+**How it showed.** The resume was refused.
+
+**Cause.** As in [accepted-program-passes-over-the-job-save](accepted-program-passes-over-the-job-save.md).
+
+**Fix.** See there.
+
+**Cost.** See there.
+
+**Test.** `test_the_job_save_after_a_halt_fits_every_resume` in `tests/saves/test_whose_save.py`.

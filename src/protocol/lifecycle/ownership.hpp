@@ -1,0 +1,33 @@
+// Whose disks these are. A disk belongs to a job, and an unfinished job's save yields only to a
+// newer save of that job, to its finish, or to a --start-over that has seen it. Run numbers of two
+// jobs say nothing about each other.
+#pragma once
+
+#include "protocol/messages/records.hpp"
+
+namespace polder {
+
+// What the volunteers' disks and the archive together say of the jobs that ran before.
+struct Past {
+  std::optional<DiskRecord> last;  // all records of the job to go on with, if there is one
+  std::optional<JobId> finished;   // or else of the job that ran last, if it is over
+  std::vector<JobId> retired;      // as in DiskRecord
+  std::uint64_t latest_run = 0;
+  bool starts_over = false;
+  std::string conflict;  // why no job may run here, if so
+
+  bool has_majority() const { return last->voters.are_mostly_among(last->ids); }
+};
+
+Past recall(const std::vector<Volunteer>& volunteers);
+
+// Why that disk must stay out of the run: it would lose a job save that the plan has not seen.
+std::optional<std::string> reason_to_stay_out(const Plan& plan, const Volunteer& disk);
+
+// Whether a machine's record, or the archive's, stands for a save that `retired` does not release.
+bool guards_a_save(const DiskRecord& record, const std::vector<JobId>& retired);
+
+// The job save that this machine's disk or archive names, unless it was asked to discard that.
+Superstep job_save_known_to(const Volunteer& disk);
+
+}  // namespace polder

@@ -1,0 +1,107 @@
+"""The same rules for agents in the cluster form, each on a host of its own."""
+
+import os
+import shutil
+
+import pytest
+
+from faults.namespaces import Network
+from local_cluster import program, run, wait_until
+
+HALTED = 75
+
+
+class Fleet:
+    def __init__(self, network, start_job, folder):
+        self.network, self.hosts = network, network.add_hosts(7)
+        self.options, self.founders = "", 3
+        self.agents = {}
+        self._start_job, self._folder = start_job, folder
+        assert run(program("polder"), "keygen", folder / "key").status == 0
+
+    def start(self, numbers, more=""):
+        join = ",".join(host.address for host in self.hosts[: self.founders])
+        for number in numbers:
+            self.agents[number] = self._start_job(
+                f"{self.options} {more} --join {join} --key {self._folder}/key --name h{number}",
+                *[program("ticker"), self._folder / "gate"],
+                directory=self._folder / f"h{number}",
+                prefix=self.hosts[number].prefix,
+            )
+        return [self.agents[number] for number in numbers]
+
+    def cut(self, side):
+        near = [self.hosts[number] for number in side]
+        self.network.cut(near, [host for host in self.hosts if host not in near])
+
+    def stop(self, numbers):
+        agents = [self.agents[number] for number in numbers]
+        assert run(program("polder"), "stop", "--dir", agents[-1].directory).status == 0
+        assert [agent.finish().status for agent in agents] == [HALTED] * len(agents)
+        return agents[-1].status()["saved"]
+
+    def replace_the_join_hosts(self):
+        """Hosts 3 to 5 take over the job, one by one."""
+        self.start(range(3))[0].wait_for_superstep(1)
+        for number in range(3):
+            heir = self.start([3 + number])[0]
+            wait_until(lambda: (heir.directory / "record").exists() or heir.status(), "the spare")
+            self.agents[number].launcher.terminate()
+            assert self.agents[number].finish().status == 0
+            heir.wait_for(is_protected)
+
+
+@pytest.fixture
+def fleet(start_job, tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("only root can make network namespaces")
+    with Network() as network:
+        yield Fleet(network, start_job, tmp_path)
+
+
+def is_protected(status):
+    return status["state"] == "running" and status["pods"] and status["pods"][0]["protected"]
+
+
+def test_blank_spares_know_of_the_job_and_wait_for_its_disks(fleet):
+    fleet.options = "--shape 3 --machines 3 --save-every job=2"
+    fleet.replace_the_join_hosts()
+    for number in range(3):
+        shutil.rmtree(fleet.agents[number].directory)
+    for spare in fleet.start(range(3)):
+        spare.wait_for(lambda status: status["saved"] > 0)
+    saved = fleet.stop(range(6))
+
+    early = fleet.start(range(3), "--cut-off-after 4")
+    for agent in early:
+        result = agent.finish(60)
+        assert result.status == 2 and f"superstep {saved}" in result.stderr and not result.stdout
+    waiting = fleet.start(range(3), "--cut-off-after 4 --resume-attempts 100")
+    wait_until(lambda: "Resuming" in waiting[0].stderr, "an attempt to fail")
+    fleet.start(range(3, 6), "--cut-off-after 4 --resume-attempts 100")
+    assert waiting[0].wait_for(lambda status: status["resumed_from"])["resumed_from"] == saved
+
+
+def test_a_halt_before_the_start_names_the_save_and_keeps_start_over(fleet):
+    fleet.options = "--shape 4 --machines 4 --cut-off-after 4"
+    fleet.start(range(4))[0].wait_for_superstep(1)
+    saved = fleet.stop(range(4))
+    for agent in fleet.start(range(3)):
+        assert f"job save at superstep {saved}" in agent.finish().stderr
+
+    anew = "--start-over --resume-attempts 100"
+    early = fleet.start(range(3), anew)
+    wait_until(lambda: all("Resuming" in agent.stderr for agent in early), "an attempt to fail")
+    fleet.start([3], anew)
+    assert early[0].wait_for_superstep(1)["resumed_from"] is None
+
+
+def test_a_side_that_has_lost_most_voters_stands_still(fleet):
+    fleet.options, fleet.founders = "--shape 5 --machines 5 --cut-off-after 5 --save-every job=2", 5
+    agents = fleet.start(range(5))
+    for agent in agents:
+        agent.wait_for(lambda status: is_protected(status) and status["saved"] > 0)
+    [view] = [event for agent in agents for event in agent.events() if event["kind"] == "view"][-1:]
+    ring = [int(name[1:]) for name in view["text"].split("runs on ")[1].split(", ")]
+    fleet.cut([ring[0], ring[2]])  # two keepers, which have a copy of every seat
+    assert agents[ring[0]].finish(60).status == HALTED

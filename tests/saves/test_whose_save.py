@@ -1,0 +1,174 @@
+"""A save that was reported is never dropped, passed over or run twice: on one host."""
+
+import shutil
+import signal
+
+import pytest
+
+from faults.injuries import crash, members, wait_until_protected, wait_until_whole
+from faults.mixer import Mixer
+from local_cluster import BUILD, program, wait_until
+
+REFUSED, HALTED = 2, 75
+NEVER = "--save-every job=100000"
+
+
+@pytest.fixture
+def archive(tmp_path):
+    return tmp_path / "archive"
+
+
+@pytest.fixture
+def start(start_job, tmp_path, monkeypatch):
+    """Starts a ticker in the named folder. It crawls until `finish`."""
+    monkeypatch.chdir(tmp_path)
+
+    def start_in(folder, options="", *words, machines=3, env=None):
+        flags = f"--shape 6 --local {machines} {NEVER} {options}"
+        command = [program("ticker"), tmp_path / "gate", *words]
+        return start_job(flags, *command, directory=tmp_path / folder, env=env)
+
+    return start_in
+
+
+def stop(job):
+    job.wait_for(lambda status: status["state"] == "running" and len(job.stdout.split()) > 1)
+    job.launcher.terminate()
+    assert job.finish().status == HALTED
+    return job.status()["saved"]
+
+
+def finish(job):
+    """Returns where it began."""
+    gate = job.directory.with_name("gate")
+    gate.touch()
+    result = job.finish()
+    gate.unlink()
+    assert result.status == 0 and "999" in result.stdout.split(), result.stderr
+    return job.status()["resumed_from"]
+
+
+def run_another_job(start, folder, options=""):
+    for more in ["", "--start-over"]:
+        finish(start(folder, f"{options} {more}", "another"))
+
+
+def test_a_host_of_a_finished_job_replaces_one_of_a_saved_job(start, tmp_path):
+    run_another_job(start, "theirs")
+    saved = stop(start("ours"))
+    shutil.rmtree(tmp_path / "ours/m2")
+    shutil.copytree(tmp_path / "theirs/m2", tmp_path / "ours/m2")
+    assert finish(start("ours")) == saved
+
+
+def test_an_empty_folder_for_saves_is_not_in_the_way(start, archive):
+    (archive / "saves").mkdir(parents=True)
+    finish(start("job", f"--archive {archive}"))
+
+
+def test_a_used_archive_does_not_hide_the_disks(start, archive):
+    run_another_job(start, "theirs", f"--archive {archive}")
+    saved = stop(start("ours"))
+    assert finish(start("ours", f"--archive {archive}")) == saved
+
+
+def test_used_disks_do_not_hide_the_archive(start, archive):
+    run_another_job(start, "theirs")
+    saved = stop(start("ours", f"--archive {archive}"))
+    assert finish(start("theirs", f"--archive {archive}")) == saved
+
+
+@pytest.mark.parametrize("words", [[], ["another"]])
+def test_an_archive_serves_one_live_run(start, archive, words):
+    first = start("first", f"--archive {archive}")
+    first.wait_for_superstep(1)
+    second = start("second", f"--archive {archive}", *words).finish(60)
+    assert second.status == REFUSED and "is in use" in second.stderr and not second.stdout
+    saved = stop(first)
+    assert finish(start("third", f"--archive {archive}")) == saved
+
+
+def test_a_run_that_was_frozen_gives_way_to_its_resume(start, archive):
+    saved = stop(start("old", f"--archive {archive}"))
+    old = start("old", f"--archive {archive}")
+    machines = old.wait_for_superstep(saved + 1)["machines"]
+    for machine in machines:
+        old.signal_machine(machine, signal.SIGSTOP)
+    new = start("new", f"--archive {archive}")
+    wait_until(lambda: new.stdout, "the resume's first line")
+    for machine in machines:
+        old.signal_machine(machine, signal.SIGCONT)
+    assert old.finish(60).status == HALTED
+    assert finish(new) == saved
+
+
+def test_only_a_flag_goes_back_to_an_older_save(start, archive):
+    older = stop(start("here", f"--archive {archive}"))
+    saved = stop(start("there", f"--archive {archive}"))
+    [damaged] = archive.glob(f"saves/*-superstep-{saved}-*-seat-1")
+    damaged.write_bytes(b"")
+    refused = start("here", f"--archive {archive}").finish(60)
+    assert refused.status == REFUSED and damaged.name in refused.stderr
+    assert finish(start("here", f"--archive {archive} --accept-older-save")) == older
+
+
+def test_old_disks_do_not_pass_for_the_newest_beside_a_damaged_record(start, archive):
+    stop(start("here", f"--archive {archive}"))
+    saved = stop(start("there", f"--archive {archive}"))
+    (archive / "record").write_bytes(b"")
+    assert finish(start("here", f"--archive {archive}")) == saved
+
+
+def test_a_save_from_the_archive_gets_its_copies_on_disks(start, archive):
+    saved = stop(start("here", f"--archive {archive}"))
+    moved = start("there", f"--archive {archive}")
+    moved.wait_for(lambda status: status["state"] == "running" and status["pods"][0]["protected"])
+    moved.kill()
+    assert len(list(moved.directory.glob("m*/saves/*"))) == 9
+    assert finish(start("there")) == saved
+
+
+def test_the_disks_make_up_for_a_damaged_archive(start, archive):
+    saved = stop(start("job", f"--archive {archive}", machines=6))
+    for path in archive.glob("saves/*"):
+        content = bytearray(path.read_bytes())
+        content[-20] ^= 1
+        path.write_bytes(content)
+    assert finish(start("job", f"--archive {archive}")) == saved
+
+
+@pytest.mark.parametrize("source", ["archive", "a spare"])
+def test_a_slow_read_is_no_cut(start, tmp_path, archive, source):
+    options = (
+        f"--cut-off-after 5 --archive {archive}" if source == "archive" else "--cut-off-after 5"
+    )
+    saved = stop(start("job", options, machines=6))
+    if source == "archive":
+        shutil.rmtree(tmp_path / "job")
+    slow = {"LD_PRELOAD": str(BUILD / "lib/libslow_reads.so")}
+    assert finish(start("job", options, env=slow)) == saved
+
+
+@pytest.mark.parametrize("how", ["from the archive", "with a changed program"])
+def test_the_job_save_after_a_halt_fits_every_resume(start_job, tmp_path, archive, how):
+    mixer = Mixer(tmp_path / "mixer", "2x3")
+    options = f"--shape 2x3 --local 6 {NEVER} --save-every pod=1 --no-respawn --cut-off-after 3"
+
+    def start(more=""):
+        flags = f"{options} --archive {archive} {more}"
+        return start_job(flags, *mixer.command, directory=tmp_path / "job")
+
+    first = start()
+    first.wait_for(lambda now: now["pods"] and now["superstep"] >= 3)
+    one, other, _ = members(wait_until_whole(first), 1)
+    crash([one])
+    wait_until_protected(first, without=[one])
+    crash([other])
+    assert first.finish().status == HALTED
+    second = start()
+    saved = wait_until_whole(second, saved=1)["saved"]
+    second.kill()
+    if how == "from the archive":
+        shutil.rmtree(second.directory)
+    last = start("" if how == "from the archive" else "--accept-changed-program")
+    assert (last.wait_for_superstep(1)["resumed_from"] or 0) >= saved

@@ -33,7 +33,9 @@ void SaveScheduler::name_save() {
     if (orders_.base.position[named->level].superstep >= named->superstep) {
       save_point_picker_.note_hit();
     } else if (ordinal(orders_.base) > base_when_named_ && !move_) {
-      // A line came first, and so the workers have dropped the order.
+      // A line came first, and so the workers have dropped the order. Some may have obeyed it.
+      if (!passed && named->level == level) return;
+      if (passed && orders_.find(*named) == nullptr) orders_.torn = named;
     } else if (passed && orders_.find(*named) == nullptr) {
       save_point_picker_.note_miss();
       orders_.torn = named;

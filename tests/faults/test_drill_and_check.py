@@ -6,6 +6,7 @@ import pytest
 
 from faults.mixer import name_last_epoch
 from local_cluster import program, run
+from scripted import PYTHON_ENV, script
 
 
 def try_mixer(tmp_path, command, epochs, *options):
@@ -27,6 +28,75 @@ def test_check_names_the_flaw_and_its_place(tmp_path, flaw, verdict):
     result = try_mixer(tmp_path, "check --shape 2x2 --rollbacks 20", 20, "--flaw", flaw)
     assert result.status == 1 and verdict in result.stdout
     assert re.search(r"rank \d differs in .* superstep \d+ of mixer.cpp:\d+", result.stdout)
+
+
+def try_script(tmp_path, command, body):
+    variables = [f"{name}={value}" for name, value in PYTHON_ENV.items()]
+    return run(
+        "env", *variables, program("polder"), *command.split(), "--", *script(tmp_path, body)
+    )
+
+
+@pytest.mark.parametrize(
+    "value, verdict",
+    [("time.time_ns()", "is not deterministic"), ("next(calls)", "has hidden state")],
+)
+@pytest.mark.parametrize("kind", ["array", "state"])
+def test_check_tells_chance_from_hidden_state(tmp_path, kind, value, verdict):
+    body = f"""
+        import itertools, time
+        calls = itertools.count()
+        array, state = job.array("kept", 2, np.int64), job.state("held", np.int64)
+        sound = job.array("sound", 2, np.int64)
+        for step in job.supersteps(10):
+            step.update(sound)[...] = step.number
+            if "{kind}" == "array":
+                step.update(array)[...] = {value}
+            else:
+                step.set(state, {value})
+    """
+    result = try_script(tmp_path, "check --shape 2 --rollbacks 2", body)
+    assert result.status == 1 and verdict in result.stdout, result
+    assert ("its array 'kept'" if kind == "array" else "its state 'held'") in result.stdout
+
+
+@pytest.mark.parametrize("loops", [(10, 10, 0), (1, 3, 200)])
+def test_check_restores_into_every_loop(tmp_path, loops):
+    body = """
+        total = job.state("total", np.int64)
+        for epoch in job.supersteps(%d):
+            gathered = 0
+            for step in epoch.pod.supersteps(%d):
+                gathered += 1
+            epoch.set(total, epoch.get(total) + gathered)
+        for step in job.supersteps(%d):
+            pass
+        job.print(job.get(total))
+    """
+    result = try_script(tmp_path, "check --shape 1x1 --rollbacks 1", body % loops)
+    assert result.status == 1 and "has hidden state" in result.stdout, result
+
+
+@pytest.mark.parametrize("command", ["check", "drill"])
+def test_a_result_that_was_never_written_is_refused(tmp_path, command):
+    result = try_mixer(tmp_path, f"{command} --shape 3 --result {tmp_path / 'slip'}", 3)
+    assert result.status == 2 and "wrote no file at --result" in result.stderr
+
+
+def test_a_drill_excuses_no_repeat_while_the_printer_lives(tmp_path):
+    # In the second run it prints its first line again.
+    body = f"""
+        import os, time
+        again = job.observe(lambda: os.path.exists("{tmp_path / 'ran'}"))
+        for step in job.supersteps(60):
+            time.sleep(0.05)
+            if job.rank == 0 and (step.number == 0 or (again and step.number == 1)):
+                step.print("line")
+        open("{tmp_path / 'ran'}", "w").close()
+    """
+    drill = "drill --shape 3 --faults delay --every 0.2 --dead-after 10"
+    result = try_script(tmp_path, drill, body)
+    assert result.status == 1 and "line 2 of the output" in result.stdout, result
 
 
 def test_check_gives_every_run_what_the_first_observed():

@@ -52,7 +52,7 @@ std::vector<Evidence> read_evidence(const std::filesystem::path& folder) {
     std::ifstream file(path);
     Evidence one;
     for (std::size_t rank = 0; file >> one.ordinal >> rank >> std::quoted(one.subject) >>
-                               std::quoted(one.doing) >> one.decisive >> one.digest;) {
+                               std::quoted(one.doing) >> one.digest;) {
       one.rank = static_cast<Rank>(rank);
       all.push_back(one);
     }
@@ -62,15 +62,19 @@ std::vector<Evidence> read_evidence(const std::filesystem::path& folder) {
   return all;
 }
 
-EvidenceRecorder::EvidenceRecorder(const std::filesystem::path& file, std::uint64_t rollback_gap)
-    : runs_(file.parent_path().parent_path()), rollback_gap_(rollback_gap) {
+EvidenceRecorder::EvidenceRecorder(const std::filesystem::path& file, Shape shape,
+                                   std::uint64_t rollback_gap)
+    : runs_(file.parent_path().parent_path()), shape_(std::move(shape)) {
+  if (rollback_gap > 0) {
+    pickers_.assign(shape_.pod_count(), {rollback_gap, shape_.group_size(shape_.pod_level())});
+  }
   file_.exceptions(std::ios::failbit | std::ios::badbit);
   file_.open(file, std::ios::app);
 }
 
 void EvidenceRecorder::note(const Evidence& one) {
   file_ << one.ordinal << ' ' << index(one.rank) << ' ' << std::quoted(one.subject) << ' '
-        << std::quoted(one.doing) << ' ' << one.decisive << ' ' << one.digest << std::endl;
+        << std::quoted(one.doing) << ' ' << one.digest << std::endl;
 }
 
 std::filesystem::path EvidenceRecorder::observed_file(Rank rank, std::size_t number) const {
@@ -87,20 +91,28 @@ void EvidenceRecorder::amend(to_worker::Start& start) {
   }
 }
 
+// Footprints leave out states that may have padding.
+void EvidenceRecorder::note_save(Rank rank, const from_worker::Saved& saved) {
+  const std::uint64_t ordinal = saved.position.ordinal();
+  for (const auto& [space, chain] : saved.state) {
+    if (kind_of(space) != SpaceKind::kState) continue;
+    note({ordinal, rank, fmt::format("its state number {}", number_of(space) + 1), doing_[rank],
+          digest_of_space(chain)});
+  }
+  if (!pickers_.empty()) pickers_[index(shape_.pod_of(rank))].note_save(ordinal, doing_[rank]);
+}
+
 bool EvidenceRecorder::examine(Rank rank, const FromWorker& message) {
   if (const auto* observed = std::get_if<from_worker::Observed>(&message)) {
     const std::filesystem::path path = observed_file(rank, observed_[rank]++);
     create_directories(path.parent_path());
     write_frame_file(path, "observed", encode(*observed));
   }
-  if (const auto* saved = std::get_if<from_worker::Saved>(&message)) {
-    for (const auto& [space, chain] : saved->state) {
-      const bool is_state = kind_of(space) == SpaceKind::kState;
-      if (!is_state && kind_of(space) != SpaceKind::kArray) continue;
-      const std::string subject =
-          fmt::format("its {} number {}", is_state ? "state" : "array", number_of(space) + 1);
-      note({saved->position.ordinal(), rank, subject, doing_[rank], is_state,
-            digest_of_space(chain)});
+  if (const auto* saved = std::get_if<from_worker::Saved>(&message)) note_save(rank, *saved);
+  if (const auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
+    for (std::size_t at = 0; at < footprint->names.size(); ++at) {
+      note({footprint->ordinal, rank, "its " + footprint->names[at], doing_[rank],
+            footprint->digests.at(at)});
     }
   }
   const auto* send = std::get_if<from_worker::Send>(&message);
@@ -108,11 +120,8 @@ bool EvidenceRecorder::examine(Rank rank, const FromWorker& message) {
   const std::uint64_t ordinal = send->position.ordinal();
   doing_[rank] = fmt::format("in superstep {} of the job, when {}",
                              index(send->position[kJobLevel].superstep), send->tally.claim.doing);
-  note({ordinal, rank, "what it wrote, sent or printed", doing_[rank], true,
-        digest_of_round(*send)});
-  if (rollback_gap_ == 0 || ordinal < last_kill_ + rollback_gap_) return false;
-  last_kill_ = ordinal;
-  return true;
+  note({ordinal, rank, "what it wrote, sent or printed", doing_[rank], digest_of_round(*send)});
+  return !pickers_.empty() && pickers_[index(shape_.pod_of(rank))].kills_at(ordinal);
 }
 
 }  // namespace polder

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "agent/drill/rollback_picker.hpp"
 #include "model/worker_messages.hpp"
 
 namespace polder {
@@ -20,8 +21,6 @@ struct Evidence {
   Rank rank{};
   std::string subject;  // as in "its messages, collectives or output"
   std::string doing;    // in its last round
-  // An array's memory also has margins of no defined value, so it may differ harmlessly.
-  bool decisive = true;
   std::uint64_t digest = 0;
 };
 
@@ -30,7 +29,7 @@ std::vector<Evidence> read_evidence(const std::filesystem::path& folder);
 
 class EvidenceRecorder {
  public:
-  EvidenceRecorder(const std::filesystem::path& file, std::uint64_t rollback_gap);
+  EvidenceRecorder(const std::filesystem::path& file, Shape shape, std::uint64_t rollback_gap);
 
   // Has the worker observe what it did in the first run, so that the runs can be compared.
   void amend(to_worker::Start& start);
@@ -40,14 +39,15 @@ class EvidenceRecorder {
 
  private:
   void note(const Evidence& evidence);
+  void note_save(Rank rank, const from_worker::Saved& saved);
 
   std::filesystem::path observed_file(Rank rank, std::size_t number) const;
 
   std::filesystem::path runs_;            // the folder of all runs
   std::map<Rank, std::size_t> observed_;  // how many values each has
   std::ofstream file_;
-  std::uint64_t rollback_gap_;
-  std::uint64_t last_kill_ = 0;
+  Shape shape_;
+  std::vector<RollbackPicker> pickers_;  // by pod, or none
   std::map<Rank, std::string> doing_;
 };
 

@@ -39,7 +39,7 @@ Workers::Workers(asio::io_context& loop, Arena& arena, const AgentOptions& optio
   if (const char* folder = std::getenv(kEvidenceVariable)) {
     const char* gap = std::getenv(kRollbackGapVariable);
     evidence_recorder_.emplace(std::filesystem::path(folder) / options.member.name,
-                               gap ? std::stoull(gap) : 0);
+                               options.settings.shape, gap ? std::stoull(gap) : 0);
   }
 }
 
@@ -217,6 +217,7 @@ void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {
     note_progress(*account);
     return;
   } else if (auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
+    if (evidence_recorder_) evidence_recorder_->examine(rank, message);
     auto& footprints = trails_[rank].footprints;
     footprints.push_back(std::move(*footprint));
     if (footprints.size() > kFootprintsKept) footprints.pop_front();

@@ -76,6 +76,7 @@ int drill_job(const DrillOptions& options) {
     fmt::print("Without any fault, the job {}\n", calm.last_words);
     return exit_status(Outcome::kFailed);
   }
+  trials.require_results(calm);
   if (calm.lines.empty() && calm.files.empty()) {
     throw UsageError("the job printed nothing to compare. Name the files it writes with --result");
   }
@@ -92,7 +93,7 @@ int drill_job(const DrillOptions& options) {
                                   std::bind_front(&FaultInjector::act, &fault_injector)});
 
   const std::string faults = counted(fault_injector.strikes(), "fault");
-  if (const auto found = difference(calm, rough, fault_injector.may_have_lost_printer())) {
+  if (const auto found = difference(calm, rough, fault_injector.lost_printers())) {
     fmt::print("After {}, {}.\n`polder check` finds hidden state and non-determinism.\n", faults,
                *found);
     return exit_status(Outcome::kFailed);

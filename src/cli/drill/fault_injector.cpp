@@ -53,7 +53,8 @@ Fault FaultInjector::next_fault() {
 }
 
 void FaultInjector::act(const JobStatus& job) {
-  if (job.resumed_from || job.state == JobState::kHalted) may_have_lost_printer_ = true;
+  if (!job.pods.empty() && !job.pods[0].view.seats.empty())
+    printers_.insert(job.pods[0].view.seats[0].id);
   if (relent_at_) {
     if (Time::clock::now() >= *relent_at_) relent(job);
     return;
@@ -78,7 +79,6 @@ void FaultInjector::strike(const JobStatus& job) {
 
   const Fault fault = next_fault();
   const bool is_network_fault = fault >= Fault::kCut;
-  if (is_network_fault || (pod == 0 && member == view.seats.front())) may_have_lost_printer_ = true;
   const std::string what =
       is_network_fault ? disturb_network(fault, view, member) : injure(fault, *machine);
   terminal().say(fmt::format("superstep {}, pod {}: {}: {}", index(job.superstep), pod,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <random>
+#include <set>
 
 #include "agent/drill/network_faults.hpp"
 #include "cli/status/job_status.hpp"
@@ -20,7 +21,7 @@ class FaultInjector {
   void act(const JobStatus& job);
 
   std::size_t strikes() const { return strikes_; }
-  bool may_have_lost_printer() const { return may_have_lost_printer_; }
+  std::size_t lost_printers() const { return std::max<std::size_t>(printers_.size(), 1) - 1; }
 
  private:
   void strike(const JobStatus& job);
@@ -41,7 +42,7 @@ class FaultInjector {
   std::optional<MachineId> lost_;
   std::uint64_t furthest_ = 0;  // the job's progress at the last strike
   std::size_t strikes_ = 0;
-  bool may_have_lost_printer_ = false;
+  std::set<MachineId> printers_;  // each machine that has held the first seat, in any run
 };
 
 }  // namespace polder

@@ -45,12 +45,12 @@ void move_into(const fs::path& folder, const fs::path& result) {
 }
 
 std::optional<std::string> difference(const std::vector<std::string>& calm,
-                                      const std::vector<std::string>& other, bool may_repeat) {
+                                      const std::vector<std::string>& other, std::size_t repeats) {
   auto next = calm.begin();
   for (const std::string& line : other) {
     if (next == calm.end() || *next != line) {
       const auto earlier = std::find(std::reverse_iterator(next), calm.rend(), line);
-      if (!may_repeat || earlier == calm.rend()) {
+      if (repeats-- == 0 || earlier == calm.rend()) {
         return fmt::format("line {} of the output is '{}', and was {}", next - calm.begin() + 1,
                            line, next == calm.end() ? "not there" : "'" + *next + "'");
       }
@@ -146,9 +146,21 @@ Trial Trials::run(const Recipe& recipe) const {
   return trial;
 }
 
-std::optional<std::string> difference(const Trial& calm, const Trial& other, bool may_repeat) {
+void Trials::require_results(const Trial& trial) const {
+  for (const fs::path& result : options_.results) {
+    const auto lies_there = [&](const auto& file) {
+      return file.first == result || file.first.starts_with((result / "").string());
+    };
+    if (std::ranges::any_of(trial.files, lies_there)) continue;
+    throw UsageError(fmt::format(
+        "the job wrote no file at --result {}, so there is nothing to compare. Check the path",
+        result.string()));
+  }
+}
+
+std::optional<std::string> difference(const Trial& calm, const Trial& other, std::size_t repeats) {
   if (!other.end.success()) return "the job " + other.last_words;
-  if (auto found = difference(calm.lines, other.lines, may_repeat)) return found;
+  if (auto found = difference(calm.lines, other.lines, repeats)) return found;
   for (const auto& [one, another] : {std::pair(&calm, &other), std::pair(&other, &calm)}) {
     for (const auto& [path, digest] : one->files) {
       const auto match = another->files.find(path);

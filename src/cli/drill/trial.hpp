@@ -52,14 +52,17 @@ class Trials {
   // UsageError if the job is refused.
   Trial run(const Recipe& recipe) const;
 
+  // Throws UsageError if the run has left no file at one of the results' paths.
+  void require_results(const Trial& trial) const;
+
  private:
   const TrialOptions& options_;
   std::filesystem::path directory_;
 };
 
-// In words, the first way in which `other` differs. With `may_repeat`, its output may go back to an
-// earlier line, as when the machine that prints is lost.
-std::optional<std::string> difference(const Trial& calm, const Trial& other, bool may_repeat);
+// In words, the first way in which `other` differs. Its output may go back to an earlier line
+// `repeats` times: once for each loss of the machine that prints.
+std::optional<std::string> difference(const Trial& calm, const Trial& other, std::size_t repeats);
 
 std::size_t count_rollbacks(const JobStatus& job);
 

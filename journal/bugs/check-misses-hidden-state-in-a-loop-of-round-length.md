@@ -1,0 +1,17 @@
+# `polder check` missed hidden state in loops of round lengths
+
+**Found by** independent testing of the programming interfaces, by a model.
+
+**How it showed.** the operator's tools
+
+**Cause.** 49 rollbacks all restored to the start of an inner loop.
+
+**Fix.** Saves and kills came at fixed intervals, in step with the loops.
+
+**Cost.** Saves come at an interval that shares no factor with the number of supersteps, and after every one in a short
+program. Kills come at uneven gaps, and after the first save in each loop and in each doubling of its length
+(`src/agent/drill/rollback_picker.cpp`). So a short loop in a long program is tried too. A check with no rollback is refused.
+
+**Test.** More saves and rollbacks.
+
+`test_check_restores_into_every_loop` in `tests/faults/test_drill_and_check.py`.

@@ -8,7 +8,8 @@ from flood_files.test_rain_grids import DEPTHS, FIVES, HOLE, MINUTES, RATES, TOT
 from flood_files.test_rain_grids import assert_rain, changed, cube, follow, rain, refusal, write
 from flood_files.test_raster_meaning import FOOT, HEIGHTS, X, Y, array, assert_heights, crs
 from flood_files.test_raster_meaning import write_tiff
-from flood_scenarios import CELL, NORTH, UTM, WEST, read_raster, write_raster
+from flood_scenarios import CELL, NODATA, NORTH, UTM, WEST, read_raster, write_raster
+from local_cluster import program
 from small_flood import GROUND, Folder
 
 
@@ -173,3 +174,21 @@ def test_a_false_origin_is_in_the_unit_of_the_axes(folder, size):
     data.rain.attrs["grid_mapping"] = "map"
     write(folder, data)
     assert_rain(folder, rain())
+
+
+@pytest.mark.parametrize("flaw", ["terrain", "manning", "infiltration", "mask", None])
+def test_every_check_holds_in_a_grid_too_large_for_a_quick_search(start_job, folder, flaw):
+    for name, usual, sound in (
+        ("terrain", NODATA, 0),
+        ("manning", 3, 0.04),
+        ("infiltration", 0, 5),
+        ("mask", 0, 1),
+    ):
+        values = np.full((70_000, 2), usual, float)
+        values[-1, 1] = usual if name == flaw else sound
+        write_raster(folder.path / f"{name}.tif", values)
+    files = {name: f'"{name}.tif"' for name in ("terrain", "manning", "infiltration")}
+    serial = folder.run('[[level]]\nmask = "mask.tif"\nlevel = 1\n', duration=0.001, **files)
+    command = program("polder-flood"), folder.path / "scenario.toml", "--out", folder.out
+    for result in serial, start_job("--shape 2 --local 2 --protect off", *command).finish():
+        assert (result.status != 0 and f"{flaw}.tif: " in result.stderr) if flaw else result.digest

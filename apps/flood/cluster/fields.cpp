@@ -1,5 +1,7 @@
 #include "cluster/fields.hpp"
 
+#include "core/requirements.hpp"
+
 namespace flood {
 namespace {
 
@@ -81,6 +83,13 @@ HazardPeaks Fields::hazard_peaks(const Slice& slice) const {
   if (!has_hazard_) return {};
   return {plane_of(slice.update(greatest_speed_), slice.owned()),
           plane_of(slice.update(greatest_hazard_), slice.owned())};
+}
+
+void Fields::check_requirements(const Problem& problem, const polder::Step& step) const {
+  if (problem.requirements.empty()) return;
+  step.all_gather(boxes_, find_witnesses(problem, window_of(stencil_.own(step).box())));
+  step.wait();
+  require_witnesses(problem, step.get(boxes_));
 }
 
 std::vector<Window> Fields::gather_boxes(const polder::Job& job) const {

@@ -30,6 +30,9 @@ class Fields {
   Peaks peaks(const Slice& slice) const;
   HazardPeaks hazard_peaks(const Slice& slice) const;  // absent if there are none
 
+  // Each worker searches its own cells. This passes the boundary, so it ends a superstep.
+  void check_requirements(const Problem& problem, const polder::Step& step) const;
+
   // Every worker's box, by rank. It stands where a loop of the job may.
   std::vector<Window> gather_boxes(const polder::Job& job) const;
 

@@ -54,6 +54,7 @@ class Forecast {
       read_initial_water(problem_, fields_.ground(own).bed, fields_.next_water(own));
       if (recorder_) recorder_->start(step, own);
       if (!problem_.time_step) begin_first_period(step);
+      fields_.check_requirements(problem_, step);
     }
     if (meetings_) meetings_->begin();
     if (frames_) frames_->write(from_.time, true);

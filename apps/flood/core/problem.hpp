@@ -129,6 +129,12 @@ struct EarlierState {
   Totals totals;
 };
 
+// What some cell of the grid must meet, for an input to be as it was meant.
+struct Requirement {
+  std::function<bool(const Window& window)> is_met_in;
+  std::string complaint;
+};
+
 // Everything that decides a forecast, in cells, metres and seconds.
 struct Problem {
   Index rows = 0;
@@ -160,7 +166,8 @@ struct Problem {
   std::vector<Gauge> gauges;
   std::vector<Line> lines;
   Hazard hazard = Hazard::kNone;
-  std::vector<Feed> feeds;  // none in a made-up problem
+  std::vector<Requirement> requirements;  // those that a quick search has left open
+  std::vector<Feed> feeds;                // none in a made-up problem
 
   // A digest of the inputs but for the feeds, by which a resumed run notices that they have
   // changed.

@@ -5,6 +5,7 @@
 #include "core/digest.hpp"
 #include "core/ledger.hpp"
 #include "core/reference.hpp"
+#include "core/requirements.hpp"
 #include "core/updates.hpp"
 
 namespace flood {
@@ -74,6 +75,7 @@ Summary run_serial(const Problem& given, Results* results) {
   const Problem& problem = updates.problem();
   const Window grid = problem.grid();
   check_rain_grids(problem, grid);
+  require_witnesses(problem, find_witnesses(problem, grid));
   std::optional<Reference> model(problem);
   std::optional<Record> record;
   if (results) record.emplace(problem, *model);

@@ -81,6 +81,7 @@ class Reader {
       problem_.lines.push_back(line_along(section, terrain_, open_edges_));
       problem_.lines.back().name = claim_name(section, "line");
     }
+    problem_.requirements = terrain_.open_requirements();
     problem_.fingerprint = fingerprint_.value();
     return std::move(scenario_);
   }

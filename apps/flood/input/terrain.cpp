@@ -119,18 +119,28 @@ Terrain::Terrain(std::shared_ptr<const Raster> raster)
     : raster_(std::move(raster)),
       placement_(place_on_ground(*raster_)),
       datum_(choose_datum(*raster_)) {
-  if (misses_ground(
-          [](const Window& /*window*/, std::span<float> ones) { std::ranges::fill(ones, 1); })) {
-    refuse(raster_->file().path, "it is all NODATA, so there is no ground to flood");
-  }
+  require_on_ground(
+      [](const Window& /*window*/, std::span<float> ones) { std::ranges::fill(ones, 1); }, *raster_,
+      "it is all NODATA, so there is no ground to flood");
 }
 
 // Every worker does this at every start, so the pieces are taken in a scattered order, in which the
 // first few usually settle it.
-bool Terrain::misses_ground(const Field& field) const {
+void Terrain::require_on_ground(Field field, const Raster& source,
+                                std::string_view otherwise) const {
+  const auto is_met_in = [field = std::move(field), terrain = raster_](const Window& window) {
+    std::vector<float> values(window.size());
+    field(window, values);
+    if (std::ranges::count(values, 0) == std::ssize(values)) return false;
+    const std::vector<double> heights = terrain->read(window);
+    for (std::size_t cell = 0; cell < values.size(); ++cell) {
+      if (values[cell] != 0 && !std::isnan(heights[cell])) return true;
+    }
+    return false;
+  };
   constexpr Index kPieceRows = 16;
   constexpr Index kPieceColumns = 1024;
-  constexpr Index kMostPieces = 4096;
+  constexpr Index kMostPieces = 256;
   const Index across = (grid().columns() + kPieceColumns - 1) / kPieceColumns;
   const Index count = across * ((grid().rows() + kPieceRows - 1) / kPieceRows);
   Index stride = count * 5 / 8 + 1;
@@ -139,16 +149,10 @@ bool Terrain::misses_ground(const Field& field) const {
     const Index piece = (count / 2 + turn * stride) % count;
     const Index top = piece / across * kPieceRows;
     const Index left = piece % across * kPieceColumns;
-    const Window window = grid() & Window{top, left, top + kPieceRows, left + kPieceColumns};
-    std::vector<float> values(window.size());
-    field(window, values);
-    if (std::ranges::count(values, 0) == std::ssize(values)) continue;
-    const std::vector<bool> is_ground = ground(window);
-    for (std::size_t cell = 0; cell < values.size(); ++cell) {
-      if (values[cell] != 0 && is_ground[cell]) return false;
-    }
+    if (is_met_in(grid() & Window{top, left, top + kPieceRows, left + kPieceColumns})) return;
   }
-  return count <= kMostPieces;
+  if (count <= kMostPieces) refuse(source.file().path, "{}", otherwise);
+  open_->push_back({is_met_in, fmt::format("{}: {}", source.file().path, otherwise)});
 }
 
 template <class Convert>
@@ -183,11 +187,10 @@ Field Terrain::bed() const {
 
 Field Terrain::manning(std::shared_ptr<const Raster> raster) const {
   // Buildings may have an n of several, but some ground is smoother.
-  if (misses_ground(field(raster, [](const Sample& cell) { return !(cell.value >= 1); }))) {
-    refuse(raster->file().path,
-           "all its values are 1 or more, like classes of land use. Replace each by its Manning's "
-           "n, such as 0.04.");
-  }
+  require_on_ground(
+      field(raster, [](const Sample& cell) { return !(cell.value >= 1); }), *raster,
+      "all its values are 1 or more, like classes of land use. Replace each by its Manning's "
+      "n, such as 0.04.");
   // Half of a coastal grid may be NODATA in both rasters, so the terrain is read a run at a time.
   auto has_ground = [terrain = *this, run = Window(), ground = std::vector<bool>()](
                         Index row, Index column) mutable -> bool {
@@ -215,12 +218,12 @@ Field Terrain::initial_depth(std::shared_ptr<const Raster> raster) const {
 
 Field Terrain::infiltration(std::shared_ptr<const Raster> raster) const {
   const double size = infiltration_unit(*raster);
-  if (misses_ground(field(
-          raster, [size](const Sample& cell) { return cell.value * size >= kLightestRain; }))) {
-    refuse(raster->file().path,
-           "it lets less than {} mm/h soak away anywhere. Check its unit, and state it as in {}",
-           kLightestRain, raster->file().stating(R"(unit = "m/s")"));
-  }
+  require_on_ground(
+      field(raster, [size](const Sample& cell) { return cell.value * size >= kLightestRain; }),
+      *raster,
+      fmt::format(
+          "it lets less than {} mm/h soak away anywhere. Check its unit, and state it as in {}",
+          kLightestRain, raster->file().stating(R"(unit = "m/s")")));
   return field(std::move(raster), [size](const Sample& cell) {
     if (std::isnan(cell.value)) return 0.0;
     const double rate = cell.value * size;
@@ -245,11 +248,10 @@ Field Terrain::mask(std::shared_ptr<const Raster> raster) const {
     if (cell.value > kGreatestInMask && cell.raster.may_be_mark(cell.value)) cell.reject_as_mark();
     return cell.value > 0;
   });
-  if (misses_ground(mask)) {
-    refuse(raster->file().path,
-           "it has no cell above 0 where the terrain has ground, so it would hold no water. NODATA "
-           "in the terrain is wall: give the sea a bed.");
-  }
+  require_on_ground(
+      mask, *raster,
+      "it has no cell above 0 where the terrain has ground, so it would hold no water. NODATA "
+      "in the terrain is wall: give the sea a bed.");
   return mask;
 }
 

@@ -27,16 +27,20 @@ class Terrain {
   // Whether each cell of the window is ground rather than NODATA.
   std::vector<bool> ground(const Window& window) const;
 
+  // What the rasters so far must still be searched for, as the grid is too large for one worker.
+  const std::vector<Requirement>& open_requirements() const { return *open_; }
+
  private:
   template <class Convert>
   Field field(std::shared_ptr<const Raster> raster, Convert convert) const;
 
-  // Whether the field is 0 wherever there is ground. False for a grid too large to search.
-  bool misses_ground(const Field& field) const;
+  // Requires the field, which comes from `source`, to be other than 0 on some ground.
+  void require_on_ground(Field field, const Raster& source, std::string_view otherwise) const;
 
   std::shared_ptr<const Raster> raster_;
   Placement placement_;
   double datum_;
+  std::shared_ptr<std::vector<Requirement>> open_ = std::make_shared<std::vector<Requirement>>();
 };
 
 inline constexpr double kGreatestHeight = 9000;

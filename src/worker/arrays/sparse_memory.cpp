@@ -24,8 +24,9 @@ SparseMemory::SparseMemory(std::size_t size) : bytes_(nullptr, {size, false}) {
                     size >> 20, std::strerror(errno)));
   }
   bytes_.reset(static_cast<std::byte*>(bytes));
-  // Advice only, so a kernel that refuses it changes nothing.
-  if (size >= kHugePageBytes) madvise(bytes, size, MADV_NOHUGEPAGE);
+  // Advice only, so a kernel that refuses it changes nothing. Small buffers get it too: neighbours
+  // share one of the process's limited mappings only if they have the same.
+  madvise(bytes, size, MADV_NOHUGEPAGE);
 }
 
 void SparseMemory::clear() const {

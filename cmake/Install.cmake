@@ -14,8 +14,8 @@ set_target_properties(
   PROPERTIES OUTPUT_NAME polder
              EXPORT_NAME polder
              LINKER_LANGUAGE CXX
-             VERSION ${PROJECT_VERSION}
-             SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+             # Rises whenever a program that was built with the last release could not use it.
+             SOVERSION 2)
 
 install(TARGETS polder_command RUNTIME DESTINATION bin)
 install(TARGETS polder_shared EXPORT polder LIBRARY DESTINATION lib)

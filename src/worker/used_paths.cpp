@@ -34,11 +34,12 @@ void UsedPaths::read(const fs::path& path, const std::function<bool(core::StateI
   }
 }
 
-void UsedPaths::write(const fs::path& folder, core::StateId writes) {
-  const fs::path& output = outputs_.emplace(resolved(folder), writes).first->first;
+bool UsedPaths::write(const fs::path& folder, core::StateId writes) {
+  const auto [output, is_new] = outputs_.emplace(resolved(folder), writes);
   for (const fs::path& input : inputs_) {
-    if (lies_in(input, output)) refuse(output);
+    if (lies_in(input, output->first)) refuse(output->first);
   }
+  return is_new;
 }
 
 }  // namespace polder::worker

@@ -16,7 +16,7 @@ class UsedPaths {
  public:
   void read(const std::filesystem::path& path,
             const std::function<bool(core::StateId writes)>& has_written);
-  void write(const std::filesystem::path& folder, core::StateId writes);
+  bool write(const std::filesystem::path& folder, core::StateId writes);  // true the first time
 
  private:
   std::set<std::filesystem::path> inputs_;

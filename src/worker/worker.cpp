@@ -160,7 +160,9 @@ void Worker::declare_input(const std::string& path) {
 }
 
 void Worker::will_write(const std::string& folder, StateId writes) {
-  running([&] { paths_.write(folder, writes); });
+  running([&] {
+    if (paths_.write(folder, writes)) supersteps_.inherit_if_saved(writes);
+  });
 }
 
 std::optional<core::Predecessor> Worker::take_over(std::string_view name) {

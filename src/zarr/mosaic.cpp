@@ -29,7 +29,13 @@ void Mosaic::set_tiles(Job& job, const std::vector<Box<2>>& tiles) {
     tiles_.push_back({{0, tile.begin[0], tile.begin[1]}, {1, tile.end[0], tile.end[1]}});
     cells += intersection(tiles_.back(), bounds_).size();
   }
-  if (std::ssize(tiles) != job.ranks() || cells != bounds_.size()) {
+  // Each worker checks its own tile against the others.
+  const auto is_apart = [&](const Box<3>& own) {
+    const auto meets = [&](const Box<3>& other) { return !intersection(own, other).empty(); };
+    return own.empty() || (bounds_.covers(own) && std::ranges::count_if(tiles_, meets) == 1);
+  };
+  if (std::ssize(tiles) != job.ranks() || cells != bounds_.size() ||
+      !is_apart(tiles_[job.rank()])) {
     job.fail("a mosaic needs one tile for each rank, and the tiles must hold each cell once");
   }
 }

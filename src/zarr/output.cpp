@@ -83,6 +83,11 @@ void Output::withdraw(const Writer& to) const {
   const auto text = read_file(folder_ / ".zarray");
   if (!text) return;
   Json array = Json::parse(*text);
+  const Json own = Json::parse(to.description(dtype_));
+  if (array["dtype"] != own["dtype"] ||
+      !std::equal(own["shape"].begin() + 1, own["shape"].end(), array["shape"].begin() + 1)) {
+    throw std::runtime_error("its earlier frames are of another type or size. Rename the array");
+  }
   if (std::exchange(array["shape"][0], written) != written)
     to.progress().replace(folder_ / ".zarray", array.dump(2));
 }

@@ -5,7 +5,7 @@ import pytest
 import xarray
 import zarr
 
-from local_cluster import wait_until
+from local_cluster import program, wait_until
 from scripted import PROTECTED, PYTHON_ENV, script
 
 # With no save, a pod replays from the start.
@@ -112,6 +112,65 @@ def test_a_resume_that_observes_otherwise_writes_again(start_job, tmp_path, name
     assert again.status == 0, again.stderr
     expected: list = [11] * 600 if names == ["x"] else [[10] * 600, [11] * 600]
     assert zarr.open_array(str(tmp_path / "out.zarr/a"), "r")[...].tolist() == expected
+
+
+def cut_power_at_gate(job, folder, saved):
+    wait_until((folder / "arrived").exists, "the gate")
+    job.wait_for(lambda status: status["saved"] == saved, "the job save")
+    job.kill()
+    (folder / "gate").unlink()
+
+
+@pytest.mark.xfail(strict=True, reason="zarr-keeps-writes-that-a-resume-took-back")
+@pytest.mark.parametrize("names", [["x"], ["time", "x"]])
+def test_a_resume_takes_back_a_write_that_it_does_not_repeat(start_job, tmp_path, names):
+    body = f"""
+        a = job.array("a", 60, np.int64)
+        output = polder.zarr.Output(job, a, "out.zarr", {names})
+        output.write()
+        for step in job.supersteps(100):
+            step.update(a)[...] += 1
+        if job.observe(lambda: os.path.exists("gate")):
+            output.write()
+        open("arrived", "w").close()
+        stand("gate")
+    """
+    (tmp_path / "gate").touch()
+    flags, command = f"{PROTECTED} --save-every job=100", gated(tmp_path, body)
+    job = start_job(flags, *command, env=PYTHON_ENV)
+    cut_power_at_gate(job, tmp_path, 100)
+    assert start_job(flags, *command, directory=job.directory, env=PYTHON_ENV).finish().status == 0
+    assert zarr.load(str(tmp_path / "out.zarr/a")).ravel().tolist() == [0] * 60
+
+
+@pytest.mark.xfail(strict=True, reason="drafts-publish-other-cells-after-a-resume")
+def test_a_resume_may_show_a_draft_that_was_discarded(start_job, tmp_path):
+    for name in "gate", "drafts", "stands-2":
+        (tmp_path / name).touch()
+    command = f"{PROTECTED} --save-every job=100", program("framer"), tmp_path
+    job = start_job(*command)
+    cut_power_at_gate(job, tmp_path, 100)
+    (tmp_path / "stands-2").rename(tmp_path / "stands-1")
+    assert start_job(*command, directory=job.directory).finish().status == 0
+    assert zarr.load(str(tmp_path / "out.zarr/a"))[:, 0, 0].tolist() == [0, 1]
+
+
+def test_a_mosaic_refuses_tiles_that_overlap(start_job, tmp_path):
+    for name in "drafts", "overlap":
+        (tmp_path / name).touch()
+    result = start_job("--shape 3 --protect off", program("framer"), tmp_path).finish()
+    assert result.status == 1 and "must hold each cell once" in result.stderr
+
+
+def test_frames_go_on_after_a_take_over(start_job, tmp_path):
+    (tmp_path / "gate").touch()
+    flags, command = f"{PROTECTED} --save-every job=30", (program("framer"), tmp_path)
+    job = start_job(flags, *command)
+    cut_power_at_gate(job, tmp_path, 30)
+    (tmp_path / "heir").touch()
+    heir = start_job(f"{flags} --accept-changed-program", *command, directory=job.directory)
+    assert heir.finish().status == 0
+    assert zarr.load(str(tmp_path / "out.zarr/a"))[:, 0].tolist() == list(range(10))
 
 
 def test_frames_outlast_a_new_layout(run_script, tmp_path):

@@ -35,5 +35,13 @@ TEST(Zarr, ReadsBackStructsFromATileOfSeveralChunks) {
   remove_all(store);
 }
 
+TEST(Zarr, AMosaicRefusesATileBeyondItsRaster) {
+  const auto declare = [] {
+    Job job;
+    zarr::Mosaic(job, {4, 4}, {Box<2>{{-1, 0}, {4, 4}}}, "unused");
+  };
+  EXPECT_THROW(declare(), std::runtime_error);
+}
+
 }  // namespace
 }  // namespace polder

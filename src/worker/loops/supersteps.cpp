@@ -102,6 +102,10 @@ void Supersteps::inherit(core::ArrayId array) {
 
 void Supersteps::inherit(core::StateId state) { inherited_state().give(catalog_, state); }
 
+void Supersteps::inherit_if_saved(core::StateId state) {
+  if (inherited_state_ && inherited_state_->has(catalog_, state)) inherit(state);
+}
+
 InheritedState& Supersteps::inherited_state() {
   if (inherited_state_) return *inherited_state_;
   throw UsageError("inherit() must come after a take_over() of a save, and before all loops");

@@ -73,6 +73,11 @@ void InheritedState::give(Catalog& catalog, core::ArrayId array) {
   heir.inherit(state_[space_id(SpaceKind::kArray, number + 1)]);
 }
 
+bool InheritedState::has(const Catalog& catalog, core::StateId state) const {
+  const Declaration wanted = of_kind(catalog.declarations(), kState).at(index(state) - 1);
+  return !numbers_of(wanted, of_kind(declarations_, kState)).empty();
+}
+
 void InheritedState::give(Catalog& catalog, core::StateId state) {
   PrivateBytes& heir = catalog[state];
   const std::size_t number = number_in_save(catalog, kState, index(state) - 1);

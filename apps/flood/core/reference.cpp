@@ -43,8 +43,10 @@ Model::Outcome Reference::step(const Tick& tick) {
       const scheme::Face east = step_face(step, old, row, column, false);
       const scheme::Face south = step_face(step, old, row, column, true);
       const Survey here{depth, std::max(east.speed, south.speed)};
-      if (is_too_long(problem_, tick, here)) refuse_step(problem_, tick, here, row, column);
-      found = found | here;
+      if (here.deepest > found.deepest || here.fastest > found.fastest) {
+        if (is_too_long(problem_, tick, here)) refuse_step(problem_, tick, here, row, column);
+        found = found | here;
+      }
       *now.east.at(row, column) = east.flow;
       *now.south.at(row, column) = south.flow;
       const float gain = (west.moved - east.moved) + (north[column].moved - south.moved);

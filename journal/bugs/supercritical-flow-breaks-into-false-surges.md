@@ -20,7 +20,7 @@ shorter, 9 with a factor of 12, and none with the mean depth. A cap of 2 refused
 A save of `cd084d8` goes on with this scheme, so the clock keeps its bytes and a period its last pass
 (`tests/flood/test_format_2.py`). Up to seven steps of grid rain and infiltration that it had put off are not made up for.
 
-**Cost:** A face takes two more divisions and one more square root. All digests change. Merewether takes 19,782 steps for 19,665,
+**Cost:** A face takes two more divisions and one more square root: about 65% more CPU time on wet cells, in one run on a busy host. All digests change. Merewether takes 19,782 steps for 19,665,
 and its worst gauge is 0.121 m from TUFLOW for 0.126 m.
 
 **Test:** `tests/flood_core/step_test.cpp`, `FastFlowKeepsItsNormalDepth`.

@@ -23,7 +23,7 @@ NO_JOB_SAVES = "--save-every job=100000"
 
 
 class Counter:
-    """A program that counts until it is told to end, and waits in superstep 20 while `long`."""
+    """A program that counts until it is told to end, and waits in superstep 19 while `long`."""
 
     def __init__(self, start_job, folder):
         self._start_job = start_job
@@ -36,10 +36,10 @@ class Counter:
             total = job.state("total", np.int64)
             for step in job.supersteps(1000):
                 for inner in step.pod.supersteps(1):
-                    while step.number == 20 and os.path.exists("{self.long}"):
-                        time.sleep(0.05)
                     if not os.path.exists("{self._end}"):
                         time.sleep(0.1)
+                while step.number == 19 and os.path.exists("{self.long}"):
+                    time.sleep(0.05)
                 step.set(total, step.get(total) + 1)
             if job.rank == 0:
                 job.print(f"digest {{job.get(total)}}")
@@ -91,17 +91,21 @@ def test_drained_machines_stay_until_the_job_save_is_on_other_disks(counter):
     first = counter.start(options)
     first.wait_for_superstep(3)
     polder("stop", first)
+    counter.slow_disks = "../hung"
     job = counter.start(options)
     status = wait_until_whole(job, 4, saved=1)
-    job.wait_for(lambda now: len(spares(now)) == 3)
+    coming = spares(job.wait_for(lambda now: len(spares(now)) == 3))
+    markers = [job.directory / machine["id"] / "hung" for machine in coming]
     going = members(status, 1)[1:]
 
-    counter.slow_disks.touch()
+    for marker in markers:
+        marker.touch()
     terminate(going)
     names = {machine["id"] for machine in going}
     job.wait_for(lambda now: len({m["id"] for m in members(now, 1)} - names) == 4, "three moves")
     assert not any(has_exited(machine["pid"]) for machine in going)
-    counter.slow_disks.unlink()
+    for marker in markers:
+        marker.unlink()
     wait_for_exits(going)
     job.kill()
     wipe(going)

@@ -192,6 +192,17 @@ TEST_F(Planner, StartsNoPodAheadOfOneThatCannotReplay) {
   EXPECT_EQ(origins(), (std::vector<std::uint64_t>{10, 10}));
 }
 
+// m3 was evicted before its pod added the logs to that line.
+TEST_F(Planner, PrefersASaveWithItsLogToTheSameLineWithout) {
+  save_job_at(10);
+  halt_at(Pod{0}, 20, 20);
+  halt_at(Pod{1}, 21, 20);
+  SaveFile& bare = volunteers[3].files.emplace_back(volunteers[4].files.back());
+  bare.floors.front() = Round{21};
+  EXPECT_THAT(origins(), testing::ElementsAre(20, 21));
+  EXPECT_EQ(names(std::get<Plan>(draw()).origin_holders.at(Seat{4})), "m4");
+}
+
 TEST_F(Planner, TellsWhichOriginsCannotReplay) {
   save_job_at(10);
   for (const Pod pod : {Pod{0}, Pod{1}}) halt_at(pod, 18, 18);

@@ -111,6 +111,12 @@ class Search {
 
 }  // namespace
 
+bool is_bare_line(const SaveFile& file) {
+  return file.save.point.level == kDetached && !file.floors.empty() &&
+         !file.save.position.levels.empty() &&
+         file.floors.front() == file.save.position[kJobLevel].passed;
+}
+
 Superstep Origins::superstep() const {
   return job_superstep(std::ranges::min(saves, {}, job_superstep));
 }
@@ -119,8 +125,19 @@ Origins find_origins(const std::vector<Volunteer>& disks, const DiskRecord& reco
                      const Shape& shape, std::size_t machines, Usable usable) {
   const std::size_t seat_count = Seating(shape, machines).seats().count;
   std::map<std::tuple<std::uint64_t, bool, std::size_t>, Search> runs;  // the best come last
+  const auto name_of = [](const SaveFile& file) {
+    return std::tuple(file.job, file.run, file.seat_count, file.seat, ordinal(file.save));
+  };
+  std::set<decltype(name_of({}))> with_logs;
+  for (const Volunteer& disk : disks) {
+    for (const SaveFile& file : disk.files) {
+      if (file.save.point.level == kDetached && !is_bare_line(file))
+        with_logs.insert(name_of(file));
+    }
+  }
   const auto add = [&](const std::vector<SaveFile>& files, const Member* holder) {
     for (const SaveFile& file : files) {
+      if (is_bare_line(file) && with_logs.contains(name_of(file))) continue;
       if (file.job != record.job || (usable == Usable::kOnlyLines && !is_line(file.save))) continue;
       const bool keeps_seats = file.seat_count == seat_count;
       runs.try_emplace({file.run, keeps_seats, file.seat_count}, shape, file.seat_count,

@@ -19,6 +19,9 @@ struct Origins {
   Superstep superstep() const;  // of the job, in the pod that is furthest behind
 };
 
+// A line as a halt writes it. Other disks may have the same save under the same name, with its log.
+bool is_bare_line(const SaveFile& file);
+
 enum class Usable : bool { kOnlyLines, kAllSaves };
 
 // The newest that fit together, of the job that `record` sums up.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/codec.hpp"
+#include "protocol/lifecycle/origins.hpp"
 #include "protocol/saves/former_seats.hpp"
 
 namespace polder {
@@ -46,6 +47,12 @@ bool SaveFiles::is_of_this_history(const SaveFile& file) const {
   }
   if (file.run != plan.origin_run) return file.run == plan.run;
   if (is_line(file.save)) return file.save.point.superstep <= plan.superstep;
+  // The plan may rely on a log that only the holders that it names have.
+  const auto holders = plan.origin_holders.find(file.seat);
+  if (is_bare_line(file) && holders != plan.origin_holders.end() && !holders->second.empty() &&
+      !includes(holders->second, context_.self.id)) {
+    return false;
+  }
   const Pod pod = context_.seating.pod_of(file.seat);
   return !context_.roster->has(pod) ||
          ordinal(file.save) <= ordinal(context_.directory.origin(pod));

@@ -219,9 +219,9 @@ def test_a_stop_computes_nothing_that_it_throws_away(counter, saving):
 def test_a_job_keeps_within_two_intervals_of_its_disks(counter):
     counter.slow_disks.touch()
     job = counter.start("--shape 2x3 --local 6 --save-every job=5")
-    job.wait_for_superstep(10)
+    job.wait_for_superstep(9)
     time.sleep(2)
-    assert job.status()["superstep"] == 10
+    assert job.status()["superstep"] == 9  # the tenth is computed, and waits at its boundary
     counter.slow_disks.unlink()
     job.wait_for_superstep(30)
 

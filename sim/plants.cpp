@@ -22,9 +22,9 @@ void Saboteur::on_boot(Volunteer& volunteer) {
   std::optional<DiskRecord>& record = volunteer.record;
   if (!record) return;
   if (plant_ == kHiddenSave && record->job != kSavedStranger) {
-record->job_save = {};
-volunteer.files.clear();
-}
+    record->job_save = {};
+    volunteer.files.clear();
+  }
   if (plant_ == kEveryVote) record->ids = record->voters.all();
   if (plant_ == kHiddenStranger && record->job == kSavedStranger) record.reset();
 }

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `TellsWhichOriginsCannotReplay` in `tests/protocol/planner_test.cpp`.
+
+Its script waited for the halt's save to be reported as the job save, which it never is. A copy waits for the resumed job
+to be protected instead, which means the same third copies.

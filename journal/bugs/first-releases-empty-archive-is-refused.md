@@ -6,8 +6,9 @@
 
 **Cause.** Such an archive has no mark, no record and no file.
 
-**Fix.** An empty `saves` is in nobody's way.
+**Fix.** An empty `saves` is in nobody's way. The same stop can leave a `--dir` with no event, which is known by
+its two locks.
 
 **Cost.** None.
 
-**Test.** `test_an_empty_folder_for_saves_is_not_in_the_way` in `tests/saves/test_whose_save.py`.
+**Test.** `test_what_the_first_release_left_is_not_in_the_way` in `tests/saves/test_whose_save.py`.

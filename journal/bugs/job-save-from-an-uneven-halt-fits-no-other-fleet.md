@@ -11,3 +11,6 @@
 **Cost.** See there.
 
 **Test.** `test_the_job_save_after_a_halt_fits_every_resume` in `tests/saves/test_whose_save.py`.
+
+Its script waited for the halt's save to be reported as the job save, which it never is. A copy waits for the resumed job
+to be protected instead, which means the same third copies.

@@ -330,7 +330,7 @@ TEST_F(Planner, NeitherObeysNorTakesTheDiskOfAnotherJob) {
   EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
 
   volunteers[2].record = stranger(false);
-  EXPECT_THAT(refusal(), HasSubstr("m2 holds another job's save"));
+  EXPECT_THAT(std::get<Ending>(draw(4s)).reason, HasSubstr("m2 holds another job's save"));
   add_blank({6});
   const Plan plan = std::get<Plan>(draw());
   EXPECT_EQ(plan.superstep, Superstep{10});

@@ -61,8 +61,11 @@ def test_a_host_of_a_finished_job_replaces_one_of_a_saved_job(start, tmp_path):
     assert finish(start("ours")) == saved
 
 
-def test_an_empty_folder_for_saves_is_not_in_the_way(start, archive):
+def test_what_the_first_release_left_is_not_in_the_way(start, tmp_path, archive):
     (archive / "saves").mkdir(parents=True)
+    (tmp_path / "job/m0").mkdir(parents=True)
+    for name in ["lock", "key", "m0/lock"]:
+        (tmp_path / "job" / name).touch()
     finish(start("job", f"--archive {archive}"))
 
 

@@ -39,7 +39,8 @@ bool is_polders(const fs::path& folder) {
   const fs::path lock = folder / kLockFile;
   return fs::is_regular_file(lock) && fs::is_empty(lock) &&
          (file_starts_with(folder / kHistoryFile, R"({"time":)") ||
-          fs::exists(folder / "control/tls") || fs::exists(folder / "claim" / kLockFile));
+          fs::exists(folder / "control/tls") || fs::exists(folder / "claim" / kLockFile) ||
+          fs::exists(folder / "m0" / kLockFile));
 }
 
 // Its seats were its votes, so their numbers stand in for the ids of machines.

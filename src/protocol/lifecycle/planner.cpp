@@ -236,7 +236,8 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
       "this job has already finished, so nothing was run. Pass --start-over to run it again"};
 }
 
-// Leaves out the disks that the run must not touch, and says so if too few are left.
+// Leaves out the disks that the run must not touch, and says so if too few are left. Only an
+// unattended resume waits for more.
 std::optional<Ending> leave_out_strangers(const Settings& settings, const Plan& plan,
                                           std::vector<Volunteer>& volunteers) {
   std::string reason;
@@ -246,7 +247,7 @@ std::optional<Ending> leave_out_strangers(const Settings& settings, const Plan& 
     return found.has_value();
   });
   if (volunteers.size() >= settings.machines) return std::nullopt;
-  return shortage(settings, reason);
+  return settings.own_job ? shortage(settings, reason) : refusal(reason);
 }
 
 bool awaits_a_caller(const std::vector<Volunteer>& volunteers) {

@@ -93,7 +93,7 @@ fs::path claim_disk(const fs::path& scratch, const Claimant& claimant) {
   bool has_one = false;
   unsigned number = 0;
   for (; fs::exists(fs::symlink_status(folder_at(scratch, number))); ++number) {
-    const fs::path folder = folder_at(scratch, number);
+    fs::path folder = folder_at(scratch, number);
     if (try_take(folder, claimant)) return folder;
     has_one = has_one || owner_of(folder) == claimant.owner;
     if (!owner_of(folder).empty() && owner_of(folder) != claimant.owner) others.push_back(folder);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cli/remote/file_sender.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 
@@ -13,7 +14,11 @@ namespace fs = std::filesystem;
 
 class CollectTest : public testing::Test {
  protected:
-  CollectTest() { fs::create_directories(here_); }
+  CollectTest() {
+    fs::create_directories(here_);
+    write(there_ / "old", "of another job", 1h);
+    FileSender(order_).open_ledger();
+  }
   ~CollectTest() override { fs::remove_all(top_); }
 
   static void write(const fs::path& path, const std::string& content, Duration age = 0s) {
@@ -23,12 +28,16 @@ class CollectTest : public testing::Test {
   }
 
   // One round of a new relay. Returns how many parts it sent.
-  int collect() {
+  int collect(int lost_part = -1) {
     FileSender sender(order_);
     FileReceiver receiver(here_, "m0");
-    EXPECT_TRUE(sender.begin_round());
+    EXPECT_TRUE(sender.begin_round(FileSender::Round::kLast));
     int parts = 0;
-    for (; const auto part = sender.next(); ++parts) receiver.receive(*part);
+    while (sender.is_in_round()) {
+      const auto part = sender.next();
+      if (part) sender.take(parts++ == lost_part ? PartReceipt{"full"} : receiver.receive(*part));
+    }
+    EXPECT_EQ(sender.failure(), lost_part < 0 ? "" : "full");
     return parts;
   }
 
@@ -42,16 +51,33 @@ TEST_F(CollectTest, SendsThisRunsFinishedFilesOnce) {
   const std::string large(1'000'000, 'x');
   write(there_ / "a.zarr/.zarray", "");
   write(there_ / "large", large);
-  write(there_ / "old", "of another job", 1h);
   write(there_ / ".polder-partial-1/half", "unfinished");
   EXPECT_GT(collect(), 2);
   EXPECT_EQ(read_file(here_ / "large"), large);
   EXPECT_EQ(read_file(here_ / "a.zarr/.zarray"), "");
   EXPECT_EQ(std::distance(fs::directory_iterator(here_), {}), 2);
   EXPECT_EQ(collect(), 0);
+}
 
-  order_.disk = "found again after a broken connection";
-  EXPECT_GT(collect(), 2);
+TEST_F(CollectTest, SendsAgainWhatGotNoReceipt) {
+  write(there_ / "file", "result");
+  {
+    FileSender cut_off(order_);
+    ASSERT_TRUE(cut_off.begin_round(FileSender::Round::kInterim));
+    EXPECT_TRUE(cut_off.next());
+    EXPECT_FALSE(cut_off.next());
+    EXPECT_TRUE(cut_off.is_in_round());
+  }
+  EXPECT_EQ(collect(), 1);
+}
+
+TEST_F(CollectTest, InstallsNoFileThatLacksAPart) {
+  const std::string large(1'000'000, 'x');
+  write(there_ / "large", large);
+  collect(1);
+  EXPECT_TRUE(fs::is_empty(here_));
+  collect();
+  EXPECT_EQ(read_file(here_ / "large"), large);
 }
 
 TEST_F(CollectTest, RemovesPreviewsOfTheFileThatItReplaces) {

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "cli/launch/ports.hpp"
+#include "cli/remote/collect.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
@@ -52,22 +53,20 @@ bool is_numeric(const std::string& host) {
   return !not_numeric;
 }
 
-bool lies_within(const fs::path& inner, const fs::path& outer) {
-  return *fs::weakly_canonical(inner).lexically_proximate(fs::weakly_canonical(outer)).begin() !=
-         "..";
-}
-
-void mark_for_collecting(Order& order, const fs::path& folder) {
+void mark_for_collecting(Order& order, const fs::path& folder, const fs::path& job) {
   order.collect = fs::absolute(folder);
   if (lies_within(order.scratch, order.collect)) {
     throw UsageError(
         "--collect would take in the saves too. Give the results a folder of their own");
   }
-  order.marker = fmt::format("{}{:08x}", kMarker, std::random_device()());
+  // Other jobs may collect to this folder too, and need their markers.
+  const std::string prefix =
+      fmt::format("{}{:016x}-", kMarker, fs::hash_value(fs::weakly_canonical(job)));
+  order.marker = fmt::format("{}{:08x}", prefix, std::random_device()());
   std::error_code ignored;
   fs::create_directories(folder, ignored);
   for (const fs::path& path : fs::directory_iterator(folder, ignored)) {
-    if (path.filename().native().starts_with(kMarker)) fs::remove(path);  // of a killed launcher
+    if (path.filename().native().starts_with(prefix)) fs::remove(path);  // of a killed launcher
   }
   if (!std::ofstream(folder / order.marker)) {
     throw UsageError(fmt::format("cannot write to --collect {}", folder.string()));
@@ -110,7 +109,7 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
         spans_hosts_ && is_loopback(hosts[slot]) ? ip_towards(others) : hosts[slot];
     founders_.push_back(format_address({host, port_of(fleet.slots[slot])}));
   }
-  if (!options.collect.empty()) mark_for_collecting(common_, options.collect);
+  if (!options.collect.empty()) mark_for_collecting(common_, options.collect, options.directory);
 }
 
 Assignments::~Assignments() {
@@ -133,7 +132,6 @@ Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool stan
   Order& order = assignment.order;
   order.name = slot.name;
   order.workers_on_host = slot.workers_on_host;
-  order.run_age = Time::clock::now() - began_;
   settings.crowded = false;  // only the host can tell
   order.flags = flags_for(settings);
   const auto add = [&](std::string flag) { order.flags.push_back(std::move(flag)); };

@@ -27,7 +27,6 @@ class Assignments {
   const RunOptions& options_;
   const Settings& settings_;
   const Fleet& fleet_;
-  Time began_ = Time::clock::now();
   Order common_;
   std::vector<std::string> founders_;
   bool spans_hosts_ = false;  // so that a loopback address is of no use

@@ -28,12 +28,14 @@ constexpr Duration kFirstRetryGap = 1s;
 constexpr Duration kLongestRetryGap = 5min;
 constexpr unsigned kLoginsPerSecond = 8;  // on one host: sshd drops some beyond ten at a time
 constexpr std::size_t kHints = 8;
+constexpr unsigned kMaxSuccessions = 20;  // of one machine's stand-ins, which may die as they start
 
 struct RemoteMachine {
   fs::path directory;  // its stand-in's
   pid_t stand_in = 0;  // zero while there is none
   Time due;            // for its next start
   Duration retry_gap = kFirstRetryGap;
+  unsigned successions = 0;
   std::optional<StandInExit> stand_in_exit;  // of its last stand-in
 };
 
@@ -53,6 +55,7 @@ class RemoteRun {
  private:
   JobStatus look(Duration patience);
   void on_end(RemoteMachine& machine, ProcessEnd end);
+  void start_stand_in(RemoteMachine& machine);
   void start_due_machines(const JobStatus& job);
   void signal_all(int number) const;
   std::optional<Ending> find_ending(const JobStatus& job) const;
@@ -66,6 +69,7 @@ class RemoteRun {
   remote::Assignments assignments_;
   std::vector<RemoteMachine> machines_;  // by agent slot
   Time heard_ = Time::clock::now();      // from a machine with a seat
+  bool is_closing_ = false;              // the stand-ins have been told to kill their agents
   AgentProcesses processes_{false};
 };
 
@@ -82,6 +86,12 @@ JobStatus RemoteRun::look(Duration patience) {
 }
 
 void RemoteRun::on_end(RemoteMachine& machine, ProcessEnd end) {
+  // Its agent runs on, and may hold lines and files.
+  const bool is_orphaned = end.signal != 0 && !is_closing_;
+  if (is_orphaned && ++machine.successions <= kMaxSuccessions &&
+      leave_succession(machine.directory, assignments_.first(&machine - machines_.data()))) {
+    return start_stand_in(machine);
+  }
   const bool said_how = end.signal == 0 && end.status <= static_cast<int>(StandInExit::kIncomplete);
   machine.stand_in = 0;
   machine.stand_in_exit =
@@ -90,8 +100,14 @@ void RemoteRun::on_end(RemoteMachine& machine, ProcessEnd end) {
   const bool has_joined = report && report->status.started;
   machine.retry_gap =
       has_joined ? kFirstRetryGap : std::min(2 * machine.retry_gap, kLongestRetryGap);
-  const bool stays_away = options_.no_respawn || machine.stand_in_exit == StandInExit::kDrained;
+  const bool stays_away = options_.no_respawn || machine.successions > kMaxSuccessions ||
+                          machine.stand_in_exit == StandInExit::kDrained;
   machine.due = stays_away ? Time::max() : Time::clock::now() + machine.retry_gap;
+}
+
+void RemoteRun::start_stand_in(RemoteMachine& machine) {
+  machine.stand_in =
+      processes_.start({own_program(), "stand-in", "--dir=" + machine.directory.string()});
 }
 
 // Successors are started only beside a running job. Otherwise they might found a second one.
@@ -109,8 +125,7 @@ void RemoteRun::start_due_machines(const JobStatus& job) {
     if (machine.stand_in_exit && hints.empty()) continue;
     leave_assignment(machine.directory, machine.stand_in_exit ? assignments_.again(slot, hints)
                                                               : assignments_.first(slot));
-    machine.stand_in =
-        processes_.start({own_program(), "stand-in", "--dir=" + machine.directory.string()});
+    start_stand_in(machine);
   }
 }
 
@@ -171,6 +186,7 @@ JobStatus RemoteRun::let_agents_exit() {
     if (Time::clock::now() > deadline || std::ranges::none_of(job.machines, is_winding_up)) break;
     job = look(kLookGap);
   }
+  is_closing_ = true;
   signal_all(SIGUSR2);
   for (Time deadline = Time::max(); !processes_.empty() && Time::clock::now() < deadline;) {
     job = look(kLookGap);
@@ -181,18 +197,35 @@ JobStatus RemoteRun::let_agents_exit() {
 
 // A job whose results are stuck on some host has not done what it was asked to.
 Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
-  if (ending.outcome != Outcome::kFinished || options_.collect.empty()) return ending;
+  if (ending.outcome != Outcome::kFinished) return ending;
+  bool has_last_line = false;
+  std::set<std::string> owing_hosts;
   for (std::size_t slot = 0; slot < machines_.size(); ++slot) {
     const RemoteMachine& machine = machines_[slot];
     const std::optional<AgentReport> report = read_report(machine.directory);
-    const bool is_whole =
-        machine.stand_in == 0 && machine.stand_in_exit != StandInExit::kIncomplete;
-    if (is_whole || !report || !is_seated(job, report->member.id)) continue;
-    return {Outcome::kFailed,
-            fmt::format("the program finished, but some of its results may still be in {} on {}",
-                        options_.collect.string(), fleet_.slots[slot].host.name)};
+    if (!report) continue;
+    if (machine.stand_in_exit == StandInExit::kFilesLeft)
+      owing_hosts.insert(fleet_.slots[slot].host.name);
+    if (machine.stand_in == 0 && machine.stand_in_exit != StandInExit::kIncomplete) {
+      has_last_line |= report->status.is_root && report->ending;
+    } else if (is_seated(job, report->member.id)) {
+      owing_hosts.insert(fleet_.slots[slot].host.name);
+    }
   }
-  remote::remove_interim_folders(options_.collect);
+  std::vector<std::string> places;
+  if (!options_.collect.empty()) {
+    places.push_back("some of its results may still be in " + options_.collect.string());
+  }
+  if (!has_last_line) {
+    const fs::path& scratch = options_.scratch.empty() ? options_.directory : options_.scratch;
+    places.push_back("some of its lines may still be in a file `output` under " + scratch.string());
+  }
+  if (!owing_hosts.empty() && !places.empty()) {
+    return {Outcome::kFailed,
+            fmt::format("the program finished, but {} on {}", fmt::join(places, ", and "),
+                        fmt::join(owing_hosts, ", "))};
+  }
+  if (!options_.collect.empty()) remote::remove_interim_folders(options_.collect);
   return ending;
 }
 

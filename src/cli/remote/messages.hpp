@@ -33,13 +33,12 @@ struct Order {
   std::uint64_t workers_on_host = 0;
   std::string collect;  // empty for nothing
   std::string marker;   // a file in `collect`: a host that sees it shares that folder
-  Duration run_age{};   // older files are not this run's
 
   // After a broken connection: the agent's folder, and how much of each stream has arrived.
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
   POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, key, run,
-                workers_on_host, collect, marker, run_age, disk, offsets)
+                workers_on_host, collect, marker, disk, offsets)
 };
 
 // To the relay, after the order: for the agent, or with SIGKILL for all its processes.
@@ -58,12 +57,19 @@ struct Delivery {
   POLDER_FIELDS(handled, printed_bytes, error)
 };
 
-using Request = std::variant<Signal, Delivery>;
+// To the relay, for each FilePart in turn. After a last part, the file is safe under its name.
+struct PartReceipt {
+  std::string failure;  // empty for none
+  POLDER_FIELDS(failure)
+};
+
+using Request = std::variant<Signal, Delivery, PartReceipt>;
 
 // From the relay, before the agent starts, so that none can run unknown to its stand-in.
 struct Placed {
   std::string disk;
-  POLDER_FIELDS(disk)
+  bool collects = false;  // the host does not share the folder
+  POLDER_FIELDS(disk, collects)
 };
 
 struct Lines {
@@ -77,8 +83,10 @@ struct FilePart {
   std::uint64_t offset = 0;
   std::string bytes;
   bool is_last = false;
-  std::filesystem::file_time_type written;
-  POLDER_FIELDS(path, offset, bytes, is_last, written)
+  std::filesystem::file_time_type written;  // its last change of any kind
+  std::uint64_t inode = 0;
+  std::vector<std::uint32_t> modes;  // for each name in `path`
+  POLDER_FIELDS(path, offset, bytes, is_last, written, inode, modes)
 };
 
 // An AgentReport, as its file holds it.
@@ -89,8 +97,9 @@ struct Report {
 
 // The last: the agent is gone, and all that it wrote has been passed on.
 struct Ended {
-  std::string complaint;  // if it could not be started
-  POLDER_FIELDS(complaint)
+  std::string complaint;    // if it could not be started
+  std::string left_behind;  // why some file has no receipt
+  POLDER_FIELDS(complaint, left_behind)
 };
 
 using News = std::variant<Placed, Lines, FilePart, Report, Ended>;

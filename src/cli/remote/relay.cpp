@@ -11,8 +11,8 @@
 #include "agent/host.hpp"
 #include "agent/output/receipt.hpp"
 #include "cli/launch/detach.hpp"
-#include "cli/remote/collect.hpp"
 #include "cli/remote/disk_claim.hpp"
+#include "cli/remote/file_sender.hpp"
 #include "cli/remote/wire.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
@@ -50,11 +50,13 @@ class Relay {
   void heed_requests(Duration patience);
   void take(const Signal& signal) const;
   void take(const Delivery& delivery);
+  void take(const PartReceipt& receipt) { files_.value().take(receipt); }
   bool is_backed_up(Stream stream) const;
-  void show_life();
+  void show_life(Duration patience);
   bool pass_on_lines(Stream stream, bool to_the_end);
   void pass_on_report();
-  void pass_on_files();
+  bool pass_on_files();
+  void pass_on_last_files();
   void pass_on_the_rest();
 
   Wire& wire_;
@@ -76,6 +78,9 @@ void Relay::start_agent() {
     throw UsageError(fmt::format("cannot enter {}: {}. Start from a folder that every host has",
                                  order_.working_directory, error.message()));
   }
+  if (!order_.collect.empty() && !fs::exists(fs::path(order_.collect) / order_.marker)) {
+    files_.emplace(order_).open_ledger();
+  }
   disk_ = claim_disk(order_.scratch, {order_.owner, order_.run, order_.name});
   remove_report(disk_);
   write_durably(disk_ / kKeyFile, order_.key);
@@ -94,13 +99,14 @@ void Relay::start_agent() {
   command.insert(command.end(), order_.flags.begin(), order_.flags.end());
   command.emplace_back("--");
   command.insert(command.end(), order_.program.begin(), order_.program.end());
-  wire_.send(News(Placed{disk_}));
+  wire_.send(News(Placed{disk_, files_.has_value()}));
   agent_ = detach(command, {.output = streams[index(Stream::kOutput)].get(),
                             .error = streams[index(Stream::kMessages)].get()});
 }
 
 void Relay::find_agent() {
   disk_ = order_.disk;
+  if (!order_.collect.empty()) files_.emplace(order_);
   const std::optional<AgentReport> report = read_report(disk_);
   if (report && report->member.name != order_.name) {
     throw UsageError("it was lost, and its folder is in other use");
@@ -141,9 +147,9 @@ bool Relay::is_backed_up(Stream stream) const {
          delivery_.handled.at(index(stream)) + kMaxUnhandledBytes;
 }
 
-void Relay::show_life() {
+void Relay::show_life(Duration patience) {
   wire_.send(News(Lines{Stream::kMessages, ""}));
-  heed_requests(kReportGap);
+  heed_requests(patience);
 }
 
 // Whole lines, if it can, so that those of several machines never mix. False if there were none.
@@ -173,50 +179,52 @@ void Relay::pass_on_report() {
   wire_.send(News(Report{report_}));
 }
 
-// One part at a time, so that a large file holds up neither lines nor reports.
-void Relay::pass_on_files() {
-  if (Time::clock::now() >= files_due_) files_->begin_round();
-  if (!files_->is_in_round()) return;
+// One part at a time, so that a large file holds up neither lines nor reports. False if it is idle.
+bool Relay::pass_on_files() {
+  if (!files_ || !files_->is_in_round()) return false;
   if (auto part = files_->next()) wire_.send(News(std::move(*part)));
   files_due_ = Time::clock::now() + kCollectGap;
+  return !files_->awaits_receipts();
+}
+
+// A round that began before the agent ended may have missed its last files.
+void Relay::pass_on_last_files() {
+  Time sign_due;
+  for (bool is_last = false; files_ && !wire_.is_closed() && (!is_last || files_->is_in_round());) {
+    is_last = is_last || files_->begin_round(FileSender::Round::kLast);
+    heed_requests(pass_on_files() ? 0ms : kLookGap);
+    if (Time::clock::now() < sign_due) continue;
+    show_life(0ms);
+    sign_due = Time::clock::now() + kReportGap;
+  }
 }
 
 void Relay::pass_on_the_rest() {
   for (const Stream stream : Range<Stream>{{}, kStreamFiles.size()}) {
     while (!wire_.is_closed() && (is_backed_up(stream) || pass_on_lines(stream, true))) {
-      if (is_backed_up(stream)) show_life();
+      if (is_backed_up(stream)) show_life(kReportGap);
     }
   }
   pass_on_report();
-  // A round that began before the agent ended may have missed its last files.
-  for (bool is_last = false; files_ && !wire_.is_closed() && (!is_last || files_->is_in_round());) {
-    is_last |= files_->begin_round();
-    if (files_->is_in_round()) {
-      pass_on_files();
-    } else {
-      show_life();  // until it is our turn
-    }
-  }
+  pass_on_last_files();
 }
 
 void Relay::run() {
   order_.disk.empty() ? start_agent() : find_agent();
-  if (!order_.collect.empty() && !fs::exists(fs::path(order_.collect) / order_.marker)) {
-    fs::create_directories(order_.collect);
-    files_.emplace(order_);
-  }
   while (agent_is_alive() && !wire_.is_closed()) {
     bool is_busy = false;
     for (const Stream stream : Range<Stream>{{}, kStreamFiles.size()}) {
       is_busy |= !is_backed_up(stream) && pass_on_lines(stream, false);
     }
     if (Time::clock::now() >= report_due_) pass_on_report();
-    if (files_) pass_on_files();
-    heed_requests(is_busy || (files_ && files_->is_in_round()) ? 0ms : kLookGap);
+    if (files_ && Time::clock::now() >= files_due_)
+      files_->begin_round(FileSender::Round::kInterim);
+    is_busy |= pass_on_files();
+    heed_requests(is_busy ? 0ms : kLookGap);
   }
   if (wire_.is_closed()) return;
   pass_on_the_rest();
-  wire_.send(News(Ended{}));
+  wire_.send(News(Ended{.left_behind = files_ ? files_->failure() : ""}));
 }
 
 }  // namespace

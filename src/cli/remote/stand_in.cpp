@@ -1,15 +1,17 @@
 #include "cli/remote/stand_in.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <thread>
 
+#include "agent/disk/lock.hpp"
 #include "agent/output/program_output.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/detach.hpp"
-#include "cli/remote/collect.hpp"
+#include "cli/remote/file_writer.hpp"
 #include "cli/remote/stream_writer.hpp"
 #include "cli/remote/wire.hpp"
 #include "cli/terminal.hpp"
@@ -34,6 +36,16 @@ constexpr unsigned kCallsToStart = 3;  // a busy sshd drops some
 constexpr Duration kCallSilence = 60s;
 constexpr Duration kOrphanSilence = 10min;
 constexpr Duration kLastSilence = 1500ms;
+
+constexpr const char* kBookmarkFile = "bookmark";
+
+// How far a stand-in has got, for its successor. It is written in place, and never gets shorter.
+struct Bookmark {
+  std::string disk;
+  std::string collect;
+  std::array<std::uint64_t, kStreamFiles.size()> offsets{};
+  POLDER_FIELDS(disk, collect, offsets)
+};
 
 // One ssh or srun, with its standard streams.
 class Call {
@@ -74,43 +86,72 @@ class StandIn {
   void pass_on_signals(Wire& wire, std::set<int>& sent) const;
   void print(std::string_view lines);
   void report_delivery(Wire& wire);
+  void send_receipts(Wire& wire);
   bool gives_up() const;
-  void take(const Placed& placed) { assignment_.order.disk = placed.disk; }
+  void keep_bookmark() const;
+  std::uint64_t offset_of(Stream stream) const {
+    return assignment_.order.offsets.at(index(stream));
+  }
+  void take(const Placed& placed);
   void take(const Lines& lines);
-  void take(const FilePart& part);
+  void take(const FilePart& part) { files_.value().add(part); }
   void take(const Report& report);
   void take(const Ended& ended);
 
   fs::path directory_;
   DirectoryLock lock_;
   Assignment assignment_;
-  std::optional<FileReceiver> files_;
+  Descriptor bookmark_;
+  std::optional<FileWriter> files_;
   Time heard_ = Time::clock::now();
-  bool has_reported_ = false;
-  bool has_lost_files_ = false;
+  bool has_reported_ = read_report(directory_).has_value();
+  bool has_warned_ = false;  // of a file that could not be written
+  bool has_left_files_ = false;
   bool has_ended_ = false;
   std::string complaint_;  // the last, from the relay or from what runs it
 
   const fs::path job_ = directory_.parent_path();
   LineSink output_{STDOUT_FILENO, job_ / kUnreadOutputFile, LineSink::Divert::kIfUnread};
   LineSink messages_{STDERR_FILENO, job_ / kUnreadMessagesFile, LineSink::Divert::kOnAnyFailure};
-  std::atomic<std::uint64_t> printed_bytes_ = 0;
+  std::atomic<std::uint64_t> printed_bytes_ = offset_of(Stream::kOutput);
   std::atomic<int> print_error_ = 0;
   Delivery delivery_;  // as the relay knows it
   Time delivery_due_;
   std::array<StreamWriter, kStreamFiles.size()> writers_{
-      StreamWriter([this](std::string_view lines) { print(lines); }),
-      StreamWriter([this](std::string_view lines) { messages_.write(lines); }),
-      StreamWriter([this](std::string_view lines) { append_lines(job_ / kHistoryFile, lines); })};
+      StreamWriter(offset_of(Stream::kOutput), [this](std::string_view lines) { print(lines); }),
+      StreamWriter(offset_of(Stream::kMessages),
+                   [this](std::string_view lines) { messages_.write(lines); }),
+      StreamWriter(offset_of(Stream::kEvents),
+                   [this](std::string_view lines) { append_lines(job_ / kHistoryFile, lines); })};
 };
 
 StandIn::StandIn(const fs::path& directory)
     : directory_(directory),
       lock_(directory),
-      assignment_(decode<Assignment>(read_file(directory / kAssignmentFile))) {
+      assignment_(decode<Assignment>(read_file(directory / kAssignmentFile))),
+      bookmark_(
+          checked(::open((directory / kBookmarkFile).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644),
+                  "cannot write in " + directory.string())) {
   fs::remove(directory / kAssignmentFile);
-  if (!assignment_.order.collect.empty())
-    files_.emplace(assignment_.order.collect, directory.filename());
+  const Order& order = assignment_.order;
+  if (!order.collect.empty()) {
+    files_.emplace(order.collect, order.run + "-" + directory.filename().string());
+  }
+}
+
+// If the disk refuses, a successor repeats lines and loses none.
+void StandIn::keep_bookmark() const {
+  Bookmark bookmark{assignment_.order.disk, assignment_.order.collect};
+  std::ranges::transform(writers_, bookmark.offsets.begin(), &StreamWriter::handled_bytes);
+  bookmark.offsets.at(index(Stream::kOutput)) = printed_bytes_;
+  const std::string bytes = encode(bookmark).header;
+  std::ignore = ::pwrite(bookmark_.get(), bytes.data(), bytes.size(), 0);
+}
+
+void StandIn::take(const Placed& placed) {
+  assignment_.order.disk = placed.disk;
+  if (!placed.collects) assignment_.order.collect.clear();
+  keep_bookmark();
 }
 
 // The agent halts when it hears of a failure, and a resume prints those lines. But it may have gone
@@ -136,16 +177,18 @@ void StandIn::report_delivery(Wire& wire) {
   delivery.printed_bytes = printed_bytes_;  // after the error, which makes it final
   std::ranges::transform(writers_, delivery.handled.begin(), &StreamWriter::handled_bytes);
   if (delivery == delivery_ && Time::clock::now() < delivery_due_) return;
+  if (delivery != delivery_) keep_bookmark();
   wire.send(Request(delivery));
   delivery_ = delivery;
   delivery_due_ = Time::clock::now() + kDeliveryGap;
 }
 
-void StandIn::take(const FilePart& part) {
-  try {
-    files_.value().receive(part);
-  } catch (const std::runtime_error& error) {
-    if (!std::exchange(has_lost_files_, true)) terminal().say(error.what());
+void StandIn::send_receipts(Wire& wire) {
+  if (!files_) return;
+  while (const std::optional<PartReceipt> receipt = files_->next_receipt()) {
+    if (!receipt->failure.empty() && !std::exchange(has_warned_, true))
+      terminal().say(receipt->failure);
+    wire.send(Request(*receipt));
   }
 }
 
@@ -163,6 +206,10 @@ void StandIn::take(const Report& report) {
 void StandIn::take(const Ended& ended) {
   has_ended_ = true;
   complaint_ = ended.complaint;
+  has_left_files_ = !ended.left_behind.empty();
+  if (has_left_files_) {
+    terminal().say(fmt::format("results are left on {}: {}", assignment_.host, ended.left_behind));
+  }
 }
 
 // An agent that has not reported yet may not have its signal handlers either.
@@ -185,6 +232,7 @@ void StandIn::call() {
   Call call(assignment_.command);
   Wire& wire = *call.wire;
   wire.send(assignment_.order);
+  if (files_) files_->forget_receipts();  // they were for the last relay
   const Time began = Time::clock::now();
   std::optional<Time> killed;
   std::set<int> sent;
@@ -195,8 +243,10 @@ void StandIn::call() {
     if (heard_ > began) {
       pass_on_signals(wire, sent);
       report_delivery(wire);
+      send_receipts(wire);
     }
-    const bool is_writing = delivery_.handled != assignment_.order.offsets;
+    const bool is_writing =
+        delivery_.handled != assignment_.order.offsets || (files_ && files_->owes_receipts());
     for (const std::string& message :
          wire.receive(is_writing ? kWritingLookGap : kLookGap).messages) {
       std::visit([this](const auto& news) { take(news); }, decode<News>(message));
@@ -210,11 +260,9 @@ void StandIn::call() {
 }
 
 StandInExit StandIn::run() {
-  const Time run_began = Time::clock::now() - assignment_.order.run_age;
   Duration gap = kFirstCallGap;
   for (unsigned calls = 1;; ++calls) {
     const Time began = Time::clock::now();
-    assignment_.order.run_age = began - run_began;
     call();
     if (has_ended_ || gives_up() || (assignment_.order.disk.empty() && calls == kCallsToStart))
       break;
@@ -228,7 +276,8 @@ StandInExit StandIn::run() {
     terminal().say(fmt::format("cannot run a machine on {}: {}", assignment_.host, complaint_));
   }
   if (!has_reported_) return StandInExit::kNotStarted;
-  if (!has_ended_ || has_lost_files_ || !complaint_.empty()) return StandInExit::kIncomplete;
+  if (!has_ended_ || !complaint_.empty()) return StandInExit::kIncomplete;
+  if (has_left_files_) return StandInExit::kFilesLeft;
   return signals().terminate ? StandInExit::kDrained : StandInExit::kEnded;
 }
 
@@ -237,7 +286,19 @@ StandInExit StandIn::run() {
 void leave_assignment(const fs::path& directory, const Assignment& assignment) {
   mark_machine_folder(directory);
   remove_report(directory);
+  fs::remove(directory / kBookmarkFile);
   write_durably(directory / kAssignmentFile, encode(assignment).header);
+}
+
+bool leave_succession(const fs::path& directory, Assignment assignment) {
+  std::error_code missing;
+  if (fs::is_empty(directory / kBookmarkFile, missing) || missing) return false;
+  const auto bookmark = decode<Bookmark>(read_file(directory / kBookmarkFile));
+  assignment.order.disk = bookmark.disk;
+  assignment.order.collect = bookmark.collect;
+  assignment.order.offsets = bookmark.offsets;
+  write_durably(directory / kAssignmentFile, encode(assignment).header);
+  return !bookmark.disk.empty();
 }
 
 int run_stand_in(const fs::path& directory) {

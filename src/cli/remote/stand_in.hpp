@@ -19,11 +19,16 @@ enum class StandInExit : std::uint8_t {
   kEnded,       // the agent is gone, and all that it wrote has arrived
   kDrained,     // the same, and it left because the user said so
   kNotStarted,  // and the stand-in has said why
+  kFilesLeft,   // the agent is gone and its lines have arrived, but some file could not be copied
   kIncomplete,  // some of what the agent wrote has not arrived
 };
 
 // For a stand-in that is then started on this directory.
 void leave_assignment(const std::filesystem::path& directory, const Assignment& assignment);
+
+// For the successor of a stand-in that was killed: it finds the same agent, and goes on where that
+// one had got to. False if that one knew of no agent.
+bool leave_succession(const std::filesystem::path& directory, Assignment assignment);
 
 // SIGUSR1 stops the job, SIGTERM drains the agent, and SIGUSR2 kills it.
 int run_stand_in(const std::filesystem::path& directory);

@@ -12,7 +12,8 @@ namespace polder::remote {
 
 class StreamWriter {
  public:
-  explicit StreamWriter(std::function<void(std::string_view)> write) : write_(std::move(write)) {}
+  StreamWriter(std::uint64_t handled_bytes, std::function<void(std::string_view)> write)
+      : write_(std::move(write)), handled_bytes_(handled_bytes) {}
 
   void add(std::string text) {
     thread_.add([this, text = std::move(text)] {
@@ -25,7 +26,7 @@ class StreamWriter {
 
  private:
   std::function<void(std::string_view)> write_;
-  std::atomic<std::uint64_t> handled_bytes_ = 0;
+  std::atomic<std::uint64_t> handled_bytes_;
   TaskThread thread_;
 };
 

@@ -1,0 +1,44 @@
+// Writes collected files on the launching machine. It has a thread of its own, so that a slow disk
+// holds up neither lines nor reports.
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "cli/remote/collect.hpp"
+#include "os/process/task_thread.hpp"
+
+namespace polder::remote {
+
+class FileWriter {
+ public:
+  FileWriter(const std::filesystem::path& folder, const std::string& name)
+      : receiver_(folder, name) {}
+
+  void add(const FilePart& part) {
+    auto task = std::make_shared<std::packaged_task<PartReceipt()>>(
+        [this, part] { return receiver_.receive(part); });
+    receipts_.push_back(task->get_future());
+    thread_.add([task] { (*task)(); });
+  }
+
+  // For the oldest part, once that is written.
+  std::optional<PartReceipt> next_receipt() {
+    if (receipts_.empty() || receipts_.front().wait_for(Duration()) != std::future_status::ready) {
+      return std::nullopt;
+    }
+    PartReceipt receipt = receipts_.front().get();
+    receipts_.pop_front();
+    return receipt;
+  }
+
+  bool owes_receipts() const { return !receipts_.empty(); }
+  void forget_receipts() { receipts_.clear(); }
+
+ private:
+  FileReceiver receiver_;
+  std::deque<std::future<PartReceipt>> receipts_;
+  TaskThread thread_;
+};
+
+}  // namespace polder::remote

@@ -1,0 +1,102 @@
+"""What reaches the launching machine over ssh, and what the exit status says of the rest."""
+
+import os
+import signal
+import stat
+
+import numpy as np
+import pytest
+
+from lab import HEAD, Ssh
+from local_cluster import run, wait_until
+
+
+@pytest.fixture
+def host_letters():
+    return "abc"
+
+
+@pytest.fixture
+def launch(lab, start_job, ticker):
+    ssh = Ssh(lab)
+    (lab.work / "hosts").write_text("a\nb\nc\n")
+
+    def start(*options, name="job"):
+        words = ["--shape", "3", *options, "--hosts", "hosts", "--ssh", ssh.command]
+        return start_job(words, *ticker.command, directory=lab.work / name, prefix=lab.on(HEAD))
+
+    return start
+
+
+def processes_with(job, words):
+    return [pid for pid in job.processes() if words in run("ps", "-wwo", "args=", pid).stdout]
+
+
+def test_results_of_every_kind_arrive_as_they_are(lab, launch, ticker):
+    job = launch("--collect", "results")
+    job.wait_for_superstep(2)
+    there, here = lab.disk("b") / "results", lab.work / "results"
+    mapped = np.memmap(there / "mapped", np.uint8, "w+", shape=2)
+    mapped[0] = 1
+    wait_until((here / "mapped").exists, "the first copy")
+    mapped[1] = 2
+    lab.run("b", "sh", "-ec", "mkdir large; echo x > large/x; ln -s ../large results/linked")
+    lab.run("b", "sh", "-ec", "ln -s . results/circle; touch -d 2001-01-01 old; mv old results")
+    lab.run("b", "sh", "-ec", "umask 077; mkdir results/own; echo x > results/own/x")
+    assert ticker.finish(job) == ticker.LINES
+    assert sorted(os.listdir(here)) == ["linked", "mapped", "old", "own", "ranks"]
+    assert (here / "mapped").read_bytes() == bytes([1, 2])
+    assert (here / "linked/x").read_text() == "x\n"
+    assert [stat.S_IMODE((here / n).stat().st_mode) for n in ("own", "own/x")] == [0o700, 0o600]
+
+
+def test_the_same_command_fetches_what_could_not_be_written(lab, launch, ticker):
+    obstacle = lab.work / "results/ranks"
+    obstacle.parent.mkdir()
+    obstacle.touch()
+    ticker.release()
+    assert launch("--collect", "results").finish().status == 1
+    obstacle.unlink()
+    assert launch("--collect", "results").finish().status == 0
+    assert len(os.listdir(obstacle)) == 3
+
+
+def test_a_job_leaves_the_marker_of_another_in_place(lab, launch, ticker):
+    results = lab.shared / "results"
+    first = launch("--collect", str(results))
+    first.wait_for_superstep(1)
+    markers = list(results.iterdir())
+    second = launch("--collect", str(results), "--port", "21000", name="second")
+    second.wait_for_superstep(1)
+    assert markers and all(marker.exists() for marker in markers)
+    assert ticker.finish(first) == ticker.finish(second) == ticker.LINES
+
+
+def test_a_folder_that_the_hosts_cannot_make_starts_no_agent(lab, launch):
+    for host in "abc":
+        (lab.disk(host) / "results").touch()
+    assert launch("--collect", "results").finish().status == 2
+    assert not any("--job-dir" in lab.run(host, "ps", "-eww", "-o", "args") for host in "abc")
+
+
+def test_killed_stand_ins_are_succeeded(lab, launch, ticker):
+    job = launch("--collect", "results")
+    job.wait_for_superstep(3)
+    stand_ins = processes_with(job, "stand-in --dir")
+    assert len(stand_ins) == 3
+    for pid in stand_ins:
+        os.kill(pid, signal.SIGKILL)
+    lines = ticker.finish(job)
+    assert list(dict.fromkeys(lines)) == ticker.LINES and len(lines) <= len(ticker.LINES) + 10
+    assert len(os.listdir(lab.work / "results/ranks")) == 3
+
+
+def test_lines_that_are_stuck_on_a_host_fail_the_run(lab, launch, ticker):
+    job = launch()
+    job.wait_for_superstep(3)
+    root = next(machine["host"] for machine in job.status()["machines"] if machine["root"])
+    listing = lab.run(root, "ps", "-eww", "-o", "pid,args").splitlines()
+    lab.run(root, "kill", "-STOP", *(line.split()[0] for line in listing if line.endswith("relay")))
+    ticker.release()
+    result = job.finish()
+    assert result.status == 1 and f"`output` under {lab.work}/job on {root}" in result.stderr

@@ -32,6 +32,11 @@ def processes_with(job, words):
     return [pid for pid in job.processes() if words in run("ps", "-wwo", "args=", pid).stdout]
 
 
+def freeze_relay(lab, host):
+    listing = lab.run(host, "ps", "-eww", "-o", "pid,args").splitlines()
+    lab.run(host, "kill", "-STOP", *(line.split()[0] for line in listing if line.endswith("relay")))
+
+
 def test_results_of_every_kind_arrive_as_they_are(lab, launch, ticker):
     job = launch("--collect", "results")
     job.wait_for_superstep(2)
@@ -95,8 +100,20 @@ def test_lines_that_are_stuck_on_a_host_fail_the_run(lab, launch, ticker):
     job = launch()
     job.wait_for_superstep(3)
     root = next(machine["host"] for machine in job.status()["machines"] if machine["root"])
-    listing = lab.run(root, "ps", "-eww", "-o", "pid,args").splitlines()
-    lab.run(root, "kill", "-STOP", *(line.split()[0] for line in listing if line.endswith("relay")))
+    freeze_relay(lab, root)
     ticker.release()
     result = job.finish()
     assert result.status == 1 and f"`output` under {lab.work}/job on {root}" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="collect-loses-saved-files-of-a-dead-host-exit-0")
+def test_a_file_that_dies_with_its_host_fails_the_run(lab, launch, ticker):
+    job = launch("--collect", "results")
+    job.wait_for(lambda status: status["superstep"] > 2 and status["pods"][0]["protected"])
+    host = next(machine["host"] for machine in job.status()["machines"] if not machine["root"])
+    freeze_relay(lab, host)
+    (lab.disk(host) / "results/frame").write_text("saved")
+    job.wait_for_superstep(job.status()["superstep"] + 3)
+    lab.power_off(host)
+    ticker.release()
+    assert job.finish().status != 0 or (lab.work / "results/frame").exists()

@@ -9,7 +9,7 @@ waits.
 **Cause,** at `cd084d8`: src/cli/commands.cpp:70 signals only live machines, and none if the state reads as ended.
 src/cli/status/job_status.cpp, settle_state, takes silent stand-ins for a halt (read).
 
-**Open.** Nothing has been tried, and the cause is from reading. The idea: Signal the launcher and every stand-in that holds its folder,
-until the lock is free. Do not report `halted` while the launcher has not ended the run. `drain` has the same filter.
+**Partly fixed.** `polder stop` also signals the holder of the folder's lock, and the reproducing script passes. The state that is shown
+during the outage, and `polder drain`, were not looked at.
 
-**Test:** none yet.
+**Test:** only that script.

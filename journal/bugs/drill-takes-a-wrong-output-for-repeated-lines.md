@@ -13,3 +13,6 @@
 **Test.** None.
 
 `test_a_drill_excuses_no_repeat_while_the_printer_lives` in `tests/faults/test_drill_and_check.py`.
+
+The script that showed it no longer gets so far, because Python now fails the job at its variable `done`. A copy that
+calls it `_done`, which is not watched, passes with and without its trigger.

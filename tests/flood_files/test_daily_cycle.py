@@ -383,6 +383,17 @@ def test_a_resume_may_lengthen_the_duration_and_its_series(tmp_path, start_job):
     assert files(tmp_path / "again") == files(out)
 
 
+def test_a_resume_may_say_more_of_how_to_read_a_file(tmp_path, start_job):
+    keys = f"duration = {LONG}\n{STEP}"
+    path = scenario(tmp_path, "out", keys)
+    job = start_job(CLUSTER, *flood(path))
+    wait_for(job, lambda: reached(tmp_path / "out") > 0, "a second row")
+    stop(job)
+    scenario(tmp_path, "out", keys, '{file = "rain.csv", unit = "mm/h", time_zone = "UTC"}')
+    again = start_job(f"{CLUSTER} --accept-changed-inputs", *flood(path), directory=job.directory)
+    assert again.finish().digest == run(*flood(path, out=tmp_path / "whole")).digest
+
+
 @pytest.mark.parametrize("step, more", [("", 0), (STEP, 1000)])
 def test_a_saved_run_no_longer_needs_its_initial_state(tmp_path, start_job, step, more):
     def lasting(seconds):

@@ -157,3 +157,8 @@ def test_a_user_builds_and_installs_from_git(top, request):
         cmake --install build/release --prefix {user.prefix}; cd; rm -rf source"""
     )
     check_everything(user)
+
+
+def test_the_library_has_a_name_that_no_released_program_asks_for():
+    dynamic = run("readelf", "--dynamic", BUILD / "libpolder.so").stdout
+    assert "soname: [libpolder.so." in dynamic and "[libpolder.so.0.1]" not in dynamic

@@ -16,10 +16,16 @@ namespace flood {
 namespace {
 
 void check_inputs(polder::Job& job, const Problem& problem, bool keeps_results) {
+  const auto inputs_of = [&](std::uint64_t fingerprint) {
+    return mix(mix(fingerprint) + keeps_results) + std::bit_cast<std::uint64_t>(problem.start_time);
+  };
   // Saved state comes back as it was.
-  const std::uint64_t inputs = mix(mix(problem.fingerprint) + keeps_results) +
-                               std::bit_cast<std::uint64_t>(problem.start_time);
-  if (job.get(job.state("inputs", inputs)) == inputs) return;
+  const std::uint64_t inputs = inputs_of(problem.fingerprint);
+  const std::uint64_t saved = job.get(job.state("inputs", inputs));
+  if (saved == inputs) return;
+  if (problem.earlier_fingerprints &&
+      std::ranges::count(problem.earlier_fingerprints(), saved, inputs_of) > 0)
+    return;
   throw InputError(
       "the scenario, a file that it names, or an option has changed since this job began, or "
       "differs between machines. Only the duration and the rows of series may change. Restore it, "

@@ -172,6 +172,8 @@ struct Problem {
   // A digest of the inputs but for the feeds, by which a resumed run notices that they have
   // changed.
   std::uint64_t fingerprint = 0;
+  // If set, gives those that it may have had before the scenario said more of how to read a file.
+  std::function<std::vector<std::uint64_t>()> earlier_fingerprints;
 
   Window grid() const { return {0, 0, rows, columns}; }
   bool has_infiltration() const { return infiltration > 0 || infiltration_field; }

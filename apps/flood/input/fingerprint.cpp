@@ -4,8 +4,15 @@
 
 namespace flood {
 
-void Fingerprint::add(std::string_view bytes) {
-  value_ = XXH3_64bits_withSeed(bytes.data(), bytes.size(), value_);
+void Fingerprint::add(std::string_view bytes) { parts_.emplace_back(bytes); }
+
+std::uint64_t Fingerprint::value_with(std::string_view bytes, std::string_view added) const {
+  std::uint64_t value = 0;
+  for (const std::string_view part : parts_) {
+    const std::string_view taken = part == added ? bytes : part;
+    value = XXH3_64bits_withSeed(taken.data(), taken.size(), value);
+  }
+  return value;
 }
 
 void Fingerprint::add(std::span<const double> numbers) {

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
 namespace flood {
 
@@ -12,10 +14,12 @@ class Fingerprint {
   void add(std::string_view bytes);
   void add(std::span<const double> numbers);
 
-  std::uint64_t value() const { return value_; }
+  std::uint64_t value() const { return value_with("", ""); }
+  // As if `bytes` had been added in place of `added`.
+  std::uint64_t value_with(std::string_view bytes, std::string_view added) const;
 
  private:
-  std::uint64_t value_ = 0;
+  std::vector<std::string> parts_;
 };
 
 }  // namespace flood

@@ -12,6 +12,7 @@
 #include "input/rain_cube.hpp"
 #include "input/refuse.hpp"
 #include "input/state_file.hpp"
+#include "input/statements.hpp"
 
 namespace flood {
 namespace {
@@ -46,6 +47,7 @@ class Reader {
     toml::table fixed = table;
     fixed.erase("duration");
     fingerprint_.add((std::ostringstream() << fixed).str());
+    fixed_ = std::move(fixed);
   }
 
   Scenario read(std::string title, const std::filesystem::path& record) {
@@ -83,6 +85,14 @@ class Reader {
     }
     problem_.requirements = terrain_.open_requirements();
     problem_.fingerprint = fingerprint_.value();
+    problem_.earlier_fingerprints = [fixed = fixed_, fingerprint = fingerprint_] {
+      std::vector<std::uint64_t> values;
+      const std::vector<std::string> texts = texts_with_fewer_statements(fixed);
+      values.reserve(texts.size());
+      for (const std::string& text : texts)
+        values.push_back(fingerprint.value_with(text, texts[0]));
+      return values;
+    };
     return std::move(scenario_);
   }
 
@@ -217,6 +227,7 @@ class Reader {
   }
 
   Fingerprint fingerprint_;
+  toml::table fixed_;  // the scenario without its duration
   Section top_;
   Terrain terrain_;
   Scenario scenario_;

@@ -52,11 +52,11 @@ Cells with_brackets_joined(const Cells& words) {
 // Finds the rows, headers and titles of a file, if it has this separator.
 class TableFinder {
  public:
-  TableFinder(std::span<const Line> lines, char separator, const std::string& date_format)
+  TableFinder(std::span<const TextLine> lines, char separator, const std::string& date_format)
       : records_(records_of(lines, separator)),
         date_format_(date_format),
         table_{.separator = separator} {
-    for (const Line& record : records_) {
+    for (const TextLine& record : records_) {
       CutLine& line = lines_.emplace_back(cut(record.text, separator));
       if (separator == ' ') line.cells = with_dates_joined(with_brackets_joined(line.cells));
     }
@@ -166,7 +166,7 @@ class TableFinder {
 
   // A header may be a comment, and have another separator than its rows: numpy writes both.
   std::optional<Row> as_header(std::size_t at, bool is_last) const {
-    const Line& line = records_[at];
+    const TextLine& line = records_[at];
     const std::string_view text = trimmed(line.text, "#% ");
     if (lower_case(text).find("time series") != std::string::npos) return std::nullopt;  // a title
     const bool is_comment = lines_[at].cells.empty();
@@ -189,7 +189,7 @@ class TableFinder {
 
   void read_preamble(std::size_t count) {
     for (std::size_t at = 0; at < count; ++at) {
-      const Line& line = records_[at];
+      const TextLine& line = records_[at];
       if (auto header = as_header(at, at + 1 == count)) {
         table_.headers.push_back(std::move(*header));
         continue;
@@ -239,14 +239,14 @@ class TableFinder {
     }
   }
 
-  std::vector<Line> records_;
+  std::vector<TextLine> records_;
   std::vector<CutLine> lines_;  // one for each record
   const std::string& date_format_;
   Table table_;
 };
 
 // A remark may hold any separator, so the file as a whole decides.
-Table table_of(const std::vector<Line>& lines, const std::string& date_format) {
+Table table_of(const std::vector<TextLine>& lines, const std::string& date_format) {
   constexpr std::size_t kEnoughLines = 500;
   const auto last = std::span(lines).last(std::min(lines.size(), kEnoughLines));
   const char separator = std::ranges::max(kSeparators, {}, [&](char candidate) {
@@ -303,7 +303,7 @@ bool labels_time(const std::string& label) {
 
 std::shared_ptr<const Table> read_table(const std::string& path, const std::string& date_format) {
   // Hundreds of points along a coast may each take a column of one file.
-  using Source = std::pair<std::vector<Line>, std::string>;
+  using Source = std::pair<std::vector<TextLine>, std::string>;
   static thread_local std::pair<Source, std::shared_ptr<const Table>> last;
   const Source source{read_lines(path), date_format};
   if (!last.second || source != last.first) {

@@ -43,7 +43,7 @@ Parsed parse(std::string_view record, char separator) {
 }
 
 // How many lines the record at the front has. A quote that never closes ends with its line.
-std::size_t lines_in_record(std::span<const Line> lines, char separator, std::string& record) {
+std::size_t lines_in_record(std::span<const TextLine> lines, char separator, std::string& record) {
   record = lines[0].text;
   const std::size_t quote = record.find('"');
   if (quote == std::string::npos || trimmed(record, " \t").starts_with('#')) return 1;
@@ -52,7 +52,7 @@ std::size_t lines_in_record(std::span<const Line> lines, char separator, std::st
     const Parsed parsed = parse(record, separator);
     if (!parsed.is_closed) continue;
     // Ditto marks in two rows would make one of them.
-    const auto is_whole_row = [&](const Line& line) {
+    const auto is_whole_row = [&](const TextLine& line) {
       return std::ranges::count(line.text, separator) + 1 >= std::ssize(parsed.cells);
     };
     if (separator == ' ' || !is_whole_row(lines[0]) || !is_whole_row(lines[count - 1]))
@@ -81,8 +81,8 @@ std::string_view trimmed(std::string_view text, std::string_view padding) {
   return text.substr(0, text.find_last_not_of(padding) + 1);
 }
 
-std::vector<Line> read_lines(const std::string& path) {
-  std::vector<Line> lines;
+std::vector<TextLine> read_lines(const std::string& path) {
+  std::vector<TextLine> lines;
   for (LineReader reader(path); const auto text = reader.next();) {
     if (trimmed(*text, " \t,;\"").empty() && std::ranges::count(*text, '"') % 2 == 0) continue;
     lines.push_back({reader.place(), std::string(*text)});
@@ -90,10 +90,10 @@ std::vector<Line> read_lines(const std::string& path) {
   return lines;
 }
 
-std::vector<Line> records_of(std::span<const Line> lines, char separator) {
-  std::vector<Line> records;
+std::vector<TextLine> records_of(std::span<const TextLine> lines, char separator) {
+  std::vector<TextLine> records;
   while (!lines.empty()) {
-    Line& record = records.emplace_back(Line{lines[0].place, {}});
+    TextLine& record = records.emplace_back(TextLine{lines[0].place, {}});
     lines = lines.subspan(lines_in_record(lines, separator, record.text));
   }
   return records;

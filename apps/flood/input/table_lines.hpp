@@ -8,17 +8,17 @@
 namespace flood {
 
 // A line of a file. As a record, it also has the further lines of a quoted cell.
-struct Line {
+struct TextLine {
   std::string place;  // "path:line"
   std::string text;
 
-  bool operator==(const Line&) const = default;
+  bool operator==(const TextLine&) const = default;
 };
 
 // Without the lines that hold no more than separators.
-std::vector<Line> read_lines(const std::string& path);
+std::vector<TextLine> read_lines(const std::string& path);
 
-std::vector<Line> records_of(std::span<const Line> lines, char separator);
+std::vector<TextLine> records_of(std::span<const TextLine> lines, char separator);
 
 struct CutLine {
   std::vector<std::string> cells;  // without the empty ones at the end

@@ -50,6 +50,7 @@ bool Faults::attempt(FaultKind kind, Agent& victim) {
   if (kind <= kBriefCut || kind == kCutPod) return inflict_mild(kind, victim);
   if (kind <= kDrain) return inflict_on_machines(kind, victim);
   if (kind == kDrainSeveral) return drain_several(victim);
+  if (kind == kSlowLinks) return slow_links(victim);
   if (kind == kOverload) return overload();
   inflict_severe(kind, victim);
   return true;
@@ -115,6 +116,15 @@ bool Faults::drain_several(Agent& victim) {
   return true;
 }
 
+bool Faults::slow_links(Agent& victim) {
+  if (world_.clock.now() < calm_from_) return false;
+  calm_from_ = world_.clock.now() + 2 * world_.settings.cut_off;
+  for (Agent* other : some_of(world_.living())) {
+    if (other != &victim) world_.network.congest(victim.host(), other->host(), calm_from_);
+  }
+  return true;
+}
+
 // Nothing is lost, so whoever is wrongly evicted, the job must not halt.
 bool Faults::overload() {
   if (world_.clock.now() < calm_from_ || (scenario_.within_promise && !is_all_well())) return false;
@@ -159,6 +169,7 @@ void Faults::inflict_severe(FaultKind kind, Agent& victim) {
       agent->die();
     }
   }
+  if (kind == kBrokenLink) break_link(victim);
   if (kind == kLongCut) {
     for (Agent* agent : world_.living()) agent->strike();
     const Duration length = world_.settings.cut_off * random.one_of({1, 2, 100});
@@ -270,6 +281,17 @@ void Faults::cut(const Agents& side, Duration length) {
   for (const Agent* agent : side) cut.hosts.insert(agent->host().number);
   if (random.percent(40)) (random.percent(50) ? cut.stops_inbound : cut.stops_outbound) = false;
   world_.network.add(std::move(cut));
+}
+
+void Faults::break_link(Agent& victim) {
+  Random& random = world_.random;
+  for (Agent* agent : world_.living()) agent->strike();
+  Agents others = random.percent(60) ? pod_of(victim) : world_.living();
+  const std::size_t one = victim.host().number;
+  const std::size_t other = random.pick(others)->host().number;
+  const std::uint64_t most_bytes = random.one_of({0, 0, 200, 400, 1400});
+  world_.network.add(BrokenLink{one, other, most_bytes});
+  if (random.percent(60)) world_.network.add(BrokenLink{other, one, most_bytes});
 }
 
 // A job cannot start without its full number of machines, so one lost before the plan comes back.

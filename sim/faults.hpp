@@ -28,6 +28,7 @@ class Faults : public Observer {
   bool inflict_on_machines(FaultKind kind, Agent& victim);
   void slow_down(Agent& victim);
   bool drain_several(Agent& victim);
+  bool slow_links(Agent& victim);
   bool overload();
   bool is_all_well();
   void inflict_severe(FaultKind kind, Agent& victim);
@@ -44,6 +45,7 @@ class Faults : public Observer {
   void crash(const Agents& victims);
   void ail(Agent& victim, Duration length);
   void cut(const Agents& side, Duration length);
+  void break_link(Agent& victim);
   void respawn(Host& host);
   void rescue();
   void boot_spare(Host& host, Duration delay);

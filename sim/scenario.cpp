@@ -101,6 +101,13 @@ void add_slow_downs(Scenario& scenario, std::uint64_t seed) {
   scenario.faults = std::move(faults);
 }
 
+void add_bad_links(Scenario& scenario, std::uint64_t seed) {
+  Random random(mix(seed, 4));
+  if (scenario.settings.lone || !random.percent(scenario.within_promise ? 5 : 25)) return;
+  const auto place = std::next(scenario.faults.begin(), random.below(scenario.faults.size()));
+  scenario.faults.insert(place, {scenario.within_promise ? kSlowLinks : kBrokenLink, place->from});
+}
+
 }  // namespace
 
 bool hits_machines_singly(FaultKind kind) {
@@ -108,11 +115,28 @@ bool hits_machines_singly(FaultKind kind) {
 }
 
 std::string_view name_of(FaultKind kind) {
-  constexpr std::array kNames{
-      "pause",    "store outage",        "brief cut",      "slow-down",   "killed worker",
-      "crash",    "crash in every pod",  "freeze",         "machine cut", "pod cut",
-      "drain",    "several drains",      "overload",       "stop",        "power cut",
-      "long cut", "crash of neighbours", "crash of a pod", "full disk",   "corrupt disk"};
+  constexpr std::array kNames{"pause",
+                              "store outage",
+                              "brief cut",
+                              "slow-down",
+                              "killed worker",
+                              "crash",
+                              "crash in every pod",
+                              "freeze",
+                              "machine cut",
+                              "pod cut",
+                              "drain",
+                              "several drains",
+                              "slow links",
+                              "overload",
+                              "stop",
+                              "power cut",
+                              "long cut",
+                              "broken link",
+                              "crash of neighbours",
+                              "crash of a pod",
+                              "full disk",
+                              "corrupt disk"};
   return kNames.at(index(kind));
 }
 
@@ -145,6 +169,7 @@ Scenario random_scenario(std::uint64_t seed, const std::vector<FaultKind>& favou
   // As in a large fleet too, where scattered traffic goes through relays.
   if (random.percent(50)) scenario.settings.most_direct_seats = random.one_of({0, 0, 2});
   add_slow_downs(scenario, seed);
+  add_bad_links(scenario, seed);
   return scenario;
 }
 

@@ -23,11 +23,13 @@ enum class FaultKind : std::uint8_t {
   kCutPod,
   kDrain,
   kDrainSeveral,  // beyond the promise, also more than their pods can do without
-  kOverload,      // many machines stall at once, and those that are evicted come back
+  kSlowLinks,  // a huge frame fills the bulk lanes of one machine for longer than the cut-off time
+  kOverload,   // many machines stall at once, and those that are evicted come back
   // These may halt the job, which must then resume.
   kStop,
   kPowerCut,
   kLongCut,
+  kBrokenLink,  // between two machines, for all frames or for the large ones
   kCrashNeighbours,
   kCrashPod,
   kFullDisk,

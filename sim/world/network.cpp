@@ -10,6 +10,7 @@ void Network::transmit(Agent& sender, effect::Transmit transmit) {
   const Weather& weather = world_.weather;
   const Cut* obstacle = cut(sender.host(), to);
   if ((obstacle && !obstacle->buffers) || random.percent(weather.loss_percent)) return;
+  if (loses(sender.host(), to, transmit.frame)) return;
 
   Frame frame = Holdings::release(std::move(transmit.frame));
   if (random.percent(weather.truncate_percent)) {
@@ -22,6 +23,9 @@ void Network::transmit(Agent& sender, effect::Transmit transmit) {
   };
   const Time departure = obstacle ? obstacle->heals : work_on_message(sender.host());
   Duration in_order = delay(sender.host(), to, transmit.lane, departure);
+  const auto congested = congested_until_.find({sender.host().number, to.number});
+  if (congested != congested_until_.end() && transmit.lane == Lane::kBulk)
+    in_order = std::max(in_order, congested->second - world_.clock.now());
   if (random.percent(weather.duplicate_percent)) send(in_order + random.skewed(3s, 10), frame);
   if (random.percent(weather.reorder_percent)) in_order += random.skewed(100ms, 6);
   send(in_order, std::move(frame));
@@ -30,11 +34,29 @@ void Network::transmit(Agent& sender, effect::Transmit transmit) {
 // A new run makes new connections, which do not queue behind what a cut held back.
 void Network::heal() {
   cuts_.clear();
+  broken_links_.clear();
+  congested_until_.clear();
   last_arrival_.clear();
 }
 
+void Network::congest(Host& from, Host& to, Time until) {
+  congested_until_[{from.number, to.number}] = until;
+  for (Duration delay{}; world_.clock.now() + delay < until; delay += kFlowNoticeGap) {
+    world_.clock.after(delay, [this, &from, &to] {
+      if (from.agent && to.agent && joins(from, to)) to.agent->post(input::Flowing{from.address});
+    });
+  }
+}
+
+bool Network::loses(const Host& from, const Host& to, const Frame& frame) const {
+  return std::ranges::any_of(broken_links_, [&](const BrokenLink& link) {
+    return link.from == from.number && link.to == to.number && size_of(frame) > link.most_bytes;
+  });
+}
+
 bool Network::is_cut() const {
-  return std::ranges::any_of(cuts_, [&](const Cut& cut) { return cut.heals > world_.clock.now(); });
+  return !broken_links_.empty() ||
+         std::ranges::any_of(cuts_, [&](const Cut& cut) { return cut.heals > world_.clock.now(); });
 }
 
 const Cut* Network::cut(const Host& from, const Host& to) const {

@@ -26,6 +26,13 @@ struct Cut {
   Time heals;
 };
 
+// Loses frames in one direction, until the next run.
+struct BrokenLink {
+  std::size_t from = 0;
+  std::size_t to = 0;
+  std::uint64_t most_bytes = 0;  // of a frame that gets through
+};
+
 class Network {
  public:
   explicit Network(World& world) : world_(world) {}
@@ -33,18 +40,24 @@ class Network {
   void transmit(Agent& sender, effect::Transmit transmit);
 
   void add(Cut cut) { cuts_.push_back(std::move(cut)); }
+  void add(BrokenLink link) { broken_links_.push_back(link); }
+  // Bytes keep coming in the bulk lane, but no frame is whole before `until`.
+  void congest(Host& from, Host& to, Time until);
   void heal();
   bool is_cut() const;
   bool joins(const Host& a, const Host& b) const { return !cut(a, b) && !cut(b, a); }
 
  private:
   const Cut* cut(const Host& from, const Host& to) const;
+  bool loses(const Host& from, const Host& to, const Frame& frame) const;
   Duration delay(const Host& from, const Host& to, Lane lane, Time departure);
   Time work_on_message(const Host& host);  // returns when that is done
   void arrive(Agent& sender, Host& to, Frame frame);
 
   World& world_;
   std::list<Cut> cuts_;
+  std::vector<BrokenLink> broken_links_;
+  std::map<std::pair<std::size_t, std::size_t>, Time> congested_until_;
   std::unordered_map<std::uint64_t, std::array<Time, 2>> last_arrival_;  // by link, then lane
   std::unordered_map<std::size_t, Time> busy_until_;                     // by host
 };

@@ -144,7 +144,8 @@ void Driver::connect() {
       arena_,
       Network::Handlers{
           .on_frame = [this](Frame frame) { on_input(input::Received{std::move(frame)}); },
-          .on_refused = [this](const std::string& peer) { on_input(input::Refused{peer}); }});
+          .on_refused = [this](const std::string& peer) { on_input(input::Refused{peer}); },
+          .on_flow = [this](const std::string& peer) { on_input(input::Flowing{peer}); }});
 
   if (const char* file = std::getenv(kNetworkFaultsVariable)) {
     network_faults_.emplace(loop_, file, self_.member, std::bind_front(&Driver::transmit, this));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 
@@ -13,5 +14,10 @@ enum class Lane : std::uint8_t {
 
 // The bulk lane spreads a larger frame over several links.
 inline constexpr std::size_t kMaxUnstripedBytes = std::size_t{2} << 20;
+
+// A link that cannot carry its largest packets may still carry frames up to this size. So only the
+// bytes of larger ones show that it works, and the network tells of them this often.
+inline constexpr std::size_t kMaxSmallFrameBytes = std::size_t{16} * 1024;
+inline constexpr std::chrono::milliseconds kFlowNoticeGap{200};
 
 }  // namespace polder

@@ -29,6 +29,16 @@ struct Refused {
   std::string address;
 };
 
+// Bytes of large frames are coming from this address. Repeated every kFlowNoticeGap.
+struct Flowing {
+  std::string address;
+};
+
+// Something that the agent waits for has made no progress for the cut-off time.
+struct Stalled {
+  std::string what;  // follows the machine's name
+};
+
 struct WorkerSaid {
   Rank rank{};
   FromWorker message;
@@ -110,12 +120,12 @@ struct DrainAsked {};  // move this machine's ranks away, and leave
 
 }  // namespace input
 
-using Input =
-    std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
-                 input::StoreChanged, input::StoreListed, input::StoreAnswered,
-                 input::StoreExamined, input::FileWritten, input::RecordWritten, input::FileRead,
-                 input::Spilled, input::DiskFailed, input::Printed, input::PrintFailed,
-                 input::Probed, input::Weighed, input::StopAsked, input::DrainAsked>;
+using Input = std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
+                           input::StoreChanged, input::StoreListed, input::StoreAnswered,
+                           input::StoreExamined, input::FileWritten, input::RecordWritten,
+                           input::FileRead, input::Spilled, input::DiskFailed, input::Printed,
+                           input::PrintFailed, input::Probed, input::Weighed, input::StopAsked,
+                           input::DrainAsked, input::Flowing, input::Stalled>;
 
 namespace effect {
 

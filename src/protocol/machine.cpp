@@ -67,6 +67,9 @@ class Machine::Parts {
   Duration choose_turn() const;
   void think();
   void check_silence();
+  void check_waits();
+  bool is_seated(MachineId id) const;
+  std::string name_of(const Endpoint& machine) const;
   void propose_verdict();
   void end(Ending ending);
   void leave(std::optional<Ending> ending);
@@ -115,16 +118,22 @@ void Machine::Parts::handle(Input input, Time now) {
                             std::holds_alternative<input::Refused>(input);
   if (exited_ || (ending_broadcast_ && !is_from_peer)) return;
   const bool is_step = std::holds_alternative<input::Received>(input) ||
+                       std::holds_alternative<input::Flowing>(input) ||
                        std::holds_alternative<input::WorkerSaid>(input);
   context_.stirred = context_.stirred || !is_step;
   std::visit(
       Overloaded{
           [&](input::Received& received) { open(received.frame, std::nullopt); },
           [&](input::Refused& refused) { context_.post.mark_refused(refused.address); },
+          [&](input::Flowing& flowing) { context_.post.waits().note_inflow(flowing.address); },
+          [&](input::Stalled& stalled) {
+            context_.conclude(Outcome::kHalted, context_.self.name + " " + stalled.what);
+          },
           [&](input::WorkerSaid& said) { pod_member_->take(said.rank, std::move(said.message)); },
           [&](input::WorkerEnded& ended) { pod_member_->note_end(ended); },
           [&](input::StoreChanged& changed) { learn(changed.entry); },
-          [&](input::StoreListed& listed) { receive(listed); }, [&](input::StoreAnswered&) {},
+          [&](input::StoreListed& listed) { receive(listed); },
+          [&](input::StoreAnswered&) {},
           [&](input::StoreExamined& examined) { context_.store_health = examined.health; },
           [&](input::FileWritten& written) {
             pod_member_->image_store().files().note_written(written.file);
@@ -401,22 +410,49 @@ void Machine::Parts::think() {
   spare_contacts_.tell_of_job_save();
 }
 
+// As far as this machine has to know.
+bool Machine::Parts::is_seated(MachineId id) const {
+  const std::optional<Pod> pod = pod_member_ ? context_.roster->pod_of(id) : std::nullopt;
+  return pod && includes(context_.roster->view(*pod).seats, id);
+}
+
+std::string Machine::Parts::name_of(const Endpoint& machine) const {
+  if (!is_seated(machine.id)) return machine.address;
+  const PodView& view = context_.roster->view(*context_.roster->pod_of(machine.id));
+  return std::ranges::find(view.seats, machine.id, &Member::id)->name;
+}
+
+// The job does not wait for a machine without a seat, except for a save that it hands out. A peer
+// that does not answer at all is left to the rule for silence.
+void Machine::Parts::check_waits() {
+  const Duration cut_off = context_.settings.cut_off;
+  for (const auto& [peer, kind, length] : context_.post.waits().stalls(cut_off)) {
+    if (!is_seated(kind == Wait::Kind::kPieces ? context_.self.id : peer.id)) continue;
+    if (length > cut_off && context_.post.heard_within(peer.id, 2 * kHeartbeat)) {
+      context_.conclude(
+          Outcome::kHalted,
+          fmt::format("for {:g} s the link between {} and {} carried small messages, but not {}. "
+                      "Check its MTU",
+                      seconds(cut_off), context_.self.name, name_of(peer), polder::name_of(kind)));
+    }
+    context_.post.ask(Contact(peer), Pulse{});
+  }
+}
+
 void Machine::Parts::check_silence() {
   const Duration cut_off = context_.settings.cut_off;
   if (!pod_member_ && applicant_.silence() > cut_off + 1s) {
     return context_.conclude(Outcome::kHalted, "this machine was cut off from the others");
   }
-  const auto is_seated = [&](MachineId id) {
-    const std::optional<Pod> pod = pod_member_ ? context_.roster->pod_of(id) : std::nullopt;
-    return pod && includes(context_.roster->view(*pod).seats, id);
-  };
-  context_.post.follow_up(is_seated);
+  context_.post.follow_up(std::bind_front(&Parts::is_seated, this));
   for (const MachineId id : context_.post.unanswered_for(cut_off)) {
     if (!is_seated(id)) continue;
     context_.conclude(Outcome::kHalted,
-                      fmt::format("part of pod {} was silent for {:g} s",
-                                  index(*context_.roster->pod_of(id)), seconds(cut_off)));
+                      fmt::format("part of pod {} was silent for {:g} s: {} did not answer {}",
+                                  index(*context_.roster->pod_of(id)), seconds(cut_off),
+                                  name_of({id}), context_.self.name));
   }
+  check_waits();
   // Nobody tells a machine that is leaving of the next view.
   if (pod_member_ && (context_.draining_since || pod_member_->is_leaving()))
     context_.directory.doubt(pod_member_->pod());

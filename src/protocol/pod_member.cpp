@@ -89,7 +89,7 @@ void PodMember::receive(Letter letter) {
       Overloaded{
           [&](RoundMessage& message) { pass_on(from, std::move(message)); },
           [&](Query& query) { read_server_.receive(from, std::move(query)); },
-          [&](Answer& answer) { reads_.receive(std::move(answer)); },
+          [&](Answer& answer) { reads_.receive(from.id, std::move(answer)); },
           [&](WantImage& want) { image_store_.serve(from, want.item); },
           [&](ReadingImage& word) { image_store_.note_reading(word.item); },
           [&](Offer& offer) {

@@ -63,15 +63,15 @@ class Network(contextlib.ExitStack):
             self._hosts.append(self.enter_context(contextlib.closing(host)))
         return self._hosts[-count:]
 
-    def drop(self, senders, receivers):
-        """Loses every packet in this one direction, without a word to either end."""
+    def drop(self, senders, receivers, which=""):
+        """Loses packets in this one direction, without a word to either end. `which` is for nft."""
         addresses = ", ".join(host.address for host in senders)
         for host in receivers:
-            host.nft(f"add rule ip cuts input ip saddr {{ {addresses} }} drop")
+            host.nft(f"add rule ip cuts input ip saddr {{ {addresses} }} {which} drop")
 
-    def cut(self, side, other_side):
-        self.drop(side, other_side)
-        self.drop(other_side, side)
+    def cut(self, side, other_side, which=""):
+        self.drop(side, other_side, which)
+        self.drop(other_side, side, which)
 
     def heal(self):
         for host in self._hosts:

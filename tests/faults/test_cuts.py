@@ -103,6 +103,30 @@ def test_a_long_cut_halts_both_sides_at_the_last_job_save(make_cluster, network,
     )  # if that was written
 
 
+def expect_a_halt_that_names(culprit, agents):
+    results = [agent.finish() for agent in agents]
+    assert [result.status for result in results] == [HALTED] * len(agents)
+    assert any(culprit in result.stderr.splitlines()[-1] for result in results)
+
+
+def test_a_link_that_loses_large_packets_halts_the_job(make_cluster, network):
+    cluster = make_cluster("--save-every job=10 --cut-off-after 5", "--burst-cells", 1 << 14)
+    agents = cluster.start(cluster.hosts)
+    wait_until_saved(agents)
+    network.drop(cluster.pods[1], cluster.hosts[1:2], "meta length > 1400")
+    expect_a_halt_that_names(cluster.hosts[1].address, agents)
+
+
+def test_a_new_input_that_cannot_reach_the_store_halts_the_job(make_cluster, network, tmp_path):
+    cluster = make_cluster("--save-every job=10 --cut-off-after 5", "--input", tmp_path / "mixer")
+    agents = cluster.start(cluster.hosts)
+    status = wait_until_saved(agents)
+    network.drop(cluster.pods[1], cluster.pods[0], "tcp dport 7401-7403")
+    network.drop(cluster.pods[0], cluster.pods[1], "tcp sport 7401-7403")
+    cluster.mixer.release(status["superstep"])  # by a new file in that folder
+    expect_a_halt_that_names("control store", agents)
+
+
 def test_a_long_cut_loses_no_save_that_counted_in_memory(make_cluster, network):
     cluster = make_cluster("--cut-off-after 5 --crash-every 1")
     agents = cluster.start(cluster.hosts)

@@ -21,7 +21,8 @@ struct Agent {
       : network(loop, key, {.listen = {"127.0.0.1", port}, .stripes = kMaxStripes}, arena,
                 {[this](Frame frame) { frames.push_back(std::move(frame)); },
                  [this](const std::string& address) { refused.push_back(address); },
-                 [this](const std::string& address) { strangers.push_back(address); }}) {}
+                 [this](const std::string& address) { strangers.push_back(address); },
+                 [this](const std::string& address) { flows.push_back(address); }}) {}
 
   void send(const Agent& to, Lane lane, Frame frame) {
     network.send(to.network.address(), lane, std::move(frame));
@@ -32,6 +33,7 @@ struct Agent {
   std::vector<Frame> frames;
   std::vector<std::string> refused;
   std::vector<std::string> strangers;
+  std::vector<std::string> flows;
   Network network;
 };
 
@@ -202,6 +204,19 @@ TEST_P(Links, GarbageAndSilentCallersDisturbNothing) {
   Agent newcomer(loop, key);
   EXPECT_TRUE(reaches(newcomer, b) && reaches(a, b));
   EXPECT_EQ(a.network.traffic(lane).frames_dropped, 0);
+}
+
+TEST_P(Links, OnlyLargeFramesShowThatBytesFlow) {
+  ASSERT_TRUE(reaches(a, b));
+  for (int count = 0; count < 100; ++count) a.send(b, lane, {std::string(1000, 'x')});
+  a.send(b, lane, {"last"});
+  ASSERT_TRUE(run_until(loop, [&] { return b.frames.back().header == "last"; }));
+  loop.poll();
+  EXPECT_TRUE(b.flows.empty());
+
+  a.send(b, lane, {"large", {random_piece(2 * kMaxSmallFrameBytes, 1)}});
+  ASSERT_TRUE(run_until(loop, [&] { return !b.flows.empty(); }));
+  EXPECT_EQ(b.flows.front(), a.network.address());
 }
 
 TEST_P(Links, AnAbsurdLengthEndsOnlyItsOwnLink) {

@@ -34,7 +34,8 @@ struct Side {
   }
   void hear(const std::vector<effect::Transmit>& sent) {
     for (const effect::Transmit& one : sent) {
-      barrier.receive(std::get<RoundMessage>(unseal(one.frame).message));
+      const Letter letter = unseal(one.frame);
+      barrier.receive(letter.from, std::get<RoundMessage>(letter.message));
     }
   }
 

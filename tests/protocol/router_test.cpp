@@ -162,7 +162,7 @@ TEST_F(Scattering, WideReadsOfAMachineShareTheirQueries) {
     Answers answers;
     for (const std::size_t reader : {0, 1})
       answers.add(answer_to(query.lookups.at(reader), reader));
-    reads.receive({query.ticket, answers});
+    reads.receive({}, {query.ticket, answers});
   }
   ASSERT_EQ(context_.effects.size(), 2U);
   for (const Effect& effect : context_.effects) {

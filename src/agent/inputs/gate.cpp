@@ -46,13 +46,15 @@ Gate::Gate(asio::io_context& loop, const AgentOptions& options,
       on_input_(std::move(on_input)),
       preload_({polder_preload_begin, polder_preload_end}),
       edition_offset_(options.settings.accept_changed_program ? std::random_device()() : 0),
-      server_(server_loop_, options, store(),
-              {posted_to(loop, [this] { release(); }),
-               posted_to(loop,
-                         [this](const std::string& hint) {
-                           if (hints_.size() < kMaxHints) hints_.insert(hint);
-                         }),
-               posted_to(loop, [this](const std::string& why) { failure_ = why; })}),
+      server_(
+          server_loop_, options, store(),
+          {posted_to(loop, [this] { release(); }),
+           posted_to(loop,
+                     [this](const std::string& hint) {
+                       if (hints_.size() < kMaxHints) hints_.insert(hint);
+                     }),
+           posted_to(loop, [this](const std::string& why) { failure_ = why; }),
+           posted_to(loop, [this](const std::string& what) { on_input_(input::Stalled{what}); })}),
       thread_([this] {
         const auto until_stopped = asio::make_work_guard(server_loop_);
         server_loop_.run();

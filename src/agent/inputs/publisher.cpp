@@ -27,6 +27,12 @@ constexpr std::size_t kMostParts = 16384;
 
 std::string prefix_of_copy(std::uint64_t digest) { return fmt::format("copy/{:016x}/", digest); }
 
+std::size_t size_of(const Ledger& records) {
+  std::size_t size = records.size();
+  for (const auto& [name, record] : records) size += record.parts.size();
+  return size;
+}
+
 Ledger first_batch_of(const Ledger& records) {
   Ledger batch;
   std::size_t room = kMostParts;
@@ -56,12 +62,20 @@ void Publisher::add(Ledger news) {
   subtract(unheard_, heard_);
   if (!was_settled) return;
   const double share = std::max(1 - earliness_(random_), 0.0);
-  send_after(std::chrono::duration_cast<Duration>(share * longest_delay_));
+  const auto delay = std::chrono::duration_cast<Duration>(share * longest_delay_);
+  moved_ = Time::clock::now() + delay;
+  send_after(delay);
 }
 
 void Publisher::hear(const Ledger& records) {
   merge(heard_, records);
+  const std::size_t before = size_of(unheard_);
   subtract(unheard_, records);
+  if (size_of(unheard_) < before) moved_ = Time::clock::now();
+}
+
+Duration Publisher::standstill() const {
+  return is_settled() ? Duration() : Time::clock::now() - moved_;
 }
 
 void Publisher::send_after(Duration delay) {
@@ -97,6 +111,7 @@ bool Publisher::send_copies() {
   if (transaction.put.empty()) return false;
   store_.transact(transaction, [this, put = transaction.put] {
     for (const auto& [key, value] : put) stored_.insert(key);
+    moved_ = Time::clock::now();
     send_after({});
   });
   return true;

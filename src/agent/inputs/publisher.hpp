@@ -32,6 +32,8 @@ class Publisher {
   void add(Ledger news);
   void hear(const Ledger& records);
   bool is_settled() const { return unheard_.empty(); }
+  // For how long the store has taken nothing of what it lacks.
+  Duration standstill() const;
 
   // Calls `kept` if the store has it, and `contents` then does.
   void fetch(std::uint64_t digest, std::function<void()> kept);
@@ -47,6 +49,7 @@ class Publisher {
   Duration longest_delay_;
   std::exponential_distribution<> earliness_;  // as a share of that
   std::mt19937_64 random_{std::random_device()()};
+  Time moved_;
   Ledger heard_;
   Ledger unheard_;
   std::set<std::string> stored_;  // keys of copies

@@ -4,6 +4,7 @@
 
 #include "model/codec.hpp"
 #include "model/operations.hpp"
+#include "protocol/timer.hpp"
 
 namespace polder::inputs {
 namespace {
@@ -135,6 +136,10 @@ void Server::look_around() {
     fetching_.clear();
     serve_those_waiting();
   });
+  if (const Duration cut_off = options_.settings.cut_off; publisher_.standstill() > cut_off) {
+    handlers_.stalled(fmt::format("could not tell the control store of a new input for {:g} s",
+                                  seconds(cut_off)));
+  }
   timer_.expires_after(kLookAroundEvery);
   timer_.async_wait([this](std::error_code) { look_around(); });
 }

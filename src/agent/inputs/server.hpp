@@ -18,7 +18,8 @@ class Server {
   struct Handlers {
     std::function<void()> settled;
     std::function<void(std::string)> hint;
-    std::function<void(std::string)> failed;  // then it never settles or answers again
+    std::function<void(std::string)> failed;   // then it never settles or answers again
+    std::function<void(std::string)> stalled;  // the store has taken nothing for the cut-off time
   };
 
   Server(asio::io_context& loop, const AgentOptions& options, Store store, Handlers handlers);

@@ -16,7 +16,7 @@
 
 namespace polder {
 
-inline constexpr std::uint32_t kLinkVersion = 4;
+inline constexpr std::uint32_t kLinkVersion = 5;
 
 struct Hello {
   std::uint32_t version = kLinkVersion;

@@ -37,11 +37,14 @@ void Link::receive() {
     try {
       const std::size_t size = tls_->decrypt(reader_.space());
       if (size == 0) break;
+      note_bytes(size);
       frame = reader_.filled(size);
     } catch (const Malformed&) {
       return fail();
     }
-    if (frame) handlers_.on_frame(*this, std::move(*frame));
+    if (!frame) continue;
+    bytes_of_frame_ = 0;
+    handlers_.on_frame(*this, std::move(*frame));
   }
   if (!socket_.is_open()) return;
   const std::span<std::byte> space = tls_->input_space();
@@ -53,6 +56,15 @@ void Link::receive() {
                             self->tls_->input_filled(size);
                             self->receive();
                           });
+}
+
+void Link::note_bytes(std::size_t size) {
+  bytes_of_frame_ += size;
+  if (bytes_of_frame_ <= kMaxSmallFrameBytes) return;
+  const Time now = Time::clock::now();
+  if (now < next_flow_notice_) return;
+  next_flow_notice_ = now + kFlowNoticeGap;
+  handlers_.on_flow();
 }
 
 void Link::send(Frame frame) {

@@ -26,6 +26,7 @@ class Link : public std::enable_shared_from_this<Link> {
   struct Handlers {
     std::function<void(Link&, Frame)> on_frame;
     std::function<void(Link&, bool on_purpose)> on_end;
+    std::function<void()> on_flow;  // as in Network
   };
 
   Link(asio::io_context& loop, Connection connection, Allocator& allocator,
@@ -42,6 +43,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
  private:
   void receive();
+  void note_bytes(std::size_t size);
   void write_soon();
   void write();
   void encrypt_some();
@@ -55,6 +57,8 @@ class Link : public std::enable_shared_from_this<Link> {
   FrameWriter writer_;
   LinkCounters& counters_;
   Handlers handlers_;
+  std::size_t bytes_of_frame_ = 0;  // that is being read
+  Time next_flow_notice_;
   bool will_write_ = false;
   bool was_used_ = true;
 };

@@ -73,7 +73,8 @@ Link& LinkPool::add_link(const std::string& address, Connection connection) {
   // A link calls no handler once it is closed, and close() closes them all.
   Link::Handlers handlers{
       [this, address](Link& link, Frame frame) { received(address, link, std::move(frame)); },
-      [this, address](Link& link, bool on_purpose) { ended(address, link, on_purpose); }};
+      [this, address](Link& link, bool on_purpose) { ended(address, link, on_purpose); },
+      [this, address] { handlers_.on_flow(address); }};
   const auto link =
       std::make_shared<Link>(loop_, std::move(connection), allocator_, options_.queue_limit_bytes,
                              counters, std::move(handlers));

@@ -21,6 +21,7 @@ class LinkPool : public std::enable_shared_from_this<LinkPool> {
   struct Handlers {
     std::function<void(const std::string& address)> dial;  // answered by dialled()
     std::function<void(Frame)> on_frame;
+    std::function<void(const std::string& address)> on_flow;
   };
 
   LinkPool(asio::io_context& loop, Options options, Allocator& allocator, Handlers handlers);

@@ -137,6 +137,10 @@ class Network::Parts : public std::enable_shared_from_this<Parts> {
               if (track.lane == Lane::kStep) return deliver(std::move(frame));
               if (auto stripe = unpack(std::move(frame), cell_store_))
                 hand_over(track, std::move(*stripe));
+            },
+        .on_flow =
+            [this](const std::string& address) {
+              if (handlers_.on_flow) in_foreground([this, address] { handlers_.on_flow(address); });
             }};
     return std::make_shared<LinkPool>(loop_of(track),
                                       LinkPool::Options{address_, queue_limit_bytes},

@@ -28,6 +28,8 @@ class Network {
     std::function<void(const std::string& address)> on_refused;
     // Optional: what listens there has another job key, or is no agent.
     std::function<void(const std::string& address)> on_stranger;
+    // Optional: bytes of large frames are coming from there. Repeated every kFlowNoticeGap.
+    std::function<void(const std::string& address)> on_flow;
   };
 
   // Received attachments come from `allocator`, which must be thread-safe and outlive the network.

@@ -59,18 +59,22 @@ struct Offer {
   POLDER_FIELDS(item, header, digests)
 };
 
+// One without digests only shows that an offer has come, or asks for a marker. That travels behind
+// the pieces of all earlier fetches, so what has not come by then was lost.
 struct Fetch {
   Item item;
   std::vector<Digest> digests;
   bool is_awaited = false;  // or else the pieces are only to be held
-  POLDER_FIELDS(item, digests, is_awaited)
+  std::uint64_t marker = 0;
+  POLDER_FIELDS(item, digests, is_awaited, marker)
 };
 
 struct Pieces {
   Item item;
   std::vector<std::pair<Digest, Piece>> pieces;
-  bool is_awaited = false;  // as the Fetch said
-  POLDER_FIELDS(item, pieces, is_awaited)
+  bool is_awaited = false;  // these two as the Fetch said
+  std::uint64_t marker = 0;
+  POLDER_FIELDS(item, pieces, is_awaited, marker)
 };
 
 // The partner holds this publication.

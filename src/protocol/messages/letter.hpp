@@ -58,9 +58,12 @@ struct Letter {
   std::uint64_t sequence = 0;  // of the sender's messages, to tell which report is the newest
   bool wants_reply = false;
   LetterBody message;
-  Postmark postmark;       // a spare's is view 0 of pod 0, which is news to nobody
-  ProbeTime probe_time{};  // the sender's
-  POLDER_FIELDS(from, to, sequence, wants_reply, message, postmark, probe_time)
+  Postmark postmark;                // a spare's is view 0 of pod 0, which is news to nobody
+  ProbeTime probe_time{};           // the sender's
+  std::uint64_t last_standing = 0;  // the sequence of its last report, orders or bulletin to `to`
+  bool has_inflow = false;          // large frames from `to` are reaching it
+  POLDER_FIELDS(from, to, sequence, wants_reply, message, postmark, probe_time, last_standing,
+                has_inflow)
 };
 
 Frame seal(const Letter& letter);

@@ -12,6 +12,11 @@ constexpr Duration kQuestionLapses = 3s;
 constexpr Duration kQuestionDropped = 500ms;
 constexpr Duration kPeerIdle = 60s;
 
+bool is_standing(const LetterBody& message) {
+  return std::holds_alternative<Report>(message) || std::holds_alternative<Orders>(message) ||
+         std::holds_alternative<Bulletin>(message);
+}
+
 }  // namespace
 
 Lane lane_for(std::size_t bytes) { return bytes > kBulkBytes ? Lane::kBulk : Lane::kStep; }
@@ -30,6 +35,10 @@ Post::Peer& Post::peer(const Endpoint& machine) {
 void Post::dispatch(const Contact& to, LetterBody message, Lane lane, bool wants_reply) {
   Letter letter{self_, to.id, ++sequence_, wants_reply, std::move(message), postmark_, probe_time_};
   if (to.id == self_.id) return own_.push_back(std::move(letter));
+  if (is_standing(letter.message)) peer(to).standing_sent = letter.sequence;
+  if (const auto known = peers_.find(to.id); known != peers_.end())
+    letter.last_standing = known->second.standing_sent;
+  letter.has_inflow = waits_.has_inflow(to.address);
   Frame frame = seal(letter);
   if (to.via && lane == Lane::kStep) {
     return bundler_.add(*to.via, {to, std::move(frame.header), std::move(frame.attachments)},
@@ -87,6 +96,7 @@ bool Post::accept(const Letter& letter) {
     return false;
   }
   if (letter.wants_reply) send(letter.from, Pulse{});
+  if (letter.has_inflow) waits_.note_outflow(letter.from.id);
   // Or a machine would keep track of the whole fleet.
   if (letter.from.via && !peers_.contains(letter.from.id)) return true;
   Peer& sender = peer(letter.from);
@@ -94,7 +104,18 @@ bool Post::accept(const Letter& letter) {
   sender.first_asked.reset();
   sender.gone = false;
   sender.probe_time = letter.probe_time;
+  note_progress(sender, letter);
   return true;
+}
+
+// Nobody asks for a standing message, so other letters tell that one more has been lost.
+void Post::note_progress(Peer& sender, const Letter& letter) {
+  if (is_standing(letter.message)) {
+    sender.standing_heard = std::max(sender.standing_heard, letter.sequence);
+  } else if (letter.last_standing > std::max(sender.standing_heard, sender.standing_missed)) {
+    sender.standing_missed = letter.last_standing;
+    waits_.repeat(sender.contact, {Wait::Kind::kStanding, {sender.standing_heard}});
+  }
 }
 
 bool Post::is_newest(const Letter& letter) {

@@ -7,6 +7,7 @@
 
 #include "protocol/io.hpp"
 #include "protocol/messages/bundler.hpp"
+#include "protocol/messages/waits.hpp"
 
 namespace polder {
 
@@ -66,6 +67,8 @@ class Post {
 
   void forget_idle_peers();
 
+  Waits& waits() { return waits_; }
+
  private:
   struct Peer {
     Contact contact;  // the direct way
@@ -74,11 +77,16 @@ class Post {
     std::optional<Time> first_asked;
     Time last_asked;
     std::uint64_t newest = 0;
+    // The sequence numbers of the last reports, orders or bulletins.
+    std::uint64_t standing_sent = 0;
+    std::uint64_t standing_heard = 0;
+    std::uint64_t standing_missed = 0;
     ProbeTime probe_time{};
     bool gone = false;
   };
 
   Peer& peer(const Endpoint& machine);
+  void note_progress(Peer& sender, const Letter& letter);
   void dispatch(const Contact& to, LetterBody message, Lane lane, bool wants_reply);
 
   Contact self_;
@@ -87,6 +95,7 @@ class Post {
   const Time& now_;
   std::vector<Effect>& effects_;
   Bundler bundler_;
+  Waits waits_{now_};
   std::uint64_t sequence_ = 0;
   std::deque<Letter> own_;
   std::unordered_map<MachineId, Peer> peers_;

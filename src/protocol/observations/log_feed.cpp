@@ -12,8 +12,10 @@ void LogFeed::ship(const ObservationLog& log) {
   if (travelling_) {
     // The question follows the shipment in its lane, so a large one is never sent twice for being
     // slow.
-    if (asking_.allows(context_.now, kPatience)) send({seat_, attempt_});
-    return;
+    if (!asking_.allows(context_.now, kPatience)) return;
+    context_.post.waits().repeat(
+        to_, {Wait::Kind::kLog, {index(view_), index(seat_), held_ ? *held_ + 1 : 0}});
+    return send({seat_, attempt_});
   }
   const bool is_whole = held_ < log.first;
   const std::uint64_t first = is_whole ? log.first : *held_;

@@ -130,14 +130,18 @@ void Barrier::send_subtotal(Seat to, Round round, WantCount want) {
   send<Subtotal>(to, round, parent_ ? count : share_of(to, count), want);
 }
 
-void Barrier::answer(Seat asker, Round round, WantCount wanted) {
+// False if there is no answer yet.
+bool Barrier::answer(Seat asker, Round round, WantCount wanted) {
   const State& state = rounds_[round];
-  if (children_.contains(asker)) {
-    if (state.total) return send_total(asker, round, wanted);
-  } else if (is_complete(state.below)) {
-    return send_subtotal(asker, round, wanted);
+  if (children_.contains(asker) && state.total) {
+    send_total(asker, round, wanted);
+  } else if (!children_.contains(asker) && is_complete(state.below)) {
+    send_subtotal(asker, round, wanted);
+  } else {
+    want(round, Duration::zero());
+    return false;
   }
-  want(round, Duration::zero());
+  return true;
 }
 
 bool Barrier::lacks(const State& state, Seat from) const {
@@ -153,7 +157,7 @@ void Barrier::ask(Seat whom, Round round, bool again) {
   post_.ask(whom, round, WantCount{attempt, again});
 }
 
-void Barrier::receive(const RoundMessage& message) {
+void Barrier::receive(const Contact& sender, const RoundMessage& message) {
   if (message.round <= floor_) return;
   if (const auto* subtotal = std::get_if<Subtotal>(&message.body)) {
     if (children_.contains(message.from)) {
@@ -166,8 +170,8 @@ void Barrier::receive(const RoundMessage& message) {
   } else if (const auto* notice = std::get_if<CountWasSent>(&message.body)) {
     const bool is_fresh = notice->attempt == rounds_[message.round].attempts[message.from];
     if (is_fresh) ask(message.from, message.round, true);
-  } else {
-    answer(message.from, message.round, std::get<WantCount>(message.body));
+  } else if (answer(message.from, message.round, std::get<WantCount>(message.body))) {
+    context_.post.waits().repeat(sender, Wait::for_round(Wait::Kind::kCount, message));
   }
 }
 

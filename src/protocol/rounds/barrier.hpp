@@ -62,7 +62,7 @@ class Barrier {
   // Keep asking for what is missing until the total is here. Patience runs from the own count.
   void want(Round round, Duration patience);
 
-  void receive(const RoundMessage& message);
+  void receive(const Contact& sender, const RoundMessage& message);
   void chase();
   void trim(Round floor);
 
@@ -94,7 +94,7 @@ class Barrier {
   void send_subtotal(Seat to, Round round, WantCount want = kUnasked);
   template <class Message>
   void send(Seat to, Round round, Count count, WantCount want);
-  void answer(Seat asker, Round round, WantCount want);
+  bool answer(Seat asker, Round round, WantCount want);
   bool lacks(const State& state, Seat from) const;
   void ask(Seat whom, Round round, bool again = false);
 

@@ -216,7 +216,9 @@ void Exchange::ask_for_batch(Seat source, bool again) {
   post_.ask(source, sent_, want);
 }
 
-void Exchange::answer(const Contact& sender, Seat asker, Round round, const WantBatch& want) {
+void Exchange::answer(const Contact& sender, const RoundMessage& question, const WantBatch& want) {
+  const Seat asker = question.from;
+  const Round round = question.round;
   if (round <= floor_) return;
   const auto entry = log_.find(round);
   if (entry == log_.end()) {
@@ -227,6 +229,7 @@ void Exchange::answer(const Contact& sender, Seat asker, Round round, const Want
     barrier_.want(round, Duration::zero());
     contribute_if_due(round);
   } else {
+    context_.post.waits().repeat(sender, Wait::for_round(Wait::Kind::kBatch, question));
     post_.reply(sender, asker, round,
                 want.again ? RoundMessage::Body(batch->second) : BatchWasSent{want.attempt},
                 lane_of(batch->second, in_pod_));
@@ -254,7 +257,7 @@ void Exchange::receive(const Contact& sender, RoundMessage message) {
   if (auto* batch = std::get_if<Batch>(&message.body)) {
     accept(from, round, std::move(*batch));
   } else if (const auto* want = std::get_if<WantBatch>(&message.body)) {
-    answer(sender, from, round, *want);
+    answer(sender, message, *want);
   } else if (const auto* notice = std::get_if<BatchWasSent>(&message.body)) {
     if (round == outstanding() && !inbox_[round].contains(from) &&
         notice->attempt == attempts_[from]) {
@@ -262,7 +265,7 @@ void Exchange::receive(const Contact& sender, RoundMessage message) {
       ask_for_batch(from, true);
     }
   } else {
-    barrier_.receive(message);
+    barrier_.receive(sender, message);
     contribute_if_due(round);
   }
 }

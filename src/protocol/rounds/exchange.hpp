@@ -53,7 +53,7 @@ class Exchange {
   void contribute_if_due(Round round);
   void send_batch(Seat to, Round round);
   void ask_for_batch(Seat source, bool again);
-  void answer(const Contact& sender, Seat asker, Round round, const WantBatch& want);
+  void answer(const Contact& sender, const RoundMessage& question, const WantBatch& want);
   void accept(Seat from, Round round, Batch batch);
   std::optional<std::vector<Seat>> missing_sources() const;
   void deliver(const LogEntry& entry);

@@ -7,7 +7,7 @@
 namespace polder {
 namespace {
 
-// A query that still matters comes again, and is then demanded again.
+// Its asker is then told that there is no answer yet. A query that still matters comes again.
 constexpr Duration kDemandLapses = 1s;
 
 }  // namespace
@@ -94,8 +94,12 @@ Answer ReadServer::answer(const Query& query) const {
 
 void ReadServer::work() {
   if (std::exchange(turn_, context_.now) != context_.now) answered_ = {};
-  std::erase_if(demanding_,
-                [&](const Waiting& one) { return context_.now - one.came > kDemandLapses; });
+  std::erase_if(demanding_, [&](const Waiting& one) {
+    if (context_.now - one.came <= std::min(kDemandLapses, context_.settings.cut_off / 4))
+      return false;
+    context_.post.send(one.asker, Answer{one.query.ticket, std::nullopt});
+    return true;
+  });
   answer_some();
 }
 

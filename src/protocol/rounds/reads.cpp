@@ -32,6 +32,8 @@ void send_query(Post& post, const Contact& holder, const Query& query, bool want
   post.send(holder, query, lane);
 }
 
+Wait wait_for(std::uint64_t ticket) { return {Wait::Kind::kRead, {ticket}}; }
+
 }  // namespace
 
 void Reads::begin(Rank reader, from_worker::Read read) {
@@ -107,6 +109,8 @@ void Reads::try_next_holder(Part& part) {
   } else {
     send_query(context_.post, occupant, part.query, true);
   }
+  part.occupant = occupant;
+  part.asked_at = part.is_with_partner ? partner().address : occupant.address;
   part.is_routed = occupant.via.has_value();
   ++part.tries;
   part.due = context_.now + patience_for(part);
@@ -123,11 +127,19 @@ Duration Reads::patience_for(const Part& part) const {
          transfer * (1 << std::min<std::size_t>(part.tries - 1, 4));
 }
 
-void Reads::receive(Answer answer) {
+// A large answer is not asked for again while it may be among the bytes that are coming.
+bool Reads::is_arriving(const Part& part) const {
+  return context_.post.waits().has_inflow(part.asked_at) &&
+         lane_for(size_of(part.query.lookups).bytes) == Lane::kBulk;
+}
+
+void Reads::receive(MachineId from, Answer answer) {
   const auto found = parts_.find(answer.ticket);
   if (found == parts_.end()) return;
   Part& part = found->second;
   if (!answer.answers || !part.end.is_at_end(*answer.answers)) {
+    context_.post.waits().settle(from, wait_for(answer.ticket));  // it waits for a worker
+    part.asked_at.clear();
     part.due = context_.now + kPatience / 5;
     if (part.tries == 1) try_next_holder(part);
     return;
@@ -160,7 +172,13 @@ void Reads::finish_if_whole(Rank reader) {
 void Reads::chase() {
   if (context_.now >= gathered_until_) send_gathered();
   for (auto& [ticket, part] : parts_) {
-    if (context_.now >= part.due) try_next_holder(part);
+    if (part.tries > 1) context_.post.waits().repeat(part.occupant, wait_for(ticket));
+    if (context_.now < part.due) continue;
+    if (is_arriving(part)) {
+      context_.post.waits().settle(part.occupant.id, wait_for(ticket));
+    } else {
+      try_next_holder(part);
+    }
   }
 }
 

@@ -12,7 +12,7 @@ class Reads {
   explicit Reads(Context& context) : context_(context) {}
 
   void begin(Rank reader, from_worker::Read read);
-  void receive(Answer answer);
+  void receive(MachineId from, Answer answer);
   void chase();
   void forget_all();
   bool is_idle() const { return pending_.empty(); }
@@ -30,6 +30,8 @@ class Reads {
     Query query;
     std::vector<Place> places;
     AnswerCursor end;  // of its answer
+    Endpoint occupant;
+    std::string asked_at;  // the address of the last try
     std::size_t tries = 0;
     bool is_with_partner = false;  // tries alternate between the occupant and its partner
     bool is_routed = false;
@@ -46,6 +48,7 @@ class Reads {
   void send_gathered();
   void try_next_holder(Part& part);
   Duration patience_for(const Part& part) const;
+  bool is_arriving(const Part& part) const;
   void finish_if_whole(Rank reader);
 
   Context& context_;

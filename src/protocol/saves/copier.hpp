@@ -23,14 +23,14 @@ class Copier {
   std::optional<Frame> receive(const Contact& from, Offer offer, Urgency urgency);
   std::optional<Frame> receive(const Pieces& pieces);
 
-  // A transfer that has stalled is not: the next offer takes over from it.
+  // A transfer that has stalled is not: the next offer may take over from it.
   bool is_receiving(const Item& item) const;
 
   void abandon_if(const auto& is_useless) {
     std::erase_if(transfers_, [&](const auto& entry) { return is_useless(entry.first); });
   }
   bool is_idle() const { return transfers_.empty(); }
-  void sweep();
+  void sweep();  // on every turn
 
  private:
   struct Transfer {
@@ -42,18 +42,23 @@ class Copier {
     std::map<Digest, Time> asked;
     std::map<Digest, Piece> pieces;
     Time moved;
+    std::uint64_t last_fetch = 0;  // of all that this machine has sent
+    bool has_lost_pieces = false;
+    Throttle marking;
   };
 
   using Index = std::map<Digest, std::weak_ptr<const Buffer>>;
 
   static Piece find(const Index& index, const Digest& digest);
   void send_offer(const Contact& to, const Item& item, const Frame& frame);
+  bool is_moving(const Transfer& transfer) const;
   std::optional<Frame> proceed(Transfer& transfer);
 
   Context& context_;
   Index known_;
   Index lent_;
   std::map<Item, Transfer> transfers_;
+  std::uint64_t fetches_ = 0;
   Throttle sweeping_;
 };
 

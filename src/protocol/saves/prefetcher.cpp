@@ -25,9 +25,9 @@ void Prefetcher::receive(const Letter& letter) {
 }
 
 void Prefetcher::think() {
+  if (wanted_) copier_.sweep();
   if (!wanted_ || context_.now - warned_ < kWarningLapses) return;
   copier_.abandon_if([](const Item&) { return true; });
-  copier_.sweep();
   take();
 }
 

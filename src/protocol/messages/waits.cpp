@@ -1,0 +1,69 @@
+#include "protocol/messages/waits.hpp"
+
+#include <algorithm>
+
+#include "model/lane.hpp"
+#include "protocol/timer.hpp"
+
+namespace polder {
+namespace {
+
+// Shorter ones are everyday delays.
+constexpr Duration kShortestStall = 1s;
+constexpr Duration kInflowLapses = 3 * kFlowNoticeGap;
+
+// A link that chokes on a frame is silent for seconds, until it is dialled again.
+constexpr Duration kLeastLapse = 4s;
+
+}  // namespace
+
+Wait Wait::for_round(Kind kind, const RoundMessage& question) {
+  return {kind,
+          {index(question.from), index(question.to), index(question.level), index(question.round),
+           index(question.view)}};
+}
+
+Wait Wait::for_copy(Kind kind, const Item& item, std::size_t pieces_held) {
+  return {kind, {index(item.kind), index(item.seat), index(item.level), item.number, pieces_held}};
+}
+
+std::string_view name_of(Wait::Kind kind) {
+  constexpr std::array kNames{"the workers' messages", "a boundary's tally",   "a read",
+                              "the offer of a copy",   "the pieces of a copy", "observed values",
+                              "orders or reports"};
+  return kNames.at(index(kind));
+}
+
+void Waits::repeat(const Endpoint& peer, const Wait& wait) {
+  waits_.try_emplace({peer.id, wait}, Repeats{peer, now_}).first->second.last = now_;
+}
+
+void Waits::note_inflow(const std::string& address) { inflows_[address] = now_; }
+
+void Waits::note_outflow(MachineId peer) {
+  const auto first = waits_.lower_bound({peer, {}});
+  waits_.erase(first, std::find_if(first, waits_.end(),
+                                   [&](const auto& entry) { return entry.first.first != peer; }));
+}
+
+bool Waits::has_inflow(const std::string& address) const {
+  const auto found = inflows_.find(address);
+  return found != inflows_.end() && now_ - found->second < kInflowLapses;
+}
+
+std::vector<Waits::Stall> Waits::stalls(Duration cut_off) {
+  std::erase_if(inflows_, [&](const auto& entry) { return now_ - entry.second >= kInflowLapses; });
+  std::erase_if(waits_, [&](const auto& entry) {
+    const Repeats& repeats = entry.second;
+    return now_ - repeats.last > std::max(kLeastLapse, cut_off / 4) ||
+           inflows_.contains(repeats.peer.address);
+  });
+  std::vector<Stall> stalls;
+  for (const auto& [key, repeats] : waits_) {
+    const Duration length = repeats.last - repeats.first;
+    if (length > kShortestStall) stalls.push_back({repeats.peer, key.second.kind, length});
+  }
+  return stalls;
+}
+
+}  // namespace polder

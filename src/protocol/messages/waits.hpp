@@ -1,0 +1,66 @@
+// Judges what machines wait for from each other by its progress. Whatever is lost is asked for or
+// sent again, so a wait is known by its repeats. See "Waits" in docs/architecture.md.
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "protocol/messages/letter.hpp"
+
+namespace polder {
+
+// Something that is ready at one end of a link, and wanted at the other. No wait for a worker is
+// one.
+struct Wait {
+  enum class Kind : std::uint8_t { kBatch, kCount, kRead, kOffer, kPieces, kLog, kStanding };
+
+  Kind kind{};
+  std::array<std::uint64_t, 5> name{};  // a wait that has come further has another
+
+  static Wait for_round(Kind kind, const RoundMessage& question);
+  static Wait for_copy(Kind kind, const Item& item, std::size_t pieces_held = 0);
+
+  auto operator<=>(const Wait&) const = default;
+};
+
+std::string_view name_of(Wait::Kind kind);  // for people
+
+class Waits {
+ public:
+  struct Stall {
+    Endpoint peer;
+    Wait::Kind kind{};
+    Duration length{};
+  };
+
+  explicit Waits(const Time& now) : now_(now) {}
+
+  // A wait that is not repeated lapses, so most need no settling.
+  void repeat(const Endpoint& peer, const Wait& wait);
+  void settle(MachineId peer, const Wait& wait) { waits_.erase({peer, wait}); }
+
+  // Bytes of large frames are getting through. Anything else may be queued behind them, so that is
+  // progress for every wait on the link.
+  void note_inflow(const std::string& address);
+  void note_outflow(MachineId peer);
+  bool has_inflow(const std::string& address) const;
+
+  // The waits that have been repeated for a while without progress.
+  std::vector<Stall> stalls(Duration cut_off);
+
+ private:
+  struct Repeats {
+    Endpoint peer;
+    Time first;  // since the last progress
+    Time last;
+  };
+
+  const Time& now_;
+  std::map<std::pair<MachineId, Wait>, Repeats> waits_;
+  std::unordered_map<std::string, Time> inflows_;  // by address
+};
+
+}  // namespace polder

@@ -118,12 +118,17 @@ def test_a_link_that_loses_large_packets_halts_the_job(make_cluster, network):
 
 
 def test_a_new_input_that_cannot_reach_the_store_halts_the_job(make_cluster, network, tmp_path):
-    cluster = make_cluster("--save-every job=10 --cut-off-after 5", "--input", tmp_path / "mixer")
+    module, cut = tmp_path / "late.py", tmp_path / "cut"
+    module.write_text("RATE = 7")
+    cluster = make_cluster("--save-every job=10 --cut-off-after 5")
+    reader = f"until [ -e {cut} ]; do sleep 0.1; done; read line < {module}; :"
+    on_one_host = f"ip address | grep -q {cluster.hosts[4].address}/"
+    script = f'({on_one_host} || exit; {reader}) & exec "$@"'
+    cluster.mixer.command = ["bash", "-c", script, "bash", *cluster.mixer.command]
     agents = cluster.start(cluster.hosts)
-    status = wait_until_saved(agents)
+    wait_until_saved(agents)
     network.drop(cluster.pods[1], cluster.pods[0], "tcp dport 7401-7403")
-    network.drop(cluster.pods[0], cluster.pods[1], "tcp sport 7401-7403")
-    cluster.mixer.release(status["superstep"])  # by a new file in that folder
+    cut.touch()
     expect_a_halt_that_names("control store", agents)
 
 

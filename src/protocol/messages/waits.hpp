@@ -1,5 +1,5 @@
 // Judges what machines wait for from each other by its progress. Whatever is lost is asked for or
-// sent again, so a wait is known by its repeats. See "Waits" in docs/architecture.md.
+// sent again, so a wait is known by its repeats.
 #pragma once
 
 #include <array>

@@ -62,20 +62,14 @@ void Publisher::add(Ledger news) {
   subtract(unheard_, heard_);
   if (!was_settled) return;
   const double share = std::max(1 - earliness_(random_), 0.0);
-  const auto delay = std::chrono::duration_cast<Duration>(share * longest_delay_);
-  moved_ = Time::clock::now() + delay;
-  send_after(delay);
+  send_after(std::chrono::duration_cast<Duration>(share * longest_delay_));
 }
 
 void Publisher::hear(const Ledger& records) {
   merge(heard_, records);
   const std::size_t before = size_of(unheard_);
   subtract(unheard_, records);
-  if (size_of(unheard_) < before) moved_ = Time::clock::now();
-}
-
-Duration Publisher::standstill() const {
-  return is_settled() ? Duration() : Time::clock::now() - moved_;
+  if (size_of(unheard_) < before) has_moved_ = true;
 }
 
 void Publisher::send_after(Duration delay) {
@@ -111,7 +105,7 @@ bool Publisher::send_copies() {
   if (transaction.put.empty()) return false;
   store_.transact(transaction, [this, put = transaction.put] {
     for (const auto& [key, value] : put) stored_.insert(key);
-    moved_ = Time::clock::now();
+    has_moved_ = true;
     send_after({});
   });
   return true;

@@ -10,6 +10,7 @@
 #include <functional>
 #include <random>
 #include <set>
+#include <utility>
 
 #include "agent/inputs/contents.hpp"
 #include "agent/inputs/ledger.hpp"
@@ -32,8 +33,8 @@ class Publisher {
   void add(Ledger news);
   void hear(const Ledger& records);
   bool is_settled() const { return unheard_.empty(); }
-  // For how long the store has taken nothing of what it lacks.
-  Duration standstill() const;
+  // Whether the store lacks something, and has taken none of it since the last call.
+  bool take_standstill() { return !std::exchange(has_moved_, false) && !is_settled(); }
 
   // Calls `kept` if the store has it, and `contents` then does.
   void fetch(std::uint64_t digest, std::function<void()> kept);
@@ -49,7 +50,7 @@ class Publisher {
   Duration longest_delay_;
   std::exponential_distribution<> earliness_;  // as a share of that
   std::mt19937_64 random_{std::random_device()()};
-  Time moved_;
+  bool has_moved_ = false;
   Ledger heard_;
   Ledger unheard_;
   std::set<std::string> stored_;  // keys of copies

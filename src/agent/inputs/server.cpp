@@ -136,7 +136,9 @@ void Server::look_around() {
     fetching_.clear();
     serve_those_waiting();
   });
-  if (const Duration cut_off = options_.settings.cut_off; publisher_.standstill() > cut_off) {
+  // Not by the clock: a pause, or the digest of a huge file, is not the store's fault.
+  standstill_ = publisher_.take_standstill() ? standstill_ + kLookAroundEvery : Duration();
+  if (const Duration cut_off = options_.settings.cut_off; standstill_ > cut_off) {
     handlers_.stalled(fmt::format("could not tell the control store of a new input for {:g} s",
                                   seconds(cut_off)));
   }

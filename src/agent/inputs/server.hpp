@@ -65,6 +65,7 @@ class Server {
   std::set<std::uint64_t> fetching_;
   std::optional<Chain> saved_;  // until the next change
   std::set<std::vector<Digest>> restored_;
+  Duration standstill_{};  // of the publisher
   bool has_failed_ = false;
   std::atomic<bool> has_records_ = false;
   std::atomic<bool> has_open_data_ = false;

@@ -2,6 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, what failed, and why one was chosen. An entry
 tells of its own time, so names and figures in it may be outdated. [The manual](../README.md#documents) describes the present.
+[bugs/](bugs) has a file for each bug: who found it, its cause, its fix, what that cost, and its test.
 
 ## Ground work
 

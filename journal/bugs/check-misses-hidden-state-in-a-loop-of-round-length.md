@@ -15,3 +15,7 @@ program. Kills come at uneven gaps, and after the first save in each loop and in
 **Test.** More saves and rollbacks.
 
 `test_check_restores_into_every_loop` in `tests/faults/test_drill_and_check.py`.
+
+At first a kill came as soon as one worker reached the boundary, and the forecast then failed the check once: a result file was
+missing. By the code, rank 0 had been cut off while it published, and was then handed the first run's observation that it had succeeded.
+A kill now waits for the pod's last worker, and that round is never completed.

@@ -13,3 +13,6 @@ by machine, and five on one machine at one position halt the job.
 
 **Test.** `test_shutdowns_in_one_superstep_are_no_fault_of_the_program` and
 `test_a_worker_that_is_killed_every_time_halts_the_job` in `tests/faults/test_departures.py`.
+
+The test once waited in vain for its third rollback, probably after it had signalled a worker that a late report still listed. It now
+waits for new workers.

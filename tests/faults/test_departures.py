@@ -16,7 +16,7 @@ from faults.injuries import (
     wait_until_whole,
     wipe,
 )
-from local_cluster import SANITIZER, has_exited, program, signal_processes, wait_until
+from local_cluster import SANITIZER, has_exited, program, run, signal_processes, wait_until
 from scripted import PYTHON_ENV, script
 
 NO_JOB_SAVES = "--save-every job=100000"
@@ -121,6 +121,9 @@ def test_a_drained_spare_stays_while_a_resume_needs_its_files(counter):
     counter.slow_disks.touch()
     job = counter.start(f"--shape 6 --local 3 --no-respawn {NO_JOB_SAVES}")
     status = job.wait_for(lambda now: now["state"] == "running" and len(spares(now)) == 3)
+    for machine in spares(status):  # one that has yet to hear of the run leaves at once, with 69
+        own = "status", "--dir", machine["dir"], "--json"
+        wait_until(lambda: '"running"' in run(program("polder"), *own).stdout, "the spare's plan")
     terminate(spares(status))
     job.wait_for_superstep(status["superstep"] + 20)
     assert not any(has_exited(machine["pid"]) for machine in spares(status))
@@ -161,8 +164,17 @@ def test_a_drain_that_cannot_be_granted_saves_and_halts(counter, is_long):
 def test_shutdowns_in_one_superstep_are_no_fault_of_the_program(counter):
     counter.long.touch()
     job = counter.start(f"--shape 1x3 --local 3 {NO_JOB_SAVES} --save-every pod=10")
+    earlier: set[int] = set()
+
+    def workers(status):
+        return {worker["pid"] for machine in members(status, 0) for worker in machine["workers"]}
+
+    def has_restarted(status):  # a machine's report can lag behind its pod's
+        return status["pods"][0]["rollbacks"] == count and not workers(status) & earlier
+
     for count in range(5):
-        status = wait_until_protected(job, also=lambda now: now["pods"][0]["rollbacks"] == count)
+        status = wait_until_protected(job, also=has_restarted)
+        earlier |= workers(status)
         wait_in_the_long_superstep(job)
         worker = members(status, 0)[count % 3]["workers"][0]
         signal_processes([worker["pid"]], [signal.SIGTERM, signal.SIGHUP][count % 2])

@@ -34,7 +34,7 @@ class EvidenceRecorder {
   // Has the worker observe what it did in the first run, so that the runs can be compared.
   void amend(to_worker::Start& start);
 
-  // Returns whether to kill the worker, once it has said this.
+  // Returns whether to kill the worker, in place of hearing this.
   bool examine(Rank rank, const FromWorker& message);
 
  private:

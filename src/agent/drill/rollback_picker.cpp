@@ -20,9 +20,12 @@ void RollbackPicker::note_save(std::uint64_t ordinal, const std::string& doing) 
 }
 
 bool RollbackPicker::kills_at(std::uint64_t ordinal) {
+  if (++senders_[ordinal] < workers_) return false;
+  senders_.erase(ordinal);
   if (ordinal < due_) return false;
   due_ = ordinal + next_gap();
   savers_.clear();
+  senders_.clear();
   return true;
 }
 

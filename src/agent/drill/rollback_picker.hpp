@@ -19,6 +19,8 @@ class RollbackPicker {
 
   // `doing` is the claim of the round before the save.
   void note_save(std::uint64_t ordinal, const std::string& doing);
+  // Takes each worker's part of a round, and picks only the last. The others then stand at the
+  // boundary too, so none is cut off in work of which the first run observed that it was done.
   bool kills_at(std::uint64_t ordinal);
 
  private:
@@ -28,8 +30,9 @@ class RollbackPicker {
   std::size_t workers_;
   std::mt19937_64 random_;
   std::uint64_t due_;
-  std::map<std::uint64_t, std::size_t> savers_;  // by ordinal, until all have saved
-  std::set<std::pair<std::string, int>> tried_;  // a loop, and the width of a superstep's number
+  std::map<std::uint64_t, std::size_t> savers_;   // by ordinal, until all have saved
+  std::map<std::uint64_t, std::size_t> senders_;  // likewise
+  std::set<std::pair<std::string, int>> tried_;   // a loop, and the width of a superstep's number
 };
 
 }  // namespace polder

@@ -227,8 +227,7 @@ void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {
     return;
   }
   const bool is_doomed = evidence_recorder_ && evidence_recorder_->examine(rank, message);
-  on_input_(input::WorkerSaid{rank, std::move(message)});
-  if (!is_doomed) return;
+  if (!is_doomed) return on_input_(input::WorkerSaid{rank, std::move(message)});
   stop(rank);
   on_input_(input::WorkerEnded{rank, false, true, "was killed to force a rollback"});
 }

@@ -1,12 +1,13 @@
 """Cuts between agents in the cluster form, each on a host of its own in a private network."""
 
+import os
 import shutil
 import signal
 import time
 
 import pytest
 
-from faults.injuries import HALTED, corrupt, rollbacks, wait_for_halt
+from faults.injuries import HALTED, corrupt, rollbacks, wait_for_halt, wait_until_whole, worker_pids
 from faults.mixer import Mixer
 from local_cluster import program, run, wait_until
 
@@ -130,6 +131,16 @@ def test_a_new_input_that_cannot_reach_the_store_halts_the_job(make_cluster, net
     network.drop(cluster.pods[1], cluster.pods[0], "tcp dport 7401-7403")
     cut.touch()
     expect_a_halt_that_names("control store", agents)
+
+
+def test_a_worker_may_take_far_longer_than_the_cut_off_time(start_mixer):
+    mixer, job = start_mixer("2x3", "--cut-off-after 3")
+    worker = worker_pids(wait_until_whole(job), 1)[1]
+    os.kill(worker, signal.SIGSTOP)
+    time.sleep(8)
+    os.kill(worker, signal.SIGCONT)
+    mixer.finish(job)
+    assert rollbacks(job.status()) == [0, 0]
 
 
 def test_a_long_cut_loses_no_save_that_counted_in_memory(make_cluster, network):

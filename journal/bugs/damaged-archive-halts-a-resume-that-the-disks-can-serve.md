@@ -8,10 +8,10 @@
 
 **Fix.** The file is named, and the holders are asked. The job halts at once only if no disk had that piece.
 
-**Cost.** None.
+The test of that still failed once in a full run. The archive has all votes, so the plan could be made before the spares had
+offered their disks, and then knew no other holder. A plan that has a seat on no disk now waits for stragglers.
 
-**Test.** `test_the_disks_make_up_for_a_damaged_archive` in `tests/saves/test_whose_save.py`.
+**Cost.** A resume from the archive alone starts 3 s later.
 
-**Still open.** The test failed once in a full run: the job halted with 75 and named the corrupt file. By the code, a plan
-that is made before the spares have offered their disks knows no holder but the archive. Nothing is lost, and the file is set aside.
-The test is marked as expected to fail, not strictly.
+**Test.** `test_the_disks_make_up_for_a_damaged_archive` in `tests/saves/test_whose_save.py`, and
+`WaitsForDisksBeforeItReliesOnTheArchiveAlone` in `tests/protocol/planner_test.cpp`.

@@ -359,6 +359,18 @@ TEST_F(Planner, StartsOverWithoutTheArchiveOfAnotherJob) {
   EXPECT_THAT(refusal(), HasSubstr("holds another job's save"));
 }
 
+TEST_F(Planner, WaitsForDisksBeforeItReliesOnTheArchiveAlone) {
+  save_job_at(10);
+  Volunteer& founder = volunteers[0];
+  founder.archived.record = founder.record;
+  founder.archived.record->ids = founder.record->voters.all();
+  for (const Volunteer& disk : volunteers) founder.archived.files.push_back(disk.files.front());
+  EXPECT_TRUE(std::holds_alternative<Plan>(draw(0s)));
+  wipe({2, 3});
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
+}
+
 TEST_F(Planner, BeginsNoJobBeforeAllWhoCalledHaveCome) {
   volunteers[0].callers = {machine(1).id, machine(6).id};
   EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));

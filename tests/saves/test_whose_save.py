@@ -131,7 +131,6 @@ def test_a_save_from_the_archive_gets_its_copies_on_disks(start, archive):
     assert finish(start("there")) == saved
 
 
-@pytest.mark.xfail(reason="damaged-archive-halts-a-resume-that-the-disks-can-serve, now and then")
 def test_the_disks_make_up_for_a_damaged_archive(start, archive):
     saved = stop(start("job", f"--archive {archive}", machines=6))
     for path in archive.glob("saves/*"):

@@ -268,10 +268,13 @@ bool falls_short(const Past& past, const Plan& plan, const std::vector<Volunteer
       return file.job == plan.job && job_superstep(file.save) > plan.superstep;
     });
   };
+  // The archive's files are not verified until they are read.
+  const auto is_on_no_disk = [](const auto& entry) { return entry.second.empty(); };
   // Disks that know of no save may be those of machines that left before there was one. And a
   // minority of the disks may be from before the newest save.
   return plan.superstep < std::max(past.last->job_save, Superstep{1}) || !past.has_majority() ||
-         std::ranges::any_of(volunteers, has_newer);
+         std::ranges::any_of(volunteers, has_newer) ||
+         std::ranges::any_of(plan.origin_holders, is_on_no_disk);
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from local_cluster import SANITIZER, program, run, wait_until
+from local_cluster import SANITIZER, program, run, signal_processes, wait_until
 
 PORTS_PER_AGENT = 4
 LOST_TOUCH = 69
@@ -150,6 +150,8 @@ def test_a_spare_that_misses_the_end_claims_nothing_and_exits(start_machine, daw
     machines[0].wait_for(lambda status: status["job_save"] > 0)
     spare = start_machine(3, options)
     spare.wait_for(lambda status: status["job_save"] > 0)
+    seated = [pid for machine in machines for pid in machine.processes()]
+    signal_processes(seated, signal.SIGSTOP)  # or the last to die would give the spare a seat
     for machine in machines:
         machine.kill()
     result = spare.finish()

@@ -47,6 +47,10 @@ bool Faults::attempt(FaultKind kind, Agent& victim) {
     slow_down(victim);
     return true;
   }
+  if (kind == kHungDisk) {
+    victim.host().disk.hung_until = world_.clock.now() + world_.random.between(4s, 20s);
+    return true;
+  }
   if (kind <= kBriefCut || kind == kCutPod) return inflict_mild(kind, victim);
   if (kind <= kDrain) return inflict_on_machines(kind, victim);
   if (kind == kDrainSeveral) return drain_several(victim);

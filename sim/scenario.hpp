@@ -14,6 +14,7 @@ enum class FaultKind : std::uint8_t {
   kStoreOutage,
   kBriefCut,
   kSlowDown,  // for good, so that a spare may take over
+  kHungDisk,  // for less than an agent waits
   // These must cost no halt, while no pod has two at once.
   kKillWorker,
   kCrash,

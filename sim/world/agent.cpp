@@ -247,7 +247,8 @@ void Agent::use_disk(Action operation) {
 }
 
 void Agent::finish_disk_operation() {
-  after(world_.random.up_to(world_.weather.disk), [this] {
+  const Duration hung = std::max(host_.disk.hung_until, world_.clock.now()) - world_.clock.now();
+  after(hung + world_.random.up_to(world_.weather.disk), [this] {
     disk_queue_.front()();
     disk_queue_.pop_front();
     if (!disk_queue_.empty()) finish_disk_operation();

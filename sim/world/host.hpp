@@ -36,6 +36,7 @@ struct Disk {
   std::vector<File> files;
   std::optional<DiskRecord> record;
   bool full = false;
+  Time hung_until;
 };
 
 // An address and a disk, which outlast the agents that come and go there.

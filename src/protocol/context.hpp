@@ -46,6 +46,7 @@ struct Context {
   std::optional<Roster> roster;
   Directory directory{*this};
   JobDecisions decisions;
+  Superstep shelved{};  // as in the pod's orders
   StoreHealth store_health{};
   std::set<std::string> spare_addresses;  // of those that keep in touch with this machine
   std::optional<Time> draining_since;
@@ -102,7 +103,8 @@ struct Context {
     const Superstep at = save.point.superstep;
     const bool is_for_a_halt = decisions.observes && is_line(save) && at > decisions.job_save &&
                                (at == decisions.shared || at == decisions.next_line.superstep);
-    return ordinal(save) >= ordinal(base) || is_for_disks(save.point) || is_for_a_halt;
+    const bool awaits_disks = is_for_disks(save.point) && at != shelved;
+    return ordinal(save) >= ordinal(base) || awaits_disks || is_for_a_halt;
   }
 
   // The copies that a save needs before it counts.

@@ -143,6 +143,7 @@ void PodMember::obey(Orders orders) {
   if (!orders.standing.start) return;
   context_.stirred = context_.stirred || orders.standing != orders_.standing;
   orders_ = std::move(orders);
+  context_.shelved = orders_.standing.shelved;
   is_newcomer_ = false;
   if (!std::exchange(term_->has_orders, true)) image_store_.drop_torn(orders_.standing);
   for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.obey(orders_);

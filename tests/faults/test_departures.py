@@ -247,7 +247,6 @@ def test_a_pod_is_not_protected_while_its_store_has_two_keepers(counter):
     assert not job.wait_for_superstep(status["superstep"] + 60)["pods"][0]["protected"]
 
 
-@pytest.mark.xfail(strict=True, reason="one-hung-disk-stops-the-saves-in-memory-of-every-pod")
 def test_one_hung_disk_holds_up_no_other_pods_saves(counter):
     counter.slow_disks = "../hung"
     job = counter.start("--shape 3x3 --local 9")

@@ -10,6 +10,8 @@ namespace polder {
 
 namespace {
 
+constexpr Duration kLongestWaitForOtherDisks = 3s;
+
 // A program need not have any supersteps of its pods.
 std::string describe(const Position& position) {
   const Superstep own = position.levels.back().superstep;
@@ -71,6 +73,7 @@ void PodLeader::think(bool sees_a_fault) {
   if (context_.settings.protect) {
     measure_save_cost();
     count_saves();
+    shelve_line();
     if (is_running()) scheduler_.think(member_reports_.burden());
   }
   follow_recovery(sees_a_fault);
@@ -184,14 +187,23 @@ bool PodLeader::is_protected(const Condition& condition) const {
          std::ranges::none_of(pod_summaries_.summaries(), lacks_the_store);
 }
 
+// Or one slow disk would hold up the saves of every pod. A crash then costs that job save.
+void PodLeader::shelve_line() {
+  const JobDecisions& decisions = context_.decisions;
+  const bool waits = decisions.storing > decisions.job_save && is_running() &&
+                     member_reports_.condition().stored == decisions.storing;
+  const bool is_overdue = stored_alone_.held(context_.now, waits) > kLongestWaitForOtherDisks;
+  orders_.shelved = is_overdue ? decisions.storing : Superstep{};
+}
+
 std::set<Superstep> PodLeader::missed_lines() const {
   const JobDecisions& decisions = context_.decisions;
   std::set<Superstep> missed;
   for (const Superstep line :
        {decisions.next_line.superstep, decisions.storing, context_.last_fixed_line(orders_.base)}) {
     const bool needed = line > decisions.committed || context_.is_for_disks({kJobLevel, line});
-    if (needed && spread_.slowest[kJobLevel].superstep >= line && !orders_.find({kJobLevel, line}))
-      missed.insert(line);
+    const bool has_it = orders_.find({kJobLevel, line}) || line == orders_.shelved;
+    if (needed && spread_.slowest[kJobLevel].superstep >= line && !has_it) missed.insert(line);
   }
   return missed;
 }
@@ -221,7 +233,8 @@ void PodLeader::summarize() {
                                .is_protected = orders_.is_protected,
                                .recovering = !orders_.all_running,
                                .wants_line = scheduler_.wants_line(),
-                               .saves_alone = orders_.save_at.has_value()},
+                               .saves_alone = orders_.save_at.has_value(),
+                               .shelved = orders_.shelved},
                   .spread = spread_,
                   .reach = reach(),
                   .save_cost = scheduler_.timer().cost()};

@@ -44,6 +44,7 @@ class PodLeader {
   void measure_save_cost();
   void check_logs_remain();
   bool is_protected(const Condition& condition) const;
+  void shelve_line();
   std::set<Superstep> missed_lines() const;
   void follow_recovery(bool sees_a_fault);
   void summarize();
@@ -68,6 +69,7 @@ class PodLeader {
   Time began_ = context_.now;
   std::optional<Duration> restart_;  // from then until the first progress
   ConditionTimer alone_;
+  ConditionTimer stored_alone_;
   std::optional<std::vector<Member>> unconfirmed_;  // have not reported since the pod seemed lost
   bool noted_protected_ = false;
   OrderSender order_sender_;

@@ -51,7 +51,7 @@ void Condition::include(const Condition& other) {
 
 bool Summary::Standing::has_room(const JobDecisions& decisions) const {
   const Superstep line = decisions.storing;
-  if (line <= decisions.job_save || missed.contains(line)) return true;
+  if (line <= decisions.job_save || missed.contains(line) || line == shelved) return true;
   // Until the line counts it waits for other pods, and this one's saves must not.
   if (line > decisions.committed) return true;
   // The root knows that a later line counts before the pod's summary shows it.

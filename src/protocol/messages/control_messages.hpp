@@ -155,13 +155,15 @@ struct Summary {
     bool recovering = true;
     bool wants_line = false;
     bool saves_alone = false;  // it has ordered a save of its own, which does not count yet
+    Superstep shelved{};       // as in its orders
 
     // A line stays in memory until it is on all disks. That leaves room for one more save, once the
-    // third copies have left.
+    // third copies have left, and for any number once the line is shelved.
     bool has_room(const JobDecisions& decisions) const;
 
     bool operator==(const Standing&) const = default;
-    POLDER_FIELDS(base, lines, missed, condition, is_protected, recovering, wants_line, saves_alone)
+    POLDER_FIELDS(base, lines, missed, condition, is_protected, recovering, wants_line, saves_alone,
+                  shelved)
   };
 
   Pod pod{};
@@ -225,12 +227,15 @@ struct Orders {
     bool any_log_full = false;  // in the whole job
     bool released = false;      // see needs_no_former_member
     bool is_protected = false;  // as in the summary
+    // A line that has long been on this pod's disks and waits for another's. It leaves memory.
+    Superstep shelved{};
 
     const Stock* find(SavePoint point) const;  // null if it is not in stock
 
     bool operator==(const Standing&) const = default;
     POLDER_FIELDS(view, start, base, stock, copied, save_at, torn, detach, relief_at, park_at,
-                  all_running, copies_whole, dismissed, any_log_full, released, is_protected)
+                  all_running, copies_whole, dismissed, any_log_full, released, is_protected,
+                  shelved)
   };
 
   // Rounds of one level.

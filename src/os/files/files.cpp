@@ -24,34 +24,71 @@ void sync_parent_of(const fs::path& path) {
   checked(::fsync(directory.get()), what);
 }
 
-void write_all(int file, std::span<const std::string_view> parts, std::string_view what) {
-  std::vector<iovec> vectors;
-  for (const std::string_view part : parts) {
-    if (!part.empty()) vectors.push_back({const_cast<char*>(part.data()), part.size()});
-  }
-  for (std::span<iovec> rest = vectors; !rest.empty();) {
-    const auto count = static_cast<int>(std::min<std::size_t>(rest.size(), IOV_MAX));
-    auto written = static_cast<std::size_t>(checked(::writev(file, rest.data(), count), what));
-    for (; !rest.empty() && written >= rest[0].iov_len; rest = rest.subspan(1)) {
-      written -= rest[0].iov_len;
-    }
-    if (written > 0) {
-      rest[0] = {static_cast<char*>(rest[0].iov_base) + written, rest[0].iov_len - written};
-    }
-  }
-}
+// Writes a file from its start, and never runs far ahead of the disk. So no call waits for more
+// than a few instalments, not even the sync at the end.
+class PacedWriter {
+ public:
+  PacedWriter(int file, std::string_view what) : file_(file), what_(what) {}
 
-// A dormant piece is expanded only for as long as it is being written.
-void write_pieces(int file, const Blob& pieces, std::string_view what) {
-  std::vector<std::byte> scratch;
-  std::vector<std::string_view> parts;
-  for (const Piece& piece : pieces) {
-    const Bytes bytes = peek(*piece, scratch);
-    parts.push_back(chars_in(bytes));
-    if (bytes.data() == scratch.data()) write_all(file, std::exchange(parts, {}), what);
+  void write(std::span<const std::string_view> parts) {
+    for (std::string_view part : parts) {
+      while (!part.empty()) {
+        const std::size_t size = std::min(part.size(), kInstalment - end_ % kInstalment);
+        vectors_.push_back({const_cast<char*>(part.data()), size});
+        part.remove_prefix(size);
+        end_ += size;
+        if (end_ % kInstalment == 0) finish_instalment();
+      }
+    }
+    write_vectors();
   }
-  write_all(file, parts, what);
-}
+
+  // A dormant piece is expanded only for as long as it is being written.
+  void write(const Blob& pieces) {
+    std::vector<std::byte> scratch;
+    std::vector<std::string_view> parts;
+    for (const Piece& piece : pieces) {
+      const Bytes bytes = peek(*piece, scratch);
+      parts.push_back(chars_in(bytes));
+      if (bytes.data() == scratch.data()) write(std::exchange(parts, {}));
+    }
+    write(parts);
+  }
+
+ private:
+  static constexpr std::size_t kInstalment = std::size_t{8} << 20;
+  static constexpr std::size_t kMostAhead = 4 * kInstalment;
+
+  void write_vectors() {
+    for (std::span<iovec> rest = vectors_; !rest.empty(); ++writes_of_this_thread()) {
+      const auto count = static_cast<int>(std::min<std::size_t>(rest.size(), IOV_MAX));
+      auto written = static_cast<std::size_t>(checked(::writev(file_, rest.data(), count), what_));
+      for (; !rest.empty() && written >= rest[0].iov_len; rest = rest.subspan(1)) {
+        written -= rest[0].iov_len;
+      }
+      if (written > 0) {
+        rest[0] = {static_cast<char*>(rest[0].iov_base) + written, rest[0].iov_len - written};
+      }
+    }
+    vectors_.clear();
+  }
+
+  void finish_instalment() {
+    write_vectors();
+    flush(end_, SYNC_FILE_RANGE_WRITE);
+    if (end_ > kMostAhead) flush(end_ - kMostAhead, SYNC_FILE_RANGE_WAIT_BEFORE);
+  }
+
+  void flush(std::size_t end, unsigned how) const {
+    checked(::sync_file_range(file_, static_cast<off_t>(end - kInstalment), kInstalment, how),
+            what_);
+  }
+
+  int file_;
+  std::string_view what_;
+  std::vector<iovec> vectors_;
+  std::size_t end_ = 0;
+};
 
 class MappedPiece : public Buffer {
  public:
@@ -65,6 +102,11 @@ class MappedPiece : public Buffer {
 };
 
 }  // namespace
+
+std::atomic<std::uint64_t>& writes_of_this_thread() {
+  thread_local std::atomic<std::uint64_t> count = 0;
+  return count;
+}
 
 MappedFile::MappedFile(int file, std::size_t size, std::string_view what) {
   void* address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, file, 0);
@@ -84,8 +126,9 @@ void write_durably(const fs::path& path, std::span<const std::string_view> parts
   const Descriptor file(
       checked(::open(temporary.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), what));
   try {
-    write_all(file.get(), parts, what);
-    write_pieces(file.get(), pieces, what);
+    PacedWriter writer(file.get(), what);
+    writer.write(parts);
+    writer.write(pieces);
     checked(::fsync(file.get()), what);
     checked(::rename(temporary.c_str(), path.c_str()), what);
   } catch (const std::system_error&) {
@@ -129,7 +172,7 @@ Blob copy_to_disk(const fs::path& directory, const Blob& pieces) {
     parts.emplace_back(kPadding.data(), kPadding.size() - piece->size() % kPadding.size());
     offsets.push_back(offsets.back() + piece->size() + parts.back().size());
   }
-  write_all(file.get(), parts, what);
+  PacedWriter(file.get(), what).write(parts);
   checked(::fdatasync(file.get()), what);  // a disk may refuse only now what it seemed to take
 
   const MappedFile mapped(file.get(), offsets.back(), what);

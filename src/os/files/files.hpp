@@ -1,6 +1,7 @@
 // Files that survive a power cut. Failures throw std::system_error, whose message names the path.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <span>
 #include <string>
@@ -40,6 +41,9 @@ class MappedFile {
 // Copies the pieces into one mapped file in that directory. It has no name, and its space is freed
 // with the last copy.
 Blob copy_to_disk(const std::filesystem::path& directory, const Blob& pieces);
+
+// Grows while any of these functions writes, so that another thread can tell slow from hung.
+std::atomic<std::uint64_t>& writes_of_this_thread();
 
 std::string read_file(const std::filesystem::path& path);
 

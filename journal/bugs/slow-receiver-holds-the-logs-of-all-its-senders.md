@@ -1,15 +1,16 @@
-# A slow receiver holds the logs of all its senders
+# A slow receiver held the logs of all its senders
 
-**Found by** independent testing of the programming interfaces, by a model.
+**Found by** independent testing of the core, by a model.
 
-**How it showed.** the core
+**How it showed.** A receiver took 377 MiB against a bound of 139.
 
-**Cause.** A receiver took 377 MiB against a bound of 139.
+**Cause.** Batches of later rounds waited in an inbox that no budget counted.
 
-**Fix.** Batches of later rounds wait in an inbox that no budget counts.
+**Fix.** The inbox (`src/protocol/rounds/inbox.hpp`) drops a batch that is over one round early once it holds a quarter of the
+budget. It remembers which, and asks for each a round before it is due. To leave that to the usual chase would have added 50 ms to
+each round. The script's receiver took 90 MiB.
 
-**Cost.** None yet: the bug is open.
+**Cost.** Such batches cross the network twice.
 
-**Test.** None.
-
-`test_a_slow_receiver_keeps_to_its_own_budget` in `tests/faults/test_bounds.py` is expected to fail.
+**Test.** `test_a_slow_receiver_keeps_to_its_own_budget` in `tests/faults/test_bounds.py`. The simulator's small budgets make it
+drop batches under faults.

@@ -4,6 +4,7 @@
 
 #include "check/violation.hpp"
 #include "model/codec.hpp"
+#include "protocol/rounds/inbox.hpp"
 
 namespace polder::sim {
 namespace {
@@ -43,7 +44,7 @@ void LogCheck::on_input(Agent&, Input& input) {
   flow.now.parcels += parcels;
   flow.now.publications += publication;
   flow.now.charged += parcels + publication + kRoundBytes + polder::size_of(send->tally.lines) +
-                      gathered_bytes(send->tally);
+                      gathered_bytes(send->tally) + 2 * send->parcels.size() * kParcelOverheadBytes;
   flow.most = {std::max(flow.most.parcels, flow.now.parcels),
                std::max(flow.most.publications, flow.now.publications),
                std::max(flow.most.charged, flow.now.charged)};

@@ -31,8 +31,6 @@ def assert_agents_stay_within(job, most_mib, seconds):
         time.sleep(0.2)
 
 
-# How soon a bound is passed depends on the host, so these three may pass on a busy one.
-@pytest.mark.xfail(reason="one-sided-halo-lets-a-worker-run-gigabytes-ahead")
 def test_a_worker_with_no_sources_waits_for_its_pod(start_job, tmp_path):
     body = """
         import time
@@ -49,7 +47,6 @@ def test_a_worker_with_no_sources_waits_for_its_pod(start_job, tmp_path):
     assert_agents_stay_within(job, AGENT_MIB + 4 * BUDGET_MIB, 15)
 
 
-@pytest.mark.xfail(reason="slow-receiver-holds-the-logs-of-all-its-senders")
 def test_a_slow_receiver_keeps_to_its_own_budget(start_job, tmp_path):
     body = """
         import time
@@ -69,7 +66,6 @@ def test_a_slow_receiver_keeps_to_its_own_budget(start_job, tmp_path):
     assert_agents_stay_within(job, AGENT_MIB + 5 * 5 + 2 * BUDGET_MIB, 15)
 
 
-@pytest.mark.xfail(reason="log-of-short-messages-takes-five-times-its-budget")
 def test_short_messages_count_with_their_overhead(start_job, tmp_path):
     body = """
         post = job.mailbox("post", np.int64)
@@ -84,7 +80,6 @@ def test_short_messages_count_with_their_overhead(start_job, tmp_path):
     assert_agents_stay_within(job, at_first + 2 * 4, 30)
 
 
-@pytest.mark.xfail(strict=True, reason="halo-of-a-sparse-array-takes-a-page-for-each-row")
 def test_a_halo_of_zeros_takes_no_memory(run_script):
     result = run_script(
         """

@@ -12,14 +12,10 @@ namespace {
 // What an entry costs beyond its parcels, roughly. It keeps a log of empty rounds bounded too.
 constexpr std::uint64_t kEntryOverheadBytes = 1024;
 
+constexpr std::uint64_t kInboxesInBudget = 4;
+
 // Seats that wait only for their neighbours may reach a round this far apart, with nothing lost.
 constexpr Duration kUsualSpread = 500ms;
-
-std::size_t size_of(const Batch& batch) {
-  std::size_t size = 0;
-  for (const Parcel& parcel : batch.parcels) size += polder::size_of(parcel.body);
-  return size;
-}
 
 Lane lane_of(const Batch& batch, bool in_pod) { return lane_for_round(size_of(batch), in_pod); }
 
@@ -59,7 +55,8 @@ Exchange::Exchange(Context& context, PublicationStore& publication_store, Seat s
       in_pod_(level == context.settings.shape.pod_level()),
       ranks_(context.seating.ranks(seat)),
       post_(context, seat, level),
-      barrier_(context, seat, level) {}
+      barrier_(context, seat, level),
+      inbox_(log_budget(context.settings) / kInboxesInBudget) {}
 
 void Exchange::stop() {
   sent_ = delivered_ = Round{};
@@ -70,7 +67,7 @@ void Exchange::start(const Progress& progress, Round horizon, Log saved) {
   sent_ = progress.sent;
   delivered_ = progress.passed;
   horizon_ = horizon;
-  inbox_.erase(inbox_.begin(), inbox_.upper_bound(delivered_));
+  inbox_.trim(delivered_);
   for (auto& [round, entry] : saved) {
     if (round > floor_ && !log_.contains(round)) record(round, std::move(entry));
   }
@@ -107,7 +104,7 @@ std::optional<LogEntry> Exchange::combine_parts() {
       for (const Rank rank : *part.sources) entry.sources->insert(context_.seating.seat_of(rank));
     }
     for (Parcel& parcel : part.parcels) {
-      entry.bytes += polder::size_of(parcel.body);
+      entry.bytes += polder::size_of(parcel.body) + (in_pod_ ? kParcelOverheadBytes : 0);
       entry.batches[context_.seating.seat_of(parcel.to)].parcels.push_back(std::move(parcel));
     }
   }
@@ -132,7 +129,7 @@ void Exchange::seal_round() {
   parts_.clear();
   const std::uint64_t published =
       publication_store_.publish(seat_, level_, sent_, std::move(publication));
-  entry->bytes += published;
+  if (!in_pod_) entry->bytes += published;
   largest_publication_bytes_ = std::max(largest_publication_bytes_, published);
   if (sent_ <= floor_) return;
   if (published > 0 && published_.try_emplace(sent_, published).second)
@@ -159,7 +156,7 @@ void Exchange::seal_round() {
 void Exchange::record(Round round, LogEntry entry) {
   log_bytes_ += entry.bytes;
   largest_entry_bytes_ = std::max(largest_entry_bytes_, entry.bytes);
-  charge_tally(round, log_.emplace(round, std::move(entry)).first->second.count.tally);
+  charge_bookkeeping(round, log_.emplace(round, std::move(entry)).first->second.count.tally);
   if (const auto askers = askers_.extract(round)) {
     if (may_route(log_.at(round))) {
       for (const Seat asker : askers.mapped()) context_.router.note_traffic(asker);
@@ -170,12 +167,13 @@ void Exchange::record(Round round, LogEntry entry) {
 }
 
 // The barrier keeps a round's lines and gathered values for as long as the log keeps its entry.
-void Exchange::charge_tally(Round round, const Tally& gathered) {
+void Exchange::charge_bookkeeping(Round round, const Tally& gathered) {
   if (in_pod_) return;
   const LogEntry& entry = log_.at(round);
-  const std::uint64_t bytes = polder::size_of(entry.count.tally.lines) + gathered_bytes(gathered);
+  std::uint64_t bytes = polder::size_of(entry.count.tally.lines) + gathered_bytes(gathered);
+  for (const auto& [to, batch] : entry.batches) bytes += overhead_of(batch);
   if (bytes == 0) return;
-  log_bytes_ -= std::exchange(tally_bytes_[round], bytes);
+  log_bytes_ -= std::exchange(bookkeeping_[round], bytes);
   log_bytes_ += bytes;
   largest_entry_bytes_ = std::max(largest_entry_bytes_, entry.bytes + bytes);
 }
@@ -185,6 +183,8 @@ void Exchange::await_round() {
   asked_ = false;
   asking_.hold_until(context_.now + patience);
   if (!log_.at(sent_).sources) barrier_.want(sent_, patience);
+  for (const auto& [round, source] : inbox_.take_dropped(sent_ + 1))
+    ask_for_batch(source, round, true);
   if (is_replaying()) chase();
 }
 
@@ -210,10 +210,10 @@ void Exchange::send_batch(Seat to, Round round) {
   post_.send(to, round, batch->second, lane);
 }
 
-void Exchange::ask_for_batch(Seat source, bool again) {
+void Exchange::ask_for_batch(Seat source, Round round, bool again) {
   const WantBatch want{attempts_[source], again};
-  if (may_route(log_.at(sent_))) return post_.route_question(source, sent_, want);
-  post_.ask(source, sent_, want);
+  if (may_route(log_.at(sent_))) return post_.route_question(source, round, want);
+  post_.ask(source, round, want);
 }
 
 void Exchange::answer(const Contact& sender, const RoundMessage& question, const WantBatch& want) {
@@ -238,7 +238,7 @@ void Exchange::answer(const Contact& sender, const RoundMessage& question, const
 
 void Exchange::accept(Seat from, Round round, Batch batch) {
   if (round <= std::max(delivered_, floor_)) return;
-  inbox_[round].try_emplace(from, std::move(batch));
+  inbox_.add(from, round, std::move(batch), round <= sent_ + 1);
   // While batches keep coming, the rest are probably behind them.
   if (!in_pod_ && round == sent_ && !is_replaying()) asking_.hold_until(context_.now + kPatience);
   if (!in_pod_) return;
@@ -247,8 +247,17 @@ void Exchange::accept(Seat from, Round round, Batch batch) {
   const auto before = log_.find(Round{index(round) - 1});
   if (before == log_.end()) return;
   if (const auto sent = before->second.batches.find(from); sent != before->second.batches.end()) {
-    sent->second.parcels.clear();
+    free_parcels(before->second, sent->second);
   }
+}
+
+// Above the pod the charge stays until the floor, which is what paces an unprotected job.
+void Exchange::free_parcels(LogEntry& entry, Batch& batch) {
+  const std::uint64_t freed =
+      in_pod_ ? size_of(batch) + batch.parcels.size() * kParcelOverheadBytes : 0;
+  entry.bytes -= freed;
+  log_bytes_ -= freed;
+  batch.parcels.clear();
 }
 
 void Exchange::receive(const Contact& sender, RoundMessage message) {
@@ -259,10 +268,9 @@ void Exchange::receive(const Contact& sender, RoundMessage message) {
   } else if (const auto* want = std::get_if<WantBatch>(&message.body)) {
     answer(sender, message, *want);
   } else if (const auto* notice = std::get_if<BatchWasSent>(&message.body)) {
-    if (round == outstanding() && !inbox_[round].contains(from) &&
-        notice->attempt == attempts_[from]) {
+    if (round == outstanding() && !inbox_.has(from, round) && notice->attempt == attempts_[from]) {
       ++attempts_[from];
-      ask_for_batch(from, true);
+      ask_for_batch(from, round, true);
     }
   } else {
     barrier_.receive(sender, message);
@@ -271,12 +279,10 @@ void Exchange::receive(const Contact& sender, RoundMessage message) {
 }
 
 std::optional<std::vector<Seat>> Exchange::missing_sources() const {
-  const auto arrived = inbox_.find(sent_);
   const auto missing_among = [&](const auto& sources) {
     std::vector<Seat> missing;
-    std::ranges::copy_if(sources, std::back_inserter(missing), [&](Seat source) {
-      return arrived == inbox_.end() || !arrived->second.contains(source);
-    });
+    std::ranges::copy_if(sources, std::back_inserter(missing),
+                         [&](Seat source) { return !inbox_.has(source, sent_); });
     return missing;
   };
   if (const auto& sources = log_.at(sent_).sources) return missing_among(*sources);
@@ -301,7 +307,7 @@ void Exchange::deliver_if_ready() {
 
 void Exchange::deliver(const LogEntry& entry) {
   std::vector<to_worker::Deliver> deliveries(ranks_.count, {level_, sent_});
-  for (auto& [from, batch] : inbox_[sent_]) {
+  for (auto& [from, batch] : inbox_.take(sent_)) {
     if (const auto why = mismatch(entry.count.tally.claim, batch.claim)) {
       return context_.conclude(Outcome::kFailed, *why);
     }
@@ -318,9 +324,8 @@ void Exchange::deliver(const LogEntry& entry) {
     }
     context_.emit(effect::TellWorker{rank, std::move(delivery)});
   }
-  if (open) charge_tally(sent_, barrier_.total(sent_)->tally);
+  if (open) charge_bookkeeping(sent_, barrier_.total(sent_)->tally);
   delivered_ = sent_;
-  inbox_.erase(delivered_);
   // All of the group has sent this round, so it has passed the one before.
   if (open && (in_pod_ || !context_.settings.protect)) release(Round{index(delivered_) - 1});
 }
@@ -330,8 +335,9 @@ void Exchange::release(Round round) {
   if (in_pod_ && level_ != kJobLevel) return trim(round);
   // The entry itself stays until its floor, because output may still be owed.
   publication_store_.trim(seat_, level_, round);
-  if (const auto entry = log_.find(round); entry != log_.end()) {
-    for (auto& [to, batch] : entry->second.batches) batch.parcels.clear();
+  for (auto entry = log_.upper_bound(std::exchange(released_, round));
+       entry != log_.end() && entry->first <= round; ++entry) {
+    for (auto& [to, batch] : entry->second.batches) free_parcels(entry->second, batch);
   }
 }
 
@@ -352,12 +358,19 @@ void Exchange::chase() {
   if (may_route(log_.at(sent_))) {
     for (const Seat source : *missing) context_.router.note_traffic(source);
   }
-  for (const Seat source : *missing) ask_for_batch(source, again);
+  for (const Seat source : *missing) ask_for_batch(source, sent_, again);
+}
+
+std::uint64_t Exchange::log_bytes_before(Round round) const {
+  std::uint64_t bytes = log_bytes_;
+  for (auto later = log_.lower_bound(round); later != log_.end(); ++later)
+    bytes -= later->second.bytes;
+  return bytes;
 }
 
 std::uint64_t Exchange::bookkeeping_bytes() const {
   std::uint64_t bytes = log_.size() * kEntryOverheadBytes;
-  for (const auto& [round, tally] : tally_bytes_) bytes += tally;
+  for (const auto& [round, tally] : bookkeeping_) bytes += tally;
   return bytes;
 }
 
@@ -374,12 +387,12 @@ void Exchange::trim(Round floor) {
   floor_ = floor;
   while (!log_.empty() && log_.begin()->first <= floor) {
     log_bytes_ -= log_.begin()->second.bytes;
-    if (const auto tally = tally_bytes_.extract(log_.begin()->first)) log_bytes_ -= tally.mapped();
+    if (const auto tally = bookkeeping_.extract(log_.begin()->first)) log_bytes_ -= tally.mapped();
     if (const auto own = published_.extract(log_.begin()->first)) published_bytes_ -= own.mapped();
     log_.erase(log_.begin());
   }
   askers_.erase(askers_.begin(), askers_.upper_bound(floor));
-  inbox_.erase(inbox_.begin(), inbox_.upper_bound(floor));
+  inbox_.trim(floor);
   barrier_.trim(floor);
   publication_store_.trim(seat_, level_, floor);
 }

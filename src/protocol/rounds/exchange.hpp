@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/rounds/barrier.hpp"
+#include "protocol/rounds/inbox.hpp"
 #include "protocol/rounds/publication_store.hpp"
 
 namespace polder {
@@ -36,6 +37,7 @@ class Exchange {
   Round last_logged() const { return log_.empty() ? floor_ : log_.rbegin()->first; }
   bool logs_before(Round round) const { return !log_.empty() && log_.begin()->first < round; }
   std::uint64_t log_bytes() const { return log_bytes_; }
+  std::uint64_t log_bytes_before(Round round) const;
   std::uint64_t published_bytes() const { return published_bytes_; }  // part of those
   std::uint64_t largest_entry_bytes() const { return largest_entry_bytes_; }
   std::uint64_t largest_publication_bytes() const { return largest_publication_bytes_; }
@@ -48,16 +50,17 @@ class Exchange {
   std::optional<LogEntry> combine_parts();
   void seal_round();
   void record(Round round, LogEntry entry);
-  void charge_tally(Round round, const Tally& gathered);
+  void charge_bookkeeping(Round round, const Tally& gathered);
   void await_round();
   void contribute_if_due(Round round);
   void send_batch(Seat to, Round round);
-  void ask_for_batch(Seat source, bool again);
+  void ask_for_batch(Seat source, Round round, bool again);
   void answer(const Contact& sender, const RoundMessage& question, const WantBatch& want);
   void accept(Seat from, Round round, Batch batch);
   std::optional<std::vector<Seat>> missing_sources() const;
   void deliver(const LogEntry& entry);
   void release(Round round);
+  void free_parcels(LogEntry& entry, Batch& batch);
   bool may_route(const LogEntry& entry) const { return !in_pod_ && !entry.sources; }
   bool is_replaying() const { return horizon_ > Round{} && sent_ <= horizon_ + 1; }
 
@@ -74,6 +77,7 @@ class Exchange {
   Round delivered_{};
   Round horizon_{};
   Round floor_{};
+  Round released_{};
   std::vector<from_worker::Send> parts_;  // of round sent_ + 1
 
   Log log_;
@@ -82,11 +86,11 @@ class Exchange {
   std::uint64_t largest_publication_bytes_ = 0;
   std::map<Round, std::uint64_t> published_;
   std::uint64_t published_bytes_ = 0;
-  std::map<Round, std::uint64_t> tally_bytes_;  // counted in log_bytes_, beyond the entries' own
+  std::map<Round, std::uint64_t> bookkeeping_;  // counted in log_bytes_, beyond the entries' own
   std::map<Round, std::set<Seat>> askers_;      // for batches that are not made yet
   std::set<Round> unmirrored_;                  // rounds whose count waits for the partner
 
-  std::map<Round, std::map<Seat, Batch>> inbox_;
+  Inbox inbox_;
   std::map<Seat, std::uint32_t> attempts_;  // how often each source has been asked to send again
   bool asked_ = false;                      // in the outstanding round
   Throttle asking_;

@@ -9,6 +9,10 @@ namespace {
 
 // How many rounds a seat may pass ahead of the slowest in its pod.
 constexpr std::size_t kMaxLead = 16384;
+// What it has sent meanwhile may take half the budget, or this much. So many rounds are not
+// counted, since mates that keep pace may still be reading them.
+constexpr std::uint64_t kLeastLeadBytes = std::uint64_t{24} << 20;
+constexpr std::uint64_t kFreeLead = 3;
 
 // Three supersteps, of two rounds each.
 constexpr std::uint64_t kReserveRounds = 6;
@@ -168,9 +172,16 @@ bool SeatLog::has_outgrown_the_state() const {
          sum_of(&Exchange::published_bytes) > std::max(kFewPublishedBytes, state_bytes() / 2);
 }
 
+bool SeatLog::leads_too_far(const Exchange& in_pod, Round round) const {
+  if (round > in_pod.floor() + kMaxLead) return true;
+  return in_pod.log_bytes() > kLeastLeadBytes && round > in_pod.floor() + kFreeLead &&
+         in_pod.log_bytes_before(Round{index(round) - kFreeLead}) >
+             std::max(kLeastLeadBytes, budget_bytes() / 2);
+}
+
 bool SeatLog::holds_back(Level level, Round round, Superstep superstep,
                          const Orders& orders) const {
-  if (!outer_levels_.contains(level)) return round > exchange(level).floor() + kMaxLead;
+  if (!outer_levels_.contains(level)) return leads_too_far(exchange(level), round);
   const Orders::Limits& limits = orders.limits.at(index(level));
   if (round < limits.horizon) return false;
   const bool full = is_full();

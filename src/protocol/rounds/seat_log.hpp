@@ -43,6 +43,7 @@ class SeatLog {
   std::uint64_t sum_of(std::uint64_t (Exchange::*bytes_of)() const) const;
   std::uint64_t state_bytes() const;
   bool has_outgrown_the_state() const;
+  bool leads_too_far(const Exchange& in_pod, Round round) const;
   bool may_be_over_budget() const;
   Blob logged_pieces(PublicationStore::Arrivals arrivals) const;
   bool fit_in_memory();

@@ -93,12 +93,26 @@ std::optional<Point3> Tile::find_difference(std::uint64_t page, const std::byte*
   return cell;
 }
 
+// Zeros that a halo or a transfer brings must take no memory in a sparse tile.
+bool Tile::changes_nothing(Operation operation, const Write& write) const {
+  const auto [offset, values] = write;
+  if (dense_ || operation != Operation::kPut || has_writable_view()) return false;
+  if (std::ranges::any_of(values, [](std::byte value) { return value != std::byte{}; }))
+    return false;
+  for (auto page = offset / kPageBytes; page * kPageBytes < offset + values.size(); ++page) {
+    if (history_.has_touched(page)) return false;
+  }
+  return true;
+}
+
 void Tile::apply(Operation operation, const Write& write) {
+  if (changes_nothing(operation, write)) return;
   combine(operation, write);
   history_.mark_bytes(write.offset, write.values.size());
 }
 
-void Tile::apply_pieces(Operation operation, std::span<const Write> writes) {
+void Tile::apply_pieces(Operation operation, std::vector<Write> writes) {
+  std::erase_if(writes, std::bind_front(&Tile::changes_nothing, this, operation));
   for_each_in_parallel(writes.size(), kMaxPieceBytes,
                        [&](std::size_t i) { combine(operation, writes[i]); });
   for (const Write& write : writes) history_.mark_bytes(write.offset, write.values.size());

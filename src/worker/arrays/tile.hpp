@@ -48,7 +48,7 @@ class Tile {
     Bytes values;
   };
   void apply(Operation operation, const Write& write);
-  void apply_pieces(Operation operation, std::span<const Write> writes);  // that do not overlap
+  void apply_pieces(Operation operation, std::vector<Write> writes);  // that do not overlap
 
   // Each record starts with a cell's offset, in 4 or 8 bytes, and ends with a value.
   struct RecordLayout {
@@ -72,6 +72,7 @@ class Tile {
   void look_for_stray_write(std::span<const Box3> boxes);
   void create_back();
   void refresh_back();  // but for what open views may change
+  bool changes_nothing(Operation operation, const Write& write) const;
   void combine(Operation operation, const Write& write) const;
 
   TileFormat format_;

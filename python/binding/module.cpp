@@ -4,6 +4,7 @@
 #include <pybind11/stl.h>
 
 #include "loop.hpp"
+#include "polder/binding.hpp"
 #include "polder/error.hpp"
 #include "polder/zarr.hpp"
 #include "stencil.hpp"
@@ -31,7 +32,23 @@ bool has_no_padding(const py::dtype& dtype) {
   return covered == dtype.itemsize();
 }
 
-core::Element element_of(const py::dtype& dtype) {
+// NumPy's own texts differ between its releases.
+std::string describe(const py::dtype& dtype) {
+  if (const py::object base = dtype.attr("base"); !base.is(dtype))
+    return describe(base) + std::string(py::str(dtype.attr("shape")));
+  if (!dtype.has_fields()) return py::str(dtype.attr("str"));
+  std::string text = "{";
+  for (const py::handle name : dtype.attr("names")) {
+    const py::tuple field = dtype.attr("fields")[name];
+    text += name.cast<std::string>() + '@' + std::to_string(field[1].cast<std::size_t>()) +
+            describe(field[0].cast<py::dtype>()) + ',';
+  }
+  return text + '}';
+}
+
+// Of what `self` is about to declare.
+core::Element element_of(Worker& self, const py::dtype& dtype) {
+  core::describe_next_element(self.core(), describe(dtype));
   const auto size = static_cast<std::size_t>(dtype.itemsize());
   const auto either = [&](core::Type narrow, core::Type wide) {
     return core::Element{size == 4 ? narrow : size == 8 ? wide : core::Type::kPlain, size};
@@ -76,7 +93,7 @@ void bind_declarations(py::class_<Worker>& type) {
     const auto layout_of = [&](int pod) { return widen_layout(layouts.at(pod), dimensions); };
     const ArrayOptions options{{halo.first, halo.second}, static_cast<Access>(access)};
     return static_cast<std::uint32_t>(self.core().declare_array(
-        {std::move(name), element_of(dtype), dimensions, per_pod, layout_of, options}));
+        {std::move(name), element_of(self, dtype), dimensions, per_pod, layout_of, options}));
   });
   type.def("declare_transfer", [](Worker& self, int level, const End& from, const End& to) {
     const auto end_of = [](const End& end) {
@@ -87,12 +104,12 @@ void bind_declarations(py::class_<Worker>& type) {
   });
   type.def("declare_state", [](Worker& self, std::string_view name, const py::array& initial) {
     return static_cast<std::uint32_t>(
-        self.core().declare_state(name, element_of(initial.dtype()), bytes_of(initial)));
+        self.core().declare_state(name, element_of(self, initial.dtype()), bytes_of(initial)));
   });
   type.def("declare_mailbox",
            [](Worker& self, std::string_view name, const py::dtype& dtype, int access) {
-             return static_cast<std::uint32_t>(
-                 self.core().declare_mailbox(name, element_of(dtype), static_cast<Access>(access)));
+             return static_cast<std::uint32_t>(self.core().declare_mailbox(
+                 name, element_of(self, dtype), static_cast<Access>(access)));
            });
   type.def("declare_input",
            [](Worker& self, const std::string& path) { self.core().declare_input(path); });

@@ -43,6 +43,7 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
     } else if (is_resumable(*ending) && options.resume_attempts > 0) {
       reporter.say(fmt::format(
           "{}{}. Resuming", ending->outcome == Outcome::kHalted ? "halted: " : "", ending->reason));
+      if (driver.job()) forget_acceptance(options.settings);
       --options.resume_attempts;
       options.is_resume_attempt = true;
     } else {

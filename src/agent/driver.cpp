@@ -86,29 +86,25 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
     disk_.set_files_aside();
   } else {
     disk_.offer_to(self_);
-    forget_finish_if_inputs_changed();
+    check_inputs_of(self_.record, options.directory);
   }
   connect();
 }
 
-void Driver::forget_finish_if_inputs_changed() {
-  if (!self_.record || !self_.record->finished || self_.record->fingerprint.empty()) return;
-  if (const auto change = difference(self_.record->fingerprint, self_.fingerprint)) {
+// A job with a save goes on with the versions that it has read, and its workers find out if it
+// cannot.
+void Driver::check_inputs_of(const std::optional<DiskRecord>& record,
+                             const std::filesystem::path& directory) {
+  if (!record || record->fingerprint.empty() || self_.outdated.contains(record->job) ||
+      (!record->finished && record->job_save > Superstep{})) {
+    return;
+  }
+  std::optional<std::string> change = difference(record->fingerprint, self_.fingerprint);
+  if (!change) change = inputs::find_changed_input(directory, *record, options_.program);
+  if (!change) return;
+  self_.outdated.insert(record->job);
+  if (record->finished)
     reporter_.say(fmt::format("the job had finished, and runs again from its start: {}", *change));
-  } else if (const auto name = inputs::find_changed_input(options_.directory)) {
-    reporter_.say(fmt::format("{} has changed since the job finished, so it runs again", *name));
-    self_.record->fingerprint.clear();
-  }
-}
-
-// Without this list, a later run would take the job for finished whatever had changed.
-void Driver::keep_finished_inputs() {
-  if (!ending_ || ending_->outcome != Outcome::kFinished || !job()) return;
-  try {
-    inputs::keep_finished_inputs(options_.directory, inputs_.ledger());
-  } catch (const std::system_error& error) {
-    reporter_.say(error.what());
-  }
 }
 
 void Driver::connect() {
@@ -164,12 +160,10 @@ std::optional<Ending> Driver::run() {
   asio::post(loop_, [this] { on_turn(); });
   set_time_slice(0, kTimeSlice);
   loop_.run();
-  if (once_printed_ && output_.has_printed_all())
-    disk_.perform(effect::WriteRecord{*once_printed_});
+  if (once_printed_ && output_.has_printed_all()) perform(effect::WriteRecord{*once_printed_});
   // A launcher takes a machine for lost if its reports stop.
   const auto writing = std::async(std::launch::async, [this] { disk_.finish(); });
   while (writing.wait_for(kMemberReportGap) != std::future_status::ready) publish(clock());
-  keep_finished_inputs();
   has_written_all_ = true;
   publish(clock());
   return ending_;
@@ -195,6 +189,7 @@ void Driver::on_joined(bool founder) {
   holdup_.clear();
   self_.founder = founder;
   if (founder) disk_.offer_archive_to(self_);
+  check_inputs_of(self_.archived.record, options_.archive);
   if (!founder) self_.callers.clear();
   machine_.emplace(options_.settings, self_, clock(), arena_,
                    std::bind_front(&Workers::table_of, &workers_));

@@ -36,8 +36,8 @@ class Driver {
   Eviction eviction() const;         // if `run` gave no ending
 
  private:
-  void forget_finish_if_inputs_changed();
-  void keep_finished_inputs();
+  void check_inputs_of(const std::optional<DiskRecord>& record,
+                       const std::filesystem::path& directory);
   void connect();
   void on_joined(bool founder);
   void on_input(Input input);
@@ -66,6 +66,9 @@ class Driver {
   void perform(effect::Print effect) { output_.perform(std::move(effect)); }
   void perform(effect::Note effect);
   void perform(effect::Exit effect);
+  void perform(effect::WriteRecord effect) {
+    disk_.perform(std::move(effect), inputs_.record_guard());
+  }
   void perform(auto disk_effect) { disk_.perform(std::move(disk_effect)); }
 
   const AgentOptions& options_;

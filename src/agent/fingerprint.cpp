@@ -18,6 +18,15 @@ std::string digest_of_file(const std::filesystem::path& path) {
   return fmt::format("{:016x}", digest_of(std::as_bytes(std::span(content))).front());
 }
 
+std::string grouping_of(const std::vector<std::string>& program) {
+  std::vector<std::string> groups;
+  for (std::size_t at = 1; at < program.size(); ++at) {
+    if (program[at].find(' ') != std::string::npos)
+      groups.push_back(fmt::format("{}: {:?}", at, program[at]));
+  }
+  return fmt::format("{}", fmt::join(groups, ", "));
+}
+
 }  // namespace
 
 bool is_script(std::string_view name) { return name.ends_with(".py") || name.ends_with(".sh"); }
@@ -30,6 +39,7 @@ Fingerprint fingerprint_of(const std::vector<std::string>& program, const Settin
   const auto arguments = program | std::views::drop(1);
   Fingerprint fingerprint{{kProgramFact, digest_of_file(find_program(program.front()))},
                           {"arguments", fmt::format("{}", fmt::join(arguments, " "))},
+                          {kGroupingFact, grouping_of(program)},
                           {"shape", settings.shape.text()}};
   for (const std::string& argument : arguments) {
     std::error_code ignored;
@@ -44,17 +54,13 @@ Fingerprint fingerprint_of(const std::vector<std::string>& program, const Settin
 }
 
 ProgramGuard::ProgramGuard(const std::string& program)
-    : path_(find_program(program)),
-      written_(last_write_time(path_)),
-      digest_(digest_of_file(path_)) {}
+    : path_(find_program(program)), digest_(contents_.digest_of(path_)) {}
 
 void ProgramGuard::check() {
-  const auto written = last_write_time(path_);
-  if (written != written_ && digest_of_file(path_) != digest_) {
+  if (contents_.digest_of(path_) != digest_) {
     throw UsageError(fmt::format(
         "{} has changed since the job started. Put the old one back to resume", path_.string()));
   }
-  written_ = written;
 }
 
 }  // namespace polder

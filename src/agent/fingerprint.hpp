@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "agent/inputs/contents.hpp"
 #include "protocol/messages/records.hpp"
 #include "protocol/settings.hpp"
 
@@ -25,8 +26,8 @@ class ProgramGuard {
 
  private:
   std::filesystem::path path_;
-  std::filesystem::file_time_type written_;
-  std::string digest_;
+  inputs::Contents contents_;
+  std::optional<std::uint64_t> digest_;
 };
 
 }  // namespace polder

@@ -30,6 +30,7 @@ Fingerprint without_files(Fingerprint fingerprint) {
 std::optional<std::string> difference(const Fingerprint& before, const Fingerprint& now) {
   for (const auto& [name, value] : now) {
     const auto old = before.find(name);
+    if (old == before.end() && name == kGroupingFact) continue;
     if (old == before.end() || old->second != value) {
       return fmt::format("its {} changed from '{}' to '{}'", name,
                          old == before.end() ? "" : old->second, value);
@@ -39,7 +40,9 @@ std::optional<std::string> difference(const Fingerprint& before, const Fingerpri
 }
 
 std::uint64_t edition_of(const Fingerprint& fingerprint) {
-  return digest_of(bytes_in(encode(without_settings(fingerprint)).header)).front();
+  Fingerprint facts = without_settings(fingerprint);
+  facts.erase(kGroupingFact);
+  return digest_of(bytes_in(encode(facts).header)).front();
 }
 
 }  // namespace polder

@@ -17,6 +17,9 @@ inline constexpr const char* kScriptFact = "script ";
 
 inline constexpr const char* kSettingsFact = "file ";  // then its path
 
+// Those arguments that hold spaces. Records of format 2 and before may lack it.
+inline constexpr const char* kGroupingFact = "grouping of arguments";
+
 Fingerprint without_code(Fingerprint fingerprint);
 Fingerprint without_settings(Fingerprint fingerprint);
 

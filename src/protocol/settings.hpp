@@ -69,4 +69,10 @@ inline constexpr unsigned kMaxOverload = 4;
 // Throws UsageError if the shape cannot be seated and protected on that many machines.
 void check(const Settings& settings);
 
+// For the next attempt. The disks know which versions a run has taken, and no others are accepted.
+inline void forget_acceptance(Settings& settings) {
+  settings.accept_changed_program = false;
+  settings.accept_changed_inputs = false;
+}
+
 }  // namespace polder

@@ -500,3 +500,7 @@ void Worker::print(StepId step, std::string_view line) {
 }
 
 }  // namespace polder::worker
+
+void polder::core::describe_next_element(Worker& worker, std::string description) {
+  dynamic_cast<worker::Worker&>(worker).catalog_.describe_next_element(std::move(description));
+}

@@ -1,6 +1,7 @@
 // The untyped core of the API. It checks each call, and hands it to the part that does the work.
 #pragma once
 
+#include "polder/binding.hpp"
 #include "worker/arrays/reader.hpp"
 #include "worker/loops/observer.hpp"
 #include "worker/loops/supersteps.hpp"
@@ -82,6 +83,8 @@ class Worker : public core::Worker {
   void show_progress(double now, double end, std::string_view unit, double start) override;
 
  private:
+  friend void core::describe_next_element(core::Worker& worker, std::string description);
+
   enum class Status : std::uint8_t { kRunning, kObserving, kAbandoned, kFinished, kFailed };
 
   // Every call goes through one of these, which turn a UsageError into the job's failure.

@@ -1,8 +1,12 @@
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <fstream>
 
+#include "agent/fingerprint.hpp"
 #include "agent/inputs/checker.hpp"
+#include "agent/inputs/publisher.hpp"
+#include "model/codec.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 
@@ -68,13 +72,70 @@ TEST_F(InputChecker, ReadsNoNewPartOfAChangedFileUntilItIsPutBack) {
   one.ask(Act::kDeclareInParts, terrain);
   one.ask(Act::kReadParts, terrain, {{1, 10}});
   const auto before = fs::last_write_time(terrain);
-  while (stamp_of(terrain)->changed_ns <= one.checker.ledger().begin()->second.first_seen_ns) {
-    fs::last_write_time(terrain, before + std::chrono::seconds(1));
-  }
+  fs::last_write_time(terrain, before + std::chrono::seconds(1));
   one.ask(Act::kReadParts, terrain, {{1, 10}});
   EXPECT_THAT([&] { one.ask(Act::kReadParts, terrain, {{2, 20}}); }, refuses("has not read yet"));
   fs::last_write_time(terrain, before);
   one.ask(Act::kReadParts, terrain, {{2, 20}});
+}
+
+TEST_F(InputChecker, ReadsNoNewPartThroughALinkThatLeadsElsewhere) {
+  fs::copy(terrain, folder / "survey");
+  fs::last_write_time(folder / "survey", fs::last_write_time(terrain));
+  fs::create_symlink("terrain", folder / "current");
+  one.ask(Act::kDeclareInParts, folder / "current");
+  one.tell(other);
+  fs::remove(folder / "current");
+  fs::create_symlink("survey", folder / "current");
+  other.ask(Act::kDeclareInParts, folder / "current");
+  for (Machine* machine : {&one, &other}) {
+    EXPECT_THAT(
+        [&] {
+          machine->ask(Act::kReadParts, folder / "current", {{1, 10}});
+        },
+        refuses("has not read yet"));
+  }
+}
+
+TEST_F(InputChecker, ReadsNoNewPartOfAFolderWhoseFileWasRewritten) {
+  const fs::path chunk = folder / "chunks" / "0";
+  fs::create_directory(chunk.parent_path());
+  std::ofstream(chunk) << "drizzle";
+  one.ask(Act::kDeclareInParts, folder);
+  one.tell(other);
+  one.ask(Act::kOpen, terrain);
+  one.ask(Act::kReadParts, folder, {{1, 10}});
+  std::ofstream(chunk) << "storm";
+  one.ask(Act::kOpen, chunk);
+  // The other does not say what it opens.
+  for (Machine* machine : {&one, &other}) {
+    EXPECT_THAT(
+        [&] {
+          machine->ask(Act::kReadParts, folder, {{2, 20}});
+        },
+        refuses("has not read yet"));
+  }
+}
+
+TEST_F(InputChecker, KeepsASmallFolderThatIsCheckedInParts) {
+  const fs::path chunk = folder / "store" / "0";
+  fs::create_directory(chunk.parent_path());
+  std::ofstream(chunk) << "drizzle";
+  one.ask(Act::kDeclareInParts, chunk.parent_path());
+  std::ofstream(chunk) << "storm";
+  EXPECT_EQ(read_file(one.ask(Act::kOpen, chunk).other_path), "drizzle");
+  one.ask(Act::kReadParts, chunk.parent_path(), {{1, 10}});
+}
+
+TEST_F(InputChecker, NoticesAnotherProgramWithTheSameTimeStamp) {
+  const fs::path program = folder / "program";
+  std::ofstream(program) << "one";
+  fs::permissions(program, fs::perms::owner_all);
+  const auto built = fs::last_write_time(program);
+  ProgramGuard guard(program);
+  std::ofstream(program) << "two";
+  fs::last_write_time(program, built);
+  EXPECT_THAT([&] { guard.check(); }, refuses("program has changed"));
 }
 
 TEST_F(InputChecker, RefusesAChunkThatAppearsAfterItWasReadAsMissing) {
@@ -100,6 +161,44 @@ TEST_F(InputChecker, WaitsForACopyOnlyIfItsOwnFileDiffers) {
   EXPECT_EQ(other.ask(Act::kOpen, rain).missing_copy, digest_of_text("drizzle"));
   std::ofstream(rain) << "drizzle";
   EXPECT_EQ(read_file(other.ask(Act::kOpen, rain).other_path), "drizzle");
+}
+
+TEST(InputPublisher, StoresNoMoreCopiesThanTheWholeJobMayHave) {
+  constexpr std::size_t kMachines = 6;
+  asio::io_context loop;
+  std::deque<Contents> contents(kMachines);
+  std::deque<Publisher> publishers;
+  std::size_t copied_bytes = 0;
+  const auto transact = [&](const Transaction& transaction, const std::function<void()>& answered) {
+    for (const auto& [key, value] : transaction.put) {
+      if (!holds_records({key})) copied_bytes += value.size();
+      for (std::size_t at = 0; at < kMachines && holds_records({key}); ++at)
+        publishers[at].hear(decode<Ledger>(value));
+    }
+    answered();
+  };
+  for (Contents& own : contents) {
+    const std::string content(Contents::kLargestCopyBytes, 'a' + publishers.size());
+    publishers.emplace_back(loop, Store{transact}, own, kMachines)
+        .add({{content.substr(0, 1),
+               {Record::Kind::kData, own.keep(content), true, false, content.size() + 1}}});
+  }
+  while (!std::ranges::all_of(publishers, &Publisher::is_settled)) ASSERT_EQ(loop.run_one(), 1);
+  EXPECT_EQ(copied_bytes, Contents::kMostCopiedBytes);
+}
+
+TEST(InputLedger, HoldsAMillionPartsThatComeOneByOne) {
+  constexpr std::uint64_t kParts = 1'000'000;
+  Ledger all;
+  for (std::uint64_t count = 0; count < kParts; ++count) {
+    Ledger news{{"rain", {Record::Kind::kInParts}}};
+    news["rain"].parts.add(count * 7919 % kParts, count);
+    subtract(news, all);  // it would take hours if it went through all
+    ASSERT_FALSE(merge(all, news));
+  }
+  EXPECT_EQ(all["rain"].parts.size(), kParts);
+  EXPECT_EQ(all["rain"].parts.find(7919), 1);
+  EXPECT_LT(encode(all).header.size(), kParts * 16 + 100);
 }
 
 }  // namespace

@@ -56,6 +56,34 @@ def test_a_changed_input_makes_another_job(run, rain):
     assert run().stdout == ""
 
 
+@pytest.mark.parametrize("loses", [None, "job"])
+def test_an_archive_knows_what_the_finished_job_had_read(run, rain, tmp_path, loses):
+    def run_with_archive():
+        if loses:
+            shutil.rmtree(tmp_path / loses, ignore_errors=True)
+        return run(f"--archive {tmp_path / 'archive'}")
+
+    assert run_with_archive().stdout == "drizzle\n"
+    assert "already finished" in run_with_archive().stderr
+    rain.write_text("downpour")
+    assert run_with_archive().stdout == "downpour\n"
+
+
+def test_a_job_without_its_list_of_inputs_has_not_finished(run, rain, tmp_path):
+    assert run().stdout == "drizzle\n"
+    for folder in tmp_path.glob("job/m*/*"):
+        if folder.name in ("ledgers", "finished-inputs"):
+            folder.rename(tmp_path / f"lost-{folder.parent.name}")
+    rain.write_text("downpour")
+    assert run().stdout == "downpour\n"
+
+
+def test_arguments_that_are_grouped_otherwise_make_another_job(run):
+    assert run("", "north basin", "south").stdout == "drizzle\n"
+    assert run("", "north basin", "south").stdout == ""
+    assert run("", "north", "basin south").stdout == "drizzle\n"
+
+
 def test_a_job_that_failed_has_not_finished(run):
     assert run(NO_RAIN="1").status == 1
     assert run().stdout == "drizzle\n"
@@ -90,3 +118,29 @@ def test_folders_and_libraries_count_by_what_they_hold(start_job, tmp_path, file
     with library.open("ab") as file:
         file.write(b"rebuilt")
     assert runs() and not runs()
+
+
+@pytest.mark.parametrize("reads", ["job.input('current')", "import physics"])
+def test_a_link_that_is_switched_to_older_files_makes_another_job(start_job, tmp_path, reads):
+    for version in "12":
+        (tmp_path / version).mkdir()
+        *python, _ = script(tmp_path / version, f"{reads}\njob.print('ran')")
+        (tmp_path / version / "physics.py").write_text(f"RATE = {version}")
+        with (tmp_path / version / "terrain").open("w") as file:
+            file.truncate(65 << 20)  # too much to be compared by its content
+
+    def runs(version):
+        (tmp_path / "current").unlink(missing_ok=True)
+        (tmp_path / "current").symlink_to(version)
+        result = start_job(
+            "--shape 1 --local 1",
+            *python,
+            "current/program.py",
+            directory=tmp_path / "job",
+            env={**PYTHON_ENV, "PYTHONDONTWRITEBYTECODE": "1"},
+            prefix=["env", "-C", tmp_path],
+        ).finish()
+        assert result.status == 0, result.stderr
+        return result.stdout == "ran\n"
+
+    assert [runs(version) for version in "1122"] == [True, False, True, False]

@@ -70,8 +70,9 @@ void Disk::perform(effect::DeleteFile effect) {
   enqueue([this, file = std::move(effect.file)] { fs::remove(saves_.path_of(file)); });
 }
 
-void Disk::perform(effect::WriteRecord effect) {
-  enqueue([this, record = std::move(effect.record)] {
+void Disk::perform(effect::WriteRecord effect, std::function<void(const DiskRecord&)> first) {
+  enqueue([this, record = std::move(effect.record), first = std::move(first)] {
+    if (first) first(record);
     write_record_file(directory_ / kRecordFile, record);
     const auto on_loss = [this](std::string reason) {
       answer(input::DiskFailed{std::move(reason)});

@@ -29,7 +29,8 @@ class Disk {
   void perform(effect::WriteFile effect);
   void perform(effect::ReadFile effect);
   void perform(effect::DeleteFile effect);
-  void perform(effect::WriteRecord effect);
+  // `first` runs on the disk's thread, and must succeed for the record to be written.
+  void perform(effect::WriteRecord effect, std::function<void(const DiskRecord&)> first = {});
   void perform(effect::Spill effect);
 
   // Blocks until all effects are carried out. None may follow.

@@ -21,12 +21,12 @@ constexpr const char* kMarkFile = ".polder";
 constexpr const char* kControlFolder = "control";
 
 std::vector<std::string> reserved_names(FolderUse use) {
-  if (use == FolderUse::kArchive) return {kRecordFile, kSavesFolder, kLeaseFile};
+  if (use == FolderUse::kArchive) return {kRecordFile, kSavesFolder, kLedgersFolder, kLeaseFile};
   std::vector<std::string> names{kHistoryFile, kUnreadOutputFile, kUnreadMessagesFile};
   if (use == FolderUse::kJob) {
     names.emplace_back(kKeyFile);
   } else {
-    names.insert(names.end(), {kRecordFile, kFinishedInputsFile, kSavesFolder, kControlFolder,
+    names.insert(names.end(), {kRecordFile, kLedgersFolder, kSavesFolder, kControlFolder,
                                kReportFile, kReportDraftFile, kAssignmentFile});
   }
   for (const std::string& name : std::vector(names)) {

@@ -7,6 +7,8 @@
 
 #include "agent/fingerprint.hpp"
 #include "agent/inputs/folder_digests.hpp"
+#include "agent/inputs/listings.hpp"
+#include "agent/inputs/modules.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 #include "os/process/process.hpp"
@@ -20,8 +22,8 @@ using Kind = Record::Kind;
 
 constexpr std::size_t kMostFilesInSmallFolder = 256;
 
-// The clock of whoever wrote a file may be ahead of the one that first saw its folder.
-constexpr std::int64_t kClockSkewNs = 1'000'000'000;
+// With more names than this, their links are followed anew only when a worker starts.
+constexpr std::size_t kMostNamesToFollow = 32;
 
 constexpr const char* kLibrary = "library ";
 constexpr const char* kNowhere = "/proc/self/no-such-file";
@@ -57,11 +59,12 @@ std::optional<std::vector<fs::directory_entry>> entries_if_small(const fs::path&
 }  // namespace
 
 Checker::Checker(const std::vector<std::string>& program, Contents& contents)
-    : contents_(contents), program_(stamp_of(find_program(program.front()))) {
+    : command_(program), contents_(contents), program_(stamp_of(find_program(program.front()))) {
   for (const std::string& argument : program | std::views::drop(1)) {
     for (const std::string& word : {argument, argument.substr(argument.find('=') + 1)}) {
       const std::optional<Stamp> stamp = stamp_of(word);
       if (stamp && stamp->is_file) arguments_.insert(names_.adopt(word));
+      if (!stamp && !word.empty()) arguments_.insert(names_.of(word));  // it may yet appear
     }
   }
 }
@@ -80,27 +83,25 @@ const Record* Checker::find(const std::string& name) const {
   return found == ledger_.end() ? nullptr : &found->second;
 }
 
-std::optional<std::string> Checker::folder_of(const std::string& name) const {
-  for (fs::path path = name; path.has_relative_path() && path.filename() != "..";) {
-    path = path.parent_path();
-    const std::string folder = path.empty() ? "." : path;
-    if (const Record* record = find(folder); record && record->is_folder()) return folder;
-  }
-  return std::nullopt;
-}
-
 void Checker::learn(const Ledger& news) {
   if (const std::optional<std::string> name = merge(ledger_, news)) refuse(*name);
 }
 
-void Checker::note(const std::string& name, const Record& record) {
-  const Ledger news{{name, record}};
+void Checker::note(const std::string& name, Record record) {
+  if (!find(name)) {
+    record.accepted_in = record.kind == Kind::kCode ? code_accepted_in_ : data_accepted_in_;
+    record.first.time_ns = now_ns();
+    record.first.host = this_host();
+  }
+  const Ledger news{{name, std::move(record)}};
   learn(news);
   merge(news_, news);
 }
 
 void Checker::note_or_compare(const std::string& name, const Record& record) {
-  find(name) ? learn({{name, record}}) : note(name, record);
+  const Record* known = find(name);
+  if (!known) return note(name, record);
+  if (!known->written && known->digest != record.digest) refuse(name);
 }
 
 void Checker::note_file(const std::string& name, Kind kind, bool may_copy) {
@@ -109,14 +110,36 @@ void Checker::note_file(const std::string& name, Kind kind, bool may_copy) {
   const bool copied = may_copy && contents_.has_room_for(stamp->size);
   const auto digest = copied ? contents_.keep(read_file(name)) : contents_.digest_of(name);
   if (!digest) throw UsageError(fmt::format("cannot read all of {}", name));
-  note(name, {kind, *digest, copied});
+  Record record{kind, *digest, copied, false, copied ? stamp->size + 1 : 0};
+  if (kind == Kind::kCode) {
+    record.first.search_path = search_path_of(command_);
+    if (const std::optional<std::string> shadowed = find_shadowed(ledger_, name, record)) {
+      throw UsageError(fmt::format(
+          "{} has changed since the job first read it: {} is found in its place. Put back the "
+          "files and links as they were to resume, or pass --accept-changed-program",
+          *shadowed, name));
+    }
+  }
+  note(name, record);
 }
 
-void Checker::note_folder(const std::string& name) {
-  const auto entries = entries_if_small(name, contents_);
-  note(name,
-       {.kind = entries ? Kind::kSmallFolder : Kind::kLargeFolder, .first_seen_ns = now_ns()});
-  if (!entries) return;
+void Checker::note_listing(const std::string& name, bool long_ago) {
+  const Listings listings(ledger_, name, contents_);
+  if (listings.exist()) return;
+  const Ledger news = listings.take(long_ago);
+  learn(news);
+  merge(news_, news);
+}
+
+void Checker::note_input(const std::string& name, const Stamp& stamp, bool in_parts) {
+  if (!stamp.is_folder && (!in_parts || (stamp.is_file && contents_.has_room_for(stamp.size))))
+    return note_file(name, is_script(name) ? Kind::kCode : Kind::kData, true);
+  const auto entries = stamp.is_folder ? entries_if_small(name, contents_) : std::nullopt;
+  const Kind large = in_parts ? Kind::kInParts : Kind::kLargeFolder;
+  note(name, {.kind = entries ? Kind::kSmallFolder : large,
+              .digest = stamp.is_file ? stamp.size : 0,
+              .first = {.modified_ns = stamp.modified_ns}});
+  if (!entries) return note_listing(name, false);
   list(name);
   for (const fs::directory_entry& entry : *entries) {
     const std::string inner = names_.of(entry.path());
@@ -131,28 +154,43 @@ void Checker::note_folder_digest(const std::string& name) {
 
 // A part that is read only after a change could belong to another version than those read before.
 void Checker::note_parts(const std::string& name, std::span<const input_socket::Part> parts,
-                         bool has_changed) {
+                         bool checks_stamps) {
   const Record& known = ledger_.at(name);
-  Record news{known.kind, known.digest, false, false, known.first_seen_ns, known.modified_ns};
+  Record news = known.without_parts();
+  news.copied = false;
   for (const auto [number, digest] : parts) {
-    const auto before = known.parts.find(number);
-    if (before == known.parts.end()) {
-      news.parts[number] = digest;
-    } else if (before->second != digest) {
-      refuse(name);
-    }
+    const std::optional<std::uint64_t> before = known.parts.find(number);
+    if (before.value_or(digest) != digest) refuse(name);
+    if (!before) news.parts.add(number, digest);
   }
   if (news.parts.empty()) return;
-  if (!has_changed) return note(name, news);
+  if (!checks_stamps || !has_changed(name)) return note(name, std::move(news));
+  const std::int64_t time_ns = known.first.modified_ns;
+  const std::string stamps = fs::is_directory(name)
+                                 ? "its files' time stamps"
+                                 : fmt::format("its time stamp (touch -d @{}.{:09})",
+                                               time_ns / 1'000'000'000, time_ns % 1'000'000'000);
   throw UsageError(fmt::format(
       "{} has changed since the job began, and the job now needs a part that it has not read yet. "
-      "To resume, put it back with its time stamp (touch -d @{}.{:09}), or pass --start-over",
-      name, known.modified_ns / 1'000'000'000, known.modified_ns % 1'000'000'000));
+      "To resume, put it back with {}, or pass --start-over",
+      name, stamps));
+}
+
+bool Checker::has_changed(const std::string& input_in_parts) {
+  const Listings listings(ledger_, input_in_parts, contents_);
+  const auto opened = opened_.find(input_in_parts);
+  if (opened == opened_.end()) return !listings.hold_all();
+  return opened->second.has_changed ||
+         !std::ranges::all_of(opened->second.recent_files,
+                              [&](const std::string& file) { return listings.hold(file); });
 }
 
 Answer Checker::answer(const Question& question) {
   const input_socket::Request& request = question.request;
   const std::string path = request.path.data();
+  const bool may_be_data = request.act == Act::kOpen && !is_script(path) && !path.ends_with(".pyc");
+  if (request.act == Act::kStart || (may_be_data && names_.adopted_count() <= kMostNamesToFollow))
+    names_.follow_links();
   const std::string name = names_.of(path);
   switch (request.act) {
     case Act::kOpen:
@@ -161,6 +199,11 @@ Answer Checker::answer(const Question& question) {
     case Act::kList:
       list(name);
       break;
+    case Act::kListAll:
+      list_all(name);
+      break;
+    case Act::kUpdate:
+      return update(name, question);
     case Act::kWrite:
       write(name);
       break;
@@ -186,7 +229,7 @@ Answer Checker::read(const std::string& name, const Question& question) {
     // Python opens only the compiled form of a module, once it has looked at the source's time.
     if (is_script(name)) {
       note_file(name, Kind::kCode, !is_installed(name));
-    } else if (const std::optional<std::string> folder = folder_of(name)) {
+    } else if (const std::optional<std::string> folder = folder_of(ledger_, name)) {
       return read_from_folder(*folder, name, question);
     } else if (opens && arguments_.contains(name)) {
       note_file(name, Kind::kData, true);
@@ -196,7 +239,10 @@ Answer Checker::read(const std::string& name, const Question& question) {
   if (!record || record->written || record->kind > Kind::kCode) return {};
   if (record->copied) return read_copy(name, *record);
   if (!opens && record->kind != Kind::kCode) return {};
-  if (contents_.digest_of(name) != record->digest) refuse(name);
+  std::error_code missing;
+  const std::string path = question.request.path.data();  // it may be a link's former target
+  if (contents_.digest_of(fs::equivalent(path, name, missing) ? name : path) != record->digest)
+    refuse(name);
   if (opens) open_files_.add(question.process, name, record->digest);
   return {};
 }
@@ -206,13 +252,21 @@ Answer Checker::read_from_folder(const std::string& folder, const std::string& n
   const std::optional<Stamp> stamp = stamp_of(name);
   const Record& record = ledger_.at(folder);
   if (record.kind == Kind::kSmallFolder) return {stamp && stamp->is_file ? kNowhere : ""};
-  if (stamp && (!stamp->is_file || question.request.act != Act::kOpen)) return {};
+  if (stamp && !stamp->is_file) return {};
+  const Listings listings(ledger_, folder, contents_);
+  if (record.kind == Kind::kInParts) {
+    auto& [recent, has_changed] = opened_[folder];
+    has_changed = has_changed || !listings.hold(name);
+    if (std::ranges::count(recent, name) == 0) recent.push_back(name);
+    if (recent.size() > kMostRecentFiles) recent.pop_front();
+    return {};
+  }
 
+  const std::optional<std::uint64_t> before = record.parts.find(digest_of_text(name));
+  if (!before && listings.exist() && !listings.hold(name)) refuse(name);
+  if (stamp && question.request.act != Act::kOpen) return {};
   const input_socket::Part part{digest_of_text(name), contents_.digest_of(name).value_or(0)};
-  const bool is_newer = stamp && std::min(stamp->modified_ns, stamp->changed_ns) >
-                                     record.first_seen_ns + kClockSkewNs;
-  const auto before = record.parts.find(part.number);
-  if (before == record.parts.end() ? is_newer : before->second != part.digest) refuse(name);
+  if (before.value_or(part.digest) != part.digest) refuse(name);
   note_parts(folder, {&part, 1}, false);
   open_files_.add(question.process, name, part.digest);
   return {};
@@ -236,19 +290,37 @@ void Checker::write(const std::string& name) {
   const Record* record = find(name);
   if (record && record->written) return;
   if (record || arguments_.contains(name) || is_script(name) || name.ends_with(".so") ||
-      folder_of(name)) {
+      folder_of(ledger_, name)) {
     note(library_name(name).value_or(name), {.written = true});
   }
 }
 
-void Checker::list(const std::string& name) {
-  const Record* folder = find(name);
-  const std::optional<Stamp> stamp = stamp_of(name);
-  if (!stamp || !stamp->is_folder ||
-      !(folder ? folder->is_folder() : folder_of(name).has_value())) {
-    return;
+// SQLite, for one, opens a file like this merely to read it. A copy could not be opened so.
+Answer Checker::update(const std::string& name, const Question& question) {
+  const Record* record = find(name);
+  if (!declared_.contains(name) || !record || record->written || record->kind != Kind::kData) {
+    write(name);
+  } else if (contents_.digest_of(name) != record->digest) {
+    refuse(name);
+  } else {
+    open_files_.add(question.process, name, record->digest);
   }
+  return {};
+}
+
+void Checker::list(const std::string& name) {
+  const std::optional<std::string> folder = find(name) ? name : folder_of(ledger_, name);
+  const std::optional<Stamp> stamp = stamp_of(name);
+  if (!stamp || !stamp->is_folder || !folder || !find(*folder)->is_folder()) return;
   note_folder_digest(kListOfFiles + name);
+}
+
+void Checker::list_all(const std::string& name) {
+  list(name);
+  if (!find(kListOfFiles + name)) return;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(name)) {
+    if (entry.is_directory()) list(names_.of(entry.path()));
+  }
 }
 
 // The job's fingerprint covers the program itself.
@@ -259,35 +331,27 @@ void Checker::load(const std::string& path) {
   const Record* record = find(name);
   const std::optional<std::uint64_t> digest = contents_.digest_of(path);
   if (!digest || (record && record->written)) return;
-  note_or_compare(name, {Kind::kCode, *digest});
-  loaded_from_[name] = path;
+  note_or_compare(name, {.kind = Kind::kCode, .digest = *digest, .first = {.path = path}});
   open_files_.add(OpenFiles::kForGood, path, *digest);
 }
 
 Answer Checker::declare(const std::string& name, const input_socket::Request& request) {
   const std::optional<Stamp> stamp = stamp_of(name);
-  if (!find(name) && stamp) {
-    const bool is_small = stamp->is_file && contents_.has_room_for(stamp->size);
-    if (request.act == Act::kDeclareInParts && !is_small) {
-      note(name, {.kind = Kind::kInParts,
-                  .digest = stamp->is_file ? stamp->size : 0,
-                  .first_seen_ns = now_ns(),
-                  .modified_ns = stamp->modified_ns});
-    } else if (stamp->is_folder) {
-      note_folder(name);
-    } else {
-      note_file(name, is_script(name) ? Kind::kCode : Kind::kData, true);
-    }
-  }
+  if (!find(name) && stamp) note_input(name, *stamp, request.act == Act::kDeclareInParts);
   const Record* record = find(name);
   if (!record || record->kind == Kind::kUnread) return {};
-  if (record->is_folder()) {
-    // That process will not say which of the files it opens.
-    if (!request.is_redirected) note_folder_digest(kAllFiles + name);
-  } else if (record->kind == Kind::kInParts) {
+  if (request.act == Act::kDeclare) declared_.insert(name);
+  if (record->kind == Kind::kInParts || record->kind == Kind::kLargeFolder) {
     if (!stamp || (stamp->is_file && stamp->size != record->digest)) refuse(name);
-  } else if (!record->copied || record->written || !request.is_redirected) {
+    note_listing(name, true);
+  } else if (!record->is_folder() &&
+             (!record->copied || record->written || !request.is_redirected)) {
     if (contents_.digest_of(name) != record->digest) refuse(name);
+  }
+  // That process will not say when it opens the file, or which files of the folder.
+  if (!request.is_redirected && request.act != Act::kStart && record->kind != Kind::kInParts) {
+    if (record->is_folder()) note_folder_digest(kAllFiles + name);
+    unwatched_.insert(record->is_folder() ? kAllFiles + name : name);
   }
   return {std::to_string(record->digest)};
 }
@@ -303,27 +367,16 @@ void Checker::read_parts(const std::string& name, std::span<const input_socket::
   const Record* record = find(name);
   if (!record) return;
   // A small file's parts count too, since it may be the index of a mosaic.
-  const auto stamp = record->kind == Kind::kInParts ? stamp_of(name) : std::nullopt;
-  note_parts(name, parts,
-             stamp && stamp->changed_ns > record->first_seen_ns &&
-                 stamp->modified_ns != record->modified_ns);
-}
-
-Ledger Checker::ledger_by_path() const {
-  Ledger by_path;
-  for (const auto& [name, record] : ledger_) {
-    if (const auto loaded = loaded_from_.find(name); loaded != loaded_from_.end()) {
-      by_path[loaded->second] = record;
-    } else if (!name.starts_with(kLibrary)) {
-      by_path[name] = record;
-    }
-  }
-  return by_path;
+  note_parts(name, parts, record->kind == Kind::kInParts);
 }
 
 void Checker::check_open_files() {
   if (const std::optional<std::string> path = open_files_.find_overwritten(contents_))
     refuse(*path);
+  for (const std::string& name : unwatched_) {
+    const Record& record = ledger_.at(name);
+    if (!record.written && digest_by_name(name, contents_) != record.digest) refuse(name);
+  }
 }
 
 }  // namespace polder::inputs

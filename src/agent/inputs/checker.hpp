@@ -1,6 +1,7 @@
 // Decides what a worker may read: the file itself, the job's copy of it, or nothing.
 #pragma once
 
+#include <deque>
 #include <set>
 #include <span>
 #include <vector>
@@ -28,15 +29,19 @@ class Checker {
  public:
   Checker(const std::vector<std::string>& program, Contents& contents);
 
+  // What is noted from now on replaces the versions of earlier runs. 0 for none.
+  void accept(std::uint64_t code_in_run, std::uint64_t data_in_run) {
+    code_accepted_in_ = code_in_run;
+    data_accepted_in_ = data_in_run;
+  }
+  void note_file(const std::string& name, Record::Kind kind, bool may_copy);
+
   Answer answer(const Question& question);
   void learn(const Ledger& news);
   void check_open_files();
 
-  bool has_open_data() const { return open_files_.has_any_to_close(); }
+  bool has_open_data() const { return open_files_.has_any_to_close() || !unwatched_.empty(); }
   const Ledger& ledger() const { return ledger_; }
-
-  // With each library where this machine found it, and without those that only others loaded.
-  Ledger ledger_by_path() const;
 
   // These return what has come up on this machine since the last call.
   Ledger take_news() { return std::exchange(news_, {}); }
@@ -46,33 +51,49 @@ class Checker {
 
  private:
   const Record* find(const std::string& name) const;
-  std::optional<std::string> folder_of(const std::string& name) const;
-  void note(const std::string& name, const Record& record);
+  void note(const std::string& name, Record record);
   void note_or_compare(const std::string& name, const Record& record);
-  void note_file(const std::string& name, Record::Kind kind, bool may_copy);
-  void note_folder(const std::string& name);
+  void note_input(const std::string& name, const Stamp& stamp, bool in_parts);
+  void note_listing(const std::string& name, bool long_ago);
   void note_folder_digest(const std::string& name);
   void note_parts(const std::string& name, std::span<const input_socket::Part> parts,
-                  bool has_changed);
+                  bool checks_stamps);
 
   Answer read(const std::string& name, const Question& question);
   Answer read_from_folder(const std::string& folder, const std::string& name,
                           const Question& question);
   Answer read_copy(const std::string& name, const Record& record);
   void write(const std::string& name);
+  Answer update(const std::string& name, const Question& question);
   void list(const std::string& name);
+  void list_all(const std::string& name);
   void load(const std::string& path);
   Answer declare(const std::string& name, const input_socket::Request& request);
   void check_arguments(const input_socket::Request& request);
   void read_parts(const std::string& name, std::span<const input_socket::Part> parts);
 
+  bool has_changed(const std::string& input_in_parts);
+
+  static constexpr std::size_t kMostRecentFiles = 64;
+
+  // Of a folder that is checked in parts.
+  struct Opened {
+    std::deque<std::string> recent_files;
+    bool has_changed = false;
+  };
+
+  std::vector<std::string> command_;
   Contents& contents_;
   Names names_;
   std::optional<Stamp> program_;
   std::set<std::string> arguments_;
   Ledger ledger_;
   Ledger news_;
-  std::map<std::string, std::string> loaded_from_;  // the path of each name of native code
+  std::uint64_t code_accepted_in_ = 0;
+  std::uint64_t data_accepted_in_ = 0;
+  std::set<std::string> declared_;
+  std::set<std::string> unwatched_;  // inputs of processes that do not say when they open them
+  std::map<std::string, Opened> opened_;
   OpenFiles open_files_;
   std::set<std::string> hints_;
 };

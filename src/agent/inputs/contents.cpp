@@ -14,12 +14,12 @@
 namespace polder::inputs {
 namespace {
 
-// Every save holds the copies, and the control store too.
-constexpr std::uint64_t kMostCopiedBytes = 16 << 20;
-constexpr std::size_t kMostCopies = 512;
-
 // A file that changed this recently could change again within one tick of its file system's clock.
-constexpr std::int64_t kCoarsestTickNs = 20'000'000;
+// Some count in whole seconds, or in two.
+bool is_at_rest(const Stamp& stamp) {
+  const bool is_coarse = stamp.changed_ns % 1'000'000'000 == 0;
+  return std::abs(now_ns() - stamp.changed_ns) > (is_coarse ? 2'020'000'000 : 20'000'000);
+}
 
 std::int64_t nanoseconds_of(const timespec& time) {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
@@ -38,11 +38,7 @@ std::optional<std::uint64_t> read_digest(const std::filesystem::path& path) {
   return XXH3_64bits_digest(state.get());
 }
 
-}  // namespace
-
-std::optional<Stamp> stamp_of(const std::filesystem::path& path) {
-  struct stat status {};
-  if (::stat(path.c_str(), &status) < 0) return std::nullopt;
+Stamp stamp_in(const struct stat& status) {
   return Stamp{status.st_dev,
                status.st_ino,
                static_cast<std::uint64_t>(status.st_size),
@@ -50,6 +46,22 @@ std::optional<Stamp> stamp_of(const std::filesystem::path& path) {
                nanoseconds_of(status.st_ctim),
                S_ISREG(status.st_mode),
                S_ISDIR(status.st_mode)};
+}
+
+}  // namespace
+
+std::optional<Stamp> stamp_of(const std::filesystem::path& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) < 0) return std::nullopt;
+  return stamp_in(status);
+}
+
+std::optional<Stamp> fresh_stamp_of(const std::filesystem::path& path) {
+  const std::optional<Stamp> cached = stamp_of(path);
+  if (!cached || !cached->is_file) return cached;
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  struct stat status {};
+  return ::fstat(file.get(), &status) < 0 ? cached : stamp_in(status);
 }
 
 std::int64_t now_ns() {
@@ -75,13 +87,13 @@ std::string SealedFile::path() const {
 }
 
 std::optional<std::uint64_t> Contents::digest_of(const std::filesystem::path& path) {
-  const std::optional<Stamp> stamp = stamp_of(path);
+  const std::optional<Stamp> stamp = fresh_stamp_of(path);
   if (!stamp || !stamp->is_file) return std::nullopt;
   const auto known = digests_.find(path);
   if (known != digests_.end() && known->second.first == stamp) return known->second.second;
-  const bool is_at_rest = std::abs(now_ns() - stamp->changed_ns) > kCoarsestTickNs;
+  const bool may_remember = is_at_rest(*stamp);
   const std::optional<std::uint64_t> digest = read_digest(path);
-  if (digest && is_at_rest) digests_[path] = {*stamp, *digest};
+  if (digest && may_remember) digests_[path] = {*stamp, *digest};
   return digest;
 }
 

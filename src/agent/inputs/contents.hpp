@@ -27,6 +27,8 @@ struct Stamp {
 };
 
 std::optional<Stamp> stamp_of(const std::filesystem::path& path);
+// NFS answers the first from a cache, for up to a minute. This one opens a file, which asks anew.
+std::optional<Stamp> fresh_stamp_of(const std::filesystem::path& path);
 std::int64_t now_ns();
 
 std::uint64_t digest_of_text(std::string_view text);
@@ -45,6 +47,10 @@ class SealedFile {
 class Contents {
  public:
   static constexpr std::uint64_t kLargestCopyBytes = 4 << 20;
+
+  // For the whole job, since every save holds the copies, and the control store too.
+  static constexpr std::uint64_t kMostCopiedBytes = 16 << 20;
+  static constexpr std::size_t kMostCopies = 512;
 
   // Of every byte, which are read again only if the file's stamp has changed. None if it cannot be
   // read.

@@ -1,55 +1,50 @@
 #include "agent/inputs/finished_inputs.hpp"
 
-#include <algorithm>
-
-#include "agent/disk/folder.hpp"
 #include "agent/inputs/folder_digests.hpp"
-#include "model/codec.hpp"
-#include "os/files/frame_file.hpp"
+#include "agent/inputs/ledger_log.hpp"
+#include "agent/inputs/listings.hpp"
+#include "agent/inputs/modules.hpp"
 
 namespace polder::inputs {
 namespace {
 
-namespace fs = std::filesystem;
-
-// Too large to read again, so it goes by time stamps: its own, and those of all that is in it.
-bool was_touched(const fs::path& input, std::int64_t since_ns) {
-  const auto is_newer = [=](const fs::path& path) {
-    const std::optional<Stamp> stamp = stamp_of(path);
-    return !stamp || stamp->changed_ns > since_ns;
-  };
-  return is_newer(input) ||
-         (is_directory(input) &&
-          std::ranges::any_of(fs::recursive_directory_iterator(input), is_newer));
-}
-
-bool has_changed(const std::string& name, const Record& record, Contents& contents) {
+bool has_changed(const Ledger& ledger, const std::string& name, Contents& contents) {
   using enum Record::Kind;
-  if (record.written || record.kind == kUnread) return false;
-  if (record.kind == kSmallFolder) return !fs::is_directory(name);  // the rest has its own records
+  const Record& record = ledger.at(name);
+  if (record.written || record.kind == kUnread || record.kind == kListing) return false;
+  // The rest of a small folder has records of its own.
+  if (record.kind == kSmallFolder) return !std::filesystem::is_directory(name);
   if (record.kind == kInParts || record.kind == kLargeFolder)
-    return was_touched(name, record.first_seen_ns);
-  return digest_by_name(name, contents) != record.digest;
+    return !Listings(ledger, name, contents).hold_all();
+  if (record.first.path.empty()) return digest_by_name(name, contents) != record.digest;
+  // Another host may keep a library elsewhere.
+  const std::optional<std::uint64_t> digest = contents.digest_of(record.first.path);
+  return digest != record.digest && (digest || record.first.host == this_host());
 }
 
 }  // namespace
 
-void keep_finished_inputs(const fs::path& directory, const Ledger& ledger) {
-  write_frame_file(directory / kFinishedInputsFile, kFinishedInputsFile, encode(ledger));
-}
-
-std::optional<std::string> find_changed_input(const fs::path& directory) {
-  const fs::path path = directory / kFinishedInputsFile;
-  if (!exists(path)) return std::nullopt;
-  Contents contents;
-  try {
-    for (const auto& [name, record] : decode<Ledger>(read_frame_file(path))) {
-      if (has_changed(name, record, contents)) return name;
-    }
-  } catch (const std::runtime_error&) {
-    return path.string();
+std::optional<std::string> find_changed_input(const std::filesystem::path& directory,
+                                              const DiskRecord& record,
+                                              const std::vector<std::string>& program) try {
+  const std::map<std::uint64_t, Ledger> logs = read_ledger_logs(directory, record.job, 0);
+  if (logs.empty()) return "there is no list of the files that it read";
+  Ledger ledger;
+  for (const auto& [run, log] : logs) {
+    if (record.finished) ledger.clear();  // its last run knew all that it rests on
+    overlay(ledger, log);
   }
-  return std::nullopt;
+  Contents contents;
+  std::set<std::uint64_t> search_paths;
+  for (const auto& [name, known] : ledger) {
+    if (has_changed(ledger, name, contents)) return name + " has changed";
+    if (known.first.search_path != 0 && known.first.host == this_host())
+      search_paths.insert(known.first.search_path);
+  }
+  if (search_paths.empty() || search_paths.contains(search_path_of(program))) return std::nullopt;
+  return "the search path of its modules has changed";
+} catch (const std::runtime_error& error) {
+  return error.what();
 }
 
 }  // namespace polder::inputs

@@ -1,17 +1,16 @@
-// What a finished job had read. The same command is another job once any of that has changed, as
-// when a feed has brought the next day's rain. Both calls block.
+// Whether what a job had read is still the same. If not, and the job has finished or has no save,
+// the same command is another job, as when a feed has brought the next day's rain.
 #pragma once
 
 #include <filesystem>
 
-#include "agent/inputs/ledger.hpp"
+#include "protocol/messages/records.hpp"
 
 namespace polder::inputs {
 
-// In a machine's folder. Throws std::system_error.
-void keep_finished_inputs(const std::filesystem::path& directory, const Ledger& ledger);
-
-// The name of one of those that has changed. None also if this machine kept no list.
-std::optional<std::string> find_changed_input(const std::filesystem::path& directory);
+// Says what has changed, or that it cannot tell. `directory` is where the record lay. It blocks.
+std::optional<std::string> find_changed_input(const std::filesystem::path& directory,
+                                              const DiskRecord& record,
+                                              const std::vector<std::string>& program);
 
 }  // namespace polder::inputs

@@ -8,6 +8,10 @@ namespace polder::inputs {
 inline const std::string kListOfFiles = "the list of files in ";
 inline const std::string kAllFiles = "a file in ";
 
+inline bool is_folder_digest(const std::string& name) {
+  return name.starts_with(kListOfFiles) || name.starts_with(kAllFiles);
+}
+
 // Of a file, or of one of those prefixes followed by a folder. None if a file cannot be read, and
 // throws std::system_error if a folder cannot.
 std::optional<std::uint64_t> digest_by_name(const std::string& name, Contents& contents);

@@ -1,9 +1,10 @@
 #include "agent/inputs/gate.hpp"
 
 #include <asio/post.hpp>
-#include <asio/use_future.hpp>
 
+#include "model/codec.hpp"
 #include "model/spaces.hpp"
+#include "protocol/messages/keys.hpp"
 
 // Inside the agent, so that no installation can lack it or have another release's.
 asm(".pushsection .rodata\n"
@@ -44,10 +45,11 @@ Gate::Gate(asio::io_context& loop, const AgentOptions& options,
     : loop_(loop),
       control_(control),
       on_input_(std::move(on_input)),
+      log_(std::make_shared<LedgerLog>(options.directory, options.archive)),
       preload_({polder_preload_begin, polder_preload_end}),
       edition_offset_(options.settings.accept_changed_program ? std::random_device()() : 0),
       server_(
-          server_loop_, options, store(),
+          server_loop_, options, store(), *log_,
           {posted_to(loop, [this] { release(); }),
            posted_to(loop,
                      [this](const std::string& hint) {
@@ -87,15 +89,16 @@ void Gate::pass(Input from_workers) {
   const bool needs_audit = is_lasting(from_workers);
   if (held_.empty() && !needs_audit && server_.is_settled())
     return on_input_(std::move(from_workers));
-  if (needs_audit) audit();
-  held_.push_back({std::move(from_workers), needs_audit ? audits_asked_ : 0});
+  held_.push_back({std::move(from_workers), needs_audit});
   release();
 }
 
-// No printed line, save or finish may rest on a file that was overwritten while it was open.
+// No printed line, save or finish may rest on a file that was overwritten while it was open, or
+// whose version a power cut would make the job forget.
 bool Gate::is_lasting(Input& from_workers) const {
   if (const auto* part = said<from_worker::Send>(from_workers)) {
-    return !part->tally.lines.empty() && server_.has_open_data();
+    return !part->tally.lines.empty() &&
+           (server_.has_open_data() || !server_.is_settled() || log_->is_behind());
   }
   return server_.has_records() &&
          (said<from_worker::Saved>(from_workers) || said<from_worker::Done>(from_workers));
@@ -103,16 +106,27 @@ bool Gate::is_lasting(Input& from_workers) const {
 
 void Gate::audit() {
   ++audits_asked_;
+  bool is_for_a_save = false;
+  for (Held& held : held_) {
+    if (!held.is_lasting || held.audit > 0) continue;
+    held.audit = audits_asked_;
+    is_for_a_save = is_for_a_save || said<from_worker::Saved>(held.input) != nullptr;
+  }
   const auto done = posted_to(loop_, [this](const Chain& saved) {
-    saved_ = saved;
+    if (!saved.empty()) saved_ = saved;
     ++audits_done_;
     release();
   });
-  asio::post(server_loop_, [this, done, edition = edition_] { done(server_.save(edition)); });
+  asio::post(server_loop_, [this, done, is_for_a_save, edition = edition_] {
+    server_.audit();
+    done(is_for_a_save ? server_.save(edition) : Chain());
+  });
 }
 
 void Gate::release() {
-  while (!held_.empty() && held_.front().audit <= audits_done_ && server_.is_settled()) {
+  while (!held_.empty() && server_.is_settled()) {
+    if (held_.front().is_lasting && held_.front().audit == 0) audit();
+    if (held_.front().audit > audits_done_) return;
     Held next = std::move(held_.front());
     held_.pop_front();
     if (auto* saved = said<from_worker::Saved>(next.input); saved && next.audit > 0) {
@@ -132,20 +146,28 @@ void Gate::forget(Rank stopped) {
 void Gate::prepare(to_worker::Start& start) {
   // The fingerprint does not cover modules, in which loops may have moved too.
   edition_ = std::exchange(start.edition, start.edition + edition_offset_);
-  if (!start.state) return;
-  if (auto space = start.state->extract(space_id(SpaceKind::kInputs))) {
-    asio::post(server_loop_, [this, chain = std::move(space.mapped()), edition = edition_] {
-      server_.restore(chain, edition);
-    });
+  Chain chain;
+  if (start.state) {
+    auto space = start.state->extract(space_id(SpaceKind::kInputs));
+    if (space) chain = std::move(space.mapped());
   }
+  asio::post(server_loop_, [this, chain = std::move(chain), edition = edition_] {
+    server_.restore(chain, edition);
+  });
 }
 
-Ledger Gate::ledger() {
-  return asio::post(server_loop_, asio::use_future([this] { return server_.ledger(); })).get();
+std::function<void(const DiskRecord&)> Gate::record_guard() const {
+  return [log = log_](const DiskRecord& record) { log->sync_for(record); };
 }
 
 void Gate::hear(const StoreEntry& entry) {
-  if (holds_records(entry)) asio::post(server_loop_, [this, entry] { server_.hear(entry); });
+  if (entry.key == keys::kPlan) {
+    const auto plan = decode<Plan>(entry.value);
+    asio::post(server_loop_, [this, job = plan.job, run = plan.run] { server_.begin(job, run); });
+  }
+  if (!holds_records(entry)) return;
+  log_->add(entry.value);
+  asio::post(server_loop_, [this, entry] { server_.hear(entry); });
 }
 
 }  // namespace polder::inputs

@@ -32,7 +32,8 @@ class Gate {
 
   void hear(const StoreEntry& entry);  // any entry
 
-  Ledger ledger();  // blocks
+  // To call before a record is written. It blocks, and any thread may keep it beyond this object.
+  std::function<void(const DiskRecord&)> record_guard() const;
 
   const std::optional<std::string>& failure() const { return failure_; }
   const std::set<std::string>& hints() const { return hints_; }
@@ -40,7 +41,8 @@ class Gate {
  private:
   struct Held {
     Input input;
-    std::uint64_t audit = 0;  // that it waits for, if any
+    bool is_lasting = false;
+    std::uint64_t audit = 0;  // that it then waits for, once that has been asked for
   };
 
   Store store();
@@ -51,6 +53,7 @@ class Gate {
   asio::io_context& loop_;
   const std::unique_ptr<Control>& control_;
   std::function<void(Input)> on_input_;
+  std::shared_ptr<LedgerLog> log_;
   SealedFile preload_;
   std::uint64_t edition_ = 0;
   std::uint64_t edition_offset_;

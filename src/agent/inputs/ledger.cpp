@@ -1,5 +1,7 @@
 #include "agent/inputs/ledger.hpp"
 
+#include <filesystem>
+
 namespace polder::inputs {
 namespace {
 
@@ -9,15 +11,15 @@ bool merge(Record& into, const Record& news) {
   if (into.kind == Record::Kind::kUnread) into = news;
   into.written = written;
   if (news.kind == Record::Kind::kUnread) return true;
+  if (into.digest != news.digest) return written;
 
   into.copied |= news.copied;
-  if (news.first_seen_ns < into.first_seen_ns) {
-    into.first_seen_ns = news.first_seen_ns;
-    into.modified_ns = news.modified_ns;
-  }
-  bool agree = into.digest == news.digest;
-  for (const auto& [number, digest] : news.parts) {
-    agree &= into.parts.try_emplace(number, digest).first->second == digest;
+  into.size = std::max(into.size, news.size);
+  into.accepted_in = std::max(into.accepted_in, news.accepted_in);
+  if (news.first.time_ns < into.first.time_ns) into.first = news.first;
+  bool agree = true;
+  for (const auto& [number, digest] : news.parts.entries()) {
+    agree &= into.parts.add(number, digest) == digest;
   }
   return agree || written;
 }
@@ -37,13 +39,30 @@ std::optional<std::string> merge(Ledger& into, const Ledger& news) {
   return conflict;
 }
 
-void subtract(Ledger& from, const Ledger& known) {
-  for (const auto& [name, old] : known) {
-    const auto found = from.find(name);
-    if (found == from.end()) continue;
-    for (const auto& [number, digest] : old.parts) found->second.parts.erase(number);
-    if (!adds_to(old, found->second)) from.erase(found);
+void overlay(Ledger& into, const Ledger& later) {
+  for (const auto& [name, record] : later) {
+    Record& known = into[name];
+    if (!merge(known, record) && record.accepted_in > known.accepted_in) known = record;
   }
+}
+
+void subtract(Ledger& from, const Ledger& known) {
+  for (auto at = from.begin(); at != from.end();) {
+    const auto old = known.find(at->first);
+    if (old != known.end()) at->second.parts.remove(old->second.parts);
+    at = old == known.end() || adds_to(old->second, at->second) ? std::next(at) : from.erase(at);
+  }
+}
+
+std::optional<std::string> folder_of(const Ledger& ledger, const std::string& name) {
+  for (std::filesystem::path path = name; path.has_relative_path() && path.filename() != "..";) {
+    path = path.parent_path();
+    const auto found = ledger.find(path.empty() ? "." : path);
+    if (found == ledger.end()) continue;
+    if (found->second.is_folder() || found->second.kind == Record::Kind::kInParts)
+      return found->first;
+  }
+  return std::nullopt;
 }
 
 }  // namespace polder::inputs

@@ -6,9 +6,20 @@
 #include <optional>
 #include <string>
 
+#include "agent/inputs/parts.hpp"
 #include "model/ids.hpp"
 
 namespace polder::inputs {
+
+// Where and when a file was first seen.
+struct Sighting {
+  std::int64_t time_ns = 0;
+  std::int64_t modified_ns = 0;   // of the file, as of then
+  std::uint64_t host = 0;         // a digest of its name
+  std::uint64_t search_path = 0;  // of a script: see modules.hpp
+  std::string path;               // of a library, or where the links to a listed input led
+  POLDER_FIELDS(time_ns, modified_ns, host, search_path, path)
+};
 
 struct Record {
   enum class Kind : std::uint8_t {
@@ -18,20 +29,22 @@ struct Record {
     kInParts,      // the program gives the digests of its parts
     kSmallFolder,  // every file in it has a record
     kLargeFolder,  // its files are its parts
+    kListing,      // of one of the kinds that are read bit by bit: see listings.hpp
   };
 
   Kind kind{};
   std::uint64_t digest = 0;  // of the content, or with kInParts the size
   bool copied = false;
   bool written = false;  // by the job itself, so it is no input
-  std::int64_t first_seen_ns = 0;
-  std::int64_t modified_ns = 0;  // as of then
-  std::map<std::uint64_t, std::uint64_t> parts;
+  // The bytes of a file that some machine would copy, and one more. Of a listing, its files.
+  std::uint64_t size = 0;
+  std::uint64_t accepted_in = 0;  // the run that took it in place of any earlier version
+  Sighting first;
+  Parts parts;
 
   bool is_folder() const { return kind == Kind::kSmallFolder || kind == Kind::kLargeFolder; }
-  // Parts are read as the job comes to need them, so it would mix two versions of such a file.
-  bool is_whole_data() const { return is_folder() || (kind == Kind::kData && parts.empty()); }
-  POLDER_FIELDS(kind, digest, copied, written, first_seen_ns, modified_ns, parts)
+  Record without_parts() const { return {kind, digest, copied, written, size, accepted_in, first}; }
+  POLDER_FIELDS(kind, digest, copied, written, size, accepted_in, first, parts)
 };
 
 // By name: a path, which is relative if the file is under the agent's working directory.
@@ -40,7 +53,13 @@ using Ledger = std::map<std::string, Record>;
 // Gives the same in any order. Returns the name of a file of which the two have different versions.
 std::optional<std::string> merge(Ledger& into, const Ledger& news);
 
+// The same, but of two versions the first stays, unless the other was accepted later.
+void overlay(Ledger& into, const Ledger& later);
+
 // Leaves only what would be news to `known`.
 void subtract(Ledger& from, const Ledger& known);
+
+// The nearest input folder that holds it, or input that is checked in parts.
+std::optional<std::string> folder_of(const Ledger& ledger, const std::string& name);
 
 }  // namespace polder::inputs

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 namespace polder::inputs {
 namespace {
@@ -31,6 +32,12 @@ std::optional<fs::path> rebased(const fs::path& path, const fs::path& folder,
 
 }  // namespace
 
+std::string target_of(const fs::path& path) {
+  const fs::path working_directory = fs::current_path();
+  const fs::path real = real_path(working_directory / path);
+  return rebased(real, working_directory, ".").value_or(real);
+}
+
 std::string Names::of(const fs::path& path) const {
   const fs::path full = working_directory_ / path;
   const fs::path plain = joined({}, full.begin(), full.end());
@@ -52,6 +59,12 @@ std::string Names::adopt(const fs::path& path) {
     adopted_.try_emplace(std::move(real), name);
   }
   return name;
+}
+
+void Names::follow_links() {
+  std::set<fs::path> names;
+  for (const auto& [target, name] : adopted_) names.insert(name);
+  for (const fs::path& name : names) adopt(name);
 }
 
 }  // namespace polder::inputs

@@ -7,6 +7,9 @@
 
 namespace polder::inputs {
 
+// Where its links lead, relative to the working directory if it is in there.
+std::string target_of(const std::filesystem::path& path);
+
 class Names {
  public:
   // It resolves no link, because a feed may point one at its next version.
@@ -14,6 +17,10 @@ class Names {
 
   // The same. From now on, any other path to that file, or into that folder, gets this name too.
   std::string adopt(const std::filesystem::path& path);
+
+  // Links may have been switched. Their new targets get those names as well.
+  void follow_links();
+  std::size_t adopted_count() const { return adopted_.size(); }
 
  private:
   std::filesystem::path working_directory_ = std::filesystem::current_path();

@@ -37,8 +37,8 @@ Ledger first_batch_of(const Ledger& records) {
   Ledger batch;
   std::size_t room = kMostParts;
   for (auto next = records.begin(); next != records.end() && batch.size() < kMostRecords; ++next) {
-    auto& parts = batch.insert(*next).first->second.parts;
-    if (parts.size() > room) parts.erase(std::next(parts.begin(), room), parts.end());
+    Parts& parts = batch.insert(*next).first->second.parts;
+    parts.keep_first(room);
     room -= parts.size();
   }
   return batch;
@@ -55,21 +55,37 @@ Publisher::Publisher(asio::io_context& loop, Store store, Contents& contents, st
       longest_delay_(kDelayForEachMachine * machines),
       earliness_(std::log(machines + 1)) {}
 
-void Publisher::add(Ledger news) {
+void Publisher::add(const Ledger& news) {
   if (news.empty()) return;
   const bool was_settled = is_settled();
   merge(unheard_, news);
-  subtract(unheard_, heard_);
   if (!was_settled) return;
   const double share = std::max(1 - earliness_(random_), 0.0);
   send_after(std::chrono::duration_cast<Duration>(share * longest_delay_));
 }
 
 void Publisher::hear(const Ledger& records) {
-  merge(heard_, records);
+  const std::size_t asked_before = has_room_.size();
+  for (const auto& [name, record] : records) {
+    if (record.size == 0 || record.kind == Record::Kind::kListing) continue;
+    if (has_room_.contains(record.digest)) continue;
+    asked_bytes_ += record.size - 1;
+    const bool fits =
+        asked_bytes_ <= Contents::kMostCopiedBytes && has_room_.size() < Contents::kMostCopies;
+    has_room_[record.digest] = fits;
+  }
+  for (auto& [name, record] : unheard_) {
+    if (has_room_.contains(record.digest) && !has_room_for(record)) record.copied = false;
+  }
   const std::size_t before = size_of(unheard_);
   subtract(unheard_, records);
   if (size_of(unheard_) < before) has_moved_ = true;
+  if (has_room_.size() > asked_before && std::exchange(has_asked_, false)) send_after({});
+}
+
+bool Publisher::has_room_for(const Record& record) const {
+  const auto found = has_room_.find(record.digest);
+  return record.copied && found != has_room_.end() && found->second;
 }
 
 void Publisher::send_after(Duration delay) {
@@ -83,8 +99,17 @@ void Publisher::send() {
   send_after(kRetry);
   if (send_copies()) return;
   const std::string key = fmt::format("{}{:016x}", kRecords, random_());
-  store_.transact({.put = {{key, encode(first_batch_of(unheard_)).header}}},
-                  [this] { send_after(std::max<Duration>(longest_delay_, 20ms)); });
+  Ledger batch = first_batch_of(unheard_);
+  bool asks = false;
+  for (auto& [name, record] : batch) {
+    asks = asks || (record.copied && !has_room_.contains(record.digest));
+    record.copied = has_room_for(record);
+  }
+  has_asked_ = asks;
+  store_.transact({.put = {{key, encode(batch).header}}}, [this, asks] {
+    // Unless it has heard, and is sending the copies already.
+    if (!asks || has_asked_) send_after(std::max<Duration>(longest_delay_, 20ms));
+  });
 }
 
 // False if the store has them all.
@@ -93,7 +118,7 @@ bool Publisher::send_copies() {
   std::size_t bytes = 0;
   const auto has_room = [&] { return bytes < kChunkBytes && transaction.put.size() < kMostKeys; };
   for (const auto& [name, record] : unheard_) {
-    if (!record.copied || !has_room()) continue;
+    if (!has_room_for(record) || !has_room()) continue;
     const std::size_t size = stamp_of(contents_.path_of_copy(record.digest)).value().size;
     for (std::size_t at = 0; at <= size && has_room(); at += kChunkBytes) {
       const std::string key = fmt::format("{}{:010}", prefix_of_copy(record.digest), at);

@@ -3,7 +3,8 @@
 // Records go under a watched key that is never put again, so every agent hears of all of them, in
 // one order. Of two machines that read different versions, the later finds out before its own
 // record comes back. A copy is stored before the record that names it, and fetched only by a
-// machine whose own file has changed.
+// machine whose own file has changed. Before that, the record goes out without it: the store's
+// order then decides which files fit into the job's room for copies.
 #pragma once
 
 #include <asio/steady_timer.hpp>
@@ -30,7 +31,7 @@ class Publisher {
  public:
   Publisher(asio::io_context& loop, Store store, Contents& contents, std::size_t machines);
 
-  void add(Ledger news);
+  void add(const Ledger& news);  // nothing that has been heard
   void hear(const Ledger& records);
   bool is_settled() const { return unheard_.empty(); }
   // Whether the store lacks something, and has taken none of it since the last call.
@@ -43,6 +44,7 @@ class Publisher {
   void send_after(Duration delay);
   void send();
   bool send_copies();
+  bool has_room_for(const Record& record) const;
 
   Store store_;
   Contents& contents_;
@@ -51,7 +53,9 @@ class Publisher {
   std::exponential_distribution<> earliness_;  // as a share of that
   std::mt19937_64 random_{std::random_device()()};
   bool has_moved_ = false;
-  Ledger heard_;
+  std::map<std::uint64_t, bool> has_room_;  // by digest, for each copy that was asked for
+  std::uint64_t asked_bytes_ = 0;
+  bool has_asked_ = false;  // and waits to hear it
   Ledger unheard_;
   std::set<std::string> stored_;  // keys of copies
 };

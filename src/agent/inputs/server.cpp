@@ -2,18 +2,13 @@
 
 #include <fmt/core.h>
 
+#include "agent/inputs/resumption.hpp"
 #include "model/codec.hpp"
 #include "model/operations.hpp"
 #include "protocol/timer.hpp"
 
 namespace polder::inputs {
 namespace {
-
-// A folder that was cleared away is no edit, so the job goes on with its copies of those files.
-bool has_lost_its_folder(const std::filesystem::path& file) {
-  std::error_code error;
-  return file.has_parent_path() && !exists(file.parent_path(), error);
-}
 
 using namespace std::chrono_literals;
 
@@ -22,27 +17,12 @@ constexpr Duration kLookAroundEvery = 500ms;
 // After a resume, the machine whose save holds a copy may start later than one that needs it.
 constexpr Duration kLongestWaitForCopy = 30s;
 
-// What changes least comes first, so that successive saves share its pieces.
-struct Saved {
-  std::uint64_t edition = 0;
-  std::map<std::uint64_t, std::string> copies;  // by digest
-  Ledger ledger;
-  POLDER_FIELDS(edition, copies, ledger)
-};
-
-Chain chain_of(const std::string& text) {
-  std::string space = encode(std::uint64_t{text.size()}).header + text;
-  const std::uint64_t pages = (space.size() + kPageBytes - 1) / kPageBytes;
-  space.resize(pages * kPageBytes);
-  Chain chain{{{{0, pages, 0}}, to_blob(bytes_in(space))}};
-  for (const Piece& piece : chain.front().pages) piece->digest();  // or the agent's loop would
-  return chain;
-}
-
 }  // namespace
 
-Server::Server(asio::io_context& loop, const AgentOptions& options, Store store, Handlers handlers)
+Server::Server(asio::io_context& loop, const AgentOptions& options, Store store, LedgerLog& log,
+               Handlers handlers)
     : options_(options),
+      log_(log),
       handlers_(std::move(handlers)),
       checker_(options.program, contents_),
       publisher_(loop, std::move(store), contents_, options.settings.machines),
@@ -146,12 +126,20 @@ void Server::look_around() {
   timer_.async_wait([this](std::error_code) { look_around(); });
 }
 
-void Server::share(Ledger news) {
+void Server::share(const Ledger& news) {
   if (news.empty()) return;
   saved_.reset();
   has_records_ = true;
-  publisher_.add(std::move(news));
+  publisher_.add(news);
   is_settled_ = publisher_.is_settled();
+}
+
+void Server::begin(JobId job, std::uint64_t run) {
+  job_ = job;
+  run_ = run;
+  const Settings& settings = options_.settings;
+  checker_.accept(settings.accept_changed_program ? run : 0,
+                  settings.accept_changed_inputs ? run : 0);
 }
 
 void Server::hear(const StoreEntry& entry) {
@@ -159,55 +147,51 @@ void Server::hear(const StoreEntry& entry) {
     const auto records = decode<Ledger>(entry.value);
     checker_.learn(records);
     publisher_.hear(records);
+    // After a power cut, a machine that had forgotten an acceptance would go by the save.
+    const auto is_accepted = [&](const auto& one) {
+      return one.second.accepted_in != 0 && one.second.parts.empty();
+    };
+    if (run_ != 0 && std::ranges::any_of(records, is_accepted)) sync_log();
     saved_.reset();
     has_records_ = true;
     if (publisher_.is_settled() && !is_settled_.exchange(true)) handlers_.settled();
   });
 }
 
+void Server::audit() {
+  guarded([&] { checker_.check_open_files(); });
+  sync_log();
+}
+
+void Server::sync_log() {
+  try {
+    if (log_.is_behind()) log_.sync(job_, run_);
+  } catch (const std::system_error&) {
+    // The machine's next record runs into the same, and the protocol then deals with its disk.
+  }
+}
+
 Chain Server::save(std::uint64_t edition) {
   guarded([&] {
-    checker_.check_open_files();
-    if (saved_) return;
-    std::map<std::uint64_t, std::string> copies;
-    for (const auto& [name, record] : checker_.ledger()) {
-      if (contents_.has_copy(record.digest))
-        copies[record.digest] = contents_.read_copy(record.digest);
-    }
-    saved_ = chain_of(encode(Saved{edition, std::move(copies), checker_.ledger()}).header);
+    if (!saved_) saved_ = save_ledger(edition, run_, checker_.ledger(), contents_);
   });
   return saved_.value_or(Chain());
 }
 
 void Server::restore(const Chain& chain, std::uint64_t edition) {
   guarded([&] {
-    const Blob& pieces = chain.at(0).pages;
     std::vector<Digest> digests;
-    for (const Piece& piece : pieces) digests.push_back(piece->digest());
+    for (const Piece& piece : chain.empty() ? Blob() : chain.front().pages)
+      digests.push_back(piece->digest());
     if (!restored_.insert(std::move(digests)).second) return;
 
-    const std::vector<std::byte> space = to_bytes(pieces);
-    const auto length = load_unaligned<std::uint64_t>(space.data());
-    auto saved = decode<Saved>(chars_in(space).substr(sizeof length, length));
-    if (options_.settings.accept_changed_program || saved.edition != edition) {
-      std::erase_if(saved.ledger, [](auto& one) { return one.second.kind == Record::Kind::kCode; });
-    }
-    if (options_.settings.accept_changed_inputs) {
-      std::erase_if(saved.ledger, [](auto& one) {
-        return one.second.is_whole_data() && !(one.second.copied && has_lost_its_folder(one.first));
-      });
-    }
-    checker_.learn(saved.ledger);
-    for (const auto& [name, record] : saved.ledger) {
-      if (saved.copies.contains(record.digest)) contents_.keep(saved.copies[record.digest]);
-    }
+    SavedLedger saved = chain.empty() ? SavedLedger{edition} : load_ledger(chain);
+    const Resumption resumption{options_, job_, run_, edition, checker_, contents_};
+    const Ledger news = resumption.take_over(std::move(saved));
     saved_.reset();
-    has_records_ = true;
-    // A record of a copy is left to a machine that has the copy.
-    std::erase_if(saved.ledger, [&](const auto& one) {
-      return one.second.copied && !contents_.has_copy(one.second.digest);
-    });
-    share(std::move(saved.ledger));
+    has_records_ = !checker_.ledger().empty();
+    share(news);
+    share(checker_.take_news());
   });
 }
 

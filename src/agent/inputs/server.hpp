@@ -7,6 +7,7 @@
 #include <list>
 
 #include "agent/inputs/checker.hpp"
+#include "agent/inputs/ledger_log.hpp"
 #include "agent/inputs/publisher.hpp"
 #include "agent/options.hpp"
 #include "model/snapshot.hpp"
@@ -22,7 +23,8 @@ class Server {
     std::function<void(std::string)> stalled;  // the store has taken nothing for the cut-off time
   };
 
-  Server(asio::io_context& loop, const AgentOptions& options, Store store, Handlers handlers);
+  Server(asio::io_context& loop, const AgentOptions& options, Store store, LedgerLog& log,
+         Handlers handlers);
 
   // Any thread may call these four. Each is up to date before a worker gets its answer.
   const std::string& socket_name() const { return socket_name_; }
@@ -30,11 +32,15 @@ class Server {
   bool has_open_data() const { return has_open_data_; }
   bool is_settled() const { return is_settled_; }  // the store has all that was read here
 
+  void begin(JobId job, std::uint64_t run);
   void hear(const StoreEntry& entry);
-  Ledger ledger() const { return checker_.ledger_by_path(); }
+
+  // Before something that lasts: open files are still the same, and the disk has the ledger.
+  void audit();
 
   // The records and copies, as a space of a save. `edition` is the program's.
   Chain save(std::uint64_t edition);
+  // Before a worker starts, from that space or from the program's start.
   void restore(const Chain& chain, std::uint64_t edition);
 
  private:
@@ -51,10 +57,14 @@ class Server {
   void serve(const Caller& caller);
   void serve_those_waiting();
   void look_around();
-  void share(Ledger news);
+  void sync_log();
+  void share(const Ledger& news);
 
   const AgentOptions& options_;
+  LedgerLog& log_;
   Handlers handlers_;
+  JobId job_{};
+  std::uint64_t run_ = 0;
   Contents contents_;
   Checker checker_;
   Publisher publisher_;

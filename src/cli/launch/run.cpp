@@ -144,6 +144,7 @@ Ending launch(const RunOptions& options, Settings settings, const std::optional<
                        : fmt::format("halted: {}. Resuming", ending.reason));
     take_over(options.directory);
     settings.accept_older_save = false;
+    if (!ending.was_before_a_run) forget_acceptance(settings);
   }
 }
 

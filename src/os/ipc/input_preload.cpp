@@ -4,6 +4,9 @@
 #include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <fts.h>
+#include <ftw.h>
+#include <glob.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -26,7 +29,7 @@ class Redirected {
  public:
   Redirected(Act act, int folder, const char* path) {
     const int error = errno;
-    if (act == Act::kWrite) ++opened_to_write;
+    if (act == Act::kWrite || act == Act::kUpdate) ++opened_to_write;
     const char* answer = polder::input_socket::ask(act, folder, path, other_);
     path_ = answer != nullptr ? answer : path;
     errno = error;
@@ -47,11 +50,13 @@ class Redirected {
 
 Act act_of(int flags) {
   if ((flags & (O_DIRECTORY | O_PATH)) != 0) return Act::kStat;
-  return (flags & O_ACCMODE) == O_RDONLY ? Act::kOpen : Act::kWrite;
+  if ((flags & O_ACCMODE) == O_RDONLY) return Act::kOpen;
+  return (flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR ? Act::kUpdate : Act::kWrite;
 }
 
 Act act_of(const char* mode) {
-  return mode[0] == 'r' && std::strchr(mode, '+') == nullptr ? Act::kOpen : Act::kWrite;
+  if (mode[0] != 'r') return Act::kWrite;
+  return std::strchr(mode, '+') == nullptr ? Act::kOpen : Act::kUpdate;
 }
 
 mode_t mode_in(int flags, va_list rest) {
@@ -112,6 +117,45 @@ FILE* freopen(const char* path, const char* mode, FILE* stream) {
 
 DIR* opendir(const char* path) { return NEXT(opendir)(Redirected(Act::kList, path).path()); }
 
+// These list folders without a call of `opendir` that this library would see.
+DIR* fdopendir(int folder) {
+  const Redirected listed(Act::kList, folder, ".");
+  return NEXT(fdopendir)(folder);
+}
+
+int scandir(const char* path, dirent*** names, int (*select)(const dirent*),
+            int (*compare)(const dirent**, const dirent**)) {
+  return NEXT(scandir)(Redirected(Act::kList, path).path(), names, select, compare);
+}
+
+int glob(const char* pattern, int flags, int (*on_error)(const char*, int),
+         glob_t* found) noexcept {
+  const std::size_t plain = std::strcspn(pattern, "*?[{");
+  if (pattern[plain] != '\0' && plain < PATH_MAX) {
+    polder::input_socket::Path folder{'.'};
+    const auto* slash = static_cast<const char*>(::memrchr(pattern, '/', plain));
+    if (slash != nullptr) std::memcpy(folder.data(), pattern, slash - pattern + 1);
+    const bool descends = std::strchr(pattern + plain, '/') != nullptr;
+    const Redirected listed(descends ? Act::kListAll : Act::kList, folder.data());
+  }
+  return NEXT(glob)(pattern, flags, on_error, found);
+}
+
+int ftw(const char* path, __ftw_func_t visit, int descriptors) {
+  return NEXT(ftw)(Redirected(Act::kListAll, path).path(), visit, descriptors);
+}
+
+int nftw(const char* path, __nftw_func_t visit, int descriptors, int flags) {
+  return NEXT(nftw)(Redirected(Act::kListAll, path).path(), visit, descriptors, flags);
+}
+
+FTS* fts_open(char* const* paths, int options, int (*compare)(const FTSENT**, const FTSENT**)) {
+  for (char* const* path = paths; *path != nullptr; ++path) {
+    const Redirected listed(Act::kListAll, *path);
+  }
+  return NEXT(fts_open)(paths, options, compare);
+}
+
 int stat(const char* path, struct stat* status) noexcept {
   return NEXT(stat)(Redirected(Act::kStat, path).path(), status);
 }
@@ -138,6 +182,20 @@ int rename(const char* from, const char* to) noexcept {
   return NEXT(rename)(from, Redirected(Act::kWrite, to).path());
 }
 
+int renameat(int from_folder, const char* from, int folder, const char* to) noexcept {
+  return NEXT(renameat)(from_folder, from, folder, Redirected(Act::kWrite, folder, to).path());
+}
+
+int renameat2(int from_folder, const char* from, int folder, const char* to,
+              unsigned flags) noexcept {
+  const Redirected file(Act::kWrite, folder, to);
+  return NEXT(renameat2)(from_folder, from, folder, file.path(), flags);
+}
+
+int creat(const char* path, mode_t mode) {
+  return open_at(AT_FDCWD, path, O_CREAT | O_WRONLY | O_TRUNC, mode);
+}
+
 }  // extern "C"
 #pragma GCC visibility pop
 
@@ -153,6 +211,12 @@ asm(R"(
   also __openat64_2, __openat_2
   also fopen64, fopen
   also freopen64, freopen
+  also creat64, creat
+  also scandir64, scandir
+  also glob64, glob
+  also ftw64, ftw
+  also nftw64, nftw
+  also fts64_open, fts_open
   also stat64, stat
   also __xstat64, __xstat
   also fstatat64, fstatat

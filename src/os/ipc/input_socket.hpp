@@ -23,6 +23,8 @@ enum class Act : std::uint8_t {
   kOpen,
   kStat,
   kList,
+  kListAll,  // and the folders in it
+  kUpdate,   // to read and write, with its content left as it is
   kWrite,
   kLoad,   // as native code
   kStart,  // of a worker, with no path

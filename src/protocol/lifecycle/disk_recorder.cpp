@@ -30,6 +30,7 @@ DiskRecord DiskRecorder::draft() const {
       draft.voters = std::max(draft.voters, record_->voters);
     }
   }
+  if (draft.job_save <= plan.superstep) draft.saved_with = plan.saved_with;
   draft.ids.insert(context_.self.id);
   return draft;
 }

@@ -26,7 +26,8 @@ Ending refusal(std::string reason) { return {Outcome::kRefused, std::move(reason
 Ending shortage(const Settings& settings, std::string reason) {
   return {.outcome = Outcome::kRefused,
           .reason = std::move(reason),
-          .may_pass = !settings.has_every_disk};
+          .may_pass = !settings.has_every_disk,
+          .was_before_a_run = true};
 }
 
 // None if the saved job may go on although its fingerprint has changed.
@@ -138,18 +139,34 @@ Plan plan_a_new_job(const Settings& settings, const Past& past,
           .starts_over = past.starts_over};
 }
 
+bool is_outdated(JobId job, const std::vector<Volunteer>& disks) {
+  return std::ranges::any_of(disks,
+                             [&](const Volunteer& disk) { return disk.outdated.contains(job); });
+}
+
+// Whether the user has gone back to the files of the job save, which the last run had not.
+bool is_put_back(const Settings& settings, const DiskRecord& last,
+                 const std::vector<Volunteer>& disks, const Fingerprint& now) {
+  return !last.saved_with.empty() && difference(last.fingerprint, now) &&
+         !difference(last.saved_with, now) &&
+         newest_whole(settings, last, disks, Usable::kOnlyLines).superstep() == last.job_save;
+}
+
 // Makes the plan of a new job that of a resume, or says why it cannot.
 std::optional<Ending> resume(const Settings& settings, const Past& past,
                              const std::vector<Volunteer>& disks, Plan& plan) {
   const DiskRecord& last = *past.last;
   Origins origins = newest_whole(settings, last, disks, Usable::kAllSaves);
-  if (difference(last.fingerprint, plan.fingerprint)) {
-    if (std::max(origins.superstep(), last.job_save) == Superstep{}) return std::nullopt;
+  const bool differs = difference(last.fingerprint, plan.fingerprint).has_value();
+  const bool has_no_save = std::max(origins.superstep(), last.job_save) == Superstep{};
+  if (has_no_save && (differs || is_outdated(last.job, disks))) return std::nullopt;
+  const bool put_back = is_put_back(settings, last, disks, plan.fingerprint);
+  if (differs && !put_back) {
     if (auto ending = refuse_change(settings, last.fingerprint, plan.fingerprint)) return ending;
   }
   // A changed program need not send what the logs of the old one hold. The fingerprint does not
   // show a change in its modules or libraries.
-  if (settings.accept_changed_program || settings.accept_changed_inputs) {
+  if (put_back || settings.accept_changed_program || settings.accept_changed_inputs) {
     origins = newest_whole(settings, last, disks, Usable::kOnlyLines);
   }
   const bool goes_back = origins.superstep() < last.job_save;
@@ -162,16 +179,22 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
                     "be running it. If they are not, pass --without-majority");
   }
   plan.job = last.job;
-  plan.printed = last.printed;
+  // A script or settings file that is missing counts as unchanged, since the job has its copy.
+  plan.fingerprint.insert(last.fingerprint.begin(), last.fingerprint.end());
+  if (!put_back) {
+    plan.printed = last.printed;  // or else those after the save came from the other files
+    plan.saved_with = last.saved_with.empty() && differs ? last.fingerprint : last.saved_with;
+  }
   plan.voters = last.voters;
   plan.went_back_in = goes_back ? plan.run : last.went_back_in;
   start_from(std::move(origins), last, plan);
   return std::nullopt;
 }
 
-// Any disk may know that an input has changed, and then has no fingerprint.
+// One that failed before it had a save has no fingerprint.
 bool has_finished_before(const Past& past, const std::vector<Volunteer>& volunteers) {
-  return past.finished && std::ranges::none_of(volunteers, [&](const Volunteer& disk) {
+  return past.finished && !is_outdated(*past.finished, volunteers) &&
+         std::ranges::none_of(volunteers, [&](const Volunteer& disk) {
            const auto differs = [&](const std::optional<DiskRecord>& record) {
              return record && record->job == past.finished && record->finished &&
                     record->fingerprint != disk.fingerprint;
@@ -293,9 +316,11 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
                                                      Duration quiet, std::uint64_t random) {
   if (volunteers.size() < settings.machines) {
     if (quiet < settings.cut_off) return KeepWaiting{};
-    return Ending{Outcome::kHalted,
-                  fmt::format("only {} of {} machines came", volunteers.size(), settings.machines),
-                  recall(volunteers).last.value_or(DiskRecord{}).job_save};
+    return Ending{
+        .outcome = Outcome::kHalted,
+        .reason = fmt::format("only {} of {} machines came", volunteers.size(), settings.machines),
+        .job_save = recall(volunteers).last.value_or(DiskRecord{}).job_save,
+        .was_before_a_run = true};
   }
   const bool patient = quiet < kStragglers;
   const auto willing =

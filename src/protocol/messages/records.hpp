@@ -85,10 +85,11 @@ struct DiskRecord {
   std::vector<JobId> retired;
   // The last run that was let go behind the job save. What runs before it named does not count.
   std::uint64_t went_back_in = 0;
+  Fingerprint saved_with;  // of the job save, if the run has accepted another
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
-                first_seat_count, voters, ids, retired, went_back_in)
+                first_seat_count, voters, ids, retired, went_back_in, saved_with)
 };
 
 // What a founder has found in the archive, whose files every machine can read.
@@ -115,8 +116,9 @@ struct Volunteer {
   bool start_over = false;   // these two as in its Settings
   std::optional<JobId> own_job;
   std::set<MachineId> callers;  // of a founder: who asked it for the store before there was one
+  std::set<JobId> outdated;     // those of its records whose inputs may have changed
   POLDER_FIELDS(member, founder, standby, fingerprint, record, files, archived, lost_record,
-                unread_file, machines, start_over, own_job, callers)
+                unread_file, machines, start_over, own_job, callers, outdated)
 };
 
 // A worker that ended before its time.
@@ -167,8 +169,9 @@ struct Plan {
   std::size_t machines = 0;
   std::size_t first_seat_count = 0;  // as in the record
   Voters voters;
-  std::vector<JobId> retired;  // these two as in the record
+  std::vector<JobId> retired;  // these three as in the record
   std::uint64_t went_back_in = 0;
+  Fingerprint saved_with;
   bool starts_over = false;
   bool is_archived = false;  // the archive has files of the origins
   // Some origin is a pod's own save. No archive holds that, and no changed program or other number
@@ -177,7 +180,7 @@ struct Plan {
   std::set<Pod> observers;  // whose origins cannot replay, as in SaveFile
   POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep, job_save,
                 origin_run, former_seat_count, machines, first_seat_count, voters, retired,
-                went_back_in, starts_over, is_archived, resumes_a_halt, observers)
+                went_back_in, saved_with, starts_over, is_archived, resumes_a_halt, observers)
 };
 
 // The same for one pod that the plan in the store does not cover.
@@ -217,11 +220,12 @@ struct Ending {
   Remains remains = Remains::kSave;
   Superstep
       in_memory{};  // a halt writes this to the disks too. The resume needs those of every pod
-  bool was_saved_first = false;  // by a stop, so the memories have nothing to add
-  bool was_alone = false;        // its finder heard nobody, so the others may have gone on
-  bool may_pass = false;         // a refusal that further machines, or the end of a cut, may lift
+  bool was_saved_first = false;   // by a stop, so the memories have nothing to add
+  bool was_alone = false;         // its finder heard nobody, so the others may have gone on
+  bool may_pass = false;          // a refusal that further machines, or the end of a cut, may lift
+  bool was_before_a_run = false;  // no plan could be drawn up
   POLDER_FIELDS(outcome, reason, job_save, was_asked, remains, in_memory, was_saved_first,
-                was_alone, may_pass)
+                was_alone, may_pass, was_before_a_run)
 };
 
 }  // namespace polder

@@ -51,7 +51,7 @@ PrivateBytes& Catalog::operator[](core::MailboxId id) { return find_declared(mai
 void Catalog::record(std::string what, std::string_view details) {
   const std::uint64_t fingerprint = mix(0, details);
   fingerprint_ = mix(fingerprint_, details);
-  declarations_.push_back({std::move(what), fingerprint});
+  declarations_.push_back({std::move(what), fingerprint, std::exchange(next_element_, {})});
 }
 
 core::ArrayId Catalog::add_array(const core::ArraySpec& spec) {

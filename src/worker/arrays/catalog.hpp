@@ -34,7 +34,21 @@ struct Traffic {
 struct Declaration {
   std::string what;  // such as "array 'heat'"
   std::uint64_t fingerprint = 0;
-  POLDER_FIELDS(what, fingerprint)
+  std::string element;  // if the program's language has described it
+
+  bool is_same_as(const Declaration& other) const {
+    return fingerprint == other.fingerprint &&
+           (element.empty() || other.element.empty() || element == other.element);
+  }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    std::string text = element.empty() ? what : what + '\0' + element;
+    archive(text, fingerprint);
+    const std::size_t end = text.find('\0');
+    what = text.substr(0, end);
+    element = end == std::string::npos ? "" : text.substr(end + 1);
+  }
 };
 
 class Catalog {
@@ -45,6 +59,7 @@ class Catalog {
   void add_transfer(Level level, const core::TransferEnd& from, const core::TransferEnd& to);
   core::StateId add_state(std::string_view name, core::Element element, Bytes initial);
   core::MailboxId add_mailbox(std::string_view name, core::Element element, Access access);
+  void describe_next_element(std::string description) { next_element_ = std::move(description); }
   void add_input(const std::string& path);
 
   Relayout plan_relayout(core::ArrayId id, Level level, const core::LayoutOfPod& layout);
@@ -97,6 +112,7 @@ class Catalog {
   std::uint64_t relayout_count_ = 0;
   std::vector<Declaration> declarations_;
   std::uint64_t fingerprint_ = 0;
+  std::string next_element_;
 };
 
 }  // namespace polder::worker

@@ -270,7 +270,7 @@ void Supersteps::check_declaration() const {
   const std::size_t at = catalog_.declarations().size() - 1;
   const Declaration& declared = catalog_.declarations()[at];
   const auto& saved = saved_control_.declarations;
-  if (at < saved.size() && saved[at].fingerprint == declared.fingerprint) return;
+  if (at < saved.size() && saved[at].is_same_as(declared)) return;
   if (at < saved.size() && format_1::is_same_input(saved[at], declared)) return;
   throw UsageError(fmt::format(
       "{} has changed since the save that this worker starts from. Put back what the job started "

@@ -21,7 +21,7 @@ std::vector<Declaration> of_kind(std::span<const Declaration> declarations, std:
 std::vector<std::size_t> numbers_of(const Declaration& wanted, std::span<const Declaration> among) {
   std::vector<std::size_t> numbers;
   for (std::size_t at = 0; at < among.size(); ++at) {
-    if (among[at].fingerprint == wanted.fingerprint) numbers.push_back(at);
+    if (among[at].is_same_as(wanted)) numbers.push_back(at);
   }
   return numbers;
 }

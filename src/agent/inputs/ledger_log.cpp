@@ -1,0 +1,130 @@
+#include "agent/inputs/ledger_log.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <fstream>
+#include <random>
+
+#include "agent/disk/folder.hpp"
+#include "agent/inputs/contents.hpp"
+#include "model/codec.hpp"
+#include "os/files/files.hpp"
+
+namespace polder::inputs {
+namespace {
+
+namespace fs = std::filesystem;
+
+using Heading = std::array<std::uint64_t, 2>;  // of an entry: its length and its digest
+
+std::string prefix_of(JobId job) {
+  return fmt::format("job-{:016x}-run-", static_cast<std::uint64_t>(job));
+}
+
+// None if the file is another job's.
+std::optional<std::uint64_t> run_of(const fs::path& file, JobId job) {
+  const std::string name = file.filename();
+  if (!name.starts_with(prefix_of(job))) return std::nullopt;
+  return std::strtoull(&name[prefix_of(job).size()], nullptr, 16);
+}
+
+// Nothing rests on an entry that a power cut has torn.
+void read_log(std::string_view rest, Ledger& into) {
+  while (rest.size() >= sizeof(Heading)) {
+    const auto [length, digest] = decode<Heading>(rest.substr(0, sizeof(Heading)));
+    const std::string_view entry = rest.substr(sizeof(Heading), length);
+    if (digest_of_text(entry) != digest) return;
+    overlay(into, decode<Ledger>(entry));
+    rest.remove_prefix(sizeof(Heading) + entry.size());
+  }
+}
+
+void remove_earlier_logs(const fs::path& directory, const DiskRecord& record) {
+  for (const fs::path& file : list_directory(directory / kLedgersFolder)) {
+    if (run_of(file, record.job).value_or(0) < record.run) fs::remove(file);
+  }
+}
+
+}  // namespace
+
+void LedgerLog::File::append(std::string_view bytes) {
+  if (bytes.empty()) return;
+  const std::string what = "cannot write " + path.string();
+  for (std::size_t done = 0; done < bytes.size();) {
+    done += checked(::pwrite(descriptor.get(), &bytes[done], bytes.size() - done,
+                             static_cast<off_t>(size + done)),
+                    what);
+  }
+  checked(::fdatasync(descriptor.get()), what);
+  size += bytes.size();
+}
+
+LedgerLog::File LedgerLog::create(const fs::path& directory, JobId job, std::uint64_t run) {
+  const fs::path path =
+      directory / kLedgersFolder /
+      fmt::format("{}{:016x}-{:08x}", prefix_of(job), run, std::random_device()());
+  create_directories_durably(path.parent_path());
+  write_durably(path, "");
+  const int descriptor = ::open(path.c_str(), O_WRONLY | O_CLOEXEC);
+  return {path, Descriptor(checked(descriptor, "cannot open " + path.string()))};
+}
+
+void LedgerLog::add(std::string_view encoded_ledger) {
+  const Heading heading{encoded_ledger.size(), digest_of_text(encoded_ledger)};
+  const std::scoped_lock lock(unwritten_mutex_);
+  unwritten_.append(encode(heading).header).append(encoded_ledger);
+  added_ += sizeof heading + encoded_ledger.size();
+}
+
+void LedgerLog::sync(JobId job, std::uint64_t run) {
+  const std::scoped_lock writing(own_mutex_);
+  if (!own_.descriptor) own_ = create(directory_, job, run);
+  std::unique_lock lock(unwritten_mutex_);
+  const std::string bytes = unwritten_;
+  lock.unlock();
+  own_.append(bytes);
+  lock.lock();
+  unwritten_.erase(0, bytes.size());
+  synced_ = own_.size;
+}
+
+void LedgerLog::sync_for(const DiskRecord& record) {
+  sync(record.job, record.run);
+  const bool keeps_archive = !archive_.empty() && record.seats.contains(Seat{0});
+  if (keeps_archive) {
+    if (!archived_.descriptor) archived_ = create(archive_, record.job, record.run);
+    std::string bytes(synced_ - archived_.size, '\0');
+    std::ifstream own(own_.path, std::ios::binary);
+    if (!own.seekg(static_cast<std::streamoff>(archived_.size)).read(bytes.data(), ssize(bytes)))
+      throw std::system_error(EIO, std::generic_category(), "cannot read " + own_.path.string());
+    archived_.append(bytes);
+  }
+  // The second job save that this agent hears of is certain to be of this run, and to hold all.
+  if (!first_save_ && record.job_save > Superstep{}) first_save_ = record.job_save;
+  if (has_tidied_ || !(record.finished || record.job_save > first_save_.value_or(record.job_save)))
+    return;
+  has_tidied_ = true;
+  remove_earlier_logs(directory_, record);
+  if (keeps_archive) remove_earlier_logs(archive_, record);
+}
+
+std::map<std::uint64_t, Ledger> read_ledger_logs(const fs::path& directory, JobId job,
+                                                 std::uint64_t first_run) {
+  std::map<std::uint64_t, Ledger> ledgers;
+  if (directory.empty()) return ledgers;
+  for (const fs::path& file : list_directory(directory / kLedgersFolder)) {
+    const std::optional<std::uint64_t> run = run_of(file, job);
+    if (!run || *run < first_run) continue;
+    try {
+      const std::string entries = read_file(file);
+      read_log(entries, ledgers[*run]);
+    } catch (const std::system_error& error) {
+      // A running agent has renamed it, or has no more need of it.
+      if (error.code() != std::errc::no_such_file_or_directory) throw;
+    }
+  }
+  return ledgers;
+}
+
+}  // namespace polder::inputs

@@ -1,0 +1,27 @@
+// Which versions a job holds on to when a worker starts from a save: those in the save, those that
+// earlier runs read after it, and those that the user accepts in their place.
+#pragma once
+
+#include "agent/inputs/checker.hpp"
+#include "agent/inputs/saved_ledger.hpp"
+#include "agent/options.hpp"
+
+namespace polder::inputs {
+
+struct Resumption {
+  // Lets the checker learn them, and returns those that the store may lack. It blocks, and throws
+  // as the checker does.
+  Ledger take_over(SavedLedger saved) const;
+
+  void add_logs(SavedLedger& saved) const;
+  Ledger remove_accepted(Ledger& ledger) const;
+
+  const AgentOptions& options;
+  JobId job;
+  std::uint64_t run;
+  std::uint64_t edition;
+  Checker& checker;
+  Contents& contents;
+};
+
+}  // namespace polder::inputs

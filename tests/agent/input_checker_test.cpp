@@ -127,6 +127,16 @@ TEST_F(InputChecker, KeepsASmallFolderThatIsCheckedInParts) {
   one.ask(Act::kReadParts, chunk.parent_path(), {{1, 10}});
 }
 
+TEST_F(InputChecker, AgreesOnASmallFileInPartsWithAMachineThatHasNoRoom) {
+  const fs::path tile = folder / "tile";
+  std::ofstream(tile) << "hills";
+  while (other.contents.has_room_for(1))
+    other.contents.keep(std::to_string(other.contents.copy_count()));
+  one.ask(Act::kDeclareInParts, tile);
+  other.ask(Act::kDeclareInParts, tile);
+  EXPECT_NO_THROW(one.tell(other));
+}
+
 TEST_F(InputChecker, NoticesAnotherProgramWithTheSameTimeStamp) {
   const fs::path program = folder / "program";
   std::ofstream(program) << "one";

@@ -114,6 +114,9 @@ void remove_machine_folder(const fs::path& folder, bool with_saves) {
   try {
     if (!with_saves && SaveFolder(folder).holds_anything()) return;
     SaveFolder(folder).remove_all();
+    for (const fs::path& file : list_directory(folder / kLedgersFolder)) {
+      if (file.filename().native().starts_with(kLedgerPrefix)) fs::remove(file);
+    }
   } catch (const std::system_error&) {
     return;  // what stays is only a waste of space
   }

@@ -22,6 +22,7 @@ inline constexpr const char* kReportDraftFile = "status.new";
 inline constexpr const char* kRecordFile = "record";
 inline constexpr const char* kLeaseFile = "lease";
 inline constexpr const char* kLedgersFolder = "ledgers";
+inline constexpr const char* kLedgerPrefix = "inputs-of-";  // of the files in it
 inline constexpr const char* kSavesFolder = "saves";
 inline constexpr const char* kAssignmentFile = "assignment";
 inline constexpr const char* kUnreadOutputFile = "unread-output";

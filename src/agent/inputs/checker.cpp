@@ -132,7 +132,9 @@ void Checker::note_listing(const std::string& name, bool long_ago) {
 }
 
 void Checker::note_input(const std::string& name, const Stamp& stamp, bool in_parts) {
-  if (!stamp.is_folder && (!in_parts || (stamp.is_file && contents_.has_room_for(stamp.size))))
+  // Not by the room that is left here, since all machines must note the same kind of digest.
+  const bool is_small_file = stamp.is_file && stamp.size <= Contents::kLargestCopyBytes;
+  if (!stamp.is_folder && (!in_parts || is_small_file))
     return note_file(name, is_script(name) ? Kind::kCode : Kind::kData, true);
   const auto entries = stamp.is_folder ? entries_if_small(name, contents_) : std::nullopt;
   const Kind large = in_parts ? Kind::kInParts : Kind::kLargeFolder;

@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 using Heading = std::array<std::uint64_t, 2>;  // of an entry: its length and its digest
 
 std::string prefix_of(JobId job) {
-  return fmt::format("job-{:016x}-run-", static_cast<std::uint64_t>(job));
+  return fmt::format("{}{:016x}-run-", kLedgerPrefix, static_cast<std::uint64_t>(job));
 }
 
 // None if the file is another job's.
@@ -42,6 +42,7 @@ void read_log(std::string_view rest, Ledger& into) {
 
 void remove_earlier_logs(const fs::path& directory, const DiskRecord& record) {
   for (const fs::path& file : list_directory(directory / kLedgersFolder)) {
+    if (!file.filename().native().starts_with(kLedgerPrefix)) continue;
     if (run_of(file, record.job).value_or(0) < record.run) fs::remove(file);
   }
 }

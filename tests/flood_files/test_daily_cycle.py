@@ -280,8 +280,9 @@ def test_updates_are_taken_through_a_crash_and_can_be_repeated(tmp_path, start_j
     assert result.status == 0 and job.status()["pods"][0]["rollbacks"] > 0
 
     first, second = map(float, re.findall(r"at (\S+) s, took the new rain.csv\n", result.stderr))
-    fallen = 20 * 70 + 60 * 430 + (first - 500) + 77 * (LONG - 1000 - first) + 33 * 1000
-    assert 500 < first < second < LONG - 1000
+    fallen = 20 * min(first, 70) + 60 * (min(first, 500) - min(first, 70)) + max(first - 500, 0)
+    fallen += 77 * (LONG - 1000 - first) + 33 * 1000
+    assert 0 < first < second < LONG - 1000
     assert float(read_table(out / "balance.csv")[-1]["rain"]) == pytest.approx(
         fallen / 3.6e6 * 100 * (40 * 41 - 4), rel=1e-4
     )

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sched.h>
+#include <sysexits.h>
 
 #include <asio/post.hpp>
 
@@ -50,6 +51,9 @@ constexpr std::size_t kMaxPeers = 16;
 
 // The cut that halted a job has already lasted for one cut-off time.
 constexpr int kCutOffsInAnAttempt = 5;
+
+// A sync on a busy disk can take many seconds, however short the cut-off time is.
+constexpr Duration kLeastWaitForAWrite = 30s;
 
 Time clock() { return std::chrono::steady_clock::now(); }
 
@@ -163,10 +167,30 @@ std::optional<Ending> Driver::run() {
   if (once_printed_ && output_.has_printed_all()) perform(effect::WriteRecord{*once_printed_});
   // A launcher takes a machine for lost if its reports stop.
   const auto writing = std::async(std::launch::async, [this] { disk_.finish(); });
-  while (writing.wait_for(kMemberReportGap) != std::future_status::ready) publish(clock());
+  while (writing.wait_for(kMemberReportGap) != std::future_status::ready) {
+    publish(clock());
+    if (const auto hang = find_hung_write(options_.settings.cut_off)) abandon_disk(*hang);
+  }
   has_written_all_ = true;
   publish(clock());
   return ending_;
+}
+
+std::optional<std::string> Driver::find_hung_write(Duration grace) {
+  const Duration limit = std::max(options_.settings.cut_off, kLeastWaitForAWrite) + grace;
+  if (disk_.standstill(clock()) <= limit) return std::nullopt;
+  return fmt::format("a write to {}{} has got no further for {:g} s", options_.directory.string(),
+                     options_.archive.empty() ? "" : " or to the archive", seconds(limit));
+}
+
+// The disk's thread cannot be ended, and may yet wake, so nothing that it uses may be destroyed.
+void Driver::abandon_disk(const std::string& why) {
+  reporter_.say(fmt::format("{} gives up on its disk: {}", self_.member.name, why));
+  has_written_all_ = true;
+  publish(clock());
+  control_.reset();
+  std::this_thread::sleep_for(kMemberReportGap);  // for those two, which may hang as well
+  std::_Exit(EX_TEMPFAIL);
 }
 
 std::vector<std::string> Driver::peers() const {
@@ -264,6 +288,7 @@ void Driver::on_turn() {
     on_input(input::Probed{probe_time});
   }
   tend_memory();
+  if (const auto hang = find_hung_write({})) on_input(input::DiskFailed{*hang});
   workers_.tick(clock());
   if (inputs_.failure()) workers_.fail(*inputs_.failure());
   if (!advance_is_due_) advance();

@@ -38,6 +38,8 @@ class Driver {
  private:
   void check_inputs_of(const std::optional<DiskRecord>& record,
                        const std::filesystem::path& directory);
+  std::optional<std::string> find_hung_write(Duration grace);
+  [[noreturn]] void abandon_disk(const std::string& why);
   void connect();
   void on_joined(bool founder);
   void on_input(Input input);

@@ -255,3 +255,19 @@ def test_one_hung_disk_holds_up_no_other_pods_saves(counter):
     wait_until(lambda: list(job.directory.glob(f"{machine['id']}/saves/*")), "a job save")
     reached = job.status()["superstep"]
     assert job.wait_for_superstep(reached + 200)["pods"][0]["saved"] > reached + 100
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_disk_that_stays_hung_halts_the_job(counter, is_stopped):
+    counter.slow_disks = "../hung"
+    options = "--shape 2x3 --local 6 --cut-off-after 5"
+    job = counter.start(f"{options} {NO_JOB_SAVES if is_stopped else ''}")
+    machine = members(wait_until_whole(job), 1)[1]
+    marker = job.directory / machine["id"] / "hung"
+    marker.touch()
+    if is_stopped:
+        job.launcher.terminate()
+    result = job.finish(120)
+    assert result.status == 75 and f"{machine['id']} cannot write to its disk" in result.stderr
+    marker.unlink()
+    counter.finish(counter.start(options))

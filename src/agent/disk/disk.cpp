@@ -45,6 +45,7 @@ void Disk::finish() {
 
 void Disk::perform(effect::WriteFile effect) {
   enqueue([this, effect = std::move(effect)] {
+    watch_.begin();
     std::erase(set_aside_, effect.file);
     write_save_file(saves_.path_of(effect.file), effect.file, effect.image);
     if (archive_) archive_->keep(effect.file, effect.image);
@@ -72,6 +73,7 @@ void Disk::perform(effect::DeleteFile effect) {
 
 void Disk::perform(effect::WriteRecord effect, std::function<void(const DiskRecord&)> first) {
   enqueue([this, record = std::move(effect.record), first = std::move(first)] {
+    watch_.begin();
     if (first) first(record);
     write_record_file(directory_ / kRecordFile, record);
     const auto on_loss = [this](std::string reason) {
@@ -88,6 +90,7 @@ void Disk::perform(effect::WriteRecord effect, std::function<void(const DiskReco
 
 void Disk::perform(effect::Spill effect) {
   enqueue([this, effect = std::move(effect)] {
+    watch_.begin();
     answer(input::Spilled{effect.seat, effect.pieces, copy_to_disk(saves_.path(), effect.pieces)});
   });
 }
@@ -99,6 +102,7 @@ void Disk::enqueue(std::function<void()> task) {
     } catch (const std::runtime_error& error) {
       answer(input::DiskFailed{error.what()});
     }
+    watch_.end();
   });
 }
 

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "agent/disk/archive.hpp"
+#include "agent/disk/write_watch.hpp"
 #include "os/process/task_thread.hpp"
 #include "protocol/io.hpp"
 
@@ -33,6 +34,8 @@ class Disk {
   void perform(effect::WriteRecord effect, std::function<void(const DiskRecord&)> first = {});
   void perform(effect::Spill effect);
 
+  Duration standstill(Time now) { return watch_.standstill(now); }
+
   // Blocks until all effects are carried out. None may follow.
   void finish();
 
@@ -47,6 +50,7 @@ class Disk {
   std::function<void(Input)> on_input_;
   std::vector<SaveFile> set_aside_;
   std::optional<Archive> archive_;
+  WriteWatch watch_;
   TaskThread thread_;
 };
 

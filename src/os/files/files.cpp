@@ -17,6 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+thread_local std::atomic<std::uint64_t>* writes_of_this_thread = nullptr;
+
 void sync_parent_of(const fs::path& path) {
   const fs::path parent = fs::absolute(path).parent_path();
   const std::string what = fmt::format("cannot sync {}", parent.string());
@@ -60,9 +62,10 @@ class PacedWriter {
   static constexpr std::size_t kMostAhead = 4 * kInstalment;
 
   void write_vectors() {
-    for (std::span<iovec> rest = vectors_; !rest.empty(); ++writes_of_this_thread()) {
+    for (std::span<iovec> rest = vectors_; !rest.empty();) {
       const auto count = static_cast<int>(std::min<std::size_t>(rest.size(), IOV_MAX));
       auto written = static_cast<std::size_t>(checked(::writev(file_, rest.data(), count), what_));
+      if (writes_of_this_thread != nullptr) ++*writes_of_this_thread;
       for (; !rest.empty() && written >= rest[0].iov_len; rest = rest.subspan(1)) {
         written -= rest[0].iov_len;
       }
@@ -103,10 +106,7 @@ class MappedPiece : public Buffer {
 
 }  // namespace
 
-std::atomic<std::uint64_t>& writes_of_this_thread() {
-  thread_local std::atomic<std::uint64_t> count = 0;
-  return count;
-}
+void count_writes_in(std::atomic<std::uint64_t>& count) { writes_of_this_thread = &count; }
 
 MappedFile::MappedFile(int file, std::size_t size, std::string_view what) {
   void* address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, file, 0);

@@ -42,8 +42,9 @@ class MappedFile {
 // with the last copy.
 Blob copy_to_disk(const std::filesystem::path& directory, const Blob& pieces);
 
-// Grows while any of these functions writes, so that another thread can tell slow from hung.
-std::atomic<std::uint64_t>& writes_of_this_thread();
+// Has this thread's writes counted, each instalment of them, so that another can tell slow from
+// hung.
+void count_writes_in(std::atomic<std::uint64_t>& count);
 
 std::string read_file(const std::filesystem::path& path);
 

@@ -191,6 +191,14 @@ struct Effort {
 
 using Observation = std::function<std::vector<std::byte>()>;
 
+// What a resume may ask of output outside the job. A replay is told otherwise than the first run.
+struct Saves {
+  bool has_any = false;
+  bool has_new = false;  // since the last such question about that output, if this worker asked one
+  Index superstep = 0;   // how many the job has passed
+  Index on_disks = 0;    // no resume goes back behind this many
+};
+
 // See Job::take_over.
 struct Predecessor {
   // A loop that was open, at the end of a superstep of the innermost.
@@ -228,6 +236,7 @@ class Worker {
   // The same in the job's first run. A resume on another number of machines changes only the above.
   virtual std::vector<int> first_seat_starts() const = 0;
   virtual Effort& effort() = 0;
+  virtual std::uint64_t job_id() const = 0;  // the same in all runs of a job, until it starts over
 
   virtual ArrayId declare_array(const ArraySpec& spec) = 0;
   virtual void declare_transfer(int level, const TransferEnd& from, const TransferEnd& to) = 0;
@@ -240,6 +249,9 @@ class Worker {
   // The job is going to write in this folder, and counts those writes in a state of type Index.
   // It may take the folder for an input only after its last write.
   virtual void will_write(const std::string& folder, StateId writes) = 0;
+  virtual Saves saves(StateId writes) = 0;
+  // It is called once all workers have passed the last boundary, and may throw UsageError.
+  virtual void at_finish(StateId writes, std::function<void(Index writes)> settle) = 0;
 
   virtual std::optional<Predecessor> take_over(std::string_view name) = 0;
   virtual void inherit(ArrayId array) = 0;

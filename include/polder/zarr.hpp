@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "polder/job.hpp"
@@ -38,6 +39,7 @@ void read(Job& job, Array<T, N> array, const std::filesystem::path& path,
 }
 
 struct Grid;
+struct Series;
 class Writer;
 
 // An array's place in a store: STORE/NAME, or STORE/NAME_podP for each copy of a pod array.
@@ -57,6 +59,7 @@ class Output {
   void write() const;
 
  private:
+  Series series() const;
   Writer writer(Index written) const;
   void withdraw(const Writer& to) const;
   void publish(const Writer& to) const;
@@ -100,11 +103,13 @@ class Mosaic {
  private:
   friend class Drafts;
 
-  Grid grid(Index frame, bool is_draft) const;
-  Writer writer(Index frame, bool is_draft) const;
+  Series frames() const;
+  Grid grid(const Series& series, Index frame) const;
+  Writer writer(const Series& series, Index frame) const;
   void write_tile(const Step& step, const Writer& writer, const Cells& cells) const;
   void publish(const Writer& to, const Describe& describe) const;
 
+  core::Worker* worker_;
   Group group_;
   Box<3> bounds_;
   Point<3> chunk_;
@@ -135,9 +140,17 @@ class Drafts {
     Box<3> tile;  // whose chunks this worker wrote
   };
 
+  Series series() const;
+  std::vector<std::filesystem::path> files_of(const Series& series, Index number,
+                                              const Draft& draft) const;
+  void show(const Draft& draft, Index number, Index frame) const;
+  void retire(std::span<const Draft> drafts, Index first) const;
+
   const Mosaic& mosaic_;
   State<Index> added_;  // ever, so that a replay cannot write an old draft over a newer one
   List<Draft> waiting_;
+  // Chunks that a resume from that superstep or before may yet want.
+  mutable std::multimap<Index, std::filesystem::path> retired_;
 };
 
 }  // namespace polder::zarr

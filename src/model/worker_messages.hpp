@@ -171,8 +171,9 @@ struct Start {
   // What earlier executions observed, in order. Some may be from before the state.
   std::vector<from_worker::Observed> observed;
   Round printed{};  // the lines of the job's rounds up to this one are from an earlier run
-  POLDER_FIELDS(shape, rank, state, save_every, crowded, edition, seat_starts, first_seat_starts,
-                footprints, keeps_observed, observed, printed)
+  std::uint64_t job = 0;
+  POLDER_FIELDS(job, shape, rank, state, save_every, crowded, edition, seat_starts,
+                first_seat_starts, footprints, keeps_observed, observed, printed)
 };
 
 // Comes as soon as it is complete, which may be long before the worker waits for it. A worker that
@@ -199,7 +200,8 @@ struct SaveAt {
 // The machine holds at most one save, so the worker may take memory for the next one. This
 // stands until the worker saves.
 struct RoomToSave {
-  POLDER_NO_FIELDS
+  Superstep on_disks{};
+  POLDER_FIELDS(on_disks)
 };
 
 // A pod-mate waits to look up this space. Reveal it, unless the round is past.

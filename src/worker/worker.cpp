@@ -165,6 +165,19 @@ void Worker::will_write(const std::string& folder, StateId writes) {
   });
 }
 
+core::Saves Worker::saves(StateId writes) {
+  const auto [told, is_first] = saves_told_.try_emplace(writes);
+  const bool has_more = std::exchange(told->second, agent_.saves()) < agent_.saves();
+  return {.has_any = agent_.saves() > 0,
+          .has_new = has_more || is_first,
+          .superstep = static_cast<Index>(index(boundaries_.position()[kJobLevel].superstep)),
+          .on_disks = static_cast<Index>(index(agent_.on_disks()))};
+}
+
+void Worker::at_finish(StateId writes, std::function<void(Index)> settle) {
+  settlers_[writes] = std::move(settle);
+}
+
 std::optional<core::Predecessor> Worker::take_over(std::string_view name) {
   return running([&] { return supersteps_.take_over(name); });
 }
@@ -278,7 +291,12 @@ std::vector<core::Packet> Worker::end_swap(StepId step) {
 
 void Worker::finish() {
   if (status_ == Status::kFinished) return;
-  running([&] { supersteps_.finish(); });
+  running([&] {
+    supersteps_.finish([&] {
+      for (const auto& [writes, settle] : settlers_)
+        settle(load_unaligned<Index>(catalog_[writes].bytes().data()));
+    });
+  });
   status_ = Status::kFinished;
 }
 

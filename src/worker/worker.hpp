@@ -21,6 +21,7 @@ class Worker : public core::Worker {
   int group_size(int level) override;
   std::vector<int> seat_starts() const override;
   std::vector<int> first_seat_starts() const override;
+  std::uint64_t job_id() const override { return agent_.job(); }
   core::Effort& effort() override { return agent_.spent().effort; }
 
   core::ArrayId declare_array(const core::ArraySpec& spec) override;
@@ -32,6 +33,8 @@ class Worker : public core::Worker {
   void declare_keepsake(std::string_view name, std::weak_ptr<core::Keepsake> keepsake) override;
   void declare_input(const std::string& path) override;
   void will_write(const std::string& folder, core::StateId writes) override;
+  core::Saves saves(core::StateId writes) override;
+  void at_finish(core::StateId writes, std::function<void(Index)> settle) override;
 
   std::optional<core::Predecessor> take_over(std::string_view name) override;
   void inherit(core::ArrayId array) override;
@@ -116,6 +119,8 @@ class Worker : public core::Worker {
   Observer observer_{agent_};
   LoopStack loops_;
   UsedPaths paths_;
+  std::map<core::StateId, std::size_t> saves_told_;
+  std::map<core::StateId, std::function<void(Index)>> settlers_;
   Supersteps supersteps_;
   Status status_ = Status::kRunning;
   std::string failure_;

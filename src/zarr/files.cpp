@@ -112,6 +112,17 @@ void remove_file(const fs::path& path) {
   if (fs::remove(path)) sync_folder(path.parent_path());
 }
 
+std::vector<fs::path> list_folder(const fs::path& folder) {
+  if (!fs::is_directory(folder)) return {};
+  return {fs::directory_iterator(folder), fs::directory_iterator()};
+}
+
+void move_files(const std::vector<fs::path>& files, const fs::path& folder) {
+  make_folder(folder);
+  for (const fs::path& file : files) fs::rename(file, folder / file.filename());
+  sync_folder(folder);
+}
+
 std::string blosc_lz4(std::string_view bytes, std::size_t element_size) {
   std::string packed(bytes.size() + BLOSC_MAX_OVERHEAD, '\0');
   const int size = blosc_compress_ctx(kBloscLevel, BLOSC_SHUFFLE, element_size, bytes.size(),

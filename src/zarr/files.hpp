@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace polder::zarr {
 
@@ -14,6 +15,13 @@ std::optional<std::string> read_file(const std::filesystem::path& path);
 
 // Durably. The file may be missing.
 void remove_file(const std::filesystem::path& path);
+
+// Empty if there is no such folder.
+std::vector<std::filesystem::path> list_folder(const std::filesystem::path& folder);
+
+// Durably and in order, into a folder that may be new.
+void move_files(const std::vector<std::filesystem::path>& files,
+                const std::filesystem::path& folder);
 
 // Writes durably and by rename, so that any number of writers of the same bytes may race. The
 // file is drafted in the folder `drafts`, which another writer may remove at any time.

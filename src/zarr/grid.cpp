@@ -6,6 +6,16 @@
 #include <cstring>
 
 namespace polder::zarr {
+namespace {
+
+constexpr std::string_view kDraft = ".draft-";
+
+}  // namespace
+
+bool is_chunk_of_a_draft(std::string_view file) {
+  return file.starts_with(kDraft) &&
+         file.find_first_not_of("0123456789.", kDraft.size()) == std::string_view::npos;
+}
 
 std::vector<Box<3>> Grid::chunks_in(const Box<3>& box) const {
   std::vector<Box<3>> chunks;
@@ -29,7 +39,7 @@ std::string Grid::file_of(const Box<3>& box) const {
   for (std::size_t d = 3 - dimensions; d < 3; ++d) {
     numbers.push_back((box.begin[d] - bounds.begin[d]) / chunk[d]);
   }
-  return fmt::format("{}{}", is_draft ? ".draft-" : "", fmt::join(numbers, separator));
+  return fmt::format("{}{}", is_draft ? kDraft : "", fmt::join(numbers, separator));
 }
 
 std::vector<Index> Grid::extents_of(const Box<3>& box) const {

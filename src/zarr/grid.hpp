@@ -24,6 +24,8 @@ struct Grid {
   std::vector<Index> extents_of(const Box<3>& box) const;
 };
 
+bool is_chunk_of_a_draft(std::string_view file);
+
 // Memory that holds the cells of a box.
 struct Block {
   // Row-major with no gaps.

@@ -16,11 +16,14 @@ Mosaic::Mosaic(Job& job, const Point<2>& extents, const std::vector<Box<2>>& til
 }
 
 Mosaic::Mosaic(Job& job, const Point<2>& extents, const fs::path& folder, const Point<2>& chunk)
-    : group_(job.group(0)),
+    : worker_(&job.untyped()),
+      group_(job.group(0)),
       bounds_{{}, {1, extents[0], extents[1]}},
       chunk_{1, chunk[0], chunk[1]},
       folder_(fs::absolute(folder)),
-      written_(job.state<Index>(fmt::format("writes of '{}'", folder.filename().string()))) {}
+      written_(job.state<Index>(fmt::format("writes of '{}'", folder.filename().string()))) {
+  frames().settle_at_finish(group_);
+}
 
 void Mosaic::set_tiles(Job& job, const std::vector<Box<2>>& tiles) {
   tiles_.clear();
@@ -40,14 +43,19 @@ void Mosaic::set_tiles(Job& job, const std::vector<Box<2>>& tiles) {
   }
 }
 
-Grid Mosaic::grid(Index frame, bool is_draft) const {
-  return {
-      .bounds = bounds_, .chunk = chunk_, .dimensions = 2, .frame = frame, .is_draft = is_draft};
+Series Mosaic::frames() const { return {worker_, folder_, written_, Series::kFrames}; }
+
+Grid Mosaic::grid(const Series& series, Index frame) const {
+  return {.bounds = bounds_,
+          .chunk = chunk_,
+          .dimensions = 2,
+          .frame = frame,
+          .is_draft = series.kind == Series::kDrafts};
 }
 
-Writer Mosaic::writer(Index frame, bool is_draft) const {
-  return {{folder_, frame, is_draft, group_.member()},
-          grid(frame, is_draft),
+Writer Mosaic::writer(const Series& series, Index frame) const {
+  return {{series, frame, group_.member()},
+          grid(series, frame),
           tiles_,
           group_.member(),
           sizeof(float)};
@@ -66,7 +74,7 @@ void Mosaic::write_tile(const Step& step, const Writer& writer, const Cells& cel
 void Mosaic::publish(const Writer& to, const Describe& describe) const {
   const Progress& progress = to.progress();
   for (const auto& [name, bytes] : describe(progress.write(), to.description(dtype_of<float>()))) {
-    progress.replace(folder_.parent_path() / name, bytes);
+    progress.describe(folder_.parent_path() / name, bytes);
   }
 }
 
@@ -77,7 +85,7 @@ void Mosaic::write(const Cells& cells, const Describe& describe) const {
     remove_file(folder_ / ".zarray");
   };
   write_in_phases(group_, written_, folder_,
-                  {[&](Index frame) { return writer(frame, false); }, withdraw,
+                  {[&](Index frame) { return writer(frames(), frame); }, withdraw,
                    [&](const Step& step, const Writer& to) { write_tile(step, to, cells); },
                    [&](const Writer& to) { publish(to, describe); }});
 }
@@ -86,7 +94,45 @@ Drafts::Drafts(Job& job, const Mosaic& mosaic)
     : mosaic_(mosaic),
       added_(job.state<Index>(fmt::format("drafts of '{}'", mosaic.folder_.filename().string()))),
       waiting_(job.list<Draft>(
-          fmt::format("waiting drafts of '{}'", mosaic.folder_.filename().string()))) {}
+          fmt::format("waiting drafts of '{}'", mosaic.folder_.filename().string()))) {
+  series().settle_at_finish(mosaic.group_);
+}
+
+Series Drafts::series() const {
+  return {mosaic_.worker_, mosaic_.folder_, added_, Series::kDrafts};
+}
+
+std::vector<fs::path> Drafts::files_of(const Series& series, Index number,
+                                       const Draft& draft) const {
+  return Writer({series, number, 0}, mosaic_.grid(series, number), {draft.tile}, 0, sizeof(float))
+      .own_files();
+}
+
+void Drafts::show(const Draft& draft, Index number, Index frame) const {
+  const Progress progress(mosaic_.frames(), frame, mosaic_.group_.member());
+  const std::vector<fs::path> from = files_of(series(), number, draft);
+  const std::vector<fs::path> to = files_of(mosaic_.frames(), frame, draft);
+  for (std::size_t at = 0; at < from.size(); ++at) {
+    if (const auto bytes = read_file(from[at])) {
+      progress.put(to[at], *bytes);
+    } else if (!fs::exists(to[at])) {  // or else this is a replay
+      throw std::runtime_error(fmt::format("'{}' is missing", from[at].string()));
+    }
+  }
+  progress.tidy();
+}
+
+void Drafts::retire(std::span<const Draft> drafts, Index first) const {
+  const core::Saves saves = mosaic_.worker_->saves(added_.id);
+  for (const Draft& draft : drafts) {
+    for (fs::path& file : files_of(series(), first++, draft)) {
+      retired_.emplace(saves.has_any ? saves.superstep : -1, std::move(file));
+    }
+  }
+  while (!retired_.empty() && retired_.begin()->first < saves.on_disks) {
+    fs::remove(retired_.extract(retired_.begin()).mapped());
+  }
+}
 
 void Drafts::add(const Mosaic::Cells& cells, double label) const {
   const auto write_tile = [&](const Step& step, const Writer& writer) {
@@ -94,27 +140,25 @@ void Drafts::add(const Mosaic::Cells& cells, double label) const {
     step.append(waiting_, Draft{label, mosaic_.tiles_[step.rank()]});
   };
   write_in_phases(mosaic_.group_, added_, mosaic_.folder_,
-                  {[&](Index draft) { return mosaic_.writer(draft, true); }, [](const Writer&) {},
-                   write_tile, [](const Writer&) {}});
+                  {[&](Index draft) { return mosaic_.writer(series(), draft); },
+                   [](const Writer&) {}, write_tile, [](const Writer&) {}});
 }
 
 void Drafts::publish(const Describe& describe) const {
-  enum Phase { kMove, kShow, kPhases };
+  enum Phase { kCopy, kShow, kPhases };
   for (const Step& step : mosaic_.group_.supersteps(kPhases)) {
     const std::vector<Draft> drafts = step.get(waiting_);
     const Index first_draft = step.get(added_) - std::ssize(drafts);
     const Index first_frame = step.get(mosaic_.written_);
     try {
-      const bool shows = describe && step.rank() == 0 && !drafts.empty();
-      if (shows && step.number() == kMove)
-        mosaic_.writer(first_frame, false).progress().begin(step, [] {});
-      for (Index at = 0; at < std::ssize(drafts); ++at) {
-        if (step.number() == kMove) {
-          Writer({mosaic_.folder_, first_draft + at, true, step.rank()},
-                 mosaic_.grid(first_draft + at, true), {drafts[at].tile}, 0, sizeof(float))
-              .settle_draft(describe ? std::optional(first_frame + at) : std::nullopt);
-        } else if (shows) {
-          const Writer to = mosaic_.writer(first_frame + at, false);
+      const bool describes = describe && step.rank() == 0 && !drafts.empty();
+      if (describes && step.number() == kCopy)
+        mosaic_.writer(mosaic_.frames(), first_frame).progress().begin(step, [] {});
+      for (Index at = 0; describe && at < std::ssize(drafts); ++at) {
+        if (step.number() == kCopy) {
+          show(drafts[at], first_draft + at, first_frame + at);
+        } else if (describes) {
+          const Writer to = mosaic_.writer(mosaic_.frames(), first_frame + at);
           mosaic_.publish(to, [&](Index frame, const std::string& zarray) {
             return describe(frame, drafts[at].label, zarray);
           });
@@ -122,8 +166,9 @@ void Drafts::publish(const Describe& describe) const {
           to.progress().tidy();
         }
       }
+      if (step.number() == kShow) retire(drafts, first_draft);
     } catch (const std::runtime_error& error) {
-      fail_to_write(step, mosaic_.folder_, error);
+      step.fail(cannot_write(mosaic_.folder_, error));
     }
     if (step.number() == kShow) step.set(waiting_, {});
     // As a collective, this also makes the boundary wait for everybody.

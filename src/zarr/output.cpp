@@ -56,6 +56,11 @@ Output::Output(Job& job, core::ArrayId array, std::string dtype, const fs::path&
   framed_ = dimensions_.size() > info.dimensions;
   frame_chunk_ = chunk_for(tiles_of(*worker_, array, group_), info.element.size);
   worker_->will_write(folder_, written_.id);
+  series().settle_at_finish(group_);
+}
+
+Series Output::series() const {
+  return {worker_, folder_, written_, framed_ ? Series::kFrames : Series::kWholeArrays};
 }
 
 Writer Output::writer(Index written) const {
@@ -68,7 +73,7 @@ Writer Output::writer(Index written) const {
   if (framed_ && written > 0) {
     grid.chunk = stored_chunk(folder_, info.dimensions).value_or(grid.chunk);
   }
-  return {{folder_, written, false, group_.member()},
+  return {{series(), written, group_.member()},
           grid,
           std::move(tiles),
           group_.member(),
@@ -99,7 +104,7 @@ void Output::publish(const Writer& to) const {
     progress.replace(folder_ / ".zattrs",
                      Json{{"_ARRAY_DIMENSIONS", dimensions_}}.dump(2, ' ', true));
   }
-  progress.replace(folder_ / ".zarray", to.description(dtype_));
+  progress.describe(folder_ / ".zarray", to.description(dtype_));
 }
 
 void Output::write() const {

@@ -9,13 +9,28 @@
 
 namespace polder::zarr {
 
+// What a job writes to one folder of a store.
+struct Series {
+  enum Kind : std::uint8_t { kWholeArrays, kFrames, kDrafts };
+
+  core::Worker* worker;
+  std::filesystem::path folder;
+  State<Index> written;
+  Kind kind;
+
+  // Has the first member of the group put the store back to the job's last write, at the job's end.
+  void settle_at_finish(const Group& group) const;
+};
+
+std::string cannot_write(const std::filesystem::path& folder, const std::exception& error);
+
 // Where one member changes a store, on behalf of one write.
 class Progress {
  public:
-  // `write` is the number of earlier writes. Drafts are counted apart from frames.
-  Progress(std::filesystem::path folder, Index write, bool of_drafts, int member);
+  // `write` is the number of earlier writes.
+  Progress(Series series, Index write, int member);
 
-  const std::filesystem::path& folder() const { return folder_; }
+  const std::filesystem::path& folder() const { return series_.folder; }
   Index write() const { return write_; }
 
   // Whether this write is over, so that the store is no longer its to change.
@@ -33,12 +48,23 @@ class Progress {
   // written stays until `tidy`, which every replay comes to as well.
   void replace(const std::filesystem::path& path, std::string_view bytes) const;
   void tidy() const;
+  // The same for the first member, and a file that tells readers what the store holds.
+  void describe(const std::filesystem::path& path, std::string_view bytes) const;
+  // Whatever the mark says, for bytes that are the same in every replay.
+  void put(const std::filesystem::path& path, std::string_view bytes) const;
+
+  // The job has ended before this write. Undoes it and all later ones, if an earlier run made any.
+  void take_back() const;
 
  private:
   Index mark() const;
+  std::string mark_text(Index mark) const;
+  bool follows_the_mark() const { return mark() == 2 * write_ - 1; }
+  void keep_write_before(const core::Saves& saves) const;
 
-  std::filesystem::path folder_;
-  std::filesystem::path mark_;  // holds twice the number of the last write, plus 1 once it is over
+  Series series_;
+  // Holds twice the number of the last write, plus 1 once it is over, and then the job's id.
+  std::filesystem::path mark_;
   std::filesystem::path half_written_;
   Index write_;
 };

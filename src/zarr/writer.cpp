@@ -49,20 +49,12 @@ void Writer::remove_pieces() const {
   }
 }
 
-void Writer::settle_draft(std::optional<Index> frame) const {
-  Grid shown = grid_;
-  shown.frame = frame;
-  shown.is_draft = false;
+std::vector<fs::path> Writer::own_files() const {
+  std::vector<fs::path> files;
   for (const Box<3>& chunk : own_chunks()) {
-    if (!tiles_[member_].contains(chunk.begin)) continue;
-    const fs::path draft = path_of(chunk);
-    if (!frame) {
-      fs::remove(draft);
-    } else if (const fs::path path = progress_.folder() / shown.file_of(chunk);
-               fs::exists(draft) || !fs::exists(path)) {
-      fs::rename(draft, path);  // unless a replay finds it moved
-    }
+    if (tiles_[member_].contains(chunk.begin)) files.push_back(path_of(chunk));
   }
+  return files;
 }
 
 std::string Writer::description(const std::string& dtype) const {
@@ -146,15 +138,11 @@ void write_in_phases(const Group& group, State<Index> written, const fs::path& f
         progress.tidy();
       }
     } catch (const std::runtime_error& error) {
-      fail_to_write(step, folder, error);
+      step.fail(cannot_write(folder, error));
     }
     // A collective makes the boundary wait for everybody, even if all arrays are closed.
     step.max(written, step.number() == kPublish ? earlier + 1 : earlier);
   }
-}
-
-void fail_to_write(const Step& step, const fs::path& folder, const std::exception& error) {
-  step.fail(fmt::format("cannot write Zarr array '{}': {}", folder.string(), error.what()));
 }
 
 }  // namespace polder::zarr

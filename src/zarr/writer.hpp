@@ -27,8 +27,8 @@ class Writer {
 
   const Progress& progress() const { return progress_; }
 
-  // Moves the chunks that this member has joined or written into a frame, or else removes them.
-  void settle_draft(std::optional<Index> frame) const;
+  // The chunks that this member joins or writes whole.
+  std::vector<std::filesystem::path> own_files() const;
 
   // The text of .zarray, up to this frame.
   std::string description(const std::string& dtype) const;
@@ -58,8 +58,5 @@ struct Phases {
 // Runs one write as a loop of `group`, and counts it in `written`.
 void write_in_phases(const Group& group, State<Index> written, const std::filesystem::path& folder,
                      const Phases& phases);
-
-void fail_to_write(const Step& step, const std::filesystem::path& folder,
-                   const std::exception& error);
 
 }  // namespace polder::zarr

@@ -121,16 +121,20 @@ def cut_power_at_gate(job, folder, saved):
     (folder / "gate").unlink()
 
 
-@pytest.mark.xfail(strict=True, reason="zarr-keeps-writes-that-a-resume-took-back")
+@pytest.mark.parametrize("before", [0, 1])
 @pytest.mark.parametrize("names", [["x"], ["time", "x"]])
-def test_a_resume_takes_back_a_write_that_it_does_not_repeat(start_job, tmp_path, names):
+def test_a_resume_takes_back_a_write_that_it_does_not_repeat(start_job, tmp_path, names, before):
     body = f"""
         a = job.array("a", 60, np.int64)
         output = polder.zarr.Output(job, a, "out.zarr", {names})
-        output.write()
+        for _ in range({before}):
+            output.write()
         for step in job.supersteps(100):
             step.update(a)[...] += 1
         if job.observe(lambda: os.path.exists("gate")):
+            for step in job.once():
+                step.relayout(a, polder.Layout(a.bounds, [[1, 2, 3, 4, 5]]))
+            output.write()
             output.write()
         open("arrived", "w").close()
         stand("gate")
@@ -140,19 +144,43 @@ def test_a_resume_takes_back_a_write_that_it_does_not_repeat(start_job, tmp_path
     job = start_job(flags, *command, env=PYTHON_ENV)
     cut_power_at_gate(job, tmp_path, 100)
     assert start_job(flags, *command, directory=job.directory, env=PYTHON_ENV).finish().status == 0
-    assert zarr.load(str(tmp_path / "out.zarr/a")).ravel().tolist() == [0] * 60
+    if before:
+        assert zarr.load(str(tmp_path / "out.zarr/a")).ravel().tolist() == [0] * 60
+    else:
+        assert not (tmp_path / "out.zarr/a/.zarray").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="drafts-publish-other-cells-after-a-resume")
-def test_a_resume_may_show_a_draft_that_was_discarded(start_job, tmp_path):
-    for name in "gate", "drafts", "stands-2":
+def test_a_store_keeps_few_old_writes_and_none_in_the_end(start_job, tmp_path):
+    body = """
+        a = job.array("a", 60, np.int64)
+        output = polder.zarr.Output(job, a, "out.zarr", ["x"])
+        for epoch in job.supersteps(60):
+            for step in job.once():
+                step.update(a)[...] += 1
+            output.write()
+            if job.rank == 0:
+                epoch.print(epoch.observe(lambda: len(glob.glob("out.zarr/a/.polder-kept/*"))))
+    """
+    command = gated(tmp_path, "\n        import glob" + body)
+    result = start_job(f"{PROTECTED} --save-every job=6", *command, env=PYTHON_ENV).finish()
+    assert 0 < max(map(int, result.stdout.split())) < 10, result.stderr
+    assert not (tmp_path / "out.zarr/a/.polder-kept").exists()
+
+
+@pytest.mark.parametrize("first, second", [([2], [1]), ([], [1, 2]), ([1, 2], [])])
+def test_a_resume_may_decide_otherwise_on_its_drafts(start_job, tmp_path, first, second):
+    for name in "gate", "drafts", *(f"stands-{label}" for label in first):
         (tmp_path / name).touch()
     command = f"{PROTECTED} --save-every job=100", program("framer"), tmp_path
     job = start_job(*command)
     cut_power_at_gate(job, tmp_path, 100)
-    (tmp_path / "stands-2").rename(tmp_path / "stands-1")
+    for label in first:
+        (tmp_path / f"stands-{label}").unlink()
+    for label in second:
+        (tmp_path / f"stands-{label}").touch()
     assert start_job(*command, directory=job.directory).finish().status == 0
-    assert zarr.load(str(tmp_path / "out.zarr/a"))[:, 0, 0].tolist() == [0, 1]
+    assert zarr.load(str(tmp_path / "out.zarr/a"))[:, 0, 0].tolist() == [0, *second]
+    assert not [*tmp_path.glob("out.zarr/a/.draft*")]
 
 
 def test_a_mosaic_refuses_tiles_that_overlap(start_job, tmp_path):

@@ -26,6 +26,7 @@ void SeatWorkers::start(Image image, const Orders& orders, ObservedByRank observ
       Seating(settings.shape, context_.plan->first_seat_count).first_ranks();
   for (const Rank rank : ranks_) {
     to_worker::Start start{.shape = settings.shape, .rank = rank, .crowded = settings.crowded};
+    start.job = index(context_.plan->job);
     start.edition = edition_of(context_.plan->fingerprint);
     start.printed = context_.plan->printed;
     start.seat_starts = seat_starts;

@@ -42,7 +42,7 @@ std::vector<ToWorker> SeatSaves::follow(const Orders::Standing& orders, const Po
   });
   if (context_.settings.protect && !room_is_known_ && has_room(orders)) {
     room_is_known_ = true;
-    messages.emplace_back(to_worker::RoomToSave{});
+    messages.emplace_back(to_worker::RoomToSave{context_.decisions.secured});
   }
   return messages;
 }

@@ -39,7 +39,8 @@ void AgentConnection::receive_one() {
   } else if (const auto* demand = std::get_if<to_worker::Demand>(&message)) {
     ++orders_received_;
     on_demand(*demand);
-  } else if (std::holds_alternative<to_worker::RoomToSave>(message)) {
+  } else if (const auto* room = std::get_if<to_worker::RoomToSave>(&message)) {
+    on_disks_ = room->on_disks;
     room_to_save_ = true;
     ++orders_received_;
   } else {

@@ -16,6 +16,7 @@ class AgentConnection {
   explicit AgentConnection(Port& port);  // waits for Start
 
   const Shape& shape() const { return start_.shape; }
+  std::uint64_t job() const { return start_.job; }
   Rank rank() const { return start_.rank; }
   const std::vector<Rank>& seat_starts() const { return start_.seat_starts; }
   const std::vector<Rank>& first_seat_starts() const { return start_.first_seat_starts; }
@@ -43,6 +44,8 @@ class AgentConnection {
   bool take_save_order(const SavePoint& point);
   void note_saved(const SavePoint& point);  // before the agent is told
   bool expects_save() const;
+  std::size_t saves() const { return saves_; }
+  Superstep on_disks() const { return on_disks_; }
 
   void show_progress(ShownProgress progress) { shown_ = std::move(progress); }
   bool account_due() const;
@@ -63,6 +66,7 @@ class AgentConnection {
   std::uint64_t orders_received_ = 0;
   std::size_t saves_ = start_.state ? 1 : 0;  // taken, or started from
   bool room_to_save_ = false;
+  Superstep on_disks_{};
   TimeSpent spent_;
   std::optional<ShownProgress> shown_;
   Time started_;

@@ -227,7 +227,7 @@ void Supersteps::complete_splits(Level outermost, const LoopFrame* except) {
   }
 }
 
-void Supersteps::finish() {
+void Supersteps::finish(const std::function<void()>& after_last_boundary) {
   end_take_over();
   loops_.require_arrived();
   if (!loops_.outside_loops()) throw UsageError("finish() must come after all loops");
@@ -235,6 +235,7 @@ void Supersteps::finish() {
   input_socket::report_loaded_code();
   claim_ = "finishing the job";
   boundaries_.pass_last(sign_claim());
+  after_last_boundary();
   agent_.send_account(1.0);
   agent_.send(from_worker::Done{boundaries_.position()});
 }

@@ -23,7 +23,7 @@ class Supersteps {
   void skip_wait(const LoopFrame& frame);  // on the way back in
   void note_boundary();                    // that the program calls for, also on the way back in
   StandIns& stand_ins() { return stand_ins_; }
-  void finish();
+  void finish(const std::function<void()>& after_last_boundary);
 
   std::optional<core::Predecessor> take_over(std::string_view name);
   void inherit(core::ArrayId array);

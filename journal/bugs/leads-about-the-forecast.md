@@ -6,7 +6,7 @@ They came from independent testing of the forecast, by a model, with no script t
 |---|---|
 | An announced update was missing from `forcing_used.csv` | Shown and fixed: [plain-stop-loses-live-updates-that-were-taken](plain-stop-loses-live-updates-that-were-taken.md) |
 | Frames that had been shown differed from the final ones | The same cause, up to the last update that was shown. An update that first appears after a resume counts from the time of the save, so it may still change rows and frames that were shown beyond it. Read, not run |
-| An early crash went back before the first look at a live file | Shown, and open: [halt-before-the-first-save-needs-the-old-live-file](halt-before-the-first-save-needs-the-old-live-file.md) |
+| An early crash went back before the first look at a live file | Shown and fixed: [halt-before-the-first-save-needs-the-old-live-file](halt-before-the-first-save-needs-the-old-live-file.md) |
 | An update bends a linear series | Shown and fixed: [update-bends-a-linear-series-before-its-first-row](update-bends-a-linear-series-before-its-first-row.md) |
 | A frame at the old duration was shown, and the lengthened run lacks it | Read, not run. A job steps on while a stop's save is written, and may reach its old end. The resume goes back to the save and has no reason for a frame at that time. Open |
 | An update was taken with no message | Read, not run. Only the process that looked at the file announces it. If rank 0 is lost between the look and the message, its replay takes the update in silence. It is in `forcing_used.csv` from the next tables on. Open |

@@ -332,13 +332,18 @@ def test_updates_that_no_save_has_outlast_a_power_cut(tmp_path, start_job, step)
     assert updates_of(again) == updates_of(job) and record.read_text() == taken
 
 
-@pytest.mark.xfail(strict=True, reason="halt-before-the-first-save-needs-the-old-live-file")
 def test_updates_outlast_a_power_cut_before_the_first_save(tmp_path, start_job):
     job, resume = start_endless(tmp_path, start_job)
     offer_while_held(job, tmp_path / "rain.csv", f"{ENDLESS - 1000},2\n{ENDLESS},2\n")
     job.kill()
     again = resume()
     wait_for(again, lambda: updates_of(again), "the update")
+    assert updates_of(again) == updates_of(job)
+    again.kill()
+    anew = start_job(
+        f"{SELDOM_SAVED} --start-over", *flood(tmp_path / "out.toml"), directory=job.directory
+    ).finish()
+    assert anew.status == 1 and "after the start of the run" in anew.stderr
 
 
 def test_a_live_series_must_be_whole_at_the_start(tmp_path, start_job):

@@ -46,7 +46,7 @@ void Meetings::begin() {
   for (const Step& step : job_.once()) look(step, problem.start_time);
   for (const Step& step : job_.once()) {
     step.set(taken_, step.get(news_));
-    if (bulletins_ && has_looked_) bulletins_->clear();
+    if (bulletins_ && has_looked_) bulletins_->take_for(job_.untyped().job_id());
   }
   catch_up(job_);
   if (bulletins_) show_tables(Clock(problem));
@@ -110,7 +110,8 @@ Updates::News Meetings::next_news(double now) {
   if (!shown_) {
     shown_.emplace();
     try {
-      if (bulletins_ && !updates_.taken().empty()) shown_ = bulletins_->shown_forcing();
+      if (bulletins_ && (!updates_.taken().empty() || bulletins_->are_of(job_.untyped().job_id())))
+        shown_ = bulletins_->shown_forcing();
     } catch (const InputError& error) {
       tell({fmt::format("updates since the last save may be lost: {}", error.what())});
     }

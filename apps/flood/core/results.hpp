@@ -143,7 +143,9 @@ class Bulletins {
  public:
   virtual ~Bulletins() = default;
 
-  virtual void clear() = 0;  // what an earlier run has left
+  // Clears away what another job has left.
+  virtual void take_for(std::uint64_t job) = 0;
+  virtual bool are_of(std::uint64_t job) const = 0;
 
   // The rows of feeds that were shown last, which outlast a halt, and a call to show only those.
   virtual std::vector<FeedRow> shown_forcing() const = 0;

@@ -1,5 +1,7 @@
 #include "output/bulletins.hpp"
 
+#include <fmt/core.h>
+
 #include <utility>
 
 #include "input/feed_reader.hpp"
@@ -20,12 +22,19 @@ class BulletinFiles final : public Bulletins {
         staging_(folder_, new_draft_number()),
         results_(open_result_files(scenario, folder_ / kSoFarFolder, Stage::kSoFar)) {}
 
-  void clear() override try {
+  void take_for(std::uint64_t job) override try {
+    if (are_of(job)) return;
     fs::remove_all(folder_ / kSoFarFolder);
     set_results_aside(scenario_, folder_);
+    prepare_folder(folder_ / kSoFarFolder);
+    sync_folder(folder_);
+    write_file(mark_of(job), "");
+    sync_folder(folder_ / kSoFarFolder);
   } catch (const fs::filesystem_error& error) {
     cannot_write(folder_, error.code().message());
   }
+
+  bool are_of(std::uint64_t job) const override { return fs::exists(mark_of(job)); }
 
   std::vector<FeedRow> shown_forcing() const override {
     if (!fs::exists(folder_ / kForcingTable)) return {};
@@ -44,6 +53,10 @@ class BulletinFiles final : public Bulletins {
   const Results& results() const override { return *results_; }
 
  private:
+  fs::path mark_of(std::uint64_t job) const {
+    return folder_ / kSoFarFolder / fmt::format(".polder-job-{:016x}", job);
+  }
+
   // The final results sweep the staging folder away. It is made only once, so that a machine which
   // was given up for lost cannot put its tables over those when it wakes.
   void replace(const std::string& name, std::string_view text) {

@@ -8,7 +8,7 @@
 
 **Fix.** Every argument that names nothing yet counts too.
 
-**Cost.** None.
+**Cost.** A live file that is named in the arguments is now held to its first version even if it appears late.
 
 **Test.** `test_an_argument_that_appears_after_the_start_is_held_to_its_first_version` in
 `tests/faults/test_switched_files.py`.

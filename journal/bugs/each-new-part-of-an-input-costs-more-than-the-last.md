@@ -11,4 +11,5 @@ was: each batch stays in the store until the run ends, and a newcomer lists them
 
 **Cost.** None.
 
-**Test.** `HoldsAMillionPartsThatComeOneByOne` in `tests/agent/input_checker_test.cpp`.
+**Test.** `HoldsAMillionPartsThatComeOneByOne` in `tests/agent/input_checker_test.cpp`. It uses the new types, so only
+the script was seen to fail before.

@@ -9,9 +9,9 @@
 **Fix.** It is compared with its listing: see
 [switched-large-folder-mixes-two-versions](switched-large-folder-mixes-two-versions.md).
 
-**Cost.** A touched input of over 64 MiB, or one in parts, makes the job run again, as before.
+**Cost.** A touched input of over 64 MiB that is read bit by bit makes the job run again, as before.
 
 **Test.** `test_a_link_that_is_switched_to_older_files_makes_another_job` in `tests/cli/test_finished.py`.
 
-The script that first showed it has a time step of 0.5 s, which the present scheme refuses for its inflow. It was run
-again with 0.1 s, and nothing else changed.
+The script that first showed it has a time step of 0.5 s, which the present scheme refuses for its inflow. A copy
+with 0.1 s, and no other change, shows the bug before the fix and not after it.

@@ -7,6 +7,7 @@
 **Cause.** The list of inputs was written last of all, and a missing list meant that nothing had changed.
 
 **Fix.** The ledger is appended to a log on disk before every record. A finished job without a log runs again.
+The logs were first named `job-*`, and so passed for saves with whoever looked for those.
 
 **Cost.** A job that an earlier release finished runs once more.
 

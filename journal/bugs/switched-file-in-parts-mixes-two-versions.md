@@ -6,9 +6,11 @@
 
 **Cause.** Another time stamp counted only if the file's ctime was new too.
 
-**Fix.** A new part needs the size, time stamp and target of the file's listing. A file that is overwritten in place and
-given its old size and time stamp cannot be told from a copy, except by the parts that were read before.
+**Fix.** A new part needs the file to match its listing. Up to 64 MiB that is its content, so it may be touched or copied.
+Beyond that it is its size, two samples of 4 KiB, its time stamp and its target. Such a file that is overwritten in place
+outside the samples, and given its old time stamp, shows only in the parts that were read before.
 
-**Cost.** None beyond one `open` for each call with new parts.
+**Cost.** Each machine reads a file of up to 64 MiB once. One `open` for each call with new parts.
 
-**Test.** `ReadsNoNewPartThroughALinkThatLeadsElsewhere` in `tests/agent/input_checker_test.cpp`.
+**Test.** `ReadsNoNewPartThroughALinkThatLeadsElsewhere` and `GoesByTheContentOfAFileInPartsThatIsCheapToRead` in
+`tests/agent/input_checker_test.cpp`.

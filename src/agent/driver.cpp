@@ -90,17 +90,19 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
     disk_.set_files_aside();
   } else {
     disk_.offer_to(self_);
-    check_inputs_of(self_.record, options.directory);
+    check_inputs_of(self_.record, self_.files, options.directory);
   }
   connect();
 }
 
 // A job with a save goes on with the versions that it has read, and its workers find out if it
-// cannot.
+// cannot. Only its lines after that save may be outdated.
 void Driver::check_inputs_of(const std::optional<DiskRecord>& record,
+                             const std::vector<SaveFile>& files,
                              const std::filesystem::path& directory) {
-  if (!record || record->fingerprint.empty() || self_.outdated.contains(record->job) ||
-      (!record->finished && record->job_save > Superstep{})) {
+  if (!record || record->fingerprint.empty() || self_.outdated.contains(record->job)) return;
+  if (!record->finished && record->job_save > Superstep{}) {
+    if (inputs::is_acceptance_undone(directory, *record, files)) self_.outdated.insert(record->job);
     return;
   }
   std::optional<std::string> change = difference(record->fingerprint, self_.fingerprint);
@@ -213,7 +215,10 @@ void Driver::on_joined(bool founder) {
   holdup_.clear();
   self_.founder = founder;
   if (founder) disk_.offer_archive_to(self_);
-  check_inputs_of(self_.archived.record, options_.archive);
+  if (const auto& archived = self_.archived.record;
+      archived && !(self_.record && self_.record->finished && self_.record->run == archived->run)) {
+    check_inputs_of(archived, self_.archived.files, options_.archive);
+  }
   if (!founder) self_.callers.clear();
   machine_.emplace(options_.settings, self_, clock(), arena_,
                    std::bind_front(&Workers::table_of, &workers_));

@@ -36,7 +36,7 @@ class Driver {
   Eviction eviction() const;         // if `run` gave no ending
 
  private:
-  void check_inputs_of(const std::optional<DiskRecord>& record,
+  void check_inputs_of(const std::optional<DiskRecord>& record, const std::vector<SaveFile>& files,
                        const std::filesystem::path& directory);
   std::optional<std::string> find_hung_write(Duration grace);
   [[noreturn]] void abandon_disk(const std::string& why);

@@ -19,6 +19,8 @@ using input_socket::Part;
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
+constexpr std::uint64_t kTooLargeToRead = 65 << 20;
+
 auto refuses(const std::string& words) { return ThrowsMessage<UsageError>(HasSubstr(words)); }
 
 struct Machine {
@@ -29,8 +31,9 @@ struct Machine {
   }
   void tell(Machine& other) { other.checker.learn(checker.take_news()); }
 
+  std::vector<std::string> command{"sh"};
   Contents contents;
-  Checker checker{{"sh"}, contents};
+  Checker checker{command, contents};
 };
 
 class InputChecker : public ::testing::Test {
@@ -69,6 +72,7 @@ TEST_F(InputChecker, FindsTwoVersionsThatWereReadAtOnce) {
 }
 
 TEST_F(InputChecker, ReadsNoNewPartOfAChangedFileUntilItIsPutBack) {
+  fs::resize_file(terrain, kTooLargeToRead);
   one.ask(Act::kDeclareInParts, terrain);
   one.ask(Act::kReadParts, terrain, {{1, 10}});
   const auto before = fs::last_write_time(terrain);
@@ -80,6 +84,7 @@ TEST_F(InputChecker, ReadsNoNewPartOfAChangedFileUntilItIsPutBack) {
 }
 
 TEST_F(InputChecker, ReadsNoNewPartThroughALinkThatLeadsElsewhere) {
+  fs::resize_file(terrain, kTooLargeToRead);
   fs::copy(terrain, folder / "survey");
   fs::last_write_time(folder / "survey", fs::last_write_time(terrain));
   fs::create_symlink("terrain", folder / "current");
@@ -115,6 +120,60 @@ TEST_F(InputChecker, ReadsNoNewPartOfAFolderWhoseFileWasRewritten) {
         },
         refuses("has not read yet"));
   }
+}
+
+TEST_F(InputChecker, GoesByTheContentOfAFileInPartsThatIsCheapToRead) {
+  one.ask(Act::kDeclareInParts, terrain);
+  const auto before = fs::last_write_time(terrain);
+  fs::last_write_time(terrain, before + std::chrono::seconds(1));
+  one.ask(Act::kReadParts, terrain, {{1, 10}});
+  std::fstream(terrain) << "T";
+  fs::last_write_time(terrain, before);
+  EXPECT_THAT([&] { one.ask(Act::kReadParts, terrain, {{2, 20}}); }, refuses("has not read yet"));
+}
+
+TEST_F(InputChecker, TakesAnotherHostsOwnCopyOnlyIfItIsAlikeAndWasThere) {
+  // The first host's `data` leads to "first". Each of the others stands for a second host.
+  for (const std::string host : {"first", "alike", "other"}) {
+    fs::create_directory(folder / host);
+    std::ofstream(folder / host / "rain").seekp(kTooLargeToRead / 3) << (host == "other");
+    fs::resize_file(folder / host / "rain", kTooLargeToRead);
+  }
+  const fs::path rain = folder / "data" / "rain";
+  fs::create_symlink("first", folder / "data");
+  one.ask(Act::kDeclareInParts, rain);
+  Ledger heard = one.checker.take_news();
+  const auto read_on_a_host = [&](const char* target, std::int64_t first_look_ns) {
+    fs::remove(folder / "data");
+    fs::create_symlink(target, folder / "data");
+    for (auto& [name, record] : heard) record.first = {.time_ns = first_look_ns, .host = 1};
+    Machine machine;
+    machine.checker.learn(heard);
+    machine.ask(Act::kDeclareInParts, rain);
+    machine.ask(Act::kReadParts, rain, {{1, 10}});
+  };
+  const std::int64_t after_the_link = now_ns() * 2;
+  const std::int64_t before_the_link = stamp_of(folder / "alike" / "rain")->changed_ns;
+  EXPECT_NO_THROW(read_on_a_host("alike", after_the_link));
+  EXPECT_THAT([&] { read_on_a_host("other", after_the_link); }, refuses("has not read yet"));
+  while (stamp_of(terrain)->changed_ns <= before_the_link) std::ofstream(terrain) << "tick";
+  EXPECT_THAT([&] { read_on_a_host("alike", before_the_link); }, refuses("has not read yet"));
+}
+
+TEST_F(InputChecker, RefusesAModuleOfTwoReleasesThatIsFirstImportedAfterTheSwitch) {
+  for (const std::string release : {"1", "2"}) {
+    fs::create_directory(folder / release);
+    std::ofstream(folder / release / "model.py") << "import late";
+    std::ofstream(folder / release / "late.py") << release;
+  }
+  fs::create_symlink("1", folder / "current");
+  Machine machine{{"sh", folder / "current" / "model.py"}};
+  machine.ask(Act::kOpen, folder / "current" / "model.py");
+  fs::remove(folder / "current");
+  fs::create_symlink("2", folder / "current");
+  machine.ask(Act::kOpen, folder / "1" / "late.py");
+  EXPECT_THAT([&] { machine.ask(Act::kOpen, folder / "2" / "late.py"); },
+              refuses("is found in its place"));
 }
 
 TEST_F(InputChecker, KeepsASmallFolderThatIsCheckedInParts) {

@@ -64,9 +64,9 @@ def test_an_archive_knows_what_the_finished_job_had_read(run, rain, tmp_path, lo
         return run(f"--archive {tmp_path / 'archive'}")
 
     assert run_with_archive().stdout == "drizzle\n"
-    assert "already finished" in run_with_archive().stderr
     rain.write_text("downpour")
     assert run_with_archive().stdout == "downpour\n"
+    assert "already finished" in run_with_archive().stderr
 
 
 def test_a_job_without_its_list_of_inputs_has_not_finished(run, rain, tmp_path):

@@ -105,6 +105,19 @@ def test_the_save_serves_with_its_own_files_after_a_failed_edit(model):
     expect_lines(model.finish(), saved, 1, EPOCHS)
 
 
+@pytest.mark.parametrize("name", ["rate.toml", "rate.csv"])
+def test_lines_of_an_accepted_file_are_printed_anew_once_it_is_put_back(model, name):
+    start(model, name)
+    saved = stop(model)
+    model.write(name, "2")
+    model.run(f"{NO_SAVES} --accept-changed-inputs")
+    wait_for_line(model, f"{saved + 8}:2")
+    model.job.kill()
+    model.write(name, "1")
+    model.run(NO_SAVES)
+    expect_lines(model.finish(), saved, 1, EPOCHS)
+
+
 def test_an_input_folder_is_not_accepted(model):
     model.write("gauges/rate", "1")
     model.start("job.input('gauges')\nrate = lambda: int(open('gauges/rate').read())")

@@ -3,8 +3,10 @@
 import contextlib
 import os
 import random
+import re
 import shutil
-import sqlite3
+import subprocess
+import sys
 import time
 from dataclasses import dataclass
 from typing import Callable
@@ -67,14 +69,53 @@ def as_a_count_of_files(model, rate):
     model.write("gauges/b", "") if rate == 2 else (model.folder / "gauges/b").unlink(True)
 
 
-def in_a_database(model, rate):
-    if rate == 1 and (model.folder / "first.db").exists():
-        shutil.copy(model.folder / "first.db", model.folder / "rates.db")
-        return
-    with contextlib.closing(sqlite3.connect(model.folder / "rates.db")) as database:
-        database.execute(f"pragma user_version = {rate}")
-    if rate == 1:
-        shutil.copy(model.folder / "rates.db", model.folder / "first.db")
+def in_a_database(name, journal="delete"):
+    def show(model, rate):
+        path = model.folder / name
+        path.parent.mkdir(exist_ok=True)
+        if rate == 1 and (model.folder / "first.db").exists():
+            shutil.copy(model.folder / "first.db", path)
+            for side_file in path.parent.glob("*.db-*"):
+                side_file.unlink()
+            return
+        # A writer that never closes its database leaves its changes in the -wal file.
+        ending = "database.close()" if rate == 1 else "os._exit(0)"
+        writer = f"""if True:
+            import os, sqlite3
+            database = sqlite3.connect({str(path)!r}, timeout=60)
+            database.execute("pragma journal_mode = {journal}")
+            database.execute("pragma user_version = {rate}")
+            {ending}
+        """
+        subprocess.run([sys.executable, "-c", writer], check=True)
+        if rate == 1:
+            shutil.copy(path, model.folder / "first.db")
+
+    return show
+
+
+def from_a_database(name, declaration, *arguments):
+    body = f"""
+        import sqlite3
+        {declaration}
+        rate = lambda: sqlite3.connect({name!r}).execute("pragma user_version").fetchone()[0]
+    """
+    return Case(name, in_a_database(name), body, arguments)
+
+
+def in_a_native_module(model, rate):
+    for version in () if (model.folder / "current").exists() else (1, 2):
+        (model.folder / f"current-{version}").mkdir()
+        model.compile(f"current-{version}/rate.so", version)
+    linked("current", lambda _: {"/release": ""})(model, rate)
+
+
+def in_the_script(model, rate):
+    with contextlib.suppress(FileNotFoundError):
+        source = (model.folder / "model.py").read_text()
+        replaced("model.py", lambda _: re.sub(r"lambda: \d", f"lambda: {rate}", source))(
+            model, rate
+        )
 
 
 def counted_by(expression):
@@ -107,15 +148,15 @@ CASES = {
         "job.input('rate')\nrate = lambda: int(open('rate').read())",
         wrapper=("env", "-u", "LD_PRELOAD"),
     ),
-    "SQLite": Case(
-        "rates.db",
-        in_a_database,
-        """
-        import sqlite3
-        job.input("rates.db")
-        rate = lambda: sqlite3.connect("rates.db").execute("pragma user_version").fetchone()[0]
-        """,
+    "native module": Case(
+        "rate.so",
+        in_a_native_module,
+        "rate = ctypes.CDLL(sys.path[0] + '/rate.so').rate",
+        script="current/model.py",
     ),
+    "SQLite": from_a_database("rates.db", "job.input('rates.db')"),
+    "SQLite argument": from_a_database("rates.db", "", "rates.db"),
+    "SQLite in a folder": from_a_database("feed/rates.db", "job.input('feed')"),
     "fdopendir": counted_by("len(next(os.fwalk('gauges'))[2])"),
     "scandir": counted_by(
         "ctypes.CDLL(None).scandir(b'gauges', ctypes.byref(ctypes.c_void_p()), None, None) - 2"
@@ -124,10 +165,16 @@ CASES = {
         "ctypes.CDLL(None).glob(b'gauges/*', 0, None, g := (ctypes.c_long * 16)()) or g[0]"
     ),
 }
-NEED_A_RESTART = ("release link", "package")
+NEED_A_RESTART = ("release link", "package", "native module")
 
 # These serve only the seeded test, since test_versions.py has them.
 PLAIN = {
+    "script": Case("model.py", in_the_script, "rate = lambda: 1"),
+    "small folder": Case(
+        "feed",
+        linked("feed", lambda rate: {"/rate": str(rate)}),
+        "job.input('feed')\nrate = lambda: int(open('feed/rate').read())",
+    ),
     "module": Case("physics.py", replaced("physics.py", "RATE = {}".format), MODULE),
     "large file": Case(
         "big",
@@ -146,9 +193,9 @@ def model(start_job, tmp_path):
 def expect_first_version_once_put_back(model, case):
     result = model.finish()
     if result.status != 0:
-        assert result.stdout == "" and result.status == 1, result.stderr
+        assert result.stdout == "" and result.status in (1, 2), result.stderr
         reason = result.stderr.splitlines()[-1]
-        assert case.name in reason and "has changed" in reason
+        assert case.name in reason and " changed" in reason, result.stderr
         case.show(model, 1)
         model.run()
     model.expect_first_version()
@@ -165,10 +212,10 @@ def test_a_change_while_the_job_runs(model, kind):
     expect_first_version_once_put_back(model, case)
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("POLDER_VERSION_SEEDS", 4))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("POLDER_VERSION_SEEDS", 8))))
 def test_changes_at_random_moments_among_faults(model, seed):
     dice = random.Random(seed)
-    case = dice.choice([*CASES.values(), *PLAIN.values()])
+    case = [*PLAIN.values(), *CASES.values()][seed % (len(PLAIN) + len(CASES))]
     case.start(model, "--save-every job=3")
     wait_until_whole(model.job, saved=1)
     for _ in range(3):
@@ -205,6 +252,59 @@ def test_an_unchanged_job_resumes_after_its_files_were_copied(model):
         (model.folder / name).touch()
     model.run()
     model.expect_first_version()
+
+
+def test_an_unchanged_job_resumes_in_a_copy_of_its_whole_folder(start_job, tmp_path):
+    model = Model(start_job, tmp_path / "first")
+    model.write("physics.py", "RATE = 1")
+    model.write("big", "1" * LARGE)
+    case = CASES["large folder"]
+    case.show(model, 1)
+    factor = "physics.RATE * int(open(sys.argv[1]).read(1))"
+    model.start(f"import physics\n{case.body} * {factor}", "big")
+    model.stop()
+    shutil.copytree(model.folder, tmp_path / "second", copy_function=shutil.copy)
+    for name in ("job", "rain-1"):
+        shutil.rmtree(model.folder / name)
+    model.folder = tmp_path / "second"
+    model.run()
+    assert "superstep 0," not in model.expect_first_version().stderr
+    model.run()
+    assert "already finished" in model.finish().stderr
+
+
+def test_a_change_in_the_write_ahead_log_of_a_database_is_refused(model):
+    body = """
+        import sqlite3
+        job.input("rates.db")
+        database = sqlite3.connect("rates.db")
+        rate = lambda: database.execute("pragma user_version").fetchone()[0]
+    """
+    case = Case("rates.db", in_a_database("rates.db", "wal"), body)
+    case.start(model)
+    case.show(model, 2)
+    expect_first_version_once_put_back(model, case)
+
+
+@pytest.mark.parametrize("journal", ["delete", "wal", "off"])
+def test_a_database_in_the_arguments_may_take_the_results(model, journal):
+    in_a_database("results.db")(model, 1)
+    body = f"""
+        import contextlib, sqlite3
+        def rate():
+            if job.rank == 0:
+                with contextlib.closing(sqlite3.connect(sys.argv[1])) as database:
+                    database.execute("pragma synchronous = off")
+                    database.execute("pragma journal_mode = {journal}")
+                    database.execute(f"pragma user_version = {{step.number}}")
+            return 1
+    """
+    model.start(body, "results.db")
+    model.stop()
+    model.run()
+    model.expect_first_version()
+    model.run()
+    assert "already finished" in model.finish().stderr
 
 
 def test_an_argument_that_appears_after_the_start_is_held_to_its_first_version(model):

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
+#include <fstream>
 #include <ranges>
 
 #include "agent/fingerprint.hpp"
@@ -38,6 +40,23 @@ std::optional<std::string> library_name(const fs::path& path) {
   const std::string file = path.filename();
   if (!file.starts_with("lib") || file.find(".so") == file.npos) return std::nullopt;
   return kLibrary + file;
+}
+
+bool is_database(const std::string& file) {
+  const std::optional<Stamp> stamp = stamp_of(file);
+  if (!stamp || !stamp->is_file) return false;
+  std::array<char, 17> start{};
+  std::ifstream(file, std::ios::binary).read(start.data(), start.size() - 1);
+  return std::string_view(start.data()) == "SQLite format 3";
+}
+
+// SQLite would read what is in there in place of the database's own pages.
+void check_write_ahead_log(const std::string& database) {
+  if (stamp_of(target_of(database) + "-wal").value_or(Stamp{}).size == 0) return;
+  throw UsageError(fmt::format(
+      "{} has changed, in its -wal file. Put it back to resume, or close the program that writes "
+      "it and pass --start-over",
+      database));
 }
 
 // All files and folders in it, unless they are too many or too large to copy.
@@ -98,12 +117,6 @@ void Checker::note(const std::string& name, Record record) {
   merge(news_, news);
 }
 
-void Checker::note_or_compare(const std::string& name, const Record& record) {
-  const Record* known = find(name);
-  if (!known) return note(name, record);
-  if (!known->written && known->digest != record.digest) refuse(name);
-}
-
 void Checker::note_file(const std::string& name, Kind kind, bool may_copy) {
   const std::optional<Stamp> stamp = stamp_of(name);
   if (!stamp || !stamp->is_file || ::access(name.c_str(), R_OK) < 0) return;
@@ -111,16 +124,19 @@ void Checker::note_file(const std::string& name, Kind kind, bool may_copy) {
   const auto digest = copied ? contents_.keep(read_file(name)) : contents_.digest_of(name);
   if (!digest) throw UsageError(fmt::format("cannot read all of {}", name));
   Record record{kind, *digest, copied, false, copied ? stamp->size + 1 : 0};
-  if (kind == Kind::kCode) {
-    record.first.search_path = search_path_of(command_);
-    if (const std::optional<std::string> shadowed = find_shadowed(ledger_, name, record)) {
-      throw UsageError(fmt::format(
-          "{} has changed since the job first read it: {} is found in its place. Put back the "
-          "files and links as they were to resume, or pass --accept-changed-program",
-          *shadowed, name));
-    }
-  }
+  if (kind == Kind::kCode) return note_code(name, record);
   note(name, record);
+}
+
+void Checker::note_code(const std::string& name, Record record) {
+  record.first.search_path = search_path_of(command_);
+  if (const std::optional<std::string> shadowed = find_shadowed(ledger_, name, record)) {
+    throw UsageError(fmt::format(
+        "{} has changed since the job first read it: {} is found in its place. Put back the "
+        "files and links as they were to resume, or pass --accept-changed-program",
+        *shadowed, name));
+  }
+  note(name, std::move(record));
 }
 
 void Checker::note_listing(const std::string& name, bool long_ago) {
@@ -151,7 +167,10 @@ void Checker::note_input(const std::string& name, const Stamp& stamp, bool in_pa
 }
 
 void Checker::note_folder_digest(const std::string& name) {
-  note_or_compare(name, {Kind::kData, digest_by_name(name, contents_).value()});
+  const std::uint64_t digest = digest_by_name(name, contents_).value();
+  const Record* known = find(name);
+  if (!known) return note(name, {Kind::kData, digest});
+  if (known->digest != digest) refuse(name);
 }
 
 // A part that is read only after a change could belong to another version than those read before.
@@ -174,7 +193,7 @@ void Checker::note_parts(const std::string& name, std::span<const input_socket::
                                                time_ns / 1'000'000'000, time_ns % 1'000'000'000);
   throw UsageError(fmt::format(
       "{} has changed since the job began, and the job now needs a part that it has not read yet. "
-      "To resume, put it back with {}, or pass --start-over",
+      "To resume, put it back in its place and with {}, or pass --start-over",
       name, stamps));
 }
 
@@ -266,7 +285,7 @@ Answer Checker::read_from_folder(const std::string& folder, const std::string& n
 
   const std::optional<std::uint64_t> before = record.parts.find(digest_of_text(name));
   if (!before && listings.exist() && !listings.hold(name)) refuse(name);
-  if (stamp && question.request.act != Act::kOpen) return {};
+  if (stamp && question.request.act == Act::kStat) return {};
   const input_socket::Part part{digest_of_text(name), contents_.digest_of(name).value_or(0)};
   if (before.value_or(part.digest) != part.digest) refuse(name);
   note_parts(folder, {&part, 1}, false);
@@ -291,21 +310,36 @@ Answer Checker::read_copy(const std::string& name, const Record& record) {
 void Checker::write(const std::string& name) {
   const Record* record = find(name);
   if (record && record->written) return;
+  open_files_.forget(name);
   if (record || arguments_.contains(name) || is_script(name) || name.ends_with(".so") ||
       folder_of(ledger_, name)) {
     note(library_name(name).value_or(name), {.written = true});
   }
 }
 
-// SQLite, for one, opens a file like this merely to read it. A copy could not be opened so.
+// SQLite opens a file like this merely to read it, and its worker says so before it does write.
+// A copy could not be opened so.
 Answer Checker::update(const std::string& name, const Question& question) {
-  const Record* record = find(name);
-  if (!declared_.contains(name) || !record || record->written || record->kind != Kind::kData) {
+  const bool may_be_input = find(name) || arguments_.contains(name) || folder_of(ledger_, name);
+  if (!declared_.contains(name) && !(may_be_input && is_database(name))) {
     write(name);
-  } else if (contents_.digest_of(name) != record->digest) {
-    refuse(name);
-  } else {
-    open_files_.add(question.process, name, record->digest);
+    return {};
+  }
+  if (!find(name)) {
+    if (const std::optional<std::string> folder = folder_of(ledger_, name)) {
+      if (ledger_.at(*folder).kind != Kind::kSmallFolder)
+        return read_from_folder(*folder, name, question);
+      refuse(kListOfFiles + *folder);
+    }
+    note_file(name, Kind::kData, false);
+  }
+  const Record* record = find(name);
+  if (!record || record->written || record->kind != Kind::kData) return {};
+  if (contents_.digest_of(name) != record->digest) refuse(name);
+  open_files_.add(question.process, name, record->digest);
+  if (declared_.contains(name) && is_database(name)) {
+    databases_.insert(name);
+    check_write_ahead_log(name);
   }
   return {};
 }
@@ -333,7 +367,8 @@ void Checker::load(const std::string& path) {
   const Record* record = find(name);
   const std::optional<std::uint64_t> digest = contents_.digest_of(path);
   if (!digest || (record && record->written)) return;
-  note_or_compare(name, {.kind = Kind::kCode, .digest = *digest, .first = {.path = path}});
+  if (!record) note_code(name, {.kind = Kind::kCode, .digest = *digest, .first = {.path = path}});
+  if (record && record->digest != *digest) refuse(name);
   open_files_.add(OpenFiles::kForGood, path, *digest);
 }
 
@@ -375,6 +410,7 @@ void Checker::read_parts(const std::string& name, std::span<const input_socket::
 void Checker::check_open_files() {
   if (const std::optional<std::string> path = open_files_.find_overwritten(contents_))
     refuse(*path);
+  for (const std::string& name : databases_) check_write_ahead_log(name);
   for (const std::string& name : unwatched_) {
     const Record& record = ledger_.at(name);
     if (!record.written && digest_by_name(name, contents_) != record.digest) refuse(name);

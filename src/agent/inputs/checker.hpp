@@ -52,7 +52,7 @@ class Checker {
  private:
   const Record* find(const std::string& name) const;
   void note(const std::string& name, Record record);
-  void note_or_compare(const std::string& name, const Record& record);
+  void note_code(const std::string& name, Record record);
   void note_input(const std::string& name, const Stamp& stamp, bool in_parts);
   void note_listing(const std::string& name, bool long_ago);
   void note_folder_digest(const std::string& name);
@@ -92,6 +92,7 @@ class Checker {
   std::uint64_t code_accepted_in_ = 0;
   std::uint64_t data_accepted_in_ = 0;
   std::set<std::string> declared_;
+  std::set<std::string> databases_;  // among those, and opened
   std::set<std::string> unwatched_;  // inputs of processes that do not say when they open them
   std::map<std::string, Opened> opened_;
   OpenFiles open_files_;

@@ -64,6 +64,12 @@ std::optional<Stamp> fresh_stamp_of(const std::filesystem::path& path) {
   return ::fstat(file.get(), &status) < 0 ? cached : stamp_in(status);
 }
 
+std::optional<Stamp> stamp_of_link(const std::filesystem::path& path) {
+  struct stat status {};
+  if (::lstat(path.c_str(), &status) < 0 || !S_ISLNK(status.st_mode)) return std::nullopt;
+  return stamp_in(status);
+}
+
 std::int64_t now_ns() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
 }

@@ -29,6 +29,7 @@ struct Stamp {
 std::optional<Stamp> stamp_of(const std::filesystem::path& path);
 // NFS answers the first from a cache, for up to a minute. This one opens a file, which asks anew.
 std::optional<Stamp> fresh_stamp_of(const std::filesystem::path& path);
+std::optional<Stamp> stamp_of_link(const std::filesystem::path& path);  // none if it is no link
 std::int64_t now_ns();
 
 std::uint64_t digest_of_text(std::string_view text);

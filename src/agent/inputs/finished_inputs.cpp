@@ -1,5 +1,7 @@
 #include "agent/inputs/finished_inputs.hpp"
 
+#include <algorithm>
+
 #include "agent/inputs/folder_digests.hpp"
 #include "agent/inputs/ledger_log.hpp"
 #include "agent/inputs/listings.hpp"
@@ -45,6 +47,24 @@ std::optional<std::string> find_changed_input(const std::filesystem::path& direc
   return "the search path of its modules has changed";
 } catch (const std::runtime_error& error) {
   return error.what();
+}
+
+bool is_acceptance_undone(const std::filesystem::path& directory, const DiskRecord& record,
+                          const std::vector<SaveFile>& files) try {
+  std::optional<std::uint64_t> saved_in;
+  for (const SaveFile& file : files) {
+    if (file.job == record.job) saved_in = std::max(saved_in.value_or(0), file.run);
+  }
+  if (!saved_in) return false;
+  Ledger ledger;
+  for (const auto& [run, log] : read_ledger_logs(directory, record.job, *saved_in + 1))
+    overlay(ledger, log);
+  Contents contents;
+  return std::ranges::any_of(ledger, [&](const auto& one) {
+    return one.second.accepted_in > *saved_in && has_changed(ledger, one.first, contents);
+  });
+} catch (const std::runtime_error&) {
+  return true;
 }
 
 }  // namespace polder::inputs

@@ -13,4 +13,8 @@ std::optional<std::string> find_changed_input(const std::filesystem::path& direc
                                               const DiskRecord& record,
                                               const std::vector<std::string>& program);
 
+// Whether a version that was accepted after the save in `files` is gone again. It blocks.
+bool is_acceptance_undone(const std::filesystem::path& directory, const DiskRecord& record,
+                          const std::vector<SaveFile>& files);
+
 }  // namespace polder::inputs

@@ -17,7 +17,7 @@ struct Sighting {
   std::int64_t modified_ns = 0;   // of the file, as of then
   std::uint64_t host = 0;         // a digest of its name
   std::uint64_t search_path = 0;  // of a script: see modules.hpp
-  std::string path;               // of a library, or where the links to a listed input led
+  std::string path;               // of a library
   POLDER_FIELDS(time_ns, modified_ns, host, search_path, path)
 };
 

@@ -1,8 +1,10 @@
 #include "agent/inputs/listings.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "agent/inputs/names.hpp"
 #include "os/net/address.hpp"
@@ -12,12 +14,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Every machine may read this much of a large folder when it is declared.
+// Every machine may read this much of an input when it is declared.
 constexpr std::uint64_t kMostBytesToRead = 64 << 20;
 constexpr std::size_t kMostFilesToRead = 4096;
 
 // The clock of whoever wrote a file may be ahead of the one that first saw it.
 constexpr std::int64_t kClockSkewNs = 1'000'000'000;
+
+constexpr std::uint64_t kSampleBits = ~std::uint64_t{} << 40;
 
 using Files = std::vector<std::pair<std::string, Stamp>>;
 
@@ -48,6 +52,29 @@ std::string prefix_of(const std::string& input) { return "a listing of " + input
 
 bool is_by_content(const Record& listing) { return listing.digest != 0; }
 
+// Its size and a few of its bytes, as the upper part of a mark.
+std::uint64_t sample_of(const std::string& file, std::uint64_t size) {
+  std::string sample = std::to_string(size);
+  const Descriptor opened(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  for (const std::uint64_t at : {size / 3, size - size / 3}) {
+    std::array<char, 4096> block{};
+    const ssize_t length = ::pread(opened.get(), &block, block.size(), static_cast<off_t>(at));
+    sample.append(block.data(), std::max<ssize_t>(length, 0));
+  }
+  return digest_of_text(sample) & kSampleBits;
+}
+
+// Whether no link on the way to it has been made since.
+bool has_old_links(const fs::path& path, std::int64_t time_ns) {
+  fs::path so_far;
+  return std::ranges::all_of(path, [&](const fs::path& part) {
+    const fs::path folder = std::exchange(so_far, so_far / part);
+    const std::optional<Stamp> link = stamp_of_link(so_far);
+    return !link || (link->changed_ns <= time_ns &&
+                     has_old_links(folder / fs::read_symlink(so_far), time_ns));
+  });
+}
+
 }  // namespace
 
 std::uint64_t this_host() {
@@ -72,18 +99,18 @@ std::optional<std::uint64_t> Listings::mark_of(const std::string& file, bool by_
   if (by_content) return contents_.digest_of(file);
   const std::optional<Stamp> stamp = fresh_stamp_of(file);
   if (!stamp || !stamp->is_file) return std::nullopt;
-  return digest_of_text(fmt::format("{} {} {}", stamp->size, stamp->modified_ns, target_));
+  const std::string facts = fmt::format("{} {} {}", stamp->size, stamp->modified_ns, target_);
+  return sample_of(file, stamp->size) | (digest_of_text(facts) & ~kSampleBits);
 }
 
 Ledger Listings::take(bool long_ago) const {
   const Files files = files_of(input_);
   std::uint64_t bytes = 0;
   for (const auto& [file, stamp] : files) bytes += stamp.size;
-  const bool by_content =
-      record_.is_folder() && bytes <= kMostBytesToRead && files.size() <= kMostFilesToRead;
+  const bool by_content = bytes <= kMostBytesToRead && files.size() <= kMostFilesToRead;
   Record listing{.kind = Record::Kind::kListing,
                  .digest = by_content,
-                 .first = {.time_ns = now_ns(), .host = this_host(), .path = target_}};
+                 .first = {.time_ns = now_ns(), .host = this_host()}};
   std::uint64_t sum = 0;
   for (const auto& [file, stamp] : files) {
     const std::optional<std::uint64_t> mark = mark_of(file, by_content);
@@ -96,18 +123,22 @@ Ledger Listings::take(bool long_ago) const {
   return {{fmt::format("{}{:016x}", prefix_of(input_), sum), std::move(listing)}};
 }
 
-// A host that has listed nothing may have a copy with other time stamps. That has to lie in the
-// same place, and must have been there before the job first looked.
+// A host that has listed nothing may have a copy with other time stamps, or in another place. That
+// must have been there before the job first looked.
 bool Listings::is_own_copy(const std::string& file) const {
+  const std::int64_t time_ns = record_.first.time_ns;
   const auto is_old = [&](const std::string& path) {
     const std::optional<Stamp> stamp = stamp_of(path);
-    return stamp && stamp->changed_ns <= record_.first.time_ns;
+    return stamp && stamp->changed_ns <= time_ns;
   };
   const auto fits = [&](const Record* listing) {
-    return listing->first.host != this_host() && !is_by_content(*listing) &&
-           listing->first.path == target_ && listing->parts.find(key_of(file));
+    if (listing->first.host == this_host() || is_by_content(*listing)) return false;
+    const std::optional<std::uint64_t> then = listing->parts.find(key_of(file));
+    const std::optional<std::uint64_t> now = mark_of(file, false);
+    return then && now && (*then & kSampleBits) == (*now & kSampleBits);
   };
-  return exist() && std::ranges::all_of(listings_, fits) && is_old(input_) && is_old(file);
+  return exist() && std::ranges::all_of(listings_, fits) && is_old(input_) && is_old(file) &&
+         has_old_links(file, time_ns);
 }
 
 bool Listings::hold(const std::string& file) const {

@@ -1,9 +1,9 @@
 // What an input held when the job declared it, for those that it then reads bit by bit: a large
 // folder, and a file or folder that is checked in parts. All calls block.
 //
-// A listing has a mark for each file. That is the digest of its content if a large folder is cheap
-// to read, and otherwise of its size, its time stamp and where the input's links led. Hosts may
-// have copies of their own with other stamps, so a listing is named after its marks, and never
+// A listing has a mark for each file. That is the digest of its content if the input is cheap to
+// read, and otherwise of its size, a sample, its time stamp and where the input's links led. Hosts
+// may have copies of their own with other stamps, so a listing is named after its marks, and never
 // conflicts.
 #pragma once
 

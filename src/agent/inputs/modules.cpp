@@ -1,5 +1,6 @@
 #include "agent/inputs/modules.hpp"
 
+#include <algorithm>
 #include <ranges>
 
 #include "agent/fingerprint.hpp"
@@ -23,6 +24,14 @@ std::string_view stem_of(std::string_view script) {
 std::string_view last_name_of(std::string_view script) {
   const std::string_view stem = stem_of(script);
   return stem.substr(stem.rfind('/') + 1);
+}
+
+bool is_module(std::string_view name) { return name.ends_with(".py") || name.ends_with(".so"); }
+
+bool has_searched_elsewhere(const Ledger& ledger, std::uint64_t search_path) {
+  return std::ranges::any_of(ledger | std::views::values, [&](const Record& known) {
+    return known.first.search_path != 0 && known.first.search_path != search_path;
+  });
 }
 
 // As `import` names it.
@@ -52,18 +61,19 @@ std::optional<std::string> find_shadowed(const Ledger& ledger, const std::string
                                          const Record& record) {
   std::optional<std::string> shadowed;
   const std::optional<Stamp> stamp = stamp_of(name);
-  if (!stamp || !name.ends_with(".py")) return shadowed;
+  if (!stamp || !is_module(name)) return shadowed;
   const std::string_view last_name = last_name_of(name);
   for (const auto& [other, known] : ledger) {
-    if (known.kind != Record::Kind::kCode || known.written || !other.ends_with(".py") ||
-        last_name_of(other) != last_name || module_of(other) != module_of(name)) {
+    if (known.kind != Record::Kind::kCode || known.written || !is_module(other) ||
+        last_name_of(other) != last_name || other.back() != name.back() ||
+        module_of(other) != module_of(name)) {
       continue;
     }
     if (known.digest == record.digest) return std::nullopt;
+    // A worker keeps the search path that it started with, so one switch can show much later.
     // A save of format 2 does not say where it searched, or when.
-    const bool has_moved =
-        known.first.time_ns != 0 && (known.first.search_path != record.first.search_path ||
-                                     stamp->changed_ns > known.first.time_ns);
+    const bool has_moved = has_searched_elsewhere(ledger, record.first.search_path) ||
+                           (known.first.time_ns != 0 && stamp->changed_ns > known.first.time_ns);
     if (has_moved || !stamp_of(other)) shadowed = other;
   }
   return shadowed;

@@ -11,7 +11,8 @@ namespace polder::inputs {
 // to its scripts lead.
 std::uint64_t search_path_of(const std::vector<std::string>& program);
 
-// The script in the ledger that `name`, which is not, would be imported in place of.
+// The script or native module in the ledger that `name`, which is not, would be imported in place
+// of.
 std::optional<std::string> find_shadowed(const Ledger& ledger, const std::string& name,
                                          const Record& record);
 

@@ -33,6 +33,12 @@ void OpenFiles::add(pid_t process, const std::string& path, std::uint64_t digest
   if (const std::optional<Stamp> stamp = stamp_of(path)) files_[process][path] = {*stamp, digest};
 }
 
+void OpenFiles::forget(const std::string& path) {
+  for (auto& [process, files] : files_) {
+    if (process != kForGood) files.erase(path);
+  }
+}
+
 std::optional<std::string> OpenFiles::find_overwritten(Contents& contents) {
   for (auto& [process, files] : files_) {
     const auto inodes = process == kForGood ? std::nullopt : std::optional(inodes_of(process));

@@ -15,6 +15,7 @@ class OpenFiles {
   static constexpr pid_t kForGood = 0;
 
   void add(pid_t process, const std::string& path, std::uint64_t digest);
+  void forget(const std::string& path);  // the job itself writes it
 
   bool has_any_to_close() const { return files_.size() > files_.count(kForGood); }
 

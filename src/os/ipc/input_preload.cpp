@@ -24,6 +24,9 @@ using polder::input_socket::Act;
 
 std::atomic<std::uint64_t> opened_to_write = 0;
 
+// By descriptor, modulo its size: whether it was opened to be updated, and is not yet written to.
+std::array<std::atomic<bool>, 1 << 16> only_read;
+
 // The path to use in place of the program's.
 class Redirected {
  public:
@@ -73,7 +76,10 @@ mode_t mode_in(int flags, va_list rest) {
 
 int open_at(int folder, const char* path, int flags, mode_t mode) {
   const Redirected file(act_of(flags), folder, path);
-  return NEXT(openat)(folder, file.path(), file.without_if_copy(flags, O_NOFOLLOW), mode);
+  const int opened =
+      NEXT(openat)(folder, file.path(), file.without_if_copy(flags, O_NOFOLLOW), mode);
+  if (opened >= 0) only_read[opened % only_read.size()] = act_of(flags) == Act::kUpdate;
+  return opened;
 }
 
 // At once, so that a library has next to no time to change between its loading and its check.
@@ -192,6 +198,14 @@ int renameat2(int from_folder, const char* from, int folder, const char* to,
   return NEXT(renameat2)(from_folder, from, folder, file.path(), flags);
 }
 
+// This is how SQLite writes.
+ssize_t pwrite(int file, const void* bytes, size_t count, off_t offset) {
+  if (file >= 0 && only_read[file % only_read.size()].exchange(false)) {
+    const Redirected written(Act::kWrite, file, ".");
+  }
+  return NEXT(pwrite)(file, bytes, count, offset);
+}
+
 int creat(const char* path, mode_t mode) {
   return open_at(AT_FDCWD, path, O_CREAT | O_WRONLY | O_TRUNC, mode);
 }
@@ -212,6 +226,7 @@ asm(R"(
   also fopen64, fopen
   also freopen64, freopen
   also creat64, creat
+  also pwrite64, pwrite
   also scandir64, scandir
   also glob64, glob
   also ftw64, ftw

@@ -181,10 +181,11 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
   plan.job = last.job;
   // A script or settings file that is missing counts as unchanged, since the job has its copy.
   plan.fingerprint.insert(last.fingerprint.begin(), last.fingerprint.end());
-  if (!put_back) {
-    plan.printed = last.printed;  // or else those after the save came from the other files
+  // Or else the lines after the save came from files that the job no longer reads.
+  if (!put_back && !(is_outdated(last.job, disks) && origins.run != last.run))
+    plan.printed = last.printed;
+  if (!put_back)
     plan.saved_with = last.saved_with.empty() && differs ? last.fingerprint : last.saved_with;
-  }
   plan.voters = last.voters;
   plan.went_back_in = goes_back ? plan.run : last.went_back_in;
   start_from(std::move(origins), last, plan);

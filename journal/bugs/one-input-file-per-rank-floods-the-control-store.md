@@ -12,4 +12,5 @@ stored. A machine's own further copies stay in its memory and its saves.
 **Cost.** One more round trip to the store for each batch of new small files. A newcomer refuses a changed file that
 found no room.
 
-**Test.** `StoresNoMoreCopiesThanTheWholeJobMayHave` in `tests/agent/input_checker_test.cpp`.
+**Test.** `StoresNoMoreCopiesThanTheWholeJobMayHave` in `tests/agent/input_checker_test.cpp`. It uses the new types,
+so only the script was seen to fail before.

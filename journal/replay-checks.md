@@ -7,7 +7,7 @@ one crash. One changed a cell outside its view's boxes, and gave 3180. The other
 
 ## Footprints
 
-The machines that survive a crash had computed the very steps that they then replay. So a worker leaves digests with its agent, and its successor
+A pod had computed the very steps that it then replays. So a worker leaves digests with its agent and that one's partner, and its successor
 compares them.
 
 - **A running digest of every write** would see everything, but costs in every call, and a pass over all that a step changed.

@@ -13,6 +13,7 @@
 #include "protocol/membership/departure.hpp"
 #include "protocol/membership/spare_contacts.hpp"
 #include "protocol/messages/keys.hpp"
+#include "protocol/observations/footprint_trails.hpp"
 #include "protocol/pod_member.hpp"
 #include "protocol/saves/prefetcher.hpp"
 
@@ -53,6 +54,7 @@ class Machine::Parts {
   void keep_time(Time now);
   void open(const Frame& frame, const std::optional<Endpoint>& last_hop);
   void receive(Letter letter);
+  void take(input::WorkerSaid said);
   bool has_view(Pod pod) const { return context_.roster && context_.roster->has(pod); }
   void compare_views(const Letter& letter);
   void learn(const StoreEntry& entry);
@@ -83,6 +85,7 @@ class Machine::Parts {
   SpareContacts spare_contacts_{context_};
   Copier copier_{context_};
   Prefetcher prefetcher_{context_, copier_};
+  FootprintTrails footprint_trails_{context_};  // which may come before its seat does
   std::optional<PodMember> pod_member_;
   std::optional<SpareFileServer> spare_file_server_;  // while it is a spare in a run
   std::map<Pod, PodView> early_views_;                // that came before the plan
@@ -129,7 +132,7 @@ void Machine::Parts::handle(Input input, Time now) {
           [&](input::Stalled& stalled) {
             context_.conclude(Outcome::kHalted, context_.self.name + " " + stalled.what);
           },
-          [&](input::WorkerSaid& said) { pod_member_->take(said.rank, std::move(said.message)); },
+          [&](input::WorkerSaid& said) { take(std::move(said)); },
           [&](input::WorkerEnded& ended) { pod_member_->note_end(ended); },
           [&](input::StoreChanged& changed) { learn(changed.entry); },
           [&](input::StoreListed& listed) { receive(listed); },
@@ -164,6 +167,14 @@ void Machine::Parts::handle(Input input, Time now) {
       input);
 }
 
+void Machine::Parts::take(input::WorkerSaid said) {
+  if (auto* footprint = std::get_if<from_worker::Footprint>(&said.message)) {
+    footprint_trails_.take(said.rank, std::move(*footprint));
+  } else {
+    pod_member_->take(said.rank, std::move(said.message));
+  }
+}
+
 void Machine::Parts::open(const Frame& frame, const std::optional<Endpoint>& last_hop) {
   std::optional<Letter> letter;
   try {
@@ -190,8 +201,12 @@ void Machine::Parts::receive(Letter letter) {
   const MachineId sender = letter.from.id;
   context_.directory.hear_of(letter.postmark.pod, letter.postmark.view);
   if (!ending_broadcast_) compare_views(letter);
+  auto* const observation = std::get_if<ObservationMessage>(&letter.message);
   if (ending_broadcast_) {
     ending_broadcast_->receive(letter);
+  } else if (auto* batch =
+                 std::get_if<FootprintBatch>(observation ? &observation->body : nullptr)) {
+    footprint_trails_.receive(std::move(*batch));
   } else if (const auto* gone = std::get_if<Gone>(&letter.message)) {
     context_.post.mark_gone(gone->id);
     context_.stirred = true;
@@ -293,6 +308,7 @@ void Machine::Parts::install(Pod pod, PodView view) {
     choose_keepers();
     if (pod_member_ && !context_.roster->pod_of(context_.self.id))
       return leave(departure_.farewell());
+    if (pod_member_ && pod == pod_member_->pod()) footprint_trails_.note_new_view(pod);
     if (pod_member_) pod_member_->note_new_view(pod);
     // It had been replaced when it found that, and a later try would name the new view.
     if (pod_member_ && pod_member_->is_leaving() && context_.verdict &&
@@ -381,6 +397,11 @@ std::vector<Effect> Machine::Parts::advance(Time now) {
   if (ending_broadcast_ && !exited_ && ending_broadcast_->think())
     leave(ending_broadcast_->ending());
   if (!exited_) context_.post.send_bundles();
+  for (Effect& effect : context_.effects) {
+    auto* const told = std::get_if<effect::TellWorker>(&effect);
+    auto* const start = std::get_if<to_worker::Start>(told ? &told->message : nullptr);
+    if (start != nullptr) footprint_trails_.hand_to(*start);
+  }
   turn_ = choose_turn();
   return std::exchange(context_.effects, {});
 }
@@ -407,6 +428,9 @@ void Machine::Parts::think() {
   prefetcher_.think();
   if (!pod_member_) return applicant_.think();
   pod_member_->think();
+  for (const auto& [seat, workers] : pod_member_->workers_by_seat()) {
+    if (workers.is_started()) footprint_trails_.settle(seat, workers.spread().slowest.ordinal());
+  }
   spare_contacts_.tell_of_job_save();
 }
 

@@ -19,7 +19,6 @@ constexpr int kCrowdedNiceness = 10;
 
 constexpr std::size_t kErrorLinesKept = 5;
 constexpr std::size_t kMaxHints = 16;
-constexpr std::size_t kFootprintsKept = 1024;  // of each rank: a minute or two
 
 bool has_stepped_cells(const TimeSpent& spent) { return spent.effort.stepping > Duration(); }
 
@@ -152,15 +151,8 @@ void Workers::tell(Rank rank, ToWorker message) {
   const auto found = running_.find(rank);
   if (found == running_.end()) return;
   Worker& worker = found->second;
-  if (auto* start = std::get_if<to_worker::Start>(&message)) {
-    Trail& trail = trails_[rank];
-    std::erase_if(trail.footprints, [&](const auto& one) { return one.ordinal > trail.settled; });
-    start->footprints.assign(trail.footprints.begin(), trail.footprints.end());
-    if (evidence_recorder_) evidence_recorder_->amend(*start);
-  } else if (const auto* delivery = std::get_if<to_worker::Deliver>(&message);
-             delivery != nullptr && delivery->level == options_.settings.shape.pod_level()) {
-    trails_[rank].settled = std::max(trails_[rank].settled, worker.ordinal);
-  }
+  auto* const start = std::get_if<to_worker::Start>(&message);
+  if (start != nullptr && evidence_recorder_) evidence_recorder_->amend(*start);
   if (worker.table && worker.table->agent_side().carry(rank, message)) return;
   worker.process ? worker.process->send(message) : worker.unsent.push_back(message);
 }
@@ -216,11 +208,8 @@ void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {
     worker.private_bytes = account->private_bytes;
     note_progress(*account);
     return;
-  } else if (auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
-    if (evidence_recorder_) evidence_recorder_->examine(rank, message);
-    auto& footprints = trails_[rank].footprints;
-    footprints.push_back(std::move(*footprint));
-    if (footprints.size() > kFootprintsKept) footprints.pop_front();
+  } else if (evidence_recorder_ && std::holds_alternative<from_worker::Footprint>(message)) {
+    evidence_recorder_->examine(rank, message);
     return;
   } else if (const auto* hint = std::get_if<from_worker::Hint>(&message)) {
     if (hints_.size() < kMaxHints) hints_.insert(hint->text);

@@ -51,14 +51,6 @@ class Workers {
   void describe(AgentReport& report, Time now);
 
  private:
-  // It outlives rollbacks.
-  struct Trail {
-    std::deque<from_worker::Footprint> footprints;
-    // Of the last round that its seat has passed. Later footprints may rest on an observed value
-    // that a crash takes back.
-    std::uint64_t settled = 0;
-  };
-
   struct Worker {
     std::shared_ptr<SeatTable> table;  // null under `polder check`, which must see every parcel
     std::unique_ptr<WorkerProcess> process;  // null until it is launched
@@ -101,7 +93,6 @@ class Workers {
   ProgramGuard program_{options_.program.front()};
   Starter starter_{[this] { program_.check(); }};
   std::map<Rank, Worker> running_;
-  std::map<Rank, Trail> trails_;
   std::map<Seat, std::weak_ptr<SeatTable>> tables_;
   std::size_t cores_ = usable_cores();
   bool is_launching_ = false;

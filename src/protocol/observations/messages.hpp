@@ -1,4 +1,5 @@
-// What the machines of a pod say to each other about observed values.
+// What the machines of a pod say to each other about observed values, and the footprints that
+// may rest on them.
 #pragma once
 
 #include <map>
@@ -72,8 +73,14 @@ struct LogRuling {
   POLDER_FIELDS(sources, is_lost, observes, all_know)
 };
 
+// For the holders of one seat, in any view.
+struct FootprintBatch {
+  std::vector<std::pair<Rank, from_worker::Footprint>> footprints;
+  POLDER_FIELDS(footprints)
+};
+
 struct ObservationMessage {
-  using Body = std::variant<LogShipment, LogReceipt, LogTestimony, LogRuling>;
+  using Body = std::variant<LogShipment, LogReceipt, LogTestimony, LogRuling, FootprintBatch>;
 
   ViewNumber view{};  // the sender's; messages of other views are dropped
   Body body;

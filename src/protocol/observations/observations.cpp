@@ -43,7 +43,7 @@ void Observations::receive(const Contact& from, ObservationMessage message) {
                         [&](LogTestimony& testimony) {
                           if (arbiter_) arbiter_->receive(from, std::move(testimony));
                         },
-                        [&](LogRuling& ruling) { obey(ruling); }},
+                        [&](LogRuling& ruling) { obey(ruling); }, [](FootprintBatch&) {}},
              message.body);
   ship();
 }

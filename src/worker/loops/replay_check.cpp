@@ -96,7 +96,9 @@ void ReplayCheck::pass(const Position& position) {
   if (is_under_check_) return agent_.send(take(ordinal, true));  // which compares them itself
   while (!ahead_.empty() && ahead_.front().ordinal < ordinal) ahead_ = ahead_.subspan(1);
   if (ahead_.empty()) {
-    if (is_due(position)) leave(ordinal);
+    if (const bool follows_save = std::exchange(follows_save_, false);
+        is_due(position) || follows_save)
+      leave(ordinal);
   } else if (ahead_.front().ordinal == ordinal) {
     compare(ahead_.front());
   }
@@ -115,9 +117,10 @@ bool ReplayCheck::is_due(const Position& position) {
 }
 
 void ReplayCheck::leave(std::uint64_t ordinal) {
-  const bool is_whole = last_taken_ >= whole_due_;
+  const Time now = Time::clock::now();
+  const bool is_whole = now >= whole_due_;
   agent_.send(take(ordinal, is_whole));
-  if (is_whole) whole_due_ = last_taken_ + kTimeForEachWhole * (Time::clock::now() - last_taken_);
+  if (is_whole) whole_due_ = now + kTimeForEachWhole * (Time::clock::now() - now);
 }
 
 from_worker::Footprint ReplayCheck::take(std::uint64_t ordinal, bool is_whole) {

@@ -7,14 +7,16 @@
 namespace polder::worker {
 
 // About ten times a second a worker leaves a footprint with its agent: digests of its arrays and
-// states. An agent that survives a rollback hands them back, and the new worker must match them at
-// the same positions. See journal/replay-checks.md.
+// states. After a rollback they come back, from that agent or from its partner, and the new worker
+// must match them at the same positions. See journal/replay-checks.md.
 class ReplayCheck {
  public:
   ReplayCheck(AgentConnection& agent, Catalog& catalog);
 
   // Call it at the end of each superstep. Throws UsageError if the replay differs.
   void pass(const Position& position);
+  // A replay starts there, and a crash may be near.
+  void note_save() { follows_save_ = true; }
 
  private:
   bool is_due(const Position& position);
@@ -30,6 +32,7 @@ class ReplayCheck {
   std::uint64_t stride_ = 1;  // in supersteps
   Time last_taken_ = Time::clock::now();
   Time whole_due_;
+  bool follows_save_ = false;
 };
 
 }  // namespace polder::worker

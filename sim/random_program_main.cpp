@@ -1,5 +1,5 @@
 // The simulator's random programs, as a real program for `polder run`.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <random>
@@ -24,12 +24,20 @@ int main(int argc, char** argv) try {
   app.add_option("--expected-output", expected_shape, "Only print what a job of this shape must");
   app.add_flag("--observe", features.observes, "Observe values that differ in every execution");
   app.add_flag("--relayout", features.relayouts, "Change the arrays' layouts now and then");
+  app.add_option("--store", features.store, "Write arrays to this Zarr store now and then");
+  bool lists_stored = false;
+  app.add_flag("--list-stored", lists_stored, "As the expected output, list the store's cells");
   CLI11_PARSE(app, argc, argv);
 
   if (!expected_shape.empty()) {
     const sim::Script script =
         sim::random_script(seed, Shape::parse(expected_shape), supersteps, features);
-    for (const std::string& line : script.lines) fmt::print("{}\n", line);
+    if (lists_stored) {
+      for (const auto& [name, cells] : script.stored)
+        fmt::print("{} {}\n", name, fmt::join(cells, " "));
+    } else {
+      for (const std::string& line : script.lines) fmt::print("{}\n", line);
+    }
     return 0;
   }
   Job job;

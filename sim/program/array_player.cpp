@@ -65,6 +65,12 @@ class TypedPlayer : public ArrayPlayer {
     });
   }
 
+  zarr::Output output(Job& job, const std::string& store) const override {
+    std::vector<std::string> dimensions{"time", "z", "y", "x"};
+    dimensions.resize(1 + N);
+    return {job, array_, store, dimensions};
+  }
+
   bool finds(const Scope& scope, const op::Locate& locate) const override {
     const int owner = scope.owner(array_, narrow(locate.point));
     return static_cast<Rank>(owner) == locate.owner &&

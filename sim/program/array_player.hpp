@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "polder/polder.hpp"
+#include "polder/zarr.hpp"
 #include "program/script.hpp"
 
 namespace polder::sim {
@@ -20,6 +21,7 @@ class ArrayPlayer {
   virtual void write(const Step& step, const op::Write& write) const = 0;
   virtual void relayout(const Step& step, const op::Relayout& relayout,
                         const std::function<void()>& on_call) const = 0;
+  virtual zarr::Output output(Job& job, const std::string& store) const = 0;
   virtual bool finds(const Scope& scope, const op::Locate& locate) const = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "program/generator.hpp"
 
+#include <fmt/core.h>
+
 #include "program/actor.hpp"
 #include "program/declarations.hpp"
 
@@ -22,6 +24,7 @@ class Generator {
     const Place job{kJobLevel, Rank{}};
     while (script_.job_supersteps < job_supersteps) {
       act(job);
+      maybe_store(job);
       if (random_.percent(20)) inner_loops(job);
       loop(job, random_.between(1, job_supersteps - script_.job_supersteps));
     }
@@ -97,6 +100,7 @@ class Generator {
       act(place);
       loop(place, random_.below(3));
     }
+    maybe_store(place);
     const std::vector<std::size_t> results = collectives(place);
     const bool splits = random_.percent(25);
     const bool loops_after_wait = splits && has_inner(place) && random_.percent(25);
@@ -116,6 +120,33 @@ class Generator {
       interpreter_.boundary(place.level, place.first);
       if (script_.features.relayouts) maybe_relayout(place);
     }
+  }
+
+  void maybe_store(const Place& place) {
+    if (script_.features.store.empty() || !place.licence.split.empty() || !random_.percent(2))
+      return;
+    const Shape& shape = script_.shape;
+    const std::size_t array = random_.below(script_.arrays.size());
+    const bool per_pod = script_.arrays[array].per_pod;
+    if (!per_pod && place.level != kJobLevel) return;
+    tell_all(place, op::Store{array});
+    if (!per_pod) return store(kJobLevel, Rank{}, array, fmt::format("a{}", array));
+    for (const Rank rank : ranks(place)) {
+      if (rank != shape.group(shape.pod_level(), rank).first) continue;
+      store(shape.pod_level(), rank, array,
+            fmt::format("a{}_pod{}", array, index(shape.pod_of(rank))));
+    }
+  }
+
+  // A write takes four supersteps of the group, and stores what the second sees.
+  void store(Level level, Rank first, std::size_t array, const std::string& name) {
+    const Pod pod = script_.shape.pod_of(first);
+    interpreter_.settle(level, first);
+    interpreter_.boundary(level, first);
+    for (const Point<3>& point : points_of(atlas_.bounds(array, pod))) {
+      script_.stored[name].push_back(interpreter_.draft(atlas_.cell(array, pod, point)));
+    }
+    for (int rest = 0; rest < 3; ++rest) interpreter_.boundary(level, first);
   }
 
   // The calls come last before the boundary that the interpreter has just passed.

@@ -19,6 +19,10 @@ class Player {
     for (const TransferPlan& plan : script.transfers) {
       arrays_[plan.from.array]->transfer_to(job, *arrays_[plan.to.array], plan);
     }
+    for (const auto& array : arrays_) {
+      if (!script.features.store.empty())
+        outputs_.push_back(array->output(job, script.features.store));
+    }
     for (const Source source : script.states) states_.push_back(declare(source));
     if (script.mailbox != Access::kClosed) mailbox_ = job.mailbox<Bits>("mail", script.mailbox);
   }
@@ -132,6 +136,7 @@ class Player {
     if (arrays_[locate.array]->finds(scope(step), locate)) return;
     job_.fail(fmt::format("wrong read: another owner or tile in array {}", locate.array));
   }
+  void play(const op::Store& store, const Step*) { outputs_[store.array].write(); }
   void play(const op::Arrive&, const Step* step) { step->arrive(); }
   void play(const op::Wait&, const Step* step) { step->wait(); }
 
@@ -157,6 +162,7 @@ class Player {
   const std::function<void()>& pace_;
   Sightings sightings_;
   std::vector<std::unique_ptr<ArrayPlayer>> arrays_;
+  std::vector<zarr::Output> outputs_;
   std::vector<AnyState> states_;
   Mailbox<Bits> mailbox_;
 };

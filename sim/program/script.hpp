@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstring>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -164,6 +165,11 @@ struct Locate {
   Box<3> tile;  // of that owner
 };
 
+// Adds a frame to the array's Zarr output.
+struct Store {
+  std::size_t array;
+};
+
 struct Arrive {};
 struct Wait {};
 struct Loop;
@@ -172,7 +178,7 @@ struct Loop;
 
 using Op = std::variant<op::Get, op::Look, op::Paint, op::Write, op::Give, op::Recall, op::Post,
                         op::Collect, op::Print, op::Observe, op::Reconcile, op::Relayout,
-                        op::Locate, op::Arrive, op::Wait, op::Loop>;
+                        op::Locate, op::Store, op::Arrive, op::Wait, op::Loop>;
 using Block = std::vector<Op>;
 
 struct op::Loop {
@@ -185,6 +191,7 @@ struct op::Loop {
 struct Features {
   bool observes = false;
   bool relayouts = false;
+  std::string store;  // for Zarr output. With none it writes no file
 };
 
 struct Script {
@@ -196,7 +203,8 @@ struct Script {
   Access mailbox = Access::kClosed;  // closed means that there is none
   std::set<Bits> tokens;
   std::vector<Block> ranks;
-  std::vector<std::string> lines;  // the job's output, all distinct
+  std::vector<std::string> lines;                   // the job's output, all distinct
+  std::map<std::string, std::vector<Bits>> stored;  // by name in the store: all frames, row by row
   std::uint64_t job_supersteps = 0;
 };
 

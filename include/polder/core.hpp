@@ -315,6 +315,12 @@ class Worker {
   virtual Bytes observe(StepId step, const Observation& look, std::size_t size) = 0;
   virtual void print(StepId step, std::string_view line) = 0;
   virtual void show_progress(double now, double end, std::string_view unit, double start) = 0;
+
+  // After view_keepsake(). If this superstep leaves its loop, `describe` is asked what that memory
+  // held at this call. On the way back in, this returns those bytes, if they were kept.
+  virtual std::optional<std::string> recall(std::function<std::vector<Bytes>()> describe) = 0;
+  // Also after it. The way back in skips `work`, so the values that it gets need not be kept.
+  virtual void run_once(const std::function<void()>& work) = 0;
 };
 
 template <class T>

@@ -73,11 +73,11 @@ class Slice {
   }
   template <class T>
   FieldView<T, N> write(Field<T> field) const {
-    return {raw_.next[field.id], raw_.addressing};
+    return {raw_.to_change(field.id), raw_.addressing};
   }
   template <class T>
   FieldView<T, N> update(Record<T> record) const {  // within owned()
-    return {raw_.now[record.id], raw_.addressing};
+    return {raw_.to_change(record.id), raw_.addressing};
   }
 
   // Sets each cell of the box to `formula(y, x)` or `formula(z, y, x)`, in loops that a compiler

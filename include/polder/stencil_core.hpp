@@ -73,6 +73,12 @@ struct RawSlice {
   Addressing addressing;
   std::span<std::byte* const> now;   // by field
   std::span<std::byte* const> next;  // differs from `now` for stepped fields alone
+  const std::function<void(std::size_t field)>* before_change = nullptr;  // in a slice of own()
+
+  std::byte* to_change(std::size_t field) const {
+    if (before_change != nullptr) (*before_change)(field);
+    return next[field];
+  }
 };
 
 struct FieldSpec {

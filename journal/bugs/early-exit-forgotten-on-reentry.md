@@ -12,24 +12,35 @@ values handed back and no effects. The code calls that a reprise (`src/worker/lo
 boundary holds the record too. To skip that save was the first idea, but lines and planned moves are ordered for one
 superstep.
 
-The hard part is views, since nobody knows beforehand which superstep will leave. A tile of up to 256 KiB is copied into the
-journal before it changes. Larger ones would cost a copy in each step and double the saves for good, so their stand-ins have
-the values of the save. The first design had only stand-ins. The random programs, which check every view and then `break`,
-showed that this would fail right programs.
+The hard part is views, since nobody knows beforehand which superstep will leave. The first fix copied tiles of up to 256 KiB,
+and gave larger ones the values of the save. That left a `return` that goes by a large view forgotten, and it was a regression:
+C and C++ cannot tell `break` from `return`, so sound programs ran a superstep again on wrong values. Now size does not matter.
 
+- A viewed tile keeps an undo log (`src/worker/arrays/undo_log.hpp`). A swap of its two buffers leaves the old values behind,
+  so only `update`, halos and puts are copied. If the superstep leaves, the log yields a *sight*: a snapshot that shares its
+  pages with the saves. A stencil copies a field only when `own()` is about to change it (`src/stencil/likeness.hpp`).
+- Reads after a view are kept like those before it. Repeated reads of a state are counted.
+- With the right values, a reprise would still put an old file in place of one that a later loop wrote. So its writes to files
+  that exist go to shadows in memory (`src/worker/loops/file_guard.hpp`). That replaces the rule that took a superstep with an
+  open file for a `break`.
 - Python reads from its bytecode whether a `break` goes on as if the loop had run out, and then needs no reprise.
-- C and C++ cannot tell `break` from `return`. Where a superstep took a large view and opened or held a file for writing, a
-  reprise would fill that file from other values, so it is taken for a `break`. In Python, such a `return` fails the job on
-  the way back in.
 
-**Cost.** A copy of each small tile in a superstep that calls `update` or `wait()`, and of up to 256 KiB of reads after a
-view. Up to 16 MiB of such tiles in a save for each open loop. A recovery runs one more superstep for each loop that was left
-early within the open ones, or outside all loops. Saves of earlier releases have no such records, and resume as they did.
+Two ideas were weighed and dropped. To take no save while such an exit is open would leave a job unprotected for good once it
+has left a loop in `main`. To tell `break` from `return` by the address that `~Loop` returns to depends on the optimizer, and
+would lose `found = true; break;`.
 
-**Test.** `tests/worker/exit_test.cpp`, `tests/languages/test_python_loops.py` and the random programs.
+**Cost.** Each `update` view copies its boxes once in a superstep, so one of a whole tile takes the memory of a second buffer.
+So does a view after `wait()` of an array that the superstep has written. A superstep with a view and a `wait()` makes its box
+reads beyond 1 MiB twice. An exit copies what it has viewed, unless a save has it, and saves hold that until the outer
+superstep ends. A recovery runs one more superstep for each such exit. Saves of earlier releases have no such records, and
+resume as they did.
 
-**Still open,** in a superstep that takes a large view. In C and C++, a `return` that goes by the view's cells, or that has a
-file open for writing, is still forgotten (`tests/faults/test_semantics.py` has the expected failure). In all three
-languages, a value that is computed from the view and returned can be another. One thing is new, and worse: C and C++ also
-run that superstep again after a `break`, so a program that checks the exact values of a large view there, or divides by a
-stencil's integer cells, now fails at a rollback.
+**Test.** `tests/worker/exit_test.cpp`, `test_after_a_crash_the_result_is_right` in `tests/faults/test_semantics.py`,
+`tests/languages/test_python_loops.py` and the random programs.
+
+**Still open.** A plain `for` that calls a solver for each time step puts all its exits into one journal, and no memory holds a
+tile for each. To refuse that would fail sound programs with no crash. So once the exits of one journal hold 128 MiB, three more
+keep their views, and later ones show the values of the save, with a warning in the status. A `return` that goes by states is
+still right then, but not one that goes by cells, and a check of the cells can fail
+(`test_a_return_goes_by_its_view_after_many_exits`, an expected failure). A reprise also still writes through a mapping that is
+older than it, in a child process, and to a file that it has first removed.

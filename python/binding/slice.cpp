@@ -23,11 +23,13 @@ py::array Slice::write(std::size_t field) {
     throw UsageError("only a kernel, or the slice of own(), may write a field");
   }
   is_written_.at(field) = true;
+  if (!has_expired_) raw_.to_change(field);
   return view(field, raw_.next, raw_.box, true);
 }
 
 py::array Slice::update(std::size_t field) {
   if (use_ == Use::kRests) throw UsageError("whether cells rest must not depend on a record");
+  if (!has_expired_ && field < form_.fields.size()) raw_.to_change(field);
   return view(field, raw_.now, raw_.owned, true);
 }
 

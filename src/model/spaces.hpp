@@ -13,6 +13,7 @@ enum class SpaceKind : std::uint8_t {
   kOwnParcel,  // what a worker sent itself in a split round, by level
   kFrozen,     // an array as it was at `arrive`
   kInputs,     // the agent's records and copies of the files that the job has read
+  kSight,      // what a view showed in a superstep that left its loop
 };
 
 inline constexpr std::size_t kMaxDeclarations = 0xffff;

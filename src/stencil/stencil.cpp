@@ -7,6 +7,7 @@
 #include "model/errors.hpp"
 #include "model/operations.hpp"
 #include "stencil/captain.hpp"
+#include "stencil/likeness.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -71,10 +72,19 @@ class Stencil : public core::Stencil, public core::Keepsake {
 
   core::RawSlice own(core::StepId step) override {
     const bool counts = worker_.view_keepsake(step);
-    if (!captain()) return {.now = nowhere_, .next = nowhere_};
-    const core::RawSlice cells = captain()->own();
-    if (counts) captain()->load_constants();
-    return cells;
+    const bool is_first = std::exchange(owned_in_, step) != step;
+    if (!counts) {
+      if (is_first) recall();
+      return stand_in_ ? stand_in_->slice() : cells();
+    }
+    core::RawSlice slice = cells();
+    if (is_first) {
+      const auto likeness = std::make_shared<Likeness>(grid_, fields_, slice);
+      likeness_ = likeness;
+      worker_.recall([likeness] { return likeness->describe(); });
+    }
+    slice.before_change = &before_change_;
+    return slice;
   }
 
   void advance(Index steps, const core::RawRules& rules, core::Site site) override {
@@ -103,19 +113,22 @@ class Stencil : public core::Stencil, public core::Keepsake {
       worker_.set_state(at.step, has_advanced_, core::bytes_of(true), false);
       if (captain() && std::exchange(has_new_rules, false)) captain()->forget_rest();
       const Leg leg = course[at.number];
-      former_teams_ ? regroup(at, leg, rules) : take(at, leg, rules);
+      worker_.run_once([&] { former_teams_ ? regroup(at, leg, rules) : take(at, leg, rules); });
     });
   }
 
   void keep(core::StepId step) override {
-    own(step);
+    if (!worker_.view_keepsake(step)) return;
+    cells();
     spare_->bytes.clear();
     for (const Bytes part : save()) spare_->bytes += chars_in(part);
   }
 
   void revert(core::StepId step) override {
+    owned_in_ = {};
     if (!worker_.view_keepsake(step)) return;
     if (captain() && spare_->bytes.empty()) worker_.fail("revert() must follow a keep()");
+    if (const auto likeness = likeness_.lock()) likeness->copy_all();
     load(bytes_in(spare_->bytes));
   }
 
@@ -127,6 +140,7 @@ class Stencil : public core::Stencil, public core::Keepsake {
   }
 
   void load(Bytes saved) override {
+    stand_in_.reset();
     if (saved.empty()) return;
     const auto size = load_unaligned<std::uint32_t>(saved.data());
     auto [captains, are_even] = decode<SavedTeams>(chars_in(saved.subspan(sizeof size, size)));
@@ -146,6 +160,20 @@ class Stencil : public core::Stencil, public core::Keepsake {
 
  private:
   const Teams& holders() const { return former_teams_ ? *former_teams_ : teams_; }
+
+  core::RawSlice cells() {
+    if (!captain()) return {.now = nowhere_, .next = nowhere_};
+    const core::RawSlice slice = captain()->own();
+    worker_.run_once([&] { captain()->load_constants(); });
+    return slice;
+  }
+
+  void recall() {
+    is_in_use_ = true;
+    const std::optional<std::string> description = worker_.recall({});
+    stand_in_.reset();
+    if (description) stand_in_.emplace(grid_, fields_, bytes_in(*description));
+  }
 
   // Null on a worker that only lends its core.
   Captain* captain() { return captain_among(holders()); }
@@ -212,6 +240,12 @@ class Stencil : public core::Stencil, public core::Keepsake {
   std::vector<std::byte*> nowhere_;  // by field
   bool is_in_use_ = false;
   std::unique_ptr<Captain> captain_;
+  core::StepId owned_in_{};
+  std::weak_ptr<Likeness> likeness_;  // which the worker holds while that superstep may leave
+  std::function<void(std::size_t)> before_change_ = [this](std::size_t field) {
+    if (const auto likeness = likeness_.lock()) likeness->copy(field);
+  };
+  std::optional<Likeness> stand_in_;  // on the way back in
   Packer packer_;
   std::string saved_header_;
   std::string saved_teams_;

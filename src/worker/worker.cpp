@@ -196,7 +196,11 @@ void Worker::inherit(StateId state) {
 
 void Worker::discard(StepId step, ArrayId array) {
   view_keepsake(step);
-  effect(step, [&](LoopFrame&) { catalog_[array].discard(); });
+  effect(step, [&](LoopFrame&) {
+    loops_.journal().settle_reads_of(array);
+    supersteps_.stand_ins().take_sights();
+    catalog_[array].discard();
+  });
 }
 
 core::ArrayInfo Worker::info(ArrayId id) {
@@ -261,7 +265,7 @@ void Worker::arrive_with(StepId step, ArrayId array, std::span<const Box3> boxes
 // In an inner superstep, it ends the views.
 void Worker::arrive(StepId step, const Excerpt& excerpt) {
   running([&] {
-    if (&loops_.find(step) != &loops_.innermost()) supersteps_.note_boundary();
+    if (&loops_.find(step) != &loops_.innermost()) loops_.note_wait();
   });
   effect(step, [&](LoopFrame& frame) {
     loops_.journal().settle();
@@ -270,7 +274,7 @@ void Worker::arrive(StepId step, const Excerpt& excerpt) {
 }
 
 void Worker::wait(StepId step) {
-  running([&] { supersteps_.note_boundary(); });
+  running([&] { loops_.note_wait(); });
   effect(step, [&](LoopFrame& frame) { supersteps_.wait(frame); });
   if (loops_.reentering()) checked([&] { supersteps_.skip_wait(loops_.find(step)); });
 }
@@ -314,8 +318,11 @@ std::byte* Worker::open_view(SharedArray& array, core::ViewMode mode, std::span<
   const bool shown = catalog_.traffic(agent_.shape().pod_level()).watched.contains(array.id()) &&
                      (loops_.innermost().number == 0 || boundaries_.may_split_pod());
   if (mode == core::ViewMode::kOverwrite && shown) mode = core::ViewMode::kWrite;
-  supersteps_.stand_ins().note_view(array.id(), mode);
-  if (mode == core::ViewMode::kUpdate) boundaries_.publisher().prepare_update(array.id());
+  supersteps_.stand_ins().note_view(array, boundaries_.view_clock());
+  if (mode == core::ViewMode::kUpdate) {
+    loops_.journal().settle_reads_of(array.id());
+    boundaries_.publisher().prepare_update(array.id());
+  }
   return array.tile().open_view(mode, boxes);
 }
 
@@ -343,8 +350,25 @@ void Worker::begin_view(StepId step) {
 
 bool Worker::view_keepsake(StepId step) {
   begin_view(step);
-  loops_.journal().note_gap();
   return !loops_.reentering();
+}
+
+std::optional<std::string> Worker::recall(std::function<std::vector<Bytes>()> describe) {
+  if (loops_.reentering()) return supersteps_.stand_ins().keepsake();
+  supersteps_.stand_ins().note_keepsake(std::move(describe));
+  return std::nullopt;
+}
+
+void Worker::run_once(const std::function<void()>& work) {
+  if (loops_.reentering()) return;
+  const bool was_paused = loops_.journal().set_paused(true);
+  try {
+    work();
+  } catch (...) {
+    loops_.journal().set_paused(was_paused);
+    throw;
+  }
+  loops_.journal().set_paused(was_paused);
 }
 
 void Worker::refuse_view(ArrayId id, const core::RawView& view, Point3 point) {
@@ -374,9 +398,11 @@ void Worker::read_box(StepId step, ArrayId array, const Box3& box, std::span<std
     return room;
   };
   const std::uint64_t source = source_of_value(ValueKind::kArray, index(array), out.size());
-  copy_unless_same(journalled(
-                       step, source, [&] { return read(out); }, read),
-                   out);
+  // The tile may change under an open update(), and when a view follows an arrive().
+  const bool stays = loops_.innermost().phase != LoopFrame::Phase::kArrived &&
+                     !checked([&] { return catalog_[array].tile().is_updating(); });
+  const auto first_read = [&] { return read(out); };
+  copy_unless_same(journalled(step, source, first_read, stays ? Reread(read) : Reread()), out);
 }
 
 void Worker::scatter(StepId step, ArrayId array, Operation operation, std::span<const Index> points,

@@ -63,6 +63,8 @@ class Worker : public core::Worker {
   core::RawView view(core::StepId step, core::ArrayId array, core::ViewMode mode,
                      std::span<const Box3> boxes) override;
   bool view_keepsake(core::StepId step) override;
+  std::optional<std::string> recall(std::function<std::vector<Bytes>()> describe) override;
+  void run_once(const std::function<void()>& work) override;
   [[noreturn]] void refuse_view(core::ArrayId array, const core::RawView& view,
                                 Point3 point) override;
   void gather(core::StepId step, core::ArrayId array, std::span<const Index> points,

@@ -6,6 +6,7 @@ import signal
 import time
 
 import pytest
+import zarr
 
 from faults.injuries import crash, members, rollbacks, wait_until_protected, wait_until_whole
 from faults.gauges import disk_bytes, memory_bytes, metric
@@ -50,6 +51,19 @@ def test_observed_values_outlive_crashes(start_job, seed):
 @pytest.mark.parametrize("seed", [130, 135])
 def test_layouts_change_through_crashes(start_job, seed):
     check_through_crashes(start_job, seed, (0.3, 0.8), "--relayout")
+
+
+@pytest.mark.parametrize("seed, options", [(140, []), (141, ["--relayout"]), (146, ["--relayout"])])
+def test_zarr_frames_are_right_through_crashes(start_job, tmp_path, seed, options):
+    options = *options, "--store", tmp_path / "out.zarr"
+    check_through_crashes(start_job, seed, (0.3, 0.8), *options)
+    command = program("polder-random-program"), seed, *options, "--supersteps", 120, "--list-stored"
+    listing = run(*command, "--expected-output", SHAPES[seed % len(SHAPES)][0]).stdout.splitlines()
+    assert listing
+    for name, *expected in map(str.split, listing):
+        frames = zarr.open_array(tmp_path / "out.zarr" / name, mode="r")[...]
+        cells = [int.from_bytes(cell.tobytes(), "little") for cell in frames.flat]
+        assert cells == [int(bits) for bits in expected], name
 
 
 def test_crashes_in_the_middle_of_moves(start_job, tmp_path):
@@ -104,32 +118,38 @@ def test_halos_too_large_for_round_buffers_arrive_all_the_same(start_job):
     assert result.status == 0 and result.stdout == "right at 1\nright at 200000\n"
 
 
-def still_open(kind, slug):
-    return pytest.param(kind, marks=pytest.mark.xfail(strict=True, reason=slug))
-
-
-@pytest.mark.parametrize(
-    "kind",
-    [
-        "sound",
-        "file",
-        still_open("return", "early-exit-forgotten-on-reentry"),
-        still_open("local", "local-variable-of-a-loop-is-lost-silently"),
-        still_open("one-rank", "replay-check-misses-changed-values"),
-    ],
-)
-def test_after_a_crash_the_result_is_right_or_the_job_fails(start_job, tmp_path, kind):
-    options = "--shape 3 --local 3 --save-every job=5"
-    job = start_job(options, program("forgetful"), kind, tmp_path)
-    victim = members(wait_until_whole(job, saved=5), 0)[2]
-    crash([victim])
+def result_after_a_crash(start_job, folder, kind, before=0):
+    """The third machine is lost a few supersteps after a save that lies in the last loop."""
+    job = start_job("--shape 3 --local 3 --save-every job=5", program("forgetful"), kind, folder)
+    wait_until_whole(job, saved=before + 5)
+    crash([members(job.wait_for(lambda status: status["superstep"] >= before + 7), 0)[2]])
     job.wait_for(lambda status: rollbacks(status) != [0] or status["state"] == "failed")
-    (tmp_path / "go").touch()
-    result = job.finish()
-    assert result.stdout == "right\n" or (result.status == 1 and kind not in ("sound", "file"))
+    (folder / "go").touch()
+    return job.finish()
 
 
-@pytest.mark.xfail(strict=True, reason="colliding-writes-in-job-loops-depend-on-shape")
+@pytest.mark.parametrize("kind", ["sound", "file", "later-file", "return"])
+def test_after_a_crash_the_result_is_right(start_job, tmp_path, kind):
+    result = result_after_a_crash(start_job, tmp_path, kind)
+    assert (result.status, result.stdout) == (0, "right\n"), result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="early-exit-forgotten-on-reentry")
+def test_a_return_goes_by_its_view_after_many_exits(start_job, tmp_path):
+    assert result_after_a_crash(start_job, tmp_path, "returns", before=25).stdout == "right\n"
+
+
+def test_a_replay_that_differs_only_on_the_lost_machine_fails(start_job, tmp_path):
+    result = result_after_a_crash(start_job, tmp_path, "one-rank")
+    assert result.status == 1 and "rank 2" in result.stderr and "state 'last'" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="local-variable-of-a-loop-is-lost-silently")
+def test_a_lost_variable_that_shows_only_after_its_loop_gives_no_wrong_result(start_job, tmp_path):
+    result = result_after_a_crash(start_job, tmp_path, "local")
+    assert result.stdout == "right\n" or result.status == 1
+
+
 def test_colliding_puts_land_alike_in_every_shape(run_script):
     body = """
         cells = job.array("cells", 4, np.int64)

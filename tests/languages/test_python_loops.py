@@ -88,22 +88,27 @@ def test_a_break_writes_no_file_again(stop_and_resume, tmp_path):
     assert (tmp_path / "cells.npy").read_bytes()[-8] == 3
 
 
-def test_a_return_writes_no_file_from_other_values(stop_and_resume, tmp_path):
+def test_a_return_has_its_value_and_leaves_files_as_they_are(stop_and_resume, tmp_path):
     body = f"""
         cells = job.array("cells", 2**18, np.int64, access=polder.Access.CLOSED)
 
-        def count():
-            for step in job.supersteps():
-                step.update(cells)[...] += 1
-                np.save(f"{tmp_path}/cells{{job.rank}}.npy", step.read(cells)[0])
-                if step.number == 2:
-                    return True
+        def count(step):
+            step.update(cells)[...] += 1
+            np.save(f"{tmp_path}/cells{{job.rank}}.npy", step.read(cells)[0])
+            return int(step.read(cells).sum())
 
-        count()
+        def count_to(total):
+            for step in job.supersteps():
+                if (found := count(step)) >= total:
+                    return found
+
+        first = count_to(3 * 2**17)
+        for step in job.supersteps(2):
+            count(step)
     """
-    result = stop_and_resume(body + HOLD)
-    assert result.status == 1 and "had a file open for writing" in result.stderr
-    assert (tmp_path / "cells0.npy").read_bytes()[-8] == 3
+    result = stop_and_resume(body + HOLD + "        job.print(first)")
+    assert (result.status, result.stdout) == (0, f"{3 * 2**17}\n" * 2), result.stderr
+    assert (tmp_path / "cells0.npy").read_bytes()[-8] == 5
 
 
 def test_a_resume_refuses_a_variable_that_it_has_lost(stop_and_resume):

@@ -1,7 +1,11 @@
 // The way back in takes the path of the first run, however a loop was left.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "hub.hpp"
+#include "model/spaces.hpp"
+#include "polder/stencil.hpp"
 
 namespace polder::testing {
 namespace {
@@ -106,6 +110,117 @@ TEST(Exit, ABreakMayGoByALargeView) {
     idle(job);
     EXPECT_EQ(job.get(seen), 2);
   });
+}
+
+// Every cell of every view and read goes into what the loop returns.
+TEST(Exit, ShowsLargeViewsAndReadsAsTheyWere) {
+  constexpr Index kSize = 1 << 18;
+  using core::ViewMode;
+  for (const ViewMode mode : {ViewMode::kWrite, ViewMode::kOverwrite, ViewMode::kUpdate}) {
+    run_and_replay("2x1", [&](Job& job) {
+      const auto cells = job.array<Index>("cells", {kSize}, {halo(1)});
+      const auto result = job.state<Index>("result");
+      const Box<1> tile = job.tile(cells);
+      const auto sum_of = [&](const auto& view) {
+        return std::accumulate(view.row() - 1, view.row() + tile.size() + 1, Index{});
+      };
+      const auto count_up = [&] {
+        for (auto& step : job.supersteps()) {
+          const auto now = step.read(cells);
+          Index sum = sum_of(now);
+          for (const Index value : step.get_box(cells, {{0}, {kSize}})) sum += 3 * value;
+          const auto next = mode == ViewMode::kWrite    ? step.write(cells)
+                            : mode == ViewMode::kUpdate ? step.update(cells)
+                                                        : step.overwrite(cells);
+          for (Index x = tile.begin[0]; x < tile.end[0]; ++x) next(x) = now(x) + x;
+          step.add(cells, {5}, 1000);
+          step.wait();
+          sum += 7 * sum_of(step.read(cells));
+          if (step.read(cells)(tile.end[0] - 1) == 3 * (tile.end[0] - 1)) return sum;
+        }
+        return Index{};
+      };
+      const Index sum = count_up();
+      for (auto& step : job.supersteps(2)) {
+        std::fill_n(step.write(cells).row(), tile.size(), -1);
+        if (step.number() == 0) step.set(result, sum);
+      }
+      EXPECT_EQ(job.get(result), sum);
+    });
+  }
+}
+
+TEST(Exit, ABreakMayCheckALargeView) {
+  run_and_replay("2", [](Job& job) {
+    const auto cells = job.array<Index>("cells", {1 << 18}, {.access = Access::kClosed});
+    const auto count_to = [&](Index first, Index last) {
+      for (auto& step : job.supersteps()) {
+        EXPECT_EQ(step.update(cells).row()[7]++, first + step.number());
+        if (first + step.number() == last) break;
+      }
+    };
+    count_to(0, 2);
+    for (auto& epoch : job.supersteps(2)) {
+      count_to(3 + 4 * epoch.number(), 4 + 4 * epoch.number());
+      count_to(5 + 4 * epoch.number(), 6 + 4 * epoch.number());
+    }
+    idle(job);
+  });
+}
+
+TEST(Exit, ShowsAStencilAsItWas) {
+  for (const char* shape : {"1", "2x2"}) {
+    run_and_replay(shape, [](Job& job) {
+      Stencil<2> grid(job, "grid", {40, 40}, 1);
+      const auto count = grid.field<int>();
+      const auto two = grid.constant<int>([](const Box<2>& box, const auto& cells) {
+        for (Index y = box.begin[0]; y < box.end[0]; ++y) {
+          std::fill_n(&cells(y, box.begin[1]), box.extent(1), 2);
+        }
+      });
+      const auto add = [&](const Slice<2>& slice) {
+        slice.set(count, [&](Index y, Index x) { return slice.read(count)(y, x) + 1; });
+      };
+      const auto expect = [&](const Slice<2>& own, int value) {
+        own.for_each_cell([&](Index y, Index x) {
+          ASSERT_EQ(own.read(count)(y, x) * own.read(two)(y, x), 2 * value);
+        });
+      };
+      for (auto& step : job.once()) grid.keep(step);
+      for (auto& step : job.supersteps()) {
+        grid.advance(2, add);
+        expect(grid.own(step), 2);
+        add(grid.own(step));
+        expect(grid.own(step), 3);
+        grid.revert(step);
+        expect(grid.own(step), 0);
+        if (step.number() == 1) break;
+      }
+      grid.advance(5, add);
+      idle(job);
+    });
+  }
+}
+
+// As when a plain `for` calls a solver for every time step.
+TEST(Exit, ManyKeepOnlyTheFirstViewsAndSaySo) {
+  const Program program = [](Job& job) {
+    const auto cells = job.array<double>("cells", {1 << 21}, {.access = Access::kClosed});
+    const auto greatest = job.state<double>("greatest");
+    for (int time = 0; time < 20; ++time) {
+      for (auto& step : job.once()) std::fill_n(step.write(cells).row(), 1 << 21, 2 + time * 0.01);
+      EXPECT_EQ(solve(job, cells, greatest), 2);
+    }
+    idle(job);
+  };
+  Hub hub("1");
+  hub.save_every = {{kJobLevel, 61}};
+  ASSERT_EQ(hub.run(program), "");
+  const from_worker::Saved& save = hub.workers[0].saves.at(0);
+  const auto is_sight = [](const auto& space) { return kind_of(space.first) == SpaceKind::kSight; };
+  EXPECT_EQ(std::ranges::count_if(save.state, is_sight), 11);
+  EXPECT_THAT(hub.workers[0].hints, ElementsAre(::testing::HasSubstr("no longer kept")));
+  EXPECT_EQ(hub.replay({}, save, program), "");
 }
 
 TEST(Exit, GoesByAStateAfterManyReads) {

@@ -1,5 +1,8 @@
 // Programs whose results a rollback may change: forgetful KIND FOLDER
-// Each crawls until FOLDER/go exists, and then prints "right" or "wrong".
+// Each stands still in superstep 8 of its last loop until FOLDER/go exists, and then prints "right"
+// or "wrong".
+#include <unistd.h>
+
 #include <chrono>
 #include <fstream>
 #include <thread>
@@ -10,7 +13,7 @@ namespace {
 
 using namespace polder;
 
-constexpr Index kSteps = 2000;
+constexpr Index kSteps = 20;
 
 bool returns_after_writing(Job& job, const std::filesystem::path& folder) {
   const auto cells = job.array<int>("cells", {1 << 20}, {.access = Access::kClosed});
@@ -19,6 +22,25 @@ bool returns_after_writing(Job& job, const std::filesystem::path& folder) {
     return true;
   }
   return false;
+}
+
+// Returns whether each of them has returned what it saw.
+bool returns_many_times(Job& job) {
+  constexpr Index kEach = 1 << 20;
+  const auto cells =
+      job.array<Index>("cells", {job.group(0).size() * kEach}, {.access = Access::kClosed});
+  const auto fill = [&](Index value) {
+    for (auto& step : job.once()) {
+      Index* const row = step.update(cells).row();
+      const Index before = *row;
+      std::fill_n(row, kEach, value);
+      return before;
+    }
+    return Index{-1};
+  };
+  bool is_right = true;
+  for (Index time = 0; time < 25; ++time) is_right &= fill(time + 1) == time;
+  return is_right;
 }
 
 // Returns whether the file has what was first written to it.
@@ -33,20 +55,56 @@ bool breaks_after_writing(Job& job, const std::filesystem::path& path) {
   return file.seekg(0).get() == 2;
 }
 
+// Returns whether the files have what the second loop wrote, and whether one that was opened as the
+// first loop ended can still be written.
+bool writes_again_after_breaking(Job& job, const std::filesystem::path& folder) {
+  create_directories(folder);
+  std::ofstream(folder / "held", std::ios::app).close();
+  std::fstream held(folder / "held");
+  std::fstream late;
+  const auto write = [&](char letter) {
+    held.seekp(0).put(letter).flush();
+    std::ofstream(folder / "opened") << letter;
+    std::ofstream(folder / "draft") << letter;
+    rename(folder / "draft", folder / "renamed");
+  };
+  for (auto& step : job.supersteps()) {
+    write('a');
+    late.open(folder / "held");
+    if (step.number() == 0) break;
+  }
+  for (auto& step : job.once()) write(static_cast<char>('b' + step.number()));
+  const auto has_second = [&](const char* name) {
+    return std::ifstream(folder / name).get() == 'b';
+  };
+  const auto process = std::to_string(::getpid());
+  late.seekp(1) << process << std::endl;
+  std::string line;
+  std::ifstream(folder / "held") >> line;
+  return line == "b" + process && has_second("opened") && has_second("renamed") &&
+         !exists(folder / "draft");
+}
+
 }  // namespace
 
 int main(int, char** words) {
   const std::string kind = words[1];
   const std::filesystem::path folder = words[2];
   Job job;
-  const bool has_returned = kind != "return" || returns_after_writing(job, folder);
-  const bool has_file =
-      kind != "file" || breaks_after_writing(job, folder / std::to_string(job.rank()));
+  const bool has_returned = kind == "returns"
+                                ? returns_many_times(job)
+                                : kind != "return" || returns_after_writing(job, folder);
+  const std::filesystem::path own = folder / std::to_string(job.rank());
+  const bool has_file = kind == "file"
+                            ? breaks_after_writing(job, own)
+                            : kind != "later-file" || writes_again_after_breaking(job, own);
   const auto last = job.state<Index>("last");
   const auto least = job.state<Index>("least");
   Index local = 0;
   for (auto& step : job.supersteps(kSteps)) {
-    if (!exists(folder / "go")) std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    while (step.number() == 8 && !exists(folder / "go")) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
     ++local;
     step.set(last, kind == "one-rank" && job.rank() == 2 ? local : step.number() + 1);
   }

@@ -17,12 +17,13 @@
 #include <cstring>
 
 #include "os/ipc/input_socket.hpp"
+#include "os/ipc/write_guard.hpp"
 
 namespace {
 
 using polder::input_socket::Act;
 
-std::atomic<std::uint64_t> opened_to_write = 0;
+std::atomic<polder::WriteGuard*> write_guard = nullptr;
 
 // By descriptor, modulo its size: whether it was opened to be updated, and is not yet written to.
 std::array<std::atomic<bool>, 1 << 16> only_read;
@@ -32,7 +33,6 @@ class Redirected {
  public:
   Redirected(Act act, int folder, const char* path) {
     const int error = errno;
-    if (act == Act::kWrite || act == Act::kUpdate) ++opened_to_write;
     const char* answer = polder::input_socket::ask(act, folder, path, other_);
     path_ = answer != nullptr ? answer : path;
     errno = error;
@@ -40,6 +40,17 @@ class Redirected {
   Redirected(Act act, const char* path) : Redirected(act, AT_FDCWD, path) {}
 
   const char* path() const { return path_; }
+
+  // For a file that is opened with these flags.
+  Redirected& guard(int folder, int flags) {
+    polder::WriteGuard* const guard = write_guard;
+    const bool writes = (flags & O_ACCMODE) != O_RDONLY && path_ != nullptr;
+    const int shadow = guard != nullptr && writes ? guard->shadow_of(folder, path_, flags) : -1;
+    if (shadow < 0) return *this;
+    std::snprintf(other_.data(), other_.size(), "/proc/self/fd/%d", shadow);
+    path_ = other_.data();
+    return *this;
+  }
 
   // A copy is reached through a link.
   int without_if_copy(int flags, int no_follow) const {
@@ -62,6 +73,18 @@ Act act_of(const char* mode) {
   return std::strchr(mode, '+') == nullptr ? Act::kOpen : Act::kUpdate;
 }
 
+int flags_of(const char* mode) {
+  const int both = std::strchr(mode, '+') != nullptr ? O_RDWR : 0;
+  if (mode[0] == 'r') return both;
+  const int only_new = std::strchr(mode, 'x') != nullptr ? O_EXCL : 0;
+  return (both != 0 ? both : O_WRONLY) | O_CREAT | only_new | (mode[0] == 'w' ? O_TRUNC : O_APPEND);
+}
+
+bool is_rename_stopped(int from_folder, const char* from, int folder, const char* to) {
+  polder::WriteGuard* const guard = write_guard;
+  return guard != nullptr && guard->stops_rename(from_folder, from, folder, to);
+}
+
 mode_t mode_in(int flags, va_list rest) {
   const bool creates = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
   return creates ? va_arg(rest, mode_t) : 0;
@@ -75,7 +98,8 @@ mode_t mode_in(int flags, va_list rest) {
   }()
 
 int open_at(int folder, const char* path, int flags, mode_t mode) {
-  const Redirected file(act_of(flags), folder, path);
+  Redirected file(act_of(flags), folder, path);
+  file.guard(folder, flags);
   const int opened =
       NEXT(openat)(folder, file.path(), file.without_if_copy(flags, O_NOFOLLOW), mode);
   if (opened >= 0) only_read[opened % only_read.size()] = act_of(flags) == Act::kUpdate;
@@ -91,7 +115,7 @@ int open_at(int folder, const char* path, int flags, mode_t mode) {
 extern "C" {
 
 void polder_redirects_reads() {}
-std::uint64_t polder_files_opened_to_write() { return opened_to_write; }
+void polder_guard_writes(polder::WriteGuard* guard) { write_guard = guard; }
 
 int open(const char* path, int flags, ...) {
   va_list rest;
@@ -114,11 +138,12 @@ int __open_2(const char* path, int flags) { return open_at(AT_FDCWD, path, flags
 int __openat_2(int folder, const char* path, int flags) { return open_at(folder, path, flags, 0); }
 
 FILE* fopen(const char* path, const char* mode) {
-  return NEXT(fopen)(Redirected(act_of(mode), path).path(), mode);
+  return NEXT(fopen)(Redirected(act_of(mode), path).guard(AT_FDCWD, flags_of(mode)).path(), mode);
 }
 
 FILE* freopen(const char* path, const char* mode, FILE* stream) {
-  return NEXT(freopen)(Redirected(act_of(mode), path).path(), mode, stream);
+  return NEXT(freopen)(Redirected(act_of(mode), path).guard(AT_FDCWD, flags_of(mode)).path(), mode,
+                       stream);
 }
 
 DIR* opendir(const char* path) { return NEXT(opendir)(Redirected(Act::kList, path).path()); }
@@ -185,15 +210,18 @@ int access(const char* path, int mode) noexcept {
 }
 
 int rename(const char* from, const char* to) noexcept {
+  if (is_rename_stopped(AT_FDCWD, from, AT_FDCWD, to)) return 0;
   return NEXT(rename)(from, Redirected(Act::kWrite, to).path());
 }
 
 int renameat(int from_folder, const char* from, int folder, const char* to) noexcept {
+  if (is_rename_stopped(from_folder, from, folder, to)) return 0;
   return NEXT(renameat)(from_folder, from, folder, Redirected(Act::kWrite, folder, to).path());
 }
 
 int renameat2(int from_folder, const char* from, int folder, const char* to,
               unsigned flags) noexcept {
+  if (is_rename_stopped(from_folder, from, folder, to)) return 0;
   const Redirected file(Act::kWrite, folder, to);
   return NEXT(renameat2)(from_folder, from, folder, file.path(), flags);
 }

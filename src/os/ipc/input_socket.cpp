@@ -110,12 +110,6 @@ void report_loaded_code() {
   ::dl_iterate_phdr(report, nullptr);
 }
 
-std::uint64_t files_opened_to_write() {
-  static const auto count =
-      reinterpret_cast<std::uint64_t (*)()>(::dlsym(RTLD_DEFAULT, kWritesSymbol));
-  return count != nullptr ? count() : 0;
-}
-
 void report_start() {
   report_loaded_code();
   Path unused;

@@ -17,7 +17,6 @@ inline constexpr const char* kSocketVariable = "POLDER_INPUTS";
 
 // A symbol of the preloaded library.
 inline constexpr const char* kRedirectsSymbol = "polder_redirects_reads";
-inline constexpr const char* kWritesSymbol = "polder_files_opened_to_write";
 
 enum class Act : std::uint8_t {
   kOpen,
@@ -60,9 +59,6 @@ void report_loaded_code();
 
 // The same, for a worker that joins its job.
 void report_start();
-
-// By this process so far. Without the preloaded library, none.
-std::uint64_t files_opened_to_write();
 
 // Returns the address's length.
 socklen_t address_of(const char* name, sockaddr_un& address);

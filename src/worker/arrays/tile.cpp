@@ -24,6 +24,8 @@ std::byte* Tile::open_view(core::ViewMode mode, std::span<const Box3> boxes) {
     throw UsageError("update() cannot share a superstep with write() or overwrite()");
   }
   in_place_ = in_place;
+  release_back();
+  if (in_place && remembers_) log_update(boxes);
   if (in_place && !has_writable_view() && stale_.size() > kMaxStaleBoxes) refresh_back();
 
   Index cells = 0;
@@ -44,10 +46,69 @@ void Tile::commit() {
   if (!in_place_) {
     std::swap(front_, *back_);
     std::swap(stale_, written_);
+    undoes_back_ = remembers_;
   } else if (back_) {
     std::ranges::copy(difference(written_, stale_), std::back_inserter(stale_));
   }
   written_.clear();
+}
+
+std::size_t Tile::remember() {
+  release_back();
+  remembers_ = true;
+  logged_.clear();
+  return undo_.size();
+}
+
+Chain Tile::recollect(std::size_t moment, Allocator& allocator) const {
+  const SparseMemory earlier(format_.bytes);
+  PageSet undone;
+  undo_.undo(moment, [&](std::uint64_t page) {
+    const Bytes now(undo_base() + page * kPageBytes, kPageBytes);
+    std::byte* const copy = earlier.data() + page * kPageBytes;
+    if (!undone.contains(page) && !is_all_zero(now)) copy_bytes(now, copy);
+    undone.add_bytes(page * kPageBytes, 1);
+    return copy;
+  });
+  std::vector<std::uint64_t> numbers;
+  std::ranges::set_union(history_.touched_pages(), undone.sorted(), std::back_inserter(numbers));
+  std::vector<PageRef> pages;
+  for (const std::uint64_t page : numbers) {
+    const std::byte* buffer = undone.contains(page) ? earlier.data() : undo_base();
+    pages.push_back({page, buffer + page * kPageBytes});
+  }
+  Chain chain = history_.chain();
+  update_chain(chain, std::move(pages), allocator, Purpose::kSave);
+  return chain;
+}
+
+void Tile::forget() {
+  remembers_ = undoes_back_ = false;
+  undo_.clear();
+}
+
+void Tile::log_write(const Write& write) {
+  if (remembers_ && !writing_back()) undo_.add(undo_base(), write.offset, write.values.size());
+}
+
+void Tile::log_box(const Box3& box) {
+  format_.for_each_span(box, [&](auto offset, auto size) { undo_.add(undo_base(), offset, size); });
+}
+
+// A program may take the same view again and again.
+void Tile::log_update(std::span<const Box3> boxes) {
+  for (const Box3& box : boxes) {
+    const auto covers = [&](const Box3& other) { return other.covers(box); };
+    if (box.empty() || std::ranges::any_of(logged_, covers)) continue;
+    if (logged_.size() < kMaxStaleBoxes) logged_.push_back(box);
+    log_box(box);
+  }
+}
+
+void Tile::release_back() {
+  if (!undoes_back_) return;
+  for (const Box3& box : stale_) log_box(box);
+  undoes_back_ = false;
 }
 
 // A stray write is in one buffer only, which shows until a view names that cell.
@@ -107,12 +168,14 @@ bool Tile::changes_nothing(Operation operation, const Write& write) const {
 
 void Tile::apply(Operation operation, const Write& write) {
   if (changes_nothing(operation, write)) return;
+  log_write(write);
   combine(operation, write);
   history_.mark_bytes(write.offset, write.values.size());
 }
 
 void Tile::apply_pieces(Operation operation, std::vector<Write> writes) {
   std::erase_if(writes, std::bind_front(&Tile::changes_nothing, this, operation));
+  for (const Write& write : writes) log_write(write);
   for_each_in_parallel(writes.size(), kMaxPieceBytes,
                        [&](std::size_t i) { combine(operation, writes[i]); });
   for (const Write& write : writes) history_.mark_bytes(write.offset, write.values.size());
@@ -126,6 +189,10 @@ void Tile::apply_to_cells(Operation operation, Bytes records, RecordLayout layou
     return is_wide ? load_unaligned<std::uint64_t>(&records[at])
                    : load_unaligned<std::uint32_t>(&records[at]);
   };
+  for (std::size_t at = 0; remembers_ && at < records.size(); at += stride) {
+    POLDER_ASSERT(offset_at(at) <= format_.bytes - size);
+    undo_.add(undo_base(), offset_at(at), size);
+  }
   const std::size_t ahead = kCellsFetchedAhead * stride;
   std::byte* const front = front_.data();
   std::byte* const back = back_ ? back_->data() : nullptr;
@@ -215,6 +282,7 @@ void Tile::create_back() {
 }
 
 void Tile::refresh_back() {
+  release_back();
   // A stencil names the same boxes in every step, and then this frees and allocates nothing.
   if (stale_.empty() || stale_ == written_) return stale_.clear();
   for (const Box3& box : difference(stale_, written_)) {

@@ -5,6 +5,7 @@
 
 #include "model/operations.hpp"
 #include "worker/arrays/tile_history.hpp"
+#include "worker/arrays/undo_log.hpp"
 
 namespace polder::worker {
 
@@ -21,7 +22,13 @@ class Tile {
   // The buffer for a view that may change `boxes`. Throws UsageError if modes are mixed.
   std::byte* open_view(core::ViewMode mode, std::span<const Box3> boxes);
   bool has_writable_view() const { return !written_.empty(); }
+  bool is_updating() const { return has_writable_view() && in_place_; }
   void commit();
+
+  // From now until forget(), it can make a snapshot of front() as it is at this moment.
+  std::size_t remember();
+  Chain recollect(std::size_t moment, Allocator& allocator) const;
+  void forget();
 
   // A cell that a view has changed outside its boxes, if a save taken now would not restore the
   // tile as it is. It reads all touched pages that no view has named since the last snapshot.
@@ -74,6 +81,11 @@ class Tile {
   void refresh_back();  // but for what open views may change
   bool changes_nothing(Operation operation, const Write& write) const;
   void combine(Operation operation, const Write& write) const;
+  const std::byte* undo_base() const { return undoes_back_ ? back_->data() : front(); }
+  void log_write(const Write& write);
+  void log_box(const Box3& box);
+  void log_update(std::span<const Box3> boxes);
+  void release_back();
 
   TileFormat format_;
   core::Type type_;
@@ -87,6 +99,12 @@ class Tile {
   bool may_have_strayed_ = false;  // a view has named less than the tile, since the last search
   std::optional<Point3> stray_;    // that a later view would have hidden
   TileHistory history_;            // of the front
+
+  // A swap leaves the old front behind, so it costs no copy until that buffer is needed again.
+  UndoLog undo_;
+  bool remembers_ = false;
+  bool undoes_back_ = false;
+  std::vector<Box3> logged_;  // some of the updated boxes, since the last moment
 };
 
 }  // namespace polder::worker

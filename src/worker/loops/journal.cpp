@@ -9,10 +9,7 @@ namespace {
 constexpr std::size_t kMostCopiedBytes = std::size_t{1} << 20;
 constexpr std::size_t kLeastDeferredBytes = 512;
 
-// After a view. Beyond that room, each state and each small read still has a few values kept.
 constexpr std::size_t kRoomBytes = std::size_t{256} << 10;
-constexpr std::size_t kSmallReadBytes = 64;
-constexpr int kMostBeyondRoom = 8;
 
 struct EntryHeader {
   std::uint64_t source;
@@ -38,45 +35,65 @@ void append_header(std::string& entries, std::uint64_t source, std::size_t size)
 
 ValueKind kind_of(std::uint64_t source) { return static_cast<ValueKind>(source >> 16 & 0xf); }
 
+bool comes_in_runs(std::uint64_t source) {
+  return kind_of(source) == ValueKind::kState || kind_of(source) == ValueKind::kSight;
+}
+
 }  // namespace
 
 void Journal::record(std::uint64_t source, Bytes value, Reread reread) {
-  if (has_viewed_ && !keeps_after_view(source, value.size())) return note_gap();
-  std::string& end = deferred_.empty() ? entries_ : after_deferred_;
-  if (reread && !has_viewed_ && value.size() >= kLeastDeferredBytes &&
-      (!deferred_.empty() || end.size() + value.size() >= kMostCopiedBytes)) {
+  if (is_paused_) return;
+  if (has_viewed_ && comes_in_runs(source)) {
+    Run& run = runs_[source];
+    if (run.value != chars_in(value)) {
+      end_run(source, run);
+      run.value = chars_in(value);
+    }
+    ++run.count;
+    return;
+  }
+  const bool is_short_of_room = has_viewed_ && is_thrifty_;
+  if (is_short_of_room && kind_of(source) == ValueKind::kArray) {
+    if (sizeof(EntryHeader) + value.size() > room_) return note_gap();
+    room_ -= sizeof(EntryHeader) + value.size();
+  }
+  if (reread && !is_short_of_room && value.size() >= kLeastDeferredBytes &&
+      (!deferred_.empty() || end().size() + value.size() >= kMostCopiedBytes)) {
     deferred_.push_back(
         {std::exchange(after_deferred_, {}), source, value.size(), std::move(reread)});
   } else {
-    append_header(end, source, value.size());
-    end += chars_in(value);
+    append_header(end(), source, value.size());
+    end() += chars_in(value);
   }
 }
 
-bool Journal::keeps_after_view(std::uint64_t source, std::size_t size) {
-  const ValueKind kind = kind_of(source);
-  if (kind != ValueKind::kArray && kind != ValueKind::kState) return true;
-  if (sizeof(EntryHeader) + size <= room_) {
-    room_ -= sizeof(EntryHeader) + size;
-    return true;
-  }
-  if (kind == ValueKind::kArray && size > kSmallReadBytes) return false;
-  int& count = beyond_room_[source];
-  return count < kMostBeyondRoom && ++count > 0;
+void Journal::end_run(std::uint64_t source, Run& run) {
+  if (run.count == 0) return;
+  append_header(end(), source, sizeof run.count + run.value.size());
+  end().append(chars_in(core::bytes_of(run.count))).append(run.value);
+  run.count = 0;
 }
 
-// A view may already have changed what a deferred read would find.
 void Journal::settle() {
+  for (auto& [source, run] : runs_) end_run(source, run);
   if (deferred_.empty()) return;
+  const bool drops = has_viewed_ && is_thrifty_;
+  has_gap_ |= drops;
   for (const auto& [before, source, size, reread] : std::exchange(deferred_, {})) {
     entries_ += before;
-    append_header(entries_, source, has_viewed_ ? 0 : size);
-    has_gap_ |= has_viewed_;
-    if (has_viewed_) continue;
+    append_header(entries_, source, drops ? 0 : size);
+    if (drops) continue;
     entries_.resize(entries_.size() + size);
     reread(std::as_writable_bytes(std::span(entries_)).last(size));
   }
   entries_ += std::exchange(after_deferred_, {});
+}
+
+void Journal::settle_reads_of(core::ArrayId array) {
+  const auto is_of_array = [&](const Deferred& read) {
+    return (read.source & 0xffff) == index(array);
+  };
+  if (std::ranges::any_of(deferred_, is_of_array)) settle();
 }
 
 void Journal::note_view() {
@@ -88,7 +105,6 @@ void Journal::note_wait() {
   if (!has_viewed_) return;
   record(source_of_value(ValueKind::kWait, 0), {});
   room_ = kRoomBytes;
-  beyond_room_.clear();
 }
 
 void Journal::clear() {
@@ -96,7 +112,7 @@ void Journal::clear() {
   deferred_.clear();
   after_deferred_.clear();
   has_viewed_ = has_gap_ = false;
-  beyond_room_.clear();
+  for (auto& [source, run] : runs_) run.count = 0;
 }
 
 bool Journal::has_value_of(ValueKind kind) const {
@@ -123,12 +139,21 @@ std::optional<Bytes> Journal::replay(Place& place, std::uint64_t source) const {
   }
   Place::Source& own = place.sources[source];
   own.at = std::max(own.at, place.at);
-  if (const std::optional<Bytes> value = search(own.at, source)) return own.last = value;
-  return kind_of(source) == ValueKind::kState ? own.last : std::nullopt;
+  if (!comes_in_runs(source)) return search(own.at, source);
+  if (own.repeats == 0) {
+    const std::optional<Bytes> run = search(own.at, source);
+    if (!run) return kind_of(source) == ValueKind::kState ? own.last : std::nullopt;
+    own.repeats = load_unaligned<std::uint64_t>(run->data());
+    own.last = run->subspan(sizeof own.repeats);
+  }
+  --own.repeats;
+  return own.last;
 }
 
 void Journal::replay_wait(Place& place) const {
-  if (place.has_viewed) search(place.at, source_of_value(ValueKind::kWait, 0));
+  if (!place.has_viewed) return;
+  search(place.at, source_of_value(ValueKind::kWait, 0));
+  for (auto& [source, own] : place.sources) own.repeats = 0;
 }
 
 }  // namespace polder::worker

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "model/ids.hpp"
@@ -16,7 +17,7 @@ enum class ValueKind : std::uint8_t {
   kArray,
   kState = 2,
   kMailbox,
-  kTile = 10,
+  kSight = 10,
   kWait,  // no value: the superstep has taken a view, and now passes a boundary
   kExit,
   kPredecessor,
@@ -31,17 +32,22 @@ inline std::uint64_t source_of_value(ValueKind kind, std::size_t number, std::ui
 
 using Reread = std::function<void(std::span<std::byte> out)>;
 
-// Until its superstep takes a view, it has every value. After that no inner loop can follow, so
-// only a reprise needs it, and it keeps a bounded share of the reads.
+// It has every value. But once its superstep has taken a view, no inner loop can follow, and only a
+// reprise needs it. A thrifty journal keeps a bounded share of that superstep's reads.
 class Journal {
  public:
   // `source` says what a value came from, so that a different way in is noticed.
   void record(std::uint64_t source, Bytes value, Reread reread = {});
   void settle();  // before a boundary, if the journal may be needed after it
+  void settle_reads_of(core::ArrayId array);  // before it changes in place
   void note_view();
   void note_wait();
   void note_gap() { has_gap_ = true; }  // a reprise would not get all that this superstep got
   void clear();  // but keep its memory, which large reads would fault in again
+
+  void set_thrifty(bool is_thrifty) { is_thrifty_ = is_thrifty; }
+  bool is_thrifty() const { return is_thrifty_; }
+  bool set_paused(bool is_paused) { return std::exchange(is_paused_, is_paused); }
 
   bool has_viewed() const { return has_viewed_; }
   bool has_gap() const { return has_gap_; }
@@ -57,6 +63,7 @@ class Journal {
     struct Source {
       std::size_t at = 0;
       std::optional<Bytes> last;
+      std::uint64_t repeats = 0;  // of the last, that are yet to come
     };
     std::map<std::uint64_t, Source> sources;
   };
@@ -69,7 +76,14 @@ class Journal {
   POLDER_FIELDS(entries_)
 
  private:
-  bool keeps_after_view(std::uint64_t source, std::size_t size);
+  // After a view, a program may ask for one state at every cell.
+  struct Run {
+    std::string value;
+    std::uint64_t count = 0;
+  };
+
+  std::string& end() { return deferred_.empty() ? entries_ : after_deferred_; }
+  void end_run(std::uint64_t source, Run& run);
   std::optional<Bytes> search(std::size_t& at, std::uint64_t source) const;  // up to a wait()
 
   std::string entries_;
@@ -85,10 +99,12 @@ class Journal {
   std::vector<Deferred> deferred_;
   std::string after_deferred_;
 
+  std::map<std::uint64_t, Run> runs_;  // by source
   bool has_viewed_ = false;
   bool has_gap_ = false;
-  std::size_t room_ = 0;                      // since the view, or the wait() after it
-  std::map<std::uint64_t, int> beyond_room_;  // values, by source
+  bool is_thrifty_ = false;
+  bool is_paused_ = false;
+  std::size_t room_ = 0;  // of a thrifty one, since the view or the wait() after it
 };
 
 }  // namespace polder::worker

@@ -6,14 +6,17 @@
 #include <utility>
 
 #include "model/codec.hpp"
-#include "os/ipc/input_socket.hpp"
 #include "worker/fingerprint.hpp"
-#include "worker/loops/held_files.hpp"
 
 namespace polder::worker {
 namespace {
 
 using core::Ending;
+
+// A plain `for` may call a solver a million times, and all its exits lie in one journal. Once they
+// take so much, only a few more keep their views.
+constexpr std::uint64_t kCostlyBytes = std::uint64_t{128} << 20;
+constexpr int kMostCostlyExits = 4;
 
 std::string site_text(core::Site site) {
   return fmt::format("{}:{}", site.file.substr(site.file.rfind('/') + 1), site.line);
@@ -78,6 +81,7 @@ bool LoopStack::open(Level level, Index count, core::Site site) {
   outer.trail = mix(outer.trail, signature);
   outer.sites = mix(outer.sites, where);
   frames_.push_back({.level = level, .site = std::move(where), .count = count});
+  innermost().sights_before = sights_.size();
   return true;
 }
 
@@ -89,13 +93,8 @@ bool LoopStack::reopen(std::string_view signature, std::string site) {
 
   auto [exit, frame] = decode<std::pair<Exit, LoopFrame>>(chars_in(*left));
   if (signature != signature_of(frame.level, frame.count)) refuse_way_in();
-  if (exit.could_spoil_file) {
-    throw UsageError(
-        fmt::format("the superstep that left the loop at {} took a large view and had a file open "
-                    "for writing, so it cannot be run again on the way back in. Leave that loop "
-                    "with a plain `break`, or open the file in a superstep of its own",
-                    site));
-  }
+  count(exit, innermost());
+  sights_.resize(std::max<std::size_t>(sights_.size(), exit.sights));
   frame.site = std::move(site);
   const std::size_t inner = depth() + 1;
   frames_.insert(frames_.begin() + static_cast<std::ptrdiff_t>(inner), std::move(frame));
@@ -115,6 +114,7 @@ bool LoopStack::enter_if_open(std::string site) {
   innermost().sites = way_in_->sites;
   way_in_ = WayIn{depth() + 1};
   innermost().site = std::move(site);
+  innermost().sights_before = sights_.size();
   if (depth() + 1 == frames_.size()) way_in_.reset();
   return true;
 }
@@ -125,9 +125,9 @@ bool LoopStack::end_reprise(Ending ending) {
   const Exit& exit = reprises_.back().exit;
   if (ending == Ending::kNext && exit.has_gap && exit.ending == Ending::kJump) {
     throw UsageError(
-        "on the way back in, this superstep did not leave its loop as it had at first. Large views "
-        "no "
-        "longer show the values of that time, so decide that by a state, or leave with `break`");
+        "on the way back in, this superstep did not leave its loop as it had at first. So many "
+        "loops were left early before it that its views could not be kept. Put those loops into "
+        "the supersteps of an outer one");
   }
   if (!has_retraced() || (ending == Ending::kNext && !exit.has_gap)) refuse_way_in();
   std::string site = std::move(innermost().site);
@@ -137,29 +137,38 @@ bool LoopStack::end_reprise(Ending ending) {
   return enter_if_open(std::move(site));
 }
 
-// A reprise would fill the file from other values. So if this may be a `break`, it is taken for
-// one.
+void LoopStack::count(const Exit& exit, LoopFrame& outer) {
+  outer.exit_bytes += exit.bytes;
+  if (exit.has_viewed && outer.exit_bytes > kCostlyBytes) ++outer.costly_exits;
+}
+
 void LoopStack::record_exit(Ending ending) {
   const LoopFrame& frame = innermost();
-  const bool has_gap = frame.journal.has_gap();
-  const bool could_spoil_file =
-      has_gap &&
-      (frame.files_before != input_socket::files_opened_to_write() || holds_file_to_write());
-  if (ending == Ending::kBreakOrJump && could_spoil_file) return;
-  const Exit exit{ending, frame.journal.has_viewed(), has_gap, could_spoil_file};
+  LoopFrame& outer = frames_[depth() - 1];
+  Exit exit{ending, frame.journal.has_viewed(), frame.journal.has_gap(), sights_.size(),
+            frame.journal.size()};
+  for (const Chain& sight : std::span(sights_).subspan(frame.sights_before)) {
+    for (const Segment& segment : sight) exit.bytes += size_of(segment.pages);
+  }
+  count(exit, outer);
   Encoder record;
   record(exit, frame);
-  outer_journal().record(source_of_value(ValueKind::kExit, 0, frames_[depth() - 1].loops_opened),
-                         bytes_in(record.frame.header));
+  outer.journal.record(source_of_value(ValueKind::kExit, 0, outer.loops_opened),
+                       bytes_in(record.frame.header));
 }
 
 void LoopStack::advance(Ending ending) {
-  if (ending == Ending::kJump || ending == Ending::kBreakOrJump) record_exit(ending);
   LoopFrame& frame = innermost();
+  if (ending == Ending::kJump || ending == Ending::kBreakOrJump) {
+    record_exit(ending);
+  } else {
+    sights_.resize(frame.sights_before);
+  }
   ++frame.number;
   if (ending != Ending::kNext) frame.count = frame.number;
   frame.phase = LoopFrame::Phase::kRunning;
-  frame.loops_opened = frame.trail = frame.sites = 0;
+  frame.loops_opened = frame.trail = frame.sites = frame.exit_bytes = 0;
+  frame.costly_exits = 0;
   frame.journal.clear();
   frame.id = {};
 }
@@ -170,7 +179,7 @@ core::Iteration LoopStack::yield() {
     frames_.pop_back();
     return {};
   }
-  frame.files_before = input_socket::files_opened_to_write();
+  frame.journal.set_thrifty(frames_[depth() - 1].costly_exits >= kMostCostlyExits);
   frame.id = last_id_ = last_id_ + 1;
   return {frame.id, frame.number};
 }

@@ -7,6 +7,7 @@
 
 #include "model/bytes.hpp"
 #include "model/collectives.hpp"
+#include "model/snapshot.hpp"
 #include "worker/arrays/layouts.hpp"
 #include "worker/loops/journal.hpp"
 
@@ -31,7 +32,9 @@ struct LoopFrame {
   core::StepId id{};
   std::vector<Relayout> relayouts;     // for the boundary, before which no inner loop may then come
   std::uint64_t relayouts_before = 0;  // the catalog's count when this loop opened
-  std::uint64_t files_before = 0;      // opened for writing, when this superstep began
+  std::size_t sights_before = 0;       // that outer journals had by then
+  std::uint64_t exit_bytes = 0;        // that this superstep keeps for inner loops' reprises
+  int costly_exits = 0;                // which have found that large, or made it so
 };
 
 // Its functions throw UsageError.
@@ -61,7 +64,6 @@ class LoopStack {
 
   // These are about the innermost journal. On the way back in, only a reprise may take a view.
   Journal& journal() { return innermost().journal; }
-  Journal& outer_journal() { return frames_[depth() - 1].journal; }
   void note_view();
   void note_wait();
   // None if a reprise asks, after a view, for what its superstep had not asked for.
@@ -71,6 +73,10 @@ class LoopStack {
   std::uint64_t loops_opened() {
     return way_in_ ? way_in_->loops_opened : innermost().loops_opened;
   }
+
+  // See StandIns. Each lives as long as the journal that has its number. On the way back in they
+  // are empty, as the save still holds them.
+  std::vector<Chain>& sights() { return sights_; }
 
   std::string describe() const;
   std::optional<double> fraction_done() const;
@@ -89,9 +95,10 @@ class LoopStack {
   struct Exit {
     core::Ending ending{};
     bool has_viewed = false;
-    bool has_gap = false;  // in its journal
-    bool could_spoil_file = false;
-    POLDER_FIELDS(ending, has_viewed, has_gap, could_spoil_file)
+    bool has_gap = false;      // in its journal
+    std::uint64_t sights = 0;  // in all journals
+    std::uint64_t bytes = 0;
+    POLDER_FIELDS(ending, has_viewed, has_gap, sights, bytes)
   };
 
   struct Reprise {
@@ -104,11 +111,13 @@ class LoopStack {
   bool enter_if_open(std::string site);
   bool has_retraced() const;
   void record_exit(core::Ending ending);
+  static void count(const Exit& exit, LoopFrame& outer);
   [[noreturn]] void refuse_way_in() const;
 
   std::vector<LoopFrame> frames_;  // those of reprises stand among the saved ones
   std::optional<WayIn> way_in_;
   std::vector<Reprise> reprises_;
+  std::vector<Chain> sights_;
   bool same_edition_ = true;
   core::StepId last_id_{};
 };

@@ -5,61 +5,88 @@
 namespace polder::worker {
 namespace {
 
-constexpr std::size_t kMostTileBytes = std::size_t{256} << 10;
-
-// Copies stay in the outer journal, and so in saves, until the outer superstep ends.
-constexpr std::size_t kMostOuterBytes = std::size_t{16} << 20;
+constexpr core::ArrayId kKeepsake{};
 
 std::uint64_t source_of(core::ArrayId array) {
-  return source_of_value(ValueKind::kTile, index(array));
+  return source_of_value(ValueKind::kSight, index(array));
 }
 
 }  // namespace
 
-void StandIns::note_view(core::ArrayId array, core::ViewMode mode) {
-  viewed_.insert(array);
-  if (mode == core::ViewMode::kUpdate) keep(array);
+std::optional<StandIns::Number> StandIns::next_number() {
+  const std::size_t number = loops_.sights().size() + pending_.size();
+  if (!loops_.journal().is_thrifty() && number <= kMaxDeclarations) return number;
+  loops_.journal().note_gap();
+  return std::nullopt;
 }
 
-void StandIns::keep_viewed() {
-  for (const core::ArrayId array : viewed_) keep(array);
-}
-
-void StandIns::keep(core::ArrayId array) {
-  if (kept_.contains(array)) return;
-  kept_.insert(array);
-  const Tile& tile = catalog_[array].tile();
-  if (tile.format().bytes > kMostTileBytes || loops_.outer_journal().size() > kMostOuterBytes) {
-    return loops_.journal().note_gap();
+void StandIns::note_view(SharedArray& array, std::uint64_t clock) {
+  latest_.resize(catalog_.arrays().size() + 1);
+  Latest& latest = latest_[index(array.id())];
+  if (latest.clock != clock) {
+    const std::optional<Number> number = next_number();
+    if (!number) return;
+    latest = {clock, *number};
+    pending_.push_back({&array.tile(), array.tile().remember()});
   }
-  loops_.journal().record(source_of(array), {tile.front(), tile.format().bytes});
+  loops_.journal().record(source_of(array.id()), core::bytes_of(latest.number));
 }
 
+void StandIns::note_keepsake(Describe describe) {
+  const std::optional<Number> number = next_number();
+  if (!number) return;
+  pending_.push_back({.describe = std::move(describe)});
+  loops_.journal().record(source_of(kKeepsake), core::bytes_of(*number));
+}
+
+void StandIns::take_sights() {
+  for (const auto& [tile, moment, describe] : pending_) {
+    loops_.sights().push_back(tile != nullptr ? tile->recollect(moment, allocator_)
+                                              : chain_of(describe(), allocator_));
+  }
+  forget_pending();
+  latest_.clear();
+}
+
+void StandIns::forget_pending() {
+  for (const Pending& one : pending_) {
+    if (one.tile != nullptr) one.tile->forget();
+  }
+  pending_.clear();
+}
+
+std::optional<StandIns::Number> StandIns::replay_number(std::uint64_t source) {
+  const std::optional<Bytes> bytes = loops_.replay_if_next(source);
+  return bytes ? std::optional(load_unaligned<Number>(bytes->data())) : std::nullopt;
+}
+
+// Without a sight it has the values of the save, which are of the kind that the program expects.
 Tile& StandIns::tile(SharedArray& array) {
-  Tile*& shown = shown_[array.id()];
-  if (shown != nullptr) return *shown;
-  shown = &tiles_.emplace_back(array.tile().format(), array.element().type);
+  const std::optional<Number> number = replay_number(source_of(array.id()));
+  const auto [at, is_new] = shown_.try_emplace({array.id(), number, catalog_.relayout_count()},
+                                               array.tile().format(), array.element().type);
+  Tile& shown = at->second;
+  if (!is_new) return shown;
   const auto has_moved = [](const LoopFrame& frame) {
     return frame.journal.has_value_of(ValueKind::kLayouts);
   };
-  const SpaceId space = space_id(SpaceKind::kArray, index(array.id()));
-  if (const std::optional<Bytes> cells = loops_.replay_if_next(source_of(array.id()))) {
-    shown->apply(Operation::kPut, {0, *cells});
-  } else if (save_.contains(space) && std::ranges::none_of(loops_.save(), has_moved)) {
-    shown->restore(save_.at(space));
+  if (number) {
+    shown.restore(save_[space_id(SpaceKind::kSight, *number)]);
+  } else if (std::ranges::none_of(loops_.save(), has_moved)) {
+    shown.restore(save_[space_id(SpaceKind::kArray, index(array.id()))]);
   }
-  return *shown;
+  return shown;
 }
 
-void StandIns::pass_boundary() {
-  viewed_.clear();
-  kept_.clear();
-  shown_.clear();
+std::optional<std::string> StandIns::keepsake() {
+  const std::optional<Number> number = replay_number(source_of(kKeepsake));
+  if (!number) return std::nullopt;
+  return load_string(save_[space_id(SpaceKind::kSight, *number)]);
 }
 
 void StandIns::end_superstep() {
-  pass_boundary();
-  if (!tiles_.empty()) tiles_.clear();
+  forget_pending();
+  shown_.clear();
 }
 
 }  // namespace polder::worker

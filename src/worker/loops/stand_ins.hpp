@@ -1,43 +1,62 @@
-// The tiles that views show in a reprise. What is written to them is dropped.
+// What views show in a reprise. What is written to them is dropped.
 //
-// Any superstep may turn out to leave its loop, so a small tile that it views is copied into its
-// journal before it changes. For a large one that would cost too much, in each step and in saves.
-// Its stand-in has the values of the save, which are at least of the kind that the program expects.
+// Any superstep may turn out to leave its loop, so a tile that it views remembers how it was. If
+// the superstep does leave, that becomes a sight: a snapshot that saves hold for as long as the
+// record of the exit lives.
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "worker/arrays/catalog.hpp"
-#include "worker/arrays/id_set.hpp"
 #include "worker/loops/loop_stack.hpp"
 
 namespace polder::worker {
 
 class StandIns {
  public:
-  StandIns(Catalog& catalog, LoopStack& loops, const Snapshot& save)
-      : catalog_(catalog), loops_(loops), save_(save) {}
+  using Describe = std::function<std::vector<Bytes>()>;
 
-  // In the first execution.
-  void note_view(core::ArrayId array, core::ViewMode mode);
-  void keep_viewed();  // before a boundary, if the superstep may yet leave its loop
+  StandIns(Catalog& catalog, LoopStack& loops, Snapshot& save, Allocator& allocator)
+      : catalog_(catalog), loops_(loops), save_(save), allocator_(allocator) {}
 
-  Tile& tile(SharedArray& array);  // in a reprise
+  // In the first execution. Views that are taken at one `clock` show the same.
+  void note_view(SharedArray& array, std::uint64_t clock);
+  void note_keepsake(Describe describe);
+  void take_sights();  // if the superstep leaves its loop, or before a tile is replaced
 
-  void pass_boundary();  // in both, as is the next
-  void end_superstep();
+  // In a reprise.
+  Tile& tile(SharedArray& array);
+  std::optional<std::string> keepsake();
+
+  void end_superstep();  // in both
 
  private:
-  void keep(core::ArrayId array);
+  using Number = std::uint32_t;  // of a sight
+
+  struct Pending {
+    Tile* tile = nullptr;
+    std::size_t moment = 0;
+    Describe describe;  // in place of those two
+  };
+
+  struct Latest {
+    std::optional<std::uint64_t> clock;
+    Number number = 0;
+  };
+
+  std::optional<Number> next_number();
+  std::optional<Number> replay_number(std::uint64_t source);
+  void forget_pending();
 
   Catalog& catalog_;
   LoopStack& loops_;
-  const Snapshot& save_;
-  IdSet<core::ArrayId> viewed_;  // like the next two, since the last boundary
-  IdSet<core::ArrayId> kept_;
-  std::map<core::ArrayId, Tile*> shown_;
-  std::deque<Tile> tiles_;
+  Snapshot& save_;
+  Allocator& allocator_;
+  std::vector<Pending> pending_;
+  std::vector<Latest> latest_;  // by array
+
+  // By array, sight and the count of changes to layouts.
+  std::map<std::tuple<core::ArrayId, std::optional<Number>, std::uint64_t>, Tile> shown_;
 };
 
 }  // namespace polder::worker

@@ -116,12 +116,17 @@ core::Iteration Supersteps::open_loop(Level level, Index count, core::Site site)
   if (loops_.reentering()) return go_on_in(loops_.open(level, count, site));
   loops_.open(level, count, site);
   loops_.innermost().relayouts_before = catalog_.relayout_count();
-  boundaries_.open_inner_loop();
   complete_splits(level);
+  boundaries_.open_inner_loop();
   return yield();
 }
 
 core::Iteration Supersteps::go_on_in(bool has_entered_loop) {
+  if (!loops_.in_reprise()) {
+    file_guard_.reset();
+  } else if (!file_guard_) {
+    file_guard_.emplace();
+  }
   if (!has_entered_loop) {
     layouts_.replay(Moment::kAfterInnerLoop);
     return {};
@@ -150,10 +155,7 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
     return go_on_in(loops_.end_reprise(ending));
   }
   input_socket::report_loaded_code();
-  if (ending == core::Ending::kJump || ending == core::Ending::kBreakOrJump) {
-    frame.journal.settle();
-    stand_ins_.keep_viewed();
-  }
+  if (ending == core::Ending::kJump || ending == core::Ending::kBreakOrJump) keep_exit(frame);
   stand_ins_.end_superstep();
   wait(frame);
   complete_splits(frame.level);
@@ -168,6 +170,16 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
   if (agent_.account_due()) agent_.send_account(loops_.fraction_done());
   if (point == SavePoint{agent_.shape().pod_level(), kAdviseAt}) advise();
   return yield();
+}
+
+void Supersteps::keep_exit(LoopFrame& frame) {
+  frame.journal.settle();
+  stand_ins_.take_sights();
+  if (!frame.journal.has_gap() || std::exchange(has_told_of_gap_, true)) return;
+  agent_.send(from_worker::Hint{fmt::format(
+      "so many loops have been left early that the views of the one at {} are no longer kept for a "
+      "rollback. Put those loops into the supersteps of an outer one",
+      frame.site)});
 }
 
 void Supersteps::arrive(LoopFrame& frame, const Excerpt& excerpt) {
@@ -204,6 +216,7 @@ void Supersteps::wait(LoopFrame& frame) {
 }
 
 void Supersteps::relayout(LoopFrame& frame, const std::string& doing) {
+  stand_ins_.take_sights();
   refuse_stray_writes();
   const std::uint64_t before = catalog_.relayout_count();
   boundaries_.relayout(frame.level, doing, std::exchange(frame.relayouts, {}));
@@ -212,12 +225,6 @@ void Supersteps::relayout(LoopFrame& frame, const std::string& doing) {
 
 void Supersteps::skip_wait(const LoopFrame& frame) {
   if (&frame == &loops_.innermost()) layouts_.replay(Moment::kAfterWait);
-}
-
-void Supersteps::note_boundary() {
-  stand_ins_.keep_viewed();
-  stand_ins_.pass_boundary();
-  loops_.note_wait();
 }
 
 // A level has one round in flight at a time, and a boundary takes rounds at all levels inside it.
@@ -302,12 +309,16 @@ void Supersteps::save(const SavePoint& point) {
   Snapshot state;
   catalog_.save(state, agent_.prefaulted_memory());
   agent_.prefaulted_memory().clear();
+  for (std::size_t number = 0; number < loops_.sights().size(); ++number) {
+    state[space_id(SpaceKind::kSight, number)] = loops_.sights()[number];
+  }
   Encoder control;
   // As in Control.
   control(agent_.edition(), catalog_.declarations(), loops_.save(), boundaries_.save(state));
   store_string(control_chain_, control.frame.header, agent_.allocator());
   state[space_id(SpaceKind::kControl)] = control_chain_;
   agent_.note_saved(point);
+  replay_check_.note_save();
   agent_.send(
       from_worker::Saved{point, boundaries_.position(), std::move(state), stopwatch.elapsed()});
 }
@@ -321,6 +332,9 @@ void Supersteps::restore() {
   }
   catalog_.restore(saved_state_);
   boundaries_.restore(std::move(saved_control_.boundaries), saved_state_);
+  for (std::size_t number = 0; number < loops_.sights().size(); ++number) {
+    loops_.sights()[number] = std::move(saved_state_[space_id(SpaceKind::kSight, number)]);
+  }
   saved_state_.clear();
 }
 

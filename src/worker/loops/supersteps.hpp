@@ -1,6 +1,7 @@
 // Runs a program's loops: ends each superstep with its boundary, saves, and restores.
 #pragma once
 
+#include "worker/loops/file_guard.hpp"
 #include "worker/loops/layout_journal.hpp"
 #include "worker/loops/replay_check.hpp"
 #include "worker/loops/stand_ins.hpp"
@@ -21,7 +22,6 @@ class Supersteps {
                   std::span<const int> sources);
   void wait(LoopFrame& frame);
   void skip_wait(const LoopFrame& frame);  // on the way back in
-  void note_boundary();                    // that the program calls for, also on the way back in
   StandIns& stand_ins() { return stand_ins_; }
   void finish(const std::function<void()>& after_last_boundary);
 
@@ -59,6 +59,7 @@ class Supersteps {
   void save(const SavePoint& point);
   void restore();
   void advise();
+  void keep_exit(LoopFrame& frame);
 
   AgentConnection& agent_;
   Catalog& catalog_;
@@ -74,11 +75,13 @@ class Supersteps {
   // Held until the program is back at the saved position.
   Snapshot saved_state_;
   Control saved_control_;
-  StandIns stand_ins_{catalog_, loops_, saved_state_};
+  StandIns stand_ins_{catalog_, loops_, saved_state_, agent_.allocator()};
+  std::optional<FileGuard> file_guard_;            // during reprises
   std::optional<core::Predecessor> predecessor_;   // that this process has taken over
   std::vector<std::uint64_t> names_denied_;        // by take_over(), as sources of a journal
   std::optional<InheritedState> inherited_state_;  // from a take-over to the first loop
-  Index idle_supersteps_ = 0;                      // that must come before that loop
+  bool has_told_of_gap_ = false;
+  Index idle_supersteps_ = 0;  // that must come before that loop
 };
 
 }  // namespace polder::worker

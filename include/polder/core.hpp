@@ -313,6 +313,8 @@ class Worker {
   virtual Bytes receive(StepId step, MailboxId mailbox) = 0;  // each: an int32 sender, an element
   // A `size` other than 0 is that of every value that `look` can return.
   virtual Bytes observe(StepId step, const Observation& look, std::size_t size) = 0;
+  // For a library whose values change neither what the job prints nor its number of rounds.
+  virtual Bytes observe_privately(StepId step, const Observation& look, std::size_t size) = 0;
   virtual void print(StepId step, std::string_view line) = 0;
   virtual void show_progress(double now, double end, std::string_view unit, double start) = 0;
 

@@ -1,16 +1,16 @@
-# A crash of the printing machine splices a long line with its own repeat
+# A crash of the printing machine spliced a long line
 
 **Found by** independent testing of output and remote launches, by a model.
 
-**How it showed.** lines of over 4,096 bytes, a pipe with a slow reader, and one crash of the first machine of pod 0, under `--local`.
-Expected: 100 whole lines of 20,000 bytes, some perhaps twice. Got status 0, and one line of 24,098 bytes: 4,096 bytes of a line, with the
-whole line glued to them.
+**How it showed.** A line of 24,098 bytes: the start of one of 20,000, with all of it again.
 
-**Cause,** at `cd084d8`: read. line_sink.cpp, `first_piece`, writes a long line in one `write`, which a pipe takes in parts. The next root
-shares the pipe and begins the line again, with no newline before it.
+**Cause.** A pipe takes a long line in parts, and the next root began that line anew.
 
-**Open.** Nothing has been tried, and the cause is from reading. The idea: under `--local`, let the launcher write whole lines while it
-lives. Otherwise a root that takes over after a crash should begin with a newline, if the job has printed any line longer than a pipe takes
-at once.
+**Fix.** A long line is written only once the pipe has room for all of it, and the pipe is enlarged for that. Such a write never
+waits, so no signal cuts it short. To begin with a newline after a crash would have left half a line.
 
-**Test:** none yet.
+**Cost.** A pipe holds fewer long lines.
+
+**Test.** `test_a_crash_of_the_printing_machine_splits_no_long_line` in `tests/cli/test_resumed_lines.py`.
+
+**Left.** A line that is longer than the system lets a pipe grow, 1 MiB for most users, or that goes to a socket or terminal.

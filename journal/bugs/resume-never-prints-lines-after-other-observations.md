@@ -1,20 +1,19 @@
-# A resume drops lines that were never printed, if the program now observes other values
+# A resume dropped lines that were never printed
 
 **Found by** independent testing of output and remote launches, by a model.
 
-**How it showed.** a program that observes a gauge and writes only if it rains, as in docs/programming.md, and any resume from a save behind
-the last printed line (the script cuts the power). A plain `polder stop` does it too, as the job steps on and prints while its save is
-written: with 16 MiB a worker, three stops lost 3 lines, repeated 5 and lost 10. The gauge has changed by then, which is what `observe` is
-for. Expected: lines for all 200 hours. The first run printed 0 to 135, the resume went on at 191 and exited with 0: 55 lines never came.
+**How it showed.** A job that observes a gauge printed hours 0 to 135, lost power, and went on at 191 with status 0.
 
-**Cause,** at `cd084d8`: read, and the figures fit. The mark of what is printed counts the job's *rounds* (printer.cpp:15, `plan.printed` in
-planner.cpp:147). A boundary with a write that changes a halo takes two rounds, and one without takes one. So after a resume that observes
-afresh, the same mark stands 55 supersteps later. The other way round, lines repeat with no machine lost. Loops whose length follows an
-observed value, `--accept-changed-inputs`, `--accept-changed-program` and a stencil's two extra supersteps on another number of machines
-shift it too.
+**Cause.** The mark of what is printed counts rounds, and a run that observes otherwise takes another number of them.
 
-**Open.** Nothing has been tried, and the cause is from reading. The idea: when a resumed run may differ from the last, do not skip by
-round. Keep the mark by position in the loops, or keep digests of the lines printed since the save and skip only lines that match. Printing
-all lines after the save again, with a message, would also mend resumed-job-contradicts-lines-that-it-printed.
+**Fix.** A run that may differ from the last skips no line after its save, and says that its lines replace those. It may differ if
+the program observes, if a change is accepted, or if a stencil moves to another number of machines. What stencils and Zarr observe
+for themselves changes no line, and does not count. Only the newest run's records give the mark, since it can now go back.
 
-**Test:** none yet.
+To skip just the lines that match needs a digest of each since the save, in a record that is written every 50 ms and passes
+through the store. With one digest of all, the root must hold lines back until the end of the comparison, and loses them in a
+crash. We built neither.
+
+**Cost.** After a halt that was no stop, such a program prints the lines since its save again, even if they are the same.
+
+**Test.** `test_a_resume_prints_again_only_if_it_may_differ` in `tests/cli/test_resumed_lines.py`.

@@ -1,15 +1,15 @@
-# The resume wipes the lines that an agent kept while the launcher was away
+# The resume wiped the lines that an agent had kept
 
 **Found by** independent testing of output and remote launches, by a model.
 
-**How it showed.** The launching machine is lost, the job is halted on a host as the manual says, and the same command resumes it.
-`--resume-attempts` after an ssh outage takes the same path. Expected: 500 lines. Got 352 and status 0; lines 13 to 160 are neither printed
-nor in any file.
+**How it showed.** The launching machine was lost, the job was halted, and the resume printed 352 of 500 lines with status 0.
 
-**Cause,** at `cd084d8`: src/agent/output/program_output.cpp:60 counts lines as printed after 10 s of silence, and
-src/cli/remote/relay.cpp:83 truncates `output` at the next start (read).
+**Cause.** An agent counts lines as printed once its launcher has been silent for 10 s, so that the job goes on. The next relay
+emptied the file that held them.
 
-**Open.** Nothing has been tried, and the cause is from reading. The idea: Before a start, pass on what `output` holds beyond the receipt,
-ahead of any new line, or move it to `unread-output` and say so. The same for a finished job.
+**Fix.** The agent syncs those lines and notes how far it has counted. The next relay passes on what has no receipt, ahead of all
+else, also for a job that has finished (`src/cli/remote/streams.hpp`). Lines of another command are set aside, with a message.
 
-**Test:** none yet.
+**Cost.** Three syncs as an agent starts.
+
+**Test.** `test_the_same_command_prints_the_lines_that_a_host_kept` in `tests/launch/test_delivery.py`.

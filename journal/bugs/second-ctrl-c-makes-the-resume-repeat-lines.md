@@ -1,16 +1,16 @@
-# After Ctrl-C twice, the resume prints lines again
+# A second Ctrl-C made the resume repeat lines
 
 **Found by** independent testing of output and remote launches, by a model.
 
-**How it showed.** plain use: Ctrl-C twice, which docs/running.md gives as the way to halt at once, and then the same command. Expected:
-each of 600 lines once. Got 26 twice with the slow disk of the script. On an ordinary disk, with 32 MiB a worker, five of six halts repeated
-1 to 5 lines.
+**How it showed.** 26 of 600 lines came twice.
 
-**Cause,** at `cd084d8`: read. driver.cpp, `heed_signals`: the second signal exits with no word to the protocol, so neither
-`PodMember::close` nor `record_once_printed` runs. The disk has only the mark that `keep_record` last got through the disk's queue, where it
-waits behind save files.
+**Cause.** The launcher killed its agents at once, and the record with the mark waited behind save files.
 
-**Open.** Nothing has been tried, and the cause is from reading. The idea: on this exit too, write the record with the mark of what has been
-written, ahead of any queued save file. The launcher must give the root the moment that this takes.
+**Fix.** An agent that exits moves the mark in its record ahead of all other writes. A local launcher gives it up to 2 s. At first
+only the root was told to exit, and the others then replaced it and printed its last line again.
 
-**Test:** none yet.
+**Cost.** A second Ctrl-C takes up to 2 s longer.
+
+**Test.** `test_a_second_ctrl_c_repeats_no_line_however_slow_the_disks` in `tests/cli/test_resumed_lines.py`.
+
+**Left.** Over ssh the agents are still killed at once, so lines may repeat there.

@@ -44,7 +44,8 @@ void OutputCheck::on_commit(const StoreEntry& entry) {
     const bool mark_is_here = host.agent && ledger_.pod_of(*host.agent) && host.disk.record &&
                               host.disk.record->job == plan.job &&
                               host.disk.record->run >= printing.run;
-    printing.was_forgotten = printing.was_forgotten || printing.by->struck_at || !mark_is_here;
+    printing.was_forgotten = printing.was_forgotten || printing.by->struck_at || !mark_is_here ||
+                             (plan.prints_again && printing.round > plan.printed);
   }
 }
 
@@ -56,14 +57,16 @@ void OutputCheck::on_effect(Agent& agent, Effect& effect) {
     const auto place = places_.find(line);
     require(place != places_.end() && place->second <= printings_.size(),
             "'{}' was printed out of order", line);
-    const Printing printing{&agent, world_.clock.now(), ledger_.plan()->run, is_cut_off(agent)};
+    const Printing printing{print->round, &agent, world_.clock.now(), ledger_.plan()->run,
+                            is_cut_off(agent)};
     if (place->second == printings_.size()) {
       printings_.push_back(printing);
       continue;
     }
     const Printing first = std::exchange(printings_[place->second], printing);
     // The root that is lost may also be the second to print, before it hears of its eviction.
-    const bool is_lost = agent.struck_at || !ledger_.pod_of(agent);
+    const bool is_lost = (agent.struck_at || !ledger_.pod_of(agent)) &&
+                         first.at + kLastLines >= agent.struck_at.value_or(world_.clock.now());
     require(first.by != &agent && (was_lost(first) || is_lost),
             "'{}' was printed by {} and again by {}", line, first.by->member().name,
             agent.member().name);

@@ -16,6 +16,7 @@ class OutputCheck : public Observer {
 
  private:
   struct Printing {
+    Round round{};
     const Agent* by;
     Time at;
     std::uint64_t run;

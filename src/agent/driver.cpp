@@ -168,7 +168,10 @@ std::optional<Ending> Driver::run() {
   loop_.run();
   if (once_printed_ && output_.has_printed_all()) perform(effect::WriteRecord{*once_printed_});
   // A launcher takes a machine for lost if its reports stop.
-  const auto writing = std::async(std::launch::async, [this] { disk_.finish(); });
+  const auto writing = std::async(std::launch::async, [this] {
+    disk_.note_printed(output_.stop());  // first, as a second Ctrl-C leaves only a moment
+    disk_.finish();
+  });
   while (writing.wait_for(kMemberReportGap) != std::future_status::ready) {
     publish(clock());
     if (const auto hang = find_hung_write(options_.settings.cut_off)) abandon_disk(*hang);
@@ -451,7 +454,8 @@ void Driver::perform(effect::ChooseKeepers effect) {
 
 void Driver::perform(effect::Note effect) {
   has_news_ = true;
-  if (effect.kind == "fault" || effect.kind == "slow" || effect.kind == "rollback")
+  if (effect.kind == "fault" || effect.kind == "slow" || effect.kind == "rollback" ||
+      effect.kind == "void")
     reporter_.say(effect.text);
   reporter_.record(std::move(effect), self_.member.name);
 }

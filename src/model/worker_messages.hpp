@@ -109,6 +109,11 @@ struct Observed {
   POLDER_FIELDS(ordinal, value)
 };
 
+// The program observes, so a resume may print other lines than this run. Sent once.
+struct MayDiffer {
+  POLDER_NO_FIELDS
+};
+
 // For people, not for the protocol. Sent about twice a second, and before Done.
 struct Account {
   TimeSpent spent;
@@ -213,10 +218,10 @@ struct Demand {
 
 }  // namespace to_worker
 
-using FromWorker =
-    std::variant<from_worker::Send, from_worker::Read, from_worker::Saved, from_worker::Account,
-                 from_worker::Hint, from_worker::Fail, from_worker::Done, from_worker::Ahead,
-                 from_worker::Footprint, from_worker::Observed, from_worker::Reveal>;
+using FromWorker = std::variant<from_worker::Send, from_worker::Read, from_worker::Saved,
+                                from_worker::Account, from_worker::Hint, from_worker::Fail,
+                                from_worker::Done, from_worker::Ahead, from_worker::Footprint,
+                                from_worker::Observed, from_worker::Reveal, from_worker::MayDiffer>;
 using ToWorker = std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found,
                               to_worker::SaveAt, to_worker::RoomToSave, to_worker::Demand>;
 

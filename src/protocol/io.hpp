@@ -191,9 +191,10 @@ struct Spill {
 // To standard output, in order. It may take any time.
 struct Print {
   std::vector<Printout> lines;
+  Round round{};
 };
 
-// For the job's history. `kind` is one of plan, fault, slow, view, rollback, restart, save,
+// For the job's history. `kind` is one of plan, void, fault, slow, view, rollback, restart, save,
 // job_save, protected, finish, fail and halt. Only one machine notes each.
 struct Note {
   std::string kind;

@@ -162,7 +162,11 @@ bool PodMember::is_running(Rank rank) const {
 }
 
 void PodMember::take(Rank rank, FromWorker message) {
-  if (is_running(rank) && !observations_.takes(rank, message)) pass_on(rank, std::move(message));
+  if (std::holds_alternative<from_worker::MayDiffer>(message)) {
+    context_.decisions.may_differ = context_.stirred = true;
+  } else if (is_running(rank) && !observations_.takes(rank, message)) {
+    pass_on(rank, std::move(message));
+  }
 }
 
 void PodMember::pass_on(Rank rank, FromWorker message) {

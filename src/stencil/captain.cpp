@@ -70,7 +70,7 @@ Report Captain::observe_report(core::StepId step, const Onsets& onsets) {
     const Bytes bytes = core::bytes_of(report);
     return std::vector(bytes.begin(), bytes.end());
   };
-  return load_unaligned<Report>(worker_.observe(step, look, sizeof(Report)).data());
+  return load_unaligned<Report>(worker_.observe_privately(step, look, sizeof(Report)).data());
 }
 
 std::array<Captain::Dealings, 2> Captain::plan_out_and_in(const Zones& zones,

@@ -496,6 +496,11 @@ Bytes Worker::receive(StepId step, MailboxId mailbox) {
 }
 
 Bytes Worker::observe(StepId step, const core::Observation& look, std::size_t size) {
+  if (!std::exchange(has_observed_, true)) agent_.send(from_worker::MayDiffer{});
+  return observe_privately(step, look, size);
+}
+
+Bytes Worker::observe_privately(StepId step, const core::Observation& look, std::size_t size) {
   // A replay could not throw the same, so an exception must end the job even if it is caught.
   const auto guarded = [&] {
     status_ = Status::kObserving;

@@ -84,6 +84,8 @@ class Worker : public core::Worker {
   void send(core::StepId step, core::MailboxId mailbox, int rank, Bytes values) override;
   Bytes receive(core::StepId step, core::MailboxId mailbox) override;
   Bytes observe(core::StepId step, const core::Observation& look, std::size_t size) override;
+  Bytes observe_privately(core::StepId step, const core::Observation& look,
+                          std::size_t size) override;
   void print(core::StepId step, std::string_view line) override;
   void show_progress(double now, double end, std::string_view unit, double start) override;
 
@@ -124,6 +126,7 @@ class Worker : public core::Worker {
   std::map<core::StateId, std::size_t> saves_told_;
   std::map<core::StateId, std::function<void(Index)>> settlers_;
   Supersteps supersteps_;
+  bool has_observed_ = false;
   Status status_ = Status::kRunning;
   std::string failure_;
   std::string returned_;  // by the last call, if nothing else holds those bytes

@@ -53,7 +53,7 @@ void Progress::begin(const Step& step, const std::function<void()>& withdraw) co
   // A replay skips what was observed. A new job, or a resume of all pods from before this write,
   // does not, and those are the cases in which the store must follow.
   std::exception_ptr failure;
-  step.observe([&] {
+  const auto look = [&] {
     try {
       if (series_.kind != Series::kDrafts)
         keep_write_before(series_.worker->saves(series_.written.id));
@@ -62,8 +62,9 @@ void Progress::begin(const Step& step, const std::function<void()>& withdraw) co
     } catch (const std::runtime_error&) {
       failure = std::current_exception();
     }
-    return true;
-  });
+    return std::vector<std::byte>(1);
+  };
+  series_.worker->observe_privately(step.step_id(), look, 1);
   if (failure) std::rethrow_exception(failure);
 }
 

@@ -9,7 +9,7 @@ import pytest
 from faults.disks import VolatileDisk
 from faults.injuries import wait_until_whole
 from faults.mixer import Mixer
-from local_cluster import program
+from local_cluster import program, run
 
 MACHINES = 6
 OPTIONS = f"--shape 2x3 --local {MACHINES}"
@@ -61,6 +61,23 @@ def test_a_job_save_survives_power_cuts(blackouts):
     last = start()
     mixer.finish(last, earlier=printed, printer_lost=True)
     assert last.status()["resumed_from"] >= saved
+
+
+def test_lines_in_a_file_survive_a_power_cut(mount_disks, start_job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    [disk] = mount_disks(tmp_path / "logs")
+    shell = ["sh", "-c", 'exec "$@" >> logs/out', "-"]
+    words = "--shape 3 --local 3 --save-every job=5", program("ticker"), "gate"
+    (tmp_path / "logs/out").touch()
+    assert run("sync", tmp_path / "logs").status == 0
+    first = start_job(*words, prefix=shell)
+    first.wait_for(lambda status: status["saved"] >= 5)
+    first.kill()
+    disk.cut_power()
+    (tmp_path / "gate").touch()
+    assert start_job(*words, prefix=shell, directory=first.directory).finish().status == 0
+    lines = (tmp_path / "logs/out").read_text().split()
+    assert list(dict.fromkeys(lines)) == [str(number) for number in range(1000)]
 
 
 def test_these_cuts_would_show_a_missing_sync(blackouts):

@@ -32,9 +32,9 @@ def processes_with(job, words):
     return [pid for pid in job.processes() if words in run("ps", "-wwo", "args=", pid).stdout]
 
 
-def freeze_relay(lab, host):
+def freeze_relay(lab, host, how="-STOP"):
     listing = lab.run(host, "ps", "-eww", "-o", "pid,args").splitlines()
-    lab.run(host, "kill", "-STOP", *(line.split()[0] for line in listing if line.endswith("relay")))
+    lab.run(host, "kill", how, *(line.split()[0] for line in listing if line.endswith("relay")))
 
 
 def test_results_of_every_kind_arrive_as_they_are(lab, launch, ticker):
@@ -104,6 +104,30 @@ def test_lines_that_are_stuck_on_a_host_fail_the_run(lab, launch, ticker):
     ticker.release()
     result = job.finish()
     assert result.status == 1 and f"`output` under {lab.work}/job on {root}" in result.stderr
+
+
+def test_the_same_command_prints_the_lines_that_a_host_kept(lab, launch, ticker):
+    first = launch("--save-every", "job=5")
+    root = next(m["host"] for m in first.wait_for_superstep(3)["machines"] if m["root"])
+    freeze_relay(lab, root)
+    ticker.release()
+    printed = first.finish().stdout.split()
+    again = launch().finish()
+    assert again.status == 0 and len(printed) < 100
+    assert list(dict.fromkeys(printed + again.stdout.split())) == ticker.LINES
+    assert launch().finish().stdout == ""
+
+
+@pytest.mark.xfail(strict=True, reason="lines-come-out-of-order-after-an-ssh-outage")
+def test_lines_keep_their_order_if_the_root_moves_while_its_relay_is_silent(lab, launch, ticker):
+    job = launch()
+    root = next(machine for machine in job.wait_for_superstep(3)["machines"] if machine["root"])
+    freeze_relay(lab, root["host"])
+    reached = len(job.stdout.split())
+    lab.run(root["host"], "kill", "-TERM", root["pid"])
+    wait_until(lambda: len(job.stdout.split()) > reached + 5, "another root's lines")
+    freeze_relay(lab, root["host"], "-CONT")
+    assert ticker.finish(job) == ticker.LINES
 
 
 @pytest.mark.xfail(strict=True, reason="collect-loses-saved-files-of-a-dead-host-exit-0")

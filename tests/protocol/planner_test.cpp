@@ -359,6 +359,14 @@ TEST_F(Planner, StartsOverWithoutTheArchiveOfAnotherJob) {
   EXPECT_THAT(refusal(), HasSubstr("holds another job's save"));
 }
 
+TEST_F(Planner, WaitsForMoreDisksIfTheseAreFromBeforeTheVoters) {
+  save_job_at(10);
+  EXPECT_TRUE(std::holds_alternative<Plan>(draw(0s)));
+  for (Volunteer& disk : volunteers) disk.record->voters = {};
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
+  EXPECT_TRUE(std::holds_alternative<Plan>(draw()));
+}
+
 TEST_F(Planner, WaitsForDisksBeforeItReliesOnTheArchiveAlone) {
   save_job_at(10);
   Volunteer& founder = volunteers[0];

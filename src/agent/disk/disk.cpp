@@ -75,7 +75,10 @@ void Disk::perform(effect::WriteRecord effect, std::function<void(const DiskReco
   enqueue([this, record = std::move(effect.record), first = std::move(first)] {
     watch_.begin();
     if (first) first(record);
-    write_record_file(directory_ / kRecordFile, record);
+    {
+      const std::scoped_lock lock(recording_);
+      write_record(record);
+    }
     const auto on_loss = [this](std::string reason) {
       answer(input::DiskFailed{std::move(reason)});
     };
@@ -93,6 +96,23 @@ void Disk::perform(effect::Spill effect) {
     watch_.begin();
     answer(input::Spilled{effect.seat, effect.pieces, copy_to_disk(saves_.path(), effect.pieces)});
   });
+}
+
+void Disk::note_printed(Round round) {
+  const std::scoped_lock lock(recording_);
+  if (!record_ || record_->printed >= round) return;
+  record_->printed = round;
+  try {
+    write_record(*record_);
+  } catch (const std::system_error&) {
+    return;  // and so a resume repeats some lines
+  }
+}
+
+void Disk::write_record(DiskRecord record) {
+  if (record_) record.printed = std::max(record.printed, record_->printed);
+  write_record_file(directory_ / kRecordFile, record);
+  record_ = std::move(record);
 }
 
 void Disk::enqueue(std::function<void()> task) {

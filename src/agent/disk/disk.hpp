@@ -4,6 +4,7 @@
 #include <asio/io_context.hpp>
 #include <filesystem>
 #include <functional>
+#include <mutex>
 
 #include "agent/disk/archive.hpp"
 #include "agent/disk/write_watch.hpp"
@@ -34,12 +35,16 @@ class Disk {
   void perform(effect::WriteRecord effect, std::function<void(const DiskRecord&)> first = {});
   void perform(effect::Spill effect);
 
+  // Moves the mark of what is printed in the record, ahead of all effects. It blocks.
+  void note_printed(Round round);
+
   Duration standstill(Time now) { return watch_.standstill(now); }
 
   // Blocks until all effects are carried out. None may follow.
   void finish();
 
  private:
+  void write_record(DiskRecord record);
   void enqueue(std::function<void()> task);
   void answer(Input input);
 
@@ -50,6 +55,8 @@ class Disk {
   std::function<void(Input)> on_input_;
   std::vector<SaveFile> set_aside_;
   std::optional<Archive> archive_;
+  std::mutex recording_;
+  std::optional<DiskRecord> record_;  // the last that it has written
   WriteWatch watch_;
   TaskThread thread_;
 };

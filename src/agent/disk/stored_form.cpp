@@ -20,7 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SaveFile, job, seat, seat_count,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Voters, edition, present, former)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, job, run, fingerprint, seats, job_save,
                                                 printed, finished, seat_count, first_seat_count,
-                                                voters, ids, retired, went_back_in, saved_with)
+                                                voters, ids, retired, went_back_in, saved_with,
+                                                observes, may_differ)
 
 namespace {
 

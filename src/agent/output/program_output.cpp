@@ -42,26 +42,34 @@ void ProgramOutput::print(const effect::Print& effect) {
   if (has_stopped_) return;
   const bool was_diverted = sink_.is_diverted();
   if (const std::error_code error = sink_.write(text_of(effect.lines))) {
-    await_receipts();
+    confirm_written();
     return fail(error);
   }
   if (sink_.is_diverted() && !was_diverted) {
     asio::post(loop_, [this, message = describe_diversion(sink_)] { reporter_.say(message); });
   }
-  if (!receipts_) return confirm();
-  unconfirmed_.push_back(::lseek(STDOUT_FILENO, 0, SEEK_CUR));
-  if (--unwritten_ == 0) await_receipts();  // one wait serves all that came meanwhile
+  unconfirmed_.push_back({effect.round, receipts_ ? ::lseek(STDOUT_FILENO, 0, SEEK_CUR) : 0});
+  if (--unwritten_ == 0) confirm_written();  // one wait serves all that came meanwhile
+}
+
+void ProgramOutput::confirm_written() {
+  if (receipts_) return await_receipts();
+  if (const std::error_code error = sink_.sync()) return fail(error);
+  while (!unconfirmed_.empty()) confirm();
 }
 
 void ProgramOutput::await_receipts() {
   while (!unconfirmed_.empty() && !has_stopped_) {
     const Receipt receipt = receipts_.value().read();
-    const bool is_alone = Time::clock::now() > receipt.heard + kLauncherSilence;
-    if (unconfirmed_.front() <= receipt.printed_bytes || (is_alone && receipt.error == 0)) {
-      unconfirmed_.pop_front();
+    if (std::cmp_less_equal(unconfirmed_.front().end, receipt.printed_bytes)) {
       confirm();
     } else if (receipt.error != 0) {
       fail({static_cast<int>(receipt.error), std::generic_category()});
+    } else if (Time::clock::now() > receipt.heard + kLauncherSilence) {
+      std::error_code error = sink_.sync();
+      if (!error) error = receipts_->keep(unconfirmed_.back().end);
+      if (error) return fail(error);
+      while (!unconfirmed_.empty()) confirm();
     } else {
       std::this_thread::sleep_for(kReceiptLookGap);
     }
@@ -69,10 +77,21 @@ void ProgramOutput::await_receipts() {
 }
 
 void ProgramOutput::confirm() {
+  last_printed_ = unconfirmed_.front().round;
+  unconfirmed_.pop_front();
   asio::post(loop_, [this] {
     --unanswered_;
     on_input_(input::Printed{});
   });
+}
+
+Round ProgramOutput::stop() {
+  abandon();
+  thread_.add([this] {
+    if (!receipts_) confirm_written();
+  });
+  thread_.finish();
+  return last_printed_;
 }
 
 void ProgramOutput::fail(std::error_code error) {

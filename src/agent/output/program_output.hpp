@@ -25,12 +25,21 @@ class ProgramOutput {
   // Stops at the end of a line, and answers nothing more.
   void abandon() { has_stopped_ = true; }
 
+  // The same, and it waits for that. Gives the last round whose lines are printed.
+  Round stop();
+
   bool is_busy() const { return unanswered_ > 0 && !has_stopped_; }
   bool has_printed_all() const { return unanswered_ == 0; }
 
  private:
+  struct Written {
+    Round round{};
+    off_t end = 0;  // of its lines in the relay's file
+  };
+
   // These run on the thread.
   void print(const effect::Print& effect);
+  void confirm_written();
   void await_receipts();
   void confirm();
   void fail(std::error_code error);
@@ -42,8 +51,9 @@ class ProgramOutput {
   std::atomic<std::size_t> unwritten_ = 0;
   std::atomic<bool> has_stopped_ = false;
   LineSink sink_;
-  std::optional<ReceiptFile> receipts_;    // only behind a relay
-  std::deque<std::uint64_t> unconfirmed_;  // where each effect's lines end in the relay's file
+  std::optional<ReceiptFile> receipts_;  // only behind a relay
+  std::deque<Written> unconfirmed_;
+  Round last_printed_{};
   TaskThread thread_;
 };
 

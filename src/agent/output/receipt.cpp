@@ -2,16 +2,43 @@
 
 #include <fcntl.h>
 
+#include "model/operations.hpp"
+#include "os/files/files.hpp"
+
 namespace polder {
+namespace {
+
+constexpr const char* kName = "receipt";
+
+}  // namespace
+
+void ReceiptFile::renew(const std::filesystem::path& directory, std::uint64_t kept_bytes) {
+  const Receipt receipt{.heard = Time::clock::now()};
+  const std::array parts{chars_in(std::as_bytes(std::span(&receipt, 1))),
+                         chars_in(std::as_bytes(std::span(&kept_bytes, 1)))};
+  write_durably(directory / kName, parts);
+}
 
 ReceiptFile::ReceiptFile(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / "receipt";
+  const std::filesystem::path path = directory / kName;
   file_ = Descriptor(checked(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644),
                              "cannot write " + path.string()));
 }
 
 void ReceiptFile::write(const Receipt& receipt) const {
   checked(::pwrite(file_.get(), &receipt, sizeof receipt, 0), "cannot write a receipt");
+}
+
+std::error_code ReceiptFile::keep(std::uint64_t bytes) const {
+  const bool is_kept = ::pwrite(file_.get(), &bytes, sizeof bytes, sizeof(Receipt)) >= 0 &&
+                       ::fdatasync(file_.get()) == 0;
+  return {is_kept ? 0 : errno, std::generic_category()};
+}
+
+std::uint64_t ReceiptFile::kept_bytes() const {
+  std::uint64_t bytes = 0;
+  checked(::pread(file_.get(), &bytes, sizeof bytes, sizeof(Receipt)), "cannot read a receipt");
+  return bytes;
 }
 
 Receipt ReceiptFile::read() const {

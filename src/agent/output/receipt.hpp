@@ -15,13 +15,21 @@ struct Receipt {
   Time heard;              // from the launcher's side, by this host's clock
 };
 
-// It is written in place, so that needs no room on the disk. Both calls block.
+// It is written in place, so that needs no room on the disk. All calls block.
 class ReceiptFile {
  public:
   explicit ReceiptFile(const std::filesystem::path& directory);
 
+  // For a new agent, whose file starts with so many kept bytes. An old relay cannot write to it.
+  static void renew(const std::filesystem::path& directory, std::uint64_t kept_bytes);
+
   void write(const Receipt& receipt) const;
   Receipt read() const;
+
+  // With no launcher in reach, the agent counts so many bytes as printed, so that the job goes on.
+  // No resume prints them again, so the next relay must pass on what has no receipt.
+  std::error_code keep(std::uint64_t bytes) const;
+  std::uint64_t kept_bytes() const;
 
  private:
   Descriptor file_;

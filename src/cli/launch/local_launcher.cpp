@@ -27,6 +27,7 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr Duration kLookGap = 100ms;
+constexpr Duration kLastWords = 2s;
 constexpr Duration kExitTime = 5s;      // for agents that have nothing to write to exit
 constexpr Duration kLostDiskTime = 5s;  // until `protected` surely speaks of after the loss
 constexpr Duration kStartUpTime = 60s;  // after a loss during start-up
@@ -67,6 +68,7 @@ class LocalRun {
   void replace_lost_machines(const JobStatus& job);
   void clear_away_lost_machines(const JobStatus& job);
   void let_agents_exit();
+  void let_root_stop_printing();
   Ending conclude(const Ending& found);
   fs::path directory_of(const LocalMachine& machine) const;
 
@@ -256,9 +258,27 @@ void LocalRun::let_agents_exit() {
   }
 }
 
+// It notes which lines it has printed, so that a resume repeats none.
+void LocalRun::let_root_stop_printing() {
+  const auto is_printing = [](const MachineStatus& machine) {
+    return is_winding_up(machine) && machine.report.status.is_root;
+  };
+  for (const Time deadline = Time::clock::now() + kLastWords; Time::clock::now() < deadline;) {
+    const JobStatus job = read_job_status(options_.directory).value_or(JobStatus());
+    if (std::ranges::none_of(job.machines, is_printing)) return;
+    for (const MachineStatus& machine : job.machines) {  // or another would take over from it
+      if (!machine.live) continue;
+      ::kill(machine.report.pid, SIGUSR2);
+      ::kill(machine.report.pid, SIGUSR1);
+    }
+    processes_.wait(kLookGap);
+  }
+}
+
 // The machines' reports may have been lost with their disks.
 Ending LocalRun::conclude(const Ending& found) {
   let_agents_exit();
+  if (signals().kill) let_root_stop_printing();
   return read_job_status(options_.directory).value_or(JobStatus()).ending.value_or(found);
 }
 

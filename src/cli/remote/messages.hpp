@@ -31,14 +31,15 @@ struct Order {
   std::string key;
   std::string run;  // random
   std::uint64_t workers_on_host = 0;
-  std::string collect;  // empty for nothing
-  std::string marker;   // a file in `collect`: a host that sees it shares that folder
+  std::string collect;           // empty for nothing
+  std::string marker;            // a file in `collect`: a host that sees it shares that folder
+  std::optional<JobId> new_job;  // that --start-over begins
 
   // After a broken connection: the agent's folder, and how much of each stream has arrived.
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
   POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, key, run,
-                workers_on_host, collect, marker, disk, offsets)
+                workers_on_host, collect, marker, new_job, disk, offsets)
 };
 
 // To the relay, after the order: for the agent, or with SIGKILL for all its processes.

@@ -1,6 +1,5 @@
 #include "cli/remote/relay.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/wait.h>
 
@@ -13,6 +12,7 @@
 #include "cli/launch/detach.hpp"
 #include "cli/remote/disk_claim.hpp"
 #include "cli/remote/file_sender.hpp"
+#include "cli/remote/streams.hpp"
 #include "cli/remote/wire.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
@@ -30,12 +30,6 @@ constexpr Duration kReportGap = 100ms;
 constexpr Duration kCollectGap = 2s;
 constexpr std::size_t kMaxLinesBytes = std::size_t{256} << 10;
 constexpr std::uint64_t kMaxUnhandledBytes = 8 * kMaxLinesBytes;
-
-// Empties the file in place, so that whoever has it open sees what is written from now on.
-Descriptor start_afresh(const fs::path& path) {
-  const int flags = O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC;
-  return Descriptor(checked(::open(path.c_str(), flags, 0644), "cannot write " + path.string()));
-}
 
 class Relay {
  public:
@@ -84,9 +78,8 @@ void Relay::start_agent() {
   disk_ = claim_disk(order_.scratch, {order_.owner, order_.run, order_.name});
   remove_report(disk_);
   write_durably(disk_ / kKeyFile, order_.key);
-  std::vector<Descriptor> streams;
-  for (const char* name : kStreamFiles) streams.push_back(start_afresh(disk_ / name));
-  receipts_.emplace(disk_).write({.heard = Time::clock::now()});
+  const std::vector<Descriptor> streams = begin_streams(disk_, order_);
+  receipts_.emplace(disk_);
   for (const auto& [name, value] : order_.environment) ::setenv(name.c_str(), value.c_str(), 1);
 
   std::vector<std::string> command{own_program(),
@@ -111,9 +104,9 @@ void Relay::find_agent() {
   if (report && report->member.name != order_.name) {
     throw UsageError("it was lost, and its folder is in other use");
   }
-  if (!report || !DirectoryLock::is_held(disk_)) return;
-  agent_ = report->pid;
+  if (!report) return;
   receipts_.emplace(disk_);
+  if (DirectoryLock::is_held(disk_)) agent_ = report->pid;
 }
 
 bool Relay::agent_is_alive() {
@@ -138,8 +131,7 @@ void Relay::take(const Signal& signal) const {
 
 void Relay::take(const Delivery& delivery) {
   delivery_ = delivery;
-  if (agent_ != 0)
-    receipts_.value().write({delivery.printed_bytes, delivery.error, Time::clock::now()});
+  if (receipts_) receipts_->write({delivery.printed_bytes, delivery.error, Time::clock::now()});
 }
 
 bool Relay::is_backed_up(Stream stream) const {
@@ -204,6 +196,12 @@ void Relay::pass_on_the_rest() {
     while (!wire_.is_closed() && (is_backed_up(stream) || pass_on_lines(stream, true))) {
       if (is_backed_up(stream)) show_life(kReportGap);
     }
+  }
+  // Or the next relay would pass the kept lines on again.
+  while (!wire_.is_closed() && receipts_ && delivery_.error == 0 &&
+         delivery_.printed_bytes <
+             std::min(receipts_->kept_bytes(), order_.offsets.at(index(Stream::kOutput)))) {
+    show_life(kReportGap);
   }
   pass_on_report();
   pass_on_last_files();

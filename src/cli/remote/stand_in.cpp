@@ -159,6 +159,7 @@ void StandIn::take(const Placed& placed) {
 void StandIn::print(std::string_view lines) {
   const bool was_diverted = output_.is_diverted();
   if (print_error_ == 0) print_error_ = output_.write(lines).value();
+  if (print_error_ == 0) print_error_ = output_.sync().value();
   if (print_error_ != 0) {
     append_lines(output_.refuge(), lines);
     return;

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <climits>
+#include <utility>
 
 #include "os/descriptor.hpp"
 
@@ -19,6 +21,19 @@ std::error_code last_error() { return {errno, std::generic_category()}; }
 bool await_room(int descriptor, int patience_ms) {
   pollfd writable{.fd = descriptor, .events = POLLOUT};
   return ::poll(&writable, 1, patience_ms) > 0;
+}
+
+// Also true of what is no pipe, has lost its reader, or cannot grow so large.
+bool has_room_for_long_line(int pipe, std::size_t size) {
+  // Each two pages of a pipe hold more than one page of bytes.
+  const auto needed = [size](int unread) { return size + 2 * (std::size_t{PIPE_BUF} + unread); };
+  int capacity = ::fcntl(pipe, F_GETPIPE_SZ);
+  if (capacity > 0 && std::cmp_less(capacity, needed(0)))
+    capacity = ::fcntl(pipe, F_SETPIPE_SZ, needed(0));
+  int unread = 0;
+  pollfd broken{.fd = pipe};
+  return capacity < 0 || ::ioctl(pipe, FIONREAD, &unread) < 0 ||
+         std::cmp_greater_equal(capacity, needed(unread)) || ::poll(&broken, 1, 1) > 0;
 }
 
 // Leaves in `text` what was not written.
@@ -94,6 +109,13 @@ std::error_code LineSink::write(std::string_view lines) {
   return append_lines(refuge_, lines);
 }
 
+std::error_code LineSink::sync() const {
+  if (is_file_ && ::fdatasync(descriptor_) != 0) return last_error();
+  if (!is_diverted_) return {};
+  const Descriptor refuge(::open(refuge_.c_str(), O_WRONLY | O_CLOEXEC));
+  return refuge && ::fdatasync(refuge.get()) == 0 ? std::error_code() : last_error();
+}
+
 // Leaves in `lines` those that were not written.
 std::error_code LineSink::write_to_stream(std::string_view& lines) const {
   if (is_file_) return write_all_or_none(descriptor_, lines);
@@ -101,6 +123,7 @@ std::error_code LineSink::write_to_stream(std::string_view& lines) const {
     if (gives_up_()) return std::make_error_code(std::errc::operation_canceled);
     if (!await_room(descriptor_, kLookGapMs)) continue;
     const std::string_view piece = first_piece(lines);
+    if (piece.size() > PIPE_BUF && !has_room_for_long_line(descriptor_, piece.size())) continue;
     const std::error_code error = write_fully(
         descriptor_, is_terminal_ ? std::string(kEraseProgressLine).append(piece) : piece);
     if (error) return error;

@@ -25,9 +25,11 @@ class LineSink {
       int descriptor, std::filesystem::path refuge, Divert divert,
       std::function<bool()> gives_up = [] { return false; });
 
-  // A file gets all of them or none. Into a pipe, no line of up to PIPE_BUF bytes is split, so that
-  // those of other writers fall only between lines.
+  // A file gets all of them or none. A pipe gets a line only once it has room for all of it, so
+  // that neither another writer nor a crash can split one.
   std::error_code write(std::string_view lines);
+  // Makes what has gone to a file outlast a power cut.
+  std::error_code sync() const;
 
   bool is_diverted() const { return is_diverted_; }
   const std::filesystem::path& refuge() const { return refuge_; }

@@ -20,13 +20,16 @@ DiskRecord DiskRecorder::draft() const {
                    .first_seat_count = plan.first_seat_count,
                    .voters = decisions.voters,
                    .retired = plan.retired,
-                   .went_back_in = plan.went_back_in};
+                   .went_back_in = plan.went_back_in,
+                   .observes = decisions.observes,
+                   .may_differ = decisions.may_differ};
   if (is_of_this_job()) {
     draft.ids = record_->ids;
     // A machine that returns to its run has yet to hear of what it once knew.
     if (record_->run == plan.run) {
       draft.job_save = std::max(draft.job_save, record_->job_save);
       draft.printed = std::max(draft.printed, record_->printed);
+      draft.may_differ = draft.may_differ || record_->may_differ;
       draft.voters = std::max(draft.voters, record_->voters);
     }
   }
@@ -38,7 +41,8 @@ DiskRecord DiskRecorder::draft() const {
 bool DiskRecorder::is_behind() const {
   const JobDecisions& decisions = context_.decisions;
   return !is_of_this_job() || record_->run != context_.plan->run ||
-         decisions.secured > record_->job_save || decisions.voters > record_->voters;
+         decisions.secured > record_->job_save || decisions.voters > record_->voters ||
+         (decisions.may_differ && !record_->may_differ);
 }
 
 void DiskRecorder::write(DiskRecord record) {

@@ -33,7 +33,9 @@ DiskRecord sum_of(const std::vector<const DiskRecord*>& records) {
     sum.finished = sum.finished || record->finished;
     if (record->run >= sum.went_back_in) sum.job_save = std::max(sum.job_save, record->job_save);
     if (record->run == sum.run && record->saved_with.empty()) sum.saved_with.clear();
-    sum.printed = std::max(sum.printed, record->printed);
+    if (record->run == sum.run) sum.printed = std::max(sum.printed, record->printed);
+    sum.observes = sum.observes || record->observes;
+    sum.may_differ = sum.may_differ || record->may_differ;
     sum.voters = std::max(sum.voters, record->voters);
     sum.ids.insert(record->ids.begin(), record->ids.end());
   }

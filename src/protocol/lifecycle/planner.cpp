@@ -107,6 +107,15 @@ Ending refuse_to_go_back(const Settings& settings, const DiskRecord& last,
                   way_back));
 }
 
+// A run that may differ from the last skips none of its own lines.
+void mark_printed(Round before, bool may_differ, const Origins& origins, Plan& plan) {
+  plan.printed = before;
+  for (const Save& origin : origins.saves) {
+    if (may_differ) plan.printed = std::min(plan.printed, origin.position[kJobLevel].passed);
+  }
+  plan.prints_again = plan.printed < before;
+}
+
 void start_from(Origins origins, const DiskRecord& last, Plan& plan) {
   plan.superstep = origins.superstep();
   plan.resumes_a_halt = !std::ranges::all_of(origins.saves, is_line);
@@ -166,9 +175,9 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
   }
   // A changed program need not send what the logs of the old one hold. The fingerprint does not
   // show a change in its modules or libraries.
-  if (put_back || settings.accept_changed_program || settings.accept_changed_inputs) {
-    origins = newest_whole(settings, last, disks, Usable::kOnlyLines);
-  }
+  const bool is_changed =
+      put_back || settings.accept_changed_program || settings.accept_changed_inputs;
+  if (is_changed) origins = newest_whole(settings, last, disks, Usable::kOnlyLines);
   const bool goes_back = origins.superstep() < last.job_save;
   if (goes_back && (!settings.accept_older_save || origins.superstep() == Superstep{})) {
     return refuse_to_go_back(settings, last, disks, origins.superstep());
@@ -181,11 +190,14 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
   plan.job = last.job;
   // A script or settings file that is missing counts as unchanged, since the job has its copy.
   plan.fingerprint.insert(last.fingerprint.begin(), last.fingerprint.end());
-  // Or else the lines after the save came from files that the job no longer reads.
-  if (!put_back && !(is_outdated(last.job, disks) && origins.run != last.run))
-    plan.printed = last.printed;
-  if (!put_back)
+  if (!put_back) {
     plan.saved_with = last.saved_with.empty() && differs ? last.fingerprint : last.saved_with;
+  }
+  const bool had_other_inputs = is_outdated(last.job, disks) && origins.run != last.run;
+  // A stencil takes two more supersteps on another number of machines.
+  const bool moves_cells = last.observes && last.seat_count != plan.first_seat_count;
+  mark_printed(last.printed, is_changed || had_other_inputs || last.may_differ || moves_cells,
+               origins, plan);
   plan.voters = last.voters;
   plan.went_back_in = goes_back ? plan.run : last.went_back_in;
   start_from(std::move(origins), last, plan);
@@ -295,9 +307,9 @@ bool falls_short(const Past& past, const Plan& plan, const std::vector<Volunteer
   // The archive's files are not verified until they are read.
   const auto is_on_no_disk = [](const auto& entry) { return entry.second.empty(); };
   // Disks that know of no save may be those of machines that left before there was one. And a
-  // minority of the disks may be from before the newest save.
+  // minority of the disks may be from before the newest save, as may any from before the voters.
   return plan.superstep < std::max(past.last->job_save, Superstep{1}) || !past.has_majority() ||
-         std::ranges::any_of(volunteers, has_newer) ||
+         past.last->voters.present.empty() || std::ranges::any_of(volunteers, has_newer) ||
          std::ranges::any_of(plan.origin_holders, is_on_no_disk);
 }
 

@@ -16,6 +16,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   recorded = std::max(recorded, other.recorded);
   if (other.voters > voters) voters = other.voters;
   observes = observes || other.observes;
+  may_differ = may_differ || other.may_differ;
   shared = std::max(shared, other.shared);
   seat_memory_bytes = std::max(seat_memory_bytes, other.seat_memory_bytes);
   is_origin_placed = is_origin_placed || other.is_origin_placed;

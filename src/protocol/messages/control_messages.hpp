@@ -33,6 +33,7 @@ struct JobDecisions {
   // one superstep. In such a job all keep the newest line that all have, even past their own saves.
   bool observes = false;
   Superstep shared{};
+  bool may_differ = false;  // the program itself observes, and not only its libraries
 
   std::uint64_t seat_memory_bytes = 0;  // about the most that a seat's workers have used
 
@@ -52,7 +53,8 @@ struct JobDecisions {
 
   bool operator==(const JobDecisions&) const = default;
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
-                recorded, voters, observes, shared, seat_memory_bytes, is_origin_placed, undrained)
+                recorded, voters, observes, shared, seat_memory_bytes, is_origin_placed, undrained,
+                may_differ)
 };
 
 // The slowest and the fastest of some workers.

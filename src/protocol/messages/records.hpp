@@ -86,10 +86,13 @@ struct DiskRecord {
   // The last run that was let go behind the job save. What runs before it named does not count.
   std::uint64_t went_back_in = 0;
   Fingerprint saved_with;  // of the job save, if the run has accepted another
+  bool observes = false;   // these two as in JobDecisions
+  bool may_differ = false;
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
-                first_seat_count, voters, ids, retired, went_back_in, saved_with)
+                first_seat_count, voters, ids, retired, went_back_in, saved_with, observes,
+                may_differ)
 };
 
 // What a founder has found in the archive, whose files every machine can read.
@@ -161,6 +164,7 @@ struct Plan {
   std::vector<Save> origins;   // by pod: the save that it resumes from, or the program's start
   std::map<Seat, std::vector<Member>> origin_holders;  // on their own disks
   Round printed{};
+  bool prints_again = false;     // the last run had got further, and this one may differ from it
   Superstep superstep{};         // of the origins, the earliest
   Superstep job_save{};          // the last that had all its copies. The origins may have only one
   std::uint64_t origin_run = 0;  // as in their files
@@ -180,7 +184,8 @@ struct Plan {
   std::set<Pod> observers;  // whose origins cannot replay, as in SaveFile
   POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep, job_save,
                 origin_run, former_seat_count, machines, first_seat_count, voters, retired,
-                went_back_in, saved_with, starts_over, is_archived, resumes_a_halt, observers)
+                went_back_in, saved_with, starts_over, is_archived, resumes_a_halt, observers,
+                prints_again)
 };
 
 // The same for one pod that the plan in the store does not cover.

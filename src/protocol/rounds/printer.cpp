@@ -15,7 +15,7 @@ void Printer::print_next_round(const std::vector<Printout>& lines) {
   if (!lines.empty()) {
     on_their_way_.push_back({handed_over_, size_of(lines)});
     pending_bytes_ += on_their_way_.back().bytes;
-    context_.emit(effect::Print{lines});
+    context_.emit(effect::Print{lines, handed_over_});
   }
   advance_mark();
 }

@@ -1,0 +1,16 @@
+# A disk from before the voters passed for a majority
+
+**Found by** the simulator, once it drew hung disks.
+
+**How it showed.** A resume went on from superstep 2, although job save 6 had been reported and its disk came 1 ms later.
+
+**Cause.** One machine's disk hung from the start, so no voters were named. Another wrote its part of a save, and was evicted. Its
+record had no voters, which any disks are a majority of, and with that save the plan saw no reason to wait.
+
+**Fix.** A plan that rests on such records waits for stragglers, as one does that finds no save.
+
+**Cost.** 3 s for that resume, and for one of a save of `b48aecc`, which has no voters.
+
+**Test.** `WaitsForMoreDisksIfTheseAreFromBeforeTheVoters` in `tests/protocol/planner_test.cpp`.
+
+**Left.** If the newer disk comes later still, it refuses to join, names its save and keeps it, as it does beside blank machines.

@@ -1,0 +1,93 @@
+"""The lines of all runs of a job tell one story, whatever ended each run."""
+
+import os
+import signal
+
+import pytest
+
+from local_cluster import SANITIZER, program, wait_until
+from scripted import PYTHON_ENV, script
+
+OPTIONS = "--shape 3 --local 3 --save-every job=20"
+GAUGE = """
+    import os, pathlib, time
+    cells = job.array("cells", 9, np.int64, halo=1)
+    total = job.state("total", np.int64)
+    for step in job.supersteps(60):
+        while step.number == 35 and os.path.exists("gate"):
+            time.sleep(0.01)
+        rain = RAIN
+        if rain:  # which takes one more round
+            step.add(cells, 3, rain)
+        step.set(total, step.get(total) + rain)
+        if job.rank == 0:
+            step.print(step.number, rain)
+    if job.rank == 0:
+        job.print("total", job.get(total))
+"""
+OBSERVED = 'step.observe(lambda: int(os.path.exists("gate")))'
+
+
+def interrupt_twice(job):
+    def interrupt():
+        job.launcher.send_signal(signal.SIGINT)
+        return job.launcher.poll() is not None
+
+    wait_until(interrupt, "the launcher to exit")
+    assert job.finish().status == 75
+
+
+@pytest.mark.parametrize(
+    "before, after, flag",
+    [(OBSERVED, OBSERVED, ""), ("1", "0", "--accept-changed-program"), ("1", "1", "")],
+    ids=["observed", "changed", "the same"],
+)
+def test_a_resume_prints_again_only_if_it_may_differ(
+    start_job, tmp_path, monkeypatch, before, after, flag
+):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "gate").touch()
+    first = start_job(OPTIONS, *script(tmp_path, GAUGE.replace("RAIN", before)), env=PYTHON_ENV)
+    first.wait_for(lambda status: status["saved"] == 20 and "34 1" in first.stdout)
+    interrupt_twice(first)
+    (tmp_path / "gate").unlink()
+
+    command = script(tmp_path, GAUGE.replace("RAIN", after))
+    result = start_job(
+        f"{OPTIONS} {flag}", *command, directory=first.directory, env=PYTHON_ENV
+    ).finish()
+    if before == after == "1":
+        expected = [f"{number} 1" for number in range(35, 60)] + ["total 60"]
+    else:
+        expected = [f"{number} 0" for number in range(20, 60)] + ["total 20"]
+    assert result.status == 0 and result.stdout.splitlines() == expected
+    assert ("replace any that were printed" in result.stderr) == (len(expected) > 30)
+
+
+def test_a_second_ctrl_c_repeats_no_line_however_slow_the_disks(start_job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    slow = {
+        "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
+        "ASAN_OPTIONS": "verify_asan_link_order=0",
+        "HELD_SYNCS_WHILE": str(tmp_path),
+    }
+    options, command = "--shape 3 --local 3 --save-every job=5", [program("ticker"), "gate"]
+    first = start_job(options, *command, env=slow)
+    wait_until(lambda: "8" in first.stdout.split(), "lines beyond the save that is being written")
+    interrupt_twice(first)
+    (tmp_path / "gate").touch()
+    second = start_job(options, *command, directory=first.directory).finish()
+    assert (first.stdout + second.stdout).split() == [str(number) for number in range(1000)]
+
+
+def test_a_crash_of_the_printing_machine_splits_no_long_line(start_job, tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    shell = ["sh", "-c", f'exec "$@" > {tmp_path}/pipe', "-"]
+    options = "--shape 3 --local 3 --spares 1"
+    job = start_job(options, program("chatter"), 100, 1, 20_000, prefix=shell)
+    with (tmp_path / "pipe").open() as reader:
+        status = job.wait_for_superstep(20)
+        job.signal_machine(next(machine for machine in status["machines"] if machine["root"]))
+        job.wait_for(lambda now: now["pods"][0]["rollbacks"] > 0)
+        lines = reader.read().splitlines()
+    assert list(dict.fromkeys(lines)) == [f"{number} {'x' * 20_000}" for number in range(100)]

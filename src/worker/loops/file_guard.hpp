@@ -14,7 +14,7 @@ namespace polder::worker {
 
 // While it lives, the program writes to shadows in memory: through the descriptors that it holds,
 // and through those that it opens. Any that are still open in the end get their files back.
-class FileGuard : private WriteGuard {
+class FileGuard final : private WriteGuard {
  public:
   FileGuard();
   FileGuard(const FileGuard&) = delete;

@@ -14,8 +14,8 @@ arrays that an inner transfer writes to, exist only for programs that know their
 To send all writes with the outermost round was weighed. It would log the traffic within pods, and an inner loop after
 `arrive()` would no longer see its own pod's writes, as the manual promises.
 
-**Cost.** In a job of several pods, a write within a pod that lands at an outer boundary is applied three times, and takes 48
-bytes and two copies of its values until then. Colliding writes of earlier releases gave other bits in shapes of several levels.
+**Cost.** In a job of several pods, a write within a pod that lands at an outer boundary is applied three times, and two
+copies of it are kept until then. A first version kept each cell by itself, and made `pagerank.cpp` six times slower. Colliding writes of earlier releases gave other bits in shapes of several levels.
 
 **Test.** `CollidingWrites.LandByRankInEveryShape` in `tests/worker/shapes_test.cpp`, and
 `test_colliding_puts_land_alike_in_every_shape`. The interpreter of the random programs has the same rule. Three tests that

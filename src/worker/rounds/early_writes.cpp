@@ -26,6 +26,20 @@ void EarlyWrites::land(SharedArray& array, Operation operation, const Tile::Writ
   array.tile().apply(operation, write);
 }
 
+void EarlyWrites::land_cells(SharedArray& array, Operation operation, Bytes records,
+                             Tile::RecordLayout layout, WriteTurn turn) {
+  const std::size_t first = bytes_.size();
+  entries_.push_back({&array, operation, turn, 0, records.size(), first, layout});
+  bytes_.append(chars_in(records)).append(chars_in(records));
+  const std::size_t size = array.element().size;
+  for (std::size_t at = 0; at < records.size(); at += layout.value_at + size) {
+    const std::uint64_t offset = layout.offset_in(&records[at]);
+    POLDER_ASSERT(offset <= array.tile().format().bytes - size);
+    std::memcpy(&bytes_[first + at + layout.value_at], array.tile().front() + offset, size);
+  }
+  array.tile().apply_to_cells(operation, records, layout);
+}
+
 void EarlyWrites::take_back() {
   if (entries_.empty() || std::exchange(is_taken_back_, true)) return;
   for (const Entry& entry : std::views::reverse(entries_)) {
@@ -54,7 +68,11 @@ std::vector<EarlyWrites::Entry> EarlyWrites::withdraw() {
   std::ranges::copy_if(entries_, std::back_inserter(withdrawn), has_turn);
   std::erase_if(entries_, has_turn);
   for (const Entry& entry : std::views::reverse(withdrawn)) {
-    entry.array->tile().apply(Operation::kPut, {entry.offset, old_values_of(entry)});
+    if (entry.is_list()) {
+      entry.array->tile().apply_to_cells(Operation::kPut, old_values_of(entry), entry.cells);
+    } else {
+      entry.array->tile().apply(Operation::kPut, {entry.offset, old_values_of(entry)});
+    }
   }
   POLDER_ASSERT(std::ranges::is_sorted(withdrawn, {}, &Entry::turn));
   return withdrawn;

@@ -27,11 +27,18 @@ class EarlyWrites {
     std::optional<WriteTurn> turn;  // if it has one, outer rounds may come before it
     std::uint64_t offset = 0;
     std::size_t size = 0;
-    std::size_t at = 0;  // in `bytes_`: what the cells held, and then the values
+    std::size_t at = 0;        // in `bytes_`: what the cells held, and then the values
+    Tile::RecordLayout cells;  // if both are lists of cells, and not a span
+
+    bool is_list() const { return cells.value_at > 0; }
   };
 
   void land(SharedArray& array, Operation operation, const Tile::Write& write,
             std::optional<WriteTurn> turn);
+
+  // Only for a boundary without open views or frozen tiles.
+  void land_cells(SharedArray& array, Operation operation, Bytes records, Tile::RecordLayout layout,
+                  WriteTurn turn);
 
   void take_back();  // until settle(), the tiles are as if nothing had landed
   void settle();     // after the views' changes are committed. It keeps only what has a turn

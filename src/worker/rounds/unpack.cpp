@@ -36,6 +36,11 @@ class Unpacker {
       const EarlyWrites::Entry& entry = withdrawn_[next_];
       values_ = chars_in(early_.values_of(entry));
       const Tile::Write write{entry.offset, bytes_in(values_)};
+      if (entry.is_list()) {
+        apply_to_cells(*entry.array, entry.operation, write.values, entry.cells,
+                       stage_.keeps_turns ? entry.turn : std::nullopt);
+        continue;
+      }
       if (stage_.keeps_turns) {
         early_.land(*entry.array, entry.operation, write, entry.turn);
       } else {
@@ -53,7 +58,13 @@ class Unpacker {
   }
 
   bool needs_each_write(core::ArrayId array) const {
-    return stage_.keeps_all || frozen_.contains(array) || turn_in(catalog_[array]);
+    return stage_.keeps_all || frozen_.contains(array);
+  }
+
+  void apply_to_cells(SharedArray& array, Operation operation, Bytes records,
+                      Tile::RecordLayout layout, std::optional<WriteTurn> turn) {
+    turn ? early_.land_cells(array, operation, records, layout, *turn)
+         : array.tile().apply_to_cells(operation, records, layout);
   }
 
   // Takes a run of records that each do the same to one cell, so that their cache misses overlap.
@@ -76,8 +87,8 @@ class Unpacker {
     }
     if (end == 0) return false;
     written_.insert(array.id());
-    array.tile().apply_to_cells(first.operation, bytes.first(end),
-                                {sizeof first.offset, sizeof first});
+    apply_to_cells(array, first.operation, bytes.first(end), {sizeof first.offset, sizeof first},
+                   turn_in(array));
     reader.skip(end);
     return true;
   }
@@ -99,8 +110,8 @@ class Unpacker {
       const Bytes next = reader.peek();
       const std::size_t together = one_by_one ? 0 : std::min(next.size(), left) / stride * stride;
       if (together > 0) {
-        array.tile().apply_to_cells(header.operation, next.first(together),
-                                    {sizeof(CellOffset), sizeof(CellOffset)});
+        apply_to_cells(array, header.operation, next.first(together),
+                       {sizeof(CellOffset), sizeof(CellOffset)}, turn_in(array));
         reader.skip(together);
       } else {
         land(array, header.operation, {reader.read<CellOffset>(), array.element().size}, reader);

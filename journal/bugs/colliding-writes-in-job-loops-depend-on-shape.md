@@ -15,7 +15,7 @@ To send all writes with the outermost round was weighed. It would log the traffi
 `arrive()` would no longer see its own pod's writes, as the manual promises.
 
 **Cost.** In a job of several pods, a write within a pod that lands at an outer boundary is applied three times, and two
-copies of it are kept until then. A first version kept each cell by itself, and made `pagerank.cpp` six times slower. Colliding writes of earlier releases gave other bits in shapes of several levels.
+copies of it are kept until then. A first version kept each cell by itself, and made `pagerank.cpp` six times slower, together with an undo log of each cell. Now a million pages on 2x3 take 11.5 s for 9.7 s (one run each, on four cores of a busy host). Colliding writes of earlier releases gave other bits in shapes of several levels.
 
 **Test.** `CollidingWrites.LandByRankInEveryShape` in `tests/worker/shapes_test.cpp`, and
 `test_colliding_puts_land_alike_in_every_shape`. The interpreter of the random programs has the same rule. Three tests that

@@ -150,6 +150,26 @@ TEST(Exit, ShowsLargeViewsAndReadsAsTheyWere) {
   }
 }
 
+TEST(Exit, ShowsATileAsItWasBeforeManyWrites) {
+  run_and_replay("2x1", [](Job& job) {
+    const auto cells = job.array<Index>("cells", {4000});
+    std::vector<Point<1>> points;
+    for (Index x = 0; x < 4000; ++x) points.emplace_back(x * 7 % 4000);
+    const auto expect = [&](const auto& view, Index value) {
+      EXPECT_EQ(std::count(view.row(), view.row() + 2000, value), 2000);
+    };
+    for (auto& step : job.supersteps()) {
+      expect(step.read(cells), 12 * step.number());
+      std::fill_n(step.overwrite(cells).row(), 2000, 12 * step.number() + 10);
+      step.add(cells, points, std::vector<Index>(4000, 1));
+      step.wait();
+      expect(step.read(cells), 12 * step.number() + 12);
+      if (step.number() == 2) break;
+    }
+    idle(job);
+  });
+}
+
 TEST(Exit, ABreakMayCheckALargeView) {
   run_and_replay("2", [](Job& job) {
     const auto cells = job.array<Index>("cells", {1 << 18}, {.access = Access::kClosed});

@@ -12,6 +12,9 @@ constexpr std::size_t kMaxStaleBoxes = 256;
 
 constexpr std::size_t kCellsFetchedAhead = 24;
 
+// After many small writes, it is cheaper to log the whole tile.
+constexpr std::size_t kBytesWorthAnEntry = 256;
+
 }  // namespace
 
 Tile::Tile(const TileFormat& format, core::Type type)
@@ -56,8 +59,9 @@ void Tile::commit() {
 std::size_t Tile::remember() {
   release_back();
   remembers_ = true;
+  has_logged_all_ = false;
   logged_.clear();
-  return undo_.size();
+  return moment_ = undo_.size();
 }
 
 Chain Tile::recollect(std::size_t moment, Allocator& allocator) const {
@@ -88,11 +92,17 @@ void Tile::forget() {
 }
 
 void Tile::log_write(const Write& write) {
-  if (remembers_ && !writing_back()) undo_.add(undo_base(), write.offset, write.values.size());
+  if (!writing_back()) log_span(write.offset, write.values.size());
+}
+
+void Tile::log_span(std::uint64_t offset, std::uint64_t size) {
+  if (!logs()) return;
+  has_logged_all_ = (undo_.size() - moment_) * kBytesWorthAnEntry > format_.bytes;
+  has_logged_all_ ? undo_.add(undo_base(), 0, format_.bytes) : undo_.add(undo_base(), offset, size);
 }
 
 void Tile::log_box(const Box3& box) {
-  format_.for_each_span(box, [&](auto offset, auto size) { undo_.add(undo_base(), offset, size); });
+  format_.for_each_span(box, [&](auto offset, auto size) { log_span(offset, size); });
 }
 
 // A program may take the same view again and again.
@@ -188,9 +198,9 @@ void Tile::apply_to_cells(Operation operation, Bytes records, RecordLayout layou
   const auto offset_at = [records, layout](std::size_t at) {
     return layout.offset_in(&records[at]);
   };
-  for (std::size_t at = 0; remembers_ && at < records.size(); at += stride) {
+  for (std::size_t at = 0; logs() && at < records.size(); at += stride) {
     POLDER_ASSERT(offset_at(at) <= format_.bytes - size);
-    undo_.add(undo_base(), offset_at(at), size);
+    log_span(offset_at(at), size);
   }
   const std::size_t ahead = kCellsFetchedAhead * stride;
   std::byte* const front = front_.data();

@@ -87,6 +87,8 @@ class Tile {
   bool changes_nothing(Operation operation, const Write& write) const;
   void combine(Operation operation, const Write& write) const;
   const std::byte* undo_base() const { return undoes_back_ ? back_->data() : front(); }
+  bool logs() const { return remembers_ && !has_logged_all_; }
+  void log_span(std::uint64_t offset, std::uint64_t size);
   void log_write(const Write& write);
   void log_box(const Box3& box);
   void log_update(std::span<const Box3> boxes);
@@ -109,7 +111,9 @@ class Tile {
   UndoLog undo_;
   bool remembers_ = false;
   bool undoes_back_ = false;
-  std::vector<Box3> logged_;  // some of the updated boxes, since the last moment
+  std::size_t moment_ = 0;       // the last
+  bool has_logged_all_ = false;  // since then
+  std::vector<Box3> logged_;     // some of the updated boxes, since the last moment
 };
 
 }  // namespace polder::worker

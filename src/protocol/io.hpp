@@ -192,6 +192,7 @@ struct Spill {
 struct Print {
   std::vector<Printout> lines;
   Round round{};
+  std::uint64_t place = 0;  // how many bytes the run has printed before them
 };
 
 // For the job's history. `kind` is one of plan, void, fault, slow, view, rollback, restart, save,

@@ -3,6 +3,7 @@
 import os
 import signal
 import stat
+import time
 
 import numpy as np
 import pytest
@@ -84,6 +85,18 @@ def test_a_folder_that_the_hosts_cannot_make_starts_no_agent(lab, launch):
     assert not any("--job-dir" in lab.run(host, "ps", "-eww", "-o", "args") for host in "abc")
 
 
+def test_a_crash_of_the_root_repeats_no_line(lab, launch, ticker):
+    job = launch()
+    root = next(machine for machine in job.wait_for_superstep(3)["machines"] if machine["root"])
+    freeze_relay(lab, root["host"])
+    output = lab.disk(root["host"]) / "job/disk0/output"
+    wait_until(lambda: len(output.read_text()) > len(job.stdout) + 4, "lines with no receipt")
+    lab.run(root["host"], "kill", "-KILL", root["pid"])
+    job.wait_for(lambda status: status["pods"][0]["rollbacks"] > 0)
+    freeze_relay(lab, root["host"], "-CONT")
+    assert ticker.finish(job) == ticker.LINES
+
+
 def test_killed_stand_ins_are_succeeded(lab, launch, ticker):
     job = launch("--collect", "results")
     job.wait_for_superstep(3)
@@ -118,14 +131,14 @@ def test_the_same_command_prints_the_lines_that_a_host_kept(lab, launch, ticker)
     assert launch().finish().stdout == ""
 
 
-@pytest.mark.xfail(strict=True, reason="lines-come-out-of-order-after-an-ssh-outage")
 def test_lines_keep_their_order_if_the_root_moves_while_its_relay_is_silent(lab, launch, ticker):
     job = launch()
     root = next(machine for machine in job.wait_for_superstep(3)["machines"] if machine["root"])
     freeze_relay(lab, root["host"])
-    reached = len(job.stdout.split())
     lab.run(root["host"], "kill", "-TERM", root["pid"])
-    wait_until(lambda: len(job.stdout.split()) > reached + 5, "another root's lines")
+    others = [lab.disk(host) / "job/disk0/output" for host in "abc" if host != root["host"]]
+    wait_until(lambda: any(path.read_text() for path in others), "another root's lines")
+    time.sleep(1)  # in which they would be printed
     freeze_relay(lab, root["host"], "-CONT")
     assert ticker.finish(job) == ticker.LINES
 

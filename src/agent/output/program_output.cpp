@@ -41,7 +41,14 @@ void ProgramOutput::perform(effect::Print effect) {
 void ProgramOutput::print(const effect::Print& effect) {
   if (has_stopped_) return;
   const bool was_diverted = sink_.is_diverted();
-  if (const std::error_code error = sink_.write(text_of(effect.lines))) {
+  const std::string text = text_of(effect.lines);
+  std::error_code error;
+  if (receipts_ && std::exchange(next_place_, effect.place + text.size()) != effect.place) {
+    const auto end = static_cast<std::uint64_t>(::lseek(STDOUT_FILENO, 0, SEEK_END));
+    error = receipts_->begin({end, effect.place});
+  }
+  if (!error) error = sink_.write(text);
+  if (error) {
     confirm_written();
     return fail(error);
   }

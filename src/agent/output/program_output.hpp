@@ -54,6 +54,7 @@ class ProgramOutput {
   std::optional<ReceiptFile> receipts_;  // only behind a relay
   std::deque<Written> unconfirmed_;
   Round last_printed_{};
+  std::optional<std::uint64_t> next_place_;  // that follows its last lines
   TaskThread thread_;
 };
 

@@ -9,6 +9,7 @@ namespace polder {
 namespace {
 
 constexpr const char* kName = "receipt";
+constexpr std::size_t kStretchesAt = sizeof(Receipt) + sizeof(std::uint64_t);
 
 }  // namespace
 
@@ -39,6 +40,22 @@ std::uint64_t ReceiptFile::kept_bytes() const {
   std::uint64_t bytes = 0;
   checked(::pread(file_.get(), &bytes, sizeof bytes, sizeof(Receipt)), "cannot read a receipt");
   return bytes;
+}
+
+std::error_code ReceiptFile::begin(const Stretch& stretch) const {
+  const auto at = static_cast<off_t>(kStretchesAt + stretches().size() * sizeof stretch);
+  const bool is_written = ::pwrite(file_.get(), &stretch, sizeof stretch, at) >= 0;
+  return {is_written ? 0 : errno, std::generic_category()};
+}
+
+std::vector<Stretch> ReceiptFile::stretches() const {
+  std::vector<Stretch> all;
+  for (Stretch one;
+       ::pread(file_.get(), &one, sizeof one,
+               static_cast<off_t>(kStretchesAt + all.size() * sizeof one)) == sizeof one;) {
+    all.push_back(one);
+  }
+  return all;
 }
 
 Receipt ReceiptFile::read() const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "model/ids.hpp"
 #include "os/descriptor.hpp"
@@ -13,6 +14,12 @@ struct Receipt {
   std::uint64_t printed_bytes = 0;
   std::int64_t error = 0;  // an errno, if no more can be printed
   Time heard;              // from the launcher's side, by this host's clock
+};
+
+// From `offset` in the agent's file on, its lines are those from `place` in the whole run's output.
+struct Stretch {
+  std::uint64_t offset = 0;
+  std::uint64_t place = 0;
 };
 
 // It is written in place, so that needs no room on the disk. All calls block.
@@ -30,6 +37,9 @@ class ReceiptFile {
   // No resume prints them again, so the next relay must pass on what has no receipt.
   std::error_code keep(std::uint64_t bytes) const;
   std::uint64_t kept_bytes() const;
+
+  std::error_code begin(const Stretch& stretch) const;  // before its lines are written
+  std::vector<Stretch> stretches() const;
 
  private:
   Descriptor file_;

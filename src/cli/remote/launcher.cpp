@@ -10,6 +10,7 @@
 #include "cli/launch/agent_processes.hpp"
 #include "cli/remote/assignments.hpp"
 #include "cli/remote/collect.hpp"
+#include "cli/remote/line_order.hpp"
 #include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
 #include "os/process/process.hpp"
@@ -197,7 +198,14 @@ JobStatus RemoteRun::let_agents_exit() {
 
 // A job whose results are stuck on some host has not done what it was asked to.
 Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
+  const bool has_gaps = remote::LineOrder::end(options_.directory, assignments_.run());
   if (ending.outcome != Outcome::kFinished) return ending;
+  if (has_gaps) {
+    return {Outcome::kFailed,
+            "the program finished, but some of its lines were on a host that was out of reach. The "
+            "same command "
+            "prints them, unless they have come late and are in `unread-output`"};
+  }
   bool has_last_line = false;
   std::set<std::string> owing_hosts;
   for (std::size_t slot = 0; slot < machines_.size(); ++slot) {

@@ -76,7 +76,8 @@ struct Placed {
 struct Lines {
   Stream stream{};
   std::string text;
-  POLDER_FIELDS(stream, text)
+  std::optional<std::uint64_t> place;  // in the run's output. Lines of an earlier run have none
+  POLDER_FIELDS(stream, text, place)
 };
 
 struct FilePart {

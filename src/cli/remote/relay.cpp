@@ -149,8 +149,15 @@ bool Relay::pass_on_lines(Stream stream, bool to_the_end) {
   std::uint64_t& offset = order_.offsets.at(index(stream));
   const fs::path path = disk_ / kStreamFiles.at(index(stream));
   std::error_code missing;
-  const std::uint64_t size = fs::file_size(path, missing);
+  std::uint64_t size = fs::file_size(path, missing);
   if (missing || size <= offset) return false;
+  std::optional<std::uint64_t> place;
+  if (stream == Stream::kOutput && receipts_) {
+    for (const Stretch& stretch : receipts_->stretches()) {
+      if (stretch.offset <= offset) place = stretch.place + offset - stretch.offset;
+      if (stretch.offset > offset) size = std::min(size, stretch.offset);
+    }
+  }
   std::string text(std::min<std::uint64_t>(size - offset, kMaxLinesBytes), '\0');
   std::ifstream file(path);
   text.resize(
@@ -159,7 +166,7 @@ bool Relay::pass_on_lines(Stream stream, bool to_the_end) {
   if (whole > 0 || (!to_the_end && text.size() < kMaxLinesBytes)) text.resize(whole);
   if (text.empty()) return false;
   offset += text.size();
-  wire_.send(News(Lines{stream, std::move(text)}));
+  wire_.send(News(Lines{stream, std::move(text), place}));
   return true;
 }
 

@@ -12,6 +12,7 @@
 #include "agent/signals.hpp"
 #include "cli/launch/detach.hpp"
 #include "cli/remote/file_writer.hpp"
+#include "cli/remote/line_order.hpp"
 #include "cli/remote/stream_writer.hpp"
 #include "cli/remote/wire.hpp"
 #include "cli/terminal.hpp"
@@ -84,7 +85,8 @@ class StandIn {
  private:
   void call();
   void pass_on_signals(Wire& wire, std::set<int>& sent) const;
-  void print(std::string_view lines);
+  void print(const Lines& lines);
+  bool write_out(std::string_view lines);
   void report_delivery(Wire& wire);
   void send_receipts(Wire& wire);
   bool gives_up() const;
@@ -113,16 +115,17 @@ class StandIn {
   const fs::path job_ = directory_.parent_path();
   LineSink output_{STDOUT_FILENO, job_ / kUnreadOutputFile, LineSink::Divert::kIfUnread};
   LineSink messages_{STDERR_FILENO, job_ / kUnreadMessagesFile, LineSink::Divert::kOnAnyFailure};
+  LineOrder order_{job_, assignment_.order.run};
   std::atomic<std::uint64_t> printed_bytes_ = offset_of(Stream::kOutput);
   std::atomic<int> print_error_ = 0;
   Delivery delivery_;  // as the relay knows it
   Time delivery_due_;
   std::array<StreamWriter, kStreamFiles.size()> writers_{
-      StreamWriter(offset_of(Stream::kOutput), [this](std::string_view lines) { print(lines); }),
+      StreamWriter(offset_of(Stream::kOutput), [this](const Lines& lines) { print(lines); }),
       StreamWriter(offset_of(Stream::kMessages),
-                   [this](std::string_view lines) { messages_.write(lines); }),
+                   [this](const Lines& lines) { messages_.write(lines.text); }),
       StreamWriter(offset_of(Stream::kEvents),
-                   [this](std::string_view lines) { append_lines(job_ / kHistoryFile, lines); })};
+                   [this](const Lines& lines) { append_lines(job_ / kHistoryFile, lines.text); })};
 };
 
 StandIn::StandIn(const fs::path& directory)
@@ -156,20 +159,28 @@ void StandIn::take(const Placed& placed) {
 
 // The agent halts when it hears of a failure, and a resume prints those lines. But it may have gone
 // on while it could not hear, so they are also kept.
-void StandIn::print(std::string_view lines) {
+bool StandIn::write_out(std::string_view lines) {
   const bool was_diverted = output_.is_diverted();
   if (print_error_ == 0) print_error_ = output_.write(lines).value();
   if (print_error_ == 0) print_error_ = output_.sync().value();
   if (print_error_ != 0) {
     append_lines(output_.refuge(), lines);
-    return;
+    return false;
   }
-  printed_bytes_ += lines.size();
   if (output_.is_diverted() && !was_diverted) terminal().say(describe_diversion(output_));
+  return true;
+}
+
+void StandIn::print(const Lines& lines) {
+  const auto write = std::bind_front(&StandIn::write_out, this);
+  const bool is_printed = lines.place && print_error_ == 0
+                              ? order_.print(*lines.place, lines.text, write)
+                              : write(lines.text);
+  if (is_printed) printed_bytes_ += lines.text.size();
 }
 
 void StandIn::take(const Lines& lines) {
-  writers_.at(index(lines.stream)).add(lines.text);
+  writers_.at(index(lines.stream)).add(lines);
   assignment_.order.offsets.at(index(lines.stream)) += lines.text.size();
 }
 

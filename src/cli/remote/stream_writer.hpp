@@ -6,26 +6,27 @@
 #include <functional>
 #include <string>
 
+#include "cli/remote/messages.hpp"
 #include "os/process/task_thread.hpp"
 
 namespace polder::remote {
 
 class StreamWriter {
  public:
-  StreamWriter(std::uint64_t handled_bytes, std::function<void(std::string_view)> write)
+  StreamWriter(std::uint64_t handled_bytes, std::function<void(const Lines&)> write)
       : write_(std::move(write)), handled_bytes_(handled_bytes) {}
 
-  void add(std::string text) {
-    thread_.add([this, text = std::move(text)] {
-      write_(text);
-      handled_bytes_ += text.size();
+  void add(Lines lines) {
+    thread_.add([this, lines = std::move(lines)] {
+      write_(lines);
+      handled_bytes_ += lines.text.size();
     });
   }
 
   std::uint64_t handled_bytes() const { return handled_bytes_; }
 
  private:
-  std::function<void(std::string_view)> write_;
+  std::function<void(const Lines&)> write_;
   std::atomic<std::uint64_t> handled_bytes_;
   TaskThread thread_;
 };

@@ -11,6 +11,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   job_save = std::max(job_save, other.job_save);
   secured = std::max(secured, other.secured);
   printed = std::max(printed, other.printed);
+  printed_bytes = std::max(printed_bytes, other.printed_bytes);
   stopping = stopping || other.stopping;
   saved = std::max(saved, other.saved);
   recorded = std::max(recorded, other.recorded);

@@ -23,6 +23,7 @@ struct JobDecisions {
   Superstep job_save{};   // the disks have it, and keep it whole. At first, the start of the run
   Superstep secured{};    // the newest of those that has had all its copies synced
   Round printed{};
+  std::uint64_t printed_bytes = 0;  // of those rounds, in this run
   bool stopping = false;
   Superstep saved{};     // the newest committed line that every pod's base has reached
   Superstep recorded{};  // the job save that users are told of: every seat's record names it
@@ -54,7 +55,7 @@ struct JobDecisions {
   bool operator==(const JobDecisions&) const = default;
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
                 recorded, voters, observes, shared, seat_memory_bytes, is_origin_placed, undrained,
-                may_differ)
+                may_differ, printed_bytes)
 };
 
 // The slowest and the fastest of some workers.

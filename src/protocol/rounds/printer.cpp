@@ -12,10 +12,12 @@ constexpr std::uint64_t kMaxPendingBytes = std::uint64_t{1} << 20;
 
 void Printer::print_next_round(const std::vector<Printout>& lines) {
   handed_over_ = handed_over() + 1;
+  handed_bytes_ = std::max(handed_bytes_, context_.decisions.printed_bytes);
   if (!lines.empty()) {
-    on_their_way_.push_back({handed_over_, size_of(lines)});
-    pending_bytes_ += on_their_way_.back().bytes;
-    context_.emit(effect::Print{lines, handed_over_});
+    on_their_way_.push_back({handed_over_, handed_bytes_, size_of(lines)});
+    context_.emit(effect::Print{lines, handed_over_, handed_bytes_});
+    pending_bytes_ += size_of(lines);
+    handed_bytes_ += size_of(lines);
   }
   advance_mark();
 }
@@ -30,7 +32,10 @@ bool Printer::is_backed_up() const { return pending_bytes_ > kMaxPendingBytes; }
 
 void Printer::advance_mark() {
   const Round written = is_idle() ? handed_over_ : Round{index(on_their_way_.front().round) - 1};
-  context_.decisions.printed = std::max(context_.decisions.printed, written);
+  JobDecisions& decisions = context_.decisions;
+  if (written <= decisions.printed) return;
+  decisions.printed = written;
+  decisions.printed_bytes = is_idle() ? handed_bytes_ : on_their_way_.front().place;
 }
 
 }  // namespace polder

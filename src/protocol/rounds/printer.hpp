@@ -25,6 +25,7 @@ class Printer {
  private:
   struct Pending {
     Round round{};
+    std::uint64_t place = 0;
     std::uint64_t bytes = 0;
   };
 
@@ -32,6 +33,7 @@ class Printer {
 
   Context& context_;
   Round handed_over_{};
+  std::uint64_t handed_bytes_ = 0;
   std::deque<Pending> on_their_way_;
   std::uint64_t pending_bytes_ = 0;
 };

@@ -76,15 +76,9 @@ std::optional<Op> Actor::write(Rank rank, std::size_t array) {
       {Operation::kPut, Operation::kAdd, Operation::kAdd, Operation::kMin, Operation::kMax});
   op::Write write{array, type == Type::kPlain ? Operation::kPut : any, std::move(cells)};
   write.values = values(type, write.cells.points.size());
-  const ArrayPlan& plan = script_.arrays[array];
-  const bool takes_turns =
-      plan.options.access == Access::kOpen && !plan.per_pod &&
-      std::ranges::none_of(script_.transfers, [&](const TransferPlan& transfer) {
-        return transfer.to.array == array && transfer.level != kJobLevel;
-      });
   for (std::size_t i = 0; i < write.values.size(); ++i) {
     const Cell target = cell(rank, array, write.cells.points[i]);
-    interpreter_.write(rank, write.operation, target, write.values[i], takes_turns);
+    interpreter_.write(rank, write.operation, target, write.values[i]);
   }
   return write;
 }

@@ -67,7 +67,7 @@ void Interpreter::move(Cell from, Cell to) {
   set(owner.draft);
   for (Tier& level : owner.tiers) {
     set(level.seen);
-    set(level.sent);
+    set(level.published);
   }
 }
 
@@ -99,11 +99,9 @@ Bits Interpreter::look(Rank reader, Cell cell) const {
       .seen[cell.slot];
 }
 
-void Interpreter::write(Rank writer, Operation operation, Cell cell, Bits value, bool takes_turns) {
+void Interpreter::write(Rank writer, Operation operation, Cell cell, Bits value) {
   const Level level = shape_.level_between(writer, cell.owner);
-  Write write{operation, cell, value};
-  if (takes_turns) write.turn = {false, writer};
-  tier(writer, level).outbound.writes.push_back(write);
+  tier(writer, level).outbound.writes.push_back({operation, cell, value});
 }
 
 void Interpreter::paint(Cell cell, Bits value, bool in_place) {
@@ -139,11 +137,6 @@ std::vector<Bits> Interpreter::collect(Rank rank) {
 }
 
 void Interpreter::boundary(Level level, Rank rank) {
-  pass(level, rank);
-  end_turns(level, rank);
-}
-
-void Interpreter::pass(Level level, Rank rank) {
   inner_boundaries(level, rank);
   send(level, rank);
   land(level, rank);
@@ -170,48 +163,24 @@ void Interpreter::arrive(Level level, Rank rank) {
 }
 
 void Interpreter::wait(Level level, Rank rank) {
-  is_late_ = true;
   inner_boundaries(level, rank);
-  is_late_ = false;
   land(level, rank);
-  end_turns(level, rank);
 }
 
 void Interpreter::settle(Level level, Rank rank) {
-  end_views(level, rank);
-  end_turns(level, rank);
-}
-
-void Interpreter::end_views(Level level, Rank rank) {
   for (const Rank each : shape_.group(level, rank)) {
     Member& owner = member(each);
     owner.has_view = false;
     const std::optional<Early> early = std::exchange(owner.early, std::nullopt);
-    if (!early || !early->is_viewed) continue;
-    apply(early->writes, owner.draft);
-    apply_turns(owner);
+    if (early && early->is_viewed) apply(early->writes, owner.draft);
   }
-}
-
-void Interpreter::end_turns(Level level, Rank rank) {
-  for (const Rank each : shape_.group(level, rank)) {
-    member(each).turns.clear();
-    member(each).beneath.clear();
-    for (Tier& any : member(each).tiers) any.sent_beneath.clear();
-  }
-}
-
-void Interpreter::apply_turns(Member& owner) {
-  for (const Write& write : owner.turns)
-    owner.beneath[write.cell.slot] = owner.draft[write.cell.slot];
-  apply(owner.turns, owner.draft);
 }
 
 void Interpreter::inner_boundaries(Level level, Rank rank) {
-  if (!is_arriving_) end_views(level, rank);
+  if (!is_arriving_) settle(level, rank);
   if (level == shape_.pod_level()) return;
   for (const Rank each : shape_.group(level, rank)) {
-    if (each == shape_.group(level + 1, each).first) pass(level + 1, each);
+    if (each == shape_.group(level + 1, each).first) boundary(level + 1, each);
   }
 }
 
@@ -226,8 +195,7 @@ void Interpreter::send(Level level, Rank rank) {
   std::map<std::size_t, std::vector<Bits>> gifts;
   for (const Rank each : group) {
     const Traffic sent = std::exchange(tier(each, level).outbound, {});
-    for (Write write : sent.writes) {
-      if (write.turn) write.turn->first = is_late_;
+    for (const Write& write : sent.writes) {
       tier(write.cell.owner, level).inbound.writes.push_back(write);
     }
     for (const Letter& letter : sent.letters) {
@@ -239,8 +207,8 @@ void Interpreter::send(Level level, Rank rank) {
   for (const Rank each : group) {
     Tier& here = tier(each, level);
     here.inbound.gifts = gifts;
-    here.sent = member(each).draft;
-    here.sent_beneath = member(each).beneath;
+    here.published = member(each).draft;
+    apply(here.inbound.writes, here.published);
   }
 }
 
@@ -248,29 +216,15 @@ void Interpreter::land(Level level, Rank rank) {
   for (const Rank each : shape_.group(level, rank)) {
     Member& owner = member(each);
     Tier& here = tier(each, level);
-    Traffic received = std::exchange(here.inbound, {});
-    const auto has_turn = [](const Write& write) { return write.turn.has_value(); };
-    std::ranges::copy_if(received.writes, std::back_inserter(owner.turns), has_turn);
-    std::erase_if(received.writes, has_turn);
-    std::ranges::stable_sort(owner.turns, {}, &Write::turn);
-
-    for (const auto& [slot, value] : owner.beneath) owner.draft[slot] = value;
+    const Traffic received = std::exchange(here.inbound, {});
     apply(received.writes, owner.draft);
-    apply_turns(owner);
-
-    here.seen = here.sent;
-    for (const auto& [slot, value] : here.sent_beneath) here.seen[slot] = value;
-    apply(received.writes, here.seen);
-    for (const Write& write : owner.turns) {
-      if (is_late_ || !write.turn.value().first) apply({write}, here.seen);
-    }
-
     if (owner.early) append(owner.early->writes, received.writes);
     append(owner.mail, received.letters);
     for (const auto& [state, values] : received.gifts) {
       owner.states[state] = reduce(sources_[state], values);
     }
     owner.own = owner.draft;
+    here.seen = here.published;
     for (const Level inner : shape_.levels()) {
       if (inner > level) tier(each, inner).seen = owner.draft;
     }
@@ -278,7 +232,7 @@ void Interpreter::land(Level level, Rank rank) {
 }
 
 void Interpreter::apply(const std::vector<Write>& writes, Memory& memory) {
-  for (const auto& [operation, cell, value, turn] : writes) {
+  for (const auto& [operation, cell, value] : writes) {
     memory[cell.slot] = combine(cell.type, operation, memory[cell.slot], value);
   }
 }

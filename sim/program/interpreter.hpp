@@ -27,8 +27,7 @@ class Interpreter {
   void move(Cell from, Cell to);
 
   Bits read(Rank reader, Cell cell) const;
-  // If it `takes_turns`, it lands by rank among those of all levels that one boundary brings.
-  void write(Rank writer, core::Operation operation, Cell cell, Bits value, bool takes_turns);
+  void write(Rank writer, core::Operation operation, Cell cell, Bits value);
 
   // A rank's views. Before wait(), they show nothing of what its arrive() has landed further in.
   void take_view(Rank rank);
@@ -58,7 +57,6 @@ class Interpreter {
     core::Operation operation;
     Cell cell;
     Bits value;
-    std::optional<std::pair<bool, Rank>> turn;  // whether it came after arrive(), and its writer
   };
   struct Letter {
     Rank from;
@@ -71,9 +69,8 @@ class Interpreter {
     std::map<std::size_t, std::vector<Bits>> gifts;  // by state
   };
   struct Tier {
-    Memory seen;  // by readers at this level
-    Memory sent;  // the cells when the boundary under way began at this level
-    std::map<std::size_t, Bits> sent_beneath;  // and the member's `beneath`
+    Memory seen;       // by readers at this level
+    Memory published;  // what they will see once the boundary under way is passed
     Traffic outbound;
     Traffic inbound;
     std::vector<std::pair<Cell, Cell>> transfers;  // to this member
@@ -95,20 +92,12 @@ class Interpreter {
     std::vector<std::string> lines;
     bool has_view = false;
     std::optional<Early> early;  // from arrive() to the next boundary
-
-    // Writes with a turn that the boundary under way has landed, and what their cells held before.
-    std::vector<Write> turns;
-    std::map<std::size_t, Bits> beneath;
   };
 
   Member& member(Rank rank) { return members_[index(rank)]; }
   const Member& member(Rank rank) const { return members_[index(rank)]; }
   Tier& tier(Rank rank, Level level) { return member(rank).tiers[index(level)]; }
 
-  void pass(Level level, Rank rank);
-  void end_views(Level level, Rank rank);
-  void end_turns(Level level, Rank rank);
-  static void apply_turns(Member& owner);
   void inner_boundaries(Level level, Rank rank);
   void send(Level level, Rank rank);
   void land(Level level, Rank rank);
@@ -119,7 +108,6 @@ class Interpreter {
   std::vector<Source> sources_;
   std::vector<std::string> output_;
   bool is_arriving_ = false;
-  bool is_late_ = false;
 };
 
 }  // namespace polder::sim

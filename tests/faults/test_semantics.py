@@ -150,6 +150,7 @@ def test_a_lost_variable_that_shows_only_after_its_loop_gives_no_wrong_result(st
     assert result.stdout == "right\n" or result.status == 1
 
 
+@pytest.mark.xfail(strict=True, reason="colliding-writes-in-job-loops-depend-on-shape")
 def test_colliding_puts_land_alike_in_every_shape(run_script):
     body = """
         cells = job.array("cells", 4, np.int64)

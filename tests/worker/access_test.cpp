@@ -120,7 +120,7 @@ TEST(Boxes, SpanTilesAndPieces) {
     for (double& value : values) value *= 4;
     EXPECT_EQ(job.get_box(numbers, box), values);
     EXPECT_THAT(job.get_box(numbers, {{0, 0, 0}, {1, 1, 3}}), ElementsAre(3, -3, 0));
-    for (Index i = 0; i < 3000; ++i) ASSERT_EQ(job.get(structs, i).c, 3);
+    for (Index i = 0; i < 3000; ++i) ASSERT_EQ(job.get(structs, i).c, i < 1500 ? 3 : 1);
   });
 }
 

@@ -52,7 +52,10 @@ void put_lists(bool splits) {
     }
     std::vector<std::int64_t> expected(kCells);
     for (auto& step : job.once()) {
-      for (Index put = 0; put < kPuts; ++put) expected[points[put][0]] = kPuts + put;  // by rank 1
+      // Writes from the other pod come last.
+      for (Index put = 0; put < kPuts; ++put) {
+        expected[points[put][0]] = (1 - job.owner(cells, points[put])) * kPuts + put;
+      }
       expected[points[1][0]] = -2;
       std::vector<std::int64_t> found(kCells);
       step.get(cells, job.bounds(cells), found);

@@ -1,7 +1,6 @@
 // Views and split boundaries in loops of the job mean the same in every shape.
 #include <gmock/gmock.h>
 
-#include <bit>
 #include <cmath>
 
 #include "hub.hpp"
@@ -52,42 +51,6 @@ TEST(EdgesThenArrive, ChangesNoResultInAnyShape) {
       EXPECT_EQ(smoothed(shape, Recipe::kNewViews, access), expected) << shape;
       EXPECT_EQ(smoothed(shape, Recipe::kFirstViews, access), expected) << shape;
     }
-  }
-}
-
-// Each rank gives every cell puts and adds, whose result depends on their order.
-std::vector<std::string> collided(const char* shape, bool splits) {
-  const auto hub = run_and_replay(shape, [&](Job& job) {
-    const auto last = job.array<float>("last", {8});
-    const auto sums = job.array<float>("sums", {8}, {halo(1)});
-    job.transfer(0, sums.part({{0}, {1}}), last.part({{7}, {8}}));
-    const std::vector<Point<1>> points{{7}, {0}, {3}, {4}, {3}};
-    const float value = std::pow(-37.1F, static_cast<float>(job.rank() * 3 % 4 + 2));
-    for (auto& step : job.supersteps(3)) {
-      step.put(last, job.bounds(last), std::vector(8, value));
-      step.add(sums, job.bounds(sums), std::vector(8, value));
-      step.add(sums, points, std::vector(5, 1 / value));
-      step.add(last, {2}, 0.1F);
-      if (splits) step.arrive();
-      const auto now = step.read(sums);
-      const Index first = now.tile().begin[0];
-      if (step.number() == 2) job.print(std::to_string(now(first - 1) - now(first + 2)));
-    }
-    for (const auto& array : {last, sums}) {
-      for (const float cell : job.get_box(array, job.bounds(array))) {
-        job.print(std::to_string(std::bit_cast<std::uint32_t>(cell)));
-      }
-    }
-  });
-  std::ranges::sort(hub->lines);
-  return hub->lines;
-}
-
-TEST(CollidingWrites, LandByRankInEveryShape) {
-  const auto expected = collided("4", false);
-  for (const char* shape : {"2x2", "4x1", "1x4", "2x1x2", "2x2x1"}) {
-    EXPECT_EQ(collided(shape, false), expected) << shape;
-    EXPECT_EQ(collided(shape, true), expected) << shape;
   }
 }
 

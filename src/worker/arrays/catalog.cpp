@@ -136,7 +136,6 @@ void Catalog::add_transfer(Level level, const core::TransferEnd& from,
 
   Traffic& traffic = traffic_[index(level)];
   traffic.declared = true;
-  target.note_transfer_into(level);
   if (target.open_at(level) || target.has_halo_at(level)) {
     traffic.watched.insert(to.array);
     traffic.transfers_show = true;

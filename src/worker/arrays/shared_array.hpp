@@ -33,9 +33,6 @@ class SharedArray {
   void discard();
 
   bool open_at(Level level) const;
-  // Whether the writes of all levels land in order of rank. Inner transfers must not be passed.
-  bool takes_turns() const { return open_at(kJobLevel) && !has_inner_transfer_; }
-  void note_transfer_into(Level level) { has_inner_transfer_ |= level != kJobLevel; }
   bool has_halo_at(Level level) const;
   Box3 with_halo(const Box3& tile) const { return grown(tile, before_, after_); }
   Box3 seen_from(const Box3& tile) const { return grown(tile, after_, before_); }
@@ -128,7 +125,6 @@ class SharedArray {
   std::vector<std::unique_ptr<Peer>> peers_;  // by rank, made at the first access
   bool ever_accessed_ = false;
   bool is_inherited_ = false;
-  bool has_inner_transfer_ = false;
 };
 
 }  // namespace polder::worker

@@ -195,8 +195,9 @@ void Tile::apply_to_cells(Operation operation, Bytes records, RecordLayout layou
   const auto size = static_cast<std::size_t>(format_.element_bytes);
   const std::size_t value_at = layout.value_at;
   const std::size_t stride = value_at + size;
-  const auto offset_at = [records, layout](std::size_t at) {
-    return layout.offset_in(&records[at]);
+  const auto offset_at = [records, is_wide = layout.offset_bytes == 8](std::size_t at) {
+    return is_wide ? load_unaligned<std::uint64_t>(&records[at])
+                   : load_unaligned<std::uint32_t>(&records[at]);
   };
   for (std::size_t at = 0; logs() && at < records.size(); at += stride) {
     POLDER_ASSERT(offset_at(at) <= format_.bytes - size);

@@ -61,11 +61,6 @@ class Tile {
   struct RecordLayout {
     std::size_t offset_bytes = 0;
     std::size_t value_at = 0;
-
-    std::uint64_t offset_in(const std::byte* record) const {
-      return offset_bytes == 8 ? load_unaligned<std::uint64_t>(record)
-                               : load_unaligned<std::uint32_t>(record);
-    }
   };
   void apply_to_cells(Operation operation, Bytes records, RecordLayout layout);
 

@@ -6,6 +6,7 @@
 
 #include "model/codec.hpp"
 #include "model/spaces.hpp"
+#include "worker/rounds/unpack.hpp"
 
 namespace polder::worker {
 namespace {
@@ -34,7 +35,6 @@ void Boundaries::pass(Level level, const std::string& doing, Collectives collect
   pass_inner_outward(level, doing);
   send_outward(level, doing, std::move(collectives));
   receive_outward(level, doing, false);
-  early_writes_.clear();
   pass_inward(doing);
   publisher_.reveal_popular();
 }
@@ -64,7 +64,6 @@ void Boundaries::arrive(Level level, const std::string& doing, Collectives colle
   if (!in_pod) {
     pass_inward("arriving early, " + doing);
     splits_pod_ = lands_early_ = false;
-    if (!keeps_views) early_writes_.clear();
     if (has_open_views_) early_writes_.take_back();
     publisher_.reveal_popular();
   } else if (agent_.place()) {
@@ -73,11 +72,9 @@ void Boundaries::arrive(Level level, const std::string& doing, Collectives colle
 }
 
 void Boundaries::wait(Level level, const std::string& doing) {
-  early_writes_.withdraw_from(in_flight_[index(level)].frozen);
   commit_views();
-  pass_inner_outward(level, doing, true);
+  pass_inner_outward(level, doing);
   receive_outward(level, doing, true);
-  early_writes_.clear();
   pass_inward(doing);
   splits_pod_ = false;
   publisher_.reveal_popular();
@@ -160,16 +157,13 @@ void Boundaries::mark_changed(core::ArrayId array) {
   for (auto& changed : control_.changed) changed.insert(array);
 }
 
-void Boundaries::pass_inner_outward(Level level, const std::string& doing, bool is_late) {
-  const bool may_be_passed =
-      agent_.shape().pod_count() > 1 || !catalog_.traffic(kJobLevel).incoming.empty();
+void Boundaries::pass_inner_outward(Level level, const std::string& doing) {
   // A swap's packets would wait for every idle worker of the seat to wake for an empty round.
   const Traffic& in_pod = catalog_.traffic(agent_.shape().pod_level());
   const std::size_t skipped = swapping_ && !in_pod.declared && !in_pod.undeclared ? 1 : 0;
   for (std::size_t inner = agent_.shape().depth() - skipped; inner-- > index(level) + 1;) {
     send_outward(static_cast<Level>(inner), doing, {});
-    receive_outward(static_cast<Level>(inner), doing, false,
-                    {.keeps_turns = may_be_passed, .is_late = is_late});
+    receive_outward(static_cast<Level>(inner), doing, false);
   }
 }
 
@@ -201,10 +195,8 @@ void Boundaries::send_outward(Level level, const std::string& doing, Collectives
   changed.clear();
 }
 
-void Boundaries::receive_outward(Level level, const std::string& doing, bool was_split,
-                                 Stage stage) {
-  stage.follows_turns = true;
-  const std::optional<Tally> total = receive(level, doing, stage);
+void Boundaries::receive_outward(Level level, const std::string& doing, bool was_split) {
+  const std::optional<Tally> total = receive(level, doing);
   FrozenTiles frozen = std::exchange(in_flight_[index(level)].frozen, {});
   if (total) {
     for (const auto& [state, collective] : total->collectives.by_result) {
@@ -281,7 +273,7 @@ void Boundaries::send(Level level, const std::string& doing, Tally tally, Cargo 
   in_flight.own_parcel = carrier_.send(std::move(part), doing, packer_);
 }
 
-std::optional<Tally> Boundaries::receive(Level level, const std::string& doing, Stage stage) {
+std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) {
   Progress& progress = control_.position[level];
   InFlight& in_flight = in_flight_[index(level)];
   std::vector<OpenParcel>& parcels = received_.parcels;
@@ -293,9 +285,8 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing, 
   if (level == agent_.shape().pod_level()) publisher_.withdraw();
   if (std::exchange(in_flight.has_packets, false)) incoming_packets_.take(parcels);
   written_.clear();
-  stage.keeps_all = lands_early_;
-  unpack(catalog_, catalog_.traffic(level), parcels, in_flight.frozen, written_, early_writes_,
-         stage);
+  unpack(catalog_, catalog_.traffic(level), parcels, in_flight.frozen, written_,
+         lands_early_ ? &early_writes_ : nullptr);
   parcels.clear();
   received_.bodies.clear();
   for (const core::ArrayId array : written_) mark_changed(array);

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "worker/arrays/publisher.hpp"
+#include "worker/rounds/early_writes.hpp"
 #include "worker/rounds/round_carrier.hpp"
 #include "worker/rounds/swap.hpp"
-#include "worker/rounds/unpack.hpp"
 
 namespace polder::worker {
 
@@ -58,7 +58,7 @@ class Boundaries {
     has_open_views_ = false;
   }
   // Then an arrive() before it has been a boundary like any other to the inner levels.
-  void open_inner_loop() { early_writes_.clear(); }
+  void open_inner_loop() { early_writes_.settle(); }
   void mark_changed(core::ArrayId array);  // so that its halos travel
 
   const Control& save(Snapshot& state);
@@ -75,11 +75,11 @@ class Boundaries {
 
   void commit_views();
   void show_open_views();
-  void pass_inner_outward(Level level, const std::string& doing, bool is_late = false);
+  void pass_inner_outward(Level level, const std::string& doing);
   void pass_inward(const std::string& doing);
   void send_outward(Level level, const std::string& doing, Collectives collectives,
                     const Excerpt& excerpt = {}, bool last = false);
-  void receive_outward(Level level, const std::string& doing, bool was_split, Stage stage = {});
+  void receive_outward(Level level, const std::string& doing, bool was_split);
   void show_changes(Level level, const std::string& doing);
   // The tally's claim is still to be filled in.
   void send(Level level, const std::string& doing, Tally tally, Cargo cargo, bool closed);
@@ -87,8 +87,7 @@ class Boundaries {
   bool may_close(Level level) const;
   bool has_peers(Level level) const { return agent_.shape().sizes[index(level)] > 1; }
 
-  // Returns an open round's total.
-  std::optional<Tally> receive(Level level, const std::string& doing, Stage stage = {});
+  std::optional<Tally> receive(Level level, const std::string& doing);  // an open round's total
 
   AgentConnection& agent_;
   Catalog& catalog_;

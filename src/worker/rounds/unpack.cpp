@@ -5,11 +5,8 @@ namespace {
 
 class Unpacker {
  public:
-  Unpacker(Catalog& catalog, FrozenTiles& frozen, IdSet<core::ArrayId>& written, EarlyWrites& early,
-           Stage stage)
-      : catalog_(catalog), frozen_(frozen), written_(written), early_(early), stage_(stage) {
-    if (stage.follows_turns) withdrawn_ = early.withdraw();
-  }
+  Unpacker(Catalog& catalog, FrozenTiles& frozen, IdSet<core::ArrayId>& written, EarlyWrites* early)
+      : catalog_(catalog), frozen_(frozen), written_(written), early_(early) {}
 
   void route(const Route& route, BlobReader& reader) {
     const auto presence = reader.read<Presence>();
@@ -23,48 +20,14 @@ class Unpacker {
   }
 
   void records(Rank sender, BlobReader& reader) {
-    turn_ = WriteTurn{stage_.is_late, sender};
-    land_withdrawn(turn_);
     while (!reader.at_end()) {
       if (!land_single_cells(reader)) record(sender, reader);
     }
   }
 
-  // Those before that turn, or all.
-  void land_withdrawn(std::optional<WriteTurn> end = {}) {
-    for (; next_ < withdrawn_.size() && (!end || withdrawn_[next_].turn < end); ++next_) {
-      const EarlyWrites::Entry& entry = withdrawn_[next_];
-      values_ = chars_in(early_.values_of(entry));
-      const Tile::Write write{entry.offset, bytes_in(values_)};
-      if (entry.is_list()) {
-        apply_to_cells(*entry.array, entry.operation, write.values, entry.cells,
-                       stage_.keeps_turns ? entry.turn : std::nullopt);
-        continue;
-      }
-      if (stage_.keeps_turns) {
-        early_.land(*entry.array, entry.operation, write, entry.turn);
-      } else {
-        entry.array->tile().apply(entry.operation, write);
-      }
-      const auto frozen = frozen_.find(entry.array->id());
-      if (frozen == frozen_.end() || entry.turn.value().is_late) continue;
-      frozen->second.apply(entry.operation, write.offset, write.values);
-    }
-  }
-
  private:
-  std::optional<WriteTurn> turn_in(const SharedArray& array) const {
-    return stage_.keeps_turns && array.takes_turns() ? turn_ : std::nullopt;
-  }
-
   bool needs_each_write(core::ArrayId array) const {
-    return stage_.keeps_all || frozen_.contains(array);
-  }
-
-  void apply_to_cells(SharedArray& array, Operation operation, Bytes records,
-                      Tile::RecordLayout layout, std::optional<WriteTurn> turn) {
-    turn ? early_.land_cells(array, operation, records, layout, *turn)
-         : array.tile().apply_to_cells(operation, records, layout);
+    return early_ != nullptr || frozen_.contains(array);
   }
 
   // Takes a run of records that each do the same to one cell, so that their cache misses overlap.
@@ -87,8 +50,8 @@ class Unpacker {
     }
     if (end == 0) return false;
     written_.insert(array.id());
-    apply_to_cells(array, first.operation, bytes.first(end), {sizeof first.offset, sizeof first},
-                   turn_in(array));
+    array.tile().apply_to_cells(first.operation, bytes.first(end),
+                                {sizeof first.offset, sizeof first});
     reader.skip(end);
     return true;
   }
@@ -110,8 +73,8 @@ class Unpacker {
       const Bytes next = reader.peek();
       const std::size_t together = one_by_one ? 0 : std::min(next.size(), left) / stride * stride;
       if (together > 0) {
-        apply_to_cells(array, header.operation, next.first(together),
-                       {sizeof(CellOffset), sizeof(CellOffset)}, turn_in(array));
+        array.tile().apply_to_cells(header.operation, next.first(together),
+                                    {sizeof(CellOffset), sizeof(CellOffset)});
         reader.skip(together);
       } else {
         land(array, header.operation, {reader.read<CellOffset>(), array.element().size}, reader);
@@ -131,8 +94,8 @@ class Unpacker {
     const std::size_t unit = operation == Operation::kPut ? 1 : array.element().size;
     std::vector<Tile::Write> pieces;
     reader.consume(span.size, unit, [&](std::size_t done, Bytes values) {
-      if (const std::optional<WriteTurn> turn = turn_in(array); turn || stage_.keeps_all) {
-        early_.land(array, operation, {span.offset + done, values}, turn);
+      if (early_ != nullptr) {
+        early_->land(array.tile(), operation, {span.offset + done, values});
       } else if (values.size() > kMaxPieceBytes / 2) {
         pieces.push_back({span.offset + done, values});
       } else {
@@ -156,26 +119,20 @@ class Unpacker {
   Catalog& catalog_;
   FrozenTiles& frozen_;
   IdSet<core::ArrayId>& written_;
-  EarlyWrites& early_;
-  Stage stage_;
-  std::optional<WriteTurn> turn_;  // of the records at hand
-  std::vector<EarlyWrites::Entry> withdrawn_;
-  std::size_t next_ = 0;  // of those
-  std::string values_;
+  EarlyWrites* early_;
 };
 
 }  // namespace
 
 void unpack(Catalog& catalog, const Traffic& traffic, std::span<OpenParcel> parcels,
-            FrozenTiles& frozen, IdSet<core::ArrayId>& written, EarlyWrites& early, Stage stage) {
-  Unpacker unpacker(catalog, frozen, written, early, stage);
+            FrozenTiles& frozen, IdSet<core::ArrayId>& written, EarlyWrites* early) {
+  Unpacker unpacker(catalog, frozen, written, early);
   for (const Route& route : traffic.incoming) {
     const auto parcel = std::ranges::lower_bound(parcels, route.peer, {}, &OpenParcel::from);
     if (parcel != parcels.end() && parcel->from == route.peer)
       unpacker.route(route, parcel->reader);
   }
   for (auto& [sender, reader] : parcels) unpacker.records(sender, reader);
-  unpacker.land_withdrawn();
 }
 
 std::string take_messages(PrivateBytes& mailbox) {

@@ -108,6 +108,23 @@ TEST_F(ReadSeries, NamesWhatItCannotRead) {
   expect_refusal("\xff\xfet", "UTF-16");
 }
 
+TEST_F(ReadSeries, TakesNoRowForACommentBecauseOfASpreadsheetsError) {
+  for (const char* row : {"#REF!,50", "#VALUE!,50", "########,50"}) {
+    expect_refusal(fmt::format("t,q\n0,1\n{}\n3600,2", row), "series.csv:3");
+  }
+  expect_hour("########\n# N/A, 7\n0,1.5\n3600,2");
+  file_.column = "flow";
+  EXPECT_THAT(read("site,time,flow\na,0,1\n#N/A,60,50\na,3600,2").values, testing::SizeIs(3));
+}
+
+TEST_F(ReadSeries, JoinsNoRowsForTheirDittoMarks) {
+  file_.column = "flow";
+  for (const char* text : {"time flow sky\n0 1 wet\n60 2 \"\n120 3 \"\n3600 4 dry",
+                           "time,flow,sky\n0,1,wet\n60,2,\"\n120,3,\",easing\n3600,4,dry"}) {
+    EXPECT_THAT(read(text).values, testing::ElementsAre(1, 2, 3, 4)) << text;
+  }
+}
+
 TEST_F(ReadSeries, DoesNotGuessBetweenThousandsAndDecimals) {
   expect_refusal("0\t1,250\n3600\t900", "thousands or decimals");
   expect_refusal("0;1.250\n3600;900", "thousands or decimals");

@@ -14,6 +14,7 @@ namespace {
 using Cells = std::vector<std::string>;
 
 constexpr std::size_t kMostLinesInRecord = 50;
+constexpr std::size_t kLongestError = 256;
 
 struct Parsed {
   Cells cells;
@@ -42,6 +43,22 @@ Parsed parse(std::string_view record, char separator) {
   return parsed;
 }
 
+// Whether the line is a row of its own, with a quote that is a whole cell. Two such would make one.
+bool has_ditto_mark(std::string line, char separator) {
+  std::ranges::replace(line, '"', '\'');
+  const Cells cells = parse(line, separator).cells;
+  return std::ranges::count(cells, "'") > 0 && cells.front() != "'";
+}
+
+// A spreadsheet's error in a row's first cell, such as #REF! or ########.
+bool starts_with_error(std::string_view record, char separator) {
+  static const std::regex error(R"(#N/A|#NV|#[A-Z/0]+[!?]|###+)");
+  const Cells cells = parse(record, separator).cells;
+  const auto is_number = [](const std::string& cell) { return parse_number(cell).has_value(); };
+  return cells.size() > 1 && cells[0].size() < kLongestError && std::regex_match(cells[0], error) &&
+         (separator != ' ' || cells[0][1] != '#') && std::ranges::any_of(cells, is_number);
+}
+
 // How many lines the record at the front has. A quote that never closes ends with its line.
 std::size_t lines_in_record(std::span<const TextLine> lines, char separator, std::string& record) {
   record = lines[0].text;
@@ -53,13 +70,17 @@ std::size_t lines_in_record(std::span<const TextLine> lines, char separator, std
     if (!parsed.is_closed) continue;
     // Ditto marks in two rows would make one of them.
     const auto is_whole_row = [&](const TextLine& line) {
-      return std::ranges::count(line.text, separator) + 1 >= std::ssize(parsed.cells);
+      return separator != ' ' &&
+             std::ranges::count(line.text, separator) + 1 >= std::ssize(parsed.cells);
     };
-    if (separator == ' ' || !is_whole_row(lines[0]) || !is_whole_row(lines[count - 1]))
-      return count;
+    const auto is_row = [&](const TextLine& line) {
+      return is_whole_row(line) || has_ditto_mark(line.text, separator);
+    };
+    if (count == 1 || !is_row(lines[0]) || !is_row(lines[count - 1])) return count;
     break;
   }
   record = lines[0].text;
+  if (has_ditto_mark(record, separator)) std::ranges::replace(record, '"', '\'');
   return 1;
 }
 
@@ -67,7 +88,8 @@ std::size_t lines_in_record(std::span<const TextLine> lines, char separator, std
 bool starts_comment(std::string_view record, std::size_t at, char separator) {
   const Parsed before = parse(record.substr(0, at), separator);
   if (!before.is_closed) return false;
-  if (trimmed(record.substr(0, at), " \t").empty()) return true;
+  if (trimmed(record.substr(0, at), " \t").empty()) return !starts_with_error(record, separator);
+  if (record.find_first_not_of("# \t") > at) return false;
   if (!before.cells.empty() && parse_number(before.cells.back())) return true;
   static const std::regex text(R"(#(\d|N/A|NV|[A-Z/0]+[!?]))");
   const std::string_view rest = record.substr(at, 12);

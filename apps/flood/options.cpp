@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "core/kernel.hpp"
+#include "core/results.hpp"
 #include "core/synthetic.hpp"
 #include "gis/gis.hpp"
 
@@ -16,14 +17,11 @@ constexpr Index kMostCells = 1'000'000;
 constexpr Index kMostSteps = 1'000'000'000;
 
 // Neither a replay nor a second try could read it then.
-void refuse_to_replace(const std::filesystem::path& input, const std::filesystem::path& out) {
+bool lies_in(const std::filesystem::path& input, const std::filesystem::path& out) {
   std::error_code no_such_folder;
-  if (input.empty()) return;
-  const auto folder = (absolute(input) / "").lexically_normal().parent_path().parent_path();
-  if (!equivalent(folder, out, no_such_folder)) return;
-  throw InputError(
-      fmt::format("the results would replace {}, which this run reads. Give each run its own --out",
-                  input.string()));
+  return !input.empty() &&
+         equivalent((absolute(input) / "").lexically_normal().parent_path().parent_path(), out,
+                    no_such_folder);
 }
 
 }  // namespace
@@ -74,8 +72,9 @@ Scenario set_up(const Options& options) {
   if (!options.instruction_set.empty()) kernel::use_instruction_set(options.instruction_set);
   if (!options.scenario.empty()) {
     Scenario scenario = gis().read_scenario(options.scenario, options.repeat);
-    for (const auto& input : {scenario.initial_state, options.repeat})
-      refuse_to_replace(input, options.out);
+    for (const auto& input : {scenario.initial_state, options.repeat}) {
+      if (lies_in(input, options.out)) refuse_to_replace(input);
+    }
     return scenario;
   }
   return Scenario::unplaced(

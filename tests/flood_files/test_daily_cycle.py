@@ -434,3 +434,17 @@ def test_the_example_of_two_cycles(tmp_path):
     known = run(program("polder-flood"), tmp_path / "tuesday.toml", "--out", tmp_path / "known")
     assert f"digest {known.digest}" in result.stdout
     assert read_table(tmp_path / "known/gauges.csv") == read_table(tmp_path / "tuesday/gauges.csv")
+
+
+@pytest.mark.parametrize("name", ["final_depth.tif", "discharges.csv"])
+def test_a_run_refuses_to_replace_a_file_that_it_reads(tmp_path, start_job, name):
+    run(*flood(scenario(tmp_path, "out", "duration = 10")))
+    if name == "discharges.csv":
+        (tmp_path / "out" / name).write_text("0,20\n10,20\n")
+        path = scenario(tmp_path, "out", "duration = 10", f'"out/{name}"')
+    else:
+        path = scenario(tmp_path, "out", f'duration = 10\ninitial_depth = "out/{name}"')
+    before = files(tmp_path / "out")
+    result = start_job("--shape 2", *flood(path)).finish()
+    assert result.status == 1 and "the results would replace" in result.stderr
+    assert files(tmp_path / "out") == before

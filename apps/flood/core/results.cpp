@@ -81,6 +81,11 @@ void write_alone(const Results& results, const Tables& tables,
   if (!draft->publish(1)) refuse_removed_draft();
 }
 
+void refuse_to_replace(const std::string& input) {
+  throw InputError("the results would replace " + input +
+                   ", which this run reads. Give each run its own --out");
+}
+
 void refuse_removed_draft() {
   throw InputError(
       "the results were removed before they were whole. Give each forecast its own --out.");

@@ -159,5 +159,6 @@ class Bulletins {
 void write_alone(const Results& results, const Tables& tables, const Plane<const FinalCell>& cells);
 
 [[noreturn]] void refuse_removed_draft();
+[[noreturn]] void refuse_to_replace(const std::string& input);
 
 }  // namespace flood

@@ -237,6 +237,17 @@ class Reader {
   std::set<std::pair<std::string, std::string>> names_;
 };
 
+void add_files(const toml::node& node, const std::filesystem::path& folder,
+               std::vector<std::filesystem::path>& files) {
+  if (const auto* text = node.as_string()) files.push_back(folder / text->get());
+  if (const toml::array* array = node.as_array()) {
+    for (const toml::node& element : *array) add_files(element, folder, files);
+  }
+  if (const toml::table* table = node.as_table()) {
+    for (const auto& [key, value] : *table) add_files(value, folder, files);
+  }
+}
+
 }  // namespace
 
 Scenario read_scenario(const std::filesystem::path& file, const std::filesystem::path& record) {
@@ -244,7 +255,9 @@ Scenario read_scenario(const std::filesystem::path& file, const std::filesystem:
   const std::filesystem::path full = std::filesystem::absolute(file).lexically_normal();
   // A file with the customary name takes its title from its folder.
   const auto title = full.stem() == "scenario" ? full.parent_path().filename() : full.stem();
-  return Reader(table, file).read(title, record);
+  Scenario scenario = Reader(table, file).read(title, record);
+  add_files(table, full.parent_path(), scenario.files);
+  return scenario;
 }
 
 }  // namespace flood

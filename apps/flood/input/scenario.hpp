@@ -29,9 +29,10 @@ struct Scenario {
   Problem problem;
   std::string title;
   Placement placement;
-  double datum = 0;                     // the real height of the problem's level 0
-  std::optional<Instant> start;         // the date of time 0
-  std::filesystem::path initial_state;  // empty if it has none
+  double datum = 0;                          // the real height of the problem's level 0
+  std::optional<Instant> start;              // the date of time 0
+  std::filesystem::path initial_state;       // empty if it has none
+  std::vector<std::filesystem::path> files;  // that any of its texts may name
 
   // For a problem that lies nowhere: its south-west corner is the origin.
   static Scenario unplaced(Problem problem, std::string title) {

@@ -74,6 +74,7 @@ class BulletinFiles final : public Bulletins {
 }  // namespace
 
 std::unique_ptr<Bulletins> open_bulletins(const Scenario& scenario, const fs::path& folder) {
+  refuse_to_replace_inputs(scenario, folder);
   return std::make_unique<BulletinFiles>(scenario, folder);
 }
 

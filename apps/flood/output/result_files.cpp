@@ -306,7 +306,9 @@ class ResultFiles final : public Results {
 
 }  // namespace
 
-void set_results_aside(const Scenario& scenario, const fs::path& folder) {
+namespace {
+
+std::vector<std::string> result_names(const Scenario& scenario) {
   // The map goes last, so it tells of a finished forecast even after a crash in between.
   std::vector<std::string> names{kForcingTable,    "gauges.csv", "balance.csv",
                                  "discharges.csv", kStore,       kStateStore};
@@ -314,6 +316,25 @@ void set_results_aside(const Scenario& scenario, const fs::path& folder) {
     names.push_back(layer.name + std::string(".tif"));
   if (scenario.problem.frame_every <= 0) names.emplace_back("frames.zarr");
   names.emplace_back("map.png");
+  return names;
+}
+
+}  // namespace
+
+void refuse_to_replace_inputs(const Scenario& scenario, const fs::path& folder) {
+  std::error_code missing;
+  for (const std::string& name : result_names(scenario)) {
+    for (const fs::path& file : scenario.files) {
+      if (!fs::equivalent(file, folder / name, missing) &&
+          !fs::equivalent(file.parent_path(), folder / name, missing))
+        continue;
+      refuse_to_replace(file);
+    }
+  }
+}
+
+void set_results_aside(const Scenario& scenario, const fs::path& folder) {
+  const std::vector<std::string> names = result_names(scenario);
   const bool is_finished = fs::exists(folder / names.back());
   if (is_finished) fs::create_directories(folder / kAsideFolder);
   for (const std::string& name : names) {
@@ -326,6 +347,7 @@ void set_results_aside(const Scenario& scenario, const fs::path& folder) {
 
 std::unique_ptr<Results> open_result_files(const Scenario& scenario, const fs::path& folder,
                                            Stage stage) {
+  refuse_to_replace_inputs(scenario, folder);
   return std::make_unique<ResultFiles>(scenario, folder, stage);
 }
 

@@ -21,4 +21,7 @@ std::unique_ptr<Results> open_result_files(const Scenario& scenario,
 // The final results remove that folder.
 void set_results_aside(const Scenario& scenario, const std::filesystem::path& folder);
 
+// Throws InputError if results in that folder would take the place of a file that the run reads.
+void refuse_to_replace_inputs(const Scenario& scenario, const std::filesystem::path& folder);
+
 }  // namespace flood

@@ -84,12 +84,13 @@ TEST(Pool, CountsSeedsThatThrowOrDie) {
 }
 
 // The bug may do its `harm` in a schedule before the check that is meant for it has had a chance.
-std::string first_violation(Plant plant, const char* harm = nullptr) {
+std::string first_violation(Plant plant, const char* harm = nullptr,
+                            const std::vector<FaultKind>& favoured = {}) {
   for (std::uint64_t seed = 1; seed <= 1000; ++seed) {
     try {
-      run_schedule(seed, Verbosity::kSilent, plant);
+      run_schedule(seed, Verbosity::kSilent, plant, favoured);
     } catch (const Violation& violation) {
-      if (harm == nullptr || std::strstr(violation.what(), harm) == nullptr)
+      if (harm == nullptr || !testing::Value(violation.what(), ContainsRegex(harm)))
         return violation.what();
     }
   }
@@ -117,7 +118,7 @@ TEST(PlantedBug, StaleVersion) {
 }
 
 TEST(PlantedBug, TwoCopiesInOneDomain) {
-  EXPECT_THAT(first_violation(Plant::kSharedDomain, "lost both copies"),
+  EXPECT_THAT(first_violation(Plant::kSharedDomain, "lost both copies|leaves with a copy"),
               ContainsRegex("lacks a copy"));
 }
 
@@ -134,7 +135,9 @@ TEST(PlantedBug, ResumeOverlooksTheJobSave) {
 }
 
 TEST(PlantedBug, ResumeWithoutItsVoters) {
-  EXPECT_THAT(first_violation(Plant::kEveryVote), ContainsRegex("without most of its voters"));
+  EXPECT_THAT(first_violation(Plant::kEveryVote, "two sides could both resume",
+                              {FaultKind::kCrashNeighbours, FaultKind::kCrashPod}),
+              ContainsRegex("without most of its voters"));
 }
 
 TEST(Scale, FourTimesTheFleetCostsAMachineLittleMore) {

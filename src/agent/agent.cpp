@@ -30,6 +30,10 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
     self.member.id = random_id();
     Driver driver(options, std::move(self), evicted, reporter, cpu_probe ? &*cpu_probe : nullptr);
     std::optional<Ending> ending = driver.run();
+    if (signals().stop && !signals().terminate && !ending) {
+      return Ending{Outcome::kUnknown,
+                    "this machine was replaced before its stop reached the others"};
+    }
     if (signals().ask_to_end()) return ending;
 
     if (const std::optional<JobId> job = driver.job()) {

@@ -399,7 +399,11 @@ std::vector<Effect> Machine::Parts::advance(Time now) {
     }
     if (context_.verdict && !proposal_ && !ending_broadcast_ && !exited_) propose_verdict();
   }
-  if (proposal_ && !ending_broadcast_ && !exited_ && !proposal_->think()) end(proposal_->ending());
+  if (proposal_ && !ending_broadcast_ && !exited_ && !proposal_->think()) {
+    Ending unconfirmed = proposal_->ending();
+    unconfirmed.was_alone = unconfirmed.outcome == Outcome::kHalted && !unconfirmed.was_asked;
+    end(std::move(unconfirmed));
+  }
   if (ending_broadcast_ && !exited_ && ending_broadcast_->think())
     leave(ending_broadcast_->ending());
   if (!exited_) context_.post.send_bundles();

@@ -179,6 +179,16 @@ def test_sigterm_before_a_run_does_not_say_that_the_job_goes_on(start_machine):
     assert machine.finish().status == LOST_TOUCH
 
 
+@pytest.mark.xfail(strict=True, reason="stop-on-a-drained-host-says-that-the-job-has-halted")
+def test_a_drained_host_does_not_say_that_the_job_has_halted(start_machine):
+    machines = [start_machine(number) for number in range(3)]
+    machines[0].wait_for_superstep(2)
+    start_machine(3).wait_for(lambda status: status["state"] == "running")
+    machines[2].launcher.terminate()
+    assert machines[2].finish().status == 0
+    assert run(program("polder"), "stop", "--dir", machines[2].directory).status != 0
+
+
 def test_a_pod_takes_back_a_third_domain(start_machine, dawdler):
     machines = [start_machine(number) for number in range(3)]
     machines[0].wait_for_superstep(2)

@@ -186,6 +186,27 @@ def test_one_machine_that_is_cut_off_is_replaced(make_cluster, network):
     assert rollbacks(agents[0].status()) == [0, 1]
 
 
+def test_a_rack_that_is_cut_off_does_not_claim_that_the_job_has_halted(make_cluster, network):
+    cluster = make_cluster("--save-every job=10 --cut-off-after 6")
+    agents = cluster.start(cluster.hosts)
+    wait_until_saved(agents)
+    network.cut(cluster.hosts[2::3], cluster.hosts[:2] + cluster.hosts[3:5])
+    for agent in agents[2::3]:
+        result = agent.finish()
+        assert result.status == 69 or "only if they have halted too" in result.stderr
+
+
+def test_a_host_that_is_evicted_during_its_stop_does_not_exit_with_0(make_cluster, network):
+    cluster = make_cluster("--save-every job=10")
+    agents = cluster.start(cluster.hosts)
+    wait_until_saved(agents)
+    network.cut(cluster.hosts[4:5], cluster.hosts[:4] + cluster.hosts[5:])
+    agents[0].wait_for(lambda status: rollbacks(status) == [0, 1])
+    agents[4].launcher.send_signal(signal.SIGUSR1)
+    network.heal()
+    assert agents[4].finish().status in (69, HALTED)
+
+
 @pytest.mark.parametrize("disk", ["old", "empty", "corrupt"])
 def test_a_machine_returns_with_a_bad_disk(make_cluster, disk):
     cluster = make_cluster("--save-every job=10")

@@ -82,7 +82,8 @@ std::string describe(const Ending& ending) {
     Ending if_all_halted = ending;
     if_all_halted.was_alone = false;
     if_all_halted.reason +=
-        ". This machine hears no other, so what follows holds only if they have halted too";
+        ". This machine is out of touch with others, so what follows holds only if they have "
+        "halted too";
     return describe(if_all_halted);
   }
   if (ending.remains == Remains::kParts || ending.remains == Remains::kNothing) {

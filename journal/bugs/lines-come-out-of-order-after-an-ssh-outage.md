@@ -1,16 +1,17 @@
-# Lines come out of order after an ssh outage (open)
+# Lines came out of order after an ssh outage
 
 **Found by** independent testing of output and remote launches, by a model.
 
 **How it showed.** 0-13, 141-258, 14-140, 259-399, with status 0.
 
-**Cause.** A root that has lost its launcher for 10 s keeps its lines and goes on. If it then moves, the next root prints later
+**Cause.** A root that has lost its launcher for 10 s keeps its lines and goes on. When it then moved, the next root printed later
 lines first.
 
-**Fix.** None yet. Each batch of lines needs its round and that of the batch before, and the stand-ins a shared mark, so that they
-hold back what follows a gap and drop what repeats.
+**Fix.** Lines carry their place in the run's output, in bytes, and the stand-ins share a mark (`src/cli/remote/line_order.hpp`).
+They hold back what follows a gap, and drop what repeats, as after a crash of the root. A gap is given up after 90 s, and the
+status is then 1.
 
-**Cost.** None.
+**Cost.** No save counts while a gap is waited for.
 
-**Test.** `test_lines_keep_their_order_if_the_root_moves_while_its_relay_is_silent` in `tests/launch/test_delivery.py`, expected
-to fail.
+**Test.** `test_lines_keep_their_order_if_the_root_moves_while_its_relay_is_silent` and `test_a_crash_of_the_root_repeats_no_line`
+in `tests/launch/test_delivery.py`. Giving up has no test.

@@ -20,5 +20,3 @@ To evict such a machine after 15 s was the first idea. A shared volume that stal
 
 **Test.** `test_one_hung_disk_holds_up_no_other_pods_saves` and `test_a_disk_that_stays_hung_halts_the_job` in
 `tests/faults/test_departures.py`. The simulator draws hung disks.
-
-**Left.** A read that hangs has no limit.

@@ -53,7 +53,7 @@ constexpr std::size_t kMaxPeers = 16;
 constexpr int kCutOffsInAnAttempt = 5;
 
 // A sync on a busy disk can take many seconds, however short the cut-off time is.
-constexpr Duration kLeastWaitForAWrite = 30s;
+constexpr Duration kLeastWaitForTheDisk = 30s;
 
 Time clock() { return std::chrono::steady_clock::now(); }
 
@@ -174,18 +174,18 @@ std::optional<Ending> Driver::run() {
   });
   while (writing.wait_for(kMemberReportGap) != std::future_status::ready) {
     publish(clock());
-    if (const auto hang = find_hung_write(options_.settings.cut_off)) abandon_disk(*hang);
+    if (const auto hang = find_hung_disk(options_.settings.cut_off)) abandon_disk(*hang);
   }
   has_written_all_ = true;
   publish(clock());
   return ending_;
 }
 
-std::optional<std::string> Driver::find_hung_write(Duration grace) {
-  const Duration limit = std::max(options_.settings.cut_off, kLeastWaitForAWrite) + grace;
+std::optional<std::string> Driver::find_hung_disk(Duration grace) {
+  const Duration limit = std::max(options_.settings.cut_off, kLeastWaitForTheDisk) + grace;
   if (disk_.standstill(clock()) <= limit) return std::nullopt;
-  return fmt::format("a write to {}{} has got no further for {:g} s", options_.directory.string(),
-                     options_.archive.empty() ? "" : " or to the archive", seconds(limit));
+  return fmt::format("{}{} has not answered for {:g} s", options_.directory.string(),
+                     options_.archive.empty() ? "" : " or the archive", seconds(limit));
 }
 
 // The disk's thread cannot be ended, and may yet wake, so nothing that it uses may be destroyed.
@@ -296,7 +296,7 @@ void Driver::on_turn() {
     on_input(input::Probed{probe_time});
   }
   tend_memory();
-  if (const auto hang = find_hung_write({})) on_input(input::DiskFailed{*hang});
+  if (const auto hang = find_hung_disk({})) on_input(input::DiskFailed{*hang});
   workers_.tick(clock());
   if (inputs_.failure()) workers_.fail(*inputs_.failure());
   if (!advance_is_due_) advance();

@@ -38,7 +38,7 @@ class Driver {
  private:
   void check_inputs_of(const std::optional<DiskRecord>& record, const std::vector<SaveFile>& files,
                        const std::filesystem::path& directory);
-  std::optional<std::string> find_hung_write(Duration grace);
+  std::optional<std::string> find_hung_disk(Duration grace);
   [[noreturn]] void abandon_disk(const std::string& why);
   void connect();
   void on_joined(bool founder);

@@ -1,8 +1,10 @@
 // Preloaded, this holds up the sync of each save file while the file HELD_SYNCS_WHILE exists. A
-// relative name is looked for beside the save file.
+// relative name is looked for beside the save file. HELD_REMOVALS_WHILE does the same to its
+// removal.
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <cstdlib>
 #include <filesystem>
 #include <string>
@@ -26,4 +28,11 @@ int sync_in_the_end(long call, int file) {
 // NOLINTBEGIN: glibc's names differ
 extern "C" int fsync(int file) { return sync_in_the_end(SYS_fsync, file); }
 extern "C" int fdatasync(int file) { return sync_in_the_end(SYS_fdatasync, file); }
+extern "C" int remove(const char* path) {
+  const char* marker = std::getenv("HELD_REMOVALS_WHILE");
+  const bool is_held =
+      marker != nullptr && std::string(path).find("/saves/job-") != std::string::npos;
+  while (is_held && ::access(marker, F_OK) == 0) ::usleep(10'000);
+  return ::unlink(path) == 0 ? 0 : errno == EISDIR ? ::rmdir(path) : -1;
+}
 // NOLINTEND

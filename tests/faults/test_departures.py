@@ -46,8 +46,9 @@ class Counter:
             """,
         )
 
-    def start(self, options):
+    def start(self, options, **more):
         env = PYTHON_ENV | {
+            **more,
             "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
             "ASAN_OPTIONS": "verify_asan_link_order=0",
             "HELD_SYNCS_WHILE": str(self.slow_disks),
@@ -271,3 +272,28 @@ def test_a_disk_that_stays_hung_halts_the_job(counter, is_stopped):
     assert result.status == 75 and f"{machine['id']} cannot write to its disk" in result.stderr
     marker.unlink()
     counter.finish(counter.start(options))
+
+
+def test_a_disk_that_hangs_in_a_removal_halts_the_job(counter, tmp_path):
+    job = counter.start(
+        "--shape 1x3 --local 3 --cut-off-after 5", HELD_REMOVALS_WHILE=str(tmp_path)
+    )
+    result = job.finish(120)
+    assert result.status == 75 and "has not answered for 30 s" in result.stderr
+
+
+def test_a_drained_voter_stays_until_the_voters_have_changed(counter):
+    counter.slow_disks = "../hung"
+    job = counter.start("--shape 2x3 --local 6 --spares 1 --no-respawn")
+    status = wait_until_whole(job)
+    folder = job.directory / members(status, 1)[1]["id"]
+    (folder / "hung").touch()
+    wait_until(lambda: list(folder.glob("saves/*.partial")), "a sync that holds up its records")
+    going = members(status, 0)[1]
+    terminate([going])
+    moved = job.wait_for(lambda now: going["id"] not in {m["id"] for m in members(now, 0)})
+    job.wait_for_superstep(moved["superstep"] + 80)
+    assert not has_exited(going["pid"])
+    (folder / "hung").unlink()
+    wait_for_exits([going])
+    counter.finish(job)

@@ -45,7 +45,6 @@ void Disk::finish() {
 
 void Disk::perform(effect::WriteFile effect) {
   enqueue([this, effect = std::move(effect)] {
-    watch_.begin();
     std::erase(set_aside_, effect.file);
     write_save_file(saves_.path_of(effect.file), effect.file, effect.image);
     if (archive_) archive_->keep(effect.file, effect.image);
@@ -73,7 +72,6 @@ void Disk::perform(effect::DeleteFile effect) {
 
 void Disk::perform(effect::WriteRecord effect, std::function<void(const DiskRecord&)> first) {
   enqueue([this, record = std::move(effect.record), first = std::move(first)] {
-    watch_.begin();
     if (first) first(record);
     {
       const std::scoped_lock lock(recording_);
@@ -93,7 +91,6 @@ void Disk::perform(effect::WriteRecord effect, std::function<void(const DiskReco
 
 void Disk::perform(effect::Spill effect) {
   enqueue([this, effect = std::move(effect)] {
-    watch_.begin();
     answer(input::Spilled{effect.seat, effect.pieces, copy_to_disk(saves_.path(), effect.pieces)});
   });
 }
@@ -117,6 +114,7 @@ void Disk::write_record(DiskRecord record) {
 
 void Disk::enqueue(std::function<void()> task) {
   thread_.add([this, task = std::move(task)] {
+    watch_.begin();
     try {
       task();
     } catch (const std::runtime_error& error) {

@@ -7,7 +7,7 @@
 #include <mutex>
 
 #include "agent/disk/archive.hpp"
-#include "agent/disk/write_watch.hpp"
+#include "agent/disk/disk_watch.hpp"
 #include "os/process/task_thread.hpp"
 #include "protocol/io.hpp"
 
@@ -57,7 +57,7 @@ class Disk {
   std::optional<Archive> archive_;
   std::mutex recording_;
   std::optional<DiskRecord> record_;  // the last that it has written
-  WriteWatch watch_;
+  DiskWatch watch_;
   TaskThread thread_;
 };
 

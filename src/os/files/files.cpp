@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-thread_local std::atomic<std::uint64_t>* writes_of_this_thread = nullptr;
+thread_local std::atomic<std::uint64_t>* progress_of_this_thread = nullptr;
 
 void sync_parent_of(const fs::path& path) {
   const fs::path parent = fs::absolute(path).parent_path();
@@ -65,7 +65,7 @@ class PacedWriter {
     for (std::span<iovec> rest = vectors_; !rest.empty();) {
       const auto count = static_cast<int>(std::min<std::size_t>(rest.size(), IOV_MAX));
       auto written = static_cast<std::size_t>(checked(::writev(file_, rest.data(), count), what_));
-      if (writes_of_this_thread != nullptr) ++*writes_of_this_thread;
+      note_progress();
       for (; !rest.empty() && written >= rest[0].iov_len; rest = rest.subspan(1)) {
         written -= rest[0].iov_len;
       }
@@ -106,7 +106,11 @@ class MappedPiece : public Buffer {
 
 }  // namespace
 
-void count_writes_in(std::atomic<std::uint64_t>& count) { writes_of_this_thread = &count; }
+void count_progress_in(std::atomic<std::uint64_t>& count) { progress_of_this_thread = &count; }
+
+void note_progress() {
+  if (progress_of_this_thread != nullptr) ++*progress_of_this_thread;
+}
 
 MappedFile::MappedFile(int file, std::size_t size, std::string_view what) {
   void* address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, file, 0);

@@ -42,9 +42,10 @@ class MappedFile {
 // with the last copy.
 Blob copy_to_disk(const std::filesystem::path& directory, const Blob& pieces);
 
-// Has this thread's writes counted, each instalment of them, so that another can tell slow from
+// Has each instalment of this thread's reads and writes counted, so that another can tell slow from
 // hung.
-void count_writes_in(std::atomic<std::uint64_t>& count);
+void count_progress_in(std::atomic<std::uint64_t>& count);
+void note_progress();
 
 std::string read_file(const std::filesystem::path& path);
 

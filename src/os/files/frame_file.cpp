@@ -138,6 +138,7 @@ class Reader {
     while (!out.empty()) {
       const ssize_t count = checked(::pread(file_.get(), out.data(), out.size(), at_), what_);
       require(count > 0, "it is cut short");
+      note_progress();
       at_ += count;
       left_ -= static_cast<std::uint64_t>(count);
       out = out.subspan(static_cast<std::size_t>(count));

@@ -28,7 +28,11 @@ void Departure::ask_to_drain() {
 // One that is not draining comes back as a spare, with its disk. A pod that has evicted it, or that
 // stands still, needs that spare more than its files.
 bool Departure::may_leave(const PodView& view, const Orders::Standing& orders) const {
-  if (context_.draining_since) return orders.released && !context_.decisions.stopping;
+  if (context_.draining_since) {
+    // Or the job would go on without most of its voters, whose disks could then resume it too.
+    const bool votes = context_.decisions.voters.all().contains(context_.self.id);
+    return orders.released && !votes && !context_.decisions.stopping;
+  }
   const bool is_missed = view.leaving != context_.self || is_stranded(context_, view);
   return is_missed ? orders.dismissed : orders.released;
 }

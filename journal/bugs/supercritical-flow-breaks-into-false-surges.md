@@ -24,3 +24,34 @@ A save of `cd084d8` goes on with this scheme, so the clock keeps its bytes and a
 and its worst gauge is 0.121 m from TUFLOW for 0.126 m.
 
 **Test:** `tests/flood_core/step_test.cpp`, `FastFlowKeepsItsNormalDepth`.
+
+## Still open: flows that should pass 1.5
+
+`tests/flood/test_steep_slope.py` expects to fail at Froude numbers of 2 and 3.
+
+We tried raising the cap to Manning's speed for some slope S, wherever that is the greater. Rules that see only a face's two cells
+kept the old cap at a drop of over a quarter of a cell (in some runs a half), as a brink. These figures are from scratch loops around the
+scalar `step_face`, with simpler edges than the model's. None of the rules went into the vector kernel.
+
+- Merewether ran for its first 200 to 400 s. Its step of 0.05 s allows 5 m/s.
+- The 120 slopes are rows of cells of 1 to 10 m, at 3 to 20%, with 0.1 to 2 m2/s, n of 0.02 or 0.04, and Froude numbers over 1.5. Half
+  get their flow at once, and half over 1,000 of their 4,000 steps. In a step the normal current crosses 0.15 of a cell. A surge is a peak
+  over 1.1 times the final depth.
+
+| S | Depth over normal, at Froude 2 and 3 | Merewether's fastest face | Slopes with a surge | Worst peak over today's |
+|---|---|---|---|---|
+| none, as today | 1.21, 1.59 | 4.44 m/s | 17 | 1 |
+| no cap but at brinks | not run | 8.54 m/s | not run | not run |
+| the bed's, with the lesser depth | 1.00, 1.00 | 5.09 m/s | 108 | 3.6 |
+| the gentler of the bed's and the surface's | 1.00, 1.00 | 6.90 m/s | 31 | 2.4 |
+| the same, and at most 6% | 1.01, 1.32 | 5.47 m/s | not run | not run |
+| the gentlest of those two and the bed's one face upstream | 1.00, 1.00 | 5.45 m/s | 31 | 2.5 |
+| the bed's, less the difference of the depths | 1.00, 1.00 | 4.82 m/s | 50 | 2.8 |
+| the bed's, less three times that difference | 1.00 or 1.21 by the step, 1.00 | 4.28 m/s | not run | not run |
+
+Only the last two keep Merewether's step, and both make false surges: the last peaks at 2.2 times the normal depth at a Froude number
+of 2, under a slow rise. Our reading is that they hold a front back while the water behind it runs free. So the cap stays.
+
+Brinks are not what stands in the way. Merewether's fastest face is mostly on a smooth road that falls by 7 to 12%, as the front
+passes (rows 333 and 334, column 116). Without advection, water there takes its normal speed within a cell, where real water needs
+many. A cure probably needs advection. We did not look into today's 17 surges, nor whether the chosen step has them.

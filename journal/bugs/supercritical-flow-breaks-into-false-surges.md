@@ -54,4 +54,10 @@ of 2, under a slow rise. Our reading is that they hold a front back while the wa
 
 Brinks are not what stands in the way. Merewether's fastest face is mostly on a smooth road that falls by 7 to 12%, as the front
 passes (rows 333 and 334, column 116). Without advection, water there takes its normal speed within a cell, where real water needs
-many. A cure probably needs advection. We did not look into today's 17 surges, nor whether the chosen step has them.
+many. A cure probably needs advection.
+
+## Still open: a sudden inflow overshoots
+
+The program has such surges too, with the chosen step. We gave 0.5 or 2 m2/s at once to 24 dry slopes of 3 or 12%. On 6, the greatest
+depth was over 1.1 times the final one. The worst was 1.48, with cells of 1 m, 3%, 2 m2/s and n = 0.02. None of the 8 with cells of
+10 m overshot. We did not find the cause. The same test file expects this to fail.

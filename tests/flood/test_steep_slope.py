@@ -3,38 +3,50 @@
 import numpy as np
 import pytest
 
-from flood_scenarios import CELL, NORTH, WEST, read_raster, write_raster
+from flood_scenarios import NORTH, WEST, read_raster, write_raster
 from local_cluster import program, run
 
-COLUMNS, MANNING, FLOW = 100, 0.03, 0.5
-
-CAPPED = pytest.mark.xfail(
+OPEN = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="supercritical-flow-breaks-into-false-surges"
 )
 
 
-@pytest.mark.parametrize(
-    "froude", [1.4, pytest.param(2, marks=CAPPED), pytest.param(3, marks=CAPPED)]
-)
-def test_fast_flow_has_its_normal_depth(tmp_path, froude):
-    depth = (FLOW / froude / 9.81**0.5) ** (2 / 3)
-    slope = (FLOW * MANNING / depth ** (5 / 3)) ** 2
-    write_raster(tmp_path / "bed.tif", np.tile(200 - slope * CELL * np.arange(COLUMNS), (4, 1)))
-    discharge = 4 * CELL * FLOW
-    (tmp_path / "river.csv").write_text(f"time,discharge\n0,0\n600,{discharge}\n2000,{discharge}\n")
-    (tmp_path / "scenario.toml").write_text(
+def run_down(folder, cell, slope, manning, flow, first_flow):
+    """The final and greatest depths away from both ends. Flows are in m2/s."""
+    bed = np.tile(200 - slope * cell * np.arange(150), (2, 1))
+    write_raster(folder / "bed.tif", bed, (WEST, cell, 0, NORTH, 0, -cell))
+    (folder / "river.csv").write_text(
+        f"time,discharge\n0,{2 * cell * first_flow}\n"
+        f"600,{2 * cell * flow}\n2000,{2 * cell * flow}\n"
+    )
+    (folder / "scenario.toml").write_text(
         f"""
         terrain = "bed.tif"
-        manning = {MANNING}
+        manning = {manning}
         duration = 2000
         [[inflow]]
-        box = [{WEST}, {NORTH - 4 * CELL}, {WEST + CELL}, {NORTH}]
+        box = [{WEST}, {NORTH - 2 * cell}, {WEST + cell}, {NORTH}]
         discharge = "river.csv"
         [[outflow]]
         edge = "east"
         """
     )
-    run(program("polder-flood-serial"), tmp_path / "scenario.toml", "--out", tmp_path / "out")
-    for name in ["final_depth", "greatest_depth"]:
-        depths = read_raster(tmp_path / "out" / f"{name}.tif")[:, 5:-5]
-        assert depths / depth == pytest.approx(1, abs=0.02), name
+    run(program("polder-flood-serial"), folder / "scenario.toml", "--out", folder / "out")
+    return [
+        read_raster(folder / "out" / f"{name}_depth.tif")[:, 5:-5] for name in ["final", "greatest"]
+    ]
+
+
+@pytest.mark.parametrize("froude", [1.4, pytest.param(2, marks=OPEN), pytest.param(3, marks=OPEN)])
+def test_fast_flow_has_its_normal_depth(tmp_path, froude):
+    manning, flow = 0.03, 0.5
+    normal = (flow / froude / 9.81**0.5) ** (2 / 3)
+    slope = (flow * manning / normal ** (5 / 3)) ** 2
+    for depths in run_down(tmp_path, 10, slope, manning, flow, first_flow=0):
+        assert depths / normal == pytest.approx(1, abs=0.02)
+
+
+@pytest.mark.parametrize("first_flow", [0, pytest.param(2, marks=OPEN)])
+def test_a_front_does_not_overshoot(tmp_path, first_flow):
+    final, greatest = run_down(tmp_path, 1, 0.03, 0.02, 2, first_flow)
+    assert (greatest / final).max() < 1.1

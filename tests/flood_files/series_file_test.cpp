@@ -377,6 +377,7 @@ TEST_F(ReadSeries, HonoursOrRefusesEveryZoneThatAFileNames) {
   expect_hour(table("time_utc,flow", 12, plain));
   expect_hour(table("timeUTC,flow", 12, plain));
   expect_hour(table("time [America/New_York],flow", 8, plain));
+  expect_hour(table("time (Etc/GMT+5),flow", 7, plain));
   expect_hour(table("date (UTC),time,flow", 12, "2024-07-01,{}:00,{}"));
   expect_hour(table("time,offset,flow", 7, "2024-07-01 {}:00,-05:00,{}"));
   expect_hour(table("time,flow,zone", 12, "2024-07-01 {}:00,{},UTC"));
@@ -384,6 +385,8 @@ TEST_F(ReadSeries, HonoursOrRefusesEveryZoneThatAFileNames) {
   for (const std::string& text :
        {table("time,flow,zone", 8, "2024-07-01 {}:00,{},EDT"), table("time_est,flow", 7, plain),
         table("# all times are UTC\ntime,flow", 12, plain),
+        table("time (British Summer Time),flow", 13, plain),
+        table("time (Central European Time),flow", 13, plain),
         table("Local standard time\n\ntime,flow", 13, plain)}) {
     expect_refusal(text, "its own time_zone");
   }

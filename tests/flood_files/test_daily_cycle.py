@@ -346,6 +346,28 @@ def test_updates_outlast_a_power_cut_before_the_first_save(tmp_path, start_job):
     assert anew.status == 1 and "after the start of the run" in anew.stderr
 
 
+def test_updates_outlast_a_longer_run_before_the_first_save(tmp_path, start_job):
+    job, _ = start_endless(tmp_path, start_job)
+    offer_while_held(job, tmp_path / "rain.csv", f"{ENDLESS - 1000},2\n{ENDLESS + 9},2\n")
+    job.kill()
+    (tmp_path / "tide.csv").write_text(f"0,0.5\n{ENDLESS + 9},0.5\n")
+    path = scenario(tmp_path, "out", f"duration = {ENDLESS + 9}\n", LIVE)
+    options = f"{SELDOM_SAVED} --accept-changed-inputs"
+    again = start_job(options, *flood(path), directory=job.directory)
+    wait_for(again, lambda: updates_of(again), "the update")
+    assert updates_of(again)[0] == updates_of(job)[0]
+
+
+@pytest.mark.xfail(strict=True, reason="cut-during-the-final-results-loses-live-updates")
+def test_updates_outlast_a_power_cut_among_the_final_results(tmp_path, start_job):
+    job, resume = start_endless(tmp_path, start_job)
+    offer_while_held(job, tmp_path / "rain.csv", f"{ENDLESS - 1000},2\n{ENDLESS},2\n")
+    job.kill()
+    shutil.rmtree(tmp_path / "out/so_far")  # as those do
+    again = resume()
+    wait_for(again, lambda: updates_of(again), "the update")
+
+
 def test_a_live_series_must_be_whole_at_the_start(tmp_path, start_job):
     path = scenario(tmp_path, "out", "duration = 1000", LIVE)
     (tmp_path / "rain.csv").write_text("0,20\n500,0\n")

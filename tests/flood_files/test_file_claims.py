@@ -52,6 +52,8 @@ def test_tiles_are_checked_at_every_depth(folder):
         gdal.BuildVRT(str(path / "inner.vrt"), [str(path / tile)]).FlushCache()
         gdal.BuildVRT(str(path / "outer.vrt"), [str(path / "inner.vrt")]).FlushCache()
         assert cause in folder.refusal("", terrain='"outer.vrt"')
+        gdal.Warp(str(path / "warped.vrt"), str(path / "inner.vrt")).FlushCache()
+        assert cause in folder.refusal("", terrain='"warped.vrt"')
     assert "Copy it again" in folder.refusal("", terrain='"cut.dat"')
 
 
@@ -147,6 +149,12 @@ def test_a_hole_in_a_running_total_loses_no_rain(folder):
     write(folder, cube(changed(TOTALS, 2, np.nan), "mm", (0, 10, 20, 30)))
     evened = changed(DEPTHS, np.s_[1:], DEPTHS[1:].mean(0))
     assert_rain(folder, rain('period = "running total", gaps = "dry"'), evened)
+
+
+def test_a_hole_in_the_first_of_some_totals_loses_no_rain(folder):
+    totals = changed(DEPTHS.cumsum(0), 0, np.nan)
+    write(folder, cube(totals, "mm", (10, 20, 30), bounds=[(0, 10), (0, 20), (0, 30)]))
+    assert_rain(folder, rain('gaps = "dry"'), changed(DEPTHS, np.s_[:2], DEPTHS[:2].mean(0)))
 
 
 def test_periods_are_not_guessed(folder):

@@ -11,6 +11,8 @@
 namespace flood {
 namespace {
 
+constexpr Window kAll{0, 0, 2'000'000'000, 2'000'000'000};
+
 void require_heights(GDALDataset& tile, const Heights& heights, const RasterFile& file) {
   const OGRSpatialReference* crs = tile.GetSpatialRef();
   RasterFile unstated = file;
@@ -52,6 +54,15 @@ Mosaic::Mosaic(GDALDataset& dataset) : scale_(dataset.GetRasterBand(1)->GetScale
                       rectangle("SrcRect"),
                       text("ScaleRatio", "1") != "1" || !text("LUT").empty()});
   }
+  char** description = dataset.GetMetadata("xml:VRT");
+  if (description == nullptr || !tiles_.empty()) return;
+  const CPLXMLTreeCloser root(CPLParseXMLString(description[0]));
+  if (const CPLXMLNode* source = CPLGetXMLNode(root.get(), "GDALWarpOptions.SourceDataset")) {
+    const bool relative = CPLGetXMLValue(source, "relativeToVRT", "") == std::string("1");
+    tiles_.push_back({.path = (relative ? folder : "") / CPLGetXMLValue(source, "", ""),
+                      .cells = kAll,
+                      .is_warped = true});
+  }
 }
 
 void Mosaic::require(const Heights* heights, const Window& window, const RasterFile& file) {
@@ -68,6 +79,10 @@ void Mosaic::require(const Heights* heights, const Window& window, const RasterF
         require_heights(*dataset, *heights, file);
       }
       tile.inner = std::make_unique<Mosaic>(*dataset);
+    }
+    if (tile.is_warped) {
+      tile.inner->require(own_heights, kAll, file);
+      continue;
     }
     const auto row = [&](Index at) {
       return tile.source.top + (at - tile.cells.top) * tile.source.rows() / tile.cells.rows();

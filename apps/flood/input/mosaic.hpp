@@ -21,6 +21,7 @@ class Mosaic {
     Window cells;
     Window source;  // the same, in the tile's own grid
     bool is_rescaled;
+    bool is_warped = false;         // so any of its cells may be anywhere
     std::unique_ptr<Mosaic> inner;  // once it has been checked
   };
 

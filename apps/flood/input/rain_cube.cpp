@@ -129,12 +129,16 @@ class RainCube {
       const std::vector<double>& times = axis_.times;
       std::vector<Reading> readings(pixels.size(), {std::nan("")});
       const auto is_missing = [](const Reading& reading) { return std::isnan(reading.total); };
+      const bool has_bounds = !file_.period;
       for (Index at = index;
-           std::abs(at - index) <= kMostMissing && at >= 0 && at < std::ssize(times); at += step) {
-        const bool has_bounds = !file_.period;
-        if ((has_bounds && axis_.bounds[at][0] != period.since) ||
-            std::ranges::none_of(readings, is_missing))
+           std::abs(at - index) <= kMostMissing && std::ranges::any_of(readings, is_missing);
+           at += step) {
+        if (at < 0 || at >= std::ssize(times) ||
+            (has_bounds && axis_.bounds[at][0] != period.since)) {
+          if (has_bounds && step < 0)
+            std::ranges::replace_if(readings, is_missing, Reading{0, period.since});
           break;
+        }
         const double end = has_bounds ? axis_.bounds[at][1] : times[at];
         const double hours = unit_.is_depth ? 1 : (end - period.since) / 3600;
         const std::vector<double> values = at == *period.grid ? own : read(grid(at), at, pixels);

@@ -18,7 +18,10 @@ Periods from_bounds(const TimeAxis& axis) {
   for (Index grid = 0; grid < std::ssize(axis.bounds); ++grid) {
     const auto [from, until] = axis.bounds[grid];
     const bool adds = grid > 0 && from == axis.bounds[grid - 1][0];
-    periods.push_back({adds ? axis.bounds[grid - 1][1] : from, until, grid, adds, from});
+    const bool begins_total =
+        grid + 1 < std::ssize(axis.bounds) && from == axis.bounds[grid + 1][0];
+    periods.push_back(
+        {adds ? axis.bounds[grid - 1][1] : from, until, grid, adds || begins_total, from});
   }
   return periods;
 }

@@ -61,6 +61,8 @@ std::string zone_within(const std::string& text, bool in_any_case) {
   static const std::regex minus("\u2212|\u2013");
   const std::string plain =
       std::regex_replace(normalized(text.substr(0, kMostLetters)), minus, "-");
+  static const std::regex reversed(R"(Etc/GMT[-+]\d+)");  // whose sign is the other way round
+  if (std::smatch found; std::regex_search(plain, found, reversed)) return found.str();
   static const std::regex offset(
       R"((?:UTC|GMT)[ _]*[-+] *\d[\d:.]*|(?:^|[ (\[])([-+]\d\d:?\d\d)(?![\d.:])|[(\[ _](Z)[)\]]?$)",
       std::regex::icase);
@@ -73,7 +75,10 @@ std::string zone_within(const std::string& text, bool in_any_case) {
     if (is_zone_name(std::string(word))) return std::string(word);
   }
   static const std::regex universal("UTC|GMT|Zulu", std::regex::icase);
-  static const std::regex standard(R"((standard|winter)[ _]time|\bL[SD]T\b)", std::regex::icase);
+  static const std::regex in_words(
+      "(standard|winter|summer|daylight|savings?|eastern|western|central|mountain|pacific|atlantic|"
+      R"(european|african?|greenwich mean|universal)[ _]time|(sommer|winter)zeit|\bL[SD]T\b)",
+      std::regex::icase);
   static const std::regex word("[A-Z]{3,5}(?![a-z])|[A-Za-z][a-z]*");
   for (auto at = std::sregex_iterator(plain.begin(), plain.end(), word);
        at != std::sregex_iterator(); ++at) {
@@ -85,7 +90,7 @@ std::string zone_within(const std::string& text, bool in_any_case) {
     if (may_be_one && is_abbreviation(capitals)) return capitals;
   }
   std::smatch found;
-  return std::regex_search(plain, found, standard) ? found.str() : "";
+  return std::regex_search(plain, found, in_words) ? found.str() : "";
 }
 
 }  // namespace flood

@@ -79,7 +79,8 @@ Session::Session(asio::io_context& loop, ControlOptions options, ControlHandlers
                [this](const Greeting& greeting) { take_greeting(greeting); }),
       keeper_(http_, {find_etcd(), own_.machine, own_.address, listen_address(options_),
                       options_.directory / "etcd", identity_,
-                      rush_time(options_.machines) + http_.slack() / 8}),
+                      rush_time(options_.machines) + http_.slack() / 8,
+                      [this] { tell_of_ended_member(); }}),
       address_book_(options_.directory / "keepers"),
       next_calls_(loop) {
   finder_.emplace(http_, greeter_, keeper_, own_, options_.join,
@@ -180,6 +181,16 @@ void Session::obey_keeper_list() {
   own_.location = client_->location();
   keeper_.follow(own_.location->store, own_.location->keeper_list);
   address_book_.remember(own_.location->keeper_list.voters);
+}
+
+// A member that was taken off the list ends by itself too, but with no fault.
+void Session::tell_of_ended_member() {
+  if (!joined() || !handlers_.waiting) return;
+  const auto& invitation = own_.location->keeper_list.invitation;
+  if (!invitation || invitation->machine != own_.machine) return;
+  if (std::ranges::count(wanted_, own_.address, &Member::address) == 0) return;
+  handlers_.waiting(fmt::format("{} cannot keep the control store, so its pod is not protected: {}",
+                                own_.address, keeper_.complaint()));
 }
 
 void Session::call_on(const std::string& address) {

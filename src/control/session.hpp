@@ -32,6 +32,7 @@ class Session {
   void take_greeting(const Greeting& greeting);
   void adopt(const KeeperList& keeper_list);
   void obey_keeper_list();
+  void tell_of_ended_member();
   void call_on(const std::string& address);
   void call_on_join_hosts();
   void search_again();

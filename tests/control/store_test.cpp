@@ -114,7 +114,7 @@ TEST_F(Store, ACopyOfATransactionRepeatsItsOutcomeAndNothingElse) {
   EXPECT_TRUE(list(0, "key").empty());
 }
 
-TEST_F(Store, ACallAfterAnUnansweredOneSendsOneCopyASecond) {
+TEST_F(Store, ACallOpensNoSecondConnectionWhileItsFirstAwaitsTheHandshake) {
   auto silent = listen_on(loop_, address(0), Service::kEtcdClients);
   silent.non_blocking(true);
   StoreClient client(http(), MachineId{1}, {.keeper_list = {.voters = {address(0)}}});
@@ -126,8 +126,8 @@ TEST_F(Store, ACallAfterAnUnansweredOneSendsOneCopyASecond) {
     for (std::error_code none_left; silent.accept(none_left).is_open();) ++count;
     return count;
   };
-  EXPECT_GT(connections_of_a_call(), 1);
-  EXPECT_LE(connections_of_a_call(), 6);
+  EXPECT_EQ(connections_of_a_call(), 1);
+  EXPECT_EQ(connections_of_a_call(), 1);
 }
 
 // With this many silent keepers, a call ends before hedging has come round to the live one again.

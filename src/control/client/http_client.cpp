@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <algorithm>
 #include <array>
 #include <span>
 
@@ -11,13 +12,18 @@
 namespace polder::control {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr long kMaxIdleConnections = 32;
 
 }  // namespace
 
 class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
  public:
-  Transfer(HttpClient& client, Done done) : client_(client), done_(std::move(done)) {
+  Transfer(HttpClient& client, Done done)
+      : client_(client), done_(std::move(done)), deadline_(client.loop()) {
+    set(CURLOPT_PREREQDATA, this);
+    set(CURLOPT_PREREQFUNCTION, &Transfer::on_connected);
     set(CURLOPT_PRIVATE, this);
     set(CURLOPT_WRITEDATA, this);
     set(CURLOPT_WRITEFUNCTION, &Transfer::append);
@@ -45,7 +51,20 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
   void stream_to(Received received) { received_ = std::move(received); }
   void pass_on_news() { received_(std::exchange(body_, {})); }
 
+  bool is_shaking_hands() const { return is_opening_; }
+
+  void start_limit(Duration timeout) {
+    const Time end = began_ + last_step() + timeout;
+    deadline_.start(end - now(), [this, timeout, step = last_step()] {
+      if (last_step() > step) return start_limit(timeout);
+      curl_multi_remove_handle(client_.multi_.get(), easy_);
+      shared_from_this()->finish(CURLE_OPERATION_TIMEDOUT);
+    });
+  }
+
   void finish(CURLcode result) {
+    deadline_.cancel();
+    is_opening_ = false;
     long status = 0;
     curl_easy_getinfo(easy_, CURLINFO_RESPONSE_CODE, &status);
     // All job keys have the same subject, so another's certificate shows as a bad signature.
@@ -57,6 +76,22 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
   }
 
  private:
+  // Zero until it is reached, and on a connection that was open already.
+  Duration time_to(CURLINFO step) const {
+    curl_off_t microseconds = 0;
+    curl_easy_getinfo(easy_, step, &microseconds);
+    return std::chrono::microseconds(microseconds);
+  }
+
+  Duration last_step() const {
+    return std::max(time_to(CURLINFO_CONNECT_TIME_T), time_to(CURLINFO_APPCONNECT_TIME_T));
+  }
+
+  static int on_connected(Transfer* self, char*, char*, int, int) {
+    self->is_opening_ = false;
+    return CURL_PREREQFUNC_OK;
+  }
+
   static std::size_t append(char* data, std::size_t, std::size_t size, Transfer* self) {
     if (self->received_ && self->body_.empty()) {
       self->client_.streams_with_news_.push_back(self->weak_from_this());
@@ -67,6 +102,9 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
 
   HttpClient& client_;
   Done done_;
+  Timer deadline_;
+  Time began_ = now();
+  bool is_opening_ = true;
   Received received_;
   CURL* easy_ = curl_easy_init();
   curl_slist* headers_ = nullptr;
@@ -97,6 +135,8 @@ HttpClient::HttpClient(asio::io_context& loop, IdentityFiles identity, Duration 
   await_sockets();
 }
 
+bool HttpClient::is_shaking_hands(const Request& request) { return request->is_shaking_hands(); }
+
 Duration HttpClient::jitter() {
   return Duration(std::uniform_int_distribution<Duration::rep>(0, slack_.count())(random_));
 }
@@ -104,7 +144,7 @@ Duration HttpClient::jitter() {
 HttpClient::Request HttpClient::get(const std::string& url, Duration timeout, Done done) {
   auto transfer = std::make_shared<Transfer>(*this, std::move(done));
   transfer->set(CURLOPT_URL, url.c_str());
-  transfer->set(CURLOPT_TIMEOUT_MS, std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
+  if (timeout > 0s) transfer->start_limit(timeout);
   // One connection for each request, so that a stalled one holds up no other.
   transfer->set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   transfer->set(CURLOPT_PROXY, "");

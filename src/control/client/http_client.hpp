@@ -40,6 +40,7 @@ class HttpClient {
 
   asio::io_context& loop() const { return loop_; }
 
+  // The timeout begins again with each step in opening a connection.
   [[nodiscard]] Request get(const std::string& url, Duration timeout, Done done);
   [[nodiscard]] Request post(const std::string& url, const std::string& body, Duration timeout,
                              Done done);
@@ -47,6 +48,9 @@ class HttpClient {
   // Passes on the reply as it comes, with no time limit.
   [[nodiscard]] Request stream(const std::string& url, const std::string& body, const char* header,
                                Received received, Done done);
+
+  // Whether it still waits for its connection, which another would get no sooner.
+  static bool is_shaking_hands(const Request& request);
 
  private:
   void watch_socket(curl_socket_t socket, int wanted);

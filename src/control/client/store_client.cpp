@@ -118,7 +118,11 @@ void StoreClient::attempt(CallPlace call, const std::string& keeper) {
   };
   call->keeper = keeper;
   const std::string url = url_of(keeper, Service::kEtcdClients) + call->path;
-  call->attempts.push_back(http_.post(url, call->body, kDeadline + http_.slack(), done));
+  const auto [first, last] = call->attempts.equal_range(keeper);
+  if (std::none_of(first, last,
+                   [](auto& sent) { return HttpClient::is_shaking_hands(sent.second); })) {
+    call->attempts.emplace(keeper, http_.post(url, call->body, kDeadline + http_.slack(), done));
+  }
   call->next_attempt.start(call->patience + kPatiencePerByte * call->body.size(), [this, call] {
     call->patience = std::min(2 * call->patience, kMostPatience + http_.slack());
     attempt(call, keeper_after(call->keeper, 1));

@@ -52,8 +52,8 @@ class StoreClient {
     std::string path;
     std::string body;
     Replied replied;
-    std::string keeper;  // of the last attempt
-    std::vector<HttpClient::Request> attempts;
+    std::string keeper;                                        // of the last attempt
+    std::multimap<std::string, HttpClient::Request> attempts;  // by keeper
     Duration patience{};
     Time began;
     Timer next_attempt;

@@ -49,13 +49,16 @@ Healer::Healer(HttpClient& http, Greeter& greeter, const Keeper& keeper, std::st
 void Healer::choose(std::vector<Member> wanted) {
   if (wanted == wanted_) return;
   wanted_ = std::move(wanted);
+  failed_learners_ = 0;
   if (requests_.empty()) rest(0s);
 }
 
 void Healer::check_lead() {
   if (!keeper_.running()) return rest(kIdlePause);
   call(kStatusPath, Json::object(), [this](const Json& status) {
-    membership_ = {.leader = number<EtcdMemberId>(status, "leader"), .slack = http_.slack()};
+    membership_ = {.leader = number<EtcdMemberId>(status, "leader"),
+                   .slack = http_.slack(),
+                   .failed_learners = failed_learners_};
     if (membership_.leader == speaker(status)) return read_state();
     silent_since_.clear();
     if (!is_wanted(address_) || status.value("isLearner", false)) return rest(kIdlePause);
@@ -174,9 +177,13 @@ void Healer::apply(const MembershipChange& change) {
   if (change.kind == MembershipChange::Kind::kAddLearner) return add_learner(change.address);
   const auto member = std::ranges::find(membership_.members, change.address, &EtcdMember::address);
   // etcd refuses a promotion until the learner has caught up.
-  call(change.kind == MembershipChange::Kind::kPromote ? "/v3/cluster/member/promote"
-                                                       : "/v3/cluster/member/remove",
-       {{"ID", std::to_string(index(member->id))}}, [this](const Json&) { rest(0s); });
+  const bool promotes = change.kind == MembershipChange::Kind::kPromote;
+  const bool has_failed = !promotes && member->learner && is_wanted(member->address);
+  call(promotes ? "/v3/cluster/member/promote" : "/v3/cluster/member/remove",
+       {{"ID", std::to_string(index(member->id))}}, [this, promotes, has_failed](const Json&) {
+         failed_learners_ = promotes ? 0 : failed_learners_ + has_failed;
+         rest(0s);
+       });
 }
 
 void Healer::add_learner(const std::string& address) {

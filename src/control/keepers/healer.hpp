@@ -46,6 +46,7 @@ class Healer {
   Gateway gateway_;
   std::vector<Member> wanted_;
   std::map<EtcdMemberId, Time> silent_since_;
+  unsigned failed_learners_ = 0;
   std::optional<Invitation> invitation_;  // the last that this machine made
 
   KeeperList keeper_list_;

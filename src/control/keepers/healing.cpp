@@ -14,6 +14,8 @@ constexpr Duration kPatience = 2s;
 // A learner is silent until it has caught up, and it would only have to begin again.
 constexpr Duration kCatchUpPatience = 30s;
 
+constexpr unsigned kMostDoublings = 6;
+
 bool is_wanted(const Membership& membership, const EtcdMember& member) {
   return membership.wanted.empty() || std::ranges::count(membership.wanted, member.address) > 0;
 }
@@ -23,7 +25,8 @@ bool is_dead(const Membership& membership, const EtcdMember& member) {
   const Duration patience = member.refused   ? kPatience
                             : member.learner ? kCatchUpPatience + membership.slack
                                              : kPatience + kSlacksForABusyMember * membership.slack;
-  return !is_wanted(membership, member) || *member.silent_for >= patience;
+  const int factor = member.learner ? 1 << std::min(membership.failed_learners, kMostDoublings) : 1;
+  return !is_wanted(membership, member) || *member.silent_for >= factor * patience;
 }
 
 std::optional<MembershipChange> settle_learner(const Membership& membership,

@@ -25,6 +25,7 @@ struct Membership {
   std::vector<std::string> wanted;     // empty until the protocol has chosen
   std::vector<std::string> available;  // wanted, not members, and their agents answer
   Duration slack{};                    // more patience with a wanted member that may only be busy
+  unsigned failed_learners = 0;        // in a row. Each doubles the patience with the next
 };
 
 struct MembershipChange {

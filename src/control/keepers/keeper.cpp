@@ -8,6 +8,7 @@
 
 #include "control/ports.hpp"
 #include "os/process/cores.hpp"
+#include "os/process/thread_time.hpp"
 
 namespace polder::control {
 namespace {
@@ -92,6 +93,11 @@ void Keeper::revive() {
   launch();
 }
 
+Duration Keeper::processor_time() const {
+  clockid_t clock{};
+  return process_ && ::clock_getcpuclockid(process_->pid(), &clock) == 0 ? read_clock(clock) : 0s;
+}
+
 void Keeper::launch() {
   complaint_.clear();
   heard_ = {};
@@ -103,6 +109,7 @@ void Keeper::launch() {
           fmt::format(". It needs room for two files of 64 MB in {}", options_.directory.string());
     }
     process_.reset();
+    options_.ended();
   };
   process_ = std::make_unique<Process>(http_.loop(), command_.value(),
                                        Process::Handlers{on_end, on_line, on_line});

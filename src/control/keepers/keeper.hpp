@@ -18,7 +18,8 @@ class Keeper {
     std::string listen_address;  // an IP address with the same port
     std::filesystem::path directory;
     IdentityFiles identity;
-    Duration rush{};  // as in rush_time
+    Duration rush{};              // as in rush_time
+    std::function<void()> ended;  // by itself
   };
 
   Keeper(HttpClient& http, Options options);
@@ -37,6 +38,9 @@ class Keeper {
   void stop();
 
   bool running() const { return process_ != nullptr; }
+
+  // What the running member has used so far.
+  Duration processor_time() const;
 
   // Why the last member ended by itself. Empty if it did not.
   const std::string& complaint() const { return complaint_; }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "control/client/gateway.hpp"
-#include "control/keepers/healing.hpp"
 #include "control/ports.hpp"
 
 namespace polder::control {
@@ -77,13 +76,16 @@ void QuorumGuard::probe(const std::string& address, Voter& voter) {
 
 void QuorumGuard::revive_if_needed() {
   if (are_all_sound()) revivals_ = 0;
+  const Duration used = keeper_.processor_time();
+  if (std::exchange(processor_time_, used) != used) last_worked_ = now();
   if (!lacks_quorum()) return;
   const int factor = 1 << std::min(revivals_, kMostDoublings);
   Voter& own = voters_.at(address_);
+  // One that works is probably busy, and its clients would all have to greet it again.
+  const bool works = now() < last_worked_ + kHungAfter / 2;
+  const Duration patience = works ? (1 << kMostDoublings) * kHungAfter : factor * kHungAfter;
   const bool is_due =
-      keeper_.running()
-          ? own.silent_for >= factor * (kHungAfter + kSlacksForABusyMember * http_.slack())
-          : now() >= revived_ + factor * kRevivalGap;
+      keeper_.running() ? own.silent_for >= patience : now() >= revived_ + factor * kRevivalGap;
   if (!is_due) return;
   keeper_.revive();
   own.silent_for = {};

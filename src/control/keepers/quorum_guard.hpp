@@ -40,6 +40,8 @@ class QuorumGuard {
   std::map<std::string, Voter> voters_;
   unsigned revivals_ = 0;  // since the store was last whole
   Time revived_;
+  Duration processor_time_{};  // of this machine's member
+  Time last_worked_;           // when that last grew
   Timer next_round_;
 };
 

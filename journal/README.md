@@ -117,5 +117,6 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 
 - [One launcher and one fault schedule for all contenders](benchmark-harness.md)
 - [MPI peers that an expert would write](mpi-stencil-peers.md)
+- [What the fixes since `cd084d8` cost](cost-of-the-fixes.md)
 - [The figures of `b48aecc` and before](figures-of-b48aecc.md)
 - [Earlier figures of reads, writes and large saves](figures-of-operations.md)

@@ -59,7 +59,7 @@ TEST_F(Patience, ASilentMemberThatWorksIsNotKilled) {
   await("the revival", [&] { return revived = etcd_pid(0), revived != 0 && revived != first; });
   loop_.run_for(18s);  // one that stood still would be killed after 16 s
   EXPECT_EQ(etcd_pid(0), revived);
-  std::ofstream{gate};
+  std::ofstream(gate).close();
   await("the store", [&] { return all([](Agent& agent) { return agent.control->is_healed(); }); });
 }
 

@@ -1,0 +1,20 @@
+# What the fixes since `cd084d8` cost in all
+
+`cd084d8` and `15adba5` took turns on an otherwise idle host with 32 cores (AMD EPYC), three times each. Times are medians of whole
+commands, in seconds. `run` stands for `polder run --shape 2x3 --local 6`.
+
+| command | `cd084d8` | `15adba5` | ratio |
+|---|---|---|---|
+| `polder-flood --synthetic wet --cells 1024 --steps 3000` | 6.94 | 9.84 | 1.42 |
+| `run -- polder-flood --synthetic basin --cells 2048 --steps 3000` | 3.80 | 4.85 | 1.28 |
+| `run --save-every job=3 -- polder-flood --synthetic wet --cells 4096 --steps 300` | 3.58 | 4.67 | 1.30 |
+| `run -- example-pagerank 1000000 20` | 3.75 | 3.71 | 0.99 |
+| `run --save-every job=1 -- dawdler 100 GATE` | 2.62 | 6.45 | 2.46 |
+| the same with `job=10` | 1.59 | 1.87 | 1.18 |
+| `run -- chatter 20000 5 50`, into a file | 11.63 | 11.65 | 1.00 |
+
+The forecast pays for [its scheme](bugs/supercritical-flow-breaks-into-false-surges.md). A job with `--save-every job=N` now
+[waits for its job saves](bugs/job-runs-4n-ahead-of-its-job-save.md). `0f74894` gave 9.78, 4.77, 6.75 and 1.88 for the first, second, fifth
+and sixth rows. So the later fixes to inputs, lines, memory and views added nothing there that these runs can tell.
+
+Not measured: the forecast with crashes, Zarr output, Python, and programs that `update` large tiles, which now copy them in each superstep.

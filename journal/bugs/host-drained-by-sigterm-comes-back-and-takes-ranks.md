@@ -12,4 +12,4 @@ again (read).
 **Open.** Nothing has been tried, and the cause is from reading. The idea: Take the drain from the agent's last report (it left, with no
 ending).
 
-**Test:** none yet.
+**Test:** an expected failure in `tests/launch/test_open_bugs.py`.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 
@@ -26,6 +27,14 @@ GAUGE = """
         job.print("total", job.get(total))
 """
 OBSERVED = 'step.observe(lambda: int(os.path.exists("gate")))'
+
+
+def slow_disks(while_there):
+    return {
+        "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
+        "ASAN_OPTIONS": "verify_asan_link_order=0",
+        "HELD_SYNCS_WHILE": str(while_there),
+    }
 
 
 def interrupt_twice(job):
@@ -66,13 +75,8 @@ def test_a_resume_prints_again_only_if_it_may_differ(
 
 def test_a_second_ctrl_c_repeats_no_line_however_slow_the_disks(start_job, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    slow = {
-        "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
-        "ASAN_OPTIONS": "verify_asan_link_order=0",
-        "HELD_SYNCS_WHILE": str(tmp_path),
-    }
     options, command = "--shape 3 --local 3 --save-every job=5", [program("ticker"), "gate"]
-    first = start_job(options, *command, env=slow)
+    first = start_job(options, *command, env=slow_disks(tmp_path))
     wait_until(lambda: "8" in first.stdout.split(), "lines beyond the save that is being written")
     interrupt_twice(first)
     (tmp_path / "gate").touch()
@@ -91,3 +95,17 @@ def test_a_crash_of_the_printing_machine_splits_no_long_line(start_job, tmp_path
         job.wait_for(lambda now: now["pods"][0]["rollbacks"] > 0)
         lines = reader.read().splitlines()
     assert list(dict.fromkeys(lines)) == [f"{number} {'x' * 20_000}" for number in range(100)]
+
+
+@pytest.mark.xfail(reason="stop-of-one-pod-prints-steps-that-it-throws-away")
+def test_a_stop_prints_nothing_beyond_its_save(start_job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    job = start_job(
+        "--shape 3 --local 3", program("ticker"), "gate", env=slow_disks(tmp_path / "slow")
+    )
+    job.wait_for_superstep(3)
+    (tmp_path / "slow").touch()
+    job.launcher.terminate()
+    time.sleep(3)  # in which the pod steps as far as it may
+    (tmp_path / "slow").unlink()
+    assert len(job.finish().stdout.split()) == job.status()["saved"]

@@ -105,6 +105,25 @@ def test_check_gives_every_run_what_the_first_observed():
     assert result.status == 0, result
 
 
+@pytest.mark.xfail(strict=True, reason="check-skips-a-linked-result-folder")
+def test_check_compares_results_behind_a_link(tmp_path):
+    body = f"""
+        import pathlib, random
+        for step in job.supersteps(5):
+            pass
+        if job.rank == 0:
+            out, large = pathlib.Path("{tmp_path}/out"), pathlib.Path("{tmp_path}/large")
+            out.mkdir(exist_ok=True)
+            large.mkdir(exist_ok=True)
+            (out / "plain").touch()
+            if not (out / "frames").exists():
+                (out / "frames").symlink_to(large)
+            (large / "number").write_text(str(random.random()))
+    """
+    options = f"check --shape 1x1 --rollbacks 1 --result {tmp_path}/out"
+    assert try_script(tmp_path, options, body).status != 0
+
+
 def test_check_compares_result_files(tmp_path):
     out = tmp_path / "out"
     check = [program("polder"), "check", "--shape", "2x2", "--rollbacks", 10, "--result", out, "--"]

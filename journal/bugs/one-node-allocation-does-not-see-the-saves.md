@@ -1,0 +1,20 @@
+# A job that moves between one node and several starts anew beside its save (open)
+
+**Found by** independent testing, by a model.
+
+**How it showed.** The trigger: the manual's batch script with a shared `--dir` halts, and is submitted again with another number
+of nodes, where one of the two numbers is 1. Expected, and what came: a resume from 24, or a refusal that says why. - 3 nodes,
+then 1: "the last run's job save is on none of these disks, so the job starts anew", all lines again, status 0. - 1 node, then 3:
+status 2, "the job has 1 host besides its spares, and protection needs 3. Add hosts", although it has 3. So after the first case
+the old save cannot be reached by the same command on 3 nodes either. - 1 node, then 3 with `--machines 3`: starts anew, status 0.
+
+**Cause.** By reading: With `SLURM_JOB_NUM_NODES=1`, `launches_remotely` (cli/launch/run_options.cpp:222) is false, so saves are
+in `--dir/m0`, where several nodes use `--dir/diskN`. Neither looks at the other's folders. `deal_out` (cli/remote/fleet.cpp) cuts
+the working hosts to the saved job's one machine. `--local` against `--hosts` should do the same (not run).
+
+**Fix.** None yet. An idea: let both launchers offer both kinds of folder, or at least refuse to start anew while the other kind
+holds an unfinished job's save.
+
+**Cost.** None.
+
+**Test.** An expected failure in `tests/launch/test_open_bugs.py`.

@@ -335,6 +335,8 @@ def test_an_argument_that_the_job_writes_in_other_ways_is_read_as_it_is(model, w
     body = f"""
         open("log").read()
         for step in job.once():
+            step.sum(total, 0)  # so that no rank is still reading it
+        for step in job.once():
             if job.rank == 0:
                 {write}
         rate = lambda: int(open("log").read()) if job.rank == 0 else 1

@@ -88,6 +88,8 @@ def test_an_argument_that_the_job_writes_is_read_as_it_is(model):
     body = """
         open("log").read()
         for step in job.once():
+            step.sum(total, 0)  # so that no rank is still reading it
+        for step in job.once():
             if job.rank == 0:
                 open("log", "w").write("1")
         rate = lambda: int(open("log").read()) if job.rank == 0 else 1

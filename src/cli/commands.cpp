@@ -23,6 +23,13 @@ namespace fs = std::filesystem;
 
 void pause_briefly() { std::this_thread::sleep_for(std::chrono::milliseconds(50)); }
 
+bool is_of_another_version(const fs::path& directory) {
+  return has_report_of_another_version(directory) ||
+         std::ranges::any_of(machine_directories(directory), [](const auto& machine) {
+           return has_report_of_another_version(machine.second);
+         });
+}
+
 // Whoever reads "halted" acts on the job save beside it, so that is given time to become final.
 JobStatus require_job(const fs::path& directory) {
   std::optional<JobStatus> job;
@@ -31,6 +38,12 @@ JobStatus require_job(const fs::path& directory) {
     return !job || job->state != JobState::kHalted ||
            std::ranges::none_of(job->machines, &MachineStatus::exiting);
   });
+  if ((!job || job->machines.empty()) && is_of_another_version(directory)) {
+    throw UsageError(fmt::format(
+        "another version of Polder {} the job in {}, and only that one can read its status. {}",
+        job ? "runs" : "ran", directory.string(),
+        job ? "To stop it, send SIGUSR1 to its `polder run`" : "This one can resume it"));
+  }
   if (job) return std::move(*job);
   throw UsageError(
       fmt::format("no job has run in {}. Give the --dir of its `polder run`", directory.string()));
@@ -80,14 +93,23 @@ int stop_job(const fs::path& directory) {
       std::ranges::all_of(job.machines, is_here)) {
     ::kill(*runner, SIGUSR1);
   }
+  if (job.state == JobState::kUnknown && !job.ending)
+    terminal().say("the job's hosts are out of reach. They get the stop if they answer again");
   while (DirectoryLock::is_held(directory)) pause_briefly();
+  if (job.state == JobState::kUnknown && !job.ending) {
+    job = require_job(directory);
+    if (!job.ending) {
+      terminal().say("the stop did not reach the job, which may be running. Give it on its hosts");
+      return exit_status(Outcome::kUnknown);
+    }
+  }
   terminal().say(job.ending ? describe(*job.ending) : "halted: no machine of the job is running");
   return 0;
 }
 
 int drain_machine(const fs::path& directory, const std::string& name) {
   std::vector<MachineStatus> machines = require_job(directory).machines;
-  std::erase_if(machines, [](const MachineStatus& machine) { return !machine.live; });
+  std::erase_if(machines, [](const MachineStatus& machine) { return !machine.live && !machine.out_of_reach; });
   if (machines.empty()) throw UsageError("no machine is running in " + directory.string());
   std::vector<std::string> names;
   for (const MachineStatus& machine : machines) names.push_back(machine.report.member.name);
@@ -95,6 +117,10 @@ int drain_machine(const fs::path& directory, const std::string& name) {
       name.empty() && names.size() == 1 ? 0 : std::ranges::find(names, name) - names.begin();
   if (chosen == names.size()) {
     throw UsageError(fmt::format("name the machine to drain: one of {}", fmt::join(names, ", ")));
+  }
+  if (machines[chosen].out_of_reach) {
+    throw UsageError(fmt::format("{} is out of this machine's reach. Give `polder drain` on {}",
+                                 names[chosen], machines[chosen].report.remote_host));
   }
   send_signal(machines[chosen], SIGTERM);
   while (DirectoryLock::is_held(machines[chosen].directory)) pause_briefly();

@@ -92,6 +92,15 @@ TEST_F(CollectTest, RemovesPreviewsOfTheFileThatItReplaces) {
     EXPECT_TRUE(fs::exists(here_ / name));
 }
 
+TEST_F(CollectTest, KeepsThePreviewsThatTheProgramWrote) {
+  write(there_ / "a.tif.aux.xml", "the program's");
+  collect();
+  fs::last_write_time(here_ / "a.tif.aux.xml", fs::file_time_type::clock::now() - 1h);
+  write(there_ / "a.tif", "an hour later");
+  collect();
+  EXPECT_TRUE(fs::exists(here_ / "a.tif.aux.xml"));
+}
+
 TEST_F(CollectTest, KeepsWhatWasWrittenLast) {
   write(there_ / "file", "older", 5s);
   write(here_ / "file", "newer");

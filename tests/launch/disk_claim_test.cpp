@@ -54,6 +54,15 @@ TEST_F(Disks, AreNotPassedOverForWhatIsLeftOfAnEarlierRun) {
   EXPECT_THROW(claim("third", "a"), UsageError);
 }
 
+TEST_F(Disks, OfTheLatestRunsSeatsGoFirst) {
+  for (const char* machine : {"a", "b", "c"}) claim("first", machine);
+  write_record_file(scratch_ / "disk0/record", {.run = 1, .seats = {Seat{0}}});
+  write_record_file(scratch_ / "disk1/record", {.run = 2});
+  write_record_file(scratch_ / "disk2/record", {.run = 2, .seats = {Seat{0}}});
+  EXPECT_EQ(claim("second", "a"), "disk2");
+  EXPECT_EQ(claim("second", "b"), "disk1");
+}
+
 TEST_F(Disks, OfTheUsersOwnArePassedOver) {
   fs::create_directories(scratch_ / "disk0");
   std::ofstream(scratch_ / "disk0/key") << "precious";

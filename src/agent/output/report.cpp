@@ -28,6 +28,12 @@ std::string checksum_of(std::string_view content) {
   return encode(digest_of(std::as_bytes(std::span(content)))).header;
 }
 
+// None if the file is damaged, as after a power cut.
+std::optional<std::string_view> content_of(std::string_view file) {
+  const auto content = file.substr(std::min(file.size(), sizeof(Digest)));
+  return file.starts_with(checksum_of(content)) ? std::optional(content) : std::nullopt;
+}
+
 }  // namespace
 
 bool write_report(const std::filesystem::path& directory, const AgentReport& report) {
@@ -61,9 +67,8 @@ std::optional<AgentReport> read_report(const std::filesystem::path& directory) {
 
 std::optional<AgentReport> parse_report(std::string_view file) {
   try {
-    const auto content = file.substr(std::min(file.size(), sizeof(Digest)));
-    if (!file.starts_with(checksum_of(content))) return std::nullopt;  // as after a power cut
-    return decode<AgentReport>(content);
+    const std::optional<std::string_view> content = content_of(file);
+    return content ? std::optional(decode<AgentReport>(*content)) : std::nullopt;
   } catch (const std::runtime_error&) {
     return std::nullopt;  // of another version
   }
@@ -71,7 +76,12 @@ std::optional<AgentReport> parse_report(std::string_view file) {
 
 void remove_report(const std::filesystem::path& directory) {
   std::error_code ignored;
-  if (read_report(directory)) std::filesystem::remove(directory / kReportFile, ignored);
+  if (content_of(read_report_file(directory))) std::filesystem::remove(directory / kReportFile, ignored);
+}
+
+bool has_report_of_another_version(const std::filesystem::path& directory) {
+  const std::string file = read_report_file(directory);
+  return content_of(file) && !parse_report(file);
 }
 
 void add(TimeSpent& sum, const TimeSpent& more, int times) {

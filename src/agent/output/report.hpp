@@ -66,6 +66,7 @@ struct AgentReport {
 bool write_report(const std::filesystem::path& directory, const AgentReport& report);
 std::optional<AgentReport> read_report(const std::filesystem::path& directory);
 void remove_report(const std::filesystem::path& directory);  // but no other file of that name
+bool has_report_of_another_version(const std::filesystem::path& directory);
 
 // The two halves of read_report. The first gives an empty text if there is no file.
 std::string read_report_file(const std::filesystem::path& directory);

@@ -12,6 +12,7 @@
 #include "agent/signals.hpp"
 #include "cli/launch/local_launcher.hpp"
 #include "cli/launch/progress_display.hpp"
+#include "cli/launch/saved_disks.hpp"
 #include "cli/remote/launcher.hpp"
 #include "cli/status/status_text.hpp"
 #include "cli/terminal.hpp"
@@ -126,7 +127,7 @@ std::optional<Ending> checking_output(const std::filesystem::path& directory,
 }
 
 // Launches the job, and again after each halt that --resume-attempts covers.
-Ending launch(const RunOptions& options, Settings settings, const std::optional<Fleet>& fleet) {
+Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet) {
   if (settings.start_over) {
     std::random_device device;
     settings.own_job = JobId{std::uniform_int_distribution<std::uint64_t>()(device)};
@@ -136,7 +137,8 @@ Ending launch(const RunOptions& options, Settings settings, const std::optional<
         checking_output(options.directory, [&] {
           return fleet ? run_remotely(options, settings, *fleet) : run_locally(options, settings);
         }).value();
-    if (attempts == 0 || !is_resumable(ending) || signals().ask_to_end()) {
+    if (attempts == 0 || !is_resumable(ending) || signals().ask_to_end() ||
+ (fleet && !leave_out_drained(*fleet))) {
       return ending;
     }
     terminal().say(ending.remains == Remains::kNothing
@@ -182,6 +184,8 @@ int run_job(RunOptions options) {
   const DirectoryLock lock(options.directory);
   terminal().set_refuge(options.directory / kUnreadMessagesFile);
   take_over(options.directory);
+  if (fleet) offer_disks_to_hosts(options.directory);
+  if (launches_locally(options)) keep_disks_here(options);
   ProgressDisplay progress_display(options, settings);
   terminal().say(opening);
   progress_display.start();

@@ -235,6 +235,10 @@ std::size_t workers_on_host(const RunOptions& options, const Settings& settings)
   return launches ? ranks : (ranks + settings.machines - 1) / settings.machines;
 }
 
+const std::filesystem::path& scratch_of(const RunOptions& options) {
+  return options.scratch.empty() ? options.directory : options.scratch;
+}
+
 std::size_t founders_for(const Settings& settings) {
   constexpr std::size_t kFounders = 3;
   return settings.lone || settings.machines < kFounders ? 1 : kFounders;

@@ -80,6 +80,7 @@ bool launches_locally(const RunOptions& options);
 // Whether it starts them on other hosts: those of --hosts, or of the Slurm allocation that it is
 // in.
 bool launches_remotely(const RunOptions& options);
+const std::filesystem::path& scratch_of(const RunOptions& options);
 
 // How many workers this command runs or launches, as far as it can tell.
 std::size_t workers_on_host(const RunOptions& options, const Settings& settings);

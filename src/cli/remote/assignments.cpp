@@ -9,6 +9,7 @@
 
 #include "cli/launch/ports.hpp"
 #include "cli/remote/collect.hpp"
+#include "cli/remote/disk_claim.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
@@ -79,16 +80,15 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
     : options_(options),
       settings_(settings),
       fleet_(fleet),
+      saved_(survey_disks(options)),
       common_{
           .program = options.program,
           .environment = environment_for(options),
           .working_directory = fs::current_path(),
-          .scratch = fs::absolute(options.scratch.empty() ? options.directory : options.scratch),
+          .scratch = fs::absolute(scratch_of(options)),
           .key = new_key(options.directory / kKeyFile),
           .run = fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()())} {
-  common_.owner = fs::absolute(options.directory / "")
-                      .lexically_normal()
-                      .lexically_relative((fs::path(common_.scratch) / "").lexically_normal());
+  common_.owner = owner_name(options.directory, common_.scratch);
   std::vector<std::string> hosts;
   for (const AgentSlot& slot : std::span(fleet.slots).first(founders_for(settings))) {
     hosts.push_back(fleet.is_lone      ? kLoopback
@@ -150,7 +150,10 @@ Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool stan
 }
 
 Assignment Assignments::first(std::size_t slot) const {
-  return make(fleet_.slots.at(slot), settings_, slot >= fleet_.machines);
+  Assignment assignment = make(fleet_.slots.at(slot), settings_, slot >= fleet_.machines);
+  if (slot < founder_count() && options_.archive.empty())
+    assignment.order.saved_file = saved_.local_file;
+  return assignment;
 }
 
 Assignment Assignments::again(std::size_t slot, const std::vector<std::string>& hints) const {

@@ -1,6 +1,7 @@
 // Turns a launcher's options into an assignment for each of its stand-ins, for one run.
 #pragma once
 
+#include "cli/launch/saved_disks.hpp"
 #include "cli/remote/fleet.hpp"
 #include "cli/remote/stand_in.hpp"
 
@@ -21,6 +22,9 @@ class Assignments {
   // The first slots hold the founders.
   std::size_t founder_count() const { return founders_.size(); }
 
+  // Then the hosts may share them, and whichever comes first takes the best.
+  bool sees_saved_disks() const { return saved_.in_sight > 0; }
+
  private:
   Assignment make(const AgentSlot& slot, Settings settings, bool standby) const;
   std::uint16_t port_of(const AgentSlot& slot) const;
@@ -28,6 +32,7 @@ class Assignments {
   const RunOptions& options_;
   const Settings& settings_;
   const Fleet& fleet_;
+  SavedDisks saved_;
   Order common_;
   std::vector<std::string> founders_;
   bool spans_hosts_ = false;  // so that a loopback address is of no use

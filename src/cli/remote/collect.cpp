@@ -16,13 +16,14 @@ constexpr Duration kPreviewSlack = std::chrono::seconds(30);
 
 // A GIS shows its overviews, masks and statistics of a file in place of the file. It made them on
 // this host, where the program that replaces the file cannot remove them.
-void remove_stale_previews(const fs::path& file, fs::file_time_type written) {
-  for (const char* ending : {".ovr", ".ovr.aux.xml", ".aux.xml", ".msk", ".msk.ovr"}) {
+void remove_stale_previews(const fs::path& file, const FilePart& part) {
+  for (const char* ending : kPreviewEndings) {
+    if (part.previews.contains(ending)) continue;
     const fs::path preview = file.string() + ending;
     std::error_code missing;
     const auto made = fs::last_write_time(preview, missing);
-    // The program may have written one itself, a moment before the file.
-    if (!missing && made < written - kPreviewSlack) fs::remove(preview);
+    // The program may have written one on another host, a moment before the file.
+    if (!missing && made < part.written - kPreviewSlack) fs::remove(preview);
   }
 }
 
@@ -105,7 +106,7 @@ void FileReceiver::install(const FilePart& part, const fs::path& target) {
   checked(::fsync(file_.get()), "cannot write " + target.string());
   std::error_code missing;
   if (fs::last_write_time(target, missing) <= part.written && !is_the_original(folder_, part)) {
-    remove_stale_previews(target, part.written);
+    remove_stale_previews(target, part);
     rename_durably(draft_, target);
   }
   drop_draft();

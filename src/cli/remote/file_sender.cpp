@@ -152,6 +152,9 @@ FilePart FileSender::read_part(const File& file) {
   const bool is_unchanged = stamp_of(path) == stamp;
   if (!file_ && is_unchanged) fail("cannot read " + path.string());
   part.is_last = file_ && offset_ == stamp.size && is_unchanged;
+  for (const char* ending : kPreviewEndings) {
+    if (part.is_last && stamp_of(path.string() + ending)) part.previews.insert(ending);
+  }
   return part;
 }
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cli/status/job_status.hpp"
+#include "cli/launch/saved_disks.hpp"
 #include "cli/status/status_text.hpp"
 #include "model/errors.hpp"
 
@@ -18,16 +18,19 @@ std::size_t divide_up(std::size_t amount, std::size_t parts) {
   return (amount + parts - 1) / parts;
 }
 
-// Whatever has become of the hosts, as many agents find all their disks again.
-unsigned machines_of_saved_job(const RunOptions& options) {
-  const std::optional<JobStatus> job = read_job_status(options.directory);
-  if (!job || job->state == JobState::kFinished ||
-      std::max(job->job_save, job->saved) == Superstep{})
-    return 0;
-  if (options.start_over || job->shape.text() != Shape::parse(options.shape).text()) return 0;
-  unsigned machines = 0;
-  for (const PodStatus& pod : job->pods) machines += pod.view.seats.size();
-  return machines;
+std::size_t least_machines(const RunOptions& options) {
+  return Shape::parse(options.shape).pod_count() * (options.protect == "on" ? kDomains : 1);
+}
+
+// On the host that has the fewest.
+void add_slot(std::vector<AgentSlot>& slots) {
+  std::map<std::string, unsigned> agents;
+  for (const AgentSlot& slot : slots) ++agents[slot.host.name];
+  AgentSlot added =
+      std::ranges::min(slots, {}, [&](const AgentSlot& slot) { return agents[slot.host.name]; });
+  added.place = agents[added.host.name];
+  added.name = fmt::format("{}/{}", added.host.name, added.place);
+  slots.push_back(std::move(added));
 }
 
 }  // namespace
@@ -45,8 +48,7 @@ Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options
         counted(working, "host"), kDomains));
   }
   // The same number of agents on every host, so that each has the same share of the work.
-  const std::size_t least = shape.pod_count() * (protect ? kDomains : 1);
-  std::size_t machines = divide_up(least, working) * working;
+  std::size_t machines = divide_up(least_machines(options), working) * working;
   if (options.machines > 0) machines = options.machines;
   if (is_lone) machines = shape.pod_count();
   const std::size_t most_on_host = divide_up(machines, working);
@@ -73,19 +75,36 @@ Fleet assemble_fleet(const RunOptions& options) {
   const bool uses_slurm = options.host_file.empty();
   const auto hosts = uses_slurm ? remote::slurm_hosts() : remote::read_host_file(options.host_file);
   RunOptions saved = options;
-  saved.machines = machines_of_saved_job(options);
+  // Whatever has become of the hosts, as many agents find all their disks again.
+  const SavedDisks disks = survey_disks(options);
+  const bool fits = disks.machines >= std::max<std::size_t>(least_machines(options), 2);
+  saved.machines = fits ? disks.machines : 0;
   Fleet fleet = deal_out(hosts, options.machines > 0 ? options : saved);
   fleet.uses_slurm = uses_slurm;
-  if (saved.machines <= fleet.machines) return fleet;
 
   // The agents that are left over come as spares, for the files on their disks.
-  for (AgentSlot& old : deal_out(hosts, saved).slots) {
-    const auto is_same = [&](const AgentSlot& slot) {
-      return slot.host.name == old.host.name && slot.place == old.place;
-    };
-    if (std::ranges::none_of(fleet.slots, is_same)) fleet.slots.push_back(std::move(old));
+  if (saved.machines > fleet.machines) {
+    for (AgentSlot& old : deal_out(hosts, saved).slots) {
+      const auto is_same = [&](const AgentSlot& slot) {
+        return slot.host.name == old.host.name && slot.place == old.place;
+      };
+      if (std::ranges::none_of(fleet.slots, is_same)) fleet.slots.push_back(std::move(old));
+    }
   }
+  while (fleet.slots.size() < std::min<std::size_t>(disks.in_sight, kMaxAgentsOnHost * hosts.size()))
+    add_slot(fleet.slots);
   return fleet;
+}
+
+bool leave_out_drained(Fleet& fleet) {
+  std::set<std::string> hosts;
+  for (const AgentSlot& slot : fleet.slots) {
+    if (slot.is_drained) hosts.insert(slot.host.name);
+  }
+  std::erase_if(fleet.slots, [&](const AgentSlot& slot) { return hosts.contains(slot.host.name); });
+  if (fleet.slots.empty()) return false;
+  while (fleet.slots.size() < fleet.machines) add_slot(fleet.slots);
+  return true;
 }
 
 std::string describe(const Fleet& fleet) {

@@ -12,6 +12,7 @@ struct AgentSlot {
   std::string name;
   unsigned place = 0;  // among the agents of its host
   std::uint64_t workers_on_host = 0;
+  bool is_drained = false;
 };
 
 struct Fleet {
@@ -25,6 +26,10 @@ struct Fleet {
 // These throw UsageError.
 Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options);
 Fleet assemble_fleet(const RunOptions& options);
+
+// For another attempt: spares and the other hosts take the place of each host that had a drain.
+// False if none is left.
+bool leave_out_drained(Fleet& fleet);
 
 // For the user, with a warning if some host gets more workers than it has slots.
 std::string describe(const Fleet& fleet);

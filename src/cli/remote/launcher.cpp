@@ -8,6 +8,7 @@
 
 #include "agent/signals.hpp"
 #include "cli/launch/agent_processes.hpp"
+#include "cli/launch/saved_disks.hpp"
 #include "cli/remote/assignments.hpp"
 #include "cli/remote/collect.hpp"
 #include "cli/remote/line_order.hpp"
@@ -45,7 +46,7 @@ bool is_awake(const MachineStatus& machine) { return machine.live && !machine.pa
 // One run of the job: from starting its machines until it ends.
 class RemoteRun {
  public:
-  RemoteRun(const RunOptions& options, const Settings& settings, const Fleet& fleet)
+  RemoteRun(const RunOptions& options, const Settings& settings, Fleet& fleet)
       : options_(options),
         settings_(settings),
         fleet_(fleet),
@@ -56,6 +57,8 @@ class RemoteRun {
  private:
   JobStatus look(Duration patience);
   void on_end(RemoteMachine& machine, ProcessEnd end);
+  void note_saves(const JobStatus& job);
+  bool may_start_spares() const;
   void start_stand_in(RemoteMachine& machine);
   void start_due_machines(const JobStatus& job);
   void signal_all(int number) const;
@@ -66,11 +69,12 @@ class RemoteRun {
 
   const RunOptions& options_;
   const Settings& settings_;
-  const Fleet& fleet_;
+  Fleet& fleet_;
   remote::Assignments assignments_;
   std::vector<RemoteMachine> machines_;  // by agent slot
   Time heard_ = Time::clock::now();      // from a machine with a seat
   bool is_closing_ = false;              // the stand-ins have been told to kill their agents
+  std::optional<unsigned> noted_machines_;
   AgentProcesses processes_{false};
 };
 
@@ -83,7 +87,36 @@ JobStatus RemoteRun::look(Duration patience) {
     return is_awake(machine) && (job.state == JobState::kStarting || machine.report.status.pod);
   };
   if (std::ranges::any_of(job.machines, is_at_work)) heard_ = Time::clock::now();
+  note_saves(job);
   return job;
+}
+
+// Only a run that has started, or that has found its job finished, knows better than the last.
+void RemoteRun::note_saves(const JobStatus& job) {
+  const bool has_save =
+      std::max({job.job_save, job.saved, job.resumed_from.value_or(Superstep{})}) > Superstep{};
+  const bool is_finished = job.state == JobState::kFinished;
+  const bool has_started = std::ranges::any_of(
+      job.machines, [](const MachineStatus& machine) { return machine.report.status.started; });
+  const unsigned machines = has_save && !is_finished ? fleet_.machines : 0;
+  if ((!has_started && !is_finished) || machines == noted_machines_) return;
+  try {
+    note_saved_machines(options_.directory, machines);
+    noted_machines_ = machines;
+  } catch (const std::system_error&) {
+    return;  // the job does not need this disk, and the next look tries again
+  }
+}
+
+// A run may start without its spares, so they must not be the ones that get the saved disks. No run
+// starts without most of its founders.
+bool RemoteRun::may_start_spares() const {
+  const auto founders = std::span(machines_).first(assignments_.founder_count());
+  const auto has_come = [](const RemoteMachine& machine) {
+    return machine.stand_in_exit || (machine.stand_in != 0 && read_report(machine.directory));
+  };
+  return !assignments_.sees_saved_disks() ||
+         2 * std::ranges::count_if(founders, has_come) > std::ssize(founders);
 }
 
 void RemoteRun::on_end(RemoteMachine& machine, ProcessEnd end) {
@@ -101,14 +134,21 @@ void RemoteRun::on_end(RemoteMachine& machine, ProcessEnd end) {
   const bool has_joined = report && report->status.started;
   machine.retry_gap =
       has_joined ? kFirstRetryGap : std::min(2 * machine.retry_gap, kLongestRetryGap);
-  const bool stays_away = options_.no_respawn || machine.successions > kMaxSuccessions ||
-                          machine.stand_in_exit == StandInExit::kDrained;
+  bool& is_drained = fleet_.slots[&machine - machines_.data()].is_drained;
+  is_drained = machine.stand_in_exit == StandInExit::kDrained ||
+               (report && report->left && !report->ending);
+  const bool stays_away = options_.no_respawn || machine.successions > kMaxSuccessions || is_drained;
   machine.due = stays_away ? Time::max() : Time::clock::now() + machine.retry_gap;
 }
 
 void RemoteRun::start_stand_in(RemoteMachine& machine) {
-  machine.stand_in =
-      processes_.start({own_program(), "stand-in", "--dir=" + machine.directory.string()});
+  try {
+    machine.stand_in =
+        processes_.start({own_program(), "stand-in", "--dir=" + machine.directory.string()});
+  } catch (const std::system_error& error) {  // as while Polder is being installed again
+    terminal().say(error.what());
+    on_end(machine, {.status = static_cast<int>(StandInExit::kNotStarted)});
+  }
 }
 
 // Successors are started only beside a running job. Otherwise they might found a second one.
@@ -120,7 +160,8 @@ void RemoteRun::start_due_machines(const JobStatus& job) {
                  machine.report.member.address);
   }
   hints.resize(std::min(hints.size(), kHints));
-  for (std::size_t slot = 0; slot < machines_.size(); ++slot) {
+  const std::size_t count = may_start_spares() ? machines_.size() : fleet_.machines;
+  for (std::size_t slot = 0; slot < count; ++slot) {
     RemoteMachine& machine = machines_[slot];
     if (machine.stand_in != 0 || Time::clock::now() < machine.due) continue;
     if (machine.stand_in_exit && hints.empty()) continue;
@@ -171,8 +212,11 @@ std::optional<Ending> RemoteRun::find_ending(const JobStatus& job) const {
   if (fleet_.is_lone && std::ranges::any_of(machines_, is_gone)) {
     return halt("the job's only machine was lost", Remains::kUnseen);
   }
-  if (std::ranges::all_of(machines_, is_gone) ||
-      Time::clock::now() > heard_ + settings_.cut_off + kExitTime) {
+  const bool is_overdue = Time::clock::now() > heard_ + settings_.cut_off + kExitTime;
+  if (is_overdue && job.state == JobState::kUnknown) {
+    return Ending{Outcome::kUnknown, "the job's hosts are out of this machine's reach", job.job_save};
+  }
+  if (is_overdue || std::ranges::all_of(machines_, is_gone)) {
     return halt("every machine was lost, or is out of reach", Remains::kUnseen);
   }
   return std::nullopt;
@@ -225,8 +269,7 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
     places.push_back("some of its results may still be in " + options_.collect.string());
   }
   if (!has_last_line) {
-    const fs::path& scratch = options_.scratch.empty() ? options_.directory : options_.scratch;
-    places.push_back("some of its lines may still be in a file `output` under " + scratch.string());
+    places.push_back("some of its lines may still be in a file `output` under " + scratch_of(options_).string());
   }
   if (!owing_hosts.empty() && !places.empty()) {
     return {Outcome::kFailed,
@@ -257,7 +300,7 @@ Ending RemoteRun::run() {
 
 }  // namespace
 
-Ending run_remotely(const RunOptions& options, const Settings& settings, const Fleet& fleet) {
+Ending run_remotely(const RunOptions& options, const Settings& settings, Fleet& fleet) {
   return RemoteRun(options, settings, fleet).run();
 }
 

@@ -7,6 +7,6 @@
 namespace polder {
 
 // Returns when the job has ended, and its lines, events and results have arrived.
-Ending run_remotely(const RunOptions& options, const Settings& settings, const Fleet& fleet);
+Ending run_remotely(const RunOptions& options, const Settings& settings, Fleet& fleet);
 
 }  // namespace polder

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 #include <variant>
 
 #include "agent/output/report.hpp"
@@ -28,6 +29,7 @@ struct Order {
   std::string working_directory;
   std::string scratch;  // holds the folders of the host's agents
   std::string owner;    // as in Claimant
+  std::string saved_file;  // within `scratch`: a host that lacks it would begin the job anew
   std::string key;
   std::string run;  // random
   std::uint64_t workers_on_host = 0;
@@ -38,7 +40,7 @@ struct Order {
   // After a broken connection: the agent's folder, and how much of each stream has arrived.
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
-  POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, key, run,
+  POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file, key, run,
                 workers_on_host, collect, marker, new_job, disk, offsets)
 };
 
@@ -80,6 +82,8 @@ struct Lines {
   POLDER_FIELDS(stream, text, place)
 };
 
+inline constexpr std::array kPreviewEndings{".ovr", ".ovr.aux.xml", ".aux.xml", ".msk", ".msk.ovr"};
+
 struct FilePart {
   std::string path;  // within the collected folder
   std::uint64_t offset = 0;
@@ -88,7 +92,8 @@ struct FilePart {
   std::filesystem::file_time_type written;  // its last change of any kind
   std::uint64_t inode = 0;
   std::vector<std::uint32_t> modes;  // for each name in `path`
-  POLDER_FIELDS(path, offset, bytes, is_last, written, inode, modes)
+  std::set<std::string> previews;  // those of kPreviewEndings that it has beside it
+  POLDER_FIELDS(path, offset, bytes, is_last, written, inode, modes, previews)
 };
 
 // An AgentReport, as its file holds it.

@@ -9,6 +9,7 @@
 #include "agent/disk/lock.hpp"
 #include "agent/host.hpp"
 #include "agent/output/receipt.hpp"
+#include "agent/signals.hpp"
 #include "cli/launch/detach.hpp"
 #include "cli/remote/disk_claim.hpp"
 #include "cli/remote/file_sender.hpp"
@@ -71,6 +72,11 @@ void Relay::start_agent() {
   if (error) {
     throw UsageError(fmt::format("cannot enter {}: {}. Start from a folder that every host has",
                                  order_.working_directory, error.message()));
+  }
+  if (!order_.saved_file.empty() && !fs::exists(fs::path(order_.scratch) / order_.saved_file)) {
+    throw UsageError(
+        "it does not see the save that the job made on one host. Resume it there, or with a --dir "
+        "that all hosts share and no --scratch, or pass --start-over");
   }
   if (!order_.collect.empty() && !fs::exists(fs::path(order_.collect) / order_.marker)) {
     files_.emplace(order_).open_ledger();
@@ -235,6 +241,8 @@ void Relay::run() {
 }  // namespace
 
 int run_relay() {
+  // Slurm signals every process of a step, and the agent's last lines and files are yet to come.
+  catch_signals();
   Wire wire(STDIN_FILENO, STDOUT_FILENO);
   std::vector<std::string> messages;
   while (messages.empty() && !wire.is_closed()) messages = wire.receive(1s).messages;

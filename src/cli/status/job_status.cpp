@@ -156,7 +156,12 @@ void settle_state(JobStatus& job, bool is_local, bool is_held) {
   } else if (!started && !job.ending && (any_live || is_held)) {
     job.state = JobState::kStarting;
   } else {
-    job.state = outcome == Outcome::kUnknown ? JobState::kUnknown : JobState::kHalted;
+    const auto may_be_working = [&](const MachineStatus& machine) {
+      return !job.ending && machine.out_of_reach && is_seated(job, machine.report.member.id);
+    };
+    const bool is_unknown =
+        outcome == Outcome::kUnknown || std::ranges::any_of(job.machines, may_be_working);
+    job.state = is_unknown ? JobState::kUnknown : JobState::kHalted;
   }
 }
 

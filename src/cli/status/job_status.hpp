@@ -6,7 +6,7 @@
 
 namespace polder {
 
-// Only the folder of one machine, which has lost touch with its job, has an unknown one.
+// It is unknown to a machine or a launcher that has lost touch with its job.
 enum class JobState : std::uint8_t { kStarting, kRunning, kUnknown, kHalted, kFailed, kFinished };
 
 struct JobStatus {

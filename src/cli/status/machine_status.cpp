@@ -54,7 +54,8 @@ std::optional<MachineStatus> read_machine_status(const fs::path& directory) {
                        .report = std::move(*report),
                        .present = present,
                        .paused = present && (is_stopped || silence > kPausedSilence),
-                       .exiting = is_held && is_over && !is_stopped};
+                       .exiting = is_held && is_over && !is_stopped,
+ .out_of_reach = is_held && !is_over && !present};
 }
 
 bool is_in_use(const fs::path& directory) {

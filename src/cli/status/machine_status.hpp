@@ -11,6 +11,7 @@ struct MachineStatus {
   bool present = false;  // its agent exists, and has not left
   bool paused = false;   // by a signal
   bool exiting = false;  // it has left or was killed, but may still write to its disk
+  bool out_of_reach = false;  // its stand-in has not heard of it for long
   bool live = false;     // present, and neither evicted nor a spare that stays paused
 };
 

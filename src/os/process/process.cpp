@@ -222,7 +222,11 @@ std::string ProcessEnd::describe() const {
                          : fmt::format("was killed by signal {}", signal);
 }
 
-std::filesystem::path own_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+std::filesystem::path own_program() {
+  // Once the file has been replaced, the link names one that is "(deleted)".
+  static const std::filesystem::path path = std::filesystem::read_symlink("/proc/self/exe");
+  return path;
+}
 
 std::vector<std::string> output_of(const std::vector<std::string>& command) {
   asio::io_context loop;

@@ -1,0 +1,123 @@
+#include "cli/launch/saved_disks.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "agent/disk/lock.hpp"
+#include "agent/disk/save_folder.hpp"
+#include "agent/output/report.hpp"
+#include "cli/remote/disk_claim.hpp"
+#include "model/errors.hpp"
+#include "os/files/files.hpp"
+
+namespace polder {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kMachinesFile = ".polder-machines";
+constexpr const char* kOwnDirectory = ".";
+
+unsigned noted_machines(const fs::path& directory) {
+  unsigned machines = 0;
+  std::ifstream(directory / kMachinesFile) >> machines;
+  return machines;
+}
+
+bool is_blank(const fs::path& disk) {
+  const auto [record, loss] = read_record(disk);
+  return !record && loss.empty();
+}
+
+// The others are those of stand-ins.
+std::vector<fs::path> local_disks(const fs::path& directory) {
+  std::vector<fs::path> disks;
+  for (const auto& [number, path] : machine_directories(directory)) {
+    if (!is_blank(path)) disks.push_back(path);
+  }
+  return disks;
+}
+
+// To the first name with that prefix that is free.
+fs::path move_disk(const fs::path& disk, const char* prefix) {
+  const DirectoryLock has_no_agent(disk);
+  remove_report(disk);
+  for (unsigned number = 0;; ++number) {
+    fs::path place = disk.parent_path() / fmt::format("{}{}", prefix, number);
+    if (fs::exists(fs::symlink_status(place))) continue;
+    rename_durably(disk, place);
+    return place;
+  }
+}
+
+}  // namespace
+
+SavedDisks survey_disks(const RunOptions& options) {
+  if (options.start_over) return {};
+  SavedDisks saved{.machines = noted_machines(options.directory)};
+  std::vector<fs::path> disks = local_disks(options.directory);
+  std::ranges::copy(remote::disks_of(options.directory, kOwnDirectory), std::back_inserter(disks));
+  if (const std::string owner = remote::owner_name(options.directory, scratch_of(options));
+      owner != kOwnDirectory) {
+    std::ranges::copy(remote::disks_of(options.scratch, owner), std::back_inserter(disks));
+  }
+  remote::sort_by_worth(disks);
+  if (disks.empty()) return saved;
+  const DiskRecord last = read_record(disks.front()).record.value_or(DiskRecord());
+  if (last.finished) return saved;
+
+  unsigned needed = 0;
+  for (unsigned count = 0; const fs::path& disk : disks) {
+    ++count;
+    const DiskRecord record = read_record(disk).record.value_or(DiskRecord());
+    if (record.run == last.run && !record.seats.empty()) needed = count;
+    const SaveFolder folder(disk);
+    for (const SaveFile& file : folder.labelled_files().files) {
+      if (file.job != last.job ||
+          job_superstep(file.save) < std::max(last.job_save, Superstep{1})) {
+        continue;
+      }
+      saved.in_sight = count;
+      if (saved.machines == 0 && !remote::has_had_a_relay(disks.front()))
+        saved.local_file = folder.path_of(file).lexically_relative(options.directory);
+    }
+  }
+  if (saved.in_sight == 0) return saved;
+  saved.in_sight = std::max(saved.in_sight, needed);
+  if (saved.machines == 0 && saved.local_file.empty()) saved.machines = last.seat_count;
+  return saved;
+}
+
+void note_saved_machines(const fs::path& directory, unsigned machines) {
+  if (machines == 0) {
+    fs::remove(directory / kMachinesFile);
+  } else {
+    write_durably(directory / kMachinesFile, fmt::format("{}\n", machines));
+  }
+}
+
+void keep_disks_here(const RunOptions& options) {
+  const fs::path& directory = options.directory;
+  std::vector<fs::path> disks = remote::disks_of(directory, kOwnDirectory);
+  std::erase_if(disks, is_blank);
+  if (disks.empty() && noted_machines(directory) > 0 && local_disks(directory).empty() &&
+      !options.start_over && options.archive.empty()) {
+    throw UsageError(fmt::format(
+        "the job in {} has its save on the disks of the hosts that ran it. Resume it on several "
+        "hosts, or pass --start-over to begin anew here",
+        directory.string()));
+  }
+  for (const fs::path& disk : disks) remote::drop_claims(move_disk(disk, "m"));
+  note_saved_machines(directory, 0);
+}
+
+void offer_disks_to_hosts(const fs::path& directory) {
+  for (const fs::path& disk : local_disks(directory)) {
+    remote::give_to_owner(disk, kOwnDirectory);
+    move_disk(disk, "disk");
+  }
+}
+
+}  // namespace polder

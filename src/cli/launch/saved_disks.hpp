@@ -1,0 +1,29 @@
+// What a launcher can tell of the saved job before it starts a machine. A job on one host has its
+// disks in m0, m1 and so on of --dir. A job on several has them in disk0, disk1 and so on of
+// --scratch, which the launcher may or may not see.
+#pragma once
+
+#include "cli/launch/run_options.hpp"
+
+namespace polder {
+
+struct SavedDisks {
+  unsigned machines = 0;  // of the last run. Zero if no unfinished job is known to have a save
+  unsigned in_sight = 0;  // so many agents here would take every disk that has a part in the job
+
+  // One of its files, within --dir, if it last ran on this host alone.
+  std::filesystem::path local_file;
+};
+
+// For a run on other hosts.
+SavedDisks survey_disks(const RunOptions& options);
+
+// Keeps the number for survey_disks. Zero says that there is nothing to resume.
+void note_saved_machines(const std::filesystem::path& directory, unsigned machines);
+
+// These rename the disks in --dir for the coming run. The first throws UsageError if the job's save
+// is on other hosts.
+void keep_disks_here(const RunOptions& options);
+void offer_disks_to_hosts(const std::filesystem::path& directory);
+
+}  // namespace polder

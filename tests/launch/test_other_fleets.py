@@ -1,0 +1,109 @@
+"""A saved job goes on in another number of hosts, or after one has left."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from lab import HEAD, Ssh
+from local_cluster import program, wait_until
+
+
+@pytest.fixture
+def host_letters():
+    return "abcdef"
+
+
+@pytest.fixture
+def launch(lab, start_job, ticker):
+    ssh = Ssh(lab)
+
+    def start(hosts, options="", *, words=(), late="", directory=lab.shared / "job"):
+        """With no hosts, it runs on the launching machine. Logins on those in `late` take 2 s."""
+        flags = ["--shape", "6", *options.split()]
+        if hosts:
+            (lab.work / "hosts").write_text("\n".join(hosts))
+            login = lab.work / "login"
+            login.write_text(
+                f'case "$*" in *" "[{late}-]" exec"*) sleep 2;; esac\nexec {ssh.command} "$@"\n'
+            )
+            flags += ["--hosts", "hosts", "--ssh", f"sh {login}"]
+        command = *ticker.command, *words
+        return start_job(flags, *command, directory=directory, prefix=lab.on(HEAD))
+
+    return start
+
+
+def halt(job):
+    wait_until(lambda: len(job.stdout.splitlines()) > 2 or job.launcher.poll(), "some lines")
+    job.launcher.send_signal(signal.SIGUSR1)
+    result = job.finish()
+    assert result.status == 75, result.stderr
+    return result.stdout.splitlines()
+
+
+def is_protected(status):
+    return status["state"] == "running" and all(pod["protected"] for pod in status["pods"])
+
+
+def test_more_hosts_and_then_fewer_find_the_newest_disks(launch, ticker):
+    lines = halt(launch("abc"))
+    lines += halt(launch("abcdef", late="abc"))
+    assert lines + ticker.finish(launch("abc")) == ticker.LINES
+
+
+def test_a_job_moves_between_one_host_and_several(launch, ticker):
+    lines = halt(launch(""))
+    lines += halt(launch("abc"))
+    assert lines + ticker.finish(launch("")) == ticker.LINES
+
+
+@pytest.mark.parametrize(("before", "after"), [("", "abc"), ("abc", "")])
+def test_a_save_that_is_out_of_sight_is_not_passed_over(lab, launch, ticker, before, after):
+    unshared = lab.work / "job"
+    lines = halt(launch(before, directory=unshared))
+    ticker.release()
+    refused = launch(after, directory=unshared).finish()
+    assert (refused.status, refused.stdout) == (2, "") and "--start-over" in refused.stderr
+    assert lines + ticker.finish(launch(before, directory=unshared)) == ticker.LINES
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_a_refusal_does_not_make_the_launcher_forget_the_disks(lab, launch, ticker, is_shared):
+    directory = (lab.shared if is_shared else lab.work) / "job"
+    lines = halt(launch("abc", "--machines 6", directory=directory))
+    assert launch("abc", words=["typo"], directory=directory).finish().status == 2
+    if is_shared:  # as after an upgrade, when only the disks can tell
+        (directory / ".polder-machines").unlink(missing_ok=True)
+    last = launch("abc", directory=directory)
+    assert lines + ticker.finish(last) == ticker.LINES
+    assert "starting 6 machines" in last.stderr
+
+
+def test_a_host_that_was_drained_on_itself_stays_out_of_a_resume_attempt(lab, launch, ticker):
+    job = launch("abcd", "--resume-attempts 1", directory=lab.work / "job")
+    job.wait_for(is_protected)
+    lab.run("d", program("polder"), "drain", "--dir", "job/disk0")
+    key = (lab.disk("d") / "job/disk0/key").stat().st_mtime_ns  # each new agent gets one
+    job.wait_for_superstep(job.status()["superstep"] + 15)
+    for machine in job.wait_for(is_protected)["machines"]:
+        lab.run(machine["host"], "kill", "-KILL", machine["pid"])
+    wait_until(lambda: "Resuming" in job.stderr, "another attempt")
+    assert ticker.finish(job)[-1] == ticker.LINES[-1]
+    assert (lab.disk("d") / "job/disk0/key").stat().st_mtime_ns == key
+
+
+def test_hosts_that_do_not_answer_are_not_said_to_have_halted(lab, launch, ticker):
+    job = launch("abc", directory=lab.work / "job")
+    job.wait_for(is_protected)
+    relays = {}
+    for host in "abc":
+        listing = lab.run(host, "ps", "-eww", "-o", "pid,args").splitlines()
+        relays[host] = next(line.split()[0] for line in listing if line.endswith("relay"))
+        lab.run(host, "kill", "-STOP", relays[host])
+    assert job.wait_for(lambda status: status["state"] != "running")["state"] == "unknown"
+    for host, relay in relays.items():
+        lab.run(host, "kill", "-CONT", relay)
+    job.wait_for(is_protected)
+    assert ticker.finish(job) == ticker.LINES

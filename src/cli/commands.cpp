@@ -109,7 +109,9 @@ int stop_job(const fs::path& directory) {
 
 int drain_machine(const fs::path& directory, const std::string& name) {
   std::vector<MachineStatus> machines = require_job(directory).machines;
-  std::erase_if(machines, [](const MachineStatus& machine) { return !machine.live && !machine.out_of_reach; });
+  std::erase_if(machines, [](const MachineStatus& machine) {
+    return !machine.live && !machine.out_of_reach;
+  });
   if (machines.empty()) throw UsageError("no machine is running in " + directory.string());
   std::vector<std::string> names;
   for (const MachineStatus& machine : machines) names.push_back(machine.report.member.name);

@@ -18,8 +18,12 @@ def host_letters():
 
 
 @pytest.fixture
-def launch(lab, start_job, ticker):
-    ssh = Ssh(lab)
+def ssh(lab):
+    return Ssh(lab)
+
+
+@pytest.fixture
+def launch(lab, ssh, start_job, ticker):
     (lab.work / "hosts").write_text("a\nb\nc\n")
 
     def start(*options, name="job"):
@@ -141,6 +145,26 @@ def test_lines_keep_their_order_if_the_root_moves_while_its_relay_is_silent(lab,
     time.sleep(1)  # in which they would be printed
     freeze_relay(lab, root["host"], "-CONT")
     assert ticker.finish(job) == ticker.LINES
+
+
+def test_a_lost_host_that_wrote_results_fails_each_run_until_it_is_back(lab, ssh, launch, ticker):
+    job = launch("--collect", "results")
+    job.wait_for(lambda status: status["superstep"] > 2 and status["pods"][0]["protected"])
+    host = next(machine["host"] for machine in job.status()["machines"] if not machine["root"])
+    (lab.disk(host) / "results/first").touch()
+    wait_until((lab.work / "results/first").exists, "the first file")
+    lab.power_off(host)
+    (lab.disk(host) / "results/second").touch()
+    ticker.release()
+    result = job.finish()
+    assert result.status == 1 and f"in results on {host}" in result.stderr
+    (lab.work / "hosts").write_text("b\n" if host == "a" else "a\n")
+    assert launch("--collect", "results").finish().status == 1
+    lab.power_on(host)
+    ssh.serve(host)
+    (lab.work / "hosts").write_text("a\nb\nc\n")
+    assert launch("--collect", "results").finish().status == 0
+    assert (lab.work / "results/second").exists()
 
 
 @pytest.mark.xfail(strict=True, reason="collect-loses-saved-files-of-a-dead-host-exit-0")

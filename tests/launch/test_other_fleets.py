@@ -1,7 +1,5 @@
 """A saved job goes on in another number of hosts, or after one has left."""
 
-import os
-import shutil
 import signal
 
 import pytest

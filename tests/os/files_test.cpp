@@ -128,6 +128,8 @@ TEST_F(Files, ABadKeyIsExplained) {
   key.save(path);
   fs::permissions(path, fs::perms::others_read, fs::perm_options::add);
   EXPECT_THAT(why(), HasSubstr("chmod 600"));
+  fs::permissions(path, fs::perms::owner_all | fs::perms::group_read);
+  EXPECT_THAT(why(), HasSubstr("chmod 600"));
   const Identity identity = key.issue();
   for (const std::string& content : {std::string(), identity.authority + identity.private_key,
                                      identity.certificate + identity.private_key}) {

@@ -76,7 +76,8 @@ std::optional<AgentReport> parse_report(std::string_view file) {
 
 void remove_report(const std::filesystem::path& directory) {
   std::error_code ignored;
-  if (content_of(read_report_file(directory))) std::filesystem::remove(directory / kReportFile, ignored);
+  if (content_of(read_report_file(directory)))
+    std::filesystem::remove(directory / kReportFile, ignored);
 }
 
 bool has_report_of_another_version(const std::filesystem::path& directory) {

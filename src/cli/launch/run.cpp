@@ -13,6 +13,7 @@
 #include "cli/launch/local_launcher.hpp"
 #include "cli/launch/progress_display.hpp"
 #include "cli/launch/saved_disks.hpp"
+#include "cli/remote/debtors.hpp"
 #include "cli/remote/launcher.hpp"
 #include "cli/status/status_text.hpp"
 #include "cli/terminal.hpp"
@@ -129,6 +130,7 @@ std::optional<Ending> checking_output(const std::filesystem::path& directory,
 // Launches the job, and again after each halt that --resume-attempts covers.
 Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet) {
   if (settings.start_over) {
+    remote::Debtors(options.directory).clear();
     std::random_device device;
     settings.own_job = JobId{std::uniform_int_distribution<std::uint64_t>()(device)};
   }
@@ -138,7 +140,7 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
           return fleet ? run_remotely(options, settings, *fleet) : run_locally(options, settings);
         }).value();
     if (attempts == 0 || !is_resumable(ending) || signals().ask_to_end() ||
- (fleet && !leave_out_drained(*fleet))) {
+        (fleet && !leave_out_drained(*fleet))) {
       return ending;
     }
     terminal().say(ending.remains == Remains::kNothing

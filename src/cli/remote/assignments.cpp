@@ -81,13 +81,12 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
       settings_(settings),
       fleet_(fleet),
       saved_(survey_disks(options)),
-      common_{
-          .program = options.program,
-          .environment = environment_for(options),
-          .working_directory = fs::current_path(),
-          .scratch = fs::absolute(scratch_of(options)),
-          .key = new_key(options.directory / kKeyFile),
-          .run = fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()())} {
+      common_{.program = options.program,
+              .environment = environment_for(options),
+              .working_directory = fs::current_path(),
+              .scratch = fs::absolute(scratch_of(options)),
+              .key = new_key(options.directory / kKeyFile),
+              .run = fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()())} {
   common_.owner = owner_name(options.directory, common_.scratch);
   std::vector<std::string> hosts;
   for (const AgentSlot& slot : std::span(fleet.slots).first(founders_for(settings))) {

@@ -102,7 +102,9 @@ void free_finished(const fs::path& folder, const Claimant& claimant) {
 }  // namespace
 
 std::string owner_name(const fs::path& directory, const fs::path& scratch) {
-  const auto whole = [](const fs::path& path) { return fs::absolute(path / "").lexically_normal(); };
+  const auto whole = [](const fs::path& path) {
+    return fs::absolute(path / "").lexically_normal();
+  };
   return whole(directory).lexically_relative(whole(scratch));
 }
 
@@ -118,7 +120,8 @@ void sort_by_worth(std::vector<fs::path>& disks) {
     const DiskRecord record = read_record(disk).record.value_or(DiskRecord());
     worth[disk] = {record.run, !record.seats.empty(), record.job_save};
   }
-  std::ranges::stable_sort(disks, std::greater(), [&](const fs::path& disk) { return worth[disk]; });
+  std::ranges::stable_sort(disks, std::greater(),
+                           [&](const fs::path& disk) { return worth[disk]; });
 }
 
 void give_to_owner(const fs::path& disk, const std::string& owner) {

@@ -18,7 +18,8 @@ struct Claimant {
 // UsageError where a new folder would hide a save.
 std::filesystem::path claim_disk(const std::filesystem::path& scratch, const Claimant& claimant);
 
-std::string owner_name(const std::filesystem::path& directory, const std::filesystem::path& scratch);
+std::string owner_name(const std::filesystem::path& directory,
+                       const std::filesystem::path& scratch);
 std::vector<std::filesystem::path> disks_of(const std::filesystem::path& scratch,
                                             const std::string& owner);
 

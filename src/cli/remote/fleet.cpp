@@ -91,7 +91,8 @@ Fleet assemble_fleet(const RunOptions& options) {
       if (std::ranges::none_of(fleet.slots, is_same)) fleet.slots.push_back(std::move(old));
     }
   }
-  while (fleet.slots.size() < std::min<std::size_t>(disks.in_sight, kMaxAgentsOnHost * hosts.size()))
+  while (fleet.slots.size() <
+         std::min<std::size_t>(disks.in_sight, kMaxAgentsOnHost * hosts.size()))
     add_slot(fleet.slots);
   return fleet;
 }

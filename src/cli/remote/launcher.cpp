@@ -11,6 +11,7 @@
 #include "cli/launch/saved_disks.hpp"
 #include "cli/remote/assignments.hpp"
 #include "cli/remote/collect.hpp"
+#include "cli/remote/debtors.hpp"
 #include "cli/remote/line_order.hpp"
 #include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
@@ -135,9 +136,10 @@ void RemoteRun::on_end(RemoteMachine& machine, ProcessEnd end) {
   machine.retry_gap =
       has_joined ? kFirstRetryGap : std::min(2 * machine.retry_gap, kLongestRetryGap);
   bool& is_drained = fleet_.slots[&machine - machines_.data()].is_drained;
-  is_drained = machine.stand_in_exit == StandInExit::kDrained ||
-               (report && report->left && !report->ending);
-  const bool stays_away = options_.no_respawn || machine.successions > kMaxSuccessions || is_drained;
+  is_drained =
+      machine.stand_in_exit == StandInExit::kDrained || (report && report->left && !report->ending);
+  const bool stays_away =
+      options_.no_respawn || machine.successions > kMaxSuccessions || is_drained;
   machine.due = stays_away ? Time::max() : Time::clock::now() + machine.retry_gap;
 }
 
@@ -214,7 +216,8 @@ std::optional<Ending> RemoteRun::find_ending(const JobStatus& job) const {
   }
   const bool is_overdue = Time::clock::now() > heard_ + settings_.cut_off + kExitTime;
   if (is_overdue && job.state == JobState::kUnknown) {
-    return Ending{Outcome::kUnknown, "the job's hosts are out of this machine's reach", job.job_save};
+    return Ending{Outcome::kUnknown, "the job's hosts are out of this machine's reach",
+                  job.job_save};
   }
   if (is_overdue || std::ranges::all_of(machines_, is_gone)) {
     return halt("every machine was lost, or is out of reach", Remains::kUnseen);
@@ -252,16 +255,21 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
   }
   bool has_last_line = false;
   std::set<std::string> owing_hosts;
+  const remote::Debtors debtors(options_.directory);
+  const auto owes = [&](std::size_t slot) {
+    const std::string& host = fleet_.slots[slot].host.name;
+    owing_hosts.insert(host);
+    if (remote::has_collected(machines_[slot].directory)) debtors.add(host);
+  };
   for (std::size_t slot = 0; slot < machines_.size(); ++slot) {
     const RemoteMachine& machine = machines_[slot];
     const std::optional<AgentReport> report = read_report(machine.directory);
     if (!report) continue;
-    if (machine.stand_in_exit == StandInExit::kFilesLeft)
-      owing_hosts.insert(fleet_.slots[slot].host.name);
+    if (machine.stand_in_exit == StandInExit::kFilesLeft) owes(slot);
     if (machine.stand_in == 0 && machine.stand_in_exit != StandInExit::kIncomplete) {
       has_last_line |= report->status.is_root && report->ending;
     } else if (is_seated(job, report->member.id)) {
-      owing_hosts.insert(fleet_.slots[slot].host.name);
+      owes(slot);
     }
   }
   std::vector<std::string> places;
@@ -269,14 +277,24 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
     places.push_back("some of its results may still be in " + options_.collect.string());
   }
   if (!has_last_line) {
-    places.push_back("some of its lines may still be in a file `output` under " + scratch_of(options_).string());
+    places.push_back("some of its lines may still be in a file `output` under " +
+                     scratch_of(options_).string());
   }
   if (!owing_hosts.empty() && !places.empty()) {
     return {Outcome::kFailed,
             fmt::format("the program finished, but {} on {}", fmt::join(places, ", and "),
                         fmt::join(owing_hosts, ", "))};
   }
-  if (!options_.collect.empty()) remote::remove_interim_folders(options_.collect);
+  if (options_.collect.empty()) return ending;
+  if (const std::set<std::string> lost = debtors.hosts(); !lost.empty()) {
+    return {
+        Outcome::kFailed,
+        fmt::format("the program finished, but some of its results may still be in {} on {}. "
+                    "The same command fetches them from a host that is back. To do without "
+                    "them, delete {}",
+                    options_.collect.string(), fmt::join(lost, ", "), debtors.folder().string())};
+  }
+  remote::remove_interim_folders(options_.collect);
   return ending;
 }
 

@@ -27,8 +27,8 @@ struct Order {
   std::vector<std::string> program;
   std::map<std::string, std::string> environment;
   std::string working_directory;
-  std::string scratch;  // holds the folders of the host's agents
-  std::string owner;    // as in Claimant
+  std::string scratch;     // holds the folders of the host's agents
+  std::string owner;       // as in Claimant
   std::string saved_file;  // within `scratch`: a host that lacks it would begin the job anew
   std::string key;
   std::string run;  // random
@@ -40,8 +40,8 @@ struct Order {
   // After a broken connection: the agent's folder, and how much of each stream has arrived.
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
-  POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file, key, run,
-                workers_on_host, collect, marker, new_job, disk, offsets)
+  POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file,
+                key, run, workers_on_host, collect, marker, new_job, disk, offsets)
 };
 
 // To the relay, after the order: for the agent, or with SIGKILL for all its processes.
@@ -92,7 +92,7 @@ struct FilePart {
   std::filesystem::file_time_type written;  // its last change of any kind
   std::uint64_t inode = 0;
   std::vector<std::uint32_t> modes;  // for each name in `path`
-  std::set<std::string> previews;  // those of kPreviewEndings that it has beside it
+  std::set<std::string> previews;    // those of kPreviewEndings that it has beside it
   POLDER_FIELDS(path, offset, bytes, is_last, written, inode, modes, previews)
 };
 

@@ -11,6 +11,7 @@
 #include "agent/output/program_output.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/detach.hpp"
+#include "cli/remote/debtors.hpp"
 #include "cli/remote/file_writer.hpp"
 #include "cli/remote/line_order.hpp"
 #include "cli/remote/stream_writer.hpp"
@@ -96,7 +97,7 @@ class StandIn {
   }
   void take(const Placed& placed);
   void take(const Lines& lines);
-  void take(const FilePart& part) { files_.value().add(part); }
+  void take(const FilePart& part);
   void take(const Report& report);
   void take(const Ended& ended);
 
@@ -204,6 +205,11 @@ void StandIn::send_receipts(Wire& wire) {
   }
 }
 
+void StandIn::take(const FilePart& part) {
+  if (part.offset == 0) Debtors(job_).add(assignment_.host);
+  files_.value().add(part);
+}
+
 void StandIn::take(const Report& report) {
   std::optional<AgentReport> copy = parse_report(report.content);
   if (!copy) return;
@@ -219,6 +225,7 @@ void StandIn::take(const Ended& ended) {
   has_ended_ = true;
   complaint_ = ended.complaint;
   has_left_files_ = !ended.left_behind.empty();
+  if (files_ && complaint_.empty() && !has_left_files_) Debtors(job_).remove(assignment_.host);
   if (has_left_files_) {
     terminal().say(fmt::format("results are left on {}: {}", assignment_.host, ended.left_behind));
   }
@@ -311,6 +318,12 @@ bool leave_succession(const fs::path& directory, Assignment assignment) {
   assignment.order.offsets = bookmark.offsets;
   write_durably(directory / kAssignmentFile, encode(assignment).header);
   return !bookmark.disk.empty();
+}
+
+bool has_collected(const fs::path& directory) {
+  std::error_code missing;
+  if (fs::is_empty(directory / kBookmarkFile, missing) || missing) return false;
+  return !decode<Bookmark>(read_file(directory / kBookmarkFile)).collect.empty();
 }
 
 int run_stand_in(const fs::path& directory) {

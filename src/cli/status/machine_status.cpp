@@ -55,7 +55,7 @@ std::optional<MachineStatus> read_machine_status(const fs::path& directory) {
                        .present = present,
                        .paused = present && (is_stopped || silence > kPausedSilence),
                        .exiting = is_held && is_over && !is_stopped,
- .out_of_reach = is_held && !is_over && !present};
+                       .out_of_reach = is_held && !is_over && !present};
 }
 
 bool is_in_use(const fs::path& directory) {

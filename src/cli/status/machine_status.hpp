@@ -8,11 +8,11 @@ namespace polder {
 struct MachineStatus {
   std::filesystem::path directory;
   AgentReport report;
-  bool present = false;  // its agent exists, and has not left
-  bool paused = false;   // by a signal
-  bool exiting = false;  // it has left or was killed, but may still write to its disk
+  bool present = false;       // its agent exists, and has not left
+  bool paused = false;        // by a signal
+  bool exiting = false;       // it has left or was killed, but may still write to its disk
   bool out_of_reach = false;  // its stand-in has not heard of it for long
-  bool live = false;     // present, and neither evicted nor a spare that stays paused
+  bool live = false;          // present, and neither evicted nor a spare that stays paused
 };
 
 // None without a report. Only the whole job's picture can tell whether it is `live`.

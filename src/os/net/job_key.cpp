@@ -121,7 +121,8 @@ JobKey JobKey::load(const fs::path& path) {
     throw UsageError(failure.what());
   }
   if (!is_job_key(pem)) throw unusable(fmt::format("{} is not a job key", name));
-  if ((fs::status(path).permissions() & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
+  if ((fs::status(path).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
+      fs::perms::none) {
     throw UsageError(fmt::format("other users can get at the key {0}; run `chmod 600 {0}`", name));
   }
   return JobKey(std::move(pem));

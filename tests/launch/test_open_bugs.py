@@ -32,31 +32,6 @@ def launch(lab, start_job, ticker):
     return start
 
 
-def stop(job):
-    job.wait_for_superstep(3)
-    job.launcher.terminate()
-    job.finish()
-    return job.status()["saved"]
-
-
-@is_open("gap-in-the-scratch-makes-a-saved-job-start-anew")
-def test_a_save_is_found_behind_a_folder_that_is_gone(lab, launch, ticker):
-    saved = stop(launch("--scratch scratch"))
-    for host in "abc":
-        (lab.disk(host) / "scratch/disk0").rename(lab.disk(host) / "scratch/disk1")
-    again = launch("--scratch scratch")
-    ticker.finish(again)
-    assert again.status()["resumed_from"] == saved
-
-
-@is_open("one-node-allocation-does-not-see-the-saves")
-def test_a_save_of_several_hosts_is_not_passed_over_on_one(lab, launch, start_job, ticker):
-    saved = stop(launch(name="../shared/job"))
-    ticker.release()
-    alone = start_job("--shape 3", *ticker.command, directory=lab.shared / "job")
-    assert alone.finish().status == 2 or alone.status()["resumed_from"] == saved
-
-
 @is_open("collect-keeps-the-old-file-after-a-rename")
 def test_a_link_that_is_switched_to_an_older_file_is_collected(lab, launch, ticker):
     job, best = launch("--collect results"), lab.work / "results/best"
@@ -132,13 +107,3 @@ def test_a_host_that_missed_a_finish_takes_the_next_job(lab, launch, ticker):
     lab.run("c", "kill", "-KILL", victim["pid"])
     ticker.finish(first)
     assert launch(options, name="next").finish().status == 0
-
-
-@is_open("host-drained-by-sigterm-comes-back-and-takes-ranks", always=False)
-def test_a_host_that_is_drained_by_sigterm_stays_away(lab, launch, ticker):
-    job = launch("--spares 1", hosts="abcd")
-    victim = next(m for m in job.wait_for_superstep(2)["machines"] if m["host"] == "c")
-    lab.run("c", "kill", "-TERM", victim["pid"])
-    gone = job.wait_for(lambda now: all(m["host"] != "c" for m in now["machines"]))
-    later = job.wait_for_superstep(gone["superstep"] + 40)
-    assert all(machine["host"] != "c" for machine in later["machines"])

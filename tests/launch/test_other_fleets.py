@@ -105,3 +105,19 @@ def test_hosts_that_do_not_answer_are_not_said_to_have_halted(lab, launch, ticke
         lab.run(host, "kill", "-CONT", relay)
     job.wait_for(is_protected)
     assert ticker.finish(job) == ticker.LINES
+
+
+def test_a_save_is_found_behind_a_folder_that_is_gone(lab, launch, ticker):
+    lines = halt(launch("abc", "--scratch scratch"))
+    for host in "abc":
+        (lab.disk(host) / "scratch/disk0").rename(lab.disk(host) / "scratch/disk1")
+    assert lines + ticker.finish(launch("abc", "--scratch scratch")) == ticker.LINES
+
+
+def test_a_host_that_is_drained_by_sigterm_stays_away(lab, launch, ticker):
+    job = launch("abcd", "--spares 1")
+    victim = next(m for m in job.wait_for_superstep(2)["machines"] if m["host"] == "c")
+    lab.run("c", "kill", "-TERM", victim["pid"])
+    gone = job.wait_for(lambda now: all(m["host"] != "c" for m in now["machines"]))
+    later = job.wait_for_superstep(gone["superstep"] + 40)
+    assert all(machine["host"] != "c" for machine in later["machines"])

@@ -1,15 +1,23 @@
-# The file of events grows without a bound
+# The file of events grew without a bound
 
-**Found by** independent testing of the programming interfaces, by a model.
+**Found by** independent testing of scale and bounds, by a model.
 
-**How it showed.** scale and bounds
+**How it showed.** A forecast of 64 pods would have written about 1.5 GB in 30 hours, on the disk of the saves.
 
-**Cause.** It grows by about 1.5 GB in a forecast of 64 pods, on the disk of the saves.
+**Cause.** Every save of every pod was appended, through all resumes.
 
-**Fix.** Every save of every pod is appended, through all resumes.
+**Fix.** Whoever takes the file past 40 MiB replaces it (`src/agent/output/history_file.hpp`). The newest 16 MiB stay whole. Of the rest,
+the newest 8 MiB that are no saves stay, and so does the last line that names the job save. Plain rotation was dropped: it would have
+kept under an hour of that forecast's faults. No writer waits for a lock, since a frozen agent could hold it. The page notices a new
+file by its first line, and a relay by the offset in the `cut` event.
 
-**Cost.** None yet: the bug is open.
+**Cost.** Old saves leave the file, and so `--trace` and the copy of a launcher that was away for 16 MiB of one agent's events.
+Each event costs two more `stat` calls, off the step's path.
 
-**Test.** None.
+**Wrong at first.** A run of zeros, as after a power cut, was kept as a part of the line that named the job save.
 
-`test_a_long_history_is_cut_back` in `tests/faults/test_bounds.py` is expected to fail.
+**Left.** `unread-messages`, and the `output` and `messages` of an agent over ssh, grow with what the program prints.
+
+**Test.** `test_a_long_history_is_cut_back` in `tests/faults/test_bounds.py`, and `tests/cli/history_test.cpp`. The former used to wait
+for a job save, which its job makes only after minutes, or which it read from the status of the run before. It now waits for the cut,
+and asks for 40 MiB in place of 130.

@@ -4,9 +4,7 @@ import os
 import time
 from pathlib import Path
 
-import pytest
-
-from local_cluster import program
+from local_cluster import program, wait_until
 from scripted import PYTHON_ENV, script
 
 MIB = 1 << 20
@@ -97,7 +95,6 @@ def test_a_halo_of_zeros_takes_no_memory(run_script):
     assert max(map(int, result.stdout.split())) < 30, result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="events-file-grows-without-a-bound")
 def test_a_long_history_is_cut_back(start_job):
     command = "--shape 3 --local 3", program("hoarder"), "points", 1, 10**9
     job = start_job(*command)
@@ -105,8 +102,11 @@ def test_a_long_history_is_cut_back(start_job):
     job.kill()
     os.truncate(job.directory / "events.jsonl", 200 * MIB)
     again = start_job(*command, directory=job.directory)
-    again.wait_for(lambda status: status["state"] == "running" and status["saved"] > 0)
-    assert sum(file.stat().st_size for file in job.directory.glob("events*")) < 130 * MIB
+    history = job.directory / "events.jsonl"
+    wait_until(lambda: history.stat().st_size < 40 * MIB, "the cut", seconds=60)
+    assert sum(file.stat().st_size for file in job.directory.glob("events*")) < 40 * MIB
+    kinds = [event["kind"] for event in again.events()]
+    assert kinds[0] == "cut" and kinds.count("plan") == 2
 
 
 def test_arrays_of_mixed_sizes_share_their_mappings(run_script):

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "agent/host.hpp"
+#include "agent/output/history_file.hpp"
 #include "agent/signals.hpp"
 
 namespace polder {
@@ -56,8 +57,7 @@ void Reporter::write(std::string line) {
 void Reporter::record(effect::Note note, std::string machine) {
   disk_.add([this, note = std::move(note), machine = std::move(machine),
              time = std::chrono::system_clock::now()] {
-    // One appending write for each line, so that the lines of several agents never mix.
-    append_lines(history_, history_line(note, machine, time));
+    append_to_history(history_, history_line(note, machine, time));
   });
 }
 

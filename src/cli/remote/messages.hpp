@@ -79,7 +79,8 @@ struct Lines {
   Stream stream{};
   std::string text;
   std::optional<std::uint64_t> place;  // in the run's output. Lines of an earlier run have none
-  POLDER_FIELDS(stream, text, place)
+  std::uint64_t skipped = 0;           // bytes before the text, of events that were cut back
+  POLDER_FIELDS(stream, text, place, skipped)
 };
 
 inline constexpr std::array kPreviewEndings{".ovr", ".ovr.aux.xml", ".aux.xml", ".msk", ".msk.ovr"};

@@ -8,6 +8,7 @@
 #include "agent/disk/folder.hpp"
 #include "agent/disk/lock.hpp"
 #include "agent/host.hpp"
+#include "agent/output/history_file.hpp"
 #include "agent/output/receipt.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/detach.hpp"
@@ -156,7 +157,16 @@ bool Relay::pass_on_lines(Stream stream, bool to_the_end) {
   const fs::path path = disk_ / kStreamFiles.at(index(stream));
   std::error_code missing;
   std::uint64_t size = fs::file_size(path, missing);
-  if (missing || size <= offset) return false;
+  if (missing) return false;
+  std::ifstream file(path);
+  std::uint64_t skipped = 0;
+  if (stream == Stream::kEvents) {
+    skipped = seek_in_history(file, offset) - offset;
+    size += offset - file.tellg();
+  } else {
+    file.seekg(static_cast<std::streamoff>(offset));
+  }
+  if (size <= offset) return false;
   std::optional<std::uint64_t> place;
   if (stream == Stream::kOutput && receipts_) {
     for (const Stretch& stretch : receipts_->stretches()) {
@@ -165,14 +175,12 @@ bool Relay::pass_on_lines(Stream stream, bool to_the_end) {
     }
   }
   std::string text(std::min<std::uint64_t>(size - offset, kMaxLinesBytes), '\0');
-  std::ifstream file(path);
-  text.resize(
-      file.seekg(static_cast<std::streamoff>(offset)).read(text.data(), std::ssize(text)).gcount());
+  text.resize(file.read(text.data(), std::ssize(text)).gcount());
   const std::size_t whole = text.rfind('\n') + 1;
   if (whole > 0 || (!to_the_end && text.size() < kMaxLinesBytes)) text.resize(whole);
   if (text.empty()) return false;
-  offset += text.size();
-  wire_.send(News(Lines{stream, std::move(text), place}));
+  offset += skipped + text.size();
+  wire_.send(News(Lines{stream, std::move(text), place, skipped}));
   return true;
 }
 

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "agent/disk/lock.hpp"
+#include "agent/output/history_file.hpp"
 #include "agent/output/program_output.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/detach.hpp"
@@ -125,8 +126,9 @@ class StandIn {
       StreamWriter(offset_of(Stream::kOutput), [this](const Lines& lines) { print(lines); }),
       StreamWriter(offset_of(Stream::kMessages),
                    [this](const Lines& lines) { messages_.write(lines.text); }),
-      StreamWriter(offset_of(Stream::kEvents),
-                   [this](const Lines& lines) { append_lines(job_ / kHistoryFile, lines.text); })};
+      StreamWriter(offset_of(Stream::kEvents), [this](const Lines& lines) {
+        append_to_history(job_ / kHistoryFile, lines.text);
+      })};
 };
 
 StandIn::StandIn(const fs::path& directory)
@@ -177,7 +179,7 @@ void StandIn::print(const Lines& lines) {
   const bool is_printed = lines.place && print_error_ == 0
                               ? order_.print(*lines.place, lines.text, write)
                               : write(lines.text);
-  if (is_printed) printed_bytes_ += lines.text.size();
+  if (is_printed) printed_bytes_ += lines.skipped + lines.text.size();
 }
 
 void StandIn::take(const Lines& lines) {

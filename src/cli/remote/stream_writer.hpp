@@ -19,7 +19,7 @@ class StreamWriter {
   void add(Lines lines) {
     thread_.add([this, lines = std::move(lines)] {
       write_(lines);
-      handled_bytes_ += lines.text.size();
+      handled_bytes_ += lines.skipped + lines.text.size();
     });
   }
 

@@ -2,7 +2,8 @@
 
 #include <fstream>
 
-#include "agent/output/reporter.hpp"
+#include "agent/disk/folder.hpp"
+#include "agent/output/history_file.hpp"
 
 namespace polder {
 
@@ -11,11 +12,16 @@ History::History(const std::filesystem::path& directory, std::size_t capacity, b
 
 const std::deque<Json>& History::read() {
   std::ifstream file(file_);
+  std::string first_line;
+  std::getline(file, first_line);
+  if (std::exchange(first_line_, first_line) != first_line) {  // it has been cut back
+    offset_ = 0;
+    events_.clear();
+  }
   file.seekg(offset_);
   // A last line without its end is still being written.
   for (std::string line; std::getline(file, line) && !file.eof(); offset_ += std::ssize(line) + 1) {
-    // Nearly all of a long history is saves, so they are passed over without being parsed.
-    if (!with_saves_ && line.find(R"(save","pod")") != line.npos) continue;
+    if (!with_saves_ && tells_of_a_save(line)) continue;
     Json event = Json::parse(line, nullptr, false);
     if (!event.is_object() || !event["time"].is_number()) continue;
     events_.push_back(std::move(event));
@@ -28,9 +34,7 @@ Superstep last_job_save(const std::filesystem::path& directory) {
   std::ifstream file(directory / kHistoryFile);
   std::string last;
   for (std::string line; std::getline(file, line);) {
-    for (const char* kind : {R"("kind":"plan")", R"("kind":"job_save")", R"("kind":"finish")"}) {
-      if (line.find(kind) != line.npos) last = line;
-    }
+    if (names_the_job_save(line)) last = line;
   }
   const Json event = Json::parse(last, nullptr, false);
   const bool names_one = event.contains("superstep") && event["superstep"].is_number_unsigned();

@@ -18,6 +18,7 @@ class History {
   std::filesystem::path file_;
   std::size_t capacity_;
   bool with_saves_;
+  std::string first_line_;
   std::streamoff offset_ = 0;
   std::deque<Json> events_;
 };

@@ -51,6 +51,20 @@ std::error_code write_some(int descriptor, std::string_view& text) {
   return {};
 }
 
+// As many whole lines as a pipe takes in one piece, or else one long line.
+std::string_view first_piece(std::string_view lines) {
+  if (lines.size() <= PIPE_BUF) return lines;
+  std::size_t end = lines.rfind('\n', PIPE_BUF - 1);
+  if (end == lines.npos) end = lines.find('\n');
+  return end == lines.npos ? lines : lines.substr(0, end + 1);
+}
+
+}  // namespace
+
+std::error_code write_fully(int descriptor, std::string_view text) {
+  return write_some(descriptor, text);
+}
+
 // A disk that fills up takes part of a line. That is cut off again, unless others have written
 // since.
 std::error_code write_all_or_none(int file, std::string_view lines) {
@@ -64,20 +78,6 @@ std::error_code write_all_or_none(int file, std::string_view lines) {
     ::lseek(file, start, SEEK_SET);
   }
   return error;
-}
-
-// As many whole lines as a pipe takes in one piece, or else one long line.
-std::string_view first_piece(std::string_view lines) {
-  if (lines.size() <= PIPE_BUF) return lines;
-  std::size_t end = lines.rfind('\n', PIPE_BUF - 1);
-  if (end == lines.npos) end = lines.find('\n');
-  return end == lines.npos ? lines : lines.substr(0, end + 1);
-}
-
-}  // namespace
-
-std::error_code write_fully(int descriptor, std::string_view text) {
-  return write_some(descriptor, text);
 }
 
 std::error_code append_lines(const std::filesystem::path& file, std::string_view lines) {

@@ -13,6 +13,7 @@ namespace polder {
 std::error_code write_fully(int descriptor, std::string_view text);
 
 // A file gets all of `lines` or none.
+std::error_code write_all_or_none(int file, std::string_view lines);
 std::error_code append_lines(const std::filesystem::path& file, std::string_view lines);
 
 class LineSink {

@@ -98,6 +98,22 @@ def test_an_argument_that_the_job_writes_is_read_as_it_is(model):
     model.expect_first_version()
 
 
+@pytest.mark.parametrize("size", [1, LARGE], ids=["copied", "large"])
+def test_all_ranks_read_what_one_has_written_over_an_argument(model, size):
+    model.write("log", "0" * size)
+    body = """
+        held = open("log")
+        for step in job.once():
+            pass
+        for step in job.once():
+            if job.rank == 0:
+                open("log", "w").write("1")
+        rate = lambda: int(open("log").read())
+    """
+    model.start(body, "log")
+    assert "has changed" not in model.expect_first_version().stderr
+
+
 def overwrite(path, value, offset):
     """One byte, and nothing in the file's size or time shows it."""
     before = path.stat()

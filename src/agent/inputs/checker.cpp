@@ -91,10 +91,12 @@ Checker::Checker(const std::vector<std::string>& program, Contents& contents)
 void Checker::refuse(const std::string& name) const {
   const Record* record = find(name);
   const bool is_code = record != nullptr && record->kind == Kind::kCode;
-  throw UsageError(fmt::format(
-      "{} has changed since the job first read it, or differs between machines. Put it back to "
-      "resume, or pass {}",
-      name, is_code ? "--accept-changed-program" : "--start-over"));
+  throw Changed(
+      name,
+      fmt::format(
+          "{} has changed since the job first read it, or differs between machines. Put it back to "
+          "resume, or pass {}",
+          name, is_code ? "--accept-changed-program" : "--start-over"));
 }
 
 const Record* Checker::find(const std::string& name) const {
@@ -104,6 +106,9 @@ const Record* Checker::find(const std::string& name) const {
 
 void Checker::learn(const Ledger& news) {
   if (const std::optional<std::string> name = merge(ledger_, news)) refuse(*name);
+  for (const auto& [name, record] : news) {
+    if (record.written) open_files_.forget(name);
+  }
 }
 
 void Checker::note(const std::string& name, Record record) {
@@ -226,8 +231,7 @@ Answer Checker::answer(const Question& question) {
     case Act::kUpdate:
       return update(name, question);
     case Act::kWrite:
-      write(name);
-      break;
+      return write(name);
     case Act::kLoad:
       load(path);
       break;
@@ -294,37 +298,42 @@ Answer Checker::read_from_folder(const std::string& folder, const std::string& n
 }
 
 Answer Checker::read_copy(const std::string& name, const Record& record) {
+  Answer answer;
   if (contents_.digest_of(name) != record.digest) {
-    hints_.insert(fmt::format(
+    answer.hint = fmt::format(
         "{} has changed, and the job goes on with its copy of the old one. To use the new one, {}",
         name,
-        record.kind == Kind::kCode ? "resume with --accept-changed-program" : "pass --start-over"));
+        record.kind == Kind::kCode ? "resume with --accept-changed-program" : "pass --start-over");
   } else if (!contents_.has_copy(record.digest)) {
     contents_.keep(read_file(name));
   }
-  if (!contents_.has_copy(record.digest)) return {.missing_copy = record.digest};
-  return {contents_.path_of_copy(record.digest)};
+  if (contents_.has_copy(record.digest)) {
+    answer.other_path = contents_.path_of_copy(record.digest);
+  } else {
+    answer.missing_copy = record.digest;
+  }
+  return answer;
 }
 
 // What the job writes is no input, wherever it would otherwise be taken for one.
-void Checker::write(const std::string& name) {
-  const Record* record = find(name);
-  if (record && record->written) return;
-  open_files_.forget(name);
-  if (record || arguments_.contains(name) || is_script(name) || name.ends_with(".so") ||
-      folder_of(ledger_, name)) {
-    note(library_name(name).value_or(name), {.written = true});
+Answer Checker::write(const std::string& name) {
+  const std::string key = library_name(name).value_or(name);
+  if (const Record* record = find(key); !record || !record->written) {
+    open_files_.forget(name);
+    if (!find(name) && !arguments_.contains(name) && !is_script(name) && !name.ends_with(".so") &&
+        !folder_of(ledger_, name)) {
+      return {};
+    }
+    note(key, {.written = true});
   }
+  return {.overwrites = stamp_of(name).has_value()};
 }
 
 // SQLite opens a file like this merely to read it, and its worker says so before it does write.
 // A copy could not be opened so.
 Answer Checker::update(const std::string& name, const Question& question) {
   const bool may_be_input = find(name) || arguments_.contains(name) || folder_of(ledger_, name);
-  if (!declared_.contains(name) && !(may_be_input && is_database(name))) {
-    write(name);
-    return {};
-  }
+  if (!declared_.contains(name) && !(may_be_input && is_database(name))) return write(name);
   if (!find(name)) {
     if (const std::optional<std::string> folder = folder_of(ledger_, name)) {
       if (ledger_.at(*folder).kind != Kind::kSmallFolder)

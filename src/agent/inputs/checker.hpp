@@ -10,6 +10,7 @@
 #include "agent/inputs/names.hpp"
 #include "agent/inputs/open_files.hpp"
 #include "os/ipc/input_socket.hpp"
+#include "polder/error.hpp"
 
 namespace polder::inputs {
 
@@ -22,6 +23,14 @@ struct Question {
 struct Answer {
   std::string other_path;                     // empty for the one that was asked about
   std::optional<std::uint64_t> missing_copy;  // no answer yet: ask again when this one is here
+  std::string hint;                           // if the file is no longer like its copy
+  bool overwrites = false;                    // a file that others may have read as an input
+};
+
+struct Changed : UsageError {
+  Changed(std::string file, const std::string& message)
+      : UsageError(message), name(std::move(file)) {}
+  std::string name;
 };
 
 // All calls block. They throw UsageError if the job would mix two versions of a file.
@@ -43,11 +52,10 @@ class Checker {
   bool has_open_data() const { return open_files_.has_any_to_close() || !unwatched_.empty(); }
   const Ledger& ledger() const { return ledger_; }
 
-  // These return what has come up on this machine since the last call.
+  // What has come up on this machine since the last call.
   Ledger take_news() { return std::exchange(news_, {}); }
-  std::set<std::string> take_hints() { return std::exchange(hints_, {}); }
 
-  [[noreturn]] void refuse(const std::string& name) const;
+  [[noreturn]] void refuse(const std::string& name) const;  // throws Changed
 
  private:
   const Record* find(const std::string& name) const;
@@ -63,7 +71,7 @@ class Checker {
   Answer read_from_folder(const std::string& folder, const std::string& name,
                           const Question& question);
   Answer read_copy(const std::string& name, const Record& record);
-  void write(const std::string& name);
+  Answer write(const std::string& name);
   Answer update(const std::string& name, const Question& question);
   void list(const std::string& name);
   void list_all(const std::string& name);
@@ -96,7 +104,6 @@ class Checker {
   std::set<std::string> unwatched_;  // inputs of processes that do not say when they open them
   std::map<std::string, Opened> opened_;
   OpenFiles open_files_;
-  std::set<std::string> hints_;
 };
 
 }  // namespace polder::inputs

@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 const std::string kRecords = std::string(kWatchedPrefix) + "inputs/";
+const std::string kWritten = "written/";
 
 // All machines read the same files at the start. Each waits at random for up to this much for each
 // machine, so that most hear of a file before they would tell. Every record goes to all machines,
@@ -98,15 +99,19 @@ void Publisher::send_after(Duration delay) {
 void Publisher::send() {
   send_after(kRetry);
   if (send_copies()) return;
-  const std::string key = fmt::format("{}{:016x}", kRecords, random_());
+  const std::string key = fmt::format("{:016x}", random_());
   Ledger batch = first_batch_of(unheard_);
+  Ledger written;
   bool asks = false;
   for (auto& [name, record] : batch) {
     asks = asks || (record.copied && !has_room_.contains(record.digest));
     record.copied = has_room_for(record);
+    if (record.written) written[name].written = true;
   }
   has_asked_ = asks;
-  store_.transact({.put = {{key, encode(batch).header}}}, [this, asks] {
+  Transaction transaction{.put = {{kRecords + key, encode(batch).header}}};
+  if (!written.empty()) transaction.put[kWritten + key] = encode(written).header;
+  store_.transact(transaction, [this, asks] {
     // Unless it has heard, and is sending the copies already.
     if (!asks || has_asked_) send_after(std::max<Duration>(longest_delay_, 20ms));
   });
@@ -143,6 +148,14 @@ void Publisher::fetch(std::uint64_t digest, std::function<void()> kept) {
     if (digest_of_text(content) != digest) return;
     contents_.keep(content);
     kept();
+  });
+}
+
+void Publisher::list_written(std::function<void(const Ledger&)> listed) {
+  store_.list(kWritten, [listed = std::move(listed)](const std::vector<StoreEntry>& entries) {
+    Ledger written;
+    for (const StoreEntry& entry : entries) merge(written, decode<Ledger>(entry.value));
+    listed(written);
   });
 }
 

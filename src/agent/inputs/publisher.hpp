@@ -4,7 +4,8 @@
 // one order. Of two machines that read different versions, the later finds out before its own
 // record comes back. A copy is stored before the record that names it, and fetched only by a
 // machine whose own file has changed. Before that, the record goes out without it: the store's
-// order then decides which files fit into the job's room for copies.
+// order then decides which files fit into the job's room for copies. The names of files that the
+// job writes are also stored apart, where they are cheap to list.
 #pragma once
 
 #include <asio/steady_timer.hpp>
@@ -39,6 +40,8 @@ class Publisher {
 
   // Calls `kept` if the store has it, and `contents` then does.
   void fetch(std::uint64_t digest, std::function<void()> kept);
+  // Of what the job has written, all that the store has by now. A call may go unanswered.
+  void list_written(std::function<void(const Ledger&)> listed);
 
  private:
   void send_after(Duration delay);

@@ -84,11 +84,23 @@ std::optional<Server::Caller> Server::receive() {
 
 void Server::serve(const Caller& caller) {
   const std::size_t copies = contents_.copy_count();
-  const Answer answer = checker_.answer(caller.question);
+  Answer answer;
+  try {
+    answer = checker_.answer(caller.question);
+  } catch (const Changed& change) {
+    return doubt(change, [this, caller] { serve(caller); });
+  }
   if (contents_.copy_count() != copies) saved_.reset();
   share(checker_.take_news());
   has_open_data_ = checker_.has_open_data();
-  for (const std::string& hint : checker_.take_hints()) handlers_.hint(hint);
+  if (!answer.hint.empty() && !hints_.contains(answer.hint)) {
+    return doubt([this, caller, hint = answer.hint] {
+      hints_.insert(hint);
+      serve(caller);
+    });
+  }
+  if (!answer.hint.empty()) handlers_.hint(answer.hint);
+  if (answer.overwrites && !publisher_.is_settled()) return waiting_.push_back(caller);
   if (!answer.missing_copy) {
     ::sendto(socket_.native_handle(), answer.other_path.data(), answer.other_path.size(), 0,
              reinterpret_cast<const sockaddr*>(&caller.address), caller.address_length);
@@ -109,10 +121,58 @@ void Server::serve_those_waiting() {
   for (const Caller& caller : std::exchange(waiting_, {})) serve(caller);
 }
 
+// A file that looks changed may have been written by the job, on a machine whose news is not here
+// yet. That news is in the store before the file is touched, so the store is asked.
+void Server::doubt(std::function<void()> then) {
+  doubts_[++doubts_raised_] = std::move(then);
+  is_settled_ = false;
+  ask_about_doubts();
+}
+
+void Server::doubt(const Changed& change, std::function<void()> if_written) {
+  const auto is_written = [this, name = change.name] {
+    const auto found = checker_.ledger().find(name);
+    return found != checker_.ledger().end() && found->second.written;
+  };
+  if (is_written()) throw change;
+  doubt([=] {
+    if (!is_written()) throw change;
+    if_written();
+  });
+}
+
+void Server::ask_about_doubts() {
+  publisher_.list_written([this, last = doubts_raised_](const Ledger& written) {
+    guarded([&] {
+      checker_.learn(written);
+      while (!doubts_.empty() && doubts_.begin()->first <= last)
+        doubts_.extract(doubts_.begin()).mapped()();
+      settle();
+    });
+  });
+}
+
+void Server::settle() {
+  if (publisher_.is_settled() && doubts_.empty() && !is_settled_.exchange(true))
+    handlers_.settled();
+}
+
+void Server::check_open_files() {
+  try {
+    checker_.check_open_files();
+  } catch (const Changed& change) {
+    doubt(change, [this] { check_open_files(); });
+  }
+  has_open_data_ = checker_.has_open_data();
+}
+
 void Server::look_around() {
   guarded([&] {
-    checker_.check_open_files();
-    has_open_data_ = checker_.has_open_data();
+    if (doubts_.empty()) {
+      check_open_files();
+    } else {
+      ask_about_doubts();
+    }
     fetching_.clear();
     serve_those_waiting();
   });
@@ -131,7 +191,7 @@ void Server::share(const Ledger& news) {
   saved_.reset();
   has_records_ = true;
   publisher_.add(news);
-  is_settled_ = publisher_.is_settled();
+  is_settled_ = false;
 }
 
 void Server::begin(JobId job, std::uint64_t run) {
@@ -154,12 +214,13 @@ void Server::hear(const StoreEntry& entry) {
     if (run_ != 0 && std::ranges::any_of(records, is_accepted)) sync_log();
     saved_.reset();
     has_records_ = true;
-    if (publisher_.is_settled() && !is_settled_.exchange(true)) handlers_.settled();
+    if (publisher_.is_settled()) serve_those_waiting();
+    settle();
   });
 }
 
 void Server::audit() {
-  guarded([&] { checker_.check_open_files(); });
+  guarded([&] { check_open_files(); });
   sync_log();
 }
 

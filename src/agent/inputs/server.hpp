@@ -30,7 +30,7 @@ class Server {
   const std::string& socket_name() const { return socket_name_; }
   bool has_records() const { return has_records_; }
   bool has_open_data() const { return has_open_data_; }
-  bool is_settled() const { return is_settled_; }  // the store has all that was read here
+  bool is_settled() const { return is_settled_; }  // the store has all, and no doubt is left
 
   void begin(JobId job, std::uint64_t run);
   void hear(const StoreEntry& entry);
@@ -57,6 +57,11 @@ class Server {
   void serve(const Caller& caller);
   void serve_those_waiting();
   void look_around();
+  void check_open_files();
+  void doubt(std::function<void()> then);
+  void doubt(const Changed& change, std::function<void()> if_written);
+  void ask_about_doubts();
+  void settle();
   void sync_log();
   void share(const Ledger& news);
 
@@ -71,7 +76,10 @@ class Server {
   std::string socket_name_;
   asio::posix::stream_descriptor socket_;
   asio::steady_timer timer_;
-  std::list<Caller> waiting_;  // for copies
+  std::list<Caller> waiting_;  // for copies, or to overwrite a file
+  std::map<std::uint64_t, std::function<void()>> doubts_;
+  std::uint64_t doubts_raised_ = 0;
+  std::set<std::string> hints_;
   std::set<std::uint64_t> fetching_;
   std::optional<Chain> saved_;  // until the next change
   std::set<std::vector<Digest>> restored_;

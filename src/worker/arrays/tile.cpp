@@ -98,7 +98,8 @@ void Tile::log_write(const Write& write) {
 void Tile::log_span(std::uint64_t offset, std::uint64_t size) {
   if (!logs()) return;
   has_logged_all_ = (undo_.size() - moment_) * kBytesWorthAnEntry > format_.bytes;
-  has_logged_all_ ? undo_.add(undo_base(), 0, format_.bytes) : undo_.add(undo_base(), offset, size);
+  undo_.add(history_.chain(), undo_base(), has_logged_all_ ? 0 : offset,
+            has_logged_all_ ? format_.bytes : size);
 }
 
 void Tile::log_box(const Box3& box) {

@@ -23,7 +23,6 @@ C and C++ cannot tell `break` from `return`, so sound programs ran a superstep a
 - With the right values, a reprise would still put an old file in place of one that a later loop wrote. So its writes to files
   that exist go to shadows in memory (`src/worker/loops/file_guard.hpp`). That replaces the rule that took a superstep with an
   open file for a `break`.
-- Python reads from its bytecode whether a `break` goes on as if the loop had run out, and then needs no reprise.
 
 Two ideas were weighed and dropped. To take no save while such an exit is open would leave a job unprotected for good once it
 has left a loop in `main`. To tell `break` from `return` by the address that `~Loop` returns to depends on the optimizer, and
@@ -43,4 +42,4 @@ tile for each. To refuse that would fail sound programs with no crash. So once t
 keep their views, and later ones show the values of the save, with a warning in the status. A `return` that goes by states is
 still right then, but not one that goes by cells, and a check of the cells can fail
 (`test_a_return_goes_by_its_view_after_many_exits`, an expected failure). A reprise also still writes through a mapping that is
-older than it, in a child process, and to a file that it has first removed.
+older than it, and in a child process.

@@ -110,7 +110,9 @@ class LoopGuard:
         if self._consumer and frame is self._consumer[0]:
             statement = self._consumer[1]
         if statement and doing(frame) in ("POP_TOP", "FOR_ITER") and statement.holds(frame.f_lasti):
-            return _BREAK if statement.is_plain_break(frame.f_lasti) else _JUMP
+            if doing(frame) == "FOR_ITER":  # a wrapper has run out, before the body began
+                return _BREAK
+            return _BREAK_OR_JUMP if statement.is_plain_break(frame.f_lasti) else _JUMP
         return None
 
     def _counting_wrappers(self, statement: ForStatement) -> list[str]:

@@ -5,10 +5,11 @@ from __future__ import annotations
 import bisect
 import dis
 import functools
+import inspect
 import operator
 from collections.abc import MutableMapping, MutableSequence, MutableSet
 from types import CodeType, FrameType
-from typing import Callable, Iterator, Optional
+from typing import Callable, Iterator, NamedTuple, Optional
 
 _SCOPES = ("FAST", "NAME", "GLOBAL", "DEREF")
 _LOADS = {f"LOAD_{scope}" for scope in (*_SCOPES, "FAST_CHECK", "CLOSURE")}
@@ -16,6 +17,11 @@ _STORES = {f"STORE_{scope}" for scope in _SCOPES}
 _GOTOS = {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT", "JUMP_ABSOLUTE"}
 _ENDS = {"RETURN_VALUE", "RETURN_CONST", "RAISE_VARARGS", "RERAISE"}
 _IDLE = {"NOP", "EXTENDED_ARG", "END_FOR"}
+_READING = {
+    "STORE_SUBSCR": "BINARY_SUBSCR",
+    "STORE_SLICE": "BINARY_SLICE",
+    "STORE_ATTR": "LOAD_ATTR",
+}
 
 _CONTAINERS = (MutableSequence, MutableSet, MutableMapping)
 _GROWING_METHODS = {"append", "appendleft", "extend", "insert", "add", "update", "pop", "remove"}
@@ -27,6 +33,11 @@ class Code:
     def __init__(self, code: CodeType):
         self.all = list(dis.get_instructions(code))
         self._constants = code.co_consts
+        self._functions = {
+            each.co_name: each
+            for each in code.co_consts
+            if isinstance(each, CodeType) and code.co_name == "<module>"
+        }
         self._offsets = [each.offset for each in self.all]
         self._lines = {at: line for a, b, line in code.co_lines() for at in range(a, b, 2)}
 
@@ -84,11 +95,34 @@ class Code:
             one, other = one + 1, other + 1
         return True
 
-    def _is_read_within(self, at: int, name: str) -> bool:
-        inner = self.all[at].argval  # such as a comprehension, or a lambda
-        return isinstance(inner, CodeType) and any(
-            each.opname == "LOAD_GLOBAL" and each.argval == name for each in code_of(inner).all
+    def is_given(self, name: str) -> bool:
+        """Whether the variable's object comes from outside this function, and so outlives it."""
+        return not any(self.variable(at, _STORES) == name for at in range(len(self.all)))
+
+    def reads_its_target(self, start: int, store: int) -> bool:
+        """As in `x[0] = x[0] + 1`, where the target's expression begins at `start`."""
+        deed = operator.attrgetter("opname", "argval")
+        last = self.all[store]
+        target = [*map(deed, self.all[start:store]), (_READING[last.opname], last.argval)]
+        line = self._lines[self._offsets[start]]
+        return any(
+            list(map(deed, self.all[at:][: len(target)])) == target
+            for at in range(start)
+            if self._lines[self._offsets[at]] == line
         )
+
+    def _is_read_within(self, at: int, name: str) -> bool:
+        """By a comprehension or a lambda that is made there, or a function that is named there."""
+        inner = self._functions.get(self.variable(at, _LOADS) or "", self.all[at].argval)
+        seen, open_ends = set(), [inner] if isinstance(inner, CodeType) else []
+        while open_ends:
+            seen.add(function := open_ends.pop())
+            code = code_of(function)
+            used = {each.argval for each in code.all if each.opname == "LOAD_GLOBAL"}
+            if name in used and code.reads_first(name, 0):
+                return True
+            open_ends += {self._functions[one] for one in used & self._functions.keys()} - seen
+        return False
 
     def _is_jump(self, at: int) -> bool:
         return self.all[at].opcode in dis.hasjrel or self.all[at].opcode in dis.hasjabs
@@ -115,6 +149,16 @@ def doing(frame: FrameType) -> str:
     return code.all[code.place(frame.f_lasti)].opname
 
 
+class Use(NamedTuple):
+    at: int
+    path: tuple[str, ...]  # a variable, and the attributes that lead to what is changed
+    how: str
+
+
+def _attribute(owner: object, name: str) -> object:
+    return inspect.getattr_static(owner, name, None)
+
+
 class ForStatement:
     def __init__(self, function: CodeType, offset: int):
         self.code = code = code_of(function)
@@ -128,21 +172,23 @@ class ForStatement:
             lambda at: head in code.reach(at, lambda to: to not in self._body)
         )
         uses = list(self._uses(self._body))
-        scratch = {name for _, name, how in uses if how in ("store", "clear")}
+        scratch = {path for _, path, how in uses if how in ("store", "clear")}
         self._rebound = {
             name
             for at in self._body
             if (name := code.variable(at, _STORES)) and goes_round(at)
-            if name not in scratch or not code.is_in_place(at - 1)
+            if (name,) not in scratch or not code.is_in_place(at - 1)
         }
-        results = scratch & self._read_afterwards()
-        self._filled = {
-            name
-            for at, name, how in uses
-            if goes_round(at) and (name not in scratch or how == "store" and name in results)
+        uses = [use for use in uses if goes_round(use.at) and not use.path[-1].startswith("_")]
+        grown = {
+            path[0] for _, path, _ in uses if not any(path[: len(part)] == part for part in scratch)
         }
+        results = {path[0] for _, path, how in uses if how == "store"} & self._read_afterwards()
+        self._filled = grown | results
         self._carried = functools.cache(lambda name: code.reads_first(name, head + 1))
-        self._outlives = functools.cache(lambda name: code.reads_first(name, self.end))
+        self._outlives = functools.cache(
+            lambda name: code.reads_first(name, self.end) or name in grown and code.is_given(name)
+        )
         self.suspects = sorted(
             name
             for name in self._rebound | self._filled
@@ -158,10 +204,8 @@ class ForStatement:
 
     def is_plain_break(self, offset: int) -> bool:
         """Whether, after dropping its iterator there, the program does as if that had run out."""
-        at = self.code.place(offset)
-        return at == self.head or (
-            self.code.goes_on_alike(at + 1, self.end) and not any(map(self._outlives, self._set))
-        )
+        goes_on = self.code.goes_on_alike(self.code.place(offset) + 1, self.end)
+        return goes_on and not any(map(self._outlives, self._set))
 
     def lost(self, variables: dict[str, object], within: bool) -> list[str]:
         """Those of `variables` that would be wrong, within the loop or after it, if supersteps
@@ -175,38 +219,48 @@ class ForStatement:
 
     def _can_change(self, name: str, value: object) -> bool:
         """Polder's own objects have methods with the same names as a list's."""
-        if name in self._rebound or isinstance(value, _CONTAINERS):
-            return True
-        return any(how != "method" for _, owner, how in self._uses(self._body) if owner == name)
+
+        def changes(use: Use) -> bool:
+            owner = functools.reduce(_attribute, use.path[1:], value)
+            return use.how != "method" or isinstance(owner, _CONTAINERS)
+
+        return name in self._rebound or any(map(changes, self._uses_of(name)))
+
+    def _uses_of(self, name: str) -> Iterator[Use]:
+        return (use for use in self._uses(self._body) if use.path[0] == name)
 
     def _read_afterwards(self) -> set[Optional[str]]:
         """As results are. A scratch buffer, which each superstep fills anew, is not."""
         after = range(self.end, len(self.code.all))
-        filled_again = {name for _, name, _ in self._uses(after)}
+        filled_again = {use.path[0] for use in self._uses(after)}
         return {self.code.variable(at, _LOADS) for at in after} - filled_again
 
-    def _uses(self, places: range) -> Iterator[tuple[int, str, str]]:
+    def _uses(self, places: range) -> Iterator[Use]:
         """Changes such as `name[i] = 0`, `name.x += 1` and `name.append(1)`. Such an expression
         starts where its variable does, which Python tells from version 3.11."""
-        loaded = {}
+        loaded: dict[object, tuple[int, tuple[str, ...]]] = {}
         for at in places:
             each = self.code.all[at]
             span = getattr(each, "positions", None)
             start = (span.lineno, span.col_offset) if span and span.col_offset is not None else at
             if each.opname in _LOADS:
-                loaded[start] = each.argval
+                loaded[start] = at, (each.argval,)
                 if self.code.is_out_argument(at):
-                    yield at, each.argval, "clear"
-            elif start not in loaded:
+                    yield Use(at, (each.argval,), "clear")
+            if start not in loaded:
                 continue
-            elif each.opname in ("STORE_SUBSCR", "STORE_SLICE", "STORE_ATTR"):
-                yield at, loaded[start], "add" if self.code.all[
-                    at - 1
-                ].opname == "SWAP" else "store"
-            elif each.opname in ("LOAD_METHOD", "LOAD_ATTR") and each.argval in ("clear", "fill"):
-                yield at, loaded[start], "clear"
-            elif each.opname in ("LOAD_METHOD", "LOAD_ATTR") and each.argval in _GROWING_METHODS:
-                yield at, loaded[start], "method"
+            first, path = loaded[start]
+            if each.opname in _READING and self.code.all[at - 1].opname == "SWAP":
+                yield Use(at, path, "add")
+            elif each.opname in _READING:
+                path += (each.argval,) if each.opname == "STORE_ATTR" else ()
+                yield Use(at, path, "add" if self.code.reads_its_target(first, at) else "store")
+            elif each.opname in ("LOAD_METHOD", "LOAD_ATTR"):
+                loaded[start] = first, (*path, each.argval)
+                if each.argval in ("clear", "fill"):
+                    yield Use(at, path, "clear")
+                elif each.argval in _GROWING_METHODS:
+                    yield Use(at, path, "method")
 
 
 statement_at = functools.cache(ForStatement)

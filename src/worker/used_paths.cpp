@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "os/files/paths.hpp"
 #include "polder/error.hpp"
 
 namespace polder::worker {
@@ -12,10 +13,6 @@ namespace fs = std::filesystem;
 fs::path resolved(const fs::path& path) {
   std::error_code unreachable;  // which the read or the write reports
   return fs::weakly_canonical(fs::absolute(path), unreachable);
-}
-
-bool lies_in(const fs::path& path, const fs::path& folder) {
-  return !folder.empty() && std::ranges::mismatch(folder, path).in1 == folder.end();
 }
 
 [[noreturn]] void refuse(const fs::path& folder) {

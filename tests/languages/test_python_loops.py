@@ -74,6 +74,71 @@ def test_loops_are_left_the_same_way_after_a_resume(stop_and_resume):
     assert "Warning" not in result.stderr
 
 
+def test_a_break_stores_again_what_it_stored(stop_and_resume):
+    body = """
+        class Solver:
+            steps, found = 0, []
+
+            def is_done(self, step):
+                if step.number == 7:
+                    self.found.append(7)
+                return step.number == 7
+
+            def solve(self):
+                for step in job.supersteps():
+                    if step.number == 5:
+                        self.steps = step.number
+                        break
+                for step in job.supersteps():
+                    if self.is_done(step):
+                        break
+
+        solver = Solver()
+        solver.solve()
+    """
+    result = stop_and_resume(body + HOLD + "        job.print(solver.steps, solver.found)")
+    assert (result.status, result.stdout) == (0, "5 [7]\n" * 2), result.stderr
+
+
+REPLACEMENTS = {
+    "remove": "os.remove(file); open(file, 'x').write(text)",
+    "backup": "os.rename(file, file + text); open(file, 'w').write(text)",
+    "truncate": "os.truncate(file, 0); open(file, 'a').write(text)",
+    "link": "os.remove(file); open(file + text, 'w').write(text); os.symlink(file + text, file)",
+    "tree": "shutil.rmtree(folder); os.mkdir(folder); open(file, 'x').write(text)",
+    "swap": "new = tempfile.mkdtemp(dir=top); open(new + '/file', 'w').write(text); "
+    "shutil.rmtree(folder); os.rename(new, folder)",
+}
+
+
+@pytest.mark.parametrize("way", REPLACEMENTS)
+def test_a_superstep_that_runs_again_replaces_no_newer_file(stop_and_resume, tmp_path, way):
+    folder = tmp_path / "top" / "results"
+    folder.mkdir(parents=True)
+    (folder / "file").write_text("0")
+    body = f"""
+        import os, shutil, tempfile
+        top, folder, file = "{folder.parent}", "{folder}", "{folder}/file"
+
+        def write(text):
+            if job.rank == 0:
+                {REPLACEMENTS[way]}
+                assert open(file).read() == text
+
+        def solve():
+            for step in job.supersteps():
+                return write("1")
+
+        solve()
+        for step in job.once():
+            write("2")
+    """
+    result = stop_and_resume(body + HOLD)
+    assert result.status == 0, result.stderr
+    assert (folder / "file").read_text() == "2" and list(folder.parent.iterdir()) == [folder]
+    assert way != "backup" or (folder / "file1").read_text() == "0"
+
+
 def test_a_break_writes_no_file_again(stop_and_resume, tmp_path):
     body = f"""
         cells = job.array("cells", 2**18, np.int64, access=polder.Access.CLOSED)
@@ -111,14 +176,45 @@ def test_a_return_has_its_value_and_leaves_files_as_they_are(stop_and_resume, tm
     assert (tmp_path / "cells0.npy").read_bytes()[-8] == 5
 
 
-def test_a_resume_refuses_a_variable_that_it_has_lost(stop_and_resume):
-    body = """
+LOSSES = {
+    "local": """
         total = 0
         for step in job.supersteps(3):
             total += step.number
-    """
-    result = stop_and_resume(body + HOLD + "        job.print(total)")
+    """,
+    "argument": """
+        def work(total):
+            for step in job.supersteps(3):
+                total.append(1)
+        work(total := [])
+    """,
+}
+
+
+@pytest.mark.parametrize("kind", LOSSES)
+def test_a_resume_refuses_a_variable_that_it_has_lost(stop_and_resume, kind):
+    result = stop_and_resume(LOSSES[kind] + HOLD + "        job.print(total)")
     assert result.status == 1 and "program.py:6 changes `total`" in result.stderr
+
+
+def test_a_global_that_only_a_function_reads_is_named(tmp_path):
+    body = """
+        def value():
+            return last
+
+        def report():
+            print(value())
+
+        def unused():
+            return other
+
+        last = other = 0
+        for step in job.supersteps(3):
+            last = other = step.number
+        report()
+    """
+    variables = [f"{name}={value}" for name, value in PYTHON_ENV.items()]
+    assert "changes `last`, so" in run("env", *variables, *script(tmp_path, body)).stderr
 
 
 @pytest.mark.parametrize(
@@ -130,6 +226,13 @@ def test_a_resume_refuses_a_variable_that_it_has_lost(stop_and_resume):
         ("x = np.zeros(2)", "step in LOOP", "x[0] += 1", "", "`x`"),
         ("x = np.zeros(2)", "step in LOOP", "x[step.number] = 1", "print(x)", "`x`"),
         ("x = lambda: 0; x.time = 0", "step in LOOP", "x.time += 1", "", "`x`"),
+        ("x = lambda: 0; x.time = 0", "step in LOOP", "x.dt = 1; x.time += x.dt", "", "`x`"),
+        ("x = lambda: 0; x.time = 0", "step in LOOP", "x.time = x.time + 1", "", "`x`"),
+        ("x = lambda: 0; x.all = []", "step in LOOP", "x.all.append(1)", "", "`x`"),
+        ("x = lambda: 0; x._all = []", "step in LOOP", "x._all.append(1)", "", None),
+        ("x = [0]", "step in LOOP", "x[0] = x[0] + 1", "", "`x`"),
+        ("x = lambda: 0", "step in LOOP", "x.sum = 0; x.sum += 1", "", None),
+        ("x = np.zeros(2)", "step in LOOP", "x[1] = 1; x[0] = x[1]", "", None),
         ("", "x, step in enumerate(LOOP)", "pass", "", "the place of enumerate()"),
         ("x = 0", "step in LOOP", "x = 1; print(x)", "", None),
         ("_x = 0", "step in LOOP", "_x += 1", "print(_x)", None),

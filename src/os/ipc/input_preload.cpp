@@ -28,37 +28,50 @@ std::atomic<polder::WriteGuard*> write_guard = nullptr;
 // By descriptor, modulo its size: whether it was opened to be updated, and is not yet written to.
 std::array<std::atomic<bool>, 1 << 16> only_read;
 
+// What calls do to a name, as flags of `open`.
+constexpr int kLooksAtName = O_RDONLY | O_NOFOLLOW;
+constexpr int kRemoves = O_WRONLY | O_TRUNC | O_NOFOLLOW;
+constexpr int kMakes = O_WRONLY | O_CREAT | O_EXCL;
+
 // The path to use in place of the program's.
 class Redirected {
  public:
-  Redirected(Act act, int folder, const char* path) {
+  // For a call that the agent need not hear of.
+  Redirected(int folder, const char* path, int flags) : path_(path) {
+    polder::WriteGuard* const guard = write_guard;
+    if (guard != nullptr) divert(*guard, folder, flags);
+  }
+  Redirected(Act act, int folder, const char* path, int flags = O_RDONLY) {
     const int error = errno;
     const char* answer = polder::input_socket::ask(act, folder, path, other_);
     path_ = answer != nullptr ? answer : path;
     errno = error;
+    polder::WriteGuard* const guard = write_guard;
+    if (guard != nullptr && !is_copy()) divert(*guard, folder, flags);
   }
-  Redirected(Act act, const char* path) : Redirected(act, AT_FDCWD, path) {}
+  Redirected(Act act, const char* path, int flags = O_RDONLY)
+      : Redirected(act, AT_FDCWD, path, flags) {}
 
   const char* path() const { return path_; }
 
-  // For a file that is opened with these flags.
-  Redirected& guard(int folder, int flags) {
-    polder::WriteGuard* const guard = write_guard;
-    const bool writes = (flags & O_ACCMODE) != O_RDONLY && path_ != nullptr;
-    const int shadow = guard != nullptr && writes ? guard->shadow_of(folder, path_, flags) : -1;
-    if (shadow < 0) return *this;
-    std::snprintf(other_.data(), other_.size(), "/proc/self/fd/%d", shadow);
-    path_ = other_.data();
-    return *this;
-  }
-
   // A copy is reached through a link.
   int without_if_copy(int flags, int no_follow) const {
-    return path_ == other_.data() ? flags & ~no_follow : flags;
+    return is_copy() ? flags & ~no_follow : flags;
   }
 
  private:
+  bool is_copy() const { return path_ == other_.data(); }
+
+  void divert(polder::WriteGuard& guard, int folder, int flags) {
+    const int error = errno;
+    stand_in_[0] = '\0';
+    if (path_ != nullptr && path_[0] != '\0' && guard.divert(folder, path_, flags, stand_in_))
+      path_ = stand_in_.data();
+    errno = error;
+  }
+
   polder::input_socket::Path other_;
+  polder::input_socket::Path stand_in_;
   const char* path_;
 };
 
@@ -80,11 +93,6 @@ int flags_of(const char* mode) {
   return (both != 0 ? both : O_WRONLY) | O_CREAT | only_new | (mode[0] == 'w' ? O_TRUNC : O_APPEND);
 }
 
-bool is_rename_stopped(int from_folder, const char* from, int folder, const char* to) {
-  polder::WriteGuard* const guard = write_guard;
-  return guard != nullptr && guard->stops_rename(from_folder, from, folder, to);
-}
-
 mode_t mode_in(int flags, va_list rest) {
   const bool creates = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
   return creates ? va_arg(rest, mode_t) : 0;
@@ -98,8 +106,7 @@ mode_t mode_in(int flags, va_list rest) {
   }()
 
 int open_at(int folder, const char* path, int flags, mode_t mode) {
-  Redirected file(act_of(flags), folder, path);
-  file.guard(folder, flags);
+  const Redirected file(act_of(flags), folder, path, flags);
   const int opened =
       NEXT(openat)(folder, file.path(), file.without_if_copy(flags, O_NOFOLLOW), mode);
   if (opened >= 0) only_read[opened % only_read.size()] = act_of(flags) == Act::kUpdate;
@@ -138,12 +145,11 @@ int __open_2(const char* path, int flags) { return open_at(AT_FDCWD, path, flags
 int __openat_2(int folder, const char* path, int flags) { return open_at(folder, path, flags, 0); }
 
 FILE* fopen(const char* path, const char* mode) {
-  return NEXT(fopen)(Redirected(act_of(mode), path).guard(AT_FDCWD, flags_of(mode)).path(), mode);
+  return NEXT(fopen)(Redirected(act_of(mode), path, flags_of(mode)).path(), mode);
 }
 
 FILE* freopen(const char* path, const char* mode, FILE* stream) {
-  return NEXT(freopen)(Redirected(act_of(mode), path).guard(AT_FDCWD, flags_of(mode)).path(), mode,
-                       stream);
+  return NEXT(freopen)(Redirected(act_of(mode), path, flags_of(mode)).path(), mode, stream);
 }
 
 DIR* opendir(const char* path) { return NEXT(opendir)(Redirected(Act::kList, path).path()); }
@@ -195,12 +201,14 @@ int stat(const char* path, struct stat* status) noexcept {
 int __xstat(int /*version*/, const char* path, struct stat* status) { return stat(path, status); }
 
 int fstatat(int folder, const char* path, struct stat* status, int flags) noexcept {
-  if ((flags & AT_SYMLINK_NOFOLLOW) != 0) return NEXT(fstatat)(folder, path, status, flags);
+  if ((flags & AT_SYMLINK_NOFOLLOW) != 0)
+    return NEXT(fstatat)(folder, Redirected(folder, path, kLooksAtName).path(), status, flags);
   return NEXT(fstatat)(folder, Redirected(Act::kStat, folder, path).path(), status, flags);
 }
 
 int statx(int folder, const char* path, int flags, unsigned mask, struct statx* status) noexcept {
-  if ((flags & AT_SYMLINK_NOFOLLOW) != 0) return NEXT(statx)(folder, path, flags, mask, status);
+  if ((flags & AT_SYMLINK_NOFOLLOW) != 0)
+    return NEXT(statx)(folder, Redirected(folder, path, kLooksAtName).path(), flags, mask, status);
   return NEXT(statx)(folder, Redirected(Act::kStat, folder, path).path(), flags, mask, status);
 }
 
@@ -209,21 +217,55 @@ int access(const char* path, int mode) noexcept {
   return NEXT(access)(Redirected(Act::kStat, path).path(), mode);
 }
 
-int rename(const char* from, const char* to) noexcept {
-  if (is_rename_stopped(AT_FDCWD, from, AT_FDCWD, to)) return 0;
-  return NEXT(rename)(from, Redirected(Act::kWrite, to).path());
-}
-
-int renameat(int from_folder, const char* from, int folder, const char* to) noexcept {
-  if (is_rename_stopped(from_folder, from, folder, to)) return 0;
-  return NEXT(renameat)(from_folder, from, folder, Redirected(Act::kWrite, folder, to).path());
+int lstat(const char* path, struct stat* status) noexcept {
+  return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
 }
 
 int renameat2(int from_folder, const char* from, int folder, const char* to,
               unsigned flags) noexcept {
-  if (is_rename_stopped(from_folder, from, folder, to)) return 0;
-  const Redirected file(Act::kWrite, folder, to);
+  polder::WriteGuard* const guard = write_guard;
+  std::array<polder::input_socket::Path, 2> others{};
+  if (guard != nullptr && guard->divert_rename(from_folder, from, folder, to, others))
+    return NEXT(renameat2)(AT_FDCWD, others[0].data(), AT_FDCWD, others[1].data(), flags);
+  const Redirected file(Act::kWrite, folder, to, kLooksAtName);
   return NEXT(renameat2)(from_folder, from, folder, file.path(), flags);
+}
+
+int renameat(int from_folder, const char* from, int folder, const char* to) noexcept {
+  return renameat2(from_folder, from, folder, to, 0);
+}
+
+int rename(const char* from, const char* to) noexcept {
+  return renameat2(AT_FDCWD, from, AT_FDCWD, to, 0);
+}
+
+int unlinkat(int folder, const char* path, int flags) noexcept {
+  return NEXT(unlinkat)(folder, Redirected(folder, path, kRemoves).path(), flags);
+}
+
+int unlink(const char* path) noexcept { return unlinkat(AT_FDCWD, path, 0); }
+int rmdir(const char* path) noexcept { return unlinkat(AT_FDCWD, path, AT_REMOVEDIR); }
+
+int remove(const char* path) noexcept {
+  return NEXT(remove)(Redirected(AT_FDCWD, path, kRemoves).path());
+}
+
+int truncate(const char* path, off_t length) noexcept {
+  return NEXT(truncate)(Redirected(Act::kWrite, path, O_RDWR).path(), length);
+}
+
+int mkdirat(int folder, const char* path, mode_t mode) noexcept {
+  return NEXT(mkdirat)(folder, Redirected(folder, path, kMakes).path(), mode);
+}
+
+int mkdir(const char* path, mode_t mode) noexcept { return mkdirat(AT_FDCWD, path, mode); }
+
+int symlinkat(const char* target, int folder, const char* path) noexcept {
+  return NEXT(symlinkat)(target, folder, Redirected(folder, path, kMakes).path());
+}
+
+int symlink(const char* target, const char* path) noexcept {
+  return symlinkat(target, AT_FDCWD, path);
 }
 
 // This is how SQLite writes.
@@ -261,6 +303,8 @@ asm(R"(
   also nftw64, nftw
   also fts64_open, fts_open
   also stat64, stat
+  also lstat64, lstat
+  also truncate64, truncate
   also __xstat64, __xstat
   also fstatat64, fstatat
 )");

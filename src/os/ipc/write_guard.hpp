@@ -3,14 +3,18 @@
 
 #include <dlfcn.h>
 
+#include "os/ipc/input_socket.hpp"
+
 namespace polder {
 
 // Any thread may call these. A relative path starts at its descriptor `folder`.
 class WriteGuard {
  public:
-  // A descriptor whose file is to be opened in place of the program's, or -1.
-  virtual int shadow_of(int folder, const char* path, int flags) = 0;
-  virtual bool stops_rename(int from_folder, const char* from, int folder, const char* to) = 0;
+  // These return whether the call is to use the other paths in place of the program's. `flags` are
+  // those of an `open` that would do to the file what the call does.
+  virtual bool divert(int folder, const char* path, int flags, input_socket::Path& other) = 0;
+  virtual bool divert_rename(int from_folder, const char* from, int folder, const char* to,
+                             std::array<input_socket::Path, 2>& others) = 0;
 
  protected:
   ~WriteGuard() = default;

@@ -7,6 +7,7 @@
 #include <deque>
 #include <ranges>
 
+#include "model/operations.hpp"
 #include "worker/saves/chain_builder.hpp"
 
 namespace polder::worker {
@@ -54,7 +55,8 @@ class UndoLog {
   };
 
   Bytes copy_of(Bytes old) {
-    if (const std::size_t room = kBlockBytes - used_ % kBlockBytes; room < old.size()) used_ += room;
+    if (const std::size_t room = kBlockBytes - used_ % kBlockBytes; room < old.size())
+      used_ += room;
     if (used_ / kBlockBytes == blocks_.size()) blocks_.emplace_back();
     std::byte* const copy = &blocks_[used_ / kBlockBytes][used_ % kBlockBytes];
     copy_bytes(old, copy);

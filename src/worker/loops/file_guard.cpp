@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/sendfile.h>
 
 #include <filesystem>
 #include <vector>
@@ -10,8 +9,7 @@
 namespace polder::worker {
 namespace {
 
-// Of a file that is read too. All ranks may share one that no machine's memory would hold.
-constexpr std::size_t kMostCopiedBytes = std::size_t{64} << 20;
+namespace fs = std::filesystem;
 
 std::string path_of(int descriptor) { return "/proc/self/fd/" + std::to_string(descriptor); }
 
@@ -34,7 +32,7 @@ bool is_file(int descriptor) {
 
 std::vector<int> writable_descriptors() {
   std::vector<int> found;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+  for (const auto& entry : fs::directory_iterator("/proc/self/fd")) {
     const int descriptor = std::stoi(entry.path().filename());
     const bool writes = (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
     if (descriptor > STDERR_FILENO && writes) found.push_back(descriptor);
@@ -42,14 +40,17 @@ std::vector<int> writable_descriptors() {
   return found;
 }
 
-Descriptor locate(int folder, const char* path) {
-  return Descriptor(::openat(folder, path, O_PATH | O_CLOEXEC));
+fs::path whole_path(int folder, const char* path) {
+  return (folder == AT_FDCWD ? fs::current_path() : fs::read_symlink(path_of(folder))) / path;
 }
 
-Descriptor reopen(const Descriptor& file, int flags) {
-  const int kept = flags & (O_ACCMODE | O_APPEND);
-  return Descriptor(
-      checked(::open(path_of(file.get()).c_str(), kept | O_CLOEXEC), "reopen a program's file"));
+void give(const fs::path& path, input_socket::Path& to) {
+  to[path.native().copy(to.data(), to.size() - 1)] = '\0';
+}
+
+Descriptor open_like(int descriptor, const fs::path& path) {
+  const int kept = ::fcntl(descriptor, F_GETFL) & (O_ACCMODE | O_APPEND);
+  return Descriptor(::open(path.c_str(), kept | O_CREAT | O_CLOEXEC, 0666));
 }
 
 // At the same place in the file.
@@ -62,63 +63,64 @@ void replace(int descriptor, const Descriptor& other) {
 }  // namespace
 
 FileGuard::FileGuard() {
-  if (!guard_writes(this)) return;
+  if (!guard_writes(nullptr)) return;
   for (const int descriptor : writable_descriptors()) {
     if (!is_file(descriptor)) continue;
-    const int flags = ::fcntl(descriptor, F_GETFL);
-    Descriptor file(checked(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "dup"));
-    const std::scoped_lock lock(mutex_);
-    replace(descriptor, reopen(add_shadow(std::move(file), flags), flags));
+    Held held{Descriptor(checked(::memfd_create("stand-in", MFD_CLOEXEC), "memfd_create")),
+              Descriptor(checked(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "dup"))};
+    imitate(path_of(descriptor), held.stand_in, ::fcntl(descriptor, F_GETFL));
+    replace(descriptor, open_like(descriptor, path_of(held.stand_in.get())));
+    held_.emplace(id_of(descriptor), std::move(held));
   }
+  guard_writes(this);
 }
 
 FileGuard::~FileGuard() {
   guard_writes(nullptr);
   const std::scoped_lock lock(mutex_);
-  if (shadows_.empty()) return;
   for (const int descriptor : writable_descriptors()) {
-    const auto found = shadows_.find(id_of(descriptor));
-    if (found == shadows_.end() || found->second.memory.get() == descriptor) continue;
-    const Descriptor& file = found->second.file;
-    if ((::fcntl(file.get(), F_GETFL) & O_PATH) == 0) {
-      replace(descriptor, file);
-    } else {
-      replace(descriptor, reopen(file, ::fcntl(descriptor, F_GETFL)));
+    std::error_code closed;
+    const auto name = overlay_.original_of(fs::read_symlink(path_of(descriptor), closed));
+    if (const auto found = held_.find(id_of(descriptor)); found != held_.end()) {
+      if (found->second.stand_in.get() != descriptor) replace(descriptor, found->second.file);
+    } else if (name && is_file(descriptor)) {
+      if (const Descriptor file = open_like(descriptor, *name)) replace(descriptor, file);
     }
   }
 }
 
-const Descriptor& FileGuard::add_shadow(Descriptor file, int flags) {
-  Descriptor memory(checked(::memfd_create("shadow", MFD_CLOEXEC), "memfd_create"));
-  if ((flags & (O_ACCMODE | O_TRUNC)) == O_RDWR) {
-    checked(::sendfile(memory.get(), reopen(file, O_RDONLY).get(), nullptr, kMostCopiedBytes),
-            "copy a program's file");
+// The overlay's own calls come here too, and go to the files as they are. An error must not reach
+// the C library's caller as an exception, nor let a file be changed.
+bool FileGuard::for_program(const std::function<bool()>& work) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(is_at_work_, true)) return false;
+  bool is_diverted = true;
+  try {
+    is_diverted = work();
+  } catch (const std::system_error& error) {
+    std::fprintf(stderr, "polder: cannot keep a file as it is: %s\n", error.what());
   }
-  checked(::ftruncate(memory.get(), status_of(file.get()).st_size), "ftruncate");
-  const FileId id = id_of(memory.get());
-  return shadows_.try_emplace(id, std::move(memory), std::move(file)).first->second.memory;
+  is_at_work_ = false;
+  return is_diverted;
 }
 
-int FileGuard::shadow_of(int folder, const char* path, int flags) {
-  if (std::string_view(path).starts_with("/proc/")) return -1;  // as this class opens them
-  const std::scoped_lock lock(mutex_);
-  Descriptor file = locate(folder, path);
-  if (!file && (flags & O_CREAT) != 0) new_files_.insert(name_of(folder, path));
-  if (!file || !is_file(file.get()) || (flags & O_EXCL) != 0) return -1;
-  if (new_files_.contains(name_of(folder, path))) return -1;
-  return add_shadow(std::move(file), flags).get();
+bool FileGuard::divert(int folder, const char* path, int flags, input_socket::Path& other) {
+  return for_program([&] {
+    const std::optional<fs::path> stand_in = overlay_.divert(whole_path(folder, path), flags);
+    if (stand_in) give(*stand_in, other);
+    return stand_in.has_value();
+  });
 }
 
-bool FileGuard::stops_rename(int from_folder, const char* from, int folder, const char* to) {
-  const std::scoped_lock lock(mutex_);
-  if (!is_file(locate(folder, to).get()) || new_files_.contains(name_of(folder, to))) return false;
-  if (new_files_.contains(name_of(from_folder, from))) ::unlinkat(from_folder, from, 0);
-  return true;
-}
-
-FileGuard::Name FileGuard::name_of(int folder, const char* path) {
-  const std::filesystem::path whole(path);
-  return {id_of(locate(folder, (whole.parent_path() / ".").c_str()).get()), whole.filename()};
+bool FileGuard::divert_rename(int from_folder, const char* from, int folder, const char* to,
+                              std::array<input_socket::Path, 2>& others) {
+  return for_program([&] {
+    const auto both = overlay_.divert_rename(whole_path(from_folder, from), whole_path(folder, to));
+    if (!both) return false;
+    give(both->first, others[0]);
+    give(both->second, others[1]);
+    return true;
+  });
 }
 
 }  // namespace polder::worker

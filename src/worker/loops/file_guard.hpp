@@ -3,17 +3,18 @@
 #pragma once
 
 #include <sys/stat.h>
+#include <functional>
 #include <map>
 #include <mutex>
-#include <set>
 
 #include "os/descriptor.hpp"
 #include "os/ipc/write_guard.hpp"
+#include "worker/loops/overlay.hpp"
 
 namespace polder::worker {
 
-// While it lives, the program writes to shadows in memory: through the descriptors that it holds,
-// and through those that it opens. Any that are still open in the end get their files back.
+// While it lives, the program changes stand-ins: through the descriptors that it holds, and by
+// name. Descriptors that are still open in the end get their files back.
 class FileGuard final : private WriteGuard {
  public:
   FileGuard();
@@ -23,21 +24,21 @@ class FileGuard final : private WriteGuard {
 
  private:
   using FileId = std::pair<dev_t, ino_t>;
-  using Name = std::pair<FileId, std::string>;  // in a folder
 
-  struct Shadow {
-    Descriptor memory;
-    Descriptor file;  // the program's own if it held one, and else only a path
+  struct Held {
+    Descriptor stand_in;
+    Descriptor file;
   };
 
-  int shadow_of(int folder, const char* path, int flags) override;
-  bool stops_rename(int from_folder, const char* from, int folder, const char* to) override;
-  const Descriptor& add_shadow(Descriptor file, int flags);
-  static Name name_of(int folder, const char* path);
+  bool divert(int folder, const char* path, int flags, input_socket::Path& other) override;
+  bool divert_rename(int from_folder, const char* from, int folder, const char* to,
+                     std::array<input_socket::Path, 2>& others) override;
+  bool for_program(const std::function<bool()>& work);
 
-  std::mutex mutex_;
-  std::map<FileId, Shadow> shadows_;  // by their memory
-  std::set<Name> new_files_;
+  std::recursive_mutex mutex_;
+  bool is_at_work_ = false;
+  std::map<FileId, Held> held_;  // by their stand-ins
+  Overlay overlay_;
 };
 
 }  // namespace polder::worker

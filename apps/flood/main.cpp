@@ -14,8 +14,10 @@ void run(polder::Job& job, const Options& options) {
   std::unique_ptr<Bulletins> bulletins;
   if (!options.out.empty()) {
     if (job.rank() == 0) gis().prepare_folder(options.out);
-    open_results = [&] { return gis().open_result_files(scenario, options.out, Stage::kFinal); };
-    if (!options.scenario.empty()) bulletins = gis().open_bulletins(scenario, options.out);
+    // A process on its own has no number, and nothing resumes it.
+    const std::uint64_t id = job.untyped().job_id();
+    open_results = [&, id] { return gis().open_result_files(scenario, options.out, Stage::kFinal, id); };
+    if (!options.scenario.empty()) bulletins = gis().open_bulletins(scenario, options.out, id != 0 ? id : new_draft_number());
   }
   const auto describe = [&](Index frame, double time, const std::string& zarray) {
     return gis().describe_frames(scenario, frame, time, zarray);

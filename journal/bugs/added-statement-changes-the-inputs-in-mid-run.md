@@ -1,4 +1,4 @@
-# An added `nodata`, `unit` or `period` changes a raster in the middle of a resumed forecast (open)
+# An added `nodata`, `unit` or `period` changes a raster in the middle of a resumed forecast
 
 **Found by** independent testing, by a model.
 
@@ -8,14 +8,17 @@ refusal, as for an added `unit` of `initial_depth` or of rain grids. Got status 
 under water become walls: the balance stores 29.65 million m³, and `final_depth.tif` holds 26.32. With the unit, 2.52 million m³
 soak away, for 0.16 (old) or 4.16 (new).
 
-**Cause.** By reading: apps/flood/input/statements.cpp and cluster/forecast.cpp, `check_inputs`, forgive the scenario's text. Only
+**Cause.** apps/flood/input/statements.cpp and cluster/forecast.cpp, `check_inputs`, forgive the scenario's text. Only
 the text guarded these three: `Raster::add_to` (raster.cpp:254) has neither the stated marks nor the unit of infiltration, and the
 rain's fingerprint misses the period.
 
-**Fix.** None yet. An idea: forgive a statement only if the values read are those of the save: compare the fields with and without
-it, or put the marks, the size of the unit and the periods into a fingerprint of their own. At least refuse a new wall that holds
-water.
+**Fix.** No statement is forgiven by its name any more. `Statements` reads the file with and without it, and forgives it only if both
+give the same rows, periods, units and places. Where today's reader refuses the file without it, rain grids are compared with what
+was assumed before it asked. `nodata` must be `[]`. A live series may be half written, so its statement must be the default, and live grids
+are judged by a kept copy.
 
-**Cost.** None.
+A series that only the statement lets us read is still taken as changed rows, with a message.
 
-**Test.** An expected failure in `tests/flood_files/test_open_bugs.py`.
+**Cost.** Those files are opened twice more at such a resume. A `nodata` that no cell has is refused too: knowing that takes the whole raster.
+
+**Test.** `tests/flood_files/test_added_statements.py`.

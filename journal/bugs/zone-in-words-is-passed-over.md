@@ -7,7 +7,7 @@
 **Cause.** Of zones in words only standard and winter time were known, and an offset was looked for before a name.
 
 **Fix.** `Etc/` names come first. Daylight and summer time, and the usual regions before "time", are refused until the series
-states its zone. Any capitalised word would have refused `Date Time`. A country's name, as in "Japan Time", is still passed over.
+states its zone. Any capitalised word would have refused `Date Time`. For "Japan Time", see [the later fix](offset-of-ten-hours-in-its-own-column-is-dropped.md).
 
 **Cost.** None.
 

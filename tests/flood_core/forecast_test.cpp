@@ -156,9 +156,8 @@ class KeptBulletins final : public Bulletins {
  public:
   KeptBulletins(const Problem& problem, Kept& kept) : results_(problem, kept) {}
 
-  void take_for(std::uint64_t) override {}
-  bool are_of(std::uint64_t) const override { return false; }
-  std::vector<FeedRow> shown_forcing() const override { return {}; }
+  void take_over() override {}
+  std::vector<FeedRow> shown_forcing(bool /*has_begun*/) const override { return {}; }
   void show_forcing(std::span<const FeedRow>) override {}
   void show(const Tables&) override {}
   const Results& results() const override { return results_; }

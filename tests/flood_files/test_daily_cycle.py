@@ -1,10 +1,13 @@
 """Hot starts, results while a forecast runs, and forcing that is updated meanwhile."""
 
+import contextlib
 import os
 import re
 import shutil
+import signal
 import threading
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -309,6 +312,12 @@ def start_endless(folder, start_job, keys=""):
     return job, lambda: start_job(SELDOM_SAVED, *flood(path), directory=job.directory)
 
 
+def text_of(file):
+    with contextlib.suppress(OSError):
+        return file.read_text(errors="replace")
+    return ""
+
+
 def updates_of(job):
     return re.findall(r"at \S+ s, took the new.*\n", job.stderr)
 
@@ -358,7 +367,6 @@ def test_updates_outlast_a_longer_run_before_the_first_save(tmp_path, start_job)
     assert updates_of(again)[0] == updates_of(job)[0]
 
 
-@pytest.mark.xfail(strict=True, reason="cut-during-the-final-results-loses-live-updates")
 def test_updates_outlast_a_power_cut_among_the_final_results(tmp_path, start_job):
     job, resume = start_endless(tmp_path, start_job)
     offer_while_held(job, tmp_path / "rain.csv", f"{ENDLESS - 1000},2\n{ENDLESS},2\n")
@@ -366,6 +374,45 @@ def test_updates_outlast_a_power_cut_among_the_final_results(tmp_path, start_job
     shutil.rmtree(tmp_path / "out/so_far")  # as those do
     again = resume()
     wait_for(again, lambda: updates_of(again), "the update")
+
+
+def test_an_update_is_announced_though_the_editor_dies_as_it_records_it(tmp_path, start_job):
+    path = scenario(tmp_path, "out", f"duration = {ENDLESS}", LIVE)
+    for series in ("rain.csv", "tide.csv"):
+        (tmp_path / series).write_text(f"0,0.5\n{ENDLESS},0.5\n")
+    job = start_job(CLUSTER, *flood(path))
+    wait_for(job, lambda: reached(tmp_path / "out") > 0, "a second row")
+    (staging,) = (tmp_path / "out").glob(".polder-partial-*")
+    with job.held():
+        (staging / "forcing_used.csv").unlink(missing_ok=True)
+        os.mkfifo(staging / "forcing_used.csv")
+        (tmp_path / "rain.csv").write_text(f"0,2\n{ENDLESS},2\n")
+
+    def writers():
+        mine = [p for p in Path("/proc").glob("[0-9]*") if str(path) in text_of(p / "cmdline")]
+        return [int(p.name) for p in mine if text_of(p / "wchan") in ("wait_for_partner", "fifo_open")]
+
+    wait_for(job, writers, "the editor to open the record")
+    os.kill(writers()[0], signal.SIGKILL)
+    wait_for(job, lambda: updates_of(job), "the update")
+
+
+def test_only_a_forecast_with_a_live_file_leaves_its_mark(tmp_path, start_job):
+    path = scenario(tmp_path, "out", "duration = 100", LIVE)
+    for _ in range(2):
+        assert start_job("--shape 2", *flood(path)).finish().digest
+        assert len(list((tmp_path / "out").glob(".polder-job-*"))) == 1
+    assert run(*flood(path, name="polder-flood-serial")).digest
+    assert not list((tmp_path / "out").glob(".*"))
+    assert run(*flood(scenario(tmp_path, "out", "duration = 100"))).digest
+    assert not list((tmp_path / "out").glob(".*"))
+
+
+def test_a_second_run_in_one_process_reads_its_live_file_anew(tmp_path):
+    assert run(*flood(scenario(tmp_path, "out", "duration = 100\ntime_step = 50", LIVE))).status == 1
+    path = scenario(tmp_path, "out", "duration = 100", LIVE)
+    (tmp_path / "rain.csv").write_text("0,90\n100,90\n")
+    assert run(*flood(path)).digest == run(*flood(path, out=tmp_path / "fresh")).digest
 
 
 def test_a_live_series_must_be_whole_at_the_start(tmp_path, start_job):

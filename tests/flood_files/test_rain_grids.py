@@ -97,6 +97,12 @@ FORMS = {
     "seconds": (cube(times=(0, 600, 1200), time={"units": "s"}), ""),
     "days": (cube(times=19813 + np.arange(5, 8) / 144, time={"units": "days since 1970-1-1"}), ""),
     "zone": (cube(time={"units": "minutes since 2024-03-31T01:50:00+01:00"}), ""),
+    "zone apart": (cube(time={"units": "minutes since 2024-03-31 01:50:00 +01:00"}), ""),
+    "zone west": (cube(time={"units": "minutes since 2024-03-30 21:20 -03:30"}), ""),
+    "zone at midnight": (
+        cube(times=(110, 120, 130), time={"units": "minutes since 2024-03-31 +01:00"}),
+        "",
+    ),
     "dates": (cube(times=START + np.arange(3) * np.timedelta64(10, "m"), time={}), ""),
     "turned": (cube().isel(x=slice(None, None, -1), y=slice(None, None, -1)), ""),
     "transposed": (cube().transpose("x", "time", "y"), ""),

@@ -46,7 +46,7 @@ void Meetings::begin() {
   for (const Step& step : job_.once()) look(step, problem.start_time);
   for (const Step& step : job_.once()) {
     step.set(taken_, step.get(news_));
-    if (bulletins_ && has_looked_) bulletins_->take_for(job_.untyped().job_id());
+    if (bulletins_ && has_looked_) bulletins_->take_over();
   }
   catch_up(job_);
   if (bulletins_) show_tables(Clock(problem));
@@ -79,12 +79,15 @@ void Meetings::look(const Step& step, double now) {
 bool Meetings::take_news(const Step& outer) {
   const std::vector<FeedRow> news = outer.get(news_);
   if (news.empty()) return false;
+  // A replay does what the editor died before doing.
+  const bool announces = has_looked_ || (outer.rank() == kEditor && bulletins_ &&
+                                         recorded().size() < updates_.taken().size() + news.size());
   const std::vector<std::string> lines =
-      has_looked_ ? updates_.describe(news) : std::vector<std::string>();
+      announces ? updates_.describe(news) : std::vector<std::string>();
   outer.append(taken_, news);
   const bool has_changed = catch_up(outer);
   // No save has them yet, so they are on disk before anybody is told.
-  if (has_looked_ && bulletins_) bulletins_->show_forcing(with_owed(updates_.taken()));
+  if (announces && bulletins_) bulletins_->show_forcing(with_owed(updates_.taken()));
   tell(lines);
   return has_changed;
 }
@@ -105,17 +108,16 @@ std::vector<FeedRow> Meetings::with_owed(std::vector<FeedRow> rows) const {
   return rows;
 }
 
+std::vector<FeedRow> Meetings::recorded() const try {
+  return bulletins_ ? bulletins_->shown_forcing(!updates_.taken().empty()) : std::vector<FeedRow>();
+} catch (const InputError& error) {
+  tell({fmt::format("updates since the last save may be lost: {}", error.what())});
+  return {};
+}
+
 // Updates that are owed come first, each at the time that it had.
 Updates::News Meetings::next_news(double now) {
-  if (!shown_) {
-    shown_.emplace();
-    try {
-      if (bulletins_ && (!updates_.taken().empty() || bulletins_->are_of(job_.untyped().job_id())))
-        shown_ = bulletins_->shown_forcing();
-    } catch (const InputError& error) {
-      tell({fmt::format("updates since the last save may be lost: {}", error.what())});
-    }
-  }
+  if (!shown_) shown_ = recorded();
   const std::span<const FeedRow> rows = owed();
   if (rows.empty()) return news_of(updates_, now);
   Updates::News news;

@@ -52,6 +52,7 @@ class Meetings {
     bool rasters = false;
   };
 
+  std::vector<FeedRow> recorded() const;
   std::span<const FeedRow> owed() const;
   std::vector<FeedRow> with_owed(std::vector<FeedRow> rows) const;
   Updates::News next_news(double now);

@@ -144,11 +144,11 @@ class Bulletins {
   virtual ~Bulletins() = default;
 
   // Clears away what another job has left.
-  virtual void take_for(std::uint64_t job) = 0;
-  virtual bool are_of(std::uint64_t job) const = 0;
+  virtual void take_over() = 0;
 
-  // The rows of feeds that were shown last, which outlast a halt, and a call to show only those.
-  virtual std::vector<FeedRow> shown_forcing() const = 0;
+  // The rows of feeds that this job showed last, which outlast a halt, and a call to show only
+  // those. Rows that bear no job's mark count as this one's if it `has_begun`.
+  virtual std::vector<FeedRow> shown_forcing(bool has_begun) const = 0;
   virtual void show_forcing(std::span<const FeedRow> rows) = 0;
 
   virtual void show(const Tables& tables) = 0;

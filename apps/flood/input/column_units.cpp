@@ -67,6 +67,17 @@ class UnitFinder {
     }
   }
 
+  // For a comment or a remark among the rows, once the column's unit is settled.
+  void refuse_change(const std::string& text, const std::string& place) const {
+    for (const Mention& mention : units_in(text, measure_)) {
+      // A lone letter is rather a flag.
+      if (mention.text.size() < 2 || same_size(mention.size, size_.value_or(1))) continue;
+      refuse(place,
+             R"("{:.60}" seems to change the unit to {}. Convert the rows to one unit. {})", text,
+             mention.text, how_to_state(fmt::format("YOUR UNIT, such as {}", measure_.unit)));
+    }
+  }
+
   // For titles that name no unit of this measure.
   void refuse_other_unit(const std::string& title, const std::string& place) const {
     static const std::regex on_units(R"(^\W*(units?|einheit)\s*[:=,;\t]+\s*([^,;]+))",
@@ -183,14 +194,45 @@ std::optional<std::size_t> column_of_units(const Table& table, std::size_t colum
   return found.size() == 1 ? std::optional(found[0]) : std::nullopt;
 }
 
+// Between spaces, a label of two words keeps the labels from lining up with the cells. Their line
+// is then a note, and any of it may be about any column.
+const Row* loose_labels(const Table& table) {
+  if (!table.headers.empty() || table.notes.size() == table.comments.size()) return nullptr;
+  return labels_time(table.notes.back().cell(0)) ? &table.notes.back() : nullptr;
+}
+
+// There, a unit with no brackets may also stand over the next column's cells.
+void read_unit_beside(UnitFinder& finder, const Table& table, std::size_t column,
+                      const Measure& measure) {
+  if (table.separator != ' ' || table.headers.size() != 1) return;
+  const std::string next = table.label(column + 1);
+  if (next.size() > 1 && unit_size(next, measure)) finder.refuse_change(next, table.headers[0].place);
+}
+
+// In each column of text that is not another value's column of units.
+void refuse_changes_in_remarks(const UnitFinder& finder, const Table& table, const Measure& measure) {
+  std::set<std::string> seen;
+  for (std::size_t column = 0; column < table.width(); ++column) {
+    if (!units_in(table.rows[0].cell(column), measure).empty()) continue;
+    for (const Row& row : table.rows) {
+      const std::string& cell = row.cell(column);
+      if (cell.empty() || std::isalpha(cell[0] & 0xff) == 0 || !seen.insert(cell).second) continue;
+      finder.refuse_change(without_amounts(cell), row.place);
+    }
+  }
+}
+
 void refuse_other_meanings(const Table& table, std::size_t column, const std::regex& words,
                            const Quantity& quantity) {
-  if (!table.has_label(column, words)) return;
-  refuse(table.headers[0].place,
+  const Row* loose = loose_labels(table);
+  if (loose ? !std::regex_search(loose->cell(0).substr(0, 1000).c_str(), words)
+            : !table.has_label(column, words))
+    return;
+  refuse(loose ? loose->place : table.headers[0].place,
          "\"{:.60}\" seems to be a depth or a running total, or to count downwards, which a {} "
          "does not. "
          "Convert the values, or if they are right, state the unit in the scenario.",
-         table.label(column), quantity.name);
+         loose ? loose->cell(0) : table.label(column), quantity.name);
 }
 
 }  // namespace
@@ -207,6 +249,10 @@ std::optional<double> value_unit(const Table& table, std::size_t column, const Q
     }
   }
   for (const Row& note : table.notes) finder.refuse_factor(note.cell(0), note.place);
+  read_unit_beside(finder, table, column, quantity.measure);
+  refuse_changes_in_remarks(finder, table, quantity.measure);
+  for (const Row& note : table.comments)
+    finder.refuse_change(without_amounts(note.cell(0)), note.place);
   if (finder.size()) return finder.size();
   for (const Row& note : table.notes) finder.read_words(without_amounts(note.cell(0)), note.place);
   for (const Row& row : table.rows) {
@@ -227,14 +273,16 @@ std::optional<double> value_unit(const Table& table, std::size_t column, const Q
 std::optional<double> time_unit(const Table& table, const Quantity& quantity) {
   UnitFinder finder(quantity, kTimes, "time_unit");
   finder.read_labels(table, table.time_column);
-  if (finder.size()) return finder.size();
-  static const std::regex on_times(R"(\b(times?|t|zeit|units?)\b[^,;]{0,30})", std::regex::icase);
-  for (const Row& note : table.notes) {
+  read_unit_beside(finder, table, table.time_column, kTimes);
+  const auto on_times = [](const Row& note) {
+    static const std::regex words(R"(\b(times?|t|elapsed|zeit|units?)\b[^,;]{0,30})", std::regex::icase);
     const std::string text = without_amounts(note.cell(0));
-    if (std::smatch part; std::regex_search(text, part, on_times)) {
-      finder.read_words(part.str(), note.place);
-    }
-  }
+    std::smatch part;
+    return std::regex_search(text, part, words) ? part.str() : "";
+  };
+  for (const Row& note : table.comments) finder.refuse_change(on_times(note), note.place);
+  if (finder.size()) return finder.size();
+  for (const Row& note : table.notes) finder.read_words(on_times(note), note.place);
   return finder.size();
 }
 

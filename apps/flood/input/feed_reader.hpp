@@ -5,6 +5,7 @@
 #include "core/problem.hpp"
 #include "input/section.hpp"
 #include "input/series_file.hpp"
+#include "input/statements.hpp"
 
 namespace flood {
 
@@ -17,7 +18,7 @@ class FeedReader {
   // The problem must have its start time and its duration, and outlive this. With a `record` of an
   // earlier run, the feeds give what that run took, and their own files are not read.
   FeedReader(const Section& top, Problem& problem, double datum,
-             const std::filesystem::path& record);
+             const std::filesystem::path& record, Statements& statements);
 
   // In the model's units. A live or recorded one is zero until the run has looked at its feeds.
   Series series(const Section& section, const Quantity& quantity);
@@ -29,6 +30,7 @@ class FeedReader {
   Problem& problem_;
   double datum_;
   std::filesystem::path record_;
+  Statements& statements_;
   std::vector<FeedRow> recorded_;
   std::map<std::filesystem::path, bool> is_live_;
 };

@@ -94,6 +94,10 @@ std::vector<RainGrid> runs_of(const RainGrid& grid) {
   return runs;
 }
 
+fs::path versions_of(const RainFile& file) {
+  return (fs::path(file.raster.path) / "").parent_path().concat(".versions");
+}
+
 class LiveRain {
  public:
   LiveRain(RainFile file, Terrain terrain, const Window& cells, double start_time)
@@ -144,7 +148,7 @@ class LiveRain {
   }
 
  private:
-  fs::path folder() const { return fs::path(path_).concat(".versions"); }
+  fs::path folder() const { return versions_of(file_); }
 
   fs::path path_of(double version) const {
     return folder() / fmt::format("{:.0f}{}", version, path_.extension().string());
@@ -204,6 +208,21 @@ class LiveRain {
 };
 
 }  // namespace
+
+std::uint64_t live_rain_reading(RainFile file, const Terrain& terrain, double from, double until) {
+  const fs::path folder = versions_of(file);
+  std::error_code missing;
+  for (const fs::path& copy : std::set<fs::path>(fs::directory_iterator(folder, missing), {})) {
+    if (copy.filename().string().starts_with('.')) continue;
+    file.raster.path = copy;
+    try {
+      return rain_reading(file, terrain, from, until);
+    } catch (const InputError&) {
+      continue;  // a version is copied before it is checked
+    }
+  }
+  refuse(folder.string(), "it has no copy of the live file that can be read");
+}
 
 Feed live_rain(const RainFile& file, const Terrain& terrain, const Window& cells,
                double start_time) {

@@ -66,6 +66,14 @@ class RainCube {
     for (const auto& ends : axis_.bounds) fingerprint.add(ends);
   }
 
+  void add_periods_to(Fingerprint& fingerprint) const {
+    for (const RainPeriod& period : periods_) {
+      fingerprint.add(std::array{period.from, period.until,
+                                 static_cast<double>(period.grid.value_or(-1)),
+                                 period.adds_to_last ? 1.0 : 0.0});
+    }
+  }
+
   std::vector<double> times() const {
     std::vector times{periods_.front().from};
     for (const RainPeriod& period : periods_) times.push_back(period.until);
@@ -224,6 +232,15 @@ RainGrid read_rain_grid(const RainFile& file, const Terrain& terrain, double fro
   cube->add_to(fingerprint);
   return {terrain.grid(), finder, cube->times(), std::bind_front(&RainCube::rates, cube),
           cube->gaps()};
+}
+
+std::uint64_t rain_reading(const RainFile& file, const Terrain& terrain, double from, double until) {
+  const RainCube cube(file, from, until);
+  Fingerprint fingerprint;
+  PixelFinder(terrain, cube.grid(0)).add_to(fingerprint);
+  cube.add_to(fingerprint);
+  cube.add_periods_to(fingerprint);
+  return fingerprint.value();
 }
 
 }  // namespace flood

@@ -10,4 +10,7 @@ namespace flood {
 RainGrid read_rain_grid(const RainFile& file, const Terrain& terrain, double from, double until,
                         Fingerprint& fingerprint);
 
+// A fingerprint of where, when and in which unit that rain falls.
+std::uint64_t rain_reading(const RainFile& file, const Terrain& terrain, double from, double until);
+
 }  // namespace flood

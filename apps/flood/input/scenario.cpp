@@ -62,7 +62,7 @@ class Reader {
     }
     if (top_.has("initial_state")) read_initial_state(top_, terrain_, scenario_);
     read_times();
-    feeds_.emplace(top_, problem_, terrain_.datum(), record);
+    feeds_.emplace(top_, problem_, terrain_.datum(), record, statements_);
     for (const auto& section : top_.sections("inflow", {"x", "y", "radius", "box", "discharge"})) {
       problem_.inflows.push_back(
           {area_cells(section, terrain_), feeds_->series(section, kDischarge)});
@@ -85,9 +85,9 @@ class Reader {
     }
     problem_.requirements = terrain_.open_requirements();
     problem_.fingerprint = fingerprint_.value();
-    problem_.earlier_fingerprints = [fixed = fixed_, fingerprint = fingerprint_] {
+    problem_.earlier_fingerprints = [fixed = fixed_, fingerprint = fingerprint_, statements = statements_] {
       std::vector<std::uint64_t> values;
-      const std::vector<std::string> texts = texts_with_fewer_statements(fixed);
+      const std::vector<std::string> texts = statements.earlier_texts(fixed);
       values.reserve(texts.size());
       for (const std::string& text : texts)
         values.push_back(fingerprint.value_with(text, texts[0]));
@@ -187,7 +187,15 @@ class Reader {
     const Window cells = section.has("box") ? box_cells(section, terrain_) : terrain_.grid();
     if (!names_rain_grids(section)) {
       problem_.rains.push_back({cells, feeds_->series(section, kRainRate)});
-    } else if (const RainFile file = rain_file(section, top_); file.is_live) {
+      return;
+    }
+    const RainFile file = rain_file(section, top_);
+    statements_.add(file, [terrain = terrain_, from = problem_.start_time,
+                           until = problem_.duration](const RainFile& stated) {
+      return stated.is_live ? live_rain_reading(stated, terrain, from, until)
+                            : rain_reading(stated, terrain, from, until);
+    });
+    if (file.is_live) {
       feeds_->add(live_rain(file, terrain_, cells, problem_.start_time));
     } else {
       problem_.rain_grids.push_back(
@@ -223,10 +231,12 @@ class Reader {
                                        Raster::Holds holds) {
     auto raster = std::make_shared<const Raster>(raster_file(section, key, holds), holds);
     raster->add_to(fingerprint_);
+    statements_.add(raster, holds);
     return raster;
   }
 
   Fingerprint fingerprint_;
+  Statements statements_;
   toml::table fixed_;  // the scenario without its duration
   Section top_;
   Terrain terrain_;

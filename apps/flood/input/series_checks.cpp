@@ -67,6 +67,44 @@ bool keeps_its_columns(const Table& table, const Row& row, std::size_t usual) {
   return true;
 }
 
+// Whether this cell and the one before it could be one number, such as 1,250.
+bool could_be_thousands(const Row& row, std::size_t column) {
+  static const std::regex grouped(R"([-+]?[1-9]\d{0,2},\d{3}(\.\d*)?)");
+  const std::string joined = row.cell(column - 1) + "," + row.cell(column);
+  return joined.size() < 30 && std::regex_match(joined, grouped);
+}
+
+// A comma within a number moves the rest of its row on. Empty cells at the row's end, or cells that
+// rows may leave out, can make room for that, so that the row is no longer than its header.
+void refuse_split_numbers(const Table& table, std::size_t value_column) {
+  if (table.separator != ',') return;
+  const std::size_t shortest = std::ranges::min(table.rows, {}, &Row::written).written;
+  const std::size_t usual = std::max(shortest, table.headers.empty() ? 0 : table.headers[0].written);
+  for (std::size_t column = 1; column <= std::max(value_column, table.time_column) + 1; ++column) {
+    const auto is_reading = [&](const Row& row) {
+      return row.written <= usual && is_number(row.cell(column)) && !could_be_thousands(row, column);
+    };
+    const auto has_no_place_for_one = [&](const Row& row) {
+      return row.written <= column || (!row.cell(column).empty() && !is_number(row.cell(column)));
+    };
+    const bool is_of_text = column != value_column && std::ranges::none_of(table.rows, is_reading) &&
+                            std::ranges::any_of(table.rows, has_no_place_for_one);
+    const bool is_unused = std::ranges::none_of(table.rows, [&](const Row& row) {
+      return row.written <= usual && is_number(row.cell(column));
+    });
+    for (const Row& row : table.rows) {
+      const bool is_long = row.written > usual;
+      if (!is_number(row.cell(column - 1)) || !is_number(row.cell(column))) continue;
+      if (!(is_long && is_unused) && !((is_long || is_of_text) && could_be_thousands(row, column)))
+        continue;
+      refuse(row.place,
+             "\"{:.30},{:.30}\" could be one number, which has moved the columns. Leave out "
+             "thousands separators, write decimals with a point, and give all rows as many cells.",
+             row.cell(column - 1), row.cell(column));
+    }
+  }
+}
+
 std::optional<std::vector<double>> rising_numbers(const Table& table, std::size_t column) {
   std::vector<double> numbers;
   for (const Row& row : table.rows) {
@@ -176,6 +214,7 @@ void refuse_stray_cells(const Table& table, std::size_t column, bool is_chosen,
              table.choices());
     }
   }
+  refuse_split_numbers(table, column);
 }
 
 void refuse_row_numbers(const Table& table, std::size_t value_column) {

@@ -51,9 +51,11 @@ class SeriesReader {
     for (double& value : series.values) value *= unit.value_or(1);
     std::optional<double> seconds = table_.dated ? 1 : file_.time_unit;
     if (!seconds) seconds = time_unit(table_, quantity_);
+    const double origin = table_.dated ? 0 : time_origin(table_, file_);
     // To the microsecond, so that 0.1 h is 360 s and no less.
     for (double& time : series.times) {
       if (seconds.value_or(1) != 1) time = std::round(time * *seconds * 1e6) / 1e6;
+      time += origin;
     }
     check_rows(series);
     refuse_gaps(table_, series, from, duration);
@@ -160,7 +162,7 @@ class SeriesReader {
   }
 
   std::vector<double> times_in(std::size_t column) const {
-    return table_.dated ? seconds_of_dates(table_, column, file_) : numbers_in(column, "time");
+    return table_.dated ? seconds_of_dates(table_, column, column_, file_) : numbers_in(column, "time");
   }
 
   void check_rows(const Series& series) const {

@@ -1,15 +1,39 @@
 // A later release may ask how to read a file where an earlier one did not. A saved forecast must
-// resume once its scenario has the answer.
+// resume once its scenario has the answer, unless that changes what the forecast has been reading.
 #pragma once
 
 #include <toml++/toml.h>
 
+#include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
+#include "input/rain_file.hpp"
+#include "input/raster.hpp"
+#include "input/series_file.hpp"
+
 namespace flood {
 
-// The texts that a scenario may have had before such statements were added, after its own.
-std::vector<std::string> texts_with_fewer_statements(const toml::table& scenario);
+// Knows which of a scenario's statements say only what would be assumed without them.
+class Statements {
+ public:
+  // The fingerprint of all that a run takes from such a file, but its cells. Throws InputError.
+  using RainReading = std::function<std::uint64_t(const RainFile&)>;
+
+  void add(const std::shared_ptr<const Raster>& raster, Raster::Holds holds);
+  void add(const SeriesFile& file, const Quantity& quantity, const std::string& scenario_zone,
+           double from);
+  void add(const RainFile& file, const RainReading& reading);
+
+  // The texts that the scenario may have had before such statements were added, after its own.
+  // Only this reads files.
+  std::vector<std::string> earlier_texts(const toml::table& scenario) const;
+
+ private:
+  using Key = std::pair<std::string, std::string>;  // a file as it is written, and a statement
+
+  std::multimap<Key, std::function<bool()>> is_idle_;  // for each mention of the file
+};
 
 }  // namespace flood

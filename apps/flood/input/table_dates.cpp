@@ -1,9 +1,12 @@
 #include "input/table_dates.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <regex>
+#include <set>
 
 #include "input/refuse.hpp"
+#include "input/text.hpp"
 #include "input/zones.hpp"
 
 namespace flood {
@@ -19,23 +22,62 @@ std::string without_stamps(const std::string& title) {
   return std::regex_replace(title.substr(0, 1000), stamp, " ");
 }
 
+void refuse_other_place(const std::string& name, const std::string& place, const SeriesFile& file) {
+  std::string zone = lower_case(file.time_zone);
+  std::ranges::replace(zone, '_', ' ');
+  if (name.empty() || zone.ends_with(lower_case(name))) return;
+  refuse(place, R"(this seems to say that times are those of {:.60}, but the scenario's zone is "{}". {})",
+         name, file.time_zone, kStateZone);
+}
+
 class DateColumn {
  public:
-  DateColumn(const Table& table, std::size_t column, const SeriesFile& file)
-      : table_(table), file_(file), date_(column), clock_(find_clock()), zone_(find_zone()) {}
+  DateColumn(const Table& table, std::size_t column, std::size_t values, const SeriesFile& file)
+      : table_(table), file_(file), date_(column), values_(values), clock_(find_clock()), zone_(find_zone()) {}
 
   // `otherwise` is the zone of rows that have none.
-  std::vector<double> read(const std::string& otherwise) const {
-    DateReader dates(file_.time_zone, file_.date_format, file_.has_own_zone);
-    std::vector<double> seconds;
-    seconds.reserve(table_.rows.size());
-    for (const Row& row : table_.rows) {
-      if (!file_.start) refuse_dates_without_start(row.place);
-      const std::string zone = zone_ ? zone_in(row.cell(*zone_)) : "";
-      const Instant instant = dates.read(text_of(row), zone.empty() ? otherwise : zone, row.place);
-      seconds.push_back(std::chrono::duration<double>(instant - *file_.start).count());
+  std::vector<double> read(const std::string& otherwise) const { return read(zone_, otherwise); }
+
+  // Numbers that could be offsets, as -1000 or a column "offset" of 10, may as well be readings.
+  // They must only not change the `seconds` that were read without them.
+  void refuse_doubtful_offsets(const std::vector<double>& seconds) const {
+    static const std::regex hint(R"(\b(offset|utc|gmt)\b)", std::regex::icase);
+    static const std::regex as_by_a_clock(R"(\+\d\d|-0\d|-1[012](00)?)");
+    static const std::regex has_sign(R"([-+][\d.]+)");
+    static const std::regex zone(R"(\bzone\b)", std::regex::icase);
+    for (std::size_t column = 0; !zone_ && column < table_.width(); ++column) {
+      const auto all_match = [&](const std::regex& form) {
+        return std::ranges::all_of(table_.rows, [&](const Row& row) {
+          return row.cell(column).size() < 9 && std::regex_match(row.cell(column), form);
+        });
+      };
+      if (!is_spare(column) || !units_in(table_.label(column), kHeights).empty()) continue;
+      if (!table_.has_label(column, hint) && !all_match(as_by_a_clock) &&
+          !(table_.has_label(column, zone) && all_match(has_sign)))
+        continue;
+      std::set<std::string> cells;
+      for (const Row& row : table_.rows) cells.insert(row.cell(column));
+      const auto is_offset = [&](const std::string& cell) {
+        return offset_of(zone_in(cell, offset_unit(column))) || offset_of(zone_in(cell, 60)) ||
+               offset_of(zone_in(cell, 1));
+      };
+      if (cells.size() > 2 || !std::ranges::all_of(cells, is_offset)) continue;
+      if (offset_of(zone_in(*cells.begin(), offset_unit(column))) && read(column, "") == seconds)
+        continue;
+      refuse(table_.rows[0].place,
+             R"(column {} could hold offsets from UTC. If it does, label it "UTC offset", with )"
+             "(min) or (s) if they are in those. Or else: {}",
+             column + 1, kStateZone);
     }
-    return seconds;
+  }
+
+  // A label's place is no zone that could be looked up, so it must be in the scenario's.
+  void refuse_places_in_labels() const {
+    for (const Row& header : table_.headers) {
+      for (const std::size_t column : {date_, clock_.value_or(date_)}) {
+        refuse_other_place(place_within(header.cell(column), true), header.place, file_);
+      }
+    }
   }
 
   std::string zone_in_labels() const {
@@ -54,16 +96,40 @@ class DateColumn {
   }
 
  private:
+  std::vector<double> read(std::optional<std::size_t> zones, const std::string& otherwise) const {
+    DateReader dates(file_.time_zone, file_.date_format, file_.has_own_zone);
+    const std::optional<double> unit = zones ? offset_unit(*zones) : std::nullopt;
+    std::vector<double> seconds;
+    seconds.reserve(table_.rows.size());
+    for (const Row& row : table_.rows) {
+      if (!file_.start) refuse_dates_without_start(row.place);
+      const std::string zone = zones ? zone_in(row.cell(*zones), unit) : "";
+      const Instant instant = dates.read(text_of(row), zone.empty() ? otherwise : zone, row.place);
+      seconds.push_back(std::chrono::duration<double>(instant - *file_.start).count());
+    }
+    return seconds;
+  }
+
   static bool is_half_of_day(const std::string& cell) {
     static const std::regex half(R"([AP]\.?M\.?)", std::regex::icase);
     return cell.size() < 5 && std::regex_match(cell, half);
   }
 
-  // In a column of zones. A bare number there is hours east of UTC.
-  static std::string zone_in(const std::string& cell) {
+  // In a column of zones. A bare number there counts east of UTC, in hours if it has no `unit`.
+  static std::string zone_in(const std::string& cell, std::optional<double> unit) {
+    const std::optional<double> number = parse_number(cell);
+    if (number && (unit || std::abs(*number) <= 14)) {
+      const double minutes = std::abs(*number) * unit.value_or(3600) / 60;
+      if (minutes > 14 * 60 || std::fmod(minutes, 15) != 0) return cell + "?";
+      const auto whole = static_cast<int>(minutes);
+      return fmt::format("{}{:02}:{:02}", *number < 0 ? '-' : '+', whole / 60, whole % 60);
+    }
     std::string zone = zone_within(" " + cell, true);
     if (!zone.empty() || cell.empty()) return zone;
-    return std::isdigit(cell[0] & 0xff) != 0 ? "+" + cell : cell;
+    const bool is_unsigned = std::isdigit(cell[0] & 0xff) != 0;
+    // 600 could be minutes, or six hours.
+    if (number && cell.size() != (is_unsigned ? 4 : 5)) return cell + "?";
+    return is_unsigned ? "+" + cell : cell;
   }
 
   std::string text_of(const Row& row) const {
@@ -104,28 +170,48 @@ class DateColumn {
   }
 
   static const std::regex& zone_label() {
-    static const std::regex label(R"((time|zeit) ?zone$|\btz\b|utc offset)", std::regex::icase);
+    static const std::regex label(R"((time|zeit) ?zone|\btz|(utc|gmt|zone|time) ?(off|diff)|)"
+                                  R"((off(set)?|diff\w*) (from |to )?(utc|gmt))",
+                                  std::regex::icase);
     return label;
+  }
+
+  static bool is_zone(const std::string& cell) {
+    static const std::regex start(R"([A-Za-z].*|[-+]\d\d?:\d\d|(\+[01]|-0)\d(00|30|45))");
+    if (cell.size() > 40 || !std::regex_match(cell, start)) return false;
+    std::string bare = cell;
+    std::erase(bare, ' ');
+    return looks_like_zone(cell) || offset_of(cell) || zone_within(" " + cell, false) == bare;
+  }
+
+  // The column after the time and its AM or PM.
+  std::size_t next_column() const {
+    const std::size_t next = clock_ == date_ + 1 ? date_ + 2 : date_ + 1;
+    return any_cell(next, is_half_of_day) ? next + 1 : next;
+  }
+
+  bool is_spare(std::size_t column) const {
+    return column != date_ && column != clock_ && column != values_;
   }
 
   // A flag may read "EST" or "WET", so any other column counts only if all of it is zones.
   std::optional<std::size_t> find_zone() const {
-    const auto is_zone = [](const std::string& cell) {
-      static const std::regex start(R"([A-Za-z].*|[-+]\d\d:\d\d|[-+]0\d[03]0)");
-      if (cell.size() > 40 || !std::regex_match(cell, start)) return false;
-      std::string bare = cell;
-      std::erase(bare, ' ');
-      return looks_like_zone(cell) || (!cell.empty() && zone_within(" " + cell, false) == bare);
-    };
-    std::size_t next = clock_ == date_ + 1 ? date_ + 2 : date_ + 1;
-    if (any_cell(next, is_half_of_day)) ++next;
-    if (any_cell(next, is_zone)) return next;
+    if (is_spare(next_column()) && any_cell(next_column(), is_zone)) return next_column();
     if (file_.has_own_zone) return std::nullopt;
     for (std::size_t column = 0; column < table_.width(); ++column) {
       const auto has_zone = [&](const Row& row) { return is_zone(row.cell(column)); };
-      if (column == date_ || column == clock_) continue;
-      if (table_.has_label(column, zone_label()) || std::ranges::all_of(table_.rows, has_zone))
+      if (is_spare(column) &&
+          (table_.has_label(column, zone_label()) || std::ranges::all_of(table_.rows, has_zone)))
         return column;
+    }
+    return std::nullopt;
+  }
+
+  // The size in seconds that a column's label gives to its offsets.
+  std::optional<double> offset_unit(std::size_t column) const {
+    for (const Row& header : table_.headers) {
+      const std::vector<Mention> units = units_in(header.cell(column), kTimes);
+      if (!units.empty()) return units[0].size;
     }
     return std::nullopt;
   }
@@ -133,28 +219,57 @@ class DateColumn {
   const Table& table_;
   const SeriesFile& file_;
   std::size_t date_;
+  std::size_t values_;
   std::optional<std::size_t> clock_;
   std::optional<std::size_t> zone_;
 };
 
 }  // namespace
 
-std::vector<double> seconds_of_dates(const Table& table, std::size_t column,
+std::vector<double> seconds_of_dates(const Table& table, std::size_t column, std::size_t values,
                                      const SeriesFile& file) {
-  const DateColumn dates(table, column, file);
+  const DateColumn dates(table, column, values, file);
   if (file.has_own_zone) return dates.read("");
   const std::string labelled = dates.zone_in_labels();
   std::vector<double> seconds = dates.read(labelled);
-  if (!labelled.empty()) return seconds;
+  dates.refuse_doubtful_offsets(seconds);
+  const bool needs_zone = labelled.empty() && dates.read("+00:15") != seconds;
+  if (needs_zone) dates.refuse_places_in_labels();
   // A title's zone may be a mere word, or be about something else, so it must only not contradict.
-  for (const Row& note : table.notes) {
-    const std::string zone = zone_within(without_stamps(note.cell(0)), false);
+  for (const Row& note : labelled.empty() ? table.notes : table.comments) {
+    const std::string text = without_stamps(note.cell(0));
+    const std::string zone = zone_within(text, false);
+    if (zone.empty() && needs_zone) refuse_other_place(place_within(text, false), note.place, file);
     if (zone.empty() || dates.read(zone) == seconds) continue;
-    refuse(note.place,
-           R"(this seems to say that times are in {}, but the scenario's zone is "{}". {})", zone,
-           file.time_zone, kStateZone);
+    refuse(note.place, R"(this seems to say that times are in {}, and not in "{}". {})", zone,
+           labelled.empty() ? file.time_zone : labelled, kStateZone);
   }
   return seconds;
+}
+
+double time_origin(const Table& table, const SeriesFile& file) {
+  static const std::regex since(R"(([A-Za-z]+)[)\] ]+(?:since|after|from|seit|ab) +(\d{1,4}[-/.][^,;)\]]*[^,;)\] ]))",
+                                std::regex::icase);
+  if (!file.start) return 0;
+  std::vector<Row> texts = table.notes;
+  for (const Row& header : table.headers) texts.push_back({header.place, {header.cell(table.time_column)}});
+  std::optional<double> origin;
+  for (const Row& row : texts) {
+    const std::string text = row.cell(0).substr(0, 1000);
+    std::smatch found;
+    if (!std::regex_search(text, found, since) || !looks_like_date(found.str(2)) ||
+        !(unit_size(found.str(1), kTimes) || labels_time(found.str(1))))
+      continue;
+    const auto seconds_in = [&](const std::string& zone) {
+      const Instant epoch = DateReader(zone, file.date_format, file.has_own_zone).read(found.str(2), "", row.place);
+      return std::chrono::duration<double>(epoch - *file.start).count();
+    };
+    const bool is_start = file.time_zone.empty() && seconds_in("UTC") == 0;
+    const double seconds = is_start ? 0 : seconds_in(file.time_zone);
+    if (origin && origin != seconds) refuse(row.place, "the times count from two dates. Keep one.");
+    origin = seconds;
+  }
+  return origin.value_or(0);
 }
 
 }  // namespace flood

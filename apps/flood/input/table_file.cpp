@@ -77,9 +77,11 @@ class TableFinder {
     while (preamble < lines_.size() && !starts_data(preamble)) ++preamble;
     for (std::size_t at = preamble; at < lines_.size(); ++at) {
       const std::string& place = records_[at].place;
-      if (!lines_[at].cells.empty()) table_.rows.push_back({place, std::move(lines_[at].cells)});
-      if (!lines_[at].comment.empty()) table_.notes.push_back({place, {lines_[at].comment}});
+      CutLine& line = lines_[at];
+      if (!line.cells.empty()) table_.rows.push_back({place, std::move(line.cells), line.written});
+      if (!line.comment.empty()) table_.comments.push_back({place, {line.comment}});
     }
+    table_.notes = table_.comments;
     read_preamble(preamble);
     if (!table_.headers.empty()) line_up(records_[preamble].text);
     return std::move(table_);
@@ -171,7 +173,7 @@ class TableFinder {
     if (lower_case(text).find("time series") != std::string::npos) return std::nullopt;  // a title
     const bool is_comment = lines_[at].cells.empty();
     for (const char separator : table_.separator + std::string(kSeparators)) {
-      Cells cells = cut(text, separator).cells;
+      auto [cells, comment, written] = cut(text, separator);
       if (separator == ' ') cells = with_brackets_joined(cells);
       if (cells.size() < 2 || (separator == ' ' && !fits_rows(cells, is_comment))) continue;
       const bool is_plain = !is_comment && separator == table_.separator;
@@ -181,7 +183,7 @@ class TableFinder {
                            cells.size() + 1 >= table_.rows[0].cells.size();
       if (std::ranges::any_of(cells, is_last ? labels_time : begins_with_time) ||
           (is_plain && (is_last || goes_on))) {
-        return Row{line.place, cells};
+        return Row{line.place, cells, written};
       }
     }
     return std::nullopt;

@@ -23,6 +23,7 @@ std::vector<TextLine> records_of(std::span<const TextLine> lines, char separator
 struct CutLine {
   std::vector<std::string> cells;  // without the empty ones at the end
   std::string comment;             // from its #
+  std::size_t written = cells.size();  // with those
 };
 
 // A space as the separator stands for any run of spaces and tabs.

@@ -104,6 +104,8 @@ Window locate(const Raster& terrain, const Raster& other) {
 }
 
 // In mm/h.
+}  // namespace
+
 double infiltration_unit(const Raster& raster) {
   if (raster.file().unit) return *raster.file().unit;
   const std::string unit = raster.band().dataset->GetRasterBand(1)->GetUnitType();
@@ -112,8 +114,6 @@ double infiltration_unit(const Raster& raster) {
   refuse(raster.file().path, "\"{:.60}\" is no unit of infiltration. State one, as in {}", unit,
          raster.file().stating(R"(unit = "mm/h")"));
 }
-
-}  // namespace
 
 Terrain::Terrain(std::shared_ptr<const Raster> raster)
     : raster_(std::move(raster)),

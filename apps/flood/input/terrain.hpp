@@ -43,6 +43,9 @@ class Terrain {
   std::shared_ptr<std::vector<Requirement>> open_ = std::make_shared<std::vector<Requirement>>();
 };
 
+// The size of a raster's values in mm/h. Throws InputError.
+double infiltration_unit(const Raster& raster);
+
 inline constexpr double kGreatestHeight = 9000;
 inline constexpr double kGreatestManning = 10;
 

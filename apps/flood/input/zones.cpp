@@ -7,12 +7,15 @@
 #include <regex>
 #include <set>
 
+#include "input/table_lines.hpp"
 #include "input/text.hpp"
 
 namespace flood {
 namespace {
 
 using std::chrono::minutes;
+
+constexpr int kMostHours = 14;
 
 const std::multimap<std::string, minutes>& abbreviations() {
   static const auto all = [] {
@@ -34,7 +37,41 @@ std::string upper_case(std::string text) {
   return text;
 }
 
+// The countries and cities of the zones' database, in small letters.
+const std::set<std::string>& places() {
+  static const auto all = [] {
+    std::set<std::string> found;
+    for (const date::time_zone& zone : date::get_tzdb().zones) {
+      for (const std::string_view word : split(zone.name(), "/_")) {
+        if (word.size() > 3) found.insert(lower_case(word));
+      }
+    }
+    return found;
+  }();
+  return all;
+}
+
 }  // namespace
+
+std::string place_within(const std::string& text, bool is_label) {
+  // In brackets, or after "in" or "are", any name before "time" is a zone's.
+  static const std::regex named(
+      R"((?:[(\[:=] *|\b(?:in|are|is) +)((?!Local|Date|Start|End|Valid|Lead|Model|Real|Clock|Sampl))"
+      R"((?:[A-Z][A-Za-z]+ ){1,3})[Tt]ime\b(?! ?(series|step|zone)))");
+  static const std::regex before_time(R"(([A-Za-z]+)[ _](?:local )?time(?![a-z]| ?(series|step)))",
+                                      std::regex::icase);
+  static const std::regex stated(R"((?:time ?zone|zeitzone|\btz) *[:=] *(?!local)([^,;]*[^,; ]))",
+                                 std::regex::icase);
+  static const std::regex in_brackets(R"([(\[](?:[A-Za-z]+ )?([A-Za-z]+)[)\]])");
+  const std::string plain = normalized(text.substr(0, 1000));
+  std::smatch found;
+  if (std::regex_search(plain, found, stated) || std::regex_search(plain, found, named))
+    return std::string(trimmed(found.str(1), " "));
+  const auto names_place = [&](const std::regex& pattern) {
+    return std::regex_search(plain, found, pattern) && places().contains(lower_case(found.str(1)));
+  };
+  return names_place(before_time) || (is_label && names_place(in_brackets)) ? found.str(1) : "";
+}
 
 std::optional<minutes> offset_of(const std::string& zone) {
   static const std::regex offset(R"((?:Z|UTC|GMT)|(?:UTC|GMT)?([-+])(\d\d?):?(\d\d)?)",
@@ -42,6 +79,7 @@ std::optional<minutes> offset_of(const std::string& zone) {
   std::smatch parts;
   if (!std::regex_match(zone, parts, offset)) return std::nullopt;
   const auto number = [&](int part) { return parts[part].matched ? std::stoi(parts[part]) : 0; };
+  if (number(2) > kMostHours || number(3) >= 60) return std::nullopt;
   return minutes((parts[1] == "-" ? -1 : 1) * (60 * number(2) + number(3)));
 }
 

@@ -20,4 +20,7 @@ bool is_abbreviation(const std::string& text, std::optional<std::chrono::minutes
 // above. Empty if there is none. Small letters count for an abbreviation only if `in_any_case`.
 std::string zone_within(const std::string& text, bool in_any_case);
 
+// The place by whose clocks a text says that times go, as in "Japan Time". Empty if there is none.
+std::string place_within(const std::string& text, bool is_label);
+
 }  // namespace flood

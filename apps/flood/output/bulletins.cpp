@@ -1,10 +1,9 @@
 #include "output/bulletins.hpp"
 
-#include <fmt/core.h>
-
 #include <utility>
 
 #include "input/feed_reader.hpp"
+#include "output/job_mark.hpp"
 #include "output/result_files.hpp"
 #include "output/staging.hpp"
 #include "output/tables.hpp"
@@ -16,34 +15,35 @@ namespace fs = std::filesystem;
 
 class BulletinFiles final : public Bulletins {
  public:
-  BulletinFiles(const Scenario& scenario, fs::path folder)
+  BulletinFiles(const Scenario& scenario, fs::path folder, std::uint64_t job)
       : scenario_(scenario),
         folder_(std::move(folder)),
+        job_(job),
         staging_(folder_, new_draft_number()),
         results_(open_result_files(scenario, folder_ / kSoFarFolder, Stage::kSoFar)) {}
 
-  void take_for(std::uint64_t job) override try {
-    if (are_of(job)) return;
+  void take_over() override try {
+    if (job_of(folder_) == job_) return;
+    mark_folder(folder_, std::nullopt);
     fs::remove_all(folder_ / kSoFarFolder);
     set_results_aside(scenario_, folder_);
     prepare_folder(folder_ / kSoFarFolder);
     sync_folder(folder_);
-    write_file(mark_of(job), "");
-    sync_folder(folder_ / kSoFarFolder);
+    mark_folder(folder_, job_);
   } catch (const fs::filesystem_error& error) {
     cannot_write(folder_, error.code().message());
   }
 
-  bool are_of(std::uint64_t job) const override { return fs::exists(mark_of(job)); }
-
-  std::vector<FeedRow> shown_forcing() const override {
-    if (!fs::exists(folder_ / kForcingTable)) return {};
+  std::vector<FeedRow> shown_forcing(bool has_begun) const override {
+    const std::optional<std::uint64_t> job = job_of(folder_);
+    if (!(job ? job == job_ : has_begun) || !fs::exists(folder_ / kForcingTable)) return {};
     return read_record(folder_ / kForcingTable);
   }
 
   void show_forcing(std::span<const FeedRow> rows) override {
     replace(kForcingTable, forcing_table(scenario_.problem, rows));
     sync_folder(folder_);
+    mark_folder(folder_, job_);
   }
 
   void show(const Tables& tables) override {
@@ -53,10 +53,6 @@ class BulletinFiles final : public Bulletins {
   const Results& results() const override { return *results_; }
 
  private:
-  fs::path mark_of(std::uint64_t job) const {
-    return folder_ / kSoFarFolder / fmt::format(".polder-job-{:016x}", job);
-  }
-
   // The final results sweep the staging folder away. It is made only once, so that a machine which
   // was given up for lost cannot put its tables over those when it wakes.
   void replace(const std::string& name, std::string_view text) {
@@ -66,6 +62,7 @@ class BulletinFiles final : public Bulletins {
 
   const Scenario& scenario_;
   fs::path folder_;
+  std::uint64_t job_;
   Staging staging_;
   std::unique_ptr<Results> results_;
   bool has_begun_ = false;
@@ -73,9 +70,9 @@ class BulletinFiles final : public Bulletins {
 
 }  // namespace
 
-std::unique_ptr<Bulletins> open_bulletins(const Scenario& scenario, const fs::path& folder) {
+std::unique_ptr<Bulletins> open_bulletins(const Scenario& scenario, const fs::path& folder, std::uint64_t job) {
   refuse_to_replace_inputs(scenario, folder);
-  return std::make_unique<BulletinFiles>(scenario, folder);
+  return std::make_unique<BulletinFiles>(scenario, folder, job);
 }
 
 }  // namespace flood

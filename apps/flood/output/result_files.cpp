@@ -5,6 +5,7 @@
 
 #include "input/state_file.hpp"
 #include "output/geotiff.hpp"
+#include "output/job_mark.hpp"
 #include "output/map.hpp"
 #include "output/overview.hpp"
 #include "output/staging.hpp"
@@ -93,12 +94,13 @@ std::uint32_t take_size(std::string_view& bytes) {
 class DraftFiles final : public Draft {
  public:
   DraftFiles(const Scenario& scenario, Stage stage, Staging staging,
-             std::span<const BlockSizes> sizes)
+             std::span<const BlockSizes> sizes, std::optional<std::uint64_t> job)
       : scenario_(scenario),
         blocks_(scenario.problem.grid()),
         layers_(layers_of(scenario.problem)),
         state_layers_(state_layers_of(scenario.problem, stage)),
         stage_(stage),
+        job_(job),
         staging_(std::move(staging)),
         sizes_(sizes.begin(), sizes.end()),
         offsets_(layers_.size()) {
@@ -214,6 +216,10 @@ class DraftFiles final : public Draft {
     std::error_code still_written;
     fs::remove_all(folder / kSoFarFolder, still_written);
     fs::remove_all(folder / kAsideFolder, still_written);
+    // The job may yet halt with no save, and then needs the record of its updates.
+    const auto is_live = [](const Feed& feed) { return feed.is_live || feed.grids; };
+    if (job_of(folder) != job_ || std::ranges::none_of(scenario_.problem.feeds, is_live))
+      mark_folder(folder, std::nullopt);
     if (scenario_.problem.lines.empty()) fs::remove(folder / "discharges.csv");
     if (scenario_.problem.hazard != Hazard::kNone) return;
     for (const char* name : {"greatest_speed.tif", "greatest_hazard.tif"}) {
@@ -238,6 +244,7 @@ class DraftFiles final : public Draft {
   std::vector<Layer> layers_;
   std::vector<Layer> state_layers_;
   Stage stage_;
+  std::optional<std::uint64_t> job_;
   Staging staging_;
   std::vector<BlockSizes> sizes_;
   std::vector<std::vector<std::uint64_t>> offsets_;  // of each block, in each TIFF
@@ -245,12 +252,13 @@ class DraftFiles final : public Draft {
 
 class ResultFiles final : public Results {
  public:
-  ResultFiles(const Scenario& scenario, fs::path folder, Stage stage)
+  ResultFiles(const Scenario& scenario, fs::path folder, Stage stage, std::optional<std::uint64_t> job)
       : scenario_(scenario),
         blocks_(scenario.problem.grid()),
         layers_(layers_of(scenario.problem)),
         state_layers_(state_layers_of(scenario.problem, stage)),
         stage_(stage),
+        job_(job),
         folder_(std::move(folder)) {}
 
   const Blocks& blocks() const override { return blocks_; }
@@ -292,7 +300,7 @@ class ResultFiles final : public Results {
 
   std::unique_ptr<Draft> draft(std::uint64_t number,
                                std::span<const BlockSizes> sizes) const override {
-    return std::make_unique<DraftFiles>(scenario_, stage_, Staging(folder_, number), sizes);
+    return std::make_unique<DraftFiles>(scenario_, stage_, Staging(folder_, number), sizes, job_);
   }
 
  private:
@@ -301,6 +309,7 @@ class ResultFiles final : public Results {
   std::vector<Layer> layers_;
   std::vector<Layer> state_layers_;
   Stage stage_;
+  std::optional<std::uint64_t> job_;
   fs::path folder_;
 };
 
@@ -346,9 +355,9 @@ void set_results_aside(const Scenario& scenario, const fs::path& folder) {
 }
 
 std::unique_ptr<Results> open_result_files(const Scenario& scenario, const fs::path& folder,
-                                           Stage stage) {
+                                           Stage stage, std::optional<std::uint64_t> job) {
   refuse_to_replace_inputs(scenario, folder);
-  return std::make_unique<ResultFiles>(scenario, folder, stage);
+  return std::make_unique<ResultFiles>(scenario, folder, stage, job);
 }
 
 }  // namespace flood

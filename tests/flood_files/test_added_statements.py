@@ -1,0 +1,63 @@
+"""A resume takes a statement that was added to its scenario only if it changes no value."""
+
+import numpy as np
+import pytest
+
+from flood_files.test_daily_cycle import ENDLESS, SELDOM_SAVED, flood, reached, scenario
+from flood_files.test_daily_cycle import stop, wait_for
+from flood_files.test_rain_grids import cube
+from local_cluster import wait_until
+
+HALF = ENDLESS / 2
+HARMFUL = {
+    'terrain = {file = "dem.tif"': ["nodata = 0.5"],
+    'infiltration = {file = "soil.tif"': ['unit = "in/h"', "nodata = 0.5"],
+    '{file = "rain.nc"': ['period = "before"', 'unit = "in/h"'],
+    '{file = "tide.csv"': ['unit = "ft"'],
+}
+IDLE = {
+    'terrain = {file = "dem.tif"': "nodata = []",
+    'infiltration = {file = "soil.tif"': 'unit = "mm/h"',
+    '{file = "rain.nc"': 'period = "after", unit = "mm/h"',
+    '{file = "tide.csv"': 'unit = "m"',
+}
+
+
+@pytest.mark.parametrize("live", ["false", "true"])
+def test_a_resume_refuses_each_statement_that_changes_values(tmp_path, start_job, live):
+    keys = f'duration = {ENDLESS}\ninfiltration = {{file = "soil.tif"}}'
+    path = scenario(tmp_path, "out", keys, f'{{file = "rain.nc", live = {live}}}')
+    text = path.read_text().replace('"dem.tif"', '{file = "dem.tif"}')
+    text = text.replace('"tide.csv"', f'{{file = "tide.csv", live = {live}}}')
+    path.write_text(text)
+    (tmp_path / "soil.tif").write_bytes((tmp_path / "dem.tif").read_bytes())
+    (tmp_path / "tide.csv").write_text(f"0,0.5\n{ENDLESS},0.5\n")
+    times = HALF * np.arange(3)
+    rain = cube(times=times, time={"units": "s"}, bounds=[(at, at + HALF) for at in times])
+    rain = rain.assign_coords(x=rain.x[0].item() + 200 * np.arange(5))
+    rain = rain.assign_coords(y=rain.y[0].item() - 200 * np.arange(4))
+    rain.to_netcdf(tmp_path / "rain.nc", engine="scipy")
+    job = start_job(SELDOM_SAVED, *flood(path))
+    wait_for(job, lambda: reached(tmp_path / "out") > 0, "a second row")
+    stop(job)
+    saved = job.status()["saved"]
+
+    def is_resumed(statements):
+        edited = text
+        for file, statement in statements.items():
+            edited = edited.replace(file, f"{file}, {statement}")
+        path.write_text(edited)
+        options = f"{SELDOM_SAVED} --accept-changed-inputs"
+        again = start_job(options, *flood(path), directory=job.directory)
+        wait_until(
+            lambda: again.launcher.poll() is not None
+            or again.status().get("superstep", 0) > saved + 20,
+            "a refusal, or steps",
+        )
+        assert again.launcher.poll() is None or "changes no value" in again.stderr, again.stderr
+        return again.launcher.poll() is None
+
+    for file, statements in HARMFUL.items():
+        for statement in statements:
+            assert not is_resumed({file: statement}), statement
+    assert is_resumed(IDLE)

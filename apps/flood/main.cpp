@@ -16,8 +16,11 @@ void run(polder::Job& job, const Options& options) {
     if (job.rank() == 0) gis().prepare_folder(options.out);
     // A process on its own has no number, and nothing resumes it.
     const std::uint64_t id = job.untyped().job_id();
-    open_results = [&, id] { return gis().open_result_files(scenario, options.out, Stage::kFinal, id); };
-    if (!options.scenario.empty()) bulletins = gis().open_bulletins(scenario, options.out, id != 0 ? id : new_draft_number());
+    open_results = [&, id] {
+      return gis().open_result_files(scenario, options.out, Stage::kFinal, id);
+    };
+    if (!options.scenario.empty())
+      bulletins = gis().open_bulletins(scenario, options.out, id != 0 ? id : new_draft_number());
   }
   const auto describe = [&](Index frame, double time, const std::string& zarray) {
     return gis().describe_frames(scenario, frame, time, zarray);

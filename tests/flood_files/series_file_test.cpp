@@ -400,8 +400,10 @@ TEST_F(ReadSeries, PassesOverNoColumnOfOffsets) {
   start_at("2024-07-01T12:00:00Z");
   file_.time_zone = "Europe/Amsterdam";
   file_.column = "flow";
-  const auto table = [](const char* label, const char* offset, const char* first, const char* last) {
-    return fmt::format("time,{0},flow\n2024-07-01 {2},{1},1.5\n2024-07-01 {3},{1},2", label, offset, first, last);
+  const auto table = [](const char* label, const char* offset, const char* first,
+                        const char* last) {
+    return fmt::format("time,{0},flow\n2024-07-01 {2},{1},1.5\n2024-07-01 {3},{1},2", label, offset,
+                       first, last);
   };
   expect_hour(table("offset", "+1000", "22:00", "23:00"));
   expect_hour(table("z", "+0545", "17:45", "18:45"));
@@ -415,8 +417,14 @@ TEST_F(ReadSeries, PassesOverNoColumnOfOffsets) {
   expect_hour(table("offset (m)", "1", "14:00", "15:00"));
   expect_hour(table("zone", "3", "14:00", "15:00"));
   expect_hour("date time offset flow\n2024-07-01 22:00:00 +1000 1.5\n2024-07-01 23:00:00 +1000 2");
-  for (const auto& [label, offset] : std::vector<std::pair<const char*, const char*>>{
-           {"z", "-1000"}, {"z", "+10"}, {"z", "-03"}, {"offset", "10"}, {"offset", "600"}, {"zone", "-5"}, {"UTC offset", "600"}}) {
+  for (const auto& [label, offset] :
+       std::vector<std::pair<const char*, const char*>>{{"z", "-1000"},
+                                                        {"z", "+10"},
+                                                        {"z", "-03"},
+                                                        {"offset", "10"},
+                                                        {"offset", "600"},
+                                                        {"zone", "-5"},
+                                                        {"UTC offset", "600"}}) {
     expect_refusal(table(label, offset, "00:00", "23:00"), "its own time_zone");
   }
   file_.has_own_zone = true;
@@ -427,14 +435,18 @@ TEST_F(ReadSeries, PassesOverNoPlaceAndNoChangeOfZone) {
   start_at("2024-07-01T12:00:00Z");
   file_.time_zone = "Europe/Amsterdam";
   const std::string rows = "\n2024-07-01 14:00,1.5\n2024-07-01 15:00,2";
-  for (const char* header : {"time (Japan Time),q", "Japan Time,q", "time (Indian time),q", "time (Tokyo),q", "sydney_time,q",
-        "# All times are New Zealand time\ntime,q", "# Time zone: Brasilia\ntime,q"}) {
+  for (const char* header :
+       {"time (Japan Time),q", "Japan Time,q", "time (Indian time),q", "time (Tokyo),q",
+        "sydney_time,q", "# All times are New Zealand time\ntime,q",
+        "# Time zone: Brasilia\ntime,q"}) {
     expect_refusal(header + rows, "its own time_zone");
   }
-  for (const char* header : {"Date Time,q", "time (Amsterdam time),q", "time (Local Time),q", "Valid Time,q", "# London Time Series\ntime,q"}) {
+  for (const char* header : {"Date Time,q", "time (Amsterdam time),q", "time (Local Time),q",
+                             "Valid Time,q", "# London Time Series\ntime,q"}) {
     expect_hour(header + rows);
   }
-  expect_refusal("time (UTC),q\n2024-07-01 12:00,1\n# from here in EST\n2024-07-01 13:00,2", "is in EST");
+  expect_refusal("time (UTC),q\n2024-07-01 12:00,1\n# from here in EST\n2024-07-01 13:00,2",
+                 "is in EST");
 }
 
 TEST_F(ReadSeries, CountsFromTheDateThatALabelGives) {
@@ -450,7 +462,8 @@ TEST_F(ReadSeries, PassesOverNoChangeOfUnitAndNoLooseLabel) {
   expect_refusal("t,q (cfs)\n0,1\n3600,9 # now m3/s", "series.csv:3");
   expect_refusal("t,q (m3/s),remark\n0,1,\n3600,900,new logger in l/s", "series.csv:3");
   expect_refusal("t (s),q\n0,1\n# times in minutes from here\n3600,9", "series.csv:3");
-  expect_hour("t,h (m),remark\n0,1.5,M\n# staff raised by 2 ft\n3600,2,checked in person", 1.5, kLevel);
+  expect_hour("t,h (m),remark\n0,1.5,M\n# staff raised by 2 ft\n3600,2,checked in person", 1.5,
+              kLevel);
   expect_refusal("time cumulative rain\n0 1\n3600 2", "a running total", kRainRate);
   expect_refusal("time flow cfs\n0 1 A\n3600 2 A", "State the unit");
   expect_hour("time water level\n0 1.5\n3600 2", 1.5, kLevel);
@@ -458,12 +471,11 @@ TEST_F(ReadSeries, PassesOverNoChangeOfUnitAndNoLooseLabel) {
 
 TEST_F(ReadSeries, FindsANumberThatACommaHasSplit) {
   file_.column = "flow";
-  for (const char* text : {"time,flow,remark\n0,1,a\n60,1,250,\n3600,1,b",
-                           "time,flow,remark\n0,1,\n60,1,5,\n3600,1,",
-                           "time,flow,remark\n0,1\n60,1,250\n3600,1",
-                           "time,flow,remark\n0,1,a\n60,1,250.5\n3600,1,b",
-                           "time,flow,stage\n0,1,2\n60,1,250,\n3600,1,2",
-                           "time,stage,flow,remark\n0,1,2,\n60,1,250,3,\n3600,1,2,"}) {
+  for (const char* text :
+       {"time,flow,remark\n0,1,a\n60,1,250,\n3600,1,b", "time,flow,remark\n0,1,\n60,1,5,\n3600,1,",
+        "time,flow,remark\n0,1\n60,1,250\n3600,1", "time,flow,remark\n0,1,a\n60,1,250.5\n3600,1,b",
+        "time,flow,stage\n0,1,2\n60,1,250,\n3600,1,2",
+        "time,stage,flow,remark\n0,1,2,\n60,1,250,3,\n3600,1,2,"}) {
     expect_refusal(text, "series.csv:3");
   }
   expect_hour("time,flow,stage\n0,1.5,250,\n3600,2,250,");

@@ -383,14 +383,19 @@ def test_an_update_is_announced_though_the_editor_dies_as_it_records_it(tmp_path
     job = start_job(CLUSTER, *flood(path))
     wait_for(job, lambda: reached(tmp_path / "out") > 0, "a second row")
     (staging,) = (tmp_path / "out").glob(".polder-partial-*")
-    with job.held():
-        (staging / "forcing_used.csv").unlink(missing_ok=True)
-        os.mkfifo(staging / "forcing_used.csv")
-        (tmp_path / "rain.csv").write_text(f"0,2\n{ENDLESS},2\n")
+
+    def block_the_record():
+        with job.held(), contextlib.suppress(FileExistsError):
+            os.mkfifo(staging / "forcing_used.csv")
+            return (tmp_path / "rain.csv").write_text(f"0,2\n{ENDLESS},2\n")
+
+    wait_until(block_the_record, "a moment between two records")
 
     def writers():
         mine = [p for p in Path("/proc").glob("[0-9]*") if str(path) in text_of(p / "cmdline")]
-        return [int(p.name) for p in mine if text_of(p / "wchan") in ("wait_for_partner", "fifo_open")]
+        return [
+            int(p.name) for p in mine if text_of(p / "wchan") in ("wait_for_partner", "fifo_open")
+        ]
 
     wait_for(job, writers, "the editor to open the record")
     os.kill(writers()[0], signal.SIGKILL)
@@ -409,7 +414,9 @@ def test_only_a_forecast_with_a_live_file_leaves_its_mark(tmp_path, start_job):
 
 
 def test_a_second_run_in_one_process_reads_its_live_file_anew(tmp_path):
-    assert run(*flood(scenario(tmp_path, "out", "duration = 100\ntime_step = 50", LIVE))).status == 1
+    assert (
+        run(*flood(scenario(tmp_path, "out", "duration = 100\ntime_step = 50", LIVE))).status == 1
+    )
     path = scenario(tmp_path, "out", "duration = 100", LIVE)
     (tmp_path / "rain.csv").write_text("0,90\n100,90\n")
     assert run(*flood(path)).digest == run(*flood(path, out=tmp_path / "fresh")).digest

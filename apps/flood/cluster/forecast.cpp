@@ -29,7 +29,8 @@ void check_inputs(polder::Job& job, const Problem& problem, bool keeps_results) 
   throw InputError(
       "the scenario, a file that it names, or an option has changed since this job began, or "
       "differs between machines. Only the duration and the rows of series may change, and a "
- "statement may be added only if it changes no value. Restore it, or start again with a new --dir");
+      "statement may be added only if it changes no value. Restore it, or start again with a new "
+      "--dir");
 }
 
 class Forecast {

@@ -18,9 +18,11 @@ struct Gis {
 
   // The scenario must outlive the results.
   std::unique_ptr<Results> (*open_result_files)(const Scenario& scenario,
-                                                const std::filesystem::path& folder, Stage stage, std::optional<std::uint64_t> job);
+                                                const std::filesystem::path& folder, Stage stage,
+                                                std::optional<std::uint64_t> job);
   std::unique_ptr<Bulletins> (*open_bulletins)(const Scenario& scenario,
-                                               const std::filesystem::path& folder, std::uint64_t job);
+                                               const std::filesystem::path& folder,
+                                               std::uint64_t job);
 
   StoreFiles (*describe_frames)(const Scenario& scenario, Index frame, double time,
                                 const std::string& zarray);

@@ -72,9 +72,8 @@ class UnitFinder {
     for (const Mention& mention : units_in(text, measure_)) {
       // A lone letter is rather a flag.
       if (mention.text.size() < 2 || same_size(mention.size, size_.value_or(1))) continue;
-      refuse(place,
-             R"("{:.60}" seems to change the unit to {}. Convert the rows to one unit. {})", text,
-             mention.text, how_to_state(fmt::format("YOUR UNIT, such as {}", measure_.unit)));
+      refuse(place, R"("{:.60}" seems to change the unit to {}. Convert the rows to one unit. {})",
+             text, mention.text, how_to_state(fmt::format("YOUR UNIT, such as {}", measure_.unit)));
     }
   }
 
@@ -206,11 +205,13 @@ void read_unit_beside(UnitFinder& finder, const Table& table, std::size_t column
                       const Measure& measure) {
   if (table.separator != ' ' || table.headers.size() != 1) return;
   const std::string next = table.label(column + 1);
-  if (next.size() > 1 && unit_size(next, measure)) finder.refuse_change(next, table.headers[0].place);
+  if (next.size() > 1 && unit_size(next, measure))
+    finder.refuse_change(next, table.headers[0].place);
 }
 
 // In each column of text that is not another value's column of units.
-void refuse_changes_in_remarks(const UnitFinder& finder, const Table& table, const Measure& measure) {
+void refuse_changes_in_remarks(const UnitFinder& finder, const Table& table,
+                               const Measure& measure) {
   std::set<std::string> seen;
   for (std::size_t column = 0; column < table.width(); ++column) {
     if (!units_in(table.rows[0].cell(column), measure).empty()) continue;
@@ -275,7 +276,8 @@ std::optional<double> time_unit(const Table& table, const Quantity& quantity) {
   finder.read_labels(table, table.time_column);
   read_unit_beside(finder, table, table.time_column, kTimes);
   const auto on_times = [](const Row& note) {
-    static const std::regex words(R"(\b(times?|t|elapsed|zeit|units?)\b[^,;]{0,30})", std::regex::icase);
+    static const std::regex words(R"(\b(times?|t|elapsed|zeit|units?)\b[^,;]{0,30})",
+                                  std::regex::icase);
     const std::string text = without_amounts(note.cell(0));
     std::smatch part;
     return std::regex_search(text, part, words) ? part.str() : "";

@@ -111,7 +111,8 @@ void check_level(double level, const std::string& place) {
   if (!is_height(level) || level == -999) refuse(place, "{} is not a water level in metres", level);
 }
 
-FeedReader::FeedReader(const Section& top, Problem& problem, double datum, const fs::path& record, Statements& statements)
+FeedReader::FeedReader(const Section& top, Problem& problem, double datum, const fs::path& record,
+                       Statements& statements)
     : top_(top), problem_(problem), datum_(datum), record_(record), statements_(statements) {
   if (!record.empty()) {
     polder::declare_input(record);
@@ -135,7 +136,7 @@ Series FeedReader::series(const Section& section, const Quantity& quantity) {
     refuse(section.place(key), "{} must be live wherever it is named, or nowhere", file.as_written);
   }
   statements_.add(file, quantity, top_.has("time_zone") ? top_.text("time_zone") : "",
- problem_.start_time);
+                  problem_.start_time);
   feed.name = file.as_written;
   Series series{{0}, {0}, quantity.between};
   if (file.is_live) {

@@ -234,7 +234,8 @@ RainGrid read_rain_grid(const RainFile& file, const Terrain& terrain, double fro
           cube->gaps()};
 }
 
-std::uint64_t rain_reading(const RainFile& file, const Terrain& terrain, double from, double until) {
+std::uint64_t rain_reading(const RainFile& file, const Terrain& terrain, double from,
+                           double until) {
   const RainCube cube(file, from, until);
   Fingerprint fingerprint;
   PixelFinder(terrain, cube.grid(0)).add_to(fingerprint);

@@ -85,7 +85,8 @@ class Reader {
     }
     problem_.requirements = terrain_.open_requirements();
     problem_.fingerprint = fingerprint_.value();
-    problem_.earlier_fingerprints = [fixed = fixed_, fingerprint = fingerprint_, statements = statements_] {
+    problem_.earlier_fingerprints = [fixed = fixed_, fingerprint = fingerprint_,
+                                     statements = statements_] {
       std::vector<std::uint64_t> values;
       const std::vector<std::string> texts = statements.earlier_texts(fixed);
       values.reserve(texts.size());

@@ -79,15 +79,18 @@ bool could_be_thousands(const Row& row, std::size_t column) {
 void refuse_split_numbers(const Table& table, std::size_t value_column) {
   if (table.separator != ',') return;
   const std::size_t shortest = std::ranges::min(table.rows, {}, &Row::written).written;
-  const std::size_t usual = std::max(shortest, table.headers.empty() ? 0 : table.headers[0].written);
+  const std::size_t usual =
+      std::max(shortest, table.headers.empty() ? 0 : table.headers[0].written);
   for (std::size_t column = 1; column <= std::max(value_column, table.time_column) + 1; ++column) {
     const auto is_reading = [&](const Row& row) {
-      return row.written <= usual && is_number(row.cell(column)) && !could_be_thousands(row, column);
+      return row.written <= usual && is_number(row.cell(column)) &&
+             !could_be_thousands(row, column);
     };
     const auto has_no_place_for_one = [&](const Row& row) {
       return row.written <= column || (!row.cell(column).empty() && !is_number(row.cell(column)));
     };
-    const bool is_of_text = column != value_column && std::ranges::none_of(table.rows, is_reading) &&
+    const bool is_of_text = column != value_column &&
+                            std::ranges::none_of(table.rows, is_reading) &&
                             std::ranges::any_of(table.rows, has_no_place_for_one);
     const bool is_unused = std::ranges::none_of(table.rows, [&](const Row& row) {
       return row.written <= usual && is_number(row.cell(column));

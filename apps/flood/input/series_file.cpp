@@ -162,7 +162,8 @@ class SeriesReader {
   }
 
   std::vector<double> times_in(std::size_t column) const {
-    return table_.dated ? seconds_of_dates(table_, column, column_, file_) : numbers_in(column, "time");
+    return table_.dated ? seconds_of_dates(table_, column, column_, file_)
+                        : numbers_in(column, "time");
   }
 
   void check_rows(const Series& series) const {

@@ -26,14 +26,20 @@ void refuse_other_place(const std::string& name, const std::string& place, const
   std::string zone = lower_case(file.time_zone);
   std::ranges::replace(zone, '_', ' ');
   if (name.empty() || zone.ends_with(lower_case(name))) return;
-  refuse(place, R"(this seems to say that times are those of {:.60}, but the scenario's zone is "{}". {})",
+  refuse(place,
+         R"(this seems to say that times are those of {:.60}, but the scenario's zone is "{}". {})",
          name, file.time_zone, kStateZone);
 }
 
 class DateColumn {
  public:
   DateColumn(const Table& table, std::size_t column, std::size_t values, const SeriesFile& file)
-      : table_(table), file_(file), date_(column), values_(values), clock_(find_clock()), zone_(find_zone()) {}
+      : table_(table),
+        file_(file),
+        date_(column),
+        values_(values),
+        clock_(find_clock()),
+        zone_(find_zone()) {}
 
   // `otherwise` is the zone of rows that have none.
   std::vector<double> read(const std::string& otherwise) const { return read(zone_, otherwise); }
@@ -248,11 +254,13 @@ std::vector<double> seconds_of_dates(const Table& table, std::size_t column, std
 }
 
 double time_origin(const Table& table, const SeriesFile& file) {
-  static const std::regex since(R"(([A-Za-z]+)[)\] ]+(?:since|after|from|seit|ab) +(\d{1,4}[-/.][^,;)\]]*[^,;)\] ]))",
-                                std::regex::icase);
+  static const std::regex since(
+      R"(([A-Za-z]+)[)\] ]+(?:since|after|from|seit|ab) +(\d{1,4}[-/.][^,;)\]]*[^,;)\] ]))",
+      std::regex::icase);
   if (!file.start) return 0;
   std::vector<Row> texts = table.notes;
-  for (const Row& header : table.headers) texts.push_back({header.place, {header.cell(table.time_column)}});
+  for (const Row& header : table.headers)
+    texts.push_back({header.place, {header.cell(table.time_column)}});
   std::optional<double> origin;
   for (const Row& row : texts) {
     const std::string text = row.cell(0).substr(0, 1000);
@@ -261,7 +269,8 @@ double time_origin(const Table& table, const SeriesFile& file) {
         !(unit_size(found.str(1), kTimes) || labels_time(found.str(1))))
       continue;
     const auto seconds_in = [&](const std::string& zone) {
-      const Instant epoch = DateReader(zone, file.date_format, file.has_own_zone).read(found.str(2), "", row.place);
+      const Instant epoch =
+          DateReader(zone, file.date_format, file.has_own_zone).read(found.str(2), "", row.place);
       return std::chrono::duration<double>(epoch - *file.start).count();
     };
     const bool is_start = file.time_zone.empty() && seconds_in("UTC") == 0;

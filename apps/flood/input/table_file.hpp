@@ -8,8 +8,8 @@
 namespace flood {
 
 struct Row {
-  std::string place;               // "path:line"
-  std::vector<std::string> cells;  // empty ones keep their places
+  std::string place;                   // "path:line"
+  std::vector<std::string> cells;      // empty ones keep their places
   std::size_t written = cells.size();  // with the empty ones at the end
 
   // Empty beyond the last.
@@ -19,9 +19,9 @@ struct Row {
 // A text file with a column of times, as people, spreadsheets and agencies write it.
 struct Table {
   char separator = ',';
-  std::vector<Row> notes;    // titles and comments, each as one cell
+  std::vector<Row> notes;     // titles and comments, each as one cell
   std::vector<Row> comments;  // those of the notes that stand among the rows
-  std::vector<Row> headers;  // lines that label the columns, such as one of names and one of units
+  std::vector<Row> headers;   // lines that label the columns, such as one of names and one of units
   std::vector<Row>
       rows;  // none if no line holds a time and a number; the note is then the last line
   std::size_t time_column = 0;

@@ -21,8 +21,8 @@ std::vector<TextLine> read_lines(const std::string& path);
 std::vector<TextLine> records_of(std::span<const TextLine> lines, char separator);
 
 struct CutLine {
-  std::vector<std::string> cells;  // without the empty ones at the end
-  std::string comment;             // from its #
+  std::vector<std::string> cells;      // without the empty ones at the end
+  std::string comment;                 // from its #
   std::size_t written = cells.size();  // with those
 };
 

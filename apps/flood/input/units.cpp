@@ -184,7 +184,8 @@ std::optional<double> unit_size(std::string_view text, const Measure& measure) {
 std::optional<double> epoch_of(const std::string& text) {
   // UDUNITS would take an offset right after the date for the time of day.
   static const std::regex no_clock(R"(^( *\d+-\d+-\d+) *([-+]\d))");
-  const Unit unit = parse("s since " + std::regex_replace(text.substr(0, kMostLetters), no_clock, "$1 00:00 $2"));
+  const Unit unit =
+      parse("s since " + std::regex_replace(text.substr(0, kMostLetters), no_clock, "$1 00:00 $2"));
   const Unit own = parse("s since 2001-01-01");  // from which UDUNITS counts
   const std::unique_ptr<cv_converter, decltype(&cv_free)> converter(
       unit ? ut_get_converter(unit.get(), own.get()) : nullptr, cv_free);

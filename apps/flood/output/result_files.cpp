@@ -252,7 +252,8 @@ class DraftFiles final : public Draft {
 
 class ResultFiles final : public Results {
  public:
-  ResultFiles(const Scenario& scenario, fs::path folder, Stage stage, std::optional<std::uint64_t> job)
+  ResultFiles(const Scenario& scenario, fs::path folder, Stage stage,
+              std::optional<std::uint64_t> job)
       : scenario_(scenario),
         blocks_(scenario.problem.grid()),
         layers_(layers_of(scenario.problem)),

@@ -12,11 +12,12 @@ namespace flood {
 inline constexpr const char* kSoFarFolder = "so_far";
 
 // Writes the tables, rasters and map of docs/flood.md. Nothing shows in the folder before a
-// draft is published, and then each file shows whole. The folder loses its mark then, unless that is
-// `job`'s and the scenario has a live file.
+// draft is published, and then each file shows whole. The folder loses its mark then, unless that
+// is `job`'s and the scenario has a live file.
 std::unique_ptr<Results> open_result_files(const Scenario& scenario,
                                            const std::filesystem::path& folder,
-                                           Stage stage = Stage::kFinal, std::optional<std::uint64_t> job = {});
+                                           Stage stage = Stage::kFinal,
+                                           std::optional<std::uint64_t> job = {});
 
 // Moves an earlier forecast's files into a folder of their own, so that none passes for this one's.
 // The final results remove that folder.

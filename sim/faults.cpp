@@ -157,9 +157,10 @@ void Faults::inflict_severe(FaultKind kind, Agent& victim) {
     if (!victim.status().started) victim.strike();  // it knows of no job yet, and goes alone
     victim.post(input::StopAsked{});
   }
-  if (kind == kFullDisk) {
+  if (kind == kFullDisk || kind == kDeadDisk) {
     victim.strike();
-    victim.host().disk.full = true;
+    Disk& disk = victim.host().disk;
+    (kind == kFullDisk ? disk.full : disk.is_dead) = true;
   }
   if (kind == kCorruptDisk) {
     for (Disk::File& file : victim.host().disk.files) file.corrupt |= random.percent(70);

@@ -15,11 +15,15 @@ void hand_out_foreign_disks(World& world, Random& random, JobId stranger) {
   }
 }
 
-void return_old_disks(World& world, Random& random) {
+bool return_old_disks(World& world, Random& random) {
+  bool any = false;
   for (Host& wreck : world.wrecks) {
     Disk& disk = world.hosts[wreck.number].disk;
-    if (!disk.record && disk.files.empty() && random.percent(50)) std::swap(disk, wreck.disk);
+    if (disk.record || !disk.files.empty() || !random.percent(50)) continue;
+    std::swap(disk, wreck.disk);
+    any = true;
   }
+  return any;
 }
 
 void ArchiveKeeper::on_boot(Volunteer& volunteer) {

@@ -11,7 +11,7 @@ inline constexpr JobId kSavedStranger{2};
 
 // Only hosts that have no record are given one.
 void hand_out_foreign_disks(World& world, Random& random, JobId stranger);
-void return_old_disks(World& world, Random& random);
+bool return_old_disks(World& world, Random& random);  // false if none came back
 
 // Keeps World::archive as the agents' disk threads would, but never deletes from it.
 class ArchiveKeeper : public Observer {

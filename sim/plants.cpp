@@ -9,11 +9,12 @@ using enum Plant;
 
 const std::map<std::string, Plant>& plants_by_name() {
   static const std::map<std::string, Plant> plants{
-      {"early-count", kEarlyCount},     {"early-sync", kEarlySync},
-      {"early-trim", kEarlyTrim},       {"missed-duplicate", kMissedDuplicate},
-      {"stale-version", kStaleVersion}, {"hidden-stranger", kHiddenStranger},
-      {"hidden-save", kHiddenSave},     {"every-vote", kEveryVote},
-      {"shared-domain", kSharedDomain}, {"early-leave", kEarlyLeave}};
+      {"early-count", kEarlyCount},        {"early-sync", kEarlySync},
+      {"early-trim", kEarlyTrim},          {"missed-duplicate", kMissedDuplicate},
+      {"stale-version", kStaleVersion},    {"hidden-stranger", kHiddenStranger},
+      {"hidden-save", kHiddenSave},        {"every-vote", kEveryVote},
+      {"shared-domain", kSharedDomain},    {"early-leave", kEarlyLeave},
+      {"hidden-observer", kHiddenObserver}};
   return plants;
 }
 
@@ -25,6 +26,7 @@ void Saboteur::on_boot(Volunteer& volunteer) {
     record->job_save = {};
     volunteer.files.clear();
   }
+  if (plant_ == kHiddenObserver) record->may_differ = false;
   if (plant_ == kEveryVote) record->ids = record->voters.all();
   if (plant_ == kHiddenStranger && record->job == kSavedStranger) record.reset();
 }

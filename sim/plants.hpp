@@ -16,6 +16,7 @@ enum class Plant : std::uint8_t {
   kStaleVersion,     // a read is answered from the publication before the right one
   kHiddenStranger,   // a disk with another job's save is offered as blank
   kHiddenSave,       // disks are offered without their job save
+  kHiddenObserver,   // disks are offered without the word that the program observes
   kEveryVote,        // each disk casts all votes
   kSharedDomain,     // agents on one host take themselves for separate failure domains
   kEarlyLeave,       // a drained machine leaves as soon as its pod's copies in memory are whole

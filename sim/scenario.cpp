@@ -114,7 +114,9 @@ void add_hung_disk(Scenario& scenario, std::uint64_t seed) {
   Random random(mix(seed, 5));
   if (!random.percent(15)) return;
   const auto place = std::next(scenario.faults.begin(), random.below(scenario.faults.size()));
-  scenario.faults.insert(place, {kHungDisk, Superstep{random.below(index(place->from) + 1)}});
+  const Superstep from{random.below(index(place->from) + 1)};
+  const bool dies = !scenario.within_promise && random.percent(40);
+  scenario.faults.insert(place, {dies ? kDeadDisk : kHungDisk, from});
 }
 
 }  // namespace
@@ -129,7 +131,7 @@ std::string_view name_of(FaultKind kind) {
       "killed worker",  "crash",        "crash in every pod", "freeze",      "machine cut",
       "pod cut",        "drain",        "several drains",     "slow links",  "overload",
       "stop",           "power cut",    "long cut",           "broken link", "crash of neighbours",
-      "crash of a pod", "full disk",    "corrupt disk"};
+      "crash of a pod", "full disk",    "dead disk",          "corrupt disk"};
   return kNames.at(index(kind));
 }
 

@@ -34,6 +34,7 @@ enum class FaultKind : std::uint8_t {
   kCrashNeighbours,
   kCrashPod,
   kFullDisk,
+  kDeadDisk,  // it hangs for longer than an agent waits
   kCorruptDisk,
 };
 

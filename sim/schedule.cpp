@@ -8,6 +8,7 @@
 #include "check/resumes.hpp"
 #include "check/stalls.hpp"
 #include "check/two_sides.hpp"
+#include "check/voters.hpp"
 #include "describe.hpp"
 #include "leftovers.hpp"
 #include "nemesis.hpp"
@@ -38,9 +39,9 @@ class Schedule : Observer {
         trace_(world_, verbosity),
         saboteur_(world_, plant),
         random_(mix(seed, 4)) {
-    world_.observers = {&archive_keeper_, &saboteur_, &trace_,    &ledger_, &resumes_,
-                        &copies_,         &output_,   &restarts_, &stalls_, &logs_,
-                        &progress_,       &faults_,   &nemesis_,  this};
+    world_.observers = {&archive_keeper_, &saboteur_, &trace_,    &ledger_,  &resumes_,
+                        &copies_,         &output_,   &restarts_, &stalls_,  &logs_,
+                        &progress_,       &voters_,   &faults_,   &nemesis_, this};
     for (const std::string& domain : scenario_.domains) world_.add_host(domain);
     if (!scenario_.within_promise && random_.percent(20)) world_.archive.emplace();
     if (random_.percent(20)) hand_out_foreign_disks(world_, random_, kFinishedStranger);
@@ -130,7 +131,7 @@ class Schedule : Observer {
   void boot(bool all_hosts) {
     std::vector<Host*> hosts;
     for (Host& host : world_.hosts) {
-      host.disk.full = false;
+      host.disk.full = host.disk.is_dead = false;
       host.refuses = true;
       hosts.insert(hosts.begin() + world_.random.between(0, hosts.size()), &host);
     }
@@ -169,12 +170,14 @@ class Schedule : Observer {
   }
 
   void change_disks() {
-    if (random_.percent(30)) return_old_disks(world_, random_);
+    if (random_.percent(30) && return_old_disks(world_, random_))
+      ++coverage_["old disks came back"];
     if (world_.archive && random_.percent(40)) {
       for (Host& host : world_.hosts) world_.crash(host, true);
       ++coverage_["moved to blank hosts with an archive"];
     }
     if (random_.percent(40)) {
+      ++coverage_["blank hosts were given foreign disks"];
       hand_out_foreign_disks(world_, random_, random_.one_of({kFinishedStranger, kSavedStranger}));
     }
   }
@@ -199,7 +202,8 @@ class Schedule : Observer {
           "{} {}", agent->member().name, describe(ending));
       finished = finished || ending.outcome == Outcome::kFinished;
     }
-    require(finished || !scenario_.within_promise, "the job ended without finishing");
+    require(finished || !scenario_.within_promise, "the job ended without finishing: {}",
+            ledger_.farewells().empty() ? "" : describe(ledger_.farewells().front().ending));
     return finished;
   }
 
@@ -261,7 +265,8 @@ class Schedule : Observer {
       world_.settings.accept_older_save = true;
       ++coverage_["went back to an older save"];
     } else if (reason.ends_with("--without-majority")) {
-      const bool lost_a_record = !world_.wrecks.empty() || coverage_.contains("fault: full disk");
+      const bool lost_a_record = !world_.wrecks.empty() || coverage_.contains("fault: full disk") ||
+                                 coverage_.contains("fault: dead disk");
       require(lost_a_record && !world_.settings.without_majority,
               "a resume was wrongly refused: {}", reason);
       world_.settings.without_majority = true;
@@ -284,6 +289,7 @@ class Schedule : Observer {
   ArchiveKeeper archive_keeper_{world_};
   Ledger ledger_{world_};
   ResumeCheck resumes_{world_, ledger_};
+  VoterCheck voters_{world_, ledger_};
   CopyCheck copies_{world_, ledger_, scenario_.within_promise};
   OutputCheck output_{world_, ledger_, script_.lines};
   RestartCheck restarts_{world_, ledger_};

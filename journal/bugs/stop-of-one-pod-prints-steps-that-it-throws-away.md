@@ -1,19 +1,18 @@
-# A plain stop of a job with one level finishes and prints a superstep beyond its save (open)
+# A stop of a job with one level finished and printed a superstep beyond its save
 
 **Found by** independent testing, by a model.
 
-**How it showed.** The trigger: `--shape 3 --local 3`, a program that observes, `polder stop`, and the same command. No fault.
-Seen in 22 of 27 stops of one level, and in 0 of 13 of 2x3. Expected, and what came: no finished superstep is lost, so lines and
-result agree, as with 2x3. Got a save at 27, though superstep 27 had finished and was printed. The resume observes it afresh and
-does not print it: the printed values add up to 503699, and the result is 503514.
+**How it showed.** `--shape 3`, a program that observes, `polder stop`, and the same command. The save was at 27, though superstep 27
+had been printed, so the printed values added up to 503699 and the result was 503514. With a crash during the stop, 83 supersteps
+were finished, printed and thrown away.
 
-**Cause.** By reading: `SeatSaves::holds_back` (saves/seat_saves.cpp:101) holds back only the delivery of the next round. With one
-level that round is the job's, its total is complete, and `PodMember::print_lines` prints it. And it parks only if `taken_` has
-the line, which `SeatSaves::stop` clears in a new view: a pod that starts again from that line never takes it.
+**Cause.** A stop held back the delivery of the next round, but with one level that round is the job's, and the root printed its
+total. And a seat waited only if it had taken the line itself, which one that starts again from that line never does.
 
-**Fix.** None yet. An idea: while stopping, print no round beyond the stop's line. Park whenever the position is at or past that
-line, whatever `taken_` has.
+**Fix.** One rule, `Context::is_at_the_stop`, goes by the position alone, and holds back both deliveries and lines. The root takes the
+stop's superstep from its own seat, and after a rollback only once it is back at what the run had printed. A new check in the
+simulator then found that with a fixed interval the workers could wait at a later line than the one that ended the stop (seed 924).
 
-**Cost.** None.
+**Cost.** A stop during a pod's replay waits for that replay, as it always did with several pods.
 
-**Test.** An expected failure in `tests/cli/test_resumed_lines.py`.
+**Test.** `test_a_stop_prints_nothing_beyond_its_save` in `tests/cli/test_resumed_lines.py`, and `OutputCheck::check_stop` in every schedule.

@@ -23,6 +23,7 @@ class Ledger : public Observer {
   const std::optional<Plan>& plan() const { return plan_; }
   const PodView& view(Pod pod) const { return views_[index(pod)]; }
   std::vector<Agent*> members(Pod pod) const;
+  const std::vector<const Agent*>& ever_seated(Pod pod) const { return ever_seated_.at(pod); }
   std::optional<Pod> pod_of(const Agent& agent) const;
   const std::vector<Farewell>& farewells() const { return farewells_; }
   bool is_over() const { return is_over_; }

@@ -4,7 +4,6 @@
 
 #include "check/violation.hpp"
 #include "model/codec.hpp"
-#include "protocol/rounds/inbox.hpp"
 
 namespace polder::sim {
 namespace {
@@ -14,8 +13,10 @@ namespace {
 // it.
 constexpr std::uint64_t kAmpleSupersteps = 4;
 
-// The protocol charges about this much for each round, even an empty one.
+// As in docs/guarantees.md: for each round, even an empty one, and for each pair of ranks and of
+// machines that exchange something in it.
 constexpr std::uint64_t kRoundBytes = 1024;
+constexpr std::uint64_t kPairBytes = 320;
 
 }  // namespace
 
@@ -40,11 +41,16 @@ void LogCheck::on_input(Agent&, Input& input) {
   if (std::exchange(flow.supersteps, supersteps) != supersteps) flow.now = {};
   const std::uint64_t publication = size_of(encode(send->publication));
   std::uint64_t parcels = 0;
-  for (const Parcel& parcel : send->parcels) parcels += polder::size_of(parcel.body);
+  std::set<Seat> seats;
+  for (const Parcel& parcel : send->parcels) {
+    parcels += polder::size_of(parcel.body);
+    seats.insert(seating_.seat_of(parcel.to));
+  }
   flow.now.parcels += parcels;
   flow.now.publications += publication;
   flow.now.charged += parcels + publication + kRoundBytes + polder::size_of(send->tally.lines) +
-                      gathered_bytes(send->tally) + 2 * send->parcels.size() * kParcelOverheadBytes;
+                      gathered_bytes(send->tally) +
+                      (send->parcels.size() + seats.size()) * kPairBytes;
   flow.most = {std::max(flow.most.parcels, flow.now.parcels),
                std::max(flow.most.publications, flow.now.publications),
                std::max(flow.most.charged, flow.now.charged)};

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "check/violation.hpp"
+#include "model/codec.hpp"
 #include "protocol/messages/keys.hpp"
 
 namespace polder::sim {
@@ -22,12 +23,16 @@ OutputCheck::OutputCheck(World& world, const Ledger& ledger,
 void OutputCheck::require_complete() const {
   require(printings_.size() == places_.size(), "the job finished with {} of its {} lines printed",
           printings_.size(), places_.size());
+  require(std::ranges::none_of(printings_, &Printing::is_void),
+          "a resume that may have observed other values left the last run's lines standing");
 }
 
 // A job that starts over is a new job. CopyCheck decides whether it had the right to. An earlier
 // one may be resumed when its disks are back.
 void OutputCheck::on_commit(const StoreEntry& entry) {
+  if (entry.key == keys::kEnding) check_stop(decode<Ending>(entry.value));
   if (entry.key != keys::kPlan) return;
+  passed_.clear();
   const Plan& plan = *ledger_.plan();
   const auto before = std::exchange(job_, plan.job);
   const auto has_mark = [&](const Host& host) {
@@ -39,13 +44,44 @@ void OutputCheck::on_commit(const StoreEntry& entry) {
   if (before != plan.job && (!is_due || set_aside_.contains(plan.job))) {
     set_aside_[before] = std::exchange(printings_, set_aside_[plan.job]);
   }
+  follow_resume(plan);
+}
+
+void OutputCheck::follow_resume(const Plan& plan) {
+  const auto passed = [](const Save& origin) { return origin.position[kJobLevel].passed; };
+  const auto [earliest, latest] = std::ranges::minmax(plan.origins, {}, passed);
+  const bool is_known_to_observe = std::ranges::any_of(world_.hosts, [&](const Host& host) {
+    const std::optional<DiskRecord>& record = host.disk.record;
+    return host.agent && ledger_.pod_of(*host.agent) && record && record->job == plan.job &&
+           record->may_differ;
+  });
   for (Printing& printing : printings_) {
     const Host& host = printing.by->host();
     const bool mark_is_here = host.agent && ledger_.pod_of(*host.agent) && host.disk.record &&
                               host.disk.record->job == plan.job &&
                               host.disk.record->run >= printing.run;
     printing.was_forgotten = printing.was_forgotten || printing.by->struck_at || !mark_is_here ||
-                             (plan.prints_again && printing.round > plan.printed);
+                             (observes_ && printing.round > passed(earliest));
+    printing.is_void = printing.is_void || (is_known_to_observe && printing.round > passed(latest));
+  }
+}
+
+void OutputCheck::on_input(Agent&, Input& input) {
+  const auto* said = std::get_if<input::WorkerSaid>(&input);
+  observes_ = observes_ || (said && std::holds_alternative<from_worker::MayDiffer>(said->message));
+  const auto* saved = said ? std::get_if<from_worker::Saved>(&said->message) : nullptr;
+  if (saved && saved->point.level == kJobLevel)
+    passed_[saved->point.superstep] = saved->position[kJobLevel].passed;
+}
+
+// A root that is lost takes the mark of its last lines with it.
+void OutputCheck::check_stop(const Ending& ending) const {
+  if (!ending.was_saved_first || !passed_.contains(ending.job_save)) return;
+  for (const Printing& printing : printings_) {
+    require(printing.run != ledger_.plan()->run || was_lost(printing) ||
+                printing.round <= passed_.at(ending.job_save),
+            "round {} was printed, beyond the stop's save at superstep {}", index(printing.round),
+            index(ending.job_save));
   }
 }
 

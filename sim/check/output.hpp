@@ -4,7 +4,9 @@
 
 namespace polder::sim {
 
-// Lines come out once and in order. Only a root that was lost may have its last lines repeated.
+// Lines come out once and in order. Only a root that was lost may have its last lines repeated, and
+// a program that observes must repeat all that it resumes from before. None is beyond a stop's
+// save.
 class OutputCheck : public Observer {
  public:
   OutputCheck(World& world, const Ledger& ledger, const std::vector<std::string>& expected);
@@ -12,6 +14,7 @@ class OutputCheck : public Observer {
   void require_complete() const;
 
   void on_commit(const StoreEntry& entry) override;
+  void on_input(Agent& agent, Input& input) override;
   void on_effect(Agent& agent, Effect& effect) override;
 
  private:
@@ -22,14 +25,19 @@ class OutputCheck : public Observer {
     std::uint64_t run;
     bool was_cut_off;
     bool was_forgotten = false;  // the job resumed without the mark on that root's disk
+    bool is_void = false;        // or from before it, and may observe other values
   };
 
+  void follow_resume(const Plan& plan);
+  void check_stop(const Ending& ending) const;
   bool is_cut_off(const Agent& root) const;  // from some of its pod
   bool was_lost(const Printing& printing) const;
 
   World& world_;
   const Ledger& ledger_;
   JobId job_{};
+  bool observes_ = false;              // the program has been seen to
+  std::map<Superstep, Round> passed_;  // at each line of this run
 
   std::map<std::string, std::size_t> places_;
   std::vector<Printing> printings_;                   // the last of each line so far

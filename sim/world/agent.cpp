@@ -12,6 +12,7 @@ constexpr Duration kWakeUp = 100us;
 // How long a keeper's store outlasts its exit, as in the real agent.
 constexpr Duration kLinger = 400ms;
 constexpr Duration kHandover = 10s;
+constexpr Duration kWaitForTheDisk = 30s;
 
 // It keeps the original alive, because the machine still holds those bytes.
 struct SpilledPiece : Buffer {
@@ -233,8 +234,10 @@ void Agent::carry_out(effect::Spill& spill) {
 
 // An agent that exits by itself finishes its writes first.
 void Agent::carry_out(effect::Exit& exit) {
+  if (host_.disk.is_dead) disk_queue_.clear();
   for (const Action& operation : std::exchange(disk_queue_, {})) operation();
-  if (exit.once_printed && !host_.disk.full) host_.disk.record = exit.once_printed;
+  if (exit.once_printed && !host_.disk.full && !host_.disk.is_dead)
+    host_.disk.record = exit.once_printed;
   host_.refuses = true;
   const bool hands_over = !exit.ending || exit.ending->outcome == Outcome::kUnknown;
   keeps_store_until_ = world_.clock.now() + (hands_over ? kHandover : kLinger);
@@ -247,6 +250,8 @@ void Agent::use_disk(Action operation) {
 }
 
 void Agent::finish_disk_operation() {
+  if (host_.disk.is_dead)
+    return after(kWaitForTheDisk, [this] { post(input::DiskFailed{"it has not answered"}); });
   const Duration hung = std::max(host_.disk.hung_until, world_.clock.now()) - world_.clock.now();
   after(hung + world_.random.up_to(world_.weather.disk), [this] {
     disk_queue_.front()();

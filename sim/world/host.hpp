@@ -37,6 +37,7 @@ struct Disk {
   std::optional<DiskRecord> record;
   bool full = false;
   Time hung_until;
+  bool is_dead = false;  // it hangs until the next run
 };
 
 // An address and a disk, which outlast the agents that come and go there.

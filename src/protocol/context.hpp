@@ -1,6 +1,7 @@
 // What all parts of one machine's protocol share.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "protocol/membership/directory.hpp"
@@ -48,7 +49,8 @@ struct Context {
   JobDecisions decisions;
   Superstep shelved{};  // as in the pod's orders
   StoreHealth store_health{};
-  std::set<std::string> spare_addresses;  // of those that keep in touch with this machine
+  // By address, what the spares that keep in touch with this machine have recorded.
+  std::map<std::string, Voters::Edition> spares;
   std::optional<Time> draining_since;
 
   // Something changed that others should hear of before the next heartbeat.
@@ -105,6 +107,27 @@ struct Context {
                                (at == decisions.shared || at == decisions.next_line.superstep);
     const bool awaits_disks = is_for_disks(save.point) && at != shelved;
     return ordinal(save) >= ordinal(base) || awaits_disks || is_for_a_halt;
+  }
+
+  // Whether this machine's disk is among the voters, also as that of an earlier run's.
+  bool votes() const {
+    return std::ranges::any_of(decisions.voters.all(), [&](MachineId voter) {
+      const auto earlier = plan->voter_addresses.find(voter);
+      return voter == self.id ||
+             (earlier != plan->voter_addresses.end() && earlier->second == self.address);
+    });
+  }
+
+  // Whether this run has printed a later round of the job, as it has before a rollback.
+  bool has_printed_beyond(Round round) const {
+    return decisions.printed > std::max(round, plan->printed);
+  }
+
+  // A stop would throw away whatever is computed or printed beyond its line.
+  bool is_at_the_stop(const Position& position) const {
+    const Progress& progress = position[kJobLevel];
+    return decisions.stopping && !has_printed_beyond(progress.passed) &&
+           progress.superstep >= std::max(decisions.next_line.superstep, decisions.storing);
   }
 
   // The copies that a save needs before it counts.

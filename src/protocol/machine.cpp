@@ -143,6 +143,7 @@ void Machine::Parts::handle(Input input, Time now) {
           },
           [&](input::RecordWritten& written) {
             disk_recorder_.note_written(std::move(written.record));
+            applicant_.note_recorded();
           },
           [&](input::FileRead& read) {
             (pod_member_ ? pod_member_->image_store() : spare_file_server_->image_store())
@@ -438,6 +439,7 @@ void Machine::Parts::think() {
   prefetcher_.think();
   if (!pod_member_) return applicant_.think();
   pod_member_->think();
+  if (pod_member_->is_leaving()) applicant_.vote_without_a_seat();
   for (const auto& [seat, workers] : pod_member_->workers_by_seat()) {
     if (workers.is_started()) footprint_trails_.settle(seat, workers.spread().slowest.ordinal());
   }

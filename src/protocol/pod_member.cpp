@@ -229,9 +229,17 @@ void PodMember::deliver() {
   if (directs()) print_lines();
 }
 
+// Of the slowest worker of the first seat. No report delays it.
+Position PodMember::root_position() const {
+  const SeatWorkers& workers = workers_by_seat_.at(Seat{0});
+  return workers.is_started() ? workers.spread().slowest : orders_.standing.start->position;
+}
+
 void PodMember::print_lines() {
   Exchange& rounds = workers_by_seat_.at(Seat{0}).exchange(kJobLevel);
+  const bool is_stopped = context_.decisions.stopping && context_.is_at_the_stop(root_position());
   while (const Count* total = rounds.total(printer_.handed_over() + 1)) {
+    if (is_stopped && printer_.handed_over() >= root_position()[kJobLevel].passed) return;
     printer_.print_next_round(total->tally.lines);
   }
 }
@@ -356,7 +364,7 @@ void PodMember::report() {
 
 void PodMember::lead() {
   term_->leader->think(sees_a_fault());
-  if (directs()) job_leader_->think();
+  if (directs()) job_leader_->think(root_position()[kJobLevel]);
   term_->leader->send_orders();
   pod_summaries_.circulate();
 }

@@ -84,6 +84,7 @@ class PodMember {
   void pass_on(Rank rank, FromWorker message);
   bool start_workers();
   void detach(const Save& line);
+  Position root_position() const;
   void print_lines();
   void report();
   void lead();

@@ -97,15 +97,18 @@ def test_a_crash_of_the_printing_machine_splits_no_long_line(start_job, tmp_path
     assert list(dict.fromkeys(lines)) == [f"{number} {'x' * 20_000}" for number in range(100)]
 
 
-@pytest.mark.xfail(reason="stop-of-one-pod-prints-steps-that-it-throws-away")
-def test_a_stop_prints_nothing_beyond_its_save(start_job, tmp_path, monkeypatch):
+@pytest.mark.parametrize("crashes", [False, True], ids=["calm", "with a crash"])
+def test_a_stop_prints_nothing_beyond_its_save(start_job, tmp_path, monkeypatch, crashes):
     monkeypatch.chdir(tmp_path)
-    job = start_job(
-        "--shape 3 --local 3", program("ticker"), "gate", env=slow_disks(tmp_path / "slow")
-    )
-    job.wait_for_superstep(3)
+    options = "--shape 3 --local 3 --spares 1"
+    job = start_job(options, program("ticker"), "gate", env=slow_disks(tmp_path / "slow"))
+    status = job.wait_for(lambda now: now["superstep"] >= 3 and now["pods"][0]["protected"])
     (tmp_path / "slow").touch()
     job.launcher.terminate()
     time.sleep(3)  # in which the pod steps as far as it may
+    if crashes:
+        job.signal_machine(next(m for m in status["machines"] if m["pod"] == 0 and not m["root"]))
+        job.wait_for(lambda now: now["pods"][0]["rollbacks"] > 0)
+        time.sleep(2)  # the same
     (tmp_path / "slow").unlink()
     assert len(job.finish().stdout.split()) == job.status()["saved"]

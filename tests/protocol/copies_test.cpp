@@ -222,7 +222,7 @@ class FixedLines : public testing::Test {
       leader.receive(machine(number).id, std::move(report));
     }
     leader.think();
-    job_leader.think();
+    job_leader.think({});
     return context_.decisions;
   }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "fixtures.hpp"
+#include "protocol/lifecycle/voter_watch.hpp"
 #include "protocol/membership/roster.hpp"
 
 namespace polder {
@@ -66,6 +67,51 @@ TEST(Voters, OutlastAnyOneCrashInEveryPod) {
     }
     EXPECT_TRUE(voters.are_mostly_among(left)) << pods;
   }
+}
+
+// Of an earlier run's three voters, one did not come. The others' disks are with m1 and the spare
+// m9.
+class EarlierVoters : public testing::Test {
+ protected:
+  EarlierVoters() {
+    Plan plan{.run = 2, .views = {view_of({0, 1, 2})}, .origins = {Save{}}};
+    plan.voters = context.decisions.voters = {{1, 0, 1}, earlier};
+    plan.voter_addresses = {
+        {earlier[0], ""}, {earlier[1], machine(1).address}, {earlier[2], spare}};
+    context.directory.begin(plan);
+    context.plan = plan;
+    watch.emplace(context);
+  }
+
+  bool is_outvoted() {
+    watch->think();
+    return watch->is_outvoted();
+  }
+
+  const std::vector<MachineId> earlier{MachineId{71}, MachineId{72}, MachineId{73}};
+  const std::string spare = machine(9).address;
+  Context context{{.shape = Shape::parse("3"), .machines = 3}, machine(0), Time(), heap()};
+  std::optional<VoterWatch> watch;
+};
+
+TEST_F(EarlierVoters, AreLostWithTheMachinesThatHaveTheirDisks) {
+  EXPECT_TRUE(is_outvoted());
+  context.spares[spare] = {};
+  EXPECT_FALSE(is_outvoted());
+  PodView view = view_of({0, 0, 2});
+  view.number = ViewNumber{1};
+  context.roster->install(Pod{0}, view);
+  EXPECT_TRUE(is_outvoted());
+}
+
+TEST_F(EarlierVoters, AreDroppedOnlyOnceMostHaveRecordedTheirSuccessors) {
+  Voters& voters = context.decisions.voters;
+  context.spares[spare] = voters.edition;
+  voters = next_voters(voters, *context.roster, 2, 1);
+  EXPECT_FALSE(is_outvoted());
+  EXPECT_FALSE(watch->may_drop_the_former());
+  context.spares[spare] = voters.edition;
+  EXPECT_TRUE(watch->may_drop_the_former());
 }
 
 }  // namespace

@@ -23,6 +23,32 @@ TEST(Schedules, KeepThePromises) {
         "fault: power cut", "fault: drain", "spilled a log", "sent a letter through a relay"}) {
     EXPECT_GT(score.coverage[met], 10) << met;
   }
+  for (const char* met :
+       {"hosts came late", "old disks came back", "cleared another job's disks",
+        "moved to blank hosts with an archive", "fault: several drains", "fault: dead disk"}) {
+    EXPECT_GT(score.coverage[met], 0) << met;
+  }
+}
+
+TEST(Schedules, KeepThePromisesThroughBadLinksAndDisksInPodsOfOver16) {
+  using enum FaultKind;
+  constexpr std::size_t kEach = 4;
+  std::vector<std::uint64_t> chosen;
+  const std::array kinds{kBrokenLink, kSlowLinks, kHungDisk, kDeadDisk};
+  for (const FaultKind kind : kinds) {
+    const std::size_t enough = chosen.size() + kEach;
+    for (std::uint64_t seed = 1; chosen.size() < enough; ++seed) {
+      const Scenario scenario = random_scenario(seed);
+      if (scenario.settings.shape.sizes.back() > 16 && scenario.faults.front().kind == kind)
+        chosen.push_back(seed);
+    }
+  }
+  const Seeds seeds{
+      .first = 0, .count = chosen.size(), .processes = std::thread::hardware_concurrency()};
+  Score score = try_seeds(seeds, [&](std::uint64_t at) { return run_schedule(chosen[at]); });
+  EXPECT_EQ(score.passed, seeds.count);
+  for (const FaultKind kind : kinds)
+    EXPECT_GT(score.coverage[fmt::format("fault: {}", name_of(kind))], 0) << name_of(kind);
 }
 
 // Half of all swaps are followed by a crash in their pod.
@@ -132,6 +158,10 @@ TEST(PlantedBug, AnotherJobsDiskIsTakenForBlank) {
 
 TEST(PlantedBug, ResumeOverlooksTheJobSave) {
   EXPECT_THAT(first_violation(Plant::kHiddenSave), ContainsRegex("resumed from superstep"));
+}
+
+TEST(PlantedBug, ResumeKeepsLinesThatItMayContradict) {
+  EXPECT_THAT(first_violation(Plant::kHiddenObserver), ContainsRegex("lines standing"));
 }
 
 TEST(PlantedBug, ResumeWithoutItsVoters) {

@@ -49,7 +49,7 @@ bool JobLeader::was_missed(Superstep line) const {
   });
 }
 
-void JobLeader::think() {
+void JobLeader::think(const Progress& own) {
   voter_watch_.think();
   if (is_outvoted()) return;
   const auto by_job_progress = [](const Summary& pod) {
@@ -75,7 +75,7 @@ void JobLeader::think() {
     check_origin();
     name_line();
   }
-  stop_if_asked();
+  stop_if_asked(own);
   if (all_pods([](const Summary::Standing& pod) { return pod.condition.done; }) &&
       decisions_.printed >= leading.spread.fastest[kJobLevel].sent) {
     context_.conclude(Outcome::kFinished, "");
@@ -126,11 +126,17 @@ void JobLeader::renew_voters() {
     return pod.edition.first == context_.roster->view(pod.pod).number &&
            pod.standing.condition.voters == decisions_.voters.edition;
   };
-  if (!context_.directory.knows_all() ||
-      !std::ranges::all_of(pod_summaries_.summaries(), has_recorded))
-    return;
-  decisions_.voters = next_voters(decisions_.voters, *context_.roster, context_.plan->run,
-                                  context_.seating.pods().count);
+  if (!context_.directory.knows_all()) return;
+  const std::size_t pods = context_.seating.pods().count;
+  Voters next = next_voters(decisions_.voters, *context_.roster, context_.plan->run, pods);
+  if (next == decisions_.voters) {
+    for (const Pod pod : voting_pods(pods))
+      decisions_.followed[pod] =
+          std::max(decisions_.followed[pod], context_.roster->view(pod).number);
+  } else if (std::ranges::all_of(pod_summaries_.summaries(), has_recorded) &&
+             voter_watch_.may_drop_the_former()) {
+    decisions_.voters = std::move(next);
+  }
 }
 
 bool JobLeader::fits_every_resume(Superstep line) const {
@@ -227,7 +233,7 @@ void JobLeader::name_line() {
     if (decisions_.saved < named) return;  // some pod still has the save before
     const bool storing = decisions_.storing > decisions_.job_save;
     if (storing && !was_missed(decisions_.storing)) {
-      if (stop_after_ && !full && (!fixed || named >= *stop_after_)) return;
+      if (stop_after_ && (fixed ? named >= *stop_after_ : !full)) return;
       // For a full log, line upon line would lie in memory beside the one that is being written.
       if (full && !fixed && decisions_.storing <= decisions_.committed) {
         stood_still_ = context_.now - storing_since_;
@@ -244,9 +250,6 @@ void JobLeader::name_line() {
 
   const Superstep line = std::max(aim(), decisions_.committed + 1);
   decisions_.next_line = {decisions_.next_line.serial + 1, line};
-  // The workers wait there, and not at a line of the fixed interval that comes before it.
-  if (fixed && stop_after_ && (named < *stop_after_ || named > decisions_.committed))
-    stop_after_ = std::max(*stop_after_, line);
   if (!fixed && is_job_save_due()) {
     decisions_.storing = std::max(decisions_.storing, line);
     storing_since_ = context_.now;
@@ -261,11 +264,16 @@ bool JobLeader::has_saved_for_the_stop() const {
   return stop_after_ && decisions_.job_save >= *stop_after_;
 }
 
-void JobLeader::stop_if_asked() {
+// A pod that has rolled back first makes good the supersteps that had finished.
+void JobLeader::stop_if_asked(const Progress& own) {
   if (!decisions_.stopping) return;
-  const Superstep reached = pod_summaries_.own().spread.slowest[kJobLevel].superstep;
-  if (!stop_after_) stop_after_ = std::max(reached, decisions_.saved) + 1;
-  const bool is_saved = !context_.settings.protect || decisions_.recorded >= *stop_after_;
+  if (!stop_after_ && !context_.has_printed_beyond(own.sent))
+    stop_after_ = std::max(own.superstep, decisions_.saved) + 1;
+  // The workers wait at the named line, and not at one of the fixed interval that comes before it.
+  if (stop_after_ && context_.save_interval(kJobLevel) > 0)
+    stop_after_ = std::max(*stop_after_, decisions_.next_line.superstep);
+  const auto is_short = [&](Superstep line) { return !stop_after_ || line < *stop_after_; };
+  const bool is_saved = !context_.settings.protect || !is_short(decisions_.recorded);
   if (!decisions_.undrained) {
     if (is_saved) context_.conclude_as_asked();
     return;
@@ -273,7 +281,7 @@ void JobLeader::stop_if_asked() {
   const std::string reason = fmt::format("pod {} had no spare for a machine that was being drained",
                                          index(*decisions_.undrained));
   if (is_saved) context_.conclude_as_asked(reason);
-  if (stopping_for_a_drain_.held(context_.now, decisions_.saved < *stop_after_) >
+  if (stopping_for_a_drain_.held(context_.now, is_short(decisions_.saved)) >
       kLongestStopForADrain) {
     context_.conclude(Outcome::kHalted, reason);
   }

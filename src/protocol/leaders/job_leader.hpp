@@ -12,7 +12,7 @@ class JobLeader {
  public:
   JobLeader(Context& context, const PodSummaries& pod_summaries);
 
-  void think();
+  void think(const Progress& own);  // of this machine's first seat
   bool is_outvoted() const { return voter_watch_.is_outvoted(); }
 
  private:
@@ -31,7 +31,7 @@ class JobLeader {
   bool is_line_due() const;
   void name_line();
   bool has_saved_for_the_stop() const;
-  void stop_if_asked();
+  void stop_if_asked(const Progress& own);
 
   Context& context_;
   const PodSummaries& pod_summaries_;

@@ -170,6 +170,17 @@ Position PodLeader::reach() const {
   return pending != nullptr ? pending->position : spread_.slowest;
 }
 
+// Until the voters have followed this view, one that is gone may count among them, and with the
+// next they might be most. Every member must know, as it may be the next root.
+bool PodLeader::may_lose_a_voter() const {
+  const bool is_new = view_.number == ViewNumber{} && context_.plan->voters.present.empty();
+  return is_new || context_.settings.without_majority ||
+         member_reports_.all([&](const Report& report) {
+           const std::map<Pod, ViewNumber>& followed = report.decisions.followed;
+           return followed.contains(pod_) ? followed.at(pod_) >= view_.number : !followed.empty();
+         });
+}
+
 // Whether a crash of any one machine would now cost a rollback at most, and leave the job save two
 // copies. Status and events only repeat this.
 bool PodLeader::is_protected(const Condition& condition) const {
@@ -183,7 +194,7 @@ bool PodLeader::is_protected(const Condition& condition) const {
   const std::vector<Member> keepers = context_.roster->keepers();
   if (keepers.size() == 2 && includes(machines_, keepers.front().id)) return false;
   return orders_.copies_whole && orders_.all_running && condition.files_whole && has_third_copies &&
-         condition.store == StoreHealth::kSound &&
+         condition.store == StoreHealth::kSound && may_lose_a_voter() &&
          std::ranges::none_of(pod_summaries_.summaries(), lacks_the_store);
 }
 

@@ -43,6 +43,7 @@ class PodLeader {
   void count_saves();
   void measure_save_cost();
   void check_logs_remain();
+  bool may_lose_a_voter() const;
   bool is_protected(const Condition& condition) const;
   void shelve_line();
   std::set<Superstep> missed_lines() const;

@@ -50,7 +50,7 @@ void Applicant::consider(const std::vector<StoreEntry>& listing) {
 // The leader that a spare keeps in touch with. In a large fleet they are shared out.
 std::optional<Member> Applicant::contact() {
   if (!context_.directory.is_spare()) return std::nullopt;
-  const std::size_t pods = 1 + context_.directory.unwatched_count();
+  const std::size_t pods = context_.votes() ? 1 : 1 + context_.directory.unwatched_count();
   const auto pod = static_cast<Pod>(index(context_.self.id) % pods);
   if (!context_.directory.knows(pod)) return std::nullopt;
   return context_.roster->leader(pod);
@@ -69,11 +69,26 @@ void Applicant::offer_itself() {
   }
 }
 
+StandingBy Applicant::standing() const {
+  Condition condition;
+  disk_recorder_.report(condition);
+  return {context_.decisions.stopping, condition.voters};
+}
+
+void Applicant::note_recorded() {
+  if (context_.plan && context_.votes()) standing_by_.release();
+}
+
+void Applicant::vote_without_a_seat() {
+  if (context_.votes() && standing_by_.allows(context_.now, kPatience))
+    context_.post.send(context_.roster->leader(Pod{0}), standing());
+}
+
 void Applicant::think() {
   if (offering_.allows(context_.now, 5 * kHeartbeat)) offer_itself();
   if (standing_by_.allows(context_.now, 1s)) {
     if (const std::optional<Member> leader = contact()) {
-      context_.post.ask(*leader, StandingBy{context_.decisions.stopping});
+      context_.post.ask(*leader, standing());
     }
   }
   if (context_.plan) {

@@ -12,6 +12,8 @@ class Applicant {
       : context_(context), self_(self), disk_recorder_(disk_recorder) {}
 
   void think();
+  void vote_without_a_seat();  // for a former member, in place of `think`
+  void note_recorded();
   void hurry();  // the next offer goes out at once
   void withdraw();
   void close(const Ending& ending);  // of the job
@@ -26,6 +28,7 @@ class Applicant {
   Duration silence();
 
  private:
+  StandingBy standing() const;
   void offer_itself();
   std::optional<Member> contact();
 

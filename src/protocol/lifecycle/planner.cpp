@@ -315,6 +315,18 @@ bool falls_short(const Past& past, const Plan& plan, const std::vector<Volunteer
          std::ranges::any_of(plan.origin_holders, is_on_no_disk);
 }
 
+void locate_voters(const std::vector<Volunteer>& volunteers, Plan& plan) {
+  for (const MachineId voter : plan.voters.all()) {
+    const auto casts_it = [&](const std::optional<DiskRecord>& record) {
+      return record && record->job == plan.job && record->ids.contains(voter);
+    };
+    const auto is_archived = [&](const Volunteer& disk) { return casts_it(disk.archived.record); };
+    if (std::ranges::any_of(volunteers, is_archived)) continue;
+    const auto disk = std::ranges::find_if(volunteers, casts_it, &Volunteer::record);
+    plan.voter_addresses[voter] = disk == volunteers.end() ? "" : disk->member.address;
+  }
+}
+
 }  // namespace
 
 ResumePoint resume_point(const std::vector<Volunteer>& disks, const Shape& shape,
@@ -358,6 +370,7 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
   if (obstacle) return *obstacle;
 
   plan.views = seat_machines(settings, volunteers, plan.job);
+  locate_voters(volunteers, plan);
   for (const PodView& view : plan.views) {
     if (!settings.protect || settings.lone || count_domains(view.seats) >= kDomains) continue;
     if (patient) return KeepWaiting{};

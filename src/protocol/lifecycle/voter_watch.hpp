@@ -8,21 +8,27 @@ namespace polder {
 
 class VoterWatch {
  public:
-  explicit VoterWatch(Context& context) : context_(context) {}
+  explicit VoterWatch(Context& context)
+      : context_(context), addresses_(context.plan->voter_addresses) {}
 
   // For the root. Halts the job once it has been outvoted for the cut-off time.
   void think();
   bool is_outvoted() const { return is_outvoted_; }
 
+  // Once all seated machines have recorded a change: whether the disks that have not are too few to
+  // resume the job by the former list.
+  bool may_drop_the_former() const;
+
  private:
   void follow_views(const std::set<MachineId>& voters);
-  bool has_lost_most_of(const std::vector<MachineId>& voters) const;
-  bool is_lost(MachineId voter) const;
+  // A voter without a seat counts if it is in touch, and has recorded that edition.
+  bool lacks_most_of(const std::vector<MachineId>& voters, const Voters::Edition& edition) const;
+  bool lacks(MachineId voter, const Voters::Edition& edition) const;
 
   Context& context_;
-  std::map<MachineId, std::string> addresses_;  // of the voters that it has seen in a view
-  std::set<MachineId> released_;                // those of them that left as planned
+  std::map<MachineId, std::string> addresses_;  // of the voters, as the plan or a view had them
   bool is_outvoted_ = false;
+  bool has_said_so_ = false;
   ConditionTimer outvoted_;
 };
 

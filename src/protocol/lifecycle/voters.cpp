@@ -27,17 +27,24 @@ bool Voters::are_mostly_among(const std::set<MachineId>& ids) const {
   return has_majority(present) && has_majority(former);
 }
 
+std::vector<Pod> voting_pods(std::size_t pods) {
+  std::vector<Pod> voting(std::min(pods, kMostVoters / kDomains));
+  for (std::size_t number = 0; number < voting.size(); ++number)
+    voting[number] = static_cast<Pod>(number * pods / voting.size());
+  return voting;
+}
+
 // One from each of a pod's domains, so that a crash in every pod takes at most half of them.
 Voters next_voters(Voters voters, const Roster& roster, std::uint64_t run, std::size_t pods) {
   const Voters::Edition next{run, index(roster.view(Pod{0}).number), voters.edition.back() + 1};
   if (!voters.former.empty()) return {next, std::move(voters.present), {}};
 
   std::set<MachineId> due;
-  const std::size_t voting_pods = std::min(pods, kMostVoters / kDomains);
-  for (std::size_t number = 0; number < voting_pods; ++number) {
+  const std::vector<Pod> voting = voting_pods(pods);
+  for (const Pod pod : voting) {
     std::set<std::string_view> domains;
-    for (const Member& member : roster.view(static_cast<Pod>(number * pods / voting_pods)).seats) {
-      if (domains.size() < kMostVoters / voting_pods && domains.insert(member.domain).second)
+    for (const Member& member : roster.view(pod).seats) {
+      if (domains.size() < kMostVoters / voting.size() && domains.insert(member.domain).second)
         due.insert(member.id);
     }
   }

@@ -27,6 +27,8 @@ struct Voters {
   POLDER_FIELDS(edition, present, former)
 };
 
+std::vector<Pod> voting_pods(std::size_t pods);
+
 // For the root, once every seated machine has recorded `voters`: the next step toward those
 // machines, or in a large job toward a few that are spread over the pods.
 Voters next_voters(Voters voters, const Roster& roster, std::uint64_t run, std::size_t pods);

@@ -11,6 +11,11 @@ constexpr Duration kLongestWaitForASpare = 15s;
 // A spare asks after its leader every second.
 constexpr Duration kOutOfTouch = 3s;
 
+// Or the job would go on without most of its voters, whose disks could then resume it too.
+bool is_needed(const Context& context) {
+  return context.decisions.stopping || (context.settings.protect && context.votes());
+}
+
 }  // namespace
 
 // A resume may have found its files on any machine, whatever that one's duties are.
@@ -28,11 +33,7 @@ void Departure::ask_to_drain() {
 // One that is not draining comes back as a spare, with its disk. A pod that has evicted it, or that
 // stands still, needs that spare more than its files.
 bool Departure::may_leave(const PodView& view, const Orders::Standing& orders) const {
-  if (context_.draining_since) {
-    // Or the job would go on without most of its voters, whose disks could then resume it too.
-    const bool votes = context_.decisions.voters.all().contains(context_.self.id);
-    return orders.released && !votes && !context_.decisions.stopping;
-  }
+  if (context_.draining_since) return orders.released && !is_needed(context_);
   const bool is_missed = view.leaving != context_.self || is_stranded(context_, view);
   return is_missed ? orders.dismissed : orders.released;
 }
@@ -40,7 +41,7 @@ bool Departure::may_leave(const PodView& view, const Orders::Standing& orders) c
 bool Departure::may_leave(Duration silence) const {
   if (!context_.draining_since) return false;
   return !context_.plan || silence > kOutOfTouch ||
-         (!may_hold_a_last_file() && !context_.decisions.stopping);
+         (!may_hold_a_last_file() && !is_needed(context_));
 }
 
 // A resume may have left the files that it starts from on machines that have no seat.

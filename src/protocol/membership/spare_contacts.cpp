@@ -9,7 +9,8 @@ constexpr Duration kForgotten = 5s;
 
 void SpareContacts::receive(const Contact& from, const StandingBy& word) {
   spares_[from.id] = {from, context_.now};
-  context_.spare_addresses.insert(from.address);
+  Voters::Edition& recorded = context_.spares[from.address];
+  recorded = std::max(recorded, word.voters);
   context_.decisions.stopping = context_.decisions.stopping || word.stopping;
   context_.post.send(from, Bulletin{{}, context_.decisions});
 }
@@ -27,8 +28,10 @@ void SpareContacts::forget_silent() {
     return context_.now - entry.second.heard > kForgotten;
   };
   if (std::erase_if(spares_, is_silent) == 0) return;
-  context_.spare_addresses.clear();
-  for (const Contact& spare : spares()) context_.spare_addresses.insert(spare.address);
+  const std::vector<Contact> left = spares();
+  std::erase_if(context_.spares, [&](const auto& entry) {
+    return std::ranges::count(left, entry.first, &Contact::address) == 0;
+  });
 }
 
 std::vector<Contact> SpareContacts::spares() const {

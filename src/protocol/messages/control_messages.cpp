@@ -16,6 +16,7 @@ void JobDecisions::merge(const JobDecisions& other) {
   saved = std::max(saved, other.saved);
   recorded = std::max(recorded, other.recorded);
   if (other.voters > voters) voters = other.voters;
+  for (const auto& [pod, view] : other.followed) followed[pod] = std::max(followed[pod], view);
   observes = observes || other.observes;
   may_differ = may_differ || other.may_differ;
   shared = std::max(shared, other.shared);

@@ -29,6 +29,7 @@ struct JobDecisions {
   Superstep recorded{};  // the job save that users are told of: every seat's record names it
 
   Voters voters;
+  std::map<Pod, ViewNumber> followed;  // by voting pod, the last view that the voters have matched
 
   // Pods that observe would not send the same again after a resume, so they can resume only from
   // one superstep. In such a job all keep the newest line that all have, even past their own saves.
@@ -55,7 +56,7 @@ struct JobDecisions {
   bool operator==(const JobDecisions&) const = default;
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
                 recorded, voters, observes, shared, seat_memory_bytes, is_origin_placed, undrained,
-                may_differ, printed_bytes)
+                may_differ, printed_bytes, followed)
 };
 
 // The slowest and the fastest of some workers.
@@ -269,10 +270,12 @@ struct Pulse {
   POLDER_NO_FIELDS
 };
 
-// From a spare to one leader, so that it is told when the job ends.
+// From a spare to one leader, so that it is told when the job ends. And from any voter without a
+// seat to the root.
 struct StandingBy {
-  bool stopping = false;  // the user asked this spare to stop the job
-  POLDER_FIELDS(stopping)
+  bool stopping = false;     // the user asked this spare to stop the job
+  Voters::Edition voters{};  // in its synced record
+  POLDER_FIELDS(stopping, voters)
 };
 
 // The machine that a message was meant for is no longer at its address.

@@ -96,9 +96,7 @@ bool SeatSaves::holds_back(Level level, const Position& position,
     const Superstep under_way = position[level].superstep;  // and done, but for this round
     if (under_way + 1 >= limit && under_way >= decisions.next_line.superstep) return true;
   }
-  // A stop would throw away whatever is computed beyond its line.
-  const SavePoint last_line{kJobLevel, std::max(decisions.next_line.superstep, decisions.storing)};
-  if (decisions.stopping && std::ranges::count(taken_, last_line, &Save::point) > 0) return true;
+  if (context_.is_at_the_stop(position)) return true;
   // A line on top of a pod save that is still being copied would be a third save in memory.
   const bool ends_in_line =
       level == kJobLevel && position[level].superstep + 1 == context_.decisions.next_line.superstep;

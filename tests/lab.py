@@ -129,6 +129,16 @@ def open_lab(folder, names):
         yield lab
 
 
+def stand_in_of(job, machine):
+    """The process on the head node that represents an entry of the status's "machines"."""
+    wanted = f"stand-in\0--dir={machine['dir']}\0"
+    for pid in job.processes():
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{pid}/cmdline").read_text().endswith(wanted):
+                return pid
+    raise LookupError(wanted)
+
+
 class Ssh:
     """An sshd on every host, which knows one key that is made for the test."""
 
@@ -172,11 +182,15 @@ def start_slurm(lab):
         "SlurmdParameters": "config_overrides",
         "SlurmdTimeout": 10,
         "MailProg": "/bin/true",
-        "NodeName": f"{','.join(lab.names)} CPUs=2",
+        "NodeName": f"{','.join(lab.names)} CPUs=2 Gres=gpu:2",
+        "GresTypes": "gpu",
         "PartitionName": "all Nodes=ALL Default=YES",
     }
     path = folder / "slurm.conf"
     path.write_text("".join(f"{name}={value}\n" for name, value in settings.items()))
+    for name, device in (("gpu0", "/dev/null"), ("gpu1", "/dev/zero")):
+        (folder / name).symlink_to(device)
+    (folder / "gres.conf").write_text(f"Name=gpu Flags=nvidia_gpu_env File={folder}/gpu[0-1]\n")
     env = ["env", f"SLURM_CONF={path}"]
 
     lab.run(HEAD, "/usr/sbin/mungekey", f"--keyfile={folder}/munge.key")

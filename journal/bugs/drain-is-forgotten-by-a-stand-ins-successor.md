@@ -1,4 +1,4 @@
-# A drained host comes back if its stand-in was killed during the drain (open)
+# A drained host comes back if its stand-in was killed during the drain
 
 **Found by** independent testing, by a model.
 
@@ -8,9 +8,10 @@ s. Expected, and what came: d stays away. Got "d has left" with status 0, and 15
 **Cause.** By reading: Only the killed process knew of the SIGTERM (src/cli/remote/stand_in.cpp:281), so its successor ends with
 `kEnded`, and launcher.cpp:103 starts the host again.
 
-**Fix.** None yet. An idea: As for drained-host-comes-back-if-a-file-is-left: record the drain in the machine's folder, or take it
-from the agent's last report.
+**Fix.** The launcher takes the drain from the agent's last report. `polder drain` had also said "has left" as soon as the
+stand-in died, even if that had not passed the signal on. It now asks the successor again, and waits for a report that says so.
+Without one it exits with 69.
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `test_a_drain_outlasts_the_stand_in_that_was_asked` in `tests/launch/test_other_fleets.py`.

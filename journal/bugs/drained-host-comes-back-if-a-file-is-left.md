@@ -1,4 +1,4 @@
-# A drained host comes back and takes ranks if one of its files could not be collected (open)
+# A drained host comes back and takes ranks if one of its files could not be collected
 
 **Found by** independent testing, by a model.
 
@@ -9,9 +9,8 @@ switch it off.
 **Cause.** By reading: One exit status carries two facts. `kFilesLeft` (src/cli/remote/stand_in.cpp:280) and `kIncomplete` hide
 `kDrained`, which launcher.cpp:103 needs. A stand-in's successor does not know of a drain either (read).
 
-**Fix.** None yet. An idea: Record the drain in the machine's folder, apart from how collecting went. Let `polder drain` say that
-files are left.
+**Fix.** The launcher takes the drain from the agent's last report, whatever its stand-in's exit status says of files.
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `test_a_drained_host_stays_away_although_a_file_is_left_there` in `tests/launch/test_other_fleets.py`.

@@ -1,4 +1,4 @@
-# A saved job starts anew, with no word, once another job's finished folder is deleted from --scratch (open)
+# A saved job starts anew, with no word, once another job's finished folder is deleted from --scratch
 
 **Found by** independent testing, by a model.
 
@@ -9,8 +9,8 @@ that prints every line again, with status 0. The save stays unseen in disk1.
 **Cause.** By reading: src/cli/remote/disk_claim.cpp:95 ends its search at the first number that is missing, and the last loop
 takes that number. A lower folder with no owner would be taken first too (read).
 
-**Fix.** None yet. An idea: List the scratch folder, and try all of the owner's folders before any that is free.
+**Fix.** A relay lists the scratch folder, and tries all of its job's folders before any other.
 
 **Cost.** None.
 
-**Test.** An expected failure in `tests/launch/test_open_bugs.py`.
+**Test.** `test_a_save_is_found_behind_a_folder_that_is_gone` in `tests/launch/test_other_fleets.py`.

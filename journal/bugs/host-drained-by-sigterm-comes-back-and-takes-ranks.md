@@ -9,7 +9,10 @@ a new agent with ranks, so the maintenance that follows is a crash.
 **Cause,** at `cd084d8`: src/cli/remote/stand_in.cpp:232 knows of a drain only by its own SIGTERM, and launcher.cpp:93 starts the machine
 again (read).
 
-**Open.** Nothing has been tried, and the cause is from reading. The idea: Take the drain from the agent's last report (it left, with no
-ending).
+**Fix.** The launcher takes the drain from the agent's last report: it left, with no ending. The host also stays out of the runs
+of `--resume-attempts`.
 
-**Test:** an expected failure in `tests/launch/test_open_bugs.py`.
+**Cost.** A host whose shutdown sends SIGTERM counts as drained, and does not return after a reboot.
+
+**Test.** `test_a_host_that_is_drained_by_sigterm_stays_away` and
+`test_a_host_that_was_drained_on_itself_stays_out_of_a_resume_attempt` in `tests/launch/test_other_fleets.py`.

@@ -1,4 +1,4 @@
-# In a larger allocation the seats take blank disks of a shared `--dir`, and the saved job starts anew (open)
+# In a larger allocation the seats take blank disks of a shared `--dir`, and the saved job starts anew
 
 **Found by** independent testing, by a model.
 
@@ -11,9 +11,9 @@ anew", and lines 0 to 32 again. The save was whole in `job/disk0` to `disk2`.
 spares can take all saved disks, and the seats make new ones. The seats are the founders, know no past, and `draw_up_plan` does
 not wait for standbys. Unlike `blank-spares-begin-a-saved-job-again`, these disks are new, so records on spares do not cure it.
 
-**Fix.** None yet. An idea: the launcher knows that there was a job save (it says so). Refuse to plan from 0 until all its slots
-have volunteered, or give slot N the folder `diskN` where the folder is shared.
+**Fix.** Relays take the job's folders by worth: the latest run's first, and among them those that had a seat. A launcher that
+sees saved disks starts no spare until most founders have taken theirs, and no run starts without most founders.
 
-**Cost.** None.
+**Cost.** Spares start a moment later in such a resume.
 
-**Test.** None yet.
+**Test.** `test_more_hosts_and_then_fewer_find_the_newest_disks` in `tests/launch/test_other_fleets.py`.

@@ -1,4 +1,4 @@
-# A job that moves between one node and several starts anew beside its save (open)
+# A job that moves between one node and several starts anew beside its save
 
 **Found by** independent testing, by a model.
 
@@ -12,9 +12,10 @@ the old save cannot be reached by the same command on 3 nodes either. - 1 node, 
 in `--dir/m0`, where several nodes use `--dir/diskN`. Neither looks at the other's folders. `deal_out` (cli/remote/fleet.cpp) cuts
 the working hosts to the saved job's one machine. `--local` against `--hosts` should do the same (not run).
 
-**Fix.** None yet. An idea: let both launchers offer both kinds of folder, or at least refuse to start anew while the other kind
-holds an unfinished job's save.
+**Fix.** Each launcher renames the other kind's folders in `--dir` to its own, `mN` to `diskN` and back. If the save is out of the
+new hosts' sight, the run is refused and names the remedies.
 
 **Cost.** None.
 
-**Test.** An expected failure in `tests/launch/test_open_bugs.py`.
+**Test.** `test_a_job_moves_between_one_host_and_several` and `test_a_save_that_is_out_of_sight_is_not_passed_over` in
+`tests/launch/test_other_fleets.py`.

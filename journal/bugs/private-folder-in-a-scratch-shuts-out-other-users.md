@@ -1,4 +1,4 @@
-# One job of a user with umask 077 shuts all other users out of a --scratch (open)
+# One job of a user with umask 077 shuts all other users out of a --scratch
 
 **Found by** independent testing, by a model.
 
@@ -9,8 +9,9 @@ iterator cannot open directory: Permission denied [scratch/disk0]".
 **Cause.** By reading: `try_take` (src/cli/remote/disk_claim.cpp) calls `is_free_for_a_machine`, whose `is_unused`
 (src/agent/disk/folder.cpp) throws for a folder that it may not list.
 
-**Fix.** None yet. An idea: Pass over a folder that belongs to another user.
+**Fix.** A folder is passed over if it, or its lock, is another user's and closed to this one. The owner alone does not tell,
+since some file systems give all files to one user.
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `OfOtherUsersArePassedOver` in `tests/launch/disk_claim_test.cpp`.

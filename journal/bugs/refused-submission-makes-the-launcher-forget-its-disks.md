@@ -1,4 +1,4 @@
-# After one refused submission, the right command no longer resumes on fewer nodes (open)
+# After one refused submission, the right command no longer resumes on fewer nodes
 
 **Found by** independent testing, by a model.
 
@@ -11,9 +11,9 @@ status 2: "parts of the job save at superstep 24 are on none of these disks. Sta
 **Cause.** By reading: `machines_of_saved_job` (cli/remote/fleet.cpp) reads the number of machines from the stand-ins' status
 files. `take_over` (cli/launch/run.cpp) removes those at each start, and a refused run writes none with seats.
 
-**Fix.** None yet. An idea: keep the saved job's number of machines in a durable file of `--dir`, replaced only by a run that has
-a job save.
+**Fix.** The number is kept in `.polder-machines` of `--dir`, which only a run that has started replaces. Without that file it
+comes from the disks' records, where the launcher sees them.
 
-**Cost.** None.
+**Cost.** One small synced file in a run.
 
-**Test.** None yet.
+**Test.** `test_a_refusal_does_not_make_the_launcher_forget_the_disks` in `tests/launch/test_other_fleets.py`.

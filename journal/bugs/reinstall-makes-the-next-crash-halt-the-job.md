@@ -1,4 +1,4 @@
-# After Polder is installed again, one crash ends a job under Slurm (open)
+# After Polder is installed again, one crash ends a job under Slurm
 
 **Found by** independent testing, by a model.
 
@@ -9,8 +9,8 @@ directory" and status 75, which ends the allocation.
 **Cause.** By reading: `own_program()` (os/process/process.cpp:225) reads `/proc/self/exe` at each call, and the remote launcher
 calls it for each successor (cli/remote/launcher.cpp:113, hosts.cpp:126 and 140). So ssh should do the same.
 
-**Fix.** None yet. An idea: read the path once, and do not let a successor that fails to start end the launcher.
+**Fix.** The path is read once. A stand-in that cannot be started counts as a machine that failed to start, and is tried again.
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `test_a_lost_host_returns_after_polder_was_installed_again` in `tests/launch/test_other_fleets.py`.

@@ -1,4 +1,4 @@
-# `scancel` or Slurm's time limit loses printed lines, and the resume exits with 0 (open)
+# `scancel` or Slurm's time limit loses printed lines, and the resume exits with 0
 
 **Found by** independent testing, by a model.
 
@@ -15,9 +15,9 @@ They take their own SIGTERM for a drain, start the killed workers again, and run
 `same-command-after-outage-wipes-kept-lines`; the rest is new. Seen with `proctrack/linuxproc` of Slurm 22.05.8.
 `proctrack/cgroup` was not tried.
 
-**Fix.** None yet. An idea: let the relay outlive SIGTERM (and SIGUSR1), and turn it into a stop of its agent at once, so that
-lines, save and `--collect` are through within KillWait.
+**Fix.** The relay outlives SIGTERM, so the launcher's stop reaches the agents, and their last lines and files come back. Slurm
+signals the workers too, so the pods first roll back to their saves in memory. `proctrack/cgroup` was not tried.
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `test_a_batch_job_saves_at_its_end_and_resumes_on_other_nodes[cancelled]` in `tests/launch/test_slurm.py`.

@@ -1,4 +1,4 @@
-# When the node that runs the batch script fails, the job finishes unseen and its lines are lost (open)
+# When the node that runs the batch script fails, the job finishes unseen and its lines are lost
 
 **Found by** independent testing, by a model.
 
@@ -11,9 +11,14 @@ stops at line 38. After `scancel`, the same script says "already finished" and e
 loss itself has the cause of `same-command-after-outage-wipes-kept-lines`: lines count as printed after 10 s, and the next relay
 truncates `output` (cli/remote/relay.cpp, `start_afresh`), also for a finished job.
 
-**Fix.** None yet. An idea: pass on the kept lines at the next start, also of a finished job. Under Slurm, let agents whose
-launcher stays away save, halt and end the allocation (`scontrol requeue`). Correct the manual.
+**Fix.** The next start prints the kept lines. The job runs on without its script, as it does without any launcher. When it has
+ended, a relay that hears nothing asks Slurm whether the script's node is still in the allocation, and if not, requeues the job.
+Requeueing at once was the other choice, but it would send a healthy job back into the queue. Slurm 22.05.8 empties the output
+file of a requeued job unless it has `--open-mode=append`, so any other job is cancelled, and so is one that was asked to stop.
+That next start had also said "the job starts anew" before "already finished", and no longer does.
+
+Left: the allocation stays idle if the node fails in the job's last 3 s. `--signal=B:` reaches nobody once the script is gone.
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `test_an_allocation_that_has_lost_its_script_ends_with_the_job` in `tests/launch/test_slurm.py`.

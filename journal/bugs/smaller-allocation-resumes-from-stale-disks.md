@@ -1,4 +1,4 @@
-# A smaller allocation claims only the lowest disks of a shared `--dir`, and misses the newest save (open)
+# A smaller allocation claims only the lowest disks of a shared `--dir`, and misses the newest save
 
 **Found by** independent testing, by a model.
 
@@ -11,9 +11,10 @@ job goes on from 35, while 72 is whole in the same `--dir`.
 `claim_disk` takes the lowest free folders. So `disk3` to `disk5` get no agent. Seats also move to high disks when a node fails
 and a spare takes over.
 
-**Fix.** None yet. An idea: where `--scratch` is shared, prefer the folders with the newest record, or start a spare for every
-`diskN` that has one.
+**Fix.** Relays take the job's folders by worth, not by number. The launcher reads the records that it can see, and starts as many
+agents as it takes to cover each disk with a seat or a part of the save.
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `test_more_hosts_and_then_fewer_find_the_newest_disks` in `tests/launch/test_other_fleets.py`, and
+`OfTheLatestRunsSeatsGoFirst` in `tests/launch/disk_claim_test.cpp`.

@@ -1,4 +1,4 @@
-# `polder stop` on a drained host says that the job has halted (open)
+# `polder stop` on a drained host says that the job has halted
 
 **Found by** independent testing of saves and resumes, by a model.
 
@@ -7,8 +7,10 @@
 **Cause.** A report with no ending and no live agent is taken for a halt, also in one machine's own folder, and `stop` always
 exits with 0.
 
-**Fix.** None yet. Such a machine should give the state as `unknown`, and `stop` should then exit with 69.
+**Fix.** In the folder of one machine of several, a report with no ending and no agent gives the state `unknown`, after a crash as
+after a drain. `stop` exits with 69 unless that machine was in the run, and in touch with it, to the end.
 
-**Cost.** None.
+**Cost.** After a power cut everywhere, each `--join` host says `unknown`, where it said `halted`.
 
-**Test.** `test_a_drained_host_does_not_say_that_the_job_has_halted` in `tests/cli/test_cluster_form.py`, expected to fail.
+**Test.** `test_a_host_that_has_left_does_not_say_that_the_job_has_halted` and
+`test_a_stop_on_a_host_that_has_found_no_run_does_not_pass_for_the_jobs` in `tests/cli/test_cluster_form.py`.

@@ -9,7 +9,7 @@ with status 0.
 
 **Fix.** A folder has an owner: the path from `--scratch` to the launcher's `--dir`. An id in `--dir` was the other
 choice, but it is lost with the launching machine. A job takes its own folders first, and another's only once that job
-has finished. A job with no folder is refused beside a halted one, since its `--dir` may only have been renamed.
+has finished. A saved job whose `--dir` was renamed is [refused](crashed-host-refuses-the-next-job.md).
 
 **Cost.** That refusal. Values of `--env` are still no part of what tells jobs apart.
 

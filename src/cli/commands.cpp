@@ -60,6 +60,34 @@ void send_signal(const MachineStatus& machine, int number) {
   }
 }
 
+// One machine of several can tell only if it was in the run, and in touch with it, to the end.
+bool knows_that_it_has_ended(const JobStatus& job, const fs::path& directory) {
+  if (job.state == JobState::kUnknown) return false;
+  if (job.state == JobState::kFinished || !job.ending || job.machines.empty()) return true;
+  const MachineStatus& machine = job.machines.front();
+  std::error_code gone;
+  return !fs::equivalent(machine.directory, directory, gone) || machine.report.seats <= 1 ||
+         (machine.report.status.started && !job.ending->was_alone);
+}
+
+// Returns the machine's last report. A stand-in that is killed meanwhile has a successor, which may
+// not know of the drain yet.
+std::optional<AgentReport> await_drain(MachineStatus machine) {
+  while (true) {
+    send_signal(machine, SIGTERM);
+    while (DirectoryLock::holder(machine.directory) == machine.report.pid) pause_briefly();
+    std::optional<MachineStatus> now;
+    const auto is_settled = [&] {
+      now = read_machine_status(machine.directory);
+      return !now || now->report.left || now->report.remote_host.empty() || now->present;
+    };
+    while (!await_exit(is_settled) && DirectoryLock::is_held(machine.directory)) continue;
+    if (!now || now->report.member.id != machine.report.member.id) return std::nullopt;
+    if (!now->present) return now->report;
+    machine = std::move(*now);
+  }
+}
+
 }  // namespace
 
 int show_status(const fs::path& directory, bool as_json) {
@@ -93,15 +121,14 @@ int stop_job(const fs::path& directory) {
       std::ranges::all_of(job.machines, is_here)) {
     ::kill(*runner, SIGUSR1);
   }
-  if (job.state == JobState::kUnknown && !job.ending)
+  if (std::ranges::any_of(job.machines, &MachineStatus::out_of_reach) && !job.ending)
     terminal().say("the job's hosts are out of reach. They get the stop if they answer again");
   while (DirectoryLock::is_held(directory)) pause_briefly();
-  if (job.state == JobState::kUnknown && !job.ending) {
-    job = require_job(directory);
-    if (!job.ending) {
-      terminal().say("the stop did not reach the job, which may be running. Give it on its hosts");
-      return exit_status(Outcome::kUnknown);
-    }
+  if (job.state == JobState::kUnknown && !job.ending) job = require_job(directory);
+  if (!knows_that_it_has_ended(job, directory)) {
+    terminal().say(
+        "the stop did not reach the job, which may be running. Give it on another of its machines");
+    return exit_status(Outcome::kUnknown);
   }
   terminal().say(job.ending ? describe(*job.ending) : "halted: no machine of the job is running");
   return 0;
@@ -124,9 +151,13 @@ int drain_machine(const fs::path& directory, const std::string& name) {
     throw UsageError(fmt::format("{} is out of this machine's reach. Give `polder drain` on {}",
                                  names[chosen], machines[chosen].report.remote_host));
   }
-  send_signal(machines[chosen], SIGTERM);
-  while (DirectoryLock::is_held(machines[chosen].directory)) pause_briefly();
-  const std::optional<AgentReport> last = read_report(machines[chosen].directory);
+  const std::optional<AgentReport> last = await_drain(machines[chosen]);
+  if (last && !last->left && !last->remote_host.empty()) {
+    terminal().say(
+        fmt::format("{} was lost from sight before it had left. See `polder status` on {}",
+                    names[chosen], last->remote_host));
+    return exit_status(Outcome::kUnknown);
+  }
   if (!last || !last->ending) {
     terminal().say(names[chosen] + " has left");
     return 0;

@@ -179,14 +179,26 @@ def test_sigterm_before_a_run_does_not_say_that_the_job_goes_on(start_machine):
     assert machine.finish().status == LOST_TOUCH
 
 
-@pytest.mark.xfail(strict=True, reason="stop-on-a-drained-host-says-that-the-job-has-halted")
-def test_a_drained_host_does_not_say_that_the_job_has_halted(start_machine):
+def stop_on(machine):
+    return run(program("polder"), "stop", "--dir", machine.directory).status
+
+
+@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL])
+def test_a_host_that_has_left_does_not_say_that_the_job_has_halted(start_machine, end):
     machines = [start_machine(number) for number in range(3)]
     machines[0].wait_for_superstep(2)
     start_machine(3).wait_for(lambda status: status["state"] == "running")
-    machines[2].launcher.terminate()
-    assert machines[2].finish().status == 0
-    assert run(program("polder"), "stop", "--dir", machines[2].directory).status != 0
+    machines[2].launcher.send_signal(end)
+    assert machines[2].finish().status == (0 if end == signal.SIGTERM else -end)
+    assert machines[2].status()["state"] == "unknown"
+    assert stop_on(machines[2]) == LOST_TOUCH
+    assert stop_on(machines[0]) == 0
+
+
+def test_a_stop_on_a_host_that_has_found_no_run_does_not_pass_for_the_jobs(start_machine):
+    machine = start_machine(0)
+    machine.wait_for(lambda status: status["machines"])
+    assert stop_on(machine) == LOST_TOUCH
 
 
 def test_a_pod_takes_back_a_third_domain(start_machine, dawdler):

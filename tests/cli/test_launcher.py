@@ -105,6 +105,16 @@ def test_the_job_outlives_its_launcher(start_job, dawdler):
     assert job.stdout == f"digest {dawdler.SUPERSTEPS}\n"
 
 
+def test_a_worker_in_a_session_of_its_own_ends_with_the_job(start_job, dawdler):
+    job = start_job("--shape 3 --local 3", "setsid", "--fork", "--wait", *dawdler.command)
+    machines = job.wait_for_superstep(1)["machines"]
+    with job.held():  # so that none can find out by itself
+        job.launcher.kill()
+        for machine in machines:
+            job.signal_machine(machine)
+        wait_until(lambda: not job.processes(), "the workers to end")
+
+
 def test_a_resume_waits_for_agents_that_are_just_dying(start_job, dawdler):
     job = start_job("--shape 3 --local 3", *dawdler.command)
     agents = job.wait_for_superstep(1)["machines"]

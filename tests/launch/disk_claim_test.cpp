@@ -6,6 +6,8 @@
 
 #include "agent/disk/lock.hpp"
 #include "agent/disk/stored_form.hpp"
+#include "agent/output/receipt.hpp"
+#include "cli/remote/streams.hpp"
 #include "model/errors.hpp"
 
 namespace polder::remote {
@@ -40,10 +42,42 @@ TEST_F(Disks, StayWithTheirJobUntilItHasFinished) {
 
   fs::create_directories(scratch_ / "disk0/saves");
   std::ofstream(scratch_ / "disk0/saves/job-0000000000000007-superstep-1-seat-0").close();
-  EXPECT_THROW(claim("fourth", "a", "one, renamed"), UsageError);
+  EXPECT_EQ(claim("fourth", "a", "four"), "disk2");
   write_record_file(scratch_ / "disk0/record", {.finished = true});
   EXPECT_EQ(claim("fifth", "a", "three"), "disk0");
   EXPECT_FALSE(fs::exists(scratch_ / "disk0/record"));
+}
+
+TEST_F(Disks, StayWithAFinishedJobUntilItsLinesArePrinted) {
+  const fs::path disk = scratch_ / claim("first", "a", "one");
+  write_record_file(disk / "record", {.finished = true});
+  std::ofstream(disk / "output") << "line\n";
+  ReceiptFile::renew(disk, 5);
+  EXPECT_EQ(claim("second", "a", "two"), "disk1");
+  ReceiptFile(disk).write({.printed_bytes = 5});
+  EXPECT_EQ(claim("third", "a", "three"), "disk0");
+}
+
+TEST_F(Disks, KeepWhatAProgramWritesPrivate) {
+  const fs::path disk = scratch_ / claim("first", "a");
+  std::ofstream(disk / "messages").close();
+  begin_streams(disk, {});
+  for (const char* name : {"output", "messages"})
+    EXPECT_EQ(fs::status(disk / name).permissions(), fs::perms{0600}) << name;
+}
+
+TEST_F(Disks, OfOtherUsersArePassedOver) {
+  for (const char* machine : {"a", "b", "c"}) {
+    const fs::path disk = scratch_ / claim("first", machine, "ann");
+    write_record_file(disk / "record", {.finished = true});
+    DirectoryLock::try_take(disk);
+  }
+  fs::permissions(scratch_, fs::perms{01777});
+  fs::permissions(scratch_ / "disk0", fs::perms{0700});
+  fs::permissions(scratch_ / "disk2", fs::perms{0777});
+  if (::seteuid(4242) != 0) GTEST_SKIP() << "it takes root";
+  EXPECT_NO_THROW(EXPECT_EQ(claim("second", "a", "bob"), "disk3"));
+  EXPECT_EQ(::seteuid(0), 0);
 }
 
 TEST_F(Disks, AreNotPassedOverForWhatIsLeftOfAnEarlierRun) {

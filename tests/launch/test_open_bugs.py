@@ -96,14 +96,3 @@ def test_a_private_results_folder_stays_private(lab, launch, ticker):
     ticker.finish(job)
     paths = [lab.work / name for name in ("results", "results/ranks", "results/ranks/0")]
     assert not all(path.stat().st_mode & stat.S_IROTH for path in paths)
-
-
-@is_open("crashed-host-refuses-the-next-job")
-def test_a_host_that_missed_a_finish_takes_the_next_job(lab, launch, ticker):
-    options = "--scratch scratch --no-respawn --save-every job=2"
-    first = launch(f"{options} --spares 1", hosts="abcd")
-    status = first.wait_for(lambda now: now["saved"] > 0)
-    victim = next(machine for machine in status["machines"] if machine["host"] == "c")
-    lab.run("c", "kill", "-KILL", victim["pid"])
-    ticker.finish(first)
-    assert launch(options, name="next").finish().status == 0

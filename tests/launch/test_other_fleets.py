@@ -1,10 +1,14 @@
-"""A saved job goes on in another number of hosts, or after one has left."""
+"""A saved job goes on in another number of hosts, after one has left, and beside other jobs."""
 
+import os
+import shutil
 import signal
+import subprocess
+from pathlib import Path
 
 import pytest
 
-from lab import HEAD, Ssh
+from lab import HEAD, Ssh, stand_in_of
 from local_cluster import program, wait_until
 
 
@@ -17,7 +21,7 @@ def host_letters():
 def launch(lab, start_job, ticker):
     ssh = Ssh(lab)
 
-    def start(hosts, options="", *, words=(), late="", directory=lab.shared / "job"):
+    def start(hosts, options="", *, words=(), late="", directory=lab.shared / "job", prefix=()):
         """With no hosts, it runs on the launching machine. Logins on those in `late` take 2 s."""
         flags = ["--shape", "6", *options.split()]
         if hosts:
@@ -28,7 +32,7 @@ def launch(lab, start_job, ticker):
             )
             flags += ["--hosts", "hosts", "--ssh", f"sh {login}"]
         command = *ticker.command, *words
-        return start_job(flags, *command, directory=directory, prefix=lab.on(HEAD))
+        return start_job(flags, *command, directory=directory, prefix=[*lab.on(HEAD), *prefix])
 
     return start
 
@@ -43,6 +47,17 @@ def halt(job):
 
 def is_protected(status):
     return status["state"] == "running" and all(pod["protected"] for pod in status["pods"])
+
+
+def assert_stays_away(job, host):
+    for supersteps in (0, 40):
+        status = job.wait_for_superstep(job.status()["superstep"] + supersteps)
+        assert host not in [machine["host"] for machine in status["machines"]]
+
+
+def is_pending(pid, number):
+    mask = Path(f"/proc/{pid}/status").read_text().split("ShdPnd:")[1].split()[0]
+    return int(mask, 16) >> (number - 1) & 1
 
 
 def test_more_hosts_and_then_fewer_find_the_newest_disks(launch, ticker):
@@ -118,6 +133,75 @@ def test_a_host_that_is_drained_by_sigterm_stays_away(lab, launch, ticker):
     job = launch("abcd", "--spares 1")
     victim = next(m for m in job.wait_for_superstep(2)["machines"] if m["host"] == "c")
     lab.run("c", "kill", "-TERM", victim["pid"])
-    gone = job.wait_for(lambda now: all(m["host"] != "c" for m in now["machines"]))
-    later = job.wait_for_superstep(gone["superstep"] + 40)
-    assert all(machine["host"] != "c" for machine in later["machines"])
+    job.wait_for(lambda now: all(m["host"] != "c" for m in now["machines"]))
+    assert_stays_away(job, "c")
+
+
+def test_a_drain_outlasts_the_stand_in_that_was_asked(lab, launch, ticker):
+    job = launch("abcd", directory=lab.work / "job")
+    machines = job.wait_for(is_protected)["machines"]
+    stand_in = stand_in_of(job, next(machine for machine in machines if machine["host"] == "d"))
+    os.kill(stand_in, signal.SIGSTOP)
+    drain = subprocess.Popen([*lab.on(HEAD), program("polder"), "drain", "--dir", "job", "d"])
+    wait_until(lambda: is_pending(stand_in, signal.SIGTERM), "the request")
+    os.kill(stand_in, signal.SIGKILL)
+    assert drain.wait(60) == 0
+    assert_stays_away(job, "d")
+
+
+def test_a_drained_host_stays_away_although_a_file_is_left_there(lab, launch, ticker):
+    job = launch("abcd", "--collect results", directory=lab.work / "job")
+    job.wait_for(is_protected)
+    (lab.work / "results/folder").touch()
+    lab.run("d", "sh", "-ec", "mkdir results/folder; touch results/folder/file")
+    lab.run(HEAD, program("polder"), "drain", "--dir", "job", "d")
+    wait_until(lambda: "results are left on d" in job.stderr, "the complaint")
+    assert_stays_away(job, "d")
+
+
+def test_a_host_that_missed_a_finish_takes_the_next_job(lab, launch, ticker):
+    options = "--scratch scratch --no-respawn --save-every job=2"
+    first = launch("abcd", f"{options} --spares 1")
+    wait_until(lambda: any(lab.disk("c").glob("scratch/disk0/saves/job-*")), "a save on c")
+    victim = next(m for m in first.wait_for(is_protected)["machines"] if m["host"] == "c")
+    lab.run("c", "kill", "-KILL", victim["pid"])
+    ticker.finish(first)
+    assert ticker.finish(launch("abc", options, directory=lab.shared / "next")) == ticker.LINES
+
+
+def test_a_save_is_not_passed_over_when_its_dir_is_renamed(lab, launch, ticker):
+    lines = halt(launch("abc", "--scratch scratch"))
+    ticker.release()
+    moved = (lab.shared / "job").rename(lab.shared / "renamed")
+    refused = launch("abc", "--scratch scratch", directory=moved).finish()
+    assert (refused.status, refused.stdout) == (2, "")
+    assert f"--dir {lab.shared}/job and --scratch {lab.work}/scratch" in refused.stderr
+    moved.rename(lab.shared / "job")
+    assert lines + ticker.finish(launch("abc", "--scratch scratch")) == ticker.LINES
+
+
+def test_disks_with_no_owner_go_to_the_job_that_runs_from_them(lab, launch, ticker):
+    """An earlier release named no owners, and its launcher kept no note of the disks."""
+    options = f"--scratch {lab.shared}/scratch"
+    lines = halt(launch("abcdef", options))
+    owners = [claim / "owner" for claim in lab.shared.glob("scratch/disk*/claim")]
+    for path in [*owners, lab.shared / "job/.polder-machines"]:
+        path.unlink()
+    stranger = launch("abc", options, words=["other"], directory=lab.shared / "stranger")
+    assert stranger.finish().status == 2
+    lines += halt(launch("abc", options))
+    assert [path.readlink().name for path in owners] == ["job"] * 6
+    assert lines + ticker.finish(launch("abc", options)) == ticker.LINES
+
+
+def test_a_lost_host_returns_after_polder_was_installed_again(lab, launch, ticker):
+    installed = lab.shared / "bin/polder"
+    installed.parent.mkdir()
+    (lab.shared / "lib").symlink_to(Path(program("polder")).parents[1] / "lib")
+    shutil.copy(program("polder"), installed)
+    job = launch("abc", prefix=["sh", "-c", f'exec {installed} "$@"'])
+    victim = next(m for m in job.wait_for(is_protected)["machines"] if not m["root"])
+    os.rename(shutil.copy(installed, lab.shared), installed)
+    lab.run(victim["host"], "kill", "-KILL", victim["pid"])
+    job.wait_for(lambda now: now["pods"][0]["rollbacks"] and len(now["machines"]) == 3)
+    assert ticker.finish(job) == ticker.LINES

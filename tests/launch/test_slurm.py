@@ -1,10 +1,11 @@
 """`polder run` with no flags about machines, inside an allocation of a real Slurm."""
 
 import os
+import signal
 
 import pytest
 
-from lab import HEAD, start_slurm
+from lab import HEAD, stand_in_of, start_slurm
 from local_cluster import program, wait_until
 
 
@@ -44,36 +45,99 @@ def test_settings_for_the_users_own_steps_do_not_reach_ours(lab, slurm, start_jo
     assert (result.status, result.stdout) == (0, "0 x\n1 x\n2 x\n"), result.stderr
 
 
-def test_a_batch_job_saves_when_warned_and_resumes_on_other_nodes(lab, slurm, ticker):
-    def submit(nodes):
-        script = lab.shared / "job.sh"
-        script.write_text(
+@pytest.mark.parametrize(
+    "more", ["--gpus=6 --cpus-per-gpu=1", "--gpus=6 --ntasks-per-gpu=1", "-n6 --gpus-per-task=1"]
+)
+def test_each_agent_gets_the_gpus_of_its_node(lab, slurm, start_job, more):
+    has_both = '[ "$CUDA_VISIBLE_DEVICES" = 0,1 ] && exec "$@"'
+    command = "sh", "-c", has_both, "-", program("chatter"), 3, 1, 1
+    salloc = [*lab.on(HEAD), "salloc", "--nodes=3", *more.split()]
+    job = start_job("--shape 3", *command, directory=lab.work / "job", env=slurm, prefix=salloc)
+    result = job.finish()
+    assert result.status == 0, result.stderr
+
+
+class Batches:
+    """Submits the manual's script, with the ticker."""
+
+    def __init__(self, lab, slurm, ticker):
+        self._lab, self._slurm = lab, slurm
+        self._script = lab.shared / "job.sh"
+        self._script.write_text(
             "#!/bin/sh\n"
             "export SLURM_STDINMODE=none SLURM_UNBUFFEREDIO=1\n"  # meant for the user's own steps
             "export SLURM_EXACT=1 SLURM_EXCLUSIVE= SLURM_LABELIO=1 SRUN_INPUT=none SRUN_OUTPUT=x\n"
             f"exec {program('polder')} run --shape 3 --dir job -- {ticker.command[0]} "
             f"{ticker.command[1]}\n"
         )
-        flags = ["--parsable", "--no-kill", f"--chdir={lab.shared}", f"--nodelist={nodes}"]
-        return on_head("sbatch", *flags, "--nodes=3", "--ntasks-per-node=2", script).strip()
 
-    def on_head(*command):
-        return lab.run(HEAD, "env", f"SLURM_CONF={slurm['SLURM_CONF']}", *command)
+    def ask(self, *command):
+        return self._lab.run(HEAD, "env", f"SLURM_CONF={self._slurm['SLURM_CONF']}", *command)
 
-    def output(number):
-        path = lab.shared / f"slurm-{number}.out"
+    def submit(self, nodes, *more):
+        flags = ["--parsable", "--no-kill", f"--chdir={self._lab.shared}", f"--nodelist={nodes}"]
+        flags += [f"--nodes={len(nodes.split(','))}", "--ntasks-per-node=2", *more]
+        return self.ask("sbatch", *flags, self._script).strip()
+
+    def output(self, number):
+        path = self._lab.shared / f"slurm-{number}.out"
         return path.read_text() if path.exists() else ""
 
-    def counted(number):
-        return [line for line in output(number).splitlines() if line.isdigit()]
+    def counted(self, number):
+        return [line for line in self.output(number).splitlines() if line.isdigit()]
 
-    first = submit("a,b,c")
-    wait_until(lambda: len(counted(first)) > 2, "the job to run")
-    on_head("scancel", "--batch", "--signal=USR1", first)
-    wait_until(lambda: not on_head("squeue", "-h"), "the job to halt")
-    assert "The same command resumes" in output(first)
+
+@pytest.fixture
+def batches(lab, slurm, ticker):
+    return Batches(lab, slurm, ticker)
+
+
+@pytest.mark.parametrize("how", ["--batch --signal=USR1", ""], ids=["warned", "cancelled"])
+def test_a_batch_job_saves_at_its_end_and_resumes_on_other_nodes(batches, ticker, how):
+    first = batches.submit("a,b,c")
+    wait_until(lambda: len(batches.counted(first)) > 2, "the job to run")
+    batches.ask("scancel", *how.split(), first)
+    wait_until(lambda: not batches.ask("squeue", "-h"), "the job to halt")
+    assert "The same command resumes" in batches.output(first)
 
     ticker.release()
-    second = submit("b,c,d")
-    wait_until(lambda: not on_head("squeue", "-h"), "the job to finish")
-    assert counted(first) + counted(second) == ticker.LINES, output(second)
+    second = batches.submit("b,c,d")
+    wait_until(lambda: not batches.ask("squeue", "-h"), "the job to finish")
+    assert batches.counted(first) + batches.counted(second) == ticker.LINES, batches.output(second)
+
+
+@pytest.mark.parametrize(("mode", "restarts"), [("append", 1), ("truncate", 0)])
+def test_an_allocation_that_has_lost_its_script_ends_with_the_job(
+    lab, batches, ticker, mode, restarts
+):
+    first = batches.submit("a,b,c,d", f"--open-mode={mode}")
+    wait_until(lambda: len(batches.counted(first)) > 10, "the job to run")
+    lab.power_off("a")
+    outputs = list(lab.shared.glob("job/disk*/output"))
+    later = str(len(batches.counted(first)) + 30)
+    wait_until(lambda: any(later in path.read_text().split() for path in outputs), "later lines")
+    ticker.release()
+    wait_until(lambda: batches.ask("squeue", "-ho%T") != "RUNNING\n", "the allocation to end")
+    assert f"Restarts={restarts}" in batches.ask("scontrol", "show", "job", first)
+
+
+def test_an_agent_keeps_its_step_when_its_connection_is_lost(
+    lab, slurm, batches, start_job, ticker
+):
+    """Where Slurm tracks processes by control group, it kills those of a step that has ended."""
+
+    def steps():
+        return set(batches.ask("squeue", "-s", "-ho%i").split())
+
+    salloc = [*lab.on(HEAD), "salloc", "--nodes=3"]
+    job = start_job(
+        "--shape 3", *ticker.command, directory=lab.work / "job", env=slurm, prefix=salloc
+    )
+    status = job.wait_for_superstep(2)
+    before = steps()
+    victim = next(machine for machine in status["machines"] if not machine["root"])
+    os.killpg(stand_in_of(job, victim), signal.SIGKILL)
+    wait_until(lambda: steps() - before, "another relay")
+    job.wait_for_superstep(job.status()["superstep"] + 10)
+    assert before < steps()
+    assert ticker.finish(job) == ticker.LINES

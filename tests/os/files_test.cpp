@@ -121,6 +121,15 @@ TEST_F(Files, AKeyIsPrivateAndNeverOverwritten) {
   EXPECT_THAT(message_of<UsageError>([&] { key.save(path); }), HasSubstr("already exists"));
 }
 
+TEST_F(Files, AnotherUsersKeyMayBeOpenToItsGroup) {
+  JobKey::generate().save(path);
+  fs::permissions(path, fs::perms::group_read, fs::perm_options::add);
+  if (::chown(path.c_str(), ::geteuid() + 1, ::getegid()) != 0) GTEST_SKIP() << "it takes root";
+  EXPECT_NO_THROW(JobKey::load(path));
+  fs::permissions(path, fs::perms::others_read, fs::perm_options::add);
+  EXPECT_THROW(JobKey::load(path), UsageError);
+}
+
 TEST_F(Files, ABadKeyIsExplained) {
   const auto why = [&] { return message_of<UsageError>([&] { JobKey::load(path); }); };
   EXPECT_THAT(why(), HasSubstr("No such file"));

@@ -1,5 +1,6 @@
 #include "cli/launch/progress_display.hpp"
 
+#include <algorithm>
 #include <condition_variable>
 
 #include "cli/status/history.hpp"
@@ -53,7 +54,10 @@ void ProgressDisplay::look() {
   terminal().set_progress(speaks_for_job && job->state == JobState::kRunning ? progress_line(*job)
                                                                              : "");
   if (!speaks_for_job) return;
-  const bool has_begun = job->state == JobState::kRunning || job->state == JobState::kFinished;
+  const auto has_started = [](const MachineStatus& one) { return one.report.status.started; };
+  const bool has_begun =
+      job->state == JobState::kRunning ||
+      (job->state == JobState::kFinished && std::ranges::any_of(job->machines, has_started));
   if (has_begun && std::exchange(expected_origin_, {}) > Superstep{} && !job->resumed_from) {
     terminal().say("the last run's job save is on none of these disks, so the job starts anew");
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <sstream>
 
 #include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
@@ -20,10 +21,30 @@ namespace fs = std::filesystem;
 constexpr const char* kMachinesFile = ".polder-machines";
 constexpr const char* kOwnDirectory = ".";
 
-unsigned noted_machines(const fs::path& directory) {
+// Of the last run, while it has a save.
+struct Note {
   unsigned machines = 0;
-  std::ifstream(directory / kMachinesFile) >> machines;
-  return machines;
+  fs::path directory;
+  fs::path scratch;
+};
+
+Note read_note(const fs::path& directory) {
+  Note note;
+  std::ifstream file(directory / kMachinesFile);
+  return file >> note.machines >> note.directory >> note.scratch ? note : Note();
+}
+
+// The hosts would take the disks for another job's, and begin anew.
+void refuse_if_moved(const RunOptions& options, const Note& note) {
+  if (note.machines == 0 || !options.archive.empty() ||
+      remote::owner_name(note.directory, note.scratch) ==
+          remote::owner_name(options.directory, scratch_of(options))) {
+    return;
+  }
+  throw UsageError(fmt::format(
+      "the job in {} was saved with --dir {} and --scratch {}, by which its hosts find the save. "
+      "Resume it with those, or pass --start-over",
+      options.directory.string(), note.directory.string(), note.scratch.string()));
 }
 
 bool is_blank(const fs::path& disk) {
@@ -56,7 +77,9 @@ fs::path move_disk(const fs::path& disk, const char* prefix) {
 
 SavedDisks survey_disks(const RunOptions& options) {
   if (options.start_over) return {};
-  SavedDisks saved{.machines = noted_machines(options.directory)};
+  const Note note = read_note(options.directory);
+  refuse_if_moved(options, note);
+  SavedDisks saved{.machines = note.machines};
   std::vector<fs::path> disks = local_disks(options.directory);
   std::ranges::copy(remote::disks_of(options.directory, kOwnDirectory), std::back_inserter(disks));
   if (const std::string owner = remote::owner_name(options.directory, scratch_of(options));
@@ -90,19 +113,24 @@ SavedDisks survey_disks(const RunOptions& options) {
   return saved;
 }
 
-void note_saved_machines(const fs::path& directory, unsigned machines) {
+void note_saved_machines(const RunOptions& options, unsigned machines) {
+  const fs::path path = options.directory / kMachinesFile;
   if (machines == 0) {
-    fs::remove(directory / kMachinesFile);
-  } else {
-    write_durably(directory / kMachinesFile, fmt::format("{}\n", machines));
+    fs::remove(path);
+    return;
   }
+  std::ostringstream note;  // which quotes the paths
+  note << machines << '\n'
+       << fs::absolute(options.directory) << '\n'
+       << fs::absolute(scratch_of(options)) << '\n';
+  write_durably(path, note.str());
 }
 
 void keep_disks_here(const RunOptions& options) {
   const fs::path& directory = options.directory;
   std::vector<fs::path> disks = remote::disks_of(directory, kOwnDirectory);
   std::erase_if(disks, is_blank);
-  if (disks.empty() && noted_machines(directory) > 0 && local_disks(directory).empty() &&
+  if (disks.empty() && read_note(directory).machines > 0 && local_disks(directory).empty() &&
       !options.start_over && options.archive.empty()) {
     throw UsageError(fmt::format(
         "the job in {} has its save on the disks of the hosts that ran it. Resume it on several "
@@ -110,7 +138,7 @@ void keep_disks_here(const RunOptions& options) {
         directory.string()));
   }
   for (const fs::path& disk : disks) remote::drop_claims(move_disk(disk, "m"));
-  note_saved_machines(directory, 0);
+  note_saved_machines(options, 0);
 }
 
 void offer_disks_to_hosts(const fs::path& directory) {

@@ -15,11 +15,11 @@ struct SavedDisks {
   std::filesystem::path local_file;
 };
 
-// For a run on other hosts.
+// For a run on other hosts. Throws UsageError if they would not find the save under these names.
 SavedDisks survey_disks(const RunOptions& options);
 
 // Keeps the number for survey_disks. Zero says that there is nothing to resume.
-void note_saved_machines(const std::filesystem::path& directory, unsigned machines);
+void note_saved_machines(const RunOptions& options, unsigned machines);
 
 // These rename the disks in --dir for the coming run. The first throws UsageError if the job's save
 // is on other hosts.

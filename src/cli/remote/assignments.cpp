@@ -10,6 +10,7 @@
 #include "cli/launch/ports.hpp"
 #include "cli/remote/collect.hpp"
 #include "cli/remote/disk_claim.hpp"
+#include "cli/remote/slurm.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"

@@ -1,6 +1,8 @@
 #include "cli/remote/disk_claim.hpp"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -8,6 +10,7 @@
 
 #include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
+#include "cli/remote/streams.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 
@@ -21,6 +24,14 @@ constexpr const char* kRunPrefix = "run-";
 constexpr const char* kClaims = "claim";
 constexpr const char* kOwnerLink = "owner";
 
+std::vector<fs::path> run_tokens(const fs::path& claims) {
+  std::vector<fs::path> tokens = list_directory(claims);
+  std::erase_if(tokens, [](const fs::path& path) {
+    return !path.filename().native().starts_with(kRunPrefix);
+  });
+  return tokens;
+}
+
 // Some shared file systems keep locks to each host, as BeeGFS does by default. But on all of them,
 // only one host can make a directory.
 bool take_for_run(const fs::path& claims, const std::string& run, std::string machine) {
@@ -28,14 +39,24 @@ bool take_for_run(const fs::path& claims, const std::string& run, std::string ma
   const fs::path token = claims / (kRunPrefix + run);
   if (!fs::create_directory(token)) return fs::exists(token / machine);
   fs::create_directory(token / machine);
-  for (const fs::path& path : list_directory(claims)) {
-    if (path != token && path.filename().native().starts_with(kRunPrefix)) fs::remove_all(path);
+  for (const fs::path& path : run_tokens(claims)) {
+    if (path != token) fs::remove_all(path);
   }
   return true;
 }
 
 fs::path folder_at(const fs::path& scratch, unsigned number) {
   return scratch / fmt::format("{}{}", kPrefix, number);
+}
+
+// Not by its owner alone, since some file systems give all files to one user.
+bool is_another_users(const fs::path& folder) {
+  const auto is_closed = [](const fs::path& path, int uses) {
+    struct stat status {};
+    return ::stat(path.c_str(), &status) == 0 && status.st_uid != ::geteuid() &&
+           ::eaccess(path.c_str(), uses) != 0 && errno == EACCES;
+  };
+  return is_closed(folder, R_OK | W_OK | X_OK) || is_closed(folder / kLockFile, R_OK | W_OK);
 }
 
 std::vector<fs::path> all_disks(const fs::path& scratch) {
@@ -45,7 +66,8 @@ std::vector<fs::path> all_disks(const fs::path& scratch) {
     unsigned number = 0;
     std::from_chars(name.data() + std::min(name.size(), kPrefix.size()), name.data() + name.size(),
                     number);
-    if (name == folder_at(scratch, number).filename()) numbered[number] = path;
+    if (name == folder_at(scratch, number).filename() && !is_another_users(path))
+      numbered[number] = path;
   }
   std::vector<fs::path> disks;
   for (const auto& [number, path] : numbered) disks.push_back(path);
@@ -58,23 +80,27 @@ std::string owner_of(const fs::path& folder) {
   return fs::read_symlink(folder / kClaims / kOwnerLink, missing);
 }
 
-bool is_halted(const fs::path& folder) {
-  return !DirectoryLock::is_held(folder) && SaveFolder(folder).holds_anything() &&
-         !read_record(folder).record.value_or(DiskRecord{}).finished;
+// An earlier release named no owners. Only a run that starts from such a disk shows whose it is.
+bool is_used_without_owner(const fs::path& folder) {
+  return owner_of(folder).empty() && is_free_for_a_machine(folder) && has_had_a_relay(folder) &&
+         owner_of(folder).empty();  // a new one gets its owner before its relay
 }
 
-bool has_finished(const fs::path& folder) {
+bool is_done_with(const fs::path& folder) {
   return !DirectoryLock::is_held(folder) &&
-         read_record(folder).record.value_or(DiskRecord{}).finished;
+         read_record(folder).record.value_or(DiskRecord{}).finished && !owes_lines(folder);
 }
 
 // Whether it was nobody's or the owner's, and is now this machine's.
 bool try_take(const fs::path& folder, const Claimant& claimant) {
-  if (!is_free_for_a_machine(folder)) return false;
+  if (is_another_users(folder) || !is_free_for_a_machine(folder)) return false;
   mark_machine_folder(folder);
-  give_to_owner(folder, claimant.owner);
+  if (is_another_users(folder)) return false;  // who has made it just now
+  if (!is_used_without_owner(folder)) {
+    give_to_owner(folder, claimant.owner);
+    if (owner_of(folder) != claimant.owner) return false;
+  }
   const fs::path claims = folder / kClaims;
-  if (owner_of(folder) != claimant.owner) return false;
   const auto is_of_this_run = [&] { return fs::exists(claims / (kRunPrefix + claimant.run)); };
   if (!await_exit([&] { return !DirectoryLock::is_held(folder) || is_of_this_run(); })) {
     throw UsageError(fmt::format(
@@ -91,9 +117,10 @@ void free_finished(const fs::path& folder, const Claimant& claimant) {
   const fs::path turn = folder / kClaims / ("freeing-" + claimant.run);
   std::error_code lost;
   if (!fs::create_directory(turn, lost)) return;
-  if (owner_of(folder) != claimant.owner && has_finished(folder)) {
+  if (owner_of(folder) != claimant.owner && is_done_with(folder)) {
     SaveFolder(folder).remove_all();
     fs::remove(folder / kRecordFile);
+    for (const fs::path& token : run_tokens(folder / kClaims)) fs::remove_all(token);
     fs::remove(folder / kClaims / kOwnerLink);
   }
   fs::remove(turn);
@@ -110,21 +137,25 @@ std::string owner_name(const fs::path& directory, const fs::path& scratch) {
 
 std::vector<fs::path> disks_of(const fs::path& scratch, const std::string& owner) {
   std::vector<fs::path> disks = all_disks(scratch);
-  std::erase_if(disks, [&](const fs::path& disk) { return owner_of(disk) != owner; });
+  std::erase_if(disks, [&](const fs::path& disk) {
+    return owner_of(disk) != owner && !is_used_without_owner(disk);
+  });
   return disks;
 }
 
 void sort_by_worth(std::vector<fs::path>& disks) {
-  std::map<fs::path, std::tuple<std::uint64_t, bool, Superstep>> worth;
+  std::map<fs::path, std::tuple<bool, std::uint64_t, bool, Superstep>> worth;
   for (const fs::path& disk : disks) {
     const DiskRecord record = read_record(disk).record.value_or(DiskRecord());
-    worth[disk] = {record.run, !record.seats.empty(), record.job_save};
+    const bool is_surely_the_jobs = record != DiskRecord() && !owner_of(disk).empty();
+    worth[disk] = {is_surely_the_jobs, record.run, !record.seats.empty(), record.job_save};
   }
   std::ranges::stable_sort(disks, std::greater(),
                            [&](const fs::path& disk) { return worth[disk]; });
 }
 
 void give_to_owner(const fs::path& disk, const std::string& owner) {
+  if (!owner_of(disk).empty()) return;
   fs::create_directories(disk / kClaims);
   std::error_code taken;
   fs::create_symlink(owner, disk / kClaims / kOwnerLink, taken);
@@ -134,11 +165,7 @@ void give_to_owner(const fs::path& disk, const std::string& owner) {
 
 void drop_claims(const fs::path& disk) { fs::remove_all(disk / kClaims); }
 
-bool has_had_a_relay(const fs::path& disk) {
-  return std::ranges::any_of(list_directory(disk / kClaims), [](const fs::path& path) {
-    return path.filename().native().starts_with(kRunPrefix);
-  });
-}
+bool has_had_a_relay(const fs::path& disk) { return !run_tokens(disk / kClaims).empty(); }
 
 fs::path claim_disk(const fs::path& scratch, const Claimant& claimant) {
   std::vector<fs::path> own = disks_of(scratch, claimant.owner);
@@ -146,23 +173,9 @@ fs::path claim_disk(const fs::path& scratch, const Claimant& claimant) {
   for (const fs::path& folder : own) {
     if (try_take(folder, claimant)) return folder;
   }
-  std::vector<fs::path> others;
-  bool has_one = false;
   for (const fs::path& folder : all_disks(scratch)) {
-    if (std::ranges::count(own, folder) == 0 && try_take(folder, claimant)) return folder;
-    has_one = has_one || owner_of(folder) == claimant.owner;
-    if (!owner_of(folder).empty() && owner_of(folder) != claimant.owner) others.push_back(folder);
-  }
-  // Its --dir may only have been renamed.
-  if (const auto halted = std::ranges::find_if(others, is_halted);
-      !has_one && halted != others.end()) {
-    throw UsageError(fmt::format(
-        "{} holds the save of a halted job, whose --dir is {}. Give that --dir to resume it, or "
-        "give this job another --scratch",
-        halted->string(), (scratch / owner_of(*halted)).lexically_normal().string()));
-  }
-  for (const fs::path& folder : others) {
-    if (has_finished(folder)) free_finished(folder, claimant);
+    if (std::ranges::count(own, folder) > 0) continue;
+    if (!owner_of(folder).empty() && is_done_with(folder)) free_finished(folder, claimant);
     if (try_take(folder, claimant)) return folder;
   }
   unsigned number = 0;

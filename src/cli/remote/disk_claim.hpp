@@ -15,19 +15,24 @@ struct Claimant {
 
 // The worthiest of the owner's that is free. So each finds an agent again in a resume, in whatever
 // order the hosts are named. Within a run, a folder stays with the machine that took it. Throws
-// UsageError where a new folder would hide a save.
+// UsageError if an earlier run is alive in one. Folders of unfinished jobs and of other users are
+// passed over.
 std::filesystem::path claim_disk(const std::filesystem::path& scratch, const Claimant& claimant);
 
 std::string owner_name(const std::filesystem::path& directory,
                        const std::filesystem::path& scratch);
+
+// With those that may be anybody's, as they were used without an owner.
 std::vector<std::filesystem::path> disks_of(const std::filesystem::path& scratch,
                                             const std::string& owner);
 
 // Those of the latest run come first, and among them those that had a seat.
 void sort_by_worth(std::vector<std::filesystem::path>& disks);
 
-// For disks that pass between a job on one host and a job on several.
+// Unless it has one.
 void give_to_owner(const std::filesystem::path& disk, const std::string& owner);
+
+// For disks that pass between a job on one host and a job on several.
 void drop_claims(const std::filesystem::path& disk);
 bool has_had_a_relay(const std::filesystem::path& disk);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cli/launch/saved_disks.hpp"
+#include "cli/remote/slurm.hpp"
 #include "cli/status/status_text.hpp"
 #include "model/errors.hpp"
 

@@ -20,11 +20,6 @@ constexpr std::uintmax_t kMaxHostFileBytes = std::uintmax_t{4} << 20;
 constexpr std::size_t kMaxWordBytes = 300;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
-std::vector<std::string> words_of(const std::string& text) {
-  std::istringstream stream(text);
-  return {std::istream_iterator<std::string>(stream), {}};
-}
-
 // No name starts with a dash, which ssh would take for an option.
 std::optional<Host> parse_host(const std::vector<std::string>& words) {
   static const std::regex kNamed(R"((?:(\w[\w.-]*)@)?(\w[\w.-]*)(?::(\d{1,6}))?)");
@@ -54,6 +49,11 @@ std::vector<std::string> ssh_command(const std::string& ssh, const Host& host,
 }
 
 }  // namespace
+
+std::vector<std::string> words_of(const std::string& text) {
+  std::istringstream stream(text);
+  return {std::istream_iterator<std::string>(stream), {}};
+}
 
 std::vector<Host> parse_host_file(std::string_view text, const std::string& source) {
   if (text.find('\0') != text.npos) {
@@ -98,46 +98,12 @@ std::vector<Host> read_host_file(const fs::path& path) {
   return parse_host_file(read_file(path), path);
 }
 
-std::vector<Host> slurm_hosts() {
-  const char* list = std::getenv("SLURM_JOB_NODELIST");
-  if (!list) throw UsageError("SLURM_JOB_NODELIST is not set. Give --hosts or --local");
-  std::vector<Host> hosts;
-  for (const std::string& line :
-       output_of({"scontrol", "--all", "--oneliner", "show", "node", list})) {
-    std::map<std::string, std::string> fields;
-    for (const std::string& word : words_of(line)) {
-      const std::size_t equals = word.find('=');
-      fields.try_emplace(word.substr(0, equals), word.substr(equals + 1));
-    }
-    // A node that has failed is no longer in the allocation, but it is still in the variable.
-    if (fields.contains("NodeName") && !fields["State"].starts_with("DOWN")) {
-      hosts.push_back({.name = fields["NodeName"], .address = fields["NodeAddr"]});
-    }
-  }
-  if (hosts.empty()) throw UsageError(fmt::format("Slurm has no working node among {}", list));
-  return hosts;
-}
-
 // The path is all that the host's shell gets to see.
 std::vector<std::string> relay_over_ssh(const std::string& ssh, const Host& host) {
   std::vector<std::string> command = ssh_command(
       ssh, host, {"-T", "-oBatchMode=yes", "-oConnectTimeout=10", "-oServerAliveInterval=5"});
   command.push_back(fmt::format(
       "exec '{}' relay", std::regex_replace(own_program().string(), std::regex("'"), R"('\'')")));
-  return command;
-}
-
-// A step for each agent, so that the loss of a node ends no step but its own.
-std::vector<std::string> relay_over_slurm(const Host& host) {
-  // These are meant for the user's own steps. They would send the relay's messages to a file, label
-  // them or echo them through a terminal, or keep the agent from the whole node.
-  std::vector<std::string> command = words_of(
-      "env -u SLURM_STDINMODE -u SLURM_STDOUTMODE -u SLURM_STDERRMODE -u SRUN_INPUT -u SRUN_OUTPUT "
-      "-u SRUN_ERROR -u SLURM_UNBUFFEREDIO -u SLURM_LABELIO -u SLURM_EXACT -u SLURM_EXCLUSIVE "
-      "-u SRUN_CPUS_PER_TASK "
-      "srun --nodes=1 --ntasks=1 --ntasks-per-node=1 --overlap --whole --cpu-bind=none --mpi=none "
-      "--export=ALL --job-name=polder");
-  command.insert(command.end(), {"--nodelist=" + host.name, own_program(), "relay"});
   return command;
 }
 

@@ -13,20 +13,19 @@ struct Host {
   std::string user;               // for ssh; empty for its default
   std::optional<unsigned> slots;  // how many workers it has cores for
   std::string address;            // how other hosts reach it; empty if not looked up
+  std::optional<unsigned> gpus;   // for its Slurm steps to ask for
 
   bool operator==(const Host&) const = default;
 };
+
+std::vector<std::string> words_of(const std::string& text);
 
 // As MPI launchers read them. `source` names the text in messages.
 std::vector<Host> parse_host_file(std::string_view text, const std::string& source);
 std::vector<Host> read_host_file(const std::filesystem::path& path);
 
-// The nodes of the allocation that this process is in.
-std::vector<Host> slurm_hosts();
-
 // `ssh` is the command with its options, separated by spaces.
 std::vector<std::string> relay_over_ssh(const std::string& ssh, const Host& host);
-std::vector<std::string> relay_over_slurm(const Host& host);
 
 // The host's real name, if ssh knows it under an alias.
 std::string address_for_ssh(const std::string& ssh, const Host& host);

@@ -102,7 +102,7 @@ void RemoteRun::note_saves(const JobStatus& job) {
   const unsigned machines = has_save && !is_finished ? fleet_.machines : 0;
   if ((!has_started && !is_finished) || machines == noted_machines_) return;
   try {
-    note_saved_machines(options_.directory, machines);
+    note_saved_machines(options_, machines);
     noted_machines_ = machines;
   } catch (const std::system_error&) {
     return;  // the job does not need this disk, and the next look tries again

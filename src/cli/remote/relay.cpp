@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <thread>
 
 #include "agent/disk/folder.hpp"
 #include "agent/disk/lock.hpp"
@@ -14,6 +15,7 @@
 #include "cli/launch/detach.hpp"
 #include "cli/remote/disk_claim.hpp"
 #include "cli/remote/file_sender.hpp"
+#include "cli/remote/slurm.hpp"
 #include "cli/remote/streams.hpp"
 #include "cli/remote/wire.hpp"
 #include "model/errors.hpp"
@@ -30,6 +32,8 @@ namespace fs = std::filesystem;
 constexpr Duration kLookGap = 10ms;
 constexpr Duration kReportGap = 100ms;
 constexpr Duration kCollectGap = 2s;
+constexpr Duration kOrphanSilence = 3s;  // a stand-in speaks every second
+constexpr Duration kSlurmGap = 10s;
 constexpr std::size_t kMaxLinesBytes = std::size_t{256} << 10;
 constexpr std::uint64_t kMaxUnhandledBytes = 8 * kMaxLinesBytes;
 
@@ -54,6 +58,11 @@ class Relay {
   bool pass_on_files();
   void pass_on_last_files();
   void pass_on_the_rest();
+  bool is_unheard() const {
+    return wire_.is_closed() || Time::clock::now() > heard_ + kOrphanSilence;
+  }
+  void outlive_agent();
+  void release_allocation();
 
   Wire& wire_;
   Order order_;
@@ -63,6 +72,8 @@ class Relay {
   Delivery delivery_;
   std::optional<FileSender> files_;
   std::string report_;
+  bool has_started_ = false;  // the agent's run
+  Time heard_ = Time::clock::now();
   Time report_due_;
   Time files_due_;
 };
@@ -129,6 +140,7 @@ bool Relay::agent_is_alive() {
 void Relay::heed_requests(Duration patience) {
   for (const std::string& message : wire_.receive(patience).messages) {
     std::visit([this](const auto& request) { take(request); }, decode<Request>(message));
+    heard_ = Time::clock::now();
   }
 }
 
@@ -189,6 +201,10 @@ void Relay::pass_on_report() {
   std::string report = read_report_file(disk_);
   if (report.empty() || report == report_) return;
   report_ = std::move(report);
+  if (!has_started_ && parse_report(report_).value_or(AgentReport()).status.started) {
+    has_started_ = true;
+    give_to_owner(disk_, order_.owner);
+  }
   wire_.send(News(Report{report_}));
 }
 
@@ -228,6 +244,27 @@ void Relay::pass_on_the_rest() {
   pass_on_last_files();
 }
 
+// Slurm kills what is left of a step whose task has ended, and an agent needs no connection.
+void Relay::outlive_agent() {
+  if (wire_.is_closed()) files_.reset();
+  while (agent_is_alive()) std::this_thread::sleep_for(kReportGap);
+}
+
+// Once the job has ended with no launcher to hear of it. The first wait lets the other agents exit.
+void Relay::release_allocation() {
+  const std::optional<AgentReport> report = read_report(disk_);
+  if (!report || !report->status.pod || !report->ending || report->ending->was_alone ||
+      report->ending->outcome == Outcome::kUnknown) {
+    return;
+  }
+  for (Time due = Time::clock::now() + kSlurmGap; is_unheard() && !signals().terminate;) {
+    wire_.is_closed() ? std::this_thread::sleep_for(kReportGap) : heed_requests(kReportGap);
+    if (Time::clock::now() < due) continue;
+    release_if_orphaned(!report->ending->was_asked);
+    due = Time::clock::now() + kSlurmGap;
+  }
+}
+
 void Relay::run() {
   order_.disk.empty() ? start_agent() : find_agent();
   while (agent_is_alive() && !wire_.is_closed()) {
@@ -241,7 +278,9 @@ void Relay::run() {
     is_busy |= pass_on_files();
     heed_requests(is_busy ? 0ms : kLookGap);
   }
-  if (wire_.is_closed()) return;
+  if (is_in_a_step()) outlive_agent();
+  if (was_launched_from_a_node()) release_allocation();
+  if (wire_.is_closed() || (signals().terminate && is_unheard())) return;
   pass_on_the_rest();
   wire_.send(News(Ended{.left_behind = files_ ? files_->failure() : ""}));
 }

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "agent/disk/lock.hpp"
@@ -68,6 +69,12 @@ class Call {
     ends_ = {};
     ::kill(pid_, SIGKILL);
     ::waitpid(pid_, nullptr, 0);
+  }
+
+  // An srun has a child that kills the step, and so the agent, if that srun dies.
+  void spare_the_agent() const {
+    std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", pid_));
+    for (pid_t child = 0; children >> child;) ::kill(child, SIGKILL);
   }
 
   std::optional<Wire> wire;
@@ -278,6 +285,7 @@ void StandIn::call() {
       if (!has_ended_) complaint_ = std::move(line);
     }
   }
+  if (!has_ended_ && !signals().kill && !assignment_.order.disk.empty()) call.spare_the_agent();
 }
 
 StandInExit StandIn::run() {

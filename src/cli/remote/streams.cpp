@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -38,6 +39,11 @@ Descriptor start_afresh(const fs::path& path) {
 
 }  // namespace
 
+bool owes_lines(const fs::path& disk) {
+  const fs::path output = disk / kStreamFiles.at(index(Stream::kOutput));
+  return fs::exists(output) && !undelivered_lines(output, ReceiptFile(disk)).empty();
+}
+
 std::vector<Descriptor> begin_streams(const fs::path& disk, const Order& order) {
   const auto path_of = [&](Stream stream) { return disk / kStreamFiles.at(index(stream)); };
   const fs::path output = path_of(Stream::kOutput);
@@ -66,6 +72,8 @@ std::vector<Descriptor> begin_streams(const fs::path& disk, const Order& order) 
   streams.emplace_back(checked(::open(output.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC),
                                "cannot write " + output.string()));
   streams.push_back(start_afresh(path_of(Stream::kMessages)));
+  // It holds whatever the workers write, so it is as private as `output`.
+  ::fchmod(streams.back().get(), 0600);
   require(write_fully(streams.back().get(), message), path_of(Stream::kMessages));
   streams.push_back(start_afresh(path_of(Stream::kEvents)));
   return streams;

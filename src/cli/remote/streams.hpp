@@ -10,4 +10,7 @@ namespace polder::remote {
 // as printed and no launcher has had. Those of another command go to `unread-output`.
 std::vector<Descriptor> begin_streams(const std::filesystem::path& disk, const Order& order);
 
+// Whether it holds such lines.
+bool owes_lines(const std::filesystem::path& disk);
+
 }  // namespace polder::remote

@@ -156,11 +156,13 @@ void settle_state(JobStatus& job, bool is_local, bool is_held) {
   } else if (!started && !job.ending && (any_live || is_held)) {
     job.state = JobState::kStarting;
   } else {
-    const auto may_be_working = [&](const MachineStatus& machine) {
+    const auto hides_the_job = [&](const MachineStatus& machine) {
+      // One of several that was drained or has crashed knows nothing of what came after.
+      if (!is_local) return !job.ending && machine.report.seats > 1;
       return !job.ending && machine.out_of_reach && is_seated(job, machine.report.member.id);
     };
     const bool is_unknown =
-        outcome == Outcome::kUnknown || std::ranges::any_of(job.machines, may_be_working);
+        outcome == Outcome::kUnknown || std::ranges::any_of(job.machines, hides_the_job);
     job.state = is_unknown ? JobState::kUnknown : JobState::kHalted;
   }
 }

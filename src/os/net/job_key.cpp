@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <openssl/rand.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <asio/ip/address.hpp>
 #include <set>
 
 #include "model/errors.hpp"
+#include "os/descriptor.hpp"
 #include "os/files/files.hpp"
 #include "os/net/address.hpp"
 #include "os/net/openssl.hpp"
@@ -121,8 +124,10 @@ JobKey JobKey::load(const fs::path& path) {
     throw UsageError(failure.what());
   }
   if (!is_job_key(pem)) throw unusable(fmt::format("{} is not a job key", name));
-  if ((fs::status(path).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
-      fs::perms::none) {
+  // A key that is another user's, as a mounted secret is root's, can be read only through a group.
+  struct stat status {};
+  checked(::stat(path.c_str(), &status), "cannot read the key " + name);
+  if ((status.st_mode & (status.st_uid == ::geteuid() ? S_IRWXG | S_IRWXO : S_IRWXO)) != 0) {
     throw UsageError(fmt::format("other users can get at the key {0}; run `chmod 600 {0}`", name));
   }
   return JobKey(std::move(pem));

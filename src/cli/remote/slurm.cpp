@@ -1,0 +1,132 @@
+#include "cli/remote/slurm.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <regex>
+
+#include "model/errors.hpp"
+#include "os/process/process.hpp"
+
+namespace polder::remote {
+namespace {
+
+// Tells a step where its launcher runs, if that is on one of the job's nodes.
+constexpr const char* kScriptNode = "POLDER_SCRIPT_NODE";
+
+// Of a line of scontrol's.
+std::map<std::string, std::string> fields_of(const std::string& line) {
+  std::map<std::string, std::string> fields;
+  for (const std::string& word : words_of(line)) {
+    const std::size_t equals = word.find('=');
+    fields.try_emplace(word.substr(0, equals), word.substr(equals + 1));
+  }
+  return fields;
+}
+
+// The number of one of an array's tasks also names the others.
+std::map<std::string, std::string> fields_of_job(const std::string& number) {
+  for (const std::string& line : output_of({"scontrol", "--oneliner", "show", "job", number})) {
+    if (auto fields = fields_of(line); fields["JobId"] == number) return fields;
+  }
+  return {};
+}
+
+std::vector<std::string> names_in(const std::string& node_list) {
+  return output_of({"scontrol", "show", "hostnames", node_list});
+}
+
+// A step that asks for no GPUs takes over the job's request. One for the whole job fits on no
+// single node, and one for each task leaves the agent few. Empty for any other.
+std::map<std::string, unsigned> gpus_by_node() {
+  const char* job = std::getenv("SLURM_JOB_ID");
+  if (!job || (!std::getenv("SLURM_GPUS") && !std::getenv("SLURM_GPUS_PER_TASK"))) return {};
+  static const std::regex kGpus(R"((?:^|,)gpu(?::[^:(,]+)?:(\d{1,6})\()");  // gpu:a100:2(IDX:0,3)
+  std::map<std::string, unsigned> gpus;
+  bool is_ours = false;
+  for (const std::string& line : output_of({"scontrol", "--details", "show", "job", job})) {
+    auto fields = fields_of(line);
+    if (fields.contains("JobId")) is_ours = fields["JobId"] == job;
+    if (!is_ours || !fields.contains("Nodes")) continue;
+    const std::string& resources = fields["GRES"];
+    unsigned count = 0;
+    for (std::sregex_iterator match(resources.begin(), resources.end(), kGpus), end; match != end;
+         ++match) {
+      count += std::stoul(match->str(1));
+    }
+    for (const std::string& node : names_in(fields["Nodes"])) gpus[node] = count;
+  }
+  return gpus;
+}
+
+}  // namespace
+
+std::vector<Host> slurm_hosts() {
+  const char* list = std::getenv("SLURM_JOB_NODELIST");
+  if (!list) throw UsageError("SLURM_JOB_NODELIST is not set. Give --hosts or --local");
+  std::vector<Host> hosts;
+  for (const std::string& line :
+       output_of({"scontrol", "--all", "--oneliner", "show", "node", list})) {
+    auto fields = fields_of(line);
+    // A node that has failed is no longer in the allocation, but it is still in the variable.
+    if (fields.contains("NodeName") && !fields["State"].starts_with("DOWN")) {
+      hosts.push_back({.name = fields["NodeName"], .address = fields["NodeAddr"]});
+    }
+  }
+  if (hosts.empty()) throw UsageError(fmt::format("Slurm has no working node among {}", list));
+  const std::map<std::string, unsigned> gpus = gpus_by_node();
+  for (Host& host : hosts) {
+    if (gpus.contains(host.name)) host.gpus = gpus.at(host.name);
+  }
+  return hosts;
+}
+
+// A step for each agent, so that the loss of a node ends no step but its own.
+std::vector<std::string> relay_over_slurm(const Host& host) {
+  // These are meant for the user's own steps. They would send the relay's messages to a file, label
+  // them or echo them through a terminal, or keep the agent from the whole node and its GPUs.
+  std::vector<std::string> command = words_of(
+      "env -u SLURM_STDINMODE -u SLURM_STDOUTMODE -u SLURM_STDERRMODE -u SRUN_INPUT -u SRUN_OUTPUT "
+      "-u SRUN_ERROR -u SLURM_UNBUFFEREDIO -u SLURM_LABELIO -u SLURM_EXACT -u SLURM_EXCLUSIVE "
+      "-u SRUN_CPUS_PER_TASK -u SLURM_GPUS -u SLURM_GPUS_PER_TASK "
+      "-u SLURM_GPU_BIND -u SLURM_NTASKS_PER_GPU");
+  if (const char* node = std::getenv("SLURMD_NODENAME"))
+    command.push_back(fmt::format("{}={}", kScriptNode, node));
+  command.insert(command.end(),
+                 {"srun", "--nodes=1", "--ntasks=1", "--ntasks-per-node=1", "--overlap", "--whole",
+                  "--cpu-bind=none", "--mpi=none", "--export=ALL", "--job-name=polder"});
+  if (host.gpus) command.push_back(fmt::format("--gpus={}", *host.gpus));
+  command.insert(command.end(), {"--nodelist=" + host.name, own_program(), "relay"});
+  return command;
+}
+
+bool is_in_a_step() { return std::getenv("SLURM_STEP_ID") != nullptr; }
+
+bool was_launched_from_a_node() { return std::getenv(kScriptNode) != nullptr; }
+
+void release_if_orphaned(bool may_requeue) {
+  const char* number = std::getenv("SLURM_JOB_ID");
+  const char* script_node = std::getenv(kScriptNode);
+  if (!number || !script_node) return;
+  try {
+    auto job = fields_of_job(number);
+    if (job["JobState"] != "RUNNING") return;
+    const std::vector<std::string> nodes = names_in(job["NodeList"]);
+    if (nodes.empty() || std::ranges::count(nodes, script_node) > 0) return;
+    const std::string name = job.contains("ArrayTaskId")
+                                 ? fmt::format("{}_{}", job["ArrayJobId"], job["ArrayTaskId"])
+                                 : number;
+    // In any other mode, a requeued job empties the file with the lines that were printed.
+    const char* mode = std::getenv("SLURM_OPEN_MODE");
+    if (may_requeue && job["Requeue"] == "1" && mode && mode[0] == 'a') {
+      output_of({"scontrol", "requeue", name});
+    } else {
+      output_of({"scancel", name});
+    }
+  } catch (const UsageError&) {
+    return;  // the controller is busy, or another relay was first
+  }
+}
+
+}  // namespace polder::remote

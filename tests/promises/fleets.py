@@ -65,9 +65,12 @@ class Fleet(ABC):
         return any(recording.process.poll() is None for recording in self.recordings.values())
 
     def stop(self) -> None:
-        live = next(r for r in self.recordings.values() if r.process.poll() is None)
-        command = [f"{self.setup.programs}/polder", "stop", f"--dir={live.directory}"]
-        subprocess.run(command, capture_output=True, check=True)
+        """Asks further machines while the last one says that it could not reach the job."""
+        for live in (r for r in list(self.recordings.values()) if r.process.poll() is None):
+            command = [f"{self.setup.programs}/polder", "stop", f"--dir={live.directory}"]
+            done = subprocess.run(command, capture_output=True)
+            if done.returncode != os.EX_UNAVAILABLE:
+                return done.check_returncode()
 
     def end_run(self) -> None:
         self.cut_power()

@@ -136,8 +136,10 @@ def test_an_agent_keeps_its_step_when_its_connection_is_lost(
     status = job.wait_for_superstep(2)
     before = steps()
     victim = next(machine for machine in status["machines"] if not machine["root"])
-    os.killpg(stand_in_of(job, victim), signal.SIGKILL)
+    os.kill(stand_in_of(job, victim), signal.SIGKILL)
     wait_until(lambda: steps() - before, "another relay")
     job.wait_for_superstep(job.status()["superstep"] + 10)
+    parent = lab.run(victim["host"], "ps", "-o", "ppid=", "-p", victim["pid"]).strip()
+    assert lab.run(victim["host"], "ps", "-ww", "-o", "args=", "-p", parent).endswith(" relay\n")
     assert before < steps()
     assert ticker.finish(job) == ticker.LINES

@@ -1,5 +1,6 @@
 #include "control/client/http_client.hpp"
 
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
@@ -15,20 +16,59 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr long kMaxIdleConnections = 32;
+constexpr std::size_t kMaxRequestsToAServer = 8;
+
+// For a server whose host takes its packets. A busy host can take seconds, and a frozen one for ever.
+constexpr Duration kLongestStandstill = 30s;
+
+constexpr int kLagsInAnAnswer = 3;
+constexpr Duration kLagMemory = 2s;
+
+// A host that acknowledges nothing for this long is cut off, however busy its programs are.
+constexpr Duration kIdleBeforeProbes = 2s;
+constexpr Duration kUnansweredProbes = 3s;
+
+std::string server_of(const std::string& url) {
+  return url.substr(0, url.find('/', url.find("//") + 2));
+}
+
+// libcurl would parse the files for each connection, which takes longer than its handshake.
+CURLcode copy_identity(CURL*, SSL_CTX* to, SSL_CTX* from) {
+  SSL_CTX_set_mode(to, SSL_MODE_NO_AUTO_CHAIN);  // the server has the authority already
+  const bool is_copied = SSL_CTX_use_certificate(to, SSL_CTX_get0_certificate(from)) == 1 &&
+                         SSL_CTX_use_PrivateKey(to, SSL_CTX_get0_privatekey(from)) == 1 &&
+                         SSL_CTX_set1_verify_cert_store(to, SSL_CTX_get_cert_store(from)) == 1;
+  return is_copied ? CURLE_OK : CURLE_SSL_CERTPROBLEM;
+}
+
+int limit_silence(HttpClient* client, curl_socket_t socket, curlsocktype) {
+  const auto set = [socket](int level, int name, int value) {
+    ::setsockopt(socket, level, name, &value, sizeof value);
+  };
+  const Duration idle = kIdleBeforeProbes + client->slack() / 4;
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle / 1s));
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>((idle + kUnansweredProbes) / 1ms));
+  return CURL_SOCKOPT_OK;
+}
 
 }  // namespace
 
 class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
  public:
-  Transfer(HttpClient& client, Done done)
-      : client_(client), done_(std::move(done)), deadline_(client.loop()) {
+  Transfer(HttpClient& client, Server& server, Done done)
+      : client_(client),
+        server_(server),
+        done_(std::move(done)),
+        timeout_(client.loop()),
+        standstill_(client.loop()) {
     set(CURLOPT_PREREQDATA, this);
     set(CURLOPT_PREREQFUNCTION, &Transfer::on_connected);
     set(CURLOPT_PRIVATE, this);
     set(CURLOPT_WRITEDATA, this);
     set(CURLOPT_WRITEFUNCTION, &Transfer::append);
     add_header("Expect:");  // or a large body waits a round trip for permission
-    curl_multi_add_handle(client_.multi_.get(), easy_);
   }
 
   ~Transfer() {
@@ -49,33 +89,77 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
   }
 
   void stream_to(Received received) { received_ = std::move(received); }
-  void pass_on_news() { received_(std::exchange(body_, {})); }
+  void pass_on_news() {
+    if (!is_given_up_) received_(std::exchange(body_, {}));
+  }
 
+  bool has_started() const { return started_.has_value(); }
   bool is_shaking_hands() const { return is_opening_; }
 
-  void start_limit(Duration timeout) {
-    const Time end = began_ + last_step() + timeout;
-    deadline_.start(end - now(), [this, timeout, step = last_step()] {
-      if (last_step() > step) return start_limit(timeout);
-      curl_multi_remove_handle(client_.multi_.get(), easy_);
-      shared_from_this()->finish(CURLE_OPERATION_TIMEDOUT);
+  void start() {
+    started_ = now();
+    curl_multi_add_handle(client_.multi_.get(), easy_);
+    if (received_) return;
+    watch(standstill_, kLongestStandstill + client_.slack(),
+          [this] { finish(CURLE_OPERATION_TIMEDOUT); });
+  }
+
+  void start_timeout(Duration timeout) {
+    watch(timeout_, timeout, [this] {
+      const auto self = shared_from_this();
+      give_up();
+      done_({});
     });
   }
 
+  void give_up() {
+    is_given_up_ = true;
+    timeout_.cancel();
+    if (!started_ || received_) leave();
+  }
+
   void finish(CURLcode result) {
-    deadline_.cancel();
-    is_opening_ = false;
+    const auto self = shared_from_this();
     long status = 0;
     curl_easy_getinfo(easy_, CURLINFO_RESPONSE_CODE, &status);
+    const bool is_cut_off = now() > last_step() + kIdleBeforeProbes + kUnansweredProbes / 2;
     // All job keys have the same subject, so another's certificate shows as a bad signature.
     HttpReply reply{.stranger = result == CURLE_PEER_FAILED_VERIFICATION ||
-                                result == CURLE_SSL_CONNECT_ERROR};
-    reply.refused = result == CURLE_COULDNT_CONNECT;
+                                (result == CURLE_SSL_CONNECT_ERROR && !is_cut_off)};
+    reply.refused = result == CURLE_COULDNT_CONNECT && !is_cut_off;
     if (result == CURLE_OK) (status == 200 ? reply.body.emplace() : reply.error) = std::move(body_);
-    done_(std::move(reply));
+    if (reply.body && !received_) {
+      server_.answered = now();
+      server_.took = now() - *started_;
+    }
+    // Those that waited for this connection would fare no better.
+    std::vector<std::shared_ptr<Transfer>> ended{self};
+    for (const auto& other : server_.transfers) {
+      if (is_opening_ && !other->has_started()) ended.push_back(other);
+    }
+    for (const auto& transfer : ended) transfer->leave();
+    for (const auto& transfer : ended) {
+      if (!std::exchange(transfer->is_given_up_, true)) transfer->done_(std::exchange(reply, {.refused = reply.refused, .stranger = reply.stranger}));
+    }
   }
 
  private:
+  void leave() {
+    is_opening_ = false;
+    timeout_.cancel();
+    standstill_.cancel();
+    curl_multi_remove_handle(client_.multi_.get(), easy_);
+    client_.admit_soon();
+    server_.transfers.remove(shared_from_this());
+  }
+
+  // Calls `expired` once that long has passed without a step.
+  void watch(Timer& timer, Duration limit, const std::function<void()>& expired) {
+    timer.start(last_step() + limit - now(), [=, this, &timer, step = last_step()] {
+      last_step() > step ? watch(timer, limit, expired) : expired();
+    });
+  }
+
   // Zero until it is reached, and on a connection that was open already.
   Duration time_to(CURLINFO step) const {
     curl_off_t microseconds = 0;
@@ -83,12 +167,13 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
     return std::chrono::microseconds(microseconds);
   }
 
-  Duration last_step() const {
-    return std::max(time_to(CURLINFO_CONNECT_TIME_T), time_to(CURLINFO_APPCONNECT_TIME_T));
+  Time last_step() const {
+    return started_.value_or(asked_) + std::max(time_to(CURLINFO_CONNECT_TIME_T), time_to(CURLINFO_APPCONNECT_TIME_T));
   }
 
   static int on_connected(Transfer* self, char*, char*, int, int) {
     self->is_opening_ = false;
+    self->client_.admit_soon();
     return CURL_PREREQFUNC_OK;
   }
 
@@ -101,9 +186,13 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
   }
 
   HttpClient& client_;
+  Server& server_;
   Done done_;
-  Timer deadline_;
-  Time began_ = now();
+  Timer timeout_;
+  Timer standstill_;
+  Time asked_ = now();
+  std::optional<Time> started_;
+  bool is_given_up_ = false;
   bool is_opening_ = true;
   Received received_;
   CURL* easy_ = curl_easy_init();
@@ -111,13 +200,16 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
   std::string body_;
 };
 
-HttpClient::HttpClient(asio::io_context& loop, IdentityFiles identity, Duration slack)
+HttpClient::HttpClient(asio::io_context& loop, const IdentityFiles& identity, Duration slack)
     : loop_(loop),
-      identity_(std::move(identity)),
       slack_(slack),
       epoll_(loop, checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       timer_(loop),
-      multi_(curl_multi_init(), curl_multi_cleanup) {
+      multi_(curl_multi_init(), curl_multi_cleanup),
+      admission_(loop) {
+  identity_.use_certificate_file(identity.certificate, asio::ssl::context::pem);
+  identity_.use_private_key_file(identity.private_key, asio::ssl::context::pem);
+  identity_.load_verify_file(identity.authority);
   const curl_socket_callback on_socket = [](CURL*, curl_socket_t socket, int wanted, void* self,
                                             void*) {
     static_cast<HttpClient*>(self)->watch_socket(socket, wanted);
@@ -135,6 +227,30 @@ HttpClient::HttpClient(asio::io_context& loop, IdentityFiles identity, Duration 
   await_sockets();
 }
 
+HttpClient::~HttpClient() = default;
+
+Duration HttpClient::lag(const std::string& url) const {
+  const auto server = servers_.find(server_of(url));
+  if (server == servers_.end()) return {};
+  const Duration lag = kLagsInAnAnswer * server->second.took;
+  return now() < server->second.answered + kLagMemory ? lag : Duration();
+}
+
+void HttpClient::admit_soon() {
+  admission_.start({}, [this] { admit(); });
+}
+
+void HttpClient::admit() {
+  for (auto& [name, server] : servers_) {
+    std::size_t under_way = 0;
+    for (const auto& transfer : server.transfers) {
+      if (++under_way > kMaxRequestsToAServer) break;
+      if (!transfer->has_started()) transfer->start();
+      if (transfer->is_shaking_hands()) break;
+    }
+  }
+}
+
 bool HttpClient::is_shaking_hands(const Request& request) { return request->is_shaking_hands(); }
 
 Duration HttpClient::jitter() {
@@ -142,21 +258,26 @@ Duration HttpClient::jitter() {
 }
 
 HttpClient::Request HttpClient::get(const std::string& url, Duration timeout, Done done) {
-  auto transfer = std::make_shared<Transfer>(*this, std::move(done));
+  Server& server = servers_[server_of(url)];
+  const auto transfer = std::make_shared<Transfer>(*this, server, std::move(done));
+  server.transfers.push_back(transfer);
+  admit_soon();
   transfer->set(CURLOPT_URL, url.c_str());
-  if (timeout > 0s) transfer->start_limit(timeout);
+  if (timeout > 0s) transfer->start_timeout(timeout + lag(url));
   // One connection for each request, so that a stalled one holds up no other.
   transfer->set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  transfer->set(CURLOPT_SOCKOPTDATA, this);
+  transfer->set(CURLOPT_SOCKOPTFUNCTION, &limit_silence);
   transfer->set(CURLOPT_PROXY, "");
   transfer->set(CURLOPT_NOSIGNAL, 1L);
   transfer->set(CURLOPT_QUICK_EXIT, 1L);  // cancelling must not wait for a name lookup
-  transfer->set(CURLOPT_SSLCERT, identity_.certificate.c_str());
-  transfer->set(CURLOPT_SSLKEY, identity_.private_key.c_str());
+  transfer->set(CURLOPT_SSL_CTX_DATA, identity_.native_handle());
+  transfer->set(CURLOPT_SSL_CTX_FUNCTION, &copy_identity);
   // The job key is the only authority. Whoever holds it can issue any name, so names prove nothing.
-  transfer->set(CURLOPT_CAINFO, identity_.authority.c_str());
+  transfer->set(CURLOPT_CAINFO, nullptr);
   transfer->set(CURLOPT_CAPATH, nullptr);
   transfer->set(CURLOPT_SSL_VERIFYHOST, 0L);
-  return transfer;
+  return {transfer.get(), [transfer](Transfer*) { transfer->give_up(); }};
 }
 
 HttpClient::Request HttpClient::post(const std::string& url, const std::string& body,
@@ -204,12 +325,12 @@ void HttpClient::drive(curl_socket_t socket) {
   int count = 0;
   curl_multi_socket_action(multi_.get(), socket, 0, &count);
   for (const auto& weak : std::exchange(streams_with_news_, {})) {
-    if (const Request transfer = weak.lock()) transfer->pass_on_news();
+    if (const auto transfer = weak.lock()) transfer->pass_on_news();
   }
   while (const CURLMsg* message = curl_multi_info_read(multi_.get(), &count)) {
     Transfer* transfer = nullptr;
     curl_easy_getinfo(message->easy_handle, CURLINFO_PRIVATE, &transfer);
-    transfer->shared_from_this()->finish(message->data.result);
+    transfer->finish(message->data.result);
   }
 }
 

@@ -4,6 +4,9 @@
 #include <curl/curl.h>
 
 #include <asio/posix/stream_descriptor.hpp>
+#include <asio/ssl/context.hpp>
+#include <list>
+#include <map>
 #include <optional>
 #include <random>
 #include <string>
@@ -21,51 +24,69 @@ struct HttpReply {
   bool stranger = false;            // the handshake failed, as with another job key
 };
 
+// A handshake costs a server many times what a request does, so impatience never costs one. A
+// request that is given up runs on unheard, and leaves its connection to the next. No connection to
+// a server is opened while another is being opened. The kernel ends those whose packets are lost.
+//
 // Callbacks run on the loop, never inside a call to this class.
 class HttpClient {
   class Transfer;
 
  public:
-  // Dropping it cancels the request, even from its own callback. It must not outlive the client.
+  // Dropping it ends its callbacks, even from one of them. It must not outlive the client.
   using Request = std::shared_ptr<Transfer>;
   using Done = std::function<void(HttpReply)>;
   using Received = std::function<void(std::string_view)>;
 
-  HttpClient(asio::io_context& loop, IdentityFiles identity, Duration slack = {});
+  HttpClient(asio::io_context& loop, const IdentityFiles& identity, Duration slack = {});
+  ~HttpClient();
 
-  // What a large fleet adds to the time limits of its store. To give up on a request is to close
-  // its connection, so impatience with busy keepers would bury them in handshakes.
+  // What a large fleet adds to the time limits of its store.
   Duration slack() const { return slack_; }
   Duration jitter();  // a random share of that
 
   asio::io_context& loop() const { return loop_; }
 
-  // The timeout begins again with each step in opening a connection.
+  // The timeout begins again with each step in opening a connection, and grows by the server's lag.
+  // With none, the request lasts until it has made no step for half a minute.
   [[nodiscard]] Request get(const std::string& url, Duration timeout, Done done);
   [[nodiscard]] Request post(const std::string& url, const std::string& body, Duration timeout,
                              Done done);
 
-  // Passes on the reply as it comes, with no time limit.
+  // Passes on the reply as it comes, with no time limit. To drop it is to close its connection.
   [[nodiscard]] Request stream(const std::string& url, const std::string& body, const char* header,
                                Received received, Done done);
 
   // Whether it still waits for its connection, which another would get no sooner.
   static bool is_shaking_hands(const Request& request);
 
+  // How long to allow for that server's load, by its last answer if that was just now.
+  Duration lag(const std::string& url) const;
+
  private:
+  struct Server {
+    std::list<std::shared_ptr<Transfer>> transfers;  // oldest first
+    Duration took{};                                 // for its last answer
+    Time answered;
+  };
+
+  void admit_soon();
+  void admit();
   void watch_socket(curl_socket_t socket, int wanted);
   void set_timer(long milliseconds);
   void await_sockets();
   void drive(curl_socket_t socket);
 
   asio::io_context& loop_;
-  IdentityFiles identity_;
+  asio::ssl::context identity_{asio::ssl::context::tls_client};
   Duration slack_;
   std::minstd_rand random_{std::random_device()()};
   asio::posix::stream_descriptor epoll_;  // over all of libcurl's sockets
   Timer timer_;
   std::vector<std::weak_ptr<Transfer>> streams_with_news_;
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_;
+  std::map<std::string, Server> servers_;  // by the start of their URLs
+  Timer admission_;
 };
 
 }  // namespace polder::control

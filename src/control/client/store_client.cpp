@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "control/ports.hpp"
 
@@ -19,8 +18,10 @@ using namespace std::chrono_literals;
 constexpr Duration kLeastPatience = 50ms;
 constexpr Duration kMostPatience = 1s;
 constexpr Duration kRushForEachMachine = 1ms;
-constexpr Duration kDeadline = 5s;
 constexpr Duration kPatiencePerByte = 500ns;  // a large request is slow without being lost
+
+// A request that is not repeated may be outdated, so no copies are made after this.
+constexpr Duration kWantedFor = 5s;
 
 // A machine with a seat makes no call between crashes. Its last one, at the start or in a recovery,
 // was probably slow, and says nothing of the store's load now.
@@ -68,65 +69,100 @@ bool StoreClient::is_ours(const Json& header) {
 void StoreClient::note_term(const Json& header, const std::string& keeper) {
   const std::uint64_t term = number(header, "raft_term");
   if (term <= term_ || std::exchange(term_, term) == 0) return;
-  for (auto call = calls_.begin(); call != calls_.end(); ++call) attempt(call, keeper);
+  for (auto call = calls_.begin(); call != calls_.end(); ++call) {
+    if (is_wanted(*call)) attempt(call, keeper);
+  }
+}
+
+// Returns whether no new call may be made.
+bool StoreClient::renew(CallPlace same) {
+  if (same != calls_.end()) same->asked = now();
+  return same != calls_.end() || calls_.size() >= kMaxCalls;
 }
 
 void StoreClient::transact(const Transaction& transaction, std::function<void(bool)> answered) {
-  const auto under_way = busy_slots_ | std::views::values;
-  if (calls_.size() >= kMaxCalls || std::ranges::count(under_way, transaction) > 0) return;
+  const auto is_same = [&](const Call& call) { return call.transaction == transaction; };
+  if (renew(std::ranges::find_if(calls_, is_same))) return;
   std::size_t slot = 0;
-  while (!busy_slots_.try_emplace(slot, transaction).second) ++slot;
+  while (!busy_slots_.insert(slot).second) ++slot;
   const Ticket ticket{fmt::format("{}{:016x}/{}", kSlotPrefix, index(self_), slot), ++sequence_};
   call("/v3/kv/txn", gateway_.transaction_once(transaction, ticket),
        [this, slot, ticket, answered = std::move(answered)](const std::optional<Json>& reply) {
          busy_slots_.erase(slot);
          if (!reply) return;
          if (const auto applied = Gateway::outcome(*reply, ticket)) answered(*applied);
-       });
+       })->transaction = transaction;
 }
 
 void StoreClient::read(const Json& range, Replied replied) {
-  if (calls_.size() >= kMaxCalls || std::ranges::count(calls_, range.dump(), &Call::body) > 0) {
-    return replied(std::nullopt);
-  }
+  if (renew(std::ranges::find(calls_, range.dump(), &Call::body))) return replied(std::nullopt);
   call("/v3/kv/range", range, std::move(replied));
 }
 
-void StoreClient::call(std::string path, const Json& body, Replied replied) {
+StoreClient::CallPlace StoreClient::call(std::string path, const Json& body, Replied replied) {
   const CallPlace call = calls_.emplace(calls_.end(), http_.loop());
   call->path = std::move(path);
   call->body = body.dump();
   call->replied = std::move(replied);
-  call->began = now();
+  call->asked = call->began = now();
   if (finished_ && now() > *finished_ + kMemory) latency_ = std::min(latency_, kUsualLatency);
   call->patience = std::max(least_patience_, std::min(3 * latency_, kMostPatience));
-  call->deadline.start(kDeadline + http_.slack(), [this, call] { finish(call, std::nullopt); });
   attempt(call, keeper_after(best_keeper_, 0));
+  return call;
 }
 
 void StoreClient::attempt(CallPlace call, const std::string& keeper) {
-  const auto done = [this, call, keeper](const HttpReply& http_reply) {
+  const auto [first, last] = call->copies.equal_range(keeper);
+  if (std::none_of(first, last,
+                   [](auto& copy) { return HttpClient::is_shaking_hands(copy.second.request); })) {
+    send(call, keeper);
+  }
+  call->keeper = keeper;
+  const Duration lag = http_.lag(url_of(keeper, Service::kEtcdClients));
+  call->next_attempt.start(std::max(call->patience, lag) + kPatiencePerByte * call->body.size(),
+                           [this, call] { hedge(call); });
+}
+
+void StoreClient::send(CallPlace call, const std::string& keeper) {
+  const auto copy = call->copies.emplace(keeper, Copy{.sent = now()});
+  const auto done = [this, call, copy, keeper](const HttpReply& http_reply) {
+    call->copies.erase(copy);
     auto reply = parse_reply(http_reply);
     if (reply && is_ours(reply->at("header"))) {
       best_keeper_ = keeper;
-      finish(call, std::move(reply));
-    } else if (tells_of_election(http_reply)) {
+      return finish(call, std::move(reply));
+    }
+    if (!is_wanted(*call)) return;
+    if (tells_of_election(http_reply)) {
       attempt(call, keeper);
-    } else if (call->attempts.size() < location_.keeper_list.voters.size()) {
+    } else if (++call->failures + call->copies.size() < location_.keeper_list.voters.size()) {
       attempt(call, keeper_after(call->keeper, 1));
     }
   };
-  call->keeper = keeper;
   const std::string url = url_of(keeper, Service::kEtcdClients) + call->path;
-  const auto [first, last] = call->attempts.equal_range(keeper);
-  if (std::none_of(first, last,
-                   [](auto& sent) { return HttpClient::is_shaking_hands(sent.second); })) {
-    call->attempts.emplace(keeper, http_.post(url, call->body, kDeadline + http_.slack(), done));
+  copy->second.request = http_.post(url, call->body, {}, done);
+}
+
+void StoreClient::hedge(CallPlace call) {
+  if (!is_wanted(*call) && call->copies.empty()) return finish(call, std::nullopt);
+  call->patience = std::min(2 * call->patience, std::max(kMostPatience, least_patience_));
+  for (std::size_t steps = 1; steps <= location_.keeper_list.voters.size(); ++steps) {
+    const std::string& keeper = keeper_after(call->keeper, steps);
+    if (is_wanted(*call) && is_worth_a_copy(*call, keeper)) return attempt(call, keeper);
   }
-  call->next_attempt.start(call->patience + kPatiencePerByte * call->body.size(), [this, call] {
-    call->patience = std::min(2 * call->patience, kMostPatience + http_.slack());
-    attempt(call, keeper_after(call->keeper, 1));
-  });
+  call->next_attempt.start(call->patience, [this, call] { hedge(call); });
+}
+
+bool StoreClient::is_wanted(const Call& call) const {
+  return now() < call.asked + kWantedFor + http_.slack();
+}
+
+// A keeper that has copies already gets each further one after twice as long.
+bool StoreClient::is_worth_a_copy(const Call& call, const std::string& keeper) const {
+  const auto [first, last] = call.copies.equal_range(keeper);
+  if (first == last) return true;
+  const Time newest = std::prev(last)->second.sent;
+  return now() - newest >= newest - first->second.sent;
 }
 
 void StoreClient::finish(CallPlace call, std::optional<Json> reply) {

@@ -3,6 +3,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "control/client/gateway.hpp"
 
@@ -12,8 +13,8 @@ namespace polder::control {
 // plan and after a crash in every pod. Nothing is taken for lost sooner.
 Duration rush_time(std::size_t machines);
 
-// A repeat of a request that is still under way is dropped. It would need a new connection, and the
-// handshakes of a fleet's repeats would keep a slow store from ever catching up.
+// A repeat of a request that is still under way is dropped, and a call lasts for as long as a keeper
+// may be working on it. So a store gets fewer requests the slower it is.
 //
 // Callbacks must not destroy the client.
 class StoreClient {
@@ -46,23 +47,35 @@ class StoreClient {
   void read(const Json& range, Replied replied);
 
  private:
+  struct Copy {
+    HttpClient::Request request;
+    Time sent;
+  };
+
   struct Call {
-    explicit Call(asio::io_context& loop) : next_attempt(loop), deadline(loop) {}
+    explicit Call(asio::io_context& loop) : next_attempt(loop) {}
 
     std::string path;
     std::string body;
     Replied replied;
-    std::string keeper;                                        // of the last attempt
-    std::multimap<std::string, HttpClient::Request> attempts;  // by keeper
+    std::optional<Transaction> transaction;
+    std::string keeper;                        // of the last attempt
+    std::multimap<std::string, Copy> copies;  // under way, by keeper
+    std::size_t failures = 0;
     Duration patience{};
     Time began;
+    Time asked;  // when it was last repeated
     Timer next_attempt;
-    Timer deadline;
   };
   using CallPlace = std::list<Call>::iterator;
 
-  void call(std::string path, const Json& body, Replied replied);
+  bool renew(CallPlace same);
+  CallPlace call(std::string path, const Json& body, Replied replied);
   void attempt(CallPlace call, const std::string& keeper);
+  void send(CallPlace call, const std::string& keeper);
+  void hedge(CallPlace call);
+  bool is_wanted(const Call& call) const;
+  bool is_worth_a_copy(const Call& call, const std::string& keeper) const;
   const std::string& keeper_after(const std::string& keeper, std::size_t steps) const;
   void finish(CallPlace call, std::optional<Json> reply);
 
@@ -72,7 +85,7 @@ class StoreClient {
   Gateway gateway_;
   Duration least_patience_;
   std::list<Call> calls_;
-  std::map<std::size_t, Transaction> busy_slots_;
+  std::set<std::size_t> busy_slots_;
   std::uint64_t sequence_ = 0;
   std::uint64_t term_ = 0;
   std::string best_keeper_;                            // that answered last

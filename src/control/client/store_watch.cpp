@@ -13,7 +13,8 @@ using namespace std::chrono_literals;
 // nothing has changed.
 constexpr const char* kRequireLeader = "Grpc-Metadata-hasleader: true";
 
-constexpr Duration kOpenLimit = 5s;
+constexpr Duration kFirstReadGap = 1s;
+constexpr Duration kOpenLimit = 5s;  // for each failure in a row
 constexpr Duration kSilenceLimit = 25s;  // etcd is told to send progress every 10 s
 constexpr Duration kRetryStep = 100ms;
 constexpr std::size_t kMaxRetrySteps = 10;
@@ -45,16 +46,15 @@ void StoreWatch::follow_keeper_list() {
   }
 }
 
+// The store's client drops a repeat of the request that is under way.
 void StoreWatch::catch_up() {
-  if (std::exchange(catching_up_, true)) return;
-  const Json range = client_.gateway().list(kWatchedPrefix, heard_);
-  client_.read(range, [this](const std::optional<Json>& reply) {
-    catching_up_ = false;
+  if (heard_ == Revision{}) retry_.start(kFirstReadGap, [this] { catch_up(); });
+  if (!catching_up_) catching_up_ = client_.gateway().list(kWatchedPrefix, heard_);
+  client_.read(*catching_up_, [this](const std::optional<Json>& reply) {
+    if (!reply) return;
+    catching_up_.reset();
     const bool first = heard_ == Revision{};
-    if (!reply) {
-      if (first) retry_.start(kRetryStep, [this] { catch_up(); });
-      return;
-    }
+    retry_.cancel();
     if (first) handlers_.connected();
     deliver(client_.gateway().listed(*reply));
     heard_ = std::max(heard_, number<Revision>(reply->at("header"), "revision"));
@@ -82,7 +82,8 @@ void StoreWatch::open(Stream& stream) {
       client_.gateway().watch(heard_).dump(), kRequireLeader,
       [this, &stream](std::string_view data) { receive(stream, data); },
       [this, &stream](const HttpReply&) { fail(stream); });
-  stream.timer.start(kOpenLimit + client_.http().slack(), [this, &stream] { fail(stream); });
+  const Duration limit = kOpenLimit * std::min(stream.failures + 1, kMaxRetrySteps);
+  stream.timer.start(limit + client_.http().slack(), [this, &stream] { fail(stream); });
 }
 
 void StoreWatch::receive(Stream& stream, std::string_view data) {

@@ -57,7 +57,7 @@ class StoreWatch {
   std::size_t next_keeper_ = 0;
   Revision
       heard_{};  // every change up to here has been delivered or superseded; 0 before any reply
-  bool catching_up_ = false;
+  std::optional<Json> catching_up_;  // the request
   Timer retry_;
 };
 

@@ -18,6 +18,7 @@ using asio::ip::tcp;
 
 constexpr std::size_t kMaxRequestBytes = 64 << 10;
 constexpr Duration kIdleLimit = 10s;
+constexpr Duration kHandshakeLimit = 60s;  // a caller who is turned away only begins again
 constexpr std::string_view kLengthHeader = "Content-Length: ";
 
 std::optional<Greeting> read_greeting(std::string_view bytes) {
@@ -40,7 +41,7 @@ class Greeter::Caller : public Lobby::Guest, public std::enable_shared_from_this
   void start() {
     std::error_code ignored;
     stream_.next_layer().set_option(tcp::no_delay(true), ignored);
-    limit_idleness();
+    limit_idleness(kHandshakeLimit);
     greeter_.lobby_.enter(shared_from_this());
     stream_.async_handshake(asio::ssl::stream_base::server,
                             [self = shared_from_this()](std::error_code error) {
@@ -62,12 +63,12 @@ class Greeter::Caller : public Lobby::Guest, public std::enable_shared_from_this
     };
   }
 
-  void limit_idleness() {
-    idle_.start(kIdleLimit, [this] { hang_up(); });
+  void limit_idleness(Duration limit) {
+    idle_.start(limit, [this] { hang_up(); });
   }
 
   void read_head(std::size_t) {
-    limit_idleness();
+    limit_idleness(kIdleLimit);
     buffer_.clear();
     asio::async_read_until(stream_, asio::dynamic_buffer(buffer_, kMaxRequestBytes), "\r\n\r\n",
                            then(&Caller::read_body));

@@ -7,6 +7,7 @@
 #include <asio/ip/tcp.hpp>
 #include <random>
 
+#include "control/ports.hpp"
 #include "os/net/address.hpp"
 
 namespace polder::control {
@@ -18,10 +19,8 @@ constexpr std::size_t kMaxFounders = 3;
 constexpr std::size_t kMaxContacts = 64;
 constexpr Duration kReportInterval = 3s;
 
-// Long, because giving up on a join host that a whole fleet is calling only adds to its work.
 constexpr Duration kGreetingLimit = 8s;
-
-// A beacon hangs up on a caller who rests for twice as long.
+// A greeter hangs up on a caller who rests for twice as long.
 constexpr Duration kLongestPause = 5s;
 
 // Whoever has not answered by then is taken to know of no live run.
@@ -29,6 +28,8 @@ constexpr Duration kListenAtMost = 2s;
 
 // Longer than kCallInterval, so that a live run can reach a join host that knows nothing of it.
 constexpr Duration kListenFirst = kCallInterval + 100ms;
+
+constexpr int kLimitsIfIntact = 6;
 
 // How long a majority waits for the other join hosts. Two founders cannot survive a crash.
 constexpr Duration kStragglerLimit = 500ms;
@@ -57,7 +58,8 @@ StoreId random_store_id() {
 
 StoreFinder::StoreFinder(HttpClient& http, Greeter& greeter, Keeper& keeper, Greeting& own,
                          std::vector<std::string> join, Handlers handlers)
-    : loop_(http.loop()),
+    : http_(http),
+      loop_(http.loop()),
       slack_(http.slack()),
       greeter_(greeter),
       keeper_(keeper),
@@ -96,19 +98,21 @@ void StoreFinder::greet(const std::string& address, Contact& contact) {
       greeter_.greet(address, kGreetingLimit + slack_, [&, this](Greeter::Answer answer) {
         if (failed_) return;
         contact.answer = std::move(answer);
-        contact.next.start(pause(), [&, this] { greet(address, contact); });
+        contact.next.start(pause(address), [&, this] { greet(address, contact); });
         reconsider();
       });
 }
 
 // The few join hosts negotiate quickly. The rest of the fleet asks less often the longer it waits,
-// and the larger it is.
-Duration StoreFinder::pause() const {
+// the larger it is, and the slower the answers are.
+Duration StoreFinder::pause(const std::string& address) const {
   const Duration pause = std::clamp<Duration>((now() - started_) / 32, 15ms, 125ms);
   if (std::ranges::count(join_hosts(), own_.machine, &Greeting::machine) > 0) return pause;
   // So it is among the callers that join hosts which have just started will wait for.
-  if (slack_ == Duration::zero() && !live_run()) return std::min(8 * pause, kCallInterval);
-  const auto in_turn = std::clamp<Duration>(kTurnOfOneCaller * crowd(), 8 * pause, kLongestPause);
+  const Duration lag = std::min(http_.lag(url_of(address, Service::kGreeter)), kLongestPause);
+  if (slack_ == Duration::zero() && !live_run()) return std::min(8 * pause, kCallInterval) + lag;
+  const auto in_turn =
+      std::clamp<Duration>(kTurnOfOneCaller * crowd() + lag, 8 * pause, kLongestPause);
   return in_turn + (live_run() ? slack_ : Duration());  // then it only waits for the keepers
 }
 
@@ -135,7 +139,8 @@ void StoreFinder::follow(const Location& live) {
 }
 
 void StoreFinder::negotiate() {
-  if (own_.proposal && now() > signed_at_ + founding_limit_) {
+  if (own_.proposal &&
+      now() > signed_at_ + founding_limit_ * (is_founding_intact() ? kLimitsIfIntact : 1)) {
     if (!keeper_.complaint().empty()) {
       return fail("cannot start the control store: " + keeper_.complaint());
     }
@@ -158,6 +163,17 @@ void StoreFinder::negotiate() {
   if (signatures < majority()) return;
   found();
   handlers_.try_store(Location{own_.proposal->store, 0, {.voters = own_.proposal->founders}});
+}
+
+// Then its members are probably only slow, and would be no faster in a new one.
+bool StoreFinder::is_founding_intact() const {
+  const auto hosts = join_hosts();
+  return keeper_.complaint().empty() &&
+         std::ranges::all_of(own_.proposal->founders, [&](const std::string& founder) {
+           const auto host = std::ranges::find(hosts, founder, &Greeting::address);
+           return host != hosts.end() && (*host)->proposal &&
+                  (*host)->proposal->store == own_.proposal->store;
+         });
 }
 
 void StoreFinder::sign_if_named(std::optional<StoreId> only) {

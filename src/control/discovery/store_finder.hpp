@@ -44,11 +44,12 @@ class StoreFinder {
   };
 
   void greet(const std::string& address, Contact& contact);
-  Duration pause() const;
+  Duration pause(const std::string& address) const;
 
   void reconsider();
   void follow(const Location& live);
   void negotiate();
+  bool is_founding_intact() const;
   void sign_if_named(std::optional<StoreId> only);
   void propose_if_first();
   void sign(Proposal proposal);
@@ -63,6 +64,7 @@ class StoreFinder {
   std::optional<Location> live_run() const;
   std::size_t majority() const { return join_.size() / 2 + 1; }
 
+  HttpClient& http_;
   asio::io_context& loop_;
   Duration slack_;
   Greeter& greeter_;

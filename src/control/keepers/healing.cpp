@@ -8,11 +8,12 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = MembershipChange::Kind;
 
-// A member that the protocol still wants has probably only paused, or is still starting.
+// For a wanted member whose port is closed, as it may be starting.
 constexpr Duration kPatience = 2s;
 
-// A learner is silent until it has caught up, and it would only have to begin again.
-constexpr Duration kCatchUpPatience = 30s;
+// A silent one is probably busy or catching up, and would only have to begin again. If its machine
+// is dead it will not be wanted for long, and if it stands still its own agent restarts it.
+constexpr Duration kBusyPatience = 30s;
 
 constexpr unsigned kMostDoublings = 6;
 
@@ -22,9 +23,7 @@ bool is_wanted(const Membership& membership, const EtcdMember& member) {
 
 bool is_dead(const Membership& membership, const EtcdMember& member) {
   if (!member.silent_for) return false;
-  const Duration patience = member.refused   ? kPatience
-                            : member.learner ? kCatchUpPatience + membership.slack
-                                             : kPatience + kSlacksForABusyMember * membership.slack;
+  const Duration patience = member.refused ? kPatience : kBusyPatience + kSlacksForABusyMember * membership.slack;
   const int factor = member.learner ? 1 << std::min(membership.failed_learners, kMostDoublings) : 1;
   return !is_wanted(membership, member) || *member.silent_for >= factor * patience;
 }

@@ -78,7 +78,7 @@ void QuorumGuard::revive_if_needed() {
   if (are_all_sound()) revivals_ = 0;
   const Duration used = keeper_.processor_time();
   if (std::exchange(processor_time_, used) != used) last_worked_ = now();
-  if (!lacks_quorum()) return;
+  if (!lacks_quorum() && !keeper_.running()) return;
   const int factor = 1 << std::min(revivals_, kMostDoublings);
   Voter& own = voters_.at(address_);
   // One that works is probably busy, and its clients would all have to greet it again.

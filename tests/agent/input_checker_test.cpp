@@ -256,6 +256,27 @@ TEST(InputPublisher, StoresNoMoreCopiesThanTheWholeJobMayHave) {
   EXPECT_EQ(copied_bytes, Contents::kMostCopiedBytes);
 }
 
+TEST(InputPublisher, GivesASlowStoreOneRecordForAllRepeatsAndMachines) {
+  asio::io_context loop;
+  Contents contents;
+  std::vector<Transaction> asked;
+  const Store store{[&](const Transaction& one, const auto&) { asked.push_back(one); }};
+  Publisher first(loop, store, contents, 2);
+  Publisher second(loop, store, contents, 2);
+  const Ledger news{{"rain", {Record::Kind::kData, 7}}};
+  first.add(news);
+  second.add(news);
+  while (asked.size() < 4) loop.run_one();
+  EXPECT_EQ(std::ranges::count(asked, asked.front()), 4);
+  EXPECT_EQ(asked.front().expect.at(asked.front().put.begin()->first), 0);
+
+  // A key that has been heard is never announced again.
+  for (Publisher* publisher : {&first, &second}) publisher->hear(news);
+  first.add(news);
+  while (asked.size() < 5) loop.run_one();
+  EXPECT_NE(asked.back().expect, asked.front().expect);
+}
+
 TEST(InputLedger, HoldsAMillionPartsThatComeOneByOne) {
   constexpr std::uint64_t kParts = 1'000'000;
   Ledger all;

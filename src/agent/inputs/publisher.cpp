@@ -66,6 +66,7 @@ void Publisher::add(const Ledger& news) {
 }
 
 void Publisher::hear(const Ledger& records) {
+  batches_heard_.insert(digest_of_text(encode(records).header));
   const std::size_t asked_before = has_room_.size();
   for (const auto& [name, record] : records) {
     if (record.size == 0 || record.kind == Record::Kind::kListing) continue;
@@ -99,7 +100,6 @@ void Publisher::send_after(Duration delay) {
 void Publisher::send() {
   send_after(kRetry);
   if (send_copies()) return;
-  const std::string key = fmt::format("{:016x}", random_());
   Ledger batch = first_batch_of(unheard_);
   Ledger written;
   bool asks = false;
@@ -109,7 +109,12 @@ void Publisher::send() {
     if (record.written) written[name].written = true;
   }
   has_asked_ = asks;
-  Transaction transaction{.put = {{kRecords + key, encode(batch).header}}};
+  // A repeat has the same key, and so has the same news from another machine. Each put goes to all
+  // machines, so a slow store would otherwise get more to do than it does.
+  const std::string value = encode(batch).header;
+  const std::uint64_t digest = digest_of_text(value);
+  const std::string key = fmt::format("{:016x}-{}", digest, batches_heard_.count(digest));
+  Transaction transaction{.expect = {{kRecords + key, 0}}, .put = {{kRecords + key, value}}};
   if (!written.empty()) transaction.put[kWritten + key] = encode(written).header;
   store_.transact(transaction, [this, asks] {
     // Unless it has heard, and is sending the copies already.

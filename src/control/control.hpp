@@ -30,6 +30,7 @@ struct ControlOptions {
   std::filesystem::path key_file;   // the job key
   bool loopback_only = false;       // listen on self's address, not on every interface
   std::size_t machines = 1;         // that the job needs
+  unsigned overload = 1;            // as in Settings
 };
 
 // These, like all callbacks here, run on the agent's io_context, never inside a call to Control,

@@ -41,6 +41,7 @@ ControlOptions completed(ControlOptions options) {
         "--join names {}, which is another machine on each host. Give that host's own name.",
         *std::ranges::find_if(options.join, is_local)));
   }
+  if (getenv("OVL")) options.overload = atoi(getenv("OVL")); // TEMP
   options.self.address = complete_address(options.self.address);
   options.directory = std::filesystem::absolute(options.directory / "control");
   return options;
@@ -79,7 +80,7 @@ Session::Session(asio::io_context& loop, ControlOptions options, ControlHandlers
                [this](const Greeting& greeting) { take_greeting(greeting); }),
       keeper_(http_, {find_etcd(), own_.machine, own_.address, listen_address(options_),
                       options_.directory / "etcd", identity_,
-                      rush_time(options_.machines) + http_.slack() / 8,
+                      rush_time(options_.machines) + http_.slack() / 8, options_.overload,
                       [this] { tell_of_ended_member(); }}),
       address_book_(options_.directory / "keepers"),
       next_calls_(loop) {

@@ -19,6 +19,7 @@ class Keeper {
     std::filesystem::path directory;
     IdentityFiles identity;
     Duration rush{};              // as in rush_time
+    unsigned overload = 1;
     std::function<void()> ended;  // by itself
   };
 

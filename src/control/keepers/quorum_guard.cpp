@@ -18,6 +18,7 @@ constexpr Duration kAilingAfter = 2s;
 
 // These double with each try, because a member may be slow to start, or its disk full.
 constexpr Duration kHungAfter = 8s;
+constexpr Duration kHungAloneAfter = 3s;  // the other two serve its clients meanwhile
 constexpr Duration kRevivalGap = 250ms;
 constexpr unsigned kMostDoublings = 5;
 
@@ -82,8 +83,9 @@ void QuorumGuard::revive_if_needed() {
   const int factor = 1 << std::min(revivals_, kMostDoublings);
   Voter& own = voters_.at(address_);
   // One that works is probably busy, and its clients would all have to greet it again.
-  const bool works = now() < last_worked_ + kHungAfter / 2;
-  const Duration patience = works ? (1 << kMostDoublings) * kHungAfter : factor * kHungAfter;
+  const Duration hung_after = lacks_quorum() ? kHungAfter : kHungAloneAfter;
+  const bool works = now() < last_worked_ + hung_after / 2;
+  const Duration patience = works ? (1 << kMostDoublings) * kHungAfter : factor * hung_after;
   const bool is_due =
       keeper_.running() ? own.silent_for >= patience : now() >= revived_ + factor * kRevivalGap;
   if (!is_due) return;

@@ -23,6 +23,10 @@ Duration slack_for(std::size_t machines) {
   return 30ms * (std::clamp(machines, kServedAtOnce, 5 * kServedAtOnce) - kServedAtOnce);
 }
 
+Duration rush_for(const ControlOptions& options) {
+  return rush_time(options.machines) * options.overload + slack_for(options.machines) / 8;
+}
+
 ControlOptions completed(ControlOptions options) {
   if (options.join.empty() || options.join.size() > kMaxJoinHosts) {
     throw UsageError(fmt::format("--join takes 1 to {} hosts, not {}. Three is usual.",
@@ -80,7 +84,7 @@ Session::Session(asio::io_context& loop, ControlOptions options, ControlHandlers
                [this](const Greeting& greeting) { take_greeting(greeting); }),
       keeper_(http_, {find_etcd(), own_.machine, own_.address, listen_address(options_),
                       options_.directory / "etcd", identity_,
-                      rush_time(options_.machines) + http_.slack() / 8, options_.overload,
+                      rush_for(options_), options_.overload,
                       [this] { tell_of_ended_member(); }}),
       address_book_(options_.directory / "keepers"),
       next_calls_(loop) {
@@ -140,7 +144,7 @@ void Session::try_store(const std::optional<Location>& location) {
   watch_.reset();
   client_.reset();
   if (!location) return;
-  client_.emplace(http_, own_.machine, *location, rush_time(options_.machines) + http_.slack() / 8);
+  client_.emplace(http_, own_.machine, *location, rush_for(options_));
   // Machine ids are random, so this spreads the crowd evenly.
   const Duration turn = kTurnOfOneCaller * (index(own_.machine) % (finder_->crowd() + 1));
   watch_.emplace(*client_, turn,

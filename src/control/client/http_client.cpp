@@ -94,6 +94,7 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
   }
 
   bool has_started() const { return started_.has_value(); }
+  bool is_given_up() const { return is_given_up_; }
   bool is_shaking_hands() const { return is_opening_; }
 
   void start() {
@@ -234,6 +235,12 @@ Duration HttpClient::lag(const std::string& url) const {
   if (server == servers_.end()) return {};
   const Duration lag = kLagsInAnAnswer * server->second.took;
   return now() < server->second.answered + kLagMemory ? lag : Duration();
+}
+
+bool HttpClient::is_behind(const std::string& url) const {
+  const auto server = servers_.find(server_of(url));
+  return server != servers_.end() &&
+         std::ranges::any_of(server->second.transfers, &Transfer::is_given_up);
 }
 
 void HttpClient::admit_soon() {

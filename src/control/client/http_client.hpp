@@ -63,6 +63,9 @@ class HttpClient {
   // How long to allow for that server's load, by its last answer if that was just now.
   Duration lag(const std::string& url) const;
 
+  // Whether that server still owes the answer to a request that was given up.
+  bool is_behind(const std::string& url) const;
+
  private:
   struct Server {
     std::list<std::shared_ptr<Transfer>> transfers;  // oldest first

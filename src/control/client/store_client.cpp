@@ -157,9 +157,13 @@ bool StoreClient::is_wanted(const Call& call) const {
   return now() < call.asked + kWantedFor + http_.slack();
 }
 
-// A keeper that has copies already gets each further one after twice as long.
+// An election ends a read with an error, but a transaction is lost in silence. So only that goes to
+// one keeper again, each time after twice as long.
 bool StoreClient::is_worth_a_copy(const Call& call, const std::string& keeper) const {
   const auto [first, last] = call.copies.equal_range(keeper);
+  if (!call.transaction) {
+    return first == last && !http_.is_behind(url_of(keeper, Service::kEtcdClients));
+  }
   if (first == last) return true;
   const Time newest = std::prev(last)->second.sent;
   return now() - newest >= newest - first->second.sent;

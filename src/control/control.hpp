@@ -30,7 +30,6 @@ struct ControlOptions {
   std::filesystem::path key_file;   // the job key
   bool loopback_only = false;       // listen on self's address, not on every interface
   std::size_t machines = 1;         // that the job needs
-  unsigned overload = 1;            // as in Settings
 };
 
 // These, like all callbacks here, run on the agent's io_context, never inside a call to Control,
@@ -82,6 +81,9 @@ class Control {
   // Whether the store is known to take no transaction now, so that no pod could recover.
   virtual bool is_down() const = 0;
 };
+
+// As Settings::overload, if this host runs that many agents.
+unsigned overload_by_agents(std::size_t machines);
 
 // Starts looking for the live run's store, and founds one if there is none. Throws UsageError for
 // a bad address or key, a port in use, or if etcd is not installed.

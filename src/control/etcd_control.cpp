@@ -5,6 +5,8 @@
 #include "control/control.hpp"
 #include "control/mailbox.hpp"
 #include "control/session.hpp"
+#include "os/process/cores.hpp"
+#include "protocol/settings.hpp"
 
 namespace polder {
 namespace {
@@ -74,6 +76,11 @@ class EtcdControl final : public Control {
 };
 
 }  // namespace
+
+unsigned overload_by_agents(std::size_t machines) {
+  constexpr std::size_t kWorkersLikeAnAgent = 3;  // which has heartbeats and links to serve
+  return overload_of(kWorkersLikeAnAgent * machines, usable_cores());
+}
 
 std::unique_ptr<Control> make_etcd_control(asio::io_context& io, ControlOptions options,
                                            ControlHandlers handlers) {

@@ -23,8 +23,12 @@ Duration slack_for(std::size_t machines) {
   return 30ms * (std::clamp(machines, kServedAtOnce, 5 * kServedAtOnce) - kServedAtOnce);
 }
 
+unsigned overload_for(const ControlOptions& options) {
+  return options.loopback_only ? overload_by_agents(options.machines) : 1;
+}
+
 Duration rush_for(const ControlOptions& options) {
-  return rush_time(options.machines) * options.overload + slack_for(options.machines) / 8;
+  return rush_time(options.machines) * overload_for(options) + slack_for(options.machines) / 8;
 }
 
 ControlOptions completed(ControlOptions options) {
@@ -45,7 +49,6 @@ ControlOptions completed(ControlOptions options) {
         "--join names {}, which is another machine on each host. Give that host's own name.",
         *std::ranges::find_if(options.join, is_local)));
   }
-  if (getenv("OVL")) options.overload = atoi(getenv("OVL")); // TEMP
   options.self.address = complete_address(options.self.address);
   options.directory = std::filesystem::absolute(options.directory / "control");
   return options;
@@ -83,9 +86,8 @@ Session::Session(asio::io_context& loop, ControlOptions options, ControlHandlers
       greeter_(http_, std::move(port_), identity_, own_,
                [this](const Greeting& greeting) { take_greeting(greeting); }),
       keeper_(http_, {find_etcd(), own_.machine, own_.address, listen_address(options_),
-                      options_.directory / "etcd", identity_,
-                      rush_for(options_), options_.overload,
-                      [this] { tell_of_ended_member(); }}),
+                      options_.directory / "etcd", identity_, rush_for(options_),
+                      overload_for(options_), [this] { tell_of_ended_member(); }}),
       address_book_(options_.directory / "keepers"),
       next_calls_(loop) {
   finder_.emplace(http_, greeter_, keeper_, own_, options_.join,

@@ -20,6 +20,12 @@ TEST(Overload, StretchesTheDefaultSilenceUpToALimit) {
   EXPECT_EQ(overload_of(1000, 1), kMaxOverload);
 }
 
+TEST(Overload, CountsAgentsToo) {
+  RunOptions options = local_job(30);
+  options.local = 30 * usable_cores();
+  EXPECT_EQ(settings_of(options).dead_after, 2100ms);
+}
+
 TEST(Overload, LeavesAGivenSilenceAlone) {
   RunOptions options = local_job(33);
   options.dead_after_seconds = 0.5;

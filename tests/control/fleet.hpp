@@ -177,10 +177,12 @@ class Fleet : public testing::Test {
     ASSERT_EQ(::kill(pid, number), 0);
   }
 
+  IdentityFiles identity() const {
+    return write_identity(JobKey::load(root_ / "key").issue(), root_ / "tls");
+  }
+
   HttpClient& http() {
-    if (!http_) {
-      http_.emplace(loop_, write_identity(JobKey::load(root_ / "key").issue(), root_ / "tls"));
-    }
+    if (!http_) http_.emplace(loop_, identity());
     return *http_;
   }
 

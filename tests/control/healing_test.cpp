@@ -24,8 +24,13 @@ class Healing : public testing::Test {
 TEST_F(Healing, AWantedVoterGetsTimeAndAnUnwantedOneDoesNot) {
   state_.members[2].silent_for = 500ms;
   expect_nothing();
-  state_.members[2].silent_for = 3s;
+  state_.members[2].silent_for = 31s;
   expect(Kind::kRemove, "c");
+  state_.members[2].silent_for = 3s;
+  expect_nothing();
+  state_.members[2].refused = true;
+  expect(Kind::kRemove, "c");
+  state_.members[2].refused = false;
   state_.members[2].silent_for = 0s;
   state_.wanted = {"a", "b", "d"};
   state_.available = {"d"};

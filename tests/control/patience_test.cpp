@@ -2,6 +2,7 @@
 #include "control/discovery/greeter.hpp"
 #include "fleet.hpp"
 #include "os/process/process.hpp"
+#include "slow_server.hpp"
 
 namespace polder::control {
 namespace {
@@ -61,6 +62,50 @@ TEST_F(Patience, ASilentMemberThatWorksIsNotKilled) {
   EXPECT_EQ(etcd_pid(0), revived);
   std::ofstream(gate).close();
   await("the store", [&] { return all([](Agent& agent) { return agent.control->is_healed(); }); });
+}
+
+TEST_F(Patience, AVoterThatIsSilentButWorksKeepsItsPlace) {
+  start({0, 1, 2});
+  choose({0, 1, 2});
+  const int busy = (leader({0, 1, 2}) + 1) % 3;
+  const pid_t before = etcd_pid(busy);
+  // It gets a core for a moment in every second, as on a crowded host.
+  for (int second = 0; second < 6; ++second) {
+    signal_etcd(busy, SIGSTOP);
+    loop_.run_for(1s);
+    ::kill(before, SIGCONT);
+    std::this_thread::sleep_for(100us);
+  }
+  step(busy);
+  EXPECT_EQ(etcd_pid(busy), before);
+}
+
+TEST_F(Patience, AVoterThatStandsStillIsStartedAgain) {
+  start({0, 1, 2});
+  choose({0, 1, 2});
+  const pid_t before = etcd_pid(1);
+  signal_etcd(1, SIGSTOP);
+  const Time frozen = now();
+  await("its successor", [&] { return etcd_pid(1) != before && etcd_pid(1) != 0; });
+  EXPECT_LT(now() - frozen, 25s);  // the leader would wait for longer
+  await("the store", [&] { return all([](Agent& agent) { return agent.control->is_healed(); }); });
+  step(1);
+}
+
+TEST_F(Patience, ARequestThatTimesOutLeavesItsConnectionAndItsLagToTheNext) {
+  SlowServer server(loop_, listen_on(loop_, address(0), Service::kGreeter), identity());
+  server.delay = 1s;
+  const auto is_answered = [&] {
+    std::optional<HttpReply> reply;
+    const std::string url = url_of(address(0), Service::kGreeter);
+    const auto request = http().post(url, "{}", 100ms, [&](HttpReply given) { reply = given; });
+    await("its end", [&] { return reply.has_value(); });
+    await("the server", [&] { return !http().is_behind(url); });
+    return reply->body.has_value();
+  };
+  EXPECT_FALSE(is_answered());
+  EXPECT_TRUE(is_answered());
+  EXPECT_EQ(server.connections, 1);
 }
 
 TEST_F(Patience, AHandshakeIsTimedApartFromItsRequest) {

@@ -1,6 +1,7 @@
 #include "control/client/store_watch.hpp"
 #include "control/discovery/greeter.hpp"
 #include "fleet.hpp"
+#include "slow_server.hpp"
 
 namespace polder::control {
 namespace {
@@ -114,20 +115,45 @@ TEST_F(Store, ACopyOfATransactionRepeatsItsOutcomeAndNothingElse) {
   EXPECT_TRUE(list(0, "key").empty());
 }
 
-TEST_F(Store, ACallOpensNoSecondConnectionWhileItsFirstAwaitsTheHandshake) {
-  auto silent = listen_on(loop_, address(0), Service::kEtcdClients);
-  silent.non_blocking(true);
+TEST_F(Store, CallsOpenNoSecondConnectionWhileTheFirstAwaitsItsHandshake) {
+  StoreClient client(http(), MachineId{1}, {.keeper_list = {.voters = silent_keepers(1)}});
+  for (int second = 0; second < 7; ++second) {
+    client.read(client.gateway().list(std::to_string(second)), [](const auto&) {});
+    client.transact({.put = {{"key", std::to_string(second)}}}, [](bool) {});
+    loop_.run_for(1s);
+  }
+  silent_.front().non_blocking(true);
+  int count = 0;
+  for (std::error_code none_left; silent_.front().accept(none_left).is_open();) ++count;
+  EXPECT_EQ(count, 1);
+}
+
+TEST_F(Store, ACallAfterAnUnansweredOneSendsAtMostOneCopyASecond) {
+  SlowServer keeper(loop_, listen_on(loop_, address(0), Service::kEtcdClients), identity());
+  keeper.answer = "HTTP/1.1 503 Busy\r\nContent-Length: 0\r\n\r\n";
+  keeper.delay = 0s;
   StoreClient client(http(), MachineId{1}, {.keeper_list = {.voters = {address(0)}}});
-  const auto connections_of_a_call = [&] {
-    bool over = false;
-    client.read(client.gateway().list("key", Revision{}), [&](const auto&) { over = true; });
-    await("the call's deadline", [&] { return over; });
-    int count = 0;
-    for (std::error_code none_left; silent.accept(none_left).is_open();) ++count;
-    return count;
-  };
-  EXPECT_EQ(connections_of_a_call(), 1);
-  EXPECT_EQ(connections_of_a_call(), 1);
+  ASSERT_FALSE(is_answered(client));
+  EXPECT_GT(std::exchange(keeper.requests, 0), 1);
+  ASSERT_FALSE(is_answered(client));
+  EXPECT_LE(keeper.requests, 6);
+}
+
+TEST_F(Store, AKeeperThatIsSlowGetsEachReadOnceAndFewCopiesOfATransaction) {
+  SlowServer keeper(loop_, listen_on(loop_, address(0), Service::kEtcdClients), identity());
+  keeper.delay = 6s;
+  StoreClient client(http(), MachineId{1}, {.keeper_list = {.voters = {address(0)}}});
+  EXPECT_TRUE(is_answered(client));
+  EXPECT_EQ(std::exchange(keeper.requests, 0), 1);
+
+  keeper.delay = 1h;
+  loop_.run_for(3s);  // so that it has forgotten the lag
+  for (int repeats = 0; repeats < 50; ++repeats) {
+    client.transact({.put = {{"key", "x"}}}, [](bool) {});
+    loop_.run_for(100ms);
+  }
+  EXPECT_GT(keeper.requests, 1);
+  EXPECT_LE(keeper.requests, 6);
 }
 
 // With this many silent keepers, a call ends before hedging has come round to the live one again.
@@ -154,9 +180,12 @@ TEST_F(Store, ASlowCallLongAgoDoesNotSlowTheSearchForALiveKeeper) {
   Location location = locate();
   location.keeper_list.voters = silent_keepers(5);
   StoreClient client(http(), MachineId{0}, location);
+  Timer hang_up(loop_);
+  hang_up.start(5s, [this] { silent_.clear(); });
   ASSERT_FALSE(is_answered(client));
 
   loop_.run_for(3s);
+  location.keeper_list.voters = silent_keepers(5);
   location.keeper_list.voters.push_back(address(0));
   ++location.keeper_list.version;
   client.adopt(location.keeper_list);

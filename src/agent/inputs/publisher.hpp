@@ -58,7 +58,7 @@ class Publisher {
   bool has_moved_ = false;
   std::map<std::uint64_t, bool> has_room_;  // by digest, for each copy that was asked for
   std::uint64_t asked_bytes_ = 0;
-  bool has_asked_ = false;  // and waits to hear it
+  bool has_asked_ = false;                      // and waits to hear it
   std::multiset<std::uint64_t> batches_heard_;  // by digest
   Ledger unheard_;
   std::set<std::string> stored_;  // keys of copies

@@ -267,11 +267,9 @@ Settings settings_of(const RunOptions& options) {
     throw UsageError(fmt::format("one host runs at most {} pods", kMaxLocalMachines));
   }
   settings.crowded = options.crowded || workers_on_host(options, settings) > usable_cores();
-  constexpr std::size_t kWorkersLikeAnAgent = 3;  // which has heartbeats and links to serve
-  const std::size_t load = std::max<std::size_t>(
-      settings.shape.rank_count(), settings.lone ? 0 : kWorkersLikeAnAgent * settings.machines);
   settings.overload = launches_locally(options)
-                          ? overload_of(load, usable_cores())
+                          ? std::max(overload_of(settings.shape.rank_count(), usable_cores()),
+                                     overload_by_agents(settings.lone ? 1 : settings.machines))
                           : options.overload;
   // While thousands of processes start or exit, the kernel keeps some cores for most of a second.
   settings.dead_after = options.dead_after_seconds ? from_seconds(*options.dead_after_seconds)

@@ -16,9 +16,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr long kMaxIdleConnections = 32;
+constexpr Duration kLongestIdleness = 1000h;
 constexpr std::size_t kMaxRequestsToAServer = 8;
 
-// For a server whose host takes its packets. A busy host can take seconds, and a frozen one for ever.
+// For a server whose host takes its packets. A busy host can take seconds, and a frozen one for
+// ever.
 constexpr Duration kLongestStandstill = 30s;
 
 constexpr int kLagsInAnAnswer = 3;
@@ -140,7 +142,9 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
     }
     for (const auto& transfer : ended) transfer->leave();
     for (const auto& transfer : ended) {
-      if (!std::exchange(transfer->is_given_up_, true)) transfer->done_(std::exchange(reply, {.refused = reply.refused, .stranger = reply.stranger}));
+      if (!std::exchange(transfer->is_given_up_, true))
+        transfer->done_(
+            std::exchange(reply, {.refused = reply.refused, .stranger = reply.stranger}));
     }
   }
 
@@ -169,7 +173,8 @@ class HttpClient::Transfer : public std::enable_shared_from_this<Transfer> {
   }
 
   Time last_step() const {
-    return started_.value_or(asked_) + std::max(time_to(CURLINFO_CONNECT_TIME_T), time_to(CURLINFO_APPCONNECT_TIME_T));
+    return started_.value_or(asked_) +
+           std::max(time_to(CURLINFO_CONNECT_TIME_T), time_to(CURLINFO_APPCONNECT_TIME_T));
   }
 
   static int on_connected(Transfer* self, char*, char*, int, int) {
@@ -273,6 +278,8 @@ HttpClient::Request HttpClient::get(const std::string& url, Duration timeout, Do
   if (timeout > 0s) transfer->start_timeout(timeout + lag(url));
   // One connection for each request, so that a stalled one holds up no other.
   transfer->set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  // One that is idle since the start is needed in a crash, when all machines call at once.
+  transfer->set(CURLOPT_MAXAGE_CONN, long{kLongestIdleness / 1s});
   transfer->set(CURLOPT_SOCKOPTDATA, this);
   transfer->set(CURLOPT_SOCKOPTFUNCTION, &limit_silence);
   transfer->set(CURLOPT_PROXY, "");

@@ -91,7 +91,8 @@ void StoreClient::transact(const Transaction& transaction, std::function<void(bo
          busy_slots_.erase(slot);
          if (!reply) return;
          if (const auto applied = Gateway::outcome(*reply, ticket)) answered(*applied);
-       })->transaction = transaction;
+       })
+      ->transaction = transaction;
 }
 
 void StoreClient::read(const Json& range, Replied replied) {

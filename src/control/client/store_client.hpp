@@ -13,8 +13,8 @@ namespace polder::control {
 // plan and after a crash in every pod. Nothing is taken for lost sooner.
 Duration rush_time(std::size_t machines);
 
-// A repeat of a request that is still under way is dropped, and a call lasts for as long as a keeper
-// may be working on it. So a store gets fewer requests the slower it is.
+// A repeat of a request that is still under way is dropped, and a call lasts for as long as a
+// keeper may be working on it. So a store gets fewer requests the slower it is.
 //
 // Callbacks must not destroy the client.
 class StoreClient {
@@ -59,7 +59,7 @@ class StoreClient {
     std::string body;
     Replied replied;
     std::optional<Transaction> transaction;
-    std::string keeper;                        // of the last attempt
+    std::string keeper;                       // of the last attempt
     std::multimap<std::string, Copy> copies;  // under way, by keeper
     std::size_t failures = 0;
     Duration patience{};

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 constexpr const char* kRequireLeader = "Grpc-Metadata-hasleader: true";
 
 constexpr Duration kFirstReadGap = 1s;
-constexpr Duration kOpenLimit = 5s;  // for each failure in a row
+constexpr Duration kOpenLimit = 5s;      // for each failure in a row
 constexpr Duration kSilenceLimit = 25s;  // etcd is told to send progress every 10 s
 constexpr Duration kRetryStep = 100ms;
 constexpr std::size_t kMaxRetrySteps = 10;

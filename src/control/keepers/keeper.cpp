@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "control/ports.hpp"
 #include "os/process/cores.hpp"
@@ -16,6 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPredecessorLimit = 1s;
+constexpr Duration kDeathLimit = 10s;
 constexpr std::size_t kMostThreads = 4;
 
 // A leader's death is then noticed after 300 to 650 ms, which is before any agent suspects it. A
@@ -60,12 +62,15 @@ void Keeper::follow(StoreId store, const KeeperList& keeper_list) {
   }
 }
 
-// Process does not wait, but the ports and files must be free before anything else uses them.
+// Process does not wait, but the ports and files must be free before anything else uses them. One
+// that is stuck in its disk dies only when that answers.
 void Keeper::kill() {
   if (!process_) return;
   const pid_t pid = process_->pid();
   process_.reset();
-  while (::waitpid(pid, nullptr, 0) < 0 && errno == EINTR) continue;
+  const Time deadline = now() + kDeathLimit;
+  while (::waitpid(pid, nullptr, WNOHANG) == 0 && now() < deadline)
+    std::this_thread::sleep_for(1ms);
 }
 
 void Keeper::stop() {
@@ -131,7 +136,8 @@ Command Keeper::command(StoreId store, const std::vector<std::string>& members,
   for (const auto& member : members) {
     peers.push_back(member + "=" + url_of(member, Service::kEtcdPeers));
   }
-  set("election-timeout", std::to_string(std::max(kLeastElectionTimeout * options_.overload, options_.rush) / 1ms));
+  set("election-timeout",
+      std::to_string(std::max(kLeastElectionTimeout * options_.overload, options_.rush) / 1ms));
   set("name", options_.address);
   set("data-dir", options_.directory.native());
   set("initial-cluster", fmt::to_string(fmt::join(peers, ",")));

@@ -18,7 +18,7 @@ class Keeper {
     std::string listen_address;  // an IP address with the same port
     std::filesystem::path directory;
     IdentityFiles identity;
-    Duration rush{};              // as in rush_time
+    Duration rush{};  // as in rush_time
     unsigned overload = 1;
     std::function<void()> ended;  // by itself
   };

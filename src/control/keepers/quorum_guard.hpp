@@ -1,6 +1,6 @@
 // Watches the store's voters from the machine of one of them, and restarts that one if it hangs.
-// It also brings one back that has ended, if the store has lost its quorum. With a quorum the Healer
-// replaces it, but without one no member can be added.
+// It also brings one back that has ended, if the store has lost its quorum. With a quorum the
+// Healer replaces it, but without one no member can be added.
 #pragma once
 
 #include <map>

@@ -27,6 +27,7 @@ add_library(
   files/files.cpp
   files/frame_file.cpp
   files/line_sink.cpp
+  files/reserve.cpp
   ipc/agent_end.cpp
   ipc/arena.cpp
   ipc/worker_process.cpp

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <future>
 
 #include "agent/disk/lock.hpp"
 #include "agent/output/report.hpp"
@@ -129,6 +130,33 @@ TEST_F(DiskTest, KeepsFilesSetAsideUntilThereIsANewerJobSave) {
     EXPECT_EQ(read_record(directory_).record, record);
     EXPECT_EQ(verified().size(), newest == 4 ? 1 : 0);
   }
+}
+
+TEST_F(DiskTest, RecordsTheFinishWhileTheArchiveHangs) {
+  const DiskRecord running{.job = JobId{7}, .fingerprint = {{"program", "a"}}};
+  DiskRecord finished = running;
+  finished.finished = true;
+  std::promise<void> archive;
+  const RecordGuard guard{[answer = archive.get_future().share()](auto&) { answer.wait(); }};
+  with_disk([&](Disk& disk) {
+    disk.perform(effect::WriteRecord{running}, guard);
+    disk.perform(effect::WriteRecord{finished}, guard);
+    finished.printed = Round{9};
+    disk.note_printed(finished.printed);
+    EXPECT_EQ(read_record(directory_).record, finished);
+    archive.set_value();
+  });
+  EXPECT_EQ(read_record(directory_).record, finished);
+}
+
+TEST_F(DiskTest, LetsAJobRunAgainThatFinishedWithoutLoggingItsInputs) {
+  const auto fail = [](auto&) { throw std::system_error(ENOSPC, std::generic_category()); };
+  with_disk([&](Disk& disk) {
+    const DiskRecord finished{.job = JobId{7}, .fingerprint = {{"program", "a"}}, .finished = true};
+    disk.perform(effect::WriteRecord{finished}, {fail, fail});
+    disk.note_printed({});
+  });
+  EXPECT_EQ(read_record(directory_).record, (DiskRecord{.job = JobId{7}, .finished = true}));
 }
 
 TEST_F(DiskTest, RefusesTheRecordOfAnotherReleaseAndNamesACorruptOne) {

@@ -22,6 +22,7 @@ from faults.injuries import (
     wipe,
 )
 from local_cluster import wait_until
+from scripted import PYTHON_ENV, script
 
 SAVING = "--save-every job=10 --cut-off-after 5"
 
@@ -273,8 +274,38 @@ def test_a_full_disk_halts_and_loses_nothing(mount_small_disk, start_mixer, tmp_
 
     (folder / "ballast").unlink()
     resumed = job.again()
-    mixer.finish(resumed, earlier=job.stdout, printer_lost=disk == ".")
+    mixer.finish(resumed, earlier=job.stdout)
     assert resumed.status()["resumed_from"] >= saved
+
+
+@pytest.mark.parametrize("prints", [True, False], ids=["lines", "the finish"])
+def test_a_full_disk_has_room_for_the_last_record(mount_small_disk, start_job, tmp_path, prints):
+    folder, gate = tmp_path / "disk", tmp_path / "gate"
+    mount_small_disk(folder)
+    body = f"""
+        import os, time
+        for step in job.supersteps(2000 if {prints} else 3):
+            while step.number == 2 and not os.path.exists("{gate}"):
+                time.sleep(0.01)
+            if {prints}:
+                step.print(step.number)
+        """
+    command = script(tmp_path, body)
+    options = "--shape 1 --save-every job=2" if not prints else "--shape 1"
+    job = start_job(options, *command, directory=folder / "job", env=PYTHON_ENV)
+    job.wait_for(lambda now: "1" in job.stdout if prints else now["saved"] == 2)
+    ballast = ["sh", "-c", f"cat /dev/zero >> {folder}/ballast"]
+    subprocess.run(ballast, stderr=subprocess.DEVNULL)
+    gate.touch()
+    while job.launcher.poll() is None:
+        subprocess.run(ballast, stderr=subprocess.DEVNULL)
+    first = job.finish()
+    (folder / "ballast").unlink()
+
+    second = start_job(options, *command, directory=job.directory, env=PYTHON_ENV).finish()
+    assert first.status in (0, HALTED) and second.status == 0, second.stderr
+    assert ("already finished" in second.stderr) == (first.status == 0)
+    assert (first.stdout + second.stdout).split() == [str(n) for n in range(2000 if prints else 0)]
 
 
 def test_a_halt_names_its_cause_although_no_new_file_can_be_made(start_mixer):

@@ -6,8 +6,13 @@
 #include "os/files/files.hpp"
 
 namespace polder {
+namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::size_t kRecordGrowthBytes = 4096;
+
+}  // namespace
 
 Disk::Disk(asio::io_context& loop, fs::path directory, Allocator& allocator,
            std::function<void(Input)> on_input, std::optional<Archive> archive)
@@ -16,7 +21,8 @@ Disk::Disk(asio::io_context& loop, fs::path directory, Allocator& allocator,
       saves_(directory_),
       allocator_(allocator),
       on_input_(std::move(on_input)),
-      archive_(std::move(archive)) {
+      archive_(std::move(archive)),
+      reserve_(directory_ / kReserveFile) {
   create_directories_durably(saves_.path());
   saves_.remove_drafts();
 }
@@ -40,6 +46,7 @@ void Disk::offer_archive_to(Volunteer& self) const {
 
 void Disk::finish() {
   thread_.finish();
+  reserve_.release();
   if (archive_) archive_->release();
 }
 
@@ -70,13 +77,13 @@ void Disk::perform(effect::DeleteFile effect) {
   enqueue([this, file = std::move(effect.file)] { fs::remove(saves_.path_of(file)); });
 }
 
-void Disk::perform(effect::WriteRecord effect, std::function<void(const DiskRecord&)> first) {
-  enqueue([this, record = std::move(effect.record), first = std::move(first)] {
-    if (first) first(record);
-    {
-      const std::scoped_lock lock(recording_);
-      write_record(record);
-    }
+void Disk::perform(effect::WriteRecord effect, RecordGuard guard) {
+  if (wanted_) effect.record.printed = std::max(effect.record.printed, wanted_->printed);
+  wanted_ = effect.record;
+  guard_ = guard;
+  enqueue([this, record = std::move(effect.record), first = std::move(guard.everywhere)] {
+    first(record);
+    write_record(record);
     const auto on_loss = [this](std::string reason) {
       answer(input::DiskFailed{std::move(reason)});
     };
@@ -95,21 +102,39 @@ void Disk::perform(effect::Spill effect) {
   });
 }
 
-void Disk::note_printed(Round round) {
-  const std::scoped_lock lock(recording_);
-  if (!record_ || record_->printed >= round) return;
-  record_->printed = round;
+// If the guard fails, a job that has finished is over all the same, but may be run again. Of the
+// lines, only this machine's own are known to have had their inputs logged.
+DiskRecord Disk::last_record(Round printed) {
+  DiskRecord last = *wanted_;
   try {
-    write_record(*record_);
+    guard_.on_this_disk(last);
+  } catch (const std::system_error&) {
+    if (last.finished) last.fingerprint.clear();
+    last.printed = record_ ? record_->printed : Round{};
+  }
+  last.printed = std::max(last.printed, printed);
+  return last;
+}
+
+void Disk::note_printed(Round round) {
+  if (!wanted_) return;
+  const std::scoped_lock lock(recording_);
+  const DiskRecord last = last_record(round);
+  try {
+    if (record_ != last) write_record_file(directory_ / kRecordFile, last, &reserve_);
+    is_closed_ = true;
   } catch (const std::system_error&) {
     return;  // and so a resume repeats some lines
   }
 }
 
-void Disk::write_record(DiskRecord record) {
-  if (record_) record.printed = std::max(record.printed, record_->printed);
-  write_record_file(directory_ / kRecordFile, record);
-  record_ = std::move(record);
+void Disk::write_record(const DiskRecord& record) {
+  const std::scoped_lock lock(recording_);
+  if (is_closed_) return;
+  const fs::path path = directory_ / kRecordFile;
+  write_record_file(path, record);
+  record_ = record;
+  reserve_.hold(fs::file_size(path) + kRecordGrowthBytes);
 }
 
 void Disk::enqueue(std::function<void()> task) {

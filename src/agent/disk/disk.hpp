@@ -8,6 +8,8 @@
 
 #include "agent/disk/archive.hpp"
 #include "agent/disk/disk_watch.hpp"
+#include "agent/disk/record_guard.hpp"
+#include "os/files/reserve.hpp"
 #include "os/process/task_thread.hpp"
 #include "protocol/io.hpp"
 
@@ -31,11 +33,11 @@ class Disk {
   void perform(effect::WriteFile effect);
   void perform(effect::ReadFile effect);
   void perform(effect::DeleteFile effect);
-  // `first` runs on the disk's thread, and must succeed for the record to be written.
-  void perform(effect::WriteRecord effect, std::function<void(const DiskRecord&)> first = {});
+  void perform(effect::WriteRecord effect, RecordGuard guard = {});
   void perform(effect::Spill effect);
 
-  // Moves the mark of what is printed in the record, ahead of all effects. It blocks.
+  // Writes the last record with that mark of what is printed, ahead of all effects, which may hang
+  // in the archive, and even if the disk is full. It blocks. No effect may follow.
   void note_printed(Round round);
 
   Duration standstill(Time now) { return watch_.standstill(now); }
@@ -44,7 +46,8 @@ class Disk {
   void finish();
 
  private:
-  void write_record(DiskRecord record);
+  void write_record(const DiskRecord& record);
+  DiskRecord last_record(Round printed);
   void enqueue(std::function<void()> task);
   void answer(Input input);
 
@@ -55,8 +58,12 @@ class Disk {
   std::function<void(Input)> on_input_;
   std::vector<SaveFile> set_aside_;
   std::optional<Archive> archive_;
-  std::mutex recording_;
+  std::optional<DiskRecord> wanted_;  // the last that it was asked to write
+  RecordGuard guard_;                 // of that one
+  std::mutex recording_;              // for the next three
   std::optional<DiskRecord> record_;  // the last that it has written
+  bool is_closed_ = false;            // and that is the last of all
+  Reserve reserve_;
   DiskWatch watch_;
   TaskThread thread_;
 };

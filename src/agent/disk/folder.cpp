@@ -26,8 +26,8 @@ std::vector<std::string> reserved_names(FolderUse use) {
   if (use == FolderUse::kJob) {
     names.emplace_back(kKeyFile);
   } else {
-    names.insert(names.end(), {kRecordFile, kLedgersFolder, kSavesFolder, kControlFolder,
-                               kReportFile, kReportDraftFile, kAssignmentFile});
+    names.insert(names.end(), {kRecordFile, kReserveFile, kLedgersFolder, kSavesFolder,
+                               kControlFolder, kReportFile, kReportDraftFile, kAssignmentFile});
   }
   for (const std::string& name : std::vector(names)) {
     names.push_back(name + std::string(kTemporarySuffix));

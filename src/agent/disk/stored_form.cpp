@@ -43,8 +43,8 @@ T from_cbor(const std::string& bytes, const fs::path& path) try {
 
 }  // namespace
 
-void write_record_file(const fs::path& path, const DiskRecord& record) {
-  write_frame_file(path, kRecordFile, {to_cbor(record), {}});
+void write_record_file(const fs::path& path, const DiskRecord& record, Reserve* reserve) {
+  write_frame_file(path, kRecordFile, {to_cbor(record), {}}, reserve);
 }
 
 void write_save_file(const fs::path& path, const SaveFile& file, const Frame& image) {

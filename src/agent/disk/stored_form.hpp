@@ -9,8 +9,11 @@
 
 namespace polder {
 
+class Reserve;
+
 // As in frame_file.hpp, these block and throw.
-void write_record_file(const std::filesystem::path& path, const DiskRecord& record);
+void write_record_file(const std::filesystem::path& path, const DiskRecord& record,
+                       Reserve* reserve = nullptr);
 void write_save_file(const std::filesystem::path& path, const SaveFile& file, const Frame& image);
 
 // These also read format 1.

@@ -156,8 +156,9 @@ void Gate::prepare(to_worker::Start& start) {
   });
 }
 
-std::function<void(const DiskRecord&)> Gate::record_guard() const {
-  return [log = log_](const DiskRecord& record) { log->sync_for(record); };
+RecordGuard Gate::record_guard() const {
+  return {[log = log_](const DiskRecord& record) { log->sync_for(record); },
+          [log = log_](const DiskRecord& record) { log->sync(record.job, record.run); }};
 }
 
 void Gate::hear(const StoreEntry& entry) {

@@ -7,6 +7,7 @@
 #include <deque>
 #include <thread>
 
+#include "agent/disk/record_guard.hpp"
 #include "agent/inputs/server.hpp"
 #include "control/control.hpp"
 #include "protocol/io.hpp"
@@ -32,8 +33,8 @@ class Gate {
 
   void hear(const StoreEntry& entry);  // any entry
 
-  // To call before a record is written. It blocks, and any thread may keep it beyond this object.
-  std::function<void(const DiskRecord&)> record_guard() const;
+  // Any thread may keep it beyond this object.
+  RecordGuard record_guard() const;
 
   const std::optional<std::string>& failure() const { return failure_; }
   const std::set<std::string>& hints() const { return hints_; }

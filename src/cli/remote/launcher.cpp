@@ -245,13 +245,14 @@ JobStatus RemoteRun::let_agents_exit() {
 
 // A job whose results are stuck on some host has not done what it was asked to.
 Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
-  const bool has_gaps = remote::LineOrder::end(options_.directory, assignments_.run());
+  const bool has_gaps = remote::LineOrder::has_gaps(options_.directory);
   if (ending.outcome != Outcome::kFinished) return ending;
   if (has_gaps) {
+    remote::LineOrder::forget(options_.directory);
     return {Outcome::kFailed,
             "the program finished, but some of its lines were on a host that was out of reach. The "
-            "same command "
-            "prints them, unless they have come late and are in `unread-output`"};
+            "same command prints them, unless they have come late, in the output or in "
+            "`unread-output`"};
   }
   bool has_last_line = false;
   std::set<std::string> owing_hosts;

@@ -12,6 +12,7 @@
 #include "model/operations.hpp"
 #include "os/descriptor.hpp"
 #include "os/files/files.hpp"
+#include "os/files/reserve.hpp"
 
 namespace polder {
 namespace {
@@ -154,8 +155,9 @@ class Reader {
 
 }  // namespace
 
-void write_frame_file(const fs::path& path, std::string_view label, const Frame& frame) {
-  POLDER_ASSERT(label.size() <= kMaxLabelBytes);
+void write_frame_file(const fs::path& path, std::string_view label, const Frame& frame,
+                      Reserve* reserve) {
+  POLDER_ASSERT(label.size() <= kMaxLabelBytes && (!reserve || frame.attachments.empty()));
   std::vector<Entry> table;
   for (const Piece& piece : frame.attachments) table.push_back({piece->size(), piece->digest()});
   Front front{.label_bytes = static_cast<std::uint32_t>(label.size()),
@@ -176,6 +178,7 @@ void write_frame_file(const fs::path& path, std::string_view label, const Frame&
   for (const std::string_view part : parts) front.file_bytes += part.size();
   front.file_bytes += size_of(pieces);
   front.front = checksum_of(front);
+  if (reserve != nullptr) return reserve->spend_on(path, parts);
   write_durably(path, parts, pieces);
 }
 

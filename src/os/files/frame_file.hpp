@@ -19,9 +19,12 @@ struct OtherFormat : Malformed {
   using Malformed::Malformed;
 };
 
-// As write_durably. The label is the caller's short description of the content.
-void write_frame_file(const std::filesystem::path& path, std::string_view label,
-                      const Frame& frame);
+class Reserve;
+
+// As write_durably. The label is the caller's short description of the content. Only a frame
+// without attachments can go into a reserve.
+void write_frame_file(const std::filesystem::path& path, std::string_view label, const Frame& frame,
+                      Reserve* reserve = nullptr);
 
 // These throw Malformed if the file is corrupt or cut short, and OtherFormat for its version.
 // The first two check the file's length, but read and verify nothing beyond the label.

@@ -269,8 +269,8 @@ void JobLeader::stop_if_asked(const Progress& own) {
   if (!decisions_.stopping) return;
   if (!stop_after_ && !context_.has_printed_beyond(own.sent))
     stop_after_ = std::max(own.superstep, decisions_.saved) + 1;
-  // The workers wait at the named line, and not at one of the fixed interval that comes before it.
-  if (stop_after_ && context_.save_interval(kJobLevel) > 0)
+  // The workers wait at the named line, and not at one for the disks that comes before it.
+  if (stop_after_ && (context_.save_interval(kJobLevel) > 0 || decisions_.storing >= *stop_after_))
     stop_after_ = std::max(*stop_after_, decisions_.next_line.superstep);
   const auto is_short = [&](Superstep line) { return !stop_after_ || line < *stop_after_; };
   const bool is_saved = !context_.settings.protect || !is_short(decisions_.recorded);

@@ -158,6 +158,10 @@ int drain_machine(const fs::path& directory, const std::string& name) {
                     names[chosen], last->remote_host));
     return exit_status(Outcome::kUnknown);
   }
+  if (last && !last->left) {
+    terminal().say(names[chosen] + " was lost before it had left, so the job takes it for a crash");
+    return exit_status(Outcome::kUnknown);
+  }
   if (!last || !last->ending) {
     terminal().say(names[chosen] + " has left");
     return 0;

@@ -5,6 +5,7 @@ import os
 import random
 import signal
 import socket
+import subprocess
 import time
 
 import pytest
@@ -98,6 +99,24 @@ def test_a_wrong_key_is_refused_and_sigterm_drains(start_machine, dawdler, tmp_p
     assert leaving.finish().status == 0
     finish(machines, dawdler)
     assert machines[0].status()["pods"][0]["rollbacks"] == 0
+
+
+def test_a_drain_does_not_take_a_crash_for_a_departure(start_machine):
+    machine = [start_machine(number) for number in range(3)][2]
+    machine.wait_for_superstep(2)
+    agent = machine.launcher
+    agent.send_signal(signal.SIGSTOP)
+    command = [program("polder"), "drain", "--dir", machine.directory]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as drain:
+        wait_until(lambda: is_pending(agent.pid, signal.SIGTERM), "the drain has been asked for")
+        agent.kill()
+        assert "was lost" in drain.communicate()[1] and drain.returncode == LOST_TOUCH
+
+
+def is_pending(pid, number):
+    with open(f"/proc/{pid}/status") as status:
+        mask = next(line for line in status if line.startswith("ShdPnd")).split()[1]
+    return int(mask, 16) >> (number - 1) & 1
 
 
 def test_a_slow_machine_gives_its_ranks_to_a_spare_and_stands_by(start_machine, dawdler):

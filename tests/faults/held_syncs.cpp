@@ -1,6 +1,6 @@
 // Preloaded, this holds up the sync of each save file while the file HELD_SYNCS_WHILE exists. A
 // relative name is looked for beside the save file. HELD_REMOVALS_WHILE does the same to its
-// removal.
+// removal. HELD_SYNCS_OF names other files than saves, by a part of their path.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -16,7 +16,9 @@ int sync_in_the_end(long call, int file) {
   const std::string path =
       std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), closed);
   const char* marker = std::getenv("HELD_SYNCS_WHILE");
-  const bool is_held = marker != nullptr && path.find("/saves/job-") != std::string::npos;
+  const char* part = std::getenv("HELD_SYNCS_OF");
+  const bool is_held =
+      marker != nullptr && path.find(part != nullptr ? part : "/saves/job-") != std::string::npos;
   while (is_held &&
          ::access((std::filesystem::path(path).parent_path() / marker).c_str(), F_OK) == 0)
     ::usleep(10'000);

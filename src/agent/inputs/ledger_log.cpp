@@ -80,6 +80,17 @@ void LedgerLog::add(std::string_view encoded_ledger) {
 
 void LedgerLog::sync(JobId job, std::uint64_t run) {
   const std::scoped_lock writing(own_mutex_);
+  watch_.begin();
+  try {
+    write_out(job, run);
+  } catch (const std::system_error&) {
+    watch_.end();
+    throw;
+  }
+  watch_.end();
+}
+
+void LedgerLog::write_out(JobId job, std::uint64_t run) {
   if (!own_.descriptor) own_ = create(directory_, job, run);
   std::unique_lock lock(unwritten_mutex_);
   const std::string bytes = unwritten_;
@@ -91,7 +102,10 @@ void LedgerLog::sync(JobId job, std::uint64_t run) {
 }
 
 void LedgerLog::sync_for(const DiskRecord& record) {
-  sync(record.job, record.run);
+  {
+    const std::scoped_lock writing(own_mutex_);
+    write_out(record.job, record.run);
+  }
   const bool keeps_archive = !archive_.empty() && record.seats.contains(Seat{0});
   if (keeps_archive) {
     if (!archived_.descriptor) archived_ = create(archive_, record.job, record.run);

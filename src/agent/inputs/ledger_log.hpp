@@ -7,6 +7,7 @@
 #include <mutex>
 #include <vector>
 
+#include "agent/disk/disk_watch.hpp"
 #include "agent/inputs/ledger.hpp"
 #include "os/descriptor.hpp"
 #include "protocol/messages/records.hpp"
@@ -28,6 +29,9 @@ class LedgerLog {
   void sync(JobId job, std::uint64_t run);
   void sync_for(const DiskRecord& record);
 
+  // Of `sync`, as in DiskWatch. The thread that writes records has a watch of its own.
+  Duration standstill(Time now) { return watch_.standstill(now); }
+
  private:
   struct File {
     void append(std::string_view bytes);
@@ -38,6 +42,7 @@ class LedgerLog {
   };
 
   static File create(const std::filesystem::path& directory, JobId job, std::uint64_t run);
+  void write_out(JobId job, std::uint64_t run);  // with own_mutex_
 
   const std::filesystem::path directory_;
   const std::filesystem::path archive_;
@@ -47,6 +52,7 @@ class LedgerLog {
   std::atomic<std::uint64_t> synced_ = 0;
   std::mutex own_mutex_;
   File own_;
+  DiskWatch watch_;
   File archived_;  // from here on, only for the thread that writes records
   std::optional<Superstep> first_save_;
   bool has_tidied_ = false;

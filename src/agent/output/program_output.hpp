@@ -30,6 +30,7 @@ class ProgramOutput {
 
   bool is_busy() const { return unanswered_ > 0 && !has_stopped_; }
   bool has_printed_all() const { return unanswered_ == 0; }
+  bool was_diverted() const { return sink_.is_diverted(); }  // once it has printed all
 
  private:
   struct Written {

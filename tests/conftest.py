@@ -15,6 +15,7 @@ def pytest_addoption(parser):
     parser.addoption("--cases", type=Path, help="the folder of the published flood benchmarks")
     add = parser.getgroup("fault campaigns").addoption
     add("--random-runs", type=int, default=10, help="forecasts with a fault at a random moment")
+    add("--delivery-runs", type=int, default=2, help="jobs over ssh with faults at random")
     add("--soak-crashes", type=int, default=16, help="crashes of one job")
     add("--timed-crashes", type=int, default=0, help="silent crashes of each kind to time")
     add("--crowd", action="store_true", help="also run 4,096 workers, which takes a large host")

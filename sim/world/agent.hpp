@@ -67,6 +67,7 @@ class Agent {
   void carry_out(effect::WriteRecord&);
   void carry_out(effect::Spill&);
   void carry_out(effect::Print&) { post(input::Printed{}); }
+  void carry_out(effect::DeliverResults& due) { post(input::ResultsDelivered{due.save.point}); }
   void carry_out(effect::Note&) {}
   void carry_out(effect::Exit&);
 

@@ -84,6 +84,10 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
       workers_(loop_, arena_, options, inputs_.environment(), reporter,
                std::bind_front(&inputs::Gate::pass, &inputs_),
                std::bind_front(&Driver::on_ring, this)) {
+  if (options.settings.delivers_results) {
+    results_.emplace(loop_, options.directory, self_.member.id,
+                     std::bind_front(&Driver::on_input, this));
+  }
   publish(clock());
   if (evicted) {
     self_.record = read_record(options.directory).record;  // for its votes

@@ -8,6 +8,7 @@
 #include "agent/drill/network_faults.hpp"
 #include "agent/inputs/gate.hpp"
 #include "agent/output/program_output.hpp"
+#include "agent/output/result_delivery.hpp"
 #include "agent/warm_memory.hpp"
 #include "agent/workers/workers.hpp"
 #include "control/control.hpp"
@@ -66,6 +67,7 @@ class Driver {
   void perform(effect::ListStore effect);
   void perform(effect::ChooseKeepers effect);
   void perform(effect::Print effect) { output_.perform(std::move(effect)); }
+  void perform(effect::DeliverResults effect) { results_.value().perform(effect); }
   void perform(effect::Note effect);
   void perform(effect::Exit effect);
   void perform(effect::WriteRecord effect) {
@@ -84,6 +86,7 @@ class Driver {
   asio::steady_timer turn_{loop_};
   Disk disk_;
   ProgramOutput output_;
+  std::optional<ResultDelivery> results_;
   inputs::Gate inputs_;
   Workers workers_;
   std::optional<Network> network_;

@@ -105,6 +105,11 @@ struct PrintFailed {
   std::string reason;
 };
 
+// The answer to DeliverResults, also if the agent has given up on that.
+struct ResultsDelivered {
+  SavePoint point;
+};
+
 // How fast this machine is now.
 struct Probed {
   ProbeTime probe_time{};
@@ -125,7 +130,7 @@ using Input = std::variant<input::Received, input::Refused, input::WorkerSaid, i
                            input::StoreExamined, input::FileWritten, input::RecordWritten,
                            input::FileRead, input::Spilled, input::DiskFailed, input::Printed,
                            input::PrintFailed, input::Probed, input::Weighed, input::StopAsked,
-                           input::DrainAsked, input::Flowing, input::Stalled>;
+                           input::DrainAsked, input::Flowing, input::Stalled, input::ResultsDelivered>;
 
 namespace effect {
 
@@ -195,6 +200,12 @@ struct Print {
   std::uint64_t place = 0;  // how many bytes the run has printed before them
 };
 
+// No replay from this save will write the files that the workers wrote before it, so those must
+// leave the host before the save does. Only under `Settings::delivers_results`.
+struct DeliverResults {
+  Save save;
+};
+
 // For the job's history. `kind` is one of plan, void, fault, slow, view, rollback, restart, save,
 // job_save, protected, finish, fail and halt. Only one machine notes each.
 struct Note {
@@ -217,6 +228,6 @@ using Effect =
     std::variant<effect::Transmit, effect::StartWorker, effect::StopWorker, effect::TellWorker,
                  effect::Transact, effect::ListStore, effect::ChooseKeepers, effect::WriteFile,
                  effect::ReadFile, effect::DeleteFile, effect::WriteRecord, effect::Spill,
-                 effect::Print, effect::Note, effect::Exit>;
+                 effect::Print, effect::DeliverResults, effect::Note, effect::Exit>;
 
 }  // namespace polder

@@ -156,6 +156,9 @@ void Machine::Parts::handle(Input input, Time now) {
           },
           [&](input::Printed&) { pod_member_->note_printed(); },
           [&](input::PrintFailed& failed) { context_.conclude(Outcome::kHalted, failed.reason); },
+          [&](input::ResultsDelivered& delivered) {
+            pod_member_->image_store().release(delivered.point);
+          },
           [&](input::Probed& probed) { context_.post.set_probe_time(probed.probe_time); },
           [&](input::Weighed& weighed) {
             context_.decisions.merge({.seat_memory_bytes = weighed.bytes});

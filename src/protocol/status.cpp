@@ -41,6 +41,9 @@ Status status_of(const Context& context, const PodMember* pod_member, Status::Sc
     status.pods[index(summary.pod)] = {view, position, standing.base.position, is_protected,
                                        !is_current || standing.recovering};
   }
+  if (const Orders::Standing* orders = pod_member->orders()) {
+    status.pods[index(*status.pod)].start = orders->start.value().position;
+  }
   return status;
 }
 

@@ -14,6 +14,7 @@ struct PodStatus {
   Position saved;     // it will never roll back beyond this
   bool is_protected = false;
   bool recovering = false;
+  std::optional<Position> start;  // of the view's workers. Only the pod's own members know it
 };
 
 // What one machine knows of the job. News of other pods is up to a second old.

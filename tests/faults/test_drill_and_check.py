@@ -105,8 +105,8 @@ def test_check_gives_every_run_what_the_first_observed():
     assert result.status == 0, result
 
 
-@pytest.mark.xfail(strict=True, reason="check-skips-a-linked-result-folder")
-def test_check_compares_results_behind_a_link(tmp_path):
+@pytest.mark.parametrize("value, status", [("random.random()", 1), ("7", 0)])
+def test_check_compares_results_behind_a_link(tmp_path, value, status):
     body = f"""
         import pathlib, random
         for step in job.supersteps(5):
@@ -118,10 +118,10 @@ def test_check_compares_results_behind_a_link(tmp_path):
             (out / "plain").touch()
             if not (out / "frames").exists():
                 (out / "frames").symlink_to(large)
-            (large / "number").write_text(str(random.random()))
+            (large / "number").write_text(str({value}))
     """
     options = f"check --shape 1x1 --rollbacks 1 --result {tmp_path}/out"
-    assert try_script(tmp_path, options, body).status != 0
+    assert try_script(tmp_path, options, body).status == status
 
 
 def test_check_compares_result_files(tmp_path):

@@ -1,6 +1,10 @@
 #include "cli/remote/collect.hpp"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
+
+#include <fstream>
+#include <thread>
 
 #include "cli/remote/file_sender.hpp"
 #include "model/errors.hpp"
@@ -10,74 +14,110 @@ namespace polder::remote {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
 namespace fs = std::filesystem;
 
+struct CutOff {};
+
+// A host with its folder `there_`, on which job 1 has begun.
 class CollectTest : public testing::Test {
  protected:
   CollectTest() {
     fs::create_directories(here_);
     write(there_ / "old", "of another job", 1h);
-    FileSender(order_).open_ledger();
+    begin_run(1);
   }
   ~CollectTest() override { fs::remove_all(top_); }
 
   static void write(const fs::path& path, const std::string& content, Duration age = 0s) {
     fs::create_directories(path.parent_path());
     std::ofstream(path) << content;
-    fs::last_write_time(path, fs::file_time_type::clock::now() - age);
+    if (age != 0s) fs::last_write_time(path, fs::file_time_type::clock::now() - age);
+  }
+  static void let_clocks_tick() { std::this_thread::sleep_for(30ms); }
+  static void copy_with_times(const fs::path& from, const fs::path& to) {
+    std::ofstream(to) << read_file(from);
+    fs::last_write_time(to, fs::last_write_time(from));
+  }
+
+  std::string begin_run(std::uint64_t job) {
+    let_clocks_tick();
+    job_ = JobId{job};
+    order_.run += '+';
+    std::string ledger = FileLedger(order_).open();
+    let_clocks_tick();
+    return ledger;
   }
 
   // One round of a new relay. Returns how many parts it sent.
-  int collect(int lost_part = -1) {
-    FileSender sender(order_);
-    FileReceiver receiver(here_, "m0");
-    EXPECT_TRUE(sender.begin_round(FileSender::Round::kLast));
+  int collect(bool is_last = true) {
+    FileReceiver receiver({.name = "m0", .collect = here_, .marker = order_.marker},
+                          top_ / "litter");
+    std::deque<PartReceipt> receipts;
     int parts = 0;
-    while (sender.is_in_round()) {
-      const auto part = sender.next();
-      if (part) sender.take(parts++ == lost_part ? PartReceipt{"full"} : receiver.receive(*part));
-    }
-    EXPECT_EQ(sender.failure(), lost_part < 0 ? "" : "full");
+    const auto send = [&](const FilePart& part) {
+      const std::optional<PartReceipt> instead = on_part_(parts++);
+      receipts.push_back(instead ? *instead : receiver.receive(part));
+    };
+    const auto receive = [&](Duration) {
+      const PartReceipt receipt = receipts.at(0);
+      receipts.pop_front();
+      return receipt;
+    };
+    failure_ = FileSender(order_, {send, receive}).run_round(job_, is_last);
+    on_part_ = kPassOn;
     return parts;
   }
 
+  std::vector<std::string> collected() const {
+    std::vector<std::string> names;
+    for (const ListedFile& file : list_files(here_, {}).files) names.push_back(file.name);
+    std::ranges::sort(names);
+    return names;
+  }
+
+  static constexpr auto kPassOn = [](int) { return std::optional<PartReceipt>(); };
+  const std::string large_ = std::string(1'000'000, 'x');
   const fs::path top_ = testing::TempDir() + "polder-collect-" + std::to_string(::getpid());
   const fs::path here_ = top_ / "here";
   const fs::path there_ = top_ / "there";
-  Order order_{.scratch = top_ / "scratch", .collect = there_};
+  Order order_{
+      .name = "m0", .scratch = top_ / "scratch", .collect = there_, .marker = ".polder-collect-1"};
+  JobId job_{};
+  std::function<std::optional<PartReceipt>(int)> on_part_ = kPassOn;
+  std::string failure_;
 };
 
 TEST_F(CollectTest, SendsThisRunsFinishedFilesOnce) {
-  const std::string large(1'000'000, 'x');
   write(there_ / "a.zarr/.zarray", "");
-  write(there_ / "large", large);
+  write(there_ / "large", large_);
   write(there_ / ".polder-partial-1/half", "unfinished");
+  write(there_ / "aside/earlier", "");
+  write(there_ / ".polder-skip-aside", "");
   EXPECT_GT(collect(), 2);
-  EXPECT_EQ(read_file(here_ / "large"), large);
-  EXPECT_EQ(read_file(here_ / "a.zarr/.zarray"), "");
-  EXPECT_EQ(std::distance(fs::directory_iterator(here_), {}), 2);
+  EXPECT_EQ(failure_, "");
+  EXPECT_EQ(read_file(here_ / "large"), large_);
+  EXPECT_THAT(collected(), ElementsAre("a.zarr/.zarray", "large"));
   EXPECT_EQ(collect(), 0);
 }
 
 TEST_F(CollectTest, SendsAgainWhatGotNoReceipt) {
   write(there_ / "file", "result");
-  {
-    FileSender cut_off(order_);
-    ASSERT_TRUE(cut_off.begin_round(FileSender::Round::kInterim));
-    EXPECT_TRUE(cut_off.next());
-    EXPECT_FALSE(cut_off.next());
-    EXPECT_TRUE(cut_off.is_in_round());
-  }
+  on_part_ = [](int) -> std::optional<PartReceipt> { throw CutOff(); };
+  EXPECT_THROW(collect(false), CutOff);
+  on_part_ = kPassOn;
   EXPECT_EQ(collect(), 1);
 }
 
 TEST_F(CollectTest, InstallsNoFileThatLacksAPart) {
-  const std::string large(1'000'000, 'x');
-  write(there_ / "large", large);
-  collect(1);
+  write(there_ / "large", large_);
+  on_part_ = [](int part) { return part == 1 ? std::optional(PartReceipt{"full"}) : std::nullopt; };
+  collect();
+  EXPECT_EQ(failure_, "full");
   EXPECT_TRUE(fs::is_empty(here_));
   collect();
-  EXPECT_EQ(read_file(here_ / "large"), large);
+  EXPECT_EQ(read_file(here_ / "large"), large_);
 }
 
 TEST_F(CollectTest, RemovesPreviewsOfTheFileThatItReplaces) {
@@ -87,9 +127,7 @@ TEST_F(CollectTest, RemovesPreviewsOfTheFileThatItReplaces) {
   write(there_ / "a.tif.msk", "new", 2s);
   write(there_ / "a.tif", "new");
   collect();
-  for (const char* name : {"a.tif.ovr", "a.tif.aux.xml"}) EXPECT_FALSE(fs::exists(here_ / name));
-  for (const char* name : {"a.tif.msk", "a.qml", "b.tif.ovr"})
-    EXPECT_TRUE(fs::exists(here_ / name));
+  EXPECT_THAT(collected(), ElementsAre("a.qml", "a.tif", "a.tif.msk", "b.tif.ovr"));
 }
 
 TEST_F(CollectTest, KeepsThePreviewsThatTheProgramWrote) {
@@ -103,15 +141,192 @@ TEST_F(CollectTest, KeepsThePreviewsThatTheProgramWrote) {
 
 TEST_F(CollectTest, KeepsWhatWasWrittenLast) {
   write(there_ / "file", "older", 5s);
+  let_clocks_tick();
   write(here_ / "file", "newer");
   EXPECT_EQ(collect(), 1);
   EXPECT_EQ(read_file(here_ / "file"), "newer");
 }
 
 TEST_F(CollectTest, WritesOnlyInsideTheFolder) {
-  FileReceiver receiver(here_, "m0");
-  EXPECT_THROW(receiver.receive({.path = "a/../../outside", .is_last = true}), Malformed);
+  FileReceiver receiver({.collect = here_}, top_ / "litter");
+  EXPECT_THROW(receiver.receive({.path = "a/../../outside", .is_last = true, .modes = {0, 0, 0}}),
+               Malformed);
   EXPECT_FALSE(fs::exists(top_ / "outside"));
+}
+
+TEST_F(CollectTest, AFolderInAFilesPlaceIsAFailure) {
+  write(there_ / "file", "result");
+  let_clocks_tick();
+  fs::create_directory(here_ / "file");
+  collect();
+  EXPECT_NE(failure_, "");
+}
+
+TEST_F(CollectTest, AnOlderFileThatIsPutUnderANameWins) {
+  write(top_ / "first/depth", "first");
+  let_clocks_tick();
+  write(there_ / "chosen/depth", "second");
+  collect(false);
+  fs::remove_all(there_ / "chosen");
+  fs::rename(top_ / "first", there_ / "chosen");
+  collect();
+  EXPECT_EQ(read_file(here_ / "chosen/depth"), "first");
+}
+
+TEST_F(CollectTest, AChmodMakesNoFileNewer) {
+  write(there_ / "sent", "earlier");
+  collect(false);
+  write(there_ / "unsent", "earlier");
+  let_clocks_tick();
+  for (const char* name : {"sent", "unsent"}) write(here_ / name, "another host's");
+  let_clocks_tick();
+  for (const char* name : {"old", "sent", "unsent"}) fs::permissions(there_ / name, fs::perms::all);
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("sent", "unsent"));
+  for (const char* name : {"sent", "unsent"}) EXPECT_EQ(read_file(here_ / name), "another host's");
+}
+
+TEST_F(CollectTest, ANeedlessChmodLeavesYesterdaysFileAlone) {
+  write(there_ / "plain", "yesterday's");
+  collect();
+  fs::remove(here_ / "plain");
+  begin_run(2);
+  fs::permissions(there_ / "plain", fs::status(there_ / "plain").permissions());
+  EXPECT_EQ(collect(), 0);
+}
+
+TEST_F(CollectTest, AFileThatIsCopiedAgainWithItsTimesIsTheNewJobs) {
+  write(top_ / "settings", "rain = 3", 1h);
+  copy_with_times(top_ / "settings", there_ / "settings");
+  if (stamp_of(there_ / "settings")->born == FileTime()) GTEST_SKIP() << "files have no birth time";
+  collect();
+  write(here_ / "settings", "of a job between the two");
+  begin_run(2);
+  copy_with_times(top_ / "settings", there_ / "settings");
+  collect();
+  EXPECT_EQ(read_file(here_ / "settings"), "rain = 3");
+}
+
+TEST_F(CollectTest, OtherBytesWithTheSameSizeAndTimeAreSent) {
+  write(there_ / "file", "one");
+  collect(false);
+  const auto time = fs::last_write_time(there_ / "file");
+  let_clocks_tick();
+  write(there_ / "file", "two");
+  fs::last_write_time(there_ / "file", time);
+  collect(false);
+  EXPECT_EQ(read_file(here_ / "file"), "two");
+}
+
+TEST_F(CollectTest, WhatChangesBetweenRunsIsNotTheJobs) {
+  collect();
+  write(there_ / "foreign", "");
+  begin_run(1);
+  EXPECT_EQ(collect(), 0);
+}
+
+TEST_F(CollectTest, WhatARunThatWasCutShortLeftIsDueOnlyInTheSameJob) {
+  write(there_ / "first", "");
+  begin_run(1);
+  collect(false);
+  write(there_ / "second", "");
+  begin_run(2);
+  write(there_ / "third", "");
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("first", "third"));
+}
+
+TEST_F(CollectTest, AFolderThatIsFirstCollectedAtAResumeHasTheJobsFiles) {
+  order_.collect = top_ / "late";
+  write(top_ / "late/before", "");
+  let_clocks_tick();
+  note_arrival(order_, JobId{1}, FileTime::clock::now());
+  let_clocks_tick();
+  write(top_ / "late/during", "");
+  note_departure(order_, true);
+  let_clocks_tick();
+  write(top_ / "late/after", "");
+  begin_run(1);
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("during"));
+}
+
+TEST_F(CollectTest, ALedgerKeepsItsNameUnlessItsFilesAreLost) {
+  const std::string ledger = begin_run(1);
+  order_.collect = top_ / "./there/";
+  EXPECT_EQ(begin_run(1), ledger);
+  fs::remove_all(there_);
+  EXPECT_NE(begin_run(1), ledger);
+}
+
+TEST_F(CollectTest, NoCopyReplacesItsOriginal) {
+  write(top_ / "shared/table", "rows");
+  for (const fs::path& folder : {here_, there_}) fs::create_symlink("../shared", folder / "link");
+  const std::uint64_t inode = stamp_of(top_ / "shared/table")->inode;
+  collect();
+  EXPECT_EQ(failure_, "");
+  EXPECT_EQ(stamp_of(top_ / "shared/table")->inode, inode);
+  EXPECT_THAT(collected(), ElementsAre("link/table"));
+}
+
+TEST_F(CollectTest, AnotherFileWithTheSameInodeNumberIsReplaced) {
+  write(there_ / "file", "result");
+  fs::create_hard_link(there_ / "file", here_ / "file");
+  collect();
+  EXPECT_EQ(failure_, "");
+  EXPECT_EQ(fs::hard_link_count(here_ / "file"), 1U);
+  EXPECT_THAT(collected(), ElementsAre("file"));
+}
+
+TEST_F(CollectTest, AFolderThatIsClosedLaterClosesTheCopies) {
+  fs::permissions(here_, fs::perms::all);
+  write(there_ / "inner/file", "private");
+  collect(false);
+  fs::permissions(there_ / "inner", fs::perms::owner_all);
+  collect();
+  EXPECT_EQ(fs::status(here_ / "inner/file").permissions() & ~fs::perms::owner_all,
+            fs::perms::none);
+}
+
+TEST_F(CollectTest, AGrowingFileIsSentAsItOnceWas) {
+  write(there_ / "table", large_);
+  const auto append = [&](int) {
+    std::ofstream(there_ / "table", std::ios::app) << "row";
+    return std::optional<PartReceipt>();
+  };
+  on_part_ = append;
+  EXPECT_EQ(collect(false), 1);  // it may be one that is just being written
+  EXPECT_THAT(collected(), IsEmpty());
+  on_part_ = append;
+  collect(false);
+  EXPECT_EQ(read_file(here_ / "table"), large_ + "row");
+
+  on_part_ = [&](int part) {
+    std::fstream(there_ / "table") << "head";
+    return append(part);
+  };
+  collect(false);
+  EXPECT_EQ(read_file(here_ / "table"), large_ + "row");
+}
+
+TEST_F(CollectTest, AFileThatIsStillBeingRewrittenAtTheEndIsAFailure) {
+  write(there_ / "file", large_);
+  std::string content = large_;
+  on_part_ = [&](int) {
+    write(there_ / "file", content += 'y');
+    return std::optional<PartReceipt>();
+  };
+  collect();
+  EXPECT_THAT(failure_, testing::HasSubstr("still being written"));
+}
+
+TEST_F(CollectTest, TheDraftOfAReceiverThatWasKilledIsRemoved) {
+  const Order order{.collect = here_};
+  FileReceiver killed(order, top_ / "litter");
+  killed.receive({.path = "half", .bytes = "x", .modes = {0700, 0600}});
+  EXPECT_EQ(collected().size(), 1U);
+  const FileReceiver successor(order, top_ / "litter");
+  EXPECT_THAT(collected(), IsEmpty());
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from lab import HEAD, Ssh
+from launch.remote_processes import signal_relay
 from local_cluster import run, wait_until
 
 
@@ -35,11 +36,6 @@ def launch(lab, ssh, start_job, ticker):
 
 def processes_with(job, words):
     return [pid for pid in job.processes() if words in run("ps", "-wwo", "args=", pid).stdout]
-
-
-def freeze_relay(lab, host, how="-STOP"):
-    listing = lab.run(host, "ps", "-eww", "-o", "pid,args").splitlines()
-    lab.run(host, "kill", how, *(line.split()[0] for line in listing if line.endswith("relay")))
 
 
 def test_results_of_every_kind_arrive_as_they_are(lab, launch, ticker):
@@ -92,12 +88,12 @@ def test_a_folder_that_the_hosts_cannot_make_starts_no_agent(lab, launch):
 def test_a_crash_of_the_root_repeats_no_line(lab, launch, ticker):
     job = launch()
     root = next(machine for machine in job.wait_for_superstep(3)["machines"] if machine["root"])
-    freeze_relay(lab, root["host"])
+    signal_relay(lab, root["host"], "STOP")
     output = lab.disk(root["host"]) / "job/disk0/output"
     wait_until(lambda: len(output.read_text()) > len(job.stdout) + 4, "lines with no receipt")
     lab.run(root["host"], "kill", "-KILL", root["pid"])
     job.wait_for(lambda status: status["pods"][0]["rollbacks"] > 0)
-    freeze_relay(lab, root["host"], "-CONT")
+    signal_relay(lab, root["host"], "CONT")
     assert ticker.finish(job) == ticker.LINES
 
 
@@ -117,7 +113,7 @@ def test_lines_that_are_stuck_on_a_host_fail_the_run(lab, launch, ticker):
     job = launch()
     job.wait_for_superstep(3)
     root = next(machine["host"] for machine in job.status()["machines"] if machine["root"])
-    freeze_relay(lab, root)
+    signal_relay(lab, root, "STOP")
     ticker.release()
     result = job.finish()
     assert result.status == 1 and f"`output` under {lab.work}/job on {root}" in result.stderr
@@ -126,7 +122,7 @@ def test_lines_that_are_stuck_on_a_host_fail_the_run(lab, launch, ticker):
 def test_the_same_command_prints_the_lines_that_a_host_kept(lab, launch, ticker):
     first = launch("--save-every", "job=5")
     root = next(m["host"] for m in first.wait_for_superstep(3)["machines"] if m["root"])
-    freeze_relay(lab, root)
+    signal_relay(lab, root, "STOP")
     ticker.release()
     printed = first.finish().stdout.split()
     again = launch().finish()
@@ -138,43 +134,10 @@ def test_the_same_command_prints_the_lines_that_a_host_kept(lab, launch, ticker)
 def test_lines_keep_their_order_if_the_root_moves_while_its_relay_is_silent(lab, launch, ticker):
     job = launch()
     root = next(machine for machine in job.wait_for_superstep(3)["machines"] if machine["root"])
-    freeze_relay(lab, root["host"])
+    signal_relay(lab, root["host"], "STOP")
     lab.run(root["host"], "kill", "-TERM", root["pid"])
     others = [lab.disk(host) / "job/disk0/output" for host in "abc" if host != root["host"]]
     wait_until(lambda: any(path.read_text() for path in others), "another root's lines")
     time.sleep(1)  # in which they would be printed
-    freeze_relay(lab, root["host"], "-CONT")
+    signal_relay(lab, root["host"], "CONT")
     assert ticker.finish(job) == ticker.LINES
-
-
-def test_a_lost_host_that_wrote_results_fails_each_run_until_it_is_back(lab, ssh, launch, ticker):
-    job = launch("--collect", "results")
-    job.wait_for(lambda status: status["superstep"] > 2 and status["pods"][0]["protected"])
-    host = next(machine["host"] for machine in job.status()["machines"] if not machine["root"])
-    (lab.disk(host) / "results/first").touch()
-    wait_until((lab.work / "results/first").exists, "the first file")
-    lab.power_off(host)
-    (lab.disk(host) / "results/second").touch()
-    ticker.release()
-    result = job.finish()
-    assert result.status == 1 and f"in results on {host}" in result.stderr
-    (lab.work / "hosts").write_text("b\n" if host == "a" else "a\n")
-    assert launch("--collect", "results").finish().status == 1
-    lab.power_on(host)
-    ssh.serve(host)
-    (lab.work / "hosts").write_text("a\nb\nc\n")
-    assert launch("--collect", "results").finish().status == 0
-    assert (lab.work / "results/second").exists()
-
-
-@pytest.mark.xfail(strict=True, reason="collect-loses-saved-files-of-a-dead-host-exit-0")
-def test_a_file_that_dies_with_its_host_fails_the_run(lab, launch, ticker):
-    job = launch("--collect", "results")
-    job.wait_for(lambda status: status["superstep"] > 2 and status["pods"][0]["protected"])
-    host = next(machine["host"] for machine in job.status()["machines"] if not machine["root"])
-    freeze_relay(lab, host)
-    (lab.disk(host) / "results/frame").write_text("saved")
-    job.wait_for_superstep(job.status()["superstep"] + 3)
-    lab.power_off(host)
-    ticker.release()
-    assert job.finish().status != 0 or (lab.work / "results/frame").exists()

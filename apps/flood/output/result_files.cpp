@@ -48,6 +48,7 @@ std::vector<Layer> state_layers_of(const Problem& problem, Stage stage) {
 
 constexpr const char* kStore = "results.zarr";
 constexpr const char* kAsideFolder = "previous_forecast";
+constexpr const char* kAsideMark = ".polder-skip-previous_forecast";  // for `polder run --collect`
 
 // No two blocks share a page of a file: on NFS, a host may write back all of a page that it
 // changed.
@@ -216,6 +217,7 @@ class DraftFiles final : public Draft {
     std::error_code still_written;
     fs::remove_all(folder / kSoFarFolder, still_written);
     fs::remove_all(folder / kAsideFolder, still_written);
+    fs::remove(folder / kAsideMark, still_written);
     // The job may yet halt with no save, and then needs the record of its updates.
     const auto is_live = [](const Feed& feed) { return feed.is_live || feed.grids; };
     if (job_of(folder) != job_ || std::ranges::none_of(scenario_.problem.feeds, is_live))
@@ -346,7 +348,10 @@ void refuse_to_replace_inputs(const Scenario& scenario, const fs::path& folder) 
 void set_results_aside(const Scenario& scenario, const fs::path& folder) {
   const std::vector<std::string> names = result_names(scenario);
   const bool is_finished = fs::exists(folder / names.back());
-  if (is_finished) fs::create_directories(folder / kAsideFolder);
+  if (is_finished) {
+    write_file(folder / kAsideMark, "");
+    fs::create_directories(folder / kAsideFolder);
+  }
   for (const std::string& name : names) {
     if (!fs::exists(folder / name)) continue;
     remove_side_files(folder / name);

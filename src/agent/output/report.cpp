@@ -12,14 +12,14 @@ namespace polder {
 
 template <class Archive>
 void serialize(Archive& archive, PodStatus& pod) {
-  archive(pod.view, pod.position, pod.saved, pod.is_protected, pod.recovering);
+  archive(pod.view, pod.position, pod.saved, pod.is_protected, pod.recovering, pod.start);
 }
 
 template <class Archive>
 void serialize(Archive& archive, Status& status) {
   archive(status.started, status.pod, status.is_root, status.resumed_from, status.saved,
           status.job_save, status.pods, status.log_bytes, status.log_memory_bytes,
-          status.log_budget_bytes);
+          status.log_budget_bytes, status.job);
 }
 
 namespace {

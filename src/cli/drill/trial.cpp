@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "agent/signals.hpp"
+#include "cli/folder_listing.hpp"
 #include "model/errors.hpp"
 #include "os/process/process.hpp"
 
@@ -28,11 +29,14 @@ Digest digest_of_file(const fs::path& path) {
   return chain[0];
 }
 
-void digest_files(const fs::path& path, std::map<std::string, Digest>& digests) {
-  if (fs::is_regular_file(path)) digests[path] = digest_of_file(path);
-  if (!fs::is_directory(path)) return;
-  for (const fs::path& inner : fs::recursive_directory_iterator(path)) {
-    if (fs::is_regular_file(inner)) digests[inner] = digest_of_file(inner);
+// What lies behind a link is not ours to remove, so a file there may be an earlier run's.
+void digest_files(const fs::path& path, FileTime began, Trial& trial) {
+  if (fs::is_regular_file(path)) trial.files[path] = digest_of_file(path);
+  const Listing listing = list_files(path, {});
+  if (!listing.unreadable.empty()) throw std::runtime_error(listing.unreadable.begin()->second);
+  for (const ListedFile& file : listing.files) {
+    trial.files[path / file.name] = digest_of_file(path / file.name);
+    if (file.stamp.changed < began) trial.untouched.insert(path / file.name);
   }
 }
 
@@ -120,6 +124,7 @@ Trial Trials::run(const Recipe& recipe) const {
     }
   };
   const Time began = Time::clock::now();
+  const FileTime began_on_disk = FileTime::clock::now();
   asio::io_context loop;
   Process launcher(loop, command,
                    {.on_end = [&](ProcessEnd end) { trial.end = end, has_ended = true; },
@@ -140,7 +145,7 @@ Trial Trials::run(const Recipe& recipe) const {
   if (trial.end.status == exit_status(Outcome::kRefused)) throw UsageError(trial.last_words);
 
   for (std::size_t number = 0; const fs::path& result : options_.results) {
-    digest_files(result, trial.files);
+    digest_files(result, began_on_disk, trial);
     move_into(folder / fmt::format("result-{}", ++number), result);
   }
   return trial;
@@ -164,7 +169,10 @@ std::optional<std::string> difference(const Trial& calm, const Trial& other, std
   for (const auto& [one, another] : {std::pair(&calm, &other), std::pair(&other, &calm)}) {
     for (const auto& [path, digest] : one->files) {
       const auto match = another->files.find(path);
-      if (match == another->files.end()) return path + " was written in only one run";
+      if (match == another->files.end() ||
+          one->untouched.contains(path) != another->untouched.contains(path)) {
+        return path + " was written in only one run";
+      }
       if (match->second != digest) return path + " has other bytes";
     }
   }

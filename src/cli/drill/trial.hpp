@@ -26,6 +26,7 @@ struct Trial {
   std::string last_words;  // of `polder run`
   std::vector<std::string> lines;
   std::map<std::string, Digest> files;
+  std::set<std::string> untouched;  // those that were there before
   JobStatus status;
   Duration time{};
 };

@@ -9,11 +9,11 @@
 #include "agent/agent.hpp"
 #include "agent/disk/lock.hpp"
 #include "agent/host.hpp"
+#include "agent/output/result_delivery.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/local_launcher.hpp"
 #include "cli/launch/progress_display.hpp"
 #include "cli/launch/saved_disks.hpp"
-#include "cli/remote/debtors.hpp"
 #include "cli/remote/launcher.hpp"
 #include "cli/status/status_text.hpp"
 #include "cli/terminal.hpp"
@@ -130,7 +130,6 @@ std::optional<Ending> checking_output(const std::filesystem::path& directory,
 // Launches the job, and again after each halt that --resume-attempts covers.
 Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet) {
   if (settings.start_over) {
-    remote::Debtors(options.directory).clear();
     std::random_device device;
     settings.own_job = JobId{std::uniform_int_distribution<std::uint64_t>()(device)};
   }
@@ -174,6 +173,8 @@ int run_job(RunOptions options) {
   if (!fleet && !launches_locally(options)) {
     agent = agent_options_of(options);
     agent->settings.has_every_disk = is_local_agent || settings.lone;
+    agent->settings.delivers_results = options.job_directory == options.directory &&
+                                       ResultsRequestFile::exists_in(options.directory);
     JobKey::load(agent->key_file);
   }
   if (options.job_directory) {

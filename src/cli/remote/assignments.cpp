@@ -7,8 +7,8 @@
 #include <fstream>
 #include <random>
 
+#include "cli/folder_listing.hpp"
 #include "cli/launch/ports.hpp"
-#include "cli/remote/collect.hpp"
 #include "cli/remote/disk_claim.hpp"
 #include "cli/remote/slurm.hpp"
 #include "control/control.hpp"

@@ -1,8 +1,12 @@
 #include "cli/remote/collect.hpp"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
+#include <fstream>
+
+#include "cli/folder_listing.hpp"
 #include "model/codec.hpp"
 #include "os/files/files.hpp"
 #include "os/files/line_sink.hpp"
@@ -27,27 +31,53 @@ void remove_stale_previews(const fs::path& file, const FilePart& part) {
   }
 }
 
-// A link may lead out of a folder that the hosts do not share into one that they do. A copy must
-// not replace the file itself there, which the program may have open.
-bool is_the_original(const fs::path& folder, const FilePart& part) {
-  const fs::path target = folder / part.path;
-  struct stat status {};
-  return ::stat(target.c_str(), &status) == 0 && status.st_ino == part.inode &&
-         !lies_within(target.parent_path(), folder);
-}
-
 }  // namespace
 
-bool lies_within(const fs::path& inner, const fs::path& outer) {
-  std::error_code unreadable;
-  const fs::path way = fs::proximate(inner, outer, unreadable);
-  return !way.empty() && *way.begin() != "..";
+FileReceiver::FileReceiver(const Order& order, fs::path notes)
+    : folder_(order.collect),
+      marker_(order.marker),
+      mark_(receiver_mark(order)),
+      notes_(std::move(notes)) {
+  remove_litter();  // of one that was killed
 }
 
-FileReceiver::FileReceiver(const fs::path& folder, const std::string& name)
-    : folder_(folder), draft_name_(".draft-" + name) {}
+FileReceiver::~FileReceiver() { remove_litter(); }
 
-FileReceiver::~FileReceiver() { drop_draft(); }
+void FileReceiver::note_litter(const fs::path& path) {
+  if (litter_.insert(path).second) append_lines(notes_, path.string() + '\0');
+}
+
+void FileReceiver::remove_litter() {
+  std::ifstream notes(notes_);
+  for (std::string path; std::getline(notes, path, '\0') && !notes.eof();) litter_.insert(path);
+  std::error_code ignored;
+  for (const fs::path& path : std::exchange(litter_, {})) fs::remove(path, ignored);
+  fs::remove(notes_, ignored);
+}
+
+void FileReceiver::mark(const fs::path& folder) {
+  note_litter(folder / mark_);
+  const Descriptor file(checked(::open((folder / mark_).c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644),
+                                "cannot write in " + folder.string()));
+}
+
+void FileReceiver::renew_marker() {
+  try {
+    if (!fs::exists(folder_ / marker_)) mark(folder_);
+  } catch (const std::system_error&) {
+    return;  // each file is looked at too
+  }
+}
+
+// A copy must not replace the file itself, which the program may have open. The same inode number
+// may be chance, so the sender must look whether it sees a mark there.
+bool FileReceiver::may_be_the_original(const FilePart& part, const fs::path& target) {
+  const std::optional<FileStamp> stamp = stamp_of(target);
+  if (!stamp || stamp->inode != part.inode) return false;
+  if (part.is_apart && fs::exists(target.parent_path() / mark_)) return false;
+  mark(target.parent_path());
+  return true;
+}
 
 void FileReceiver::drop_draft() {
   file_ = {};
@@ -59,37 +89,54 @@ void FileReceiver::drop_draft() {
 PartReceipt FileReceiver::receive(const FilePart& part) {
   const fs::path name = fs::path(part.path).lexically_normal();
   if (name.empty() || name.is_absolute() || *name.begin() == ".." ||
-      std::distance(name.begin(), name.end()) != std::ssize(part.modes)) {
+      std::distance(name.begin(), name.end()) + 1 != std::ssize(part.modes)) {
     throw Malformed("a collected file lies outside its folder");
   }
+  if (part.offset == 0) refusal_.reset();
+  if (refusal_) return *refusal_;
   try {
-    if (part.offset == 0) begin_draft(part, name);
+    if (part.offset == 0) {
+      drop_draft();
+      if (may_be_the_original(part, folder_ / name))
+        return *(refusal_ = PartReceipt{.may_be_the_original = true});
+      begin_draft(part, name);
+    }
     append(part, folder_ / name);
     if (part.is_last) install(part, folder_ / name);
     return {};
   } catch (const std::runtime_error& error) {
     drop_draft();
-    return {error.what()};
+    return *(refusal_ = PartReceipt{error.what()});
   }
 }
 
+// Whom the folders on the host keep from the file, and those here do not, the copy's mode must.
 void FileReceiver::begin_draft(const FilePart& part, const fs::path& name) {
   const std::string failure = "cannot write " + (folder_ / name).string();
-  drop_draft();
   create_directories_durably(folder_);
   fs::path folder = folder_;
   auto mode = part.modes.begin();
+  std::uint32_t admitted_there = ACCESSPERMS;
+  std::uint32_t admitted_here = ACCESSPERMS;
+  const auto pass_folder = [&] {
+    admitted_there &= admitted_by(*mode++);
+    admitted_here &= admitted_by(static_cast<std::uint32_t>(fs::status(folder).permissions()));
+  };
+  pass_folder();
   for (const fs::path& inner : name.parent_path()) {
     const Descriptor outer(checked(::open(folder.c_str(), O_DIRECTORY | O_CLOEXEC), failure));
     folder /= inner;
-    if (::mkdir(folder.c_str(), (*mode++ & ACCESSPERMS) | S_IRWXU) == 0) {
+    if (::mkdir(folder.c_str(), (*mode & ACCESSPERMS) | S_IRWXU) == 0) {
       checked(::fsync(outer.get()), failure);
     }
+    pass_folder();
   }
-  draft_ = folder / draft_name_;
-  fs::remove(draft_);  // of a stand-in that was killed
+  draft_ = folder / (".draft-" + mark_);
+  note_litter(draft_);
+  fs::remove(draft_);
+  const std::uint32_t rights = *mode & ACCESSPERMS & (admitted_there | ~admitted_here);
   const int flags = O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC;
-  file_ = Descriptor(checked(::open(draft_.c_str(), flags, *mode & ACCESSPERMS), failure));
+  file_ = Descriptor(checked(::open(draft_.c_str(), flags, rights), failure));
 }
 
 void FileReceiver::append(const FilePart& part, const fs::path& target) {
@@ -104,10 +151,15 @@ void FileReceiver::append(const FilePart& part, const fs::path& target) {
 void FileReceiver::install(const FilePart& part, const fs::path& target) {
   fs::last_write_time(draft_, part.written);
   checked(::fsync(file_.get()), "cannot write " + target.string());
+  // Or another host's newer file might come between the look and the rename.
+  const Descriptor folder(::open(target.parent_path().c_str(), O_DIRECTORY | O_CLOEXEC));
+  while (::flock(folder.get(), LOCK_EX) != 0 && errno == EINTR) continue;
   std::error_code missing;
-  if (fs::last_write_time(target, missing) <= part.written && !is_the_original(folder_, part)) {
+  if (fs::last_write_time(target, missing) <= part.written || fs::is_directory(target)) {
     remove_stale_previews(target, part);
-    rename_durably(draft_, target);
+    fs::rename(draft_, target);
+    ::flock(folder.get(), LOCK_UN);
+    checked(::fsync(folder.get()), "cannot write " + target.string());
   }
   drop_draft();
 }

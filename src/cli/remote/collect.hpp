@@ -2,30 +2,48 @@
 // launcher's. A file appears there whole, and the one that was written last wins.
 #pragma once
 
+#include <algorithm>
+
 #include "cli/remote/messages.hpp"
 #include "os/descriptor.hpp"
 
 namespace polder::remote {
 
-bool lies_within(const std::filesystem::path& inner, const std::filesystem::path& outer);
+// The name of an empty file. A host that sees it in a folder shares that with the launcher.
+inline std::string receiver_mark(const Order& order) {
+  std::string mark = order.marker + '-' + order.name;
+  std::ranges::replace(mark, '/', '+');
+  return mark;
+}
 
 class FileReceiver {
  public:
-  // Each receiver for one folder needs a `name` of its own, among those of all jobs.
-  FileReceiver(const std::filesystem::path& folder, const std::string& name);
+  // It lists its drafts and marks in the file `notes`, and removes those that are listed there.
+  FileReceiver(const Order& order, std::filesystem::path notes);
   ~FileReceiver();
 
-  // Once a part has failed, so does the rest of its file.
+  // The program may have emptied the folder, and so removed the launcher's marker.
+  void renew_marker();
+
+  // Once a part is refused, so is the rest of its file.
   PartReceipt receive(const FilePart& part);
 
  private:
+  bool may_be_the_original(const FilePart& part, const std::filesystem::path& target);
+  void mark(const std::filesystem::path& folder);
   void begin_draft(const FilePart& part, const std::filesystem::path& name);
   void append(const FilePart& part, const std::filesystem::path& target);
   void install(const FilePart& part, const std::filesystem::path& target);
   void drop_draft();
+  void note_litter(const std::filesystem::path& path);
+  void remove_litter();
 
   std::filesystem::path folder_;
-  std::string draft_name_;
+  std::string marker_;
+  std::string mark_;
+  std::filesystem::path notes_;
+  std::set<std::filesystem::path> litter_;
+  std::optional<PartReceipt> refusal_;
   std::filesystem::path draft_;  // beside its target
   Descriptor file_;
   std::uint64_t size_ = 0;  // of the draft

@@ -1,15 +1,12 @@
 #include "cli/remote/file_sender.hpp"
 
-#include <fmt/core.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <thread>
+#include <fstream>
 
 #include "cli/remote/collect.hpp"
-#include "model/codec.hpp"
-#include "os/files/files.hpp"
-#include "os/net/address.hpp"
 
 namespace polder::remote {
 namespace {
@@ -17,201 +14,210 @@ namespace {
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-constexpr std::size_t kPartBytes = std::size_t{256} << 10;
-
-// With so little on its way, a relay whose connection has died does not block as it sends, and can
-// give up its turn.
-constexpr std::size_t kMaxUnansweredBytes = 4 * kPartBytes;
+constexpr std::size_t kBlockBytes = std::size_t{16} << 10;
+constexpr std::size_t kMaxPartBytes = 16 * kBlockBytes;
 constexpr std::size_t kLeastWeight = 4096;
-constexpr Duration kTurnPatience = 3s;
 
-// What Polder's own writers call a file or folder that is not finished.
-bool is_draft(const fs::path& path) {
-  const std::string name = path.filename();
-  return name.starts_with(".draft-") || name.starts_with(".polder-");
+// Lines and reports queue behind the parts, so the window shrinks if those take longer than this.
+constexpr Duration kLongestQueue = 700ms;
+constexpr std::size_t kLeastWindowBytes = 2 * kBlockBytes;
+constexpr std::size_t kMaxWindowBytes = 4 * kMaxPartBytes;
+
+constexpr Duration kTurnLookGap = 2ms;
+constexpr Duration kTurnPatience = 3s;  // for a receipt, since the connection may have died
+constexpr unsigned kTriesInLastRound = 3;
+
+// Reads the start of a file, and digests it.
+class Reader {
+ public:
+  Reader(const fs::path& path, std::uint64_t size) : file_(path, std::ios::binary), left_(size) {}
+
+  // Whole blocks, so that the digest is the same however it is read.
+  std::string read(std::size_t most_bytes) {
+    std::string bytes(std::min(left_, most_bytes / kBlockBytes * kBlockBytes), '\0');
+    bytes.resize(file_.read(bytes.data(), std::ssize(bytes)).gcount());
+    left_ -= bytes.size();
+    for (std::size_t at = 0; at < bytes.size(); at += kBlockBytes) {
+      const std::span block(std::string_view(bytes).substr(at, kBlockBytes));
+      const std::array both{digest_, digest_of(std::as_bytes(block))};
+      digest_ = digest_of(std::as_bytes(std::span(both)));
+    }
+    return bytes;
+  }
+
+  bool has_failed() const { return !file_; }
+  bool is_done() const { return left_ == 0; }
+  const Digest& digest() const { return digest_; }
+
+ private:
+  std::ifstream file_;
+  std::uint64_t left_;
+  Digest digest_{};
+};
+
+std::optional<Digest> digest_of_start(const fs::path& path, std::uint64_t size) {
+  Reader reader(path, size);
+  while (!reader.has_failed() && !reader.is_done()) reader.read(kMaxPartBytes);
+  return reader.has_failed() ? std::nullopt : std::optional(reader.digest());
 }
 
-Digest extend(const Digest& digest, std::string_view bytes) {
-  const std::array both{digest, digest_of(std::as_bytes(std::span(bytes)))};
-  return digest_of(std::as_bytes(std::span(both)));
+std::vector<std::uint32_t> modes_on_the_way(fs::path path, const fs::path& name) {
+  const auto mode = [&] { return stamp_of(path).value_or(FileStamp{.mode = S_IRWXU}).mode; };
+  std::vector<std::uint32_t> modes{mode()};
+  for (const fs::path& inner : name) {
+    path /= inner;
+    modes.push_back(mode());
+  }
+  return modes;
+}
+
+std::set<std::string> previews_beside(const fs::path& path) {
+  std::set<std::string> endings;
+  for (const char* ending : kPreviewEndings) {
+    if (stamp_of(path.string() + ending)) endings.insert(ending);
+  }
+  return endings;
 }
 
 }  // namespace
 
-FileSender::FileSender(const Order& order)
-    : folder_(order.collect),
-      scratch_(order.scratch),
-      ledger_file_(scratch_ / "collected" / host_name() /
-                   fmt::format("{:016x}", extend(extend({}, order.owner), order.collect)[0]) /
-                   "receipts") {}
-
-std::optional<FileSender::Stamp> FileSender::stamp_of(const fs::path& path) {
-  struct stat status {};
-  if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
-  const auto changed = status.st_ctim.tv_sec * 1s + status.st_ctim.tv_nsec * 1ns;
-  return Stamp{changed.count(), static_cast<std::uint64_t>(status.st_size), status.st_ino};
-}
-
-// Lists the last folder of `way`. A link is followed unless it leads in a circle or to the saves.
-void FileSender::list(std::vector<fs::path> way, Listing& listing) const {
-  const fs::path folder = way.back();
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
-    const fs::path& path = entry->path();
-    if (is_draft(path)) continue;
-    const auto leads_to = [&](const fs::path& other) { return lies_within(other, path); };
-    std::error_code gone;
-    if (const std::optional<Stamp> stamp = stamp_of(path)) {
-      listing.files.push_back({path.lexically_relative(folder_), {*stamp}});
-    } else if (entry->is_directory(gone) &&
-               !(entry->is_symlink(gone) &&
-                 (leads_to(scratch_) || std::ranges::any_of(way, leads_to)))) {
-      way.push_back(path);
-      list(way, listing);
-      way.pop_back();
+void FileSender::take_turn() {
+  try {
+    while (!(turn_ = DirectoryLock::try_take(ledger_.directory() / "turn"))) {
+      link_.receive(kTurnLookGap);
     }
-  }
-  if (error && error != std::errc::no_such_file_or_directory) {
-    listing.unreadable[folder.lexically_relative(folder_)] =
-        fmt::format("cannot read {}: {}", folder.string(), error.message());
+  } catch (const UsageError&) {
+    return;  // the disk refuses
   }
 }
 
-void FileSender::open_ledger() {
-  fs::create_directories(folder_);
-  while (!fs::exists(ledger_file_)) {
-    const std::optional<DirectoryLock> turn = DirectoryLock::try_take(ledger_file_.parent_path());
-    if (!turn || fs::exists(ledger_file_)) {
-      std::this_thread::sleep_for(10ms);
+std::string FileSender::run_round(std::optional<JobId> job, bool is_last) {
+  take_turn();
+  FileLedger::Survey survey = ledger_.survey(job, is_last);
+  failure_ = survey.failure;
+  for (auto& [name, version] : survey.files) due_.push_back({std::move(name), version});
+  const auto end_round = [&] {
+    ledger_.note_copies(std::exchange(copied_, {}));
+    turn_.reset();
+  };
+  try {
+    send_all(is_last, survey.is_final);
+  } catch (...) {
+    end_round();
+    throw;
+  }
+  end_round();
+  return failure_;
+}
+
+// A file that changes as it is read is left for a later round, if there is one.
+void FileSender::send_all(bool is_last, bool is_final) {
+  while (!due_.empty() || !unanswered_.empty()) {
+    if (due_.empty()) {
+      await_receipt();
       continue;
     }
-    Listing listing;
-    list({folder_}, listing);
-    for (const File& file : listing.files) ledger_[file.name] = file.version;
-    for (const auto& [name, why] : listing.unreadable) ledger_[name] = {};
-    write_durably(ledger_file_, encode(ledger_).header);
+    Due due = std::move(due_.front());
+    due_.pop_front();
+    if (!needs_sending(due) || send(due) || !is_last) continue;
+    if (++due.tries < kTriesInLastRound) {
+      due_.push_back(std::move(due));
+    } else if (is_final) {
+      fail((fs::path(order_.collect) / due.name).string() + " is still being written");
+    }
   }
 }
 
-bool FileSender::begin_round(Round round) {
-  if (is_in_round_) return false;
-  try {
-    turn_ = DirectoryLock::try_take(ledger_file_.parent_path());
-    if (!turn_) return false;
-    if (!has_news_) ledger_ = decode<decltype(ledger_)>(read_file(ledger_file_));
-  } catch (const std::runtime_error&) {
-    has_news_ = true;  // without the ledger's file, files are at worst sent twice
+bool FileSender::needs_sending(Due& due) {
+  FileVersion& version = due.version;
+  if (!version.copy) return true;
+  if (digest_of_start(fs::path(order_.collect) / due.name, version.stamp.size) !=
+      version.copy->digest) {
+    version.written += 1ns;
+    if (version.is_touched) version.written = std::max(version.written, version.stamp.changed);
+  } else if (!version.is_due()) {
+    if (version.is_touched) copied_.emplace_back(due.name, version);
+    return false;
   }
-  is_in_round_ = true;
-  failure_.clear();
-  Listing listing;
-  list({folder_}, listing);
-  for (const auto& [name, why] : listing.unreadable) {
-    if (!ledger_.contains(name)) fail(why);
-  }
-  for (const File& file : listing.files) {
-    const auto known = ledger_.find(file.name);
-    if (known == ledger_.end() || known->second.stamp != file.version.stamp) {
-      due_.push_back(file);
-    } else if (round == Round::kLast && known->second.digest) {
-      due_.push_back({file.name, known->second});
-    }
-  }
-  // Oldest first, so that a mark of completeness follows the files that it speaks of.
-  std::ranges::sort(due_, {}, [](const File& file) { return file.version.stamp.changed_ns; });
+  version.copy.reset();
   return true;
 }
 
-bool FileSender::awaits_receipts() const {
-  return unanswered_weight_ > (due_.empty() ? 0 : kMaxUnansweredBytes);
-}
-
-FilePart FileSender::read_part(const File& file) {
-  const Stamp& stamp = file.version.stamp;
-  const fs::path path = folder_ / file.name;
-  if (offset_ == 0) {
-    file_ = std::ifstream(path, std::ios::binary);
-    digest_ = {};
-  }
-  const std::chrono::sys_time<std::chrono::nanoseconds> changed(stamp.changed_ns * 1ns);
-  FilePart part{.path = file.name,
-                .offset = offset_,
-                .bytes = std::string(std::min(kPartBytes, stamp.size - offset_), '\0'),
-                .written = std::chrono::file_clock::from_sys(changed),
-                .inode = stamp.inode};
-  part.bytes.resize(file_.read(part.bytes.data(), std::ssize(part.bytes)).gcount());
-  offset_ += part.bytes.size();
-  digest_ = extend(digest_, part.bytes);
-  fs::path inner = folder_;
-  for (const fs::path& name : fs::path(file.name)) {
-    inner /= name;
-    struct stat status {};
-    part.modes.push_back(::stat(inner.c_str(), &status) == 0 ? status.st_mode : S_IRWXU);
-  }
-  // A file that has changed meanwhile is left for the next round.
-  const bool is_unchanged = stamp_of(path) == stamp;
-  if (!file_ && is_unchanged) fail("cannot read " + path.string());
-  part.is_last = file_ && offset_ == stamp.size && is_unchanged;
-  for (const char* ending : kPreviewEndings) {
-    if (part.is_last && stamp_of(path.string() + ending)) part.previews.insert(ending);
-  }
-  return part;
-}
-
-std::optional<FilePart> FileSender::next() {
-  if (awaits_receipts()) {
-    if (Time::clock::now() > answer_due_) turn_.reset();
-    return std::nullopt;
-  }
-  if (due_.empty()) {
-    end_round();
-    return std::nullopt;
-  }
-  const File file = due_.front();
-  FilePart part = read_part(file);
-  if (!file_ || offset_ == file.version.stamp.size) {
-    offset_ = 0;
-    due_.pop_front();
-  }
-  if (file.version.digest) {
-    if (part.is_last && digest_ != file.version.digest)
-      due_.push_front({file.name, {file.version.stamp}});
-    return std::nullopt;
-  }
-  Unanswered& sent =
-      unanswered_.emplace_back(Unanswered{std::max(part.bytes.size(), kLeastWeight)});
-  if (part.is_last) sent.completes = File{file.name, {file.version.stamp, digest_}};
-  unanswered_weight_ += sent.weight;
-  answer_due_ = Time::clock::now() + kTurnPatience;
-  return part;
-}
-
-void FileSender::take(const PartReceipt& receipt) {
-  if (unanswered_.empty()) throw Malformed("a receipt for nothing");
-  const Unanswered& sent = unanswered_.front();
-  if (!receipt.failure.empty()) {
-    fail(receipt.failure);
-  } else if (sent.completes) {
-    ledger_[sent.completes->name] = sent.completes->version;
-    has_news_ = true;
-  }
-  unanswered_weight_ -= sent.weight;
-  unanswered_.pop_front();
-  answer_due_ = Time::clock::now() + kTurnPatience;
-}
-
-void FileSender::end_round() {
-  try {
-    if (!turn_) turn_ = DirectoryLock::try_take(ledger_file_.parent_path());
-    if (turn_ && has_news_) {
-      write_durably(ledger_file_, encode(ledger_).header);
-      has_news_ = false;
+// The last part goes only if the bytes that were sent are what the file held at one time. False if
+// it has changed too much for that.
+bool FileSender::send(Due due) {
+  const fs::path path = fs::path(order_.collect) / due.name;
+  const std::optional<FileStamp> first = stamp_of(path);
+  if (!first && errno != ENOENT && errno != ENOTDIR) fail("cannot read " + path.string());
+  if (!first || !S_ISREG(first->mode)) return true;
+  const bool is_as_listed = first->is_untouched_since(due.version.stamp);
+  const bool may_grow = due.version.is_growing && first->is_same_file(due.version.stamp);
+  if (!is_as_listed && !may_grow && due.tries == 0) return false;
+  FilePart part{.path = due.name,
+                .written = std::chrono::file_clock::from_sys(due.version.written),
+                .inode = first->inode,
+                .is_apart = due.is_apart,
+                .modes = modes_on_the_way(order_.collect, due.name)};
+  for (Reader reader(path, first->size); !part.is_last; part.offset += part.bytes.size()) {
+    part.bytes = reader.read(std::clamp(window_bytes_ / 4, kBlockBytes, kMaxPartBytes));
+    const FileStamp now = stamp_of(path).value_or(FileStamp());
+    const bool is_untouched = now.is_untouched_since(*first);
+    const bool has_grown = may_grow && now.is_same_file(*first) && now.size >= first->size;
+    if (!is_untouched && !has_grown) return false;
+    if (reader.has_failed()) {
+      if (is_untouched) fail("cannot read " + path.string());
+      return is_untouched;
     }
-  } catch (const std::runtime_error&) {
-    has_news_ = true;  // for the next round to write
+    part.is_last = reader.is_done();
+    if (part.is_last) {
+      if (!is_untouched && digest_of_start(path, first->size) != reader.digest()) return false;
+      part.previews = previews_beside(path);
+      if (is_as_listed && is_untouched) due.version.copy = {reader.digest(), due.version.rights};
+    }
+    send_part(part, part.is_last ? std::optional(due) : std::nullopt);
   }
-  turn_.reset();
-  is_in_round_ = false;
+  return true;
+}
+
+void FileSender::send_part(FilePart part, std::optional<Due> completes) {
+  const std::size_t weight = std::max(part.bytes.size(), kLeastWeight);
+  unanswered_.push_back({weight, Time::clock::now(), std::move(completes)});
+  unanswered_weight_ += weight;
+  link_.send(std::move(part));
+  while (unanswered_weight_ >= std::max(window_bytes_, kLeastWindowBytes)) await_receipt();
+}
+
+void FileSender::await_receipt() {
+  std::optional<PartReceipt> receipt;
+  while (!(receipt = link_.receive(kTurnPatience))) turn_.reset();
+  Unanswered part = std::move(unanswered_.front());
+  unanswered_.pop_front();
+  unanswered_weight_ -= part.weight;
+  window_bytes_ = Time::clock::now() - part.sent > kLongestQueue
+                      ? window_bytes_ / 2
+                      : std::min(window_bytes_ + part.weight, kMaxWindowBytes);
+
+  if (!receipt->failure.empty()) return fail(receipt->failure);
+  if (!part.completes) return;
+  Due& due = *part.completes;
+  if (receipt->may_be_the_original && !is_shared(due.name)) {
+    if (std::exchange(due.is_apart, true)) return fail("cannot tell " + due.name + " from its copy");
+    due.version.copy.reset();
+    due_.push_front(std::move(due));
+  } else if (due.version.copy) {
+    copied_.emplace_back(std::move(due.name), due.version);
+  }
+}
+
+bool FileSender::is_shared(const std::string& name) const {
+  const fs::path path = fs::path(order_.collect) / name;
+  const auto has_mark = [&](const fs::path& file) {
+    // On NFS, opening a folder makes the host forget what it has not found there before.
+    const Descriptor folder(::open(file.parent_path().c_str(), O_DIRECTORY | O_CLOEXEC));
+    return ::faccessat(folder.get(), receiver_mark(order_).c_str(), F_OK, 0) == 0;
+  };
+  std::error_code gone;
+  return has_mark(path) || has_mark(fs::canonical(path, gone));
 }
 
 void FileSender::fail(const std::string& reason) {

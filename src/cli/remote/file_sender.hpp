@@ -1,89 +1,63 @@
-// A host's side of `--collect`. A file is due until the launcher's side has given a receipt for it
-// as it is. The relays of a host take turns, and share one ledger of receipts, which outlasts runs.
+// A host's side of `--collect`: sends, round by round, the files that its ledger says are due.
 #pragma once
 
 #include <deque>
-#include <fstream>
 
 #include "agent/disk/lock.hpp"
-#include "cli/remote/messages.hpp"
+#include "cli/remote/file_ledger.hpp"
 
 namespace polder::remote {
 
 class FileSender {
  public:
-  // A last round also compares contents, since a write through a mapping may leave no other trace.
-  enum class Round : bool { kInterim, kLast };
+  struct Link {
+    std::function<void(FilePart)> send;
+    // The next, if it comes within that time. Throws to end the round.
+    std::function<std::optional<PartReceipt>(Duration)> receive;
+  };
 
-  explicit FileSender(const Order& order);
+  FileSender(const Order& order, Link link)
+      : order_(order), link_(std::move(link)), ledger_(order) {}
 
-  // Before an agent starts. What the folder holds when the job first comes to a host is not its
-  // own.
-  void open_ledger();
+  std::string open_ledger() { return ledger_.open(); }
 
-  // False if a round is under way on this host.
-  bool begin_round(Round round);
-
-  // A little of the round's work, which may yield a part to send.
-  std::optional<FilePart> next();
-  void take(const PartReceipt& receipt);
-
-  bool is_in_round() const { return is_in_round_; }
-  bool awaits_receipts() const;
-
-  // Why the latest round left some file behind. Empty if it left none.
-  const std::string& failure() const { return failure_; }
+  // Blocks until each file has been answered. Returns why some file is left behind, or nothing.
+  std::string run_round(std::optional<JobId> job, bool is_last);
 
  private:
-  struct Stamp {
-    std::int64_t changed_ns = 0;
-    std::uint64_t size = 0;
-    std::uint64_t inode = 0;
-
-    bool operator==(const Stamp&) const = default;
-    POLDER_FIELDS(changed_ns, size, inode)
-  };
-  struct Version {
-    Stamp stamp;
-    std::optional<Digest> digest;  // none for what was there before the job
-    POLDER_FIELDS(stamp, digest)
-  };
-  struct File {
+  struct Due {
     std::string name;
-    Version version;
-  };
-  struct Listing {
-    std::deque<File> files;
-    std::map<std::string, std::string> unreadable;  // folders, and why
+    FileVersion version;
+    bool is_apart = false;  // as in FilePart
+    unsigned tries = 0;     // in which it changed as it was read
   };
   struct Unanswered {
     std::size_t weight = 0;
-    std::optional<File> completes;
+    Time sent;
+    std::optional<Due> completes;
   };
 
-  static std::optional<Stamp> stamp_of(const std::filesystem::path& path);
-  void list(std::vector<std::filesystem::path> way, Listing& listing) const;
-  FilePart read_part(const File& file);
-  void end_round();
+  void take_turn();
+  void send_all(bool is_last, bool is_final);
+  bool needs_sending(Due& due);
+  bool send(Due due);
+  void send_part(FilePart part, std::optional<Due> completes);
+  void await_receipt();
+  bool is_shared(const std::string& name) const;
   void fail(const std::string& reason);
 
-  std::filesystem::path folder_;
-  std::filesystem::path scratch_;
-  std::filesystem::path ledger_file_;
-  std::map<std::string, Version> ledger_;
-  bool has_news_ = false;  // that the ledger's file lacks
-  std::optional<DirectoryLock> turn_;
-  bool is_in_round_ = false;
-  std::string failure_;
+  Order order_;
+  Link link_;
+  FileLedger ledger_;
+  std::size_t window_bytes_ = 0;  // that may be unanswered
 
-  std::deque<File> due_;  // one with a digest is only compared with that
-  std::ifstream file_;
-  std::uint64_t offset_ = 0;
-  Digest digest_{};
-
+  // Of the round under way.
+  std::optional<DirectoryLock> turn_;  // spares the relays of a host from sending a file twice
+  std::deque<Due> due_;
   std::deque<Unanswered> unanswered_;
   std::size_t unanswered_weight_ = 0;
-  Time answer_due_;
+  FileVersions copied_;
+  std::string failure_;
 };
 
 }  // namespace polder::remote

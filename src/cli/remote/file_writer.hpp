@@ -12,14 +12,23 @@ namespace polder::remote {
 
 class FileWriter {
  public:
-  FileWriter(const std::filesystem::path& folder, const std::string& name)
-      : receiver_(folder, name) {}
+  FileWriter(const Order& order, const std::filesystem::path& notes) : receiver_(order, notes) {}
+
+  void renew_marker() {
+    thread_.add([this] { receiver_.renew_marker(); });
+  }
 
   void add(const FilePart& part) {
     auto task = std::make_shared<std::packaged_task<PartReceipt()>>(
         [this, part] { return receiver_.receive(part); });
     receipts_.push_back(task->get_future());
     thread_.add([task] { (*task)(); });
+  }
+
+  void add_empty_receipt() {
+    std::promise<PartReceipt> receipt;
+    receipt.set_value({});
+    receipts_.push_back(receipt.get_future());
   }
 
   // For the oldest part, once that is written.

@@ -11,7 +11,7 @@
 #include "cli/launch/saved_disks.hpp"
 #include "cli/remote/assignments.hpp"
 #include "cli/remote/collect.hpp"
-#include "cli/remote/debtors.hpp"
+#include "cli/remote/debts.hpp"
 #include "cli/remote/line_order.hpp"
 #include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
@@ -59,6 +59,8 @@ class RemoteRun {
   JobStatus look(Duration patience);
   void on_end(RemoteMachine& machine, ProcessEnd end);
   void note_saves(const JobStatus& job);
+  void review_debts(const JobStatus& job);
+  void note_unreported_debt(const Member& member, const JobStatus& job, Pod pod, JobId id) const;
   bool may_start_spares() const;
   void start_stand_in(RemoteMachine& machine);
   void start_due_machines(const JobStatus& job);
@@ -76,6 +78,8 @@ class RemoteRun {
   Time heard_ = Time::clock::now();      // from a machine with a seat
   bool is_closing_ = false;              // the stand-ins have been told to kill their agents
   std::optional<unsigned> noted_machines_;
+  std::map<Pod, ViewNumber> reviewed_;  // for debts
+  std::set<MachineId> seated_;          // ever, in those views
   AgentProcesses processes_{false};
 };
 
@@ -89,7 +93,43 @@ JobStatus RemoteRun::look(Duration patience) {
   };
   if (std::ranges::any_of(job.machines, is_at_work)) heard_ = Time::clock::now();
   note_saves(job);
+  review_debts(job);
   return job;
+}
+
+// Once for each view in which workers have started.
+void RemoteRun::review_debts(const JobStatus& job) {
+  const auto knows = std::ranges::find_if(job.machines, [](const MachineStatus& machine) {
+    return machine.report.status.job.has_value();
+  });
+  if (knows == job.machines.end()) return;
+  const JobId id = *knows->report.status.job;
+  bool has_news = false;
+  for (const Pod pod : Range<Pod>{{}, job.pods.size()}) {
+    const auto& [view, start] = std::tie(job.pods[index(pod)].view, job.pods[index(pod)].start);
+    if (!start || (reviewed_.contains(pod) && reviewed_[pod] >= view.number)) continue;
+    reviewed_[pod] = view.number;
+    has_news = true;
+    for (const Member& member : view.seats) {
+      if (seated_.insert(member.id).second) note_unreported_debt(member, job, pod, id);
+    }
+  }
+  if (has_news) remote::Debts(options_.directory).forgive(job, id, assignments_.run());
+}
+
+// A stand-in notes the debt when it hears of the seat, but its connection may be broken.
+void RemoteRun::note_unreported_debt(const Member& member, const JobStatus& job, Pod pod,
+                                     JobId id) const {
+  const auto slot = std::ranges::find(fleet_.slots, member.name, &AgentSlot::name);
+  if (slot == fleet_.slots.end()) return;
+  const RemoteMachine& machine = machines_.at(slot - fleet_.slots.begin());
+  const std::string ledger = remote::ledger_of(machine.directory);
+  const std::optional<AgentReport> report = read_report(machine.directory);
+  const bool has_reported = report && report->member.id == member.id && report->status.pod;
+  if (ledger.empty() || has_reported) return;
+  remote::Debts(options_.directory)
+      .add({ledger, member.id, slot->host.name, assignments_.run(), member.name, id, pod,
+            job.pods[index(pod)].view.number});
 }
 
 // Only a run that has started, or that has found its job finished, knows better than the last.
@@ -256,12 +296,7 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
   }
   bool has_last_line = false;
   std::set<std::string> owing_hosts;
-  const remote::Debtors debtors(options_.directory);
-  const auto owes = [&](std::size_t slot) {
-    const std::string& host = fleet_.slots[slot].host.name;
-    owing_hosts.insert(host);
-    if (remote::has_collected(machines_[slot].directory)) debtors.add(host);
-  };
+  const auto owes = [&](std::size_t slot) { owing_hosts.insert(fleet_.slots[slot].host.name); };
   for (std::size_t slot = 0; slot < machines_.size(); ++slot) {
     const RemoteMachine& machine = machines_[slot];
     const std::optional<AgentReport> report = read_report(machine.directory);
@@ -287,13 +322,14 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
                         fmt::join(owing_hosts, ", "))};
   }
   if (options_.collect.empty()) return ending;
-  if (const std::set<std::string> lost = debtors.hosts(); !lost.empty()) {
+  const remote::Debts debts(options_.directory);
+  if (const std::set<std::string> lost = debts.hosts(); !lost.empty()) {
     return {
         Outcome::kFailed,
         fmt::format("the program finished, but some of its results may still be in {} on {}. "
                     "The same command fetches them from a host that is back. To do without "
                     "them, delete {}",
-                    options_.collect.string(), fmt::join(lost, ", "), debtors.folder().string())};
+                    options_.collect.string(), fmt::join(lost, ", "), debts.folder().string())};
   }
   remote::remove_interim_folders(options_.collect);
   return ending;

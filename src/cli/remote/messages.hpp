@@ -12,6 +12,7 @@
 
 #include "agent/output/report.hpp"
 #include "agent/output/reporter.hpp"
+#include "agent/output/result_delivery.hpp"
 
 namespace polder::remote {
 
@@ -60,10 +61,13 @@ struct Delivery {
   POLDER_FIELDS(handled, printed_bytes, error)
 };
 
-// To the relay, for each FilePart in turn. After a last part, the file is safe under its name.
+// To the relay, for each FilePart and Collected in turn. After a last part, the file is safe under
+// its name.
 struct PartReceipt {
   std::string failure;  // empty for none
-  POLDER_FIELDS(failure)
+  // Nothing was written, as the file there has the same inode number. It has a mark beside it now.
+  bool may_be_the_original = false;
+  POLDER_FIELDS(failure, may_be_the_original)
 };
 
 using Request = std::variant<Signal, Delivery, PartReceipt>;
@@ -71,8 +75,8 @@ using Request = std::variant<Signal, Delivery, PartReceipt>;
 // From the relay, before the agent starts, so that none can run unknown to its stand-in.
 struct Placed {
   std::string disk;
-  bool collects = false;  // the host does not share the folder
-  POLDER_FIELDS(disk, collects)
+  std::string ledger;  // of its collected files. Empty if it has none, or shares the folder
+  POLDER_FIELDS(disk, ledger)
 };
 
 struct Lines {
@@ -90,11 +94,19 @@ struct FilePart {
   std::uint64_t offset = 0;
   std::string bytes;
   bool is_last = false;
-  std::filesystem::file_time_type written;  // its last change of any kind
+  std::filesystem::file_time_type written;  // when the name came to have these bytes
   std::uint64_t inode = 0;
-  std::vector<std::uint32_t> modes;  // for each name in `path`
+  bool is_apart = false;  // the sender has looked for the receiver's mark, and not found it
+  std::vector<std::uint32_t> modes;  // of the collected folder, and for each name in `path`
   std::set<std::string> previews;    // those of kPreviewEndings that it has beside it
-  POLDER_FIELDS(path, offset, bytes, is_last, written, inode, modes, previews)
+  POLDER_FIELDS(path, offset, bytes, is_last, written, inode, is_apart, modes, previews)
+};
+
+// Each file that the host had when a round began has a receipt.
+struct Collected {
+  std::optional<MachineId> at_work;  // then. None if the agent had ended
+  ResultsRequest request;            // the agent's last before then
+  POLDER_FIELDS(at_work, request)
 };
 
 // An AgentReport, as its file holds it.
@@ -110,6 +122,6 @@ struct Ended {
   POLDER_FIELDS(complaint, left_behind)
 };
 
-using News = std::variant<Placed, Lines, FilePart, Report, Ended>;
+using News = std::variant<Placed, Lines, FilePart, Collected, Report, Ended>;
 
 }  // namespace polder::remote

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "agent/disk/folder.hpp"
@@ -14,8 +15,9 @@
 #include "agent/signals.hpp"
 #include "cli/launch/detach.hpp"
 #include "cli/remote/disk_claim.hpp"
-#include "cli/remote/file_sender.hpp"
+#include "cli/remote/file_courier.hpp"
 #include "cli/remote/slurm.hpp"
+#include "cli/remote/stay.hpp"
 #include "cli/remote/streams.hpp"
 #include "cli/remote/wire.hpp"
 #include "model/errors.hpp"
@@ -31,9 +33,9 @@ namespace fs = std::filesystem;
 // No save counts before the lines ahead of it are passed on, so this is short.
 constexpr Duration kLookGap = 10ms;
 constexpr Duration kReportGap = 100ms;
-constexpr Duration kCollectGap = 2s;
 constexpr Duration kOrphanSilence = 3s;  // a stand-in speaks every second
 constexpr Duration kSlurmGap = 10s;
+constexpr Duration kSendingLookGap = 1ms;
 constexpr std::size_t kMaxLinesBytes = std::size_t{256} << 10;
 constexpr std::uint64_t kMaxUnhandledBytes = 8 * kMaxLinesBytes;
 
@@ -44,6 +46,7 @@ class Relay {
   void run();
 
  private:
+  std::string open_ledger();
   void start_agent();
   void find_agent();
   bool agent_is_alive();
@@ -55,8 +58,8 @@ class Relay {
   void show_life(Duration patience);
   bool pass_on_lines(Stream stream, bool to_the_end);
   void pass_on_report();
-  bool pass_on_files();
-  void pass_on_last_files();
+  Duration pass_on_files();
+  std::string pass_on_last_files();
   void pass_on_the_rest();
   bool is_unheard() const {
     return wire_.is_closed() || Time::clock::now() > heard_ + kOrphanSilence;
@@ -70,13 +73,22 @@ class Relay {
   pid_t agent_ = 0;  // zero once it has ended
   std::optional<ReceiptFile> receipts_;
   Delivery delivery_;
-  std::optional<FileSender> files_;
+  std::optional<FileCourier> files_;
   std::string report_;
   bool has_started_ = false;  // the agent's run
   Time heard_ = Time::clock::now();
   Time report_due_;
-  Time files_due_;
 };
+
+// It lists the whole folder, which may take long. A signal is left unread, for the agent.
+std::string Relay::open_ledger() {
+  if (order_.collect.empty() || fs::exists(fs::path(order_.collect) / order_.marker)) return "";
+  auto opening = std::async(std::launch::async, &FileCourier::open_ledger, &files_.emplace(order_));
+  while (opening.wait_for(kReportGap) != std::future_status::ready) {
+    wire_.send(News(Lines{Stream::kMessages, ""}));
+  }
+  return opening.get();
+}
 
 void Relay::start_agent() {
   std::error_code error;
@@ -90,14 +102,13 @@ void Relay::start_agent() {
         "it does not see the save that the job made on one host. Resume it there, or with a --dir "
         "that all hosts share and no --scratch, or pass --start-over");
   }
-  if (!order_.collect.empty() && !fs::exists(fs::path(order_.collect) / order_.marker)) {
-    files_.emplace(order_).open_ledger();
-  }
+  const std::string ledger = open_ledger();
   disk_ = claim_disk(order_.scratch, {order_.owner, order_.run, order_.name});
   remove_report(disk_);
   write_durably(disk_ / kKeyFile, order_.key);
   const std::vector<Descriptor> streams = begin_streams(disk_, order_);
   receipts_.emplace(disk_);
+  ResultsRequestFile::renew(disk_, files_.has_value());
   for (const auto& [name, value] : order_.environment) ::setenv(name.c_str(), value.c_str(), 1);
 
   std::vector<std::string> command{own_program(),
@@ -110,7 +121,7 @@ void Relay::start_agent() {
   command.insert(command.end(), order_.flags.begin(), order_.flags.end());
   command.emplace_back("--");
   command.insert(command.end(), order_.program.begin(), order_.program.end());
-  wire_.send(News(Placed{disk_, files_.has_value()}));
+  wire_.send(News(Placed{disk_, ledger}));
   agent_ = detach(command, {.output = streams[index(Stream::kOutput)].get(),
                             .error = streams[index(Stream::kMessages)].get()});
 }
@@ -201,31 +212,37 @@ void Relay::pass_on_report() {
   std::string report = read_report_file(disk_);
   if (report.empty() || report == report_) return;
   report_ = std::move(report);
-  if (!has_started_ && parse_report(report_).value_or(AgentReport()).status.started) {
-    has_started_ = true;
+  const auto parsed = files_ || !has_started_ ? parse_report(report_) : std::nullopt;
+  const std::optional<JobId> job = parsed ? parsed->status.job : std::nullopt;
+  if (job && !std::exchange(has_started_, true)) {
     give_to_owner(disk_, order_.owner);
+    // The key was written as the agent was started, perhaps by another relay.
+    note_arrival(order_, *job, stamp_of(disk_ / kKeyFile).value_or(FileStamp()).modified);
   }
   wire_.send(News(Report{report_}));
+  if (job && files_) files_->note_agent(*job, parsed->member.id);
 }
 
-// One part at a time, so that a large file holds up neither lines nor reports. False if it is idle.
-bool Relay::pass_on_files() {
-  if (!files_ || !files_->is_in_round()) return false;
-  if (auto part = files_->next()) wire_.send(News(std::move(*part)));
-  files_due_ = Time::clock::now() + kCollectGap;
-  return !files_->awaits_receipts();
+// One part at a time, so that a large file holds up neither lines nor reports. Returns how long the
+// next can wait.
+Duration Relay::pass_on_files() {
+  const std::optional<News> news = files_ ? files_->next_message() : std::nullopt;
+  if (!news) return files_ && files_->is_in_round() ? kSendingLookGap : kLookGap;
+  wire_.send(*news);
+  return 0ms;
 }
 
-// A round that began before the agent ended may have missed its last files.
-void Relay::pass_on_last_files() {
-  Time sign_due;
-  for (bool is_last = false; files_ && !wire_.is_closed() && (!is_last || files_->is_in_round());) {
-    is_last = is_last || files_->begin_round(FileSender::Round::kLast);
-    heed_requests(pass_on_files() ? 0ms : kLookGap);
+// Returns why some file has no receipt.
+std::string Relay::pass_on_last_files() {
+  if (!files_) return "";
+  files_->note_end_of_agent();
+  for (Time sign_due; !wire_.is_closed(); heed_requests(pass_on_files())) {
+    if (const std::optional<std::string> failure = files_->outcome()) return *failure;
     if (Time::clock::now() < sign_due) continue;
     show_life(0ms);
     sign_due = Time::clock::now() + kReportGap;
   }
+  return "its connection has ended";
 }
 
 void Relay::pass_on_the_rest() {
@@ -241,7 +258,6 @@ void Relay::pass_on_the_rest() {
     show_life(kReportGap);
   }
   pass_on_report();
-  pass_on_last_files();
 }
 
 // Slurm kills what is left of a step whose task has ended, and an agent needs no connection.
@@ -267,22 +283,22 @@ void Relay::release_allocation() {
 
 void Relay::run() {
   order_.disk.empty() ? start_agent() : find_agent();
+  if (files_) files_->start(disk_);
   while (agent_is_alive() && !wire_.is_closed()) {
     bool is_busy = false;
     for (const Stream stream : Range<Stream>{{}, kStreamFiles.size()}) {
       is_busy |= !is_backed_up(stream) && pass_on_lines(stream, false);
     }
     if (Time::clock::now() >= report_due_) pass_on_report();
-    if (files_ && Time::clock::now() >= files_due_)
-      files_->begin_round(FileSender::Round::kInterim);
-    is_busy |= pass_on_files();
-    heed_requests(is_busy ? 0ms : kLookGap);
+    const Duration patience = pass_on_files();
+    heed_requests(is_busy ? 0ms : patience);
   }
   if (is_in_a_step()) outlive_agent();
   if (was_launched_from_a_node()) release_allocation();
   if (wire_.is_closed() || (signals().terminate && is_unheard())) return;
   pass_on_the_rest();
-  wire_.send(News(Ended{.left_behind = files_ ? files_->failure() : ""}));
+  note_departure(order_, has_started_);
+  wire_.send(News(Ended{.left_behind = pass_on_last_files()}));
 }
 
 }  // namespace

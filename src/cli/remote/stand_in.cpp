@@ -13,7 +13,7 @@
 #include "agent/output/program_output.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/detach.hpp"
-#include "cli/remote/debtors.hpp"
+#include "cli/remote/debts.hpp"
 #include "cli/remote/file_writer.hpp"
 #include "cli/remote/line_order.hpp"
 #include "cli/remote/stream_writer.hpp"
@@ -42,14 +42,21 @@ constexpr Duration kOrphanSilence = 10min;
 constexpr Duration kLastSilence = 1500ms;
 
 constexpr const char* kBookmarkFile = "bookmark";
+constexpr const char* kLitterFile = "litter";
 
 // How far a stand-in has got, for its successor. It is written in place, and never gets shorter.
 struct Bookmark {
   std::string disk;
-  std::string collect;
+  std::string ledger;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
-  POLDER_FIELDS(disk, collect, offsets)
+  POLDER_FIELDS(disk, ledger, offsets)
 };
+
+Bookmark read_bookmark(const fs::path& directory) {
+  std::error_code missing;
+  if (fs::is_empty(directory / kBookmarkFile, missing) || missing) return {};
+  return decode<Bookmark>(read_file(directory / kBookmarkFile));
+}
 
 // One ssh or srun, with its standard streams.
 class Call {
@@ -100,12 +107,14 @@ class StandIn {
   void send_receipts(Wire& wire);
   bool gives_up() const;
   void keep_bookmark() const;
+  void note_debt(const AgentReport& report);
   std::uint64_t offset_of(Stream stream) const {
     return assignment_.order.offsets.at(index(stream));
   }
   void take(const Placed& placed);
   void take(const Lines& lines);
-  void take(const FilePart& part);
+  void take(const FilePart& part) { files_.value().add(part); }
+  void take(const Collected& collected);
   void take(const Report& report);
   void take(const Ended& ended);
 
@@ -114,6 +123,9 @@ class StandIn {
   Assignment assignment_;
   Descriptor bookmark_;
   std::optional<FileWriter> files_;
+  std::string ledger_ = read_bookmark(directory_).ledger;
+  MachineId machine_{};       // in the last report
+  ResultsRequest delivered_;  // the last
   Time heard_ = Time::clock::now();
   bool has_reported_ = read_report(directory_).has_value();
   bool has_warned_ = false;  // of a file that could not be written
@@ -147,14 +159,12 @@ StandIn::StandIn(const fs::path& directory)
                   "cannot write in " + directory.string())) {
   fs::remove(directory / kAssignmentFile);
   const Order& order = assignment_.order;
-  if (!order.collect.empty()) {
-    files_.emplace(order.collect, order.run + "-" + directory.filename().string());
-  }
+  if (!order.collect.empty()) files_.emplace(order, directory / kLitterFile);
 }
 
 // If the disk refuses, a successor repeats lines and loses none.
 void StandIn::keep_bookmark() const {
-  Bookmark bookmark{assignment_.order.disk, assignment_.order.collect};
+  Bookmark bookmark{assignment_.order.disk, ledger_};
   std::ranges::transform(writers_, bookmark.offsets.begin(), &StreamWriter::handled_bytes);
   bookmark.offsets.at(index(Stream::kOutput)) = printed_bytes_;
   const std::string bytes = encode(bookmark).header;
@@ -163,7 +173,12 @@ void StandIn::keep_bookmark() const {
 
 void StandIn::take(const Placed& placed) {
   assignment_.order.disk = placed.disk;
-  if (!placed.collects) assignment_.order.collect.clear();
+  ledger_ = placed.ledger;
+  if (ledger_.empty()) {
+    assignment_.order.collect.clear();
+  } else {
+    files_.value().renew_marker();
+  }
   keep_bookmark();
 }
 
@@ -214,14 +229,35 @@ void StandIn::send_receipts(Wire& wire) {
   }
 }
 
-void StandIn::take(const FilePart& part) {
-  if (part.offset == 0) Debtors(job_).add(assignment_.host);
-  files_.value().add(part);
+void StandIn::take(const Collected& collected) {
+  std::set<MachineId> at_work;
+  if (collected.at_work) at_work = {*collected.at_work, machine_};
+  const Debts debts(job_);
+  debts.settle(ledger_, assignment_.order, at_work);
+  debts.note_delivery(ledger_, collected.request);
+  delivered_ = collected.request;
+  files_.value().add_empty_receipt();
+}
+
+void StandIn::note_debt(const AgentReport& report) {
+  const Status& status = report.status;
+  machine_ = report.member.id;
+  if (ledger_.empty() || !status.pod) return;
+  Debts(job_).add({.ledger = ledger_,
+                   .machine = machine_,
+                   .host = assignment_.host,
+                   .run = assignment_.order.run,
+                   .name = assignment_.order.name,
+                   .job = status.job.value(),
+                   .pod = *status.pod,
+                   .view = status.pods.at(index(*status.pod)).view.number,
+                   .delivered = delivered_.machine == machine_ ? delivered_.ordinal : 0});
 }
 
 void StandIn::take(const Report& report) {
   std::optional<AgentReport> copy = parse_report(report.content);
   if (!copy) return;
+  note_debt(*copy);
   copy->remote_host = assignment_.host;
   copy->host = host_name();
   copy->pid = ::getpid();
@@ -234,7 +270,6 @@ void StandIn::take(const Ended& ended) {
   has_ended_ = true;
   complaint_ = ended.complaint;
   has_left_files_ = !ended.left_behind.empty();
-  if (files_ && complaint_.empty() && !has_left_files_) Debtors(job_).remove(assignment_.host);
   if (has_left_files_) {
     terminal().say(fmt::format("results are left on {}: {}", assignment_.host, ended.left_behind));
   }
@@ -275,8 +310,9 @@ void StandIn::call() {
     }
     const bool is_writing =
         delivery_.handled != assignment_.order.offsets || (files_ && files_->owes_receipts());
-    for (const std::string& message :
-         wire.receive(is_writing ? kWritingLookGap : kLookGap).messages) {
+    const Wire::Arrivals arrivals = wire.receive(is_writing ? kWritingLookGap : kLookGap);
+    if (arrivals.has_bytes && heard_ > began) heard_ = Time::clock::now();
+    for (const std::string& message : arrivals.messages) {
       std::visit([this](const auto& news) { take(news); }, decode<News>(message));
       heard_ = Time::clock::now();
     }
@@ -320,21 +356,16 @@ void leave_assignment(const fs::path& directory, const Assignment& assignment) {
 }
 
 bool leave_succession(const fs::path& directory, Assignment assignment) {
-  std::error_code missing;
-  if (fs::is_empty(directory / kBookmarkFile, missing) || missing) return false;
-  const auto bookmark = decode<Bookmark>(read_file(directory / kBookmarkFile));
+  const Bookmark bookmark = read_bookmark(directory);
+  if (bookmark.disk.empty()) return false;
   assignment.order.disk = bookmark.disk;
-  assignment.order.collect = bookmark.collect;
+  if (bookmark.ledger.empty()) assignment.order.collect.clear();
   assignment.order.offsets = bookmark.offsets;
   write_durably(directory / kAssignmentFile, encode(assignment).header);
-  return !bookmark.disk.empty();
+  return true;
 }
 
-bool has_collected(const fs::path& directory) {
-  std::error_code missing;
-  if (fs::is_empty(directory / kBookmarkFile, missing) || missing) return false;
-  return !decode<Bookmark>(read_file(directory / kBookmarkFile)).collect.empty();
-}
+std::string ledger_of(const fs::path& directory) { return read_bookmark(directory).ledger; }
 
 int run_stand_in(const fs::path& directory) {
   catch_signals();

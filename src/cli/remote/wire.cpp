@@ -29,7 +29,7 @@ Wire::Arrivals Wire::receive(Duration patience) {
   is_closed_ = size <= 0;
   unread_.append(buffer.data(), std::max<ssize_t>(size, 0));
 
-  Arrivals arrivals;
+  Arrivals arrivals{.has_bytes = size > 0};
   std::string_view rest = unread_;
   for (std::size_t end = 0; (end = rest.find('\n')) != rest.npos; rest.remove_prefix(end + 1)) {
     const std::string_view line = rest.substr(0, end);

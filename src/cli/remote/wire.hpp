@@ -20,6 +20,7 @@ class Wire {
   struct Arrivals {
     std::vector<std::string> messages;     // still encoded
     std::vector<std::string> other_lines;  // from ssh, srun or a shell
+    bool has_bytes = false;                // if only of a part of a line
   };
 
   // Waits at most this long for something to arrive.

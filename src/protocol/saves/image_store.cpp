@@ -39,6 +39,7 @@ void ImageStore::note_new_view() {
   const Roster& roster = *context_.roster;
   memory_duties_.clear();
   file_duties_.clear();
+  for (auto& [item, held] : images_) held.is_withheld = false;
   for (const Pod pod : std::set{*pod_, roster.previous(*pod_)}) {
     for (const Seat seat : context_.seating.seats(pod)) {
       if (includes(roster.holders(seat), context_.self.id)) memory_duties_.push_back(seat);
@@ -57,8 +58,26 @@ void ImageStore::hold(const Item& item, Save save, Frame frame) {
 
 void ImageStore::keep(Seat seat, const Image& image) {
   const Item item = Item::image(seat, image.save.point);
+  const bool is_new = !holds(item);
   hold(item, image.save, encode(image));
-  for (const Member& holder : context_.roster->holders(seat)) {
+  if (!context_.settings.delivers_results) return offer_to_holders(item);
+  images_.at(item).is_withheld = is_new;
+  const auto is_yet_to_save = [&](Seat other) {
+    return context_.roster->occupant(other).id == context_.self.id &&
+           !holds(Item::image(other, image.save.point));
+  };
+  if (std::ranges::none_of(memory_duties_, is_yet_to_save))
+    context_.emit(effect::DeliverResults{image.save});
+}
+
+void ImageStore::release(SavePoint point) {
+  for (auto& [item, held] : images_) {
+    if (held.save.point == point && std::exchange(held.is_withheld, false)) offer_to_holders(item);
+  }
+}
+
+void ImageStore::offer_to_holders(const Item& item) {
+  for (const Member& holder : context_.roster->holders(item.seat)) {
     if (holder.id != context_.self.id) serve(holder, item);
   }
 }
@@ -164,6 +183,7 @@ SaveFiles::Reading& ImageStore::read(const Item& item) {
 
 void ImageStore::serve(const Contact& asker, const Item& item) {
   if (const auto held = images_.find(item); held != images_.end()) {
+    if (held->second.is_withheld) return;
     const Frame& frame = held->second.frame;
     if (held->second.is_in_place) {
       copier_.lend(asker, item, frame);

@@ -16,8 +16,10 @@ class ImageStore {
              const std::vector<SaveFile>& files);
 
   // A save that this machine has just taken. Its partner is offered it at once, and so need not
-  // wait for the pod's slowest seat, and then for the leader.
+  // wait for the pod's slowest seat, and then for the leader. But a host that delivers results
+  // withholds it until `release`, or until the view changes.
   void keep(Seat seat, const Image& image);
+  void release(SavePoint point);
   void expect(const Item& item, MachineId from);  // such an offer has come
   void keep(const Item& item, Frame frame);
   bool holds(const Item& item) const { return images_.contains(item); }
@@ -54,9 +56,11 @@ class ImageStore {
     Frame frame;
     Time lent_until{};         // read from the disk for somebody else
     bool is_in_place = false;  // its pieces are a mapped file
+    bool is_withheld = false;
   };
 
   void hold(const Item& item, Save save, Frame frame);
+  void offer_to_holders(const Item& item);
   void seek(const Item& item, const Orders::Standing& orders, bool is_repair = false);
   bool regroup(const Item& item, const Orders::Standing& orders);
   void complain(const input::FileRead& read);

@@ -1,0 +1,55 @@
+#include "cli/remote/stay.hpp"
+
+#include <fmt/core.h>
+
+#include "agent/disk/lock.hpp"
+#include "model/codec.hpp"
+#include "os/files/files.hpp"
+#include "os/net/address.hpp"
+
+namespace polder::remote {
+namespace {
+
+constexpr const char* kStayFile = "stay";
+
+void update(const Order& order, const std::function<Stay(const std::optional<Stay>&)>& change) {
+  try {
+    const DirectoryLock lock(collecting_folder(order));
+    write_durably(collecting_folder(order) / kStayFile, encode(change(read_stay(order))).header);
+  } catch (const std::runtime_error&) {
+    return;
+  }
+}
+
+}  // namespace
+
+std::filesystem::path collecting_folder(const Order& order) {
+  return std::filesystem::path(order.scratch) / fmt::format("collected-{}", ::geteuid()) /
+         host_name() / fmt::format("{:016x}", digest_of(std::as_bytes(std::span(order.owner)))[0]);
+}
+
+std::optional<Stay> read_stay(const Order& order) {
+  try {
+    return decode<Stay>(read_file(collecting_folder(order) / kStayFile));
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
+void note_arrival(const Order& order, JobId job, FileTime agent_began) {
+  update(order, [&](const std::optional<Stay>& old) {
+    return Stay{job, old && old->job == job ? std::min(old->since, agent_began) : agent_began};
+  });
+}
+
+void note_departure(const Order& order, bool had_arrived) {
+  const std::optional<Stay> known = read_stay(order);
+  if (!known || (!had_arrived && known->until != FileTime::max())) return;
+  update(order, [&](const std::optional<Stay>& old) {
+    Stay stay = old.value_or(*known);
+    stay.until = FileTime::clock::now();
+    return stay;
+  });
+}
+
+}  // namespace polder::remote

@@ -1,0 +1,25 @@
+// From when to when the latest job of a --dir has been on this host. Every relay notes it, since
+// `--collect` may first be given at a resume.
+#pragma once
+
+#include "cli/folder_listing.hpp"
+#include "cli/remote/messages.hpp"
+
+namespace polder::remote {
+
+struct Stay {
+  JobId job{};
+  FileTime since;
+  FileTime until = FileTime::max();
+  POLDER_FIELDS(job, since, until)
+};
+
+// In the scratch folder, and of this user, host and --dir alone.
+std::filesystem::path collecting_folder(const Order& order);
+
+// A run does not need the note, so these ignore failures.
+std::optional<Stay> read_stay(const Order& order);
+void note_arrival(const Order& order, JobId job, FileTime agent_began);
+void note_departure(const Order& order, bool had_arrived);
+
+}  // namespace polder::remote

@@ -125,12 +125,13 @@ struct DrainAsked {};  // move this machine's ranks away, and leave
 
 }  // namespace input
 
-using Input = std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
-                           input::StoreChanged, input::StoreListed, input::StoreAnswered,
-                           input::StoreExamined, input::FileWritten, input::RecordWritten,
-                           input::FileRead, input::Spilled, input::DiskFailed, input::Printed,
-                           input::PrintFailed, input::Probed, input::Weighed, input::StopAsked,
-                           input::DrainAsked, input::Flowing, input::Stalled, input::ResultsDelivered>;
+using Input =
+    std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
+                 input::StoreChanged, input::StoreListed, input::StoreAnswered,
+                 input::StoreExamined, input::FileWritten, input::RecordWritten, input::FileRead,
+                 input::Spilled, input::DiskFailed, input::Printed, input::PrintFailed,
+                 input::Probed, input::Weighed, input::StopAsked, input::DrainAsked, input::Flowing,
+                 input::Stalled, input::ResultsDelivered>;
 
 namespace effect {
 

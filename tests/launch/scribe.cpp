@@ -16,7 +16,8 @@ int main(int, char** words) {
     }
     const std::int64_t step = epoch.get(total);
     const std::string name = std::to_string(step);
-    std::ofstream("results/" + rank + "/" + name) << std::string(step % 20 ? 1 : 400'000, 'x') << name;
+    std::ofstream("results/" + rank + "/" + name)
+        << std::string(step % 20 ? 1 : 400'000, 'x') << name;
     if (job.rank() == 0) std::ofstream("results/latest") << name;
     if (job.rank() == 0) epoch.print(name);
     epoch.sum(total, job.rank() == 0 ? step + 1 : 0);

@@ -130,4 +130,6 @@ def test_status_0_means_that_all_has_arrived(lab, start_job, ticker, tmp_path, s
     got, wanted = files_in(lab.work / "results"), files_in(tmp_path / "results")
     assert [name for name in sorted(got | wanted) if got.get(name) != wanted.get(name)] == []
     lines = "".join(job.stdout for job in campaign.runs).splitlines()
-    assert (list(dict.fromkeys(lines)) if campaign.may_repeat else lines) == calm.stdout.splitlines()
+    assert (
+        list(dict.fromkeys(lines)) if campaign.may_repeat else lines
+    ) == calm.stdout.splitlines()

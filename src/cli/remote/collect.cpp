@@ -57,8 +57,9 @@ void FileReceiver::remove_litter() {
 
 void FileReceiver::mark(const fs::path& folder) {
   note_litter(folder / mark_);
-  const Descriptor file(checked(::open((folder / mark_).c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644),
-                                "cannot write in " + folder.string()));
+  const Descriptor file(
+      checked(::open((folder / mark_).c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644),
+              "cannot write in " + folder.string()));
 }
 
 void FileReceiver::renew_marker() {

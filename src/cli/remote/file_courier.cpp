@@ -42,7 +42,8 @@ std::string FileCourier::run_round(const Agent& agent, const ResultsRequest& req
   is_in_round_ = true;
   std::string failure = sender_.run_round(agent.job, agent.has_ended);
   if (failure.empty()) {
-    send(Collected{agent.has_ended ? std::nullopt : std::optional(agent.machine), request});
+    send(Collected{sender_.ledger_name(),
+                   agent.has_ended ? std::nullopt : std::optional(agent.machine), request});
     while (!receive(kRoundGap)) continue;
   }
   is_in_round_ = false;

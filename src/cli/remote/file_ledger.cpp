@@ -27,7 +27,8 @@ FileTime time_of_writing(const ListedFile& file, FileTime listed) {
   const FileStamp& stamp = file.stamp;
   const bool was_written_in_place = std::max(listed, stamp.born) < stamp.modified + kClockTick &&
                                     file.folder_modified + kClockTick < stamp.changed;
-  const FileTime own = was_written_in_place ? std::min(stamp.modified, stamp.changed) : stamp.changed;
+  const FileTime own =
+      was_written_in_place ? std::min(stamp.modified, stamp.changed) : stamp.changed;
   return std::max({own, file.linked, listed - kClockTick});
 }
 
@@ -108,17 +109,22 @@ Listing FileLedger::list() const {
   return list_files(order_.collect, {.avoided = order_.scratch,
                                      .hidden_prefixes = {".draft-", ".polder-"},
                                      .mark_prefix = order_.marker,
- .skip_prefix = ".polder-skip-"});
+                                     .skip_prefix = ".polder-skip-"});
+}
+
+// The ledger may lie on a disk that has outlived the folder's.
+void FileLedger::check_for_loss() {
+  if (std::exchange(has_checked_for_loss_, true)) return;
+  if (!own_.id.empty() && (own_.at_work.empty() || stamp_of(order_.collect))) return;
+  own_.id = fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()());
+  own_has_news_ = true;
 }
 
 std::string FileLedger::open() {
   const DirectoryLock lock = await_lock(directory_);
   load();
-  // The ledger may lie on a disk that has outlived the folder's.
-  const bool has_lost_files = fs::create_directories(order_.collect) && !own_.at_work.empty();
-  if (own_.id.empty() || has_lost_files) {
-    own_.id = fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()());
-  }
+  check_for_loss();
+  fs::create_directories(order_.collect);
   if (own_.run != order_.run) begin_run();
   own_.at_work.insert(order_.name);
   own_has_news_ = true;
@@ -207,10 +213,9 @@ const FileVersion& FileLedger::note_own(const ListedFile& file) {
   }
   // An old file that was perhaps only touched must lose to all that this run has written.
   const auto foreign = foreign_.files.find(file.name);
-  const bool is_old = is_new && foreign != foreign_.files.end() &&
-                      file.stamp.may_have_same_bytes(foreign->second);
-  const FileTime written =
-      is_old ? own_.run_began : time_of_writing(file, own_.listed);
+  const bool is_old =
+      is_new && foreign != foreign_.files.end() && file.stamp.may_have_same_bytes(foreign->second);
+  const FileTime written = is_old ? own_.run_began : time_of_writing(file, own_.listed);
   version = {.stamp = file.stamp,
              .rights = file.rights,
              .written = std::max(written, version.written + 1ns),
@@ -221,6 +226,7 @@ const FileVersion& FileLedger::note_own(const ListedFile& file) {
 FileLedger::Survey FileLedger::survey(std::optional<JobId> job, bool is_last) {
   Survey survey;
   update([&] {
+    check_for_loss();
     // The relay of an earlier run may not know yet that its connection has died.
     const bool is_current = own_.run == order_.run || own_.run.empty();
     if (job && is_current) learn_job(*job);

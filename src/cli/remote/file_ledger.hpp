@@ -33,12 +33,15 @@ class FileLedger {
   explicit FileLedger(const Order& order);
 
   // Before an agent starts. What has changed while the job was away from this host is not its own.
-  // Returns a name for the ledger, which one on a new disk does not have.
+  // Returns its name.
   std::string open();
 
+  // Random, and another once files have been lost with a disk.
+  const std::string& name() const { return own_.id; }
+
   struct Survey {
-    FileVersions files;   // to send, or to compare with their copies, oldest first
-    std::string failure;  // why the list may lack some
+    FileVersions files;     // to send, or to compare with their copies, oldest first
+    std::string failure;    // why the list may lack some
     bool is_final = false;  // no agent of the job is left on this host
   };
   // The last, once the agent is gone, has all the job's files: a write through a mapping may leave
@@ -54,7 +57,7 @@ class FileLedger {
     std::string run;
     FileTime run_began;
     std::optional<JobId> job;
-    bool awaits_job = false;  // an agent has started since `job` was last known
+    bool awaits_job = false;        // an agent has started since `job` was last known
     std::set<std::string> at_work;  // agents of `run` that have had no last survey
     FileTime listed;                // when the last whole listing began
     std::map<std::string, FileVersion> files;
@@ -72,6 +75,7 @@ class FileLedger {
   void load();
   void store();
   Listing list() const;
+  void check_for_loss();
   void begin_run();
   void learn_job(JobId job);
   bool stays_foreign(const ListedFile& file) const;
@@ -83,6 +87,7 @@ class FileLedger {
   Foreign foreign_;
   FileStamp own_file_;  // as it was last read or written
   FileStamp foreign_file_;
+  bool has_checked_for_loss_ = false;
   bool own_has_news_ = false;
   bool foreign_has_news_ = false;
 };

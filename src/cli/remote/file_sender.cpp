@@ -201,7 +201,8 @@ void FileSender::await_receipt() {
   if (!part.completes) return;
   Due& due = *part.completes;
   if (receipt->may_be_the_original && !is_shared(due.name)) {
-    if (std::exchange(due.is_apart, true)) return fail("cannot tell " + due.name + " from its copy");
+    if (std::exchange(due.is_apart, true))
+      return fail("cannot tell " + due.name + " from its copy");
     due.version.copy.reset();
     due_.push_front(std::move(due));
   } else if (due.version.copy) {

@@ -20,6 +20,7 @@ class FileSender {
       : order_(order), link_(std::move(link)), ledger_(order) {}
 
   std::string open_ledger() { return ledger_.open(); }
+  const std::string& ledger_name() const { return ledger_.name(); }
 
   // Blocks until each file has been answered. Returns why some file is left behind, or nothing.
   std::string run_round(std::optional<JobId> job, bool is_last);

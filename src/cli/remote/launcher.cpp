@@ -324,12 +324,11 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
   if (options_.collect.empty()) return ending;
   const remote::Debts debts(options_.directory);
   if (const std::set<std::string> lost = debts.hosts(); !lost.empty()) {
-    return {
-        Outcome::kFailed,
-        fmt::format("the program finished, but some of its results may still be in {} on {}. "
-                    "The same command fetches them from a host that is back. To do without "
-                    "them, delete {}",
-                    options_.collect.string(), fmt::join(lost, ", "), debts.folder().string())};
+    return {Outcome::kFailed,
+            fmt::format("the program finished, but some of its results may still be in {} on {}. "
+                        "The same command fetches them from a host that is back. To do without "
+                        "them, delete {}",
+                        options_.collect.string(), fmt::join(lost, ", "), debts.folder().string())};
   }
   remote::remove_interim_folders(options_.collect);
   return ending;

@@ -104,9 +104,10 @@ struct FilePart {
 
 // Each file that the host had when a round began has a receipt.
 struct Collected {
+  std::string ledger;                // which after a broken connection may not be the one in Placed
   std::optional<MachineId> at_work;  // then. None if the agent had ended
   ResultsRequest request;            // the agent's last before then
-  POLDER_FIELDS(at_work, request)
+  POLDER_FIELDS(ledger, at_work, request)
 };
 
 // An AgentReport, as its file holds it.

@@ -233,9 +233,9 @@ void StandIn::take(const Collected& collected) {
   std::set<MachineId> at_work;
   if (collected.at_work) at_work = {*collected.at_work, machine_};
   const Debts debts(job_);
-  debts.settle(ledger_, assignment_.order, at_work);
-  debts.note_delivery(ledger_, collected.request);
-  delivered_ = collected.request;
+  debts.settle(collected.ledger, assignment_.order, at_work);
+  debts.note_delivery(collected.ledger, collected.request);
+  if (collected.ledger == ledger_) delivered_ = collected.request;
   files_.value().add_empty_receipt();
 }
 

@@ -1,4 +1,4 @@
-# `polder check` and `polder drill` say "the same" of results behind a linked folder, which they never compared (open)
+# `polder check` and `polder drill` say "the same" of results behind a linked folder, which they never compared
 
 **Found by** independent testing, by a model.
 
@@ -8,8 +8,9 @@ there. Expected, and what came: Status 1, as with a plain folder. Got "The resul
 **Cause.** By reading: src/cli/drill/trial.cpp:34 does not follow links to folders. `move_into` removes only the link, so the next
 run also finds the earlier files.
 
-**Fix.** None yet. An idea: Follow them, as --collect now does, or refuse a result that holds one.
+**Fix.** They list a result as `--collect` does. What lies behind a link is not removed, since it may be the user's, so a file there that
+only one of two runs wrote counts as a difference.
 
-**Cost.** None.
+**Cost.** A program that appends to a file behind a link is said to differ.
 
-**Test.** An expected failure in `tests/faults/test_drill_and_check.py`.
+**Test.** `test_check_compares_results_behind_a_link` in `tests/faults/test_drill_and_check.py`.

@@ -1,4 +1,4 @@
-# With a shared --collect folder that was emptied, a returning host replaces files that the program has open (open)
+# With a shared --collect folder that was emptied, a returning host replaces files that the program has open
 
 **Found by** independent testing, by a model.
 
@@ -11,9 +11,13 @@ folder of its own, and sends its files. The receiver renames a copy over the ori
 `is_the_original` (collect.cpp:34) only looks behind links. It is the mechanism of
 second-job-on-shared-collect-folder-truncates-files.
 
-**Fix.** None yet. An idea: Let the receiver tell for each folder whether the sender sees its draft, or make the marker anew
-before each start. Never replace a file that is the source itself.
+**Fix.** One rule: a folder in which a host sees a mark of the run is the launcher's own, and is not listed. A stand-in whose relay did not
+see the marker puts a mark there. And before a copy replaces a file with the same inode number, in any folder, the receiver puts a mark
+beside that file and the sender looks for it. Marks and drafts are noted in the stand-in's folder, so that a successor removes them. Not
+chosen: making the marker anew whenever it is missing, which would race with the program's `rmtree`.
 
-**Cost.** None.
+**Cost.** A mark lies in each such folder until the run ends. A file that is removed in the very round in which a linked, shared folder is
+first found could come back (by reading).
 
-**Test.** An expected failure in `tests/launch/test_open_bugs.py`.
+**Test.** `test_no_copy_replaces_its_original_in_a_shared_folder` in `tests/launch/test_collect.py`, and `NoCopyReplacesItsOriginal` in
+`tests/launch/collect_test.cpp`.

@@ -1,4 +1,4 @@
-# `--collect` gives up on hosts that are still sending over a slow link, and fails the job (open)
+# `--collect` gives up on hosts that are still sending over a slow link, and fails the job
 
 **Found by** independent testing, by a model.
 
@@ -10,8 +10,10 @@ them (tried once).
 whole messages count as heard, and a part of 256 KiB takes 2 s. A relay that lists a large folder is silent too: with a million
 old files on the host, 1 of 2 runs ended with status 1 and no result.
 
-**Fix.** None yet. An idea: Count each byte that arrives as a sign of life, and send signs while listing.
+**Fix.** Any byte counts as a sign of life. Parts and the window start at 16 and 32 KiB, and shrink when a receipt takes over 0.7 s, so
+lines and reports do not queue for long. Rounds have a thread of their own, so a long listing silences nothing, and the list of foreign
+files is written once in a run.
 
-**Cost.** None.
+**Cost.** A link with a round trip above 0.7 s stays at the least window.
 
-**Test.** None yet.
+**Test.** `test_a_link_that_takes_seconds_for_a_part_is_not_given_up` in `tests/launch/test_collect.py`.

@@ -1,4 +1,4 @@
-# `--collect` never shows a file that keeps growing, and sends it whole every 2 s (open)
+# `--collect` never shows a file that keeps growing, and sends it whole every 2 s
 
 **Found by** independent testing, by a model.
 
@@ -8,9 +8,9 @@ seconds. Got none in 20 s, while the host sent 96 MiB. A file that changes more 
 **Cause.** By reading: src/cli/remote/file_sender.cpp:152 drops a copy if the stamp differs from that of the round's listing, and
 sends all its parts all the same.
 
-**Fix.** None yet. An idea: If the file has only grown, and its first `size` bytes have the digest of what was sent, that is a
-version that it once had: install it.
+**Fix.** A file that two listings in a row find longer is sent up to its length of that moment, and is installed if those bytes still have
+the digest of what was sent. Any other file that changes is dropped at its next part. The last round tries it three times, and then fails.
 
-**Cost.** None.
+**Cost.** It is read twice, and still sent whole in each round.
 
-**Test.** None yet.
+**Test.** `AGrowingFileIsSentAsItOnceWas` and the next in `tests/launch/collect_test.cpp`.

@@ -1,4 +1,4 @@
-# A collected folder that is private on the hosts is open to all on the launching machine (open)
+# A collected folder that is private on the hosts is open to all on the launching machine
 
 **Found by** independent testing, by a model.
 
@@ -9,8 +9,10 @@ and what came: Another user reads neither. It cannot read the host's file, and c
 `mark_for_collecting`). An inner folder gets its mode only when it is made (collect.cpp:84), so a later chmod is not followed
 either (read).
 
-**Fix.** None yet. An idea: Take from a copy's mode the rights that any folder on its way denies.
+**Fix.** A copy loses the rights that a folder on its way denies on the host and grants on the launching machine. Those rights are part of a
+version, so a later chmod of a folder has its files sent again. Not chosen: closing the launcher's folder, which may be a team's.
 
-**Cost.** None.
+**Cost.** The names of the files can still be listed there.
 
-**Test.** An expected failure in `tests/launch/test_open_bugs.py`.
+**Test.** `test_a_private_results_folder_stays_private` in `tests/launch/test_collect.py`, and `AFolderThatIsClosedLaterClosesTheCopies` in
+`tests/launch/collect_test.cpp`.

@@ -1,4 +1,4 @@
-# `--collect` silently leaves out a file whose `stat` fails (open)
+# `--collect` silently leaves out a file whose `stat` fails
 
 **Found by** independent testing, by a model.
 
@@ -7,8 +7,9 @@
 
 **Cause.** By reading: src/cli/remote/file_sender.cpp:64 takes any failure of `stat` for "no file". So also EIO and ESTALE (read).
 
-**Fix.** None yet. An idea: Report every error but ENOENT.
+**Fix.** Every failure to look at an entry fails the round, unless the entry is gone, is a link to nothing, or was unreadable before the job
+came.
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `AFileInAFolderThatCannotBeEnteredIsAFailure` in `tests/launch/collect_test.cpp`.

@@ -1,4 +1,4 @@
-# `--collect results/` after `--collect results` never fetches what was left, and exits with 0 (open)
+# `--collect results/` after `--collect results` never fetches what was left, and exits with 0
 
 **Found by** independent testing, by a model.
 
@@ -9,9 +9,10 @@ again with a trailing slash. Expected, and what came: 3 files, or a status that 
 ledger takes the job's own files for what was there before. The same must follow from `./results`, a changed host name, or
 `--collect` first given at a resume (read).
 
-**Fix.** None yet. An idea: Normalize the path. Where a host has this job's disk and no ledger, take files since the job's first
-start for its own.
+**Fix.** The path is normalized. And every relay notes from when to when the job was on its host, so a ledger that has missed a run takes
+the files of that time for the job's. That covers a spelling through a link, and `--collect` first given at a resume or after the finish.
 
-**Cost.** None.
+**Cost.** Each host keeps a small file under `collected-UID/` in its scratch folder, also without `--collect`.
 
-**Test.** An expected failure in `tests/launch/test_open_bugs.py`.
+**Test.** `test_another_spelling_of_the_folder_fetches_what_was_left` and `test_the_flag_may_be_added_once_the_job_has_finished` in
+`tests/launch/test_collect.py`.

@@ -1,4 +1,4 @@
-# Behind a link, `--collect` never updates a copy whose inode number equals the source's (open)
+# Behind a link, `--collect` never updates a copy whose inode number equals the source's
 
 **Found by** independent testing, by a model.
 
@@ -9,8 +9,9 @@ collected once, and then rewritten. No fault. Expected, and what came: "final: 3
 that are made alike hand out the same numbers, so the first copy passes for the original. Later versions are dropped, with a
 receipt.
 
-**Fix.** None yet. An idea: Compare ctime and size too, or let the sender look for the receiver's draft beside its file.
+**Fix.** The same inode number is only a cause to ask: see cleared-shared-results-folder-truncates-files.md. Not chosen: comparing times and
+sizes too, since a network file system may cache them.
 
-**Cost.** None.
+**Cost.** Such a file is sent twice.
 
-**Test.** None yet.
+**Test.** `AnotherFileWithTheSameInodeNumberIsReplaced` in `tests/launch/collect_test.cpp`.

@@ -1,4 +1,4 @@
-# A new job in a --dir that was used before collects what other jobs left on the hosts (open)
+# A new job in a --dir that was used before collects what other jobs left on the hosts
 
 **Found by** independent testing, by a model.
 
@@ -9,9 +9,12 @@ and frames 2 to 4 of the dam-break run, with status 0.
 **Cause.** By reading: The ledger is keyed by --dir and folder, not by job (src/cli/remote/file_sender.cpp:44), and `open_ledger`
 (:82) lists what was there only the first time ever.
 
-**Fix.** None yet. An idea: Close the ledger when a job has finished and its last round left nothing, and take a new baseline at
-the next start.
+**Fix.** Each run lists the folder before its agent starts. What changed after the last run's last round is foreign. If that run was cut
+short, its files stay due until a report names the job, and become foreign if it is another. The forecast's `previous_forecast/` was
+collected too, as renamed files are new names: it now leaves `.polder-skip-previous_forecast` beside it. Not chosen: `.until-finished` in
+that folder, which would get a renamed copy deleted.
 
-**Cost.** None.
+**Cost.** One listing at each start. After a host's crash, what another job writes there before the resume passes for this job's.
 
-**Test.** An expected failure in `tests/launch/test_open_bugs.py`.
+**Test.** `test_a_job_collects_nothing_from_before_its_start` and `test_the_forecast_that_is_set_aside_is_not_collected` in
+`tests/launch/test_collect.py`; `WhatChangesBetweenRunsIsNotTheJobs` and the next in `tests/launch/collect_test.cpp`.

@@ -1,4 +1,4 @@
-# After one user's job with --collect, no other user can collect with that --scratch (open)
+# After one user's job with --collect, no other user can collect with that --scratch
 
 **Found by** independent testing, by a model.
 
@@ -9,8 +9,8 @@ scratch/collected/a/... as --dir: Permission denied".
 **Cause.** By reading: src/cli/remote/file_sender.cpp:44 puts all ledgers under `collected/HOST`, which stays, and belongs to the
 first user.
 
-**Fix.** None yet. An idea: One folder directly in the scratch for each ledger or user, such as `collected-UID`.
+**Fix.** Each user has a folder `collected-UID` of their own.
 
 **Cost.** None.
 
-**Test.** None yet.
+**Test.** `AnotherUserCanCollectWithTheSameScratch` in `tests/launch/collect_test.cpp`.

@@ -20,6 +20,19 @@ namespace fs = std::filesystem;
 
 struct CutOff {};
 
+// Makes root another user for a while, who may write in the folder and in its `scratch`.
+class OrdinaryUser {
+ public:
+  OrdinaryUser(const fs::path& folder, uid_t id) {
+    for (const fs::path& path : {folder, folder / "scratch"}) fs::permissions(path, fs::perms::all);
+    if (before_ == 0) checked(::seteuid(id), "seteuid");
+  }
+  ~OrdinaryUser() { std::ignore = ::seteuid(before_); }
+
+ private:
+  uid_t before_ = ::geteuid();
+};
+
 // A host with its folder `there_`, on which job 1 has begun.
 class CollectTest : public testing::Test {
  protected:
@@ -318,6 +331,24 @@ TEST_F(CollectTest, AFileThatIsStillBeingRewrittenAtTheEndIsAFailure) {
   };
   collect();
   EXPECT_THAT(failure_, testing::HasSubstr("still being written"));
+}
+
+TEST_F(CollectTest, AFileInAFolderThatCannotBeEnteredIsAFailure) {
+  const OrdinaryUser user(top_, 65534);
+  order_.collect = top_ / "own";
+  begin_run(1);
+  write(top_ / "own/maps/peak", "");
+  fs::permissions(top_ / "own/maps", fs::perms::owner_read);
+  collect();
+  fs::permissions(top_ / "own/maps", fs::perms::owner_all);
+  EXPECT_THAT(failure_, testing::HasSubstr("maps/peak: Permission denied"));
+}
+
+TEST_F(CollectTest, AnotherUserCanCollectWithTheSameScratch) {
+  if (::geteuid() != 0) GTEST_SKIP() << "being two users takes root";
+  const OrdinaryUser user(top_, 4242);
+  order_.collect = top_ / "own";
+  EXPECT_NO_THROW(begin_run(2));
 }
 
 TEST_F(CollectTest, TheDraftOfAReceiverThatWasKilledIsRemoved) {

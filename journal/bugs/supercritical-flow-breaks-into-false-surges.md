@@ -15,7 +15,7 @@ We first tried a cap at critical flow alone. In one dimension it left surges of 
 and made every supercritical sheet too deep. A factor of 3 or 4 in place of 7 left overshoots of a third. With the current taken
 over the greater of two depths, a front heaped up: 19 of 120 steep random slopes differed by over 3% from a step ten times
 shorter, 9 with a factor of 12, and none with the mean depth. A cap of 2 refused Merewether's own step of 0.05 s, for one face at
-5.02 m/s. Flows that should pass 1.5 stand too deep, by (Froude / 1.5)^(2/3).
+5.02 m/s. Flows that should pass 1.5 then stood too deep, by (Froude / 1.5)^(2/3).
 
 A save of `cd084d8` goes on with this scheme, so the clock keeps its bytes and a period its last pass
 (`tests/flood/test_format_2.py`). Up to seven steps of grid rain and infiltration that it had put off are not made up for.
@@ -25,11 +25,9 @@ and its worst gauge is 0.121 m from TUFLOW for 0.126 m.
 
 **Test:** `tests/flood_core/step_test.cpp`, `FastFlowKeepsItsNormalDepth`.
 
-## Still open: flows that should pass 1.5
+## Flows that should pass 1.5: what failed
 
-`tests/flood/test_steep_slope.py` expects to fail at Froude numbers of 2 and 3.
-
-We tried raising the cap to Manning's speed for some slope S, wherever that is the greater. Rules that see only a face's two cells
+We first tried raising the cap to Manning's speed for some slope S, wherever that is the greater. Rules that see only a face's two cells
 kept the old cap at a drop of over a quarter of a cell (in some runs a half), as a brink. These figures are from scratch loops around the
 scalar `step_face`, with simpler edges than the model's. None of the rules went into the vector kernel.
 
@@ -54,10 +52,34 @@ of 2, under a slow rise. Our reading is that they hold a front back while the wa
 
 Brinks are not what stands in the way. Merewether's fastest face is mostly on a smooth road that falls by 7 to 12%, as the front
 passes (rows 333 and 334, column 116). Without advection, water there takes its normal speed within a cell, where real water needs
-many. A cure probably needs advection.
+many. We guessed, wrongly, that a cure needs advection.
 
-## Still open: a sudden inflow overshoots
+## The cure: a front must not start from rest
 
-The program has such surges too, with the chosen step. We gave 0.5 or 2 m2/s at once to 24 dry slopes of 3 or 12%. On 6, the greatest
-depth was over 1.1 times the final one. The worst was 1.48, with cells of 1 m, 3%, 2 m2/s and n = 0.02. None of the 8 with cells of
-10 m overshot. We did not find the cause. The same test file expects this to fail.
+The program overshot even under the cap: by 48% with 2 m2/s at once on a dry slope of 3%, with cells of 1 m. That was the same fault as the surges
+above. A face's inertia went by its own old flow, so one that a front had just reached had all of it. It needed seconds to gather a speed at which the front
+crosses a cell in a fifth of one, and the water piled up behind.
+
+- Inertia now goes by the normal speed for the bed's fall too, which a face knows before it flows.
+- The cap rises to 1.1 times that speed, and less as the lower cell is the deeper one. That goes by the ratio of the depths.
+
+We ran 456 slopes of 0.3 to 30%, with cells of 1 to 30 m, 0.05 to 8 m2/s and n of 0.012 to 0.04. Half got their flow at once.
+
+| | peak over 1.1 times normal | worst peak | final depth over 2% off | steps |
+|---|---|---|---|---|
+| before | 282 | 4.88 | 296 | 1.23 million |
+| the cap's fall less twice the difference of the depths | 7 | 1.88 | 10 | 1.56 million |
+| the cap by their ratio | 0 | 1.00 | 0 | 1.55 million |
+
+A difference of depths makes the cap far too stiff where the water is many times deeper than a cell's fall. On 36 planes at an angle to the grid, the worst
+peak went from 8.1 to 1.07 times normal.
+
+How fast the cap closes is a compromise. In plain proportion to the ratio, the head over 16 weirs of one cell fell by up to 27%. Three times as fast, final depths on jagged slopes
+depended on the step by up to 15%. We took about twice, where a trial gave 16% and 3.5%. The heads that fall are those of weirs with fast, shallow water below them.
+
+On slopes so jagged that the bed rises at many faces, a sudden flow still overshoots as it fills the hollows. Over 32 such cases that is about half of what it was, and in some it is more.
+
+**Cost:** 40% more CPU time on wet cells (`--synthetic wet --cells 512 --steps 3000`, twice on a busy host). Steep ground takes more steps, and may refuse a `time_step` that
+it took, since its currents are faster. Merewether keeps its step of 0.05 s and its 0.121 m, and takes 20,297 chosen steps for 19,782. All digests change.
+
+**Test:** `tests/flood/test_steep_slope.py`, and `SteepSlope` in `tests/flood_core/step_test.cpp`.

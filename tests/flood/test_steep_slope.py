@@ -6,10 +6,6 @@ import pytest
 from flood_scenarios import NORTH, WEST, read_raster, write_raster
 from local_cluster import program, run
 
-OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="supercritical-flow-breaks-into-false-surges"
-)
-
 
 def run_down(folder, cell, slope, manning, flow, first_flow):
     """The final and greatest depths away from both ends. Flows are in m2/s."""
@@ -37,7 +33,7 @@ def run_down(folder, cell, slope, manning, flow, first_flow):
     ]
 
 
-@pytest.mark.parametrize("froude", [1.4, pytest.param(2, marks=OPEN), pytest.param(3, marks=OPEN)])
+@pytest.mark.parametrize("froude", [1.4, 2, 3])
 def test_fast_flow_has_its_normal_depth(tmp_path, froude):
     manning, flow = 0.03, 0.5
     normal = (flow / froude / 9.81**0.5) ** (2 / 3)
@@ -46,7 +42,7 @@ def test_fast_flow_has_its_normal_depth(tmp_path, froude):
         assert depths / normal == pytest.approx(1, abs=0.02)
 
 
-@pytest.mark.parametrize("first_flow", [0, pytest.param(2, marks=OPEN)])
+@pytest.mark.parametrize("first_flow", [0, 2])
 def test_a_front_does_not_overshoot(tmp_path, first_flow):
     final, greatest = run_down(tmp_path, 1, 0.03, 0.02, 2, first_flow)
     assert (greatest / final).max() < 1.1

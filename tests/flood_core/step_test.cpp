@@ -124,6 +124,33 @@ TEST(TimeStep, FastFlowKeepsItsNormalDepth) {
   }
 }
 
+// Froude's number is 0.6 to 12, and the depth from a 500th of a cell's fall to 130 times it.
+TEST(SteepSlope, ASuddenFlowNeverPassesItsNormalDepth) {
+  for (const double cell : {1, 30}) {
+    for (const double slope : {0.01, 0.03, 0.12, 0.3}) {
+      for (const auto& [flow, manning] :
+           {std::pair(0.05, 0.04), {0.5, 0.02}, {8, 0.012}, {8, 0.02}}) {
+        const double depth = normal_depth(flow * manning / 0.03, slope);
+        const double duration = (400 * cell + 6 * depth / slope) * depth / flow;
+        Problem problem = fed(slope_of(slope, cell, 60, duration), Series::constant(flow));
+        problem.manning = static_cast<float>(manning);
+        const Answer answer(problem);
+        for (const FinalCell& one : std::span(answer.cells).subspan(5, 50)) {
+          ASSERT_NEAR(one.depth / depth, 1, 0.02) << cell << " " << slope << " " << flow;
+          ASSERT_LT(one.greatest_depth / depth, 1.02) << cell << " " << slope << " " << flow;
+        }
+      }
+    }
+  }
+}
+
+TEST(SteepSlope, AWeirIsNone) {
+  Problem problem = fed(slope_of(0, 2, 60, 3000), Series::constant(2));
+  problem.bed = field_of([](Index, Index column) { return 3 * (column == 30) - 0.002 * column; });
+  const double crest = Answer(problem).cells[30].depth;
+  EXPECT_NEAR(2 / crest / std::sqrt(9.81 * crest), 1.5, 0.02);
+}
+
 TEST(TimeStep, TheChosenOneDoesNotBackUpAWeir) {
   Problem problem = fed(slope_of(0, 10, 60, 8000), Series::constant(2));
   problem.bed = field_of([](Index, Index column) { return (column == 30) - 0.01 * column; });

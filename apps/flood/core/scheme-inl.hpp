@@ -75,7 +75,9 @@ struct Faces {
 
 // The first half of scheme::step_face.
 struct Forces {
-  Vector pushed;  // may be no number at all where the face is dry
+  // Both may be no number at all where the face is dry.
+  Vector pushed;
+  Vector down_slope;  // the squared speed that the bed's fall allows
   hn::Mask<Wide> wet;
 };
 
@@ -89,19 +91,31 @@ HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vecto
   const Vector face = hn::Min(hn::Max(level, next_level) - hn::Max(bed, next_bed), deeper);
   const Vector drag = hn::Sqrt(fused(crossing * all(0.0625F), crossing, flow * flow)) * friction;
   const Vector power = scaled_power(face);
-  const Vector both = depth + next_depth;
-  const Vector gravity =
-      all(step.gravity) * hn::Max(flow * flow * all(scheme::kHaste) / (both * both * both), all(1));
+  const Vector upper = hn::IfThenElse(bed > next_bed, depth, next_depth);
+  const Vector lower = hn::IfThenElse(bed > next_bed, next_depth, depth);
+  const Vector fall = hn::Min(hn::Abs(bed - next_bed), all(step.most_fall));
+  const Vector normal_per_fall = power / (face * friction);
+  const Vector free_fall = fused(all(-2), hn::Max(lower - upper, all(0)), fall);
+  const Vector squared_normal = hn::Min(normal_per_fall * free_fall, all(step.cap * step.cap));
+  const Vector per_both = all(1) / (depth + next_depth);
+  const Vector half_current = flow * per_both;
+  const Vector haste = hn::Max(half_current * half_current, all(0.25F) * squared_normal) * per_both;
+  const Vector gravity = all(step.gravity) * hn::Max(haste * all(scheme::kHaste), all(1));
   const Vector force = fused(face * (next_level - level), power, drag * flow) /
                        fused(drag, gravity + gravity, power);
-  return {fused_minus(gravity, force, flow), face >= all(step.dry_depth)};
+  const Vector evenness = upper / hn::Max(lower, all(step.dry_depth));
+  const Vector share = hn::Min(hn::Max(fused(all(scheme::kShareOfEven), evenness, all(-1)), all(0)),
+                               all(scheme::kMostShare));
+  return {fused_minus(gravity, force, flow), (share * share) * (normal_per_fall * fall),
+          face >= all(step.dry_depth)};
 }
 
 HWY_INLINE Faces apply(const scheme::Coefficients& step, const Forces& forces, Vector flow,
                        Vector depth, Vector next_depth) {
   const Vector pushed = hn::IfThenElseZero(forces.wet, forces.pushed);
   const Vector giver = hn::IfThenElse(pushed > all(0), depth, next_depth);
-  const Vector most_speed = hn::Sqrt(giver * all(scheme::kMostSquaredSpeed));
+  const Vector most_speed = hn::Sqrt(hn::Max(giver * all(scheme::kMostSquaredSpeed),
+                                             hn::IfThenElseZero(forces.wet, forces.down_slope)));
   const Vector most = giver * hn::Min(most_speed, all(step.cap));
   const Vector capped = hn::Min(hn::Max(pushed, hn::Neg(most)), most);
   const Vector rounder = all(1.5F) * grain_scale(hn::Max(depth, next_depth));

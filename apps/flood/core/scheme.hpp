@@ -29,11 +29,22 @@ inline constexpr double kFlowLimit = 0.25;
 inline constexpr double kMostFroude = 1.5;
 inline constexpr float kMostSquaredSpeed = static_cast<float>(kMostFroude * kMostFroude * kGravity);
 
+// Down a slope it may pass that, up to a share of its normal speed: Manning's for the fall of the
+// bed. The share is kShareOfEven times the upper cell's depth over the lower one's, less 1. So an
+// even sheet or a front runs free, and a weir, which falls into deeper water, does not.
+inline constexpr float kShareOfEven = 2.2F;
+inline constexpr float kMostShare = 1.1F;
+inline constexpr double kSteepestBed = 0.5;  // beyond which water falls rather than flows
+
 // With no advection, a flow breaks into surges once a flood wave, at 5/3 of the current, outruns
 // the equations' own waves. So fast water has as much less inertia as keeps their squared speed at
 // this many times the current's. A steady flow stays as it is. The number suffices at any angle to
 // the grid, and within kFlowLimit it keeps the waves within kWaveLimit. This current is the flow
 // over the mean of both depths: by the greater, a front would heap up.
+//
+// On a slope it is at least the normal speed. A face that a front has just reached would otherwise
+// gather speed from rest, while the water behind it piles up. Twice any deepening is taken off the
+// bed's fall for that, so that the bed of a lake counts for nothing.
 inline constexpr double kWaveOverCurrent = 7;
 inline constexpr float kHaste = static_cast<float>(8 * kWaveOverCurrent / kGravity);
 
@@ -91,6 +102,7 @@ struct Coefficients {
         gravity(static_cast<float>((1 + kLead) * kGravity * time_step / cell_size)),
         friction(static_cast<float>(cell_size / 2 * kPowerScale)),
         cap(static_cast<float>(kFlowLimit * cell_size / time_step)),
+        most_fall(static_cast<float>(kSteepestBed * cell_size)),
         continuity(static_cast<float>(time_step / cell_size)),
         rounder(flow_rounder(time_step)) {}
 
@@ -98,6 +110,7 @@ struct Coefficients {
   float gravity;     // g dt / dx, with the lead
   float friction;    // dx / 2, in the scale of the power
   float cap;         // the fastest current that the step can carry
+  float most_fall;   // of the bed, from one cell to the next
   float continuity;  // dt / dx
   float rounder;
 };
@@ -131,16 +144,28 @@ inline Face step_face(const Coefficients& step, float flow, const Side& here, co
 
   const float crossing = here.crossing + next.crossing;
   const float speed = std::sqrt(std::fma(crossing * 0.0625F, crossing, flow * flow));
-  const float drag = speed * ((here.roughness + next.roughness) * step.friction);
+  const float friction = (here.roughness + next.roughness) * step.friction;
+  const float drag = speed * friction;
   const float power = scaled_power(face);
-  const float both = here.depth + next.depth;
-  const float gravity = step.gravity * std::max(flow * flow * kHaste / (both * both * both), 1.0F);
+  const float upper = here.bed > next.bed ? here.depth : next.depth;
+  const float lower = here.bed > next.bed ? next.depth : here.depth;
+  const float fall = std::min(std::abs(here.bed - next.bed), step.most_fall);
+  const float normal_per_fall = power / (face * friction);  // of the squared speed
+  const float free_fall = std::fma(-2.0F, std::max(lower - upper, 0.0F), fall);
+  const float squared_normal = std::min(normal_per_fall * free_fall, step.cap * step.cap);
+  const float per_both = 1 / (here.depth + next.depth);
+  const float half_current = flow * per_both;
+  const float haste = std::max(half_current * half_current, 0.25F * squared_normal) * per_both;
+  const float gravity = step.gravity * std::max(haste * kHaste, 1.0F);
   const float force = std::fma(face * (next_level - level), power, drag * flow) /
                       std::fma(drag, gravity + gravity, power);
   const float pushed = std::fma(-gravity, force, flow);
 
   const float giver = pushed > 0 ? here.depth : next.depth;
-  const float most_speed = std::sqrt(giver * kMostSquaredSpeed);
+  const float evenness = upper / std::max(lower, step.dry_depth);
+  const float share = std::clamp(std::fma(kShareOfEven, evenness, -1.0F), 0.0F, kMostShare);
+  const float most_speed =
+      std::sqrt(std::max(giver * kMostSquaredSpeed, (share * share) * (normal_per_fall * fall)));
   const float most = giver * std::min(most_speed, step.cap);
   const float capped = std::clamp(pushed, -most, most);
   const float kept = std::fma(capped, kNewShare, std::fma(flow, kOldShare, step.rounder));

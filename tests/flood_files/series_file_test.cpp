@@ -238,6 +238,7 @@ TEST_F(ReadSeries, RefusesMarksForMissingData) {
   }
   expect_refusal("0,351\n900,0\n3600,352", "series.csv:2: the level jumps", kLevel);
   expect_refusal("0,1\n900,1e20\n3600,2", "series.csv:2: 1e+20 is no discharge");
+  expect_refusal("0,1\n900,6999\n3600,2", "series.csv:2: 6999 looks like a mark");
   expect_refusal("0,1\n900,9999\n3600,2", "series.csv:2: 9999 looks like a mark");
   expect_refusal("0,1\n900,999.9\n3600,0", "series.csv:2: 999.9 looks like a mark", kRainRate);
   EXPECT_EQ(read("0,998\n900,999\n3600,1000", kLevel).at(900), 999);
@@ -437,16 +438,63 @@ TEST_F(ReadSeries, PassesOverNoPlaceAndNoChangeOfZone) {
   const std::string rows = "\n2024-07-01 14:00,1.5\n2024-07-01 15:00,2";
   for (const char* header :
        {"time (Japan Time),q", "Japan Time,q", "time (Indian time),q", "time (Tokyo),q",
-        "sydney_time,q", "# All times are New Zealand time\ntime,q",
-        "# Time zone: Brasilia\ntime,q"}) {
+        "Time (SGT),q", "Time (Eastern),q", "time_wib,q", "Time BRT,q", "Times are in NPT\ntime,q",
+        "#REXCHANGE1|*|TZMEZ|*|", "# utc_offset: -5\ntime,q", "sydney_time,q",
+        "# All times are New Zealand time\ntime,q", "# Time zone: Brasilia\ntime,q"}) {
     expect_refusal(header + rows, "its own time_zone");
   }
-  for (const char* header : {"Date Time,q", "time (Amsterdam time),q", "time (Local Time),q",
-                             "Valid Time,q", "# London Time Series\ntime,q"}) {
+  for (const char* header :
+       {"Date Time,q", "time (Amsterdam time),q", "time (Local Time),q", "Valid Time,q",
+        "Date (yyyy-mm-dd hh:mm),q", "time (ISO 8601),q", "Datum (TT.MM.JJJJ),q",
+        "time (start of period),q", "# utc_offset: 2\ntime,q", "# London Time Series\ntime,q"}) {
     expect_hour(header + rows);
   }
   expect_refusal("time (UTC),q\n2024-07-01 12:00,1\n# from here in EST\n2024-07-01 13:00,2",
                  "is in EST");
+}
+
+TEST_F(ReadSeries, PassesOverNoClockAndNoDepthInOtherSpellings) {
+  start_at("2024-07-01T21:00:00Z");
+  file_.time_zone = "UTC";
+  expect_hour("date,time,flow,half\n2024-07-01,09:00,1.5,PM\n2024-07-01,10:00,2,PM");
+  for (const char* label : {"rain_3h", "rain24h", "precip kg m-2", "daily rain"}) {
+    expect_refusal(fmt::format("t,{}\n0,1\n3600,1", label), "the unit in the scenario", kRainRate);
+  }
+  expect_hour("t,rain_1h\n0,1.5\n3600,1", 1.5, kRainRate);
+  expect_refusal("t,Depth to water (m)\n0,1\n3600,1", "downwards", kLevel);
+  file_.column = "flow";
+  for (const char* clock : {"9am", "09h00", "09.00", "0900"}) {
+    expect_refusal(fmt::format("date;flow;at\n2024-07-01;1;{0}\n2024-07-02;1;{0}", clock),
+                   "date_format");
+  }
+  file_.date_format = "%Y-%m-%d %Hh%M";
+  expect_hour("date;flow;at\n2024-07-01;1.5;21h00\n2024-07-01;2;22h00");
+}
+
+TEST_F(ReadSeries, HoldsALocalTimeAgainstTheSameInUtc) {
+  start_at("2024-07-01T12:00:00Z");
+  const char* text =
+      "time_local,time_utc,q\n2024-07-01 14:00,2024-07-01 12:00,1.5\n2024-07-01 15:00,2024-07-01 "
+      "13:00,2";
+  file_.time_zone = "Europe/Amsterdam";
+  expect_hour(text);
+  file_.time_zone = "UTC";
+  expect_refusal(text, "column 2 gives other times");
+}
+
+TEST_F(ReadSeries, TakesAZoneFromAnywhereInAFormat) {
+  start_at("2024-07-01T12:00:00Z");
+  file_.time_zone = "UTC";
+  for (const auto& [format, written] : std::vector<std::pair<const char*, const char*>>{
+           {"%a %b %d %H:%M:%S %z %Y", "Mon Jul 01 {}:00:00 +0200 2024"},
+           {"%Y-%m-%d %H:%M:%S %z %Z", "2024-07-01 {}:00:00 +0200 CEST"},
+           {"%Y-%m-%dT%H:%M[Europe/Paris]", "2024-07-01T{}:00[Europe/Paris]"}}) {
+    file_.date_format = format;
+    const auto at = [text = written](int hour) { return fmt::format(fmt::runtime(text), hour); };
+    expect_hour(at(14) + ",1.5\n" + at(15) + ",2");
+  }
+  file_.date_format = "%b %d %H:%M %Z %Y";
+  expect_refusal("Jul 01 00:00 CEST 2024,1\nJul 01 23:00 CEST 2024,1", "is in CEST");
 }
 
 TEST_F(ReadSeries, CountsFromTheDateThatALabelGives) {

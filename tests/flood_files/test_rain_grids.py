@@ -268,6 +268,8 @@ def test_remedies_give_the_right_rain(folder):
         (cube().isel(time=[0]), "", "nothing says how long"),
         (cube(time={**MINUTES, "calendar": "360_day"}), "", 'calendar "360_day"'),
         (cube(time={"units": "hours since 0001-01-01"}), "", 'count from "0001-01-01"'),
+        (cube(units="mm/h*10"), "", "is no unit of rain"),
+        (cube(units="mm/h x 32"), "", "is no unit of rain"),
         (cube(time={"units": "months since 2024-01-01"}), "", "no known length"),
         (cube(bounds=[(0, 15), (10, 20), (20, 30)]), "", "overlaps another"),
         (cube().expand_dims(member=[1, 2]), "", '2 grids along "member"'),

@@ -62,6 +62,47 @@ def follow(message):
     return re.findall(r"\w+ = (\{ file.*?\})", message)[0]
 
 
+def test_integers_have_the_sign_and_the_packing_that_is_meant(folder):
+    whole = np.where(GROUND == NODATA, -128, np.round(GROUND * 16) - 8)
+    options = ["PIXELTYPE=SIGNEDBYTE"]
+    file = gdal.GetDriverByName("GTiff").Create(str(folder.path / "b.tif"), 12, 8, 1, 1, options)
+    file.SetGeoTransform(NORTH_UP)
+    file.GetRasterBand(1).WriteArray(whole.astype("i1").view("u1"))
+    file.GetRasterBand(1).SetNoDataValue(-128)
+    del file
+    assert_heights(folder, '"b.tif"', np.where(GROUND == NODATA, np.nan, whole))
+
+    stored = np.nan_to_num(HEIGHTS * 3200, nan=65535).astype("u2").view("i2")
+    for name, packing in ("number", 1 / 3200), ("text", "0.0003125"):
+        data = array(stored, _Unsigned="true", scale_factor=packing, missing_value=-1)
+        data.to_zarr(folder.path / f"{name}.zarr")
+        assert_heights(folder, f'"{name}.zarr"')
+    array(HEIGHTS - 5, add_offset="5").to_netcdf(folder.path / "text.nc", engine="scipy")
+    assert_heights(folder, '"text.nc"')
+
+
+def test_the_labels_of_a_list_of_points_count(folder):
+    def listed(header, row="{x},{y},{z}"):
+        rows = [row.format(x=x, y=y, z=1) for y in Y for x in X]
+        (folder.path / "dem.xyz").write_text("\n".join([header, *rows, ""]))
+        return '"dem.xyz"'
+
+    for header, row in [
+        ("x,y,class,z", "{x},{y},2,{z}"),
+        ("Easting,Northing,Elevation,class", "{x},{y},{z},2"),
+        ("a b c", "{x} {y} {z}"),
+    ]:
+        assert_heights(folder, listed(header, row), np.ones(GROUND.shape))
+    for header, row, message in [
+        ("x,y,class,elevation", "{x},{y},2,{z}", "Label those"),
+        ("Northing,Easting,elevation", "{x},{y},{z}", "Label those"),
+        ("Easting,Northing,Depth", "{x},{y},{z}", "positive"),
+        ("x,y,feet", "{x},{y},{z}", "State their unit"),
+    ]:
+        assert message in folder.refusal("", terrain=listed(header, row))
+    assert not list(folder.path.glob("*.aux.xml"))
+
+
 def test_heights_are_converted_to_metres_upwards(folder):
     path = folder.path
     write_tiff(path / "band.tif", HEIGHTS / FOOT, unit="ft")

@@ -239,7 +239,8 @@ void refuse_other_meanings(const Table& table, std::size_t column, const std::re
 }  // namespace
 
 std::optional<double> value_unit(const Table& table, std::size_t column, const Quantity& quantity) {
-  static const std::regex other_meaning(R"(cumul|\bac+um|\bbelow\b)", std::regex::icase);
+  static const std::regex other_meaning(R"(cumul|\bac+um|\b(below|bgl|mbgl|dtw)\b|depth to\b)",
+                                        std::regex::icase);
   refuse_other_meanings(table, column, other_meaning, quantity);
   UnitFinder finder(quantity, quantity.measure, "unit");
   finder.read_labels(table, column);
@@ -265,7 +266,8 @@ std::optional<double> value_unit(const Table& table, std::size_t column, const Q
   if (finder.size()) return finder.size();
   for (const Row& note : table.notes)
     finder.refuse_other_unit(without_amounts(note.cell(0)), note.place);
-  static const std::regex total(R"(\b(acc|tot|total|sum|summe|running|depth|amount)\b)",
+  static const std::regex total(R"(\b(acc|tot|total|sum|summe|running|depth|amount|daily|kg)\b|)"
+                                R"((\b|[a-z])(?!1 ?h|60 ?m)\d+ ?(h|hrs?|hours?|mins?|d|days?)\b)",
                                 std::regex::icase);
   if (&quantity == &kRainRate) refuse_other_meanings(table, column, total, quantity);
   return std::nullopt;

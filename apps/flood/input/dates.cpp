@@ -13,6 +13,7 @@
 #include <cmath>
 #include <regex>
 #include <sstream>
+#include <utility>
 #include <vector>
 
 #include "input/refuse.hpp"
@@ -65,8 +66,12 @@ Zoned split_zone(const std::string& text, const std::string& format) {
   return {text, ""};
 }
 
-// Since 1970 began, by the clock on the wall.
-std::optional<milliseconds> parse(const std::string& text, const std::string& format) {
+struct Parsed {
+  milliseconds local;  // since 1970 began, by the clock on the wall
+  std::string zone;    // if the format has a place for one before its end
+};
+
+std::optional<Parsed> parse(const std::string& text, const std::string& format) {
   if (text.size() > kLongestDate) return std::nullopt;
   // Seconds may have any decimals, and hydrologists end a day at 24:00.
   static const std::regex decimals(R"((:\d\d\.\d{3})\d+)");
@@ -78,9 +83,13 @@ std::optional<milliseconds> parse(const std::string& text, const std::string& fo
   if (ends_day) plain = std::regex_replace(plain, day_end, "$0100$2");
   std::istringstream stream(plain);
   date::local_time<milliseconds> local;
-  date::from_stream(stream, std::regex_replace(format, extras, "").c_str(), local);
+  std::string zone;
+  constexpr auto kNoOffset = std::chrono::minutes::min();
+  auto offset = kNoOffset;
+  date::from_stream(stream, std::regex_replace(format, extras, "").c_str(), local, &zone, &offset);
   if (stream.fail() || stream.peek() != EOF) return std::nullopt;
-  return local.time_since_epoch() + date::days(ends_day ? 1 : 0);
+  if (offset != kNoOffset) zone = offset_text(offset);
+  return Parsed{local.time_since_epoch() + date::days(ends_day ? 1 : 0), zone};
 }
 
 const date::time_zone& find_zone(const std::string& name, const std::string& place) {
@@ -136,13 +145,18 @@ void refuse_dates_without_start(std::string_view place) {
 }
 
 DateReader::DateReader(std::string zone, std::string format, bool is_stated)
-    : zone_(std::move(zone)), format_(std::move(format)), is_stated_(is_stated) {}
+    : zone_(std::move(zone)), format_(std::move(format)), is_stated_(is_stated) {
+  static const std::regex fields("%[E:]?.");
+  zone_of_format_ = zone_within(std::regex_replace(format_, fields, " "), false);
+}
 
 Instant DateReader::read(const std::string& text, const std::string& zone_beside,
                          const std::string& place) {
-  const auto [time, zone_within] = split_zone(text, format_);
-  const Local local = local_time(time, place);
-  const std::string& zone = zone_within.empty() ? zone_beside : zone_within;
+  const auto [time, zone_at_end] = split_zone(text, format_);
+  auto [local, zone] = local_time(time, place);
+  for (const std::string* other : {&zone_at_end, &std::as_const(zone_of_format_), &zone_beside}) {
+    if (zone.empty()) zone = *other;
+  }
   if (const auto offset = offset_of(zone)) {
     previous_ = Instant(local - *offset);
   } else {
@@ -152,9 +166,10 @@ Instant DateReader::read(const std::string& text, const std::string& zone_beside
   return *previous_;
 }
 
-DateReader::Local DateReader::local_time(const std::string& text, const std::string& place) const {
+std::pair<DateReader::Local, std::string> DateReader::local_time(const std::string& text,
+                                                                 const std::string& place) const {
   for (const std::string& format : format_.empty() ? plain_formats(text) : std::vector{format_}) {
-    if (const auto local = parse(text, format)) return *local;
+    if (const auto parsed = parse(text, format)) return {parsed->local, parsed->zone};
   }
   if (!format_.empty()) refuse(place, R"("{:.60}" does not fit date_format "{}")", text, format_);
   refuse(place,

@@ -42,12 +42,14 @@ class DateReader {
  private:
   using Local = std::chrono::milliseconds;  // since 1970 began, by the clock on the wall
 
-  Local local_time(const std::string& text, const std::string& place) const;
+  // With the zone that stands within the text, if any.
+  std::pair<Local, std::string> local_time(const std::string& text, const std::string& place) const;
   Instant in_zone(Local local, const std::string& zone, const std::string& abbreviation,
                   const std::string& place);
 
   std::string zone_;
   std::string format_;
+  std::string zone_of_format_;  // which spells it out
   bool is_stated_;
   std::optional<Instant> previous_;
   std::optional<std::string> first_abbreviation_;

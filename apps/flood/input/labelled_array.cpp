@@ -262,11 +262,9 @@ std::vector<double> numbers_of(const GDALMDArray& array) {
                                      GDALExtendedDataType::Create(GDT_Float64), numbers.data())) {
     return {};
   }
-  if (array.GetScale() == 1 && array.GetOffset() == 0) return numbers;
   const ValidValues valid(array);
-  for (double& number : numbers) {
-    number = valid.has(number) ? number * array.GetScale() + array.GetOffset() : std::nan("");
-  }
+  if (valid.scale() == 1 && valid.offset() == 0) return numbers;
+  for (double& number : numbers) number = valid.stored(number) * valid.scale() + valid.offset();
   return numbers;
 }
 

@@ -10,9 +10,10 @@ namespace flood {
 // neighbours can convict it.
 inline bool is_customary_mark(double value) {
   constexpr auto kEitherSign = std::to_array<float>(
-      {9.9F,    9.99F,    9.999F, 99,      99.9F,    99.99F,    99.999F, 999,    999.9F,
-       999.99F, 999.999F, 9999,   9999.9F, 9999.99F, 9999.999F, 99999,   999999, 9999999,
-       9990,    888,      8888,   88888,   777,      7777,      32767,   32768,  2147483648.0F});
+      {9.9F,   9.99F,   9.999F,   99,    99.9F,        99.99F,   99.999F,   999,
+       999.9F, 999.99F, 999.999F, 9999,  9999.9F,      9999.99F, 9999.999F, 99999,
+       999999, 9999999, 9990,     888,   8888,         88888,    777,       7777,
+       6999,   7999,    32767,    32768, 2147483648.0F});
   constexpr auto kOthers = std::to_array<float>({-9, -128, -1000, -10000, 255, 65535});
   const auto single = static_cast<float>(value);
   return std::ranges::count(kEitherSign, std::abs(single)) + std::ranges::count(kOthers, single) >

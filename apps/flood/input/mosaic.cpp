@@ -31,7 +31,8 @@ void require_heights(GDALDataset& tile, const Heights& heights, const RasterFile
 
 }  // namespace
 
-Mosaic::Mosaic(GDALDataset& dataset) : scale_(dataset.GetRasterBand(1)->GetScale()) {
+Mosaic::Mosaic(GDALDataset& dataset)
+    : scale_(dataset.GetRasterBand(1)->GetScale()), has_signed_bytes_(has_signed_bytes(dataset)) {
   const auto folder = std::filesystem::path(dataset.GetDescription()).parent_path();
   const CPLStringList sources(dataset.GetRasterBand(1)->GetMetadata("vrt_sources"), FALSE);
   for (int index = 0; index < sources.size(); ++index) {
@@ -74,7 +75,14 @@ void Mosaic::require(const Heights* heights, const Window& window, const RasterF
       // Reading the mosaic reports a tile that is missing.
       const GDALDatasetUniquePtr dataset(GDALDataset::Open(tile.path.c_str(), GDAL_OF_RASTER));
       if (!dataset || dataset->GetRasterCount() == 0) continue;
+      declare_files_of(*dataset);
       refuse_if_incomplete(*dataset);
+      if (has_signed_bytes(*dataset) && !has_signed_bytes_) {
+        refuse(file.path,
+               "its tile {} has signed bytes, which it would read without their sign. Save the "
+               "tiles as Int16.",
+               tile.path);
+      }
       if (own_heights != nullptr && dataset->GetRasterBand(1)->GetScale() == scale_) {
         require_heights(*dataset, *heights, file);
       }

@@ -27,6 +27,7 @@ class Mosaic {
 
   std::vector<Tile> tiles_;
   double scale_;
+  bool has_signed_bytes_;
 };
 
 }  // namespace flood

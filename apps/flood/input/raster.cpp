@@ -21,8 +21,6 @@ constexpr double kCliff = 50;
 constexpr double kLeastCliff = 5;
 constexpr double kCliffInStoredSteps = 500;
 
-constexpr int kMostSideFiles = 64;
-
 template <class T>
 std::vector<T> cells_of(GDALRasterBand& band, GDALDataType type, const Window& window,
                         const std::string& path) {
@@ -61,9 +59,11 @@ Raster::Raster(RasterFile file, Holds holds, std::optional<StoredBand> band)
       blocks_(file_.path, file_.stating(band ? std::to_string(band->index) : "")),
       band_(band ? std::move(*band) : open_band(file_)),
       values_(*band_.dataset->GetRasterBand(1)),
+      scale_(band_.valid ? band_.valid->scale() : values_.GetScale()),
+      offset_(band_.valid ? band_.valid->offset() : values_.GetOffset()),
       mosaic_(*band_.dataset),
       cover_(band_.array_name.empty() ? cover_of(*band_.dataset) : nullptr) {
-  declare_side_files();
+  declare_files_of(*band_.dataset);
   band_.crs.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
   // A depth of water is positive, whichever way its file counts.
   if (holds_ == Holds::kDepths) file_.downwards = false;
@@ -114,11 +114,9 @@ std::vector<double> Raster::read(const Window& window) const {
   std::vector<double> values = fetch(stored);
   mosaic_.require(holds_lengths() ? &heights_ : nullptr, stored, file_);
   if (holds_lengths() && !file_.nodata) refuse_marks({values.data(), stored});
-  const double scale = values_.GetScale();
-  const double offset = values_.GetOffset();
   const double factor = heights_.factor();
   // Adding 0 leaves no -0, which would have other bits than the same terrain counted upwards.
-  for (double& value : values) value = (value * scale + offset) * factor + 0.0;
+  for (double& value : values) value = (value * scale_ + offset_) * factor + 0.0;
 
   if (south_up) std::ranges::reverse(values);
   for (auto row = values.begin(); south_up != mirrored && row != values.end();) {
@@ -129,7 +127,7 @@ std::vector<double> Raster::read(const Window& window) const {
 }
 
 double Raster::as_stored(double value) const {
-  return (value / heights_.factor() - values_.GetOffset()) / values_.GetScale();
+  return (value / heights_.factor() - offset_) / scale_;
 }
 
 bool Raster::may_be_mark(double value) const {
@@ -151,10 +149,17 @@ std::vector<double> Raster::decode(const Window& stored) const {
     }
   };
   if (band_.valid) {
-    std::ranges::replace_if(
-        values, [&](double value) { return !band_.valid->has(value); }, std::nan(""));
+    for (double& value : values) value = band_.valid->stored(value);
   } else if (values_.GetMaskFlags() != GMF_ALL_VALID) {
     blank_where_zero(*values_.GetMaskBand());
+  }
+  if (!band_.valid && has_signed_bytes(*band_.dataset)) {
+    int has_nodata = 0;
+    const double nodata = values_.GetNoDataValue(&has_nodata);
+    for (double& value : values) {
+      if (value > 127) value -= 256;
+      if (has_nodata != 0 && value == nodata) value = std::nan("");
+    }
   }
   // GDAL's mask follows an alpha band only if that holds integers, and there is no NODATA.
   if (band_.dataset->GetRasterCount() == 2) blank_where_zero(*band_.dataset->GetRasterBand(2));
@@ -175,7 +180,7 @@ std::vector<double> Raster::decode(const Window& stored) const {
 }
 
 void Raster::refuse_marks(const Plane<const double>& stored) const {
-  const double step_metres = std::abs(values_.GetScale() * heights_.factor());
+  const double step_metres = std::abs(scale_ * heights_.factor());
   int declares_nodata = 0;
   values_.GetNoDataValue(&declares_nodata);
   const double cliff = std::clamp(kCliffInStoredSteps * step_metres,
@@ -241,20 +246,9 @@ std::string Raster::warp_remedy(const std::string& options) const {
                      commands, file_.key, fmt::join(statements, ", "));
 }
 
-// The job copies those that are small. The cells are checked in any case, as of a large mosaic.
-void Raster::declare_side_files() const {
-  const CPLStringList all(band_.dataset->GetFileList());
-  for (int index = 0; index < all.size() && all.size() <= kMostSideFiles; ++index) {
-    // Merely looking at a raster in QGIS adds statistics and overviews beside it.
-    const std::string file = all[index];
-    if (!file.ends_with(".aux.xml") && !file.ends_with(".ovr")) polder::InputInParts{file};
-  }
-}
-
 void Raster::add_to(Fingerprint& fingerprint) const {
   fingerprint.add(std::array{placement_.west, placement_.north, placement_.cell_width,
-                             values_.GetNoDataValue(), values_.GetScale() * heights_.factor(),
-                             values_.GetOffset()});
+                             values_.GetNoDataValue(), scale_ * heights_.factor(), offset_});
 }
 
 }  // namespace flood

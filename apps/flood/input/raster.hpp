@@ -53,13 +53,14 @@ class Raster {
   std::vector<double> decode(const Window& stored) const;
   void refuse_marks(const Plane<const double>& stored) const;
   void refuse_if_alone(double mark, Index row, Index column, double cliff) const;
-  void declare_side_files() const;
 
   RasterFile file_;
   Holds holds_;
   mutable CheckedBlocks blocks_;
   StoredBand band_;
   GDALRasterBand& values_;
+  double scale_;
+  double offset_;
   mutable Mosaic mosaic_;
   GDALDatasetUniquePtr cover_;  // of a VRT
   Heights heights_;

@@ -1,9 +1,12 @@
 #include "input/raster_file.hpp"
 
 #include <filesystem>
+#include <polder/input.hpp>
+#include <regex>
 
 #include "input/labelled_array.hpp"
 #include "input/refuse.hpp"
+#include "input/table_lines.hpp"
 #include "input/text.hpp"
 
 namespace flood {
@@ -75,12 +78,66 @@ void refuse_sparse_xyz(GDALDataset& dataset) {
       missing);
 }
 
+// Unless GDAL knows all three labels, it takes the first three columns. The label of the values
+// becomes the band's description, so that a unit or "depth" in it counts.
+void read_xyz_labels(GDALDataset& dataset) {
+  const std::string path = dataset.GetDescription();
+  if (path.ends_with(".gz")) return;
+  const std::string header = lower_case(LineReader(path).next().value_or("").substr(0, 1000));
+  const bool has_marks = header.find_first_of(",;\t") != std::string::npos;
+  const auto words = split(header, has_marks ? ",;\t\"" : " \"");
+  if (words.size() < 3 || parse_number(trimmed(words[0], " "))) return;
+  const auto find = [&](const char* pattern) {
+    const std::regex label(fmt::format(" *({}) *", pattern));
+    const auto fits = [&](std::string_view word) {
+      return std::regex_match(std::string(word), label);
+    };
+    return static_cast<std::size_t>(std::ranges::find_if(words, fits) - words.begin());
+  };
+  const std::size_t x = find("(x|lon.*|east.*)( .*)?");
+  const std::size_t y = find("(y|lat.*|north.*)( .*)?");
+  std::size_t z = find("(z|alt.*|height)( .*)?");
+  if (std::max({x, y, z}) == words.size()) {
+    const bool is_third =
+        words.size() == 3 || find(R"(.*(elev|height|level|depth).*|[zh]([_ ].*)?)") == 2;
+    if (!is_third || (x > 0 && x < words.size()) || (y != 1 && y < words.size())) {
+      refuse(path,
+             "its columns are \"{:.100}\". Label those of east, north and the values x, y and z.",
+             header);
+    }
+    z = 2;
+  }
+  const std::string label = has_marks || z + 1 == words.size()
+                                ? std::string(words[z])
+                                : fmt::format("{} {}", words[z], words[z + 1]);
+  // The band's own method would write a file beside the list.
+  dataset.GetRasterBand(1)->GDALMajorObject::SetDescription(label.c_str());
+}
+
 }  // namespace
+
+// The job copies those that are small, and a finished one runs again if any has changed.
+void declare_files_of(GDALDataset& dataset) {
+  constexpr int kMostAtOnce = 64;
+  const CPLStringList all(dataset.GetFileList());
+  for (int index = 0; index < (all.size() <= kMostAtOnce ? all.size() : 1); ++index) {
+    // Merely looking at a raster in QGIS adds statistics and overviews beside it.
+    const std::string file = all[index];
+    if (!file.ends_with(".aux.xml") && !file.ends_with(".ovr")) polder::InputInParts{file};
+  }
+}
+
+bool has_signed_bytes(GDALDataset& dataset) {
+  const char* type = dataset.GetRasterBand(1)->GetMetadataItem("PIXELTYPE", "IMAGE_STRUCTURE");
+  return type != nullptr && std::string_view(type) == "SIGNEDBYTE";
+}
 
 void refuse_if_incomplete(GDALDataset& dataset) {
   const std::string driver = dataset.GetDriverName();
   if (driver == "ENVI") refuse_short_envi(dataset);
-  if (driver == "XYZ") refuse_sparse_xyz(dataset);
+  if (driver != "XYZ") return;
+  read_xyz_labels(dataset);
+  refuse_sparse_xyz(dataset);
 }
 
 std::string RasterFile::stating(std::string_view statement) const {

@@ -45,8 +45,15 @@ struct StoredBand {
 // Throws InputError.
 StoredBand open_band(const RasterFile& file);
 
-// Throws InputError if the file lacks cells for which GDAL would silently give 0.
+// Throws InputError if the file lacks cells for which GDAL would silently give 0, or if GDAL
+// would take the wrong columns of a list.
 void refuse_if_incomplete(GDALDataset& dataset);
+
+// Tells the job of its file and side files. Of many tiles, each is told of when it is first read.
+void declare_files_of(GDALDataset& dataset);
+
+// GDAL before 3.7 reads those as if they had no sign.
+bool has_signed_bytes(GDALDataset& dataset);
 
 // Throws InputError if `text`, such as "EPSG:27700" or some WKT, is no coordinate system.
 OGRSpatialReference parse_crs(const std::string& text, std::string_view place);

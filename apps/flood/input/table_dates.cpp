@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <regex>
 #include <set>
 
@@ -25,7 +26,9 @@ std::string without_stamps(const std::string& title) {
 void refuse_other_place(const std::string& name, const std::string& place, const SeriesFile& file) {
   std::string zone = lower_case(file.time_zone);
   std::ranges::replace(zone, '_', ' ');
-  if (name.empty() || zone.ends_with(lower_case(name))) return;
+  if (name.empty() || std::ranges::count(split(zone, "/ "), lower_case(name)) > 0 ||
+      zone.ends_with("/" + lower_case(name)))
+    return;
   refuse(place,
          R"(this seems to say that times are those of {:.60}, but the scenario's zone is "{}". {})",
          name, file.time_zone, kStateZone);
@@ -39,6 +42,7 @@ class DateColumn {
         date_(column),
         values_(values),
         clock_(find_clock()),
+        half_(find_half()),
         zone_(find_zone()) {}
 
   // `otherwise` is the zone of rows that have none.
@@ -81,7 +85,8 @@ class DateColumn {
   void refuse_places_in_labels() const {
     for (const Row& header : table_.headers) {
       for (const std::size_t column : {date_, clock_.value_or(date_)}) {
-        refuse_other_place(place_within(header.cell(column), true), header.place, file_);
+        refuse_other_place(place_within(without_stamps(header.cell(column)), true), header.place,
+                           file_);
       }
     }
   }
@@ -127,8 +132,7 @@ class DateColumn {
     if (number && (unit || std::abs(*number) <= 14)) {
       const double minutes = std::abs(*number) * unit.value_or(3600) / 60;
       if (minutes > 14 * 60 || std::fmod(minutes, 15) != 0) return cell + "?";
-      const auto whole = static_cast<int>(minutes);
-      return fmt::format("{}{:02}:{:02}", *number < 0 ? '-' : '+', whole / 60, whole % 60);
+      return offset_text(std::chrono::minutes(std::lround(std::copysign(minutes, *number))));
     }
     std::string zone = zone_within(" " + cell, true);
     if (!zone.empty() || cell.empty()) return zone;
@@ -141,8 +145,31 @@ class DateColumn {
   std::string text_of(const Row& row) const {
     std::string text = row.cell(date_);
     if (clock_ && !row.cell(*clock_).empty()) text += " " + row.cell(*clock_);
-    const std::string& next = row.cell(clock_.value_or(date_) + 1);
-    return is_half_of_day(next) ? text + " " + next : text;
+    return half_ && is_half_of_day(row.cell(*half_)) ? text + " " + row.cell(*half_) : text;
+  }
+
+  // Of AM and PM. A flag may read so too, so one that stands apart must hold nothing else.
+  std::optional<std::size_t> find_half() const {
+    const std::size_t next = clock_.value_or(date_) + 1;
+    if (any_cell(next, is_half_of_day)) return next;
+    for (std::size_t column = 0; column < table_.width(); ++column) {
+      if (!any_cell(column, std::not_fn(is_half_of_day))) return column;
+    }
+    return std::nullopt;
+  }
+
+  // As 9am, 09h00, 09.00 or 0900. Those need a date_format, and a refusal says so.
+  bool holds_other_clock(std::size_t column) const {
+    static const std::regex clock(
+        R"(\d\d?([.:]\d\d)? ?[ap]\.?m\.?|\d\d? ?h ?\d\d|[012]\d\.?[0-5]\d)", std::regex::icase);
+    const auto is_clock = [](const std::string& cell) {
+      return cell.size() < 12 && std::regex_match(cell, clock);
+    };
+    const auto is_no_reading = [](const std::string& cell) {
+      return cell[0] == '0' || !parse_number(cell);
+    };
+    return column != values_ && !any_cell(column, std::not_fn(is_clock)) &&
+           any_cell(column, is_no_reading);
   }
 
   bool any_cell(std::size_t column, const auto& test) const {
@@ -164,7 +191,8 @@ class DateColumn {
       const bool is_labelled =
           table_.has_label(column, clock) && !table_.has_label(column, zone_label());
       if (column == date_ || any_cell(column, looks_like_date)) continue;
-      if (!is_labelled && !any_cell(column, looks_like_clock_time)) continue;
+      if (!is_labelled && !any_cell(column, looks_like_clock_time) && !holds_other_clock(column))
+        continue;
       if (found) {
         refuse(table_.rows[0].place,
                "columns {} and {} could both hold the clock time. Put it right after the date.",
@@ -227,8 +255,27 @@ class DateColumn {
   std::size_t date_;
   std::size_t values_;
   std::optional<std::size_t> clock_;
+  std::optional<std::size_t> half_;
   std::optional<std::size_t> zone_;
 };
+
+// As time_utc beside time_local: the same times again, with the zone that these lack.
+void refuse_other_clock(const Table& table, std::size_t column, std::size_t values,
+                        const SeriesFile& file, const std::vector<double>& seconds) {
+  static const std::regex other_moment(R"(\b(end|to|until|issued?|run|created|updated)\b)",
+                                       std::regex::icase);
+  for (std::size_t other = 0; other < table.width(); ++other) {
+    const auto has_date = [&](const Row& row) { return looks_like_date(row.cell(other)); };
+    if (other == column || !std::ranges::all_of(table.rows, has_date) ||
+        table.has_label(other, other_moment))
+      continue;
+    const DateColumn dates(table, other, values, file);
+    const std::string zone = dates.zone_in_labels();
+    if (zone.empty() || dates.read(zone) == seconds) continue;
+    refuse(table.rows[0].place, R"(column {} gives other times than column {} does in "{}". {})",
+           other + 1, column + 1, file.time_zone, kStateZone);
+  }
+}
 
 }  // namespace
 
@@ -240,7 +287,10 @@ std::vector<double> seconds_of_dates(const Table& table, std::size_t column, std
   std::vector<double> seconds = dates.read(labelled);
   dates.refuse_doubtful_offsets(seconds);
   const bool needs_zone = labelled.empty() && dates.read("+00:15") != seconds;
-  if (needs_zone) dates.refuse_places_in_labels();
+  if (needs_zone) {
+    dates.refuse_places_in_labels();
+    refuse_other_clock(table, column, values, file, seconds);
+  }
   // A title's zone may be a mere word, or be about something else, so it must only not contradict.
   for (const Row& note : labelled.empty() ? table.notes : table.comments) {
     const std::string text = without_stamps(note.cell(0));

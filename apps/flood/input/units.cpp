@@ -164,7 +164,7 @@ std::vector<std::string> words_of(std::string_view text) {
 std::optional<double> unit_size(std::string_view text, const Measure& measure) {
   if (text == measure.unit) return 1;
   const std::vector<std::string> all = words_of(text);
-  Words words = all;
+  Words words(all.begin(), std::ranges::find(all, "since"));
   if (words.empty()) return std::nullopt;
   auto unit = leading_unit(words, measure);
   if (!unit && words.size() > 1 && lower_case(words[0]) == "in") {
@@ -173,11 +173,14 @@ std::optional<double> unit_size(std::string_view text, const Measure& measure) {
   }
   // What follows may name a datum, but must not change the size or the direction.
   static const std::regex arithmetic(
-      R"(.*[/*^].*|.*-\d|(x|×)?10+|(x|×)?1e\d|below|thousands?|millions?)");
+      R"(.*[/*^].*|.*-\d|10+|1e\d|x|×|(x|×)[\d.]+(e\d)?|below|thousands?|millions?)");
   const auto is_arithmetic = [](const std::string& word) {
     return std::regex_match(word, arithmetic);
   };
   if (!unit || std::ranges::any_of(words.subspan(unit->words), is_arithmetic)) return std::nullopt;
+  // "mm/h*10" may say what the values were multiplied by, or what they should be.
+  static const std::regex factor(R"((.*[^*\d]\*)?[\d.]+|.*[a-z]\d\*[\d.]+)");
+  if (std::regex_match(words[unit->words - 1].substr(0, 100), factor)) return std::nullopt;
   return unit->size;
 }
 

@@ -1,21 +1,54 @@
 #include "input/valid_values.hpp"
 
 #include <algorithm>
+#include <cmath>
+
+#include "input/labelled_array.hpp"
+#include "input/refuse.hpp"
+#include "input/text.hpp"
 
 namespace flood {
+namespace {
 
-ValidValues::ValidValues(const GDALMDArray& array) {
+// A missing value in words, such as "NaN", can match no number.
+std::vector<double> numbers_in(const GDALAttribute& attribute) {
+  if (attribute.GetDataType().GetClass() == GEDTC_NUMERIC) return attribute.ReadAsDoubleArray();
+  const char* text = attribute.ReadAsString();
+  std::vector<double> numbers;
+  for (const std::string_view word : split(text != nullptr ? text : "", " ")) {
+    if (const auto number = parse_number(word)) numbers.push_back(*number);
+  }
+  return numbers;
+}
+
+double packing(const GDALMDArray& array, const char* name, double by_gdal) {
+  const auto found = array.GetAttribute(name);
+  if (!found || found->GetDataType().GetClass() == GEDTC_NUMERIC) return by_gdal;
+  if (const auto number = parse_number(attribute(array, name))) return *number;
+  refuse(array.GetFullName(), "its {} \"{:.60}\" is no number", name, attribute(array, name));
+}
+
+}  // namespace
+
+ValidValues::ValidValues(const GDALMDArray& array)
+    : scale_(packing(array, "scale_factor", array.GetScale())),
+      offset_(packing(array, "add_offset", array.GetOffset())) {
   const GDALDataType type = array.GetDataType().GetNumericDataType();
+  const bool is_signed = GDALDataTypeIsSigned(type) != 0;
+  if (GDALDataTypeIsInteger(type) != 0 &&
+      lower_case(attribute(array, "_Unsigned")) == (is_signed ? "true" : "false")) {
+    wrap_ = std::ldexp(1.0, GDALGetDataTypeSizeBits(type));
+    lowest_ = is_signed ? 0 : -wrap_ / 2;
+  }
   const auto numbers = [&](const char* name, bool may_be_unpacked) {
     const auto attribute = array.GetAttribute(name);
     if (!attribute) return std::vector<double>();
-    const bool is_text = attribute->GetDataType().GetClass() != GEDTC_NUMERIC;
-    std::vector values = is_text ? std::vector<double>() : attribute->ReadAsDoubleArray();
+    std::vector values = numbers_in(*attribute);
     const bool is_unpacked =
         may_be_unpacked && GDALDataTypeIsInteger(type) != 0 &&
         GDALDataTypeIsFloating(attribute->GetDataType().GetNumericDataType()) != 0;
     for (double& value : values) {
-      if (is_unpacked) value = (value - array.GetOffset()) / array.GetScale();
+      value = is_unpacked ? (value - offset_) / scale_ : with_sign(value);
       if (type == GDT_Float32) value = GDALAdjustValueToDataType(type, value, nullptr, nullptr);
     }
     return values;
@@ -23,7 +56,7 @@ ValidValues::ValidValues(const GDALMDArray& array) {
   missing_ = numbers("missing_value", false);
   std::ranges::copy(numbers("_FillValue", false), std::back_inserter(missing_));
   if (bool has_one = false; array.GetRawNoDataValue() != nullptr) {
-    missing_.push_back(array.GetNoDataValueAsDouble(&has_one));
+    missing_.push_back(with_sign(array.GetNoDataValueAsDouble(&has_one)));
   }
   for (const double least : numbers("valid_min", true)) least_ = least;
   for (const double most : numbers("valid_max", true)) most_ = most;
@@ -37,8 +70,11 @@ ValidValues::ValidValues(const GDALMDArray& array) {
   }
 }
 
-bool ValidValues::has(double stored) const {
-  return stored >= least_ && stored <= most_ && std::ranges::count(missing_, stored) == 0;
+double ValidValues::stored(double read) const {
+  const double value = with_sign(read);
+  const bool is_datum =
+      value >= least_ && value <= most_ && std::ranges::count(missing_, value) == 0;
+  return is_datum ? value : std::nan("");
 }
 
 }  // namespace flood

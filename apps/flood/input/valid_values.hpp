@@ -7,15 +7,28 @@
 
 namespace flood {
 
-// Which stored values of an array are data, by the CF conventions. GDAL's own mask takes only one
-// missing value, and compares a range with packed values whatever its type says.
+// Which stored values of an array are data, and how they are packed, by the CF conventions. GDAL
+// takes only one missing value, compares a range with packed values whatever its type says, and
+// passes over numbers in text and a Zarr array's _Unsigned.
 class ValidValues {
  public:
-  explicit ValidValues(const GDALMDArray& array);
+  explicit ValidValues(const GDALMDArray& array);  // throws InputError
 
-  bool has(double stored) const;
+  // What GDAL has read, with the sign that is meant. NaN if it is no datum.
+  double stored(double read) const;
+
+  double scale() const { return scale_; }
+  double offset() const { return offset_; }
 
  private:
+  double with_sign(double read) const {
+    return read < lowest_ ? read + wrap_ : read >= lowest_ + wrap_ ? read - wrap_ : read;
+  }
+
+  double lowest_ = 0;  // of the integers that are meant
+  double wrap_ = 0;    // how many those are, if the type has the other sign
+  double scale_ = 1;
+  double offset_ = 0;
   std::vector<double> missing_;
   double least_ = -std::numeric_limits<double>::infinity();
   double most_ = std::numeric_limits<double>::infinity();

@@ -1,6 +1,7 @@
 #include "input/zones.hpp"
 
 #include <date/tz.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
@@ -51,6 +52,27 @@ const std::set<std::string>& places() {
   return all;
 }
 
+// The database spells many zones, such as SGT and BRT, as numbers, so no list would have them all.
+std::string unknown_word_in(const std::string& label) {
+  static const std::regex harmless(
+      R"(\d.*|[ymdhsjntf]+|[ymd]+t[hms]+|(ddmm)?[mo]+n?|mi|aaaa|[ap]m|iso\d*|format|local|ortszeit|clock|wall|)"
+      "(date)?(time)?(stamp)?|start(ing)?|begin(ning)?|end(ing)?|of|the|at|and|in|period|interval|"
+      "days?|hours?|hrs?|min(ute)?s?|sec(ond)?s?|valid|obs(erved)?|forecast|out|dat|zeit",
+      std::regex::icase);
+  static const std::regex abbreviation(R"([A-Z]{1,3}T|[a-z]{2}t|WIB|wib|WITA|wita)");
+  const std::string_view before_brackets =
+      std::string_view(label).substr(0, label.find_first_of("(["));
+  const std::vector<std::string_view> words = split(label, " _-/.,:;%()[]");
+  for (const std::string_view word : words) {
+    const bool is_bracketed = word.data() >= before_brackets.data() + before_brackets.size();
+    std::string text(word.substr(0, 40));
+    if ((is_bracketed || (words.size() > 1 && std::regex_match(text, abbreviation))) &&
+        !std::regex_match(text, harmless))
+      return text;
+  }
+  return "";
+}
+
 }  // namespace
 
 std::string place_within(const std::string& text, bool is_label) {
@@ -62,15 +84,16 @@ std::string place_within(const std::string& text, bool is_label) {
                                       std::regex::icase);
   static const std::regex stated(R"((?:time ?zone|zeitzone|\btz) *[:=] *(?!local)([^,;]*[^,; ]))",
                                  std::regex::icase);
-  static const std::regex in_brackets(R"([(\[](?:[A-Za-z]+ )?([A-Za-z]+)[)\]])");
+  static const std::regex in_capitals(
+      R"(\b(?:[Tt]imes?|[Dd]ates?|[Tt]imestamps?)(?: [a-z]+){0,2} in (?!ISO|YY|DD|MM|HH)([A-Z]{2,5})\b)");
   const std::string plain = normalized(text.substr(0, 1000));
   std::smatch found;
-  if (std::regex_search(plain, found, stated) || std::regex_search(plain, found, named))
-    return std::string(trimmed(found.str(1), " "));
-  const auto names_place = [&](const std::regex& pattern) {
-    return std::regex_search(plain, found, pattern) && places().contains(lower_case(found.str(1)));
-  };
-  return names_place(before_time) || (is_label && names_place(in_brackets)) ? found.str(1) : "";
+  for (const std::regex* pattern : {&stated, &named, &in_capitals}) {
+    if (std::regex_search(plain, found, *pattern)) return std::string(trimmed(found.str(1), " "));
+  }
+  if (std::regex_search(plain, found, before_time) && places().contains(lower_case(found.str(1))))
+    return found.str(1);
+  return is_label ? unknown_word_in(plain) : "";
 }
 
 std::optional<minutes> offset_of(const std::string& zone) {
@@ -81,6 +104,11 @@ std::optional<minutes> offset_of(const std::string& zone) {
   const auto number = [&](int part) { return parts[part].matched ? std::stoi(parts[part]) : 0; };
   if (number(2) > kMostHours || number(3) >= 60) return std::nullopt;
   return minutes((parts[1] == "-" ? -1 : 1) * (60 * number(2) + number(3)));
+}
+
+std::string offset_text(minutes offset) {
+  const auto size = std::abs(offset.count());
+  return fmt::format("{}{:02}:{:02}", offset.count() < 0 ? '-' : '+', size / 60, size % 60);
 }
 
 bool is_zone_name(const std::string& text) {
@@ -97,8 +125,12 @@ bool is_abbreviation(const std::string& text, std::optional<minutes> offset) {
 std::string zone_within(const std::string& text, bool in_any_case) {
   constexpr std::size_t kMostLetters = 1000;  // std::regex recurses for each
   static const std::regex minus("\u2212|\u2013");
-  const std::string plain =
-      std::regex_replace(normalized(text.substr(0, kMostLetters)), minus, "-");
+  // "utc_offset: 5" says UTC+5, and ZRXP runs its key and its value together.
+  static const std::regex east(R"((UTC|GMT)[ _]?offset[^-+\d,;]{0,12}(?=\d))", std::regex::icase);
+  static const std::regex key(R"((UTC|GMT)[ _]?offset[^-+\d,;]{0,12}(?=[-+]\d)|\bTZ(?=[A-Z]{3}))",
+                              std::regex::icase);
+  std::string plain = std::regex_replace(normalized(text.substr(0, kMostLetters)), minus, "-");
+  plain = std::regex_replace(std::regex_replace(plain, east, "$1+"), key, "$1");
   static const std::regex reversed(R"(Etc/GMT[-+]\d+)");  // whose sign is the other way round
   if (std::smatch found; std::regex_search(plain, found, reversed)) return found.str();
   static const std::regex offset(

@@ -97,6 +97,21 @@ def test_a_crash_of_the_printing_machine_splits_no_long_line(start_job, tmp_path
     assert list(dict.fromkeys(lines)) == [f"{number} {'x' * 20_000}" for number in range(100)]
 
 
+def test_a_job_of_one_level_saves_nothing_beyond_what_is_read(start_job, tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    shell = ["sh", "-c", f'exec "$@" > {tmp_path}/pipe', "-"]
+    options = "--shape 3 --local 3 --spares 1 --save-every job=15"
+    job = start_job(options, program("chatter"), 100, 1, 20_000, prefix=shell)
+    with (tmp_path / "pipe").open() as reader:
+        status = job.wait_for_superstep(20)
+        time.sleep(3)  # in which a save that waits for another pod would be made to count
+        assert job.status()["pods"][0]["saved"] == 0
+        job.signal_machine(next(machine for machine in status["machines"] if machine["root"]))
+        job.wait_for(lambda now: now["pods"][0]["rollbacks"] > 0)
+        lines = reader.read().splitlines()
+    assert list(dict.fromkeys(lines)) == [f"{number} {'x' * 20_000}" for number in range(100)]
+
+
 @pytest.mark.parametrize("crashes", [False, True], ids=["calm", "with a crash"])
 def test_a_stop_prints_nothing_beyond_its_save(start_job, tmp_path, monkeypatch, crashes):
     monkeypatch.chdir(tmp_path)

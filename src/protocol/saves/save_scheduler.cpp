@@ -21,7 +21,9 @@ void SaveScheduler::observe(bool waits) {
 void SaveScheduler::think(const Burden& burden) {
   if (!pod_summaries_.own().standing.has_room(context_.decisions)) full_ = context_.now;
   name_save();
-  detach_line(burden);
+  // With one level a line waits only for its lines to be printed, and no log could stand in for
+  // that.
+  if (context_.settings.shape.depth() > 1) detach_line(burden);
   relieve_logs();
   park();
 }

@@ -13,6 +13,7 @@ class Assignments {
   Assignments(const RunOptions& options, const Settings& settings, const Fleet& fleet);
   ~Assignments();
 
+  const std::string& run() const { return common_.run; }
   Assignment first(std::size_t slot) const;
 
   // For a lost agent's successor. The founders may be gone by now, so it gets other addresses too.

@@ -249,6 +249,7 @@ class Worker {
   // The job is going to write in this folder, and counts those writes in a state of type Index.
   // It may take the folder for an input only after its last write.
   virtual void will_write(const std::string& folder, StateId writes) = 0;
+  virtual Index writes_beside(StateId writes) = 0;  // that other states count in its folder
   virtual Saves saves(StateId writes) = 0;
   // It is called once all workers have passed the last boundary, and may throw UsageError.
   virtual void at_finish(StateId writes, std::function<void(Index writes)> settle) = 0;

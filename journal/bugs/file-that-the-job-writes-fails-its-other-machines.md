@@ -13,7 +13,7 @@ The first guess was that the test lacked a boundary between the reads and the wr
 **Fix.** A worker overwrites a file only once the store has that news. An agent that finds a file changed asks the store what the
 job has written, before it refuses or hands out its old copy (`Server::doubt`).
 
-**Cost.** The first overwrite of each argument or file of an input folder waits for the store. So does the first read of an input
+**Cost.** The first write of each argument or file of an input folder waits for the store. So does the first read of an input
 that has changed.
 
 **Test.** `test_all_ranks_read_what_one_has_written_over_an_argument` in `tests/faults/test_versions.py`, which failed with the

@@ -1,8 +1,11 @@
 #include "views.hpp"
 
+#include <map>
+#include <set>
 #include <utility>
 
 #include "expiry.hpp"
+#include "records.hpp"
 
 namespace polder::python {
 namespace {
@@ -23,6 +26,11 @@ py::list young_objects() {
     if (std::exchange(collections.at(generation), count) != count) has_collected = true;
   }
   return has_collected ? collector.attr("get_objects")() : collector.attr("get_objects")(0);
+}
+
+py::object running_frame() {
+  auto* const frame = reinterpret_cast<PyObject*>(PyEval_GetFrame());
+  return py::reinterpret_borrow<py::object>(frame != nullptr ? frame : Py_None);
 }
 
 // What a memoryview, an instance of a subclass or the helper of `as_strided` was made from.
@@ -67,11 +75,40 @@ py::array Views::wrap(const py::dtype& dtype, std::vector<py::ssize_t> shape,
   return view;
 }
 
+// Records are in no list of Python's, so all objects are searched if something other than a
+// variable refers to a view or a slice.
+void Views::keep_records() const {
+  const auto has_fields = [](const Taken& each) { return each.view.dtype().has_fields(); };
+  if (std::ranges::none_of(taken_, has_fields)) return;
+  const Holds holds = std::bind_front(&Views::holds, this);
+  std::map<PyObject*, py::ssize_t> references;
+  for (const Taken& taken : taken_) references[taken.view.ptr()] = 1;
+  std::set<PyObject*> scopes;
+  const auto search = [&](const py::dict& variables, py::ssize_t references_of_each) {
+    if (!scopes.insert(variables.ptr()).second) return;
+    for (const auto& [name, value] : variables) {
+      detach_records(value, holds);
+      if (py::isinstance<py::array>(value) && holds(array_proxy(value.ptr())->data))
+        references[value.ptr()] += references_of_each;
+    }
+  };
+  for (py::object frame = running_frame(); !frame.is_none(); frame = frame.attr("f_back")) {
+    search(frame.attr("f_globals"), 1);
+    search(frame.attr("f_locals"), PY_VERSION_HEX < 0x030D0000 ? 2 : 1);  // the frame keeps a copy
+  }
+  py::ssize_t arrays = 0;
+  for (const Taken& taken : taken_) arrays += taken.anchor.ref_count() - 1;
+  const auto has_more = [](const auto& one) { return Py_REFCNT(one.first) > one.second; };
+  if (arrays > std::ssize(references) || std::ranges::any_of(references, has_more))
+    detach_all_records(holds);
+}
+
 bool Views::retire_all() {
+  keep_records();
   for (const Taken& taken : taken_) expire_array(taken.view);
   find_wrappers();
-  auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
-  for (; frame && !frame.is_none() && any_left(); frame = frame.attr("f_back")) {
+  for (py::object frame = running_frame(); !frame.is_none() && any_left();
+       frame = frame.attr("f_back")) {
     retire_among(frame.attr("f_locals"));
     if (any_left()) retire_among(frame.attr("f_globals"));
   }

@@ -33,6 +33,7 @@ class Views {
     std::span<const std::byte> memory;
   };
 
+  void keep_records() const;
   void find_wrappers();
   bool is_view(const PyObject* object) const;
   bool holds(const void* address) const;

@@ -2,12 +2,12 @@
 
 import enum
 from dataclasses import dataclass
-from typing import Any, Generic, Optional, Sequence, TypeVar, Union
+from typing import Any, Generic, Optional, Sequence, Union
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-T = TypeVar("T", bound=np.generic)
+from polder.values import T, convert, unmasked
 
 # One slice for each dimension, as in np.s_[0:4, 8:16]. Its ends are global indices: a negative one
 # is that index, and one that is left out is the array's bound.
@@ -113,32 +113,6 @@ def plain_dtype(element: Element[T]) -> np.dtype[T]:
     if dtype.hasobject or not dtype.isnative or dtype.shape or dtype.itemsize == 0:
         raise TypeError(f"{dtype} cannot be saved as bytes. Use a number or a record of numbers")
     return dtype
-
-
-def unmasked(values: Any, dtype: Optional[np.dtype[Any]] = None) -> NDArray[Any]:
-    """Refuses to take what lies under a mask for values."""
-    if isinstance(values, np.ma.MaskedArray) and b"\x01" in values.mask.tobytes():  # records too
-        raise ValueError("the array has masked cells. Pass its filled(value) or compressed()")
-    return np.asarray(values, dtype)
-
-
-def convert(values: Any, dtype: np.dtype[T], may_wrap: bool = False) -> NDArray[T]:
-    """Contiguous values of `dtype`, copied only if need be. No part of a number is cut off.
-
-    With `may_wrap`, integers wrap round, as their sums do.
-    """
-    given = unmasked(values, dtype if dtype.names else None)  # a tuple may be one record
-    if given.dtype != dtype and given.size > 0:
-        if dtype.kind in "iu" and given.dtype.kind not in "iub":
-            raise TypeError(f"expected integers, not {given.dtype}")
-        if dtype.kind == "f" and given.dtype.kind == "c":
-            raise TypeError(f"expected real numbers, not {given.dtype}")
-        if dtype.kind in "iu" and not may_wrap and not np.can_cast(given.dtype, dtype):
-            limits = np.iinfo(dtype.str)
-            for extreme in int(given.min()), int(given.max()):
-                if not limits.min <= extreme <= limits.max:
-                    raise OverflowError(f"{extreme} does not fit {dtype}. To wrap it, use astype")
-    return np.asarray(given, dtype, order="C")
 
 
 def layout_of(extents: Extents) -> tuple[Corners, Sequence[Sequence[int]]]:

@@ -12,7 +12,8 @@ from numpy.typing import ArrayLike, NDArray
 
 from polder import _core
 from polder.handles import Array, Box, Boxes, Handle, List, Mailbox, Point, State, T
-from polder.handles import Corners, Extents, extents_of, is_box, layout_of, unmasked
+from polder.handles import Corners, Extents, extents_of, is_box, layout_of
+from polder.values import unmasked, without_masked_cells
 from polder.loop_guard import LoopGuard
 
 # As in polder/core.hpp.
@@ -274,9 +275,7 @@ class Step(Scope):
                 "min_at or max_at on an array"
             )
         _require(result, State)
-        if isinstance(values, np.ma.MaskedArray):
-            values = values.data[~np.broadcast_to(values.mask, values.shape)]
-        values = result._values(values, may_wrap=operation == _ADD)
+        values = result._values(without_masked_cells(values), may_wrap=operation == _ADD)
         self._worker.reduce(self._id, result.id, operation, values)
 
 

@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from polder import _core
-from polder.handles import Box, Corners, Element, T, convert, corners_of, plain_dtype
+from polder.handles import Box, Corners, Element, corners_of, plain_dtype
+from polder.values import T, convert
 from polder.job import Job
 from polder.scope import Step, _require
 

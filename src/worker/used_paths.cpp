@@ -36,7 +36,17 @@ bool UsedPaths::write(const fs::path& folder, core::StateId writes) {
   for (const fs::path& input : inputs_) {
     if (lies_in(input, output->first)) refuse(output->first);
   }
+  folders_.emplace(writes, output->first);
   return is_new;
+}
+
+std::set<core::StateId> UsedPaths::others_of(core::StateId writes) const {
+  std::set<core::StateId> others;
+  const auto own = folders_.find(writes);
+  for (const auto& [other, folder] : folders_) {
+    if (own != folders_.end() && other != writes && folder == own->second) others.insert(other);
+  }
+  return others;
 }
 
 }  // namespace polder::worker

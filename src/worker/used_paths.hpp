@@ -17,10 +17,12 @@ class UsedPaths {
   void read(const std::filesystem::path& path,
             const std::function<bool(core::StateId writes)>& has_written);
   bool write(const std::filesystem::path& folder, core::StateId writes);  // true the first time
+  std::set<core::StateId> others_of(core::StateId writes) const;  // that count in the same folder
 
  private:
   std::set<std::filesystem::path> inputs_;
   std::map<std::filesystem::path, core::StateId> outputs_;
+  std::map<core::StateId, std::filesystem::path> folders_;
 };
 
 }  // namespace polder::worker

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include "os/ipc/input_socket.hpp"
 #include "worker/rounds/unpack.hpp"
 
 namespace polder::worker {
@@ -163,6 +164,13 @@ void Worker::will_write(const std::string& folder, StateId writes) {
   running([&] {
     if (paths_.write(folder, writes)) supersteps_.inherit_if_saved(writes);
   });
+}
+
+Index Worker::writes_beside(StateId writes) {
+  Index sum = 0;
+  for (const StateId other : paths_.others_of(writes))
+    sum += load_unaligned<Index>(catalog_[other].bytes().data());
+  return sum;
 }
 
 core::Saves Worker::saves(StateId writes) {
@@ -497,7 +505,13 @@ Bytes Worker::receive(StepId step, MailboxId mailbox) {
 
 Bytes Worker::observe(StepId step, const core::Observation& look, std::size_t size) {
   if (!std::exchange(has_observed_, true)) agent_.send(from_worker::MayDiffer{});
-  return observe_privately(step, look, size);
+  const auto as_it_is_now = [&] {
+    input_socket::report_observing(true);
+    auto value = look();  // an exception ends the job
+    input_socket::report_observing(false);
+    return value;
+  };
+  return observe_privately(step, as_it_is_now, size);
 }
 
 Bytes Worker::observe_privately(StepId step, const core::Observation& look, std::size_t size) {

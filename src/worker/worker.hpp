@@ -33,6 +33,7 @@ class Worker : public core::Worker {
   void declare_keepsake(std::string_view name, std::weak_ptr<core::Keepsake> keepsake) override;
   void declare_input(const std::string& path) override;
   void will_write(const std::string& folder, core::StateId writes) override;
+  Index writes_beside(core::StateId writes) override;
   core::Saves saves(core::StateId writes) override;
   void at_finish(core::StateId writes, std::function<void(Index)> settle) override;
 

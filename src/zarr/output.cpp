@@ -32,6 +32,16 @@ std::optional<Point<3>> stored_chunk(const fs::path& folder, std::size_t dimensi
   return chunk;
 }
 
+void require_earlier_frames(const Progress& progress) {
+  const auto text = read_file(progress.folder() / ".zarray");
+  const bool has_all = text && Json::parse(*text).at("shape").at(0) >= progress.write();
+  if (has_all && !progress.is_marked_by_another_job()) return;
+  throw std::runtime_error(fmt::format(
+      "the {} frames that this job has written are {}. Put them back to resume, or pass "
+      "--start-over",
+      progress.write(), has_all ? "replaced by another job's" : "gone"));
+}
+
 }  // namespace
 
 Output::Output(Job& job, core::ArrayId array, std::string dtype, const fs::path& store,
@@ -85,9 +95,7 @@ void Output::withdraw(const Writer& to) const {
   const Index written = to.progress().write();
   if (!framed_ || written == 0) return remove_file(folder_ / ".zarray");
   // After a resume the store may show frames that are about to be written again.
-  const auto text = read_file(folder_ / ".zarray");
-  if (!text) return;
-  Json array = Json::parse(*text);
+  Json array = Json::parse(read_file(folder_ / ".zarray").value());
   const Json own = Json::parse(to.description(dtype_));
   if (array["dtype"] != own["dtype"] ||
       !std::equal(own["shape"].begin() + 1, own["shape"].end(), array["shape"].begin() + 1)) {
@@ -113,9 +121,12 @@ void Output::write() const {
     to.write_tile({worker_->view(step.step_id(), array_, core::ViewMode::kRead, {}),
                    worker_->info(array_).element.size});
   };
+  const auto check = [&](const Progress& progress) {
+    if (framed_ && progress.write() > 0) require_earlier_frames(progress);
+  };
   write_in_phases(group_, written_, folder_,
                   {std::bind_front(&Output::writer, this), std::bind_front(&Output::withdraw, this),
-                   write_tile, std::bind_front(&Output::publish, this)});
+                   write_tile, std::bind_front(&Output::publish, this), check});
 }
 
 }  // namespace polder::zarr

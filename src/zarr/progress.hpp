@@ -34,13 +34,18 @@ class Progress {
   Index write() const { return write_; }
 
   // Whether this write is over, so that the store is no longer its to change.
-  bool is_past() const { return mark() > 2 * write_; }
+  bool is_past() const { return mark() > 2 * place_; }
   // Whether a later write has begun.
-  bool is_overtaken() const { return mark() > 2 * write_ + 1; }
+  bool is_overtaken() const { return mark() > 2 * place_ + 1; }
+
+  bool is_marked_by_another_job() const;
 
   // The first member calls this a superstep before any other member changes a file. It moves
   // the mark, also backward, and runs `withdraw`, but only in an execution that is no replay.
-  void begin(const Step& step, const std::function<void()>& withdraw) const;
+  // `check` comes before both.
+  void begin(
+      const Step& step, const std::function<void()>& withdraw,
+      const std::function<void()>& check = [] {}) const;
   // The first member calls this last.
   void end() const;
 
@@ -59,7 +64,7 @@ class Progress {
  private:
   Index mark() const;
   std::string mark_text(Index mark) const;
-  bool follows_the_mark() const { return mark() == 2 * write_ - 1; }
+  bool follows_the_mark() const { return mark() == 2 * place_ - 1; }
   void keep_write_before(const core::Saves& saves) const;
 
   Series series_;
@@ -67,6 +72,7 @@ class Progress {
   std::filesystem::path mark_;
   std::filesystem::path half_written_;
   Index write_;
+  Index place_;  // among the writes of all the folder's series, by which the mark goes
 };
 
 }  // namespace polder::zarr

@@ -124,7 +124,9 @@ void write_in_phases(const Group& group, State<Index> written, const fs::path& f
       const Writer writer = phases.writer(earlier);
       const Progress& progress = writer.progress();
       if (step.number() == kWithdraw) {
-        if (leads) progress.begin(step, [&] { phases.withdraw(writer); });
+        if (leads)
+          progress.begin(
+              step, [&] { phases.withdraw(writer); }, [&] { phases.check(progress); });
       } else if (step.number() == kWrite) {
         phases.write_tile(step, writer);
       } else if (step.number() == kJoin) {

@@ -53,6 +53,7 @@ struct Phases {
   std::function<void(const Writer& writer)> withdraw;  // what is overwritten must not look whole
   std::function<void(const Step& step, const Writer& writer)> write_tile;
   std::function<void(const Writer& writer)> publish;
+  std::function<void(const Progress&)> check = [](const Progress&) {};  // before all those
 };
 
 // Runs one write as a loop of `group`, and counts it in `written`.

@@ -1,10 +1,13 @@
 #include <gmock/gmock.h>
+#include <sys/inotify.h>
 
 #include <deque>
 #include <fstream>
+#include <thread>
 
 #include "agent/fingerprint.hpp"
 #include "agent/inputs/checker.hpp"
+#include "agent/inputs/listings.hpp"
 #include "agent/inputs/publisher.hpp"
 #include "model/codec.hpp"
 #include "model/errors.hpp"
@@ -61,6 +64,44 @@ TEST_F(InputChecker, HoldsAPartToWhatAnotherMachineRead) {
         other.ask(Act::kReadParts, terrain, {{1, 11}});
       },
       refuses("terrain has changed"));
+}
+
+TEST_F(InputChecker, GivesTheDigestOfAFileThatWasPutInPlaceWhileItRead) {
+  fs::resize_file(terrain, std::uint64_t{1} << 30);
+  std::ofstream(folder / "new") << "new";
+  const Descriptor opens(::inotify_init1(IN_CLOEXEC));
+  ASSERT_GE(::inotify_add_watch(opens.get(), terrain.c_str(), IN_ACCESS), 0);
+  std::jthread feed([&] {
+    inotify_event event{};
+    EXPECT_GT(::read(opens.get(), &event, sizeof event), 0);
+    fs::rename(folder / "new", terrain);
+  });
+  const std::optional<std::uint64_t> digest = one.contents.digest_of(terrain);
+  EXPECT_TRUE(digest == digest_of_text("new") || fs::exists(folder / "new"));
+}
+
+TEST_F(InputChecker, HoldsAFileThatALateListingLeftOutToItsTimeStamp) {
+  const std::string input = folder;
+  const auto before = fs::last_write_time(terrain);
+  const std::int64_t long_ago = now_ns() - 10'000'000'000;
+  Ledger ledger{{input, {.kind = Record::Kind::kLargeFolder, .first = {.time_ns = long_ago}}}};
+  merge(ledger, Listings(ledger, input, one.contents).take(true));
+  EXPECT_FALSE(Listings(ledger, input, one.contents).hold(terrain));
+  fs::last_write_time(terrain, before - std::chrono::hours(1));
+  EXPECT_TRUE(Listings(ledger, input, one.contents).hold_all());
+}
+
+TEST_F(InputChecker, PassesOverAFolderThatItCannotRead) {
+  fs::remove(terrain);
+  fs::create_directory(folder / "lost+found");
+  fs::permissions(folder / "lost+found", fs::perms::none);
+  const auto as_a_user = [&] {
+    if (::geteuid() == 0 && ::setuid(65534) < 0) std::_Exit(2);
+    one.ask(Act::kDeclare, folder);
+    std::_Exit(0);
+  };
+  EXPECT_EXIT(as_a_user(), ::testing::ExitedWithCode(0), "");
+  fs::permissions(folder / "lost+found", fs::perms::owner_all);
 }
 
 TEST_F(InputChecker, FindsTwoVersionsThatWereReadAtOnce) {

@@ -40,6 +40,8 @@ class Model:
     def __init__(self, start_job, folder):
         self._start_job = start_job
         self.folder = folder
+        self.environment = {}
+        self.working_directory = None
 
     def write(self, name, content):
         path = self.folder / name
@@ -68,8 +70,8 @@ class Model:
             f"--shape {RANKS} --local {RANKS} {options}",
             *self.command,
             directory=self.folder / "job",
-            env=PYTHON_ENV,
-            prefix=["env", "-C", self.folder],
+            env={**PYTHON_ENV, **self.environment},
+            prefix=["env", "-C", self.working_directory or self.folder],
         )
 
     def stop(self):

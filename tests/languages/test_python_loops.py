@@ -1,5 +1,6 @@
 """Python's loops: however one is left or wrapped, the result is right or the job fails."""
 
+import numpy as np
 import pytest
 
 from local_cluster import program, run, wait_until
@@ -137,6 +138,33 @@ def test_a_superstep_that_runs_again_replaces_no_newer_file(stop_and_resume, tmp
     assert result.status == 0, result.stderr
     assert (folder / "file").read_text() == "2" and list(folder.parent.iterdir()) == [folder]
     assert way != "backup" or (folder / "file1").read_text() == "0"
+
+
+def test_a_report_that_is_begun_anew_gets_its_rows_again(stop_and_resume, tmp_path):
+    body = f"""
+        held = open(f"{tmp_path}/held{{job.rank}}", "w")
+        held.write("head ")
+        open(f"{tmp_path}/added{{job.rank}}", "w").write("head ")
+        for case in "ab":
+            for step in job.supersteps():
+                print(case, end="", file=held, flush=True)
+                open(f"{tmp_path}/added{{job.rank}}", "a").write(case)
+                break
+    """
+    assert stop_and_resume(body + HOLD).status == 0
+    assert (tmp_path / "held0").read_text() == (tmp_path / "added0").read_text() == "head ab"
+
+
+def test_a_mapping_from_a_superstep_that_runs_again_reaches_its_file(stop_and_resume, tmp_path):
+    np.save(tmp_path / "cells.npy", np.zeros(2))
+    body = f"""
+        def map_file():
+            for step in job.supersteps():
+                return np.load("{tmp_path}/cells.npy", mmap_mode="r+")
+        cells = map_file()
+    """
+    assert stop_and_resume(body + HOLD + "        cells[job.rank] = 7").status == 0
+    assert np.load(tmp_path / "cells.npy").tolist() == [7, 7]
 
 
 def test_a_break_writes_no_file_again(stop_and_resume, tmp_path):

@@ -28,13 +28,53 @@ def test_reductions_leave_out_masked_cells(run_script):
         total, least = job.state("total", np.float64), job.state("least", np.float64)
         rain = np.ma.masked_equal([1.0, 2.0, -9999.0] if job.rank else [-9999.0], -9999.0)
         for step in job.once():
-            step.sum(total, rain)
+            step.sum(total, [rain[:1], (rain[1:],)])
             step.min(least, rain)
         if job.rank == 0:
             job.print(job.get(total), job.get(least))
         """
     )
     assert result.stdout == "9.0 1.0\n", result.stderr
+
+
+def test_records_go_by_the_names_of_their_fields(run_script):
+    result = run_script(
+        """
+        points = job.list("points", np.dtype([("id", "i4"), ("x", "f8"), ("v", "f8", 2)]))
+        for step in job.once():
+            step.append(points, np.array([(2.5, 1, 3)], [("x", "f4"), ("id", "i8"), ("v", "i8")]))
+            step.append(points, [(2, 4, (5, 6)), step.get(points)[0]])
+            step.append(points, (3, 7.5, np.ones(2)))
+        if job.rank == 0:
+            job.print(*job.get(points))
+        """
+    )
+    expected = "(1, 2.5, [3., 3.]) (2, 4., [5., 6.]) (1, 2.5, [3., 3.]) (3, 7.5, [1., 1.])\n"
+    assert result.stdout == expected, result.stderr
+
+
+@pytest.mark.parametrize(
+    "keep",
+    ["kept = [record]", "kept[0] = record", "kept = (view[1:][0],)", "kept[0] = view[1:][0]"],
+)
+def test_a_record_from_a_view_keeps_its_value(run_script, keep):
+    result = run_script(
+        f"""
+        cells = job.array("cells", 16, np.dtype([("id", "i8")]))
+        def main():
+            kept = [None]
+            for step in job.once():
+                view = step.update(cells)
+                view["id"] = 1
+                record = view[0]
+                {keep}
+            for step in job.once():
+                step.update(cells)["id"] = 2
+            job.print(record["id"], kept[0]["id"])
+        main()
+        """
+    )
+    assert set(result.stdout.splitlines()) == {"1 1"}, result.stderr
 
 
 REFUSED = {
@@ -46,6 +86,14 @@ REFUSED = {
     "job.owner(cells, True)": "a boolean mask",
     "step.max(one, np.array([1, 2**32]))": "4294967296 does not fit int32",
     "step.put(cells, np.s_[1:-1], 1)": "do not count from the back: write 7",
+    "step.set(some, [gappy, gappy])": "masked cells",
+    "step.set(pairs, [(2**33, 1.0)])": "8589934592 does not fit int32",
+    "step.set(pairs, [(1.7, 1.0)])": "expected integers",
+    "step.set(pairs, [1, 2])": "a record is a tuple",
+    "step.set(pairs, np.zeros(1, [('x', 'i4'), ('y', 'f4')]))": "with the fields ('id', 'x')",
+    "step.set(pairs, [(1, 1e300)])": "does not fit float32",
+    "step.set(names, [b'abcde'])": "too long",
+    "step.set(flags, [0.5])": "True or False",
     "step.set(real, 1j)": "expected real numbers",
 }
 
@@ -56,6 +104,8 @@ def test_a_value_that_would_lose_its_meaning_is_refused(run_script, call):
         f"""
         cells, some = job.array("cells", 8, np.int64), job.list("some", np.int64)
         one, real = job.state("one", np.int32), job.state("real", np.float64)
+        pairs = job.list("pairs", np.dtype([("id", "i4"), ("x", "f4")]))
+        names, flags = job.list("names", np.dtype("S4")), job.list("flags", np.bool_)
         gappy = np.ma.masked_equal([1, -9999], -9999)
         for step in job.once():
             {call}

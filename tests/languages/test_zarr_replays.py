@@ -1,5 +1,7 @@
 """A store stays what a run without faults makes it, through new layouts, replays and resumes."""
 
+import shutil
+
 import numpy as np
 import pytest
 import xarray
@@ -251,3 +253,67 @@ def test_writing_what_was_read_is_refused(run_script, tmp_path, lines):
     assert result.status == 1 and "Write to another store" in result.stderr
     if "output.write()" not in lines:
         assert zarr.load(str(tmp_path / "state/water")).tolist() == list(range(1, 9))
+
+
+@pytest.mark.parametrize("counts", [(1, 3), (3, 1), (3, 0)])
+def test_two_outputs_share_a_store(run_script, tmp_path, counts):
+    body = f"""
+        a = job.array("a", 8, np.int64)
+        for count in {counts}:
+            output = polder.zarr.Output(job, a, "{tmp_path}/out", ["x"])
+            for _ in range(count):
+                for step in job.once():
+                    step.update(a)[...] += 1
+                output.write()
+    """
+    result = run_script(body)
+    assert result.status == 0, result.stderr
+    assert zarr.load(str(tmp_path / "out/a")).tolist() == [sum(counts)] * 8
+
+
+def test_a_job_that_reads_what_it_wrote_finishes(start_job, tmp_path):
+    body = """
+        a, b = job.array("a", 8, np.int64), job.array("b", 8, np.int64)
+        output = polder.zarr.Output(job, a, "out", ["x"])
+        for _ in range(3):
+            for step in job.supersteps(2):
+                step.update(a)[...] += 1
+            output.write()
+        polder.zarr.read(job, b, "out/a")
+        job.print(job.get(b, 0))
+    """
+    options = "--shape 3 --local 3 --save-every job=1"
+    result = start_job(options, *gated(tmp_path, body), env=PYTHON_ENV).finish()
+    assert (result.status, result.stdout) == (0, "6\n" * 3), result.stderr
+
+
+@pytest.mark.parametrize("fate", ["gone", "replaced by another job's"])
+def test_a_resume_needs_its_earlier_frames(start_job, tmp_path, fate):
+    body = """
+        a = job.array("a", 8, np.int64)
+        output = polder.zarr.Output(job, a, "out", ["time", "x"])
+        output.write()
+        for step in job.supersteps(2000):
+            stand("between")
+            time.sleep(0.05 if os.path.exists("slow") else 0)
+        output.write()
+    """
+
+    def start(name):
+        command = gated(tmp_path, body)
+        return start_job("--shape 2 --local 1", *command, directory=tmp_path / name, env=PYTHON_ENV)
+
+    (tmp_path / "slow").touch()
+    job = start("own")
+    await_ranks(tmp_path, "between", range(2))
+    job.launcher.terminate()
+    assert job.finish().status == 75
+    (tmp_path / "slow").unlink()
+    (tmp_path / "out").rename(tmp_path / "moved")
+    assert fate == "gone" or start("other").finish().status == 0
+    result = start("own").finish()
+    assert result.status == 1 and f"has written are {fate}" in result.stderr
+    shutil.rmtree(tmp_path / "out", ignore_errors=True)
+    (tmp_path / "moved").rename(tmp_path / "out")
+    assert start("own").finish().status == 0
+    assert zarr.load(str(tmp_path / "out/a")).shape == (2, 8)

@@ -27,20 +27,7 @@ constexpr std::size_t kMostFilesInSmallFolder = 256;
 // With more names than this, their links are followed anew only when a worker starts.
 constexpr std::size_t kMostNamesToFollow = 32;
 
-constexpr const char* kLibrary = "library ";
 constexpr const char* kNowhere = "/proc/self/no-such-file";
-
-// A copy would be compiled afresh by every worker, and there are thousands.
-bool is_installed(std::string_view name) {
-  return name.find("-packages/") != name.npos || name.find("lib/python3.") != name.npos;
-}
-
-// A process has one library of a name, whichever folder the loader found it in.
-std::optional<std::string> library_name(const fs::path& path) {
-  const std::string file = path.filename();
-  if (!file.starts_with("lib") || file.find(".so") == file.npos) return std::nullopt;
-  return kLibrary + file;
-}
 
 bool is_database(const std::string& file) {
   const std::optional<Stamp> stamp = stamp_of(file);
@@ -64,7 +51,8 @@ std::optional<std::vector<fs::directory_entry>> entries_if_small(const fs::path&
                                                                  const Contents& contents) {
   std::vector<fs::directory_entry> entries;
   std::uint64_t bytes = 0;
-  for (const auto& entry : fs::recursive_directory_iterator(folder)) {
+  for (const auto& entry : all_entries_of(folder)) {
+    if (is_kept_by_polder(entry.path().native())) continue;
     entries.push_back(entry);
     if (entry.is_regular_file()) bytes += entry.file_size();
     if (entries.size() > kMostFilesInSmallFolder || !contents.has_room_for(bytes) ||
@@ -82,10 +70,24 @@ Checker::Checker(const std::vector<std::string>& program, Contents& contents)
   for (const std::string& argument : program | std::views::drop(1)) {
     for (const std::string& word : {argument, argument.substr(argument.find('=') + 1)}) {
       const std::optional<Stamp> stamp = stamp_of(word);
-      if (stamp && stamp->is_file) arguments_.insert(names_.adopt(word));
-      if (!stamp && !word.empty()) arguments_.insert(names_.of(word));  // it may yet appear
+      if (stamp && (stamp->is_file || word.starts_with('/'))) names_.adopt_word(word);
+      if (!word.empty() && (!stamp || stamp->is_file)) words_.insert(word);  // it may yet appear
     }
   }
+  for (const fs::path& folder : folders_of_modules(program)) names_.adopt_word(folder);
+  for (const std::string& word : words_) arguments_.insert(names_.of(word));
+}
+
+// Also of a process that has changed its working directory.
+bool Checker::is_argument(const std::string& name, pid_t process) {
+  const auto leads_there = [&](const fs::path& word) {
+    if (word.filename() != fs::path(name).filename()) return false;
+    std::error_code gone;
+    return names_.of(fs::read_symlink(fmt::format("/proc/{}/cwd", process), gone) / word) == name;
+  };
+  if (!arguments_.contains(name) && std::ranges::any_of(words_, leads_there))
+    arguments_.insert(name);
+  return arguments_.contains(name);
 }
 
 void Checker::refuse(const std::string& name) const {
@@ -104,6 +106,11 @@ const Record* Checker::find(const std::string& name) const {
   return found == ledger_.end() ? nullptr : &found->second;
 }
 
+bool Checker::is_written(const std::string& name) const {
+  const Record* record = find(name);
+  return record != nullptr && record->written;
+}
+
 void Checker::learn(const Ledger& news) {
   if (const std::optional<std::string> name = merge(ledger_, news)) refuse(*name);
   for (const auto& [name, record] : news) {
@@ -116,6 +123,10 @@ void Checker::note(const std::string& name, Record record) {
     record.accepted_in = record.kind == Kind::kCode ? code_accepted_in_ : data_accepted_in_;
     record.first.time_ns = now_ns();
     record.first.host = this_host();
+    if (record.kind == Kind::kCode) {
+      record.first.search_path = search_path_of(command_);
+      record.first.place = place_of(name, record);
+    }
   }
   const Ledger news{{name, std::move(record)}};
   learn(news);
@@ -128,20 +139,7 @@ void Checker::note_file(const std::string& name, Kind kind, bool may_copy) {
   const bool copied = may_copy && contents_.has_room_for(stamp->size);
   const auto digest = copied ? contents_.keep(read_file(name)) : contents_.digest_of(name);
   if (!digest) throw UsageError(fmt::format("cannot read all of {}", name));
-  Record record{kind, *digest, copied, false, copied ? stamp->size + 1 : 0};
-  if (kind == Kind::kCode) return note_code(name, record);
-  note(name, record);
-}
-
-void Checker::note_code(const std::string& name, Record record) {
-  record.first.search_path = search_path_of(command_);
-  if (const std::optional<std::string> shadowed = find_shadowed(ledger_, name, record)) {
-    throw UsageError(fmt::format(
-        "{} has changed since the job first read it: {} is found in its place. Put back the "
-        "files and links as they were to resume, or pass --accept-changed-program",
-        *shadowed, name));
-  }
-  note(name, std::move(record));
+  note(name, {kind, *digest, copied, false, copied ? stamp->size + 1 : 0});
 }
 
 void Checker::note_listing(const std::string& name, bool long_ago) {
@@ -175,7 +173,7 @@ void Checker::note_folder_digest(const std::string& name) {
   const std::uint64_t digest = digest_by_name(name, contents_).value();
   const Record* known = find(name);
   if (!known) return note(name, {Kind::kData, digest});
-  if (known->digest != digest) refuse(name);
+  if (!known->written && known->digest != digest) refuse(name);
 }
 
 // A part that is read only after a change could belong to another version than those read before.
@@ -214,16 +212,23 @@ bool Checker::has_changed(const std::string& input_in_parts) {
 Answer Checker::answer(const Question& question) {
   const input_socket::Request& request = question.request;
   const std::string path = request.path.data();
+  if (is_kept_by_polder(path)) return {};
+  Process& process = processes_[question.process];
   const bool may_be_data = request.act == Act::kOpen && !is_script(path) && !path.ends_with(".pyc");
   if (request.act == Act::kStart || (may_be_data && names_.adopted_count() <= kMostNamesToFollow))
     names_.follow_links();
   const std::string name = names_.of(path);
+  if (is_argument(name, question.process) && request.is_observing && request.act <= Act::kStat &&
+      !is_script(name) && !declared_.contains(name)) {
+    return {};
+  }
   switch (request.act) {
     case Act::kOpen:
     case Act::kStat:
       return read(name, question);
     case Act::kList:
       list(name);
+      list_code(name);
       break;
     case Act::kListAll:
       list_all(name);
@@ -232,8 +237,16 @@ Answer Checker::answer(const Question& question) {
       return update(name, question);
     case Act::kWrite:
       return write(name);
+    case Act::kResolve:
+      names_.adopt_links_of(path);
+      break;
+    case Act::kMakeFolder:
+      return add_to_folder(name);
     case Act::kLoad:
-      load(path);
+      load(path, library_name(path), process);
+      break;
+    case Act::kRun:
+      load(path, "program " + fs::path(path).filename().string(), process);
       break;
     case Act::kStart:
       if (!request.is_redirected) check_arguments(request);
@@ -250,16 +263,21 @@ Answer Checker::answer(const Question& question) {
 
 Answer Checker::read(const std::string& name, const Question& question) {
   const bool opens = question.request.act == Act::kOpen;
+  Process& process = processes_[question.process];
   if (!find(name)) {
-    // Python opens only the compiled form of a module, once it has looked at the source's time.
+    std::optional<Answer> hidden;
     if (is_script(name)) {
-      note_file(name, Kind::kCode, !is_installed(name));
+      hidden = note_script(name, process);
+    } else if (opens && is_archive_of_modules(name)) {
+      note_file(name, Kind::kCode, false);
     } else if (const std::optional<std::string> folder = folder_of(ledger_, name)) {
       return read_from_folder(*folder, name, question);
-    } else if (opens && arguments_.contains(name)) {
-      note_file(name, Kind::kData, true);
+    } else if (arguments_.contains(name)) {
+      hidden = note_argument(name, question);
     }
+    if (hidden) return *hidden;
   }
+  if (is_module(name) && find(name)) process.sees_first(name);
   const Record* record = find(name);
   if (!record || record->written || record->kind > Kind::kCode) return {};
   if (record->copied) return read_copy(name, *record);
@@ -272,11 +290,38 @@ Answer Checker::read(const std::string& name, const Question& question) {
   return {};
 }
 
+// A program may wait for a file, and must then see it arrive. But a process that starts later must
+// first find what the one before it found.
+std::optional<Answer> Checker::note_argument(const std::string& name, const Question& question) {
+  Process& process = processes_[question.process];
+  const bool is_first_look = process.sees_first(name) || question.is_repeat;
+  const std::optional<Stamp> stamp = stamp_of(name);
+  const Record* absence = find(kAbsenceOf + name);
+  if (!stamp && !absence) note(kAbsenceOf + name, {Kind::kData});
+  if (stamp && stamp->is_file && absence && !absence->written) {
+    if (is_first_look && absence->first.time_ns < stamp->changed_ns &&
+        stamp->changed_ns < process.first_seen_ns()) {
+      return hide(name, "--accept-changed-inputs");
+    }
+    note(kAbsenceOf + name, {.written = true});
+  }
+  if (question.request.act == Act::kOpen) note_file(name, Kind::kData, true);
+  return std::nullopt;
+}
+
+Answer Checker::hide(const std::string& name, std::string_view option) {
+  return {.other_path = kNowhere,
+          .hint = fmt::format("{} was not there when the job first looked, and the job goes on "
+                              "without it. To use it, pass {}",
+                              name, option)};
+}
+
 Answer Checker::read_from_folder(const std::string& folder, const std::string& name,
                                  const Question& question) {
   const std::optional<Stamp> stamp = stamp_of(name);
   const Record& record = ledger_.at(folder);
-  if (record.kind == Kind::kSmallFolder) return {stamp && stamp->is_file ? kNowhere : ""};
+  if (record.kind == Kind::kSmallFolder)
+    return stamp && stamp->is_file ? hide(name, "--start-over") : Answer();
   if (stamp && !stamp->is_file) return {};
   const Listings listings(ledger_, folder, contents_);
   if (record.kind == Kind::kInParts) {
@@ -308,7 +353,7 @@ Answer Checker::read_copy(const std::string& name, const Record& record) {
     contents_.keep(read_file(name));
   }
   if (contents_.has_copy(record.digest)) {
-    answer.other_path = contents_.path_of_copy(record.digest);
+    answer.other_path = contents_.show_copy(record.digest, name);
   } else {
     answer.missing_copy = record.digest;
   }
@@ -317,16 +362,29 @@ Answer Checker::read_copy(const std::string& name, const Record& record) {
 
 // What the job writes is no input, wherever it would otherwise be taken for one.
 Answer Checker::write(const std::string& name) {
-  const std::string key = library_name(name).value_or(name);
-  if (const Record* record = find(key); !record || !record->written) {
+  add_to_folder(name);
+  const std::optional<std::string> library = library_name(name);
+  if (!is_written(name)) {
     open_files_.forget(name);
     if (!find(name) && !arguments_.contains(name) && !is_script(name) && !name.ends_with(".so") &&
-        !folder_of(ledger_, name)) {
+        !library && !folder_of(ledger_, name)) {
       return {};
     }
-    note(key, {.written = true});
+    note(name, {.written = true});
   }
-  return {.overwrites = stamp_of(name).has_value()};
+  const Record* loaded = library ? find(*library) : nullptr;
+  if (loaded && !loaded->written && target_of(loaded->first.path) == target_of(fs::absolute(name)))
+    note(*library, {.written = true});
+  return {.needs_store = true};
+}
+
+// Nor is the list of files in an input folder, once the job adds to it.
+Answer Checker::add_to_folder(const std::string& name) {
+  if (!folder_of(ledger_, name) || stamp_of(name)) return {};
+  const fs::path folder = fs::path(name).parent_path();
+  const std::string list = kListOfFiles + (folder.empty() ? "." : folder.string());
+  if (!is_written(list)) note(list, {.written = true});
+  return {.needs_store = true};
 }
 
 // SQLite opens a file like this merely to read it, and its worker says so before it does write.
@@ -357,28 +415,16 @@ void Checker::list(const std::string& name) {
   const std::optional<std::string> folder = find(name) ? name : folder_of(ledger_, name);
   const std::optional<Stamp> stamp = stamp_of(name);
   if (!stamp || !stamp->is_folder || !folder || !find(*folder)->is_folder()) return;
+  if (::access(name.c_str(), R_OK) < 0) return;
   note_folder_digest(kListOfFiles + name);
 }
 
 void Checker::list_all(const std::string& name) {
   list(name);
   if (!find(kListOfFiles + name)) return;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(name)) {
+  for (const fs::directory_entry& entry : all_entries_of(name)) {
     if (entry.is_directory()) list(names_.of(entry.path()));
   }
-}
-
-// The job's fingerprint covers the program itself.
-void Checker::load(const std::string& path) {
-  const std::optional<Stamp> stamp = stamp_of(path);
-  if (stamp && program_ && stamp->is_same_file(*program_)) return;
-  const std::string name = library_name(path).value_or(names_.of(path));
-  const Record* record = find(name);
-  const std::optional<std::uint64_t> digest = contents_.digest_of(path);
-  if (!digest || (record && record->written)) return;
-  if (!record) note_code(name, {.kind = Kind::kCode, .digest = *digest, .first = {.path = path}});
-  if (record && record->digest != *digest) refuse(name);
-  open_files_.add(OpenFiles::kForGood, path, *digest);
 }
 
 Answer Checker::declare(const std::string& name, const input_socket::Request& request) {
@@ -387,6 +433,7 @@ Answer Checker::declare(const std::string& name, const input_socket::Request& re
   const Record* record = find(name);
   if (!record || record->kind == Kind::kUnread) return {};
   if (request.act == Act::kDeclare) declared_.insert(name);
+  if (request.act != Act::kStart && !record->declared) note(name, {.declared = true});
   if (record->kind == Kind::kInParts || record->kind == Kind::kLargeFolder) {
     if (!stamp || (stamp->is_file && stamp->size != record->digest)) refuse(name);
     note_listing(name, true);

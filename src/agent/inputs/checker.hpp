@@ -9,6 +9,7 @@
 #include "agent/inputs/ledger.hpp"
 #include "agent/inputs/names.hpp"
 #include "agent/inputs/open_files.hpp"
+#include "agent/inputs/processes.hpp"
 #include "os/ipc/input_socket.hpp"
 #include "polder/error.hpp"
 
@@ -18,13 +19,14 @@ struct Question {
   input_socket::Request request;
   std::vector<input_socket::Part> parts;
   pid_t process = 0;
+  bool is_repeat = false;  // the answer to it was held back
 };
 
 struct Answer {
   std::string other_path;                     // empty for the one that was asked about
   std::optional<std::uint64_t> missing_copy;  // no answer yet: ask again when this one is here
-  std::string hint;                           // if the file is no longer like its copy
-  bool overwrites = false;                    // a file that others may have read as an input
+  std::string hint;                           // if it is not shown as it is now
+  bool needs_store = false;  // to know first that the job writes what others may take for an input
 };
 
 struct Changed : UsageError {
@@ -50,6 +52,8 @@ class Checker {
   void check_open_files();
 
   bool has_open_data() const { return open_files_.has_any_to_close() || !unwatched_.empty(); }
+  std::string name_of(const std::string& path) const { return names_.of(path); }
+  bool is_written(const std::string& name) const;
   const Ledger& ledger() const { return ledger_; }
 
   // What has come up on this machine since the last call.
@@ -59,8 +63,8 @@ class Checker {
 
  private:
   const Record* find(const std::string& name) const;
+  bool is_argument(const std::string& name, pid_t process);
   void note(const std::string& name, Record record);
-  void note_code(const std::string& name, Record record);
   void note_input(const std::string& name, const Stamp& stamp, bool in_parts);
   void note_listing(const std::string& name, bool long_ago);
   void note_folder_digest(const std::string& name);
@@ -68,19 +72,28 @@ class Checker {
                   bool checks_stamps);
 
   Answer read(const std::string& name, const Question& question);
+  std::optional<Answer> note_argument(const std::string& name, const Question& question);
+  static Answer hide(const std::string& name, std::string_view option);
   Answer read_from_folder(const std::string& folder, const std::string& name,
                           const Question& question);
   Answer read_copy(const std::string& name, const Record& record);
   Answer write(const std::string& name);
+  Answer add_to_folder(const std::string& name);
   Answer update(const std::string& name, const Question& question);
   void list(const std::string& name);
   void list_all(const std::string& name);
-  void load(const std::string& path);
   Answer declare(const std::string& name, const input_socket::Request& request);
   void check_arguments(const input_socket::Request& request);
   void read_parts(const std::string& name, std::span<const input_socket::Part> parts);
 
   bool has_changed(const std::string& input_in_parts);
+
+  // In checker_of_code.cpp.
+  void refuse_namesake(const std::string& name, std::uint64_t digest, const Process& process) const;
+  void refuse_if_new(const std::string& module) const;
+  std::optional<Answer> note_script(const std::string& name, const Process& process);
+  void list_code(const std::string& folder);
+  void load(const std::string& path, std::optional<std::string> role, Process& process);
 
   static constexpr std::size_t kMostRecentFiles = 64;
 
@@ -94,7 +107,8 @@ class Checker {
   Contents& contents_;
   Names names_;
   std::optional<Stamp> program_;
-  std::set<std::string> arguments_;
+  std::set<std::string> words_;      // of the command, that may name files
+  std::set<std::string> arguments_;  // their names
   Ledger ledger_;
   Ledger news_;
   std::uint64_t code_accepted_in_ = 0;
@@ -104,6 +118,8 @@ class Checker {
   std::set<std::string> unwatched_;  // inputs of processes that do not say when they open them
   std::map<std::string, Opened> opened_;
   OpenFiles open_files_;
+  Processes processes_;
+  std::set<std::string> plain_folders_;  // that were listed, and hold no modules
 };
 
 }  // namespace polder::inputs

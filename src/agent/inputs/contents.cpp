@@ -14,6 +14,8 @@
 namespace polder::inputs {
 namespace {
 
+constexpr int kMostReads = 3;  // of a file that changes meanwhile
+
 // A file that changed this recently could change again within one tick of its file system's clock.
 // Some count in whole seconds, or in two.
 bool is_at_rest(const Stamp& stamp) {
@@ -46,6 +48,13 @@ Stamp stamp_in(const struct stat& status) {
                nanoseconds_of(status.st_ctim),
                S_ISREG(status.st_mode),
                S_ISDIR(status.st_mode)};
+}
+
+// Python trusts its compiled form of a module whose time and size are the same. So the time stands
+// for the content.
+void date(const SealedFile& copy, std::uint64_t digest) {
+  const timespec time{static_cast<time_t>(digest % 1'000'000'000 + 400'000'000)};
+  checked(::futimens(copy.descriptor(), std::array{time, time}.data()), "cannot date a copy");
 }
 
 }  // namespace
@@ -93,14 +102,18 @@ std::string SealedFile::path() const {
 }
 
 std::optional<std::uint64_t> Contents::digest_of(const std::filesystem::path& path) {
-  const std::optional<Stamp> stamp = fresh_stamp_of(path);
-  if (!stamp || !stamp->is_file) return std::nullopt;
-  const auto known = digests_.find(path);
-  if (known != digests_.end() && known->second.first == stamp) return known->second.second;
-  const bool may_remember = is_at_rest(*stamp);
-  const std::optional<std::uint64_t> digest = read_digest(path);
-  if (digest && may_remember) digests_[path] = {*stamp, *digest};
-  return digest;
+  for (int reads = 0; reads < kMostReads; ++reads) {
+    const std::optional<Stamp> stamp = fresh_stamp_of(path);
+    if (!stamp || !stamp->is_file) return std::nullopt;
+    const auto known = digests_.find(path);
+    if (known != digests_.end() && known->second.first == stamp) return known->second.second;
+    const bool may_remember = is_at_rest(*stamp);
+    const std::optional<std::uint64_t> digest = read_digest(path);
+    if (fresh_stamp_of(path) != stamp) continue;
+    if (digest && may_remember) digests_[path] = {*stamp, *digest};
+    return digest;
+  }
+  return digest_of_text(std::to_string(now_ns()));  // it has no one version, so it equals none
 }
 
 bool Contents::has_room_for(std::uint64_t bytes) const {
@@ -113,12 +126,27 @@ std::uint64_t Contents::keep(std::string_view content) {
   const auto [copy, is_new] = copies_.try_emplace(digest, content);
   if (!is_new) return digest;
   copied_bytes_ += content.size();
-  // Python trusts its compiled form of a module whose time and size are the same. So the time
-  // stands for the content.
-  const timespec time{static_cast<time_t>(digest % 1'000'000'000 + 400'000'000)};
-  checked(::futimens(copy->second.descriptor(), std::array{time, time}.data()),
-          "cannot date a copy");
+  date(copy->second, digest);
   return digest;
+}
+
+std::string Contents::show_copy(std::uint64_t digest, const std::string& name) {
+  const SealedFile* copy = &copies_.at(digest);
+  const auto [shown, is_first] = shown_as_.try_emplace(digest, name);
+  if (!is_first) {
+    if (const auto twin = twins_.find({digest, name}); twin != twins_.end())
+      return twin->second.path();
+    if (shown->second == name || twins_.size() == kMostCopies || twin_bytes_ > kMostCopiedBytes)
+      return copy->path();
+    const std::string content = read_copy(digest);
+    twin_bytes_ += content.size();
+    copy = &twins_.try_emplace({digest, name}, content).first->second;
+    date(*copy, digest);
+  }
+  struct stat file {};
+  ::stat(name.c_str(), &file);
+  checked(::fchmod(copy->descriptor(), (file.st_mode & ACCESSPERMS) | S_IRUSR), "chmod a copy");
+  return copy->path();
 }
 
 std::string Contents::read_copy(std::uint64_t digest) const {

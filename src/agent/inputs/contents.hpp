@@ -63,11 +63,16 @@ class Contents {
   std::size_t copy_count() const { return copies_.size(); }
   std::string path_of_copy(std::uint64_t digest) const { return copies_.at(digest).path(); }
   std::string read_copy(std::uint64_t digest) const;
+  // A path of the copy that stands for this file: it has the file's mode, and is no other's.
+  std::string show_copy(std::uint64_t digest, const std::string& name);
 
  private:
   std::map<std::filesystem::path, std::pair<Stamp, std::uint64_t>> digests_;
   std::map<std::uint64_t, SealedFile> copies_;
   std::uint64_t copied_bytes_ = 0;
+  std::map<std::uint64_t, std::string> shown_as_;
+  std::map<std::pair<std::uint64_t, std::string>, SealedFile> twins_;
+  std::uint64_t twin_bytes_ = 0;
 };
 
 }  // namespace polder::inputs

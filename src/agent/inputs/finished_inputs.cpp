@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "agent/fingerprint.hpp"
 #include "agent/inputs/folder_digests.hpp"
 #include "agent/inputs/ledger_log.hpp"
 #include "agent/inputs/listings.hpp"
+#include "agent/inputs/module_lists.hpp"
 #include "agent/inputs/modules.hpp"
 
 namespace polder::inputs {
@@ -18,7 +20,20 @@ bool has_changed(const Ledger& ledger, const std::string& name, Contents& conten
   if (record.kind == kSmallFolder) return !std::filesystem::is_directory(name);
   if (record.kind == kInParts || record.kind == kLargeFolder)
     return !Listings(ledger, name, contents).hold_all();
-  if (record.first.path.empty()) return digest_by_name(name, contents) != record.digest;
+  if (name.starts_with(kModulesIn))
+    return find_namesake(ledger, name.substr(kModulesIn.size())).has_value();
+  if (name.starts_with(kAbsenceOf)) {
+    const std::string file = name.substr(kAbsenceOf.size());
+    return !ledger.contains(file) && std::filesystem::is_regular_file(file);
+  }
+  const bool has_moved = record.first.host == this_host() && record.first.place != 0 &&
+                         record.first.place != place_of(name, record);
+  if (record.first.path.empty())
+    return (has_moved && is_script(name)) || digest_by_name(name, contents) != record.digest;
+  if (has_moved && name.starts_with(kLibrary)) {
+    if (const auto found = find_library(name.substr(kLibrary.size())))
+      return contents.digest_of(*found) != record.digest;
+  }
   // Another host may keep a library elsewhere.
   const std::optional<std::uint64_t> digest = contents.digest_of(record.first.path);
   return digest != record.digest && (digest || record.first.host == this_host());

@@ -9,10 +9,11 @@ std::optional<std::uint64_t> digest_by_name(const std::string& name, Contents& c
   std::uint64_t sum = 0;
   if (name.starts_with(kListOfFiles)) {
     for (const fs::path& entry : fs::directory_iterator(name.substr(kListOfFiles.size()))) {
-      sum += digest_of_text(entry.filename().native());
+      if (!is_kept_by_polder(entry.native())) sum += digest_of_text(entry.filename().native());
     }
   } else if (name.starts_with(kAllFiles)) {
-    for (const fs::path& file : fs::recursive_directory_iterator(name.substr(kAllFiles.size()))) {
+    for (const fs::path& file : all_entries_of(name.substr(kAllFiles.size()))) {
+      if (is_kept_by_polder(file.native())) continue;
       const std::uint64_t digest = contents.digest_of(file).value_or(0);
       sum += digest_of_text(fmt::format("{} {}", file.native(), digest));
     }

@@ -8,7 +8,9 @@ namespace {
 // Returns whether they agree.
 bool merge(Record& into, const Record& news) {
   const bool written = into.written || news.written;
+  const bool declared = into.declared || news.declared;
   if (into.kind == Record::Kind::kUnread) into = news;
+  into.declared = declared;
   into.written = written;
   if (news.kind == Record::Kind::kUnread) return true;
   if (into.digest != news.digest) return written;
@@ -26,6 +28,7 @@ bool merge(Record& into, const Record& news) {
 
 bool adds_to(const Record& known, const Record& record) {
   return !record.parts.empty() || record.written > known.written || record.copied > known.copied ||
+         record.declared > known.declared ||
          (record.kind != Record::Kind::kUnread && known.kind == Record::Kind::kUnread);
 }
 

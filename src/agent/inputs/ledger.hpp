@@ -18,7 +18,8 @@ struct Sighting {
   std::uint64_t host = 0;         // a digest of its name
   std::uint64_t search_path = 0;  // of a script: see modules.hpp
   std::string path;               // of a library
-  POLDER_FIELDS(time_ns, modified_ns, host, search_path, path)
+  std::uint64_t place = 0;        // of code: see modules.hpp
+  POLDER_FIELDS(time_ns, modified_ns, host, search_path, path, place)
 };
 
 struct Record {
@@ -41,14 +42,19 @@ struct Record {
   std::uint64_t accepted_in = 0;  // the run that took it in place of any earlier version
   Sighting first;
   Parts parts;
+  bool declared = false;  // so saves hold its digest in their declarations too
 
   bool is_folder() const { return kind == Kind::kSmallFolder || kind == Kind::kLargeFolder; }
   Record without_parts() const { return {kind, digest, copied, written, size, accepted_in, first}; }
-  POLDER_FIELDS(kind, digest, copied, written, size, accepted_in, first, parts)
+  POLDER_FIELDS(kind, digest, copied, written, size, accepted_in, first, parts, declared)
 };
 
 // By name: a path, which is relative if the file is under the agent's working directory.
 using Ledger = std::map<std::string, Record>;
+
+// Followed by a file among the arguments that was looked for in vain. It counts as written once a
+// process has seen the file arrive.
+inline const std::string kAbsenceOf = "the absence of ";
 
 // Gives the same in any order. Returns the name of a file of which the two have different versions.
 std::optional<std::string> merge(Ledger& into, const Ledger& news);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "agent/inputs/folder_digests.hpp"
 #include "agent/inputs/names.hpp"
 #include "os/net/address.hpp"
 
@@ -27,6 +28,7 @@ using Files = std::vector<std::pair<std::string, Stamp>>;
 
 // It follows links, except those that lead back to a folder `above`.
 void add_files(const fs::path& path, std::vector<Stamp>& above, Files& files) {
+  if (is_kept_by_polder(path.native())) return;
   const std::optional<Stamp> stamp = stamp_of(path);
   if (stamp && stamp->is_file) files.emplace_back(path, *stamp);
   if (!stamp || !stamp->is_folder ||
@@ -49,6 +51,10 @@ Files files_of(const std::string& input) {
 }
 
 std::string prefix_of(const std::string& input) { return "a listing of " + input + '\n'; }
+
+// In place of a time stamp, for one that has left out files. Those may yet be put back.
+constexpr std::int64_t kLate = 1;
+bool is_late(const Record& listing) { return listing.first.modified_ns == kLate; }
 
 bool is_by_content(const Record& listing) { return listing.digest != 0; }
 
@@ -103,19 +109,23 @@ std::optional<std::uint64_t> Listings::mark_of(const std::string& file, bool by_
   return sample_of(file, stamp->size) | (digest_of_text(facts) & ~kSampleBits);
 }
 
+bool Listings::is_older_than_job(const Stamp& stamp) const {
+  return std::min(stamp.modified_ns, stamp.changed_ns) <= record_.first.time_ns + kClockSkewNs;
+}
+
 Ledger Listings::take(bool long_ago) const {
   const Files files = files_of(input_);
   std::uint64_t bytes = 0;
   for (const auto& [file, stamp] : files) bytes += stamp.size;
   const bool by_content = bytes <= kMostBytesToRead && files.size() <= kMostFilesToRead;
-  Record listing{.kind = Record::Kind::kListing,
-                 .digest = by_content,
-                 .first = {.time_ns = now_ns(), .host = this_host()}};
+  Record listing{
+      .kind = Record::Kind::kListing,
+      .digest = by_content,
+      .first = {.time_ns = now_ns(), .modified_ns = long_ago ? kLate : 0, .host = this_host()}};
   std::uint64_t sum = 0;
   for (const auto& [file, stamp] : files) {
     const std::optional<std::uint64_t> mark = mark_of(file, by_content);
-    const std::int64_t written_ns = std::min(stamp.modified_ns, stamp.changed_ns);
-    if (!mark || (long_ago && written_ns > record_.first.time_ns + kClockSkewNs)) continue;
+    if (!mark || (long_ago && !is_older_than_job(stamp))) continue;
     listing.parts.add(key_of(file), *mark);
     sum += digest_of_text(fmt::format("{} {}", key_of(file), *mark));
   }
@@ -143,14 +153,20 @@ bool Listings::is_own_copy(const std::string& file) const {
 
 bool Listings::hold(const std::string& file) const {
   const auto holds = [&](const Record* listing) {
-    return listing->parts.find(key_of(file)) == mark_of(file, is_by_content(*listing));
+    const std::optional<std::uint64_t> then = listing->parts.find(key_of(file));
+    const std::optional<Stamp> stamp = !then && is_late(*listing) ? stamp_of(file) : std::nullopt;
+    return stamp ? is_older_than_job(*stamp) : then == mark_of(file, is_by_content(*listing));
   };
   return std::ranges::any_of(listings_, holds) || is_own_copy(file);
 }
 
 bool Listings::hold_all() const {
   const Files files = files_of(input_);
-  return std::ranges::any_of(listings_, [&](auto* one) { return one->size == files.size(); }) &&
+  return std::ranges::any_of(listings_,
+                             [&](auto* one) {
+                               return one->size == files.size() ||
+                                      (is_late(*one) && one->size < files.size());
+                             }) &&
          std::ranges::all_of(files, [&](const auto& file) { return hold(file.first); });
 }
 

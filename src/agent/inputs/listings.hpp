@@ -31,6 +31,7 @@ class Listings {
  private:
   std::uint64_t key_of(const std::string& file) const;
   std::optional<std::uint64_t> mark_of(const std::string& file, bool by_content) const;
+  bool is_older_than_job(const Stamp& stamp) const;
   bool is_own_copy(const std::string& file) const;
 
   const std::string& input_;

@@ -1,7 +1,8 @@
 #include "agent/inputs/modules.hpp"
 
 #include <algorithm>
-#include <ranges>
+#include <functional>
+#include <sstream>
 
 #include "agent/fingerprint.hpp"
 #include "agent/inputs/contents.hpp"
@@ -26,11 +27,24 @@ std::string_view last_name_of(std::string_view script) {
   return stem.substr(stem.rfind('/') + 1);
 }
 
-bool is_module(std::string_view name) { return name.ends_with(".py") || name.ends_with(".so"); }
+std::string variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+std::vector<fs::path> folders_in(const char* name) {
+  std::vector<fs::path> folders;
+  std::istringstream list(variable(name));
+  for (std::string folder; std::getline(list, folder, ':');) folders.emplace_back(folder);
+  return folders;
+}
 
 bool has_searched_elsewhere(const Ledger& ledger, std::uint64_t search_path) {
-  return std::ranges::any_of(ledger | std::views::values, [&](const Record& known) {
-    return known.first.search_path != 0 && known.first.search_path != search_path;
+  return std::ranges::any_of(ledger, [&](const auto& one) {
+    const Sighting& first = one.second.first;
+    return first.search_path != 0 &&
+           (first.search_path != search_path ||
+            (is_script(one.first) && first.place != place_of(one.first, one.second)));
   });
 }
 
@@ -46,10 +60,54 @@ fs::path module_of(const std::string& script) {
 
 }  // namespace
 
+bool is_module(std::string_view name) { return name.ends_with(".py") || name.ends_with(".so"); }
+
+bool is_archive_of_modules(std::string_view name) {
+  return name.ends_with(".egg") || name.ends_with(".pyz") ||
+         ((name.ends_with(".zip") || name.ends_with(".whl")) &&
+          (name.find("-packages/") != name.npos ||
+           variable("PYTHONPATH").find(name) != std::string::npos));
+}
+
+bool are_namesakes(const std::string& module, const std::string& other) {
+  return last_name_of(module) == last_name_of(other) && module.back() == other.back() &&
+         module_of(module) == module_of(other);
+}
+
+std::optional<std::string> library_name(const fs::path& path) {
+  const std::string file = path.filename();
+  const bool is_of_python = file.find(".cpython-") != file.npos || file.ends_with(".abi3.so");
+  if (!file.starts_with("lib") || file.find(".so") == file.npos || is_of_python)
+    return std::nullopt;
+  return kLibrary + file;
+}
+
+std::optional<fs::path> find_library(const fs::path& file) {
+  for (const fs::path& folder : folders_in("LD_LIBRARY_PATH")) {
+    if (stamp_of(folder / file)) return folder / file;
+  }
+  return std::nullopt;
+}
+
+std::vector<fs::path> folders_of_modules(const std::vector<std::string>& program) {
+  std::vector<fs::path> folders = folders_in("PYTHONPATH");
+  const fs::path prefix = fs::path(program.front()).parent_path().parent_path();
+  if (stamp_of(prefix / "pyvenv.cfg")) folders.push_back(prefix);
+  for (const std::string& word : program) {
+    if (is_script(word)) folders.push_back(fs::path(word).parent_path());
+  }
+  std::erase_if(folders, std::mem_fn(&fs::path::is_relative));
+  return folders;
+}
+
+std::uint64_t place_of(const std::string& name, const Record& record) {
+  if (!record.first.path.empty()) return digest_of_text(variable("LD_LIBRARY_PATH"));
+  return digest_of_text(fs::path(target_of(name)).parent_path().native());
+}
+
 std::uint64_t search_path_of(const std::vector<std::string>& program) {
-  const char* variable = std::getenv("PYTHONPATH");
-  std::string places = variable != nullptr ? variable : "";
-  places += ':' + target_of(find_program(program.front()).parent_path());
+  std::string places = variable("PYTHONPATH");
+  places += ':' + target_of(find_program(program.front()).parent_path() / ".");
   for (const std::string& word : program) {
     if (is_script(word)) places += ':' + fs::path(target_of(word)).parent_path().string();
   }
@@ -58,21 +116,19 @@ std::uint64_t search_path_of(const std::vector<std::string>& program) {
 
 // Folders that are no packages may well hold scripts of one name, so something must have moved too.
 std::optional<std::string> find_shadowed(const Ledger& ledger, const std::string& name,
-                                         const Record& record) {
+                                         std::uint64_t digest, std::uint64_t search_path) {
   std::optional<std::string> shadowed;
   const std::optional<Stamp> stamp = stamp_of(name);
   if (!stamp || !is_module(name)) return shadowed;
-  const std::string_view last_name = last_name_of(name);
   for (const auto& [other, known] : ledger) {
     if (known.kind != Record::Kind::kCode || known.written || !is_module(other) ||
-        last_name_of(other) != last_name || other.back() != name.back() ||
-        module_of(other) != module_of(name)) {
+        !are_namesakes(other, name)) {
       continue;
     }
-    if (known.digest == record.digest) return std::nullopt;
+    if (known.digest == digest) return std::nullopt;
     // A worker keeps the search path that it started with, so one switch can show much later.
     // A save of format 2 does not say where it searched, or when.
-    const bool has_moved = has_searched_elsewhere(ledger, record.first.search_path) ||
+    const bool has_moved = has_searched_elsewhere(ledger, search_path) ||
                            (known.first.time_ns != 0 && stamp->changed_ns > known.first.time_ns);
     if (has_moved || !stamp_of(other)) shadowed = other;
   }

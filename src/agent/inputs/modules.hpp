@@ -1,11 +1,29 @@
 // Python finds a module by searching for it, so another version of it may have another path.
 #pragma once
 
+#include <filesystem>
 #include <vector>
 
 #include "agent/inputs/ledger.hpp"
 
 namespace polder::inputs {
+
+inline const std::string kLibrary = "library ";
+
+bool is_module(std::string_view name);
+bool is_archive_of_modules(std::string_view name);
+bool are_namesakes(const std::string& module, const std::string& other);
+
+// The loader takes one library of a name, from whichever folder it finds it in.
+std::optional<std::string> library_name(const std::filesystem::path& path);
+// The first file of that name in LD_LIBRARY_PATH.
+std::optional<std::filesystem::path> find_library(const std::filesystem::path& file);
+
+// Of those in which Python searches, the ones that are given by absolute paths.
+std::vector<std::filesystem::path> folders_of_modules(const std::vector<std::string>& program);
+
+// A digest of the folder that a script's links lead to, or for native code of LD_LIBRARY_PATH.
+std::uint64_t place_of(const std::string& name, const Record& record);
 
 // A digest of what decides the search today: the program's path, PYTHONPATH, and where the links
 // to its scripts lead.
@@ -14,6 +32,6 @@ std::uint64_t search_path_of(const std::vector<std::string>& program);
 // The script or native module in the ledger that `name`, which is not, would be imported in place
 // of.
 std::optional<std::string> find_shadowed(const Ledger& ledger, const std::string& name,
-                                         const Record& record);
+                                         std::uint64_t digest, std::uint64_t search_path);
 
 }  // namespace polder::inputs

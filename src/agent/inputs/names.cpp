@@ -4,10 +4,14 @@
 #include <optional>
 #include <set>
 
+#include "os/files/paths.hpp"
+
 namespace polder::inputs {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::size_t kMostResolvedLinks = 256;
 
 fs::path real_path(const fs::path& path) {
   std::error_code ignored;
@@ -33,6 +37,7 @@ std::optional<fs::path> rebased(const fs::path& path, const fs::path& folder,
 }  // namespace
 
 std::string target_of(const fs::path& path) {
+  if (path.is_absolute()) return real_path(path);
   const fs::path working_directory = fs::current_path();
   const fs::path real = real_path(working_directory / path);
   return rebased(real, working_directory, ".").value_or(real);
@@ -61,10 +66,28 @@ std::string Names::adopt(const fs::path& path) {
   return name;
 }
 
+std::string Names::adopt_word(const fs::path& word) {
+  if (word.is_relative()) return adopt(word);
+  adopted_.try_emplace(real_path(word), joined({}, word.begin(), word.end()));
+  return of(word);
+}
+
+void Names::adopt_links_of(const fs::path& path) {
+  fs::path so_far;
+  for (const fs::path& part : path) {
+    so_far /= part;
+    std::error_code unreachable;
+    if (adopted_.size() < kMostResolvedLinks && fs::is_symlink(so_far, unreachable) &&
+        !lies_in(working_directory_, real_path(so_far))) {
+      adopt(so_far);
+    }
+  }
+}
+
 void Names::follow_links() {
   std::set<fs::path> names;
   for (const auto& [target, name] : adopted_) names.insert(name);
-  for (const fs::path& name : names) adopt(name);
+  for (const fs::path& name : names) adopt_word(name);
 }
 
 }  // namespace polder::inputs

@@ -7,7 +7,7 @@
 
 namespace polder::inputs {
 
-// Where its links lead, relative to the working directory if it is in there.
+// Where its links lead. A relative path stays so, if that is in the working directory.
 std::string target_of(const std::filesystem::path& path);
 
 class Names {
@@ -17,6 +17,11 @@ class Names {
 
   // The same. From now on, any other path to that file, or into that folder, gets this name too.
   std::string adopt(const std::filesystem::path& path);
+
+  // The same for a word of the command. An absolute one keeps its name in any working directory.
+  std::string adopt_word(const std::filesystem::path& word);
+  // A program has resolved this path, so what its links lead to gets their names.
+  void adopt_links_of(const std::filesystem::path& path);
 
   // Links may have been switched. Their new targets get those names as well.
   void follow_links();

@@ -2,6 +2,7 @@
 
 #include "agent/inputs/folder_digests.hpp"
 #include "agent/inputs/ledger_log.hpp"
+#include "agent/inputs/modules.hpp"
 #include "os/files/files.hpp"
 
 namespace polder::inputs {
@@ -29,6 +30,16 @@ void Resumption::add_logs(SavedLedger& saved) const {
       if (its_run != run) overlay(logged, log);
     }
   }
+  // The save does not rest on these, and the job may have failed for lack of that file.
+  std::erase_if(logged, [](const auto& one) {
+    return one.first.starts_with(kAbsenceOf) && !one.second.written;
+  });
+  // No run of this program can have gone on from the save with another version of these.
+  std::erase_if(logged, [&](const auto& one) {
+    const auto old = saved.ledger.find(one.first);
+    return saved.edition == edition && old != saved.ledger.end() && old->second.declared &&
+           old->second.digest != one.second.digest && one.second.kind == Kind::kData;
+  });
   for (auto& [name, record] : logged) {
     const auto old = saved.ledger.find(name);
     if (old != saved.ledger.end() && old->second.digest == record.digest) {
@@ -66,7 +77,18 @@ Ledger Resumption::remove_accepted(Ledger& ledger) const {
   return removed;
 }
 
+// Format 2 names whatever lies in the working directory by a relative path.
+void Resumption::rename_as_today(Ledger& ledger) const {
+  for (auto& [name, record] : std::exchange(ledger, {})) {
+    const std::string prefix = name.starts_with(kListOfFiles) ? kListOfFiles : "";
+    const bool is_path = !name.starts_with(kLibrary);
+    ledger[is_path ? prefix + checker.name_of(name.substr(prefix.size())) : name] =
+        std::move(record);
+  }
+}
+
 Ledger Resumption::take_over(SavedLedger saved) const {
+  if (saved.run == 0) rename_as_today(saved.ledger);
   Ledger& ledger = saved.ledger;
   if (saved.edition != edition)
     std::erase_if(ledger, [](const auto& one) { return one.second.kind == Kind::kCode; });

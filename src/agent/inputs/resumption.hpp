@@ -13,6 +13,7 @@ struct Resumption {
   // as the checker does.
   Ledger take_over(SavedLedger saved) const;
 
+  void rename_as_today(Ledger& ledger) const;
   void add_logs(SavedLedger& saved) const;
   Ledger remove_accepted(Ledger& ledger) const;
 

@@ -94,13 +94,14 @@ void Server::serve(const Caller& caller) {
   share(checker_.take_news());
   has_open_data_ = checker_.has_open_data();
   if (!answer.hint.empty() && !hints_.contains(answer.hint)) {
-    return doubt([this, caller, hint = answer.hint] {
+    return doubt([this, again = caller, hint = answer.hint]() mutable {
       hints_.insert(hint);
-      serve(caller);
+      again.question.is_repeat = true;
+      serve(again);
     });
   }
   if (!answer.hint.empty()) handlers_.hint(answer.hint);
-  if (answer.overwrites && !publisher_.is_settled()) return waiting_.push_back(caller);
+  if (answer.needs_store && !publisher_.is_settled()) return waiting_.push_back(caller);
   if (!answer.missing_copy) {
     ::sendto(socket_.native_handle(), answer.other_path.data(), answer.other_path.size(), 0,
              reinterpret_cast<const sockaddr*>(&caller.address), caller.address_length);
@@ -130,13 +131,9 @@ void Server::doubt(std::function<void()> then) {
 }
 
 void Server::doubt(const Changed& change, std::function<void()> if_written) {
-  const auto is_written = [this, name = change.name] {
-    const auto found = checker_.ledger().find(name);
-    return found != checker_.ledger().end() && found->second.written;
-  };
-  if (is_written()) throw change;
-  doubt([=] {
-    if (!is_written()) throw change;
+  if (checker_.is_written(change.name)) throw change;
+  doubt([=, this] {
+    if (!checker_.is_written(change.name)) throw change;
     if_written();
   });
 }
@@ -155,6 +152,14 @@ void Server::ask_about_doubts() {
 void Server::settle() {
   if (publisher_.is_settled() && doubts_.empty() && !is_settled_.exchange(true))
     handlers_.settled();
+}
+
+void Server::learn(const Ledger& records) {
+  try {
+    checker_.learn(records);
+  } catch (const Changed& change) {
+    doubt(change, [this, records] { learn(records); });
+  }
 }
 
 void Server::check_open_files() {
@@ -205,7 +210,7 @@ void Server::begin(JobId job, std::uint64_t run) {
 void Server::hear(const StoreEntry& entry) {
   guarded([&] {
     const auto records = decode<Ledger>(entry.value);
-    checker_.learn(records);
+    learn(records);
     publisher_.hear(records);
     // After a power cut, a machine that had forgotten an acceptance would go by the save.
     const auto is_accepted = [&](const auto& one) {

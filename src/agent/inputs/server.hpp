@@ -57,6 +57,7 @@ class Server {
   void serve(const Caller& caller);
   void serve_those_waiting();
   void look_around();
+  void learn(const Ledger& records);
   void check_open_files();
   void doubt(std::function<void()> then);
   void doubt(const Changed& change, std::function<void()> if_written);
@@ -76,7 +77,7 @@ class Server {
   std::string socket_name_;
   asio::posix::stream_descriptor socket_;
   asio::steady_timer timer_;
-  std::list<Caller> waiting_;  // for copies, or to overwrite a file
+  std::list<Caller> waiting_;  // for copies, or for the store
   std::map<std::uint64_t, std::function<void()>> doubts_;
   std::uint64_t doubts_raised_ = 0;
   std::set<std::string> hints_;

@@ -10,10 +10,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <cstdarg>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
 
 #include "os/ipc/input_socket.hpp"
@@ -27,6 +29,14 @@ std::atomic<polder::WriteGuard*> write_guard = nullptr;
 
 // By descriptor, modulo its size: whether it was opened to be updated, and is not yet written to.
 std::array<std::atomic<bool>, 1 << 16> only_read;
+
+// The last files that were empty when this process opened them to write.
+std::array<std::atomic<std::uint64_t>, 4096> begun;
+std::atomic<std::size_t> begun_count = 0;
+
+std::uint64_t key_of(const struct stat& file) { return file.st_ino ^ file.st_dev << 44; }
+
+constexpr int kMostTries = 3;
 
 // What calls do to a name, as flags of `open`.
 constexpr int kLooksAtName = O_RDONLY | O_NOFOLLOW;
@@ -105,12 +115,44 @@ mode_t mode_in(int flags, va_list rest) {
     return reinterpret_cast<decltype(&::name)>(next); /* NOLINT(*-parentheses) */ \
   }()
 
+ino_t inode_of(int folder, const char* path, int flags) {
+  struct stat status {};
+  const int error = errno;
+  const bool is_file = NEXT(fstatat)(folder, path, &status, flags) == 0 && S_ISREG(status.st_mode);
+  errno = error;
+  return is_file ? status.st_ino : 0;
+}
+
+int descriptor_of(int descriptor) { return descriptor; }
+int descriptor_of(FILE* stream) { return stream != nullptr ? ::fileno(stream) : -1; }
+void close_again(int descriptor) { ::close(descriptor); }
+void close_again(FILE* stream) { std::fclose(stream); }
+
+// A file that is replaced between the agent's check and the opening is checked again.
+auto open_checked(Act act, int folder, const char* path, int flags, const auto& open) {
+  for (int tries = kMostTries;; --tries) {
+    const ino_t before = act == Act::kOpen ? inode_of(folder, path, 0) : 0;
+    const Redirected file(act, folder, path, flags);
+    const auto opened = open(file);
+    const int descriptor = descriptor_of(opened);
+    if (descriptor < 0) return opened;
+    if (before != 0 && file.path() == path && tries > 1 &&
+        inode_of(descriptor, "", AT_EMPTY_PATH) != before) {
+      close_again(opened);
+      continue;
+    }
+    only_read[descriptor % only_read.size()] = act == Act::kUpdate;
+    struct stat status {};
+    if ((flags & O_CREAT) != 0 && ::fstat(descriptor, &status) == 0 && status.st_size == 0)
+      begun[begun_count++ % begun.size()] = key_of(status);
+    return opened;
+  }
+}
+
 int open_at(int folder, const char* path, int flags, mode_t mode) {
-  const Redirected file(act_of(flags), folder, path, flags);
-  const int opened =
-      NEXT(openat)(folder, file.path(), file.without_if_copy(flags, O_NOFOLLOW), mode);
-  if (opened >= 0) only_read[opened % only_read.size()] = act_of(flags) == Act::kUpdate;
-  return opened;
+  return open_checked(act_of(flags), folder, path, flags, [&](const Redirected& file) {
+    return NEXT(openat)(folder, file.path(), file.without_if_copy(flags, O_NOFOLLOW), mode);
+  });
 }
 
 // At once, so that a library has next to no time to change between its loading and its check.
@@ -122,7 +164,11 @@ int open_at(int folder, const char* path, int flags, mode_t mode) {
 extern "C" {
 
 void polder_redirects_reads() {}
+void polder_observes(bool now) { polder::input_socket::is_observing = now; }
 void polder_guard_writes(polder::WriteGuard* guard) { write_guard = guard; }
+bool polder_has_begun(const struct stat* file) {
+  return std::find(begun.begin(), begun.end(), key_of(*file)) != begun.end();
+}
 
 int open(const char* path, int flags, ...) {
   va_list rest;
@@ -145,7 +191,8 @@ int __open_2(const char* path, int flags) { return open_at(AT_FDCWD, path, flags
 int __openat_2(int folder, const char* path, int flags) { return open_at(folder, path, flags, 0); }
 
 FILE* fopen(const char* path, const char* mode) {
-  return NEXT(fopen)(Redirected(act_of(mode), path, flags_of(mode)).path(), mode);
+  return open_checked(act_of(mode), AT_FDCWD, path, flags_of(mode),
+                      [&](const Redirected& file) { return NEXT(fopen)(file.path(), mode); });
 }
 
 FILE* freopen(const char* path, const char* mode, FILE* stream) {
@@ -221,6 +268,20 @@ int lstat(const char* path, struct stat* status) noexcept {
   return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
 }
 
+ssize_t readlink(const char* path, char* target, size_t size) noexcept {
+  return NEXT(readlink)(Redirected(Act::kResolve, path, kLooksAtName).path(), target, size);
+}
+
+// Not by NEXT, which may find an older version of it.
+char* realpath(const char* path, char* resolved) noexcept {
+  const Redirected link(Act::kResolve, path);
+  char* const real = ::canonicalize_file_name(path);
+  if (real == nullptr || resolved == nullptr) return real;
+  std::snprintf(resolved, PATH_MAX, "%s", real);
+  std::free(real);
+  return resolved;
+}
+
 int renameat2(int from_folder, const char* from, int folder, const char* to,
               unsigned flags) noexcept {
   polder::WriteGuard* const guard = write_guard;
@@ -255,7 +316,7 @@ int truncate(const char* path, off_t length) noexcept {
 }
 
 int mkdirat(int folder, const char* path, mode_t mode) noexcept {
-  return NEXT(mkdirat)(folder, Redirected(folder, path, kMakes).path(), mode);
+  return NEXT(mkdirat)(folder, Redirected(Act::kMakeFolder, folder, path, kMakes).path(), mode);
 }
 
 int mkdir(const char* path, mode_t mode) noexcept { return mkdirat(AT_FDCWD, path, mode); }

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <link.h>
+#include <sys/auxv.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -72,7 +73,7 @@ socklen_t address_of(const char* name, sockaddr_un& address) {
 const char* ask(Act act, int folder, const char* path, Path& other, std::span<const Part> parts) {
   const char* agent = std::getenv(kSocketVariable);
   if (agent == nullptr || path == nullptr || path[0] == '\0') return path;
-  Request request{act};
+  Request request{.act = act, .is_observing = is_observing};
   if (!make_absolute(folder, path, request.path)) return path;
   request.is_redirected = !is_of_the_system(request.path.data());
   if (act >= Act::kStart) {
@@ -110,9 +111,23 @@ void report_loaded_code() {
   ::dl_iterate_phdr(report, nullptr);
 }
 
+void report_observing(bool now) {
+  static void* const set = ::dlsym(RTLD_DEFAULT, "polder_observes");
+  if (set != nullptr) reinterpret_cast<void (*)(bool)>(set)(now);
+}
+
 void report_start() {
   report_loaded_code();
   Path unused;
+  Path executable{};
+  if (::readlink("/proc/self/exe", executable.data(), PATH_MAX - 1) > 0 &&
+      !is_of_the_system(executable.data())) {
+    const auto* given = reinterpret_cast<const char*>(::getauxval(AT_EXECFN));  // NOLINT(*-to-ptr)
+    Path real{};
+    const bool leads_there = ::realpath(given, real.data()) != nullptr &&
+                             std::strcmp(real.data(), executable.data()) == 0;
+    ask(Act::kRun, AT_FDCWD, leads_there ? given : executable.data(), unused);
+  }
   ask(Act::kStart, AT_FDCWD, "/", unused);
 }
 

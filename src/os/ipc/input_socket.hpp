@@ -6,6 +6,7 @@
 #include <sys/un.h>
 
 #include <array>
+#include <atomic>
 #include <climits>
 #include <cstdint>
 #include <span>
@@ -25,8 +26,11 @@ enum class Act : std::uint8_t {
   kListAll,  // and the folders in it
   kUpdate,   // to read and write, with its content left as it is
   kWrite,
-  kLoad,   // as native code
-  kStart,  // of a worker, with no path
+  kMakeFolder,
+  kResolve,  // its links
+  kLoad,     // as native code
+  kRun,      // a worker's executable, by the path that it was started with
+  kStart,    // of a worker, with no path
   kDeclare,
   kDeclareInParts,
   kReadParts,
@@ -38,7 +42,8 @@ using Path = std::array<char, PATH_MAX>;
 struct Request {
   Act act{};
   bool is_redirected = true;  // this process would open a copy if told to
-  Path path{};                // absolute
+  bool is_observing = false;
+  Path path{};  // absolute
 };
 
 struct Part {
@@ -46,6 +51,11 @@ struct Part {
   std::uint64_t digest = 0;
 };
 inline constexpr std::size_t kMostParts = 2048;
+
+// Whether this process is inside a function that it has given to observe().
+inline std::atomic<bool> is_observing = false;
+// Sets that, in the preloaded library.
+void report_observing(bool now);
 
 // The path that the process should use: `path` itself, or one that is written to `other`. A
 // relative path starts at the descriptor `folder`. Null if there is an agent, but it cannot be

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <dlfcn.h>
+#include <sys/stat.h>
 
 #include "os/ipc/input_socket.hpp"
 
@@ -25,6 +26,14 @@ inline bool guard_writes(WriteGuard* guard) {
   void* const set = ::dlsym(RTLD_DEFAULT, "polder_guard_writes");
   if (set != nullptr) reinterpret_cast<void (*)(WriteGuard*)>(set)(guard);
   return set != nullptr;
+}
+
+// Whether this process has made or emptied the file, so that no earlier one's bytes are in it.
+inline bool has_begun(const char* path) {
+  void* const ask = ::dlsym(RTLD_DEFAULT, "polder_has_begun");
+  struct stat file {};
+  return ask != nullptr && ::stat(path, &file) == 0 &&
+         reinterpret_cast<bool (*)(const struct stat*)>(ask)(&file);
 }
 
 }  // namespace polder

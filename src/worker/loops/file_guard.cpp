@@ -3,8 +3,13 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <filesystem>
+#include <fstream>
+#include <sstream>
 #include <vector>
+
+#include "model/errors.hpp"
 
 namespace polder::worker {
 namespace {
@@ -40,6 +45,34 @@ std::vector<int> writable_descriptors() {
   return found;
 }
 
+struct SharedMapping {
+  void* start = nullptr;
+  std::size_t size = 0;
+  off_t offset = 0;
+  ino_t inode = 0;
+  std::string path;
+};
+
+// Those that can be written.
+std::vector<SharedMapping> shared_mappings() {
+  std::vector<SharedMapping> found;
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    std::istringstream fields(line);
+    SharedMapping mapping;
+    void* end = nullptr;
+    std::string access;
+    std::string device;
+    fields >> mapping.start;
+    fields.ignore() >> end >> access >> std::hex >> mapping.offset >> device >> std::dec >>
+        mapping.inode >> std::ws;
+    std::getline(fields, mapping.path);
+    mapping.size = static_cast<char*>(end) - static_cast<char*>(mapping.start);
+    if (access == "rw-s") found.push_back(std::move(mapping));
+  }
+  return found;
+}
+
 fs::path whole_path(int folder, const char* path) {
   return (folder == AT_FDCWD ? fs::current_path() : fs::read_symlink(path_of(folder))) / path;
 }
@@ -65,7 +98,7 @@ void replace(int descriptor, const Descriptor& other) {
 FileGuard::FileGuard() {
   if (!guard_writes(nullptr)) return;
   for (const int descriptor : writable_descriptors()) {
-    if (!is_file(descriptor)) continue;
+    if (!is_file(descriptor) || has_begun(path_of(descriptor).c_str())) continue;
     Held held{Descriptor(checked(::memfd_create("stand-in", MFD_CLOEXEC), "memfd_create")),
               Descriptor(checked(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "dup"))};
     imitate(path_of(descriptor), held.stand_in, ::fcntl(descriptor, F_GETFL));
@@ -78,6 +111,7 @@ FileGuard::FileGuard() {
 FileGuard::~FileGuard() {
   guard_writes(nullptr);
   const std::scoped_lock lock(mutex_);
+  give_back_mappings();
   for (const int descriptor : writable_descriptors()) {
     std::error_code closed;
     const auto name = overlay_.original_of(fs::read_symlink(path_of(descriptor), closed));
@@ -85,6 +119,22 @@ FileGuard::~FileGuard() {
       if (found->second.stand_in.get() != descriptor) replace(descriptor, found->second.file);
     } else if (name && is_file(descriptor)) {
       if (const Descriptor file = open_like(descriptor, *name)) replace(descriptor, file);
+    }
+  }
+}
+
+void FileGuard::give_back_mappings() const {
+  if (held_.empty() && overlay_.is_empty()) return;
+  for (const SharedMapping& mapping : shared_mappings()) {
+    const auto is_its = [&](const auto& one) { return one.first.second == mapping.inode; };
+    const auto held = std::ranges::find_if(held_, is_its);
+    const std::optional<fs::path> name = held != held_.end() && mapping.path.starts_with("/memfd:")
+                                             ? path_of(held->second.file.get())
+                                             : overlay_.original_of(mapping.path);
+    if (const Descriptor file(name ? ::open(name->c_str(), O_RDWR | O_CLOEXEC) : -1); file) {
+      const void* mapped = ::mmap(mapping.start, mapping.size, PROT_READ | PROT_WRITE,
+                                  MAP_SHARED | MAP_FIXED, file.get(), mapping.offset);
+      POLDER_ASSERT(mapped == mapping.start);
     }
   }
 }

@@ -14,7 +14,7 @@
 namespace polder::worker {
 
 // While it lives, the program changes stand-ins: through the descriptors that it holds, and by
-// name. Descriptors that are still open in the end get their files back.
+// name. Descriptors and mappings that are left in the end get their files back.
 class FileGuard final : private WriteGuard {
  public:
   FileGuard();
@@ -33,6 +33,7 @@ class FileGuard final : private WriteGuard {
   bool divert(int folder, const char* path, int flags, input_socket::Path& other) override;
   bool divert_rename(int from_folder, const char* from, int folder, const char* to,
                      std::array<input_socket::Path, 2>& others) override;
+  void give_back_mappings() const;
   bool for_program(const std::function<bool()>& work);
 
   std::recursive_mutex mutex_;

@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "os/files/paths.hpp"
+#include "os/ipc/write_guard.hpp"
 
 namespace polder::worker {
 namespace {
@@ -70,7 +71,12 @@ bool Overlay::needs_cover(const Path& name) const {
   using enum fs::file_type;
   const fs::file_type type = type_of(name);
   return (type == regular || type == directory || type == symlink) && !lies_in(name, "/proc") &&
-         !new_.contains(name);
+         !is_own(name);
+}
+
+bool Overlay::is_own(const Path& name) const {
+  return new_.contains(name) ||
+         (type_of(name) == fs::file_type::regular && has_begun(name.c_str()));
 }
 
 // A folder's stand-in has only what was covered in it.
@@ -83,7 +89,7 @@ fs::path Overlay::cover(const Path& name, int flags) {
   Path stand_in = stand_in_of(name);
   if (is_covered(name)) return stand_in;
   fs::create_directories(stand_in.parent_path());
-  if (const fs::file_type type = type_of(name); new_.erase(name) > 0) {
+  if (const fs::file_type type = type_of(name); is_own(name)) {
     if (type != fs::file_type::not_found)
       fs::copy(name, stand_in, fs::copy_options::recursive | fs::copy_options::copy_symlinks);
     fs::remove_all(name);

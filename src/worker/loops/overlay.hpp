@@ -1,5 +1,5 @@
 // A private layer over the file system. What is changed or removed in it stays as it is for all
-// other processes. Names that are free are used as they are, so every call works on those.
+// other processes. Free names, and files that this process has begun, are used as they are.
 #pragma once
 
 #include <filesystem>
@@ -26,12 +26,14 @@ class Overlay {
   std::optional<Path> divert(const Path& path, int flags);
   std::optional<std::pair<Path, Path>> divert_rename(const Path& from, const Path& to);
 
+  bool is_empty() const { return folder_.empty(); }
   std::optional<Path> original_of(const Path& stand_in) const;
 
  private:
   Path name_of(const Path& path, bool follows_link) const;
   Path stand_in_of(const Path& name) const { return folder_ / name.relative_path(); }
   bool is_covered(const Path& name) const;
+  bool is_own(const Path& name) const;
   bool needs_cover(const Path& name) const;
   Path cover(const Path& name, int flags);
 

@@ -1,0 +1,90 @@
+// The checker's part for programs, libraries and modules, which are found by a search.
+#include <fmt/core.h>
+
+#include "agent/fingerprint.hpp"
+#include "agent/inputs/checker.hpp"
+#include "agent/inputs/module_lists.hpp"
+#include "agent/inputs/modules.hpp"
+
+namespace polder::inputs {
+namespace {
+
+using Kind = Record::Kind;
+
+constexpr std::size_t kMostPlainFolders = 4096;
+
+// A copy would be compiled afresh by every worker, and there are thousands.
+bool is_installed(std::string_view name) {
+  return name.find("-packages/") != name.npos || name.find("lib/python3.") != name.npos;
+}
+
+[[noreturn]] void refuse_code(const std::string& name, std::string_view how) {
+  throw Changed(name, fmt::format("{} has changed since the job first read it: {}. Put back the "
+                                  "files and links as they were to resume, or pass "
+                                  "--accept-changed-program",
+                                  name, how));
+}
+
+}  // namespace
+
+void Checker::refuse_namesake(const std::string& name, std::uint64_t digest,
+                              const Process& process) const {
+  const auto shadowed = find_shadowed(ledger_, name, digest, search_path_of(command_));
+  if (shadowed && !process.has_seen(*shadowed))
+    refuse_code(*shadowed, name + " is found in its place");
+}
+
+void Checker::refuse_if_new(const std::string& module) const {
+  if (has_appeared(ledger_, module)) refuse_code(module, "it was not there at first");
+}
+
+// Python opens only the compiled form of a module, once it has looked at the source's time.
+std::optional<Answer> Checker::note_script(const std::string& name, const Process& process) {
+  if (const std::optional<std::uint64_t> digest = contents_.digest_of(name))
+    refuse_namesake(name, *digest, process);
+  if (name.ends_with("__init__.py")) refuse_if_new(name);  // its folder alone would be a package
+  if (has_appeared(ledger_, name)) return hide(name, "--accept-changed-program");
+  note_file(name, Kind::kCode, !is_installed(name));
+  return std::nullopt;
+}
+
+void Checker::list_code(const std::string& folder) {
+  if (find(kModulesIn + folder)) {
+    const std::optional<std::string> gone = find_vanished(ledger_, folder);
+    if (gone && !arguments_.contains(*gone)) refuse_code(*gone, "it is gone");
+    return;
+  }
+  if (plain_folders_.contains(folder)) return;
+  // A package that is installed changes as a whole.
+  const bool is_within = is_installed(folder) && stamp_of(folder + "/__init__.py");
+  if (std::optional<Record> list = is_within ? std::nullopt : list_modules(folder))
+    return note(kModulesIn + folder, std::move(*list));
+  if (plain_folders_.size() == kMostPlainFolders) plain_folders_.clear();
+  plain_folders_.insert(folder);
+}
+
+// What is searched for has the name of its role, wherever it was found. The job's fingerprint
+// covers the program of the command.
+void Checker::load(const std::string& path, std::optional<std::string> role, Process& process) {
+  const std::optional<Stamp> stamp = stamp_of(path);
+  if (stamp && program_ && stamp->is_same_file(*program_)) return;
+  const std::string own = names_.of(path);
+  if (is_written(own) || is_written(names_.of(target_of(path)))) return;
+  const bool is_new_here = process.sees_first(own);
+  const bool is_second = role && !process.sees_first(*role) && is_new_here;  // so it is a plug-in
+  const bool has_own_record = find(own) && find(own)->kind == Kind::kCode && library_name(path);
+  const std::string name = is_second || has_own_record ? own : role.value_or(own);
+
+  const Record* record = find(name);
+  const std::optional<std::uint64_t> digest = contents_.digest_of(path);
+  if (!digest || is_written(name)) return;
+  if (record && record->digest != *digest) refuse(name);
+  if (!record) {
+    refuse_namesake(name, *digest, process);
+    refuse_if_new(name);
+    note(name, {.kind = Kind::kCode, .digest = *digest, .first = {.path = path}});
+  }
+  open_files_.add(OpenFiles::kForGood, path, *digest);
+}
+
+}  // namespace polder::inputs

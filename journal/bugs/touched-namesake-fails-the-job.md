@@ -6,7 +6,7 @@
 
 **Cause.** A newer ctime counted as a move.
 
-**Fix.** It is no shadow if the same process has read the other too.
+**Fix.** That is no move if the same process has read the other too.
 
 **Cost.** An agent remembers which modules each live process has read.
 

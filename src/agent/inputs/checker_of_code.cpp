@@ -29,8 +29,7 @@ bool is_installed(std::string_view name) {
 
 void Checker::refuse_namesake(const std::string& name, std::uint64_t digest,
                               const Process& process) const {
-  const auto shadowed = find_shadowed(ledger_, name, digest, search_path_of(command_));
-  if (shadowed && !process.has_seen(*shadowed))
+  if (const auto shadowed = find_shadowed(ledger_, name, digest, search_path_of(command_), process))
     refuse_code(*shadowed, name + " is found in its place");
 }
 

@@ -116,7 +116,8 @@ std::uint64_t search_path_of(const std::vector<std::string>& program) {
 
 // Folders that are no packages may well hold scripts of one name, so something must have moved too.
 std::optional<std::string> find_shadowed(const Ledger& ledger, const std::string& name,
-                                         std::uint64_t digest, std::uint64_t search_path) {
+                                         std::uint64_t digest, std::uint64_t search_path,
+                                         const Process& reader) {
   std::optional<std::string> shadowed;
   const std::optional<Stamp> stamp = stamp_of(name);
   if (!stamp || !is_module(name)) return shadowed;
@@ -129,7 +130,8 @@ std::optional<std::string> find_shadowed(const Ledger& ledger, const std::string
     // A worker keeps the search path that it started with, so one switch can show much later.
     // A save of format 2 does not say where it searched, or when.
     const bool has_moved = has_searched_elsewhere(ledger, search_path) ||
-                           (known.first.time_ns != 0 && stamp->changed_ns > known.first.time_ns);
+                           (known.first.time_ns != 0 && stamp->changed_ns > known.first.time_ns &&
+                            !reader.has_seen(other));
     if (has_moved || !stamp_of(other)) shadowed = other;
   }
   return shadowed;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/inputs/ledger.hpp"
+#include "agent/inputs/processes.hpp"
 
 namespace polder::inputs {
 
@@ -32,6 +33,7 @@ std::uint64_t search_path_of(const std::vector<std::string>& program);
 // The script or native module in the ledger that `name`, which is not, would be imported in place
 // of.
 std::optional<std::string> find_shadowed(const Ledger& ledger, const std::string& name,
-                                         std::uint64_t digest, std::uint64_t search_path);
+                                         std::uint64_t digest, std::uint64_t search_path,
+                                         const Process& reader);
 
 }  // namespace polder::inputs

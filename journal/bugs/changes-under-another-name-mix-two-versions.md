@@ -10,6 +10,9 @@ after `chdir`, a replaced egg, a compiled module beside its source, and a delete
 **Fix.** A link that a program resolves gives its name to what it leads to. Arguments are matched in the process's own working
 directory. Archives of modules are code. A module that [appears](deleted-module-is-not-served-from-its-copy.md) is refused.
 
+At first a module that was imported only after the switch was then read from the new release. An older test showed that, and it is
+now read beside the scripts that the job has.
+
 **Cost.** A question for each `readlink` and `realpath`.
 
 **Test.** `test_a_file_under_another_name_keeps_its_version` in `tests/faults/test_found_files.py`.

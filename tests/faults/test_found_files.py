@@ -67,6 +67,20 @@ def test_a_wrapper_hides_no_switched_modules(model):
     assert "physics.py has changed" in model.expect_first_version().stderr
 
 
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_late_import_comes_from_the_release_that_the_job_began_with(model, crashes):
+    for rate in 1, 2:
+        model.write(f"release-{rate}/late.py", f"RATE = {rate}")
+    model.link("current", "release-1")
+    body = f"rate = lambda: step.number < {EPOCHS - 1} or __import__('late').RATE"
+    model.start(body, script="current/model.py")
+    shutil.copy(model.folder / "current/model.py", model.folder / "release-2")
+    model.link("current", "release-2")
+    if crashes:
+        model.lose_a_machine()
+    model.expect_first_version()
+
+
 OPTIONAL_MODULE = """
     try:
         from local_settings import RATE

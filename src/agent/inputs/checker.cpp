@@ -134,10 +134,11 @@ void Checker::note(const std::string& name, Record record) {
 }
 
 void Checker::note_file(const std::string& name, Kind kind, bool may_copy) {
-  const std::optional<Stamp> stamp = stamp_of(name);
-  if (!stamp || !stamp->is_file || ::access(name.c_str(), R_OK) < 0) return;
+  const std::string file = kind == Kind::kCode && may_copy ? source_of(ledger_, name) : name;
+  const std::optional<Stamp> stamp = stamp_of(file);
+  if (!stamp || !stamp->is_file || ::access(file.c_str(), R_OK) < 0) return;
   const bool copied = may_copy && contents_.has_room_for(stamp->size);
-  const auto digest = copied ? contents_.keep(read_file(name)) : contents_.digest_of(name);
+  const auto digest = copied ? contents_.keep(read_file(file)) : contents_.digest_of(file);
   if (!digest) throw UsageError(fmt::format("cannot read all of {}", name));
   note(name, {kind, *digest, copied, false, copied ? stamp->size + 1 : 0});
 }

@@ -26,7 +26,7 @@ bool has_changed(const Ledger& ledger, const std::string& name, Contents& conten
     const std::string file = name.substr(kAbsenceOf.size());
     return !ledger.contains(file) && std::filesystem::is_regular_file(file);
   }
-  const bool has_moved = record.first.host == this_host() && record.first.place != 0 &&
+  const bool has_moved = record.first.host == this_host() && record.first.search_path != 0 &&
                          record.first.place != place_of(name, record);
   if (record.first.path.empty())
     return (has_moved && is_script(name)) || digest_by_name(name, contents) != record.digest;

@@ -18,7 +18,7 @@ struct Sighting {
   std::uint64_t host = 0;         // a digest of its name
   std::uint64_t search_path = 0;  // of a script: see modules.hpp
   std::string path;               // of a library
-  std::uint64_t place = 0;        // of code: see modules.hpp
+  std::string place;              // of code: see modules.hpp
   POLDER_FIELDS(time_ns, modified_ns, host, search_path, path, place)
 };
 

@@ -100,9 +100,24 @@ std::vector<fs::path> folders_of_modules(const std::vector<std::string>& program
   return folders;
 }
 
-std::uint64_t place_of(const std::string& name, const Record& record) {
-  if (!record.first.path.empty()) return digest_of_text(variable("LD_LIBRARY_PATH"));
-  return digest_of_text(fs::path(target_of(name)).parent_path().native());
+std::string place_of(const std::string& name, const Record& record) {
+  if (!record.first.path.empty()) return variable("LD_LIBRARY_PATH");
+  const fs::path folder = fs::path(target_of(name)).parent_path();
+  return folder == fs::path(name).parent_path() ? "" : folder / "";
+}
+
+std::string source_of(const Ledger& ledger, const std::string& script) {
+  const std::string place = place_of(script, {});
+  if (place.empty()) return script;
+  for (const auto& [other, known] : ledger) {
+    const std::string_view folder(other.data(), other.rfind('/') + 1);
+    if (known.first.place.empty() || !is_script(other) || !script.starts_with(folder)) continue;
+    const std::string now = place_of(other, known);
+    std::string beside = known.first.place + script.substr(folder.size());
+    if (!now.empty() && now != known.first.place && place.starts_with(now) && stamp_of(beside))
+      return beside;
+  }
+  return script;
 }
 
 std::uint64_t search_path_of(const std::vector<std::string>& program) {

@@ -23,8 +23,12 @@ std::optional<std::filesystem::path> find_library(const std::filesystem::path& f
 // Of those in which Python searches, the ones that are given by absolute paths.
 std::vector<std::filesystem::path> folders_of_modules(const std::vector<std::string>& program);
 
-// A digest of the folder that a script's links lead to, or for native code of LD_LIBRARY_PATH.
-std::uint64_t place_of(const std::string& name, const Record& record);
+// The folder that a script's links lead to, if it has any. For native code, LD_LIBRARY_PATH.
+std::string place_of(const std::string& name, const Record& record);
+
+// Where to read a script that is new to the job. If a link to its folder has been switched, that
+// is beside the scripts that the job has read.
+std::string source_of(const Ledger& ledger, const std::string& script);
 
 // A digest of what decides the search today: the program's path, PYTHONPATH, and where the links
 // to its scripts lead.

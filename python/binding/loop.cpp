@@ -30,6 +30,7 @@ class Loop {
     const StepId ending = end_step();
     if (!opens && ending == StepId{}) return {};
     if (opens || is_wrapped_) is_wrapped_ = guard_.attr("advancing")().cast<bool>();
+    worker_.views.keep_records();
     const core::Iteration iteration =
         opens ? worker_.core().open_loop(level_, count_, {file_, line_})
               : worker_.core().end_superstep(ending, core::Ending::kNext);
@@ -54,6 +55,7 @@ class Loop {
     try {
       const auto ending = guard_.attr("ending")(is_raising).cast<std::optional<int>>();
       if (!ending) return core.abandon(step);
+      worker_.views.keep_records();
       core.end_superstep(step, static_cast<core::Ending>(*ending));
       worker_.retire_views();
     } catch (const std::exception&) {

@@ -133,6 +133,7 @@ void bind_control(py::class_<Worker>& type) {
     self.retire_views();
   });
   type.def("wait", [](Worker& self, std::uint64_t step) {
+    self.views.keep_records();
     self.core().wait(StepId{step});
     self.retire_views();
   });

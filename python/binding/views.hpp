@@ -24,6 +24,8 @@ class Views {
   // Ends the views, and the slices and wrappers of them that variables hold. Returns false if one
   // of those lives on somewhere else.
   bool retire_all();
+  // Gives each record that was taken from a view a copy. Call it before a boundary changes them.
+  void keep_records() const;
   bool retire_expired() { return taken_.empty() || *clock_ == taken_at_ || retire_all(); }
 
  private:
@@ -33,7 +35,6 @@ class Views {
     std::span<const std::byte> memory;
   };
 
-  void keep_records() const;
   void find_wrappers();
   bool is_view(const PyObject* object) const;
   bool holds(const void* address) const;

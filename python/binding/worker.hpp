@@ -34,6 +34,7 @@ struct Worker {
       }
       const WrappedLoop left = std::move(wrapped_loops.back());
       wrapped_loops.pop_back();
+      views.keep_records();
       job->untyped().end_superstep(left.step, core::Ending::kJump);
       left.guard.attr("forget")();
       retire_views();

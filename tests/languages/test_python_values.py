@@ -68,6 +68,7 @@ def test_a_record_from_a_view_keeps_its_value(run_script, keep):
                 view["id"] = 1
                 record = view[0]
                 {keep}
+                step.put(cells, job.tile(cells), (3,))
             for step in job.once():
                 step.update(cells)["id"] = 2
             job.print(record["id"], kept[0]["id"])

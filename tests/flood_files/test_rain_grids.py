@@ -97,6 +97,7 @@ FORMS = {
     "seconds": (cube(times=(0, 600, 1200), time={"units": "s"}), ""),
     "days": (cube(times=19813 + np.arange(5, 8) / 144, time={"units": "days since 1970-1-1"}), ""),
     "zone": (cube(time={"units": "minutes since 2024-03-31T01:50:00+01:00"}), ""),
+    "said to be UTC": (cube(time={**MINUTES, "time_zone": "UTC"}), ""),
     "zone apart": (cube(time={"units": "minutes since 2024-03-31 01:50:00 +01:00"}), ""),
     "zone west": (cube(time={"units": "minutes since 2024-03-30 21:20 -03:30"}), ""),
     "zone at midnight": (
@@ -268,6 +269,8 @@ def test_remedies_give_the_right_rain(folder):
         (cube().isel(time=[0]), "", "nothing says how long"),
         (cube(time={**MINUTES, "calendar": "360_day"}), "", 'calendar "360_day"'),
         (cube(time={"units": "hours since 0001-01-01"}), "", 'count from "0001-01-01"'),
+        (cube(time={**MINUTES, "time_zone": "CET"}), "", 'its time_zone is "CET"'),
+        (cube().assign_attrs(timezone="Asia/Tokyo"), "", 'its timezone is "Asia/Tokyo"'),
         (cube(units="mm/h*10"), "", "is no unit of rain"),
         (cube(units="mm/h x 32"), "", "is no unit of rain"),
         (cube(time={"units": "months since 2024-01-01"}), "", "no known length"),

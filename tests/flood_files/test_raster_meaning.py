@@ -81,6 +81,22 @@ def test_integers_have_the_sign_and_the_packing_that_is_meant(folder):
     assert_heights(folder, '"text.nc"')
 
 
+@pytest.mark.parametrize("key", ["unit", "Units", "UNIT"])
+def test_a_unit_counts_under_other_names(folder, key):
+    data = array(HEIGHTS / FOOT, **{key: "ft"})
+    data.to_netcdf(folder.path / "dem.nc", engine="scipy")
+    data.to_zarr(folder.path / "dem.zarr")
+    assert_heights(folder, '"dem.nc"')
+    assert_heights(folder, '"dem.zarr"')
+
+
+def test_ground_at_a_fill_value_of_0_is_not_taken_for_a_wall(folder):
+    ground = np.where(GROUND < 0.2, 0, GROUND)
+    array(ground).to_zarr(folder.path / "dem.zarr", encoding={"z": {"_FillValue": 0}})
+    assert_heights(folder, follow(folder.refusal("", terrain='"dem.zarr"')), ground)
+    assert_heights(folder, '{ file = "dem.zarr", nodata = 0 }', np.where(ground, ground, np.nan))
+
+
 def test_the_labels_of_a_list_of_points_count(folder):
     def listed(header, row="{x},{y},{z}"):
         rows = [row.format(x=x, y=y, z=1) for y in Y for x in X]

@@ -17,6 +17,7 @@ struct Heights {
 
 // What the scenario states, or else what the band, its coordinate system and its attributes say.
 // Throws InputError if they disagree, or name a unit that is no length.
-Heights heights_of(GDALDataset& dataset, const OGRSpatialReference& crs, const RasterFile& file);
+Heights heights_of(GDALDataset& dataset, const OGRSpatialReference& crs, const RasterFile& file,
+                   const std::string& hidden_unit = "");
 
 }  // namespace flood

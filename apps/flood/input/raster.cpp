@@ -68,8 +68,13 @@ Raster::Raster(RasterFile file, Holds holds, std::optional<StoredBand> band)
   // A depth of water is positive, whichever way its file counts.
   if (holds_ == Holds::kDepths) file_.downwards = false;
   if (!band_.array_name.empty()) values_.SetDescription(band_.array_name.c_str());
-  if (holds_lengths()) heights_ = heights_of(*band_.dataset, band_.crs, file_);
+  if (holds_lengths()) heights_ = heights_of(*band_.dataset, band_.crs, file_, band_.hidden_unit);
+  if (doubts_zero()) band_.valid->keep_zero();
   place();
+}
+
+bool Raster::doubts_zero() const {
+  return holds_ == Holds::kHeights && band_.chunks && band_.valid && band_.valid->fills_with_zero();
 }
 
 void Raster::place() {
@@ -113,6 +118,12 @@ std::vector<double> Raster::read(const Window& window) const {
   }
   std::vector<double> values = fetch(stored);
   mosaic_.require(holds_lengths() ? &heights_ : nullptr, stored, file_);
+  if (doubts_zero() && !file_.nodata && std::ranges::count(values, 0.0) > 0) {
+    refuse(file_.path,
+           "it has cells of 0, which is also its fill_value. If they are ground, state {}. If they "
+           "are missing, state nodata = 0.",
+           file_.stating("nodata = []"));
+  }
   if (holds_lengths() && !file_.nodata) refuse_marks({values.data(), stored});
   const double factor = heights_.factor();
   // Adding 0 leaves no -0, which would have other bits than the same terrain counted upwards.

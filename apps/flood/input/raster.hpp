@@ -41,6 +41,9 @@ class Raster {
   // Whether people write that for missing data, and the scenario has not said what is missing.
   bool may_be_mark(double value) const;
 
+  // Whether only the scenario can say if a height of 0 is ground.
+  bool doubts_zero() const;
+
   // What to run and to write so that a copy which gdalwarp made with `options` takes its place.
   std::string warp_remedy(const std::string& options) const;
 

@@ -36,9 +36,10 @@ struct StoredBand {
   std::array<double, 6> transform{};  // as GDAL's, from the corner of the first cell
   OGRSpatialReference crs{nullptr};   // empty if unknown
   std::string axis_unit;              // if the coordinates have one of their own
-  std::string array_name;             // empty unless it is netCDF or Zarr
-  bool transposed = false;            // the array, but not the dataset, has x before y
-  Index index = 0;                    // among the array's grids
+  std::string hidden_unit;  // of an array's values, in an attribute that GDAL does not pass on
+  std::string array_name;   // empty unless it is netCDF or Zarr
+  bool transposed = false;  // the array, but not the dataset, has x before y
+  Index index = 0;          // among the array's grids
   std::optional<ZarrChunks> chunks;
 };
 

@@ -61,7 +61,10 @@ void drop_each(toml::node& node, const auto& may_drop, const auto& visit) {
 // The scenario's fingerprint already has each raster's place, and the size of its heights.
 void Statements::add(const std::shared_ptr<const Raster>& raster, Raster::Holds holds) {
   const std::string& name = raster->file().as_written;
-  is_idle_.emplace(Key(name, "nodata"), [=] { return marks_nothing(raster->file()); });
+  is_idle_.emplace(Key(name, "nodata"), [=] {
+    return raster->doubts_zero() ? raster->file().nodata == std::vector{0.0}
+                                 : marks_nothing(raster->file());
+  });
   is_idle_.emplace(Key(name, "unit"), [=] {
     if (holds != Raster::Holds::kRates) return true;
     const Raster plain(with(raster->file(), &RasterFile::unit, {}), holds);

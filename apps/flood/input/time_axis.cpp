@@ -52,6 +52,24 @@ Instant read_epoch(const GDALMDArray& variable, const std::string& text, const s
          text, calendar);
 }
 
+// CF has no such attribute, so readers take the dates for UTC whatever it says.
+void refuse_other_zone(const GDALIHasAttribute& owner, const std::string& epoch,
+                       const std::string& path) {
+  static const std::regex key("time_?zone|tz|utc_?offset", std::regex::icase);
+  static const std::regex has_offset(R"(:[\d.]+ ?([-+]\d|Z|UTC)|\d [-+]\d)");
+  static const std::regex universal(R"((Etc/)?(UTC|GMT|Z)?[-+0:. ]*)", std::regex::icase);
+  if (std::regex_search(epoch.substr(0, 100).c_str(), has_offset)) return;
+  for (const auto& one : owner.GetAttributes()) {
+    if (!std::regex_match(one->GetName(), key)) continue;
+    const std::string zone = attribute(owner, one->GetName().c_str()).substr(0, 60);
+    if (std::regex_match(zone, universal)) continue;
+    refuse(path,
+           R"(its {} is "{}", but its times' unit has no offset, which means UTC. Give that its )"
+           R"(offset, as in "minutes since 2024-01-31 18:00:00 +01:00", or "+00:00".)",
+           one->GetName(), zone);
+  }
+}
+
 class TimeUnit {
  public:
   TimeUnit(const GDALMDArray& variable, const std::string& path, std::optional<Instant> start)
@@ -102,6 +120,10 @@ TimeAxis read_time_axis(const LabelledArray& cube, const std::string& path,
            R"("{}" has no dimension with times. Give it one whose variable has a unit such as )"
            R"("minutes since 2024-01-31 18:00:00".)",
            cube.array().GetName());
+  }
+  if (has_dates(variable)) {
+    refuse_other_zone(*variable, variable->GetUnit(), path);
+    refuse_other_zone(cube.group(), variable->GetUnit(), path);
   }
   const TimeUnit unit(*variable, path, start);
   axis.times = unit.read(*variable);

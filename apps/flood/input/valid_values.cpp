@@ -56,7 +56,9 @@ ValidValues::ValidValues(const GDALMDArray& array)
   missing_ = numbers("missing_value", false);
   std::ranges::copy(numbers("_FillValue", false), std::back_inserter(missing_));
   if (bool has_one = false; array.GetRawNoDataValue() != nullptr) {
-    missing_.push_back(with_sign(array.GetNoDataValueAsDouble(&has_one)));
+    const double fill = with_sign(array.GetNoDataValueAsDouble(&has_one));
+    fills_with_zero_ = fill == 0 && std::ranges::count(missing_, 0.0) == 0;
+    missing_.push_back(fill);
   }
   for (const double least : numbers("valid_min", true)) least_ = least;
   for (const double most : numbers("valid_max", true)) most_ = most;

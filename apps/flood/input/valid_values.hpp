@@ -17,6 +17,10 @@ class ValidValues {
   // What GDAL has read, with the sign that is meant. NaN if it is no datum.
   double stored(double read) const;
 
+  // Whether 0 is missing by the array's fill value alone, which is zarr-python's default.
+  bool fills_with_zero() const { return fills_with_zero_; }
+  void keep_zero() { std::erase(missing_, 0.0); }
+
   double scale() const { return scale_; }
   double offset() const { return offset_; }
 
@@ -30,6 +34,7 @@ class ValidValues {
   double scale_ = 1;
   double offset_ = 0;
   std::vector<double> missing_;
+  bool fills_with_zero_ = false;
   double least_ = -std::numeric_limits<double>::infinity();
   double most_ = std::numeric_limits<double>::infinity();
 };

@@ -7,6 +7,7 @@
 #include "control/ports.hpp"
 #include "model/errors.hpp"
 #include "os/net/address.hpp"
+#include "protocol/messages/keys.hpp"
 
 namespace polder::control {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxJoinHosts = 9;  // each of them polls all the others
+constexpr unsigned kStartsOfAnUnfitKeeper = 3;
 constexpr Duration kCallLimit = 2s;
 constexpr Duration kSearchInterval = 1s;
 
@@ -187,17 +189,22 @@ void Session::adopt(const KeeperList& keeper_list) {
 void Session::obey_keeper_list() {
   own_.location = client_->location();
   keeper_.follow(own_.location->store, own_.location->keeper_list);
+  if (std::ranges::count(own_.location->keeper_list.voters, own_.address) > 0) failed_starts_ = 0;
   address_book_.remember(own_.location->keeper_list.voters);
 }
 
 // A member that was taken off the list ends by itself too, but with no fault.
 void Session::tell_of_ended_member() {
-  if (!joined() || !handlers_.waiting) return;
+  if (!joined()) return;
   const auto& invitation = own_.location->keeper_list.invitation;
   if (!invitation || invitation->machine != own_.machine) return;
   if (std::ranges::count(wanted_, own_.address, &Member::address) == 0) return;
-  handlers_.waiting(fmt::format("{} cannot keep the control store, so its pod is not protected: {}",
-                                own_.address, keeper_.complaint()));
+  const std::string reason =
+      fmt::format("{} cannot keep the control store: {}", options_.self.name, keeper_.complaint());
+  if (handlers_.waiting) handlers_.waiting(reason);
+  if (++failed_starts_ < kStartsOfAnUnfitKeeper) return;
+  const std::string key = keys::unfit(own_.machine);
+  transact({.expect = {{key, 0}}, .put = {{key, reason}}}, [](bool) {});
 }
 
 void Session::call_on(const std::string& address) {

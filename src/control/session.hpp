@@ -56,6 +56,7 @@ class Session {
   std::map<std::string, HttpClient::Request> calls_;
   Timer next_calls_;
   Time last_search_;
+  unsigned failed_starts_ = 0;  // of this machine's member, since it last had a vote
 };
 
 }  // namespace polder::control

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from faults.injuries import crash, members, rollbacks, spares, wait_until_protected
 from local_cluster import SANITIZER, program
 
 REFUSED = 2
@@ -56,6 +57,29 @@ def test_a_new_etcd_gets_its_own_flags_and_its_complaint_is_shown(start_job, wit
     result = start_job("--shape 3 --local 3", *COMMAND, env=with_etcd(body)).finish()
     assert result.status == REFUSED
     assert "not defined: -watch-progress-notify-interval" in result.stderr.splitlines()[-1]
+
+
+def test_a_keeper_that_cannot_start_is_passed_over(start_job, with_etcd, tmp_path):
+    full = tmp_path / "full"
+    body = (
+        f'case "$*" in *"--data-dir=$(/bin/cat {full})/control/"*)\n'
+        "  echo no space left on device >&2; exit 1;; esac\n"
+        f'exec {shutil.which("etcd")} "$@"'
+    )
+    full.write_text("nowhere")
+    options = "--shape 2x3 --local 6 --spares 1 --no-respawn"
+    job = start_job(options, program("mixer"), tmp_path, env=with_etcd(body))
+    status = wait_until_protected(job, also=spares)
+    full.write_text(spares(status)[0]["dir"])
+    crash(lost := members(status, 0)[2:])
+    status = wait_until_protected(job, without=lost)
+    assert [machine["pod"] for machine in status["machines"] if machine["keeper"]].count(1) == 3
+    (said,) = [event["text"] for event in job.events() if event["kind"] == "unfit"]
+    assert "It needs room" in said and said in job.stderr
+
+    crash(lost := [members(status, pod)[0] for pod in (0, 1)])
+    status = wait_until_protected(job, without=lost)
+    assert rollbacks(status) == [2, 1]
 
 
 def test_a_disk_that_is_too_small_for_etcd_is_named(start_job, tmp_path):

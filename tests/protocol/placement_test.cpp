@@ -75,6 +75,19 @@ TEST(Roster, KeepsTheStoreInOnePodWhileAnyHasThreeDomains) {
   EXPECT_EQ(keepers({view_of({0, 1, 1}), view_of({3, 3, 5}), view_of({6, 7, 7})}), "m0 m1 m3");
 }
 
+TEST(Roster, PassesOverUnfitKeepersWhileThereAreThreeOthers) {
+  Roster roster({Shape::parse("2x3"), 6}, {view_of({0, 1, 2}), view_of({3, 4, 5})});
+  const auto keepers_without = [&](std::initializer_list<int> numbers) {
+    std::set<MachineId> unfit;
+    for (const int number : numbers) unfit.insert(machine(number).id);
+    roster.set_unfit_keepers(unfit);
+    return names(roster.keepers());
+  };
+  EXPECT_EQ(keepers_without({2}), "m3 m4 m5");
+  EXPECT_EQ(keepers_without({2, 3}), "m0 m1 m4");
+  EXPECT_EQ(keepers_without({0, 1, 2, 3}), "m0 m1 m2");
+}
+
 TEST(Roster, IgnoresAnOlderView) {
   Roster roster({Shape::parse("3"), 3}, {view_of({0, 1, 2})});
   PodView newer = view_of({0, 7, 2});

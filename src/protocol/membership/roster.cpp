@@ -127,10 +127,16 @@ bool Roster::is_another_stranded(Pod own) const {
 }
 
 std::vector<Member> Roster::keepers() const {
+  std::vector<Member> fit = keepers_without(unfit_keepers_);
+  return fit.size() == kKeepers || unfit_keepers_.empty() ? fit : keepers_without({});
+}
+
+std::vector<Member> Roster::keepers_without(const std::set<MachineId>& excluded) const {
   std::vector<Member> scattered;
   for (const Pod pod : keeping_pods_) {
     std::vector<Member> together;
     for (const Member& member : view(pod).seats) {
+      if (excluded.contains(member.id)) continue;
       if (!shares_domain(together, member)) together.push_back(member);
       if (together.size() == kKeepers) return together;
       if (scattered.size() < kKeepers && !shares_domain(scattered, member))
@@ -140,6 +146,7 @@ std::vector<Member> Roster::keepers() const {
   // Two keepers would not outlive the crash of either.
   for (const Pod pod : keeping_pods_) {
     for (const Member& member : view(pod).seats) {
+      if (excluded.contains(member.id)) continue;
       if (scattered.size() == 2 && !includes(scattered, member.id)) scattered.push_back(member);
     }
   }

@@ -52,9 +52,12 @@ class Roster {
   }
 
   // All in the first pod that has the domains, so that one crash in every pod takes only one.
+  // Machines that are unfit count only if there are not three others.
   std::vector<Member> keepers() const;
+  void set_unfit_keepers(std::set<MachineId> machines) { unfit_keepers_ = std::move(machines); }
 
  private:
+  std::vector<Member> keepers_without(const std::set<MachineId>& excluded) const;
   void add_next_domain(std::vector<Member>& chosen, Pod pod, Seat seat) const;
   std::size_t offset(Seat seat) const { return seating_.seats(seating_.pod_of(seat)).offset(seat); }
 
@@ -63,6 +66,7 @@ class Roster {
   Range<Pod> keeping_pods_;
   std::map<Pod, PodView> views_;
   std::unordered_map<MachineId, Pod> pods_;
+  std::set<MachineId> unfit_keepers_;
 };
 
 }  // namespace polder

@@ -14,6 +14,13 @@ namespace polder::keys {
 inline const std::string kPlan = std::string(kWatchedPrefix) + "plan";
 inline const std::string kEnding = std::string(kWatchedPrefix) + "ending";
 
+// Why that machine's member of the store does not start, as text.
+inline const std::string kUnfit = std::string(kWatchedPrefix) + "unfit/";
+inline std::string unfit(MachineId id) { return fmt::format("{}{}", kUnfit, index(id)); }
+inline MachineId unfit_in(const std::string& key) {
+  return MachineId{std::stoull(key.substr(kUnfit.size()))};
+}
+
 inline const std::string kPods = "pod/";
 inline std::string pod(Pod pod) { return fmt::format("{}{}/", kPods, index(pod)); }
 inline Pod pod_in(const std::string& key) {

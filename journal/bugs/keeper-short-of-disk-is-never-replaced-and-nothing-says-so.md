@@ -1,16 +1,20 @@
-# A keeper that is short of disk is never replaced, and nothing said so
+# A keeper that was short of disk was never replaced, and nothing said so
 
-**Found by** independent testing of the core, by a model. **Half of it is open.**
+**Found by** independent testing of the core, by a model.
 
 **How it showed.** A spare with 40 MB free took a keeper's seat. Its pod stayed unprotected, and no message said why.
 
-**Cause.** Only the founding read etcd's complaint. The healer invites the same machine again and again, because
-`Roster::keepers` goes by the views alone.
+**Cause.** Only the founding read etcd's complaint. The healer invited the same machine again and again, because
+`Roster::keepers` went by the views alone.
 
-**Fix.** An invited machine whose member ends prints the complaint, which names the folder and the room needed. It is invited
-ever more rarely, and becomes a keeper once there is room.
+**Fix.** An invited machine whose member ends prints the complaint, which names the folder and the room needed. After three such starts in a
+row it writes that to the store, and to the events as `unfit`. Every machine then chooses the keepers without it, so all three move to the next pod
+if its own has no others. A substitute from another pod was dropped: one crash in every pod could then take two keepers. So was ending the agent, which would
+take a working machine from an unprotected pod.
 
-**Open.** No other machine takes its place, and no event is written. The protocol must learn that the machine is unfit.
-Ending its agent was considered and dropped: without a spare, that would take a working machine from a pod that is unprotected.
+**Cost.** About 10 s without protection, and up to three changes of members. The mark lasts as long as the agent's identity.
 
-**Test.** `Patience.ANewKeeperThatCannotStartSaysWhy` in `tests/control/patience_test.cpp`. The open half has none.
+**Left.** Where no three other seated machines can keep the store, as in a single pod of three, the machine is invited ever more rarely until it has room. The pod is not `protected` meanwhile.
+
+**Test.** `test_a_keeper_that_cannot_start_is_passed_over` in `tests/cli/test_host_limits.py`, `Roster.PassesOverUnfitKeepersWhileThereAreThreeOthers`,
+and `Patience.ANewKeeperThatCannotStartSaysWhy`.

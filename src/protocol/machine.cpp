@@ -90,6 +90,7 @@ class Machine::Parts {
   std::optional<SpareFileServer> spare_file_server_;  // while it is a spare in a run
   std::map<Pod, PodView> early_views_;                // that came before the plan
   std::vector<Member> keepers_;
+  std::set<MachineId> unfit_keepers_;  // also those that came before the plan
   MachineId root_{};
 
   Departure departure_{context_, self_.files};
@@ -258,6 +259,11 @@ void Machine::Parts::learn(const StoreEntry& entry) {
     if (!context_.plan) begin(decode<Plan>(entry.value));
   } else if (entry.key == keys::kEnding) {
     end(decode<Ending>(entry.value));
+  } else if (entry.key.starts_with(keys::kUnfit)) {
+    const MachineId id = keys::unfit_in(entry.key);
+    if (unfit_keepers_.insert(id).second && id == context_.self.id)
+      context_.emit(effect::Note{"unfit", entry.value});
+    if (context_.roster) choose_keepers();
   } else if (keys::is_view(entry.key)) {
     install(keys::pod_in(entry.key), decode<PodView>(entry.value));
   }
@@ -346,6 +352,7 @@ void Machine::Parts::take_seat() {
 }
 
 void Machine::Parts::choose_keepers() {
+  context_.roster->set_unfit_keepers(unfit_keepers_);
   if (std::vector<Member> keepers = context_.roster->keepers(); keepers != keepers_) {
     keepers_ = std::move(keepers);
     context_.emit(effect::ChooseKeepers{keepers_});

@@ -279,13 +279,13 @@ TEST(InputPublisher, StoresNoMoreCopiesThanTheWholeJobMayHave) {
   std::deque<Contents> contents(kMachines);
   std::deque<Publisher> publishers;
   std::size_t copied_bytes = 0;
-  const auto transact = [&](const Transaction& transaction, const std::function<void()>& answered) {
+  const auto transact = [&](const Transaction& transaction, const auto& answered) {
     for (const auto& [key, value] : transaction.put) {
       if (!holds_records({key})) copied_bytes += value.size();
       for (std::size_t at = 0; at < kMachines && holds_records({key}); ++at)
         publishers[at].hear(decode<Ledger>(value));
     }
-    answered();
+    answered(true);
   };
   for (Contents& own : contents) {
     const std::string content(Contents::kLargestCopyBytes, 'a' + publishers.size());
@@ -316,6 +316,43 @@ TEST(InputPublisher, GivesASlowStoreOneRecordForAllRepeatsAndMachines) {
   first.add(news);
   while (asked.size() < 5) loop.run_one();
   EXPECT_NE(asked.back().expect, asked.front().expect);
+}
+
+// All ask for room before any has heard of another.
+std::size_t copies_sent_by_many(bool does_the_first_die) {
+  constexpr std::size_t kMachines = 8;
+  asio::io_context loop;
+  Contents contents;
+  std::deque<Publisher> publishers;
+  std::deque<std::pair<Transaction, std::function<void(bool)>>> asked;
+  const Store store{[&](const auto& one, const auto& then) { asked.emplace_back(one, then); }};
+  const Ledger news{{"rain", {Record::Kind::kData, contents.keep("wet"), true, false, 4}}};
+  for (std::size_t at = 0; at < kMachines; ++at) {
+    publishers.emplace_back(loop, store, contents, kMachines).add(news);
+  }
+  while (asked.size() < kMachines) loop.run_one();
+
+  std::set<std::string> keys;
+  std::size_t copies = 0;
+  while (!std::ranges::all_of(publishers, &Publisher::is_settled)) {
+    if (asked.empty()) loop.run_one();
+    for (const auto& [transaction, answered] : std::exchange(asked, {})) {
+      const auto& [key, value] = *transaction.put.begin();
+      const bool is_record = holds_records({key});
+      const bool applied = keys.insert(key).second || transaction.expect.empty();
+      copies += is_record ? 0 : 1;
+      for (std::size_t at = 0; at < kMachines && is_record && applied; ++at) {
+        publishers[at].hear(decode<Ledger>(value));
+      }
+      if (!std::exchange(does_the_first_die, false)) answered(applied);
+    }
+  }
+  return copies;
+}
+
+TEST(InputPublisher, LeavesACopyToTheMachineThatAskedFirst) {
+  EXPECT_EQ(copies_sent_by_many(false), 1);
+  EXPECT_GE(copies_sent_by_many(true), 1);
 }
 
 TEST(InputLedger, HoldsAMillionPartsThatComeOneByOne) {

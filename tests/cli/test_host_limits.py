@@ -77,9 +77,9 @@ def test_a_keeper_that_cannot_start_is_passed_over(start_job, with_etcd, tmp_pat
     (said,) = [event["text"] for event in job.events() if event["kind"] == "unfit"]
     assert "It needs room" in said and said in job.stderr
 
-    crash(lost := [members(status, pod)[0] for pod in (0, 1)])
-    status = wait_until_protected(job, without=lost)
-    assert rollbacks(status) == [2, 1]
+    crash([members(status, pod)[1] for pod in (0, 1)])
+    status = job.wait_for(lambda now: rollbacks(now) == [2, 1])
+    job.wait_for_superstep(status["superstep"] + 10)
 
 
 def test_a_disk_that_is_too_small_for_etcd_is_named(start_job, tmp_path):

@@ -68,8 +68,9 @@ Gate::~Gate() {
 }
 
 Store Gate::store() {
-  const auto transact = [this](const Transaction& transaction, const std::function<void()>& then) {
-    control_->transact(transaction, posted_to(server_loop_, [then](bool) { then(); }));
+  const auto transact = [this](const Transaction& transaction,
+                               const std::function<void(bool)>& then) {
+    control_->transact(transaction, posted_to(server_loop_, then));
   };
   const auto list = [this](const std::string& prefix, const auto& then) {
     control_->list(prefix, posted_to(server_loop_, then));

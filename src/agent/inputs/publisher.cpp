@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "model/codec.hpp"
@@ -19,6 +20,8 @@ const std::string kWritten = "written/";
 // so short waits are rare: the share that has told grows exponentially, from about one machine.
 constexpr Duration kDelayForEachMachine = 1ms;
 constexpr Duration kRetry = 1s;
+constexpr int kDelaysBeforeATakeover = 200;
+constexpr Duration kLatestTakeover = 15s;
 
 // etcd takes 1.5 MiB and 128 keys in one request.
 constexpr std::size_t kChunkBytes = 256 << 10;
@@ -60,9 +63,11 @@ void Publisher::add(const Ledger& news) {
   if (news.empty()) return;
   const bool was_settled = is_settled();
   merge(unheard_, news);
-  if (!was_settled) return;
-  const double share = std::max(1 - earliness_(random_), 0.0);
-  send_after(std::chrono::duration_cast<Duration>(share * longest_delay_));
+  if (was_settled) send_after(share_of(longest_delay_));
+}
+
+Duration Publisher::share_of(Duration longest) {
+  return std::chrono::duration_cast<Duration>(std::max(1 - earliness_(random_), 0.0) * longest);
 }
 
 void Publisher::hear(const Ledger& records) {
@@ -82,7 +87,15 @@ void Publisher::hear(const Ledger& records) {
   const std::size_t before = size_of(unheard_);
   subtract(unheard_, records);
   if (size_of(unheard_) < before) has_moved_ = true;
-  if (has_room_.size() > asked_before && std::exchange(has_asked_, false)) send_after({});
+  if (has_room_.size() == asked_before) return;
+  const Duration longest = std::min(kDelaysBeforeATakeover * longest_delay_, kLatestTakeover);
+  takes_over_ = Time::clock::now() + kRetry + share_of(longest);
+  const auto is_own = [&](const auto& one) { return own_copies_.contains(one.second.digest); };
+  if (std::ranges::any_of(records, is_own)) send_after({});
+}
+
+bool Publisher::is_anothers(const Record& record) const {
+  return has_room_for(record) && !own_copies_.contains(record.digest);
 }
 
 bool Publisher::has_room_for(const Record& record) const {
@@ -99,16 +112,18 @@ void Publisher::send_after(Duration delay) {
 
 void Publisher::send() {
   send_after(kRetry);
-  if (send_copies()) return;
+  const bool defers = Time::clock::now() < takes_over_;
+  if (send_copies(defers)) return;
   Ledger batch = first_batch_of(unheard_);
+  std::erase_if(batch, [&](const auto& one) { return defers && is_anothers(one.second); });
+  if (batch.empty()) return;
   Ledger written;
-  bool asks = false;
+  std::vector<std::uint64_t> asked;
   for (auto& [name, record] : batch) {
-    asks = asks || (record.copied && !has_room_.contains(record.digest));
+    if (record.copied && !has_room_.contains(record.digest)) asked.push_back(record.digest);
     record.copied = has_room_for(record);
     if (record.written) written[name].written = true;
   }
-  has_asked_ = asks;
   // A repeat has the same key, and so has the same news from another machine. Each put goes to all
   // machines, so a slow store would otherwise get more to do than it does.
   const std::string value = encode(batch).header;
@@ -116,19 +131,20 @@ void Publisher::send() {
   const std::string key = fmt::format("{:016x}-{}", digest, batches_heard_.count(digest));
   Transaction transaction{.expect = {{kRecords + key, 0}}, .put = {{kRecords + key, value}}};
   if (!written.empty()) transaction.put[kWritten + key] = encode(written).header;
-  store_.transact(transaction, [this, asks] {
-    // Unless it has heard, and is sending the copies already.
-    if (!asks || has_asked_) send_after(std::max<Duration>(longest_delay_, 20ms));
+  store_.transact(transaction, [this, asked](bool applied) {
+    if (applied) own_copies_.insert(asked.begin(), asked.end());
+    const bool has_heard = applied && !asked.empty() && has_room_.contains(asked.front());
+    send_after(has_heard ? Duration() : std::max<Duration>(longest_delay_, 20ms));
   });
 }
 
 // False if the store has them all.
-bool Publisher::send_copies() {
+bool Publisher::send_copies(bool defers) {
   Transaction transaction;
   std::size_t bytes = 0;
   const auto has_room = [&] { return bytes < kChunkBytes && transaction.put.size() < kMostKeys; };
   for (const auto& [name, record] : unheard_) {
-    if (!has_room_for(record) || !has_room()) continue;
+    if (!has_room_for(record) || !has_room() || (defers && is_anothers(record))) continue;
     const std::size_t size = stamp_of(contents_.path_of_copy(record.digest)).value().size;
     for (std::size_t at = 0; at <= size && has_room(); at += kChunkBytes) {
       const std::string key = fmt::format("{}{:010}", prefix_of_copy(record.digest), at);
@@ -138,7 +154,7 @@ bool Publisher::send_copies() {
     }
   }
   if (transaction.put.empty()) return false;
-  store_.transact(transaction, [this, put = transaction.put] {
+  store_.transact(transaction, [this, put = transaction.put](bool) {
     for (const auto& [key, value] : put) stored_.insert(key);
     has_moved_ = true;
     send_after({});

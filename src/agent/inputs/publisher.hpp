@@ -4,7 +4,8 @@
 // one order. Of two machines that read different versions, the later finds out before its own
 // record comes back. A copy is stored before the record that names it, and fetched only by a
 // machine whose own file has changed. Before that, the record goes out without it: the store's
-// order then decides which files fit into the job's room for copies. The names of files that the
+// order then decides which files fit into the job's room for copies. The machine whose request got
+// there sends them, and the others only if that takes long. The names of files that the
 // job writes are also stored apart, where they are cheap to list.
 #pragma once
 
@@ -22,7 +23,7 @@ namespace polder::inputs {
 
 // As in Control.
 struct Store {
-  std::function<void(Transaction, std::function<void()> answered)> transact;
+  std::function<void(Transaction, std::function<void(bool applied)> answered)> transact;
   std::function<void(std::string prefix, std::function<void(std::vector<StoreEntry>)>)> list;
 };
 
@@ -44,9 +45,11 @@ class Publisher {
   void list_written(std::function<void(const Ledger&)> listed);
 
  private:
+  Duration share_of(Duration longest);
+  bool is_anothers(const Record& record) const;
   void send_after(Duration delay);
   void send();
-  bool send_copies();
+  bool send_copies(bool defers);
   bool has_room_for(const Record& record) const;
 
   Store store_;
@@ -58,7 +61,8 @@ class Publisher {
   bool has_moved_ = false;
   std::map<std::uint64_t, bool> has_room_;  // by digest, for each copy that was asked for
   std::uint64_t asked_bytes_ = 0;
-  bool has_asked_ = false;                      // and waits to hear it
+  std::set<std::uint64_t> own_copies_;          // whose request by this machine the store has taken
+  Time takes_over_;                             // from the machines that are to send the others
   std::multiset<std::uint64_t> batches_heard_;  // by digest
   Ledger unheard_;
   std::set<std::string> stored_;  // keys of copies

@@ -74,7 +74,7 @@ class CollectTest : public testing::Test {
       receipts.push_back(instead ? *instead : receiver.receive(part));
     };
     const auto receive = [&](Duration) {
-      const PartReceipt receipt = receipts.at(0);
+      PartReceipt receipt = receipts.at(0);
       receipts.pop_front();
       return receipt;
     };

@@ -174,12 +174,11 @@ def test_a_private_results_folder_stays_private(lab, launch, ticker):
 
 
 def test_a_link_that_takes_seconds_for_a_part_is_not_given_up(lab, launch, ticker):
-    job = launch(hosts="a")
-    job.wait_for_superstep(2)
     lab.run("a", *"tc qdisc add dev eth0 root tbf rate 1mbit burst 4k limit 1m".split())
-    content = os.urandom(600_000)
-    (lab.disk("a") / "results/map").write_bytes(content)
-    ticker.finish(job)
+    content = os.urandom(1_100_000)
+    (lab.disk("a") / "map").write_bytes(content)
+    then_link = ["sh", "-c", '"$@" && { ln map results/map || true; }', "-"]
+    ticker.finish(launch(hosts="a", command=[*then_link, *ticker.command]))
     assert (lab.work / "results/map").read_bytes() == content
 
 

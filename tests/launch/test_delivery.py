@@ -126,7 +126,7 @@ def test_the_same_command_prints_the_lines_that_a_host_kept(lab, launch, ticker)
     ticker.release()
     printed = first.finish().stdout.split()
     again = launch().finish()
-    assert again.status == 0 and len(printed) < 100
+    assert again.status == 0 and len(printed) < 100 and "anew" not in again.stderr
     assert list(dict.fromkeys(printed + again.stdout.split())) == ticker.LINES
     assert launch().finish().stdout == ""
 

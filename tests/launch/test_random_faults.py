@@ -38,8 +38,8 @@ class Campaign:
         (lab.work / "hosts").write_text("\n".join(lab.names) + "\n")
         self.launch()
 
-    def launch(self):
-        words = [*f"{OPTIONS} {self._saves}".split(), "--ssh", self._ssh.command]
+    def launch(self, more=""):
+        words = [*f"{OPTIONS} {self._saves} {more}".split(), "--ssh", self._ssh.command]
         where = {"directory": self._lab.work / "job", "prefix": self._lab.on(HEAD)}
         self.runs.append(self._start_job(words, *self._command, **where))
 
@@ -108,7 +108,8 @@ class Campaign:
             wait_until(lambda: not self._is_running(), "the job to end")
             for job in self.runs:  # a stand-in may be waiting for a host that it lost
                 job.kill()
-            self.launch()
+            lacks_voters = self.has_lost_a_disk and "--without-majority" in self.runs[-1].stderr
+            self.launch("--without-majority" if lacks_voters else "")
         return self.runs[-1].finish()
 
 

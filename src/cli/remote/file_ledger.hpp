@@ -6,18 +6,18 @@
 
 namespace polder::remote {
 
-struct FileVersion {
-  struct Copy {
-    Digest digest{};
-    std::uint32_t rights = 0;
-    POLDER_FIELDS(digest, rights)
-  };
+struct FileCopy {
+  Digest digest{};
+  std::uint32_t rights = 0;
+  POLDER_FIELDS(digest, rights)
+};
 
+struct FileVersion {
   FileStamp stamp;
-  std::uint32_t rights = 0;  // as in ListedFile
-  FileTime written;          // later than that of each earlier version of the name on this host
-  std::optional<Copy> copy;  // that has a receipt
-  bool is_touched = false;   // since it was last read, so that its bytes may differ from the copy's
+  std::uint32_t rights = 0;      // as in ListedFile
+  FileTime written;              // later than that of each earlier version of the name on this host
+  std::optional<FileCopy> copy;  // that has a receipt
+  bool is_touched = false;  // since it was last read, so that its bytes may differ from the copy's
   bool is_growing = false;
   bool is_inherited = false;  // from before this run, which may turn out to be of another job
 

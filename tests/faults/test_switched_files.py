@@ -273,14 +273,17 @@ def test_an_unchanged_job_resumes_in_a_copy_of_its_whole_folder(start_job, tmp_p
     assert "already finished" in model.finish().stderr
 
 
-def test_a_change_in_the_write_ahead_log_of_a_database_is_refused(model):
-    body = """
+@pytest.mark.parametrize("declaration", ["job.input('rates.db')", ""], ids=["input", "argument"])
+def test_a_change_in_the_write_ahead_log_of_a_database_is_refused(model, declaration):
+    body = f"""
         import sqlite3
-        job.input("rates.db")
+        {declaration}
         database = sqlite3.connect("rates.db")
         rate = lambda: database.execute("pragma user_version").fetchone()[0]
     """
-    case = Case("rates.db", in_a_database("rates.db", "wal"), body)
+    case = Case(
+        "rates.db", in_a_database("rates.db", "wal"), body, () if declaration else ("rates.db",)
+    )
     case.start(model)
     case.show(model, 2)
     expect_first_version_once_put_back(model, case)

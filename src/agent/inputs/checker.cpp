@@ -37,13 +37,8 @@ bool is_database(const std::string& file) {
   return std::string_view(start.data()) == "SQLite format 3";
 }
 
-// SQLite would read what is in there in place of the database's own pages.
-void check_write_ahead_log(const std::string& database) {
-  if (stamp_of(target_of(database) + "-wal").value_or(Stamp{}).size == 0) return;
-  throw UsageError(fmt::format(
-      "{} has changed, in its -wal file. Put it back to resume, or close the program that writes "
-      "it and pass --start-over",
-      database));
+std::string database_of(const std::string& file) {
+  return file.ends_with("-wal") ? file.substr(0, file.rfind('-')) : file;
 }
 
 // All files and folders in it, unless they are too many or too large to copy.
@@ -107,12 +102,12 @@ const Record* Checker::find(const std::string& name) const {
 }
 
 bool Checker::is_written(const std::string& name) const {
-  const Record* record = find(name);
-  return record != nullptr && record->written;
+  return inputs::is_written(ledger_, name);
 }
 
 void Checker::learn(const Ledger& news) {
-  if (const std::optional<std::string> name = merge(ledger_, news)) refuse(*name);
+  if (const std::optional<std::string> name = merge(ledger_, news); name && !is_written(*name))
+    refuse(*name);
   for (const auto& [name, record] : news) {
     if (record.written) open_files_.forget(name);
   }
@@ -174,7 +169,7 @@ void Checker::note_folder_digest(const std::string& name) {
   const std::uint64_t digest = digest_by_name(name, contents_).value();
   const Record* known = find(name);
   if (!known) return note(name, {Kind::kData, digest});
-  if (!known->written && known->digest != digest) refuse(name);
+  if (!is_written(name) && known->digest != digest) refuse(name);
 }
 
 // A part that is read only after a change could belong to another version than those read before.
@@ -237,7 +232,7 @@ Answer Checker::answer(const Question& question) {
     case Act::kUpdate:
       return update(name, question);
     case Act::kWrite:
-      return write(name);
+      return write(find(kLogOf + database_of(name)) ? database_of(name) : name);
     case Act::kResolve:
       names_.adopt_links_of(path);
       break;
@@ -405,9 +400,9 @@ Answer Checker::update(const std::string& name, const Question& question) {
   if (!record || record->written || record->kind != Kind::kData) return {};
   if (contents_.digest_of(name) != record->digest) refuse(name);
   open_files_.add(question.process, name, record->digest);
-  if (declared_.contains(name) && is_database(name)) {
-    databases_.insert(name);
-    check_write_ahead_log(name);
+  if (is_database(name)) {
+    note_folder_digest(kLogOf + name);
+    unwatched_.insert(kLogOf + name);
   }
   return {};
 }
@@ -467,10 +462,9 @@ void Checker::read_parts(const std::string& name, std::span<const input_socket::
 void Checker::check_open_files() {
   if (const std::optional<std::string> path = open_files_.find_overwritten(contents_))
     refuse(*path);
-  for (const std::string& name : databases_) check_write_ahead_log(name);
   for (const std::string& name : unwatched_) {
     const Record& record = ledger_.at(name);
-    if (!record.written && digest_by_name(name, contents_) != record.digest) refuse(name);
+    if (!is_written(name) && digest_by_name(name, contents_) != record.digest) refuse(name);
   }
 }
 

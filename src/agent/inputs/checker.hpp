@@ -114,8 +114,7 @@ class Checker {
   std::uint64_t code_accepted_in_ = 0;
   std::uint64_t data_accepted_in_ = 0;
   std::set<std::string> declared_;
-  std::set<std::string> databases_;  // among those, and opened
-  std::set<std::string> unwatched_;  // inputs of processes that do not say when they open them
+  std::set<std::string> unwatched_;  // inputs that are read with no word of when
   std::map<std::string, Opened> opened_;
   OpenFiles open_files_;
   Processes processes_;

@@ -15,7 +15,7 @@ namespace {
 bool has_changed(const Ledger& ledger, const std::string& name, Contents& contents) {
   using enum Record::Kind;
   const Record& record = ledger.at(name);
-  if (record.written || record.kind == kUnread || record.kind == kListing) return false;
+  if (is_written(ledger, name) || record.kind == kUnread || record.kind == kListing) return false;
   // The rest of a small folder has records of its own.
   if (record.kind == kSmallFolder) return !std::filesystem::is_directory(name);
   if (record.kind == kInParts || record.kind == kLargeFolder)

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "agent/inputs/names.hpp"
+
 namespace polder::inputs {
 
 std::optional<std::uint64_t> digest_by_name(const std::string& name, Contents& contents) {
@@ -17,6 +19,9 @@ std::optional<std::uint64_t> digest_by_name(const std::string& name, Contents& c
       const std::uint64_t digest = contents.digest_of(file).value_or(0);
       sum += digest_of_text(fmt::format("{} {}", file.native(), digest));
     }
+  } else if (name.starts_with(kLogOf)) {
+    const std::string log = target_of(name.substr(kLogOf.size())) + "-wal";
+    if (stamp_of(log).value_or(Stamp{}).size > 0) sum = contents.digest_of(log).value_or(0);
   } else {
     return contents.digest_of(name);
   }

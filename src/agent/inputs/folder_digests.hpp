@@ -1,7 +1,9 @@
-// Facts about a whole folder, which a ledger holds under names that read well in a message.
+// Facts about a whole folder or database, which a ledger holds under names that read well in a
+// message.
 #pragma once
 
 #include "agent/inputs/contents.hpp"
+#include "agent/inputs/ledger.hpp"
 
 namespace polder::inputs {
 
@@ -23,7 +25,7 @@ inline auto all_entries_of(const std::filesystem::path& folder) {
       folder, std::filesystem::directory_options::skip_permission_denied);
 }
 
-// Of a file, or of one of those prefixes followed by a folder. None if a file cannot be read, and
+// Of a file, or of one of those prefixes followed by a name. None if a file cannot be read, and
 // throws std::system_error if a folder cannot.
 std::optional<std::uint64_t> digest_by_name(const std::string& name, Contents& contents);
 

@@ -42,6 +42,11 @@ std::optional<std::string> merge(Ledger& into, const Ledger& news) {
   return conflict;
 }
 
+bool is_written(const Ledger& ledger, const std::string& name) {
+  const auto found = ledger.find(name.starts_with(kLogOf) ? name.substr(kLogOf.size()) : name);
+  return found != ledger.end() && found->second.written;
+}
+
 void overlay(Ledger& into, const Ledger& later) {
   for (const auto& [name, record] : later) {
     Record& known = into[name];

@@ -56,6 +56,11 @@ using Ledger = std::map<std::string, Record>;
 // process has seen the file arrive.
 inline const std::string kAbsenceOf = "the absence of ";
 
+// Followed by a database. SQLite reads what is in there in place of the database's own pages.
+inline const std::string kLogOf = "the -wal file of ";
+
+bool is_written(const Ledger& ledger, const std::string& name);
+
 // Gives the same in any order. Returns the name of a file of which the two have different versions.
 std::optional<std::string> merge(Ledger& into, const Ledger& news);
 

@@ -21,4 +21,5 @@ Left: the allocation stays idle if the node fails in the job's last 3 s. `--sign
 
 **Cost.** None.
 
-**Test.** `test_an_allocation_that_has_lost_its_script_ends_with_the_job` in `tests/launch/test_slurm.py`.
+**Test.** `test_an_allocation_that_has_lost_its_script_ends_with_the_job` in `tests/launch/test_slurm.py`, and
+`test_a_job_that_finished_unseen_is_not_said_to_start_anew` in `tests/launch/test_other_fleets.py`.

@@ -205,3 +205,18 @@ def test_a_lost_host_returns_after_polder_was_installed_again(lab, launch, ticke
     lab.run(victim["host"], "kill", "-KILL", victim["pid"])
     job.wait_for(lambda now: now["pods"][0]["rollbacks"] and len(now["machines"]) == 3)
     assert ticker.finish(job) == ticker.LINES
+
+
+def test_a_job_that_finished_unseen_is_not_said_to_start_anew(lab, launch, ticker):
+    options, directory = "--save-every job=2", lab.work / "job"
+    first = launch("abc", options, directory=directory)
+    stand_ins = [stand_in_of(first, one) for one in first.wait_for(is_protected)["machines"]]
+    events = directory / "events.jsonl"
+    wait_until(lambda: events.exists() and '"job_save"' in events.read_text(), "a job save")
+    for pid in [first.launcher.pid, *stand_ins]:
+        os.kill(pid, signal.SIGKILL)
+    ticker.release()
+    for host in "abc":
+        wait_until(lambda: "--job-dir" not in lab.run(host, "ps", "-eww", "-o", "args"), "the end")
+    again = launch("abc", options, directory=directory).finish()
+    assert "already finished" in again.stderr and "anew" not in again.stderr

@@ -14,4 +14,4 @@ the job has finished with all its lines printed, or if it was drained and let go
 **Cost.** None. The agent still waits out its limit for the disk first.
 
 **Test.** `test_a_job_that_finishes_while_its_archive_hangs_has_finished` in `tests/faults/test_hung_disks.py`, and `RecordsTheFinishWhileTheArchiveHangs`
-in `tests/agent/disk_test.cpp`. No test drains a machine whose disk then hangs.
+in `tests/agent/disk_test.cpp`. For the status, `test_a_host_whose_disk_hangs_exits_with_0_at_the_finish` in `tests/cli/test_cluster_form.py`. No test drains a machine whose disk then hangs.

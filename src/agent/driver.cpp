@@ -187,7 +187,8 @@ std::optional<Ending> Driver::run() {
 
 std::optional<std::string> Driver::find_hung_disk(Duration grace) {
   const Duration limit = std::max(options_.settings.cut_off, kLeastWaitForTheDisk) + grace;
-  if (disk_.standstill(clock()) <= limit) return std::nullopt;
+  if (std::max(disk_.standstill(clock()), inputs_.disk_standstill(clock())) <= limit)
+    return std::nullopt;
   return fmt::format("{}{} has not answered for {:g} s", options_.directory.string(),
                      options_.archive.empty() ? "" : " or the archive", seconds(limit));
 }
@@ -199,7 +200,10 @@ void Driver::abandon_disk(const std::string& why) {
   publish(clock());
   control_.reset();
   std::this_thread::sleep_for(kMemberReportGap);  // for those two, which may hang as well
-  std::_Exit(EX_TEMPFAIL);
+  const bool has_finished = ending_ && ending_->outcome == Outcome::kFinished &&
+                            output_.has_printed_all() && !output_.was_diverted();
+  const bool was_let_go = !ending_ && drain_was_asked_;
+  std::_Exit(has_finished || was_let_go ? EX_OK : EX_TEMPFAIL);
 }
 
 std::vector<std::string> Driver::peers() const {

@@ -101,6 +101,22 @@ def test_a_wrong_key_is_refused_and_sigterm_drains(start_machine, dawdler, tmp_p
     assert machines[0].status()["pods"][0]["rollbacks"] == 0
 
 
+def test_a_host_whose_disk_hangs_exits_with_0_at_the_finish(start_machine, dawdler, tmp_path):
+    held = {
+        "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
+        "ASAN_OPTIONS": "verify_asan_link_order=0",
+        "HELD_SYNCS_WHILE": str(tmp_path / "hung"),
+        "HELD_SYNCS_OF": "/machine2/record",
+    }
+    machines = [start_machine(number, "--cut-off-after 5", env=held) for number in range(3)]
+    machines[2].wait_for_superstep(2)
+    (tmp_path / "hung").touch()
+    dawdler.release()
+    results = [machine.finish(120) for machine in machines]
+    assert [result.status for result in results] == [0] * 3
+    assert "gives up on its disk" in results[2].stderr
+
+
 def test_a_drain_does_not_take_a_crash_for_a_departure(start_machine):
     machine = [start_machine(number) for number in range(3)][2]
     machine.wait_for_superstep(2)

@@ -15,6 +15,7 @@
 #include "cli/launch/progress_display.hpp"
 #include "cli/launch/saved_disks.hpp"
 #include "cli/remote/launcher.hpp"
+#include "cli/remote/line_order.hpp"
 #include "cli/status/status_text.hpp"
 #include "cli/terminal.hpp"
 #include "control/keepers/etcd_program.hpp"
@@ -130,6 +131,7 @@ std::optional<Ending> checking_output(const std::filesystem::path& directory,
 // Launches the job, and again after each halt that --resume-attempts covers.
 Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet) {
   if (settings.start_over) {
+    remote::LineOrder::forget(options.directory);
     std::random_device device;
     settings.own_job = JobId{std::uniform_int_distribution<std::uint64_t>()(device)};
   }

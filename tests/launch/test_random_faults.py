@@ -5,8 +5,6 @@ import random
 import signal
 import time
 
-import pytest
-
 from lab import HEAD, Ssh
 from launch.remote_processes import signal_on, signal_relay
 from local_cluster import program, run, signal_processes, wait_until
@@ -125,7 +123,8 @@ def test_status_0_means_that_all_has_arrived(lab, start_job, ticker, tmp_path, s
     ticker.release()
     result = campaign.finish()
     if result.status != 0 and campaign.has_lost_a_disk:
-        pytest.skip(f"a disk was lost, and the run says so: {result.stderr.splitlines()[-1]}")
+        assert result.stderr.splitlines()[-1].startswith("polder: ")
+        return  # it may have held the only copy of a file or a save, and the run says so
     assert result.status == 0, result.stderr
 
     got, wanted = files_in(lab.work / "results"), files_in(tmp_path / "results")

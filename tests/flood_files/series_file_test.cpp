@@ -446,6 +446,8 @@ TEST_F(ReadSeries, PassesOverNoPlaceAndNoChangeOfZone) {
   for (const char* header :
        {"Date Time,q", "time (Amsterdam time),q", "time (Local Time),q", "Valid Time,q",
         "Date (yyyy-mm-dd hh:mm),q", "time (ISO 8601),q", "Datum (TT.MM.JJJJ),q",
+        "Date (YYYY-MM-DD HH24:MI),q", "Date (reading),q", "Fecha (hora local),q",
+        "# Data: Near Real Time flow\ntime,q", "# Type: Continuous Time Series\ntime,q",
         "time (start of period),q", "# utc_offset: 2\ntime,q", "# London Time Series\ntime,q"}) {
     expect_hour(header + rows);
   }
@@ -502,12 +504,17 @@ TEST_F(ReadSeries, CountsFromTheDateThatALabelGives) {
   expect_hour("time (hours since 2024-07-01 00:00 +01:00),q\n13,1.5\n14,2");
   expect_hour("time (hours since 2024-07-01 12:00),q\n0,1.5\n1,2");
   expect_hour("# seconds since 2024-07-01T11:00:00Z\ntime,q\n3600,1.5\n7200,2");
+  expect_hour("# Design storm, 6 hours after 2024-07-01 06:00Z\ntime (s),q\n0,1.5\n3600,2");
+  expect_refusal("# hours from 2024-07-01 06:00Z\ntime,q\n0,1.5\n24,2", "may count from");
   expect_refusal("time (hours since 2024-07-01),q\n0,1.5\n24,2", "State its time_zone");
 }
 
 TEST_F(ReadSeries, PassesOverNoChangeOfUnitAndNoLooseLabel) {
   expect_refusal("t,q (m3/s)\n0,1\n# from here in l/s\n3600,900", "series.csv:3");
   expect_refusal("t,q (cfs)\n0,1\n3600,9 # now m3/s", "series.csv:3");
+  expect_hour("t,q (m3/s)\n0,1.5\n3600,2\n# peak = 2 m3/s");
+  expect_hour("t,h (m),remark\n0,1.5,\n3600,2,see Foot Bridge", 1.5, kLevel);
+  expect_refusal("t,q (m3/s)\n0,1\n# now in 1000 m3/s\n3600,2", "change the unit");
   expect_refusal("t,q (m3/s),remark\n0,1,\n3600,900,new logger in l/s", "series.csv:3");
   expect_refusal("t (s),q\n0,1\n# times in minutes from here\n3600,9", "series.csv:3");
   expect_hour("t,h (m),remark\n0,1.5,M\n# staff raised by 2 ft\n3600,2,checked in person", 1.5,

@@ -69,7 +69,14 @@ class UnitFinder {
 
   // For a comment or a remark among the rows, once the column's unit is settled.
   void refuse_change(const std::string& text, const std::string& place) const {
-    for (const Mention& mention : units_in(text, measure_)) {
+    // Unless a word leads up to them, "2.5 m3/s" is an amount and "Foot Bridge" a name.
+    static const std::regex leads_up(R"(\b(in|units?|to|now|x)\b)", std::regex::icase);
+    static const std::regex name(R"(\b[A-Z][a-z]+( [A-Z][a-z]+)+)");
+    const std::string start = text.substr(0, 1000);
+    const bool is_led_up_to = std::regex_search(start, leads_up);
+    for (const Mention& mention :
+         units_in(is_led_up_to ? start : std::regex_replace(start, name, " "), measure_)) {
+      if (!is_led_up_to && std::isdigit(mention.text[0] & 0xff) != 0) continue;
       // A lone letter is rather a flag.
       if (mention.text.size() < 2 || same_size(mention.size, size_.value_or(1))) continue;
       refuse(place, R"("{:.60}" seems to change the unit to {}. Convert the rows to one unit. {})",

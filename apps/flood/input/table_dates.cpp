@@ -5,6 +5,7 @@
 #include <functional>
 #include <regex>
 #include <set>
+#include <utility>
 
 #include "input/refuse.hpp"
 #include "input/text.hpp"
@@ -304,9 +305,9 @@ std::vector<double> seconds_of_dates(const Table& table, std::size_t column, std
 }
 
 double time_origin(const Table& table, const SeriesFile& file) {
-  static const std::regex since(
-      R"(([A-Za-z]+)[)\] ]+(?:since|after|from|seit|ab) +(\d{1,4}[-/.][^,;)\]]*[^,;)\] ]))",
-      std::regex::icase);
+  static const std::regex since(R"((\d[ -]?)?([A-Za-z]+)[)\] ]+(?:(since|seit)|after|from|ab) +()"
+                                R"(\d{1,4}[-/.][^,;)\]]*[^,;)\] ]))",
+                                std::regex::icase);
   if (!file.start) return 0;
   std::vector<Row> texts = table.notes;
   for (const Row& header : table.headers)
@@ -315,16 +316,26 @@ double time_origin(const Table& table, const SeriesFile& file) {
   for (const Row& row : texts) {
     const std::string text = row.cell(0).substr(0, 1000);
     std::smatch found;
-    if (!std::regex_search(text, found, since) || !looks_like_date(found.str(2)) ||
-        !(unit_size(found.str(1), kTimes) || labels_time(found.str(1))))
+    // "6 hours after" is an amount, and no unit.
+    if (!std::regex_search(text, found, since) || found[1].matched ||
+        !looks_like_date(found.str(4)) ||
+        !(unit_size(found.str(2), kTimes) || labels_time(found.str(2))))
       continue;
     const auto seconds_in = [&](const std::string& zone) {
       const Instant epoch =
-          DateReader(zone, file.date_format, file.has_own_zone).read(found.str(2), "", row.place);
+          DateReader(zone, file.date_format, file.has_own_zone).read(found.str(4), "", row.place);
       return std::chrono::duration<double>(epoch - *file.start).count();
     };
     const bool is_start = file.time_zone.empty() && seconds_in("UTC") == 0;
     const double seconds = is_start ? 0 : seconds_in(file.time_zone);
+    const bool is_title = std::cmp_less(&row - texts.data(), table.notes.size());
+    if (is_title && !found[3].matched && seconds != 0) {
+      refuse(
+          row.place,
+          R"(the times may count from {0}, which is not the start. If they do, write "since {0}". )"
+          "If not, take that out of this line.",
+          found.str(4));
+    }
     if (origin && origin != seconds) refuse(row.place, "the times count from two dates. Keep one.");
     origin = seconds;
   }

@@ -55,9 +55,9 @@ const std::set<std::string>& places() {
 // The database spells many zones, such as SGT and BRT, as numbers, so no list would have them all.
 std::string unknown_word_in(const std::string& label) {
   static const std::regex harmless(
-      R"(\d.*|[ymdhsjntf]+|[ymd]+t[hms]+|(ddmm)?[mo]+n?|mi|aaaa|[ap]m|iso\d*|format|local|ortszeit|clock|wall|)"
+      R"(\d.*|[ymdhsjntf]+\d*|[ymd]+t[hms]+|(ddmm)?[mo]+n?|mi|aaaa|[ap]m|iso\d*|format|local|ortszeit|clock|wall|)"
       "(date)?(time)?(stamp)?|start(ing)?|begin(ning)?|end(ing)?|of|the|at|and|in|period|interval|"
-      "days?|hours?|hrs?|min(ute)?s?|sec(ond)?s?|valid|obs(erved)?|forecast|out|dat|zeit",
+      "days?|hours?|hrs?|min(ute)?s?|sec(ond)?s?|valid|obs(erved)?|forecast|out|dat|zeit|hora",
       std::regex::icase);
   static const std::regex abbreviation(R"([A-Z]{1,3}T|[a-z]{2}t|WIB|wib|WITA|wita)");
   const std::string_view before_brackets =
@@ -66,7 +66,8 @@ std::string unknown_word_in(const std::string& label) {
   for (const std::string_view word : words) {
     const bool is_bracketed = word.data() >= before_brackets.data() + before_brackets.size();
     std::string text(word.substr(0, 40));
-    if ((is_bracketed || (words.size() > 1 && std::regex_match(text, abbreviation))) &&
+    const bool is_name = text != lower_case(text) || text.size() <= 4 || places().contains(text);
+    if (((is_bracketed && is_name) || (words.size() > 1 && std::regex_match(text, abbreviation))) &&
         !std::regex_match(text, harmless))
       return text;
   }
@@ -78,8 +79,9 @@ std::string unknown_word_in(const std::string& label) {
 std::string place_within(const std::string& text, bool is_label) {
   // In brackets, or after "in" or "are", any name before "time" is a zone's.
   static const std::regex named(
-      R"((?:[(\[:=] *|\b(?:in|are|is) +)((?!Local|Date|Start|End|Valid|Lead|Model|Real|Clock|Sampl))"
-      R"((?:[A-Z][A-Za-z]+ ){1,3})[Tt]ime\b(?! ?(series|step|zone)))");
+      R"((?:[(\[] *|\b(?:[Tt]imes?|[Dd]ates?|[Tt]imestamps?) *[:=] *|\b(?:in|are|is) +))"
+      R"(((?:(?!Local|Date|Start|End|Valid|Lead|Model|Real|Clock|Sampl)[A-Z][A-Za-z]+ ){1,3}))"
+      R"([Tt]ime\b(?! ?([Ss]eries|[Ss]tep|zone)))");
   static const std::regex before_time(R"(([A-Za-z]+)[ _](?:local )?time(?![a-z]| ?(series|step)))",
                                       std::regex::icase);
   static const std::regex stated(R"((?:time ?zone|zeitzone|\btz) *[:=] *(?!local)([^,;]*[^,; ]))",

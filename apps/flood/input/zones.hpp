@@ -23,7 +23,7 @@ bool is_abbreviation(const std::string& text, std::optional<std::chrono::minutes
 std::string zone_within(const std::string& text, bool in_any_case);
 
 // The place by whose clocks a text says that times go, as in "Japan Time". In a label of dates,
-// that is also any word in brackets that tells neither their format nor what they mark. Empty if
+// that is also any name in brackets that tells neither their format nor what they mark. Empty if
 // there is none.
 std::string place_within(const std::string& text, bool is_label);
 

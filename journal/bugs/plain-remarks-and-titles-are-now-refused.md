@@ -1,0 +1,18 @@
+# Plain titles, labels and remarks were refused
+
+**Found by** independent testing of a fix to the readers, by a model.
+
+**How it showed.** `# Type: Continuous Time Series`, `Date (reading)`, a footer `# peak = 3 m3/s` and the remark `see Foot Bridge`
+were each refused. `cd084d8` read them.
+
+**Cause.** The searches for an unknown zone and for a change of unit were too wide.
+
+**Fix.** A zone follows a colon only after a word on times. A long word in small letters is no place, unless the zones' database
+has it. An amount or a name changes no unit, unless a word such as `in` leads up to it.
+
+**Cost.** None.
+
+**Test.** `tests/flood_files/series_file_test.cpp`.
+
+**Still refused,** each with a remedy: the remark `rain in mm` beside a level, a column `sensor offset`, daily rows with a station
+number such as `0123`, and `25,120.5` in a column whose first value is NA.

@@ -173,12 +173,13 @@ class Stencil {
   // read the job's arrays and states.
   template <Plain T>
   Constant<T> constant(std::function<void(const Box<N>&, const FieldView<T, N>&)> load,
-                       const Value<T>& outside = {}) {
+                       const Value<T>& outside = {}, InSaves in_saves = InSaves::kNamed) {
     const core::Bytes bytes = core::bytes_of(outside);
     const auto raw_load = [load = std::move(load)](const core::RawSlice& raw) {
       load(core::narrow<N>(raw.box), {raw.next[0], raw.addressing});
     };
-    return {core_->add_field({core::FieldKind::kConstant, {bytes.begin(), bytes.end()}, raw_load})};
+    return {core_->add_field(
+        {core::FieldKind::kConstant, {bytes.begin(), bytes.end()}, raw_load, in_saves})};
   }
 
   // The cells that this worker holds now, to set or to read in place. The workers' boxes tile the

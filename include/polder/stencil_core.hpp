@@ -24,6 +24,9 @@ struct StencilOptions {
   bool threads = true;
 };
 
+// A save opens only for a program with the constants that it names.
+enum class InSaves : std::uint8_t { kNamed, kUnnamed };
+
 }  // namespace polder
 
 namespace polder::core {
@@ -85,6 +88,7 @@ struct FieldSpec {
   FieldKind kind = FieldKind::kStepped;
   std::vector<std::byte> outside;  // one element: the value of cells beyond the grid
   std::function<void(const RawSlice&)> load;
+  InSaves in_saves = InSaves::kNamed;
 };
 
 struct RawRules {

@@ -61,10 +61,13 @@ class Stencil : public core::Stencil, public core::Keepsake {
 
   std::size_t add_field(core::FieldSpec spec) override {
     if (is_in_use_) worker_.fail("a stencil's fields must be declared before it is first used");
-    // A state of that name makes all workers, and a save, agree on the fields.
-    worker_.declare_state(
-        fmt::format("stencil field {} of kind {}", fields_.size(), static_cast<int>(spec.kind)),
-        {core::Type::kPlain, spec.outside.size()}, spec.outside);
+    if (spec.in_saves == InSaves::kNamed) {
+      // A state of that name makes all workers, and a save, agree on the fields.
+      const auto number = std::ranges::count(fields_, InSaves::kNamed, &core::FieldSpec::in_saves);
+      worker_.declare_state(
+          fmt::format("stencil field {} of kind {}", number, static_cast<int>(spec.kind)),
+          {core::Type::kPlain, spec.outside.size()}, spec.outside);
+    }
     fields_.push_back(std::move(spec));
     nowhere_.push_back(nullptr);
     return fields_.size() - 1;

@@ -45,10 +45,22 @@ std::uint64_t stepped_digest(const Problem& problem, Index most_columns = 70) {
   return digest(old, grid);
 }
 
+// Steep in all directions, with sheets that start at once.
+Problem wet_hills() {
+  Problem problem = crowded_basin(75, 300);
+  problem.bed = field_of([](Index row, Index column) {
+    return (row * column) % 31 == 7 ? kWall
+                                    : 20 + 12 * std::sin(0.2 * row) * std::cos(0.3 * column);
+  });
+  problem.initial_depth =
+      field_of([](Index row, Index column) { return (row + column) % 19 < 6 ? 0.2 : 0; });
+  return problem;
+}
+
 TEST(Model, GivesTheReferenceBitsAtEveryVectorWidth) {
   for (const Problem& problem :
        {synthetic_problem("wet", 67, 150, 1), synthetic_problem("basin", 203, 200, 2),
-        crowded_basin(131, 400), puddles(60, 300, 40),
+        crowded_basin(131, 400), puddles(60, 300, 40), wet_hills(),
         with_warnings(with_weather(crowded_basin(139, 200)))}) {
     const std::uint64_t expected = run_serial(problem, nullptr).digest;
     for (const std::string& name : kernel::instruction_sets()) {

@@ -151,6 +151,50 @@ TEST(SteepSlope, AWeirIsNone) {
   EXPECT_NEAR(2 / crest / std::sqrt(9.81 * crest), 1.5, 0.02);
 }
 
+TEST(SteepSlope, HasItsNormalDepthInEveryDirection) {
+  constexpr Index kCells = 80;
+  for (const Edge edge : {Edge::kEast, Edge::kSouth, Edge::kWest, Edge::kNorth}) {
+    const bool is_row = edge == Edge::kEast || edge == Edge::kWest;
+    const bool is_forward = edge == Edge::kEast || edge == Edge::kSouth;
+    const Index row = is_row || is_forward ? 0 : kCells - 1;
+    const Index column = !is_row || is_forward ? 0 : kCells - 1;
+    const Answer answer(
+        {.rows = is_row ? 1 : kCells,
+         .columns = is_row ? kCells : 1,
+         .cell_size = 1,
+         .bed = field_of([=](Index y, Index x) { return (is_forward ? -0.1 : 0.1) * (y + x); }),
+         .duration = 100,
+         .inflows = {{{{row, column, row + 1, column + 1}}, Series::constant(2)}},
+         .outflows = {edge}});
+    for (const FinalCell& one : std::span(answer.cells).subspan(5, kCells - 10)) {
+      ASSERT_NEAR(one.greatest_depth / normal_depth(2, 0.1), 1, 0.01);
+    }
+  }
+}
+
+TEST(SteepSlope, BelowACrestDrawsNoMoreOverIt) {
+  const auto pond_behind = [](double back_slope) {
+    Problem problem = fed(slope_of(0, 2, 40, 1500), Series::constant(1));
+    problem.bed = field_of(
+        [=](Index, Index column) { return column < 20 ? -2 : -2 * back_slope * (column - 20); });
+    return Answer(problem).cells[10].depth;
+  };
+  EXPECT_NEAR(pond_behind(0.5), pond_behind(0.05), 0.002);
+}
+
+TEST(SteepSlope, RaisesNoFalseWavesInTheLakeAtItsFoot) {
+  for (const double slope : {0.03, 0.1, 0.3}) {
+    Problem problem = fed(slope_of(slope, 1, 60, 100), Series::constant(2));
+    problem.outflows.clear();
+    problem.initial_level = static_cast<float>(-30 * slope);
+    const Answer answer(problem);
+    for (Index column = 40; column < 59; ++column) {
+      ASSERT_NEAR(answer.cells[column].depth + slope * (59 - column), answer.cells[59].depth, 0.05)
+          << slope;
+    }
+  }
+}
+
 TEST(TimeStep, TheChosenOneDoesNotBackUpAWeir) {
   Problem problem = fed(slope_of(0, 10, 60, 8000), Series::constant(2));
   problem.bed = field_of([](Index, Index column) { return (column == 30) - 0.01 * column; });

@@ -15,13 +15,13 @@ Plane<T> plane_of(const polder::FieldView<T, 2>& view, const polder::Box<2>& box
 
 template <class T>
 polder::Constant<T> declare_constant(polder::Stencil<2>& stencil, const Problem& problem,
-                                     void (*read)(const Problem&, const Plane<T>&),
-                                     T outside = {}) {
+                                     void (*read)(const Problem&, const Plane<T>&), T outside = {},
+                                     polder::InSaves in_saves = polder::InSaves::kNamed) {
   return stencil.constant<T>(
       [&problem, read](const polder::Box<2>& box, const polder::FieldView<T, 2>& cells) {
         read(problem, plane_of(cells, box));
       },
-      outside);
+      outside, in_saves);
 }
 
 }  // namespace
@@ -34,6 +34,7 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
       east_(stencil_.field<float>()),
       south_(stencil_.field<float>()),
       bed_(declare_constant(stencil_, problem, read_bed, kWall)),
+      chutes_(declare_constant(stencil_, problem, read_chutes, 0.0F, polder::InSaves::kUnnamed)),
       uniform_roughness_(problem.manning * problem.manning),
       uniform_infiltration_(problem.infiltration),
       boxes_(job.list<Window>("boxes")) {
@@ -52,6 +53,7 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
 
 GroundView Fields::ground(const Slice& slice) const {
   GroundView ground{.bed = plane_of(slice.read(bed_), slice.box()),
+                    .chutes = plane_of(slice.read(chutes_), slice.box()),
                     .uniform_roughness = uniform_roughness_,
                     .uniform_infiltration = uniform_infiltration_};
   if (roughness_) ground.roughness = plane_of(slice.read(*roughness_), slice.box());

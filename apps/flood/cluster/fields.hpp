@@ -42,6 +42,7 @@ class Fields {
   polder::Field<float> east_;
   polder::Field<float> south_;
   polder::Constant<float> bed_;
+  polder::Constant<float> chutes_;
   float uniform_roughness_;
   std::optional<polder::Constant<float>> roughness_;
   std::optional<polder::Constant<CoastPlace>> masks_;

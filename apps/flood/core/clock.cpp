@@ -199,10 +199,10 @@ bool is_too_long(const Problem& problem, const Tick& tick, const Survey& water) 
 void refuse_step(const Problem& problem, const Tick& tick, const Survey& water, Index row,
                  Index column) {
   // Water also deepens by moving: a bore doubles at a wall, and a front falls into a ditch. Any of
-  // it may come to run as fast as the scheme allows.
+  // it may come to run as fast as the scheme allows, and on a chute a current gains as it deepens.
   const float depth = 2 * water.deepest + 1;
-  const double advice =
-      1 / pace_for(problem, {depth, std::sqrt(depth * scheme::kMostSquaredSpeed)}, kAim);
+  const float speed = std::max(std::sqrt(depth * scheme::kMostSquaredSpeed), 2 * water.fastest);
+  const double advice = 1 / pace_for(problem, {depth, speed}, kAim);
   const bool is_unstable = is_too_long(problem, tick, {.deepest = water.deepest});
   throw InputError(
       fmt::format("a time step of {:.3g} s {} at {:.6g} s, where the water in row {}, column {} "

@@ -66,6 +66,16 @@ HWY_INLINE Vector grain_scale(Vector depth) {
                  hn::BitCast(Wide(), hn::Set(bits, scheme::kExponentBits)));
 }
 
+HWY_INLINE Vector east_chute(Vector chutes) {
+  const hn::RebindToUnsigned<Wide> bits;
+  return hn::And(chutes, hn::BitCast(Wide(), hn::Set(bits, scheme::kUpperHalf)));
+}
+
+HWY_INLINE Vector south_chute(Vector chutes) {
+  const hn::RebindToUnsigned<Wide> bits;
+  return hn::BitCast(Wide(), hn::ShiftLeft<scheme::kChuteBits>(hn::BitCast(bits, chutes)));
+}
+
 // As scheme::Face.
 struct Faces {
   Vector flow;
@@ -77,12 +87,12 @@ struct Faces {
 struct Forces {
   // Both may be no number at all where the face is dry.
   Vector pushed;
-  Vector down_slope;  // the squared speed that the bed's fall allows
+  Vector down_slope;  // the squared speed that the chute allows
   hn::Mask<Wide> wet;
 };
 
 // `crossing` is the sum of both sides', and `friction` that of their roughness, times the step's.
-HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vector bed,
+HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vector chute, Vector bed,
                             Vector next_bed, Vector depth, Vector next_depth, Vector crossing,
                             Vector friction) {
   const Vector level = bed + depth;
@@ -95,19 +105,20 @@ HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vecto
   const Vector lower = hn::IfThenElse(bed > next_bed, next_depth, depth);
   const Vector fall = hn::Min(hn::Abs(bed - next_bed), all(step.most_fall));
   const Vector normal_per_fall = power / (face * friction);
-  const Vector free_fall = fused(all(-2), hn::Max(lower - upper, all(0)), fall);
-  const Vector squared_normal = hn::Min(normal_per_fall * free_fall, all(step.cap * step.cap));
   const Vector per_both = all(1) / (depth + next_depth);
+  const Vector front = hn::Min(normal_per_fall * (fall + fall), all(step.cap * step.cap)) *
+                       ((upper - lower) * per_both);
   const Vector half_current = flow * per_both;
-  const Vector haste = hn::Max(half_current * half_current, all(0.25F) * squared_normal) * per_both;
+  const Vector haste = hn::Max(half_current * half_current, all(0.25F) * front) * per_both;
   const Vector gravity = all(step.gravity) * hn::Max(haste * all(scheme::kHaste), all(1));
   const Vector force = fused(face * (next_level - level), power, drag * flow) /
                        fused(drag, gravity + gravity, power);
   const Vector evenness = upper / hn::Max(lower, all(step.dry_depth));
   const Vector share = hn::Min(hn::Max(fused(all(scheme::kShareOfEven), evenness, all(-1)), all(0)),
                                all(scheme::kMostShare));
-  return {fused_minus(gravity, force, flow), (share * share) * (normal_per_fall * fall),
-          face >= all(step.dry_depth)};
+  const Vector pushed = fused_minus(gravity, force, flow);
+  const Vector ahead = hn::IfThenElse(pushed > all(0), chute, hn::Neg(chute));
+  return {pushed, (share * share) * (normal_per_fall * ahead), face >= all(step.dry_depth)};
 }
 
 HWY_INLINE Faces apply(const scheme::Coefficients& step, const Forces& forces, Vector flow,

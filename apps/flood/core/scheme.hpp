@@ -29,11 +29,15 @@ inline constexpr double kFlowLimit = 0.25;
 inline constexpr double kMostFroude = 1.5;
 inline constexpr float kMostSquaredSpeed = static_cast<float>(kMostFroude * kMostFroude * kGravity);
 
-// Down a slope it may pass that, up to a share of its normal speed: Manning's for the fall of the
-// bed. The share is kShareOfEven times the upper cell's depth over the lower one's, less 1. So an
-// even sheet or a front runs free, and a weir, which falls into deeper water, does not.
+// Down a slope it may pass that, up to a share of its normal speed: Manning's for the face's chute.
+// The share is kShareOfEven times the upper cell's depth over the lower one's, less 1. So an even
+// sheet or a front runs free, and a fall into deeper water does not.
 inline constexpr float kShareOfEven = 2.2F;
 inline constexpr float kMostShare = 1.1F;
+
+// A face's chute is the bed's fall across it, up to this many times the fall that leads to it. So
+// the crest of a weir or a levee has none, whatever lies below it.
+inline constexpr float kMostSteepening = 4;
 inline constexpr double kSteepestBed = 0.5;  // beyond which water falls rather than flows
 
 // With no advection, a flow breaks into surges once a flood wave, at 5/3 of the current, outruns
@@ -42,9 +46,10 @@ inline constexpr double kSteepestBed = 0.5;  // beyond which water falls rather 
 // the grid, and within kFlowLimit it keeps the waves within kWaveLimit. This current is the flow
 // over the mean of both depths: by the greater, a front would heap up.
 //
-// On a slope it is at least the normal speed. A face that a front has just reached would otherwise
-// gather speed from rest, while the water behind it piles up. Twice any deepening is taken off the
-// bed's fall for that, so that the bed of a lake counts for nothing.
+// A face that a front has just reached would gather speed from rest, while the water behind it
+// piles up. So on a slope, the squared current is at least twice that of the normal speed, times
+// the loss of depth downhill over the sum of both depths. Deep water has a great normal speed, and
+// the waves of a lake would grow if they could switch all of it on and off.
 inline constexpr double kWaveOverCurrent = 7;
 inline constexpr float kHaste = static_cast<float>(8 * kWaveOverCurrent / kGravity);
 
@@ -123,6 +128,21 @@ struct Side {
   float crossing = 0;   // the sum of the cell's two flows at right angles to the face's
 };
 
+// The chutes of a cell's east and south faces share one float. Each keeps its upper half.
+inline constexpr int kChuteBits = 16;
+inline constexpr std::uint32_t kUpperHalf = ~0U << kChuteBits;
+
+inline float pack_chutes(float east, float south) {
+  return std::bit_cast<float>((std::bit_cast<std::uint32_t>(east) & kUpperHalf) |
+                              (std::bit_cast<std::uint32_t>(south) >> kChuteBits));
+}
+inline float east_chute(float chutes) {
+  return std::bit_cast<float>(std::bit_cast<std::uint32_t>(chutes) & kUpperHalf);
+}
+inline float south_chute(float chutes) {
+  return std::bit_cast<float>(std::bit_cast<std::uint32_t>(chutes) << kChuteBits);
+}
+
 // What a step does at a face.
 struct Face {
   float flow = 0;   // m2/s, for the next step
@@ -130,11 +150,12 @@ struct Face {
   float speed = 0;  // m/s, that the water which is given would have but for the step's cap
 };
 
-// `flow` is the old flow from `here` to `next`.
+// `flow` is the old flow from `here` to `next`, and `chute` is in m, downward in that direction.
 //
 // Friction is implicit, by one step of Newton's method from the old flow. So a steady flow does not
 // depend on the time step, and a thin, fast one does not swing from step to step.
-inline Face step_face(const Coefficients& step, float flow, const Side& here, const Side& next) {
+inline Face step_face(const Coefficients& step, float flow, float chute, const Side& here,
+                      const Side& next) {
   const float level = here.bed + here.depth;
   const float next_level = next.bed + next.depth;
   const float deeper = std::max(here.depth, next.depth);
@@ -151,11 +172,11 @@ inline Face step_face(const Coefficients& step, float flow, const Side& here, co
   const float lower = here.bed > next.bed ? next.depth : here.depth;
   const float fall = std::min(std::abs(here.bed - next.bed), step.most_fall);
   const float normal_per_fall = power / (face * friction);  // of the squared speed
-  const float free_fall = std::fma(-2.0F, std::max(lower - upper, 0.0F), fall);
-  const float squared_normal = std::min(normal_per_fall * free_fall, step.cap * step.cap);
   const float per_both = 1 / (here.depth + next.depth);
+  const float front =
+      std::min(normal_per_fall * (fall + fall), step.cap * step.cap) * ((upper - lower) * per_both);
   const float half_current = flow * per_both;
-  const float haste = std::max(half_current * half_current, 0.25F * squared_normal) * per_both;
+  const float haste = std::max(half_current * half_current, 0.25F * front) * per_both;
   const float gravity = step.gravity * std::max(haste * kHaste, 1.0F);
   const float force = std::fma(face * (next_level - level), power, drag * flow) /
                       std::fma(drag, gravity + gravity, power);
@@ -165,7 +186,8 @@ inline Face step_face(const Coefficients& step, float flow, const Side& here, co
   const float evenness = upper / std::max(lower, step.dry_depth);
   const float share = std::clamp(std::fma(kShareOfEven, evenness, -1.0F), 0.0F, kMostShare);
   const float most_speed =
-      std::sqrt(std::max(giver * kMostSquaredSpeed, (share * share) * (normal_per_fall * fall)));
+      std::sqrt(std::max(giver * kMostSquaredSpeed,
+                         (share * share) * (normal_per_fall * (pushed > 0 ? chute : -chute))));
   const float most = giver * std::min(most_speed, step.cap);
   const float capped = std::clamp(pushed, -most, most);
   const float kept = std::fma(capped, kNewShare, std::fma(flow, kOldShare, step.rounder));

@@ -83,3 +83,31 @@ On slopes so jagged that the bed rises at many faces, a sudden flow still oversh
 it took, since its currents are faster. Merewether keeps its step of 0.05 s and its 0.121 m, and takes 20,297 chosen steps for 19,782. All digests change.
 
 **Test:** `tests/flood/test_steep_slope.py`, and `SteepSlope` in `tests/flood_core/step_test.cpp`.
+
+## What that cure broke: lakes and crests
+
+A second look at it, on other ground, found three faults.
+
+- **False waves in a lake.** Deep water over a steep bed has a great normal speed, and a wave switched nearly all of the face's inertia off and
+  on. With a slope running into a lake, the level differed by up to 2.08 m along the lake, where it had differed by 0.08 m. The normal speed now
+  counts only in proportion to the loss of depth downhill, which is whole at a front and none in a lake. The worst of those 12 lakes has 0.03 m.
+- **Heads over weirs and levees fell,** by up to 28% over 24 weirs and by 35% over a levee. Two cells cannot tell a crest from a slope. So the cap goes
+  by a face's chute: its fall, up to four times the fall that leads to it. Those heads are again what they were before the cure.
+- **A refusal could advise a step that was refused too,** since the advice assumed a Froude number of 1.5.
+
+The fall that leads to a face is beyond the stencil's reach, so the chutes are a constant of their own. A save names a stencil's constants, and those
+of `cd084d8` would not open with one more. `InSaves::kUnnamed` is there for that.
+
+What failed:
+
+- A cap that also went by the surface's fall was too stiff, and left 2 of 144 slopes swinging by a third.
+- A cap by the chute alone, without the ratio of depths, let a chain of pits in a diagonal valley slosh to 5.3 m, for 3.6 m.
+- Asking the next face to fall too cured that, but left peaks in such valleys higher than the ratio does.
+
+**Still so:** A sudden flow down a V-shaped valley at an angle to the grid, or down a jagged slope, can overshoot as it fills the hollows. Peaks in 18 such valleys are 19% lower
+than before the cure on average, and 5% higher in the worst. One of them, whose floor is a chain of pits 1.4 m deep, sloshes under a steady inflow, as it did before. Final depths on jagged slopes
+are 2% greater than with the face's own fall.
+
+**Cost:** 4 bytes a cell, and a second reading of the terrain whenever a worker loads it. COST Merewether takes 20,237 chosen steps. Digests change.
+
+**Test:** `SteepSlope` in `tests/flood_core/step_test.cpp`: `RaisesNoFalseWavesInTheLakeAtItsFoot`, `BelowACrestDrawsNoMoreOverIt` and `RefusesALongStepWithOneThatDoes`.

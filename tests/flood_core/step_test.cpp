@@ -195,6 +195,20 @@ TEST(SteepSlope, RaisesNoFalseWavesInTheLakeAtItsFoot) {
   }
 }
 
+TEST(SteepSlope, RefusesALongStepWithOneThatDoes) {
+  Problem problem = fed(slope_of(0.3, 2, 60, 60), Series::constant(1));
+  problem.manning = 0.012F;
+  problem.time_step = 0.06;
+  try {
+    run_serial(problem, nullptr);
+    FAIL() << "the step was taken";
+  } catch (const InputError& error) {
+    const std::string message = error.what();
+    problem.time_step = std::stod(message.substr(message.rfind('=') + 1));
+  }
+  EXPECT_NEAR(Answer(problem).cells[30].depth / normal_depth(0.012 / 0.03, 0.3), 1, 0.01);
+}
+
 TEST(TimeStep, TheChosenOneDoesNotBackUpAWeir) {
   Problem problem = fed(slope_of(0, 10, 60, 8000), Series::constant(2));
   problem.bed = field_of([](Index, Index column) { return (column == 30) - 0.01 * column; });

@@ -108,6 +108,6 @@ What failed:
 than before the cure on average, and 5% higher in the worst. One of them, whose floor is a chain of pits 1.4 m deep, sloshes under a steady inflow, as it did before. Final depths on jagged slopes
 are 2% greater than with the face's own fall.
 
-**Cost:** 4 bytes a cell, and a second reading of the terrain whenever a worker loads it. COST Merewether takes 20,237 chosen steps. Digests change.
+**Cost:** 4 bytes a cell, and a second reading of the terrain whenever a worker loads it. Wet cells took 9 to 38% more CPU time than with that cure, in three runs on a very busy host. Merewether takes 20,237 chosen steps. Digests change.
 
 **Test:** `SteepSlope` in `tests/flood_core/step_test.cpp`: `RaisesNoFalseWavesInTheLakeAtItsFoot`, `BelowACrestDrawsNoMoreOverIt` and `RefusesALongStepWithOneThatDoes`.

@@ -90,6 +90,11 @@ def test_a_unit_counts_under_other_names(folder, key):
     assert_heights(folder, '"dem.zarr"')
 
 
+def test_a_unit_may_be_given_twice(folder):
+    array(HEIGHTS, Units="m", UNITS="m").to_zarr(folder.path / "dem.zarr")
+    assert_heights(folder, '"dem.zarr"')
+
+
 def test_ground_at_a_fill_value_of_0_is_not_taken_for_a_wall(folder):
     ground = np.where(GROUND < 0.2, 0, GROUND)
     array(ground).to_zarr(folder.path / "dem.zarr", encoding={"z": {"_FillValue": 0}})

@@ -25,15 +25,15 @@ std::string unit_in_prj(GDALDataset& dataset) {
 }
 
 std::optional<double> declared_unit(GDALDataset& dataset, const OGRSpatialReference& crs,
-                                    const RasterFile& file, const std::string& hidden_unit) {
+                                    const RasterFile& file, std::vector<std::string> units) {
   const std::string remedy = "State the unit of its values, as in " + file.stating(R"(unit = "m")");
   std::optional<double> size;
   const char* name = "";
   if (crs.IsVertical()) size = crs.GetTargetLinearUnits("VERT_CS", &name);
   std::string named = name;
-  for (const std::string& text :
-       {std::string(dataset.GetRasterBand(1)->GetUnitType()), attribute(dataset, "units"),
-        attribute(dataset, "unit"), hidden_unit, unit_in_prj(dataset)}) {
+  units.insert(units.end(), {dataset.GetRasterBand(1)->GetUnitType(), attribute(dataset, "units"),
+                             attribute(dataset, "unit"), unit_in_prj(dataset)});
+  for (const std::string& text : units) {
     if (text.empty() || lower_case(text) == "unknown") continue;
     const auto other = unit_size(text, kHeights);
     if (!other)
@@ -90,8 +90,8 @@ std::string Heights::statement() const {
 }
 
 Heights heights_of(GDALDataset& dataset, const OGRSpatialReference& crs, const RasterFile& file,
-                   const std::string& hidden_unit) {
-  return {file.unit ? file.unit : declared_unit(dataset, crs, file, hidden_unit),
+                   const std::vector<std::string>& hidden_units) {
+  return {file.unit ? file.unit : declared_unit(dataset, crs, file, hidden_units),
           file.downwards ? *file.downwards : counts_downwards(dataset, crs, file)};
 }
 

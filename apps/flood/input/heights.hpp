@@ -18,6 +18,6 @@ struct Heights {
 // What the scenario states, or else what the band, its coordinate system and its attributes say.
 // Throws InputError if they disagree, or name a unit that is no length.
 Heights heights_of(GDALDataset& dataset, const OGRSpatialReference& crs, const RasterFile& file,
-                   const std::string& hidden_unit = "");
+                   const std::vector<std::string>& hidden_units = {});
 
 }  // namespace flood

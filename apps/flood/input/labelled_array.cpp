@@ -236,7 +236,7 @@ StoredBand LabelledArray::band(std::optional<std::size_t> dimension, Index index
                   .transform = transform_,
                   .crs = crs_,
                   .axis_unit = axis_unit_,
-                  .hidden_unit = attribute(*array_, "Units") + attribute(*array_, "UNITS"),
+                  .hidden_units = {attribute(*array_, "Units"), attribute(*array_, "UNITS")},
                   .array_name = array_->GetName(),
                   .transposed = x_ < y_,
                   .index = index};

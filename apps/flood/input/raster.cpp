@@ -68,7 +68,7 @@ Raster::Raster(RasterFile file, Holds holds, std::optional<StoredBand> band)
   // A depth of water is positive, whichever way its file counts.
   if (holds_ == Holds::kDepths) file_.downwards = false;
   if (!band_.array_name.empty()) values_.SetDescription(band_.array_name.c_str());
-  if (holds_lengths()) heights_ = heights_of(*band_.dataset, band_.crs, file_, band_.hidden_unit);
+  if (holds_lengths()) heights_ = heights_of(*band_.dataset, band_.crs, file_, band_.hidden_units);
   if (doubts_zero()) band_.valid->keep_zero();
   place();
 }

@@ -32,14 +32,14 @@ struct RasterFile {
 // One band as it is stored, with all that its file says of its position.
 struct StoredBand {
   GDALDatasetUniquePtr dataset;
-  std::optional<ValidValues> valid;   // of an array
-  std::array<double, 6> transform{};  // as GDAL's, from the corner of the first cell
-  OGRSpatialReference crs{nullptr};   // empty if unknown
-  std::string axis_unit;              // if the coordinates have one of their own
-  std::string hidden_unit;  // of an array's values, in an attribute that GDAL does not pass on
-  std::string array_name;   // empty unless it is netCDF or Zarr
-  bool transposed = false;  // the array, but not the dataset, has x before y
-  Index index = 0;          // among the array's grids
+  std::optional<ValidValues> valid;       // of an array
+  std::array<double, 6> transform{};      // as GDAL's, from the corner of the first cell
+  OGRSpatialReference crs{nullptr};       // empty if unknown
+  std::string axis_unit;                  // if the coordinates have one of their own
+  std::vector<std::string> hidden_units;  // in attributes that GDAL does not pass on
+  std::string array_name;                 // empty unless it is netCDF or Zarr
+  bool transposed = false;                // the array, but not the dataset, has x before y
+  Index index = 0;                        // among the array's grids
   std::optional<ZarrChunks> chunks;
 };
 

@@ -111,3 +111,9 @@ are 2% greater than with the face's own fall.
 **Cost:** 4 bytes a cell, and a second reading of the terrain whenever a worker loads it. Wet cells took 9 to 38% more CPU time than with that cure, in three runs on a very busy host. Merewether takes 20,237 chosen steps. Digests change.
 
 **Test:** `SteepSlope` in `tests/flood_core/step_test.cpp`: `RaisesNoFalseWavesInTheLakeAtItsFoot`, `BelowACrestDrawsNoMoreOverIt` and `RefusesALongStepWithOneThatDoes`.
+
+## Saves with a step that is now too long
+
+The releases did not check a given `time_step` against currents, and a job cannot change its step. So their saves on steep ground were refused on a resume. Such a job now
+goes on, and its step holds those currents back, as it did. It is known by its saved digest of the inputs, to which new jobs add 1.
+`tests/flood/test_format_2.py` resumes one of `cd084d8`. No save of `b48aecc` on such ground was tried.

@@ -51,3 +51,21 @@ def test_a_state_gives_a_hot_start(folder):
     assert run(program("polder-flood"), folder / "hot.toml", "--out", folder / "hot").digest
     assert read_table(folder / "hot/balance.csv")[0] == read_table(folder / "first/balance.csv")[-1]
     assert_ends_like_a_new_run(folder, folder / "hot", "chosen.toml")
+
+
+def test_a_save_keeps_a_time_step_that_a_new_run_is_refused(tmp_path, start_job):
+    """format-2-steep.tar.xz is from the same commit, which let a step hold currents back."""
+    shutil.unpack_archive(Path(__file__).parent / "format-2-steep.tar.xz", tmp_path)
+    new = run(program("polder-flood"), tmp_path / "steep.toml", "--out", tmp_path / "new")
+    assert "would hold a current back" in new.stderr
+    job = start_job(
+        "--shape 2 --local 3 --accept-changed-program",
+        *(program("polder-flood"), "steep.toml", "--out", "out", "--exchange-every", 12),
+        directory=tmp_path / "steep-job",
+        prefix=["env", "-C", tmp_path],
+    )
+    assert job.finish().digest
+    assert job.status()["resumed_from"] > 0
+    end = read_table(tmp_path / "out/balance.csv")[-1]
+    assert float(end["inflow"]) == pytest.approx(16 * 60_000)
+    assert abs(float(end["error"])) < 0.01

@@ -15,17 +15,24 @@
 namespace flood {
 namespace {
 
-void check_inputs(polder::Job& job, const Problem& problem, bool keeps_results) {
+// Jobs of the releases that let a given time step hold currents back saved their inputs without it.
+constexpr std::uint64_t kRefusesHeldCurrents = 1;
+
+// Returns whether the job is one of those.
+bool check_inputs(polder::Job& job, const Problem& problem, bool keeps_results) {
   const auto inputs_of = [&](std::uint64_t fingerprint) {
     return mix(mix(fingerprint) + keeps_results) + std::bit_cast<std::uint64_t>(problem.start_time);
   };
   // Saved state comes back as it was.
   const std::uint64_t inputs = inputs_of(problem.fingerprint);
-  const std::uint64_t saved = job.get(job.state("inputs", inputs));
-  if (saved == inputs) return;
-  if (problem.earlier_fingerprints &&
-      std::ranges::count(problem.earlier_fingerprints(), saved, inputs_of) > 0)
-    return;
+  const std::uint64_t saved = job.get(job.state("inputs", inputs + kRefusesHeldCurrents));
+  const auto is_ours = [&](std::uint64_t found) {
+    return found == inputs ||
+           (problem.earlier_fingerprints &&
+            std::ranges::count(problem.earlier_fingerprints(), found, inputs_of) > 0);
+  };
+  if (is_ours(saved - kRefusesHeldCurrents)) return false;
+  if (is_ours(saved)) return true;
   throw InputError(
       "the scenario, a file that it names, or an option has changed since this job began, or "
       "differs between machines. Only the duration and the rows of series may change, and a "
@@ -203,8 +210,10 @@ void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index>
                   Bulletins* bulletins) {
   const bool keeps_results = static_cast<bool>(open_results);
   const auto old = format_1::OldForecast::take_over(job, problem, exchange_every, keeps_results);
-  check_inputs(job, problem, keeps_results);
-  Forecast forecast(job, problem, exchange_every, keeps_results, frame_store,
+  // A job cannot change its time step, so it keeps one that was accepted when it began.
+  Problem given = problem;
+  if (check_inputs(job, problem, keeps_results) || old) given.may_hold_currents = true;
+  Forecast forecast(job, given, exchange_every, keeps_results, frame_store,
                     old ? std::optional(old->frame_chunk()) : std::nullopt, bulletins);
   old ? forecast.start_from(*old) : forecast.start();
   forecast.finish(forecast.run(), open_results);

@@ -154,7 +154,7 @@ struct Problem {
   double start_time = 0;            // where the earlier run ended
   double duration = 0;              // from time 0
   std::optional<double> time_step;  // chosen as the run goes if absent
-  bool may_hold_currents = false;   // a made-up problem, whose step nobody can shorten
+  bool may_hold_currents = false;   // nobody can shorten its step: it is made up, or an old save
   double gauge_every = 0;           // 0 reports only the start and the end
   double frame_every = 0;           // 0 writes no frames
 

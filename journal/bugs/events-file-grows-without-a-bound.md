@@ -21,3 +21,6 @@ Each event costs two more `stat` calls, off the step's path.
 **Test.** `test_a_long_history_is_cut_back` in `tests/faults/test_bounds.py`, and `tests/cli/history_test.cpp`. The former used to wait
 for a job save, which its job makes only after minutes, or which it read from the status of the run before. It now waits for the cut,
 and asks for 40 MiB in place of 130.
+
+**A race in that fix** failed `HasEachLineOfManyWritersOnce` in 3 of 240 runs. Whoever had cut the file moved its last lines with a plain
+append, to a file that could be replaced in its turn. They now take the way of all other lines, and 1,040 runs passed.

@@ -124,7 +124,8 @@ void cut_back(int descriptor, const fs::path& path, std::uint64_t size,
   if (error) return void(fs::remove(draft, error));
   write_fully(descriptor, kSeal);
   const std::string late = read_lines(file);
-  append_lines(path, std::string_view(late).substr(0, find_seal(late)));
+  // The new file may have been replaced in its turn.
+  append_to_history(path, std::string_view(late).substr(0, find_seal(late)), bounds);
 }
 
 bool is_sealed_before(int descriptor, std::uint64_t end) {

@@ -1,0 +1,49 @@
+"""An overtopped levee passes what a broad-crested weir does."""
+
+import csv
+
+import numpy as np
+import pytest
+
+from flood_scenarios import NORTH, WEST, write_raster
+from local_cluster import program, run
+
+CELL, ROWS, HEAD = 2, 4, 1
+
+
+@pytest.fixture(scope="module")
+def share_of_the_formula(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("levee")
+    bed = np.full((ROWS, 60), 10.0)
+    bed[:, 10] = 12
+    bed[:, 11:] -= 0.01 * CELL * np.arange(49)
+    write_raster(folder / "bed.tif", bed, (WEST, CELL, 0, NORTH, 0, -CELL))
+    behind = WEST + 11 * CELL
+    (folder / "scenario.toml").write_text(
+        f"""
+        terrain = "bed.tif"
+        manning = 0.03
+        duration = 400
+        gauge_every = 20
+        [[level]]
+        edge = "west"
+        level = {12 + HEAD}
+        [[line]]
+        name = "levee"
+        points = [[{behind}, {NORTH}], [{behind}, {NORTH - ROWS * CELL}]]
+        [[outflow]]
+        edge = "east"
+        """
+    )
+    run(program("polder-flood-serial"), folder / "scenario.toml", "--out", folder / "out")
+    last = list(csv.DictReader((folder / "out/discharges.csv").read_text().splitlines()))[-1]
+    return abs(float(last["discharge"])) / (1.705 * HEAD**1.5 * ROWS * CELL)
+
+
+def test_a_crest_is_no_chute(share_of_the_formula):
+    assert 0.8 < share_of_the_formula < 2.9
+
+
+@pytest.mark.xfail(strict=True, reason="weir-passes-too-much")
+def test_a_crest_passes_critical_flow(share_of_the_formula):
+    assert share_of_the_formula == pytest.approx(1, abs=0.2)

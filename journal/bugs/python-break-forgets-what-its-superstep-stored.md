@@ -7,9 +7,8 @@
 **Cause.** A `break` whose function read none of the loop's variables afterwards counted as running out, so its superstep did not
 run again. Attributes, containers and globals were not looked at.
 
-**Fix.** Every superstep that leaves its loop runs again, as in C++. To look for stores on the way out would have missed those of
-a function that the condition calls.
+**Fix.** Such a superstep runs again, as in C++. At first every `break` did, [which broke sound programs](python-break-runs-its-superstep-again.md).
 
-**Cost.** A `break` costs what a `return` does: a copy of what its superstep has viewed, and one more superstep in a recovery.
+**Cost.** Such a `break` costs what a `return` does: a copy of what its superstep has viewed, and one more superstep in a recovery.
 
 **Test.** `test_a_break_stores_again_what_it_stored` in `tests/languages/test_python_loops.py`.

@@ -6,10 +6,13 @@
 
 **Cause.** The launcher killed its agents at once, and the record with the mark waited behind save files.
 
-**Fix.** An agent that exits moves the mark in its record ahead of all other writes. A local launcher gives it up to 2 s. At first
+**Fix.** An agent that exits moves the mark in its record ahead of all other writes. A local launcher waits for that. At first
 only the root was told to exit, and the others then replaced it and printed its last line again.
 
-**Cost.** A second Ctrl-C takes up to 2 s longer.
+The wait was first cut off after 2 s. We wrongly blamed that for a failure of the test, but a record whose sync is held for 5 s does show it
+(`test_a_second_ctrl_c_waits_for_a_slow_record`).
+
+**Cost.** A second Ctrl-C waits for one sync, and 30 s on a disk that hangs.
 
 **Test.** `test_a_second_ctrl_c_repeats_no_line_however_slow_the_disks` in `tests/cli/test_resumed_lines.py`.
 

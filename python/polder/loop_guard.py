@@ -112,7 +112,9 @@ class LoopGuard:
         if statement and doing(frame) in ("POP_TOP", "FOR_ITER") and statement.holds(frame.f_lasti):
             if doing(frame) == "FOR_ITER":  # a wrapper has run out, before the body began
                 return _BREAK
-            return _BREAK_OR_JUMP if statement.is_plain_break(frame.f_lasti) else _JUMP
+            if not statement.is_plain_break(frame.f_lasti):
+                return _JUMP
+            return _BREAK_OR_JUMP if statement.may_store_on_leaving(frame) else _BREAK
         return None
 
     def _counting_wrappers(self, statement: ForStatement) -> list[str]:

@@ -8,8 +8,8 @@ import functools
 import inspect
 import operator
 from collections.abc import MutableMapping, MutableSequence, MutableSet
-from types import CodeType, FrameType
-from typing import Callable, Iterator, NamedTuple, Optional
+from types import CodeType, FrameType, FunctionType
+from typing import Any, Callable, Iterator, NamedTuple, Optional
 
 _SCOPES = ("FAST", "NAME", "GLOBAL", "DEREF")
 _LOADS = {f"LOAD_{scope}" for scope in (*_SCOPES, "FAST_CHECK", "CLOSURE")}
@@ -99,6 +99,14 @@ class Code:
         """Whether the variable's object comes from outside this function, and so outlives it."""
         return not any(self.variable(at, _STORES) == name for at in range(len(self.all)))
 
+    def stores_outside(self, at: int) -> bool:
+        """Whether it may change something other than a local variable."""
+        each = self.all[at]
+        is_method = each.opname in ("LOAD_METHOD", "LOAD_ATTR") and each.argval in _GROWING_METHODS
+        if is_method and at > 0 and self.all[at - 1].argval in ("os", "step"):
+            return False
+        return is_method or each.opname in (*_READING, "STORE_GLOBAL", "STORE_DEREF")
+
     def reads_its_target(self, start: int, store: int) -> bool:
         """As in `x[0] = x[0] + 1`, where the target's expression begins at `start`."""
         deed = operator.attrgetter("opname", "argval")
@@ -149,6 +157,22 @@ def doing(frame: FrameType) -> str:
     return code.all[code.place(frame.f_lasti)].opname
 
 
+def _any_stores(names: list[object], owners: list[Any], file: str) -> bool:
+    """Whether a function of that file and of one of these names does, or one that it names."""
+    seen: set[CodeType] = set()
+    while names:
+        name = names.pop()
+        for owner in owners if isinstance(name, str) else ():
+            function = owner.get(name)
+            inner = function.__code__ if isinstance(function, FunctionType) else None
+            if inner and inner.co_filename == file and inner not in seen:
+                seen.add(inner)
+                names += inner.co_names
+    return any(
+        code.stores_outside(at) for code in map(code_of, seen) for at in range(len(code.all))
+    )
+
+
 class Use(NamedTuple):
     at: int
     path: tuple[str, ...]  # a variable, and the attributes that lead to what is changed
@@ -172,6 +196,9 @@ class ForStatement:
             lambda at: head in code.reach(at, lambda to: to not in self._body)
         )
         uses = list(self._uses(self._body))
+        self._stores_on_leaving = any(
+            code.stores_outside(at) for at in self._body if not goes_round(at)
+        )
         scratch = {path for _, path, how in uses if how in ("store", "clear")}
         self._rebound = {
             name
@@ -206,6 +233,14 @@ class ForStatement:
         """Whether, after dropping its iterator there, the program does as if that had run out."""
         goes_on = self.code.goes_on_alike(self.code.place(offset) + 1, self.end)
         return goes_on and not any(map(self._outlives, self._set))
+
+    def may_store_on_leaving(self, frame: FrameType) -> bool:
+        """Into an object or a global, on the way out of the loop or in a function that it calls."""
+        owners = [frame.f_globals, frame.f_locals]
+        if frame.f_code.co_argcount:
+            owners += map(vars, type(frame.f_locals.get(frame.f_code.co_varnames[0])).__mro__)
+        named = [self.code.all[at].argval for at in self._body]
+        return self._stores_on_leaving or _any_stores(named, owners, frame.f_code.co_filename)
 
     def lost(self, variables: dict[str, object], within: bool) -> list[str]:
         """Those of `variables` that would be wrong, within the loop or after it, if supersteps

@@ -172,11 +172,14 @@ std::optional<Ending> Driver::run() {
   loop_.run();
   if (once_printed_ && output_.has_printed_all()) perform(effect::WriteRecord{*once_printed_});
   // A launcher takes a machine for lost if its reports stop.
-  const auto writing = std::async(std::launch::async, [this] {
-    disk_.note_printed(output_.stop());  // first, as a second Ctrl-C leaves only a moment
+  std::atomic<bool> has_noted_lines = false;
+  const auto writing = std::async(std::launch::async, [&] {
+    disk_.note_printed(output_.stop());  // first, as a second Ctrl-C waits for nothing else
+    has_noted_lines = true;
     disk_.finish();
   });
   while (writing.wait_for(kMemberReportGap) != std::future_status::ready) {
+    has_written_all_ = has_noted_lines && signals().kill;
     publish(clock());
     if (const auto hang = find_hung_disk(options_.settings.cut_off)) abandon_disk(*hang);
   }

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import threading
 import time
 
 import pytest
@@ -78,6 +79,20 @@ def test_a_second_ctrl_c_repeats_no_line_however_slow_the_disks(start_job, tmp_p
     options, command = "--shape 3 --local 3 --save-every job=5", [program("ticker"), "gate"]
     first = start_job(options, *command, env=slow_disks(tmp_path))
     wait_until(lambda: "8" in first.stdout.split(), "lines beyond the save that is being written")
+    interrupt_twice(first)
+    (tmp_path / "gate").touch()
+    second = start_job(options, *command, directory=first.directory).finish()
+    assert (first.stdout + second.stdout).split() == [str(number) for number in range(1000)]
+
+
+def test_a_second_ctrl_c_waits_for_a_slow_record(start_job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    options, command = "--shape 3 --local 3", [program("ticker"), "gate"]
+    slow = tmp_path / "slow"
+    first = start_job(options, *command, env={**slow_disks(slow), "HELD_SYNCS_OF": "/record"})
+    wait_until(lambda: "3" in first.stdout.split(), "some lines")
+    slow.touch()
+    threading.Timer(5, slow.unlink).start()
     interrupt_twice(first)
     (tmp_path / "gate").touch()
     second = start_job(options, *command, directory=first.directory).finish()

@@ -145,11 +145,11 @@ def test_a_report_that_is_begun_anew_gets_its_rows_again(stop_and_resume, tmp_pa
         held = open(f"{tmp_path}/held{{job.rank}}", "w")
         held.write("head ")
         open(f"{tmp_path}/added{{job.rank}}", "w").write("head ")
-        for case in "ab":
+        def solve(case):
             for step in job.supersteps():
                 print(case, end="", file=held, flush=True)
-                open(f"{tmp_path}/added{{job.rank}}", "a").write(case)
-                break
+                return open(f"{tmp_path}/added{{job.rank}}", "a").write(case)
+        solve("a"), solve("b")
     """
     assert stop_and_resume(body + HOLD).status == 0
     assert (tmp_path / "held0").read_text() == (tmp_path / "added0").read_text() == "head ab"
@@ -165,6 +165,27 @@ def test_a_mapping_from_a_superstep_that_runs_again_reaches_its_file(stop_and_re
     """
     assert stop_and_resume(body + HOLD + "        cells[job.rank] = 7").status == 0
     assert np.load(tmp_path / "cells.npy").tolist() == [7, 7]
+
+
+@pytest.mark.parametrize("leaving", ["break", "return 1"])
+def test_work_on_files_before_leaving_survives_a_resume(stop_and_resume, tmp_path, leaving):
+    for name in "part", "draft":
+        (tmp_path / name).touch()
+    body = f"""
+        import os, subprocess
+        os.chdir("{tmp_path}")
+        def work():
+            for step in job.supersteps():
+                if step.number == 3:
+                    if job.rank == 0:
+                        os.mkdir("final"), os.remove("part"), os.rename("draft", "final/whole")
+                        subprocess.run(["sh", "-c", "echo x >> log"])
+                    {leaving}
+        work()
+    """
+    result = stop_and_resume(body + HOLD)
+    assert result.status == 0 and (tmp_path / "final/whole").exists(), result.stderr
+    assert leaving != "break" or (tmp_path / "log").read_text() == "x\n"
 
 
 def test_a_break_writes_no_file_again(stop_and_resume, tmp_path):

@@ -26,15 +26,17 @@ def test_reductions_leave_out_masked_cells(run_script):
     result = run_script(
         """
         total, least = job.state("total", np.float64), job.state("least", np.float64)
+        nested = job.state("nested", np.float64)
         rain = np.ma.masked_equal([1.0, 2.0, -9999.0] if job.rank else [-9999.0], -9999.0)
         for step in job.once():
-            step.sum(total, [rain[:1], (rain[1:],)])
+            step.sum(total, rain)
+            step.sum(nested, [rain[:1], (rain[1:],)])
             step.min(least, rain)
         if job.rank == 0:
-            job.print(job.get(total), job.get(least))
+            job.print(job.get(total), job.get(nested), job.get(least))
         """
     )
-    assert result.stdout == "9.0 1.0\n", result.stderr
+    assert result.stdout == "9.0 9.0 1.0\n", result.stderr
 
 
 def test_records_go_by_the_names_of_their_fields(run_script):

@@ -27,6 +27,9 @@ constexpr std::size_t kMostFilesInSmallFolder = 256;
 // With more names than this, their links are followed anew only when a worker starts.
 constexpr std::size_t kMostNamesToFollow = 32;
 
+// A process that looks for a missing file this often is waiting for it.
+constexpr std::uint64_t kLooksOfAWait = 3;
+
 constexpr const char* kNowhere = "/proc/self/no-such-file";
 
 bool is_database(const std::string& file) {
@@ -290,10 +293,13 @@ Answer Checker::read(const std::string& name, const Question& question) {
 // first find what the one before it found.
 std::optional<Answer> Checker::note_argument(const std::string& name, const Question& question) {
   Process& process = processes_[question.process];
-  const bool is_first_look = process.sees_first(name) || question.is_repeat;
+  const std::uint64_t looks = process.look_at(name);
+  const bool is_first_look = looks == 1 || question.is_repeat;
   const std::optional<Stamp> stamp = stamp_of(name);
   const Record* absence = find(kAbsenceOf + name);
   if (!stamp && !absence) note(kAbsenceOf + name, {Kind::kData});
+  if (!stamp && looks >= kLooksOfAWait && !is_written(kAbsenceOf + name))
+    note(kAbsenceOf + name, {.written = true});
   if (stamp && stamp->is_file && absence && !absence->written) {
     if (is_first_look && absence->first.time_ns < stamp->changed_ns &&
         stamp->changed_ns < process.first_seen_ns()) {

@@ -53,7 +53,7 @@ struct Record {
 using Ledger = std::map<std::string, Record>;
 
 // Followed by a file among the arguments that was looked for in vain. It counts as written once a
-// process has seen the file arrive.
+// process has waited for the file, or seen it arrive.
 inline const std::string kAbsenceOf = "the absence of ";
 
 // Followed by a database. SQLite reads what is in there in place of the database's own pages.

@@ -3,7 +3,7 @@
 
 #include <csignal>
 
-#include <unordered_set>
+#include <unordered_map>
 
 #include "agent/inputs/contents.hpp"
 
@@ -12,12 +12,13 @@ namespace polder::inputs {
 class Process {
  public:
   std::int64_t first_seen_ns() const { return first_seen_ns_; }
-  bool has_seen(std::string_view name) const { return seen_.contains(digest_of_text(name)); }
-  bool sees_first(std::string_view name) { return seen_.insert(digest_of_text(name)).second; }
+  bool has_seen(std::string_view name) const { return looks_.contains(digest_of_text(name)); }
+  std::uint64_t look_at(std::string_view name) { return ++looks_[digest_of_text(name)]; }
+  bool sees_first(std::string_view name) { return look_at(name) == 1; }
 
  private:
   std::int64_t first_seen_ns_ = now_ns();
-  std::unordered_set<std::uint64_t> seen_;
+  std::unordered_map<std::uint64_t, std::uint64_t> looks_;  // how many, by digest
 };
 
 class Processes {

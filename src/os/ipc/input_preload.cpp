@@ -103,6 +103,11 @@ int flags_of(const char* mode) {
   return (both != 0 ? both : O_WRONLY) | O_CREAT | only_new | (mode[0] == 'w' ? O_TRUNC : O_APPEND);
 }
 
+// A superstep that runs again finds its own work done.
+int unless_done_before(int result, int error_if_so) {
+  return result < 0 && errno == error_if_so && write_guard != nullptr ? 0 : result;
+}
+
 mode_t mode_in(int flags, va_list rest) {
   const bool creates = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
   return creates ? va_arg(rest, mode_t) : 0;
@@ -287,9 +292,10 @@ int renameat2(int from_folder, const char* from, int folder, const char* to,
   polder::WriteGuard* const guard = write_guard;
   std::array<polder::input_socket::Path, 2> others{};
   if (guard != nullptr && guard->divert_rename(from_folder, from, folder, to, others))
-    return NEXT(renameat2)(AT_FDCWD, others[0].data(), AT_FDCWD, others[1].data(), flags);
+    return unless_done_before(
+        NEXT(renameat2)(AT_FDCWD, others[0].data(), AT_FDCWD, others[1].data(), flags), ENOENT);
   const Redirected file(Act::kWrite, folder, to, kLooksAtName);
-  return NEXT(renameat2)(from_folder, from, folder, file.path(), flags);
+  return unless_done_before(NEXT(renameat2)(from_folder, from, folder, file.path(), flags), ENOENT);
 }
 
 int renameat(int from_folder, const char* from, int folder, const char* to) noexcept {
@@ -301,14 +307,15 @@ int rename(const char* from, const char* to) noexcept {
 }
 
 int unlinkat(int folder, const char* path, int flags) noexcept {
-  return NEXT(unlinkat)(folder, Redirected(folder, path, kRemoves).path(), flags);
+  return unless_done_before(
+      NEXT(unlinkat)(folder, Redirected(folder, path, kRemoves).path(), flags), ENOENT);
 }
 
 int unlink(const char* path) noexcept { return unlinkat(AT_FDCWD, path, 0); }
 int rmdir(const char* path) noexcept { return unlinkat(AT_FDCWD, path, AT_REMOVEDIR); }
 
 int remove(const char* path) noexcept {
-  return NEXT(remove)(Redirected(AT_FDCWD, path, kRemoves).path());
+  return unless_done_before(NEXT(remove)(Redirected(AT_FDCWD, path, kRemoves).path()), ENOENT);
 }
 
 int truncate(const char* path, off_t length) noexcept {
@@ -316,13 +323,16 @@ int truncate(const char* path, off_t length) noexcept {
 }
 
 int mkdirat(int folder, const char* path, mode_t mode) noexcept {
-  return NEXT(mkdirat)(folder, Redirected(Act::kMakeFolder, folder, path, kMakes).path(), mode);
+  return unless_done_before(
+      NEXT(mkdirat)(folder, Redirected(Act::kMakeFolder, folder, path, kMakes).path(), mode),
+      EEXIST);
 }
 
 int mkdir(const char* path, mode_t mode) noexcept { return mkdirat(AT_FDCWD, path, mode); }
 
 int symlinkat(const char* target, int folder, const char* path) noexcept {
-  return NEXT(symlinkat)(target, folder, Redirected(folder, path, kMakes).path());
+  return unless_done_before(
+      NEXT(symlinkat)(target, folder, Redirected(folder, path, kMakes).path()), EEXIST);
 }
 
 int symlink(const char* target, const char* path) noexcept {

@@ -12,9 +12,9 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from polder import _core
-from polder.handles import Access, Array, Extents, List, Mailbox, Part, State, T
+from polder.handles import Access, Array, Extents, List, Mailbox, Part, State
 from polder.handles import Element, layout_of, plain_dtype
-from polder.values import convert
+from polder.values import T, convert
 from polder.scope import Loop, Scope
 
 Path = Union[str, "os.PathLike[str]"]

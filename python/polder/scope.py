@@ -11,9 +11,9 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from polder import _core
-from polder.handles import Array, Box, Boxes, Handle, List, Mailbox, Point, State, T
+from polder.handles import Array, Box, Boxes, Handle, List, Mailbox, Point, State
 from polder.handles import Corners, Extents, extents_of, is_box, layout_of
-from polder.values import unmasked, without_masked_cells
+from polder.values import T, unmasked, without_masked_cells
 from polder.loop_guard import LoopGuard
 
 # As in polder/core.hpp.

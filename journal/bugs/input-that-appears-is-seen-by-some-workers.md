@@ -14,6 +14,8 @@ save is dropped at a resume, so a job that failed for lack of a file goes on wit
 At first a switch that a program polls counted too, so a job with no save began anew and repeated its lines once the switch was there.
 `test_a_second_ctrl_c_repeats_no_line_however_slow_the_disks` showed that. A third look now marks the file as one that is waited for.
 
+An absolute argument also had another name once it existed, which a test of archives showed.
+
 **Cost.** A record for each argument that is looked for in vain.
 
 **Test.** `test_a_file_that_is_added_is_not_seen` and the two tests after it in `tests/faults/test_found_files.py`.

@@ -118,6 +118,13 @@ def test_a_file_that_is_added_is_not_seen(model, body, name, content):
     assert f"{name} was not there" in model.expect_first_version().stderr
 
 
+def test_an_absolute_argument_that_is_added_before_a_resume_is_not_seen(model):
+    model.start(OPTIONAL_FILE, model.folder / "extra")
+    model.stop()
+    model.write("extra", "2")
+    expect_a_new_run(model, 1)
+
+
 def test_a_finished_job_runs_again_with_an_argument_that_has_arrived(model):
     model.start(OPTIONAL_FILE, "extra")
     model.expect_first_version()

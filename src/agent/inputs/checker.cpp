@@ -68,7 +68,7 @@ Checker::Checker(const std::vector<std::string>& program, Contents& contents)
   for (const std::string& argument : program | std::views::drop(1)) {
     for (const std::string& word : {argument, argument.substr(argument.find('=') + 1)}) {
       const std::optional<Stamp> stamp = stamp_of(word);
-      if (stamp && (stamp->is_file || word.starts_with('/'))) names_.adopt_word(word);
+      if ((stamp && stamp->is_file) || word.starts_with('/')) names_.adopt_word(word);
       if (!word.empty() && (!stamp || stamp->is_file)) words_.insert(word);  // it may yet appear
     }
   }

@@ -11,11 +11,10 @@ from local_cluster import program, run
 CELL, ROWS, HEAD = 2, 4, 1
 
 
-@pytest.fixture(scope="module")
-def share_of_the_formula(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("levee")
+def share_of_the_formula(folder, rise):
+    """Of a levee 2 m high, whose river side climbs by `rise` in each cell."""
     bed = np.full((ROWS, 60), 10.0)
-    bed[:, 10] = 12
+    bed[:, :11] = np.maximum(10, 12 - rise * np.arange(10, -1, -1))
     bed[:, 11:] -= 0.01 * CELL * np.arange(49)
     write_raster(folder / "bed.tif", bed, (WEST, CELL, 0, NORTH, 0, -CELL))
     behind = WEST + 11 * CELL
@@ -40,10 +39,15 @@ def share_of_the_formula(tmp_path_factory):
     return abs(float(last["discharge"])) / (1.705 * HEAD**1.5 * ROWS * CELL)
 
 
-def test_a_crest_is_no_chute(share_of_the_formula):
-    assert 0.8 < share_of_the_formula < 2.9
+@pytest.mark.parametrize("rise", [2, 1])
+def test_a_crest_passes_critical_flow(tmp_path, rise):
+    assert share_of_the_formula(tmp_path, rise) == pytest.approx(1, abs=0.1)
+
+
+def test_a_crest_after_a_ramp_is_no_chute(tmp_path):
+    assert 0.8 < share_of_the_formula(tmp_path, 0.3) < 2.9
 
 
 @pytest.mark.xfail(strict=True, reason="weir-passes-too-much")
-def test_a_crest_passes_critical_flow(share_of_the_formula):
-    assert share_of_the_formula == pytest.approx(1, abs=0.2)
+def test_a_crest_after_a_ramp_passes_critical_flow(tmp_path):
+    assert share_of_the_formula(tmp_path, 0.3) == pytest.approx(1, abs=0.2)

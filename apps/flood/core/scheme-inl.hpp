@@ -87,7 +87,7 @@ struct Faces {
 struct Forces {
   // Both may be no number at all where the face is dry.
   Vector pushed;
-  Vector down_slope;  // the squared speed that the chute allows
+  Vector most_squared_speed;
   hn::Mask<Wide> wet;
 };
 
@@ -118,15 +118,25 @@ HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vecto
                                all(scheme::kMostShare));
   const Vector pushed = fused_minus(gravity, force, flow);
   const Vector ahead = hn::IfThenElse(pushed > all(0), chute, hn::Neg(chute));
-  return {pushed, (share * share) * (normal_per_fall * ahead), face >= all(step.dry_depth)};
+  const Vector giver = hn::IfThenElse(pushed > all(0), depth, next_depth);
+  const Vector sill =
+      hn::Max(hn::IfThenElse(pushed > all(0), next_bed - bed, bed - next_bed), all(0));
+  const Vector open = hn::Max(all(1) - sill / hn::Max(giver, all(step.dry_depth)), all(0));
+  const Vector cube = open * open * open;
+  const Vector over_sill =
+      all(scheme::kWeirSquaredSpeed) * cube /
+      hn::Max(all(1) - all(scheme::kApproach) * cube * cube, all(scheme::kLeastDivisor));
+  return {pushed,
+          hn::Max(giver * hn::Min(over_sill, all(scheme::kMostSquaredSpeed)),
+                  (share * share) * (normal_per_fall * ahead)),
+          face >= all(step.dry_depth)};
 }
 
 HWY_INLINE Faces apply(const scheme::Coefficients& step, const Forces& forces, Vector flow,
                        Vector depth, Vector next_depth) {
   const Vector pushed = hn::IfThenElseZero(forces.wet, forces.pushed);
   const Vector giver = hn::IfThenElse(pushed > all(0), depth, next_depth);
-  const Vector most_speed = hn::Sqrt(hn::Max(giver * all(scheme::kMostSquaredSpeed),
-                                             hn::IfThenElseZero(forces.wet, forces.down_slope)));
+  const Vector most_speed = hn::Sqrt(hn::IfThenElseZero(forces.wet, forces.most_squared_speed));
   const Vector most = giver * hn::Min(most_speed, all(step.cap));
   const Vector capped = hn::Min(hn::Max(pushed, hn::Neg(most)), most);
   const Vector rounder = all(1.5F) * grain_scale(hn::Max(depth, next_depth));

@@ -29,9 +29,17 @@ inline constexpr double kFlowLimit = 0.25;
 inline constexpr double kMostFroude = 1.5;
 inline constexpr float kMostSquaredSpeed = static_cast<float>(kMostFroude * kMostFroude * kGravity);
 
-// Down a slope it may pass that, up to a share of its normal speed: Manning's for the face's chute.
-// The share is kShareOfEven times the upper cell's depth over the lower one's, less 1. So an even
-// sheet or a front runs free, and a fall into deeper water does not.
+// Water that climbs onto a sill passes at most critical flow for its head there, as over a
+// broad-crested weir: q^2 = 8/27 g head^3. Dividing that by 1 - kApproach (head / depth)^6 stands
+// for the speed of approach. It also lifts this limit where the sill is under 0.3 of the depth, as
+// the stair steps of a valley at an angle to the grid are.
+inline constexpr float kWeirSquaredSpeed = static_cast<float>(8 * kGravity / 27);
+inline constexpr float kApproach = 8.5F;
+inline constexpr float kLeastDivisor = 1.0F / 32;
+
+// Down a slope a current may pass kMostFroude, up to a share of its normal speed: Manning's for the
+// face's chute. The share is kShareOfEven times the upper cell's depth over the lower one's,
+// less 1. So an even sheet or a front runs free, and a fall into deeper water does not.
 inline constexpr float kShareOfEven = 2.2F;
 inline constexpr float kMostShare = 1.1F;
 
@@ -185,8 +193,13 @@ inline Face step_face(const Coefficients& step, float flow, float chute, const S
   const float giver = pushed > 0 ? here.depth : next.depth;
   const float evenness = upper / std::max(lower, step.dry_depth);
   const float share = std::clamp(std::fma(kShareOfEven, evenness, -1.0F), 0.0F, kMostShare);
+  const float sill = std::max(pushed > 0 ? next.bed - here.bed : here.bed - next.bed, 0.0F);
+  const float open = std::max(1 - sill / std::max(giver, step.dry_depth), 0.0F);
+  const float cube = open * open * open;
+  const float over_sill =
+      kWeirSquaredSpeed * cube / std::max(1 - kApproach * cube * cube, kLeastDivisor);
   const float most_speed =
-      std::sqrt(std::max(giver * kMostSquaredSpeed,
+      std::sqrt(std::max(giver * std::min(over_sill, kMostSquaredSpeed),
                          (share * share) * (normal_per_fall * (pushed > 0 ? chute : -chute))));
   const float most = giver * std::min(most_speed, step.cap);
   const float capped = std::clamp(pushed, -most, most);

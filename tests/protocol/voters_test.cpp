@@ -114,5 +114,26 @@ TEST_F(EarlierVoters, AreDroppedOnlyOnceMostHaveRecordedTheirSuccessors) {
   EXPECT_TRUE(watch->may_drop_the_former());
 }
 
+// Fails: journal/bugs/blank-replacement-passes-for-a-lost-voter.md.
+TEST(VoterWatch, DISABLED_DoesNotTakeABlankReplacementForTheVoterThatHadItsAddress) {
+  Context context{{.shape = Shape::parse("3"), .machines = 3}, machine(0), Time(), heap()};
+  Plan plan{.run = 1, .views = {view_of({0, 1, 2})}, .origins = {Save{}}};
+  context.directory.begin(plan);
+  context.plan = plan;
+  Voters& voters = context.decisions.voters;
+  voters = next_voters(voters, *context.roster, 1, 1);
+  VoterWatch watch(context);
+  watch.think();
+
+  PodView view = view_of({0, 4, 5});
+  view.number = ViewNumber{1};
+  view.seats[2].address = machine(2).address;
+  context.roster->install(Pod{0}, view);
+  voters = next_voters(voters, *context.roster, 1, 1);
+  watch.think();
+  EXPECT_TRUE(watch.is_outvoted());
+  EXPECT_FALSE(watch.may_drop_the_former());
+}
+
 }  // namespace
 }  // namespace polder

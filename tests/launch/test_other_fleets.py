@@ -73,11 +73,15 @@ def test_a_job_moves_between_one_host_and_several(launch, ticker):
 
 
 @pytest.mark.parametrize(("before", "after"), [("", "abc"), ("abc", "")])
-def test_a_save_that_is_out_of_sight_is_not_passed_over(lab, launch, ticker, before, after):
+@pytest.mark.parametrize("adds_archive", [False, True])
+def test_a_save_that_is_out_of_sight_is_not_passed_over(
+    lab, launch, ticker, before, after, adds_archive
+):
+    archive = f"--archive {lab.shared}/empty" * adds_archive
     unshared = lab.work / "job"
     lines = halt(launch(before, directory=unshared))
     ticker.release()
-    refused = launch(after, directory=unshared).finish()
+    refused = launch(after, archive, directory=unshared).finish()
     assert (refused.status, refused.stdout) == (2, "") and "--start-over" in refused.stderr
     assert lines + ticker.finish(launch(before, directory=unshared)) == ticker.LINES
 
@@ -169,15 +173,53 @@ def test_a_host_that_missed_a_finish_takes_the_next_job(lab, launch, ticker):
     assert ticker.finish(launch("abc", options, directory=lab.shared / "next")) == ticker.LINES
 
 
-def test_a_save_is_not_passed_over_when_its_dir_is_renamed(lab, launch, ticker):
+@pytest.mark.parametrize("adds_archive", [False, True])
+def test_a_save_is_not_passed_over_when_its_dir_is_renamed(lab, launch, ticker, adds_archive):
+    archive = f"--archive {lab.shared}/empty" * adds_archive
     lines = halt(launch("abc", "--scratch scratch"))
     ticker.release()
     moved = (lab.shared / "job").rename(lab.shared / "renamed")
-    refused = launch("abc", "--scratch scratch", directory=moved).finish()
+    refused = launch("abc", f"--scratch scratch {archive}", directory=moved).finish()
     assert (refused.status, refused.stdout) == (2, "")
     assert f"--dir {lab.shared}/job and --scratch {lab.work}/scratch" in refused.stderr
     moved.rename(lab.shared / "job")
     assert lines + ticker.finish(launch("abc", "--scratch scratch")) == ticker.LINES
+
+
+def test_a_job_resumes_through_a_link_to_its_dir(lab, launch, ticker):
+    lines = halt(launch("abc", "--scratch scratch"))
+    link = lab.shared / "link"
+    link.symlink_to("job")
+    assert lines + ticker.finish(launch("abc", "--scratch scratch", directory=link)) == ticker.LINES
+    again = launch("abc", "--scratch scratch", directory=link).finish()
+    assert (again.status, again.stdout) == (0, "") and "already finished" in again.stderr
+
+
+def test_a_new_dir_is_told_of_the_save_that_it_passes_over(lab, launch, ticker):
+    lines = halt(launch("abc", "--scratch scratch"))
+    other = launch("abc", "--scratch scratch", directory=lab.shared / "other")
+    assert ticker.finish(other) == ticker.LINES
+    assert f"unfinished save of --dir {lab.shared}/job," in other.stderr
+    resumed = launch("abc", "--scratch scratch")
+    assert lines + ticker.finish(resumed) == ticker.LINES
+    assert "unfinished save" not in resumed.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="renamed-dir-with-an-archive-starts-a-saved-job-anew")
+def test_a_new_dir_does_not_begin_a_saved_job_anew(lab, launch, ticker):
+    lines = halt(launch("abc", "--scratch scratch"))
+    ticker.release()
+    other = launch("abc", "--scratch scratch", directory=lab.shared / "other").finish()
+    assert other.status == 2 or lines + other.stdout.splitlines() == ticker.LINES
+
+
+def test_a_local_save_does_not_outlive_a_start_over_on_hosts(lab, launch, ticker):
+    unshared = lab.work / "job"
+    halt(launch("", "--local 3", directory=unshared))
+    assert ticker.finish(launch("abc", "--start-over", directory=unshared)) == ticker.LINES
+    again = launch("abc", directory=unshared).finish()
+    assert (again.status, again.stdout) == (0, "") and "already finished" in again.stderr
+    assert ticker.finish(launch("", "--local 3", directory=unshared)) == ticker.LINES
 
 
 def test_disks_with_no_owner_go_to_the_job_that_runs_from_them(lab, launch, ticker):

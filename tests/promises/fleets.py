@@ -71,6 +71,7 @@ class Fleet(ABC):
             done = subprocess.run(command, capture_output=True)
             if done.returncode != os.EX_UNAVAILABLE:
                 return done.check_returncode()
+        raise RuntimeError("no machine could reach the job to stop it")
 
     def end_run(self) -> None:
         self.cut_power()

@@ -21,7 +21,7 @@ namespace fs = std::filesystem;
 constexpr const char* kMachinesFile = ".polder-machines";
 constexpr const char* kOwnDirectory = ".";
 
-// Of the last run, while it has a save.
+// Of the last run on other hosts. It has no machines if there is nothing to resume.
 struct Note {
   unsigned machines = 0;
   fs::path directory;
@@ -34,11 +34,28 @@ Note read_note(const fs::path& directory) {
   return file >> note.machines >> note.directory >> note.scratch ? note : Note();
 }
 
+// The hosts know the job by the noted names, so those stay while they lead to the same folders.
+Note names_of(const RunOptions& options) {
+  const auto is_same = [](const fs::path& noted, const fs::path& given) {
+    std::error_code missing;
+    return noted == given || fs::equivalent(noted, given, missing);
+  };
+  const Note noted = read_note(options.directory);
+  const Note given{0, fs::absolute(options.directory), fs::absolute(scratch_of(options))};
+  return is_same(noted.directory, given.directory) && is_same(noted.scratch, given.scratch) ? noted
+                                                                                            : given;
+}
+
+bool can_resume_from_archive(const RunOptions& options) {
+  return !options.archive.empty() && SaveFolder(options.archive).holds_anything() &&
+         !read_record(options.archive).record.value_or(DiskRecord()).finished;
+}
+
 // The hosts would take the disks for another job's, and begin anew.
 void refuse_if_moved(const RunOptions& options, const Note& note) {
-  if (note.machines == 0 || !options.archive.empty() ||
-      remote::owner_name(note.directory, note.scratch) ==
-          remote::owner_name(options.directory, scratch_of(options))) {
+  if (note.machines == 0 ||
+      remote::owner_name(note.directory, note.scratch) == disk_owner(options) ||
+      can_resume_from_archive(options)) {
     return;
   }
   throw UsageError(fmt::format(
@@ -73,7 +90,21 @@ fs::path move_disk(const fs::path& disk, const char* prefix) {
   }
 }
 
+// An agent discards only the job on its own disk.
+void discard_untaken_disks(const fs::path& directory) {
+  for (const fs::path& disk : remote::disks_of(directory, kOwnDirectory)) {
+    if (remote::has_had_a_relay(disk)) continue;
+    SaveFolder(disk).remove_all();
+    fs::remove(disk / kRecordFile);
+  }
+}
+
 }  // namespace
+
+std::string disk_owner(const RunOptions& options) {
+  const Note names = names_of(options);
+  return remote::owner_name(names.directory, names.scratch);
+}
 
 SavedDisks survey_disks(const RunOptions& options) {
   if (options.start_over) return {};
@@ -82,8 +113,7 @@ SavedDisks survey_disks(const RunOptions& options) {
   SavedDisks saved{.machines = note.machines};
   std::vector<fs::path> disks = local_disks(options.directory);
   std::ranges::copy(remote::disks_of(options.directory, kOwnDirectory), std::back_inserter(disks));
-  if (const std::string owner = remote::owner_name(options.directory, scratch_of(options));
-      owner != kOwnDirectory) {
+  if (const std::string owner = disk_owner(options); owner != kOwnDirectory) {
     std::ranges::copy(remote::disks_of(options.scratch, owner), std::back_inserter(disks));
   }
   remote::sort_by_worth(disks);
@@ -110,20 +140,16 @@ SavedDisks survey_disks(const RunOptions& options) {
   if (saved.in_sight == 0) return saved;
   saved.in_sight = std::max(saved.in_sight, needed);
   if (saved.machines == 0 && saved.local_file.empty()) saved.machines = last.seat_count;
+  if (can_resume_from_archive(options)) saved.local_file.clear();
   return saved;
 }
 
 void note_saved_machines(const RunOptions& options, unsigned machines) {
-  const fs::path path = options.directory / kMachinesFile;
-  if (machines == 0) {
-    fs::remove(path);
-    return;
-  }
+  if (options.start_over) discard_untaken_disks(options.directory);
+  const Note names = names_of(options);
   std::ostringstream note;  // which quotes the paths
-  note << machines << '\n'
-       << fs::absolute(options.directory) << '\n'
-       << fs::absolute(scratch_of(options)) << '\n';
-  write_durably(path, note.str());
+  note << machines << '\n' << names.directory << '\n' << names.scratch << '\n';
+  write_durably(options.directory / kMachinesFile, note.str());
 }
 
 void keep_disks_here(const RunOptions& options) {
@@ -131,14 +157,14 @@ void keep_disks_here(const RunOptions& options) {
   std::vector<fs::path> disks = remote::disks_of(directory, kOwnDirectory);
   std::erase_if(disks, is_blank);
   if (disks.empty() && read_note(directory).machines > 0 && local_disks(directory).empty() &&
-      !options.start_over && options.archive.empty()) {
+      !options.start_over && !can_resume_from_archive(options)) {
     throw UsageError(fmt::format(
         "the job in {} has its save on the disks of the hosts that ran it. Resume it on several "
         "hosts, or pass --start-over to begin anew here",
         directory.string()));
   }
   for (const fs::path& disk : disks) remote::drop_claims(move_disk(disk, "m"));
-  note_saved_machines(options, 0);
+  fs::remove(directory / kMachinesFile);
 }
 
 void offer_disks_to_hosts(const fs::path& directory) {

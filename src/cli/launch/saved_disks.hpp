@@ -11,14 +11,18 @@ struct SavedDisks {
   unsigned machines = 0;  // of the last run. Zero if no unfinished job is known to have a save
   unsigned in_sight = 0;  // so many agents here would take every disk that has a part in the job
 
-  // One of its files, within --dir, if it last ran on this host alone.
+  // One of its files, within --dir, if it last ran on this host alone and no archive has it.
   std::filesystem::path local_file;
 };
+
+// The name under which the hosts keep the disks of this job.
+std::string disk_owner(const RunOptions& options);
 
 // For a run on other hosts. Throws UsageError if they would not find the save under these names.
 SavedDisks survey_disks(const RunOptions& options);
 
-// Keeps the number for survey_disks. Zero says that there is nothing to resume.
+// Keeps the number for survey_disks. Zero says that there is nothing to resume. Only for a run
+// that has started: under --start-over it empties the disks in --dir that no host has taken.
 void note_saved_machines(const RunOptions& options, unsigned machines);
 
 // These rename the disks in --dir for the coming run. The first throws UsageError if the job's save

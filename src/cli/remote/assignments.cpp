@@ -9,7 +9,6 @@
 
 #include "cli/folder_listing.hpp"
 #include "cli/launch/ports.hpp"
-#include "cli/remote/disk_claim.hpp"
 #include "cli/remote/slurm.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
@@ -88,7 +87,7 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
               .scratch = fs::absolute(scratch_of(options)),
               .key = new_key(options.directory / kKeyFile),
               .run = fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()())} {
-  common_.owner = owner_name(options.directory, common_.scratch);
+  common_.owner = disk_owner(options);
   std::vector<std::string> hosts;
   for (const AgentSlot& slot : std::span(fleet.slots).first(founders_for(settings))) {
     hosts.push_back(fleet.is_lone      ? kLoopback
@@ -151,8 +150,7 @@ Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool stan
 
 Assignment Assignments::first(std::size_t slot) const {
   Assignment assignment = make(fleet_.slots.at(slot), settings_, slot >= fleet_.machines);
-  if (slot < founder_count() && options_.archive.empty())
-    assignment.order.saved_file = saved_.local_file;
+  if (slot < founder_count()) assignment.order.saved_file = saved_.local_file;
   return assignment;
 }
 

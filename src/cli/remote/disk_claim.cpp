@@ -143,6 +143,18 @@ std::vector<fs::path> disks_of(const fs::path& scratch, const std::string& owner
   return disks;
 }
 
+std::set<fs::path> other_saved_jobs(const fs::path& scratch, const std::string& owner) {
+  std::set<fs::path> jobs;
+  for (const fs::path& disk : all_disks(scratch)) {
+    const std::string other = owner_of(disk);
+    if (other.empty() || other == owner || DirectoryLock::is_held(disk)) continue;
+    if (SaveFolder(disk).holds_anything() &&
+        !read_record(disk).record.value_or(DiskRecord()).finished)
+      jobs.insert((scratch / other / "").lexically_normal().parent_path());
+  }
+  return jobs;
+}
+
 void sort_by_worth(std::vector<fs::path>& disks) {
   std::map<fs::path, std::tuple<bool, std::uint64_t, bool, Superstep>> worth;
   for (const fs::path& disk : disks) {

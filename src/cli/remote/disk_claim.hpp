@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,10 @@ std::string owner_name(const std::filesystem::path& directory,
 // With those that may be anybody's, as they were used without an owner.
 std::vector<std::filesystem::path> disks_of(const std::filesystem::path& scratch,
                                             const std::string& owner);
+
+// The --dir of each job that has an unfinished save there and does not run, but for the owner's.
+std::set<std::filesystem::path> other_saved_jobs(const std::filesystem::path& scratch,
+                                                 const std::string& owner);
 
 // Those of the latest run come first, and among them those that had a seat.
 void sort_by_worth(std::vector<std::filesystem::path>& disks);

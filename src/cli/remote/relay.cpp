@@ -22,6 +22,7 @@
 #include "cli/remote/wire.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
+#include "os/files/line_sink.hpp"
 #include "os/process/process.hpp"
 
 namespace polder::remote {
@@ -47,6 +48,7 @@ class Relay {
 
  private:
   std::string open_ledger();
+  void mention_other_saves(int messages) const;
   void start_agent();
   void find_agent();
   bool agent_is_alive();
@@ -90,6 +92,17 @@ std::string Relay::open_ledger() {
   return opening.get();
 }
 
+// The user may have meant to resume one of them. The line is no reason to give up the run.
+void Relay::mention_other_saves(int messages) const {
+  if (order_.new_job || fs::exists(disk_ / kRecordFile)) return;
+  for (const fs::path& job : other_saved_jobs(order_.scratch, order_.owner)) {
+    std::ignore =
+        write_fully(messages, fmt::format("polder: {} holds an unfinished save of --dir {}, which "
+                                          "only a run with that --dir resumes\n",
+                                          order_.name, job.string()));
+  }
+}
+
 void Relay::start_agent() {
   std::error_code error;
   fs::current_path(order_.working_directory, error);
@@ -107,6 +120,7 @@ void Relay::start_agent() {
   remove_report(disk_);
   write_durably(disk_ / kKeyFile, order_.key);
   const std::vector<Descriptor> streams = begin_streams(disk_, order_);
+  mention_other_saves(streams[index(Stream::kMessages)].get());
   receipts_.emplace(disk_);
   ResultsRequestFile::renew(disk_, files_.has_value());
   for (const auto& [name, value] : order_.environment) ::setenv(name.c_str(), value.c_str(), 1);

@@ -65,6 +65,12 @@ class CollectTest : public testing::Test {
 
   // One round of a new relay. Returns how many parts it sent.
   int collect(bool is_last = true) {
+    const int parts = try_to_collect(is_last);
+    EXPECT_EQ(failure_, "");
+    return parts;
+  }
+
+  int try_to_collect(bool is_last = true) {
     FileReceiver receiver({.name = "m0", .collect = here_, .marker = order_.marker},
                           top_ / "litter");
     std::deque<PartReceipt> receipts;
@@ -74,6 +80,7 @@ class CollectTest : public testing::Test {
       receipts.push_back(instead ? *instead : receiver.receive(part));
     };
     const auto receive = [&](Duration) {
+      if (std::exchange(loses_receipt_, false)) throw CutOff();
       PartReceipt receipt = receipts.at(0);
       receipts.pop_front();
       return receipt;
@@ -99,6 +106,7 @@ class CollectTest : public testing::Test {
       .name = "m0", .scratch = top_ / "scratch", .collect = there_, .marker = ".polder-collect-1"};
   JobId job_{};
   std::function<std::optional<PartReceipt>(int)> on_part_ = kPassOn;
+  bool loses_receipt_ = false;
   std::string failure_;
 };
 
@@ -117,16 +125,15 @@ TEST_F(CollectTest, SendsThisRunsFinishedFilesOnce) {
 
 TEST_F(CollectTest, SendsAgainWhatGotNoReceipt) {
   write(there_ / "file", "result");
-  on_part_ = [](int) -> std::optional<PartReceipt> { throw CutOff(); };
+  loses_receipt_ = true;
   EXPECT_THROW(collect(false), CutOff);
-  on_part_ = kPassOn;
   EXPECT_EQ(collect(), 1);
 }
 
 TEST_F(CollectTest, InstallsNoFileThatLacksAPart) {
   write(there_ / "large", large_);
   on_part_ = [](int part) { return part == 1 ? std::optional(PartReceipt{"full"}) : std::nullopt; };
-  collect();
+  try_to_collect();
   EXPECT_EQ(failure_, "full");
   EXPECT_TRUE(fs::is_empty(here_));
   collect();
@@ -171,7 +178,7 @@ TEST_F(CollectTest, AFolderInAFilesPlaceIsAFailure) {
   write(there_ / "file", "result");
   let_clocks_tick();
   fs::create_directory(here_ / "file");
-  collect();
+  try_to_collect();
   EXPECT_NE(failure_, "");
 }
 
@@ -308,7 +315,8 @@ TEST_F(CollectTest, AGrowingFileIsSentAsItOnceWas) {
     return std::optional<PartReceipt>();
   };
   on_part_ = append;
-  EXPECT_EQ(collect(false), 1);  // it may be one that is just being written
+  EXPECT_EQ(try_to_collect(false), 1);  // it may be one that is just being written
+  EXPECT_NE(failure_, "");
   EXPECT_THAT(collected(), IsEmpty());
   on_part_ = append;
   collect(false);
@@ -318,7 +326,8 @@ TEST_F(CollectTest, AGrowingFileIsSentAsItOnceWas) {
     std::fstream(there_ / "table") << "head";
     return append(part);
   };
-  collect(false);
+  try_to_collect(false);
+  EXPECT_NE(failure_, "");
   EXPECT_EQ(read_file(here_ / "table"), large_ + "row");
 }
 
@@ -329,7 +338,7 @@ TEST_F(CollectTest, AFileThatIsStillBeingRewrittenAtTheEndIsAFailure) {
     write(there_ / "file", content += 'y');
     return std::optional<PartReceipt>();
   };
-  collect();
+  try_to_collect();
   EXPECT_THAT(failure_, testing::HasSubstr("still being written"));
 }
 
@@ -339,9 +348,70 @@ TEST_F(CollectTest, AFileInAFolderThatCannotBeEnteredIsAFailure) {
   begin_run(1);
   write(top_ / "own/maps/peak", "");
   fs::permissions(top_ / "own/maps", fs::perms::owner_read);
-  collect();
+  try_to_collect();
   fs::permissions(top_ / "own/maps", fs::perms::owner_all);
   EXPECT_THAT(failure_, testing::HasSubstr("maps/peak: Permission denied"));
+}
+
+TEST_F(CollectTest, WritesThroughNoLinkThatLeadsElsewhereOnTheHost) {
+  write(here_ / "monday/peak", "monday");
+  fs::create_symlink("monday", here_ / "latest");
+  fs::create_symlink("nowhere", here_ / "dangling");
+  let_clocks_tick();
+  write(there_ / "tuesday/peak", "tuesday");
+  for (const char* name : {"latest", "dangling"}) fs::create_symlink("tuesday", there_ / name);
+  collect();
+  EXPECT_EQ(read_file(here_ / "monday/peak"), "monday");
+  for (const char* name : {"latest", "dangling", "tuesday"}) {
+    EXPECT_EQ(read_file(here_ / name / "peak"), "tuesday");
+  }
+}
+
+TEST_F(CollectTest, AChmodStopsNoCopy) {
+  write(there_ / "large", large_);
+  on_part_ = [&](int) {
+    let_clocks_tick();
+    fs::permissions(there_ / "large", fs::status(there_ / "large").permissions());
+    return std::optional<PartReceipt>();
+  };
+  collect(false);
+  EXPECT_EQ(read_file(here_ / "large"), large_);
+  EXPECT_EQ(collect(false), 0);
+}
+
+TEST_F(CollectTest, AFolderThatIsAbsentWhileTheAgentRunsIsNoLoss) {
+  const std::string name = begin_run(1);
+  fs::remove_all(there_);
+  FileLedger redialled(order_);
+  redialled.survey(job_, false);
+  EXPECT_EQ(redialled.name(), name);
+  FileLedger rebooted(order_);
+  rebooted.survey(job_, true);
+  EXPECT_NE(rebooted.name(), name);
+}
+
+TEST_F(CollectTest, AClosedFolderAmongLinkedInputsIsNoFailure) {
+  const OrdinaryUser user(top_, 65534);
+  order_.collect = top_ / "own";
+  fs::create_directories(top_ / "inputs/closed");
+  fs::permissions(top_ / "inputs/closed", fs::perms::none);
+  begin_run(1);
+  fs::create_symlink("../inputs", top_ / "own/inputs");
+  try_to_collect();
+  fs::permissions(top_ / "inputs/closed", fs::perms::owner_all);
+  EXPECT_EQ(failure_, "");
+}
+
+TEST_F(CollectTest, ALinkThatIsMadeAgainIsTheNewJobs) {
+  write(top_ / "a", "A");
+  fs::create_symlink("../a", there_ / "best");
+  collect();
+  write(here_ / "best", "of a job between the two");
+  begin_run(2);
+  fs::remove(there_ / "best");
+  fs::create_symlink("../a", there_ / "best");
+  collect();
+  EXPECT_EQ(read_file(here_ / "best"), "A");
 }
 
 TEST_F(CollectTest, AnotherUserCanCollectWithTheSameScratch) {

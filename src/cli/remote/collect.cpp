@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -31,7 +32,34 @@ void remove_stale_previews(const fs::path& file, const FilePart& part) {
   }
 }
 
+// If the host's link of that name leads elsewhere, what lies behind this one is not the part's to
+// replace. The link gives way to a folder.
+void remove_stale_link(const fs::path& folder, const fs::path& name, const FilePart& part) {
+  const auto there = part.links.find(name);
+  const fs::path link = folder / name;
+  struct stat status {};
+  if (there == part.links.end() || ::lstat(link.c_str(), &status) != 0 ||
+      !S_ISLNK(status.st_mode) || destination_of(folder, name) == there->second) {
+    return;
+  }
+  const FileTime made(std::chrono::seconds(status.st_mtim.tv_sec) +
+                      std::chrono::nanoseconds(status.st_mtim.tv_nsec));
+  if (std::chrono::file_clock::from_sys(made) > part.written) {
+    throw std::runtime_error(link.string() +
+                             " is a newer link that leads elsewhere on the host: move it away");
+  }
+  ::unlink(link.c_str());  // another host's receiver may have been first
+  if (fs::is_symlink(link)) throw std::runtime_error("cannot replace the link " + link.string());
+}
+
 }  // namespace
+
+std::string destination_of(const fs::path& folder, const fs::path& name) {
+  std::error_code nowhere;
+  const fs::path place = fs::canonical(folder / name, nowhere);
+  if (nowhere) return "";
+  return lies_within(place, folder) ? fs::proximate(place, folder, nowhere) : place;
+}
 
 FileReceiver::FileReceiver(const Order& order, fs::path notes)
     : folder_(order.collect),
@@ -124,7 +152,9 @@ void FileReceiver::begin_draft(const FilePart& part, const fs::path& name) {
     admitted_here &= admitted_by(static_cast<std::uint32_t>(fs::status(folder).permissions()));
   };
   pass_folder();
+  fs::path way;
   for (const fs::path& inner : name.parent_path()) {
+    remove_stale_link(folder_, way /= inner, part);
     const Descriptor outer(checked(::open(folder.c_str(), O_DIRECTORY | O_CLOEXEC), failure));
     folder /= inner;
     if (::mkdir(folder.c_str(), (*mode & ACCESSPERMS) | S_IRWXU) == 0) {

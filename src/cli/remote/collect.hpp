@@ -16,6 +16,9 @@ inline std::string receiver_mark(const Order& order) {
   return mark;
 }
 
+// Where `name` in `folder` leads, relative to the folder if that is within it. Empty for nowhere.
+std::string destination_of(const std::filesystem::path& folder, const std::filesystem::path& name);
+
 class FileReceiver {
  public:
   // It lists its drafts and marks in the file `notes`, and removes those that are listed there.

@@ -112,10 +112,11 @@ Listing FileLedger::list() const {
                                      .skip_prefix = ".polder-skip-"});
 }
 
-// The ledger may lie on a disk that has outlived the folder's.
-void FileLedger::check_for_loss() {
+// The ledger may lie on a disk that has outlived the folder's. No agent outlives such a loss.
+void FileLedger::check_for_loss(bool is_agent_running) {
   if (std::exchange(has_checked_for_loss_, true)) return;
-  if (!own_.id.empty() && (own_.at_work.empty() || stamp_of(order_.collect))) return;
+  if (!own_.id.empty() && (is_agent_running || own_.at_work.empty() || stamp_of(order_.collect)))
+    return;
   own_.id = fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()());
   own_has_news_ = true;
 }
@@ -123,7 +124,7 @@ void FileLedger::check_for_loss() {
 std::string FileLedger::open() {
   const DirectoryLock lock = await_lock(directory_);
   load();
-  check_for_loss();
+  check_for_loss(false);
   fs::create_directories(order_.collect);
   if (own_.run != order_.run) begin_run();
   own_.at_work.insert(order_.name);
@@ -197,8 +198,16 @@ void FileLedger::learn_job(JobId job) {
 bool FileLedger::stays_foreign(const ListedFile& file) const {
   const auto old = foreign_.files.find(file.name);
   return old != foreign_.files.end() && !own_.files.contains(file.name) &&
-         file.stamp.may_have_same_bytes(old->second) &&
+         file.linked <= own_.run_began && file.stamp.may_have_same_bytes(old->second) &&
          !may_be_copied_again(file.stamp, old->second);
+}
+
+// Of what cannot be read: it lies outside, behind a link, and was so before the job came.
+bool FileLedger::is_closed_input(const std::string& name) const {
+  const fs::path path = fs::path(order_.collect) / name;
+  const std::optional<FileStamp> stamp = stamp_of(path);
+  return stamp && stamp->changed + kClockTick < own_.run_began && !own_.unreadable.contains(name) &&
+         !lies_within(path, order_.collect);
 }
 
 const FileVersion& FileLedger::note_own(const ListedFile& file) {
@@ -215,7 +224,8 @@ const FileVersion& FileLedger::note_own(const ListedFile& file) {
   const auto foreign = foreign_.files.find(file.name);
   const bool is_old =
       is_new && foreign != foreign_.files.end() && file.stamp.may_have_same_bytes(foreign->second);
-  const FileTime written = is_old ? own_.run_began : time_of_writing(file, own_.listed);
+  const FileTime written =
+      is_old ? std::max(own_.run_began, file.linked) : time_of_writing(file, own_.listed);
   version = {.stamp = file.stamp,
              .rights = file.rights,
              .written = std::max(written, version.written + 1ns),
@@ -226,13 +236,14 @@ const FileVersion& FileLedger::note_own(const ListedFile& file) {
 FileLedger::Survey FileLedger::survey(std::optional<JobId> job, bool is_last) {
   Survey survey;
   update([&] {
-    check_for_loss();
+    check_for_loss(!is_last);
     // The relay of an earlier run may not know yet that its connection has died.
     const bool is_current = own_.run == order_.run || own_.run.empty();
     if (job && is_current) learn_job(*job);
     const FileTime began = FileTime::clock::now();
     const Listing listing = list();
     for (const auto& [name, why] : listing.unreadable) {
+      if (is_closed_input(name)) foreign_has_news_ |= foreign_.unreadable.insert(name).second;
       if (!foreign_.unreadable.contains(name)) survey.failure = why;
     }
     for (const ListedFile& file : listing.files) {

@@ -75,7 +75,8 @@ class FileLedger {
   void load();
   void store();
   Listing list() const;
-  void check_for_loss();
+  void check_for_loss(bool is_agent_running);
+  bool is_closed_input(const std::string& name) const;
   void begin_run();
   void learn_job(JobId job);
   bool stays_foreign(const ListedFile& file) const;

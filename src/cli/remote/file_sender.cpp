@@ -71,6 +71,15 @@ std::vector<std::uint32_t> modes_on_the_way(fs::path path, const fs::path& name)
   return modes;
 }
 
+std::map<std::string, std::string> links_on_the_way(const fs::path& folder, const fs::path& name) {
+  std::map<std::string, std::string> links;
+  std::error_code gone;
+  for (fs::path way = name.parent_path(); !way.empty(); way = way.parent_path()) {
+    if (fs::is_symlink(folder / way, gone)) links[way] = destination_of(folder, way);
+  }
+  return links;
+}
+
 std::set<std::string> previews_beside(const fs::path& path) {
   std::set<std::string> endings;
   for (const char* ending : kPreviewEndings) {
@@ -110,7 +119,8 @@ std::string FileSender::run_round(std::optional<JobId> job, bool is_last) {
   return failure_;
 }
 
-// A file that changes as it is read is left for a later round, if there is one.
+// A file that changes as it is read is left for a later round, if there is one. This round is then
+// no delivery.
 void FileSender::send_all(bool is_last, bool is_final) {
   while (!due_.empty() || !unanswered_.empty()) {
     if (due_.empty()) {
@@ -119,10 +129,10 @@ void FileSender::send_all(bool is_last, bool is_final) {
     }
     Due due = std::move(due_.front());
     due_.pop_front();
-    if (!needs_sending(due) || send(due) || !is_last) continue;
-    if (++due.tries < kTriesInLastRound) {
+    if (!needs_sending(due) || send(due)) continue;
+    if (is_last && ++due.tries < kTriesInLastRound) {
       due_.push_back(std::move(due));
-    } else if (is_final) {
+    } else if (is_final || !is_last) {
       fail((fs::path(order_.collect) / due.name).string() + " is still being written");
     }
   }
@@ -150,20 +160,22 @@ bool FileSender::send(Due due) {
   const std::optional<FileStamp> first = stamp_of(path);
   if (!first && errno != ENOENT && errno != ENOTDIR) fail("cannot read " + path.string());
   if (!first || !S_ISREG(first->mode)) return true;
-  const bool is_as_listed = first->is_untouched_since(due.version.stamp);
+  const bool is_as_listed = first->may_have_same_bytes(due.version.stamp);
   const bool may_grow = due.version.is_growing && first->is_same_file(due.version.stamp);
   if (!is_as_listed && !may_grow && due.tries == 0) return false;
   FilePart part{.path = due.name,
                 .written = std::chrono::file_clock::from_sys(due.version.written),
                 .inode = first->inode,
                 .is_apart = due.is_apart,
-                .modes = modes_on_the_way(order_.collect, due.name)};
+                .modes = modes_on_the_way(order_.collect, due.name),
+                .links = links_on_the_way(order_.collect, due.name)};
   for (Reader reader(path, first->size); !part.is_last; part.offset += part.bytes.size()) {
     part.bytes = reader.read(std::clamp(window_bytes_ / 4, kBlockBytes, kMaxPartBytes));
     const FileStamp now = stamp_of(path).value_or(FileStamp());
     const bool is_untouched = now.is_untouched_since(*first);
     const bool has_grown = may_grow && now.is_same_file(*first) && now.size >= first->size;
-    if (!is_untouched && !has_grown) return false;
+    const bool may_be_same = now.may_have_same_bytes(*first);  // as after a chmod
+    if (!may_be_same && !has_grown) return false;
     if (reader.has_failed()) {
       if (is_untouched) fail("cannot read " + path.string());
       return is_untouched;
@@ -172,7 +184,7 @@ bool FileSender::send(Due due) {
     if (part.is_last) {
       if (!is_untouched && digest_of_start(path, first->size) != reader.digest()) return false;
       part.previews = previews_beside(path);
-      if (is_as_listed && is_untouched) due.version.copy = {reader.digest(), due.version.rights};
+      if (is_as_listed && may_be_same) due.version.copy = {reader.digest(), due.version.rights};
     }
     send_part(part, part.is_last ? std::optional(due) : std::nullopt);
   }

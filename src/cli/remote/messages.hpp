@@ -97,9 +97,10 @@ struct FilePart {
   std::filesystem::file_time_type written;  // when the name came to have these bytes
   std::uint64_t inode = 0;
   bool is_apart = false;  // the sender has looked for the receiver's mark, and not found it
-  std::vector<std::uint32_t> modes;  // of the collected folder, and for each name in `path`
-  std::set<std::string> previews;    // those of kPreviewEndings that it has beside it
-  POLDER_FIELDS(path, offset, bytes, is_last, written, inode, is_apart, modes, previews)
+  std::vector<std::uint32_t> modes;          // of the collected folder, and for each name in `path`
+  std::set<std::string> previews;            // those of kPreviewEndings that it has beside it
+  std::map<std::string, std::string> links;  // among the folders in `path`: where each leads
+  POLDER_FIELDS(path, offset, bytes, is_last, written, inode, is_apart, modes, previews, links)
 };
 
 // Each file that the host had when a round began has a receipt.

@@ -12,4 +12,4 @@ so that the next write stamps the file, but that fails on tmpfs.
 
 **Cost.** None yet.
 
-**Test.** None yet.
+**Test.** `test_a_host_that_dies_leaves_no_half_of_a_mapped_file` in `tests/launch/test_collect.py`, an expected failure.

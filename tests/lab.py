@@ -152,6 +152,8 @@ class Ssh:
             f"HostKey {keys}/host_key\nAuthorizedKeysFile {keys}/user_key.pub\n"
             "PasswordAuthentication no\nStrictModes no\nPidFile none\nLogLevel ERROR\n"
             "AcceptEnv *SAN_OPTIONS\n"
+            # A shell that a test kills must not be in the middle of the user's own start-up files.
+            f"SetEnv HOME={keys}\n"
         )
         (keys / "ssh_config").write_text(
             f"IdentityFile {keys}/user_key\nIdentitiesOnly yes\nIdentityAgent none\n"

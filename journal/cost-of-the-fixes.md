@@ -17,4 +17,15 @@ The forecast pays for [its scheme](bugs/supercritical-flow-breaks-into-false-sur
 [waits for its job saves](bugs/job-runs-4n-ahead-of-its-job-save.md). `0f74894` gave 9.78, 4.77, 6.75 and 1.88 for the first, second, fifth
 and sixth rows. So the later fixes to inputs, lines, memory and views added nothing there that these runs can tell.
 
-Not measured: the forecast with crashes, Zarr output, Python, and programs that `update` large tiles, which now copy them in each superstep.
+The cures for fast flow and [for weirs](bugs/weir-passes-too-much.md) cost far more. By the same method:
+
+| command | `cd084d8` | `3de33b0` | ratio |
+|---|---|---|---|
+| `polder-flood --synthetic wet --cells 1024 --steps 3000` | 7.03 | 24.58 | 3.50 |
+| `run -- polder-flood --synthetic basin --cells 2048 --steps 3000` | 4.32 | 7.86 | 1.82 |
+| `run -- example-pagerank 1000000 20` | 3.73 | 3.85 | 1.03 |
+| `run -- hoarder update 32 40` | 3.80 | 4.10 | 1.08 |
+
+Steep terrain also takes more steps: up to 3.2 times as many in one trial of `46fffc6`.
+
+Not measured: the forecast with crashes, Zarr output and Python.

@@ -11,6 +11,8 @@ is not seen. A package or native module that appears, or a module that is gone, 
 
 To compare the workers' sets of loaded modules was weighed. It would fail sound jobs, whose imports differ by host.
 
+At first any new `.so` file was refused, also one that was preloaded at a resume. The script of another bug showed that.
+
 **Cost.** A module that is installed between a failure and its resume needs `--accept-changed-program`. A job that lists its
 code's folder and opens every file fails on a new `.py` file.
 

@@ -101,6 +101,14 @@ def test_a_module_that_is_deleted_is_missed(model):
     model.expect_refusal("local_settings.py")
 
 
+def test_a_library_that_is_added_may_be_preloaded(model):
+    model.start("rate = lambda: 1")
+    model.stop()
+    model.compile("profiler.so", 1)
+    model.environment = {"LD_PRELOAD": "./profiler.so"}
+    expect_a_new_run(model, 1)
+
+
 def test_a_package_that_is_added_is_refused(model):
     model.start(OPTIONAL_MODULE.format(1))
     after_a_crash(model, lambda: model.write("local_settings/__init__.py", "RATE = 2"))

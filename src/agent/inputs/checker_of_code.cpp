@@ -18,6 +18,12 @@ bool is_installed(std::string_view name) {
   return name.find("-packages/") != name.npos || name.find("lib/python3.") != name.npos;
 }
 
+// Other native code is loaded by its path or preloaded, and so is not found in a listing.
+bool is_for_import(const std::string& name) {
+  return name.find(".cpython-") != name.npos || name.ends_with(".abi3.so") ||
+         stamp_of(std::filesystem::path(name).replace_extension(".py"));
+}
+
 [[noreturn]] void refuse_code(const std::string& name, std::string_view how) {
   throw Changed(name, fmt::format("{} has changed since the job first read it: {}. Put back the "
                                   "files and links as they were to resume, or pass "
@@ -80,7 +86,7 @@ void Checker::load(const std::string& path, std::optional<std::string> role, Pro
   if (record && record->digest != *digest) refuse(name);
   if (!record) {
     refuse_namesake(name, *digest, process);
-    refuse_if_new(name);
+    if (is_for_import(name)) refuse_if_new(name);
     note(name, {.kind = Kind::kCode, .digest = *digest, .first = {.path = path}});
   }
   open_files_.add(OpenFiles::kForGood, path, *digest);

@@ -15,3 +15,5 @@
 
 The script that first showed it has a time step of 0.5 s, which the present scheme refuses for its inflow. A copy
 with 0.1 s, and no other change, shows the bug before the fix and not after it.
+
+Inputs of over 64 MiB [now go by their content](large-inputs-go-by-their-time-stamps.md) too.

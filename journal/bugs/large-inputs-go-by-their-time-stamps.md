@@ -1,16 +1,27 @@
-# Large inputs go by their time stamps (open)
+# Large inputs went by their time stamps
 
 **Found by** a review of the check of inputs, by a model.
 
-**How it showed.** In a folder of over 64 MiB, an unread file that is edited with its time stamp kept is taken, and one that is
-only touched is refused. A store through a mapping that stays open changes a large file and no stamp.
+**How it showed.** In a folder of over 64 MiB, an unread file that was edited with its time stamp kept was taken, and one that was
+only touched was refused. A store through a mapping that stayed open changed a large file and no stamp.
 
-**Cause.** To know the first version of a part that is not read yet, the job would have to read all of it at the start. To know
-that a file is unchanged when the kernel does not say, it would have to read it at every opening.
+**Cause.** The listing of such an input held sizes, samples and time stamps, to spare each machine from reading all of it. And the
+kernel stamps a store only if its page is clean.
 
-**Fix.** None. The first user's terrain has terabytes, of which a worker reads a sliver. The ctime would show the edit, but it
-also moves with a `chmod` or a new link, and cannot be put back, so a sound job could never resume.
+**Fix.** A listing holds the digest of each file. So that the job reads a large input about once, and not once for each machine, they
+take its blocks of 16 MiB in random order and put the digests into the ledger, under the file's inode, size, mtime and ctime. None
+waits for another. Any other stamp has the file read again, so the rule for a host's own copy is gone too. Before a digest is
+remembered, the file's dirty pages are written back, so the next store stamps it.
 
-**Cost.** None.
+Not chosen: refusing on a new ctime, which a `chmod` moves and nobody can put back; and reading in the background, which leaves a
+time in which a touch cannot be forgiven.
 
-**Test.** The three expected failures in `tests/faults/test_unseen_changes.py`.
+**Cost.** A job's first start waits until the input is read: its size over what all machines read in a second. A host with a copy of its
+own reads all of each file that it uses. A resume reads nothing that has the same stamp. The ledger gains 16 bytes for each block.
+On tmpfs, a file that is not checked in parts is read at each opening.
+
+**Still open.** On tmpfs no store need stamp a file. There, a store through a mapping goes unseen in a file that a worker holds open, and in
+the unread rest of an input that is read bit by bit. Only reading it again at every use would show that.
+
+**Test.** `tests/faults/test_unseen_changes.py`, with an expected failure for tmpfs, and
+`ReadsNoBlockThatAnotherMachineHasReadUnderTheSameStamp` with its neighbours in `tests/agent/input_checker_test.cpp`.

@@ -14,3 +14,5 @@ outside the samples, and given its old time stamp, shows only in the parts that 
 
 **Test.** `ReadsNoNewPartThroughALinkThatLeadsElsewhere` and `GoesByTheContentOfAFileInPartsThatIsCheapToRead` in
 `tests/agent/input_checker_test.cpp`.
+
+Inputs of over 64 MiB [now go by their content](large-inputs-go-by-their-time-stamps.md) too.

@@ -19,4 +19,6 @@ refused.
 
 **Test.** The case "large folder" of `test_a_change_while_the_job_runs` in `tests/faults/test_switched_files.py`.
 `test_an_unchanged_job_resumes_after_its_files_were_copied` is the other side, and
-`TakesAnotherHostsOwnCopyOnlyIfItIsAlikeAndWasThere` in `tests/agent/input_checker_test.cpp` has the hosts.
+`TakesAnotherHostsOwnCopyOnlyIfItIsAlike` in `tests/agent/input_checker_test.cpp` has the hosts.
+
+Inputs of over 64 MiB [now go by their content](large-inputs-go-by-their-time-stamps.md) too.

@@ -8,10 +8,9 @@
 #include <vector>
 
 #include "model/ids.hpp"
+#include "os/files/time_stamps.hpp"
 
 namespace polder {
-
-using FileTime = std::chrono::sys_time<std::chrono::nanoseconds>;
 
 struct FileStamp {
   std::uint64_t inode = 0;

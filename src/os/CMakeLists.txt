@@ -28,6 +28,7 @@ add_library(
   files/frame_file.cpp
   files/line_sink.cpp
   files/reserve.cpp
+  files/time_stamps.cpp
   ipc/agent_end.cpp
   ipc/arena.cpp
   ipc/worker_process.cpp

@@ -1,5 +1,9 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/magic.h>
 #include <sys/inotify.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
 
 #include <deque>
 #include <fstream>
@@ -26,11 +30,17 @@ constexpr std::uint64_t kTooLargeToRead = 65 << 20;
 
 auto refuses(const std::string& words) { return ThrowsMessage<UsageError>(HasSubstr(words)); }
 
+void let_rest(const fs::path& file) {
+  while (!stamp_of(file)->is_at_rest()) std::this_thread::sleep_for(std::chrono::milliseconds(5));
+}
+
 struct Machine {
   Answer ask(Act act, const fs::path& path, std::vector<Part> parts = {}) {
     Question question{{act}, std::move(parts)};
     path.native().copy(question.request.path.data(), PATH_MAX - 1);
-    return checker.answer(question);
+    for (;;) {
+      if (Answer answer = checker.answer(question); !answer.is_unfinished) return answer;
+    }
   }
   void tell(Machine& other) { other.checker.learn(checker.take_news()); }
 
@@ -117,16 +127,47 @@ TEST_F(InputChecker, ReadsNoNewPartOfAChangedFileUntilItIsPutBack) {
   one.ask(Act::kDeclareInParts, terrain);
   one.ask(Act::kReadParts, terrain, {{1, 10}});
   const auto before = fs::last_write_time(terrain);
-  fs::last_write_time(terrain, before + std::chrono::seconds(1));
+  std::fstream(terrain).seekp(kTooLargeToRead - 1).put('x');
+  fs::last_write_time(terrain, before);
   one.ask(Act::kReadParts, terrain, {{1, 10}});
   EXPECT_THAT([&] { one.ask(Act::kReadParts, terrain, {{2, 20}}); }, refuses("has not read yet"));
-  fs::last_write_time(terrain, before);
+  std::fstream(terrain).seekp(kTooLargeToRead - 1).put('\0');
   one.ask(Act::kReadParts, terrain, {{2, 20}});
+}
+
+TEST_F(InputChecker, ReadsNoBlockThatAnotherMachineHasReadUnderTheSameStamp) {
+  fs::resize_file(terrain, kTooLargeToRead);
+  let_rest(terrain);
+  one.ask(Act::kDeclareInParts, terrain);
+  one.tell(other);
+  const Descriptor reads(::inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
+  ASSERT_GE(::inotify_add_watch(reads.get(), terrain.c_str(), IN_ACCESS), 0);
+  inotify_event event{};
+  other.ask(Act::kDeclareInParts, terrain);
+  other.ask(Act::kReadParts, terrain, {{1, 10}});
+  EXPECT_LT(::read(reads.get(), &event, sizeof event), 0);
+  fs::last_write_time(terrain, fs::file_time_type::clock::now());
+  other.ask(Act::kReadParts, terrain, {{2, 20}});
+  EXPECT_GT(::read(reads.get(), &event, sizeof event), 0);
+}
+
+TEST_F(InputChecker, ReadsNoNewPartAfterAStoreThroughAnOpenMapping) {
+  struct statfs system {};
+  if (::statfs(folder.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC) GTEST_SKIP();
+  fs::resize_file(terrain, kTooLargeToRead);
+  const Descriptor file(::open(terrain.c_str(), O_RDWR | O_CLOEXEC));
+  auto* cell = static_cast<volatile char*>(::mmap({}, 1, PROT_WRITE, MAP_SHARED, file.get(), 0));
+  *cell = '1';
+  let_rest(terrain);
+  one.ask(Act::kDeclareInParts, terrain);
+  *cell = '2';
+  EXPECT_THAT([&] { one.ask(Act::kReadParts, terrain, {{1, 10}}); }, refuses("has not read yet"));
 }
 
 TEST_F(InputChecker, ReadsNoNewPartThroughALinkThatLeadsElsewhere) {
   fs::resize_file(terrain, kTooLargeToRead);
   fs::copy(terrain, folder / "survey");
+  std::fstream(folder / "survey") << "T";
   fs::last_write_time(folder / "survey", fs::last_write_time(terrain));
   fs::create_symlink("terrain", folder / "current");
   one.ask(Act::kDeclareInParts, folder / "current");
@@ -173,32 +214,26 @@ TEST_F(InputChecker, GoesByTheContentOfAFileInPartsThatIsCheapToRead) {
   EXPECT_THAT([&] { one.ask(Act::kReadParts, terrain, {{2, 20}}); }, refuses("has not read yet"));
 }
 
-TEST_F(InputChecker, TakesAnotherHostsOwnCopyOnlyIfItIsAlikeAndWasThere) {
+TEST_F(InputChecker, TakesAnotherHostsOwnCopyOnlyIfItIsAlike) {
   // The first host's `data` leads to "first". Each of the others stands for a second host.
   for (const std::string host : {"first", "alike", "other"}) {
     fs::create_directory(folder / host);
-    std::ofstream(folder / host / "rain").seekp(kTooLargeToRead / 3) << (host == "other");
+    std::ofstream(folder / host / "rain").seekp(kTooLargeToRead / 2) << (host == "other");
     fs::resize_file(folder / host / "rain", kTooLargeToRead);
   }
   const fs::path rain = folder / "data" / "rain";
   fs::create_symlink("first", folder / "data");
   one.ask(Act::kDeclareInParts, rain);
-  Ledger heard = one.checker.take_news();
-  const auto read_on_a_host = [&](const char* target, std::int64_t first_look_ns) {
+  const auto read_on_a_host = [&](const char* target) {
     fs::remove(folder / "data");
     fs::create_symlink(target, folder / "data");
-    for (auto& [name, record] : heard) record.first = {.time_ns = first_look_ns, .host = 1};
     Machine machine;
-    machine.checker.learn(heard);
+    machine.checker.learn(one.checker.ledger());
     machine.ask(Act::kDeclareInParts, rain);
     machine.ask(Act::kReadParts, rain, {{1, 10}});
   };
-  const std::int64_t after_the_link = now_ns() * 2;
-  const std::int64_t before_the_link = stamp_of(folder / "alike" / "rain")->changed_ns;
-  EXPECT_NO_THROW(read_on_a_host("alike", after_the_link));
-  EXPECT_THAT([&] { read_on_a_host("other", after_the_link); }, refuses("has not read yet"));
-  while (stamp_of(terrain)->changed_ns <= before_the_link) std::ofstream(terrain) << "tick";
-  EXPECT_THAT([&] { read_on_a_host("alike", before_the_link); }, refuses("has not read yet"));
+  EXPECT_NO_THROW(read_on_a_host("alike"));
+  EXPECT_THAT([&] { read_on_a_host("other"); }, refuses("has not read yet"));
 }
 
 TEST_F(InputChecker, RefusesAModuleOfTwoReleasesThatIsFirstImportedAfterTheSwitch) {

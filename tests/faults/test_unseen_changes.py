@@ -1,13 +1,16 @@
-"""Changes that a job cannot tell from none without reading a whole large input again."""
+"""Large inputs go by their content, whatever their time stamps say."""
 
 import mmap
 import os
+import shutil
+import tempfile
 
 import pytest
 
 from faults.versioned import EPOCHS, LARGE, Model
 
 SLUG = "large-inputs-go-by-their-time-stamps"
+HELD_OPEN = "big = os.open('big', os.O_RDONLY)\nrate = lambda: int(os.pread(big, 1, 0))"
 
 
 @pytest.fixture
@@ -29,7 +32,6 @@ def expect_no_mixed_result(model):
         model.expect_first_version()
 
 
-@pytest.mark.xfail(strict=True, reason=SLUG)
 def test_an_edit_that_keeps_the_time_stamp_is_noticed(model):
     unread = start_on_a_large_folder(model)
     before = unread.stat()
@@ -39,18 +41,46 @@ def test_an_edit_that_keeps_the_time_stamp_is_noticed(model):
     expect_no_mixed_result(model)
 
 
-@pytest.mark.xfail(strict=True, reason=SLUG)
 def test_a_touch_is_no_change(model):
     start_on_a_large_folder(model).touch()
     model.expect_first_version()
 
 
-# The kernel stamps the file anew if it happens to write the page back between the two stores.
-@pytest.mark.xfail(strict=False, reason=SLUG)
-def test_a_store_through_an_open_mapping_is_noticed(model):
+def test_a_large_folder_may_be_moved_between_runs(model):
+    start_on_a_large_folder(model)
+    model.stop()
+    shutil.copytree(model.folder / "rain", model.folder / "moved", copy_function=shutil.copy)
+    shutil.rmtree(model.folder / "rain")
+    model.link("rain", "moved")
+    model.run()
+    model.expect_first_version()
+    (model.folder / "rain/0").touch()
+    model.run()
+    assert "already finished" in model.finish().stderr
+
+
+@pytest.fixture
+def in_memory():
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        yield file.name
+
+
+@pytest.mark.parametrize(
+    "place, body",
+    [
+        ("disk", "rate = lambda: int(open('big').read(1))"),
+        ("disk", HELD_OPEN),
+        ("memory", "rate = lambda: int(open('big').read(1))"),
+        pytest.param("memory", HELD_OPEN, marks=pytest.mark.xfail(strict=True, reason=SLUG)),
+    ],
+    ids=["opened again", "held open", "opened again on tmpfs", "held open on tmpfs"],
+)
+def test_a_store_through_an_open_mapping_is_noticed(model, in_memory, place, body):
+    if place == "memory":
+        model.link("big", in_memory)
     model.write("big", "0" * LARGE)
     with open(model.folder / "big", "r+b") as file, mmap.mmap(file.fileno(), 0) as cells:
         cells[0:1] = b"1"
-        model.start("rate = lambda: int(open('big').read(1))", "big")
+        model.start(body, "big")
         cells[0:1] = b"2"
         expect_no_mixed_result(model)

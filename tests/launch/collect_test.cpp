@@ -1,7 +1,9 @@
 #include "cli/remote/collect.hpp"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <fstream>
 #include <thread>
@@ -120,6 +122,8 @@ TEST_F(CollectTest, SendsThisRunsFinishedFilesOnce) {
   EXPECT_EQ(failure_, "");
   EXPECT_EQ(read_file(here_ / "large"), large_);
   EXPECT_THAT(collected(), ElementsAre("a.zarr/.zarray", "large"));
+  EXPECT_EQ(read_file(here_ / "a.zarr/.zarray"), "");
+  EXPECT_EQ(std::distance(fs::recursive_directory_iterator(here_), {}), 3);
   EXPECT_EQ(collect(), 0);
 }
 
@@ -236,6 +240,23 @@ TEST_F(CollectTest, OtherBytesWithTheSameSizeAndTimeAreSent) {
   fs::last_write_time(there_ / "file", time);
   collect(false);
   EXPECT_EQ(read_file(here_ / "file"), "two");
+}
+
+TEST_F(CollectTest, AStoreThroughAMappingIsSentInTheNextRound) {
+  const Descriptor in_memory(::memfd_create("map", MFD_CLOEXEC));
+  fs::create_symlink("/proc/self/fd/" + std::to_string(in_memory.get()), there_ / "in-memory");
+  for (const char* name : {"on-disk", "in-memory"}) {
+    write(there_ / name, "..");
+    const Descriptor file(::open((there_ / name).c_str(), O_RDWR | O_CLOEXEC));
+    auto* cells = static_cast<volatile char*>(::mmap({}, 2, PROT_WRITE, MAP_SHARED, file.get(), 0));
+    for (const int cell : {0, 1}) {
+      cells[cell] = 'x';
+      let_clocks_tick();
+      collect(false);
+    }
+    EXPECT_EQ(read_file(here_ / name), "xx");
+  }
+  EXPECT_EQ(collect(false), 0);
 }
 
 TEST_F(CollectTest, WhatChangesBetweenRunsIsNotTheJobs) {

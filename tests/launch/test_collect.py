@@ -89,8 +89,6 @@ def test_a_host_that_dies_before_its_first_file_fails_each_run_until_it_is_back(
     assert (lab.work / "results/frame").exists()
 
 
-# Not strict: if the kernel writes the page back in between, the second write stamps the file.
-@pytest.mark.xfail(strict=False, reason="collect-half-a-mapped-file-of-a-dead-host")
 def test_a_host_that_dies_leaves_no_half_of_a_mapped_file(lab, launch, ticker):
     job = launch("--collect results --spares 1 --save-every job=5", hosts="abcd")
     host, copy = wait_for_a_victim(job), lab.work / "results/map"
@@ -104,7 +102,8 @@ def test_a_host_that_dies_leaves_no_half_of_a_mapped_file(lab, launch, ticker):
     lab.power_off(host)
     wait_for_recovery(job)
     ticker.release()
-    assert job.finish().status == 1 or copy.read_bytes() == b"AB"
+    job.finish()
+    assert copy.read_bytes() == b"AB"
 
 
 def test_a_new_host_of_the_same_name_pays_no_debt(lab, ssh, launch, ticker, scribe):

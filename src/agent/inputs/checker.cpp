@@ -156,9 +156,7 @@ void Checker::note_input(const std::string& name, const Stamp& stamp, bool in_pa
     return note_file(name, is_script(name) ? Kind::kCode : Kind::kData, true);
   const auto entries = stamp.is_folder ? entries_if_small(name, contents_) : std::nullopt;
   const Kind large = in_parts ? Kind::kInParts : Kind::kLargeFolder;
-  note(name, {.kind = entries ? Kind::kSmallFolder : large,
-              .digest = stamp.is_file ? stamp.size : 0,
-              .first = {.modified_ns = stamp.modified_ns}});
+  note(name, {entries ? Kind::kSmallFolder : large, stamp.is_file ? stamp.size : 0});
   if (!entries) return note_listing(name, false);
   list(name);
   for (const fs::directory_entry& entry : *entries) {
@@ -177,7 +175,7 @@ void Checker::note_folder_digest(const std::string& name) {
 
 // A part that is read only after a change could belong to another version than those read before.
 void Checker::note_parts(const std::string& name, std::span<const input_socket::Part> parts,
-                         bool checks_stamps) {
+                         bool checks_listing) {
   const Record& known = ledger_.at(name);
   Record news = known.without_parts();
   news.copied = false;
@@ -187,16 +185,21 @@ void Checker::note_parts(const std::string& name, std::span<const input_socket::
     if (!before) news.parts.add(number, digest);
   }
   if (news.parts.empty()) return;
-  if (!checks_stamps || !has_changed(name)) return note(name, std::move(news));
-  const std::int64_t time_ns = known.first.modified_ns;
-  const std::string stamps = fs::is_directory(name)
-                                 ? "its files' time stamps"
-                                 : fmt::format("its time stamp (touch -d @{}.{:09})",
-                                               time_ns / 1'000'000'000, time_ns % 1'000'000'000);
+  if (!checks_listing || !has_changed(name)) return note(name, std::move(news));
   throw UsageError(fmt::format(
       "{} has changed since the job began, and the job now needs a part that it has not read yet. "
-      "To resume, put it back in its place and with {}, or pass --start-over",
-      name, stamps));
+      "Put it back to resume, or pass --start-over",
+      name));
+}
+
+// Returns whether the job knows the digests of all its blocks.
+bool Checker::survey(const std::string& input) {
+  Survey& survey = surveys_.try_emplace(input, input, contents_.blocks()).first->second;
+  Parts news = survey.advance(contents_.blocks(), shared_blocks(ledger_, input));
+  const bool is_done = survey.is_done();
+  if (is_done) surveys_.erase(input);
+  if (!news.empty()) note(kContentOf + input, {.kind = Kind::kListing, .parts = std::move(news)});
+  return is_done;
 }
 
 bool Checker::has_changed(const std::string& input_in_parts) {
@@ -254,8 +257,7 @@ Answer Checker::answer(const Question& question) {
     case Act::kDeclareInParts:
       return declare(names_.adopt(path), request);
     case Act::kReadParts:
-      read_parts(name, question.parts);
-      break;
+      return read_parts(name, question.parts);
   }
   return {};
 }
@@ -431,12 +433,18 @@ void Checker::list_all(const std::string& name) {
 
 Answer Checker::declare(const std::string& name, const input_socket::Request& request) {
   const std::optional<Stamp> stamp = stamp_of(name);
-  if (!find(name) && stamp) note_input(name, *stamp, request.act == Act::kDeclareInParts);
+  const bool in_parts = request.act == Act::kDeclareInParts;
+  const Record* known = find(name);
+  const bool needs_listing = known
+                                 ? known->is_listed() && !Listings(ledger_, name, contents_).exist()
+                                 : stamp && (in_parts || stamp->is_folder);
+  if ((needs_listing || surveys_.contains(name)) && !survey(name)) return {.is_unfinished = true};
+  if (!known && stamp) note_input(name, *stamp, in_parts);
   const Record* record = find(name);
   if (!record || record->kind == Kind::kUnread) return {};
   if (request.act == Act::kDeclare) declared_.insert(name);
   if (request.act != Act::kStart && !record->declared) note(name, {.declared = true});
-  if (record->kind == Kind::kInParts || record->kind == Kind::kLargeFolder) {
+  if (record->is_listed()) {
     if (!stamp || (stamp->is_file && stamp->size != record->digest)) refuse(name);
     note_listing(name, true);
   } else if (!record->is_folder() &&
@@ -458,11 +466,16 @@ void Checker::check_arguments(const input_socket::Request& request) {
   }
 }
 
-void Checker::read_parts(const std::string& name, std::span<const input_socket::Part> parts) {
+Answer Checker::read_parts(const std::string& name, std::span<const input_socket::Part> parts) {
   const Record* record = find(name);
-  if (!record) return;
+  if (!record) return {};
+  const bool in_parts = record->kind == Kind::kInParts;
+  const auto is_new = [&](const auto& part) { return !record->parts.find(part.number); };
+  if (in_parts && std::ranges::any_of(parts, is_new) && !fs::is_directory(name) && !survey(name))
+    return {.is_unfinished = true};
   // A small file's parts count too, since it may be the index of a mosaic.
-  note_parts(name, parts, record->kind == Kind::kInParts);
+  note_parts(name, parts, in_parts);
+  return {};
 }
 
 void Checker::check_open_files() {

@@ -26,6 +26,7 @@ struct Answer {
   std::string other_path;                     // empty for the one that was asked about
   std::optional<std::uint64_t> missing_copy;  // no answer yet: ask again when this one is here
   std::string hint;                           // if it is not shown as it is now
+  bool is_unfinished = false;  // no answer yet: ask again, once news has had its turn
   bool needs_store = false;  // to know first that the job writes what others may take for an input
 };
 
@@ -69,7 +70,7 @@ class Checker {
   void note_listing(const std::string& name, bool long_ago);
   void note_folder_digest(const std::string& name);
   void note_parts(const std::string& name, std::span<const input_socket::Part> parts,
-                  bool checks_stamps);
+                  bool checks_listing);
 
   Answer read(const std::string& name, const Question& question);
   std::optional<Answer> note_argument(const std::string& name, const Question& question);
@@ -84,8 +85,9 @@ class Checker {
   void list_all(const std::string& name);
   Answer declare(const std::string& name, const input_socket::Request& request);
   void check_arguments(const input_socket::Request& request);
-  void read_parts(const std::string& name, std::span<const input_socket::Part> parts);
+  Answer read_parts(const std::string& name, std::span<const input_socket::Part> parts);
 
+  bool survey(const std::string& input);
   bool has_changed(const std::string& input_in_parts);
 
   // In checker_of_code.cpp.
@@ -116,6 +118,7 @@ class Checker {
   std::set<std::string> declared_;
   std::set<std::string> unwatched_;  // inputs that are read with no word of when
   std::map<std::string, Opened> opened_;
+  std::map<std::string, Survey> surveys_;  // that are under way
   OpenFiles open_files_;
   Processes processes_;
   std::set<std::string> plain_folders_;  // that were listed, and hold no modules

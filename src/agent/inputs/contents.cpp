@@ -4,51 +4,13 @@
 #include <fmt/core.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <xxhash.h>
 
-#include <chrono>
-#include <fstream>
+#include <limits>
 
 #include "os/files/files.hpp"
 
 namespace polder::inputs {
 namespace {
-
-constexpr int kMostReads = 3;  // of a file that changes meanwhile
-
-// A file that changed this recently could change again within one tick of its file system's clock.
-// Some count in whole seconds, or in two.
-bool is_at_rest(const Stamp& stamp) {
-  const bool is_coarse = stamp.changed_ns % 1'000'000'000 == 0;
-  return std::abs(now_ns() - stamp.changed_ns) > (is_coarse ? 2'020'000'000 : 20'000'000);
-}
-
-std::int64_t nanoseconds_of(const timespec& time) {
-  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
-}
-
-std::optional<std::uint64_t> read_digest(const std::filesystem::path& path) {
-  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
-                                                                       XXH3_freeState);
-  XXH3_64bits_reset(state.get());
-  std::ifstream file(path, std::ios::binary);
-  for (std::string block(kMaxPieceBytes, '\0'); file;) {
-    file.read(block.data(), std::ssize(block));
-    XXH3_64bits_update(state.get(), block.data(), file.gcount());
-  }
-  if (!file.eof()) return std::nullopt;
-  return XXH3_64bits_digest(state.get());
-}
-
-Stamp stamp_in(const struct stat& status) {
-  return Stamp{status.st_dev,
-               status.st_ino,
-               static_cast<std::uint64_t>(status.st_size),
-               nanoseconds_of(status.st_mtim),
-               nanoseconds_of(status.st_ctim),
-               S_ISREG(status.st_mode),
-               S_ISDIR(status.st_mode)};
-}
 
 // Python trusts its compiled form of a module whose time and size are the same. So the time stands
 // for the content.
@@ -58,34 +20,6 @@ void date(const SealedFile& copy, std::uint64_t digest) {
 }
 
 }  // namespace
-
-std::optional<Stamp> stamp_of(const std::filesystem::path& path) {
-  struct stat status {};
-  if (::stat(path.c_str(), &status) < 0) return std::nullopt;
-  return stamp_in(status);
-}
-
-std::optional<Stamp> fresh_stamp_of(const std::filesystem::path& path) {
-  const std::optional<Stamp> cached = stamp_of(path);
-  if (!cached || !cached->is_file) return cached;
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  struct stat status {};
-  return ::fstat(file.get(), &status) < 0 ? cached : stamp_in(status);
-}
-
-std::optional<Stamp> stamp_of_link(const std::filesystem::path& path) {
-  struct stat status {};
-  if (::lstat(path.c_str(), &status) < 0 || !S_ISLNK(status.st_mode)) return std::nullopt;
-  return stamp_in(status);
-}
-
-std::int64_t now_ns() {
-  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
-}
-
-std::uint64_t digest_of_text(std::string_view text) {
-  return XXH3_64bits(text.data(), text.size());
-}
 
 SealedFile::SealedFile(std::string_view content) {
   constexpr std::string_view kWhat = "cannot keep a file in memory";
@@ -102,18 +36,14 @@ std::string SealedFile::path() const {
 }
 
 std::optional<std::uint64_t> Contents::digest_of(const std::filesystem::path& path) {
-  for (int reads = 0; reads < kMostReads; ++reads) {
-    const std::optional<Stamp> stamp = fresh_stamp_of(path);
-    if (!stamp || !stamp->is_file) return std::nullopt;
+  return digest_of_one_version(path, [&](const Stamp& stamp) -> std::optional<std::uint64_t> {
     const auto known = digests_.find(path);
     if (known != digests_.end() && known->second.first == stamp) return known->second.second;
-    const bool may_remember = is_at_rest(*stamp);
-    const std::optional<std::uint64_t> digest = read_digest(path);
-    if (fresh_stamp_of(path) != stamp) continue;
-    if (digest && may_remember) digests_[path] = {*stamp, *digest};
+    const bool may_remember = stamp.is_at_rest() && make_stores_stamp(path);
+    const auto digest = read_digest(path, 0, std::numeric_limits<std::uint64_t>::max());
+    if (digest && may_remember) digests_[path] = {stamp, *digest};
     return digest;
-  }
-  return digest_of_text(std::to_string(now_ns()));  // it has no one version, so it equals none
+  });
 }
 
 bool Contents::has_room_for(std::uint64_t bytes) const {

@@ -6,33 +6,10 @@
 #include <optional>
 #include <string>
 
+#include "agent/inputs/blocks.hpp"
 #include "os/descriptor.hpp"
 
 namespace polder::inputs {
-
-// What shows that a file has changed, without reading it.
-struct Stamp {
-  std::uint64_t device = 0;
-  std::uint64_t inode = 0;
-  std::uint64_t size = 0;
-  std::int64_t modified_ns = 0;
-  std::int64_t changed_ns = 0;  // which no program can set back
-  bool is_file = false;
-  bool is_folder = false;
-
-  bool is_same_file(const Stamp& other) const {
-    return device == other.device && inode == other.inode;
-  }
-  bool operator==(const Stamp&) const = default;
-};
-
-std::optional<Stamp> stamp_of(const std::filesystem::path& path);
-// NFS answers the first from a cache, for up to a minute. This one opens a file, which asks anew.
-std::optional<Stamp> fresh_stamp_of(const std::filesystem::path& path);
-std::optional<Stamp> stamp_of_link(const std::filesystem::path& path);  // none if it is no link
-std::int64_t now_ns();
-
-std::uint64_t digest_of_text(std::string_view text);
 
 // Memory that the agent's children can open by a path, but not change.
 class SealedFile {
@@ -53,9 +30,10 @@ class Contents {
   static constexpr std::uint64_t kMostCopiedBytes = 16 << 20;
   static constexpr std::size_t kMostCopies = 512;
 
-  // Of every byte, which are read again only if the file's stamp has changed. None if it cannot be
-  // read.
+  // Of every byte, which are read again unless the file's stamp rules out a change. None if it
+  // cannot be read.
   std::optional<std::uint64_t> digest_of(const std::filesystem::path& path);
+  Blocks& blocks() { return blocks_; }
 
   bool has_room_for(std::uint64_t bytes) const;
   std::uint64_t keep(std::string_view content);  // returns its digest
@@ -68,6 +46,7 @@ class Contents {
 
  private:
   std::map<std::filesystem::path, std::pair<Stamp, std::uint64_t>> digests_;
+  Blocks blocks_;
   std::map<std::uint64_t, SealedFile> copies_;
   std::uint64_t copied_bytes_ = 0;
   std::map<std::uint64_t, std::string> shown_as_;

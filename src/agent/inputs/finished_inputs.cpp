@@ -18,8 +18,7 @@ bool has_changed(const Ledger& ledger, const std::string& name, Contents& conten
   if (is_written(ledger, name) || record.kind == kUnread || record.kind == kListing) return false;
   // The rest of a small folder has records of its own.
   if (record.kind == kSmallFolder) return !std::filesystem::is_directory(name);
-  if (record.kind == kInParts || record.kind == kLargeFolder)
-    return !Listings(ledger, name, contents).hold_all();
+  if (record.is_listed()) return !Listings(ledger, name, contents).hold_all();
   if (name.starts_with(kModulesIn))
     return find_namesake(ledger, name.substr(kModulesIn.size())).has_value();
   if (name.starts_with(kAbsenceOf)) {

@@ -14,7 +14,7 @@ namespace polder::inputs {
 // Where and when a file was first seen.
 struct Sighting {
   std::int64_t time_ns = 0;
-  std::int64_t modified_ns = 0;   // of the file, as of then
+  std::int64_t modified_ns = 0;   // of a listing: see listings.cpp
   std::uint64_t host = 0;         // a digest of its name
   std::uint64_t search_path = 0;  // of a script: see modules.hpp
   std::string path;               // of a library
@@ -30,7 +30,7 @@ struct Record {
     kInParts,      // the program gives the digests of its parts
     kSmallFolder,  // every file in it has a record
     kLargeFolder,  // its files are its parts
-    kListing,      // of one of the kinds that are read bit by bit: see listings.hpp
+    kListing,      // of an input that is read bit by bit: see listings.hpp and blocks.hpp
   };
 
   Kind kind{};
@@ -45,6 +45,7 @@ struct Record {
   bool declared = false;  // so saves hold its digest in their declarations too
 
   bool is_folder() const { return kind == Kind::kSmallFolder || kind == Kind::kLargeFolder; }
+  bool is_listed() const { return kind == Kind::kInParts || kind == Kind::kLargeFolder; }
   Record without_parts() const { return {kind, digest, copied, written, size, accepted_in, first}; }
   POLDER_FIELDS(kind, digest, copied, written, size, accepted_in, first, parts, declared)
 };

@@ -1,10 +1,8 @@
 // What an input held when the job declared it, for those that it then reads bit by bit: a large
 // folder, and a file or folder that is checked in parts. All calls block.
 //
-// A listing has a mark for each file. That is the digest of its content if the input is cheap to
-// read, and otherwise of its size, a sample, its time stamp and where the input's links led. Hosts
-// may have copies of their own with other stamps, so a listing is named after its marks, and never
-// conflicts.
+// A listing has the digest of each file's content. Hosts may hold different files of a folder, so a
+// listing is named after what it holds, and never conflicts.
 #pragma once
 
 #include "agent/inputs/contents.hpp"
@@ -13,6 +11,12 @@
 namespace polder::inputs {
 
 std::uint64_t this_host();
+
+using Files = std::vector<std::pair<std::string, Stamp>>;
+Files files_of(const std::string& input);  // also behind links
+
+// The digests of blocks that machines have shared.
+const Parts& shared_blocks(const Ledger& ledger, const std::string& input);
 
 class Listings {
  public:
@@ -30,14 +34,13 @@ class Listings {
 
  private:
   std::uint64_t key_of(const std::string& file) const;
-  std::optional<std::uint64_t> mark_of(const std::string& file, bool by_content) const;
+  std::optional<std::uint64_t> mark_of(const std::string& file) const;
   bool is_older_than_job(const Stamp& stamp) const;
-  bool is_own_copy(const std::string& file) const;
 
   const std::string& input_;
   const Record& record_;
   Contents& contents_;
-  std::string target_;
+  const Parts& shared_;
   std::vector<const Record*> listings_;  // only those that have arrived whole
 };
 

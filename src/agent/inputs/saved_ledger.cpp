@@ -31,7 +31,7 @@ SavedLedger load_first_form(std::string_view text) {
                           .copied = old.copied,
                           .written = old.written,
                           .size = copy == saved.copies.end() ? 0 : copy->second.size() + 1,
-                          .first = {old.first_seen_ns, old.modified_ns},
+                          .first = {old.first_seen_ns},
                           .parts = std::move(old.parts)};
   }
   return saved;

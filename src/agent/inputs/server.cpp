@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <asio/post.hpp>
+
 #include "agent/inputs/resumption.hpp"
 #include "model/codec.hpp"
 #include "model/operations.hpp"
@@ -93,6 +95,7 @@ void Server::serve(const Caller& caller) {
   if (contents_.copy_count() != copies) saved_.reset();
   share(checker_.take_news());
   has_open_data_ = checker_.has_open_data();
+  if (answer.is_unfinished) return serve_later(caller);
   if (!answer.hint.empty() && !hints_.contains(answer.hint)) {
     return doubt([this, again = caller, hint = answer.hint]() mutable {
       hints_.insert(hint);
@@ -120,6 +123,18 @@ void Server::serve(const Caller& caller) {
 
 void Server::serve_those_waiting() {
   for (const Caller& caller : std::exchange(waiting_, {})) serve(caller);
+}
+
+// One at a time, so that news from the store comes between any two.
+void Server::serve_later(const Caller& caller) {
+  unfinished_.push_back(caller);
+  if (unfinished_.size() == 1) asio::post(timer_.get_executor(), [this] { serve_unfinished(); });
+}
+
+void Server::serve_unfinished() {
+  guarded([&] { serve(unfinished_.front()); });
+  unfinished_.pop_front();
+  if (!unfinished_.empty()) asio::post(timer_.get_executor(), [this] { serve_unfinished(); });
 }
 
 // A file that looks changed may have been written by the job, on a machine whose news is not here

@@ -56,6 +56,8 @@ class Server {
   std::optional<Caller> receive();
   void serve(const Caller& caller);
   void serve_those_waiting();
+  void serve_later(const Caller& caller);
+  void serve_unfinished();
   void look_around();
   void learn(const Ledger& records);
   void check_open_files();
@@ -78,6 +80,7 @@ class Server {
   asio::posix::stream_descriptor socket_;
   asio::steady_timer timer_;
   std::list<Caller> waiting_;  // for copies, or for the store
+  std::list<Caller> unfinished_;
   std::map<std::uint64_t, std::function<void()>> doubts_;
   std::uint64_t doubts_raised_ = 0;
   std::set<std::string> hints_;

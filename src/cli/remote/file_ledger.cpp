@@ -276,7 +276,7 @@ void FileLedger::note_copies(const FileVersions& copied) {
       }
       known->second.written = version.written;
       known->second.copy = version.copy;
-      known->second.is_touched = false;
+      known->second.is_touched = version.is_touched;
       own_has_news_ = true;
     }
   });

@@ -17,7 +17,7 @@ struct FileVersion {
   std::uint32_t rights = 0;      // as in ListedFile
   FileTime written;              // later than that of each earlier version of the name on this host
   std::optional<FileCopy> copy;  // that has a receipt
-  bool is_touched = false;  // since it was last read, so that its bytes may differ from the copy's
+  bool is_touched = false;       // since it was last read, or its stamp might not show that
   bool is_growing = false;
   bool is_inherited = false;  // from before this run, which may turn out to be of another job
 

@@ -61,6 +61,11 @@ std::optional<Digest> digest_of_start(const fs::path& path, std::uint64_t size) 
   return reader.has_failed() ? std::nullopt : std::optional(reader.digest());
 }
 
+// Call it before the file is read.
+bool will_show_changes(const fs::path& path, const FileStamp& stamp) {
+  return is_at_rest(stamp.changed) && make_stores_stamp(path);
+}
+
 std::vector<std::uint32_t> modes_on_the_way(fs::path path, const fs::path& name) {
   const auto mode = [&] { return stamp_of(path).value_or(FileStamp{.mode = S_IRWXU}).mode; };
   std::vector<std::uint32_t> modes{mode()};
@@ -141,12 +146,14 @@ void FileSender::send_all(bool is_last, bool is_final) {
 bool FileSender::needs_sending(Due& due) {
   FileVersion& version = due.version;
   if (!version.copy) return true;
-  if (digest_of_start(fs::path(order_.collect) / due.name, version.stamp.size) !=
-      version.copy->digest) {
+  const fs::path path = fs::path(order_.collect) / due.name;
+  const bool is_watched = will_show_changes(path, version.stamp);
+  if (digest_of_start(path, version.stamp.size) != version.copy->digest) {
     version.written += 1ns;
     if (version.is_touched) version.written = std::max(version.written, version.stamp.changed);
   } else if (!version.is_due()) {
-    if (version.is_touched) copied_.emplace_back(due.name, version);
+    if (is_watched && std::exchange(version.is_touched, false))
+      copied_.emplace_back(due.name, version);
     return false;
   }
   version.copy.reset();
@@ -169,6 +176,7 @@ bool FileSender::send(Due due) {
                 .is_apart = due.is_apart,
                 .modes = modes_on_the_way(order_.collect, due.name),
                 .links = links_on_the_way(order_.collect, due.name)};
+  due.version.is_touched = !will_show_changes(path, *first);
   for (Reader reader(path, first->size); !part.is_last; part.offset += part.bytes.size()) {
     part.bytes = reader.read(std::clamp(window_bytes_ / 4, kBlockBytes, kMaxPartBytes));
     const FileStamp now = stamp_of(path).value_or(FileStamp());

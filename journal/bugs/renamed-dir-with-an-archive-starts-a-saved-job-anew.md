@@ -14,7 +14,7 @@ launcher's. A host that begins with an empty folder names the unfinished saves t
 
 **Cost.** A new job in a `--scratch` with stopped jobs prints a line for each of them and each machine.
 
-**Left open.** A new `--dir` does not resume the save, as cd084d8 did. Jobs may share a `--scratch`, so it is taken for a new job.
+That left [a new `--dir`](new-dir-begins-a-saved-job-anew.md) to begin anew.
 
 **Test.** In `tests/launch/test_other_fleets.py`: the cases with `adds_archive`, `test_a_job_resumes_through_a_link_to_its_dir` and
-`test_a_new_dir_is_told_of_the_save_that_it_passes_over`. `test_a_new_dir_does_not_begin_a_saved_job_anew` marks what is open.
+`test_a_new_dir_is_told_of_another_jobs_save`.

@@ -6,7 +6,9 @@
 
 #include "agent/disk/lock.hpp"
 #include "agent/disk/stored_form.hpp"
+#include "agent/fingerprint.hpp"
 #include "agent/output/receipt.hpp"
+#include "cli/remote/adoption.hpp"
 #include "cli/remote/streams.hpp"
 #include "model/errors.hpp"
 
@@ -24,6 +26,28 @@ class Disks : public testing::Test {
     return claim_disk(scratch_, {owner, run, machine}).filename();
   }
 
+  static DiskRecord saved_job() {
+    return {.job = JobId{7},
+            .fingerprint = fingerprint_of({"true"}, {.shape = Shape::parse("3")}),
+            .job_save = Superstep{1},
+            .voters = {.present = {MachineId{1}}},
+            .ids = {MachineId{1}}};
+  }
+
+  // What a launcher makes of this host's disks.
+  std::optional<JobId> adopt(const std::string& owner,
+                             std::vector<std::string> program = {"true"}) const {
+    RunOptions options;
+    options.shape = "3";
+    options.program = std::move(program);
+    options.directory = scratch_ / owner;
+    options.scratch = scratch_;
+    options.host_file = host_file_;
+    const std::optional<SeenJob> job = job_to_adopt(survey_scratch(scratch_), options);
+    return job ? std::optional(job->record.job) : std::nullopt;
+  }
+
+  fs::path host_file_ = "hosts";
   const fs::path scratch_ = testing::TempDir() + "polder-disks-" + std::to_string(::getpid());
 };
 
@@ -36,16 +60,40 @@ TEST_F(Disks, AreNeverSharedEvenIfNoHostSeesAnothersLocks) {
 }
 
 TEST_F(Disks, StayWithTheirJobUntilItHasFinished) {
-  EXPECT_EQ(claim("first", "a", "one"), "disk0");
+  EXPECT_EQ(claim("first", "a", owner_name(scratch_ / "one", scratch_)), "disk0");
   EXPECT_EQ(claim("second", "a", "two"), "disk1");
   EXPECT_EQ(claim("third", "a", "two"), "disk1");
 
   fs::create_directories(scratch_ / "disk0/saves");
   std::ofstream(scratch_ / "disk0/saves/job-0000000000000007-superstep-1-seat-0").close();
+  write_record_file(scratch_ / "disk0/record", saved_job());
+  EXPECT_THROW(adopt("one, renamed"), UsageError);
+  EXPECT_EQ(adopt("one"), std::nullopt);
+  EXPECT_EQ(adopt("four", {"true", "other"}), std::nullopt);
   EXPECT_EQ(claim("fourth", "a", "four"), "disk2");
   write_record_file(scratch_ / "disk0/record", {.finished = true});
   EXPECT_EQ(claim("fifth", "a", "three"), "disk0");
   EXPECT_FALSE(fs::exists(scratch_ / "disk0/record"));
+}
+
+TEST_F(Disks, GoToANewDirOnlyIfNothingLeavesADoubt) {
+  const fs::path disk = scratch_ / claim("first", "a", "one");
+  write_record_file(disk / "record", saved_job());
+  note_circumstances(disk, circumstances_of({.program = {"true"}}));
+  EXPECT_EQ(adopt("two"), JobId{7});
+  {
+    const DirectoryLock agent(disk);
+    EXPECT_THROW(adopt("two"), UsageError);
+  }
+  const fs::path twin = scratch_ / claim("second", "a", "twin");
+  DiskRecord record = saved_job();
+  record.job = JobId{8};
+  write_record_file(twin / "record", record);
+  note_circumstances(twin, circumstances_of({.program = {"true"}}));
+  EXPECT_THROW(adopt("two"), UsageError);
+  fs::remove_all(twin);
+  host_file_.clear();
+  EXPECT_THROW(adopt("two"), UsageError) << "under Slurm";
 }
 
 TEST_F(Disks, StayWithAFinishedJobUntilItsLinesArePrinted) {

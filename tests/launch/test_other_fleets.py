@@ -170,7 +170,9 @@ def test_a_host_that_missed_a_finish_takes_the_next_job(lab, launch, ticker):
     victim = next(m for m in first.wait_for(is_protected)["machines"] if m["host"] == "c")
     lab.run("c", "kill", "-KILL", victim["pid"])
     ticker.finish(first)
-    assert ticker.finish(launch("abc", options, directory=lab.shared / "next")) == ticker.LINES
+    shutil.rmtree(lab.shared / "job")
+    for name in ("next", "third"):  # which finds no record of the finish any more
+        assert ticker.finish(launch("abc", options, directory=lab.shared / name)) == ticker.LINES
 
 
 @pytest.mark.parametrize("adds_archive", [False, True])
@@ -195,22 +197,68 @@ def test_a_job_resumes_through_a_link_to_its_dir(lab, launch, ticker):
     assert (again.status, again.stdout) == (0, "") and "already finished" in again.stderr
 
 
-def test_a_new_dir_is_told_of_the_save_that_it_passes_over(lab, launch, ticker):
-    lines = halt(launch("abc", "--scratch scratch"))
-    other = launch("abc", "--scratch scratch", directory=lab.shared / "other")
-    assert ticker.finish(other) == ticker.LINES
-    assert f"unfinished save of --dir {lab.shared}/job," in other.stderr
-    resumed = launch("abc", "--scratch scratch")
+@pytest.mark.parametrize("differs_in", ["arguments", "a variable", "the flag"])
+def test_a_new_dir_is_told_of_another_jobs_save(lab, launch, ticker, differs_in):
+    options, usual = "--scratch scratch --env MEMBER", ["env", "MEMBER=1"]
+    lines = halt(launch("abc", options, prefix=usual))
+    other = launch(
+        "abc",
+        options + " --start-over" * (differs_in == "the flag"),
+        directory=lab.shared / "other",
+        words=["more"] * (differs_in == "arguments"),
+        prefix=["env", "MEMBER=2"] if differs_in == "a variable" else usual,
+    )
+    assert ticker.finish(other)[: len(ticker.LINES)] == ticker.LINES
+    assert differs_in == "the flag" or f"save of --dir {lab.shared}/job," in other.stderr
+    resumed = launch("abc", options, prefix=usual)
     assert lines + ticker.finish(resumed) == ticker.LINES
     assert "unfinished save" not in resumed.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="renamed-dir-with-an-archive-starts-a-saved-job-anew")
-def test_a_new_dir_does_not_begin_a_saved_job_anew(lab, launch, ticker):
+@pytest.mark.parametrize("doubt", ["the old dir is there", "another folder", "one disk of three"])
+def test_a_new_dir_does_not_begin_a_saved_job_anew(lab, launch, ticker, doubt):
     lines = halt(launch("abc", "--scratch scratch"))
     ticker.release()
-    other = launch("abc", "--scratch scratch", directory=lab.shared / "other").finish()
-    assert other.status == 2 or lines + other.stdout.splitlines() == ticker.LINES
+    hosts, options, prefix = "abc", "--scratch scratch", []
+    if doubt != "the old dir is there":
+        shutil.rmtree(lab.shared / "job")
+    if doubt == "another folder":
+        shutil.copy(lab.work / "hosts", lab.shared)
+        options, prefix = f"--scratch {lab.work}/scratch", ["env", "-C", lab.shared]
+    if doubt == "one disk of three":
+        hosts = "cde"
+    other = launch(hosts, options, directory=lab.shared / "other", prefix=prefix).finish()
+    assert (other.status, other.stdout) == (2, "")
+    assert f"give --dir {lab.shared}/job." in other.stderr
+    assert lines + ticker.finish(launch("abc", "--scratch scratch")) == ticker.LINES
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_a_new_dir_resumes_the_save_of_one_that_is_lost(lab, launch, ticker, is_shared):
+    options = f"--scratch {lab.shared if is_shared else lab.work}/scratch"
+    lines = halt(launch("abc", f"{options} --machines 6"))
+    shutil.rmtree(lab.shared / "job")
+    lines += halt(launch("abc", options, directory=lab.shared / "other"))
+    shutil.rmtree(lab.shared / "other")
+    last = launch("abc", options, directory=lab.shared / "third")
+    assert lines + ticker.finish(last) == ticker.LINES
+    assert "starting 6 machines" in last.stderr
+
+
+def test_a_dir_that_was_thought_lost_takes_its_job_back(lab, launch, ticker):
+    lines = halt(launch("abc", "--scratch scratch"))
+    hidden = (lab.shared / "job").rename(lab.shared / "hidden")
+    lines += halt(launch("abc", "--scratch scratch", directory=lab.shared / "other"))
+    hidden.rename(lab.shared / "job")
+    assert lines + ticker.finish(launch("abc", "--scratch scratch")) == ticker.LINES
+
+
+@pytest.mark.parametrize("elsewhere", ["", "def"], ids=["here", "on other hosts"])
+def test_a_save_on_hosts_does_not_outlive_a_start_over(lab, launch, ticker, elsewhere):
+    unshared = lab.work / "job"
+    halt(launch("abc", directory=unshared))
+    assert ticker.finish(launch(elsewhere, "--start-over", directory=unshared)) == ticker.LINES
+    assert ticker.finish(launch("abc", directory=unshared)) == ticker.LINES
 
 
 def test_a_local_save_does_not_outlive_a_start_over_on_hosts(lab, launch, ticker):

@@ -14,6 +14,7 @@
 #include "cli/launch/local_launcher.hpp"
 #include "cli/launch/progress_display.hpp"
 #include "cli/launch/saved_disks.hpp"
+#include "cli/remote/adoption.hpp"
 #include "cli/remote/launcher.hpp"
 #include "cli/remote/line_order.hpp"
 #include "cli/status/status_text.hpp"
@@ -156,9 +157,12 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
 }  // namespace
 
 int run_job(RunOptions options) {
+  raise_descriptor_limit();
+  catch_signals();
   std::optional<Fleet> fleet;
   if (launches_remotely(options)) {
     fleet = assemble_fleet(options);
+    if (remote::adopt_saved_job(options, *fleet)) fleet = assemble_fleet(options);
     options.machines = fleet->machines;
     options.lone = fleet->is_lone;
   }
@@ -168,8 +172,6 @@ int run_job(RunOptions options) {
   const bool is_local_agent = options.job_directory && options.job_directory != options.directory;
   if (!settings.lone && !fleet && !is_local_agent) control::check_etcd(control::find_etcd());
   if (!options.archive.empty()) prepare_archive(options);
-  raise_descriptor_limit();
-  catch_signals();
 
   std::optional<AgentOptions> agent;
   if (!fleet && !launches_locally(options)) {

@@ -20,18 +20,39 @@ namespace fs = std::filesystem;
 
 constexpr const char* kMachinesFile = ".polder-machines";
 constexpr const char* kOwnDirectory = ".";
+constexpr std::size_t kMostDiscarded = 64;
 
 // Of the last run on other hosts. It has no machines if there is nothing to resume.
 struct Note {
   unsigned machines = 0;
   fs::path directory;
   fs::path scratch;
+  JobId job{};
+  std::vector<JobId> discarded;  // of which some hosts may still have a save
 };
 
 Note read_note(const fs::path& directory) {
   Note note;
   std::ifstream file(directory / kMachinesFile);
-  return file >> note.machines >> note.directory >> note.scratch ? note : Note();
+  if (!(file >> note.machines >> note.directory >> note.scratch)) return {};
+  if (std::uint64_t id = 0; file >> id) note.job = JobId{id};
+  for (std::uint64_t id = 0; file >> id;) note.discarded.push_back(JobId{id});
+  return note;
+}
+
+void write_note(const fs::path& directory, const Note& note) {
+  std::ostringstream text;  // which quotes the paths
+  text << note.machines << '\n'
+       << note.directory << '\n'
+       << note.scratch << '\n'
+       << index(note.job) << '\n';
+  for (const JobId job : note.discarded) text << index(job) << '\n';
+  write_durably(directory / kMachinesFile, text.str());
+}
+
+void discard_noted_job(Note& note) {
+  if (note.job != JobId{}) note.discarded.push_back(std::exchange(note.job, {}));
+  if (note.discarded.size() > kMostDiscarded) note.discarded.erase(note.discarded.begin());
 }
 
 // The hosts know the job by the noted names, so those stay while they lead to the same folders.
@@ -40,10 +61,14 @@ Note names_of(const RunOptions& options) {
     std::error_code missing;
     return noted == given || fs::equivalent(noted, given, missing);
   };
-  const Note noted = read_note(options.directory);
-  const Note given{0, fs::absolute(options.directory), fs::absolute(scratch_of(options))};
-  return is_same(noted.directory, given.directory) && is_same(noted.scratch, given.scratch) ? noted
-                                                                                            : given;
+  Note note = read_note(options.directory);
+  const fs::path directory = fs::absolute(options.directory);
+  const fs::path scratch = fs::absolute(scratch_of(options));
+  if (!is_same(note.directory, directory) || !is_same(note.scratch, scratch)) {
+    note.directory = directory;
+    note.scratch = scratch;
+  }
+  return note;
 }
 
 bool can_resume_from_archive(const RunOptions& options) {
@@ -93,9 +118,7 @@ fs::path move_disk(const fs::path& disk, const char* prefix) {
 // An agent discards only the job on its own disk.
 void discard_untaken_disks(const fs::path& directory) {
   for (const fs::path& disk : remote::disks_of(directory, kOwnDirectory)) {
-    if (remote::has_had_a_relay(disk)) continue;
-    SaveFolder(disk).remove_all();
-    fs::remove(disk / kRecordFile);
+    if (!remote::has_had_a_relay(disk)) remote::discard_job_on(disk);
   }
 }
 
@@ -110,12 +133,15 @@ SavedDisks survey_disks(const RunOptions& options) {
   if (options.start_over) return {};
   const Note note = read_note(options.directory);
   refuse_if_moved(options, note);
-  SavedDisks saved{.machines = note.machines};
+  SavedDisks saved{.machines = note.machines, .discarded = note.discarded};
+  if (note.machines > 0) saved.job = note.job;
   std::vector<fs::path> disks = local_disks(options.directory);
   std::ranges::copy(remote::disks_of(options.directory, kOwnDirectory), std::back_inserter(disks));
   if (const std::string owner = disk_owner(options); owner != kOwnDirectory) {
     std::ranges::copy(remote::disks_of(options.scratch, owner), std::back_inserter(disks));
   }
+  std::erase_if(disks,
+                [&](const fs::path& disk) { return remote::holds_one_of(disk, note.discarded); });
   remote::sort_by_worth(disks);
   if (disks.empty()) return saved;
   const DiskRecord last = read_record(disks.front()).record.value_or(DiskRecord());
@@ -144,12 +170,23 @@ SavedDisks survey_disks(const RunOptions& options) {
   return saved;
 }
 
-void note_saved_machines(const RunOptions& options, unsigned machines) {
+void note_job(const RunOptions& options, JobId job, unsigned machines, bool is_finished) {
+  Note note = names_of(options);
   if (options.start_over) discard_untaken_disks(options.directory);
-  const Note names = names_of(options);
-  std::ostringstream note;  // which quotes the paths
-  note << machines << '\n' << names.directory << '\n' << names.scratch << '\n';
-  write_durably(options.directory / kMachinesFile, note.str());
+  if (options.start_over && note.job != job) discard_noted_job(note);
+  note.job = is_finished ? JobId{} : job;
+  note.machines = machines;
+  write_note(options.directory, note);
+}
+
+std::optional<JobId> noted_job(const fs::path& directory) {
+  const Note note = read_note(directory);
+  return note.directory.empty() ? std::nullopt : std::optional(note.job);
+}
+
+bool may_stand_in_for_another(const RunOptions& options) {
+  return !options.scratch.empty() && !options.start_over && !noted_job(options.directory) &&
+         local_disks(options.directory).empty() && !can_resume_from_archive(options);
 }
 
 void keep_disks_here(const RunOptions& options) {
@@ -164,7 +201,11 @@ void keep_disks_here(const RunOptions& options) {
         directory.string()));
   }
   for (const fs::path& disk : disks) remote::drop_claims(move_disk(disk, "m"));
-  fs::remove(directory / kMachinesFile);
+  Note note = read_note(directory);
+  if (note.directory.empty()) return;
+  if (options.start_over) discard_noted_job(note);
+  note.machines = 0;
+  write_note(directory, note);
 }
 
 void offer_disks_to_hosts(const fs::path& directory) {

@@ -13,6 +13,9 @@ struct SavedDisks {
 
   // One of its files, within --dir, if it last ran on this host alone and no archive has it.
   std::filesystem::path local_file;
+
+  std::optional<JobId> job;  // these two as in Claimant
+  std::vector<JobId> discarded;
 };
 
 // The name under which the hosts keep the disks of this job.
@@ -21,9 +24,16 @@ std::string disk_owner(const RunOptions& options);
 // For a run on other hosts. Throws UsageError if they would not find the save under these names.
 SavedDisks survey_disks(const RunOptions& options);
 
-// Keeps the number for survey_disks. Zero says that there is nothing to resume. Only for a run
-// that has started: under --start-over it empties the disks in --dir that no host has taken.
-void note_saved_machines(const RunOptions& options, unsigned machines);
+// Keeps them for survey_disks, with no machines if there is nothing to resume. Only for a run that
+// has started: under --start-over it discards the job that was noted, and empties the disks in
+// --dir that no host has taken.
+void note_job(const RunOptions& options, JobId job, unsigned machines, bool is_finished = false);
+
+// The last that has run on other hosts from that --dir, or zero if it is over.
+std::optional<JobId> noted_job(const std::filesystem::path& directory);
+
+// Whether the command has a --scratch, and neither its --dir nor its flags say which job it means.
+bool may_stand_in_for_another(const RunOptions& options);
 
 // These rename the disks in --dir for the coming run. The first throws UsageError if the job's save
 // is on other hosts.

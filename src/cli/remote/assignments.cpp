@@ -9,7 +9,7 @@
 
 #include "cli/folder_listing.hpp"
 #include "cli/launch/ports.hpp"
-#include "cli/remote/slurm.hpp"
+#include "cli/remote/adoption.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
@@ -88,6 +88,9 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
               .key = new_key(options.directory / kKeyFile),
               .run = fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()())} {
   common_.owner = disk_owner(options);
+  common_.job = saved_.job;
+  common_.discarded = saved_.discarded;
+  common_.circumstances = circumstances_of(options);
   std::vector<std::string> hosts;
   for (const AgentSlot& slot : std::span(fleet.slots).first(founders_for(settings))) {
     hosts.push_back(fleet.is_lone      ? kLoopback
@@ -125,9 +128,7 @@ std::uint16_t Assignments::port_of(const AgentSlot& slot) const {
 
 Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool standby) const {
   const Host& host = slot.host;
-  Assignment assignment{
-      host.name, fleet_.uses_slurm ? relay_over_slurm(host) : relay_over_ssh(options_.ssh, host),
-      common_};
+  Assignment assignment{host.name, relay_command(options_, fleet_, host), common_};
   Order& order = assignment.order;
   order.name = slot.name;
   order.workers_on_host = slot.workers_on_host;

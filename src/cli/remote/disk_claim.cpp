@@ -6,7 +6,10 @@
 
 #include <algorithm>
 #include <charconv>
+#include <fstream>
 #include <map>
+#include <random>
+#include <span>
 
 #include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
@@ -21,8 +24,9 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kPrefix = "disk";
 constexpr const char* kRunPrefix = "run-";
-constexpr const char* kClaims = "claim";
 constexpr const char* kOwnerLink = "owner";
+constexpr const char* kOverFile = "over";
+constexpr std::size_t kMostJobsOver = 1024;
 
 std::vector<fs::path> run_tokens(const fs::path& claims) {
   std::vector<fs::path> tokens = list_directory(claims);
@@ -59,27 +63,6 @@ bool is_another_users(const fs::path& folder) {
   return is_closed(folder, R_OK | W_OK | X_OK) || is_closed(folder / kLockFile, R_OK | W_OK);
 }
 
-std::vector<fs::path> all_disks(const fs::path& scratch) {
-  std::map<unsigned, fs::path> numbered;
-  for (const fs::path& path : list_directory(scratch)) {
-    const std::string name = path.filename();
-    unsigned number = 0;
-    std::from_chars(name.data() + std::min(name.size(), kPrefix.size()), name.data() + name.size(),
-                    number);
-    if (name == folder_at(scratch, number).filename() && !is_another_users(path))
-      numbered[number] = path;
-  }
-  std::vector<fs::path> disks;
-  for (const auto& [number, path] : numbered) disks.push_back(path);
-  return disks;
-}
-
-// Empty if it has none.
-std::string owner_of(const fs::path& folder) {
-  std::error_code missing;
-  return fs::read_symlink(folder / kClaims / kOwnerLink, missing);
-}
-
 // An earlier release named no owners. Only a run that starts from such a disk shows whose it is.
 bool is_used_without_owner(const fs::path& folder) {
   return owner_of(folder).empty() && is_free_for_a_machine(folder) && has_had_a_relay(folder) &&
@@ -112,14 +95,24 @@ bool try_take(const fs::path& folder, const Claimant& claimant) {
   return !DirectoryLock::is_held(folder) && take_for_run(claims, claimant.run, claimant.machine);
 }
 
+// A host that missed the end of one of them would otherwise pass for that of a halted job.
+void keep_jobs_over(const fs::path& folder) {
+  const std::vector<JobId> jobs =
+      jobs_over_on(folder, read_record(folder).record.value_or(DiskRecord()));
+  std::string text;
+  for (const JobId job : std::span(jobs).last(std::min(jobs.size(), kMostJobsOver)))
+    text += fmt::format("{}\n", index(job));
+  write_durably(folder / kClaims / kOverFile, text);
+}
+
 // Its record would make the new owner's job pass for finished. A run frees it one relay at a time.
 void free_finished(const fs::path& folder, const Claimant& claimant) {
   const fs::path turn = folder / kClaims / ("freeing-" + claimant.run);
   std::error_code lost;
   if (!fs::create_directory(turn, lost)) return;
   if (owner_of(folder) != claimant.owner && is_done_with(folder)) {
-    SaveFolder(folder).remove_all();
-    fs::remove(folder / kRecordFile);
+    keep_jobs_over(folder);
+    discard_job_on(folder);
     for (const fs::path& token : run_tokens(folder / kClaims)) fs::remove_all(token);
     fs::remove(folder / kClaims / kOwnerLink);
   }
@@ -133,6 +126,39 @@ std::string owner_name(const fs::path& directory, const fs::path& scratch) {
     return fs::absolute(path / "").lexically_normal();
   };
   return whole(directory).lexically_relative(whole(scratch));
+}
+
+fs::path directory_named(const std::string& owner, const fs::path& scratch) {
+  return fs::absolute(scratch / owner / "").lexically_normal().parent_path();
+}
+
+std::vector<fs::path> all_disks(const fs::path& scratch) {
+  std::map<unsigned, fs::path> numbered;
+  for (const fs::path& path : list_directory(scratch)) {
+    const std::string name = path.filename();
+    unsigned number = 0;
+    std::from_chars(name.data() + std::min(name.size(), kPrefix.size()), name.data() + name.size(),
+                    number);
+    if (name == folder_at(scratch, number).filename() && !is_another_users(path))
+      numbered[number] = path;
+  }
+  std::vector<fs::path> disks;
+  for (const auto& [number, path] : numbered) disks.push_back(path);
+  return disks;
+}
+
+std::string owner_of(const fs::path& disk) {
+  std::error_code missing;
+  return fs::read_symlink(disk / kClaims / kOwnerLink, missing);
+}
+
+std::vector<JobId> jobs_over_on(const fs::path& disk, const DiskRecord& record) {
+  std::vector<JobId> jobs;
+  std::ifstream file(disk / kClaims / kOverFile);
+  for (std::uint64_t id = 0; file >> id;) jobs.push_back(JobId{id});
+  jobs.insert(jobs.end(), record.retired.begin(), record.retired.end());
+  if (record.finished) jobs.push_back(record.job);
+  return jobs;
 }
 
 std::vector<fs::path> disks_of(const fs::path& scratch, const std::string& owner) {
@@ -150,7 +176,7 @@ std::set<fs::path> other_saved_jobs(const fs::path& scratch, const std::string& 
     if (other.empty() || other == owner || DirectoryLock::is_held(disk)) continue;
     if (SaveFolder(disk).holds_anything() &&
         !read_record(disk).record.value_or(DiskRecord()).finished)
-      jobs.insert((scratch / other / "").lexically_normal().parent_path());
+      jobs.insert(directory_named(other, scratch));
   }
   return jobs;
 }
@@ -175,15 +201,41 @@ void give_to_owner(const fs::path& disk, const std::string& owner) {
     throw fs::filesystem_error("cannot claim", disk, taken);
 }
 
+bool holds_one_of(const fs::path& disk, const std::vector<JobId>& jobs) {
+  const std::optional<DiskRecord> record = jobs.empty() ? std::nullopt : read_record(disk).record;
+  return record && std::ranges::count(jobs, record->job) > 0;
+}
+
+void inherit_disks(const fs::path& scratch, const std::string& owner, JobId job) {
+  for (const fs::path& disk : all_disks(scratch)) {
+    if (owner_of(disk).empty() || owner_of(disk) == owner) continue;
+    if (!holds_one_of(disk, {job})) continue;
+    const fs::path draft = disk / kClaims / fmt::format("heir-{:08x}", std::random_device()());
+    fs::create_symlink(owner, draft);
+    rename_durably(draft, disk / kClaims / kOwnerLink);
+  }
+}
+
+void discard_job_on(const fs::path& disk) {
+  disown_lines(disk);
+  SaveFolder(disk).remove_all();
+  fs::remove(disk / kRecordFile);
+}
+
 void drop_claims(const fs::path& disk) { fs::remove_all(disk / kClaims); }
 
 bool has_had_a_relay(const fs::path& disk) { return !run_tokens(disk / kClaims).empty(); }
 
 fs::path claim_disk(const fs::path& scratch, const Claimant& claimant) {
+  if (claimant.job) inherit_disks(scratch, claimant.owner, *claimant.job);
   std::vector<fs::path> own = disks_of(scratch, claimant.owner);
   sort_by_worth(own);
+  std::ranges::stable_partition(
+      own, [&](const fs::path& folder) { return !holds_one_of(folder, claimant.discarded); });
   for (const fs::path& folder : own) {
-    if (try_take(folder, claimant)) return folder;
+    if (!try_take(folder, claimant)) continue;
+    if (holds_one_of(folder, claimant.discarded)) discard_job_on(folder);
+    return folder;
   }
   for (const fs::path& folder : all_disks(scratch)) {
     if (std::ranges::count(own, folder) > 0) continue;

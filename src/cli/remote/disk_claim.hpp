@@ -2,16 +2,23 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "protocol/messages/records.hpp"
+
 namespace polder::remote {
+
+inline constexpr const char* kClaims = "claim";  // a folder in each disk
 
 struct Claimant {
   std::string owner;  // the launcher's --dir, as seen from the scratch folder
   std::string run;
   std::string machine;
+  std::optional<JobId> job;      // its disks are the owner's, whatever --dir had them before
+  std::vector<JobId> discarded;  // by a --start-over that may not have reached this host
 };
 
 // The worthiest of the owner's that is free. So each finds an agent again in a resume, in whatever
@@ -22,6 +29,18 @@ std::filesystem::path claim_disk(const std::filesystem::path& scratch, const Cla
 
 std::string owner_name(const std::filesystem::path& directory,
                        const std::filesystem::path& scratch);
+
+std::filesystem::path directory_named(const std::string& owner,
+                                      const std::filesystem::path& scratch);
+
+// But for those of other users.
+std::vector<std::filesystem::path> all_disks(const std::filesystem::path& scratch);
+
+// Empty if it has none.
+std::string owner_of(const std::filesystem::path& disk);
+
+// Those that its record, or an earlier owner's, shows to be finished or discarded. Oldest first.
+std::vector<JobId> jobs_over_on(const std::filesystem::path& disk, const DiskRecord& record);
 
 // With those that may be anybody's, as they were used without an owner.
 std::vector<std::filesystem::path> disks_of(const std::filesystem::path& scratch,
@@ -36,6 +55,14 @@ void sort_by_worth(std::vector<std::filesystem::path>& disks);
 
 // Unless it has one.
 void give_to_owner(const std::filesystem::path& disk, const std::string& owner);
+
+bool holds_one_of(const std::filesystem::path& disk, const std::vector<JobId>& jobs);
+
+// Gives the owner the disks of that job that have another.
+void inherit_disks(const std::filesystem::path& scratch, const std::string& owner, JobId job);
+
+// Deletes its saves and its record.
+void discard_job_on(const std::filesystem::path& disk);
 
 // For disks that pass between a job on one host and a job on several.
 void drop_claims(const std::filesystem::path& disk);

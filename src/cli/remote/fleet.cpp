@@ -98,6 +98,12 @@ Fleet assemble_fleet(const RunOptions& options) {
   return fleet;
 }
 
+std::vector<std::string> relay_command(const RunOptions& options, const Fleet& fleet,
+                                       const remote::Host& host) {
+  return fleet.uses_slurm ? remote::relay_over_slurm(host)
+                          : remote::relay_over_ssh(options.ssh, host);
+}
+
 bool leave_out_drained(Fleet& fleet) {
   std::set<std::string> hosts;
   for (const AgentSlot& slot : fleet.slots) {

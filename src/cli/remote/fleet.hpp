@@ -27,6 +27,10 @@ struct Fleet {
 Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options);
 Fleet assemble_fleet(const RunOptions& options);
 
+// Runs `polder relay` on that host.
+std::vector<std::string> relay_command(const RunOptions& options, const Fleet& fleet,
+                                       const remote::Host& host);
+
 // For another attempt: spares and the other hosts take the place of each host that had a drain.
 // False if none is left.
 bool leave_out_drained(Fleet& fleet);

@@ -44,6 +44,13 @@ struct RemoteMachine {
 
 bool is_awake(const MachineStatus& machine) { return machine.live && !machine.paused; }
 
+std::optional<JobId> id_of(const JobStatus& job) {
+  for (const MachineStatus& machine : job.machines) {
+    if (machine.report.status.job) return machine.report.status.job;
+  }
+  return std::nullopt;
+}
+
 // One run of the job: from starting its machines until it ends.
 class RemoteRun {
  public:
@@ -77,9 +84,9 @@ class RemoteRun {
   std::vector<RemoteMachine> machines_;  // by agent slot
   Time heard_ = Time::clock::now();      // from a machine with a seat
   bool is_closing_ = false;              // the stand-ins have been told to kill their agents
-  std::optional<unsigned> noted_machines_;
-  std::map<Pod, ViewNumber> reviewed_;  // for debts
-  std::set<MachineId> seated_;          // ever, in those views
+  std::optional<std::tuple<JobId, unsigned, bool>> noted_;  // as note_job takes them
+  std::map<Pod, ViewNumber> reviewed_;                      // for debts
+  std::set<MachineId> seated_;                              // ever, in those views
   AgentProcesses processes_{false};
 };
 
@@ -99,11 +106,9 @@ JobStatus RemoteRun::look(Duration patience) {
 
 // Once for each view in which workers have started.
 void RemoteRun::review_debts(const JobStatus& job) {
-  const auto knows = std::ranges::find_if(job.machines, [](const MachineStatus& machine) {
-    return machine.report.status.job.has_value();
-  });
-  if (knows == job.machines.end()) return;
-  const JobId id = *knows->report.status.job;
+  const std::optional<JobId> known = id_of(job);
+  if (!known) return;
+  const JobId id = *known;
   bool has_news = false;
   for (const Pod pod : Range<Pod>{{}, job.pods.size()}) {
     const auto& [view, start] = std::tie(job.pods[index(pod)].view, job.pods[index(pod)].start);
@@ -140,10 +145,12 @@ void RemoteRun::note_saves(const JobStatus& job) {
   const bool has_started = std::ranges::any_of(
       job.machines, [](const MachineStatus& machine) { return machine.report.status.started; });
   const unsigned machines = has_save && !is_finished ? fleet_.machines : 0;
-  if ((!has_started && !is_finished) || machines == noted_machines_) return;
+  if (!has_started && !is_finished) return;
+  const JobId id = id_of(job).value_or(JobId{});
+  if (std::tuple(id, machines, is_finished) == noted_) return;
   try {
-    note_saved_machines(options_, machines);
-    noted_machines_ = machines;
+    note_job(options_, id, machines, is_finished);
+    noted_ = {id, machines, is_finished};
   } catch (const std::system_error&) {
     return;  // the job does not need this disk, and the next look tries again
   }

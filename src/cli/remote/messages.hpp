@@ -13,6 +13,7 @@
 #include "agent/output/report.hpp"
 #include "agent/output/reporter.hpp"
 #include "agent/output/result_delivery.hpp"
+#include "cli/remote/survey.hpp"
 
 namespace polder::remote {
 
@@ -37,12 +38,17 @@ struct Order {
   std::string collect;           // empty for nothing
   std::string marker;            // a file in `collect`: a host that sees it shares that folder
   std::optional<JobId> new_job;  // that --start-over begins
+  std::optional<JobId> job;      // these two as in Claimant
+  std::vector<JobId> discarded;
+  Circumstances circumstances;
+  bool only_surveys = false;  // the relay answers with a Survey, and ends
 
   // After a broken connection: the agent's folder, and how much of each stream has arrived.
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
   POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file,
-                key, run, workers_on_host, collect, marker, new_job, disk, offsets)
+                key, run, workers_on_host, collect, marker, new_job, job, discarded, circumstances,
+                only_surveys, disk, offsets)
 };
 
 // To the relay, after the order: for the agent, or with SIGKILL for all its processes.

@@ -116,7 +116,8 @@ void Relay::start_agent() {
         "that all hosts share and no --scratch, or pass --start-over");
   }
   const std::string ledger = open_ledger();
-  disk_ = claim_disk(order_.scratch, {order_.owner, order_.run, order_.name});
+  disk_ = claim_disk(order_.scratch,
+                     {order_.owner, order_.run, order_.name, order_.job, order_.discarded});
   remove_report(disk_);
   write_durably(disk_ / kKeyFile, order_.key);
   const std::vector<Descriptor> streams = begin_streams(disk_, order_);
@@ -230,6 +231,7 @@ void Relay::pass_on_report() {
   const std::optional<JobId> job = parsed ? parsed->status.job : std::nullopt;
   if (job && !std::exchange(has_started_, true)) {
     give_to_owner(disk_, order_.owner);
+    note_circumstances(disk_, order_.circumstances);
     // The key was written as the agent was started, perhaps by another relay.
     note_arrival(order_, *job, stamp_of(disk_ / kKeyFile).value_or(FileStamp()).modified);
   }
@@ -296,6 +298,7 @@ void Relay::release_allocation() {
 }
 
 void Relay::run() {
+  if (order_.only_surveys) return wire_.send(survey_scratch(order_.scratch));
   order_.disk.empty() ? start_agent() : find_agent();
   if (files_) files_->start(disk_);
   while (agent_is_alive() && !wire_.is_closed()) {

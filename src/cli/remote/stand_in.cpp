@@ -2,26 +2,22 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/wait.h>
 
 #include <csignal>
-#include <fstream>
 #include <thread>
 
 #include "agent/disk/lock.hpp"
 #include "agent/output/history_file.hpp"
 #include "agent/output/program_output.hpp"
 #include "agent/signals.hpp"
-#include "cli/launch/detach.hpp"
+#include "cli/remote/call.hpp"
 #include "cli/remote/debts.hpp"
 #include "cli/remote/file_writer.hpp"
 #include "cli/remote/line_order.hpp"
 #include "cli/remote/stream_writer.hpp"
-#include "cli/remote/wire.hpp"
 #include "cli/terminal.hpp"
 #include "os/files/files.hpp"
 #include "os/net/address.hpp"
-#include "os/process/spawn.hpp"
 
 namespace polder::remote {
 namespace {
@@ -34,7 +30,6 @@ constexpr Duration kWritingLookGap = 2ms;
 constexpr Duration kDeliveryGap = 1s;
 constexpr Duration kFirstCallGap = 200ms;
 constexpr Duration kLongestCallGap = 30s;
-constexpr unsigned kCallsToStart = 3;  // a busy sshd drops some
 
 // Of silence: before calling again, before giving up with no launcher left, and after a kill.
 constexpr Duration kCallSilence = 60s;
@@ -57,40 +52,6 @@ Bookmark read_bookmark(const fs::path& directory) {
   if (fs::is_empty(directory / kBookmarkFile, missing) || missing) return {};
   return decode<Bookmark>(read_file(directory / kBookmarkFile));
 }
-
-// One ssh or srun, with its standard streams.
-class Call {
- public:
-  explicit Call(const std::vector<std::string>& command) {
-    auto [their_input, output] = make_pipe();
-    auto [input, their_output] = make_pipe();
-    auto [errors, their_errors] = make_pipe();
-    // In our group, it dies with us if the launcher has to kill that.
-    pid_ =
-        detach(command, {their_input.get(), their_output.get(), their_errors.get()}, ::getpgrp());
-    wire.emplace(input.get(), output.get());
-    complaints.emplace(errors.get(), -1);
-    ends_ = {std::move(input), std::move(output), std::move(errors)};
-  }
-  ~Call() {
-    ends_ = {};
-    ::kill(pid_, SIGKILL);
-    ::waitpid(pid_, nullptr, 0);
-  }
-
-  // An srun has a child that kills the step, and so the agent, if that srun dies.
-  void spare_the_agent() const {
-    std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", pid_));
-    for (pid_t child = 0; children >> child;) ::kill(child, SIGKILL);
-  }
-
-  std::optional<Wire> wire;
-  std::optional<Wire> complaints;
-
- private:
-  pid_t pid_ = 0;
-  std::array<Descriptor, 3> ends_;
-};
 
 class StandIn {
  public:

@@ -44,6 +44,8 @@ bool owes_lines(const fs::path& disk) {
   return fs::exists(output) && !undelivered_lines(output, ReceiptFile(disk)).empty();
 }
 
+void disown_lines(const fs::path& disk) { fs::remove(disk / kCommandFile); }
+
 std::vector<Descriptor> begin_streams(const fs::path& disk, const Order& order) {
   const auto path_of = [&](Stream stream) { return disk / kStreamFiles.at(index(stream)); };
   const fs::path output = path_of(Stream::kOutput);

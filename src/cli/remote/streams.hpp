@@ -13,4 +13,7 @@ std::vector<Descriptor> begin_streams(const std::filesystem::path& disk, const O
 // Whether it holds such lines.
 bool owes_lines(const std::filesystem::path& disk);
 
+// Makes them those of another command.
+void disown_lines(const std::filesystem::path& disk);
+
 }  // namespace polder::remote

@@ -1,0 +1,16 @@
+# A save on hosts outlived a `--start-over` elsewhere
+
+**Found by** reading the code, by a model.
+
+**How it showed.** A job was stopped on three hosts, and then finished with `--start-over` on the launching machine, or on three other hosts. The command on the
+first three resumed the discarded save, with status 0.
+
+**Cause.** Only the agents of a run with that flag discard anything, each on its own disk.
+
+**Fix.** `--dir` notes the ids of the last 64 jobs that `--start-over` has discarded there. A host empties a disk with one of those before it gives it to an agent.
+
+**Cost.** None.
+
+**Left.** A job of cd084d8 has no id in its `--dir` until it has been resumed once.
+
+**Test.** `test_a_save_on_hosts_does_not_outlive_a_start_over` in `tests/launch/test_other_fleets.py`.

@@ -1,0 +1,36 @@
+#include "cli/remote/call.hpp"
+
+#include <fmt/core.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "cli/launch/detach.hpp"
+#include "os/process/spawn.hpp"
+
+namespace polder::remote {
+
+Call::Call(const std::vector<std::string>& command) {
+  auto [their_input, output] = make_pipe();
+  auto [input, their_output] = make_pipe();
+  auto [errors, their_errors] = make_pipe();
+  // In our group, it dies with us if the launcher has to kill that.
+  pid_ = detach(command, {their_input.get(), their_output.get(), their_errors.get()}, ::getpgrp());
+  wire.emplace(input.get(), output.get());
+  complaints.emplace(errors.get(), -1);
+  ends_ = {std::move(input), std::move(output), std::move(errors)};
+}
+
+Call::~Call() {
+  ends_ = {};
+  ::kill(pid_, SIGKILL);
+  ::waitpid(pid_, nullptr, 0);
+}
+
+void Call::spare_the_agent() const {
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", pid_));
+  for (pid_t child = 0; children >> child;) ::kill(child, SIGKILL);
+}
+
+}  // namespace polder::remote

@@ -1,0 +1,63 @@
+#include "cli/remote/survey.hpp"
+
+#include <algorithm>
+
+#include "agent/disk/lock.hpp"
+#include "agent/disk/save_folder.hpp"
+#include "cli/remote/disk_claim.hpp"
+#include "model/codec.hpp"
+#include "os/files/files.hpp"
+#include "protocol/lifecycle/ownership.hpp"
+
+namespace polder::remote {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path circumstances_file(const fs::path& disk) { return disk / kClaims / "circumstances"; }
+
+Circumstances circumstances_of(const fs::path& disk) {
+  if (!fs::exists(circumstances_file(disk))) return {};
+  return decode<Circumstances>(read_file(circumstances_file(disk)));
+}
+
+}  // namespace
+
+void Survey::add(const SeenJob& job) {
+  SeenJob& sum = jobs.try_emplace(job.record.job, job).first->second;
+  std::set<MachineId> ids = sum.record.ids;
+  ids.insert(job.record.ids.begin(), job.record.ids.end());
+  const bool is_running = sum.is_running || job.is_running;
+  const auto age = [](const DiskRecord& one) {
+    return std::tie(one.run, one.voters, one.job_save);
+  };
+  if (age(sum.record) < age(job.record)) sum = job;
+  sum.record.ids = std::move(ids);
+  sum.is_running = is_running;
+}
+
+void Survey::add(const Survey& other) {
+  for (const auto& [id, job] : other.jobs) add(job);
+  over.insert(other.over.begin(), other.over.end());
+}
+
+void note_circumstances(const fs::path& disk, const Circumstances& circumstances) {
+  try {
+    write_durably(circumstances_file(disk), encode(circumstances).header);
+  } catch (const std::system_error&) {
+    return;  // the run does not need the note, and without it a new --dir is only refused
+  }
+}
+
+Survey survey_scratch(const fs::path& scratch) {
+  Survey survey;
+  for (const fs::path& disk : all_disks(scratch)) {
+    const DiskRecord record = read_record(disk).record.value_or(DiskRecord());
+    for (const JobId job : jobs_over_on(disk, record)) survey.over.insert(job);
+    if (owner_of(disk).empty() || !guards_a_save(record, {})) continue;
+    survey.add({owner_of(disk), circumstances_of(disk), record, DirectoryLock::is_held(disk)});
+  }
+  return survey;
+}
+
+}  // namespace polder::remote

@@ -1,0 +1,43 @@
+// What the hosts' scratch folders hold. One host cannot tell a halted job from one whose end it has
+// missed, so each only reports, and the launcher judges.
+#pragma once
+
+#include <filesystem>
+
+#include "protocol/messages/records.hpp"
+
+namespace polder::remote {
+
+// What tells two jobs apart although their records are alike.
+struct Circumstances {
+  std::string program;  // its file's name
+  std::string working_directory;
+  std::uint64_t variables = 0;  // a digest of those that the user has named
+  POLDER_FIELDS(program, working_directory, variables)
+};
+
+// An unfinished job with a save, as the disks of its latest run have it.
+struct SeenJob {
+  std::string owner;  // as in Claimant
+  Circumstances circumstances;
+  DiskRecord record;  // with the ids of all its disks
+  bool is_running = false;
+  POLDER_FIELDS(owner, circumstances, record, is_running)
+};
+
+struct Survey {
+  std::map<JobId, SeenJob> jobs;
+  std::set<JobId> over;  // finished or discarded
+
+  void add(const SeenJob& job);
+  void add(const Survey& other);
+  POLDER_FIELDS(jobs, over)
+};
+
+// For a relay, once its agent's run has started.
+void note_circumstances(const std::filesystem::path& disk, const Circumstances& circumstances);
+
+// Leaves out the disks that have no owner, since any run takes those.
+Survey survey_scratch(const std::filesystem::path& scratch);
+
+}  // namespace polder::remote

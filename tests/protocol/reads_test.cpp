@@ -62,6 +62,14 @@ TEST_F(ReadsOfASilentMachine, ThoseUnderWayTurnToItsPartnerToo) {
   EXPECT_EQ(wait(3 * kPatience), "m3m3");
 }
 
+TEST_F(ReadsOfASilentMachine, SpendNoTryOnItOnceItHasLongBeenSilent) {
+  read(Rank{0});
+  EXPECT_EQ(wait(kPatience + 1ms), "m4");
+  for (int late = 0; late < 3; ++late) EXPECT_EQ(wait(5 * kPatience), "m4");
+  context_.post.accept({.from = machine(3), .to = machine(0).id, .message = Pulse{}});
+  EXPECT_EQ(wait(5 * kPatience), "m3");
+}
+
 TEST_F(ReadsOfASilentMachine, GoBackToItOnceItSpeaks) {
   read(Rank{0});
   wait(kPatience + 1ms);

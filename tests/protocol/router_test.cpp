@@ -128,6 +128,22 @@ TEST_F(Scattering, GoesDirectInTheEndIfARelayAnswersAndPassesNothingOn) {
   EXPECT_EQ(first_hop_to(4), "direct");
 }
 
+TEST_F(Scattering, FindsALinkSilentAlthoughItsFarEndIsHeardThroughARelay) {
+  scatter();
+  Contact relayed(machine(4));
+  relayed.via = Endpoint{machine(1).id, machine(1).address};
+  const auto owes_after = [&](const Contact& question, const Contact& answer) {
+    context_.post.ask(question, Pulse{});
+    context_.post.accept({.from = answer, .to = machine(0).id, .message = Pulse{}});
+    return context_.post.owes_answer(machine(4).id);
+  };
+  EXPECT_FALSE(owes_after(relayed, relayed));
+  EXPECT_TRUE(owes_after(machine(4), relayed));
+  EXPECT_TRUE(owes_after(relayed, relayed));
+  EXPECT_FALSE(owes_after(relayed, machine(4)));
+  EXPECT_FALSE(owes_after(relayed, relayed));
+}
+
 TEST_F(Scattering, AReadTriesTheOtherCornerAlthoughEverybodySpeaks) {
   scatter();
   Reads reads(context_);
@@ -138,6 +154,19 @@ TEST_F(Scattering, AReadTriesTheOtherCornerAlthoughEverybodySpeaks) {
     context_.now += 10ms;
     for (const int number : {1, 2, 4, 5})
       context_.post.accept({.from = machine(number), .to = machine(0).id, .message = Pulse{}});
+  }
+}
+
+TEST_F(Scattering, AReadSpendsNoLateTryOnTwoSilentRelays) {
+  scatter();
+  Reads reads(context_);
+  reads.begin(Rank{0}, {{{.owner = Rank{8}, .level = kJobLevel, .spans = {{0, 8}}}}});
+  for (int tries = 1; tries < 8; ++tries) {
+    for (const int relay : {1, 2, 3}) context_.post.ask(machine(relay), Pulse{});
+    take_bundled();
+    context_.now += 5 * kPatience;
+    reads.chase();
+    EXPECT_EQ(take_bundled().empty(), tries >= 2) << tries;
   }
 }
 

@@ -70,7 +70,9 @@ void Post::ask(const Contact& to, LetterBody message) {
   Peer& receiver = peer(to);
   if (!receiver.first_asked || now_ - receiver.last_asked > kQuestionLapses) {
     receiver.first_asked = now_;
+    receiver.was_asked_directly = false;
   }
+  receiver.was_asked_directly = receiver.was_asked_directly || !to.via;
   receiver.last_asked = now_;
 }
 
@@ -101,7 +103,7 @@ bool Post::accept(const Letter& letter) {
   if (letter.from.via && !peers_.contains(letter.from.id)) return true;
   Peer& sender = peer(letter.from);
   sender.heard = last_heard_anybody_ = now_;
-  sender.first_asked.reset();
+  if (!letter.from.via || !sender.was_asked_directly) sender.first_asked.reset();
   sender.gone = false;
   sender.probe_time = letter.probe_time;
   note_progress(sender, letter);

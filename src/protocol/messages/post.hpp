@@ -76,6 +76,7 @@ class Post {
     std::optional<Time> heard;
     std::optional<Time> first_asked;
     Time last_asked;
+    bool was_asked_directly = false;  // since then. No answer by a relay vouches for that link
     std::uint64_t newest = 0;
     // The sequence numbers of the last reports, orders or bulletins.
     std::uint64_t standing_sent = 0;

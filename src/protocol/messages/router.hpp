@@ -35,8 +35,9 @@ class Router {
   void note_traffic(Seat seat);
 
   // `machine` fills the seat `to`, or stands in for it. A relay may speak and yet pass nothing on,
-  // so whoever cannot wait for that to show tries the other corner too.
-  enum class Corner : bool { kUsual, kOther };
+  // so whoever cannot wait for that to show tries the other corner too, and the two in turn. Those
+  // tries go direct if both relays are silent.
+  enum class Corner : std::uint8_t { kUsual, kOther, kUsualAgain };
   Contact route(Seat from, Seat to, const Member& machine, Corner corner = Corner::kUsual);
 
  private:

@@ -24,12 +24,21 @@ constexpr Duration kPatiencePerSpan = 1us;
 constexpr int kUsualDelaysOfPatience = 3;
 constexpr int kAnswersRemembered = 16;
 
+// After this silence of an occupant, no try is spent on it until it speaks.
+constexpr Duration kLostOccupant = 4 * kPatience;
+
 // A long list of spans must not stand before the heartbeats.
 void send_query(Post& post, const Contact& holder, const Query& query, bool wants_reply) {
   const Lane lane = lane_for(size_of(query.lookups).spans * sizeof(ByteSpan));
   if (wants_reply && lane == Lane::kStep) return post.ask(holder, query);
   if (wants_reply) post.ask(holder, Pulse{});
   post.send(holder, query, lane);
+}
+
+Router::Corner corner_after(std::size_t tries) {
+  using enum Router::Corner;
+  if (tries < 2) return kUsual;
+  return tries / 2 % 2 == 0 ? kUsualAgain : kOther;
 }
 
 Wait wait_for(std::uint64_t ticket) { return {Wait::Kind::kRead, {ticket}}; }
@@ -85,7 +94,7 @@ void Reads::try_next_holder(Part& part) {
   const Pod pod = context_.seating.pod_of(part.seat);
   if (!context_.directory.knows(pod)) return;  // it stays due
   const Seat own = context_.seating.seat_of(part.places.front().reader);
-  const auto corner = part.tries / 2 % 2 == 0 ? Router::Corner::kUsual : Router::Corner::kOther;
+  const Router::Corner corner = corner_after(part.tries);
   const Contact occupant =
       context_.router.route(own, part.seat, context_.roster->occupant(part.seat), corner);
   const auto partner = [&] {
@@ -100,7 +109,9 @@ void Reads::try_next_holder(Part& part) {
   if (part.tries == 2 && occupant_is_silent && context_.post.owes_answer(partner().id))
     context_.directory.doubt(pod);
   const bool goes_first_to_occupant = part.tries == 0 && !occupant_is_silent;
-  part.is_with_partner = mirrored && !goes_first_to_occupant && !part.is_with_partner;
+  part.is_with_partner =
+      mirrored && !goes_first_to_occupant &&
+      (!part.is_with_partner || context_.post.silence(occupant.id) > kLostOccupant);
   if (goes_first_to_occupant) {
     send_query(context_.post, occupant, part.query, false);
   } else if (part.is_with_partner) {

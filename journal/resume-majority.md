@@ -85,4 +85,5 @@ unreadable for the release that wrote it.
 
 A job that begins again keeps its id, since [runs have ids of their own](bugs/resume-mixes-the-saves-of-two-runs.md), and it
 [needs its voters too](bugs/both-sides-of-a-cut-run-before-the-first-job-save.md). The root [waits for a majority of the old
-list](bugs/two-sides-run-after-a-cut-takes-most-voters.md). [Run numbers decide nothing between jobs](bugs/host-with-a-finished-job-wipes-a-saved-job.md).
+list](bugs/two-sides-run-after-a-cut-takes-most-voters.md). [The first plan names the voters](bugs/spare-without-voters-lends-a-job-its-id.md), and the root
+[knows them by their disks](bugs/blank-replacement-passes-for-a-lost-voter.md). [Run numbers decide nothing between jobs](bugs/host-with-a-finished-job-wipes-a-saved-job.md).

@@ -261,7 +261,7 @@ class Schedule : Observer {
     }
     if (was_faulted_ || !had_all_hosts || reason.ends_with("together")) return true;
     if (reason.find("--accept-older-save") != std::string::npos) {
-      require(!copies_.job_save_survives(), "a resume was wrongly refused: {}", reason);
+      require(!copies_.named_save_survives(), "a resume was wrongly refused: {}", reason);
       world_.settings.accept_older_save = true;
       ++coverage_["went back to an older save"];
     } else if (reason.ends_with("--without-majority")) {
@@ -272,7 +272,7 @@ class Schedule : Observer {
       world_.settings.without_majority = true;
       ++coverage_[kWithoutMajority];
     } else {
-      require(reason.ends_with("--start-over") && !copies_.job_save_survives(),
+      require(reason.ends_with("--start-over") && !copies_.named_save_survives(),
               "a resume was wrongly refused: {}", reason);
       world_.settings.start_over = true;
       ++coverage_["lost every copy of a job save"];

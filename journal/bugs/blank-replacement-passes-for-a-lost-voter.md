@@ -1,20 +1,21 @@
-# A blank replacement passes for the voter that had its address
+# A blank replacement passed for the voter that had its address
 
-**Open.**
+**Found by** the simulator, with seed 20032441 of `2276035`: "two sides could both resume".
 
-**Found by** the simulator, with seed 20032441: "two sides could both resume". Any change may shift a seed.
+**How it showed.** The voters were m0, m1 and m2. m2 crashed, and m5 came up at its address with a blank disk. m1's disk hung, and m1
+was evicted. The root dropped the former voters, said `protected`, and saved up to superstep 7. The disks of m1 and m2 still had the first
+list, and were a majority of it. Had m2's old disk turned up again, those two would have started the job from 0 while the others resumed it from 7.
 
-**How it shows.** The voters are m0, m1 and m2. m2 crashes, and m5 comes up at its address with a blank disk. m1's disk hangs, and m1
-is evicted. The root drops the former voters, says `protected`, and saves up to superstep 7. The disks of m1 and m2 still have the first
-list, and are a majority of it. If m2's old disk turns up again, those two start the job from 0 while the others resume it from 7.
+**Cause.** `VoterWatch::lacks` knew a voter that had returned under a new id only by its address. It took any machine there for the voter,
+whatever disk it had. A resume counts votes by `DiskRecord::ids`, which the root never learned.
 
-**Cause.** `VoterWatch::lacks` knows a voter that has returned under a new id only by its address. It takes any machine there, seated or
-spare, for the voter, whatever disk it has. The root never learns `DiskRecord::ids`, by which a resume counts votes.
+**Fix.** A machine whose record has a voter's id is that voter's *heir*. It says so in the job's decisions, which reach any root from any pod or
+spare, and which drop an heir with its voter. The plan names the first heirs. The addresses are gone.
 
-**Tried.** Not counting a seated machine by its address. The seed still fails, since m5 is also in `Context::spares`. Counting no
-address at all would take a voter that really has returned with its disk for lost, and halt jobs that are sound.
+**Tried before.** Not counting a seated machine by its address: m5 was among the spares too. Counting no returned voter at all would halt sound jobs.
 
-**What a fix needs.** A machine says which ids its disk votes under, as a spare and once seated in any pod. `lacks` goes by those, and
-the addresses go, `Plan::voter_addresses` too.
+**Cost.** A run that loses most of its voters' disks at once now halts even if blank hosts take their addresses. Up to 16 bytes for each heir in a heartbeat,
+until the voters have changed.
 
-**Test.** `DISABLED_DoesNotTakeABlankReplacementForTheVoterThatHadItsAddress` in `tests/protocol/voters_test.cpp` fails.
+**Test.** `DoesNotTakeABlankReplacementForTheVoterThatHadItsAddress` in `tests/protocol/voters_test.cpp`, and
+`TellsTheRootWhoseVotesItsDiskCasts` in `tests/protocol/machine_test.cpp`.

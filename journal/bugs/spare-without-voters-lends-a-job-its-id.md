@@ -1,17 +1,21 @@
-# A spare that never heard of the voters lets a job begin twice
+# A spare that never heard of the voters let a job begin twice
 
-**Open.**
+**Found by** the simulator, with seed 20044601 of `2276035`: "two sides could both resume".
 
-**Found by** the simulator, with seed 20044601: "two sides could both resume". Any change may shift a seed.
+**How it showed.** A job named its voters, and all its machines crashed before the first job save. A spare had booted between the crashes. The
+next run had the spare's disk and three blank ones. It started from 0 under the same job id, and named voters of its own. Had the first
+disks turned up again, each set would have been a majority of its own list.
 
-**How it shows.** A job names its voters, and all its machines crash before the first job save. A spare boots between the crashes. The
-next run has the spare's disk and three blank ones. It starts from 0 under the same job id, and names voters of its own. If the first
-disks turn up again, each set is a majority of its own list.
+**Cause.** The root named the first voters, so a record could lack them, and any disks are a majority of an empty list. The same held for the
+saves that a halt wrote in that time.
 
-**Cause.** The spare's record names the job, but the root was gone before it could tell it of the voters. Any disks are a majority of
-an empty list, so `resume` in `planner.cpp` takes over the job's id.
+**Fix.** The first plan names the voters, so a job's id never passes on without a majority. The root *confirms* them once all seated
+machines have a record. Until then a blank disk may be a voter's, as after a power cut in the job's first moment. So if most are missing, none is confirmed
+and there is no save, the command begins a new job, as it does on blank disks. It keeps the mark of printed lines. Agents that resume by themselves never do that.
 
-**What a fix needs.** Either the first plan names the voters, so that no record lacks them, or a start from records with neither voters
-nor a save is a new job, as it is on blank disks. The second only tells the two apart: both could still run. Neither was tried.
+**Not taken.** Refusing there too: the same command would not have started after that power cut, with every disk present.
 
-**Test.** None but the seed.
+**Cost.** A run that loses most of its machines in its first moment halts, as it does later. If a cut comes before most have heard of the plan, the
+agents do not resume by themselves.
+
+**Test.** `FirstPlan` in `tests/protocol/planner_test.cpp`. The simulator's check of two sides now covers every record.

@@ -236,12 +236,28 @@ std::size_t CopyCheck::fewest_domains(const std::vector<PodStatus>& pods) const 
   return fewest;
 }
 
-bool CopyCheck::job_save_survives() const {
+std::vector<const Host*> CopyCheck::unhurt_hosts() const {
   std::vector<const Host*> hosts;
   for (const Agent& agent : world_.agents | std::views::drop(first_agent_)) {
     if (!agent.struck_at) hosts.push_back(&agent.host());
   }
-  return is_on_disks(job_save_, hosts, 1, false);
+  return hosts;
+}
+
+bool CopyCheck::job_save_survives() const {
+  return is_on_disks(job_save_, unhurt_hosts(), 1, false);
+}
+
+bool CopyCheck::named_save_survives() const {
+  const std::vector<const Host*> hosts = unhurt_hosts();
+  Superstep named = job_save_;
+  for (const Host* host : hosts) {
+    const std::optional<DiskRecord>& record = host->disk.record;
+    // `claimed_` has had its copies, and is lowered by a run that goes back.
+    if (record && record->job == job_)
+      named = std::max(named, std::min(record->job_save, claimed_));
+  }
+  return is_on_disks(named, hosts, 1, false);
 }
 
 bool CopyCheck::is_held(Pod pod, const std::function<bool(const Position&)>& is_late_enough) const {

@@ -14,9 +14,9 @@ class CopyCheck : public Observer {
   // The run may then not finish.
   CopyCheck(World& world, Ledger& ledger, bool within_promise);
 
-  // Whether the disks of this run's unhurt machines hold every seat's part of the last job save, or
-  // of a later one.
-  bool job_save_survives() const;
+  // Whether the disks of this run's unhurt machines hold every seat's part of the last job save
+  // that was reported or that their records name, or of a later one.
+  bool named_save_survives() const;
 
   // The run has halted with all its memories and disks, and the next has all those disks.
   void expect_to_resume_from_memory() { due_after_halt_ = saved_; }
@@ -52,6 +52,8 @@ class CopyCheck : public Observer {
   void hear_job_save(const Agent& reporter, Superstep superstep);
   void require_copies(const Agent& claimant, Superstep superstep);
   void require_recorded(const Agent& reporter, Superstep superstep) const;
+  std::vector<const Host*> unhurt_hosts() const;
+  bool job_save_survives() const;  // the last that was reported
   bool is_held(Pod pod, const std::function<bool(const Position&)>& is_late_enough) const;
   std::size_t domains_holding(const Versions& versions) const;
   std::size_t fewest_domains(const std::vector<PodStatus>& pods) const;

@@ -25,9 +25,10 @@ class ResumeCheck : public Observer {
     }
     for (const Host& wreck : world_.wrecks) add_votes(wreck, votes);
     if (world_.settings.start_over) given_up_.insert(plan.retired.begin(), plan.retired.end());
-    require(
-        world_.settings.without_majority || world_.archive || plan.voters.are_mostly_among(votes),
-        "the job resumed without most of its voters");
+    const bool is_new = jobs_.insert(plan.job).second;
+    require(is_new || world_.settings.without_majority || world_.archive ||
+                plan.voters.are_mostly_among(votes),
+            "the job resumed without most of its voters");
   }
 
   void on_effect(Agent& agent, Effect& effect) override {
@@ -54,6 +55,7 @@ class ResumeCheck : public Observer {
   World& world_;
   const Ledger& ledger_;
   std::size_t first_agent_ = 0;  // of this run
+  std::set<JobId> jobs_;         // that have run
   std::set<JobId> given_up_;
 };
 

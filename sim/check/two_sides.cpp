@@ -8,7 +8,7 @@ namespace {
 
 constexpr int kPartings = 24;
 
-// A job that has no voters yet may begin again anywhere.
+// A new job, or one that is not protected, has no voters here and may begin anywhere.
 std::optional<JobId> resumed_by(std::vector<Volunteer> side, Settings settings) {
   settings.start_over = settings.without_majority = settings.protect = false;
   settings.accept_older_save = true;

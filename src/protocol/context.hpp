@@ -49,8 +49,8 @@ struct Context {
   JobDecisions decisions;
   Superstep shelved{};  // as in the pod's orders
   StoreHealth store_health{};
-  // By address, what the spares that keep in touch with this machine have recorded.
-  std::map<std::string, Voters::Edition> spares;
+  // What the spares that keep in touch with this machine have recorded.
+  std::map<MachineId, Voters::Edition> spares;
   std::optional<Time> draining_since;
 
   // Something changed that others should hear of before the next heartbeat.
@@ -109,13 +109,10 @@ struct Context {
     return ordinal(save) >= ordinal(base) || awaits_disks || is_for_a_halt;
   }
 
-  // Whether this machine's disk is among the voters, also as that of an earlier run's.
+  // Whether this machine's disk is among the voters, also under an earlier machine's id.
   bool votes() const {
-    return std::ranges::any_of(decisions.voters.all(), [&](MachineId voter) {
-      const auto earlier = plan->voter_addresses.find(voter);
-      return voter == self.id ||
-             (earlier != plan->voter_addresses.end() && earlier->second == self.address);
-    });
+    return decisions.voters.includes(self.id) ||
+           std::ranges::count(decisions.heirs, self.id, &Heirs::value_type::second) > 0;
   }
 
   // Whether this run has printed a later round of the job, as it has before a rollback.

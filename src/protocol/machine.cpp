@@ -288,7 +288,8 @@ void Machine::Parts::begin(Plan plan) {
                             .printed = plan.printed,
                             .saved = origin,
                             .recorded = plan.job_save,
-                            .voters = plan.voters});
+                            .voters = plan.voters,
+                            .heirs = plan.heirs});
   context_.directory.begin(plan);
   context_.plan = std::move(plan);
   spare_file_server_.emplace(context_, copier_, self_.files);
@@ -443,6 +444,7 @@ void Machine::Parts::think() {
   witness_.think();
   if (checking_.allows(context_.now, kHeartbeat)) check_silence();
   context_.directory.think();
+  if (context_.plan) context_.decisions.heirs.merge(disk_recorder_.inheritance());
   if (proposal_) return;
   leave_if_it_may();
   if (exited_) return;

@@ -49,6 +49,7 @@ class OneMachine : public testing::Test {
     const Save start{{}, {std::vector<Progress>(2)}};
     Plan plan{kJob, 2, {}, {view_of({0, 1, 2}), view_of({3, 4, 5})}, {start, start}};
     plan.machines = plan.first_seat_count = 6;
+    plan.voters.edition = {plan.run};
     take(input::StoreChanged{{.key = keys::kPlan, .value = encode(plan).header}});
   }
 
@@ -533,6 +534,22 @@ TEST_F(OneMachine, RecordsAsASpareThatItIsNoLongerAVoter) {
   const Voters voters{{2, 0, 1}, {machine(0).id}, {earlier}};
   hear(0, Bulletin{{}, {.voters = voters}});
   EXPECT_EQ(did<effect::WriteRecord>().value().record.voters, voters);
+}
+
+TEST_F(OneMachine, TellsTheRootWhoseVotesItsDiskCasts) {
+  const MachineId earlier{77};
+  const JobDecisions decisions{.voters = {{2, 0, 1}, {machine(0).id, earlier}}};
+  for (const JobId job : {kJob, JobId{6}}) {
+    const DiskRecord record{.job = job, .run = 1, .ids = {MachineId{76}, earlier}};
+    const auto due = [&] { return job == kJob ? Heirs{{earlier, self_.id}} : Heirs{}; };
+    join(kSpare, record);
+    hear(0, Bulletin{{}, decisions});
+    while (!sent_to<StandingBy>(0)) hear(0, Pulse{});
+    EXPECT_EQ(sent_to<StandingBy>(0).value().heirs, due());
+    join(4, record);
+    hear(3, Bulletin{{}, decisions});
+    EXPECT_EQ(sent_to<Report>(3).value().decisions.heirs, due());
+  }
 }
 
 }  // namespace

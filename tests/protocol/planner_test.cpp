@@ -260,6 +260,53 @@ TEST_F(Planner, NeedsAMajorityOfTheLastRun) {
   EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
 }
 
+// The disks of the first `count` machines have heard of a job's first plan, and of nothing since.
+class FirstPlan : public Planner {
+ protected:
+  void record_on(int count) {
+    for (Volunteer& disk : volunteers | std::views::take(count)) {
+      disk.record = {.job = kOldJob,
+                     .run = first.run,
+                     .fingerprint = first.fingerprint,
+                     .printed = Round{2},
+                     .seat_count = 6,
+                     .first_seat_count = 6,
+                     .voters = first.voters,
+                     .ids = {disk.member.id}};
+    }
+  }
+
+  const Plan first = std::get<Plan>(draw());
+};
+
+TEST_F(FirstPlan, GoesOnWithMostOfItsVoters) {
+  record_on(4);
+  EXPECT_EQ(std::get<Plan>(draw()).job, kOldJob);
+}
+
+TEST_F(FirstPlan, LendsItsIdToNoStartWithoutThem) {
+  record_on(3);
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
+  const Plan again = std::get<Plan>(draw());
+  EXPECT_EQ(again.job, kNewJob);
+  EXPECT_EQ(again.printed, Round{2});
+}
+
+TEST_F(FirstPlan, IsNotBegunAgainByAgentsThatWereCutOffFromIt) {
+  record_on(1);
+  volunteers[0].own_job = kOldJob;
+  ASSERT_TRUE(std::holds_alternative<Ending>(draw()));
+  EXPECT_THAT(refusal(), HasSubstr("--without-majority"));
+}
+
+TEST_F(FirstPlan, IsNotResumedFromAHaltsSavesByHalfOfItsVoters) {
+  save_job_at(10);
+  record_on(6);
+  wipe({1, 3, 5});
+  ASSERT_TRUE(std::holds_alternative<Ending>(draw()));
+  EXPECT_THAT(refusal(), HasSubstr("--without-majority"));
+}
+
 TEST_F(Planner, NeedsAMajorityOfBothListsWhileTheVotersChange) {
   save_job_at(10);
   const auto resumes = [&](std::initializer_list<int> present, std::initializer_list<int> former) {

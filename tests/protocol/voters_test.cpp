@@ -76,8 +76,7 @@ class EarlierVoters : public testing::Test {
   EarlierVoters() {
     Plan plan{.run = 2, .views = {view_of({0, 1, 2})}, .origins = {Save{}}};
     plan.voters = context.decisions.voters = {{1, 0, 1}, earlier};
-    plan.voter_addresses = {
-        {earlier[0], ""}, {earlier[1], machine(1).address}, {earlier[2], spare}};
+    context.decisions.heirs = {{earlier[1], machine(1).id}, {earlier[2], spare}};
     context.directory.begin(plan);
     context.plan = plan;
     watch.emplace(context);
@@ -89,7 +88,7 @@ class EarlierVoters : public testing::Test {
   }
 
   const std::vector<MachineId> earlier{MachineId{71}, MachineId{72}, MachineId{73}};
-  const std::string spare = machine(9).address;
+  const MachineId spare = machine(9).id;
   Context context{{.shape = Shape::parse("3"), .machines = 3}, machine(0), Time(), heap()};
   std::optional<VoterWatch> watch;
 };
@@ -114,8 +113,7 @@ TEST_F(EarlierVoters, AreDroppedOnlyOnceMostHaveRecordedTheirSuccessors) {
   EXPECT_TRUE(watch->may_drop_the_former());
 }
 
-// Fails: journal/bugs/blank-replacement-passes-for-a-lost-voter.md.
-TEST(VoterWatch, DISABLED_DoesNotTakeABlankReplacementForTheVoterThatHadItsAddress) {
+TEST(VoterWatch, DoesNotTakeABlankReplacementForTheVoterThatHadItsAddress) {
   Context context{{.shape = Shape::parse("3"), .machines = 3}, machine(0), Time(), heap()};
   Plan plan{.run = 1, .views = {view_of({0, 1, 2})}, .origins = {Save{}}};
   context.directory.begin(plan);
@@ -133,6 +131,14 @@ TEST(VoterWatch, DISABLED_DoesNotTakeABlankReplacementForTheVoterThatHadItsAddre
   watch.think();
   EXPECT_TRUE(watch.is_outvoted());
   EXPECT_FALSE(watch.may_drop_the_former());
+
+  context.decisions.merge(
+      {.heirs = {{machine(2).id, machine(5).id}}});  // it has the disk after all
+  watch.think();
+  EXPECT_FALSE(watch.is_outvoted());
+  EXPECT_TRUE(watch.may_drop_the_former());
+  context.decisions.merge({.voters = next_voters(voters, *context.roster, 1, 1)});
+  EXPECT_TRUE(context.decisions.heirs.empty());
 }
 
 }  // namespace

@@ -151,7 +151,7 @@ void JobLeader::complete_job_save() {
     return condition.stored == line && condition.placement == context_.roster->placement(pod.pod);
   };
   if (context_.directory.knows_all() && line > decisions_.secured && fits_every_resume(line) &&
-      !decisions_.voters.present.empty() && line <= decisions_.saved &&
+      decisions_.voters.are_confirmed() && line <= decisions_.saved &&
       std::ranges::all_of(pod_summaries_.summaries(), has_stored)) {
     if (line > decisions_.job_save) stored_ = storing_since_;
     decisions_.job_save = decisions_.secured = line;

@@ -173,7 +173,8 @@ Position PodLeader::reach() const {
 // Until the voters have followed this view, one that is gone may count among them, and with the
 // next they might be most. Every member must know, as it may be the next root.
 bool PodLeader::may_lose_a_voter() const {
-  const bool is_new = view_.number == ViewNumber{} && context_.plan->voters.present.empty();
+  const Plan& plan = *context_.plan;
+  const bool is_new = view_.number == ViewNumber{} && plan.voters.edition.front() == plan.run;
   return is_new || context_.settings.without_majority ||
          member_reports_.all([&](const Report& report) {
            const std::map<Pod, ViewNumber>& followed = report.decisions.followed;
@@ -228,7 +229,8 @@ void PodLeader::follow_recovery(bool sees_a_fault) {
   orders_.dismissed = context_.settings.protect && all_say(&Report::Standing::has_handed_on) &&
                       arbiter_.is_repaired();
   orders_.copies_whole = orders_.dismissed && is_running();
-  orders_.released = needs_no_former_member(context_.decisions, orders_, member_reports_);
+  orders_.released = needs_no_former_member(context_.decisions, orders_, member_reports_) &&
+                     do_neighbours_have_their_files(context_, pod_summaries_, pod_);
   orders_.is_protected = !sees_a_fault && is_protected(member_reports_.condition());
 }
 

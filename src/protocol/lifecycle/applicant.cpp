@@ -72,7 +72,7 @@ void Applicant::offer_itself() {
 StandingBy Applicant::standing() const {
   Condition condition;
   disk_recorder_.report(condition);
-  return {context_.decisions.stopping, condition.voters};
+  return {context_.decisions.stopping, condition.voters, context_.decisions.heirs};
 }
 
 void Applicant::note_recorded() {

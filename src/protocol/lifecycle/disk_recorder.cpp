@@ -8,6 +8,16 @@ void DiskRecorder::report(Condition& condition) const {
   condition.voters = synced_->voters.edition;
 }
 
+Heirs DiskRecorder::inheritance() const {
+  Heirs heirs;
+  if (!is_of_this_job()) return heirs;
+  const MachineId self = context_.self.id;
+  for (const MachineId id : record_->ids) {
+    if (id != self && context_.decisions.voters.includes(id)) heirs.emplace(id, self);
+  }
+  return heirs;
+}
+
 DiskRecord DiskRecorder::draft() const {
   const Plan& plan = *context_.plan;
   const JobDecisions& decisions = context_.decisions;

@@ -15,6 +15,9 @@ class DiskRecorder {
   // Adds what a resume would find on this disk, for all the seats that it has now.
   void report(Condition& condition) const;
 
+  // Of the voters that it knows, those that ran on this disk before this machine did.
+  Heirs inheritance() const;
+
   // Of all that this machine knows now, with no seats.
   DiskRecord draft() const;
   bool is_behind() const;  // the record lacks this run, a job save or a change of voters

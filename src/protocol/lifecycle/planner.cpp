@@ -143,7 +143,6 @@ Plan plan_a_new_job(const Settings& settings, const Past& past,
           .origins = std::vector(seating.pods().count, start),
           .machines = settings.machines,
           .first_seat_count = seating.seats().count,
-          .voters = {.edition = {run}},
           .retired = past.retired,
           .starts_over = past.starts_over};
 }
@@ -151,6 +150,10 @@ Plan plan_a_new_job(const Settings& settings, const Past& past,
 bool is_outdated(JobId job, const std::vector<Volunteer>& disks) {
   return std::ranges::any_of(disks,
                              [&](const Volunteer& disk) { return disk.outdated.contains(job); });
+}
+
+bool is_own_job(JobId job, const std::vector<Volunteer>& disks) {
+  return std::ranges::count(disks, job, &Volunteer::own_job) > 0;
 }
 
 // Whether the user has gone back to the files of the job save, which the last run had not.
@@ -185,6 +188,12 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
     return refuse_to_go_back(settings, last, disks, origins.superstep());
   }
   if (!settings.without_majority && !past.has_majority()) {
+    // The disks that are here may be the voters', which never had a record. Then nothing tells this
+    // from a job's first start, unless an agent is resuming its own.
+    if (has_no_save && !last.voters.are_confirmed() && !is_own_job(last.job, disks)) {
+      mark_printed(last.printed, is_changed || last.may_differ, origins, plan);
+      return std::nullopt;
+    }
     return shortage(settings,
                     "half or more of the machines that ran the job last are not here, so they may "
                     "be running it. If they are not, pass --without-majority");
@@ -299,6 +308,7 @@ bool awaits_a_caller(const std::vector<Volunteer>& volunteers) {
 
 // Whether a disk that is still on its way might let the run start further on.
 bool falls_short(const Past& past, const Plan& plan, const std::vector<Volunteer>& volunteers) {
+  if (past.last && !past.last->voters.are_confirmed() && !past.has_majority()) return true;
   if (!past.last || past.last->job != plan.job) return awaits_a_caller(volunteers);
   // It may have the rest of a newer save that a halt wrote.
   const auto has_newer = [&](const Volunteer& disk) {
@@ -311,8 +321,15 @@ bool falls_short(const Past& past, const Plan& plan, const std::vector<Volunteer
   // Disks that know of no save may be those of machines that left before there was one. And a
   // minority of the disks may be from before the newest save, as may any from before the voters.
   return plan.superstep < std::max(past.last->job_save, Superstep{1}) || !past.has_majority() ||
-         past.last->voters.present.empty() || std::ranges::any_of(volunteers, has_newer) ||
+         !past.last->voters.are_confirmed() || std::ranges::any_of(volunteers, has_newer) ||
          std::ranges::any_of(plan.origin_holders, is_on_no_disk);
+}
+
+// No record of a protected job lacks voters, so no disk can lend the job's id to another start.
+void name_voters(const Settings& settings, Plan& plan) {
+  if (!settings.protect || !plan.voters.present.empty()) return;
+  const Roster roster(Seating(settings.shape, settings.machines), plan.views);
+  plan.voters = {{plan.run}, due_voters(roster, plan.views.size())};
 }
 
 void locate_voters(const std::vector<Volunteer>& volunteers, Plan& plan) {
@@ -320,10 +337,10 @@ void locate_voters(const std::vector<Volunteer>& volunteers, Plan& plan) {
     const auto casts_it = [&](const std::optional<DiskRecord>& record) {
       return record && record->job == plan.job && record->ids.contains(voter);
     };
-    const auto is_archived = [&](const Volunteer& disk) { return casts_it(disk.archived.record); };
-    if (std::ranges::any_of(volunteers, is_archived)) continue;
-    const auto disk = std::ranges::find_if(volunteers, casts_it, &Volunteer::record);
-    plan.voter_addresses[voter] = disk == volunteers.end() ? "" : disk->member.address;
+    for (const Volunteer& disk : volunteers) {
+      if (casts_it(disk.record)) plan.heirs.emplace(voter, disk.member.id);
+      if (casts_it(disk.archived.record)) plan.archived_voters.insert(voter);
+    }
   }
 }
 
@@ -370,6 +387,7 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
   if (obstacle) return *obstacle;
 
   plan.views = seat_machines(settings, volunteers, plan.job);
+  name_voters(settings, plan);
   locate_voters(volunteers, plan);
   for (const PodView& view : plan.views) {
     if (!settings.protect || settings.lone || count_domains(view.seats) >= kDomains) continue;

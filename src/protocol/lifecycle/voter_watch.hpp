@@ -8,8 +8,7 @@ namespace polder {
 
 class VoterWatch {
  public:
-  explicit VoterWatch(Context& context)
-      : context_(context), addresses_(context.plan->voter_addresses) {}
+  explicit VoterWatch(Context& context) : context_(context) {}
 
   // For the root. Halts the job once it has been outvoted for the cut-off time.
   void think();
@@ -20,13 +19,12 @@ class VoterWatch {
   bool may_drop_the_former() const;
 
  private:
-  void follow_views(const std::set<MachineId>& voters);
   // A voter without a seat counts if it is in touch, and has recorded that edition.
   bool lacks_most_of(const std::vector<MachineId>& voters, const Voters::Edition& edition) const;
   bool lacks(MachineId voter, const Voters::Edition& edition) const;
+  bool is_at_hand(MachineId machine, const Voters::Edition& edition) const;
 
   Context& context_;
-  std::map<MachineId, std::string> addresses_;  // of the voters, as the plan or a view had them
   bool is_outvoted_ = false;
   bool has_said_so_ = false;
   ConditionTimer outvoted_;

@@ -19,6 +19,10 @@ std::set<MachineId> Voters::all() const {
   return ids;
 }
 
+bool Voters::includes(MachineId id) const {
+  return std::ranges::count(present, id) > 0 || std::ranges::count(former, id) > 0;
+}
+
 bool Voters::are_mostly_among(const std::set<MachineId>& ids) const {
   const auto has_majority = [&](const std::vector<MachineId>& list) {
     const auto here = std::ranges::count_if(list, [&](MachineId id) { return ids.contains(id); });
@@ -35,10 +39,7 @@ std::vector<Pod> voting_pods(std::size_t pods) {
 }
 
 // One from each of a pod's domains, so that a crash in every pod takes at most half of them.
-Voters next_voters(Voters voters, const Roster& roster, std::uint64_t run, std::size_t pods) {
-  const Voters::Edition next{run, index(roster.view(Pod{0}).number), voters.edition.back() + 1};
-  if (!voters.former.empty()) return {next, std::move(voters.present), {}};
-
+std::vector<MachineId> due_voters(const Roster& roster, std::size_t pods) {
   std::set<MachineId> due;
   const std::vector<Pod> voting = voting_pods(pods);
   for (const Pod pod : voting) {
@@ -48,8 +49,16 @@ Voters next_voters(Voters voters, const Roster& roster, std::uint64_t run, std::
         due.insert(member.id);
     }
   }
-  if (std::ranges::equal(due, voters.present)) return voters;
-  return {next, {due.begin(), due.end()}, std::move(voters.present)};
+  return {due.begin(), due.end()};
+}
+
+Voters next_voters(Voters voters, const Roster& roster, std::uint64_t run, std::size_t pods) {
+  const Voters::Edition next{run, index(roster.view(Pod{0}).number), voters.edition.back() + 1};
+  if (!voters.former.empty()) return {next, std::move(voters.present), {}};
+  std::vector<MachineId> due = due_voters(roster, pods);
+  if (due != voters.present) return {next, std::move(due), std::move(voters.present)};
+  if (!voters.are_confirmed()) voters.edition = next;
+  return voters;
 }
 
 }  // namespace polder

@@ -26,6 +26,18 @@ bool needs_no_former_member(const JobDecisions& decisions, const Orders::Standin
   });
 }
 
+// One that is stranded writes no files, and may need the former member as its spare.
+bool do_neighbours_have_their_files(const Context& context, const PodSummaries& summaries,
+                                    Pod pod) {
+  if (context.decisions.job_save == Superstep{}) return true;
+  const Roster& roster = *context.roster;
+  return std::ranges::all_of(std::array{roster.previous(pod), roster.next(pod)}, [&](Pod other) {
+    const Summary& summary = *summaries.find(other);
+    return other == pod || is_stranded(context, roster.view(other)) ||
+           (summary.standing.condition.files_whole && !summaries.is_outdated(summary));
+  });
+}
+
 void Departure::ask_to_drain() {
   context_.draining_since = context_.draining_since.value_or(context_.now);
 }

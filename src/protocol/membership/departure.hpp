@@ -7,6 +7,7 @@
 #pragma once
 
 #include "protocol/leaders/member_reports.hpp"
+#include "protocol/leaders/pod_summaries.hpp"
 #include "protocol/membership/view_changer.hpp"
 
 namespace polder {
@@ -14,6 +15,10 @@ namespace polder {
 // The leader's word that the pod relies on no former member: for memory, files or the store.
 bool needs_no_former_member(const JobDecisions& decisions, const Orders::Standing& orders,
                             const MemberReports& reports);
+
+// The pods before and after share a job save's copies with this one. While either lacks a file, a
+// former member's may be the third.
+bool do_neighbours_have_their_files(const Context& context, const PodSummaries& summaries, Pod pod);
 
 // The side of the machine that goes.
 class Departure {

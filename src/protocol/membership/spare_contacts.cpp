@@ -9,9 +9,9 @@ constexpr Duration kForgotten = 5s;
 
 void SpareContacts::receive(const Contact& from, const StandingBy& word) {
   spares_[from.id] = {from, context_.now};
-  Voters::Edition& recorded = context_.spares[from.address];
+  Voters::Edition& recorded = context_.spares[from.id];
   recorded = std::max(recorded, word.voters);
-  context_.decisions.stopping = context_.decisions.stopping || word.stopping;
+  context_.decisions.merge({.stopping = word.stopping, .heirs = word.heirs});
   context_.post.send(from, Bulletin{{}, context_.decisions});
 }
 
@@ -27,11 +27,8 @@ void SpareContacts::forget_silent() {
   const auto is_silent = [&](const auto& entry) {
     return context_.now - entry.second.heard > kForgotten;
   };
-  if (std::erase_if(spares_, is_silent) == 0) return;
-  const std::vector<Contact> left = spares();
-  std::erase_if(context_.spares, [&](const auto& entry) {
-    return std::ranges::count(left, entry.first, &Contact::address) == 0;
-  });
+  std::erase_if(spares_, is_silent);
+  std::erase_if(context_.spares, [&](const auto& entry) { return !spares_.contains(entry.first); });
 }
 
 std::vector<Contact> SpareContacts::spares() const {

@@ -16,6 +16,8 @@ void JobDecisions::merge(const JobDecisions& other) {
   saved = std::max(saved, other.saved);
   recorded = std::max(recorded, other.recorded);
   if (other.voters > voters) voters = other.voters;
+  heirs.insert(other.heirs.begin(), other.heirs.end());
+  std::erase_if(heirs, [&](const auto& heir) { return !voters.includes(heir.first); });
   for (const auto& [pod, view] : other.followed) followed[pod] = std::max(followed[pod], view);
   observes = observes || other.observes;
   may_differ = may_differ || other.may_differ;

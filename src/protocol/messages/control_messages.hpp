@@ -29,6 +29,7 @@ struct JobDecisions {
   Superstep recorded{};  // the job save that users are told of: every seat's record names it
 
   Voters voters;
+  Heirs heirs;                         // each adds itself. They are dropped with their voters
   std::map<Pod, ViewNumber> followed;  // by voting pod, the last view that the voters have matched
 
   // Pods that observe would not send the same again after a resume, so they can resume only from
@@ -56,7 +57,7 @@ struct JobDecisions {
   bool operator==(const JobDecisions&) const = default;
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
                 recorded, voters, observes, shared, seat_memory_bytes, is_origin_placed, undrained,
-                may_differ, printed_bytes, followed)
+                may_differ, printed_bytes, followed, heirs)
 };
 
 // The slowest and the fastest of some workers.
@@ -275,7 +276,8 @@ struct Pulse {
 struct StandingBy {
   bool stopping = false;     // the user asked this spare to stop the job
   Voters::Edition voters{};  // in its synced record
-  POLDER_FIELDS(stopping, voters)
+  Heirs heirs;
+  POLDER_FIELDS(stopping, voters, heirs)
 };
 
 // The machine that a message was meant for is no longer at its address.

@@ -173,9 +173,9 @@ struct Plan {
   std::size_t machines = 0;
   std::size_t first_seat_count = 0;  // as in the record
   Voters voters;
-  // Where the disk of each of those is now, or "" if it did not come. None if the archive votes.
-  std::map<MachineId, std::string> voter_addresses;
-  std::vector<JobId> retired;  // these three as in the record
+  Heirs heirs;                          // among the volunteers
+  std::set<MachineId> archived_voters;  // whose votes the archive casts
+  std::vector<JobId> retired;           // these three as in the record
   std::uint64_t went_back_in = 0;
   Fingerprint saved_with;
   bool starts_over = false;
@@ -187,7 +187,7 @@ struct Plan {
   POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep, job_save,
                 origin_run, former_seat_count, machines, first_seat_count, voters, retired,
                 went_back_in, saved_with, starts_over, is_archived, resumes_a_halt, observers,
-                prints_again, voter_addresses)
+                prints_again, heirs, archived_voters)
 };
 
 // The same for one pod that the plan in the store does not cover.

@@ -133,9 +133,14 @@ struct Iteration {
   Index number = 0;
 };
 
-// How a superstep ends. After kBreak, the program goes on as if the loop had run out. After kJump,
-// as by a `return`, it goes elsewhere. C and C++ cannot tell those two apart. Saves hold these.
-enum class Ending : std::uint8_t { kNext, kBreak, kJump, kBreakOrJump };
+// How a superstep ends.
+enum class Ending : std::uint8_t {
+  kNext,
+  kBreak,           // the program goes on as if the loop had run out
+  kJump,            // it goes elsewhere, as by a `return`, maybe with any value that it has seen
+  kJumpByStates,    // the same, but with none from before its last wait(), as the rules ask
+  kBreakAfterCalls  // a kBreak, but a function that the superstep called may have stored something
+};
 
 struct RawView {
   std::byte* origin = nullptr;  // of the cell at tile.begin

@@ -28,7 +28,7 @@ class [[nodiscard]] Loop {
     if (std::uncaught_exceptions() > exceptions_) {
       worker_.abandon(step_.id_);
     } else {
-      end_superstep(core::Ending::kBreakOrJump);
+      end_superstep(core::Ending::kJumpByStates);
     }
   }
 

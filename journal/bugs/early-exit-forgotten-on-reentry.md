@@ -37,9 +37,34 @@ resume as they did.
 **Test.** `tests/worker/exit_test.cpp`, `test_after_a_crash_the_result_is_right` in `tests/faults/test_semantics.py`,
 `tests/languages/test_python_loops.py` and the random programs.
 
-**Still open.** A plain `for` that calls a solver for each time step puts all its exits into one journal, and no memory holds a
-tile for each. To refuse that would fail sound programs with no crash. So once the exits of one journal hold 128 MiB, three more
-keep their views, and later ones show the values of the save, with a warning in the status. A `return` that goes by states is
-still right then, but not one that goes by cells, and a check of the cells can fail
-(`test_a_return_goes_by_its_view_after_many_exits`, an expected failure). A reprise also still writes through a mapping that is
+## Many exits in one superstep
+
+A plain `for` that calls a solver for each time step puts all its exits into one journal, and no memory holds a tile for each. At
+first, exits beyond 128 MiB lost their views with a warning. So 25 returns of a cell gave a wrong result after a crash. Solvers
+within a loop that was itself left early had no bound at all. And each dropped view searched the whole journal, so a recovery
+after 70,000 calls took 25 s.
+
+What a `return` takes with it is any function of its views, so they are kept or the program is refused. But C++ cannot tell that
+`return` from the `break` of the manual's solver, which `cd084d8` ran any number of times. The line is now drawn at `wait()`, which
+ends the superstep (`src/worker/loops/exit_budget.hpp`).
+
+- An exit with a view open is always kept whole. Beyond a further 512 MiB the job fails, in any shape and without a crash.
+- An exit after `wait()` drops the views and large reads before it. If it then does not leave as at first, the job fails. That
+  used to pass for a `break`.
+- Python sees in the bytecode whether an exit uses a variable from before its `wait()`, and keeps it whole if so.
+
+Three other ways were weighed. To refuse every exit beyond the bound would fail the manual's solver in a plain `for`. To run the
+way back in twice, on different cells, and compare memory fails on dead values, as [comparing frames](local-variable-of-a-loop-is-lost-silently.md)
+did. To fill dropped views with NaN would hide in comparisons, and fail programs that check their cells.
+
+**Cost.** Up to 512 MiB more for each worker, in each copy of a save. A C or C++ program that leaves that many loops with a view
+open, even by `break`, is refused, and needs an outer loop of supersteps.
+
+**Test.** `Exit.Many*`, `Exit.TooMany*` and `Exit.OneThatGoesBy*`, `test_a_return_goes_by_its_view_after_many_exits`, and
+`test_a_solver_is_called_many_times_from_a_plain_loop`.
+
+**Still open.** In C and C++, beyond the bound, a variable that carries cells past `wait()` and out of the loop is
+[lost](local-variable-of-a-loop-is-lost-silently.md) like any other that outlives its superstep. `polder check` has no 128 MiB
+to spend, so it finds that after five calls (`test_check_finds_cells_that_a_variable_carries_past_wait`).
+A reprise also still writes through a mapping that is
 older than it, and in a child process.

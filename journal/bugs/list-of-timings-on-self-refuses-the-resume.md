@@ -7,7 +7,8 @@
 **Cause.** The [check of variables](python-variable-check-misses-common-loops.md) cannot tell a timing from a result that the
 caller reads.
 
-**Fix.** None. The loop warns when it starts, and `self._timings` is left alone. The changelog has that step.
+**Fix.** None. The loop warns when it starts, and `self._timings` is left alone. The changelog has that step. The message
+named `self`, which nobody can rename. It now names `self.timings`.
 
 **Cost.** None.
 

@@ -8,9 +8,9 @@ was right.
 **Cause.** The [fix for stores before a `break`](python-break-forgets-what-its-superstep-stored.md) ran every such superstep
 again.
 
-**Fix.** It runs again only if the way out stores into an object or a global, or the body names a function of its file that does.
+**Fix.** It runs again only if the way out stores into an object or a global, or the body can reach a function of the program that does.
 And in any superstep that runs again, making, removing or renaming what has been so already succeeds.
 
-**Cost.** A store by a function of another file is forgotten, as the manual says of what a called function changes.
+**Cost.** At first only functions of the same file counted, and [other stores were forgotten](python-break-forgets-stores-of-other-files.md).
 
 **Test.** `test_work_on_files_before_leaving_survives_a_resume` in `tests/languages/test_python_loops.py`.

@@ -10,10 +10,11 @@ from types import CodeType, FrameType
 from typing import Iterator, Optional
 
 from polder import _core
-from polder.statement import ForStatement, code_of, doing, statement_at
+from polder.bytecode import code_of, doing
+from polder.statement import ForStatement, statement_at
 
 # As in polder/core.hpp.
-_BREAK, _JUMP, _BREAK_OR_JUMP = range(1, 4)
+_BREAK, _JUMP, _JUMP_BY_STATES, _BREAK_AFTER_CALLS = range(1, 5)
 
 # Each has a count or a place of its own, which a rollback loses.
 _COUNTING_WRAPPERS = {"enumerate", "zip", "islice"}
@@ -102,7 +103,7 @@ class LoopGuard:
     def ending(self, is_closing_generator: bool) -> Optional[int]:
         """When the iterator is dropped in a superstep. None if an exception may have done that."""
         if not (self._consumer or self._wrappers):
-            return None if is_closing_generator else _BREAK_OR_JUMP
+            return None if is_closing_generator else _JUMP
         frame = sys._getframe(1)
         while frame.f_back and doing(frame) in ("YIELD_VALUE", "RESUME"):
             frame = frame.f_back  # a generator is closed by what happens further out
@@ -112,9 +113,9 @@ class LoopGuard:
         if statement and doing(frame) in ("POP_TOP", "FOR_ITER") and statement.holds(frame.f_lasti):
             if doing(frame) == "FOR_ITER":  # a wrapper has run out, before the body began
                 return _BREAK
-            if not statement.is_plain_break(frame.f_lasti):
-                return _JUMP
-            return _BREAK_OR_JUMP if statement.may_store_on_leaving(frame) else _BREAK
+            if statement.stores_on_leaving or not statement.is_plain_break(frame.f_lasti):
+                return _JUMP if statement.leaves_by_earlier_values else _JUMP_BY_STATES
+            return _BREAK_AFTER_CALLS if statement.may_store(frame) else _BREAK
         return None
 
     def _counting_wrappers(self, statement: ForStatement) -> list[str]:

@@ -205,7 +205,8 @@ void polder_next(polder_step* step) noexcept {
 }
 
 void polder_leave(polder_step* step) noexcept {
-  if (step->id != 0) *step = step_of(worker().end_superstep(id(*step), core::Ending::kBreakOrJump));
+  if (step->id != 0)
+    *step = step_of(worker().end_superstep(id(*step), core::Ending::kJumpByStates));
 }
 
 void polder_arrive(polder_step step) noexcept { worker().arrive(id(step)); }

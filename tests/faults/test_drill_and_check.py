@@ -77,6 +77,14 @@ def test_check_restores_into_every_loop(tmp_path, loops):
     assert result.status == 1 and "has hidden state" in result.stdout, result
 
 
+@pytest.mark.parametrize("kind, status", [("returns", 0), ("returns-after-wait", 1)])
+def test_check_finds_cells_that_a_variable_carries_past_wait(tmp_path, kind, status):
+    (tmp_path / "go").touch()
+    command = program("forgetful"), kind, tmp_path, 8
+    result = run(program("polder"), "check", "--shape", 2, "--", *command)
+    assert result.status == status and ("has hidden state" in result.stdout) == status, result
+
+
 @pytest.mark.parametrize("command", ["check", "drill"])
 def test_a_result_that_was_never_written_is_refused(tmp_path, command):
     result = try_mixer(tmp_path, f"{command} --shape 3 --result {tmp_path / 'slip'}", 3)

@@ -134,7 +134,6 @@ def test_after_a_crash_the_result_is_right(start_job, tmp_path, kind):
     assert (result.status, result.stdout) == (0, "right\n"), result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="early-exit-forgotten-on-reentry")
 def test_a_return_goes_by_its_view_after_many_exits(start_job, tmp_path):
     assert result_after_a_crash(start_job, tmp_path, "returns", before=25).stdout == "right\n"
 
@@ -145,8 +144,11 @@ def test_a_replay_that_differs_only_on_the_lost_machine_fails(start_job, tmp_pat
 
 
 @pytest.mark.xfail(strict=True, reason="local-variable-of-a-loop-is-lost-silently")
-def test_a_lost_variable_that_shows_only_after_its_loop_gives_no_wrong_result(start_job, tmp_path):
-    result = result_after_a_crash(start_job, tmp_path, "local")
+@pytest.mark.parametrize("kind, before", [("local", 0), ("returns-after-wait", 25)])
+def test_a_lost_variable_that_shows_only_after_its_loop_gives_no_wrong_result(
+    start_job, tmp_path, kind, before
+):
+    result = result_after_a_crash(start_job, tmp_path, kind, before)
     assert result.stdout == "right\n" or result.status == 1
 
 

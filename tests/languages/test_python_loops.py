@@ -1,5 +1,7 @@
 """Python's loops: however one is left or wrapped, the result is right or the job fails."""
 
+import textwrap
+
 import numpy as np
 import pytest
 
@@ -99,6 +101,105 @@ def test_a_break_stores_again_what_it_stored(stop_and_resume):
     """
     result = stop_and_resume(body + HOLD + "        job.print(solver.steps, solver.found)")
     assert (result.status, result.stdout) == (0, "5 [7]\n" * 2), result.stderr
+
+
+def test_a_break_stores_again_through_other_files_and_objects(stop_and_resume, tmp_path):
+    module = """
+        class Monitor:
+            steps = 0
+            def is_done(self, step):
+                if step.number == 3:
+                    self.steps = step.number
+                return step.number == 3
+
+        class Owner:
+            def __init__(self):
+                self.monitor = Monitor()
+            def is_done(self, step):
+                return self.monitor.is_done(step)
+
+        found = []
+        def is_done(step):
+            return step.number == 4 and not found.append(4)
+    """
+    (tmp_path / "monitors.py").write_text(textwrap.dedent(module))
+    body = """
+        import monitors
+        owner, named, last, kept, noted = monitors.Owner(), lambda: 0, lambda: 0, np.zeros(1), []
+
+        def solve(is_done):
+            for step in job.supersteps():
+                if is_done(step):
+                    break
+
+        def solve_all(note):
+            for step in job.supersteps():
+                if owner.is_done(step):
+                    break
+            for step in job.supersteps():
+                if monitors.is_done(step):
+                    break
+            for step in job.supersteps():
+                setattr(named, "steps", 5)
+                break
+            for step in job.supersteps():
+                last.steps = step.number
+                if step.number == 6:
+                    break
+            for step in job.supersteps():
+                np.add(3, 4, out=kept)
+                break
+            for step in job.supersteps():
+                note(8)
+                break
+
+        solve_all(noted.append)
+        solve((given := monitors.Monitor()).is_done)
+    """
+    end = """
+        job.print(owner.monitor.steps, monitors.found, named.steps, last.steps, kept, noted)
+        job.print(given.steps)
+    """
+    result = stop_and_resume(body + HOLD + end)
+    assert (result.status, result.stdout) == (0, "3 [4] 5 6 [7.] [8]\n3\n" * 2), result.stderr
+
+
+# Each call changes 8 MiB on each of two workers.
+MANY_CALLS = """
+        cells = job.array("cells", 2**21, np.int64, access=polder.Access.CLOSED)
+        count = job.state("count", np.int64)
+
+        def kernel(step):
+            step.update(cells)[...] += 1
+            step.set(count, step.get(count) + 1)
+
+        def solve():
+            for step in job.supersteps():
+                kernel(step)
+                %s
+
+        results = [solve() for _ in range(%d)]
+"""
+
+
+@pytest.mark.parametrize(
+    "leaving, calls, total",
+    [
+        ("seen = int(step.update(cells)[0]); step.wait(); return seen", 25, 325),
+        ("step.wait(); seen = step.get(count); return seen", 90, 4095),
+        ("break", 90, 0),
+    ],
+)
+def test_a_solver_is_called_many_times_from_a_plain_loop(stop_and_resume, leaving, calls, total):
+    end = "        job.print(sum(filter(None, results)))"
+    result = stop_and_resume(MANY_CALLS % (leaving, calls) + HOLD + end)
+    assert (result.status, result.stdout) == (0, f"{total}\n" * 2), result.stderr
+
+
+def test_too_many_returns_of_cells_are_refused_without_a_crash(run_script):
+    leaving = "seen = int(step.update(cells)[0]); step.wait(); return seen"
+    result = run_script(MANY_CALLS % (leaving, 90), "2")
+    assert result.status == 1 and "so many loops have been left early" in result.stderr
 
 
 REPLACEMENTS = {
@@ -266,6 +367,12 @@ def test_a_global_that_only_a_function_reads_is_named(tmp_path):
     assert "changes `last`, so" in run("env", *variables, *script(tmp_path, body)).stderr
 
 
+CELLS = "a = job.array('a', 4, np.int64); x = lambda step: step.update(a)"
+MAPPED = "import tempfile; x = np.memmap(tempfile.TemporaryFile(), mode='w+', shape=2)"
+TWICE = """if {}: x = step.number
+                if {}: print(x)"""
+
+
 @pytest.mark.parametrize(
     "before, steps, inside, after, lost",
     [
@@ -274,10 +381,10 @@ def test_a_global_that_only_a_function_reads_is_named(tmp_path):
         ("x = []", "step in LOOP", "x.append(1)", "", "`x`"),
         ("x = np.zeros(2)", "step in LOOP", "x[0] += 1", "", "`x`"),
         ("x = np.zeros(2)", "step in LOOP", "x[step.number] = 1", "print(x)", "`x`"),
-        ("x = lambda: 0; x.time = 0", "step in LOOP", "x.time += 1", "", "`x`"),
-        ("x = lambda: 0; x.time = 0", "step in LOOP", "x.dt = 1; x.time += x.dt", "", "`x`"),
-        ("x = lambda: 0; x.time = 0", "step in LOOP", "x.time = x.time + 1", "", "`x`"),
-        ("x = lambda: 0; x.all = []", "step in LOOP", "x.all.append(1)", "", "`x`"),
+        ("x = lambda: 0; x.time = 0", "step in LOOP", "x.time += 1", "", "`x.time`"),
+        ("x = lambda: 0; x.time = 0", "step in LOOP", "x.dt = 1; x.time += x.dt", "", "`x.time`"),
+        ("x = lambda: 0; x.time = 0", "step in LOOP", "x.time = x.time + 1", "", "`x.time`"),
+        ("x = lambda: 0; x.all = []", "step in LOOP", "x.all.append(1)", "", "`x.all`"),
         ("x = lambda: 0; x._all = []", "step in LOOP", "x._all.append(1)", "", None),
         ("x = [0]", "step in LOOP", "x[0] = x[0] + 1", "", "`x`"),
         ("x = lambda: 0", "step in LOOP", "x.sum = 0; x.sum += 1", "", None),
@@ -289,6 +396,26 @@ def test_a_global_that_only_a_function_reads_is_named(tmp_path):
         ("x = np.zeros(2)", "step in LOOP", "x[:] = 1; x += 1", "", None),
         ("x = np.zeros(2)", "step in LOOP", "np.add(1, 2, out=x); x += 1", "", None),
         ("x = job.list('x', np.int64)", "step in LOOP", "step.append(x, 1)", "", None),
+        (CELLS, "step in LOOP", "x(step)[...] += 1", "x", None),
+        (CELLS, "step in LOOP", "np.reshape(x(step), (2, 2))[0, 0] = 1", "np", None),
+        ("x = np.zeros((2, 2))", "step in LOOP", "x.ravel()[0] += 1", "", "`x`"),
+        ("x = {}", "step in LOOP", "x.setdefault(1, []).append(1)", "", "`x`"),
+        (MAPPED, "step in LOOP", "x[step.number] = 1", "x.flush()", None),
+        (MAPPED, "step in LOOP", "x[0] += 1", "", "`x`"),
+        ("x = {'dt': 1}", "step in LOOP", "x['t'] = step.number", "x['dt']", None),
+        ("x = {'dt': 1}", "step in LOOP", "x['t'] = step.number", "x['t']", "`x['t']`"),
+        ("x = {'dt': 1}", "step in LOOP", "x['t'] = step.number", "x.items()", "`x['t']`"),
+        ("x = {'t': 1}", "step in LOOP", "x['t'] += 1", "", "`x['t']`"),
+        ("x = {'t': 1}", "step in LOOP", "x['t'] = x['t'] + 1", "", "`x['t']`"),
+        ("x = {'t': []}", "step in LOOP", "x['t'].append(1)", "", "`x['t']`"),
+        ("x = {}", "step in LOOP", "x['t'] = 0; x['t'] += 1", "", None),
+        ("x = lambda: 0; x.dt = 1", "step in LOOP", "x.t = step.number", "x.dt", None),
+        ("x = [0, 0]", "step in LOOP", "x[step.number] = 1", "len(x)", None),
+        ("x = np.zeros(2)", "step in LOOP", "x[step.number] = 1", "x.shape", None),
+        ("x = {}", "step in LOOP", "x[step.number] = 1", "len(x)", "`x`"),
+        ("x = None", "step in LOOP", TWICE.format("job.rank == 0", "job.rank == 0"), "", None),
+        ("x = None", "step in LOOP", TWICE.format("step.number", "not step.number"), "", "`x`"),
+        ("x = None", "step in LOOP", TWICE.format("step.number == 0", "job.rank == 0"), "", "`x`"),
     ],
 )
 def test_a_variable_that_would_be_lost_is_named_at_once(

@@ -11,6 +11,7 @@ namespace polder::testing {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 
 void idle(const Job& job) {
   for (auto& step : job.supersteps(2)) step.wait();
@@ -223,7 +224,7 @@ TEST(Exit, ShowsAStencilAsItWas) {
 }
 
 // As when a plain `for` calls a solver for every time step.
-TEST(Exit, ManyKeepOnlyTheFirstViewsAndSaySo) {
+TEST(Exit, ManyDropTheViewsThatAWaitHasEnded) {
   const Program program = [](Job& job) {
     const auto cells = job.array<double>("cells", {1 << 21}, {.access = Access::kClosed});
     const auto greatest = job.state<double>("greatest");
@@ -239,8 +240,71 @@ TEST(Exit, ManyKeepOnlyTheFirstViewsAndSaySo) {
   const from_worker::Saved& save = hub.workers[0].saves.at(0);
   const auto is_sight = [](const auto& space) { return kind_of(space.first) == SpaceKind::kSight; };
   EXPECT_EQ(std::ranges::count_if(save.state, is_sight), 11);
-  EXPECT_THAT(hub.workers[0].hints, ElementsAre(::testing::HasSubstr("no longer kept")));
   EXPECT_EQ(hub.replay({}, save, program), "");
+}
+
+// The numbers of sights would run out, and each inner solver lies in a superstep of its own.
+TEST(Exit, SmallAndNestedSolversAreCalledWithoutEnd) {
+  for (const auto& [size, times] : {std::pair(1, 70'000), std::pair(1 << 20, 100)}) {
+    const Program program = [size = size, times = times](Job& job) {
+      const auto cells = job.array<double>("cells", {size}, {.access = Access::kClosed});
+      const auto greatest = job.state<double>("greatest");
+      for (int time = 0; time < times; ++time) {
+        for (auto& outer : job.supersteps()) {
+          for (auto& step : job.once()) std::fill_n(step.write(cells).row(), size, 1.5);
+          ASSERT_EQ(solve(job, cells, greatest), 1);
+          if (outer.number() == 0) break;
+        }
+      }
+      idle(job);
+    };
+    Hub hub("1");
+    hub.save_every = {{kJobLevel, 3 * times + 1}};
+    ASSERT_EQ(hub.run(program), "");
+    EXPECT_EQ(hub.replay({}, hub.workers[0].saves.at(0), program), "");
+  }
+}
+
+// Each call fills 8 MiB for each worker, and returns what it saw there.
+Program swapper(Index times, bool waits) {
+  return [=](Job& job) {
+    constexpr Index kEach = 1 << 20;
+    const auto cells =
+        job.array<Index>("cells", {job.group(0).size() * kEach}, {.access = Access::kClosed});
+    const auto fill = [&](Index value) {
+      for (auto& step : job.supersteps(2)) {
+        Index* const row = step.update(cells).row();
+        const Index before = *row;
+        std::fill_n(row, kEach, value);
+        if (waits) step.wait();
+        if (before == value - 1) return before;
+      }
+      return Index{-1};
+    };
+    for (Index time = 0; time < times; ++time) EXPECT_EQ(fill(time + 1), time);
+    idle(job);
+  };
+}
+
+TEST(Exit, ManyKeepTheViewsThatAreOpen) {
+  Hub hub("1");
+  hub.save_every = {{kJobLevel, 31}};
+  ASSERT_EQ(hub.run(swapper(30, false)), "");
+  EXPECT_EQ(hub.replay({}, hub.workers[0].saves.at(0), swapper(30, false)), "");
+}
+
+TEST(Exit, TooManyWithOpenViewsAreRefusedWithoutACrash) {
+  for (const char* shape : {"1", "2x1"}) {
+    EXPECT_THAT(Hub(shape).run(swapper(100, false)), HasSubstr("so many loops have been left"));
+  }
+}
+
+TEST(Exit, OneThatGoesByAVariableFromBeforeItsWaitIsNoBreak) {
+  Hub hub("1");
+  hub.save_every = {{kJobLevel, 31}};
+  ASSERT_EQ(hub.run(swapper(30, true)), "");
+  EXPECT_THAT(hub.replay({}, hub.workers[0].saves.at(0), swapper(30, true)),
+              HasSubstr("a variable from before its wait()"));
 }
 
 TEST(Exit, GoesByAStateAfterManyReads) {

@@ -1,4 +1,4 @@
-// Programs whose results a rollback may change: forgetful KIND FOLDER
+// Programs whose results a rollback may change: forgetful KIND FOLDER [CELLS]
 // Each stands still in superstep 8 of its last loop until FOLDER/go exists, and then prints "right"
 // or "wrong".
 #include <unistd.h>
@@ -25,15 +25,15 @@ bool returns_after_writing(Job& job, const std::filesystem::path& folder) {
 }
 
 // Returns whether each of them has returned what it saw.
-bool returns_many_times(Job& job) {
-  constexpr Index kEach = 1 << 20;
+bool returns_many_times(Job& job, Index each, bool waits) {
   const auto cells =
-      job.array<Index>("cells", {job.group(0).size() * kEach}, {.access = Access::kClosed});
+      job.array<Index>("cells", {job.group(0).size() * each}, {.access = Access::kClosed});
   const auto fill = [&](Index value) {
     for (auto& step : job.once()) {
       Index* const row = step.update(cells).row();
       const Index before = *row;
-      std::fill_n(row, kEach, value);
+      std::fill_n(row, each, value);
+      if (waits) step.wait();
       return before;
     }
     return Index{-1};
@@ -87,12 +87,13 @@ bool writes_again_after_breaking(Job& job, const std::filesystem::path& folder) 
 
 }  // namespace
 
-int main(int, char** words) {
+int main(int count, char** words) {
   const std::string kind = words[1];
   const std::filesystem::path folder = words[2];
   Job job;
-  const bool has_returned = kind == "returns"
-                                ? returns_many_times(job)
+  const Index cells = count > 3 ? std::stoll(words[3]) : 1 << 20;
+  const bool has_returned = kind.starts_with("returns")
+                                ? returns_many_times(job, cells, kind == "returns-after-wait")
                                 : kind != "return" || returns_after_writing(job, folder);
   const std::filesystem::path own = folder / std::to_string(job.rank());
   const bool has_file = kind == "file"

@@ -9,7 +9,8 @@ namespace {
 constexpr std::size_t kMostCopiedBytes = std::size_t{1} << 20;
 constexpr std::size_t kLeastDeferredBytes = 512;
 
-constexpr std::size_t kRoomBytes = std::size_t{256} << 10;
+// Reads that are spared, as a program may not cope with zeros in their place.
+constexpr std::size_t kSparedBytes = std::size_t{256} << 10;
 
 struct EntryHeader {
   std::uint64_t source;
@@ -52,12 +53,7 @@ void Journal::record(std::uint64_t source, Bytes value, Reread reread) {
     ++run.count;
     return;
   }
-  const bool is_short_of_room = has_viewed_ && is_thrifty_;
-  if (is_short_of_room && kind_of(source) == ValueKind::kArray) {
-    if (sizeof(EntryHeader) + value.size() > room_) return note_gap();
-    room_ -= sizeof(EntryHeader) + value.size();
-  }
-  if (reread && !is_short_of_room && value.size() >= kLeastDeferredBytes &&
+  if (reread && value.size() >= kLeastDeferredBytes &&
       (!deferred_.empty() || end().size() + value.size() >= kMostCopiedBytes)) {
     deferred_.push_back(
         {std::exchange(after_deferred_, {}), source, value.size(), std::move(reread)});
@@ -77,12 +73,9 @@ void Journal::end_run(std::uint64_t source, Run& run) {
 void Journal::settle() {
   for (auto& [source, run] : runs_) end_run(source, run);
   if (deferred_.empty()) return;
-  const bool drops = has_viewed_ && is_thrifty_;
-  has_gap_ |= drops;
   for (const auto& [before, source, size, reread] : std::exchange(deferred_, {})) {
     entries_ += before;
-    append_header(entries_, source, drops ? 0 : size);
-    if (drops) continue;
+    append_header(entries_, source, size);
     entries_.resize(entries_.size() + size);
     reread(std::as_writable_bytes(std::span(entries_)).last(size));
   }
@@ -96,22 +89,46 @@ void Journal::settle_reads_of(core::ArrayId array) {
   if (std::ranges::any_of(deferred_, is_of_array)) settle();
 }
 
-void Journal::note_view() {
-  if (!std::exchange(has_viewed_, true)) room_ = kRoomBytes;
-}
-
 void Journal::note_wait() {
   settle();
-  if (!has_viewed_) return;
-  record(source_of_value(ValueKind::kWait, 0), {});
-  room_ = kRoomBytes;
+  if (has_viewed_) record(source_of_value(ValueKind::kWait, 0), {});
+  has_viewed_since_wait_ = false;
+  waited_at_ = entries_.size();
+}
+
+std::size_t Journal::bytes_read() const {
+  std::size_t bytes = 0;
+  for (std::size_t at = spared_to_; at < entries_.size(); at = entry_at(entries_, at).end) {
+    const Entry entry = entry_at(entries_, at);
+    if (kind_of(entry.source) == ValueKind::kArray) bytes += entry.value.size();
+  }
+  return bytes;
+}
+
+bool Journal::drop_before_wait() {
+  std::string kept;
+  std::size_t room = kSparedBytes;
+  for (std::size_t at = 0; at < waited_at_; at = entry_at(entries_, at).end) {
+    Entry entry = entry_at(entries_, at);
+    if (kind_of(entry.source) == ValueKind::kSight) continue;
+    if (kind_of(entry.source) == ValueKind::kArray) {
+      if (entry.value.size() > room) entry.value = {};
+      room -= entry.value.size();
+    }
+    append_header(kept, entry.source, entry.value.size());
+    kept += chars_in(entry.value);
+  }
+  entries_.replace(0, waited_at_, kept);
+  spared_to_ = kept.size();
+  return std::exchange(waited_at_, kept.size()) > kept.size();
 }
 
 void Journal::clear() {
   entries_.clear();
   deferred_.clear();
   after_deferred_.clear();
-  has_viewed_ = has_gap_ = false;
+  has_viewed_ = has_viewed_since_wait_ = false;
+  waited_at_ = spared_to_ = 0;
   for (auto& [source, run] : runs_) run.count = 0;
 }
 
@@ -148,6 +165,11 @@ std::optional<Bytes> Journal::replay(Place& place, std::uint64_t source) const {
   }
   --own.repeats;
   return own.last;
+}
+
+bool Journal::has_wait_after(const Place& place) const {
+  std::size_t at = place.at;
+  return search(at, source_of_value(ValueKind::kWait, 0)).has_value();
 }
 
 void Journal::replay_wait(Place& place) const {

@@ -33,24 +33,26 @@ inline std::uint64_t source_of_value(ValueKind kind, std::size_t number, std::ui
 using Reread = std::function<void(std::span<std::byte> out)>;
 
 // It has every value. But once its superstep has taken a view, no inner loop can follow, and only a
-// reprise needs it. A thrifty journal keeps a bounded share of that superstep's reads.
+// reprise needs it.
 class Journal {
  public:
   // `source` says what a value came from, so that a different way in is noticed.
   void record(std::uint64_t source, Bytes value, Reread reread = {});
   void settle();  // before a boundary, if the journal may be needed after it
   void settle_reads_of(core::ArrayId array);  // before it changes in place
-  void note_view();
+  void note_view() { has_viewed_ = has_viewed_since_wait_ = true; }
   void note_wait();
-  void note_gap() { has_gap_ = true; }  // a reprise would not get all that this superstep got
   void clear();  // but keep its memory, which large reads would fault in again
 
-  void set_thrifty(bool is_thrifty) { is_thrifty_ = is_thrifty; }
-  bool is_thrifty() const { return is_thrifty_; }
+  // These two need a settled journal, and are about a superstep that leaves its loop.
+  std::size_t bytes_read() const;  // from arrays, and not yet dropped or spared
+  // Drops the views and large reads that came before the last wait(). Returns whether it had any.
+  bool drop_before_wait();
+
   bool set_paused(bool is_paused) { return std::exchange(is_paused_, is_paused); }
 
   bool has_viewed() const { return has_viewed_; }
-  bool has_gap() const { return has_gap_; }
+  bool has_viewed_since_wait() const { return has_viewed_since_wait_; }
   std::size_t size() const { return entries_.size(); }
   bool has_value_of(ValueKind kind) const;
 
@@ -68,9 +70,10 @@ class Journal {
     std::map<std::uint64_t, Source> sources;
   };
 
-  // The next value, if it is from that source. A deferred read that was not kept is empty.
+  // The next value, if it is from that source. A read that was dropped is empty.
   std::optional<Bytes> replay(Place& place, std::uint64_t source) const;
   void replay_wait(Place& place) const;
+  bool has_wait_after(const Place& place) const;
   bool is_at_end(const Place& place) const { return place.at == entries_.size(); }
 
   POLDER_FIELDS(entries_)
@@ -101,10 +104,10 @@ class Journal {
 
   std::map<std::uint64_t, Run> runs_;  // by source
   bool has_viewed_ = false;
-  bool has_gap_ = false;
-  bool is_thrifty_ = false;
+  bool has_viewed_since_wait_ = false;
   bool is_paused_ = false;
-  std::size_t room_ = 0;  // of a thrifty one, since the view or the wait() after it
+  std::size_t waited_at_ = 0;  // in `entries_`
+  std::size_t spared_to_ = 0;
 };
 
 }  // namespace polder::worker

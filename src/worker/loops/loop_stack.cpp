@@ -6,17 +6,13 @@
 #include <utility>
 
 #include "model/codec.hpp"
+#include "model/spaces.hpp"
 #include "worker/fingerprint.hpp"
 
 namespace polder::worker {
 namespace {
 
 using core::Ending;
-
-// A plain `for` may call a solver a million times, and all its exits lie in one journal. Once they
-// take so much, only a few more keep their views.
-constexpr std::uint64_t kCostlyBytes = std::uint64_t{128} << 20;
-constexpr int kMostCostlyExits = 4;
 
 std::string site_text(core::Site site) {
   return fmt::format("{}:{}", site.file.substr(site.file.rfind('/') + 1), site.line);
@@ -93,7 +89,7 @@ bool LoopStack::reopen(std::string_view signature, std::string site) {
 
   auto [exit, frame] = decode<std::pair<Exit, LoopFrame>>(chars_in(*left));
   if (signature != signature_of(frame.level, frame.count)) refuse_way_in();
-  count(exit, innermost());
+  innermost().exits.add(exit.bytes);
   sights_.resize(std::max<std::size_t>(sights_.size(), exit.sights));
   frame.site = std::move(site);
   const std::size_t inner = depth() + 1;
@@ -119,17 +115,15 @@ bool LoopStack::enter_if_open(std::string site) {
   return true;
 }
 
-// A reprise that goes by values which were not kept may not leave. For a `break`, it comes to the
-// same.
 bool LoopStack::end_reprise(Ending ending) {
-  const Exit& exit = reprises_.back().exit;
-  if (ending == Ending::kNext && exit.has_gap && exit.ending == Ending::kJump) {
+  const bool has_gap = reprises_.back().exit.has_gap;
+  if (has_gap && (ending == Ending::kNext || journal().has_wait_after(way_in_->place))) {
     throw UsageError(
-        "on the way back in, this superstep did not leave its loop as it had at first. So many "
-        "loops were left early before it that its views could not be kept. Put those loops into "
-        "the supersteps of an outer one");
+        "the program has hidden state: on the way back in, this superstep did not leave its loop "
+        "as "
+        "it had at first. It goes by a variable from before its wait(). Keep that in a state");
   }
-  if (!has_retraced() || (ending == Ending::kNext && !exit.has_gap)) refuse_way_in();
+  if (!has_retraced() || ending == Ending::kNext) refuse_way_in();
   std::string site = std::move(innermost().site);
   frames_.erase(frames_.begin() + static_cast<std::ptrdiff_t>(depth()));
   way_in_ = std::move(reprises_.back().outer);
@@ -137,38 +131,55 @@ bool LoopStack::end_reprise(Ending ending) {
   return enter_if_open(std::move(site));
 }
 
-void LoopStack::count(const Exit& exit, LoopFrame& outer) {
-  outer.exit_bytes += exit.bytes;
-  if (exit.has_viewed && outer.exit_bytes > kCostlyBytes) ++outer.costly_exits;
+LoopStack::Keeping LoopStack::keeping(Ending ending) const {
+  if (ending == Ending::kNext || ending == Ending::kBreak) return Keeping::kNothing;
+  const auto is_spent = [](const LoopFrame& frame) { return frame.exits.is_spent(); };
+  const bool has_room =
+      sights_.size() <= kMaxDeclarations / 2 && std::ranges::none_of(frames_, is_spent);
+  if (has_room || ending == Ending::kJump) return Keeping::kAll;
+  if (ending == Ending::kBreakAfterCalls) return Keeping::kNothing;
+  return frames_.back().journal.has_viewed_since_wait() ? Keeping::kAll : Keeping::kSinceWait;
 }
 
-void LoopStack::record_exit(Ending ending) {
-  const LoopFrame& frame = innermost();
+void LoopStack::record_exit(Keeping keeping) {
+  LoopFrame& frame = innermost();
   LoopFrame& outer = frames_[depth() - 1];
-  Exit exit{ending, frame.journal.has_viewed(), frame.journal.has_gap(), sights_.size(),
-            frame.journal.size()};
-  for (const Chain& sight : std::span(sights_).subspan(frame.sights_before)) {
+  Exit exit{.has_viewed = frame.journal.has_viewed()};
+  if (keeping == Keeping::kSinceWait) {
+    exit.has_gap = frame.journal.drop_before_wait();
+    if (exit.has_viewed) sights_.resize(frame.sights_before_views);
+  }
+  exit.sights = sights_.size();
+  exit.bytes = frame.exits.bytes() + frame.journal.bytes_read();
+  const std::size_t own = exit.has_viewed ? frame.sights_before_views : sights_.size();
+  for (const Chain& sight : std::span(sights_).subspan(own)) {
     for (const Segment& segment : sight) exit.bytes += size_of(segment.pages);
   }
-  count(exit, outer);
+  outer.exits.add(exit.bytes);
+  if (outer.exits.is_overdrawn() || sights_.size() > kMaxDeclarations) {
+    throw UsageError(
+        "so many loops have been left early, with no superstep ending around them, that a rollback "
+        "could not show each its cells again. Call this loop from the supersteps of an outer one, "
+        "as in `for (auto& time : job.supersteps(count))`, and keep its result in a state");
+  }
   Encoder record;
   record(exit, frame);
   outer.journal.record(source_of_value(ValueKind::kExit, 0, outer.loops_opened),
                        bytes_in(record.frame.header));
 }
 
-void LoopStack::advance(Ending ending) {
+void LoopStack::advance(Ending ending, Keeping keeping) {
   LoopFrame& frame = innermost();
-  if (ending == Ending::kJump || ending == Ending::kBreakOrJump) {
-    record_exit(ending);
-  } else {
+  if (keeping == Keeping::kNothing) {
     sights_.resize(frame.sights_before);
+  } else {
+    record_exit(keeping);
   }
   ++frame.number;
   if (ending != Ending::kNext) frame.count = frame.number;
   frame.phase = LoopFrame::Phase::kRunning;
-  frame.loops_opened = frame.trail = frame.sites = frame.exit_bytes = 0;
-  frame.costly_exits = 0;
+  frame.loops_opened = frame.trail = frame.sites = 0;
+  frame.exits = {};
   frame.journal.clear();
   frame.id = {};
 }
@@ -179,7 +190,6 @@ core::Iteration LoopStack::yield() {
     frames_.pop_back();
     return {};
   }
-  frame.journal.set_thrifty(frames_[depth() - 1].costly_exits >= kMostCostlyExits);
   frame.id = last_id_ = last_id_ + 1;
   return {frame.id, frame.number};
 }
@@ -192,7 +202,10 @@ LoopFrame& LoopStack::find(core::StepId step) {
 }
 
 void LoopStack::note_view() {
-  if (!reentering()) return journal().note_view();
+  if (!reentering()) {
+    if (!journal().has_viewed()) innermost().sights_before_views = sights_.size();
+    return journal().note_view();
+  }
   if (!in_reprise() || !reprises_.back().exit.has_viewed) refuse_way_in();
   way_in_->place.has_viewed = true;
 }

@@ -9,6 +9,7 @@
 #include "model/collectives.hpp"
 #include "model/snapshot.hpp"
 #include "worker/arrays/layouts.hpp"
+#include "worker/loops/exit_budget.hpp"
 #include "worker/loops/journal.hpp"
 
 namespace polder::worker {
@@ -33,13 +34,16 @@ struct LoopFrame {
   std::vector<Relayout> relayouts;     // for the boundary, before which no inner loop may then come
   std::uint64_t relayouts_before = 0;  // the catalog's count when this loop opened
   std::size_t sights_before = 0;       // that outer journals had by then
-  std::uint64_t exit_bytes = 0;        // that this superstep keeps for inner loops' reprises
-  int costly_exits = 0;                // which have found that large, or made it so
+  std::size_t sights_before_views = 0;  // those and the ones of this superstep's inner loops
+  ExitBudget exits;                     // of its inner loops
 };
 
 // Its functions throw UsageError.
 class LoopStack {
  public:
+  // Of a superstep that ends, for its reprise.
+  enum class Keeping : std::uint8_t { kNothing, kSinceWait, kAll };
+
   LoopStack() : frames_(1) {}
 
   // The program starts again from main, and must arrive at these frames. If another edition of it
@@ -53,8 +57,9 @@ class LoopStack {
   // Whether the loop has a frame, which is then the innermost. A finished loop has none.
   bool open(Level level, Index count, core::Site site);
   bool end_reprise(core::Ending ending);  // the same, for the loop of the reprise
-  void advance(core::Ending ending);      // the innermost loop, to its next superstep
-  core::Iteration yield();                // that superstep; or closes the loop, if it has no more
+  Keeping keeping(core::Ending ending) const;
+  void advance(core::Ending ending, Keeping keeping);  // the innermost loop, to its next superstep
+  core::Iteration yield();  // that superstep; or closes the loop, if it has no more
 
   std::span<LoopFrame> frames() { return std::span(frames_).first(depth() + 1); }
   LoopFrame& innermost() { return frames_[depth()]; }
@@ -93,12 +98,11 @@ class LoopStack {
 
   // How a superstep left its loop. In the outer journal, its frame follows.
   struct Exit {
-    core::Ending ending{};
     bool has_viewed = false;
-    bool has_gap = false;      // in its journal
+    bool has_gap = false;      // before its last wait()
     std::uint64_t sights = 0;  // in all journals
-    std::uint64_t bytes = 0;
-    POLDER_FIELDS(ending, has_viewed, has_gap, sights, bytes)
+    std::uint64_t bytes = 0;   // of cells
+    POLDER_FIELDS(has_viewed, has_gap, sights, bytes)
   };
 
   struct Reprise {
@@ -110,8 +114,7 @@ class LoopStack {
   bool reopen(std::string_view signature, std::string site);
   bool enter_if_open(std::string site);
   bool has_retraced() const;
-  void record_exit(core::Ending ending);
-  static void count(const Exit& exit, LoopFrame& outer);
+  void record_exit(Keeping keeping);
   [[noreturn]] void refuse_way_in() const;
 
   std::vector<LoopFrame> frames_;  // those of reprises stand among the saved ones

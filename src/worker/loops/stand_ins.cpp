@@ -13,30 +13,24 @@ std::uint64_t source_of(core::ArrayId array) {
 
 }  // namespace
 
-std::optional<StandIns::Number> StandIns::next_number() {
-  const std::size_t number = loops_.sights().size() + pending_.size();
-  if (!loops_.journal().is_thrifty() && number <= kMaxDeclarations) return number;
-  loops_.journal().note_gap();
-  return std::nullopt;
+StandIns::Number StandIns::next_number() const {
+  return static_cast<Number>(loops_.sights().size() + pending_.size());
 }
 
 void StandIns::note_view(SharedArray& array, std::uint64_t clock) {
   latest_.resize(catalog_.arrays().size() + 1);
   Latest& latest = latest_[index(array.id())];
   if (latest.clock != clock) {
-    const std::optional<Number> number = next_number();
-    if (!number) return;
-    latest = {clock, *number};
+    latest = {clock, next_number()};
     pending_.push_back({&array.tile(), array.tile().remember()});
   }
   loops_.journal().record(source_of(array.id()), core::bytes_of(latest.number));
 }
 
 void StandIns::note_keepsake(Describe describe) {
-  const std::optional<Number> number = next_number();
-  if (!number) return;
+  const Number number = next_number();
   pending_.push_back({.describe = std::move(describe)});
-  loops_.journal().record(source_of(kKeepsake), core::bytes_of(*number));
+  loops_.journal().record(source_of(kKeepsake), core::bytes_of(number));
 }
 
 void StandIns::take_sights() {
@@ -70,9 +64,10 @@ Tile& StandIns::tile(SharedArray& array) {
   const auto has_moved = [](const LoopFrame& frame) {
     return frame.journal.has_value_of(ValueKind::kLayouts);
   };
+  if (!has_moved_) has_moved_ = std::ranges::any_of(loops_.save(), has_moved);
   if (number) {
     shown.restore(save_[space_id(SpaceKind::kSight, *number)]);
-  } else if (std::ranges::none_of(loops_.save(), has_moved)) {
+  } else if (!*has_moved_) {
     shown.restore(save_[space_id(SpaceKind::kArray, index(array.id()))]);
   }
   return shown;

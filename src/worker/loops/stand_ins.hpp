@@ -44,7 +44,7 @@ class StandIns {
     Number number = 0;
   };
 
-  std::optional<Number> next_number();
+  Number next_number() const;
   std::optional<Number> replay_number(std::uint64_t source);
   void forget_pending();
 
@@ -53,7 +53,8 @@ class StandIns {
   Snapshot& save_;
   Allocator& allocator_;
   std::vector<Pending> pending_;
-  std::vector<Latest> latest_;  // by array
+  std::vector<Latest> latest_;     // by array
+  std::optional<bool> has_moved_;  // any array, before the save. It takes a search of all exits
 
   // By array, sight and the count of changes to layouts.
   std::map<std::tuple<core::ArrayId, std::optional<Number>, std::uint64_t>, Tile> shown_;

@@ -155,14 +155,16 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
     return go_on_in(loops_.end_reprise(ending));
   }
   input_socket::report_loaded_code();
-  if (ending == core::Ending::kJump || ending == core::Ending::kBreakOrJump) keep_exit(frame);
+  const LoopStack::Keeping keeping = loops_.keeping(ending);
+  if (keeping != LoopStack::Keeping::kNothing) frame.journal.settle();
+  if (keeping == LoopStack::Keeping::kAll) stand_ins_.take_sights();
   stand_ins_.end_superstep();
   wait(frame);
   complete_splits(frame.level);
   boundaries_.expire_views();
   const SavePoint point = boundaries_.count_superstep(frame.level);
   replay_check_.pass(boundaries_.position());
-  loops_.advance(ending);
+  loops_.advance(ending, keeping);
   layouts_.record(Moment::kStart, frame.relayouts_before);
 
   if (agent_.take_save_order(point)) save(point);
@@ -170,16 +172,6 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
   if (agent_.account_due()) agent_.send_account(loops_.fraction_done());
   if (point == SavePoint{agent_.shape().pod_level(), kAdviseAt}) advise();
   return yield();
-}
-
-void Supersteps::keep_exit(LoopFrame& frame) {
-  frame.journal.settle();
-  stand_ins_.take_sights();
-  if (!frame.journal.has_gap() || std::exchange(has_told_of_gap_, true)) return;
-  agent_.send(from_worker::Hint{fmt::format(
-      "so many loops have been left early that the views of the one at {} are no longer kept for a "
-      "rollback. Put those loops into the supersteps of an outer one",
-      frame.site)});
 }
 
 void Supersteps::arrive(LoopFrame& frame, const Excerpt& excerpt) {

@@ -59,7 +59,6 @@ class Supersteps {
   void save(const SavePoint& point);
   void restore();
   void advise();
-  void keep_exit(LoopFrame& frame);
 
   AgentConnection& agent_;
   Catalog& catalog_;
@@ -80,8 +79,7 @@ class Supersteps {
   std::optional<core::Predecessor> predecessor_;   // that this process has taken over
   std::vector<std::uint64_t> names_denied_;        // by take_over(), as sources of a journal
   std::optional<InheritedState> inherited_state_;  // from a take-over to the first loop
-  bool has_told_of_gap_ = false;
-  Index idle_supersteps_ = 0;  // that must come before that loop
+  Index idle_supersteps_ = 0;                      // that must come before that loop
 };
 
 }  // namespace polder::worker

@@ -1,0 +1,18 @@
+# A Python `break` forgot what a function of another file had stored
+
+**Found by** review of a fix, by a model.
+
+**How it showed.** `if monitor.is_done(step): break`, with the class in a module of its own, left `monitor.steps` at 0 for 3 after
+a resume, with status 0. So did `setattr`, `out=`, and a store just before the `if`.
+
+**Cause.** Only functions of the loop's file were searched for stores, by name, in its globals and the class of `self`.
+
+**Fix.** `python/polder/callees.py` follows the live objects: modules, instances, bound methods, closures and short lists. It leaves
+out the standard library and other installed packages, or each log line would make a superstep
+[run again](python-break-runs-its-superstep-again.md).
+
+**Cost.** That search at each plain `break`. More such supersteps keep their views. Beyond the
+[bound on exits](early-exit-forgotten-on-reentry.md#many-exits-in-one-superstep) they count as plain again, since most stores of a
+called function are a kernel's, into its views.
+
+**Test.** `test_a_break_stores_again_through_other_files_and_objects` in `tests/languages/test_python_loops.py`.

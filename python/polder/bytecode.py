@@ -1,0 +1,200 @@
+"""Follows the paths through a function's bytecode."""
+
+from __future__ import annotations
+
+import bisect
+import collections
+import dis
+import functools
+import itertools
+import operator
+from types import CodeType, FrameType
+from typing import Callable, Iterator, Mapping, Optional
+
+_SCOPES = ("FAST", "NAME", "GLOBAL", "DEREF")
+LOADS = {f"LOAD_{scope}" for scope in (*_SCOPES, "FAST_CHECK", "CLOSURE")}
+STORES = {f"STORE_{scope}" for scope in _SCOPES}
+_GOTOS = {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT", "JUMP_ABSOLUTE"}
+_ENDS = {"RETURN_VALUE", "RETURN_CONST", "RAISE_VARARGS", "RERAISE"}
+_IDLE = {"NOP", "EXTENDED_ARG", "END_FOR"}
+READING = {
+    "STORE_SUBSCR": "BINARY_SUBSCR",
+    "STORE_SLICE": "BINARY_SLICE",
+    "STORE_ATTR": "LOAD_ATTR",
+}
+
+GROWING_METHODS = {"append", "appendleft", "extend", "insert", "add", "update", "pop", "remove"}
+CHANGING_CALLS = GROWING_METHODS | set(
+    "setattr delattr setdefault clear discard popleft fill sort copyto heappush heappop".split()
+)
+_OTHER_CHANGES = ("STORE_GLOBAL", "STORE_DEREF", "DELETE_ATTR", "DELETE_SUBSCR")
+_PURE = ("LOAD_", "COMPARE_OP", "IS_OP", "CONTAINS_OP", "BINARY_", "UNARY_", "TO_BOOL")
+_MOST_CONDITIONS = 6
+
+
+class Code:
+    """A function's instructions, by their place in it."""
+
+    def __init__(self, code: CodeType):
+        self.all = list(dis.get_instructions(code))
+        self._constants = code.co_consts
+        self._arguments = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+        self._functions = {
+            each.co_name: each
+            for each in code.co_consts
+            if isinstance(each, CodeType) and code.co_name == "<module>"
+        }
+        self._offsets = [each.offset for each in self.all]
+        self._lines = {at: line for a, b, line in code.co_lines() for at in range(a, b, 2)}
+
+    def place(self, offset: int) -> int:
+        at = bisect.bisect_right(self._offsets, offset) - 1
+        while self.all[at].opname == "EXTENDED_ARG":
+            at += 1
+        return at
+
+    def names_on_line_of(self, at: int) -> set[str]:
+        line = self._lines[self._offsets[at]]
+        on_line = (each for each in self.all if self._lines[each.offset] == line)
+        return {each.argval for each in on_line if isinstance(each.argval, str)}
+
+    def reach(
+        self, start: int, stops: Callable[[int], bool], jumps: Mapping[int, bool] = {}
+    ) -> set[int]:
+        """Where the program can get to without an exception, up to the places that stop it.
+        `jumps` says of some branches whether they are taken."""
+        seen, open_ends = set(), [start]
+        while open_ends:
+            at = open_ends.pop()
+            if at not in seen:
+                seen.add(at)
+                open_ends += () if stops(at) else self._successors(at, jumps.get(at))
+        return seen
+
+    def outcomes(self, places: range) -> list[dict[int, bool]]:
+        """How the branches there can go that have one condition, as two `if rank == 0` do."""
+        alike = collections.defaultdict(list)
+        for at in places:
+            kind, is_branch, test = self.all[at].opname.partition("_IF_")
+            if is_branch and kind.startswith("POP_JUMP") and (deeds := self._condition(at)):
+                alike[deeds, "NONE" in test].append((at, test in ("TRUE", "NONE")))
+        groups = [
+            group
+            for (deeds, _), group in alike.items()
+            if len(group) > 1
+            if not any(
+                self.variable(at, STORES) in {value for name, value in deeds if name in LOADS}
+                for at in range(group[0][0], group[-1][0])
+            )
+        ][:_MOST_CONDITIONS]
+        return [
+            {at: on == holds for group, holds in zip(groups, truths) for at, on in group}
+            for truths in itertools.product((False, True), repeat=len(groups))
+        ]
+
+    def reads_first(self, name: str, start: int, jumps: Mapping[int, bool] = {}) -> bool:
+        """Whether the variable's value at `start` may be used."""
+        ends = self.reach(start, lambda at: self.variable(at, STORES) == name, jumps)
+        return any(
+            self.variable(at, LOADS) == name or self._is_read_within(at, name) for at in ends
+        )
+
+    def variable(self, at: int, opnames: set[str]) -> Optional[str]:
+        return self.all[at].argval if self.all[at].opname in opnames else None
+
+    def is_in_place(self, at: int) -> bool:
+        each = self.all[at]
+        return each.opname.startswith("INPLACE_") or (
+            each.opname == "BINARY_OP" and each.argrepr.endswith("=")
+        )
+
+    def is_out_argument(self, at: int) -> bool:
+        names = self.all[at + 1]
+        is_constant = names.opname in ("KW_NAMES", "LOAD_CONST")
+        keywords = self._constants[names.arg or 0] if is_constant else None
+        return isinstance(keywords, tuple) and keywords[-1:] == ("out",)
+
+    def goes_on_alike(self, one: int, other: int) -> bool:
+        """The compiler copies short endings of a function, so two places can be as good as one."""
+        deed = operator.attrgetter("opname", "arg")
+        while (one := self._next_deed(one)) != (other := self._next_deed(other)):
+            if deed(self.all[one]) != deed(self.all[other]) or self._is_jump(one):
+                return False
+            if self.all[one].opname in _ENDS:
+                break
+            one, other = one + 1, other + 1
+        return True
+
+    def is_given(self, name: str) -> bool:
+        """Whether the variable's object comes from outside this function, and so outlives it."""
+        return not any(self.variable(at, STORES) == name for at in range(len(self.all)))
+
+    def stores_outside(self, at: int) -> bool:
+        """Whether it may change something other than a local variable."""
+        each = self.all[at]
+        if each.opname.startswith("LOAD_") and each.opname != "LOAD_CONST":
+            is_theirs = self.variable(at - 1, LOADS) in ("os", "step") and each.opname not in LOADS
+            return (each.argval in CHANGING_CALLS and not is_theirs) or self.is_out_argument(at)
+        if self.is_in_place(at):
+            return self.variable(at + 1, STORES) in self._arguments
+        return each.opname in (*READING, *_OTHER_CHANGES)
+
+    def reads_its_target(self, start: int, store: int) -> bool:
+        """As in `x[0] = x[0] + 1`, where the target's expression begins at `start`."""
+        deed = operator.attrgetter("opname", "argval")
+        last = self.all[store]
+        target = [*map(deed, self.all[start:store]), (READING[last.opname], last.argval)]
+        line = self._lines[self._offsets[start]]
+        return any(
+            list(map(deed, self.all[at:][: len(target)])) == target
+            for at in range(start)
+            if self._lines[self._offsets[at]] == line
+        )
+
+    def _is_read_within(self, at: int, name: str) -> bool:
+        """By a comprehension or a lambda that is made there, or a function that is named there."""
+        inner = self._functions.get(self.variable(at, LOADS) or "", self.all[at].argval)
+        seen, open_ends = set(), [inner] if isinstance(inner, CodeType) else []
+        while open_ends:
+            seen.add(function := open_ends.pop())
+            code = code_of(function)
+            used = {each.argval for each in code.all if each.opname == "LOAD_GLOBAL"}
+            if name in used and code.reads_first(name, 0):
+                return True
+            open_ends += {self._functions[one] for one in used & self._functions.keys()} - seen
+        return False
+
+    def _is_jump(self, at: int) -> bool:
+        return self.all[at].opcode in dis.hasjrel or self.all[at].opcode in dis.hasjabs
+
+    def _condition(self, branch: int) -> tuple[tuple[str, object], ...]:
+        """The instructions that compute it, if it calls nothing."""
+        at, missing = branch, 1
+        while missing:
+            each = self.all[at - 1]
+            if self.all[at].is_jump_target or not each.opname.startswith((*_PURE, "EXTENDED_ARG")):
+                return ()
+            at, missing = at - 1, missing - dis.stack_effect(each.opcode, each.arg)
+        deeds = (each for each in self.all[at:branch] if each.opname not in _IDLE)
+        return tuple((each.opname, each.argval) for each in deeds)
+
+    def _successors(self, at: int, jumps: Optional[bool]) -> Iterator[int]:
+        if self._is_jump(at) and jumps is not False:
+            yield self.place(self.all[at].argval)
+        if not jumps and self.all[at].opname not in _GOTOS and self.all[at].opname not in _ENDS:
+            yield at + 1
+
+    def _next_deed(self, start: int) -> int:
+        def does_something(at: int) -> bool:
+            return self.all[at].opname not in _GOTOS and self.all[at].opname not in _IDLE
+
+        return next(filter(does_something, self.reach(start, does_something)), start)
+
+
+code_of = functools.cache(Code)
+
+
+def doing(frame: FrameType) -> str:
+    """The name of the instruction that it is at."""
+    code = code_of(frame.f_code)
+    return code.all[code.place(frame.f_lasti)].opname

@@ -1,0 +1,39 @@
+// The cells that one superstep keeps for the reprises of its inner loops. A plain `for` may call a
+// solver a million times, and no memory holds a tile for each.
+#pragma once
+
+#include <cstdint>
+#include <cstdlib>
+
+namespace polder::worker {
+
+class ExitBudget {
+ public:
+  void add(std::uint64_t bytes) {
+    if (is_spent()) excess_bytes_ += bytes;
+    bytes_ += bytes;
+    if (bytes > 0 && bytes_ > free_bytes()) ++costly_exits_;
+  }
+  std::uint64_t bytes() const { return bytes_; }
+
+  // From then on, an exit drops what its wait() has ended.
+  bool is_spent() const { return costly_exits_ >= kMostCostlyExits; }
+  // By exits that had nothing to drop.
+  bool is_overdrawn() const { return excess_bytes_ > kMostExcessBytes; }
+
+ private:
+  static constexpr std::uint64_t kMostCostlyExits = 4;
+  static constexpr std::uint64_t kMostExcessBytes = std::uint64_t{512} << 20;
+
+  // `polder check` must show with small arrays what would go wrong with large ones.
+  static std::uint64_t free_bytes() {
+    static const bool is_under_check = std::getenv("POLDER_CHECK") != nullptr;
+    return is_under_check ? 0 : std::uint64_t{128} << 20;
+  }
+
+  std::uint64_t bytes_ = 0;
+  std::uint64_t costly_exits_ = 0;
+  std::uint64_t excess_bytes_ = 0;
+};
+
+}  // namespace polder::worker

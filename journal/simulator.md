@@ -141,6 +141,8 @@ Campaigns after [saves came to count in one place](which-save-counts.md) found t
   Its pod cannot tell it from a root that crashed before printing, so the choice is between a repeat and a
   loss. The check was wrong. It was wrong in the same way when that root printed second, from the letters that the
   cut had held up (seed 3173802).
+- A machine that booted on a full disk was evicted, and its pod restarted "although no fault hit it" (seed 30055908). The check was
+  wrong: it took the fault to end with the agent that it had hit first.
 - If blank machines make a full set before any machine with a record has come, they start a new job.
   They have no way to know of the old one. A machine that holds its save refuses to join them, so
   nothing is deleted.

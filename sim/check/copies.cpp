@@ -161,8 +161,8 @@ void CopyCheck::check_departure(const Agent& leaver) {
   // Where hosts share domains, a move may leave a third domain for another pod to make up.
   std::set<std::string_view> domains;
   for (const Host& host : world_.hosts) domains.insert(host.domain);
-  const std::size_t copies = std::min<std::size_t>(domains.size() < world_.hosts.size() ? 2 : 3,
-                                                   fewest_domains(status.pods));
+  const Copies copies{std::min<std::size_t>(domains.size() < world_.hosts.size() ? 2 : 3,
+                                            room_for_copies(status.pods).domains)};
   const auto is_whole = [&] { return is_on_disks(job_save_, hosts, copies, true); };
   if (job_save_ == Superstep{} || is_whole()) return;
   hosts.push_back(&leaver.host());
@@ -215,23 +215,27 @@ void CopyCheck::require_copies(const Agent& claimant, Superstep superstep) {
   std::vector<const Host*> hosts;
   for (const Host& host : world_.hosts) hosts.push_back(&host);
   for (const Host& host : world_.wrecks) hosts.push_back(&host);
-  require(is_on_disks(superstep, hosts,
-                      std::min<std::size_t>(3, fewest_domains(claimant.status().pods)), true),
+  require(is_on_disks(superstep, hosts, room_for_copies(claimant.status().pods), true),
           "{} names job save {}, which lacks a copy on disk", claimant.member().name,
           index(superstep));
 }
 
-// A seat's files go to its own pod and the next. Crashes may have left those with only two domains.
-std::size_t CopyCheck::fewest_domains(const std::vector<PodStatus>& pods) const {
-  std::size_t fewest = world_.hosts.size();
+// A seat's files go to its own pod and the next. Crashes may have left those with only two domains,
+// or with only two machines.
+CopyCheck::Copies CopyCheck::room_for_copies(const std::vector<PodStatus>& pods) const {
+  Copies fewest{3, world_.settings.lone ? 1U : 3U};
   for (std::size_t pod = 0; pod < pods_.size(); ++pod) {
     std::set<std::string_view> domains;
+    std::set<MachineId> machines;
     for (const std::size_t either : {pod, (pod + 1) % pods_.size()}) {
       const PodView& known = pods.at(either).view;
       const PodView& view = known.seats.empty() ? ledger_.view(static_cast<Pod>(either)) : known;
-      for (const Member& member : view.seats) domains.insert(world_.agent(member.id).host().domain);
+      for (const Member& member : view.seats) {
+        domains.insert(world_.agent(member.id).host().domain);
+        machines.insert(member.id);
+      }
     }
-    fewest = std::min(fewest, domains.size());
+    fewest = {std::min(fewest.domains, domains.size()), std::min(fewest.disks, machines.size())};
   }
   return fewest;
 }
@@ -245,7 +249,7 @@ std::vector<const Host*> CopyCheck::unhurt_hosts() const {
 }
 
 bool CopyCheck::job_save_survives() const {
-  return is_on_disks(job_save_, unhurt_hosts(), 1, false);
+  return is_on_disks(job_save_, unhurt_hosts(), {}, false);
 }
 
 bool CopyCheck::named_save_survives() const {
@@ -257,7 +261,7 @@ bool CopyCheck::named_save_survives() const {
     if (record && record->job == job_)
       named = std::max(named, std::min(record->job_save, claimed_));
   }
-  return is_on_disks(named, hosts, 1, false);
+  return is_on_disks(named, hosts, {}, false);
 }
 
 bool CopyCheck::is_held(Pod pod, const std::function<bool(const Position&)>& is_late_enough) const {
@@ -285,13 +289,13 @@ std::size_t CopyCheck::domains_holding(const Versions& versions) const {
   return domains.size();
 }
 
-bool CopyCheck::is_on_disks(Superstep oldest, const std::vector<const Host*>& hosts,
-                            std::size_t copies, bool corrupt) const {
+bool CopyCheck::is_on_disks(Superstep oldest, const std::vector<const Host*>& hosts, Copies copies,
+                            bool corrupt) const {
   const Shape& shape = world_.settings.shape;
   // A pod may start from its origin or from a line, but all its seats start from the same.
-  using Domains = std::map<Seat, std::set<std::string_view>>;
+  using Holders = std::map<Seat, std::set<const Host*>>;
   using Name = std::tuple<std::size_t, std::uint64_t, Superstep>;  // the seats and the run first
-  std::map<Name, std::map<std::uint64_t, Domains>> saves;
+  std::map<Name, std::map<std::uint64_t, Holders>> saves;
   for (const Host* host : hosts) {
     for (const auto& [name, image, is_corrupt] : host->disk.files) {
       if (name.job != job_ || (is_corrupt && !corrupt)) continue;
@@ -299,8 +303,7 @@ bool CopyCheck::is_on_disks(Superstep oldest, const std::vector<const Host*>& ho
       const bool is_origin = name.save == origins_[index(pod)];
       const Superstep superstep = is_origin ? origin_superstep_ : name.save.point.superstep;
       if ((!is_origin && !is_line(name.save)) || superstep < oldest) continue;
-      saves[{name.seat_count, name.run, superstep}][ordinal(name.save)][name.seat].insert(
-          host->domain);
+      saves[{name.seat_count, name.run, superstep}][ordinal(name.save)][name.seat].insert(host);
     }
   }
   return std::ranges::any_of(saves, [&](const auto& save) {
@@ -308,9 +311,12 @@ bool CopyCheck::is_on_disks(Superstep oldest, const std::vector<const Host*>& ho
     std::set<Pod> whole;
     for (const auto& [order, seats] : save.second) {
       std::map<Pod, std::size_t> found;
-      for (const auto& [seat, domains] : seats) {
+      for (const auto& [seat, disks] : seats) {
+        std::set<std::string_view> domains;
+        for (const Host* disk : disks) domains.insert(disk->domain);
+        if (domains.size() < copies.domains || disks.size() < copies.disks) continue;
         const Pod pod = seating.pod_of(seat);
-        if (domains.size() >= copies && ++found[pod] == seating.seats(pod).count) whole.insert(pod);
+        if (++found[pod] == seating.seats(pod).count) whole.insert(pod);
       }
     }
     return whole.size() == seating.pods().count;

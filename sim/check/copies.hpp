@@ -30,6 +30,10 @@ class CopyCheck : public Observer {
  private:
   // A replay may cut the same state into other pieces.
   using Versions = std::vector<std::vector<Digest>>;
+  struct Copies {
+    std::size_t domains = 1;
+    std::size_t disks = 1;
+  };
   struct PodSave {
     Position position;
     bool is_line = false;
@@ -56,8 +60,8 @@ class CopyCheck : public Observer {
   bool job_save_survives() const;  // the last that was reported
   bool is_held(Pod pod, const std::function<bool(const Position&)>& is_late_enough) const;
   std::size_t domains_holding(const Versions& versions) const;
-  std::size_t fewest_domains(const std::vector<PodStatus>& pods) const;
-  bool is_on_disks(Superstep oldest, const std::vector<const Host*>& hosts, std::size_t copies,
+  Copies room_for_copies(const std::vector<PodStatus>& pods) const;
+  bool is_on_disks(Superstep oldest, const std::vector<const Host*>& hosts, Copies copies,
                    bool corrupt) const;
 
   World& world_;

@@ -33,6 +33,7 @@ Agent::Agent(World& world, Host& host, Store& store, Volunteer self)
       machine_(std::make_unique<Machine>(world.settings, std::move(self), world.clock.now(), heap(),
                                          std::bind_front(&Agent::table_of, this))) {
   host_.agent = this;
+  if (host.disk.full || host.disk.is_dead) strike();  // the fault outlasts the agent that it hit
   inbox_.emplace_back(input::Probed{host.probe_time});
   after(0s, [this] { tick(); });
 }

@@ -96,6 +96,7 @@ class Machine::Parts {
   Departure departure_{context_, self_.files};
   std::optional<EndingProposal> proposal_;
   std::optional<EndingBroadcast> ending_broadcast_;  // once the job has ended
+  bool has_disk_failed_ = false;
   bool exited_ = false;
 
   Duration turn_ = turn_of(context_.settings);
@@ -152,6 +153,7 @@ void Machine::Parts::handle(Input input, Time now) {
           },
           [&](input::Spilled& spilled) { pod_member_->note_spilled(spilled); },
           [&](input::DiskFailed& failed) {
+            has_disk_failed_ = true;
             context_.conclude(Outcome::kHalted, fmt::format("{} cannot write to its disk: {}",
                                                             context_.self.name, failed.reason));
           },
@@ -511,7 +513,9 @@ void Machine::Parts::check_silence() {
 void Machine::Parts::propose_verdict() {
   Ending ending = *context_.verdict;
   ending.job_save = context_.decisions.named_by_a_halt();
-  if (pod_member_ && !ending.was_saved_first) ending.in_memory = context_.decisions.in_memory();
+  // Where one disk takes no writes, its partner's may not either.
+  if (pod_member_ && !ending.was_saved_first && !has_disk_failed_)
+    ending.in_memory = context_.decisions.in_memory();
   ending.was_asked = ending.was_asked || context_.decisions.stopping;
   // A run goes on without a machine that has no seat in it.
   const bool is_seated = pod_member_ && !pod_member_->is_leaving();

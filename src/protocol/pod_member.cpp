@@ -409,10 +409,12 @@ DiskRecord PodMember::record() const {
   return record;
 }
 
-// The mark of what is printed moves with every round, so it is written only when it matters.
+// The mark of what is printed moves with every round, so it is written only when it matters, and
+// never faster than the disk takes it: saves would queue behind the marks.
 void PodMember::keep_record() {
-  const bool due = disk_recorder_.is_behind() ||
-                   (unrecorded_lines_ && recording_.allows(context_.now, kPatience));
+  const bool due =
+      disk_recorder_.is_behind() || (unrecorded_lines_ && !disk_recorder_.is_writing_a_mark() &&
+                                     recording_.allows(context_.now, kPatience));
   if (!due) return;
   unrecorded_lines_ = false;
   disk_recorder_.write(record());

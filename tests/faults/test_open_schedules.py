@@ -4,7 +4,9 @@ import pytest
 
 from local_cluster import program, run
 
+SEEDS = [9550, 20032441, 20044601, 20035261, 20051535, 30000869, 30025685, 30055908, 30090053]
 
-@pytest.mark.parametrize("seed", [9550, 20032441, 20044601, 20035261, 20051535, 30000869, 30025685])
+
+@pytest.mark.parametrize("seed", SEEDS)
 def test_a_schedule_keeps_the_rules_of_saves(seed):
     assert run(program("polder-sim"), "--seed", seed, "--jobs", 1).status == 0

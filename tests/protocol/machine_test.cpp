@@ -250,6 +250,42 @@ TEST_F(OneMachine, SpreadsAHaltIfTheStoreNeverAnswers) {
   EXPECT_EQ(sent_to<Ending>(0).value().outcome, Outcome::kHalted);
 }
 
+TEST_F(OneMachine, NamesNoSaveInMemoryInAHaltForItsDisk) {
+  const auto named_after = [&](Input fault) {
+    join(1);
+    hear(0, Bulletin{{}, {.saved = Superstep{9}}});
+    take(std::move(fault));
+    return decode<Ending>(proposed_ending().value()).in_memory;
+  };
+  EXPECT_EQ(named_after(input::PrintFailed{"no reader"}), Superstep{9});
+  EXPECT_EQ(named_after(input::DiskFailed{"no space"}), Superstep{});
+}
+
+TEST_F(OneMachine, RecordsPrintedLinesNoFasterThanItsDiskTakesThem) {
+  self_ = machine(0);
+  machine_.emplace(Settings{.shape = Shape::parse("1"), .machines = 1, .lone = true},
+                   Volunteer{.member = self_}, now_);
+  Position position{std::vector<Progress>(1)};
+  Plan plan{kJob, 2, {}, {view_of({0})}, {Save{{}, position}}};
+  plan.machines = plan.first_seat_count = 1;
+  plan.voters = {{2, 0, 1}, {self_.id}};
+  take(input::StoreChanged{{.key = keys::kPlan, .value = encode(plan).header}});
+  take(input::RecordWritten{did<effect::WriteRecord>().value().record});
+  const auto print_a_line = [&] {
+    position[kJobLevel].passed = position[kJobLevel].sent;
+    position[kJobLevel].sent = position[kJobLevel].sent + 1;
+    from_worker::Send part{kJobLevel, position};
+    part.tally.lines.push_back({.text = to_blob(bytes_in(std::string("rain\n")))});
+    take(input::WorkerSaid{Rank{0}, std::move(part)});
+    if (did<effect::Print>()) take(input::Printed{});
+    return did<effect::WriteRecord>();
+  };
+  const DiskRecord first = print_a_line().value().record;
+  for (int line = 0; line < 5; ++line) EXPECT_FALSE(print_a_line());
+  take(input::RecordWritten{first});
+  EXPECT_EQ(did<effect::WriteRecord>().value().record.printed, Round{6});
+}
+
 TEST_F(OneMachine, KeepsTheVotesOfItsDiskOnlyForTheSameJob) {
   const MachineId earlier{77};
   join(4, DiskRecord{.job = kJob, .run = 1, .ids = {earlier}});

@@ -6,6 +6,7 @@
 #include "fixtures.hpp"
 #include "model/codec.hpp"
 #include "model/read_size.hpp"
+#include "protocol/rounds/exchange.hpp"
 #include "protocol/rounds/reads.hpp"
 
 namespace polder {
@@ -168,6 +169,34 @@ TEST_F(Scattering, AReadSpendsNoLateTryOnTwoSilentRelays) {
     reads.chase();
     EXPECT_EQ(take_bundled().empty(), tries >= 2) << tries;
   }
+}
+
+TEST_F(Scattering, AMissingBatchIsAskedForByTheOtherCornerAlthoughEverybodySpeaks) {
+  scatter();
+  Copier copier(context_);
+  PublicationStore publications(context_, copier);
+  Exchange exchange(context_, publications, Seat{0}, kJobLevel);
+  from_worker::Send part{kJobLevel, save_at(kJobLevel, 0).position};
+  part.position[kJobLevel].sent = Round{1};
+  part.followers = 1;
+  exchange.take(part);
+  const auto hear = [&](const Contact& way, RoundMessage::Body body) {
+    exchange.receive(way, {Seat{4}, Seat{0}, kJobLevel, Round{1}, {}, std::move(body)});
+  };
+  hear(machine(4), Total{{{}, {{Seat{0}, {Seat{4}}}}}});
+  const Time began = context_.now;
+  for (; !take_bundled().contains("m3"); exchange.chase()) {
+    ASSERT_LT(context_.now - began, context_.settings.cut_off / 2);
+    context_.now += kHeartbeat;
+    for (const int number : {1, 3, 4})
+      context_.post.accept({.from = machine(number), .to = machine(0).id, .message = Pulse{}});
+  }
+
+  // The question that follows takes the way of the answer.
+  context_.now += kHeartbeat;
+  hear(machine(4), BatchWasSent{});
+  EXPECT_TRUE(take_bundled().empty());
+  EXPECT_TRUE(context_.post.owes_answer(machine(4).id));
 }
 
 TEST_F(Scattering, WideReadsOfAMachineShareTheirQueries) {

@@ -55,6 +55,10 @@ bool DiskRecorder::is_behind() const {
          (decisions.may_differ && !record_->may_differ);
 }
 
+bool DiskRecorder::is_writing_a_mark() const {
+  return record_ && (!synced_ || synced_->printed < record_->printed);
+}
+
 void DiskRecorder::write(DiskRecord record) {
   record_ = std::move(record);
   context_.emit(effect::WriteRecord{*record_});

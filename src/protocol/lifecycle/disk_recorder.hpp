@@ -20,7 +20,8 @@ class DiskRecorder {
 
   // Of all that this machine knows now, with no seats.
   DiskRecord draft() const;
-  bool is_behind() const;  // the record lacks this run, a job save or a change of voters
+  bool is_behind() const;          // the record lacks this run, a job save or a change of voters
+  bool is_writing_a_mark() const;  // of printed lines
 
   void write(DiskRecord record);
   void note_written(DiskRecord record) { synced_ = std::move(record); }

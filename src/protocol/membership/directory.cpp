@@ -86,15 +86,16 @@ void Directory::send(Seat to, LetterBody message, Lane lane, std::optional<Seat>
   dispatch({to, std::move(message), lane, false, from});
 }
 
-void Directory::ask(Seat to, LetterBody message, std::optional<Seat> from) {
-  dispatch({to, std::move(message), Lane::kStep, true, from});
+void Directory::ask(Seat to, LetterBody message, std::optional<Seat> from, Router::Corner corner) {
+  dispatch({to, std::move(message), Lane::kStep, true, from, corner});
 }
 
 void Directory::dispatch(Held letter) {
   if (!knows(context_.seating.pod_of(letter.to))) return held_.push_back(std::move(letter));
   const Member& occupant = context_.roster->occupant(letter.to);
   const Contact contact =
-      letter.from ? context_.router.route(*letter.from, letter.to, occupant) : Contact(occupant);
+      letter.from ? context_.router.route(*letter.from, letter.to, occupant, letter.corner)
+                  : Contact(occupant);
   if (letter.asks) return context_.post.ask(contact, std::move(letter.message));
   context_.post.send(contact, std::move(letter.message), letter.lane);
 }

@@ -8,6 +8,7 @@
 
 #include "protocol/io.hpp"
 #include "protocol/messages/letter.hpp"
+#include "protocol/messages/router.hpp"
 #include "protocol/timer.hpp"
 
 namespace polder {
@@ -39,7 +40,7 @@ class Directory {
 
   // To whoever fills the seat, once that is known. With the seat that it is from, it may be routed.
   void send(Seat to, LetterBody message, Lane lane, std::optional<Seat> from = {});
-  void ask(Seat to, LetterBody message, std::optional<Seat> from = {});
+  void ask(Seat to, LetterBody message, std::optional<Seat> from = {}, Router::Corner corner = {});
 
   // Neither has an effect on a pod that this machine has never needed.
   void hear_of(Pod pod, ViewNumber number);
@@ -68,6 +69,7 @@ class Directory {
     Lane lane{};
     bool asks = false;
     std::optional<Seat> from;
+    Router::Corner corner{};
   };
 
   bool follow(Pod pod);

@@ -49,6 +49,8 @@ Router::Router(Context& context)
       most_direct_(context.settings.most_direct_seats.value_or(std::max(
           kAlwaysDirect, kDirectForEachColumn * columns_for(context.seating.seats().count)))) {}
 
+Duration Router::patience() const { return context_.settings.cut_off / 8; }
+
 void Router::note_traffic(Seat seat) {
   if (forgetting_.allows(context_.now, kMemory)) recent_.clear();
   if (!is_wide(recent_.size())) recent_.insert(seat);
@@ -79,7 +81,7 @@ Contact Router::route(Seat from, Seat to, const Member& machine, Corner corner) 
   // The last resort is for relays that hear the sender and cannot reach the receiver.
   if (context_.now >= scatters_until_ ||
       context_.seating.pod_of(from) == context_.seating.pod_of(to) ||
-      post.silence(machine.id) > context_.settings.cut_off / 8) {
+      post.silence(machine.id) > patience()) {
     return contact;
   }
   std::vector<Endpoint> hops = first_hops(from, to, machine);

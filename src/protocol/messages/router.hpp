@@ -31,6 +31,8 @@ class Router {
 
   bool is_wide(std::size_t seats) const { return seats > most_direct_; }
 
+  Duration patience() const;  // with a way that brings no answer
+
   // Call it for all the seats of a round or a read, before the first is routed.
   void note_traffic(Seat seat);
 

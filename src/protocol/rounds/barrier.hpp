@@ -26,13 +26,17 @@ class RoundPost {
   void route(Seat to, Round round, RoundMessage::Body body, Lane lane) {
     context_.directory.send(to, wrap(to, round, std::move(body)), lane, seat_);
   }
-  void route_question(Seat to, Round round, RoundMessage::Body body) {
-    context_.directory.ask(to, wrap(to, round, std::move(body)), seat_);
+  void route_question(Seat to, Round round, RoundMessage::Body body, Router::Corner corner) {
+    context_.directory.ask(to, wrap(to, round, std::move(body)), seat_, corner);
   }
 
   // Back the way that a question came.
   void reply(const Contact& asker, Seat to, Round round, RoundMessage::Body body, Lane lane) {
     context_.post.send(asker, wrap(to, round, std::move(body)), lane);
+  }
+  // The way that an answer came, which is known to work.
+  void ask_back(const Contact& answerer, Seat to, Round round, RoundMessage::Body body) {
+    context_.post.ask(answerer, wrap(to, round, std::move(body)));
   }
 
  private:

@@ -181,6 +181,7 @@ void Exchange::charge_bookkeeping(Round round, const Tally& gathered) {
 void Exchange::await_round() {
   const Duration patience = is_replaying() ? Duration::zero() : kPatience;
   asked_ = false;
+  corner_ = Router::Corner::kUsual;
   asking_.hold_until(context_.now + patience);
   if (!log_.at(sent_).sources) barrier_.want(sent_, patience);
   for (const auto& [round, source] : inbox_.take_dropped(sent_ + 1))
@@ -212,7 +213,7 @@ void Exchange::send_batch(Seat to, Round round) {
 
 void Exchange::ask_for_batch(Seat source, Round round, bool again) {
   const WantBatch want{attempts_[source], again};
-  if (may_route(log_.at(sent_))) return post_.route_question(source, round, want);
+  if (may_route(log_.at(sent_))) return post_.route_question(source, round, want, corner_);
   post_.ask(source, round, want);
 }
 
@@ -269,8 +270,7 @@ void Exchange::receive(const Contact& sender, RoundMessage message) {
     answer(sender, message, *want);
   } else if (const auto* notice = std::get_if<BatchWasSent>(&message.body)) {
     if (round == outstanding() && !inbox_.has(from, round) && notice->attempt == attempts_[from]) {
-      ++attempts_[from];
-      ask_for_batch(from, round, true);
+      post_.ask_back(sender, from, round, WantBatch{++attempts_[from], true});
     }
   } else {
     barrier_.receive(sender, message);
@@ -354,7 +354,11 @@ void Exchange::chase() {
   if (!missing || missing->empty() || !asking_.allows(context_.now, kHeartbeat)) return;
   // In a replay nothing is on its way, so there is no need to ask whether it is.
   const bool again = is_replaying() && !asked_;
-  asked_ = true;
+  if (!std::exchange(asked_, true)) first_asked_ = context_.now;
+  // A source that is heard in other ways is never silent, even if its relay cannot reach it.
+  const bool turns =
+      corner_ == Router::Corner::kUsual && context_.now - first_asked_ > context_.router.patience();
+  corner_ = turns ? Router::Corner::kOther : Router::Corner::kUsual;
   if (may_route(log_.at(sent_))) {
     for (const Seat source : *missing) context_.router.note_traffic(source);
   }

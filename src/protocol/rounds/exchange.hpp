@@ -93,6 +93,8 @@ class Exchange {
   Inbox inbox_;
   std::map<Seat, std::uint32_t> attempts_;  // how often each source has been asked to send again
   bool asked_ = false;                      // in the outstanding round
+  Time first_asked_;
+  Router::Corner corner_{};
   Throttle asking_;
 };
 

@@ -1,4 +1,5 @@
-// For bindings to languages that, unlike C and C++, can tell what their types are made of.
+// For bindings to languages that, unlike C and C++, can tell what their types and loops are
+// made of.
 #pragma once
 
 #include <string>
@@ -10,5 +11,9 @@ namespace polder::core {
 // Describes the element of the next array, state or mailbox that is declared, as by the names,
 // types and offsets of its fields. A save with another description has another declaration.
 void describe_next_element(Worker& worker, std::string description);
+
+// Whether the loop that was opened last lies in a save of a release that kept no exits. If it
+// yields nothing, it may still have been left early.
+bool may_lack_exit(Worker& worker);
 
 }  // namespace polder::core

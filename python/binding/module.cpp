@@ -137,6 +137,7 @@ void bind_control(py::class_<Worker>& type) {
     self.core().wait(StepId{step});
     self.retire_views();
   });
+  type.def("may_lack_exit", [](Worker& self) { return core::may_lack_exit(self.core()); });
   type.def("finish", [](Worker& self) { self.core().finish(); });
   type.def("fail", [](Worker& self, std::string_view message) { self.job->fail(message); });
   type.def("print", [](Worker& self, std::uint64_t step, std::string_view line) {

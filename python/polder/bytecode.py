@@ -125,6 +125,10 @@ class Code:
             one, other = one + 1, other + 1
         return True
 
+    def only_returns(self, start: int) -> bool:
+        deeds = {self.all[at].opname for at in self.reach(start, lambda _: False)}
+        return deeds <= {"LOAD_CONST", "LOAD_FAST", "RETURN_VALUE", "RETURN_CONST", *_IDLE}
+
     def is_given(self, name: str) -> bool:
         """Whether the variable's object comes from outside this function, and so outlives it."""
         return not any(self.variable(at, STORES) == name for at in range(len(self.all)))
@@ -198,3 +202,11 @@ def doing(frame: FrameType) -> str:
     """The name of the instruction that it is at."""
     code = code_of(frame.f_code)
     return code.all[code.place(frame.f_lasti)].opname
+
+
+def drops_result(frame: FrameType) -> bool:
+    """Whether its caller does."""
+    if not frame.f_back or not doing(frame.f_back).startswith("CALL"):
+        return False
+    code = code_of(frame.f_back.f_code)
+    return code.all[code.place(frame.f_back.f_lasti) + 1].opname == "POP_TOP"

@@ -57,6 +57,14 @@ class LoopGuard:
         if not (self._consumer or self._wrappers) or self._count == 0:
             return
         frame, statement = self._consumer or [*_statements_from(sys._getframe(1))][-1]
+        file, line = frame.f_code.co_filename, frame.f_lineno
+        if number is None and self._worker.may_lack_exit() and statement.exit_may_matter(frame):
+            self._worker.fail(
+                f"this save is an earlier release's, and does not tell whether the loop at "
+                f"{os.path.basename(file)}:{line} ran out or was left early. Finish the job with "
+                "that release. Or leave that loop by a plain `break`, write its outcome into the "
+                "program, and resume with --accept-changed-program"
+            )
         if self._is_direct and not statement.suspects:
             return
         variables = {**frame.f_globals, **frame.f_locals}
@@ -64,7 +72,6 @@ class LoopGuard:
         after = [f"`{name}`" for name in statement.lost(variables, within=False)]
         within += self._counting_wrappers(statement)
         lost = after if number is None else within if number > 0 else []
-        file, line = frame.f_code.co_filename, frame.f_lineno
         if lost and "POLDER_CHECK" not in os.environ:  # which shows what comes of it
             self._worker.fail(
                 f"the program has hidden state: the loop at {os.path.basename(file)}:{line} "

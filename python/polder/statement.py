@@ -6,7 +6,7 @@ import functools
 from collections.abc import Mapping
 from types import CodeType, FrameType
 
-from polder.bytecode import LOADS, STORES, code_of
+from polder.bytecode import LOADS, STORES, code_of, drops_result
 from polder.callees import any_stores
 from polder.uses import Use, changes, reads
 
@@ -78,6 +78,26 @@ class ForStatement:
         return any(len(use.target) > 1 and is_given(use.path[0]) for use in self._stores) or (
             any_stores(self._names, [frame.f_globals, frame.f_locals], frame.f_code.co_filename)
         )
+
+    def exit_may_matter(self, frame: FrameType) -> bool:
+        """Whether it has a way out after which the program does otherwise than if it ran out."""
+        code, variables = self.code, {**frame.f_globals, **frame.f_locals}
+        if any(self._outlives(name) for name in self._set if not name.startswith("_")) or any(
+            use.at in self._way_out and use.can_change(variables[use.path[0]])
+            for use in self._uses
+            if use.path[0] in variables.keys() - self._set
+        ):
+            return True
+        breaks = {
+            at
+            for at in self._way_out
+            if code.all[at].opname == "POP_TOP" and code.goes_on_alike(at + 1, self.end)
+        }
+        ends = code.reach(self.head + 1, lambda at: at in breaks or at not in self._body)
+        if any(at not in self._body for at in ends - {self.head}):
+            return True
+        returns = any(code.all[at].opname.startswith("RETURN_") for at in ends)
+        return returns and not (code.only_returns(self.end) and drops_result(frame))
 
     @functools.cached_property
     def leaves_by_earlier_values(self) -> bool:

@@ -567,3 +567,7 @@ void Worker::print(StepId step, std::string_view line) {
 void polder::core::describe_next_element(Worker& worker, std::string description) {
   dynamic_cast<worker::Worker&>(worker).catalog_.describe_next_element(std::move(description));
 }
+
+bool polder::core::may_lack_exit(Worker& worker) {
+  return dynamic_cast<worker::Worker&>(worker).supersteps_.may_lack_exit();
+}

@@ -92,6 +92,7 @@ class Worker : public core::Worker {
 
  private:
   friend void core::describe_next_element(core::Worker& worker, std::string description);
+  friend bool core::may_lack_exit(core::Worker& worker);
 
   enum class Status : std::uint8_t { kRunning, kObserving, kAbandoned, kFinished, kFailed };
 

@@ -20,6 +20,9 @@ using Succession = std::pair<core::Predecessor, Index>;  // and the idle superst
 // By then a program has shown how it uses its arrays.
 constexpr Superstep kAdviseAt{1000};
 
+// Only saves that keep exits have it.
+SpaceId exits_mark() { return space_id(SpaceKind::kControl, 1); }
+
 std::string name_of(const Collective& collective) {
   constexpr std::array kNames{"sum", "min", "max", "all_gather"};
   if (collective.kind != Collective::Kind::kBroadcast) return kNames.at(index(collective.kind));
@@ -35,6 +38,7 @@ Supersteps::Supersteps(AgentConnection& agent, Catalog& catalog, Boundaries& bou
   if (!state) return;
   saved_state_ = std::move(*state);
   control_chain_ = std::move(saved_state_[space_id(SpaceKind::kControl)]);
+  exits_mark_ = std::move(saved_state_[exits_mark()]);
   saved_control_ = decode<Control>(load_string(control_chain_));
   loops.reenter(std::move(saved_control_.frames), saved_control_.edition == agent.edition());
 }
@@ -113,6 +117,7 @@ InheritedState& Supersteps::inherited_state() {
 
 core::Iteration Supersteps::open_loop(Level level, Index count, core::Site site) {
   end_take_over();
+  may_lack_exit_ = loops_.reentering() && exits_mark_.empty();
   if (loops_.reentering()) return go_on_in(loops_.open(level, count, site));
   loops_.open(level, count, site);
   loops_.innermost().relayouts_before = catalog_.relayout_count();
@@ -309,6 +314,8 @@ void Supersteps::save(const SavePoint& point) {
   control(agent_.edition(), catalog_.declarations(), loops_.save(), boundaries_.save(state));
   store_string(control_chain_, control.frame.header, agent_.allocator());
   state[space_id(SpaceKind::kControl)] = control_chain_;
+  if (exits_mark_.empty()) store_string(exits_mark_, "exits", agent_.allocator());
+  state[exits_mark()] = exits_mark_;
   agent_.note_saved(point);
   replay_check_.note_save();
   agent_.send(

@@ -22,6 +22,7 @@ class Supersteps {
                   std::span<const int> sources);
   void wait(LoopFrame& frame);
   void skip_wait(const LoopFrame& frame);  // on the way back in
+  bool may_lack_exit() const { return may_lack_exit_; }
   StandIns& stand_ins() { return stand_ins_; }
   void finish(const std::function<void()>& after_last_boundary);
 
@@ -67,6 +68,8 @@ class Supersteps {
   ReplayCheck replay_check_{agent_, catalog_};
   LayoutJournal layouts_{catalog_, loops_};
   Chain control_chain_;
+  Chain exits_mark_;
+  bool may_lack_exit_ = false;
   std::string claim_;
   std::string signature_;  // of the first `signed_` declarations
   std::size_t signed_ = 0;

@@ -1,0 +1,19 @@
+# A save of an earlier release forgot a `return`
+
+**Found by** independent testing of upgrades, by a model.
+
+**How it showed.** `cd084d8` was stopped after a solver had returned `True`. The resume went on with `False`, and gave 379,021 for
+400, with status 0.
+
+**Cause.** Those releases [kept no exits](early-exit-forgotten-on-reentry.md), and a loop without a record passed for one that ran out.
+
+**Fix.** The save does not have the answer. New saves carry a mark. Without it, Python fails the resume at a finished loop with a way
+out that could matter: a `return` whose value is used, an `else`, or a `break` that sets something. The save stays, and the message
+says how to write the outcome into the program.
+
+**Cost.** One page for each worker in a save. Such a loop is refused even if it did run out, or its value was only printed.
+
+**Test.** `test_a_save_without_exits_is_refused_where_one_matters` in `tests/saves/test_old_saves.py`.
+
+**Still open** in C and C++, which cannot see a loop's body. To refuse every finished loop would shut out nearly all old saves. Those
+resume as they did under their own release.

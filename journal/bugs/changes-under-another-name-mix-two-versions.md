@@ -17,6 +17,10 @@ now read beside the scripts that the job has.
 
 **Test.** `test_a_file_under_another_name_keeps_its_version` in `tests/faults/test_found_files.py`.
 
-**Still open** is the last: a program that asks only whether an argument exists is told the truth. Such files are switches, which
-operators delete to steer a job, and a stand-in would hide that from each new process.
-`test_an_argument_that_is_only_asked_about_stays` is the expected failure.
+**The last case** came later. Such files are also switches, which operators delete to steer a job, so a stand-in for good would hide that.
+The ledger notes the file's presence and size. Each worker that starts again is shown a stand-in at up to two looks. There is none once
+a process has looked three times, a worker has seen the file gone, or the job has removed it. The looks are counted for the machine too,
+or a wait with a new process for each look would never end. A finished job runs again without the file. It costs a question for each
+`unlink` and `rename`. A program that looks three times is taken to wait, and a spare before the first save is told the truth, since it
+cannot tell a deleted file from one that its host never had. `test_an_argument_that_is_only_asked_about_stays` and the three after it
+are the tests.

@@ -11,6 +11,9 @@ run also finds the earlier files.
 **Fix.** They list a result as `--collect` does. What lies behind a link is not removed, since it may be the user's, so a file there that
 only one of two runs wrote counts as a difference.
 
-**Cost.** A program that appends to a file behind a link is said to differ.
+Where a run has appended to what the last one left there, only what it added is compared. The first run's share is unknown, so `check`
+compares its second and third, and `drill` makes one more calm run. Not chosen: removing new files there, which may be someone else's.
 
-**Test.** `test_check_compares_results_behind_a_link` in `tests/faults/test_drill_and_check.py`.
+**Cost.** That run.
+
+**Test.** `test_check_compares_results_behind_a_link` and the next in `tests/faults/test_drill_and_check.py`.

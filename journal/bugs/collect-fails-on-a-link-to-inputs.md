@@ -6,11 +6,10 @@
 
 **Cause.** All behind a new link was taken for the job's, also what could not be listed.
 
-**Fix.** A folder outside that cannot be listed, and has not changed since the run began, is no failure. **Still open**, by the
-code: the readable inputs are copied; an unreadable file among them is a failure; and so is a read-only folder of inputs to which
-the launcher has the same link. Leaving out all old files behind a link would also lose results that a program chooses by linking
-to them.
+**Fix.** A folder outside that cannot be listed, and has not changed since the run began, is no failure. A file behind a link to an outside folder is
+left alone if it has not changed since the job came to that host. So inputs are not copied, and need not be readable. A name that this host
+has collected before stays due, or the launcher would keep another file under it.
 
-**Cost.** None.
+**Cost.** A program that picks an earlier job's results by a link to their folder does not get them copied. A link to a file does that.
 
-**Test.** `AClosedFolderAmongLinkedInputsIsNoFailure` in `tests/launch/collect_test.cpp`.
+**Test.** `AClosedFolderAmongLinkedInputsIsNoFailure` and the two after it in `tests/launch/collect_test.cpp`.

@@ -14,7 +14,11 @@ short, its files stay due until a report names the job, and become foreign if it
 collected too, as renamed files are new names: it now leaves `.polder-skip-previous_forecast` beside it. Not chosen: `.until-finished` in
 that folder, which would get a renamed copy deleted.
 
-**Cost.** One listing at each start. After a host's crash, what another job writes there before the resume passes for this job's.
+After a crash, the job's stay ends 5 s after its agents' last report on that host, or when the host came up again, since a power cut may lose
+reports. New files from after that are foreign.
 
-**Test.** `test_a_job_collects_nothing_from_before_its_start` and `test_the_forecast_that_is_set_aside_is_not_collected` in
+**Cost.** One listing at each start. What another job writes within those 5 s, or over a file that is still due, passes for this job's.
+
+**Test.** `test_a_job_collects_nothing_from_before_its_start`, `test_a_resume_collects_nothing_that_was_written_long_after_a_crash`
+and `test_the_forecast_that_is_set_aside_is_not_collected` in
 `tests/launch/test_collect.py`; `WhatChangesBetweenRunsIsNotTheJobs` and the next in `tests/launch/collect_test.cpp`.

@@ -81,6 +81,7 @@ void Walk::visit(ListedFile entry) {
     entry.rights &= stamp->mode;
     listing.files.push_back(std::move(entry));
   } else if (S_ISDIR(stamp->mode) && !(is_link && leads_astray(path))) {
+    entry.is_outside |= is_link && !lies_within(path, top_);
     way_.push_back(path);
     enter(entry);
     way_.pop_back();
@@ -107,7 +108,8 @@ void Walk::enter(const ListedFile& folder) {
     visit({.name = folder.name.empty() ? name : folder.name + '/' + name,
            .rights = folder.rights & admitted_by(folder.stamp.mode),
            .folder_modified = modified,
-           .linked = folder.linked});
+           .linked = folder.linked,
+           .is_outside = folder.is_outside});
   }
 }
 

@@ -49,7 +49,8 @@ struct ListedFile {
   FileStamp stamp;
   std::uint32_t rights = 0;  // its permission bits, less those that a folder on its way denies
   FileTime folder_modified;
-  FileTime linked;  // when the newest link on its way was made
+  FileTime linked;          // when the newest link on its way was made
+  bool is_outside = false;  // a folder on its way is a link that leads out of the listed one
 };
 
 struct Listing {

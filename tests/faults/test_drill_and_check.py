@@ -132,6 +132,28 @@ def test_check_compares_results_behind_a_link(tmp_path, value, status):
     assert try_script(tmp_path, options, body).status == status
 
 
+@pytest.mark.parametrize(
+    "value, verdict",
+    [("7", "is the same"), ("random.random()", "not deterministic"), ("next(calls)", "hidden")],
+)
+def test_check_compares_what_is_appended_behind_a_link(tmp_path, value, verdict):
+    (tmp_path / "large").mkdir()
+    (tmp_path / "large/log").write_text("the user's\n")
+    body = f"""
+        import itertools, pathlib, random
+        calls, out = itertools.count(), pathlib.Path("{tmp_path}/out")
+        for step in job.supersteps(20):
+            value = {value}
+        out.mkdir(exist_ok=True)
+        (out / "logs").symlink_to("../large")
+        with open(out / "logs/log", "a") as log:
+            print(value, file=log)
+    """
+    result = try_script(tmp_path, f"check --shape 1 --rollbacks 2 --result {tmp_path}/out", body)
+    assert verdict in result.stdout, result
+    assert (tmp_path / "large/log").read_text().startswith("the user's\n")
+
+
 def test_check_compares_result_files(tmp_path):
     out = tmp_path / "out"
     check = [program("polder"), "check", "--shape", "2x2", "--rollbacks", 10, "--result", out, "--"]

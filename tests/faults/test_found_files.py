@@ -307,9 +307,64 @@ def test_a_file_under_another_name_keeps_its_version(model, way):
     model.expect_first_version()
 
 
-@pytest.mark.xfail(strict=True, reason="changes-under-another-name-mix-two-versions")
 def test_an_argument_that_is_only_asked_about_stays(model):
     model.write("switch", "")
     model.start("RATE = 2 - os.path.exists('switch')\nrate = lambda: RATE", "switch")
     after_a_crash(model, (model.folder / "switch").unlink)
     model.expect_first_version()
+
+
+def test_such_an_argument_keeps_its_size_through_a_resume(model):
+    model.write("switch", "1")
+    model.start(
+        "RATE = os.path.exists('switch') and os.path.getsize('switch')\nrate = lambda: RATE",
+        "switch",
+    )
+    model.stop()
+    (model.folder / "switch").unlink()
+    model.run()
+    assert "switch was there when the job first looked" in model.expect_first_version().stderr
+    expect_a_new_run(model, 0)
+
+
+@pytest.mark.parametrize("look", ["os.path.exists('hold')", "os.system('test -e hold') == 0"])
+def test_a_worker_that_waits_sees_an_argument_go(model, look):
+    body = f"""
+        os.path.exists("hold")
+        while os.path.exists("resumed") and {look}:
+            pass
+        rate = lambda: 1
+    """
+    model.write("hold", "")
+    model.start(body, "hold")
+    model.stop()
+    (model.folder / "hold").rename(model.folder / "resumed")
+    model.run()
+    model.expect_first_version()
+
+
+@pytest.mark.parametrize("remove", ["os.remove('out')", "os.rename('out', 'out.old')"])
+def test_an_argument_that_the_job_removes_is_gone(model, remove):
+    model.write("out", "")
+    model.start(f"if job.rank == 0 and os.path.exists('out'): {remove}\nrate = lambda: 1", "out")
+    model.stop()
+    model.run()
+    assert "was there" not in model.expect_first_version().stderr
+    expect_no_new_run(model)
+
+
+@pytest.mark.parametrize("command", ["cp", "cp -r", "cp -a"])
+def test_cp_takes_the_jobs_copy_for_the_file(model, command):
+    names = ["rate", "physics.py", "data/rain"]
+    for name in names:
+        model.write(name, "1")
+    (model.folder / "out").mkdir()
+    body = f"""
+        job.input("data")
+        if job.rank == 0:
+            assert os.system("{command} rate physics.py data/rain out") == 0
+        rate = lambda: 1
+    """
+    model.start(body, "rate")
+    model.expect_first_version()
+    assert [path.read_text() for path in (model.folder / "out").iterdir()] == ["1"] * 3

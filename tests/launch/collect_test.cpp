@@ -423,6 +423,40 @@ TEST_F(CollectTest, AClosedFolderAmongLinkedInputsIsNoFailure) {
   EXPECT_EQ(failure_, "");
 }
 
+TEST_F(CollectTest, BehindALinkToAFolderOnlyWhatTheJobWroteIsSent) {
+  const OrdinaryUser user(top_, 65534);
+  order_.collect = top_ / "own";
+  fs::remove(here_);
+  for (const char* name : {"terrain", "secret"}) write(top_ / "inputs" / name, "input");
+  fs::permissions(top_ / "inputs/secret", fs::perms::none);
+  begin_run(1);
+  note_arrival(order_, JobId{1}, FileTime::clock::now());
+  write(top_ / "inputs/index", "of the job's first run");
+  collect();
+  begin_run(1);
+  fs::create_symlink("../inputs", top_ / "own/inputs");
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("inputs/index"));
+  begin_run(2);
+  fs::remove(top_ / "own/inputs");
+  fs::create_symlink("../inputs", top_ / "own/inputs");
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("inputs/index"));
+}
+
+TEST_F(CollectTest, ALinkThatIsSwitchedToAnOlderFolderLeavesNoStaleCopy) {
+  write(top_ / "older/peak", "older");
+  begin_run(1);
+  write(top_ / "newer/peak", "newer");
+  fs::create_symlink("../newer", there_ / "best");
+  collect();
+  begin_run(2);
+  fs::remove(there_ / "best");
+  fs::create_symlink("../older", there_ / "best");
+  collect();
+  EXPECT_EQ(read_file(here_ / "best/peak"), "older");
+}
+
 TEST_F(CollectTest, ALinkThatIsMadeAgainIsTheNewJobs) {
   write(top_ / "a", "A");
   fs::create_symlink("../a", there_ / "best");

@@ -4,6 +4,7 @@ import mmap
 import os
 import shutil
 import stat
+import time
 
 import numpy as np
 import pytest
@@ -146,6 +147,24 @@ def test_a_job_collects_nothing_from_before_its_start(lab, launch, ticker):
     lab.run("b", "touch", "results/foreign")
     ticker.finish(launch("--collect results", "another"))
     assert not (lab.work / "results/foreign").exists()
+
+
+def test_a_resume_collects_nothing_that_was_written_long_after_a_crash(lab, ssh, launch, ticker):
+    job = launch("--collect results --save-every job=5")
+    job.wait_for(lambda now: now["saved"] > 5)
+    signal_relay(lab, "b", "STOP")
+    (lab.disk("b") / "results/own").touch()
+    for host in "abc":
+        lab.power_off(host)
+    job.kill()
+    time.sleep(6)  # a job is taken to write for 5 s after its last report
+    (lab.disk("b") / "results/foreign").touch()
+    (lab.disk("b") / "results/own").chmod(0o600)
+    for host in "abc":
+        lab.power_on(host)
+        ssh.serve(host)
+    ticker.finish(launch())
+    assert sorted(os.listdir(lab.work / "results")) == ["own", "ranks"]
 
 
 def test_another_spelling_of_the_folder_fetches_what_was_left(lab, launch, ticker):

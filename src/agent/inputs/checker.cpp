@@ -27,9 +27,6 @@ constexpr std::size_t kMostFilesInSmallFolder = 256;
 // With more names than this, their links are followed anew only when a worker starts.
 constexpr std::size_t kMostNamesToFollow = 32;
 
-// A process that looks for a missing file this often is waiting for it.
-constexpr std::uint64_t kLooksOfAWait = 3;
-
 constexpr const char* kNowhere = "/proc/self/no-such-file";
 
 bool is_database(const std::string& file) {
@@ -74,18 +71,6 @@ Checker::Checker(const std::vector<std::string>& program, Contents& contents)
   }
   for (const fs::path& folder : folders_of_modules(program)) names_.adopt_word(folder);
   for (const std::string& word : words_) arguments_.insert(names_.of(word));
-}
-
-// Also of a process that has changed its working directory.
-bool Checker::is_argument(const std::string& name, pid_t process) {
-  const auto leads_there = [&](const fs::path& word) {
-    if (word.filename() != fs::path(name).filename()) return false;
-    std::error_code gone;
-    return names_.of(fs::read_symlink(fmt::format("/proc/{}/cwd", process), gone) / word) == name;
-  };
-  if (!arguments_.contains(name) && std::ranges::any_of(words_, leads_there))
-    arguments_.insert(name);
-  return arguments_.contains(name);
 }
 
 void Checker::refuse(const std::string& name) const {
@@ -239,6 +224,8 @@ Answer Checker::answer(const Question& question) {
       return update(name, question);
     case Act::kWrite:
       return write(find(kLogOf + database_of(name)) ? database_of(name) : name);
+    case Act::kRemove:
+      return remove(name);
     case Act::kResolve:
       names_.adopt_links_of(path);
       break;
@@ -265,6 +252,9 @@ Answer Checker::answer(const Question& question) {
 Answer Checker::read(const std::string& name, const Question& question) {
   const bool opens = question.request.act == Act::kOpen;
   Process& process = processes_[question.process];
+  if (!opens && arguments_.contains(name)) {
+    if (std::optional<Answer> stand_in = note_presence(name, question)) return *stand_in;
+  }
   if (!find(name)) {
     std::optional<Answer> hidden;
     if (is_script(name)) {
@@ -289,28 +279,6 @@ Answer Checker::read(const std::string& name, const Question& question) {
     refuse(name);
   if (opens) open_files_.add(question.process, name, record->digest);
   return {};
-}
-
-// A program may wait for a file, and must then see it arrive. But a process that starts later must
-// first find what the one before it found.
-std::optional<Answer> Checker::note_argument(const std::string& name, const Question& question) {
-  Process& process = processes_[question.process];
-  const std::uint64_t looks = process.look_at(name);
-  const bool is_first_look = looks == 1 || question.is_repeat;
-  const std::optional<Stamp> stamp = stamp_of(name);
-  const Record* absence = find(kAbsenceOf + name);
-  if (!stamp && !absence) note(kAbsenceOf + name, {Kind::kData});
-  if (!stamp && looks >= kLooksOfAWait && !is_written(kAbsenceOf + name))
-    note(kAbsenceOf + name, {.written = true});
-  if (stamp && stamp->is_file && absence && !absence->written) {
-    if (is_first_look && absence->first.time_ns < stamp->changed_ns &&
-        stamp->changed_ns < process.first_seen_ns()) {
-      return hide(name, "--accept-changed-inputs");
-    }
-    note(kAbsenceOf + name, {.written = true});
-  }
-  if (question.request.act == Act::kOpen) note_file(name, Kind::kData, true);
-  return std::nullopt;
 }
 
 Answer Checker::hide(const std::string& name, std::string_view option) {

@@ -48,6 +48,7 @@ class Checker {
   }
   void note_file(const std::string& name, Record::Kind kind, bool may_copy);
 
+  void note_worker_start(bool is_from_a_save);
   Answer answer(const Question& question);
   void learn(const Ledger& news);
   void check_open_files();
@@ -64,7 +65,6 @@ class Checker {
 
  private:
   const Record* find(const std::string& name) const;
-  bool is_argument(const std::string& name, pid_t process);
   void note(const std::string& name, Record record);
   void note_input(const std::string& name, const Stamp& stamp, bool in_parts);
   void note_listing(const std::string& name, bool long_ago);
@@ -73,7 +73,6 @@ class Checker {
                   bool checks_listing);
 
   Answer read(const std::string& name, const Question& question);
-  std::optional<Answer> note_argument(const std::string& name, const Question& question);
   static Answer hide(const std::string& name, std::string_view option);
   Answer read_from_folder(const std::string& folder, const std::string& name,
                           const Question& question);
@@ -89,6 +88,12 @@ class Checker {
 
   bool survey(const std::string& input);
   bool has_changed(const std::string& input_in_parts);
+
+  // In checker_of_arguments.cpp.
+  bool is_argument(const std::string& name, pid_t process);
+  std::optional<Answer> note_argument(const std::string& name, const Question& question);
+  std::optional<Answer> note_presence(const std::string& name, const Question& question);
+  Answer remove(const std::string& name);
 
   // In checker_of_code.cpp.
   void refuse_namesake(const std::string& name, std::uint64_t digest, const Process& process) const;
@@ -111,6 +116,9 @@ class Checker {
   std::optional<Stamp> program_;
   std::set<std::string> words_;      // of the command, that may name files
   std::set<std::string> arguments_;  // their names
+  // For each that was there: how often workers that have started again may yet be told that it is.
+  std::map<std::string, std::uint64_t> looks_owed_;
+  std::map<std::string, SealedFile> stand_ins_;
   Ledger ledger_;
   Ledger news_;
   std::uint64_t code_accepted_in_ = 0;

@@ -21,9 +21,10 @@ void date(const SealedFile& copy, std::uint64_t digest) {
 
 }  // namespace
 
-SealedFile::SealedFile(std::string_view content) {
+SealedFile::SealedFile(std::string_view content, std::uint64_t least_size) {
   constexpr std::string_view kWhat = "cannot keep a file in memory";
   file_ = Descriptor(checked(::memfd_create("polder", MFD_CLOEXEC | MFD_ALLOW_SEALING), kWhat));
+  checked(::ftruncate(file_.get(), static_cast<off_t>(least_size)), kWhat);
   while (!content.empty()) {
     content.remove_prefix(checked(::write(file_.get(), content.data(), content.size()), kWhat));
   }

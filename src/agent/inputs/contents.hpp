@@ -14,7 +14,8 @@ namespace polder::inputs {
 // Memory that the agent's children can open by a path, but not change.
 class SealedFile {
  public:
-  explicit SealedFile(std::string_view content);  // throws std::system_error
+  // Zeros follow, up to that size. Throws std::system_error.
+  explicit SealedFile(std::string_view content, std::uint64_t least_size = 0);
   std::string path() const;
   int descriptor() const { return file_.get(); }
 

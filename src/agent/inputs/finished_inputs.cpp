@@ -25,6 +25,11 @@ bool has_changed(const Ledger& ledger, const std::string& name, Contents& conten
     const std::string file = name.substr(kAbsenceOf.size());
     return !ledger.contains(file) && std::filesystem::is_regular_file(file);
   }
+  if (name.starts_with(kPresenceOf)) {
+    const std::string file = name.substr(kPresenceOf.size());
+    return !ledger.contains(file) && !ledger.contains(kAbsenceOf + file) &&
+           record.first.host == this_host() && !stamp_of(file);
+  }
   const bool has_moved = record.first.host == this_host() && record.first.search_path != 0 &&
                          record.first.place != place_of(name, record);
   if (record.first.path.empty())

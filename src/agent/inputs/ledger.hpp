@@ -14,12 +14,12 @@ namespace polder::inputs {
 // Where and when a file was first seen.
 struct Sighting {
   std::int64_t time_ns = 0;
-  std::int64_t modified_ns = 0;   // of a listing: see listings.cpp
+  std::uint64_t detail = 0;       // of a presence, the size. Of a listing, whether it is late
   std::uint64_t host = 0;         // a digest of its name
   std::uint64_t search_path = 0;  // of a script: see modules.hpp
   std::string path;               // of a library
   std::string place;              // of code: see modules.hpp
-  POLDER_FIELDS(time_ns, modified_ns, host, search_path, path, place)
+  POLDER_FIELDS(time_ns, detail, host, search_path, path, place)
 };
 
 struct Record {
@@ -56,6 +56,10 @@ using Ledger = std::map<std::string, Record>;
 // Followed by a file among the arguments that was looked for in vain. It counts as written once a
 // process has waited for the file, or seen it arrive.
 inline const std::string kAbsenceOf = "the absence of ";
+
+// Followed by a file among the arguments that was asked about and found. It counts as written once
+// a process has waited for the file to go, or the job has removed it.
+inline const std::string kPresenceOf = "the presence of ";
 
 // Followed by a database. SQLite reads what is in there in place of the database's own pages.
 inline const std::string kLogOf = "the -wal file of ";

@@ -34,9 +34,8 @@ void add_files(const fs::path& path, std::vector<Stamp>& above, Files& files) {
 
 std::string prefix_of(const std::string& input) { return "a listing of " + input + '\n'; }
 
-// In place of a time stamp, for one that has left out files. Those may yet be put back.
-constexpr std::int64_t kLate = 1;
-bool is_late(const Record& listing) { return listing.first.modified_ns == kLate; }
+// It has left out files, which may yet be put back.
+bool is_late(const Record& listing) { return listing.first.detail != 0; }
 
 }  // namespace
 
@@ -84,7 +83,7 @@ bool Listings::is_older_than_job(const Stamp& stamp) const {
 
 Ledger Listings::take(bool long_ago) const {
   Record listing{.kind = Record::Kind::kListing,
-                 .first = {.time_ns = now_ns(), .modified_ns = long_ago ? kLate : 0}};
+                 .first = {.time_ns = now_ns(), .detail = long_ago}};
   std::uint64_t sum = 0;
   for (const auto& [file, stamp] : files_of(input_)) {
     const std::optional<std::uint64_t> mark = mark_of(file);

@@ -30,9 +30,10 @@ void Resumption::add_logs(SavedLedger& saved) const {
       if (its_run != run) overlay(logged, log);
     }
   }
-  // The save does not rest on these, and the job may have failed for lack of that file.
+  // The save does not rest on these, and the job may have failed over that file.
   std::erase_if(logged, [](const auto& one) {
-    return one.first.starts_with(kAbsenceOf) && !one.second.written;
+    return (one.first.starts_with(kAbsenceOf) || one.first.starts_with(kPresenceOf)) &&
+           !one.second.written;
   });
   // No run of this program can have gone on from the save with another version of these.
   std::erase_if(logged, [&](const auto& one) {

@@ -274,6 +274,7 @@ void Server::restore(const Chain& chain, std::uint64_t edition) {
     share(news);
     share(checker_.take_news());
   });
+  checker_.note_worker_start(!chain.empty());
 }
 
 }  // namespace polder::inputs

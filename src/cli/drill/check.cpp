@@ -21,7 +21,7 @@ struct Examined {
   std::vector<Evidence> evidence;
 };
 
-Examined examine(const Trials& trials, Trials::Recipe recipe) {
+Examined examine(Trials& trials, Trials::Recipe recipe) {
   const std::filesystem::path folder = trials.directory() / (recipe.name + "-evidence");
   std::filesystem::create_directory(folder);
   recipe.environment[kEvidenceVariable] = folder;
@@ -92,9 +92,9 @@ void add_check_flags(CLI::App& command, CheckOptions& options) {
 }
 
 int check_program(const CheckOptions& options) {
-  const Trials trials(options.trial);
+  Trials trials(options.trial);
   terminal().say("run 1 of 3: counting supersteps");
-  const Examined first = examine(trials, {"first", {"--protect=off"}});
+  Examined first = examine(trials, {"first", {"--protect=off"}});
   if (!first.trial.end.success()) {
     fmt::print("Without any fault, the job {}\n", first.trial.last_words);
     return exit_status(Outcome::kFailed);
@@ -104,6 +104,10 @@ int check_program(const CheckOptions& options) {
   terminal().say("run 2 of 3: with saves");
   const std::vector<std::string> flags = save_flags(first.trial.status);
   const Examined calm = examine(trials, {"calm", flags});
+  // Nobody knows what these held before the first run.
+  first.trial.appended = calm.trial.appended;
+  for (const std::string& path : calm.trial.appended)
+    first.trial.files[path] = calm.trial.files.at(path);
   if (const std::string found = describe_differences(first, calm); !found.empty()) {
     return report_chance(found);
   }

@@ -69,9 +69,9 @@ void add_drill_flags(CLI::App& command, DrillOptions& options) {
 
 int drill_job(const DrillOptions& options) {
   std::vector<std::string> flags = run_flags(options);
-  const Trials trials(options.trial);
+  Trials trials(options.trial);
   terminal().say("the calm run");
-  const Trial calm = trials.run({"calm", flags});
+  Trial calm = trials.run({"calm", flags});
   if (!calm.end.success()) {
     fmt::print("Without any fault, the job {}\n", calm.last_words);
     return exit_status(Outcome::kFailed);
@@ -91,6 +91,11 @@ int drill_job(const DrillOptions& options) {
                                   flags,
                                   {{kNetworkFaultsVariable, network_faults}},
                                   std::bind_front(&FaultInjector::act, &fault_injector)});
+
+  if (rough.end.success() && !rough.appended.empty()) {
+    terminal().say("one more calm run, to see what that appends to files behind links");
+    calm = trials.run({"again", run_flags(options)});
+  }
 
   const std::string faults = counted(fault_injector.strikes(), "fault");
   if (const auto found = difference(calm, rough, fault_injector.lost_printers())) {

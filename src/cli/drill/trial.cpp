@@ -18,26 +18,17 @@ namespace fs = std::filesystem;
 
 constexpr Duration kWatchGap = std::chrono::milliseconds(20);
 
-Digest digest_of_file(const fs::path& path) {
+Digest digest_of_range(const fs::path& path, std::uint64_t from, std::uint64_t to) {
   std::ifstream file(path, std::ios::binary);
+  file.seekg(static_cast<std::streamoff>(from));
   std::vector<char> block(kMaxPieceBytes);
   std::array<Digest, 2> chain{};
-  while (file.read(block.data(), std::ssize(block)).gcount() > 0) {
+  for (; from < to; from += block.size()) {
+    file.read(block.data(), static_cast<std::streamsize>(std::min(to - from, block.size())));
     chain[1] = digest_of(std::as_bytes(std::span(block).first(file.gcount())));
     chain[0] = digest_of(std::as_bytes(std::span(chain)));
   }
   return chain[0];
-}
-
-// What lies behind a link is not ours to remove, so a file there may be an earlier run's.
-void digest_files(const fs::path& path, FileTime began, Trial& trial) {
-  if (fs::is_regular_file(path)) trial.files[path] = digest_of_file(path);
-  const Listing listing = list_files(path, {});
-  if (!listing.unreadable.empty()) throw std::runtime_error(listing.unreadable.begin()->second);
-  for (const ListedFile& file : listing.files) {
-    trial.files[path / file.name] = digest_of_file(path / file.name);
-    if (file.stamp.changed < began) trial.untouched.insert(path / file.name);
-  }
 }
 
 // The next run must not find it. It may be on another file system, which rules out a rename.
@@ -104,7 +95,26 @@ Trials::~Trials() {
   if (options_.directory.empty()) fs::remove_all(directory_, ignored);
 }
 
-Trial Trials::run(const Recipe& recipe) const {
+// What lies behind a link is not ours to remove, so a file there may be an earlier run's.
+void Trials::digest_files(const fs::path& result, FileTime began, Trial& trial) {
+  Listing listing = list_files(result, {});
+  if (fs::is_regular_file(result)) listing.files.push_back({.stamp = stamp_of(result).value()});
+  if (!listing.unreadable.empty()) throw std::runtime_error(listing.unreadable.begin()->second);
+  for (const ListedFile& file : listing.files) {
+    const fs::path path = file.name.empty() ? result : result / file.name;
+    const std::uint64_t size = file.stamp.size;
+    trial.files[path] = digest_of_range(path, 0, size);
+    if (file.stamp.changed < began) trial.untouched.insert(path);
+    if (file.linked == FileTime()) continue;
+    const Leftover old = std::exchange(leftovers_[path], {size, trial.files[path]});
+    if (0 < old.size && old.size < size && digest_of_range(path, 0, old.size) == old.digest) {
+      trial.files[path] = digest_of_range(path, old.size, size);
+      trial.appended.insert(path);
+    }
+  }
+}
+
+Trial Trials::run(const Recipe& recipe) {
   const fs::path folder = directory_ / recipe.name;
   Command command{.arguments = {own_program(), "run", "--page=off", "--shape=" + options_.shape,
                                 "--dir=" + folder.string()},
@@ -173,7 +183,10 @@ std::optional<std::string> difference(const Trial& calm, const Trial& other, std
           one->untouched.contains(path) != another->untouched.contains(path)) {
         return path + " was written in only one run";
       }
-      if (match->second != digest) return path + " has other bytes";
+      if (match->second != digest ||
+          one->appended.contains(path) != another->appended.contains(path)) {
+        return path + " has other bytes";
+      }
     }
   }
   return std::nullopt;

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "cli/status/job_status.hpp"
+#include "os/files/time_stamps.hpp"
 #include "os/process/process.hpp"
 
 namespace CLI {
@@ -27,6 +28,7 @@ struct Trial {
   std::vector<std::string> lines;
   std::map<std::string, Digest> files;
   std::set<std::string> untouched;  // those that were there before
+  std::set<std::string> appended;   // to an earlier run's file: only what was added has counted
   JobStatus status;
   Duration time{};
 };
@@ -51,12 +53,20 @@ class Trials {
 
   // Moves the results into the run's folder afterwards. Throws if the user interrupts it, and
   // UsageError if the job is refused.
-  Trial run(const Recipe& recipe) const;
+  Trial run(const Recipe& recipe);
 
   // Throws UsageError if the run has left no file at one of the results' paths.
   void require_results(const Trial& trial) const;
 
  private:
+  struct Leftover {
+    std::uint64_t size = 0;
+    Digest digest{};
+  };
+
+  void digest_files(const std::filesystem::path& result, FileTime began, Trial& trial);
+
+  std::map<std::string, Leftover> leftovers_;  // files behind links, as the last run left them
   const TrialOptions& options_;
   std::filesystem::path directory_;
 };

@@ -139,6 +139,9 @@ void FileLedger::begin_run() {
   std::optional<Stay> missed = read_stay(order_);
   if (was_cut_short || (missed && missed->until < own_.listed)) missed.reset();
   if (missed) learn_job(missed->job);
+  const FileTime ended =
+      std::max(end_of_work(order_, missed ? missed->since : own_.run_began), own_.listed);
+  const FileTime arrived = arrival();
   const auto is_own = [&](const ListedFile& file) {
     const auto known = own_.files.find(file.name);
     if (known != own_.files.end() &&
@@ -146,14 +149,20 @@ void FileLedger::begin_run() {
       return true;
     }
     const FileTime changed = std::max(file.stamp.changed, file.linked);
-    return (was_cut_short || (missed && missed->since <= changed && changed <= missed->until)) &&
-           !stays_foreign(file);
+    const bool is_from_the_stay =
+        missed ? missed->since <= changed && changed <= missed->until : was_cut_short;
+    const FileTime written = std::max({file.stamp.modified, file.stamp.born, file.linked});
+    return is_from_the_stay && std::min(changed, written) <= ended && !stays_foreign(file) &&
+           !is_linked_input(file, missed ? missed->since : arrived);
   };
 
   const FileTime began = FileTime::clock::now();
   const Listing listing = list();
   Foreign foreign;
   for (const ListedFile& file : listing.files) {
+    if (file.is_outside &&
+        (own_.files.contains(file.name) || foreign_.once_own.contains(file.name)))
+      foreign.once_own.insert(file.name);
     if (is_own(file)) {
       note_own(file);
     } else {
@@ -202,6 +211,18 @@ bool FileLedger::stays_foreign(const ListedFile& file) const {
          !may_be_copied_again(file.stamp, old->second);
 }
 
+FileTime FileLedger::arrival() const {
+  const std::optional<Stay> stay = read_stay(order_);
+  return stay && stay->job == own_.job ? std::min(stay->since, own_.run_began) : own_.run_began;
+}
+
+// A link to a folder does not make the job the writer of what was in it. But the launcher's copy
+// of another file under that name must not pass for this one.
+bool FileLedger::is_linked_input(const ListedFile& file, FileTime arrived) const {
+  return file.is_outside && file.stamp.changed + tick_of(file.stamp.changed) < arrived &&
+         !own_.files.contains(file.name) && !foreign_.once_own.contains(file.name);
+}
+
 // Of what cannot be read: it lies outside, behind a link, and was so before the job came.
 bool FileLedger::is_closed_input(const std::string& name) const {
   const fs::path path = fs::path(order_.collect) / name;
@@ -246,8 +267,9 @@ FileLedger::Survey FileLedger::survey(std::optional<JobId> job, bool is_last) {
       if (is_closed_input(name)) foreign_has_news_ |= foreign_.unreadable.insert(name).second;
       if (!foreign_.unreadable.contains(name)) survey.failure = why;
     }
+    const FileTime arrived = arrival();
     for (const ListedFile& file : listing.files) {
-      if (stays_foreign(file)) continue;
+      if (stays_foreign(file) || is_linked_input(file, arrived)) continue;
       const FileVersion& version = note_own(file);
       if (is_last || version.is_due() || version.is_touched)
         survey.files.emplace_back(file.name, version);

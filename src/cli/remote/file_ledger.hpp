@@ -68,7 +68,8 @@ class FileLedger {
   struct Foreign {
     std::map<std::string, FileStamp> files;
     std::set<std::string> unreadable;
-    POLDER_FIELDS(files, unreadable)
+    std::set<std::string> once_own;  // of those that lie outside
+    POLDER_FIELDS(files, unreadable, once_own)
   };
 
   void update(const std::function<void()>& change);
@@ -76,6 +77,8 @@ class FileLedger {
   void store();
   Listing list() const;
   void check_for_loss(bool is_agent_running);
+  FileTime arrival() const;
+  bool is_linked_input(const ListedFile& file, FileTime arrived) const;
   bool is_closed_input(const std::string& name) const;
   void begin_run();
   void learn_job(JobId job);

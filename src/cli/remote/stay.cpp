@@ -1,8 +1,11 @@
 #include "cli/remote/stay.hpp"
 
 #include <fmt/core.h>
+#include <sys/sysinfo.h>
 
+#include "agent/disk/folder.hpp"
 #include "agent/disk/lock.hpp"
+#include "cli/remote/disk_claim.hpp"
 #include "model/codec.hpp"
 #include "os/files/files.hpp"
 #include "os/net/address.hpp"
@@ -11,6 +14,9 @@ namespace polder::remote {
 namespace {
 
 constexpr const char* kStayFile = "stay";
+
+// An agent reports twice a second, and its workers end with it.
+constexpr Duration kLongestSilence = std::chrono::seconds(5);
 
 void update(const Order& order, const std::function<Stay(const std::optional<Stay>&)>& change) {
   try {
@@ -50,6 +56,20 @@ void note_departure(const Order& order, bool had_arrived) {
     stay.until = FileTime::clock::now();
     return stay;
   });
+}
+
+// A power cut may have lost the last reports, but then all ended before the host came up again.
+FileTime end_of_work(const Order& order, FileTime began) {
+  FileTime last_report;
+  for (const std::filesystem::path& disk : disks_of(order.scratch, order.owner)) {
+    const std::optional<FileStamp> report = stamp_of(disk / kReportFile);
+    if (!report || DirectoryLock::is_held(disk)) return FileTime::max();
+    last_report = std::max(last_report, report->modified);
+  }
+  struct sysinfo host {};
+  if (last_report <= began || ::sysinfo(&host) != 0) return FileTime::max();
+  const FileTime booted = FileTime::clock::now() - std::chrono::seconds(host.uptime);
+  return std::max<FileTime>(last_report + kLongestSilence, booted);
 }
 
 }  // namespace polder::remote

@@ -22,4 +22,9 @@ std::optional<Stay> read_stay(const Order& order);
 void note_arrival(const Order& order, JobId job, FileTime agent_began);
 void note_departure(const Order& order, bool had_arrived);
 
+// After this, no worker of that job wrote on this host, even if it crashed. The end of time if that
+// is unknown, as when the disks of the run that `began` then are gone. Call it before an agent
+// starts.
+FileTime end_of_work(const Order& order, FileTime began);
+
 }  // namespace polder::remote

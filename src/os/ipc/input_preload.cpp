@@ -8,6 +8,7 @@
 #include <ftw.h>
 #include <glob.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -35,6 +36,20 @@ std::array<std::atomic<std::uint64_t>, 4096> begun;
 std::atomic<std::size_t> begun_count = 0;
 
 std::uint64_t key_of(const struct stat& file) { return file.st_ino ^ file.st_dev << 44; }
+
+// A copy bears its original's device and inode number, since `cp` and others make sure that the
+// file which they have opened is the one that they looked at.
+struct Identity {
+  dev_t device = 0;
+  ino_t inode = 0;  // 0 for the file's own
+};
+
+// By descriptor, modulo its size. An entry holds only while the descriptor leads to that copy.
+struct OpenCopy {
+  std::atomic<std::uint64_t> key;
+  Identity original;
+};
+std::array<OpenCopy, 4096> open_copies;
 
 constexpr int kMostTries = 3;
 
@@ -69,9 +84,9 @@ class Redirected {
     return is_copy() ? flags & ~no_follow : flags;
   }
 
- private:
   bool is_copy() const { return path_ == other_.data(); }
 
+ private:
   void divert(polder::WriteGuard& guard, int folder, int flags) {
     const int error = errno;
     stand_in_[0] = '\0';
@@ -128,6 +143,54 @@ ino_t inode_of(int folder, const char* path, int flags) {
   return is_file ? status.st_ino : 0;
 }
 
+// The C library declares that a path is never null, but some programs pass that to `statx`.
+bool has_name(const char* path) {
+  const char* volatile given = path;
+  return given != nullptr && path[0] != '\0';
+}
+
+Identity original_of(const Redirected& file, int folder, const char* path) {
+  struct stat status {};
+  const int error = errno;
+  if (file.is_copy()) NEXT(fstatat)(folder, path, &status, 0);
+  errno = error;
+  return {status.st_dev, status.st_ino};
+}
+
+Identity original_of(int descriptor) {
+  const OpenCopy& copy = open_copies[descriptor % open_copies.size()];
+  struct stat status {};
+  const bool holds =
+      copy.key != 0 && NEXT(fstat)(descriptor, &status) == 0 && key_of(status) == copy.key;
+  return holds ? copy.original : Identity();
+}
+
+int with_identity(int result, struct stat* status, Identity identity) {
+  if (result == 0 && identity.inode != 0) {
+    status->st_dev = identity.device;
+    status->st_ino = identity.inode;
+  }
+  return result;
+}
+
+int with_identity(int result, struct statx* status, Identity identity) {
+  if (result == 0 && identity.inode != 0) {
+    status->stx_dev_major = major(identity.device);
+    status->stx_dev_minor = minor(identity.device);
+    status->stx_ino = identity.inode;
+  }
+  return result;
+}
+
+auto examine(int folder, const char* path, int flags, auto* status, const auto& call) {
+  if ((flags & AT_EMPTY_PATH) != 0 && !has_name(path))
+    return with_identity(call(path), status, original_of(folder));
+  if ((flags & AT_SYMLINK_NOFOLLOW) != 0)
+    return call(Redirected(folder, path, kLooksAtName).path());
+  const Redirected file(Act::kStat, folder, path);
+  return with_identity(call(file.path()), status, original_of(file, folder, path));
+}
+
 int descriptor_of(int descriptor) { return descriptor; }
 int descriptor_of(FILE* stream) { return stream != nullptr ? ::fileno(stream) : -1; }
 void close_again(int descriptor) { ::close(descriptor); }
@@ -148,6 +211,11 @@ auto open_checked(Act act, int folder, const char* path, int flags, const auto& 
     }
     only_read[descriptor % only_read.size()] = act == Act::kUpdate;
     struct stat status {};
+    if (file.is_copy() && NEXT(fstat)(descriptor, &status) == 0) {
+      OpenCopy& copy = open_copies[descriptor % open_copies.size()];
+      copy.original = original_of(file, folder, path);
+      copy.key = key_of(status);
+    }
     if ((flags & O_CREAT) != 0 && ::fstat(descriptor, &status) == 0 && status.st_size == 0)
       begun[begun_count++ % begun.size()] = key_of(status);
     return opened;
@@ -246,22 +314,25 @@ FTS* fts_open(char* const* paths, int options, int (*compare)(const FTSENT**, co
 }
 
 int stat(const char* path, struct stat* status) noexcept {
-  return NEXT(stat)(Redirected(Act::kStat, path).path(), status);
+  return fstatat(AT_FDCWD, path, status, 0);
 }
 
-// Programs that were built against glibc 2.32 or older call this one.
+int fstat(int file, struct stat* status) noexcept {
+  return with_identity(NEXT(fstat)(file, status), status, original_of(file));
+}
+
+// Programs that were built against glibc 2.32 or older call these two.
 int __xstat(int /*version*/, const char* path, struct stat* status) { return stat(path, status); }
+int __fxstat(int /*version*/, int file, struct stat* status) { return fstat(file, status); }
 
 int fstatat(int folder, const char* path, struct stat* status, int flags) noexcept {
-  if ((flags & AT_SYMLINK_NOFOLLOW) != 0)
-    return NEXT(fstatat)(folder, Redirected(folder, path, kLooksAtName).path(), status, flags);
-  return NEXT(fstatat)(folder, Redirected(Act::kStat, folder, path).path(), status, flags);
+  return examine(folder, path, flags, status,
+                 [&](const char* used) { return NEXT(fstatat)(folder, used, status, flags); });
 }
 
 int statx(int folder, const char* path, int flags, unsigned mask, struct statx* status) noexcept {
-  if ((flags & AT_SYMLINK_NOFOLLOW) != 0)
-    return NEXT(statx)(folder, Redirected(folder, path, kLooksAtName).path(), flags, mask, status);
-  return NEXT(statx)(folder, Redirected(Act::kStat, folder, path).path(), flags, mask, status);
+  return examine(folder, path, flags, status,
+                 [&](const char* used) { return NEXT(statx)(folder, used, flags, mask, status); });
 }
 
 int access(const char* path, int mode) noexcept {
@@ -294,6 +365,7 @@ int renameat2(int from_folder, const char* from, int folder, const char* to,
   if (guard != nullptr && guard->divert_rename(from_folder, from, folder, to, others))
     return unless_done_before(
         NEXT(renameat2)(AT_FDCWD, others[0].data(), AT_FDCWD, others[1].data(), flags), ENOENT);
+  polder::input_socket::ask(Act::kRemove, from_folder, from, others[0]);
   const Redirected file(Act::kWrite, folder, to, kLooksAtName);
   return unless_done_before(NEXT(renameat2)(from_folder, from, folder, file.path(), flags), ENOENT);
 }
@@ -308,14 +380,15 @@ int rename(const char* from, const char* to) noexcept {
 
 int unlinkat(int folder, const char* path, int flags) noexcept {
   return unless_done_before(
-      NEXT(unlinkat)(folder, Redirected(folder, path, kRemoves).path(), flags), ENOENT);
+      NEXT(unlinkat)(folder, Redirected(Act::kRemove, folder, path, kRemoves).path(), flags),
+      ENOENT);
 }
 
 int unlink(const char* path) noexcept { return unlinkat(AT_FDCWD, path, 0); }
 int rmdir(const char* path) noexcept { return unlinkat(AT_FDCWD, path, AT_REMOVEDIR); }
 
 int remove(const char* path) noexcept {
-  return unless_done_before(NEXT(remove)(Redirected(AT_FDCWD, path, kRemoves).path()), ENOENT);
+  return unless_done_before(NEXT(remove)(Redirected(Act::kRemove, path, kRemoves).path()), ENOENT);
 }
 
 int truncate(const char* path, off_t length) noexcept {
@@ -377,5 +450,7 @@ asm(R"(
   also lstat64, lstat
   also truncate64, truncate
   also __xstat64, __xstat
+  also fstat64, fstat
+  also __fxstat64, __fxstat
   also fstatat64, fstatat
 )");

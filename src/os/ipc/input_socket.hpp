@@ -27,6 +27,7 @@ enum class Act : std::uint8_t {
   kUpdate,   // to read and write, with its content left as it is
   kWrite,
   kMakeFolder,
+  kRemove,
   kResolve,  // its links
   kLoad,     // as native code
   kRun,      // a worker's executable, by the path that it was started with

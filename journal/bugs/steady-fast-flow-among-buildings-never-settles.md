@@ -11,4 +11,4 @@ swings by 0.1 mm.
 
 **Cost.** As for the chutes.
 
-**Test.** None of its own.
+**Test.** `test_a_fast_flow_among_buildings_settles` in `tests/flood/test_steep_slope.py`.

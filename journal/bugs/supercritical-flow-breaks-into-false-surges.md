@@ -104,8 +104,7 @@ What failed:
 - A cap by the chute alone, without the ratio of depths, let a chain of pits in a diagonal valley slosh to 5.3 m, for 3.6 m.
 - Asking the next face to fall too cured that, but left peaks in such valleys higher than the ratio does.
 
-**Still so:** A sudden flow down a V-shaped valley at an angle to the grid, or down a jagged slope, can overshoot as it fills the hollows. Peaks in 18 such valleys are 19% lower
-than before the cure on average, and 5% higher in the worst. One of them, whose floor is a chain of pits 1.4 m deep, sloshes under a steady inflow, as it did before. Final depths on jagged slopes
+Valleys at an angle and jagged slopes [still overshot](hollows-overshoot-and-slosh.md). Final depths on jagged slopes
 are 2% greater than with the face's own fall.
 
 **Cost:** 4 bytes a cell, and a second reading of the terrain whenever a worker loads it. Wet cells took 9 to 38% more CPU time than with that cure, in three runs on a very busy host. Merewether takes 20,237 chosen steps. Digests change.

@@ -1,4 +1,4 @@
-# A weir passes too much (open for low crests and gentle ramps)
+# A weir passes too much
 
 **Found by** independent testing of the fix for fast flow, by a model.
 
@@ -8,16 +8,15 @@ the same case. So the head above a weir was about half of what it should be.
 **Cause.** Without advection, water loses no level as it speeds up onto the crest. The brink then passes a Froude number of 1.5 at
 the whole head, where real water passes 1 at two thirds of it.
 
-**Fix.** A face that climbs onto a sill passes at most critical flow for the head above that sill. The limit is whole where the sill is
+**First fix.** A face that climbed onto a sill passed at most critical flow for the head above that sill. The limit is whole where the sill is
 half of the giving cell's depth, and gone below 0.3 of it. With 1 m of head over a levee of 2 m, the flow over the formula's is:
 
 | rise in each cell of the river side | 2 m | 1 m | 0.67 m | 0.5 m | 0.3 m |
 |---|---|---|---|---|---|
 | before | 2.58 | 2.57 | 2.55 | 2.53 | 2.48 |
-| now | 1.00 | 1.07 | 1.27 | 1.90 | 2.48 |
+| after | 1.00 | 1.07 | 1.27 | 1.90 | 2.48 |
 
-**Still open.** A face sees only its own rise. So a crest that is reached by small steps, or is low beside its head, still passes too much.
-A cure probably needs a constant for each face that holds the height of the whole crest.
+A face saw only its own rise. So a crest that was reached by small steps, or was low beside its head, still passed too much.
 
 **What we tried.** The limit is q^2 = 8/27 g head^3 / D, where r is the head over the depth. The weirs have a given flow, and their heads
 are shares of the closed form's. The valleys are three V-shaped ones of 2 to 10%, at an angle to the grid.
@@ -34,8 +33,23 @@ are shares of the closed form's. The valleys are three V-shaped ones of 2 to 10%
 The first limit takes a valley's stair steps for weirs. We left out the crossing flow, since a river that runs along a levee would lift the limit there.
 That case was not run.
 
-**Cost.** Two more divisions at a face, which were not timed. Digests change. On two steep slopes that are jagged from cell to cell, the mean depth is 2 to 3%
-greater and the deepest hollow's 6 to 10%, while the greatest peak is the same. We have no true answer for those. Merewether stays 0.121 m from TUFLOW,
-is 0.257 m from observation for 0.254 m, and takes 20,243 chosen steps for 20,237.
+**Fix.** Each face has a constant, its crest (`apps/flood/core/bed_shape.cpp`). It holds the height above the ground up to 32 cells before it, which
+gives the speed of approach, and the angle to the grid. A face has a crest only where the steepest climb to its upper cell ends there. A valley's sides go
+on rising, so the limit can be the closed form's without touching them.
 
-**Test.** `test_a_crest_passes_critical_flow` in `tests/flood/test_weir.py`. `test_a_crest_after_a_ramp_passes_critical_flow` is the expected failure.
+| flow over the closed form's | first fix | now |
+|---|---|---|
+| 36 weirs along the grid, 0.1 to 2 m high, with rises of 0.03 to 2 m in a cell | 0.42 to 2.56 | 0.94 to 1.03, and 1.10 for one of 0.1 m under 1 m |
+| sheer levees at 10 to 45 degrees | 1.19 to 1.39 | 0.98 to 1.00 |
+| ramped ones at those angles, some with noise of 2 cm | 2.6 to 3.1 | 0.89 to 1.09 |
+
+Two things failed on the way. With the whole height for a hollow of one or two cells, a jagged slope of 5% stood 1.10 m deep, where the full equations have 0.69 m.
+With an eighth of it for each cell it stands at 0.84 m. And when a climb in any direction counted, a spur on Merewether's hillside was a weir. It sent
+the water round a house at 6.1 m/s, which the case's step refuses.
+
+A drowned weir loses no head but by friction, so it passes its free flow for longer than a real one. That was not measured.
+
+**Cost.** 4 bytes a cell, and a third reading of the terrain, with 33 cells around a worker's box. Digests change. With
+[the cure of hollows](hollows-overshoot-and-slosh.md), Merewether is 0.114 m from TUFLOW for 0.121 m and 0.233 m from observation for 0.257 m, in 20,401 chosen steps for 20,243.
+
+**Test.** `tests/flood/test_weir.py`, and `Weir` in `tests/flood_core/rough_ground_test.cpp`.

@@ -46,3 +46,41 @@ def test_fast_flow_has_its_normal_depth(tmp_path, froude):
 def test_a_front_does_not_overshoot(tmp_path, first_flow):
     final, greatest = run_down(tmp_path, 1, 0.03, 0.02, 2, first_flow)
     assert (greatest / final).max() < 1.1
+
+
+def run_over(folder, bed, settings, result):
+    write_raster(folder / "bed.tif", bed, (WEST, 2, 0, NORTH, 0, -2))
+    (folder / "scenario.toml").write_text(f'terrain = "bed.tif"\n{settings}')
+    run(program("polder-flood"), folder / "scenario.toml", "--out", folder / "out")
+    return read_raster(folder / "out" / f"{result}.tif")
+
+
+def test_a_fast_flow_among_buildings_settles(tmp_path):
+    y, x = np.mgrid[:40, :60] * 2
+    buildings = 5 * ((x // 10 % 5 == 1) & (y // 10 % 3 == 1))
+    bumps = 0.4 * (np.sin(x / 5 + np.cos(y / 4)) + np.sin(y / 6 + x / 9))
+    bed = 100 + bumps - 0.08 * x + 0.05 * abs(y - 40) + buildings
+    flow = f"""
+        [[outflow]]
+        edge = "east"
+        [[inflow]]
+        box = [{WEST}, {NORTH - 80}, {WEST + 2}, {NORTH}]
+        discharge = 40
+        """
+    depths = [
+        run_over(tmp_path, bed, f"manning = 0.02\nduration = {end}{flow}", "final_depth")
+        for end in (600, 601, 603, 607)
+    ]
+    assert np.ptp(depths, axis=0).max() < 0.01
+
+
+@pytest.mark.xfail(strict=True, reason="dam-break-on-a-slope-runs-too-fast")
+def test_a_dam_break_is_no_faster_than_with_no_friction(tmp_path):
+    slope, height, seconds = 0.05, 10, 10
+    beyond = np.tile(2.0 * np.arange(400) - 200, (2, 1))
+    lake = np.where(beyond < 0, height + slope * beyond, 0)
+    write_raster(tmp_path / "lake.tif", lake, (WEST, 2, 0, NORTH, 0, -2))
+    settings = f'manning = 0.02\nduration = {seconds}\ninitial_depth = "lake.tif"\n'
+    depths = run_over(tmp_path, 100 - slope * beyond, settings, "final_depth")
+    ritter = 2 * (9.81 * height) ** 0.5 * seconds + 9.81 * slope * seconds**2 / 2
+    assert beyond[depths > 0.01].max() < ritter

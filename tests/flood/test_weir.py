@@ -39,15 +39,6 @@ def share_of_the_formula(folder, rise):
     return abs(float(last["discharge"])) / (1.705 * HEAD**1.5 * ROWS * CELL)
 
 
-@pytest.mark.parametrize("rise", [2, 1])
+@pytest.mark.parametrize("rise", [2, 1, 0.3])
 def test_a_crest_passes_critical_flow(tmp_path, rise):
-    assert share_of_the_formula(tmp_path, rise) == pytest.approx(1, abs=0.1)
-
-
-def test_a_crest_after_a_ramp_is_no_chute(tmp_path):
-    assert 0.8 < share_of_the_formula(tmp_path, 0.3) < 2.9
-
-
-@pytest.mark.xfail(strict=True, reason="weir-passes-too-much")
-def test_a_crest_after_a_ramp_passes_critical_flow(tmp_path):
-    assert share_of_the_formula(tmp_path, 0.3) == pytest.approx(1, abs=0.2)
+    assert share_of_the_formula(tmp_path, rise) == pytest.approx(1, abs=0.05)

@@ -1,5 +1,6 @@
 #include "cluster/fields.hpp"
 
+#include "core/bed_shape.hpp"
 #include "core/requirements.hpp"
 
 namespace flood {
@@ -35,6 +36,7 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
       south_(stencil_.field<float>()),
       bed_(declare_constant(stencil_, problem, read_bed, kWall)),
       chutes_(declare_constant(stencil_, problem, read_chutes, 0.0F, polder::InSaves::kUnnamed)),
+      crests_(declare_constant(stencil_, problem, read_crests, 0.0F, polder::InSaves::kUnnamed)),
       uniform_roughness_(problem.manning * problem.manning),
       uniform_infiltration_(problem.infiltration),
       boxes_(job.list<Window>("boxes")) {
@@ -54,6 +56,7 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
 GroundView Fields::ground(const Slice& slice) const {
   GroundView ground{.bed = plane_of(slice.read(bed_), slice.box()),
                     .chutes = plane_of(slice.read(chutes_), slice.box()),
+                    .crests = plane_of(slice.read(crests_), slice.box()),
                     .uniform_roughness = uniform_roughness_,
                     .uniform_infiltration = uniform_infiltration_};
   if (roughness_) ground.roughness = plane_of(slice.read(*roughness_), slice.box());

@@ -43,6 +43,7 @@ class Fields {
   polder::Field<float> south_;
   polder::Constant<float> bed_;
   polder::Constant<float> chutes_;
+  polder::Constant<float> crests_;
   float uniform_roughness_;
   std::optional<polder::Constant<float>> roughness_;
   std::optional<polder::Constant<CoastPlace>> masks_;

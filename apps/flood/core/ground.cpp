@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/scheme.hpp"
+#include "core/bed_shape.hpp"
 
 namespace flood {
 namespace {
@@ -37,14 +37,6 @@ void fill(const Plane<T>& plane, T value) {
   }
 }
 
-// Of the face between a bed and the one that is `to_next` further on.
-float chute_after(const float* bed, Index to_next, float most_fall) {
-  const float fall = bed[0] - bed[to_next];
-  const float lead = fall > 0 ? bed[-to_next] - bed[0] : bed[2 * to_next] - bed[to_next];
-  const float most = std::clamp(scheme::kMostSteepening * lead, 0.0F, most_fall);
-  return std::clamp(fall, -most, most);
-}
-
 }  // namespace
 
 bool GroundView::has_mask_in(const Window& window) const {
@@ -60,25 +52,6 @@ bool has_masks(const Problem& problem) {
 }
 
 void read_bed(const Problem& problem, const Plane<float>& bed) { read_into(bed, problem.bed); }
-
-void read_chutes(const Problem& problem, const Plane<float>& chutes) {
-  const Window& window = chutes.window;
-  if (window.empty()) return;
-  const Index rows = kCellsAtOnce / window.columns() + 1;
-  const auto most_fall = static_cast<float>(scheme::kSteepestBed * problem.cell_size);
-  std::vector<float> heights;
-  for (Index top = window.top; top < window.bottom; top += rows) {
-    const Window band = window.rows_between(top, top + rows);
-    heights.assign(band.grown(2).size(), kWall);
-    const Plane<float> bed{heights.data(), band.grown(2)};
-    read_bed(problem, bed.part(problem.grid()));
-    for_each_cell(band, [&](Index row, Index column) {
-      const float* const here = bed.at(row, column);
-      *chutes.at(row, column) = scheme::pack_chutes(chute_after(here, 1, most_fall),
-                                                    chute_after(here, bed.stride, most_fall));
-    });
-  }
-}
 
 void read_roughness(const Problem& problem, const Plane<float>& roughness) {
   for_each_row(problem.manning_field, roughness.window,
@@ -131,16 +104,19 @@ void read_earlier_peaks(const Problem& problem, const Peaks& peaks, const Hazard
 Ground::Ground(const Problem& problem, const Window& window)
     : bed_(window, 1),
       chutes_(window, 1),
+      crests_(window, 1),
       roughness_(problem.manning_field ? window : Window{}, 1),
       infiltration_(problem.infiltration_field ? window : Window{}, 1),
       masks_(has_masks(problem) ? window.size() : 0),
       view_{.bed = bed_.plane(0),
             .chutes = chutes_.plane(0),
+            .crests = crests_.plane(0),
             .uniform_roughness = problem.manning * problem.manning,
             .uniform_infiltration = problem.infiltration} {
   fill(bed_.plane(0), kWall);
   read_bed(problem, bed_.plane(0).part(problem.grid()));
   read_chutes(problem, chutes_.plane(0).part(problem.grid()));
+  read_crests(problem, crests_.plane(0).part(problem.grid()));
   if (problem.manning_field) {
     read_roughness(problem, roughness_.plane(0).part(problem.grid()));
     view_.roughness = roughness_.plane(0);

@@ -11,7 +11,8 @@ namespace flood {
 // What never changes about some cells. Beyond the grid they are walls.
 struct GroundView {
   Plane<const float> bed;
-  Plane<const float> chutes;     // as scheme::pack_chutes, with the bed's stride
+  Plane<const float> chutes;     // as scheme::pack_faces, with the bed's stride
+  Plane<const float> crests;     // likewise
   Plane<const float> roughness;  // Manning's n squared, with the bed's stride. Absent if uniform
   float uniform_roughness = 0;
   Plane<const CoastPlace> masks;    // by the last level whose mask has a cell. Absent with none
@@ -30,7 +31,6 @@ bool has_masks(const Problem& problem);
 
 // Each sets the whole window of the plane, which lies inside the grid.
 void read_bed(const Problem& problem, const Plane<float>& bed);
-void read_chutes(const Problem& problem, const Plane<float>& chutes);
 void read_roughness(const Problem& problem, const Plane<float>& roughness);
 void read_infiltration(const Problem& problem, const Plane<float>& rates);
 void read_masks(const Problem& problem, const Plane<CoastPlace>& masks);
@@ -54,6 +54,7 @@ class Ground {
  private:
   PlaneBuffer bed_;
   PlaneBuffer chutes_;
+  PlaneBuffer crests_;
   PlaneBuffer roughness_;
   PlaneBuffer infiltration_;
   std::vector<CoastPlace> masks_;

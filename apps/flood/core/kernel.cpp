@@ -28,6 +28,7 @@ class Row {
   HWY_INLINE Row(const GroundView& ground, const WaterView& old, Index row, Index column)
       : bed_(ground.bed.at(row, column)),
         chutes_(ground.chutes.at(row, column)),
+        crests_(ground.crests.at(row, column)),
         roughness_(kUniform ? nullptr : ground.roughness.at(row, column)),
         uniform_roughness_(ground.uniform_roughness),
         ground_stride_(ground.bed.stride),
@@ -40,6 +41,7 @@ class Row {
     Row row = *this;
     row.bed_ += ground_stride_;
     row.chutes_ += ground_stride_;
+    row.crests_ += ground_stride_;
     if constexpr (!kUniform) row.roughness_ += ground_stride_;
     row.depth_ += stride_;
     row.east_ += stride_;
@@ -53,6 +55,7 @@ class Row {
   HWY_INLINE void fetch_ahead(Index at) const {
     hwy::Prefetch(bed_ + 2 * ground_stride_ + at);
     hwy::Prefetch(chutes_ + ground_stride_ + at);
+    hwy::Prefetch(crests_ + ground_stride_ + at);
     hwy::Prefetch(depth_ + 2 * stride_ + at);
     hwy::Prefetch(east_ + 2 * stride_ + at);
     hwy::Prefetch(south_ + stride_ + at);
@@ -68,16 +71,17 @@ class Row {
     const float* north = south_ - stride_;
     const Vector crossing =
         (load(north + at) + load(south_ + at)) + (load(north + at + 1) + load(south_ + at + 1));
-    return forces_on(step, load(east_ + at), east_chute(load(chutes_ + at)), load(bed_ + at),
-                     load(bed_ + at + 1), depth(at), depth(at + 1), crossing,
-                     friction(step, at, 1));
+    return forces_on(step, load(east_ + at), east_half(load(chutes_ + at)),
+                     east_half(load(crests_ + at)), load(bed_ + at), load(bed_ + at + 1), depth(at),
+                     depth(at + 1), crossing, friction(step, at, 1));
   }
 
   HWY_INLINE Forces south_forces(const scheme::Coefficients& step, Index at) const {
     const float* below = east_ + stride_;
     const Vector crossing =
         (load(east_ + at - 1) + load(east_ + at)) + (load(below + at - 1) + load(below + at));
-    return forces_on(step, load(south_ + at), south_chute(load(chutes_ + at)), load(bed_ + at),
+    return forces_on(step, load(south_ + at), south_half(load(chutes_ + at)),
+                     south_half(load(crests_ + at)), load(bed_ + at),
                      load(bed_ + ground_stride_ + at), depth(at), depth(at + stride_), crossing,
                      friction(step, at, ground_stride_));
   }
@@ -98,6 +102,7 @@ class Row {
 
   const float* bed_;
   const float* chutes_;
+  const float* crests_;
   const float* roughness_;
   float uniform_roughness_;
   Index ground_stride_;
@@ -114,9 +119,11 @@ class Outskirts {
  public:
   HWY_INLINE Outskirts(const GroundView& ground, const WaterView& old, const Water& next,
                        const Window& box)
-      : planes_{old.depth,  old.east,      old.south,
-                next.depth, next.east,     next.south,
-                ground.bed, ground.chutes, ground.is_uniform() ? ground.bed : ground.roughness},
+      : planes_{old.depth,     old.east,
+                old.south,     next.depth,
+                next.east,     next.south,
+                ground.bed,    ground.chutes,
+                ground.crests, ground.is_uniform() ? ground.bed : ground.roughness},
         box_(box),
         column_(box.left - kLineCells),
         cells_each_row_((box.columns() / kLineCells / box.rows() + 1) * kLineCells) {}
@@ -137,7 +144,7 @@ class Outskirts {
     }
   }
 
-  std::array<Plane<const float>, 2 * Water::kPlaneCount + 3> planes_;
+  std::array<Plane<const float>, 2 * Water::kPlaneCount + 4> planes_;
   Window box_;
   Index column_;
   Index cells_each_row_;

@@ -24,10 +24,12 @@ scheme::Face Reference::step_face(const scheme::Coefficients& step, const Water&
                         southward ? *old.east.at(y, x - 1) + *old.east.at(y, x)
                                   : *old.south.at(y - 1, x) + *old.south.at(y, x)};
   };
-  const float chutes = *ground().chutes.at(row, column);
+  const auto half = [&](const Plane<const float>& faces) {
+    const float both = *faces.at(row, column);
+    return southward ? scheme::south_half(both) : scheme::east_half(both);
+  };
   return scheme::step_face(step, *(southward ? old.south : old.east).at(row, column),
-                           southward ? scheme::south_chute(chutes) : scheme::east_chute(chutes),
-                           side(row, column),
+                           half(ground().chutes), half(ground().crests), side(row, column),
                            southward ? side(row + 1, column) : side(row, column + 1));
 }
 

@@ -66,14 +66,28 @@ HWY_INLINE Vector grain_scale(Vector depth) {
                  hn::BitCast(Wide(), hn::Set(bits, scheme::kExponentBits)));
 }
 
-HWY_INLINE Vector east_chute(Vector chutes) {
+HWY_INLINE Vector east_half(Vector faces) {
   const hn::RebindToUnsigned<Wide> bits;
-  return hn::And(chutes, hn::BitCast(Wide(), hn::Set(bits, scheme::kUpperHalf)));
+  return hn::And(faces, hn::BitCast(Wide(), hn::Set(bits, scheme::kUpperHalf)));
 }
 
-HWY_INLINE Vector south_chute(Vector chutes) {
+HWY_INLINE Vector south_half(Vector faces) {
   const hn::RebindToUnsigned<Wide> bits;
-  return hn::BitCast(Wide(), hn::ShiftLeft<scheme::kChuteBits>(hn::BitCast(bits, chutes)));
+  return hn::BitCast(Wide(), hn::ShiftLeft<scheme::kHalfBits>(hn::BitCast(bits, faces)));
+}
+
+// With no crest, r is 1 and this is infinite.
+HWY_INLINE Vector squared_speed_onto(Vector crest, Vector head, Vector giver) {
+  const hn::RebindToSigned<Wide> bits;
+  const Vector width_bits = hn::BitCast(Wide(), hn::Set(bits, scheme::kWidthBits));
+  const Vector squared_width = hn::ConvertTo(Wide(), hn::BitCast(bits, hn::And(crest, width_bits)) +
+                                                         hn::Set(bits, scheme::kWidthUnit)) *
+                               all(scheme::kWidthScale);
+  const Vector r = head / (head + hn::AndNot(width_bits, crest));
+  const Vector r2 = r * r;
+  const Vector r8 = (r2 * r2) * (r2 * r2);
+  return (all(2 * scheme::kWeirSquaredSpeed) * squared_width) * (head * head * head) /
+         (((all(2) - r2) - r8 * r8) * (giver * giver));
 }
 
 // As scheme::Face.
@@ -85,21 +99,24 @@ struct Faces {
 
 // The first half of scheme::step_face.
 struct Forces {
-  // Both may be no number at all where the face is dry.
+  // All may be no number at all where the face is dry.
   Vector pushed;
   Vector most_squared_speed;
+  Vector new_share;
+  Vector current;
   hn::Mask<Wide> wet;
 };
 
 // `crossing` is the sum of both sides', and `friction` that of their roughness, times the step's.
-HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vector chute, Vector bed,
-                            Vector next_bed, Vector depth, Vector next_depth, Vector crossing,
-                            Vector friction) {
+HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vector chute,
+                            Vector crest, Vector bed, Vector next_bed, Vector depth,
+                            Vector next_depth, Vector crossing, Vector friction) {
   const Vector level = bed + depth;
   const Vector next_level = next_bed + next_depth;
   const Vector deeper = hn::Max(depth, next_depth);
   const Vector face = hn::Min(hn::Max(level, next_level) - hn::Max(bed, next_bed), deeper);
-  const Vector drag = hn::Sqrt(fused(crossing * all(0.0625F), crossing, flow * flow)) * friction;
+  const Vector speed = hn::Sqrt(crossing * all(0.0625F) * crossing + flow * flow);
+  const Vector drag = speed * friction;
   const Vector power = scaled_power(face);
   const Vector upper = hn::IfThenElse(bed > next_bed, depth, next_depth);
   const Vector lower = hn::IfThenElse(bed > next_bed, next_depth, depth);
@@ -108,28 +125,28 @@ HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vecto
   const Vector per_both = all(1) / (depth + next_depth);
   const Vector front = hn::Min(normal_per_fall * (fall + fall), all(step.cap * step.cap)) *
                        ((upper - lower) * per_both);
-  const Vector half_current = flow * per_both;
+  const Vector half_current =
+      hn::Min(speed * per_both, hn::Max(hn::Abs(flow) * per_both, all(0.5F * step.cap)));
   const Vector haste = hn::Max(half_current * half_current, all(0.25F) * front) * per_both;
-  const Vector gravity = all(step.gravity) * hn::Max(haste * all(scheme::kHaste), all(1));
-  const Vector force = fused(face * (next_level - level), power, drag * flow) /
-                       fused(drag, gravity + gravity, power);
+  const Vector of_waves = all(step.gravity) * hn::Max(haste * all(scheme::kHaste), all(1));
+  const Vector of_kept = all(scheme::kNewShare) * of_waves;
+  const Vector of_lead = hn::Min(all(scheme::kViscosity) * half_current * per_both,
+                                 all(step.room) * per_both - all(0.5F) * of_kept);
+  const Vector gravity = hn::Max(of_waves, of_kept + of_lead);
+  const Vector force =
+      (face * (next_level - level) * power + drag * flow) / (drag * (gravity + gravity) + power);
   const Vector evenness = upper / hn::Max(lower, all(step.dry_depth));
-  const Vector share = hn::Min(hn::Max(fused(all(scheme::kShareOfEven), evenness, all(-1)), all(0)),
+  const Vector share = hn::Min(hn::Max(all(scheme::kShareOfEven) * evenness - all(1), all(0)),
                                all(scheme::kMostShare));
-  const Vector pushed = fused_minus(gravity, force, flow);
+  const Vector pushed = flow - gravity * force;
   const Vector ahead = hn::IfThenElse(pushed > all(0), chute, hn::Neg(chute));
   const Vector giver = hn::IfThenElse(pushed > all(0), depth, next_depth);
-  const Vector sill =
-      hn::Max(hn::IfThenElse(pushed > all(0), next_bed - bed, bed - next_bed), all(0));
-  const Vector open = hn::Max(all(1) - sill / hn::Max(giver, all(step.dry_depth)), all(0));
-  const Vector cube = open * open * open;
-  const Vector over_sill =
-      all(scheme::kWeirSquaredSpeed) * cube /
-      hn::Max(all(1) - all(scheme::kApproach) * cube * cube, all(scheme::kLeastDivisor));
+  const auto falls = hn::Xor(pushed > all(0), next_bed > bed);
+  const Vector onto_crest = squared_speed_onto(hn::IfThenZeroElse(falls, crest), face, giver);
   return {pushed,
-          hn::Max(giver * hn::Min(over_sill, all(scheme::kMostSquaredSpeed)),
+          hn::Max(hn::Min(onto_crest, giver * all(scheme::kMostSquaredSpeed)),
                   (share * share) * (normal_per_fall * ahead)),
-          face >= all(step.dry_depth)};
+          of_kept / gravity, flow - of_waves * force, face >= all(step.dry_depth)};
 }
 
 HWY_INLINE Faces apply(const scheme::Coefficients& step, const Forces& forces, Vector flow,
@@ -140,11 +157,12 @@ HWY_INLINE Faces apply(const scheme::Coefficients& step, const Forces& forces, V
   const Vector most = giver * hn::Min(most_speed, all(step.cap));
   const Vector capped = hn::Min(hn::Max(pushed, hn::Neg(most)), most);
   const Vector rounder = all(1.5F) * grain_scale(hn::Max(depth, next_depth));
-  const Vector kept =
-      fused(capped, all(scheme::kNewShare), fused(flow, all(scheme::kOldShare), all(step.rounder)));
+  const Vector kept = (capped - flow) * forces.new_share + (flow + all(step.rounder));
   return {hn::IfThenElseZero(forces.wet, kept - all(step.rounder)),
           fused(capped, all(step.continuity), rounder) - rounder,
-          hn::Min(hn::Abs(pushed) / hn::Max(giver, all(step.dry_depth)), most_speed)};
+          hn::Min(hn::Abs(hn::IfThenElseZero(forces.wet, forces.current)) /
+                      hn::Max(giver, all(step.dry_depth)),
+                  most_speed)};
 }
 
 }  // namespace flood::kernel::HWY_NAMESPACE

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <cstdint>
+#include <limits>
 
 // The local inertial scheme (Bates 2010), one face at a time. The vector kernel repeats these
 // operations in this order. Each is exactly rounded, so all processors give the same bits.
@@ -16,10 +17,15 @@ inline constexpr double kGravity = 9.81;
 // the step. That damps ripples a few cells long, and leaves a steady flow exactly as it is.
 inline constexpr double kLead = 1.0 / 32;
 inline constexpr float kNewShare = static_cast<float>(1 / (1 + kLead));
-inline constexpr float kOldShare = 1 - kNewShare;
 
 // Waves are stable while they cross at most (2 + 4 kLead)^(-1/2) of a cell in a step.
 inline constexpr double kWaveLimit = 0.68;
+
+// With no advection, nothing takes energy out of a bore or of a jet into a hollow. So in a current
+// the lead grows to that of a viscosity of twice its speed times the cell's size, as far as the
+// waves leave room in the step. No step is shortened for it.
+inline constexpr float kViscosity = 8;
+inline constexpr double kRoom = 0.46;
 
 // A face takes at most this much of a cell's water in a step, so no depth can fall below zero.
 inline constexpr double kFlowLimit = 0.25;
@@ -29,13 +35,11 @@ inline constexpr double kFlowLimit = 0.25;
 inline constexpr double kMostFroude = 1.5;
 inline constexpr float kMostSquaredSpeed = static_cast<float>(kMostFroude * kMostFroude * kGravity);
 
-// Water that climbs onto a sill passes at most critical flow for its head there, as over a
-// broad-crested weir: q^2 = 8/27 g head^3. Dividing that by 1 - kApproach (head / depth)^6 stands
-// for the speed of approach. It also lifts this limit where the sill is under 0.3 of the depth, as
-// the stair steps of a valley at an angle to the grid are.
+// Water that climbs onto a crest passes at most critical flow for its head there, as over a
+// broad-crested weir: q^2 = 8/27 g head^3. The speed of approach divides that by 1 - r^2 / 2, where
+// r is the head over the depth before the crest. Taking away r^16 / 2 as well lifts the limit for a
+// bump of under a tenth of that depth, and where there is no crest.
 inline constexpr float kWeirSquaredSpeed = static_cast<float>(8 * kGravity / 27);
-inline constexpr float kApproach = 8.5F;
-inline constexpr float kLeastDivisor = 1.0F / 32;
 
 // Down a slope a current may pass kMostFroude, up to a share of its normal speed: Manning's for the
 // face's chute. The share is kShareOfEven times the upper cell's depth over the lower one's,
@@ -52,7 +56,8 @@ inline constexpr double kSteepestBed = 0.5;  // beyond which water falls rather 
 // the equations' own waves. So fast water has as much less inertia as keeps their squared speed at
 // this many times the current's. A steady flow stays as it is. The number suffices at any angle to
 // the grid, and within kFlowLimit it keeps the waves within kWaveLimit. This current is the flow
-// over the mean of both depths: by the greater, a front would heap up.
+// over the mean of both depths: by the greater, a front would heap up. The flow at right angles
+// counts too, up to the step's cap, or a valley's water would swing from side to side.
 //
 // A face that a front has just reached would gather speed from rest, while the water behind it
 // piles up. So on a slope, the squared current is at least twice that of the normal speed, times
@@ -117,6 +122,7 @@ struct Coefficients {
         cap(static_cast<float>(kFlowLimit * cell_size / time_step)),
         most_fall(static_cast<float>(kSteepestBed * cell_size)),
         continuity(static_cast<float>(time_step / cell_size)),
+        room(static_cast<float>(kRoom * cell_size / time_step)),
         rounder(flow_rounder(time_step)) {}
 
   float dry_depth;
@@ -125,6 +131,7 @@ struct Coefficients {
   float cap;         // the fastest current that the step can carry
   float most_fall;   // of the bed, from one cell to the next
   float continuity;  // dt / dx
+  float room;        // the most for `gravity` as a viscosity, times the sum of both depths
   float rounder;
 };
 
@@ -136,19 +143,51 @@ struct Side {
   float crossing = 0;   // the sum of the cell's two flows at right angles to the face's
 };
 
-// The chutes of a cell's east and south faces share one float. Each keeps its upper half.
-inline constexpr int kChuteBits = 16;
-inline constexpr std::uint32_t kUpperHalf = ~0U << kChuteBits;
+// The constants of a cell's east and south faces share one float. Each keeps its upper half.
+inline constexpr int kHalfBits = 16;
+inline constexpr std::uint32_t kUpperHalf = ~0U << kHalfBits;
 
-inline float pack_chutes(float east, float south) {
+inline float pack_faces(float east, float south) {
   return std::bit_cast<float>((std::bit_cast<std::uint32_t>(east) & kUpperHalf) |
-                              (std::bit_cast<std::uint32_t>(south) >> kChuteBits));
+                              (std::bit_cast<std::uint32_t>(south) >> kHalfBits));
 }
-inline float east_chute(float chutes) {
-  return std::bit_cast<float>(std::bit_cast<std::uint32_t>(chutes) & kUpperHalf);
+inline float east_half(float faces) {
+  return std::bit_cast<float>(std::bit_cast<std::uint32_t>(faces) & kUpperHalf);
 }
-inline float south_chute(float chutes) {
-  return std::bit_cast<float>(std::bit_cast<std::uint32_t>(chutes) << kChuteBits);
+inline float south_half(float faces) {
+  return std::bit_cast<float>(std::bit_cast<std::uint32_t>(faces) << kHalfBits);
+}
+
+// The top of a weir or a levee, as water that climbs a face meets it.
+struct Crest {
+  float height = 0;         // m, above the ground before it. 0 if the face has none
+  float squared_width = 1;  // of the crest's length over the face's, which is less at an angle
+};
+
+// In a half, the width takes the height's last four bits, and counts sixteenths from 1.
+inline constexpr std::uint32_t kWidthUnit = 1U << kHalfBits;
+inline constexpr std::uint32_t kWidthBits = 15 * kWidthUnit;
+inline constexpr float kWidthScale = 1.0F / (16 * kWidthUnit);
+
+inline float pack_crest(const Crest& crest) {
+  const auto width = static_cast<std::uint32_t>(std::lround(16 * crest.squared_width) - 1);
+  return std::bit_cast<float>((std::bit_cast<std::uint32_t>(crest.height) & ~kWidthBits) |
+                              width * kWidthUnit);
+}
+inline Crest unpack_crest(float half) {
+  const auto bits = std::bit_cast<std::uint32_t>(half);
+  return {std::bit_cast<float>(bits & ~kWidthBits),
+          static_cast<float>((bits & kWidthBits) + kWidthUnit) * kWidthScale};
+}
+
+// The greatest squared speed, in the cell that gives it, of water that climbs onto a crest.
+inline float squared_speed_onto(const Crest& crest, float head, float giver) {
+  if (crest.height == 0) return std::numeric_limits<float>::infinity();
+  const float r = head / (head + crest.height);
+  const float r2 = r * r;
+  const float r8 = (r2 * r2) * (r2 * r2);
+  return (2 * kWeirSquaredSpeed * crest.squared_width) * (head * head * head) /
+         (((2 - r2) - r8 * r8) * (giver * giver));
 }
 
 // What a step does at a face.
@@ -159,11 +198,12 @@ struct Face {
 };
 
 // `flow` is the old flow from `here` to `next`, and `chute` is in m, downward in that direction.
+// `crest` is as pack_crest.
 //
 // Friction is implicit, by one step of Newton's method from the old flow. So a steady flow does not
 // depend on the time step, and a thin, fast one does not swing from step to step.
-inline Face step_face(const Coefficients& step, float flow, float chute, const Side& here,
-                      const Side& next) {
+inline Face step_face(const Coefficients& step, float flow, float chute, float crest,
+                      const Side& here, const Side& next) {
   const float level = here.bed + here.depth;
   const float next_level = next.bed + next.depth;
   const float deeper = std::max(here.depth, next.depth);
@@ -172,7 +212,7 @@ inline Face step_face(const Coefficients& step, float flow, float chute, const S
   if (face < step.dry_depth) return {};
 
   const float crossing = here.crossing + next.crossing;
-  const float speed = std::sqrt(std::fma(crossing * 0.0625F, crossing, flow * flow));
+  const float speed = std::sqrt(crossing * 0.0625F * crossing + flow * flow);
   const float friction = (here.roughness + next.roughness) * step.friction;
   const float drag = speed * friction;
   const float power = scaled_power(face);
@@ -183,30 +223,33 @@ inline Face step_face(const Coefficients& step, float flow, float chute, const S
   const float per_both = 1 / (here.depth + next.depth);
   const float front =
       std::min(normal_per_fall * (fall + fall), step.cap * step.cap) * ((upper - lower) * per_both);
-  const float half_current = flow * per_both;
+  const float half_current =
+      std::min(speed * per_both, std::max(std::abs(flow) * per_both, 0.5F * step.cap));
   const float haste = std::max(half_current * half_current, 0.25F * front) * per_both;
-  const float gravity = step.gravity * std::max(haste * kHaste, 1.0F);
-  const float force = std::fma(face * (next_level - level), power, drag * flow) /
-                      std::fma(drag, gravity + gravity, power);
-  const float pushed = std::fma(-gravity, force, flow);
+  const float of_waves = step.gravity * std::max(haste * kHaste, 1.0F);
+  const float of_kept = kNewShare * of_waves;
+  const float of_lead =
+      std::min(kViscosity * half_current * per_both, step.room * per_both - 0.5F * of_kept);
+  const float gravity = std::max(of_waves, of_kept + of_lead);
+  const float force =
+      (face * (next_level - level) * power + drag * flow) / (drag * (gravity + gravity) + power);
+  const float pushed = flow - gravity * force;
 
   const float giver = pushed > 0 ? here.depth : next.depth;
   const float evenness = upper / std::max(lower, step.dry_depth);
-  const float share = std::clamp(std::fma(kShareOfEven, evenness, -1.0F), 0.0F, kMostShare);
-  const float sill = std::max(pushed > 0 ? next.bed - here.bed : here.bed - next.bed, 0.0F);
-  const float open = std::max(1 - sill / std::max(giver, step.dry_depth), 0.0F);
-  const float cube = open * open * open;
-  const float over_sill =
-      kWeirSquaredSpeed * cube / std::max(1 - kApproach * cube * cube, kLeastDivisor);
+  const float share = std::clamp(kShareOfEven * evenness - 1, 0.0F, kMostShare);
+  const bool climbs = (pushed > 0) == (next.bed > here.bed);
+  const float onto_crest = squared_speed_onto(unpack_crest(climbs ? crest : 0), face, giver);
   const float most_speed =
-      std::sqrt(std::max(giver * std::min(over_sill, kMostSquaredSpeed),
+      std::sqrt(std::max(std::min(onto_crest, giver * kMostSquaredSpeed),
                          (share * share) * (normal_per_fall * (pushed > 0 ? chute : -chute))));
   const float most = giver * std::min(most_speed, step.cap);
   const float capped = std::clamp(pushed, -most, most);
-  const float kept = std::fma(capped, kNewShare, std::fma(flow, kOldShare, step.rounder));
+  const float kept = (capped - flow) * (of_kept / gravity) + (flow + step.rounder);
   const float rounder = 1.5F * grain_scale(deeper);
-  return {kept - step.rounder, std::fma(capped, step.continuity, rounder) - rounder,
-          std::min(std::abs(pushed) / std::max(giver, step.dry_depth), most_speed)};
+  return {
+      kept - step.rounder, std::fma(capped, step.continuity, rounder) - rounder,
+      std::min(std::abs(flow - of_waves * force) / std::max(giver, step.dry_depth), most_speed)};
 }
 
 }  // namespace flood::scheme

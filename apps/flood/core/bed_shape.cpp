@@ -1,0 +1,103 @@
+#include "core/bed_shape.hpp"
+
+#include <algorithm>
+
+#include "core/ground.hpp"
+#include "core/scheme.hpp"
+
+namespace flood {
+namespace {
+
+constexpr Index kCellsAtOnce = 1 << 18;
+
+constexpr Index kLongestRamp = 32;
+constexpr Index kTopCells = 4;  // over which a climb must level off
+
+// A hollow that is shorter holds no still pool, and fast water skims it.
+constexpr Index kShortestPool = 8;
+
+// A face that lies across a levee's side carries the river, and no overflow.
+constexpr float kLeastSquaredWidth = 0.3F;
+
+// `of_face(a cell's bed, the way to the face's other cell, the way at right angles)` may look
+// `reach` cells away.
+template <class OfFace>
+void read_faces(const Problem& problem, const Plane<float>& faces, Index reach, OfFace of_face) {
+  const Window& window = faces.window;
+  if (window.empty()) return;
+  const Index rows = std::max(kCellsAtOnce / window.columns(), 2 * reach);
+  std::vector<float> heights;
+  for (Index top = window.top; top < window.bottom; top += rows) {
+    const Window band = window.rows_between(top, top + rows);
+    heights.assign(band.grown(reach).size(), kWall);
+    const Plane<float> bed{heights.data(), band.grown(reach)};
+    read_bed(problem, bed.part(problem.grid()));
+    for_each_cell(band, [&](Index row, Index column) {
+      const float* const here = bed.at(row, column);
+      *faces.at(row, column) =
+          scheme::pack_faces(of_face(here, 1, bed.stride), of_face(here, bed.stride, 1));
+    });
+  }
+}
+
+// The lower ground that leads up to a cell.
+struct Ramp {
+  Index cells = 0;
+  float height = 0;
+  float rise = 0;  // the steepest mean, in each cell
+};
+
+Ramp ramp_to(const float* bed, Index onward, Index most_cells = kLongestRamp) {
+  Ramp ramp;
+  for (Index cells = 1; cells <= most_cells; ++cells) {
+    const float height = bed[0] - bed[-cells * onward];
+    if (height < 0) break;
+    ramp = {cells, std::max(ramp.height, height),
+            std::max(ramp.rise, height / static_cast<float>(cells))};
+  }
+  return ramp;
+}
+
+// Whether the steepest climb to a cell ends there. The side of a valley or of a hill goes on
+// rising, so its stair steps and spurs are no weirs.
+bool is_top(const float* bed, Index along, Index aside) {
+  float steepest = 0;
+  float beyond = 0;
+  for (const Index onward : {along, -along, aside, -aside}) {
+    const float rise = ramp_to(bed, onward, kTopCells).rise;
+    if (rise <= steepest) continue;
+    steepest = rise;
+    beyond = bed[onward] - bed[0];
+  }
+  return beyond < steepest / 2;
+}
+
+float crest_after(const float* bed, Index to_next, Index aside) {
+  const Index up = bed[0] < bed[to_next] ? to_next : -to_next;
+  const float* const sill = up > 0 ? bed + to_next : bed;
+  if (bed[0] == bed[to_next] || *sill >= kWall || !is_top(sill, up, aside))
+    return scheme::pack_crest({});
+  const Ramp ramp = ramp_to(sill, up);
+  const float askew = std::max(ramp_to(sill, aside).rise, ramp_to(sill, -aside).rise) / ramp.rise;
+  const float pool = static_cast<float>(std::min(ramp.cells, kShortestPool)) / kShortestPool;
+  return scheme::pack_crest(
+      {ramp.height * pool, std::max(1 / (1 + askew * askew), kLeastSquaredWidth)});
+}
+
+}  // namespace
+
+void read_chutes(const Problem& problem, const Plane<float>& chutes) {
+  const auto most_fall = static_cast<float>(scheme::kSteepestBed * problem.cell_size);
+  read_faces(problem, chutes, 2, [&](const float* bed, Index to_next, Index) {
+    const float fall = bed[0] - bed[to_next];
+    const float lead = fall > 0 ? bed[-to_next] - bed[0] : bed[2 * to_next] - bed[to_next];
+    const float most = std::clamp(scheme::kMostSteepening * lead, 0.0F, most_fall);
+    return std::clamp(fall, -most, most);
+  });
+}
+
+void read_crests(const Problem& problem, const Plane<float>& crests) {
+  read_faces(problem, crests, kLongestRamp + 1, crest_after);
+}
+
+}  // namespace flood

@@ -1,0 +1,145 @@
+// Weirs pass what the closed form does, and hollows fill with no overshoot.
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numbers>
+
+#include "answer.hpp"
+
+namespace flood {
+namespace {
+
+// In m2/s, over a broad crest, with the speed of approach.
+double weir_flow(double head, double height) {
+  double flow = 0;
+  for (int round = 0; round < 100; ++round) {
+    flow = 1.705 * std::pow(head + std::pow(flow / (head + height), 2) / (2 * 9.81), 1.5);
+  }
+  return flow;
+}
+
+// Cells along and across a line at this angle to the rows, which passes the given cell.
+std::pair<double, double> turned(double degrees, double row, double column) {
+  const double angle = degrees * std::numbers::pi / 180;
+  return {column * std::cos(angle) + row * std::sin(angle),
+          row * std::cos(angle) - column * std::sin(angle)};
+}
+
+TEST(Weir, HasTheHeadOfTheClosedFormAtAnyHeightAndRamp) {
+  for (const auto& [height, rise] : {std::pair(2.0, 0.3), {2, 0.1}, {0.5, 0.5}, {0.2, 0.2}}) {
+    for (const double head : {0.3, 1.0}) {
+      Problem problem = fed(slope_of(0, 2, 50, 1500), Series::constant(weir_flow(head, height)));
+      problem.manning = 0.015F;
+      problem.bed = field_of([height = height, rise = rise](Index, Index column) {
+        return column > 33 ? -0.1 * column
+                           : std::max(0.0, height - rise * std::max<Index>(30 - column, 0));
+      });
+      EXPECT_NEAR((Answer(problem).cells[9].depth - height) / head, 1, 0.04)
+          << height << " " << rise << " " << head;
+    }
+  }
+}
+
+TEST(Weir, AtAnAngleToTheGridPassesByItsTrueLength) {
+  constexpr Index kSide = 50;
+  for (const double degrees : {10, 25, 45}) {
+    for (const double rise : {9.0, 0.5}) {
+      const auto place = [=](Index row, Index column) {
+        return turned(degrees, row - 24.7, column - 24.7);
+      };
+      const Field river =
+          field_of([=](Index row, Index column) { return place(row, column).first < -8; });
+      Problem problem{.rows = kSide, .columns = kSide, .cell_size = 2, .manning = 0.02F};
+      problem.bed = field_of([=](Index row, Index column) {
+        const double beyond = place(row, column).first;
+        return std::max(0.0, 2 - rise * std::max(std::abs(beyond) - 1, 0.0)) -
+               0.1 * std::max(beyond, 0.0);
+      });
+      problem.duration = 100;
+      problem.levels = {{.mask = river, .points = {{Series::constant(2.6)}}}};
+      problem.outflows = {Edge::kEast, Edge::kSouth};
+      const Answer answer(problem);
+      double flow = 0;
+      for_each_cell({1, 1, kSide, kSide}, [&](Index row, Index column) {
+        const auto [beyond, along] = place(row, column);
+        if (beyond <= 0 || std::abs(along) >= 15) return;
+        const Index cell = row * kSide + column;
+        if (place(row, column - 1).first <= 0) flow += answer.cells[cell - 1].east;
+        if (place(row - 1, column).first <= 0) flow += answer.cells[cell - kSide].south;
+      });
+      EXPECT_NEAR(flow / 30 / weir_flow(0.6, 2), 1, 0.1) << degrees << " " << rise;
+    }
+  }
+}
+
+// The greatest peak above a final depth, and the greatest difference between two final depths a few
+// seconds apart. Both are shares of the deepest water, away from the inflow and the edges.
+std::pair<float, float> overshoot_and_swing(Problem problem) {
+  const Answer first(problem);
+  problem.duration += 3;
+  const Answer second(problem);
+  float deepest = 0;
+  float overshoot = 0;
+  float swing = 0;
+  for_each_cell({0, 9, problem.rows - 4, problem.columns - 4}, [&](Index row, Index column) {
+    const FinalCell& cell = first.cells[row * problem.columns + column];
+    const FinalCell& later = second.cells[row * problem.columns + column];
+    deepest = std::max(deepest, cell.depth);
+    overshoot = std::max(overshoot, cell.greatest_depth - cell.depth);
+    swing = std::max(swing, std::abs(cell.depth - later.depth));
+  });
+  return {overshoot / deepest, swing / deepest};
+}
+
+// With sides of 1 in 1, its floor is a chain of pits on the grid.
+TEST(Hollows, OfAValleyAtAnAngleFillAndSettle) {
+  for (const double degrees : {20, 45}) {
+    for (const double side : {0.2, 1.0}) {
+      const auto [overshoot, swing] =
+          overshoot_and_swing({.rows = 36,
+                               .columns = 36,
+                               .cell_size = 2,
+                               .bed = field_of([=](Index row, Index column) {
+                                 const auto [down, across] =
+                                     turned(degrees, row - 2.5, column - 1.5);
+                                 return 2 * (side * std::abs(across) - 0.1 * down);
+                               }),
+                               .duration = 150,
+                               .inflows = {{{{2, 1, 4, 3}}, Series::constant(40)}},
+                               .outflows = {Edge::kEast, Edge::kSouth}});
+      EXPECT_LT(overshoot, 0.05) << degrees << " " << side;
+      EXPECT_LT(swing, 0.002) << degrees << " " << side;
+    }
+  }
+}
+
+TEST(Hollows, OfAJaggedSlopeFillAndSettle) {
+  for (const double bumps : {0.1, 0.5}) {
+    Problem problem = slope_of(0, 2, 50, 300);
+    problem.rows = 12;
+    problem.bed = field_of([=](Index row, Index column) {
+      const auto draw = static_cast<double>(mix(mix(row) + column) % 1000) / 500 - 1;
+      return -0.1 * column + (column < 47 ? bumps * draw : -bumps);
+    });
+    problem.inflows = {{{{0, 0, 12, 1}}, Series::constant(60)}};
+    const auto [overshoot, swing] = overshoot_and_swing(problem);
+    EXPECT_LT(overshoot, 0.05) << bumps;
+    EXPECT_LT(swing, 0.002) << bumps;
+  }
+}
+
+TEST(Bore, RaisesNoPeakAboveItsPlateau) {
+  for (const std::optional<double> step : {std::optional<double>(), std::optional(0.02)}) {
+    Problem problem = slope_of(0, 2, 300, 30);
+    problem.outflows.clear();
+    problem.initial_depth = field_of([](Index, Index column) { return column < 100 ? 4 : 2; });
+    problem.time_step = step;
+    const Answer answer(problem);
+    for (const FinalCell& cell : std::span(answer.cells).subspan(120, 40)) {
+      ASSERT_NEAR(cell.greatest_depth / 2.91, 1, 0.07);  // as Stoker has it
+    }
+  }
+}
+
+}  // namespace
+}  // namespace flood

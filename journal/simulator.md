@@ -143,6 +143,8 @@ Campaigns after [saves came to count in one place](which-save-counts.md) found t
   cut had held up (seed 3173802).
 - A machine that booted on a full disk was evicted, and its pod restarted "although no fault hit it" (seed 30055908). The check was
   wrong: it took the fault to end with the agent that it had hit first.
+- A job that [began anew](bugs/spare-without-voters-lends-a-job-its-id.md) took the mark of printed lines from a spare's disk, and rightly went on
+  with the next line (seed 30165561). The check looked for a mark only on seated machines.
 - If blank machines make a full set before any machine with a record has come, they start a new job.
   They have no way to know of the old one. A machine that holds its save refuses to join them, so
   nothing is deleted.

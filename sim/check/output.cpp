@@ -41,10 +41,28 @@ void OutputCheck::on_commit(const StoreEntry& entry) {
            record->printed > Round{};
   };
   const bool is_due = !world_.settings.start_over && std::ranges::any_of(world_.hosts, has_mark);
-  if (before != plan.job && (!is_due || set_aside_.contains(plan.job))) {
-    set_aside_[before] = std::exchange(printings_, set_aside_[plan.job]);
+  if (before != plan.job) {
+    set_aside_[before] = printings_;
+    if (set_aside_.contains(plan.job)) {
+      printings_ = set_aside_.at(plan.job);
+    } else if (!is_due) {
+      printings_ = inherited_by(plan);
+    }
   }
   follow_resume(plan);
+}
+
+// A new job may take over the mark of one that had no save, also from a spare's disk.
+std::vector<OutputCheck::Printing> OutputCheck::inherited_by(const Plan& plan) const {
+  std::vector<Printing> longest;
+  if (plan.printed == Round{}) return longest;
+  for (const Host& host : world_.hosts) {
+    const std::optional<DiskRecord>& record = host.disk.record;
+    if (!record || record->printed != plan.printed || record->job_save > Superstep{}) continue;
+    const auto found = set_aside_.find(record->job);
+    if (found != set_aside_.end() && found->second.size() > longest.size()) longest = found->second;
+  }
+  return longest;
 }
 
 void OutputCheck::follow_resume(const Plan& plan) {

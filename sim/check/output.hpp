@@ -28,6 +28,7 @@ class OutputCheck : public Observer {
     bool is_void = false;        // or from before it, and may observe other values
   };
 
+  std::vector<Printing> inherited_by(const Plan& plan) const;
   void follow_resume(const Plan& plan);
   void check_stop(const Ending& ending) const;
   bool is_cut_off(const Agent& root) const;  // from some of its pod

@@ -479,6 +479,9 @@ void Driver::perform(effect::Exit effect) {
     self_.own_job = options_.settings.own_job;
     const Superstep known = job() ? machine_->status().job_save : job_save_known_to(self_);
     ending_->job_save = std::max(ending_->job_save, known);
+    // The far side of a cut has not heard of the stop, and may resume by itself.
+    if (ending_->was_asked && ending_->may_be_cut && options_.resume_attempts > 0)
+      ending_->was_alone = true;
   }
   has_news_ = true;
   workers_.stop_all();

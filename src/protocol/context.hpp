@@ -64,6 +64,11 @@ struct Context {
   void conclude(Outcome outcome, std::string reason) {
     if (!verdict) verdict = Ending{outcome, std::move(reason)};
   }
+  void conclude_apart(std::string reason) {
+    if (verdict) return;
+    verdict = {Outcome::kHalted, std::move(reason)};
+    verdict->may_be_cut = true;
+  }
   void conclude_as_asked(std::string reason = "it was asked to stop") {
     if (verdict) return;
     verdict = {Outcome::kHalted, std::move(reason), {}, true};

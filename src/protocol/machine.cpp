@@ -415,7 +415,7 @@ std::vector<Effect> Machine::Parts::advance(Time now) {
   }
   if (proposal_ && !ending_broadcast_ && !exited_ && !proposal_->think()) {
     Ending unconfirmed = proposal_->ending();
-    unconfirmed.was_alone = unconfirmed.outcome == Outcome::kHalted && !unconfirmed.was_asked;
+    unconfirmed.was_alone = unconfirmed.outcome == Outcome::kHalted && !unconfirmed.was_saved_first;
     end(std::move(unconfirmed));
   }
   if (ending_broadcast_ && !exited_ && ending_broadcast_->think())
@@ -497,10 +497,9 @@ void Machine::Parts::check_silence() {
   context_.post.follow_up(std::bind_front(&Parts::is_seated, this));
   for (const MachineId id : context_.post.unanswered_for(cut_off)) {
     if (!is_seated(id)) continue;
-    context_.conclude(Outcome::kHalted,
-                      fmt::format("part of pod {} was silent for {:g} s: {} did not answer {}",
-                                  index(*context_.roster->pod_of(id)), seconds(cut_off),
-                                  name_of({id}), context_.self.name));
+    context_.conclude_apart(fmt::format(
+        "part of pod {} was silent for {:g} s: {} did not answer {}",
+        index(*context_.roster->pod_of(id)), seconds(cut_off), name_of({id}), context_.self.name));
   }
   check_waits();
   // Nobody tells a machine that is leaving of the next view.

@@ -237,9 +237,15 @@ Position PodMember::root_position() const {
 
 void PodMember::print_lines() {
   Exchange& rounds = workers_by_seat_.at(Seat{0}).exchange(kJobLevel);
-  const bool is_stopped = context_.decisions.stopping && context_.is_at_the_stop(root_position());
+  // A stop's line goes by the workers, and in a replay the log is ahead of them.
+  const auto is_held_by_a_stop = [&] {
+    if (!context_.decisions.stopping) return false;
+    const Position position = root_position();
+    const Progress& own = position[kJobLevel];
+    return printer_.handed_over() >= (context_.is_at_the_stop(position) ? own.passed : own.sent);
+  };
   while (const Count* total = rounds.total(printer_.handed_over() + 1)) {
-    if (is_stopped && printer_.handed_over() >= root_position()[kJobLevel].passed) return;
+    if (is_held_by_a_stop()) return;
     printer_.print_next_round(total->tally.lines);
   }
 }

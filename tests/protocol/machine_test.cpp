@@ -286,6 +286,34 @@ TEST_F(OneMachine, RecordsPrintedLinesNoFasterThanItsDiskTakesThem) {
   EXPECT_EQ(did<effect::WriteRecord>().value().record.printed, Round{6});
 }
 
+TEST_F(OneMachine, DoubtsAHaltThatTheStoreNeverConfirmedAlthoughItWasAskedToStop) {
+  join(1);
+  take(input::StopAsked{});
+  take(input::DiskFailed{"no space"});
+  for (int turn = 0; turn < 10; ++turn) hear(0, Pulse{});
+  const Ending ending = sent_to<Ending>(0).value();
+  EXPECT_TRUE(ending.was_asked && ending.was_alone);
+}
+
+TEST_F(OneMachine, PrintsNothingAheadOfItsReplayWhileTheJobStops) {
+  for (const bool is_stopping : {false, true}) {
+    join(0);
+    for (const int mate : {1, 2}) report(mate, 0);
+    from_worker::Send part{kJobLevel, save_at(kJobLevel, 0).position, {}, std::vector<Rank>{}};
+    part.position[kJobLevel].sent = Round{1};
+    part.tally.lines.push_back({.text = to_blob(bytes_in(std::string("rain\n")))});
+    take(input::WorkerSaid{Rank{0}, std::move(part)});
+    hear(1, ViewNews{Pod{0}, numbered(1, view_of({0, 1, 2}))});
+    for (const int mate : {1, 2}) report(mate, 1);
+    if (is_stopping) take(input::StopAsked{});
+    for (const int seat : {1, 2, 3, 4, 5}) {
+      hear(seat,
+           RoundMessage{static_cast<Seat>(seat), Seat{0}, kJobLevel, Round{1}, {}, Subtotal{}});
+    }
+    EXPECT_EQ(did<effect::Print>().has_value(), !is_stopping);
+  }
+}
+
 TEST_F(OneMachine, KeepsTheVotesOfItsDiskOnlyForTheSameJob) {
   const MachineId earlier{77};
   join(4, DiskRecord{.job = kJob, .run = 1, .ids = {earlier}});

@@ -252,6 +252,30 @@ TEST_F(Planner, NeverStartsFromScratchOverAJobSave) {
   EXPECT_EQ(std::get<Plan>(draw()).job, kNewJob);
 }
 
+TEST_F(Planner, NeedsNoFullSetOfMachinesToSayThatAJobHasFinished) {
+  save_job_at(10);
+  volunteers.pop_back();
+  EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kHalted);
+  for (Volunteer& disk : volunteers) disk.record->finished = true;
+  EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kFinished);
+  start_over();
+  EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kHalted);
+  start_over(false);
+  for (Volunteer& disk : volunteers) disk.fingerprint = {{"program", "b"}};
+  EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kHalted);
+}
+
+TEST_F(Planner, RunsNoFinishedJobAgainForADiskOnWhichAnotherProgramHasFinished) {
+  save_job_at(10);
+  for (Volunteer& disk : volunteers) disk.record->finished = true;
+  wipe({2});
+  DiskRecord& other = volunteers[2].record.emplace(stranger(true));
+  other.fingerprint = {{"program", "b"}};
+  other.voters.present = ids_of({20});
+  ASSERT_TRUE(std::holds_alternative<Ending>(draw()));
+  EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kFinished);
+}
+
 TEST_F(Planner, NeedsAMajorityOfTheLastRun) {
   save_job_at(10);
   wipe({0, 2, 4});

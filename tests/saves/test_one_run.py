@@ -96,6 +96,16 @@ def test_a_halt_before_the_start_names_the_save_and_keeps_start_over(fleet):
     assert early[0].wait_for_superstep(1)["resumed_from"] is None
 
 
+def test_a_stop_claims_nothing_of_a_side_that_may_resume_by_itself(fleet):
+    fleet.options = "--shape 2x3 --machines 6 --cut-off-after 5 --resume-attempts 1"
+    agents = fleet.start(range(6))
+    for agent in agents:
+        agent.wait_for(lambda status: is_protected(status) and status["superstep"] > 0)
+    fleet.cut(range(3))  # the first pod, which keeps the store
+    stop = run(program("polder"), "stop", "--dir", agents[1].directory)
+    assert stop.status == 69 and "may be running" in stop.stderr
+
+
 def test_a_side_that_has_lost_most_voters_stands_still(fleet):
     fleet.options, fleet.founders = "--shape 5 --machines 5 --cut-off-after 5 --save-every job=2", 5
     agents = fleet.start(range(5))

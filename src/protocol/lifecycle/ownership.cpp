@@ -20,6 +20,7 @@ struct Trace {
   bool is_archived = false;
   bool has_files = false;
   bool is_alike = false;  // the command could resume it, at most with a change accepted
+  bool is_done = false;   // this very command has finished it
 
   bool has_majority() const { return sum.voters.are_mostly_among(sum.ids); }
   bool is_saved() const { return !sum.finished && sum.job_save > Superstep{}; }
@@ -61,6 +62,7 @@ Traces trace_jobs(const std::vector<Volunteer>& volunteers) {
     trace.has_files = with_files.contains(job);
     trace.is_alike = !difference(trace.sum.fingerprint,
                                  without_code(without_settings(volunteers.front().fingerprint)));
+    trace.is_done = trace.sum.finished && trace.sum.fingerprint == volunteers.front().fingerprint;
   }
   return traces;
 }
@@ -128,7 +130,8 @@ std::string place_of(const Trace& trace) {
 void choose_job(Past& past, const Traces& traces) {
   if (traces.empty()) return;
   const Trace& best = std::ranges::max_element(traces, {}, [](const auto& entry) {
-                        return std::pair(claim_of(entry.second), entry.second.sum.run);
+                        const Trace& trace = entry.second;
+                        return std::tuple(claim_of(trace), trace.is_done, trace.sum.run);
                       })->second;
   if (best.sum.finished) {
     past.finished = best.sum.job;

@@ -227,6 +227,11 @@ bool has_finished_before(const Past& past, const std::vector<Volunteer>& volunte
          });
 }
 
+Ending already_finished() {
+  return {Outcome::kFinished,
+          "this job has already finished, so nothing was run. Pass --start-over to run it again"};
+}
+
 // A record that cannot be read may name a job save, so it rules out a start from the beginning.
 std::optional<Ending> refuse_to_start_anew(const std::vector<Volunteer>& volunteers) {
   for (const Volunteer& volunteer : volunteers) {
@@ -277,10 +282,20 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
     return obstacle;
   if (plan.superstep > Superstep{} || past.starts_over) return std::nullopt;
   if (auto obstacle = refuse_to_start_anew(volunteers)) return obstacle;
-  if (!has_finished_before(past, volunteers)) return std::nullopt;
-  return Ending{
-      Outcome::kFinished,
-      "this job has already finished, so nothing was run. Pass --start-over to run it again"};
+  return has_finished_before(past, volunteers) ? std::optional(already_finished()) : std::nullopt;
+}
+
+Ending too_few(const Settings& settings, const std::vector<Volunteer>& volunteers) {
+  const Past past = recall(volunteers);
+  if (has_finished_before(past, volunteers) && !past.starts_over && past.conflict.empty() &&
+      !refuse_to_start_anew(volunteers)) {
+    return already_finished();
+  }
+  return {
+      .outcome = Outcome::kHalted,
+      .reason = fmt::format("only {} of {} machines came", volunteers.size(), settings.machines),
+      .job_save = past.last.value_or(DiskRecord{}).job_save,
+      .was_before_a_run = true};
 }
 
 // Leaves out the disks that the run must not touch, and says so if too few are left. Only an
@@ -360,11 +375,7 @@ std::variant<KeepWaiting, Plan, Ending> draw_up_plan(const Settings& settings,
                                                      Duration quiet, std::uint64_t random) {
   if (volunteers.size() < settings.machines) {
     if (quiet < settings.cut_off) return KeepWaiting{};
-    return Ending{
-        .outcome = Outcome::kHalted,
-        .reason = fmt::format("only {} of {} machines came", volunteers.size(), settings.machines),
-        .job_save = recall(volunteers).last.value_or(DiskRecord{}).job_save,
-        .was_before_a_run = true};
+    return too_few(settings, volunteers);
   }
   const bool patient = quiet < kStragglers;
   const auto willing =

@@ -90,6 +90,27 @@ def test_a_host_that_dies_before_its_first_file_fails_each_run_until_it_is_back(
     assert (lab.work / "results/frame").exists()
 
 
+def test_a_spare_that_dies_before_its_first_save_owes_nothing(lab, launch, ticker, scribe):
+    job = launch("--collect results --save-every job=5", command=scribe)
+    job.wait_for(lambda now: now["saved"] > 5)
+    job.launcher.terminate()
+    assert job.finish().status == 75
+    job = launch("--collect results --spares 1 --save-every job=1000", hosts="abcd", command=scribe)
+    job.wait_for(lambda now: now["state"] == "running" and len(now["machines"]) == 4)
+    victim = wait_for_a_victim(job)
+    spare = next(m["host"] for m in job.status()["machines"] if m["pod"] is None)
+    for name in "one", "two":  # so that a whole round has gone by
+        (lab.disk(victim) / "results" / name).touch()
+        wait_until((lab.work / "results" / name).exists, "a round")
+    signal_relay(lab, spare, "STOP")
+    lab.power_off(victim)
+    wait_for_recovery(job)
+    lab.power_off(spare)
+    job.wait_for(lambda now: now["pods"][0]["rollbacks"] > 1)
+    ticker.finish(job)
+    assert count_frames(lab) == FRAMES
+
+
 def test_a_host_that_dies_leaves_no_half_of_a_mapped_file(lab, launch, ticker):
     job = launch("--collect results --spares 1 --save-every job=5", hosts="abcd")
     host, copy = wait_for_a_victim(job), lab.work / "results/map"

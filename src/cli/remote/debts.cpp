@@ -86,10 +86,12 @@ void Debts::settle(const std::string& ledger, const Order& order,
   }
 }
 
-void Debts::forgive(const JobStatus& status, JobId job, const std::string& run) const {
+void Debts::forgive(const JobStatus& status, JobId job, const std::string& run, const Beginnings& beginnings) const {
   std::error_code missing;
   for (const fs::path& ledger : fs::directory_iterator(folder_, missing)) {
-    for (const Debt& debt : read(ledger)) {
+    for (Debt& debt : read(ledger)) {
+      if (const auto began = beginnings.find(debt.machine); began != beginnings.end())
+        debt.delivered = std::max(debt.delivered, began->second);
       if (debt.job != job || is_redone(debt, status, run)) remove(debt);
     }
   }

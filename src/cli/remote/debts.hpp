@@ -21,6 +21,9 @@ struct Debt {
   POLDER_FIELDS(ledger, machine, host, run, name, job, pod, view, delivered)
 };
 
+// Machines wrote nothing before the positions with these ordinals.
+using Beginnings = std::map<MachineId, std::uint64_t>;
+
 // A job does not need its launcher's disk, so these ignore failures to write.
 class Debts {
  public:
@@ -38,7 +41,7 @@ class Debts {
               const std::set<MachineId>& at_work) const;
 
   // Drops those of other jobs, and those whose files a replay or a resume writes again.
-  void forgive(const JobStatus& status, JobId job, const std::string& run) const;
+  void forgive(const JobStatus& status, JobId job, const std::string& run, const Beginnings& beginnings = {}) const;
 
  private:
   std::filesystem::path file_of(const std::string& ledger, MachineId machine) const;

@@ -86,7 +86,8 @@ class RemoteRun {
   bool is_closing_ = false;              // the stand-ins have been told to kill their agents
   std::optional<std::tuple<JobId, unsigned, bool>> noted_;  // as note_job takes them
   std::map<Pod, ViewNumber> reviewed_;                      // for debts
-  std::set<MachineId> seated_;                              // ever, in those views
+  remote::Beginnings seated_;  // ever, in those views
+  bool has_missed_a_view_ = false;
   AgentProcesses processes_{false};
 };
 
@@ -113,13 +114,16 @@ void RemoteRun::review_debts(const JobStatus& job) {
   for (const Pod pod : Range<Pod>{{}, job.pods.size()}) {
     const auto& [view, start] = std::tie(job.pods[index(pod)].view, job.pods[index(pod)].start);
     if (!start || (reviewed_.contains(pod) && reviewed_[pod] >= view.number)) continue;
+    const bool is_first = !reviewed_.contains(pod);
+    has_missed_a_view_ |= !is_first && reviewed_[pod] + 1 != view.number;
     reviewed_[pod] = view.number;
     has_news = true;
     for (const Member& member : view.seats) {
-      if (seated_.insert(member.id).second) note_unreported_debt(member, job, pod, id);
+      const std::uint64_t began = is_first || has_missed_a_view_ ? 0 : start->ordinal();
+      if (seated_.emplace(member.id, began).second) note_unreported_debt(member, job, pod, id);
     }
   }
-  if (has_news) remote::Debts(options_.directory).forgive(job, id, assignments_.run());
+  if (has_news) remote::Debts(options_.directory).forgive(job, id, assignments_.run(), seated_);
 }
 
 // A stand-in notes the debt when it hears of the seat, but its connection may be broken.

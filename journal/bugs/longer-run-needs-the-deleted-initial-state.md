@@ -7,7 +7,7 @@
 **Cause:** The state's attributes are read at every start, and `--accept-changed-inputs` dropped the job's copy.
 
 **Fix:** That flag keeps the copies of files whose folder is gone. Deleting a single file stays an edit. A state that was replaced
-is refused, and the save kept.
+was [mended later](longer-run-is-refused-once-its-state-was-written-again.md).
 
 **Cost:** None.
 

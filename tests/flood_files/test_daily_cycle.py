@@ -477,7 +477,8 @@ def test_a_resume_may_say_more_of_how_to_read_a_file(tmp_path, start_job):
 
 
 @pytest.mark.parametrize("step, more", [("", 0), (STEP, 1000)])
-def test_a_saved_run_no_longer_needs_its_initial_state(tmp_path, start_job, step, more):
+@pytest.mark.parametrize("fate", ["deleted", "written again"])
+def test_a_saved_run_no_longer_needs_its_initial_state(tmp_path, start_job, step, more, fate):
     def lasting(seconds):
         return scenario(tmp_path, "out", f"duration = {seconds}\n{STATE}\n{step}")
 
@@ -488,6 +489,8 @@ def test_a_saved_run_no_longer_needs_its_initial_state(tmp_path, start_job, step
     wait_for(job, (tmp_path / "out/gauges.csv").exists, "the first row")
     stop(job)
     shutil.rmtree(tmp_path / "first")
+    if fate == "written again":
+        run(*flood(scenario(tmp_path, "first", "duration = 200")))
     options = f"{CLUSTER} --accept-changed-inputs" if more else CLUSTER
     resumed = start_job(options, *flood(lasting(LONG // 2 + more)), directory=job.directory)
     assert resumed.finish().digest == expected

@@ -400,6 +400,7 @@ void Checker::list_all(const std::string& name) {
 }
 
 Answer Checker::declare(const std::string& name, const input_socket::Request& request) {
+  if (changed_folders_.contains(name)) refuse(changed_folders_.at(name));
   const std::optional<Stamp> stamp = stamp_of(name);
   const bool in_parts = request.act == Act::kDeclareInParts;
   const Record* known = find(name);

@@ -62,6 +62,9 @@ class Checker {
   Ledger take_news() { return std::exchange(news_, {}); }
 
   [[noreturn]] void refuse(const std::string& name) const;  // throws Changed
+  void refuse_if_declared(const std::string& folder, const std::string& changed_file) {
+    changed_folders_[folder] = changed_file;
+  }
 
  private:
   const Record* find(const std::string& name) const;
@@ -124,6 +127,7 @@ class Checker {
   std::uint64_t code_accepted_in_ = 0;
   std::uint64_t data_accepted_in_ = 0;
   std::set<std::string> declared_;
+  std::map<std::string, std::string> changed_folders_;
   std::set<std::string> unwatched_;  // inputs that are read with no word of when
   std::map<std::string, Opened> opened_;
   std::map<std::string, Survey> surveys_;  // that are under way

@@ -57,6 +57,7 @@ void Resumption::add_logs(SavedLedger& saved) const {
 }
 
 // Input folders have to stay, and so do parts: those are read as the job comes to need them.
+// A program that is done with a folder goes on with its copies, as in any resume.
 Ledger Resumption::remove_accepted(Ledger& ledger) const {
   Ledger removed;
   for (const auto& [name, record] : ledger) {
@@ -67,11 +68,11 @@ Ledger Resumption::remove_accepted(Ledger& ledger) const {
         (record.copied && has_lost_its_folder(name))) {
       continue;
     }
-    if (!folder_of(ledger, name)) {
+    if (const std::optional<std::string> folder = folder_of(ledger, name); !folder) {
       removed[name] = record;
     } else if (!record.written && !checker.ledger().contains(name) &&
                contents.digest_of(name).value_or(record.digest) != record.digest) {
-      checker.refuse(name);
+      checker.refuse_if_declared(*folder, name);
     }
   }
   for (const auto& [name, record] : removed) ledger.erase(name);

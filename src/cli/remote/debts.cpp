@@ -86,7 +86,8 @@ void Debts::settle(const std::string& ledger, const Order& order,
   }
 }
 
-void Debts::forgive(const JobStatus& status, JobId job, const std::string& run, const Beginnings& beginnings) const {
+void Debts::forgive(const JobStatus& status, JobId job, const std::string& run,
+                    const Beginnings& beginnings) const {
   std::error_code missing;
   for (const fs::path& ledger : fs::directory_iterator(folder_, missing)) {
     for (Debt& debt : read(ledger)) {

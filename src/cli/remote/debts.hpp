@@ -41,7 +41,8 @@ class Debts {
               const std::set<MachineId>& at_work) const;
 
   // Drops those of other jobs, and those whose files a replay or a resume writes again.
-  void forgive(const JobStatus& status, JobId job, const std::string& run, const Beginnings& beginnings = {}) const;
+  void forgive(const JobStatus& status, JobId job, const std::string& run,
+               const Beginnings& beginnings = {}) const;
 
  private:
   std::filesystem::path file_of(const std::string& ledger, MachineId machine) const;

@@ -86,7 +86,7 @@ class RemoteRun {
   bool is_closing_ = false;              // the stand-ins have been told to kill their agents
   std::optional<std::tuple<JobId, unsigned, bool>> noted_;  // as note_job takes them
   std::map<Pod, ViewNumber> reviewed_;                      // for debts
-  remote::Beginnings seated_;  // ever, in those views
+  remote::Beginnings seated_;                               // ever, in those views
   bool has_missed_a_view_ = false;
   AgentProcesses processes_{false};
 };

@@ -5,7 +5,7 @@ import pytest
 from local_cluster import program, run
 
 SEEDS = [9550, 20032441, 20044601, 20035261, 20051535, 30000869, 30025685, 30055908, 30090053]
-SEEDS += [30137175, 30165561, 30191743]
+SEEDS += [30137175, 30165561, 30191743, 30265670]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -378,6 +378,26 @@ TEST_F(OneMachine, TellsWhoHeldTheObservedValuesAlthoughItKnowsOfNone) {
   EXPECT_TRUE(testimony.history.contains(ViewNumber{1}));
 }
 
+TEST_F(OneMachine, WaitsForObservedValuesAsLongAsTheyAreComing) {
+  join(kSpare);
+  const ViewNumber view{1};
+  hear(3, ViewNews{Pod{1}, numbered(1, view_of({3, kSpare, 5}))});
+  hear(3, ObservationMessage{view, LogRuling{.sources = {{Seat{4}, machine(5).id}}}});
+  const Save start = save_at(kJobLevel, 0);
+  const auto outlasts_the_cut_off = [&](int sender) {
+    for (const Time end = now_ + Settings().cut_off + 2s; now_ < end;) {
+      hear(3,
+           Orders{{.view = view, .start = start, .base = start}, std::vector<Orders::Limits>(2)});
+      if (proposed_ending()) return false;
+      take(input::Flowing{machine(sender).address});
+      if (proposed_ending()) return false;
+    }
+    return true;
+  };
+  EXPECT_TRUE(outlasts_the_cut_off(5));
+  EXPECT_FALSE(outlasts_the_cut_off(3));
+}
+
 // As the leader of pod 1, whose members have all that they should.
 class Protection : public OneMachine {
  protected:

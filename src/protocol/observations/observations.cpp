@@ -185,6 +185,19 @@ std::optional<ObservedByRank> Observations::recall(Seat seat, const Save& start)
   return values;
 }
 
+bool Observations::is_arriving() const {
+  if (!ruling_) return false;
+  const PodView& view = context_.roster->view(pod_);
+  const auto sends_one = [&](const Member& member) {
+    return context_.post.waits().has_inflow(member.address) &&
+           std::ranges::any_of(ruling_->sources, [&](const auto& source) {
+             return source.second == member.id && occupies(source.first) && !has_log(source.first);
+           });
+  };
+  return std::ranges::any_of(view.seats, sends_one) ||
+         std::ranges::any_of(former_members(view), sends_one);
+}
+
 bool Observations::is_held(Seat seat, std::uint64_t log_end) const {
   if (log_end <= logs_.at(seat).first) return true;
   const auto feed = feeds_.find(seat);

@@ -26,6 +26,7 @@ class Observations {
 
   // What the seat's workers must get back when they start from that save. None until it is here.
   std::optional<ObservedByRank> recall(Seat seat, const Save& start);
+  bool is_arriving() const;  // a log that it lacks may be among the bytes that are coming
 
   // Every message of a running worker comes by here. If it is taken, release() returns it later,
   // unless it is an observation.

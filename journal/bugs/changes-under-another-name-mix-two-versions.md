@@ -22,5 +22,5 @@ The ledger notes the file's presence and size. Each worker that starts again is 
 a process has looked three times, a worker has seen the file gone, or the job has removed it. The looks are counted for the machine too,
 or a wait with a new process for each look would never end. A finished job runs again without the file. It costs a question for each
 `unlink` and `rename`. A program that looks three times is taken to wait, and a spare before the first save is told the truth, since it
-cannot tell a deleted file from one that its host never had. `test_an_argument_that_is_only_asked_about_stays` and the three after it
-are the tests.
+cannot tell a deleted file from one that its host never had. `test_an_argument_that_is_only_asked_about_stays` and the four after it
+are the tests, with an expected failure for three looks.

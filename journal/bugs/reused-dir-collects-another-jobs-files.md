@@ -19,6 +19,6 @@ reports. New files from after that are foreign.
 
 **Cost.** One listing at each start. What another job writes within those 5 s, or over a file that is still due, passes for this job's.
 
-**Test.** `test_a_job_collects_nothing_from_before_its_start`, `test_a_resume_collects_nothing_that_was_written_long_after_a_crash`
+**Test.** `test_a_job_collects_nothing_from_before_its_start`, `test_a_resume_collects_nothing_that_was_written_after_a_crash`
 and `test_the_forecast_that_is_set_aside_is_not_collected` in
 `tests/launch/test_collect.py`; `WhatChangesBetweenRunsIsNotTheJobs` and the next in `tests/launch/collect_test.cpp`.

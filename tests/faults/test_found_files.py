@@ -314,6 +314,15 @@ def test_an_argument_that_is_only_asked_about_stays(model):
     model.expect_first_version()
 
 
+@pytest.mark.xfail(strict=True, reason="changes-under-another-name-mix-two-versions")
+def test_an_argument_that_is_asked_about_three_times_stays(model):
+    model.write("switch", "")
+    body = "RATE = 2 - all([os.path.exists('switch') for _ in range(3)])\nrate = lambda: RATE"
+    model.start(body, "switch")
+    after_a_crash(model, (model.folder / "switch").unlink)
+    model.expect_first_version()
+
+
 def test_such_an_argument_keeps_its_size_through_a_resume(model):
     model.write("switch", "1")
     model.start(

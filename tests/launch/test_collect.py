@@ -170,7 +170,12 @@ def test_a_job_collects_nothing_from_before_its_start(lab, launch, ticker):
     assert not (lab.work / "results/foreign").exists()
 
 
-def test_a_resume_collects_nothing_that_was_written_long_after_a_crash(lab, ssh, launch, ticker):
+# A job is taken to write for 5 s after its last report. Not strict, since a crash may take as long.
+AT_ONCE = pytest.mark.xfail(strict=False, reason="reused-dir-collects-another-jobs-files")
+
+
+@pytest.mark.parametrize("pause", [6, pytest.param(0, marks=AT_ONCE)])
+def test_a_resume_collects_nothing_that_was_written_after_a_crash(lab, ssh, launch, ticker, pause):
     job = launch("--collect results --save-every job=5")
     job.wait_for(lambda now: now["saved"] > 5)
     signal_relay(lab, "b", "STOP")
@@ -178,7 +183,7 @@ def test_a_resume_collects_nothing_that_was_written_long_after_a_crash(lab, ssh,
     for host in "abc":
         lab.power_off(host)
     job.kill()
-    time.sleep(6)  # a job is taken to write for 5 s after its last report
+    time.sleep(pause)
     (lab.disk("b") / "results/foreign").touch()
     (lab.disk("b") / "results/own").chmod(0o600)
     for host in "abc":

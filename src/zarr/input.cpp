@@ -3,7 +3,6 @@
 
 #include <limits>
 #include <nlohmann/json.hpp>
-#include <regex>
 
 #include "polder/zarr.hpp"
 #include "zarr/files.hpp"
@@ -33,11 +32,24 @@ Json read_metadata(const fs::path& path) {
   return stored;
 }
 
+// Python writes NaN and Infinity as bare words, which are no JSON.
+std::string without_bare_words(std::string_view text) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 3> kWords{
+      {{"NaN", "null"}, {"Infinity", R"("Infinity")"}, {"-Infinity", R"("-Infinity")"}}};
+  std::string json;
+  for (bool is_quoted = false; !text.empty();) {
+    const auto word = std::ranges::find_if(
+        kWords, [&](const auto& each) { return !is_quoted && text.starts_with(each.first); });
+    const std::string_view next = text.substr(0, text[0] == '\\' ? 2 : 1);
+    is_quoted ^= next == "\"";
+    json += word == kWords.end() ? next : word->second;
+    text.remove_prefix((word == kWords.end() ? next : word->first).size());
+  }
+  return json;
+}
+
 Json read_attributes(const fs::path& path) {
-  // Python writes NaN and Infinity as bare words, which are no JSON.
-  static const std::regex bare(R"(([:,\[]\s*)(NaN|-?Infinity)(?=\s*[,\]}]))");
-  return Json::parse(
-      std::regex_replace(read_file(path / ".zattrs").value_or("{}"), bare, "$1null"));
+  return Json::parse(without_bare_words(read_file(path / ".zattrs").value_or("{}")));
 }
 
 // How stored values become those of an array of `dtype`. Nothing if they are the same.
@@ -49,10 +61,11 @@ std::optional<Packing> packing_for(const fs::path& path, const Json& stored,
       takes_floats || !packing.changes_numbers(),
       "its values are packed by scale_factor, add_offset or _Unsigned. Read it into an array of "
       "floats, or set as_stored");
-  if (packing.changes_numbers()) return packing;
+  if (takes_floats && packing.is_packed()) return packing;
   require(stored.at("dtype") == dtype, "it holds {}, but the array holds \"{}\"",
           stored.at("dtype").dump(), dtype);
-  return takes_floats && packing.marks_missing() ? std::optional(packing) : std::nullopt;
+  const bool has_nan = takes_floats || dtype == kHalfFloat;
+  return has_nan && packing.marks_missing() ? std::optional(packing) : std::nullopt;
 }
 
 // One cell of the fill value.

@@ -28,6 +28,15 @@ double factor_in(const Json& attributes, const std::string& name, double usual) 
   return numbers.empty() ? usual : numbers[0];
 }
 
+// The bits of the nearest half float. C++20 has no such type.
+std::uint16_t half_of(double number) {
+  constexpr int kInfinity = 0x7c00;
+  const double size = std::min(std::abs(number), 0x1p16);
+  const int exponent = std::max(std::ilogb(size), -14);
+  const auto bits = (exponent + 14) * 1024 + std::lrint(std::ldexp(size, 10 - exponent));
+  return (std::signbit(number) ? 0x8000 : 0) | std::min<long>(bits, kInfinity);
+}
+
 }  // namespace
 
 double number_in(const Json& value) {
@@ -38,6 +47,7 @@ Packing::Packing(const Json& array, const Json& attributes)
     : dtype_(array.at("dtype").is_string() ? array.at("dtype") : Json("|V0")),
       scale_(factor_in(attributes, "scale_factor", 1)),
       offset_(factor_in(attributes, "add_offset", 0)),
+      has_factor_(attributes.contains("scale_factor") || attributes.contains("add_offset")),
       flips_sign_(attributes.value("_Unsigned", Json()) == (dtype_[1] == 'u' ? "false" : "true")) {
   if (std::string_view("iuf").find(dtype_[1]) == std::string_view::npos) return;
   for (const char* name : {"missing_value", "_FillValue"}) {
@@ -90,7 +100,21 @@ std::string Packing::unpack_to(std::string_view stored) const {
   throw std::runtime_error(fmt::format("values of type \"{}\" cannot be unpacked", dtype_));
 }
 
+std::string Packing::unpack_halves(std::string_view stored) const {
+  constexpr std::uint16_t kNaN = 0x7e00;
+  std::string cells(stored);
+  for (const double mark : missing_) {
+    const std::uint16_t bits = half_of(mark);
+    for (std::size_t at = 0; at < cells.size(); at += sizeof bits) {
+      if (std::memcmp(&cells[at], &bits, sizeof bits) == 0)
+        std::memcpy(&cells[at], &kNaN, sizeof kNaN);
+    }
+  }
+  return cells;
+}
+
 std::string Packing::unpack(std::string_view stored, std::size_t size) const {
+  if (size == sizeof(std::uint16_t)) return unpack_halves(stored);
   return size == sizeof(float) ? unpack_to<float>(stored) : unpack_to<double>(stored);
 }
 

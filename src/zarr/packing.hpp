@@ -7,6 +7,8 @@
 
 namespace polder::zarr {
 
+inline constexpr std::string_view kHalfFloat = "<f2";
+
 // A number of a store's metadata, where "NaN" and "Infinity" are strings.
 double number_in(const nlohmann::json& value);
 
@@ -17,6 +19,7 @@ class Packing {
 
   // Whether a stored value stands for another number.
   bool changes_numbers() const { return scale_ != 1 || offset_ != 0 || flips_sign_; }
+  bool is_packed() const { return has_factor_ || flips_sign_; }  // if only by a factor of 1
   bool marks_missing() const { return !missing_.empty(); }
   std::size_t stored_size() const { return std::stoul(dtype_.substr(2)); }
 
@@ -28,10 +31,12 @@ class Packing {
   std::string unpack_as(std::string_view stored) const;
   template <class Float>
   std::string unpack_to(std::string_view stored) const;
+  std::string unpack_halves(std::string_view stored) const;
 
   std::string dtype_;
   double scale_;
   double offset_;
+  bool has_factor_;
   bool flips_sign_;  // `_Unsigned` contradicts the type
   std::vector<double> missing_;
 };

@@ -113,6 +113,27 @@ def test_floats_get_what_xarray_shows(run_script, tmp_path, encoding):
     np.testing.assert_array_equal(np.load(tmp_path / "in/height.npy"), HEIGHTS)
 
 
+@pytest.mark.parametrize(
+    "stored, dtype, mark, attributes",
+    [
+        ("float16", "float16", -999, {}),
+        ("float16", "float16", -9999.9, {}),
+        ("float16", "float16", 1e-6, {}),
+        ("float16", "float16", 0, {}),
+        ("float32", "float32", -np.inf, {"note": '", NaN, ' + " " * 200_000}),
+        ("int16", "float32", -999, {"scale_factor": 1.0, "add_offset": 0.0}),
+    ],
+)
+def test_a_mark_for_missing_values_becomes_nan(
+    run_script, tmp_path, stored, dtype, mark, attributes
+):
+    array = zarr.array(np.array([1, mark, 3], stored), store=str(tmp_path / "in"))
+    array.attrs.update(attributes, missing_value=mark)
+    result = run_script(reader(tmp_path / "in", shape=3, dtype=dtype))
+    assert result.status == 0, result.stderr
+    np.testing.assert_array_equal(np.load(tmp_path / "in.npy"), [1, np.nan, 3])
+
+
 def test_integers_get_packed_values_only_on_request(run_script, tmp_path):
     path, stored = tmp_path / "in", VALUES[0].astype(np.int8)
     zarr.array(stored, store=str(path)).attrs["_Unsigned"] = "true"

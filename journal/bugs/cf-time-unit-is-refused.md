@@ -1,16 +1,14 @@
 # CF units of time were refused
 
-**Found by** independent testing of the programming interfaces, by a model.
+**Found by** independent testing of the flood model's input files, by a model.
 
-**How it showed.** the flood model's input files
+**How it showed.** `hours since 2024-07-01 12`, and two other forms that UDUNITS reads, were refused.
 
-**Cause.** `hours since 2024-07-01 12`, and two other forms that UDUNITS reads, were refused.
+**Cause.** The epoch went through the reader of series' dates.
 
-**Fix.** The epoch went through the reader of series' dates.
-
-**Cost.** UDUNITS reads it. Its calendar is Julian before 1582, so the date is taken from it and counted again, which keeps
+**Fix.** UDUNITS reads it. Its calendar is Julian before 1582, so the date is taken from it and counted again, which keeps
 proleptic files as they were.
 
-**Test.** None.
+**Cost.** None.
 
-`test_further_forms_of_one_storm` in `tests/flood_files/test_file_claims.py`.
+**Test.** `test_further_forms_of_one_storm` in `tests/flood_files/test_file_claims.py`.

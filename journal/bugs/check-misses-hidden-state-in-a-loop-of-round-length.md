@@ -1,20 +1,18 @@
 # `polder check` missed hidden state in loops of round lengths
 
-**Found by** independent testing of the programming interfaces, by a model.
+**Found by** independent testing of the operator's tools, by a model.
 
-**How it showed.** the operator's tools
+**How it showed.** 49 rollbacks all restored to the start of an inner loop.
 
-**Cause.** 49 rollbacks all restored to the start of an inner loop.
+**Cause.** Saves and kills came at fixed intervals, in step with the loops.
 
-**Fix.** Saves and kills came at fixed intervals, in step with the loops.
-
-**Cost.** Saves come at an interval that shares no factor with the number of supersteps, and after every one in a short
+**Fix.** Saves come at an interval that shares no factor with the number of supersteps, and after every one in a short
 program. Kills come at uneven gaps, and after the first save in each loop and in each doubling of its length
 (`src/agent/drill/rollback_picker.cpp`). So a short loop in a long program is tried too. A check with no rollback is refused.
 
-**Test.** More saves and rollbacks.
+**Cost.** More saves and rollbacks.
 
-`test_check_restores_into_every_loop` in `tests/faults/test_drill_and_check.py`.
+**Test.** `test_check_restores_into_every_loop` in `tests/faults/test_drill_and_check.py`.
 
 At first a kill came as soon as one worker reached the boundary, and the forecast then failed the check once: a result file was
 missing. By the code, rank 0 had been cut off while it published, and was then handed the first run's observation that it had succeeded.

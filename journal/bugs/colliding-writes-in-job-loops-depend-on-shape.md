@@ -14,6 +14,15 @@ manual failed, and so did a test of Python's writes. A transfer whose source the
 and `example-pagerank 1000000 40` took 11.5 s for 9.7 s, in one run each. So the order stays, and the manual states the exception.
 Integer adds, `min`, `max` and the collectives do not depend on it.
 
+A second attempt was narrower: writes landed by rank only until the owner had opened a loop of an inner level, since the manual
+promises one result only to programs without one. Shapes 6, 2x3 and 3x2 then gave the same puts and the same bits of float sums.
+But three tests of `cd084d8` failed (`Boxes.SpanTilesAndPieces` and both `Parcels.ListsOfCells*`): they have only job loops, and
+expect the other pod to come last. So it was not kept.
+
+No rule can do better. The program above has only job loops, and the documented order fixes its result in each shape:
+`5 5 5 5 5 5`, `5 5 5 2 2 2` and `5 5 5 5 3 3`. One order for all must change two of them in silence, also in the middle of a
+job that an earlier release has saved. To refuse collisions would fail the same programs.
+
 **Cost.** None.
 
 **Test.** `test_colliding_puts_land_alike_in_every_shape` in `tests/faults/test_semantics.py`, expected to fail.

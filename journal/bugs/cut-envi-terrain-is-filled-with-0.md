@@ -1,15 +1,13 @@
 # A cut ENVI terrain was filled with 0
 
-**Found by** independent testing of the programming interfaces, by a model.
+**Found by** independent testing of the flood model's input files, by a model.
 
-**How it showed.** the flood model's input files
+**How it showed.** The last quarter of a plain lay at 0 m.
 
-**Cause.** The last quarter of a plain lay at 0 m.
+**Cause.** GDAL takes a short ENVI file for a sparse one.
 
-**Fix.** GDAL takes a short ENVI file for a sparse one.
+**Fix.** Its size is compared with its layout, also as a tile of a mosaic.
 
-**Cost.** Its size is compared with its layout, also as a tile of a mosaic.
+**Cost.** None.
 
-**Test.** None.
-
-`test_tiles_are_checked_at_every_depth` in `tests/flood_files/test_file_claims.py`.
+**Test.** `test_tiles_are_checked_at_every_depth` in `tests/flood_files/test_file_claims.py`.

@@ -1,15 +1,13 @@
 # A drill said "the same" of a result that no run wrote
 
-**Found by** independent testing of the programming interfaces, by a model.
+**Found by** independent testing of the operator's tools, by a model.
 
-**How it showed.** the operator's tools
+**How it showed.** A slip in `--result` gave status 0.
 
-**Cause.** A slip in `--result` gave status 0.
+**Cause.** A missing path was passed over.
 
-**Fix.** A missing path was passed over.
+**Fix.** Both commands refuse it after the first run.
 
-**Cost.** Both commands refuse it after the first run.
+**Cost.** None.
 
-**Test.** None.
-
-`test_a_result_that_was_never_written_is_refused` in `tests/faults/test_drill_and_check.py`.
+**Test.** `test_a_result_that_was_never_written_is_refused` in `tests/faults/test_drill_and_check.py`.

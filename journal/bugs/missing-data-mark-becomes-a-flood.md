@@ -1,18 +1,16 @@
 # A mark for missing data became a flood
 
-**Found by** independent testing of the programming interfaces, by a model.
+**Found by** independent testing of the flood model's input files, by a model.
 
-**How it showed.** the flood model's input files
+**How it showed.** 999.9 among flows of 70 m³/s, and 65535 or 999 in a rain grid, were taken as values.
 
-**Cause.** 999.9 among flows of 70 m³/s, and 65535 or 999 in a rain grid, were taken as values.
+**Cause.** A series' mark had to lie eleven times beyond its greatest reading, and rain grids were not searched at all.
 
-**Fix.** A series' mark had to lie eleven times beyond its greatest reading, and rain grids were not searched at all.
-
-**Cost.** A mark is also judged by its neighbours in time, in series and in rain grids. In `infiltration` and masks, where
+**Fix.** A mark is also judged by its neighbours in time, in series and in rain grids. In `infiltration` and masks, where
 cliffs are natural, large marks are asked about. Small marks keep the old margin: a design flood may peak at 99, and packed
 rain often holds 999 for 9.99 mm/h.
 
-**Test.** A real value of that kind needs `nodata = []`, or another last digit.
+**Cost.** A real value of that kind needs `nodata = []`, or another last digit.
 
-`test_marks_in_rates_and_masks_are_asked_about` in `tests/flood_files/test_file_claims.py`.
+**Test.** `test_marks_in_rates_and_masks_are_asked_about` in `tests/flood_files/test_file_claims.py`.
 `ReadSeries.JudgesANumberByItsNeighbours`.

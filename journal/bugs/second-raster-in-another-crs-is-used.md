@@ -1,16 +1,14 @@
 # A second raster in another coordinate system was used
 
-**Found by** independent testing of the programming interfaces, by a model.
+**Found by** independent testing of the flood model's input files, by a model.
 
-**How it showed.** the flood model's input files
+**How it showed.** A roughness, mask, depth or state in the Irish Grid was laid over a terrain in the British one.
 
-**Cause.** A roughness, mask, depth or state in the Irish Grid was laid over a terrain in the British one.
+**Cause.** Only numbers were compared.
 
-**Fix.** Only numbers were compared.
-
-**Cost.** PROJ moves the terrain's corners into the other system, and half a cell is too far. Other spellings of one system
+**Fix.** PROJ moves the terrain's corners into the other system, and half a cell is too far. Other spellings of one system
 move nothing.
 
-**Test.** One transformation at the start, if the systems differ.
+**Cost.** One transformation at the start, if the systems differ.
 
-`test_a_second_raster_in_another_system_is_refused` in `tests/flood_files/test_file_claims.py`.
+**Test.** `test_a_second_raster_in_another_system_is_refused` in `tests/flood_files/test_file_claims.py`.

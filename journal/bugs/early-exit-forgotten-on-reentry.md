@@ -51,14 +51,16 @@ ends the superstep (`src/worker/loops/exit_budget.hpp`).
 - An exit with a view open is always kept whole. Beyond a further 512 MiB the job fails, in any shape and without a crash.
 - An exit after `wait()` drops the views and large reads before it. If it then does not leave as at first, the job fails. That
   used to pass for a `break`.
-- Python sees in the bytecode whether an exit uses a variable from before its `wait()`, and keeps it whole if so.
+- Python sees in the bytecode whether an exit uses a variable from before a `wait()`, or may have stored something before
+  one, and keeps it whole if so. Independent testing found that the first version saw only the last `wait()`, and no stores
+  (`test_what_an_exit_stores_outlasts_many_calls`). What a called function puts into an array by index still passes for a kernel's work.
 
 Three other ways were weighed. To refuse every exit beyond the bound would fail the manual's solver in a plain `for`. To run the
 way back in twice, on different cells, and compare memory fails on dead values, as [comparing frames](local-variable-of-a-loop-is-lost-silently.md)
 did. To fill dropped views with NaN would hide in comparisons, and fail programs that check their cells.
 
 **Cost.** Up to 512 MiB more for each worker, in each copy of a save. A C or C++ program that leaves that many loops with a view
-open, even by `break`, is refused, and needs an outer loop of supersteps.
+open, even by `break`, is refused, and needs an outer loop of supersteps. So is a Python solver that sets attributes before its `wait()`.
 
 **Test.** `Exit.Many*`, `Exit.TooMany*` and `Exit.OneThatGoesBy*`, `test_a_return_goes_by_its_view_after_many_exits`, and
 `test_a_solver_is_called_many_times_from_a_plain_loop`.

@@ -12,7 +12,8 @@ out the standard library and other installed packages, or each log line would ma
 [run again](python-break-runs-its-superstep-again.md).
 
 **Cost.** That search at each plain `break`. More such supersteps keep their views. Beyond the
-[bound on exits](early-exit-forgotten-on-reentry.md#many-exits-in-one-superstep) they count as plain again, since most stores of a
-called function are a kernel's, into its views.
+[bound on exits](early-exit-forgotten-on-reentry.md#many-exits-in-one-superstep) those count as plain again whose callees store only
+into arrays, as a kernel does. At first all did, and independent testing lost `self.converged` so. It also found a global, an out
+argument and an alias of `self` forgotten, if they were set just before the `if`.
 
-**Test.** `test_a_break_stores_again_through_other_files_and_objects` in `tests/languages/test_python_loops.py`.
+**Test.** `test_a_break_stores_again_through_other_files_and_objects` and `test_what_an_exit_stores_outlasts_many_calls` in `tests/languages/test_python_loops.py`.

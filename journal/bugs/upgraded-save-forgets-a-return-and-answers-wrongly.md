@@ -9,9 +9,11 @@
 
 **Fix.** The save does not have the answer. New saves carry a mark. Without it, Python fails the resume at a finished loop with a way
 out that could matter: a `return` whose value is used, an `else`, or a `break` that sets something. The save stays, and the message
-says how to write the outcome into the program.
+says how to write the outcome into the program. Independent testing of the first version found stores before the `if` and in called
+functions passed over, and loops refused whose only way out was a `raise`.
 
-**Cost.** One page for each worker in a save. Such a loop is refused even if it did run out, or its value was only printed.
+**Cost.** One page for each worker in a save. Such a loop is refused even if it did run out, or its value was only printed. So is a
+`break` with `else: raise`, which `cd084d8` could not resume either.
 
 **Test.** `test_a_save_without_exits_is_refused_where_one_matters` in `tests/saves/test_old_saves.py`.
 

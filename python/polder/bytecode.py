@@ -27,6 +27,7 @@ GROWING_METHODS = {"append", "appendleft", "extend", "insert", "add", "update", 
 CHANGING_CALLS = GROWING_METHODS | set(
     "setattr delattr setdefault clear discard popleft fill sort copyto heappush heappop".split()
 )
+_COLLECTING_CALLS = ("append", "appendleft", "extend", "insert", "setattr", "setdefault")
 _OTHER_CHANGES = ("STORE_GLOBAL", "STORE_DEREF", "DELETE_ATTR", "DELETE_SUBSCR")
 _PURE = ("LOAD_", "COMPARE_OP", "IS_OP", "CONTAINS_OP", "BINARY_", "UNARY_", "TO_BOOL")
 _MOST_CONDITIONS = 6
@@ -38,6 +39,7 @@ class Code:
     def __init__(self, code: CodeType):
         self.all = list(dis.get_instructions(code))
         self._constants = code.co_consts
+        self._outer_variables = code.co_freevars
         self._arguments = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
         self._functions = {
             each.co_name: each
@@ -142,6 +144,22 @@ class Code:
         if self.is_in_place(at):
             return self.variable(at + 1, STORES) in self._arguments
         return each.opname in (*READING, *_OTHER_CHANGES)
+
+    def sets_outer_variable(self, at: int) -> bool:
+        each = self.all[at]
+        return each.opname == "STORE_GLOBAL" or (
+            each.opname == "STORE_DEREF" and each.argval in self._outer_variables
+        )
+
+    def stores_result(self, at: int) -> bool:
+        """Whether it changes something outside that cannot be a view, and has no `_` in front."""
+        each, before = self.all[at], self.all[at - 1]
+        if each.opname == "STORE_ATTR" or self.sets_outer_variable(at):
+            return not each.argval.startswith("_")
+        if each.opname == "STORE_SUBSCR":
+            return before.opname == "LOAD_CONST" and isinstance(before.argval, str)
+        is_private = str(before.argval).startswith("_")
+        return each.argval in _COLLECTING_CALLS and self.stores_outside(at) and not is_private
 
     def reads_its_target(self, start: int, store: int) -> bool:
         """As in `x[0] = x[0] + 1`, where the target's expression begins at `start`."""

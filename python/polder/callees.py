@@ -6,10 +6,12 @@ import functools
 import os
 import sys
 import sysconfig
-from types import BuiltinMethodType, CodeType, FunctionType, MethodType, ModuleType
-from typing import Iterable, Iterator, Mapping
+from types import BuiltinMethodType, CodeType, FrameType, FunctionType, MethodType, ModuleType
+from typing import Callable, Iterable, Iterator, Mapping
 
-from polder.bytecode import CHANGING_CALLS, code_of
+from polder.bytecode import CHANGING_CALLS, Code, code_of
+
+Test = Callable[[Code, int], bool]  # of an instruction
 
 _PACKAGE_FOLDERS = ("site-packages", "dist-packages")
 _LIBRARIES = (sysconfig.get_path("stdlib") + os.sep, os.path.dirname(__file__) + os.sep, "<frozen")
@@ -30,10 +32,12 @@ def _is_program(file: str, loops_file: str) -> bool:
 
 
 @functools.cache
-def _stores(function: CodeType) -> bool:
+def _stores(function: CodeType, test: Test) -> bool:
     code = code_of(function)
     inner = (each for each in function.co_consts if isinstance(each, CodeType))
-    return any(map(code.stores_outside, range(len(code.all)))) or any(map(_stores, inner))
+    return any(test(code, at) for at in range(len(code.all))) or any(
+        _stores(each, test) for each in inner
+    )
 
 
 def _names_in(function: CodeType) -> Iterator[str]:
@@ -45,10 +49,11 @@ def _names_in(function: CodeType) -> Iterator[str]:
 class _Search:
     """Looks up each name that it meets in each object that it meets, as any may be passed on."""
 
-    def __init__(self, names: Iterable[str], spaces: list[Mapping[str, object]], file: str):
+    def __init__(self, names: Iterable[str], frame: FrameType, test: Test):
         self._names = {*names, "__call__", "__enter__", "__exit__"}
-        self._spaces = spaces
-        self._file = file
+        self._spaces: list[Mapping[str, object]] = [frame.f_globals, frame.f_locals]
+        self._file = frame.f_code.co_filename
+        self._test = test
         self._seen: dict[int, object] = {}
 
     def finds_store(self) -> bool:
@@ -69,7 +74,7 @@ class _Search:
                 value.__self__, (list, set, dict)
             )
         if isinstance(value, FunctionType) and _is_program(value.__code__.co_filename, self._file):
-            if _stores(value.__code__):
+            if _stores(value.__code__, self._test):
                 return True
             self._names.update(_names_in(value.__code__))
             self._spaces.append(value.__globals__)
@@ -107,6 +112,6 @@ def _parts_of(value: object) -> Iterator[object]:
         yield from (item for item in items if not isinstance(item, (list, tuple, dict)))
 
 
-def any_stores(names: Iterable[str], spaces: list[Mapping[str, object]], file: str) -> bool:
-    """`names` are looked up in `spaces`, for a loop in that file."""
-    return _Search(names, spaces, file).finds_store()
+def any_stores(names: Iterable[str], frame: FrameType, test: Test) -> bool:
+    """Whether the test holds somewhere in a function that these names lead to from that frame."""
+    return _Search(names, frame, test).finds_store()

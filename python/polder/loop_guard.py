@@ -57,14 +57,8 @@ class LoopGuard:
         if not (self._consumer or self._wrappers) or self._count == 0:
             return
         frame, statement = self._consumer or [*_statements_from(sys._getframe(1))][-1]
-        file, line = frame.f_code.co_filename, frame.f_lineno
-        if number is None and self._worker.may_lack_exit() and statement.exit_may_matter(frame):
-            self._worker.fail(
-                f"this save is an earlier release's, and does not tell whether the loop at "
-                f"{os.path.basename(file)}:{line} ran out or was left early. Finish the job with "
-                "that release. Or leave that loop by a plain `break`, write its outcome into the "
-                "program, and resume with --accept-changed-program"
-            )
+        if number is None and self._worker.may_lack_exit():
+            self._refuse_unknown_exit(sys._getframe(1))
         if self._is_direct and not statement.suspects:
             return
         variables = {**frame.f_globals, **frame.f_locals}
@@ -72,6 +66,7 @@ class LoopGuard:
         after = [f"`{name}`" for name in statement.lost(variables, within=False)]
         within += self._counting_wrappers(statement)
         lost = after if number is None else within if number > 0 else []
+        file, line = frame.f_code.co_filename, frame.f_lineno
         if lost and "POLDER_CHECK" not in os.environ:  # which shows what comes of it
             self._worker.fail(
                 f"the program has hidden state: the loop at {os.path.basename(file)}:{line} "
@@ -120,10 +115,22 @@ class LoopGuard:
         if statement and doing(frame) in ("POP_TOP", "FOR_ITER") and statement.holds(frame.f_lasti):
             if doing(frame) == "FOR_ITER":  # a wrapper has run out, before the body began
                 return _BREAK
-            if statement.stores_on_leaving or not statement.is_plain_break(frame.f_lasti):
-                return _JUMP if statement.leaves_by_earlier_values else _JUMP_BY_STATES
+            is_plain = statement.is_plain_break(frame.f_lasti) and not statement.stores_on_leaving
+            if not is_plain or statement.stores_results(frame):
+                return _JUMP if statement.leaves_by_earlier_values(frame) else _JUMP_BY_STATES
             return _BREAK_AFTER_CALLS if statement.may_store(frame) else _BREAK
         return None
+
+    def _refuse_unknown_exit(self, caller: FrameType) -> None:
+        for frame, statement in _statements_from(caller):
+            if statement.exit_may_matter(frame):
+                self._worker.fail(
+                    "this save is an earlier release's, and does not tell whether the loop at "
+                    f"{os.path.basename(frame.f_code.co_filename)}:{frame.f_lineno} ran out or was "
+                    "left early. Finish the job with that release. Or leave that loop by a plain "
+                    "`break`, write its outcome into the program, start with `_` the names that it "
+                    "stores and no result needs, and resume with --accept-changed-program"
+                )
 
     def _counting_wrappers(self, statement: ForStatement) -> list[str]:
         if self._is_direct:

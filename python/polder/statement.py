@@ -5,10 +5,11 @@ from __future__ import annotations
 import functools
 from collections.abc import Mapping
 from types import CodeType, FrameType
+from typing import Collection
 
-from polder.bytecode import LOADS, STORES, code_of, drops_result
+from polder.bytecode import LOADS, STORES, Code, code_of, drops_result
 from polder.callees import any_stores
-from polder.uses import Use, changes, reads
+from polder.uses import Key, Use, changes, reads
 
 _ATTRIBUTES = {"LOAD_METHOD", "LOAD_ATTR"}
 
@@ -20,13 +21,16 @@ class ForStatement:
         self.end = code.place(code.all[head].argval)
         self._body = range(head + 1, self.end)
         self._set = {name for at in self._body if (name := code.variable(at, STORES))}
-        self._names = {name for at in self._body if isinstance(name := code.all[at].argval, str)}
 
         # What is changed on the way out of the loop, a reprise of that superstep changes again.
         self._way_out = {
             at for at in self._body if head not in code.reach(at, lambda to: to not in self._body)
         }
-        self.stores_on_leaving = any(map(code.stores_outside, self._way_out))
+        self._raising = {at for at in self._way_out if not self._gets_out(at, ())}
+        self._sound = set(self._body) - self._raising
+        self.stores_on_leaving = any(map(code.stores_outside, self._way_out - self._raising))
+        self._waits = [at for at in self._body if code.variable(at, _ATTRIBUTES) == "wait"]
+        self._is_given = functools.cache(code.is_given)
         self._uses = changes(code, self._body)
         scratch = {use.path for use in self._uses if use.how in ("store", "clear")}
         self._rebound = {
@@ -73,48 +77,58 @@ class ForStatement:
         return goes_on and not any(map(self._outlives, self._set))
 
     def may_store(self, frame: FrameType) -> bool:
-        """Into an object that its caller may read, or in a function that it calls."""
-        is_given = self.code.is_given
-        return any(len(use.target) > 1 and is_given(use.path[0]) for use in self._stores) or (
-            any_stores(self._names, [frame.f_globals, frame.f_locals], frame.f_code.co_filename)
-        )
+        """In a function that it calls, if only into a view."""
+        return any_stores(self._names_at(self._sound), frame, Code.stores_outside)
+
+    def stores_results(self, frame: FrameType) -> bool:
+        """Into an object or a global that its caller may read, also in a function that it calls."""
+        return self._stores_results_at(self._sound, frame)
 
     def exit_may_matter(self, frame: FrameType) -> bool:
         """Whether it has a way out after which the program does otherwise than if it ran out."""
-        code, variables = self.code, {**frame.f_globals, **frame.f_locals}
-        if any(self._outlives(name) for name in self._set if not name.startswith("_")) or any(
-            use.at in self._way_out and use.can_change(variables[use.path[0]])
-            for use in self._uses
-            if use.path[0] in variables.keys() - self._set
+        code, way_out = self.code, self._way_out - self._raising
+        if not way_out:
+            return False
+        names = {name for at in way_out if (name := code.variable(at, STORES))}
+        names |= {use.path[0] for use in self._uses if use.at in way_out}
+        step = code.variable(self.head + 1, STORES)
+        if self.stores_results(frame) or any(
+            self._outlives(name) for name in names - {step} if not name.startswith("_")
         ):
             return True
         breaks = {
             at
-            for at in self._way_out
+            for at in way_out
             if code.all[at].opname == "POP_TOP" and code.goes_on_alike(at + 1, self.end)
         }
-        ends = code.reach(self.head + 1, lambda at: at in breaks or at not in self._body)
-        if any(at not in self._body for at in ends - {self.head}):
-            return True
-        returns = any(code.all[at].opname.startswith("RETURN_") for at in ends)
-        return returns and not (code.only_returns(self.end) and drops_result(frame))
+        is_in_vain = code.only_returns(self.end) and drops_result(frame)
+        return self._gets_out(self.head + 1, breaks) and not is_in_vain
+
+    def leaves_by_earlier_values(self, frame: FrameType) -> bool:
+        """Whether it may store, or use as it leaves, something that it computed before a wait()."""
+        return self._carries_past_wait or self._stores_results_at(self._before_waits, frame)
 
     @functools.cached_property
-    def leaves_by_earlier_values(self) -> bool:
-        """Whether it may, as it leaves, use something that it computed before its last wait()."""
+    def _before_waits(self) -> set[int]:
+        """If it has none, a function that it calls may wait."""
+        if not self._waits:
+            return self._sound
+        return {at for at in self._sound if not self._onward(at + 1).isdisjoint(self._waits)}
+
+    @functools.cached_property
+    def _carries_past_wait(self) -> bool:
         code, step = self.code, self.code.variable(self.head + 1, STORES)
-        waits = [at for at in self._body if code.variable(at, _ATTRIBUTES) == "wait"]
-        if not waits:  # a function that it calls may wait
-            return any(
+        before = self._before_waits if self._waits else self._sound - self._way_out
+        names = {name for at in before if (name := code.variable(at, STORES)) and name != step}
+        if not self._waits:
+            return any(map(self._outlives, names)) or any(
                 code.variable(at, LOADS) in self._set
                 and (code.all[at].argval != step or code.all[at + 1].opname not in _ATTRIBUTES)
-                for at in self._way_out
-            ) or any(map(self._outlives, self._set_before(min(self._way_out, default=0)) - {step}))
-        after = code.reach(waits[-1], lambda at: at not in self._body)
-        filled = {use.target for use in self._uses if use.at not in after}
-        return any(
-            code.reads_first(name, waits[-1]) for name in self._set_before(waits[-1]) - {step}
-        ) or any(
+                for at in self._way_out - self._raising
+            )
+        after = {at for wait in self._waits for at in self._onward(wait)}
+        filled = {use.target for use in self._uses if use.at in before}
+        return any(code.reads_first(name, wait) for name in names for wait in self._waits) or any(
             use.at in after and use.path[0] != step and use.target[: len(path)] == path
             for use in reads(code, self._body)
             for path in filled
@@ -143,8 +157,37 @@ class ForStatement:
             store.overlaps(read) and (read.how == "read" or grows) for read in self._later_reads
         )
 
-    def _set_before(self, end: int) -> set[str]:
-        return {name for at in range(self.head, end) if (name := self.code.variable(at, STORES))}
+    def _onward(self, start: int) -> set[int]:
+        return self.code.reach(start, lambda at: at not in self._body)
+
+    def _gets_out(self, start: int, stops: Collection[int]) -> bool:
+        """Other than by an exception, by running out, or through `stops`."""
+        ends = self.code.reach(start, lambda at: at in stops or at not in self._body)
+        return any(
+            at not in self._body or self.code.all[at].opname.startswith("RETURN_")
+            for at in ends - {self.head}
+        )
+
+    def _names_at(self, places: set[int]) -> set[str]:
+        return {name for at in places if isinstance(name := self.code.all[at].argval, str)}
+
+    def _may_escape(self, use: Use) -> bool:
+        """A variable of the body that is only indexed is taken for a view."""
+        if use.path[0] in self._set:
+            return not all(isinstance(part, Key) for part in use.target[1:])
+        return len(use.target) > 1 or self._is_given(use.path[0])
+
+    def _stores_results_at(self, places: set[int], frame: FrameType) -> bool:
+        code, variables = self.code, {**frame.f_globals, **frame.f_locals}
+        return (
+            any(code.sets_outer_variable(at) and code.stores_result(at) for at in places)
+            or any(
+                self._may_escape(use) and use.can_change(variables.get(use.path[0]))
+                for use in self._uses
+                if use.at in places and not any(part.startswith("_") for part in use.path)
+            )
+            or any_stores(self._names_at(places), frame, Code.stores_result)
+        )
 
     def _read_afterwards(self) -> list[Use]:
         """As results are. A scratch buffer, which each superstep fills anew, is not."""

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import inspect
-import itertools
 import mmap
 from collections.abc import MutableMapping, MutableSequence, MutableSet
 from typing import Iterator, NamedTuple
@@ -41,7 +40,10 @@ class Use(NamedTuple):
 
     def objects(self, variable: object) -> list[object]:
         """Those along the path, or None where there is none yet."""
-        return list(itertools.accumulate(self.target[1:], _part, initial=variable))
+        objects = [variable]
+        for name in self.target[1:]:
+            objects.append(_part(objects[-1], name))
+        return objects
 
     def can_change(self, variable: object) -> bool:
         """Polder's own objects have methods with the same names as a list's."""

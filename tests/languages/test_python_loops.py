@@ -196,6 +196,57 @@ def test_a_solver_is_called_many_times_from_a_plain_loop(stop_and_resume, leavin
     assert (result.status, result.stdout) == (0, f"{total}\n" * 2), result.stderr
 
 
+@pytest.mark.parametrize(
+    "before, after",
+    [
+        ("self.seen = int(cells[0])", "return 1"),
+        ("self.note(cells[0])", "return 1"),
+        ("out[:] = cells[:1]", "break"),
+        ("early = int(cells[0])", "if not step.number: self.seen = early; return\n{}step.wait()"),
+        ("pass", "if self.note(step.get(count)): break"),
+        ("pass", "me.seen = step.get(count)\n{}if not step.number: break"),
+        ("pass", "seen = step.get(count)\n{}if not step.number: break"),
+        ("pass", "out[0] = step.get(count)\n{}if not step.number: break"),
+    ],
+)
+def test_what_an_exit_stores_outlasts_many_calls(tmp_path, before, after):
+    """The check keeps only the first four exits whole, as a job does whose arrays are large."""
+    body = f"""
+        array, count = job.array("array", 1, np.int64), job.state("count", np.int64)
+        seen = 0
+
+        class Solver:
+            seen = 0
+
+            def note(self, value):
+                self.seen = int(value)
+                return True
+
+            def solve(self, out):
+                global seen
+                me = self
+                for step in job.supersteps():
+                    cells = step.update(array)
+                    cells += 1
+                    step.set(count, step.get(count) + 1)
+                    {before}
+                    step.wait()
+                    {after.format(" " * 20)}
+
+        total = 0
+        for call in range(8):
+            (solver := Solver()).solve(out := np.zeros(1, int))
+            total += solver.seen + seen + out[0]
+        for step in job.supersteps(5):
+            pass
+        assert total == 36
+    """
+    variables = [f"{name}={value}" for name, value in PYTHON_ENV.items()]
+    check = program("polder"), "check", "--shape", 1, "--rollbacks", 1, "--"
+    result = run("env", *variables, *check, *script(tmp_path, body))
+    assert result.status == 0, result
+
+
 def test_too_many_returns_of_cells_are_refused_without_a_crash(run_script):
     leaving = "seen = int(step.update(cells)[0]); step.wait(); return seen"
     result = run_script(MANY_CALLS % (leaving, 90), "2")
@@ -401,6 +452,7 @@ TWICE = """if {}: x = step.number
         ("x = np.zeros((2, 2))", "step in LOOP", "x.ravel()[0] += 1", "", "`x`"),
         ("x = {}", "step in LOOP", "x.setdefault(1, []).append(1)", "", "`x`"),
         (MAPPED, "step in LOOP", "x[step.number] = 1", "x.flush()", None),
+        ("x = None", "step in LOOP", "if x is not None: x.append(1)", "", None),
         (MAPPED, "step in LOOP", "x[0] += 1", "", "`x`"),
         ("x = {'dt': 1}", "step in LOOP", "x['t'] = step.number", "x['dt']", None),
         ("x = {'dt': 1}", "step in LOOP", "x['t'] = step.number", "x['t']", "`x['t']`"),

@@ -110,6 +110,9 @@ CALL = "settle(job, residual, found)"
         (("found.append(1); break", "pass", CALL), False),
         (("break", "else: return False\n    return True", f"found = {CALL}"), False),
         (("break", "return True", f"found = {CALL}"), True),
+        (("found.append(1); raise OSError", "return True", f"found = {CALL}"), True),
+        (("global done; done = 1; break", "pass", f"done = 0; {CALL}; found = done"), False),
+        (("note(); break", "pass", f"note = lambda: found.append(1); {CALL}"), False),
         (("return True", "return False", f"{CALL}; found = True"), True),
     ],
 )

@@ -25,8 +25,11 @@ void run(polder::Job& job, const Options& options) {
   const auto describe = [&](Index frame, double time, const std::string& zarray) {
     return gis().describe_frames(scenario, frame, time, zarray);
   };
+  const auto check_folder = [&] {
+    if (!options.out.empty()) gis().refuse_to_replace_inputs(scenario, options.out);
+  };
   run_forecast(job, scenario.problem, options.exchange_every, open_results,
-               {options.out / "frames.zarr", describe}, bulletins.get());
+               {options.out / "frames.zarr", describe}, bulletins.get(), check_folder);
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ int main(int argc, char** argv) try {
   std::unique_ptr<Results> results;
   if (!options->out.empty()) {
     gis().prepare_folder(options->out);
+    gis().refuse_to_replace_inputs(scenario, options->out);
     results = gis().open_result_files(scenario, options->out, Stage::kFinal, std::nullopt);
   }
   const Summary summary = run_serial(scenario.problem, results.get());

@@ -9,6 +9,6 @@ They came from independent testing of the forecast, by a model, with no script t
 | An early crash went back before the first look at a live file | Shown and fixed: [halt-before-the-first-save-needs-the-old-live-file](halt-before-the-first-save-needs-the-old-live-file.md) |
 | An update bends a linear series | Shown and fixed: [update-bends-a-linear-series-before-its-first-row](update-bends-a-linear-series-before-its-first-row.md) |
 | A frame at the old duration was shown, and the lengthened run lacks it | Read, not run. A job steps on while a stop's save is written, and may reach its old end. The resume goes back to the save and has no reason for a frame at that time. Open |
-| An update was taken with no message | Read, not run. Only the process that looked at the file announces it. If rank 0 is lost between the look and the message, its replay takes the update in silence. It is in `forcing_used.csv` from the next tables on. Open |
+| An update was taken with no message | Fixed: a replay announces what is not yet in `forcing_used.csv` (`test_an_update_is_announced_though_the_editor_dies_as_it_records_it` in `tests/flood_files/test_daily_cycle.py`). A loss of rank 0 between writing that file and the message would still keep it silent |
 | Status 0 with no digest line after a late stop | The digest is an ordinary printed line, so this belongs with the lines across a resume. Not tried here |
 | A save of `b48aecc` is taken over with unchecked inputs, and rows up to two steps apart | That save holds no digests of inputs, nor the missing steps of those rows, so neither can be mended. Its water is kept (`tests/flood/test_old_save.py`) |

@@ -14,5 +14,7 @@ has it. An amount or a name changes no unit, unless a word such as `in` leads up
 
 **Test.** `tests/flood_files/series_file_test.cpp`.
 
-**Still refused,** each with a remedy: the remark `rain in mm` beside a level, a column `sensor offset`, daily rows with a station
-number such as `0123`, and `25,120.5` in a column whose first value is NA.
+Later we let more through: the remark `rain in mm` beside a level, a column `sensor offset`, a station number such as `0123` under a label that says so,
+a list of points headed `x,y,value,flag`, and the attribute `unit = "1"`. The last two are in `tests/flood_files/test_raster_meaning.py`.
+
+**Still refused,** with a remedy: `25,120.5` in a column whose first value is NA, which could be one number.

@@ -69,3 +69,21 @@ def test_a_save_keeps_a_time_step_that_a_new_run_is_refused(tmp_path, start_job)
     end = read_table(tmp_path / "out/balance.csv")[-1]
     assert float(end["inflow"]) == pytest.approx(16 * 60_000)
     assert abs(float(end["error"])) < 0.01
+
+
+def test_a_save_may_have_begun_from_a_result_in_its_own_folder(tmp_path, start_job):
+    """format-2-reused.tar.xz is from the same commit, which let a run replace its initial depth."""
+    shutil.unpack_archive(Path(__file__).parent / "format-2-reused.tar.xz", tmp_path)
+    new = run(program("polder-flood"), tmp_path / "today.toml", "--out", tmp_path / "out")
+    assert "would replace" in new.stderr
+    job = start_job(
+        "--shape 2 --local 3 --accept-changed-program",
+        *(program("polder-flood"), "today.toml", "--out", "out", "--exchange-every", 12),
+        directory=tmp_path / "job",
+        prefix=["env", "-C", tmp_path],
+    )
+    assert job.finish().digest
+    assert job.status()["resumed_from"] > 0
+    balance = read_table(tmp_path / "out/balance.csv")
+    assert float(balance[0]["stored"]) == pytest.approx(0.5 * 16 * 16 * 100)
+    assert float(balance[-1]["time"]) == 100_000 and abs(float(balance[-1]["error"])) < 0.01

@@ -524,6 +524,34 @@ TEST_F(ReadSeries, PassesOverNoChangeOfUnitAndNoLooseLabel) {
   expect_hour("time water level\n0 1.5\n3600 2", 1.5, kLevel);
 }
 
+TEST_F(ReadSeries, FindsAUnitThatIsRunTogether) {
+  const std::string rows = "\n0,2\n3600,2";
+  for (const char* label : {"rain_inhr", "rain_iph", "rain_cmhr", "rain_mmmin", "precipmm",
+                            "rainfallmm", "hourlyrainin", "precipinhr", "rain cmh-1"}) {
+    expect_refusal(std::string("t,") + label + rows, "State the unit", kRainRate);
+  }
+  for (const char* label :
+       {"Flow ft3s-1", "Flow c.f.s.", "streamflowcfs", "stage_ft", "Water level m", "Volume m3"}) {
+    expect_refusal(std::string("t,") + label + rows, "State the unit");
+  }
+  expect_refusal("t,Q (m3/s) ÷ 10" + rows, "a factor");
+  for (const char* label : {"Flow m3s-1", "Level Crossing", "flow at 3 m level", "Stage 2"}) {
+    expect_hour(std::string("t,") + label + rows, 2);
+  }
+}
+
+TEST_F(ReadSeries, PassesOverWhatIsSaidOfOtherThings) {
+  expect_hour("t,level (m),remark\n0,1.5,\n3600,2,rain in mm", 1.5, kLevel);
+  expect_refusal("t,level (m),remark\n0,1.5,\n3600,2,rain. Level in mm", "change the unit", kLevel);
+  using namespace std::chrono;
+  file_.start = sys_days(2024y / 1 / 1);
+  file_.time_zone = "UTC";
+  file_.column = "flow";
+  expect_hour("time,flow,sensor offset\n2024-01-01 00:00,1.5,0.25\n2024-01-01 01:00,2,0.25");
+  EXPECT_THAT(read("date,station,flow\n2024-01-01,0123,1.5\n2024-01-02,0123,2").times,
+              ElementsAre(0, 86400));
+}
+
 TEST_F(ReadSeries, FindsANumberThatACommaHasSplit) {
   file_.column = "flow";
   for (const char* text :

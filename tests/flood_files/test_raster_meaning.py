@@ -90,6 +90,11 @@ def test_a_unit_counts_under_other_names(folder, key):
     assert_heights(folder, '"dem.zarr"')
 
 
+def test_a_placeholder_is_no_unit(folder):
+    array(HEIGHTS, unit="1").to_zarr(folder.path / "dem.zarr")
+    assert_heights(folder, '"dem.zarr"')
+
+
 def test_a_unit_may_be_given_twice(folder):
     array(HEIGHTS, Units="m", UNITS="m").to_zarr(folder.path / "dem.zarr")
     assert_heights(folder, '"dem.zarr"')
@@ -111,11 +116,13 @@ def test_the_labels_of_a_list_of_points_count(folder):
     for header, row in [
         ("x,y,class,z", "{x},{y},2,{z}"),
         ("Easting,Northing,Elevation,class", "{x},{y},{z},2"),
+        ("x,y,value,flag", "{x},{y},{z},2"),
         ("a b c", "{x} {y} {z}"),
     ]:
         assert_heights(folder, listed(header, row), np.ones(GROUND.shape))
     for header, row, message in [
         ("x,y,class,elevation", "{x},{y},2,{z}", "Label those"),
+        ("x,y,value,elevation", "{x},{y},2,{z}", "Label those"),
         ("Northing,Easting,elevation", "{x},{y},{z}", "Label those"),
         ("Easting,Northing,Depth", "{x},{y},{z}", "positive"),
         ("x,y,feet", "{x},{y},{z}", "State their unit"),

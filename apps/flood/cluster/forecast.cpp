@@ -207,12 +207,16 @@ class Forecast {
 
 void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
                   const OpenResults& open_results, const FrameStore& frame_store,
-                  Bulletins* bulletins) {
+                  Bulletins* bulletins, const std::function<void()>& check_folder) {
   const bool keeps_results = static_cast<bool>(open_results);
   const auto old = format_1::OldForecast::take_over(job, problem, exchange_every, keeps_results);
-  // A job cannot change its time step, so it keeps one that was accepted when it began.
+  // A job cannot change its time step or its files, so it keeps what was accepted when it began.
   Problem given = problem;
-  if (check_inputs(job, problem, keeps_results) || old) given.may_hold_currents = true;
+  if (check_inputs(job, problem, keeps_results) || old) {
+    given.may_hold_currents = true;
+  } else if (check_folder) {
+    check_folder();
+  }
   Forecast forecast(job, given, exchange_every, keeps_results, frame_store,
                     old ? std::optional(old->frame_chunk()) : std::nullopt, bulletins);
   old ? forecast.start_from(*old) : forecast.start();

@@ -14,9 +14,10 @@ using OpenResults = std::function<std::unique_ptr<Results>()>;
 
 // Runs a whole forecast as one worker of `job`, and prints its summary. Without `open_results`, it
 // keeps nothing but the state. `frame_store` is used only if the problem asks for frames, and
-// `bulletins` only if it has feeds. Throws InputError.
+// `bulletins` only if it has feeds. `check_folder` may refuse a job, unless an earlier release
+// began it. Throws InputError.
 void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
                   const OpenResults& open_results, const FrameStore& frame_store = {},
-                  Bulletins* bulletins = nullptr);
+                  Bulletins* bulletins = nullptr, const std::function<void()>& check_folder = {});
 
 }  // namespace flood

@@ -117,7 +117,10 @@ std::vector<FeedRow> Meetings::recorded() const try {
 
 // Updates that are owed come first, each at the time that it had.
 Updates::News Meetings::next_news(double now) {
-  if (!shown_) shown_ = recorded();
+  if (!shown_) {
+    shown_ = recorded();
+    if (!owed().empty()) updates_.drop_withdrawn(*shown_, now);
+  }
   const std::span<const FeedRow> rows = owed();
   if (rows.empty()) return news_of(updates_, now);
   Updates::News news;

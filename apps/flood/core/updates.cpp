@@ -137,6 +137,25 @@ Updates::News Updates::look(double now) {
   return news;
 }
 
+void Updates::drop_withdrawn(std::vector<FeedRow>& rows, double now) const {
+  std::map<std::uint64_t, Series> updated;
+  for (const FeedRow& row : std::span(rows).subspan(taken_.size())) {
+    if (row.feed >= in_force_.size() || problem_.feeds[row.feed].is_live) continue;
+    put(updated.try_emplace(row.feed, in_force_[row.feed]).first->second, row.time, row.value);
+  }
+  const auto is_given = [&](const auto& update) {
+    try {
+      return !first_change(update.second, offer_of(update.first, now));
+    } catch (const InputError&) {  // which the next look reports
+      return false;
+    }
+  };
+  std::erase_if(updated, is_given);
+  rows.erase(std::remove_if(rows.begin() + std::ssize(taken_), rows.end(),
+                            [&](const FeedRow& row) { return updated.contains(row.feed); }),
+             rows.end());
+}
+
 bool Updates::catch_up(std::span<const FeedRow> rows) {
   if (rows.size() == taken_.size()) return false;
   for (const FeedRow& row : rows.subspan(taken_.size())) {

@@ -23,6 +23,10 @@ class Updates {
   // is at the start time, and throws InputError in place of a refusal.
   News look(double now);
 
+  // `rows` are those that were taken, and then some that a run took beyond them. Drops the latter
+  // for each feed that is not live and no longer gives them.
+  void drop_withdrawn(std::vector<FeedRow>& rows, double now) const;
+
   // `rows` are all that the run has ever taken. Returns whether any of them is new here.
   bool catch_up(std::span<const FeedRow> rows);
 

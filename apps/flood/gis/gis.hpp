@@ -16,6 +16,9 @@ struct Gis {
   // Call it before the forecast, so that a folder which cannot be written fails at once.
   void (*prepare_folder)(const std::filesystem::path& folder);
 
+  // Call it before a new forecast.
+  void (*refuse_to_replace_inputs)(const Scenario& scenario, const std::filesystem::path& folder);
+
   // The scenario must outlive the results.
   std::unique_ptr<Results> (*open_result_files)(const Scenario& scenario,
                                                 const std::filesystem::path& folder, Stage stage,

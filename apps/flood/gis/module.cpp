@@ -4,6 +4,6 @@
 #include "output/staging.hpp"
 #include "output/zarr_store.hpp"
 
-extern "C" const flood::Gis flood_gis{flood::read_scenario, flood::prepare_folder,
-                                      flood::open_result_files, flood::open_bulletins,
-                                      flood::describe_frames};
+extern "C" const flood::Gis flood_gis{
+    flood::read_scenario,     flood::prepare_folder, flood::refuse_to_replace_inputs,
+    flood::open_result_files, flood::open_bulletins, flood::describe_frames};

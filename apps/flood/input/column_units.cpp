@@ -10,6 +10,8 @@
 namespace flood {
 namespace {
 
+constexpr Measure kVolumes{"m3", 1e-3, 1e9};
+
 // "Q(t)" and "flow (observed)" claim no unit.
 bool is_remark(const std::string& text) {
   static const std::regex remark(
@@ -72,7 +74,10 @@ class UnitFinder {
     // Unless a word leads up to them, "2.5 m3/s" is an amount and "Foot Bridge" a name.
     static const std::regex leads_up(R"(\b(in|units?|to|now|x)\b)", std::regex::icase);
     static const std::regex name(R"(\b[A-Z][a-z]+( [A-Z][a-z]+)+)");
-    const std::string start = text.substr(0, 1000);
+    static const std::regex on_weather(R"(\b(rain(fall)?|precip\w*|snow\w*|evap\w*)( \w+)? in \S+)",
+                                       std::regex::icase);
+    std::string start = text.substr(0, 1000);
+    if (&measure_ == &kHeights) start = std::regex_replace(start, on_weather, " ");
     const bool is_led_up_to = std::regex_search(start, leads_up);
     for (const Mention& mention :
          units_in(is_led_up_to ? start : std::regex_replace(start, name, " "), measure_)) {
@@ -106,7 +111,7 @@ class UnitFinder {
       if (unit_size(unit, measure_)) rest.erase(rest.find(unit), unit.size());
     }
     static const std::regex factor(
-        R"(((^|[^\w ]|\D |_)(x|×)|\*|[)\]]\s*/)\s*(1(,?0)+|0\.0*1|1e-?\d)(?![\w.])|10\^|'000|)"
+        R"(((^|[^\w ]|\D |_)(x|×)|\*|÷|[)\]]\s*/)\s*(1(,?0)+|0\.0*1|1e-?\d)(?![\w.])|10\^|'000|)"
         R"(\b(thousands|millions|hundreds|tenths|hundredths|10+s|1/10+)\b)",
         std::regex::icase);
     if (std::smatch found; std::regex_search(rest, found, factor)) {
@@ -138,8 +143,14 @@ class UnitFinder {
 
   void refuse_other_measures(const std::string& label, const std::string& place) const {
     if (&measure_ == &kTimes) return;
-    for (const Measure* other : {&kFlows, &kRainRates, &kHeights}) {
-      if (other == &measure_ || (other == &kHeights && &measure_ != &kRainRates)) continue;
+    // Beside a flow, a length may be a part of the gauge's name.
+    static const std::regex no_flow(R"(^(?!.*(flow|discharge|release)).*(stage|level|height|elev))",
+                                    std::regex::icase);
+    const bool may_be_length =
+        &measure_ == &kRainRates || std::regex_search(label.substr(0, 200), no_flow);
+    for (const Measure* other : {&kFlows, &kRainRates, &kHeights, &kVolumes}) {
+      if (other == &measure_ || (other == &kHeights && !may_be_length)) continue;
+      if (other == &kVolumes && lower_case(label).find("vol") == std::string::npos) continue;
       const std::vector<Mention> mentions = units_in(label, *other);
       if (!mentions.empty() && units_in(label, measure_).empty()) {
         refuse_unknown(mentions[0].text, place);

@@ -31,8 +31,13 @@ std::optional<double> declared_unit(GDALDataset& dataset, const OGRSpatialRefere
   const char* name = "";
   if (crs.IsVertical()) size = crs.GetTargetLinearUnits("VERT_CS", &name);
   std::string named = name;
+  units.push_back(attribute(dataset, "unit"));
+  // Outside CF, these only fill the place.
+  std::erase_if(units, [](const std::string& text) {
+    return text == "1" || text == "-" || lower_case(text) == "none";
+  });
   units.insert(units.end(), {dataset.GetRasterBand(1)->GetUnitType(), attribute(dataset, "units"),
-                             attribute(dataset, "unit"), unit_in_prj(dataset)});
+                             unit_in_prj(dataset)});
   for (const std::string& text : units) {
     if (text.empty() || lower_case(text) == "unknown") continue;
     const auto other = unit_size(text, kHeights);

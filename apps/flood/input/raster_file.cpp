@@ -98,8 +98,9 @@ void read_xyz_labels(GDALDataset& dataset) {
   const std::size_t y = find("(y|lat.*|north.*)( .*)?");
   std::size_t z = find("(z|alt.*|height)( .*)?");
   if (std::max({x, y, z}) == words.size()) {
-    const bool is_third =
-        words.size() == 3 || find(R"(.*(elev|height|level|depth).*|[zh]([_ ].*)?)") == 2;
+    const std::size_t height = find(R"(.*(elev|height|level|depth).*|[zh]([_ ].*)?)");
+    const std::size_t value = find(R"((val(ue)?|dem|d[st]m|bed|ground|grid_code|band_?1)\b.*)");
+    const bool is_third = words.size() == 3 || (height < words.size() ? height : value) == 2;
     if (!is_third || (x > 0 && x < words.size()) || (y != 1 && y < words.size())) {
       refuse(path,
              "its columns are \"{:.100}\". Label those of east, north and the values x, y and z.",

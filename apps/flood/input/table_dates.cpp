@@ -56,6 +56,9 @@ class DateColumn {
     static const std::regex as_by_a_clock(R"(\+\d\d|-0\d|-1[012](00)?)");
     static const std::regex has_sign(R"([-+][\d.]+)");
     static const std::regex zone(R"(\bzone\b)", std::regex::icase);
+    static const std::regex of_a_gauge(
+        R"(\b(sensor|datum|gauge|gage|level|stage|zero|calibration|pressure|staff) offset\b)",
+        std::regex::icase);
     for (std::size_t column = 0; !zone_ && column < table_.width(); ++column) {
       const auto all_match = [&](const std::regex& form) {
         return std::ranges::all_of(table_.rows, [&](const Row& row) {
@@ -63,6 +66,7 @@ class DateColumn {
         });
       };
       if (!is_spare(column) || !units_in(table_.label(column), kHeights).empty()) continue;
+      if (table_.has_label(column, of_a_gauge)) continue;
       if (!table_.has_label(column, hint) && !all_match(as_by_a_clock) &&
           !(table_.has_label(column, zone) && all_match(has_sign)))
         continue;
@@ -169,6 +173,12 @@ class DateColumn {
     const auto is_no_reading = [](const std::string& cell) {
       return cell[0] == '0' || !parse_number(cell);
     };
+    static const std::regex of_a_number(R"(\b(station|stn|site|gauge|gage|id|no|nr|number|code)\b)",
+                                        std::regex::icase);
+    const auto varies = [&](const std::string& cell) {
+      return cell != table_.rows[0].cell(column);
+    };
+    if (table_.has_label(column, of_a_number) && !any_cell(column, varies)) return false;
     return column != values_ && !any_cell(column, std::not_fn(is_clock)) &&
            any_cell(column, is_no_reading);
   }

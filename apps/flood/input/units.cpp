@@ -44,6 +44,7 @@ std::string respelt(std::string text, std::span<const Respelling> rules) {
 std::string for_udunits(Words words) {
   static const std::array rules{
       respelling(R"(\busfoot)", "US_survey_foot"),
+      respelling(R"(\b(l|m3|ft3|mm|cm|in)(s|sec|min|h|hr|d|day)\^?-1\b)", "($1/$2)"),
       respelling(R"(\b(cfs|cusecs?)\b)", "(ft3/s)"),
       respelling(R"(\bkcfs\b)", "(1000 ft3/s)"),
       respelling(R"(\b(cms|cumecs?)\b)", "(m3/s)"),
@@ -59,8 +60,10 @@ std::string for_udunits(Words words) {
       respelling(R"(\bmgal\b)", "(1e6 gallon)"),
       respelling(R"(\bgal\b)", "gallon"),
       respelling(R"(\b(afd\b|(af|ac ft)/(d|day)\b))", "(acre_foot/d)"),
-      respelling(R"(\bmm(p?hr?)\b)", "(mm/h)"),
-      respelling(R"(\bmm(d|day)\b)", "(mm/d)"),
+      respelling(R"(\bmm(h|d)\b)", "(mm/$1)"),
+      respelling(R"(\biph\b)", "(in/h)"),
+      respelling(R"(\b(mm|cm|in|inch|inches)ph\b)", "($1/h)"),
+      respelling(R"(\b(mm|cm|in|inch|inches)(?:p|per)?(sec|min|hr|hour|day)\b)", "($1/$2)"),
       respelling(R"(\b(hrs|std|stunden?|heures?|horas?|uur)\b)", "h"),
       respelling(R"(\b(mins|minuten|minutos)\b)", "min"),
       respelling(R"(\b(secs|sek|sekunden?|seconde[sn]?|segundos)\b)", "s"),
@@ -148,11 +151,16 @@ std::vector<std::string> words_of(std::string_view text) {
       respelling("[cz]ent(i|\u00ed)m(e|\u00e8)t(ers?|res?|ros?|ri)", "cm"),
       respelling("mill?(i|\u00ed)m(e|\u00e8)t(ers?|res?|ros?|ri)", "mm"),
       respelling(R"(\b(kubi(k|eke )meter|metros c\S{1,2}bicos|m\S{1,2}tres cubes))", "m3"),
+      respelling(R"(\b([cglm])\.([fgmp])\.([dms])\b)", "$1$2$3"),
       respelling(R"(\blitros\b)", "l"),
       respelling("\\b(pieds|pies|fu(\u00df|ss))(?![a-z])", "ft"),
       respelling(R"(\xc2\xb7|\xc2\xa0|[_,;:=+"'\s()\[\]{}]|[-.](?!\d))", " "),
       respelling(R"(\b(u ?s *(survey *)?(ft|foot|feet)|(ft|foot|feet) *us)\b)", "usfoot"),
       respelling(R"(\b(cubic|cu) +([a-z]+))", "$2^3"),
+      respelling(R"((flow|discharge|runoff|rain|rainfall|precip|precipitation|prcp|intensity|rate|)"
+                 R"(level|stage|height|elev|elevation)(k?cfs|cms|cusecs?|mgd|gpm|lps|ft3?|feet|)"
+                 R"((mm|cm|in|inch|inches)(p?(h|hr|hour|min|day))?)\b)",
+                 "$1 $2"),
       respelling(R"(\b(q|flow|discharge|level|stage|wl|rain|time)(?=[a-z]{2}))", "$1 "),
       respelling(R"( +(per|pro|par|por|je) +| */ *)", "/"),
       Respelling{std::regex(R"(([a-z]|ü)([A-Z]))"), "$1 $2"}};

@@ -72,7 +72,6 @@ class BulletinFiles final : public Bulletins {
 
 std::unique_ptr<Bulletins> open_bulletins(const Scenario& scenario, const fs::path& folder,
                                           std::uint64_t job) {
-  refuse_to_replace_inputs(scenario, folder);
   return std::make_unique<BulletinFiles>(scenario, folder, job);
 }
 

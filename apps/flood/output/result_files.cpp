@@ -92,21 +92,35 @@ std::uint32_t take_size(std::string_view& bytes) {
   return size;
 }
 
-class DraftFiles final : public Draft {
+// What a set of results holds, and whose it is.
+class Contents {
  public:
-  DraftFiles(const Scenario& scenario, Stage stage, Staging staging,
-             std::span<const BlockSizes> sizes, std::optional<std::uint64_t> job)
+  Contents(const Scenario& scenario, Stage stage, std::optional<std::uint64_t> job)
       : scenario_(scenario),
         blocks_(scenario.problem.grid()),
         layers_(layers_of(scenario.problem)),
         state_layers_(state_layers_of(scenario.problem, stage)),
         stage_(stage),
-        job_(job),
+        job_(job) {}
+
+ protected:
+  const Scenario& scenario_;
+  Blocks blocks_;
+  std::vector<Layer> layers_;
+  std::vector<Layer> state_layers_;
+  Stage stage_;
+  std::optional<std::uint64_t> job_;
+};
+
+class DraftFiles final : public Draft, Contents {
+ public:
+  DraftFiles(const Contents& contents, Staging staging, std::span<const BlockSizes> sizes)
+      : Contents(contents),
         staging_(std::move(staging)),
         sizes_(sizes.begin(), sizes.end()),
         offsets_(layers_.size()) {
     for (std::size_t layer = 0; layer < layers_.size(); ++layer) {
-      std::uint64_t end = header_room(scenario);
+      std::uint64_t end = header_room(scenario_);
       for (const BlockSizes& block : sizes) {
         offsets_[layer].push_back(to_next_page(end));
         end = offsets_[layer].back() + block.parts[2 * layer + 1];
@@ -241,28 +255,15 @@ class DraftFiles final : public Draft {
     }
   }
 
-  const Scenario& scenario_;
-  Blocks blocks_;
-  std::vector<Layer> layers_;
-  std::vector<Layer> state_layers_;
-  Stage stage_;
-  std::optional<std::uint64_t> job_;
   Staging staging_;
   std::vector<BlockSizes> sizes_;
   std::vector<std::vector<std::uint64_t>> offsets_;  // of each block, in each TIFF
 };
 
-class ResultFiles final : public Results {
+class ResultFiles final : public Results, public Contents {
  public:
-  ResultFiles(const Scenario& scenario, fs::path folder, Stage stage,
-              std::optional<std::uint64_t> job)
-      : scenario_(scenario),
-        blocks_(scenario.problem.grid()),
-        layers_(layers_of(scenario.problem)),
-        state_layers_(state_layers_of(scenario.problem, stage)),
-        stage_(stage),
-        job_(job),
-        folder_(std::move(folder)) {}
+  ResultFiles(const Contents& contents, fs::path folder)
+      : Contents(contents), folder_(std::move(folder)) {}
 
   const Blocks& blocks() const override { return blocks_; }
 
@@ -303,22 +304,12 @@ class ResultFiles final : public Results {
 
   std::unique_ptr<Draft> draft(std::uint64_t number,
                                std::span<const BlockSizes> sizes) const override {
-    return std::make_unique<DraftFiles>(scenario_, stage_, Staging(folder_, number), sizes, job_);
+    return std::make_unique<DraftFiles>(*this, Staging(folder_, number), sizes);
   }
 
  private:
-  const Scenario& scenario_;
-  Blocks blocks_;
-  std::vector<Layer> layers_;
-  std::vector<Layer> state_layers_;
-  Stage stage_;
-  std::optional<std::uint64_t> job_;
   fs::path folder_;
 };
-
-}  // namespace
-
-namespace {
 
 std::vector<std::string> result_names(const Scenario& scenario) {
   // The map goes last, so it tells of a finished forecast even after a crash in between.
@@ -331,17 +322,21 @@ std::vector<std::string> result_names(const Scenario& scenario) {
   return names;
 }
 
+std::optional<fs::path> input_at(const Scenario& scenario, const fs::path& result) {
+  std::error_code missing;
+  for (const fs::path& file : scenario.files) {
+    if (fs::equivalent(file, result, missing) ||
+        fs::equivalent(file.parent_path(), result, missing))
+      return file;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void refuse_to_replace_inputs(const Scenario& scenario, const fs::path& folder) {
-  std::error_code missing;
   for (const std::string& name : result_names(scenario)) {
-    for (const fs::path& file : scenario.files) {
-      if (!fs::equivalent(file, folder / name, missing) &&
-          !fs::equivalent(file.parent_path(), folder / name, missing))
-        continue;
-      refuse_to_replace(file);
-    }
+    if (const auto input = input_at(scenario, folder / name)) refuse_to_replace(*input);
   }
 }
 
@@ -353,7 +348,7 @@ void set_results_aside(const Scenario& scenario, const fs::path& folder) {
     fs::create_directories(folder / kAsideFolder);
   }
   for (const std::string& name : names) {
-    if (!fs::exists(folder / name)) continue;
+    if (!fs::exists(folder / name) || input_at(scenario, folder / name)) continue;
     remove_side_files(folder / name);
     fs::remove_all(is_finished ? folder / kAsideFolder / name : folder / name);
     if (is_finished) fs::rename(folder / name, folder / kAsideFolder / name);
@@ -362,8 +357,7 @@ void set_results_aside(const Scenario& scenario, const fs::path& folder) {
 
 std::unique_ptr<Results> open_result_files(const Scenario& scenario, const fs::path& folder,
                                            Stage stage, std::optional<std::uint64_t> job) {
-  refuse_to_replace_inputs(scenario, folder);
-  return std::make_unique<ResultFiles>(scenario, folder, stage, job);
+  return std::make_unique<ResultFiles>(Contents(scenario, stage, job), folder);
 }
 
 }  // namespace flood

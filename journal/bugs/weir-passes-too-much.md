@@ -47,7 +47,8 @@ Two things failed on the way. With the whole height for a hollow of one or two c
 With an eighth of it for each cell it stands at 0.84 m. And when a climb in any direction counted, a spur on Merewether's hillside was a weir. It sent
 the water round a house at 6.1 m/s, which the case's step refuses.
 
-A drowned weir loses no head but by friction, so it passes its free flow for longer than a real one. That was not measured.
+A drowned weir loses no head but by friction, so it passes its free flow for longer than a real one. With 1.75 m2/s and 0.8, 1 and 1.5 m of
+water behind the crest, the head is 1.00, 1.03 and 1.52 m. With no recovery of the velocity head it would be 1.04, 1.16 and 1.57 m.
 
 **Cost.** 4 bytes a cell, and a third reading of the terrain, with 33 cells around a worker's box. Digests change. With
 [the cure of hollows](hollows-overshoot-and-slosh.md), Merewether is 0.114 m from TUFLOW for 0.121 m and 0.233 m from observation for 0.257 m, in 20,401 chosen steps for 20,243.

@@ -7,6 +7,7 @@
 **Cause.** A resume took again every row of `forcing_used.csv` that its save lacked, also of series that are not live.
 
 **Fix.** Rows of such a series, or of `duration`, are owed only while its file still gives them. Live updates are kept as before.
+A job with no save begins with the rows that the file has now. Merely dropping the old ones left it with none, and its workers crashed.
 
 **Cost.** None.
 

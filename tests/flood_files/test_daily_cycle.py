@@ -346,20 +346,31 @@ def test_an_edit_that_no_save_has_goes_with_its_file(tmp_path, start_job):
     stop(job)
     tide, record = tmp_path / "tide.csv", tmp_path / "out/forcing_used.csv"
     right = tide.read_text()
-    tide.write_text(f"0,0.75\n{ENDLESS},0.75\n")
+    tide.write_text(f"0,0.25\n{ENDLESS},0.25\n")
     command = flood(tmp_path / "out.toml")
     job = start_job(f"{SELDOM_SAVED} --accept-changed-inputs", *command, directory=job.directory)
     wait_for(job, lambda: updates_of(job), "the edit")
     offer_while_held(job, tmp_path / "rain.csv", f"{ENDLESS - 2000},61\n{ENDLESS},61\n")
     job.kill()
-    assert ",0.75,tide.csv" in record.read_text()
+    assert ",0.25,tide.csv" in record.read_text()
 
     tide.write_text(right)
     again = resume()
     wait_for(again, lambda: "took the new rain.csv" in again.stderr, "the live update")
     stop(again)
     assert updates_of(again) == updates_of(job)[1:]
-    assert ",0.75,tide.csv" not in record.read_text() and ",61,rain.csv" in record.read_text()
+    assert ",0.25,tide.csv" not in record.read_text() and ",61,rain.csv" in record.read_text()
+
+
+def test_an_edit_before_the_first_save_counts_from_the_start(tmp_path, start_job):
+    job, _ = start_endless(tmp_path, start_job, STEP)
+    job.kill()
+    (tmp_path / "tide.csv").write_text(f"0,0.25\n{ENDLESS},0.25\n")
+    record, command = tmp_path / "out/forcing_used.csv", flood(tmp_path / "out.toml")
+    job = start_job(f"{SELDOM_SAVED} --accept-changed-inputs", *command, directory=job.directory)
+    wait_for(job, lambda: ",0.25,tide.csv" in text_of(record), "the edit")
+    stop(job)
+    assert ",0.5,tide.csv" not in record.read_text() and not updates_of(job)
 
 
 def test_updates_outlast_a_power_cut_before_the_first_save(tmp_path, start_job):

@@ -23,7 +23,8 @@ struct Feed {
   double per_unit = 1;
   double datum = 0;
 
-  bool is_live = false;  // it may change at any moment
+  bool is_live = false;      // it may change at any moment
+  bool is_editable = false;  // or else only between two runs
 
   // Only for grids of rain, whose one value numbers a version. What those give when each is laid
   // over the ones before. Throws InputError.

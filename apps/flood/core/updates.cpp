@@ -138,22 +138,31 @@ Updates::News Updates::look(double now) {
 }
 
 void Updates::drop_withdrawn(std::vector<FeedRow>& rows, double now) const {
+  const bool is_start = taken_.empty();
+  const double first_look = rows[taken_.size()].taken_at;
   std::map<std::uint64_t, Series> updated;
   for (const FeedRow& row : std::span(rows).subspan(taken_.size())) {
-    if (row.feed >= in_force_.size() || problem_.feeds[row.feed].is_live) continue;
+    if (row.feed >= in_force_.size() || !problem_.feeds[row.feed].is_editable) continue;
     put(updated.try_emplace(row.feed, in_force_[row.feed]).first->second, row.time, row.value);
   }
-  const auto is_given = [&](const auto& update) {
+  // The first rows of live series may not reach a new duration, so a later look takes that.
+  if (is_start) updated.erase(kDurationFeed);
+  for (const auto& [feed, series] : updated) {
+    Series offer;
     try {
-      return !first_change(update.second, offer_of(update.first, now));
+      offer = offer_of(feed, now);
     } catch (const InputError&) {  // which the next look reports
-      return false;
+      continue;
     }
-  };
-  std::erase_if(updated, is_given);
-  rows.erase(std::remove_if(rows.begin() + std::ssize(taken_), rows.end(),
-                            [&](const FeedRow& row) { return updated.contains(row.feed); }),
-             rows.end());
+    if (!first_change(series, offer)) continue;
+    const auto is_its = [feed = feed](const FeedRow& row) { return row.feed == feed; };
+    rows.erase(std::remove_if(rows.begin() + std::ssize(taken_), rows.end(), is_its), rows.end());
+    std::vector<FeedRow> first_rows;
+    for (std::size_t row = 0; is_start && row < offer.times.size(); ++row) {
+      first_rows.push_back({first_look, feed, offer.times[row], offer.values[row]});
+    }
+    rows.insert(rows.begin(), first_rows.begin(), first_rows.end());
+  }
 }
 
 bool Updates::catch_up(std::span<const FeedRow> rows) {

@@ -24,7 +24,7 @@ class Updates {
   News look(double now);
 
   // `rows` are those that were taken, and then some that a run took beyond them. Drops the latter
-  // for each feed that is not live and no longer gives them.
+  // for each editable feed that no longer gives them. At the start, its file's take their place.
   void drop_withdrawn(std::vector<FeedRow>& rows, double now) const;
 
   // `rows` are all that the run has ever taken. Returns whether any of them is new here.

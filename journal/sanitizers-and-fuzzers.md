@@ -46,3 +46,6 @@ format 1 with sound checksums and a bad shape threw the wrong kind of error, whi
 parser. It and `fuzz_machine` are slow, and saw only 12,000 and 650 inputs. The others saw 45,000 to 720,000.
 
 The fuzzers were once built only by their own preset, and a rename broke one unnoticed. So every build now compiles them.
+
+After the readers of series changed, `fuzz_flood_text` ran for ten minutes from the texts of their tests. It tried 87,729 inputs, of up to 113 bytes, and found nothing.
+It does not reach the readers of rasters other than ASCII grids.

@@ -7,7 +7,8 @@
 **Cause.** Not traced.
 
 **Fix.** With the [chutes](supercritical-flow-breaks-into-false-surges.md#what-that-cure-broke-lakes-and-crests), the same case
-swings by 0.1 mm.
+swung by 0.1 mm. The [viscosity](hollows-overshoot-and-slosh.md) brought back 26 mm in six cells at a Froude number of 3, and none with a much shorter step.
+It now leaves more of the step to fast water, and 5 mm are left. We think that the limit of a chute, which follows two depths at once, is near its own stability there.
 
 **Cost.** As for the chutes.
 

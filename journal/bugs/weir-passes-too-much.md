@@ -44,13 +44,20 @@ on rising, so the limit can be the closed form's without touching them.
 | ramped ones at those angles, some with noise of 2 cm | 2.6 to 3.1 | 0.89 to 1.09 |
 
 Two things failed on the way. With the whole height for a hollow of one or two cells, a jagged slope of 5% stood 1.10 m deep, where the full equations have 0.69 m.
-With an eighth of it for each cell it stands at 0.84 m. And when a climb in any direction counted, a spur on Merewether's hillside was a weir. It sent
+So such a hollow counts as up to 0.15 m shallower. And when a climb in any direction counted, a spur on Merewether's hillside was a weir. It sent
 the water round a house at 6.1 m/s, which the case's step refuses.
+
+Independent testing, by a model, then found three faults in the crests:
+
+- A levee beside a river of one cell passed 1.29 times its flow, since a short hollow's whole height was cut to an eighth for each cell.
+- A weir at an angle with a fall behind it passed 0.71 of it, since that fall counted for its angle.
+- One across a narrow channel at an angle passed up to 2.05 times, since a climb that pointed into the bank made no crest. A level neighbour now tells. In 20 such channels
+  of 3 to 12 cells the flow is 0.78 to 1.15 of the closed form's.
 
 A drowned weir loses no head but by friction, so it passes its free flow for longer than a real one. With 1.75 m2/s and 0.8, 1 and 1.5 m of
 water behind the crest, the head is 1.00, 1.03 and 1.52 m. With no recovery of the velocity head it would be 1.04, 1.16 and 1.57 m.
 
 **Cost.** 4 bytes a cell, and a third reading of the terrain, with 33 cells around a worker's box. Digests change. With
-[the cure of hollows](hollows-overshoot-and-slosh.md), Merewether is 0.114 m from TUFLOW for 0.121 m and 0.233 m from observation for 0.257 m, in 20,401 chosen steps for 20,243.
+[the cure of hollows](hollows-overshoot-and-slosh.md), Merewether is 0.114 m from TUFLOW for 0.121 m and 0.234 m from observation for 0.257 m, in 20,381 chosen steps for 20,243.
 
 **Test.** `tests/flood/test_weir.py`, and `Weir` in `tests/flood_core/rough_ground_test.cpp`.

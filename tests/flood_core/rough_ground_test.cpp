@@ -40,36 +40,71 @@ TEST(Weir, HasTheHeadOfTheClosedFormAtAnyHeightAndRamp) {
   }
 }
 
-TEST(Weir, AtAnAngleToTheGridPassesByItsTrueLength) {
+// The flow in m2/s under a held level, in the middle `length` cells of a crest that crosses the
+// grid. `height` goes by the cells beyond the crest's near edge, and along it.
+double flow_over(double degrees, double length, double level,
+                 const std::function<double(double beyond, double along)>& height) {
   constexpr Index kSide = 50;
+  const auto place = [=](Index row, Index column) {
+    return turned(degrees, row - 24.7, column - 24.7);
+  };
+  const Field river =
+      field_of([=](Index row, Index column) { return place(row, column).first < -8; });
+  Problem problem{.rows = kSide, .columns = kSide, .cell_size = 2, .manning = 0.02F};
+  problem.bed =
+      field_of([&](Index row, Index column) { return std::apply(height, place(row, column)); });
+  problem.duration = 100;
+  problem.levels = {{.mask = river, .points = {{Series::constant(level)}}}};
+  problem.outflows = {Edge::kEast, Edge::kSouth};
+  const Answer answer(problem);
+  double flow = 0;
+  for_each_cell({1, 1, kSide, kSide}, [&](Index row, Index column) {
+    const auto [beyond, along] = place(row, column);
+    if (beyond <= 0 || std::abs(along) >= length / 2) return;
+    const Index cell = row * kSide + column;
+    if (place(row, column - 1).first <= 0) flow += answer.cells[cell - 1].east;
+    if (place(row - 1, column).first <= 0) flow += answer.cells[cell - kSide].south;
+  });
+  return flow / length;
+}
+
+TEST(Weir, AtAnAngleToTheGridPassesByItsTrueLength) {
   for (const double degrees : {10, 25, 45}) {
     for (const double rise : {9.0, 0.5}) {
-      const auto place = [=](Index row, Index column) {
-        return turned(degrees, row - 24.7, column - 24.7);
-      };
-      const Field river =
-          field_of([=](Index row, Index column) { return place(row, column).first < -8; });
-      Problem problem{.rows = kSide, .columns = kSide, .cell_size = 2, .manning = 0.02F};
-      problem.bed = field_of([=](Index row, Index column) {
-        const double beyond = place(row, column).first;
+      const double flow = flow_over(degrees, 30, 2.6, [=](double beyond, double) {
         return std::max(0.0, 2 - rise * std::max(std::abs(beyond) - 1, 0.0)) -
                0.1 * std::max(beyond, 0.0);
       });
-      problem.duration = 100;
-      problem.levels = {{.mask = river, .points = {{Series::constant(2.6)}}}};
-      problem.outflows = {Edge::kEast, Edge::kSouth};
-      const Answer answer(problem);
-      double flow = 0;
-      for_each_cell({1, 1, kSide, kSide}, [&](Index row, Index column) {
-        const auto [beyond, along] = place(row, column);
-        if (beyond <= 0 || std::abs(along) >= 15) return;
-        const Index cell = row * kSide + column;
-        if (place(row, column - 1).first <= 0) flow += answer.cells[cell - 1].east;
-        if (place(row - 1, column).first <= 0) flow += answer.cells[cell - kSide].south;
-      });
-      EXPECT_NEAR(flow / 30 / weir_flow(0.6, 2), 1, 0.1) << degrees << " " << rise;
+      EXPECT_NEAR(flow / weir_flow(0.6, 2), 1, 0.1) << degrees << " " << rise;
     }
   }
+}
+
+TEST(Weir, PassesNoLessForAFallBehindIt) {
+  const double flow = flow_over(20, 30, 1, [](double beyond, double) {
+    return beyond <= 0 ? 0 : beyond < 1.5 ? 0.5 : -3 - 0.1 * beyond;
+  });
+  EXPECT_NEAR(flow / weir_flow(0.5, 0.5), 1, 0.1);
+}
+
+// The grid may give it a face more or less.
+TEST(Weir, HoldsBesideTheBanksOfANarrowChannel) {
+  for (const double degrees : {20, 45}) {
+    for (const double shift : {0.0, 0.3, 0.6}) {
+      const double flow = flow_over(degrees, 6, 2, [=](double beyond, double along) {
+        if (std::abs(along) >= 3) return 5.0;
+        return beyond + shift <= 0 ? 0 : beyond + shift < 2 ? 1 : -0.3 * beyond;
+      });
+      EXPECT_NEAR(flow / weir_flow(1, 1), 1, 0.2) << degrees << " " << shift;
+    }
+  }
+}
+
+TEST(Weir, HoldsARiverOfOneCell) {
+  Problem problem = slope_of(0, 5, 20, 200);
+  problem.bed = field_of([](Index, Index column) { return column == 1 ? 1 : -0.3 * column; });
+  problem.levels = {{.edge = Edge::kWest, .points = {{Series::constant(2)}}}};
+  EXPECT_NEAR(Answer(problem).cells[1].east / weir_flow(1, 1), 1, 0.04);
 }
 
 // The greatest peak above a final depth, and the greatest difference between two final depths a few

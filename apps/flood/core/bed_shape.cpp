@@ -1,6 +1,8 @@
 #include "core/bed_shape.hpp"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 
 #include "core/ground.hpp"
 #include "core/scheme.hpp"
@@ -13,8 +15,9 @@ constexpr Index kCellsAtOnce = 1 << 18;
 constexpr Index kLongestRamp = 32;
 constexpr Index kTopCells = 4;  // over which a climb must level off
 
-// A hollow that is shorter holds no still pool, and fast water skims it.
+// A hollow that is shorter holds no still pool. Fast water skims it, if it is no deeper than this.
 constexpr Index kShortestPool = 8;
+constexpr float kSkimmedDepth = 0.15F;  // m
 
 // A face that lies across a levee's side carries the river, and no overflow.
 constexpr float kLeastSquaredWidth = 0.3F;
@@ -47,10 +50,10 @@ struct Ramp {
   float rise = 0;  // the steepest mean, in each cell
 };
 
-Ramp ramp_to(const float* bed, Index onward, Index most_cells = kLongestRamp) {
+Ramp ramp_to(const float* bed, Index onward, Index most_cells, float most_height = kWall) {
   Ramp ramp;
   for (Index cells = 1; cells <= most_cells; ++cells) {
-    const float height = bed[0] - bed[-cells * onward];
+    const float height = std::min(bed[0] - bed[-cells * onward], most_height);
     if (height < 0) break;
     ramp = {cells, std::max(ramp.height, height),
             std::max(ramp.rise, height / static_cast<float>(cells))};
@@ -72,16 +75,28 @@ bool is_top(const float* bed, Index along, Index aside) {
   return beyond < steepest / 2;
 }
 
+// Beside a bank, the climb onto a weir may point into the bank. The next cell of its top tells.
+bool is_on_top(const float* sill, Index up, Index aside) {
+  const float near = (sill[0] - sill[-up]) / 8;
+  return std::ranges::any_of(std::array<Index, 3>{0, aside, -aside}, [&](Index to) {
+    return std::abs(sill[to] - sill[0]) <= near && is_top(sill + to, up, aside);
+  });
+}
+
 float crest_after(const float* bed, Index to_next, Index aside) {
   const Index up = bed[0] < bed[to_next] ? to_next : -to_next;
   const float* const sill = up > 0 ? bed + to_next : bed;
-  if (bed[0] == bed[to_next] || *sill >= kWall || !is_top(sill, up, aside))
+  if (bed[0] == bed[to_next] || *sill >= kWall || !is_on_top(sill, up, aside))
     return scheme::pack_crest({});
-  const Ramp ramp = ramp_to(sill, up);
-  const float askew = std::max(ramp_to(sill, aside).rise, ramp_to(sill, -aside).rise) / ramp.rise;
+  const Ramp ramp = ramp_to(sill, up, kLongestRamp);
+  // One way may lead off the crest's back, whose fall says nothing of its angle.
+  const auto rise_from = [&](Index way) {
+    return ramp_to(sill, way, kLongestRamp, ramp.height).rise;
+  };
+  const float askew = std::max(rise_from(aside), rise_from(-aside)) / ramp.rise;
   const float pool = static_cast<float>(std::min(ramp.cells, kShortestPool)) / kShortestPool;
-  return scheme::pack_crest(
-      {ramp.height * pool, std::max(1 / (1 + askew * askew), kLeastSquaredWidth)});
+  return scheme::pack_crest({ramp.height - (1 - pool) * std::min(ramp.height, kSkimmedDepth),
+                             std::max(1 / (1 + askew * askew), kLeastSquaredWidth)});
 }
 
 }  // namespace

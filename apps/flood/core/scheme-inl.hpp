@@ -130,8 +130,9 @@ HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vecto
   const Vector haste = hn::Max(half_current * half_current, all(0.25F) * front) * per_both;
   const Vector of_waves = all(step.gravity) * hn::Max(haste * all(scheme::kHaste), all(1));
   const Vector of_kept = all(scheme::kNewShare) * of_waves;
-  const Vector of_lead = hn::Min(all(scheme::kViscosity) * half_current * per_both,
-                                 all(step.room) * per_both - all(0.5F) * of_kept);
+  const Vector of_lead =
+      hn::Min(all(scheme::kViscosity) * half_current * per_both,
+              all(step.room) * per_both + all(step.gravity) - all(1.5F) * of_waves);
   const Vector gravity = hn::Max(of_waves, of_kept + of_lead);
   const Vector force =
       (face * (next_level - level) * power + drag * flow) / (drag * (gravity + gravity) + power);

@@ -23,7 +23,8 @@ inline constexpr double kWaveLimit = 0.68;
 
 // With no advection, nothing takes energy out of a bore or of a jet into a hollow. So in a current
 // the lead grows to that of a viscosity of twice its speed times the cell's size, as far as the
-// waves leave room in the step. No step is shortened for it.
+// waves leave room in the step. No step is shortened for it. What haste adds to the waves counts
+// threefold, as the limit of a chute needs room too.
 inline constexpr float kViscosity = 8;
 inline constexpr double kRoom = 0.46;
 
@@ -228,8 +229,8 @@ inline Face step_face(const Coefficients& step, float flow, float chute, float c
   const float haste = std::max(half_current * half_current, 0.25F * front) * per_both;
   const float of_waves = step.gravity * std::max(haste * kHaste, 1.0F);
   const float of_kept = kNewShare * of_waves;
-  const float of_lead =
-      std::min(kViscosity * half_current * per_both, step.room * per_both - 0.5F * of_kept);
+  const float of_lead = std::min(kViscosity * half_current * per_both,
+                                 step.room * per_both + step.gravity - 1.5F * of_waves);
   const float gravity = std::max(of_waves, of_kept + of_lead);
   const float force =
       (face * (next_level - level) * power + drag * flow) / (drag * (gravity + gravity) + power);

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TakeOver.RunsNoTransferForRoundsThatThePredecessorHasHad` in `tests/worker/take_over_test.cpp`.
+**Test.** `TakeOver.RunsNoTransferBeforeTheFirstLoop` in `tests/worker/take_over_test.cpp`.

@@ -152,17 +152,21 @@ int drain_machine(const fs::path& directory, const std::string& name) {
                                  names[chosen], machines[chosen].report.remote_host));
   }
   const std::optional<AgentReport> last = await_drain(machines[chosen]);
-  if (last && !last->left && !last->remote_host.empty()) {
+  if (!last) {
+    terminal().say(names[chosen] + " is gone, and left no word of whether it was drained or lost");
+    return exit_status(Outcome::kUnknown);
+  }
+  if (!last->left && !last->remote_host.empty()) {
     terminal().say(
         fmt::format("{} was lost from sight before it had left. See `polder status` on {}",
                     names[chosen], last->remote_host));
     return exit_status(Outcome::kUnknown);
   }
-  if (last && !last->left) {
+  if (!last->left) {
     terminal().say(names[chosen] + " was lost before it had left, so the job takes it for a crash");
     return exit_status(Outcome::kUnknown);
   }
-  if (!last || !last->ending) {
+  if (!last->ending) {
     terminal().say(names[chosen] + " has left");
     return 0;
   }

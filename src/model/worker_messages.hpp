@@ -175,10 +175,9 @@ struct Start {
   bool keeps_observed = false;                     // the agent wants to hear of what it observes
   // What earlier executions observed, in order. Some may be from before the state.
   std::vector<from_worker::Observed> observed;
-  Round printed{};  // the lines of the job's rounds up to this one are from an earlier run
   std::uint64_t job = 0;
   POLDER_FIELDS(job, shape, rank, state, save_every, crowded, edition, seat_starts,
-                first_seat_starts, footprints, keeps_observed, observed, printed)
+                first_seat_starts, footprints, keeps_observed, observed)
 };
 
 // Comes as soon as it is complete, which may be long before the worker waits for it. A worker that

@@ -9,3 +9,6 @@ set_target_properties(slow_cores PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BIN
 
 add_executable(chatter chatter.cpp)
 target_link_libraries(chatter PRIVATE polder::polder)
+
+add_executable(heir heir.cpp)
+target_link_libraries(heir PRIVATE polder::polder)

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -127,6 +128,20 @@ def test_a_drain_does_not_take_a_crash_for_a_departure(start_machine):
         wait_until(lambda: is_pending(agent.pid, signal.SIGTERM), "the drain has been asked for")
         agent.kill()
         assert "was lost" in drain.communicate()[1] and drain.returncode == LOST_TOUCH
+
+
+def test_a_drain_does_not_take_a_lost_folder_for_a_departure(start_job, dawdler):
+    job = start_job("--shape 3 --local 3 --spares 1 --dead-after 5", *dawdler.command)
+    victim = next(m for m in job.wait_for_superstep(2)["machines"] if m["pod"] == 0)
+    os.kill(victim["pid"], signal.SIGSTOP)
+    command = [program("polder"), "drain", "--dir", job.directory, os.path.basename(victim["dir"])]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as drain:
+        wait_until(lambda: is_pending(victim["pid"], signal.SIGTERM), "the request")
+        drain.send_signal(signal.SIGSTOP)
+        job.signal_machine(victim)
+        shutil.rmtree(victim["dir"], ignore_errors=True)
+        drain.send_signal(signal.SIGCONT)
+        assert "has left" not in drain.communicate()[1] and drain.returncode == LOST_TOUCH
 
 
 def is_pending(pid, number):

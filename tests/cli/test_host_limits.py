@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from faults.injuries import crash, members, rollbacks, spares, wait_until_protected
-from local_cluster import SANITIZER, program
+from local_cluster import SANITIZER, program, wait_until
 
 REFUSED = 2
 COMMAND = [program("chatter"), 3, 1, 1]
@@ -80,6 +80,27 @@ def test_a_keeper_that_cannot_start_is_passed_over(start_job, with_etcd, tmp_pat
     crash([members(status, pod)[1] for pod in (0, 1)])
     status = job.wait_for(lambda now: rollbacks(now) == [2, 1])
     job.wait_for_superstep(status["superstep"] + 10)
+
+
+@pytest.mark.xfail(strict=True, reason="keeper-short-of-disk-is-never-replaced-and-nothing-says-so")
+def test_a_spare_replaces_a_keeper_that_cannot_start_in_one_pod_of_three(
+    start_job, with_etcd, tmp_path
+):
+    full = tmp_path / "full"
+    full.touch()
+    body = (
+        'for word; do case $word in --data-dir=*) disk=${word%/control/*};; esac; done\n'
+        'case "$*" in *--initial-cluster-state=existing*)\n'
+        f'  [ -s {full} ] || echo "$disk" > {full}\n'
+        f'  [ "$disk" != "$(/bin/cat {full})" ] || {{ echo no space left on device >&2; exit 1; }};;\n'
+        f'esac\nexec {shutil.which("etcd")} "$@"'
+    )
+    options = "--shape 3 --local 3 --spares 2 --no-respawn"
+    job = start_job(options, program("mixer"), tmp_path, env=with_etcd(body))
+    status = wait_until_protected(job, also=lambda now: len(spares(now)) == 2)
+    crash(members(status, 0)[2:])
+    wait_until(lambda: "unfit" in [event["kind"] for event in job.events()], "the verdict")
+    wait_until(lambda: job.status()["pods"][0]["protected"], "another keeper", 20)
 
 
 def test_a_disk_that_is_too_small_for_etcd_is_named(start_job, tmp_path):

@@ -74,6 +74,22 @@ def test_a_resume_prints_again_only_if_it_may_differ(
     assert ("replace any that were printed" in result.stderr) == (len(expected) > 30)
 
 
+def test_a_take_over_that_made_no_save_repeats_no_line(start_job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    command = program("heir"), "gate", "heir"
+    (tmp_path / "gate").touch()
+    old = start_job(OPTIONS, *command)
+    old.wait_for(lambda status: status["saved"] == 20 and "34" in old.stdout)
+    interrupt_twice(old)
+    (tmp_path / "heir").touch()
+    heir = start_job(f"{OPTIONS} --accept-changed-program", *command, directory=old.directory)
+    wait_until(lambda: "34" in heir.stdout, "the gate")
+    interrupt_twice(heir)
+    (tmp_path / "gate").unlink()
+    last = start_job(OPTIONS, *command, directory=old.directory).finish()
+    assert (heir.stdout + last.stdout).split() == [str(number) for number in range(20, 60)]
+
+
 def test_a_second_ctrl_c_repeats_no_line_however_slow_the_disks(start_job, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     options, command = "--shape 3 --local 3 --save-every job=5", [program("ticker"), "gate"]

@@ -51,3 +51,15 @@ def test_a_corrupt_file_is_named_and_never_used(start, archive):
     assert halted.status == 75 and "seat-4 is corrupt" in halted.stderr
     refused = start().finish()
     assert refused.status == 2 and "--start-over" in refused.stderr
+
+
+def test_a_start_over_leaves_the_save_of_another_dir(start_job, start, ticker, archive, tmp_path):
+    job = start("--save-every job=2")
+    saved = job.wait_for(lambda status: status["job_save"] > 0)["job_save"]
+    job.launcher.terminate()
+    assert job.finish().status == 75
+    ticker.release()
+    options = f"--shape 2x3 --local 6 --archive {archive} --start-over"
+    other = start_job(options, *ticker.command, directory=tmp_path / "other").finish()
+    assert other.status == 2 and f"that of --dir {job.directory}" in other.stderr
+    assert int(ticker.finish(start())[0]) >= saved

@@ -261,6 +261,43 @@ def test_a_save_on_hosts_does_not_outlive_a_start_over(lab, launch, ticker, else
     assert ticker.finish(launch("abc", directory=unshared)) == ticker.LINES
 
 
+@pytest.mark.parametrize(("hosts", "name"), [("def", "job"), ("abc", "renamed")])
+def test_a_save_is_not_passed_over_in_another_place(lab, launch, ticker, hosts, name):
+    lines = halt(launch("abc", directory=lab.work / "job"))
+    ticker.release()
+    moved = (lab.work / "job").rename(lab.work / name)
+    refused = launch(hosts, directory=moved).finish()
+    assert (refused.status, refused.stdout) == (2, "")
+    assert f"--scratch {lab.work}/job, on a, b, c" in refused.stderr
+    assert lines + ticker.finish(launch("abc", directory=moved.rename(lab.work / "job"))) == ticker.LINES
+
+
+def test_a_job_whose_disks_are_all_lost_starts_anew(lab, launch, ticker):
+    halt(launch("abc", directory=lab.work / "job"))
+    for host in "abc":
+        shutil.rmtree(lab.disk(host) / "job")
+    again = launch("abc", directory=lab.work / "job")
+    assert ticker.finish(again) == ticker.LINES and "starts anew" in again.stderr
+
+
+def test_a_local_save_does_not_outlive_a_finish_on_hosts(lab, launch, ticker):
+    options, unshared = f"--archive {lab.shared}/archive", lab.work / "job"
+    lines = halt(launch("", options, directory=unshared))
+    assert lines + ticker.finish(launch("abc", options, directory=unshared)) == ticker.LINES
+    assert ticker.finish(launch("abc", options, directory=unshared)) == []
+
+
+@pytest.mark.parametrize("hosts", ["", "abc"])
+def test_a_start_over_acts_once_in_an_allocation(launch, ticker, hosts):
+    def start(allocation, restarts=0):
+        count = [f"SLURM_RESTART_COUNT={restarts}"] * (restarts > 0)
+        return launch(hosts, "--start-over", prefix=["env", f"SLURM_JOB_ID={allocation}", *count])
+
+    assert halt(start(5)) + ticker.finish(start(5, 1)) == ticker.LINES
+    assert ticker.finish(start(5, 2)) == []
+    assert ticker.finish(start(6, 1)) == ticker.LINES
+
+
 def test_a_local_save_does_not_outlive_a_start_over_on_hosts(lab, launch, ticker):
     unshared = lab.work / "job"
     halt(launch("", "--local 3", directory=unshared))

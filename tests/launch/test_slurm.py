@@ -2,11 +2,13 @@
 
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
 from lab import HEAD, stand_in_of, start_slurm
 from local_cluster import program, wait_until
+from scripted import PYTHON_ENV, script
 
 
 @pytest.fixture
@@ -143,3 +145,37 @@ def test_an_agent_keeps_its_step_when_its_connection_is_lost(
     assert lab.run(victim["host"], "ps", "-ww", "-o", "args=", "-p", parent).endswith(" relay\n")
     assert before < steps()
     assert ticker.finish(job) == ticker.LINES
+
+
+def test_an_agent_outlives_its_srun(lab, slurm, start_job, ticker):
+    salloc = [*lab.on(HEAD), "salloc", "--nodes=3"]
+    job = start_job(
+        "--shape 3", *ticker.command, directory=lab.work / "job", env=slurm, prefix=salloc
+    )
+    victim = next(m for m in job.wait_for_superstep(2)["machines"] if not m["root"])
+    stand_in = stand_in_of(job, victim)
+    os.kill(int(Path(f"/proc/{stand_in}/task/{stand_in}/children").read_text()), signal.SIGKILL)
+    status = job.wait_for_superstep(job.status()["superstep"] + 20)
+    assert status["pods"][0]["rollbacks"] == 0
+    assert ticker.finish(job) == ticker.LINES
+
+
+def test_an_allocation_that_loses_its_script_at_the_jobs_end_ends_too(lab, batches):
+    """The script's node has no agent and nothing is printed, so the job ends at once."""
+    body = """
+        import os, time
+        for step in job.once():
+            open(f"arrived-{job.rank}", "w").close()
+            while not os.path.exists("gate"):
+                time.sleep(0.01)
+    """
+    (lab.shared / "job.sh").write_text(
+        f"#!/bin/sh\nexport SLURM_JOB_NODELIST=b,c,d PYTHONPATH={PYTHON_ENV['PYTHONPATH']}\n"
+        f"exec {program('polder')} run --shape 3 --dir job -- "
+        f"{' '.join(map(str, script(lab.shared, body)))}\n"
+    )
+    batches.submit("a,b,c,d")
+    wait_until(lambda: len(list(lab.shared.glob("arrived-*"))) == 3, "the job to run")
+    lab.power_off("a")
+    (lab.shared / "gate").touch()
+    wait_until(lambda: batches.ask("squeue", "-ho%T") != "RUNNING\n", "the allocation to end", 90)

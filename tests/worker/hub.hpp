@@ -44,7 +44,6 @@ class Hub {
   std::optional<std::vector<Rank>> first_seat_starts;  // if the job has resumed on other seats
   std::vector<to_worker::SaveAt> orders;
   std::vector<Snapshot> origins;  // by rank, for a job that resumes
-  Round printed{};                // by the run before that
   std::vector<Worker> workers;
   std::vector<std::string> lines;
 

@@ -107,12 +107,11 @@ TEST(TakeOver, BringsHalosUpToDateAtTheFirstBoundary) {
 }
 
 // Runs `heir` from the last save of `old`, and again from each of its own.
-std::string succeed(const Program& old, const Program& heir, Round printed = {}) {
+std::string succeed(const Program& old, const Program& heir) {
   Hub before("1");
   EXPECT_EQ(before.run(old), "");
   Hub hub("1");
   hub.origins = {before.workers[0].saves.back().state};
-  hub.printed = printed;
   std::string failure = hub.run(heir);
   for (const auto& save : hub.workers[0].saves) failure += hub.replay({}, save, heir);
   return failure;
@@ -155,7 +154,7 @@ TEST(TakeOver, MatchesNamesakesInOrderOrRefuses) {
   }
 }
 
-TEST(TakeOver, RunsNoTransferForRoundsThatThePredecessorHasHad) {
+TEST(TakeOver, RunsNoTransferBeforeTheFirstLoop) {
   const auto heir = [](Job& job) {
     job.take_over("other");
     const auto from = job.array<int>("from", {1});
@@ -168,7 +167,7 @@ TEST(TakeOver, RunsNoTransferForRoundsThatThePredecessorHasHad) {
     const auto to = job.array<int>("to", {1});
     for (auto& step : job.once()) step.put(to, 0, 7);
   };
-  EXPECT_EQ(succeed(old, heir, Round{5}), "");
+  EXPECT_EQ(succeed(old, heir), "");
 }
 
 }  // namespace

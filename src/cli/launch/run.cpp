@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <random>
 
 #include "agent/agent.hpp"
 #include "agent/disk/lock.hpp"
@@ -14,6 +13,7 @@
 #include "cli/launch/local_launcher.hpp"
 #include "cli/launch/progress_display.hpp"
 #include "cli/launch/saved_disks.hpp"
+#include "cli/launch/start_over.hpp"
 #include "cli/remote/adoption.hpp"
 #include "cli/remote/launcher.hpp"
 #include "cli/remote/line_order.hpp"
@@ -133,8 +133,7 @@ std::optional<Ending> checking_output(const std::filesystem::path& directory,
 Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet) {
   if (settings.start_over) {
     remote::LineOrder::forget(options.directory);
-    std::random_device device;
-    settings.own_job = JobId{std::uniform_int_distribution<std::uint64_t>()(device)};
+    settings.own_job = name_new_job(options);
   }
   for (unsigned attempts = options.resume_attempts;; --attempts) {
     Ending ending =
@@ -159,9 +158,11 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
 int run_job(RunOptions options) {
   raise_descriptor_limit();
   catch_signals();
+  if (launches_locally(options) || launches_remotely(options)) spare_job_of_this_allocation(options);
   std::optional<Fleet> fleet;
   if (launches_remotely(options)) {
     fleet = assemble_fleet(options);
+    remote::require_saved_job(options, *fleet);
     if (remote::adopt_saved_job(options, *fleet)) fleet = assemble_fleet(options);
     options.machines = fleet->machines;
     options.lone = fleet->is_lone;
@@ -191,6 +192,7 @@ int run_job(RunOptions options) {
   const DirectoryLock lock(options.directory);
   terminal().set_refuge(options.directory / kUnreadMessagesFile);
   take_over(options.directory);
+  if (!agent) claim_archive(options);
   if (fleet) offer_disks_to_hosts(options.directory);
   if (launches_locally(options)) keep_disks_here(options);
   ProgressDisplay progress_display(options, settings);

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <fstream>
+#include <iomanip>
 #include <sstream>
 
 #include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
+#include "agent/fingerprint.hpp"
 #include "agent/output/report.hpp"
 #include "cli/remote/disk_claim.hpp"
 #include "model/errors.hpp"
@@ -28,6 +30,7 @@ struct Note {
   fs::path directory;
   fs::path scratch;
   JobId job{};
+  std::string hosts;
   std::vector<JobId> discarded;  // of which some hosts may still have a save
 };
 
@@ -36,6 +39,7 @@ Note read_note(const fs::path& directory) {
   std::ifstream file(directory / kMachinesFile);
   if (!(file >> note.machines >> note.directory >> note.scratch)) return {};
   if (std::uint64_t id = 0; file >> id) note.job = JobId{id};
+  file >> std::quoted(note.hosts);
   for (std::uint64_t id = 0; file >> id;) note.discarded.push_back(JobId{id});
   return note;
 }
@@ -45,7 +49,7 @@ void write_note(const fs::path& directory, const Note& note) {
   text << note.machines << '\n'
        << note.directory << '\n'
        << note.scratch << '\n'
-       << index(note.job) << '\n';
+       << index(note.job) << '\n' << std::quoted(note.hosts) << '\n';
   for (const JobId job : note.discarded) text << index(job) << '\n';
   write_durably(directory / kMachinesFile, text.str());
 }
@@ -69,11 +73,6 @@ Note names_of(const RunOptions& options) {
     note.scratch = scratch;
   }
   return note;
-}
-
-bool can_resume_from_archive(const RunOptions& options) {
-  return !options.archive.empty() && SaveFolder(options.archive).holds_anything() &&
-         !read_record(options.archive).record.value_or(DiskRecord()).finished;
 }
 
 // The hosts would take the disks for another job's, and begin anew.
@@ -116,13 +115,23 @@ fs::path move_disk(const fs::path& disk, const char* prefix) {
 }
 
 // An agent discards only the job on its own disk.
-void discard_untaken_disks(const fs::path& directory) {
+void discard_untaken_disks(const fs::path& directory, std::optional<JobId> only_of = {}) {
   for (const fs::path& disk : remote::disks_of(directory, kOwnDirectory)) {
-    if (!remote::has_had_a_relay(disk)) remote::discard_job_on(disk);
+    if (remote::has_had_a_relay(disk) || (only_of && !remote::holds_one_of(disk, {*only_of}))) continue;
+    remote::discard_job_on(disk);
   }
 }
 
 }  // namespace
+
+bool can_resume_from_archive(const RunOptions& options) {
+  return !options.archive.empty() && SaveFolder(options.archive).holds_anything() &&
+         !read_record(options.archive).record.value_or(DiskRecord()).finished;
+}
+
+Fingerprint command_of(const RunOptions& options) {
+  return without_files(fingerprint_of(options.program, {.shape = Shape::parse(options.shape)}));
+}
 
 std::string disk_owner(const RunOptions& options) {
   const Note names = names_of(options);
@@ -142,7 +151,7 @@ SavedDisks survey_disks(const RunOptions& options) {
   }
   std::erase_if(disks,
                 [&](const fs::path& disk) { return remote::holds_one_of(disk, note.discarded); });
-  remote::sort_by_worth(disks);
+  remote::sort_by_worth(disks, command_of(options));
   if (disks.empty()) return saved;
   const DiskRecord last = read_record(disks.front()).record.value_or(DiskRecord());
   if (last.finished) return saved;
@@ -170,18 +179,29 @@ SavedDisks survey_disks(const RunOptions& options) {
   return saved;
 }
 
-void note_job(const RunOptions& options, JobId job, unsigned machines, bool is_finished) {
+void note_job(const RunOptions& options, const JobOnHosts& now) {
   Note note = names_of(options);
   if (options.start_over) discard_untaken_disks(options.directory);
-  if (options.start_over && note.job != job) discard_noted_job(note);
-  note.job = is_finished ? JobId{} : job;
-  note.machines = machines;
+  if (now.is_finished) discard_untaken_disks(options.directory, now.job);
+  if (options.start_over && note.job != now.job && now.job != JobId{}) discard_noted_job(note);
+  note.job = now.is_finished ? JobId{} : now.job;
+  note.machines = now.machines;
+  note.hosts = now.hosts;
   write_note(options.directory, note);
 }
 
 std::optional<JobId> noted_job(const fs::path& directory) {
   const Note note = read_note(directory);
   return note.directory.empty() ? std::nullopt : std::optional(note.job);
+}
+
+std::optional<SavedElsewhere> saved_elsewhere(const RunOptions& options, const std::string& hosts) {
+  const Note note = read_note(options.directory);
+  if (note.machines == 0 || options.start_over || can_resume_from_archive(options) ||
+      (note.hosts == hosts && note.scratch == names_of(options).scratch)) {
+    return std::nullopt;
+  }
+  return SavedElsewhere{note.job, fmt::format("with --dir {} and --scratch {}, on {:.200}", note.directory.string(), note.scratch.string(), note.hosts)};
 }
 
 bool may_stand_in_for_another(const RunOptions& options) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "cli/launch/run_options.hpp"
+#include "protocol/fingerprint.hpp"
 
 namespace polder {
 
@@ -18,16 +19,37 @@ struct SavedDisks {
   std::vector<JobId> discarded;
 };
 
+bool can_resume_from_archive(const RunOptions& options);
+
+// Its program, arguments and shape.
+Fingerprint command_of(const RunOptions& options);
+
 // The name under which the hosts keep the disks of this job.
 std::string disk_owner(const RunOptions& options);
 
 // For a run on other hosts. Throws UsageError if they would not find the save under these names.
 SavedDisks survey_disks(const RunOptions& options);
 
-// Keeps them for survey_disks, with no machines if there is nothing to resume. Only for a run that
-// has started: under --start-over it discards the job that was noted, and empties the disks in
-// --dir that no host has taken.
-void note_job(const RunOptions& options, JobId job, unsigned machines, bool is_finished = false);
+struct JobOnHosts {
+  JobId job{};
+  unsigned machines = 0;  // zero if there is nothing to resume
+  std::string hosts;
+  bool is_finished = false;
+
+  bool operator==(const JobOnHosts&) const = default;
+};
+
+// Only for a run that has started. Under --start-over it discards the job that was noted. Then, and
+// at a finish, it empties the disks in --dir that no host has taken.
+void note_job(const RunOptions& options, const JobOnHosts& now);
+
+struct SavedElsewhere {
+  JobId job{};
+  std::string where;
+};
+
+// If the command is to resume a job that last ran on other hosts or in another folder than now.
+std::optional<SavedElsewhere> saved_elsewhere(const RunOptions& options, const std::string& hosts);
 
 // The last that has run on other hosts from that --dir, or zero if it is over.
 std::optional<JobId> noted_job(const std::filesystem::path& directory);

@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "agent/disk/lock.hpp"
-#include "agent/fingerprint.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/saved_disks.hpp"
 #include "cli/remote/call.hpp"
@@ -54,7 +53,7 @@ Survey ask_hosts(const RunOptions& options, const Fleet& fleet) {
     if (slot.place == 0) open.emplace_back().command = relay_command(options, fleet, slot.host);
   }
   const std::size_t hosts = open.size();
-  const Order order{.scratch = fs::absolute(options.scratch), .only_surveys = true};
+  const Order order{.scratch = fs::absolute(scratch_of(options)), .only_surveys = true};
   Survey survey;
   for (Time deadline = Time::clock::now() + kAnswerTime;
        !open.empty() && Time::clock::now() < deadline && !signals().ask_to_end();) {
@@ -67,8 +66,7 @@ Survey ask_hosts(const RunOptions& options, const Fleet& fleet) {
 
 // It could resume that job, at most with a change accepted.
 bool has_same_command(const SeenJob& job, const RunOptions& options) {
-  const Fingerprint now =
-      without_files(fingerprint_of(options.program, {.shape = Shape::parse(options.shape)}));
+  const Fingerprint now = command_of(options);
   const Circumstances ours = circumstances_of(options);
   const bool may_be_rebuilt =
       job.circumstances.program == ours.program || options.accept_changed_program;
@@ -127,13 +125,26 @@ std::optional<SeenJob> job_to_adopt(const Survey& survey, const RunOptions& opti
       remedies));
 }
 
+void require_saved_job(const RunOptions& options, const Fleet& fleet) {
+  const std::optional<SavedElsewhere> saved = saved_elsewhere(options, host_names(fleet));
+  if (!saved || survey_disks(options).in_sight > 0) return;
+  const Survey survey = ask_hosts(options, fleet);
+  if (survey.hosts == 0 || survey.recorded.contains(saved->job) || survey.recorded.contains(JobId{}) ||
+      survey.over.contains(saved->job) || signals().ask_to_end()) {
+    return;
+  }
+  throw UsageError(fmt::format(
+      "the job in {} was saved {}, and no host that answers has a part of it here. Resume it as it ran, "
+      "or pass --start-over", options.directory.string(), saved->where));
+}
+
 bool adopt_saved_job(const RunOptions& options, const Fleet& fleet) {
   if (!may_stand_in_for_another(options)) return false;
   const std::optional<SeenJob> job = job_to_adopt(ask_hosts(options, fleet), options);
   if (!job || signals().ask_to_end()) return false;
   claim_folder(options.directory, FolderUse::kJob);
   const DirectoryLock lock(options.directory);
-  note_job(options, job->record.job, job->record.seat_count);
+  note_job(options, {job->record.job, static_cast<unsigned>(job->record.seat_count), host_names(fleet)});
   inherit_disks(options.scratch, disk_owner(options), job->record.job);
   terminal().say(fmt::format(
       "the hosts hold this job's save at superstep {}, and its --dir {} is gone, so it goes on in "

@@ -90,6 +90,7 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
   common_.owner = disk_owner(options);
   common_.job = saved_.job;
   common_.discarded = saved_.discarded;
+  common_.command = command_of(options);
   common_.circumstances = circumstances_of(options);
   std::vector<std::string> hosts;
   for (const AgentSlot& slot : std::span(fleet.slots).first(founders_for(settings))) {

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 
 #include "cli/launch/detach.hpp"
@@ -29,8 +30,20 @@ Call::~Call() {
 }
 
 void Call::spare_the_agent() const {
+  const auto runs_srun = [](pid_t pid) {
+    std::error_code gone;
+    return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), gone).filename() == "srun";
+  };
+  if (!runs_srun(pid_)) return;
   std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", pid_));
-  for (pid_t child = 0; children >> child;) ::kill(child, SIGKILL);
+  for (pid_t child = 0; children >> child;) {
+    if (runs_srun(child)) ::kill(child, SIGKILL);
+  }
+}
+
+void Call::await_end(Duration patience) {
+  for (const Time deadline = Time::clock::now() + patience; !wire->is_closed() && Time::clock::now() < deadline;)
+    wire->receive(patience / 10);
 }
 
 }  // namespace polder::remote

@@ -19,6 +19,9 @@ class Call {
   // An srun has a child that kills the step, and so the agent, if that srun dies.
   void spare_the_agent() const;
 
+  // Gives the last request time to arrive, and the relay time to end.
+  void await_end(Duration patience);
+
   std::optional<Wire> wire;
   std::optional<Wire> complaints;
 

@@ -181,12 +181,13 @@ std::set<fs::path> other_saved_jobs(const fs::path& scratch, const std::string& 
   return jobs;
 }
 
-void sort_by_worth(std::vector<fs::path>& disks) {
-  std::map<fs::path, std::tuple<bool, std::uint64_t, bool, Superstep>> worth;
+void sort_by_worth(std::vector<fs::path>& disks, const Fingerprint& command) {
+  std::map<fs::path, std::tuple<bool, bool, std::uint64_t, bool, Superstep>> worth;
   for (const fs::path& disk : disks) {
     const DiskRecord record = read_record(disk).record.value_or(DiskRecord());
     const bool is_surely_the_jobs = record != DiskRecord() && !owner_of(disk).empty();
-    worth[disk] = {is_surely_the_jobs, record.run, !record.seats.empty(), record.job_save};
+    const bool may_be_the_jobs = is_surely_the_jobs || !difference(record.fingerprint, without_code(command));
+    worth[disk] = {is_surely_the_jobs, may_be_the_jobs, record.run, !record.seats.empty(), record.job_save};
   }
   std::ranges::stable_sort(disks, std::greater(),
                            [&](const fs::path& disk) { return worth[disk]; });
@@ -229,7 +230,7 @@ bool has_had_a_relay(const fs::path& disk) { return !run_tokens(disk / kClaims).
 fs::path claim_disk(const fs::path& scratch, const Claimant& claimant) {
   if (claimant.job) inherit_disks(scratch, claimant.owner, *claimant.job);
   std::vector<fs::path> own = disks_of(scratch, claimant.owner);
-  sort_by_worth(own);
+  sort_by_worth(own, claimant.command);
   std::ranges::stable_partition(
       own, [&](const fs::path& folder) { return !holds_one_of(folder, claimant.discarded); });
   for (const fs::path& folder : own) {

@@ -19,6 +19,7 @@ struct Claimant {
   std::string machine;
   std::optional<JobId> job;      // its disks are the owner's, whatever --dir had them before
   std::vector<JobId> discarded;  // by a --start-over that may not have reached this host
+  Fingerprint command;
 };
 
 // The worthiest of the owner's that is free. So each finds an agent again in a resume, in whatever
@@ -50,8 +51,9 @@ std::vector<std::filesystem::path> disks_of(const std::filesystem::path& scratch
 std::set<std::filesystem::path> other_saved_jobs(const std::filesystem::path& scratch,
                                                  const std::string& owner);
 
-// Those of the latest run come first, and among them those that had a seat.
-void sort_by_worth(std::vector<std::filesystem::path>& disks);
+// Those of the latest run come first, and among them those that had a seat. Of disks with no owner,
+// those that the command has run on come first.
+void sort_by_worth(std::vector<std::filesystem::path>& disks, const Fingerprint& command);
 
 // Unless it has one.
 void give_to_owner(const std::filesystem::path& disk, const std::string& owner);

@@ -1,6 +1,7 @@
 #include "cli/remote/fleet.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -96,6 +97,12 @@ Fleet assemble_fleet(const RunOptions& options) {
          std::min<std::size_t>(disks.in_sight, kMaxAgentsOnHost * hosts.size()))
     add_slot(fleet.slots);
   return fleet;
+}
+
+std::string host_names(const Fleet& fleet) {
+  std::set<std::string> names;
+  for (const AgentSlot& slot : fleet.slots) names.insert(slot.host.name);
+  return fmt::format("{}", fmt::join(names, ", "));
 }
 
 std::vector<std::string> relay_command(const RunOptions& options, const Fleet& fleet,

@@ -27,6 +27,9 @@ struct Fleet {
 Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options);
 Fleet assemble_fleet(const RunOptions& options);
 
+// Sorted.
+std::string host_names(const Fleet& fleet);
+
 // Runs `polder relay` on that host.
 std::vector<std::string> relay_command(const RunOptions& options, const Fleet& fleet,
                                        const remote::Host& host);

@@ -84,7 +84,8 @@ class RemoteRun {
   std::vector<RemoteMachine> machines_;  // by agent slot
   Time heard_ = Time::clock::now();      // from a machine with a seat
   bool is_closing_ = false;              // the stand-ins have been told to kill their agents
-  std::optional<std::tuple<JobId, unsigned, bool>> noted_;  // as note_job takes them
+  const std::string hosts_ = host_names(fleet_);
+  std::optional<JobOnHosts> noted_;
   std::map<Pod, ViewNumber> reviewed_;                      // for debts
   remote::Beginnings seated_;                               // ever, in those views
   bool has_missed_a_view_ = false;
@@ -150,11 +151,11 @@ void RemoteRun::note_saves(const JobStatus& job) {
       job.machines, [](const MachineStatus& machine) { return machine.report.status.started; });
   const unsigned machines = has_save && !is_finished ? fleet_.machines : 0;
   if (!has_started && !is_finished) return;
-  const JobId id = id_of(job).value_or(JobId{});
-  if (std::tuple(id, machines, is_finished) == noted_) return;
+  const JobOnHosts now{id_of(job).value_or(JobId{}), machines, hosts_, is_finished};
+  if (now == noted_) return;
   try {
-    note_job(options_, id, machines, is_finished);
-    noted_ = {id, machines, is_finished};
+    note_job(options_, now);
+    noted_ = now;
   } catch (const std::system_error&) {
     return;  // the job does not need this disk, and the next look tries again
   }

@@ -38,8 +38,9 @@ struct Order {
   std::string collect;           // empty for nothing
   std::string marker;            // a file in `collect`: a host that sees it shares that folder
   std::optional<JobId> new_job;  // that --start-over begins
-  std::optional<JobId> job;      // these two as in Claimant
+  std::optional<JobId> job;      // these three as in Claimant
   std::vector<JobId> discarded;
+  Fingerprint command;
   Circumstances circumstances;
   bool only_surveys = false;  // the relay answers with a Survey, and ends
 
@@ -47,7 +48,7 @@ struct Order {
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
   POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file,
-                key, run, workers_on_host, collect, marker, new_job, job, discarded, circumstances,
+                key, run, workers_on_host, collect, marker, new_job, job, discarded, command, circumstances,
                 only_surveys, disk, offsets)
 };
 
@@ -76,7 +77,12 @@ struct PartReceipt {
   POLDER_FIELDS(failure, may_be_the_original)
 };
 
-using Request = std::variant<Signal, Delivery, PartReceipt>;
+// To the relay, for Ended.
+struct Farewell {
+  POLDER_NO_FIELDS
+};
+
+using Request = std::variant<Signal, Delivery, PartReceipt, Farewell>;
 
 // From the relay, before the agent starts, so that none can run unknown to its stand-in.
 struct Placed {

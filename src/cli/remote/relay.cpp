@@ -56,6 +56,7 @@ class Relay {
   void take(const Signal& signal) const;
   void take(const Delivery& delivery);
   void take(const PartReceipt& receipt) { files_.value().take(receipt); }
+  void take(const Farewell&) { is_dismissed_ = true; }
   bool is_backed_up(Stream stream) const;
   void show_life(Duration patience);
   bool pass_on_lines(Stream stream, bool to_the_end);
@@ -64,10 +65,12 @@ class Relay {
   std::string pass_on_last_files();
   void pass_on_the_rest();
   bool is_unheard() const {
-    return wire_.is_closed() || Time::clock::now() > heard_ + kOrphanSilence;
+    return Time::clock::now() > heard_.load() + kOrphanSilence;
   }
   void outlive_agent();
-  void release_allocation();
+  bool has_seen_the_job_end() const;
+  void release_allocation(const std::stop_token& stop) const;
+  void take_leave();
 
   Wire& wire_;
   Order order_;
@@ -78,7 +81,8 @@ class Relay {
   std::optional<FileCourier> files_;
   std::string report_;
   bool has_started_ = false;  // the agent's run
-  Time heard_ = Time::clock::now();
+  bool is_dismissed_ = false;
+  std::atomic<Time> heard_ = Time::clock::now();
   Time report_due_;
 };
 
@@ -117,7 +121,7 @@ void Relay::start_agent() {
   }
   const std::string ledger = open_ledger();
   disk_ = claim_disk(order_.scratch,
-                     {order_.owner, order_.run, order_.name, order_.job, order_.discarded});
+                     {order_.owner, order_.run, order_.name, order_.job, order_.discarded, order_.command});
   remove_report(disk_);
   write_durably(disk_ / kKeyFile, order_.key);
   const std::vector<Descriptor> streams = begin_streams(disk_, order_);
@@ -282,19 +286,29 @@ void Relay::outlive_agent() {
   while (agent_is_alive()) std::this_thread::sleep_for(kReportGap);
 }
 
-// Once the job has ended with no launcher to hear of it. The first wait lets the other agents exit.
-void Relay::release_allocation() {
+bool Relay::has_seen_the_job_end() const {
   const std::optional<AgentReport> report = read_report(disk_);
-  if (!report || !report->status.pod || !report->ending || report->ending->was_alone ||
-      report->ending->outcome == Outcome::kUnknown) {
-    return;
-  }
-  for (Time due = Time::clock::now() + kSlurmGap; is_unheard() && !signals().terminate;) {
-    wire_.is_closed() ? std::this_thread::sleep_for(kReportGap) : heed_requests(kReportGap);
-    if (Time::clock::now() < due) continue;
-    release_if_orphaned(!report->ending->was_asked);
+  return report && report->status.pod && report->ending && !report->ending->was_alone &&
+         report->ending->outcome != Outcome::kUnknown;
+}
+
+// On a thread of its own, since a dead launcher may block the wire. The first wait lets the other
+// agents exit.
+void Relay::release_allocation(const std::stop_token& stop) const {
+  const bool may_requeue = !read_report(disk_).value_or(AgentReport()).ending.value_or(Ending()).was_asked;
+  for (Time due = Time::clock::now() + kSlurmGap; !stop.stop_requested();) {
+    std::this_thread::sleep_for(kLookGap);
+    if (Time::clock::now() < due || !is_unheard()) continue;
+    release_if_orphaned(may_requeue);
     due = Time::clock::now() + kSlurmGap;
   }
+}
+
+void Relay::take_leave() {
+  if (wire_.is_closed() || (signals().terminate && is_unheard())) return;
+  pass_on_the_rest();
+  note_departure(order_, has_started_);
+  wire_.send(News(Ended{.left_behind = pass_on_last_files()}));
 }
 
 void Relay::run() {
@@ -311,11 +325,11 @@ void Relay::run() {
     heed_requests(is_busy ? 0ms : patience);
   }
   if (is_in_a_step()) outlive_agent();
-  if (was_launched_from_a_node()) release_allocation();
-  if (wire_.is_closed() || (signals().terminate && is_unheard())) return;
-  pass_on_the_rest();
-  note_departure(order_, has_started_);
-  wire_.send(News(Ended{.left_behind = pass_on_last_files()}));
+  if (!was_launched_from_a_node() || !has_seen_the_job_end()) return take_leave();
+  const std::jthread releaser(std::bind_front(&Relay::release_allocation, this));
+  take_leave();
+  while (!is_dismissed_ && !signals().terminate)
+    wire_.is_closed() ? std::this_thread::sleep_for(kReportGap) : heed_requests(kReportGap);
 }
 
 }  // namespace

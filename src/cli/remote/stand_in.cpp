@@ -273,6 +273,7 @@ void StandIn::call() {
         delivery_.handled != assignment_.order.offsets || (files_ && files_->owes_receipts());
     const Wire::Arrivals arrivals = wire.receive(is_writing ? kWritingLookGap : kLookGap);
     if (arrivals.has_bytes && heard_ > began) heard_ = Time::clock::now();
+    if (!arrivals.messages.empty() && heard_ <= began) call.spare_the_agent();
     for (const std::string& message : arrivals.messages) {
       std::visit([this](const auto& news) { take(news); }, decode<News>(message));
       heard_ = Time::clock::now();
@@ -282,7 +283,9 @@ void StandIn::call() {
       if (!has_ended_) complaint_ = std::move(line);
     }
   }
-  if (!has_ended_ && !signals().kill && !assignment_.order.disk.empty()) call.spare_the_agent();
+  if (!has_ended_) return;
+  wire.send(Request(Farewell{}));
+  call.await_end(kLastSilence);
 }
 
 StandInExit StandIn::run() {

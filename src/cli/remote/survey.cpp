@@ -39,6 +39,8 @@ void Survey::add(const SeenJob& job) {
 void Survey::add(const Survey& other) {
   for (const auto& [id, job] : other.jobs) add(job);
   over.insert(other.over.begin(), other.over.end());
+  recorded.insert(other.recorded.begin(), other.recorded.end());
+  hosts += other.hosts;
 }
 
 void note_circumstances(const fs::path& disk, const Circumstances& circumstances) {
@@ -50,9 +52,11 @@ void note_circumstances(const fs::path& disk, const Circumstances& circumstances
 }
 
 Survey survey_scratch(const fs::path& scratch) {
-  Survey survey;
+  Survey survey{.hosts = 1};
   for (const fs::path& disk : all_disks(scratch)) {
-    const DiskRecord record = read_record(disk).record.value_or(DiskRecord());
+    const RecordReading reading = read_record(disk);
+    const DiskRecord record = reading.record.value_or(DiskRecord());
+    if (reading.record || !reading.loss.empty()) survey.recorded.insert(record.job);
     for (const JobId job : jobs_over_on(disk, record)) survey.over.insert(job);
     if (owner_of(disk).empty() || !guards_a_save(record, {})) continue;
     survey.add({owner_of(disk), circumstances_of(disk), record, DirectoryLock::is_held(disk)});

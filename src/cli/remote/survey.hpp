@@ -28,10 +28,12 @@ struct SeenJob {
 struct Survey {
   std::map<JobId, SeenJob> jobs;
   std::set<JobId> over;  // finished or discarded
+  std::set<JobId> recorded;  // on any disk. Zero stands for a record that cannot be read
+  unsigned hosts = 0;  // that it speaks for
 
   void add(const SeenJob& job);
   void add(const Survey& other);
-  POLDER_FIELDS(jobs, over)
+  POLDER_FIELDS(jobs, over, recorded, hosts)
 };
 
 // For a relay, once its agent's run has started.

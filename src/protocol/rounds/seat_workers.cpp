@@ -28,7 +28,6 @@ void SeatWorkers::start(Image image, const Orders& orders, ObservedByRank observ
     to_worker::Start start{.shape = settings.shape, .rank = rank, .crowded = settings.crowded};
     start.job = index(context_.plan->job);
     start.edition = edition_of(context_.plan->fingerprint);
-    start.printed = context_.plan->printed;
     start.seat_starts = seat_starts;
     start.first_seat_starts = first_seat_starts;
     if (settings.protect) start.save_every = settings.save_every;

@@ -20,7 +20,6 @@ class AgentConnection {
   Rank rank() const { return start_.rank; }
   const std::vector<Rank>& seat_starts() const { return start_.seat_starts; }
   const std::vector<Rank>& first_seat_starts() const { return start_.first_seat_starts; }
-  Round printed() const { return start_.printed; }
   std::uint64_t edition() const { return start_.edition; }
   std::span<const from_worker::Footprint> footprints() const { return start_.footprints; }
   std::optional<Snapshot> take_saved_state() { return std::exchange(start_.state, std::nullopt); }

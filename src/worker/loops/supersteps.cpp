@@ -71,8 +71,6 @@ std::optional<core::Predecessor> Supersteps::take_over(std::string_view name) {
   predecessor.loops.erase(predecessor.loops.begin());  // which stands for the job
   boundaries_.take_over(std::move(saved_control_.boundaries));
   inherited_state_.emplace(std::move(saved_control_.declarations), std::exchange(saved_state_, {}));
-  const Round sent = boundaries_.position()[kJobLevel].sent;
-  idle_supersteps_ = static_cast<Index>(index(std::max(agent_.printed(), sent)) - index(sent));
   for (const std::uint64_t denied : names_denied_) loops_.journal().record(denied, {});
   predecessor_ = std::move(predecessor);
   return answer(source, name);
@@ -87,8 +85,8 @@ std::optional<core::Predecessor> Supersteps::answer(std::uint64_t source, std::s
   return has_name ? predecessor_ : std::nullopt;
 }
 
-// The predecessor may have run on after its save, and no lines are printed for rounds that it has
-// had. So those pass idle, without transfers.
+// An earlier release let the rounds pass idle that the predecessor had had beyond its save, and the
+// journals of its saves have them.
 void Supersteps::end_take_over() {
   if (inherited_state_) inherited_state_->require_as_many_namesakes(catalog_);
   inherited_state_.reset();

@@ -1,0 +1,77 @@
+#include "cli/launch/start_over.hpp"
+
+#include <fmt/core.h>
+
+#include <random>
+
+#include "agent/disk/folder.hpp"
+#include "cli/launch/saved_disks.hpp"
+#include "model/codec.hpp"
+#include "model/errors.hpp"
+#include "os/files/files.hpp"
+
+namespace polder {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kBeginningFile = ".polder-begun";  // in --dir
+constexpr const char* kUserFile = ".polder-dir";         // in --archive
+
+struct Beginning {
+  std::string allocation;
+  std::string restarts;
+  std::vector<std::string> program;
+  JobId job{};
+  POLDER_FIELDS(allocation, restarts, program, job)
+};
+
+Beginning beginning_of(const RunOptions& options) {
+  const auto value_of = [](const char* name) {
+    const char* value = std::getenv(name);
+    return value ? value : "";
+  };
+  return {value_of("SLURM_JOB_ID"), value_of("SLURM_RESTART_COUNT"), options.program};
+}
+
+}  // namespace
+
+void spare_job_of_this_allocation(RunOptions& options) {
+  const Beginning now = beginning_of(options);
+  const fs::path path = options.directory / kBeginningFile;
+  if (!options.start_over || now.restarts.empty() || !fs::exists(path)) return;
+  const auto last = decode<Beginning>(read_file(path));
+  if (last.allocation != now.allocation || last.program != now.program || last.restarts == now.restarts) return;
+  options.own_job = last.job;
+  if (noted_job(options.directory) == last.job) options.start_over = false;
+}
+
+JobId name_new_job(const RunOptions& options) {
+  std::random_device device;
+  Beginning now = beginning_of(options);
+  now.job = options.own_job.value_or(JobId{std::uniform_int_distribution<std::uint64_t>()(device)});
+  if (!now.allocation.empty()) write_durably(options.directory / kBeginningFile, encode(now).header);
+  return now.job;
+}
+
+void claim_archive(const RunOptions& options) {
+  if (options.archive.empty()) return;
+  const fs::path note = options.archive / kUserFile;
+  const fs::path user = fs::exists(note) ? read_file(note) : "";
+  std::error_code unseen;
+  if (fs::equivalent(user, options.directory, unseen)) return;
+  if (!user.empty() && fs::exists(user / kLockFile, unseen) && can_resume_from_archive(options)) {
+    if (!options.start_over) return;
+    throw UsageError(fmt::format(
+        "--archive {} holds another job's save, that of --dir {}. Give this job an archive of its "
+        "own, or clear that folder",
+        options.archive.string(), user.string()));
+  }
+  try {
+    write_durably(note, fs::absolute(options.directory).string());
+  } catch (const std::system_error&) {
+    return;  // the job halts when it finds that it cannot write there
+  }
+}
+
+}  // namespace polder

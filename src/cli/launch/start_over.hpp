@@ -1,0 +1,18 @@
+// What --start-over may discard, and that it acts once. Only for a launcher.
+#pragma once
+
+#include "cli/launch/run_options.hpp"
+
+namespace polder {
+
+// Slurm runs a script again when it requeues it. The flag then spares the job that it has begun.
+void spare_job_of_this_allocation(RunOptions& options);
+
+// The id of the job that the flag begins, which is kept for such a requeue.
+JobId name_new_job(const RunOptions& options);
+
+// Two jobs may have the same words, and the archive's verdict would reach the other's disks too. So
+// this throws UsageError if the flag would discard the save of a --dir that still exists.
+void claim_archive(const RunOptions& options);
+
+}  // namespace polder

@@ -75,7 +75,7 @@ Ending ending_by_exception(const std::string& machine) {
 }  // namespace
 
 std::optional<Ending> run_agent(const AgentOptions& options) {
-  Reporter reporter(options.directory, options.job_directory.value_or(options.directory));
+  Reporter reporter(options);
   try {
     return volunteer_until_the_end(options, reporter);
   } catch (const std::exception&) {

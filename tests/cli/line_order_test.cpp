@@ -17,27 +17,41 @@ class LineOrderTest : public testing::Test {
   ~LineOrderTest() override { fs::remove_all(job_); }
 
   void print(LineOrder& order, std::uint64_t place, std::string_view lines) {
-    order.print(place, lines, [&](std::string_view text) { return !(printed_ += text).empty(); });
+    EXPECT_TRUE(order.print(place, lines, write_));
   }
 
+  const WriteLines write_ = [this](std::string_view text) { return !(printed_ += text).empty(); };
   const fs::path job_ = testing::TempDir() + "polder-lines-" + std::to_string(::getpid());
   std::string printed_;
 };
 
+TEST_F(LineOrderTest, LinesBehindAGapWaitForItAlsoInALaterRun) {
+  LineOrder first(job_, "1");
+  print(first, 0, "a\n");
+  print(first, 8, "e\n");
+  print(first, 4, "c\n");
+  print(first, 4, "c\nd\n");
+  EXPECT_EQ(printed_, "a\n");
+  LineOrder later(job_, "1");
+  print(later, 0, "a\nb\n");
+  EXPECT_EQ(printed_, "a\nb\nc\nd\ne\n");
+  EXPECT_FALSE(later.holds_lines() || later.take_gaps());
+}
+
 TEST_F(LineOrderTest, AGapIsKnownInLaterRuns) {
-  LineOrder first(job_, "1", {});
+  LineOrder first(job_, "1");
   print(first, 0, "a\n");
   print(first, 4, "c\n");
-  EXPECT_TRUE(LineOrder::has_gaps(job_));
-  LineOrder second(job_, "2", {});
-  print(second, 0, "d\n");
-  EXPECT_TRUE(LineOrder::has_gaps(job_));
-  LineOrder::forget(job_);
+  first.catch_up(write_, LineOrder::Gaps::kGiveUp);
+  EXPECT_EQ(printed_, "a\nc\n");
+  EXPECT_TRUE(LineOrder(job_, "1").take_gaps());
+  EXPECT_FALSE(LineOrder(job_, "1").take_gaps());
+  first.forget();
   EXPECT_TRUE(fs::is_empty(job_));
 }
 
 TEST_F(LineOrderTest, LinesComeOnceAlthoughTheMarkCannotBeWritten) {
-  LineOrder order(job_, "1", {});
+  LineOrder order(job_, "1");
   rlimit usual{};
   ::getrlimit(RLIMIT_FSIZE, &usual);
   const rlimit none{0, usual.rlim_max};
@@ -49,7 +63,7 @@ TEST_F(LineOrderTest, LinesComeOnceAlthoughTheMarkCannotBeWritten) {
   std::ignore = std::signal(SIGXFSZ, handler);
   print(order, 4, "c\n");
   EXPECT_EQ(printed_, "a\nb\nc\n");
-  EXPECT_FALSE(LineOrder::has_gaps(job_));
+  EXPECT_FALSE(order.take_gaps() || order.holds_lines());
 }
 
 }  // namespace

@@ -89,10 +89,10 @@ def test_a_spare_replaces_a_keeper_that_cannot_start_in_one_pod_of_three(
     full = tmp_path / "full"
     full.touch()
     body = (
-        'for word; do case $word in --data-dir=*) disk=${word%/control/*};; esac; done\n'
+        "for word; do case $word in --data-dir=*) disk=${word%/control/*};; esac; done\n"
         'case "$*" in *--initial-cluster-state=existing*)\n'
         f'  [ -s {full} ] || echo "$disk" > {full}\n'
-        f'  [ "$disk" != "$(/bin/cat {full})" ] || {{ echo no space left on device >&2; exit 1; }};;\n'
+        f'  [ "$disk" != "$(/bin/cat {full})" ] || {{ echo no space left >&2; exit 1; }};;\n'
         f'esac\nexec {shutil.which("etcd")} "$@"'
     )
     options = "--shape 3 --local 3 --spares 2 --no-respawn"

@@ -9,6 +9,7 @@ import pytest
 
 from lab import HEAD, Ssh, open_lab
 from local_cluster import program, wait_until
+from scripted import PYTHON_ENV, script
 
 HALTED = 75
 
@@ -138,3 +139,18 @@ def test_a_closed_standard_output_is_no_other_file(start_job):
     job = start_job("--shape 2", *chatter(2, 2, 5), prefix=["sh", "-c", 'exec "$@" >&-', "-"])
     assert job.finish().status == HALTED
     assert (job.directory / "lock").read_bytes() == b""
+
+
+def test_unread_messages_do_not_grow_without_bound(start_job, tmp_path):
+    body = """
+        import sys
+        for step in job.supersteps(1300):
+            print(step.number, "e" * 30_000, file=sys.stderr)
+        print("the last", file=sys.stderr)
+    """
+    shell = ["sh", "-c", 'exec "$@" 2> /dev/full', "-"]
+    job = start_job("--shape 1", *script(tmp_path, body), env=PYTHON_ENV, prefix=shell)
+    assert job.finish().status == 0
+    sizes = [path.stat().st_size for path in job.directory.glob("unread-messages*")]
+    assert len(sizes) == 2 and max(sizes) < 17 << 20
+    assert "the last" in (job.directory / "unread-messages").read_text()

@@ -146,11 +146,14 @@ TEST_F(Disks, OfTheLatestRunsSeatsGoFirst) {
 }
 
 TEST_F(Disks, WithNoOwnerGoToTheCommandThatRanOnThem) {
-  for (const char* machine : {"a", "b"}) fs::remove(scratch_ / claim("first", machine) / "claim/owner");
+  for (const char* machine : {"a", "b"})
+    fs::remove(scratch_ / claim("first", machine) / "claim/owner");
   const DiskRecord own = saved_job();
   write_record_file(scratch_ / "disk0/record", {.job_save = Superstep{9}, .finished = true});
   write_record_file(scratch_ / "disk1/record", own);
-  EXPECT_EQ(claim_disk(scratch_, {.owner = ".", .run = "second", .machine = "a", .command = own.fingerprint}), scratch_ / "disk1");
+  EXPECT_EQ(claim_disk(scratch_,
+                       {.owner = ".", .run = "second", .machine = "a", .command = own.fingerprint}),
+            scratch_ / "disk1");
 }
 
 TEST_F(Disks, OfTheUsersOwnArePassedOver) {

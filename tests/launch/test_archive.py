@@ -53,7 +53,9 @@ def test_a_corrupt_file_is_named_and_never_used(start, archive):
     assert refused.status == 2 and "--start-over" in refused.stderr
 
 
-def test_a_start_over_leaves_the_save_of_another_dir(start_job, start, ticker, archive, tmp_path):
+def test_the_save_of_another_dir_is_neither_discarded_nor_taken(
+    start_job, start, ticker, archive, tmp_path
+):
     job = start("--save-every job=2")
     saved = job.wait_for(lambda status: status["job_save"] > 0)["job_save"]
     job.launcher.terminate()
@@ -61,5 +63,11 @@ def test_a_start_over_leaves_the_save_of_another_dir(start_job, start, ticker, a
     ticker.release()
     options = f"--shape 2x3 --local 6 --archive {archive} --start-over"
     other = start_job(options, *ticker.command, directory=tmp_path / "other").finish()
+    assert other.status == 2 and f"that of --dir {job.directory}" in other.stderr
+    (tmp_path / "tuesday").mkdir()
+    options, elsewhere = options.removesuffix(" --start-over"), ["env", "-C", tmp_path / "tuesday"]
+    other = start_job(
+        options, *ticker.command, directory=tmp_path / "other", prefix=elsewhere
+    ).finish()
     assert other.status == 2 and f"that of --dir {job.directory}" in other.stderr
     assert int(ticker.finish(start())[0]) >= saved

@@ -1,6 +1,7 @@
 """What reaches the launching machine over ssh, and what the exit status says of the rest."""
 
 import os
+import shutil
 import signal
 import stat
 import time
@@ -8,9 +9,10 @@ import time
 import numpy as np
 import pytest
 
-from lab import HEAD, Ssh
-from launch.remote_processes import signal_relay
+from lab import HEAD, Ssh, stand_in_of
+from launch.remote_processes import signal_on, signal_relay
 from local_cluster import run, wait_until
+from scripted import PYTHON_ENV, script
 
 
 @pytest.fixture
@@ -27,9 +29,11 @@ def ssh(lab):
 def launch(lab, ssh, start_job, ticker):
     (lab.work / "hosts").write_text("a\nb\nc\n")
 
-    def start(*options, name="job"):
+    def start(*options, name="job", command=ticker.command, prefix=()):
         words = ["--shape", "3", *options, "--hosts", "hosts", "--ssh", ssh.command]
-        return start_job(words, *ticker.command, directory=lab.work / name, prefix=lab.on(HEAD))
+        return start_job(
+            words, *command, directory=lab.work / name, prefix=[*lab.on(HEAD), *prefix]
+        )
 
     return start
 
@@ -127,7 +131,7 @@ def test_the_same_command_prints_the_lines_that_a_host_kept(lab, launch, ticker)
     printed = first.finish().stdout.split()
     again = launch().finish()
     assert again.status == 0 and len(printed) < 100 and "anew" not in again.stderr
-    assert list(dict.fromkeys(printed + again.stdout.split())) == ticker.LINES
+    assert printed + again.stdout.split() == ticker.LINES
     assert launch().finish().stdout == ""
 
 
@@ -141,3 +145,125 @@ def test_lines_keep_their_order_if_the_root_moves_while_its_relay_is_silent(lab,
     time.sleep(1)  # in which they would be printed
     signal_relay(lab, root["host"], "CONT")
     assert ticker.finish(job) == ticker.LINES
+
+
+@pytest.mark.parametrize("returns", ["in the run", "after the finish", "never"])
+def test_lines_wait_for_those_that_a_host_holds_and_the_job_goes_on(lab, launch, ticker, returns):
+    job = launch("--save-every", "job=5")
+    root = next(machine for machine in job.wait_for_superstep(3)["machines"] if machine["root"])
+    signal_relay(lab, root["host"], "STOP")
+    lab.run(root["host"], "kill", "-TERM", root["pid"])
+    wait_until(lambda: any(job.directory.glob(".polder-held-*")), "another root's lines", 30)
+    later = job.status()["superstep"] + 10
+    job.wait_for(lambda status: status["job_save"] > later, "a save during the gap")
+    if returns == "in the run":
+        signal_relay(lab, root["host"], "CONT")
+        assert ticker.finish(job) == ticker.LINES
+        return
+    ticker.release()
+    first = job.finish()
+    assert first.status == 1
+    signal_relay(lab, root["host"], "KILL")
+    if returns == "never":
+        shutil.rmtree(lab.disk(root["host"]) / "job")
+    again = launch().finish()
+    lines = (first.stdout + again.stdout).split()
+    if returns == "never":
+        assert again.status == 1 and lines == sorted(set(lines), key=int) and lines[-1] == "999"
+    else:
+        assert (again.status, lines) == (0, ticker.LINES)
+
+
+def lose_launcher(job):
+    stand_ins = [stand_in_of(job, one) for one in job.wait_for_superstep(3)["machines"]]
+    for pid in [job.launcher.pid, *stand_ins]:
+        os.kill(pid, signal.SIGKILL)
+
+
+def wait_for_agents_to_end(lab):
+    for host in "abc":
+        wait_until(lambda: "--job-dir" not in lab.run(host, "ps", "-eww", "-o", "args"), "the end")
+
+
+@pytest.mark.parametrize("where", ["from the archive", "on one host", "after an upgrade"])
+def test_kept_lines_are_printed_wherever_the_job_goes_on(lab, launch, start_job, ticker, where):
+    options = ["--archive", str(lab.shared / "archive")] * (where == "from the archive")
+    name = lab.shared / "job" if where == "on one host" else "job"
+    first = launch(*options, name=name)
+    lose_launcher(first)
+    ticker.release()
+    wait_for_agents_to_end(lab)
+    for host in "abc":
+        if where == "from the archive":
+            shutil.rmtree(lab.disk(host) / "job")
+        if where == "after an upgrade":  # that release had only a short receipt
+            lab.run(host, "sh", "-ec", "cd job/disk0; rm -f output-o*; truncate -s 24 receipt")
+    if where == "on one host":
+        again = start_job("--shape 3 --local 3", *ticker.command, directory=name).finish()
+    else:
+        again = launch(*options).finish()
+    lines = list(dict.fromkeys((first.stdout + again.stdout).split()))
+    assert (again.status, lines) == (0, ticker.LINES)
+
+
+def test_a_second_ctrl_c_repeats_at_most_the_lines_on_their_way(launch, ticker):
+    first = launch("--save-every", "job=500")
+    wait_until(lambda: "9" in first.stdout.split(), "some lines")
+    first.launcher.send_signal(signal.SIGUSR2)  # which is a second Ctrl-C with no first
+    printed = first.finish().stdout.split()
+    rest = ticker.finish(launch())
+    assert list(dict.fromkeys(printed + rest)) == ticker.LINES and int(rest[0]) > 3
+
+
+def test_an_interrupted_start_names_the_job_save(lab, launch):
+    first = launch()
+    first.wait_for_superstep(3)
+    first.launcher.terminate()
+    first.finish()
+    saved = first.status()["saved"]
+    for host in "abc":
+        signal_on(lab, host, lambda command: "sshd" in command, "STOP")
+    second = launch()
+    wait_until(lambda: processes_with(second, "stand-in --dir"), "the logins")
+    second.launcher.terminate()
+    assert f"job save at superstep {saved}" in second.finish().stderr
+
+
+@pytest.mark.parametrize("loses_launcher", [False, True])
+def test_an_agents_files_do_not_grow_with_what_is_passed_on(lab, launch, loses_launcher):
+    body = """
+        import os, sys, time
+        for step in job.supersteps(1300):
+            while step.number == 5 and not os.path.exists(GATE):
+                time.sleep(0.01)
+            if job.rank == 0:
+                print(step.number, "e" * 30_000, file=sys.stderr)
+                step.print(step.number, "o" * LENGTH)
+    """.replace(
+        "GATE", repr(str(lab.shared / "gate"))
+    )
+    length = 1 if loses_launcher else 20_000
+    job = launch(
+        command=script(lab.shared, body.replace("LENGTH", str(length))),
+        prefix=["env", f"PYTHONPATH={PYTHON_ENV['PYTHONPATH']}"],
+    )
+    if loses_launcher:
+        lose_launcher(job)
+    (lab.shared / "gate").touch()
+    if loses_launcher:
+        wait_for_agents_to_end(lab)
+    else:
+        result = job.finish()
+        assert result.stdout.splitlines() == [f"{n} {'o' * length}" for n in range(1300)]
+        assert result.stderr.count("e") > 1300 * 30_000 and "\0" not in result.stderr
+    for name, mebibytes in (("output", 9), ("messages", 25)):
+        files = [(lab.disk(host) / "job/disk0" / name).stat() for host in "abc"]
+        assert max(file.st_blocks * 512 for file in files) < mebibytes << 20
+    assert max(file.st_size for file in files) > 1300 * 30_000
+
+
+def test_a_host_with_only_the_archives_mount_point_is_named(lab, launch):
+    for host in "abc":
+        (lab.disk(host) / "archive").mkdir()
+    result = launch("--archive", "archive").finish(30)
+    assert result.status == 2 and "does not see --archive" in result.stderr

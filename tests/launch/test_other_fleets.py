@@ -269,7 +269,20 @@ def test_a_save_is_not_passed_over_in_another_place(lab, launch, ticker, hosts, 
     refused = launch(hosts, directory=moved).finish()
     assert (refused.status, refused.stdout) == (2, "")
     assert f"--scratch {lab.work}/job, on a, b, c" in refused.stderr
-    assert lines + ticker.finish(launch("abc", directory=moved.rename(lab.work / "job"))) == ticker.LINES
+    assert (
+        lines + ticker.finish(launch("abc", directory=moved.rename(lab.work / "job")))
+        == ticker.LINES
+    )
+
+
+def test_a_refusal_on_one_host_does_not_spoil_the_resume_on_several(lab, launch, ticker):
+    unshared = lab.work / "job"
+    lines = halt(launch("abc", directory=unshared))
+    shutil.copytree(
+        lab.disk("a") / "job/disk0", unshared / "disk0", symlinks=True
+    )  # as localhost's
+    assert launch("", words=["typo"], directory=unshared).finish().status == 2
+    assert lines + ticker.finish(launch("abc", directory=unshared)) == ticker.LINES
 
 
 def test_a_job_whose_disks_are_all_lost_starts_anew(lab, launch, ticker):

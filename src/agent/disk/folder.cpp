@@ -17,12 +17,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kMarkFile = ".polder";
 constexpr const char* kControlFolder = "control";
 
 std::vector<std::string> reserved_names(FolderUse use) {
   if (use == FolderUse::kArchive) return {kRecordFile, kSavesFolder, kLedgersFolder, kLeaseFile};
-  std::vector<std::string> names{kHistoryFile, kUnreadOutputFile, kUnreadMessagesFile};
+  std::vector<std::string> names{kHistoryFile, kUnreadOutputFile, kUnreadMessagesFile,
+                                 std::string(kUnreadMessagesFile) + ".old"};
   if (use == FolderUse::kJob) {
     names.emplace_back(kKeyFile);
   } else {

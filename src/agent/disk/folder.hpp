@@ -15,6 +15,7 @@ enum class FolderUse : std::uint8_t {
 };
 
 inline constexpr const char* kKeyFile = "key";
+inline constexpr const char* kMarkFile = ".polder";
 inline constexpr const char* kLockFile = "lock";
 inline constexpr const char* kHistoryFile = "events.jsonl";
 inline constexpr const char* kReportFile = "status";

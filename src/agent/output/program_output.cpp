@@ -5,15 +5,14 @@
 #include <asio/post.hpp>
 #include <thread>
 
+#include "agent/output/held_lines.hpp"
+
 namespace polder {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr Duration kReceiptLookGap = 2ms;
-
-// A job does not need its launcher. Once that is silent, the relay's file is where the lines are.
-constexpr Duration kLauncherSilence = 10s;
 
 }  // namespace
 
@@ -29,7 +28,10 @@ ProgramOutput::ProgramOutput(asio::io_context& loop, const AgentOptions& options
       on_input_(std::move(on_input)),
       sink_(STDOUT_FILENO, options.job_directory.value_or(options.directory) / kUnreadOutputFile,
             LineSink::Divert::kIfUnread, [this] { return has_stopped_.load(); }) {
-  if (options.job_directory == options.directory) receipts_.emplace(options.directory);
+  if (options.job_directory != options.directory) return;
+  receipts_.emplace(options.directory);
+  archive_ = options.archive;
+  run_ = read_origins(options.directory).run;
 }
 
 void ProgramOutput::perform(effect::Print effect) {
@@ -55,7 +57,8 @@ void ProgramOutput::print(const effect::Print& effect) {
   if (sink_.is_diverted() && !was_diverted) {
     asio::post(loop_, [this, message = describe_diversion(sink_)] { reporter_.say(message); });
   }
-  unconfirmed_.push_back({effect.round, receipts_ ? ::lseek(STDOUT_FILENO, 0, SEEK_CUR) : 0});
+  unconfirmed_.push_back({effect.round, receipts_ ? ::lseek(STDOUT_FILENO, 0, SEEK_CUR) : 0,
+                          effect.place, archive_.empty() ? "" : text});
   if (--unwritten_ == 0) confirm_written();  // one wait serves all that came meanwhile
 }
 
@@ -70,17 +73,31 @@ void ProgramOutput::await_receipts() {
     const Receipt receipt = receipts_.value().read();
     if (std::cmp_less_equal(unconfirmed_.front().end, receipt.printed_bytes)) {
       confirm();
+      release_front(STDOUT_FILENO, receipt.printed_bytes);
     } else if (receipt.error != 0) {
       fail({static_cast<int>(receipt.error), std::generic_category()});
-    } else if (Time::clock::now() > receipt.heard + kLauncherSilence) {
-      std::error_code error = sink_.sync();
-      if (!error) error = receipts_->keep(unconfirmed_.back().end);
-      if (error) return fail(error);
+    } else if (receipt.is_silent()) {
+      if (const std::error_code error = keep_unconfirmed()) return fail(error);
       while (!unconfirmed_.empty()) confirm();
     } else {
       std::this_thread::sleep_for(kReceiptLookGap);
     }
   }
+}
+
+// They count as printed from now on, so a resume from the archive alone must find them too.
+std::error_code ProgramOutput::keep_unconfirmed() {
+  if (const std::error_code error = sink_.sync()) return error;
+  std::string stretch;
+  for (auto written = unconfirmed_.begin(); !archive_.empty() && written != unconfirmed_.end();) {
+    stretch += written->text;
+    const std::uint64_t end = written->place + written->text.size();
+    if (++written != unconfirmed_.end() && written->place == end) continue;
+    if (const std::error_code error = hold_lines(archive_, run_, end - stretch.size(), stretch))
+      return error;
+    stretch.clear();
+  }
+  return receipts_.value().keep(unconfirmed_.back().end);
 }
 
 void ProgramOutput::confirm() {

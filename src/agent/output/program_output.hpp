@@ -36,12 +36,15 @@ class ProgramOutput {
   struct Written {
     Round round{};
     off_t end = 0;  // of its lines in the relay's file
+    std::uint64_t place = 0;
+    std::string text;  // only for the archive
   };
 
   // These run on the thread.
   void print(const effect::Print& effect);
   void confirm_written();
   void await_receipts();
+  std::error_code keep_unconfirmed();
   void confirm();
   void fail(std::error_code error);
 
@@ -53,6 +56,8 @@ class ProgramOutput {
   std::atomic<bool> has_stopped_ = false;
   LineSink sink_;
   std::optional<ReceiptFile> receipts_;  // only behind a relay
+  std::filesystem::path archive_;        // these two too
+  std::string run_;
   std::deque<Written> unconfirmed_;
   Round last_printed_{};
   std::optional<std::uint64_t> next_place_;  // that follows its last lines

@@ -10,8 +10,28 @@ namespace {
 
 constexpr const char* kName = "receipt";
 constexpr std::size_t kStretchesAt = sizeof(Receipt) + sizeof(std::uint64_t);
+constexpr const char* kOriginsFile = "output-origins";
+constexpr Duration kLauncherSilence = std::chrono::seconds(10);
+constexpr std::uint64_t kUnreleasedBytes = std::uint64_t{4} << 20;
 
 }  // namespace
+
+bool Receipt::is_silent() const { return Time::clock::now() > heard + kLauncherSilence; }
+
+Origins read_origins(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kOriginsFile;
+  return std::filesystem::exists(path) ? decode<Origins>(read_file(path)) : Origins();
+}
+
+void write_origins(const std::filesystem::path& directory, const Origins& origins) {
+  write_durably(directory / kOriginsFile, encode(origins).header);
+}
+
+void release_front(int file, std::uint64_t passed_bytes) {
+  if (passed_bytes < 2 * kUnreleasedBytes) return;
+  const auto end = static_cast<off_t>((passed_bytes / kUnreleasedBytes - 1) * kUnreleasedBytes);
+  ::fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, end);
+}
 
 void ReceiptFile::renew(const std::filesystem::path& directory, std::uint64_t kept_bytes) {
   const Receipt receipt{.heard = Time::clock::now()};

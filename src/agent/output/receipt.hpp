@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "model/codec.hpp"
 #include "model/ids.hpp"
 #include "os/descriptor.hpp"
 
@@ -12,8 +13,13 @@ namespace polder {
 
 struct Receipt {
   std::uint64_t printed_bytes = 0;
-  std::int64_t error = 0;  // an errno, if no more can be printed
-  Time heard;              // from the launcher's side, by this host's clock
+  std::int64_t error = 0;         // an errno, if no more can be printed
+  Time heard;                     // from the launcher's side, by this host's clock
+  std::uint64_t shown_bytes = 0;  // of the agent's messages
+
+  // A job does not need its launcher. Once that is silent, the agent's files are where the lines
+  // are.
+  bool is_silent() const;
 };
 
 // From `offset` in the agent's file on, its lines are those from `place` in the whole run's output.
@@ -21,6 +27,27 @@ struct Stretch {
   std::uint64_t offset = 0;
   std::uint64_t place = 0;
 };
+
+// The same for a run that is named, or not known if the name is empty.
+struct Origin {
+  std::uint64_t offset = 0;
+  std::string run;
+  std::uint64_t place = 0;
+  POLDER_FIELDS(offset, run, place)
+};
+
+struct Origins {
+  std::string run;           // the agent's
+  std::vector<Origin> kept;  // of the lines that the file began with
+  POLDER_FIELDS(run, kept)
+};
+
+// Empty if they are not known.
+Origins read_origins(const std::filesystem::path& directory);
+void write_origins(const std::filesystem::path& directory, const Origins& origins);
+
+// Frees the disk of what has been passed on, but for its last part. Offsets stay as they are.
+void release_front(int file, std::uint64_t passed_bytes);
 
 // It is written in place, so that needs no room on the disk. All calls block.
 class ReceiptFile {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "agent/host.hpp"
 #include "agent/output/history_file.hpp"
@@ -12,6 +13,8 @@ namespace polder {
 namespace {
 
 constexpr std::size_t kMaxUnwrittenBytes = std::size_t{256} << 10;
+constexpr std::uint64_t kMaxUnshownBytes = std::uint64_t{16} << 20;
+constexpr Duration kReceiptLookGap = std::chrono::milliseconds(10);
 
 std::string history_line(const effect::Note& note, const std::string& machine, WallTime time) {
   nlohmann::ordered_json event{
@@ -27,11 +30,13 @@ std::string history_line(const effect::Note& note, const std::string& machine, W
 
 }  // namespace
 
-Reporter::Reporter(std::filesystem::path directory, const std::filesystem::path& history_directory)
-    : directory_(std::move(directory)),
-      history_(history_directory / kHistoryFile),
-      messages_(STDERR_FILENO, history_directory / kUnreadMessagesFile,
-                LineSink::Divert::kOnAnyFailure, [] { return signals().kill.load(); }) {}
+Reporter::Reporter(const AgentOptions& options)
+    : directory_(options.directory),
+      history_(options.job_directory.value_or(directory_) / kHistoryFile),
+      messages_(STDERR_FILENO, history_.parent_path() / kUnreadMessagesFile,
+                LineSink::Divert::kOnAnyFailure, [] { return signals().kill.load(); }) {
+  if (options.job_directory == directory_) receipts_.emplace(directory_);
+}
 
 bool Reporter::is_backed_up() const { return unwritten_bytes_ > kMaxUnwrittenBytes; }
 
@@ -50,8 +55,22 @@ void Reporter::write(std::string line) {
   unwritten_bytes_ += line.size();
   terminal_.add([this, line = std::move(line)] {
     messages_.write(line);
+    if (receipts_) bound_relayed_messages();
     unwritten_bytes_ -= line.size();
   });
+}
+
+// A slow reader is waited for. With no launcher in reach, the oldest go.
+void Reporter::bound_relayed_messages() const {
+  const std::uint64_t size = std::max<off_t>(::lseek(STDERR_FILENO, 0, SEEK_CUR), 0);
+  if (size <= kMaxUnshownBytes) return;
+  const std::uint64_t excess = size - kMaxUnshownBytes;
+  for (Receipt receipt = receipts_.value().read();
+       receipt.shown_bytes < excess && !receipt.is_silent() && !signals().kill;
+       receipt = receipts_->read()) {
+    std::this_thread::sleep_for(kReceiptLookGap);
+  }
+  release_front(STDERR_FILENO, excess);
 }
 
 void Reporter::record(effect::Note note, std::string machine) {

@@ -6,7 +6,9 @@
 #include <functional>
 
 #include "agent/disk/folder.hpp"
+#include "agent/options.hpp"
 #include "agent/output/echo_filter.hpp"
+#include "agent/output/receipt.hpp"
 #include "agent/output/report.hpp"
 #include "os/files/line_sink.hpp"
 #include "os/process/task_thread.hpp"
@@ -15,8 +17,7 @@ namespace polder {
 
 class Reporter {
  public:
-  // Several agents may share one `history_directory`.
-  Reporter(std::filesystem::path directory, const std::filesystem::path& history_directory);
+  explicit Reporter(const AgentOptions& options);
 
   // To standard error.
   void say(const std::string& message);
@@ -35,6 +36,7 @@ class Reporter {
  private:
   void show(std::string line);
   void write(std::string line);
+  void bound_relayed_messages() const;
 
   std::filesystem::path directory_;
   std::filesystem::path history_;
@@ -43,6 +45,7 @@ class Reporter {
   std::atomic<bool> memory_is_short_ = false;
   std::atomic<std::size_t> unwritten_bytes_ = 0;
   LineSink messages_;
+  std::optional<ReceiptFile> receipts_;  // only behind a relay
   TaskThread terminal_;
   TaskThread disk_;
 };

@@ -15,8 +15,8 @@
 #include "cli/launch/saved_disks.hpp"
 #include "cli/launch/start_over.hpp"
 #include "cli/remote/adoption.hpp"
+#include "cli/remote/late_lines.hpp"
 #include "cli/remote/launcher.hpp"
-#include "cli/remote/line_order.hpp"
 #include "cli/status/status_text.hpp"
 #include "cli/terminal.hpp"
 #include "control/keepers/etcd_program.hpp"
@@ -103,7 +103,7 @@ void take_over(const std::filesystem::path& directory) {
 
 void prepare_archive(const RunOptions& options) {
   const std::filesystem::path& archive = options.archive;
-  if (options.job_directory && !is_directory(archive)) {  // although its launcher has made it
+  if (options.job_directory && !exists(archive / kMarkFile)) {  // although its launcher has made it
     throw UsageError(fmt::format("{} does not see --archive {}. Give a folder that all hosts share",
                                  options.name, archive.string()));
   }
@@ -131,15 +131,15 @@ std::optional<Ending> checking_output(const std::filesystem::path& directory,
 
 // Launches the job, and again after each halt that --resume-attempts covers.
 Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet) {
-  if (settings.start_over) {
-    remote::LineOrder::forget(options.directory);
-    settings.own_job = name_new_job(options);
-  }
+  if (settings.start_over) settings.own_job = name_new_job(options);
+  remote::gather_late_lines(options);
+  const auto run = [&] {
+    return fleet ? run_remotely(options, settings, *fleet) : run_locally(options, settings);
+  };
   for (unsigned attempts = options.resume_attempts;; --attempts) {
-    Ending ending =
-        checking_output(options.directory, [&] {
-          return fleet ? run_remotely(options, settings, *fleet) : run_locally(options, settings);
-        }).value();
+    Ending ending = checking_output(options.directory, [&] {
+                      return remote::with_late_lines(options, run);
+                    }).value();
     if (attempts == 0 || !is_resumable(ending) || signals().ask_to_end() ||
         (fleet && !leave_out_drained(*fleet))) {
       return ending;
@@ -158,7 +158,8 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
 int run_job(RunOptions options) {
   raise_descriptor_limit();
   catch_signals();
-  if (launches_locally(options) || launches_remotely(options)) spare_job_of_this_allocation(options);
+  if (launches_locally(options) || launches_remotely(options))
+    spare_job_of_this_allocation(options);
   std::optional<Fleet> fleet;
   if (launches_remotely(options)) {
     fleet = assemble_fleet(options);
@@ -194,13 +195,14 @@ int run_job(RunOptions options) {
   take_over(options.directory);
   if (!agent) claim_archive(options);
   if (fleet) offer_disks_to_hosts(options.directory);
-  if (launches_locally(options)) keep_disks_here(options);
+  const std::string note = launches_locally(options) ? keep_disks_here(options) : "";
   ProgressDisplay progress_display(options, settings);
   terminal().say(opening);
   progress_display.start();
   const std::optional<Ending> ending =
       agent ? checking_output(options.directory, [&] { return run_agent(*agent); })
             : launch(options, settings, fleet);
+  if (ending && ending->outcome == Outcome::kRefused) put_note_back(options.directory, note);
   progress_display.finish();
   terminal().say(ending ? describe(*ending) : "drained: the job goes on without this machine");
   return exit_status(ending);

@@ -49,7 +49,8 @@ void write_note(const fs::path& directory, const Note& note) {
   text << note.machines << '\n'
        << note.directory << '\n'
        << note.scratch << '\n'
-       << index(note.job) << '\n' << std::quoted(note.hosts) << '\n';
+       << index(note.job) << '\n'
+       << std::quoted(note.hosts) << '\n';
   for (const JobId job : note.discarded) text << index(job) << '\n';
   write_durably(directory / kMachinesFile, text.str());
 }
@@ -117,7 +118,8 @@ fs::path move_disk(const fs::path& disk, const char* prefix) {
 // An agent discards only the job on its own disk.
 void discard_untaken_disks(const fs::path& directory, std::optional<JobId> only_of = {}) {
   for (const fs::path& disk : remote::disks_of(directory, kOwnDirectory)) {
-    if (remote::has_had_a_relay(disk) || (only_of && !remote::holds_one_of(disk, {*only_of}))) continue;
+    if (remote::has_had_a_relay(disk) || (only_of && !remote::holds_one_of(disk, {*only_of})))
+      continue;
     remote::discard_job_on(disk);
   }
 }
@@ -201,7 +203,9 @@ std::optional<SavedElsewhere> saved_elsewhere(const RunOptions& options, const s
       (note.hosts == hosts && note.scratch == names_of(options).scratch)) {
     return std::nullopt;
   }
-  return SavedElsewhere{note.job, fmt::format("with --dir {} and --scratch {}, on {:.200}", note.directory.string(), note.scratch.string(), note.hosts)};
+  return SavedElsewhere{
+      note.job, fmt::format("with --dir {} and --scratch {}, on {:.200}", note.directory.string(),
+                            note.scratch.string(), note.hosts)};
 }
 
 bool may_stand_in_for_another(const RunOptions& options) {
@@ -209,7 +213,7 @@ bool may_stand_in_for_another(const RunOptions& options) {
          local_disks(options.directory).empty() && !can_resume_from_archive(options);
 }
 
-void keep_disks_here(const RunOptions& options) {
+std::string keep_disks_here(const RunOptions& options) {
   const fs::path& directory = options.directory;
   std::vector<fs::path> disks = remote::disks_of(directory, kOwnDirectory);
   std::erase_if(disks, is_blank);
@@ -222,10 +226,16 @@ void keep_disks_here(const RunOptions& options) {
   }
   for (const fs::path& disk : disks) remote::drop_claims(move_disk(disk, "m"));
   Note note = read_note(directory);
-  if (note.directory.empty()) return;
+  if (note.directory.empty()) return "";
+  std::string before = read_file(directory / kMachinesFile);
   if (options.start_over) discard_noted_job(note);
   note.machines = 0;
   write_note(directory, note);
+  return before;
+}
+
+void put_note_back(const fs::path& directory, const std::string& note) {
+  if (!note.empty()) write_durably(directory / kMachinesFile, note);
 }
 
 void offer_disks_to_hosts(const fs::path& directory) {

@@ -58,8 +58,10 @@ std::optional<JobId> noted_job(const std::filesystem::path& directory);
 bool may_stand_in_for_another(const RunOptions& options);
 
 // These rename the disks in --dir for the coming run. The first throws UsageError if the job's save
-// is on other hosts.
-void keep_disks_here(const RunOptions& options);
+// is on other hosts. It returns what was noted of those, to be put back if the run is refused.
+std::string keep_disks_here(const RunOptions& options);
 void offer_disks_to_hosts(const std::filesystem::path& directory);
+
+void put_note_back(const std::filesystem::path& directory, const std::string& note);
 
 }  // namespace polder

@@ -26,6 +26,12 @@ struct Beginning {
   POLDER_FIELDS(allocation, restarts, program, job)
 };
 
+struct ArchiveUser {
+  std::string directory;
+  std::string working_directory;
+  POLDER_FIELDS(directory, working_directory)
+};
+
 Beginning beginning_of(const RunOptions& options) {
   const auto value_of = [](const char* name) {
     const char* value = std::getenv(name);
@@ -41,7 +47,9 @@ void spare_job_of_this_allocation(RunOptions& options) {
   const fs::path path = options.directory / kBeginningFile;
   if (!options.start_over || now.restarts.empty() || !fs::exists(path)) return;
   const auto last = decode<Beginning>(read_file(path));
-  if (last.allocation != now.allocation || last.program != now.program || last.restarts == now.restarts) return;
+  if (last.allocation != now.allocation || last.program != now.program ||
+      last.restarts == now.restarts)
+    return;
   options.own_job = last.job;
   if (noted_job(options.directory) == last.job) options.start_over = false;
 }
@@ -50,25 +58,29 @@ JobId name_new_job(const RunOptions& options) {
   std::random_device device;
   Beginning now = beginning_of(options);
   now.job = options.own_job.value_or(JobId{std::uniform_int_distribution<std::uint64_t>()(device)});
-  if (!now.allocation.empty()) write_durably(options.directory / kBeginningFile, encode(now).header);
+  if (!now.allocation.empty())
+    write_durably(options.directory / kBeginningFile, encode(now).header);
   return now.job;
 }
 
 void claim_archive(const RunOptions& options) {
   if (options.archive.empty()) return;
   const fs::path note = options.archive / kUserFile;
-  const fs::path user = fs::exists(note) ? read_file(note) : "";
+  const auto user = fs::exists(note) ? decode<ArchiveUser>(read_file(note)) : ArchiveUser();
+  const fs::path directory = user.directory;
   std::error_code unseen;
-  if (fs::equivalent(user, options.directory, unseen)) return;
-  if (!user.empty() && fs::exists(user / kLockFile, unseen) && can_resume_from_archive(options)) {
-    if (!options.start_over) return;
+  if (fs::equivalent(directory, options.directory, unseen)) return;
+  if (!directory.empty() && fs::exists(directory / kLockFile, unseen) &&
+      can_resume_from_archive(options)) {
+    if (!options.start_over && fs::equivalent(user.working_directory, ".", unseen)) return;
     throw UsageError(fmt::format(
         "--archive {} holds another job's save, that of --dir {}. Give this job an archive of its "
         "own, or clear that folder",
-        options.archive.string(), user.string()));
+        options.archive.string(), user.directory));
   }
   try {
-    write_durably(note, fs::absolute(options.directory).string());
+    write_durably(note,
+                  encode(ArchiveUser{fs::absolute(options.directory), fs::current_path()}).header);
   } catch (const std::system_error&) {
     return;  // the job halts when it finds that it cannot write there
   }

@@ -11,8 +11,9 @@ void spare_job_of_this_allocation(RunOptions& options);
 // The id of the job that the flag begins, which is kept for such a requeue.
 JobId name_new_job(const RunOptions& options);
 
-// Two jobs may have the same words, and the archive's verdict would reach the other's disks too. So
-// this throws UsageError if the flag would discard the save of a --dir that still exists.
+// Two jobs may have the same words. So this throws UsageError if the archive has the save of
+// another
+// --dir that still exists, and the command would discard it, or resume it from another folder.
 void claim_archive(const RunOptions& options);
 
 }  // namespace polder

@@ -129,13 +129,16 @@ void require_saved_job(const RunOptions& options, const Fleet& fleet) {
   const std::optional<SavedElsewhere> saved = saved_elsewhere(options, host_names(fleet));
   if (!saved || survey_disks(options).in_sight > 0) return;
   const Survey survey = ask_hosts(options, fleet);
-  if (survey.hosts == 0 || survey.recorded.contains(saved->job) || survey.recorded.contains(JobId{}) ||
-      survey.over.contains(saved->job) || signals().ask_to_end()) {
+  if (survey.hosts == 0 || survey.recorded.contains(saved->job) ||
+      survey.recorded.contains(JobId{}) || survey.over.contains(saved->job) ||
+      signals().ask_to_end()) {
     return;
   }
-  throw UsageError(fmt::format(
-      "the job in {} was saved {}, and no host that answers has a part of it here. Resume it as it ran, "
-      "or pass --start-over", options.directory.string(), saved->where));
+  throw UsageError(
+      fmt::format("the job in {} was saved {}, and no host that answers has a part of it here. "
+                  "Resume it as it ran, "
+                  "or pass --start-over",
+                  options.directory.string(), saved->where));
 }
 
 bool adopt_saved_job(const RunOptions& options, const Fleet& fleet) {
@@ -144,7 +147,8 @@ bool adopt_saved_job(const RunOptions& options, const Fleet& fleet) {
   if (!job || signals().ask_to_end()) return false;
   claim_folder(options.directory, FolderUse::kJob);
   const DirectoryLock lock(options.directory);
-  note_job(options, {job->record.job, static_cast<unsigned>(job->record.seat_count), host_names(fleet)});
+  note_job(options,
+           {job->record.job, static_cast<unsigned>(job->record.seat_count), host_names(fleet)});
   inherit_disks(options.scratch, disk_owner(options), job->record.job);
   terminal().say(fmt::format(
       "the hosts hold this job's save at superstep {}, and its --dir {} is gone, so it goes on in "

@@ -1,5 +1,5 @@
-// Which job a command means, where its --dir alone cannot tell. A new --dir may be a new job, or may
-// stand in for a folder that was lost with its launcher.
+// Which job a command means, where its --dir alone cannot tell. A new --dir may be a new job, or
+// may stand in for a folder that was lost with its launcher.
 #pragma once
 
 #include "cli/remote/fleet.hpp"

@@ -10,6 +10,7 @@
 #include "cli/folder_listing.hpp"
 #include "cli/launch/ports.hpp"
 #include "cli/remote/adoption.hpp"
+#include "cli/remote/late_lines.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
@@ -86,7 +87,7 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
               .working_directory = fs::current_path(),
               .scratch = fs::absolute(scratch_of(options)),
               .key = new_key(options.directory / kKeyFile),
-              .run = fmt::format("{:08x}{:08x}", std::random_device()(), std::random_device()())} {
+              .run = new_run_name(options.program)} {
   common_.owner = disk_owner(options);
   common_.job = saved_.job;
   common_.discarded = saved_.discarded;

@@ -32,7 +32,8 @@ Call::~Call() {
 void Call::spare_the_agent() const {
   const auto runs_srun = [](pid_t pid) {
     std::error_code gone;
-    return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), gone).filename() == "srun";
+    return std::filesystem::read_symlink(fmt::format("/proc/{}/exe", pid), gone).filename() ==
+           "srun";
   };
   if (!runs_srun(pid_)) return;
   std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", pid_));
@@ -42,7 +43,8 @@ void Call::spare_the_agent() const {
 }
 
 void Call::await_end(Duration patience) {
-  for (const Time deadline = Time::clock::now() + patience; !wire->is_closed() && Time::clock::now() < deadline;)
+  for (const Time deadline = Time::clock::now() + patience;
+       !wire->is_closed() && Time::clock::now() < deadline;)
     wire->receive(patience / 10);
 }
 

@@ -71,7 +71,7 @@ bool is_used_without_owner(const fs::path& folder) {
 
 bool is_done_with(const fs::path& folder) {
   return !DirectoryLock::is_held(folder) &&
-         read_record(folder).record.value_or(DiskRecord{}).finished && !owes_lines(folder);
+         read_record(folder).record.value_or(DiskRecord{}).finished && kept_lines(folder).empty();
 }
 
 // Whether it was nobody's or the owner's, and is now this machine's.
@@ -186,8 +186,10 @@ void sort_by_worth(std::vector<fs::path>& disks, const Fingerprint& command) {
   for (const fs::path& disk : disks) {
     const DiskRecord record = read_record(disk).record.value_or(DiskRecord());
     const bool is_surely_the_jobs = record != DiskRecord() && !owner_of(disk).empty();
-    const bool may_be_the_jobs = is_surely_the_jobs || !difference(record.fingerprint, without_code(command));
-    worth[disk] = {is_surely_the_jobs, may_be_the_jobs, record.run, !record.seats.empty(), record.job_save};
+    const bool may_be_the_jobs =
+        is_surely_the_jobs || !difference(record.fingerprint, without_code(command));
+    worth[disk] = {is_surely_the_jobs, may_be_the_jobs, record.run, !record.seats.empty(),
+                   record.job_save};
   }
   std::ranges::stable_sort(disks, std::greater(),
                            [&](const fs::path& disk) { return worth[disk]; });

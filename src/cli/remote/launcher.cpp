@@ -6,13 +6,14 @@
 #include <algorithm>
 #include <csignal>
 
+#include "agent/output/held_lines.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/agent_processes.hpp"
 #include "cli/launch/saved_disks.hpp"
 #include "cli/remote/assignments.hpp"
 #include "cli/remote/collect.hpp"
 #include "cli/remote/debts.hpp"
-#include "cli/remote/line_order.hpp"
+#include "cli/status/history.hpp"
 #include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
 #include "os/process/process.hpp"
@@ -27,6 +28,7 @@ namespace fs = std::filesystem;
 constexpr Duration kLookGap = 100ms;
 constexpr Duration kExitTime = 5s;  // for agents to sync their disks once the job has ended
 constexpr Duration kKillTime = 3s;  // for a kill to reach every host
+constexpr Duration kLongHold = 30s;
 constexpr Duration kFirstRetryGap = 1s;
 constexpr Duration kLongestRetryGap = 5min;
 constexpr unsigned kLoginsPerSecond = 8;  // on one host: sshd drops some beyond ten at a time
@@ -67,6 +69,7 @@ class RemoteRun {
   void on_end(RemoteMachine& machine, ProcessEnd end);
   void note_saves(const JobStatus& job);
   void review_debts(const JobStatus& job);
+  void mention_held_lines();
   void note_unreported_debt(const Member& member, const JobStatus& job, Pod pod, JobId id) const;
   bool may_start_spares() const;
   void start_stand_in(RemoteMachine& machine);
@@ -89,6 +92,7 @@ class RemoteRun {
   std::map<Pod, ViewNumber> reviewed_;                      // for debts
   remote::Beginnings seated_;                               // ever, in those views
   bool has_missed_a_view_ = false;
+  Time held_since_ = Time::clock::now();  // the far future once the user knows
   AgentProcesses processes_{false};
 };
 
@@ -103,7 +107,17 @@ JobStatus RemoteRun::look(Duration patience) {
   if (std::ranges::any_of(job.machines, is_at_work)) heard_ = Time::clock::now();
   note_saves(job);
   review_debts(job);
+  mention_held_lines();
   return job;
+}
+
+void RemoteRun::mention_held_lines() {
+  if (held_lines(options_.directory).empty()) held_since_ = Time::clock::now();
+  if (Time::clock::now() - kLongHold < held_since_) return;
+  held_since_ = Time::max();
+  terminal().say(
+      "the program's lines wait for earlier ones, on a host that is out of reach. The job goes on. "
+      "To do without those, stop it and resume");
 }
 
 // Once for each view in which workers have started.
@@ -297,15 +311,7 @@ JobStatus RemoteRun::let_agents_exit() {
 
 // A job whose results are stuck on some host has not done what it was asked to.
 Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
-  const bool has_gaps = remote::LineOrder::has_gaps(options_.directory);
   if (ending.outcome != Outcome::kFinished) return ending;
-  if (has_gaps) {
-    remote::LineOrder::forget(options_.directory);
-    return {Outcome::kFailed,
-            "the program finished, but some of its lines were on a host that was out of reach. The "
-            "same command prints them, unless they have come late, in the output or in "
-            "`unread-output`"};
-  }
   bool has_last_line = false;
   std::set<std::string> owing_hosts;
   const auto owes = [&](std::size_t slot) { owing_hosts.insert(fleet_.slots[slot].host.name); };
@@ -367,7 +373,11 @@ Ending RemoteRun::run() {
 }  // namespace
 
 Ending run_remotely(const RunOptions& options, const Settings& settings, Fleet& fleet) {
-  return RemoteRun(options, settings, fleet).run();
+  Ending ending = RemoteRun(options, settings, fleet).run();
+  // No host may have reported yet.
+  if (ending.outcome == Outcome::kHalted)
+    ending.job_save = std::max(ending.job_save, last_job_save(options.directory));
+  return ending;
 }
 
 }  // namespace polder

@@ -3,9 +3,12 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
+#include <fstream>
 #include <thread>
 
 #include "agent/disk/folder.hpp"
+#include "agent/output/held_lines.hpp"
 #include "agent/signals.hpp"
 #include "os/files/files.hpp"
 #include "os/files/line_sink.hpp"
@@ -13,70 +16,129 @@
 namespace polder::remote {
 namespace {
 
-using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-constexpr const char* kPrefix = ".polder-printed-";
-constexpr Duration kLookGap = 20ms;
+constexpr std::string_view kPrefix = ".polder-printed-";
+constexpr Duration kRoomLookGap = std::chrono::milliseconds(100);
+constexpr std::size_t kPieceBytes = std::size_t{256} << 10;
 
-std::vector<fs::path> marks_in(const fs::path& job) {
-  std::vector<fs::path> marks = list_directory(job);
-  std::erase_if(
-      marks, [](const fs::path& path) { return !path.filename().native().starts_with(kPrefix); });
-  return marks;
+fs::path mark_path(const fs::path& job, const std::string& run) {
+  return job / (std::string(kPrefix) + run);
+}
+
+class Turn {
+ public:
+  explicit Turn(const Descriptor& file) : file_(file.get()) {
+    while (::flock(file_, LOCK_EX) != 0 && errno == EINTR) continue;
+  }
+  Turn(const Turn&) = delete;
+  ~Turn() { ::flock(file_, LOCK_UN); }
+
+ private:
+  int file_;
+};
+
+// Whole lines, or nothing at the end.
+std::string read_piece(std::ifstream& file) {
+  std::string piece;
+  for (std::string line; piece.size() < kPieceBytes && std::getline(file, line);)
+    piece += file.eof() ? line : line + '\n';
+  return piece;
 }
 
 }  // namespace
 
-LineOrder::LineOrder(const fs::path& job, const std::string& run, Duration longest_gap)
-    : job_(job),
-      longest_gap_(longest_gap),
-      file_(checked(::open((job / (kPrefix + run)).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600),
-                    "cannot write in " + job.string())) {
+LineOrder::LineOrder(const fs::path& job, std::string run, std::uint64_t start)
+    : job_(job), run_(std::move(run)) {
+  const fs::path path = mark_path(job_, run_);
+  const bool is_new = !fs::exists(path);
+  file_ = Descriptor(checked(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600),
+                             "cannot write in " + job.string()));
   if (const int error = ::posix_fallocate(file_.get(), 0, sizeof(Mark)))
     throw std::system_error(error, std::generic_category(), "cannot write in " + job.string());
+  if (is_new && start > 0) keep({start});
 }
 
-bool LineOrder::has_gaps(const fs::path& job) {
-  for (const fs::path& path : marks_in(job)) {
-    Mark mark;
-    read_file(path).copy(reinterpret_cast<char*>(&mark), sizeof mark);
-    if (mark.gaps == 0) fs::remove(path);
+std::set<std::string> LineOrder::runs_in(const fs::path& job) {
+  std::set<std::string> runs;
+  for (const fs::path& path : list_directory(job)) {
+    if (const std::string name = path.filename(); name.starts_with(kPrefix))
+      runs.insert(name.substr(kPrefix.size()));
   }
-  return !marks_in(job).empty();
-}
-
-void LineOrder::forget(const fs::path& job) {
-  for (const fs::path& path : marks_in(job)) fs::remove(path);
+  return runs;
 }
 
 LineOrder::Mark LineOrder::read() const {
   Mark mark;
   std::ignore = ::pread(file_.get(), &mark, sizeof mark, 0);
-  return {std::max(mark.printed_bytes, own_.printed_bytes), std::max(mark.gaps, own_.gaps)};
+  return {std::max(mark.printed_bytes, own_.printed_bytes), std::max(mark.gaps, own_.gaps),
+          std::max(mark.reported_gaps, own_.reported_gaps)};
 }
 
-bool LineOrder::print(std::uint64_t place, std::string_view lines,
-                      const std::function<bool(std::string_view)>& write) {
-  Time deadline = Time::clock::now() + longest_gap_;
-  for (std::uint64_t reached = read().printed_bytes;
-       reached < place && Time::clock::now() < deadline;) {
-    if (signals().kill) return false;
-    std::this_thread::sleep_for(kLookGap);
-    if (const std::uint64_t now = read().printed_bytes; std::exchange(reached, now) < now)
-      deadline = Time::clock::now() + longest_gap_;
-  }
-  while (::flock(file_.get(), LOCK_EX) != 0 && errno == EINTR) continue;
+// A mark that a power cut took back would make a gap of lines that are printed.
+void LineOrder::keep(const Mark& mark) {
+  own_ = mark;
+  std::ignore = ::pwrite(file_.get(), &mark, sizeof mark, 0);
+  ::fdatasync(file_.get());
+}
+
+bool LineOrder::write_new(std::uint64_t place, std::string_view lines, const WriteLines& write) {
   Mark mark = read();
   mark.gaps += mark.printed_bytes < place ? 1 : 0;
   const std::size_t old = std::min(std::max(mark.printed_bytes, place) - place, lines.size());
   if (mark.gaps > 0 && old > 0) append_lines(job_ / kUnreadOutputFile, lines.substr(0, old));
-  const bool is_written = old == lines.size() || write(lines.substr(old));
-  if (is_written) mark.printed_bytes = std::max(mark.printed_bytes, place + lines.size());
-  own_ = mark;
-  std::ignore = ::pwrite(file_.get(), &mark, sizeof mark, 0);
-  ::flock(file_.get(), LOCK_UN);
-  return is_written;
+  if (old == lines.size()) return true;
+  if (!write(lines.substr(old))) return false;
+  mark.printed_bytes = place + lines.size();
+  keep(mark);
+  return true;
 }
+
+void LineOrder::write_held(const WriteLines& write, Gaps gaps) {
+  for (const HeldLines& held : held_lines(job_)) {
+    if (held.run != run_) continue;
+    if (held.place > printed_bytes() && gaps == Gaps::kAwait) return;
+    std::ifstream file(held.path);
+    std::uint64_t place = held.place;
+    for (std::string piece; !(piece = read_piece(file)).empty(); place += piece.size()) {
+      if (!write_new(place, piece, write)) return;
+    }
+    if (!file.eof()) return;
+    fs::remove(held.path);
+  }
+}
+
+bool LineOrder::print(std::uint64_t place, std::string_view lines, const WriteLines& write) {
+  for (;; std::this_thread::sleep_for(kRoomLookGap)) {
+    const Turn turn(file_);
+    if (place > printed_bytes()) write_held(write, Gaps::kAwait);
+    if (place <= printed_bytes()) {
+      if (!write_new(place, lines, write)) return false;
+      write_held(write, Gaps::kAwait);
+      return true;
+    }
+    if (!hold_lines(job_, run_, place, lines)) return true;
+    if (signals().kill) return false;
+  }
+}
+
+void LineOrder::catch_up(const WriteLines& write, Gaps gaps) {
+  const Turn turn(file_);
+  write_held(write, gaps);
+}
+
+bool LineOrder::holds_lines() const {
+  return std::ranges::count(held_lines(job_), run_, &HeldLines::run) > 0;
+}
+
+bool LineOrder::take_gaps() {
+  const Turn turn(file_);
+  Mark mark = read();
+  if (std::exchange(mark.reported_gaps, mark.gaps) == mark.gaps) return false;
+  keep(mark);
+  return true;
+}
+
+void LineOrder::forget() { fs::remove(mark_path(job_, run_)); }
 
 }  // namespace polder::remote

@@ -1,42 +1,57 @@
-// A run's lines may come from one root after another, each through its own stand-in. Those share a
-// mark of how much is printed, so that lines come once and in order.
+// A run's lines may come from one root after another, each through its own stand-in, and those that
+// a host has kept may come in a later run. So each run has a mark of how much is printed. What
+// comes before its turn is held in the launcher's folder.
 #pragma once
 
 #include <filesystem>
 #include <functional>
+#include <set>
 
 #include "model/ids.hpp"
 #include "os/descriptor.hpp"
 
 namespace polder::remote {
 
+// False if the lines could not be written.
+using WriteLines = std::function<bool(std::string_view)>;
+
 class LineOrder {
  public:
-  // No save counts during a gap. A stand-in calls its host at least every 30 s.
-  LineOrder(const std::filesystem::path& job, const std::string& run,
-            Duration longest_gap = std::chrono::seconds(90));
+  // If the run has no mark, its output counts as printed up to `start`.
+  LineOrder(const std::filesystem::path& job, std::string run, std::uint64_t start = 0);
 
-  // Returns whether some run of the job gave up on some lines. Removes the marks of the others.
-  static bool has_gaps(const std::filesystem::path& job);
-  static void forget(const std::filesystem::path& job);
+  static std::set<std::string> runs_in(const std::filesystem::path& job);
 
-  // Waits for the lines before `place`, and writes those that are new. False if `write` fails, or
-  // the stand-in is told to end meanwhile.
-  bool print(std::uint64_t place, std::string_view lines,
-             const std::function<bool(std::string_view)>& write);
+  // Writes those that are new, or holds them. False if neither can be done.
+  bool print(std::uint64_t place, std::string_view lines, const WriteLines& write);
+
+  // Writes the held lines whose turn has come, or all of them and counts the gaps.
+  enum class Gaps : std::uint8_t { kAwait, kGiveUp };
+  void catch_up(const WriteLines& write, Gaps gaps);
+
+  bool holds_lines() const;
+  std::uint64_t printed_bytes() const { return read().printed_bytes; }
+
+  // Whether some gap was given up since the last call.
+  bool take_gaps();
+  void forget();
 
  private:
   struct Mark {
     std::uint64_t printed_bytes = 0;
     std::uint64_t gaps = 0;
+    std::uint64_t reported_gaps = 0;
   };
 
   Mark read() const;
+  void keep(const Mark& mark);
+  bool write_new(std::uint64_t place, std::string_view lines, const WriteLines& write);
+  void write_held(const WriteLines& write, Gaps gaps);
 
   std::filesystem::path job_;
-  Duration longest_gap_;
+  std::string run_;
   Descriptor file_;
-  Mark own_;  // in case the disk has refused it. A successor then finds a gap
+  Mark own_;  // in case the disk has refused it
 };
 
 }  // namespace polder::remote

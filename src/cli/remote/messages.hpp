@@ -33,7 +33,7 @@ struct Order {
   std::string owner;       // as in Claimant
   std::string saved_file;  // within `scratch`: a host that lacks it would begin the job anew
   std::string key;
-  std::string run;  // random
+  std::string run;
   std::uint64_t workers_on_host = 0;
   std::string collect;           // empty for nothing
   std::string marker;            // a file in `collect`: a host that sees it shares that folder
@@ -48,8 +48,8 @@ struct Order {
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
   POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file,
-                key, run, workers_on_host, collect, marker, new_job, job, discarded, command, circumstances,
-                only_surveys, disk, offsets)
+                key, run, workers_on_host, collect, marker, new_job, job, discarded, command,
+                circumstances, only_surveys, disk, offsets)
 };
 
 // To the relay, after the order: for the agent, or with SIGKILL for all its processes.
@@ -94,9 +94,10 @@ struct Placed {
 struct Lines {
   Stream stream{};
   std::string text;
-  std::optional<std::uint64_t> place;  // in the run's output. Lines of an earlier run have none
-  std::uint64_t skipped = 0;           // bytes before the text, of events that were cut back
-  POLDER_FIELDS(stream, text, place, skipped)
+  std::string run;            // that printed them, if that is known
+  std::uint64_t place = 0;    // in its output
+  std::uint64_t skipped = 0;  // bytes before the text that the file no longer has
+  POLDER_FIELDS(stream, text, run, place, skipped)
 };
 
 inline constexpr std::array kPreviewEndings{".ovr", ".ovr.aux.xml", ".aux.xml", ".msk", ".msk.ovr"};

@@ -35,6 +35,7 @@ namespace fs = std::filesystem;
 constexpr Duration kLookGap = 10ms;
 constexpr Duration kReportGap = 100ms;
 constexpr Duration kOrphanSilence = 3s;  // a stand-in speaks every second
+constexpr Duration kLastWords = 1s;
 constexpr Duration kSlurmGap = 10s;
 constexpr Duration kSendingLookGap = 1ms;
 constexpr std::size_t kMaxLinesBytes = std::size_t{256} << 10;
@@ -53,7 +54,7 @@ class Relay {
   void find_agent();
   bool agent_is_alive();
   void heed_requests(Duration patience);
-  void take(const Signal& signal) const;
+  void take(const Signal& signal);
   void take(const Delivery& delivery);
   void take(const PartReceipt& receipt) { files_.value().take(receipt); }
   void take(const Farewell&) { is_dismissed_ = true; }
@@ -64,9 +65,7 @@ class Relay {
   Duration pass_on_files();
   std::string pass_on_last_files();
   void pass_on_the_rest();
-  bool is_unheard() const {
-    return Time::clock::now() > heard_.load() + kOrphanSilence;
-  }
+  bool is_unheard() const { return Time::clock::now() > heard_.load() + kOrphanSilence; }
   void outlive_agent();
   bool has_seen_the_job_end() const;
   void release_allocation(const std::stop_token& stop) const;
@@ -120,8 +119,8 @@ void Relay::start_agent() {
         "that all hosts share and no --scratch, or pass --start-over");
   }
   const std::string ledger = open_ledger();
-  disk_ = claim_disk(order_.scratch,
-                     {order_.owner, order_.run, order_.name, order_.job, order_.discarded, order_.command});
+  disk_ = claim_disk(order_.scratch, {order_.owner, order_.run, order_.name, order_.job,
+                                      order_.discarded, order_.command});
   remove_report(disk_);
   write_durably(disk_ / kKeyFile, order_.key);
   const std::vector<Descriptor> streams = begin_streams(disk_, order_);
@@ -174,13 +173,22 @@ void Relay::heed_requests(Duration patience) {
   }
 }
 
-void Relay::take(const Signal& signal) const {
+// An agent that is told to halt at once still notes which lines it has printed.
+void Relay::take(const Signal& signal) {
+  if (signal.number == SIGKILL && agent_ != 0) {
+    ::kill(agent_, SIGUSR2);
+    for (const Time due = Time::clock::now() + kLastWords;
+         agent_is_alive() && Time::clock::now() < due;)
+      std::this_thread::sleep_for(kLookGap);
+  }
   if (agent_ != 0) ::kill(signal.number == SIGKILL ? -agent_ : agent_, signal.number);
 }
 
 void Relay::take(const Delivery& delivery) {
   delivery_ = delivery;
-  if (receipts_) receipts_->write({delivery.printed_bytes, delivery.error, Time::clock::now()});
+  if (receipts_)
+    receipts_->write({delivery.printed_bytes, delivery.error, Time::clock::now(),
+                      delivery.handled.at(index(Stream::kMessages))});
 }
 
 bool Relay::is_backed_up(Stream stream) const {
@@ -206,23 +214,27 @@ bool Relay::pass_on_lines(Stream stream, bool to_the_end) {
     skipped = seek_in_history(file, offset) - offset;
     size += offset - file.tellg();
   } else {
-    file.seekg(static_cast<std::streamoff>(offset));
+    skipped = size > offset ? released_bytes(path, offset) : 0;
+    file.seekg(static_cast<std::streamoff>(offset + skipped));
+    size -= std::min(size, skipped);
   }
   if (size <= offset) return false;
-  std::optional<std::uint64_t> place;
+  Origin from;
   if (stream == Stream::kOutput && receipts_) {
-    for (const Stretch& stretch : receipts_->stretches()) {
-      if (stretch.offset <= offset) place = stretch.place + offset - stretch.offset;
-      if (stretch.offset > offset) size = std::min(size, stretch.offset);
+    const std::uint64_t start = offset + skipped;
+    for (const Origin& origin : origins_of_output(disk_)) {
+      if (origin.offset <= start) from = {start, origin.run, origin.place + start - origin.offset};
+      if (origin.offset > start) size = std::min(size, origin.offset - skipped);
     }
   }
   std::string text(std::min<std::uint64_t>(size - offset, kMaxLinesBytes), '\0');
   text.resize(file.read(text.data(), std::ssize(text)).gcount());
+  if (stream != Stream::kEvents && released_bytes(path, offset) != skipped) return true;
   const std::size_t whole = text.rfind('\n') + 1;
   if (whole > 0 || (!to_the_end && text.size() < kMaxLinesBytes)) text.resize(whole);
   if (text.empty()) return false;
   offset += skipped + text.size();
-  wire_.send(News(Lines{stream, std::move(text), place, skipped}));
+  wire_.send(News(Lines{stream, std::move(text), from.run, from.place, skipped}));
   return true;
 }
 
@@ -295,7 +307,8 @@ bool Relay::has_seen_the_job_end() const {
 // On a thread of its own, since a dead launcher may block the wire. The first wait lets the other
 // agents exit.
 void Relay::release_allocation(const std::stop_token& stop) const {
-  const bool may_requeue = !read_report(disk_).value_or(AgentReport()).ending.value_or(Ending()).was_asked;
+  const bool may_requeue =
+      !read_report(disk_).value_or(AgentReport()).ending.value_or(Ending()).was_asked;
   for (Time due = Time::clock::now() + kSlurmGap; !stop.stop_requested();) {
     std::this_thread::sleep_for(kLookGap);
     if (Time::clock::now() < due || !is_unheard()) continue;

@@ -13,7 +13,7 @@
 #include "cli/remote/call.hpp"
 #include "cli/remote/debts.hpp"
 #include "cli/remote/file_writer.hpp"
-#include "cli/remote/line_order.hpp"
+#include "cli/remote/late_lines.hpp"
 #include "cli/remote/stream_writer.hpp"
 #include "cli/terminal.hpp"
 #include "os/files/files.hpp"
@@ -62,7 +62,9 @@ class StandIn {
  private:
   void call();
   void pass_on_signals(Wire& wire, std::set<int>& sent) const;
+  bool print_in_order(const Lines& lines);
   void print(const Lines& lines);
+  void show(const Lines& lines);
   bool write_out(std::string_view lines);
   void report_delivery(Wire& wire);
   void send_receipts(Wire& wire);
@@ -98,14 +100,14 @@ class StandIn {
   LineSink output_{STDOUT_FILENO, job_ / kUnreadOutputFile, LineSink::Divert::kIfUnread};
   LineSink messages_{STDERR_FILENO, job_ / kUnreadMessagesFile, LineSink::Divert::kOnAnyFailure};
   LineOrder order_{job_, assignment_.order.run};
+  bool has_printed_own_ = false;  // lines of this run
   std::atomic<std::uint64_t> printed_bytes_ = offset_of(Stream::kOutput);
   std::atomic<int> print_error_ = 0;
   Delivery delivery_;  // as the relay knows it
   Time delivery_due_;
   std::array<StreamWriter, kStreamFiles.size()> writers_{
       StreamWriter(offset_of(Stream::kOutput), [this](const Lines& lines) { print(lines); }),
-      StreamWriter(offset_of(Stream::kMessages),
-                   [this](const Lines& lines) { messages_.write(lines.text); }),
+      StreamWriter(offset_of(Stream::kMessages), [this](const Lines& lines) { show(lines); }),
       StreamWriter(offset_of(Stream::kEvents), [this](const Lines& lines) {
         append_to_history(job_ / kHistoryFile, lines.text);
       })};
@@ -157,17 +159,34 @@ bool StandIn::write_out(std::string_view lines) {
   return true;
 }
 
+// The lines of a run that this folder has no mark of are all new.
+bool StandIn::print_in_order(const Lines& lines) {
+  const WriteLines write = std::bind_front(&StandIn::write_out, this);
+  if (print_error_ != 0) return write(lines.text);
+  if (lines.run == assignment_.order.run) {
+    if (!std::exchange(has_printed_own_, true)) close_earlier_runs(job_, lines.run, write);
+    return order_.print(lines.place, lines.text, write);
+  }
+  if (!LineOrder::runs_in(job_).contains(lines.run)) return write(lines.text);
+  return LineOrder(job_, lines.run).print(lines.place, lines.text, write);
+}
+
 void StandIn::print(const Lines& lines) {
-  const auto write = std::bind_front(&StandIn::write_out, this);
-  const bool is_printed = lines.place && print_error_ == 0
-                              ? order_.print(*lines.place, lines.text, write)
-                              : write(lines.text);
-  if (is_printed) printed_bytes_ += lines.skipped + lines.text.size();
+  if (print_in_order(lines)) printed_bytes_ += lines.skipped + lines.text.size();
+}
+
+void StandIn::show(const Lines& lines) {
+  if (lines.skipped > 0) {
+    messages_.write(
+        fmt::format("polder: {} has dropped {} bytes of messages while it was out of reach\n",
+                    assignment_.host, lines.skipped));
+  }
+  messages_.write(lines.text);
 }
 
 void StandIn::take(const Lines& lines) {
   writers_.at(index(lines.stream)).add(lines);
-  assignment_.order.offsets.at(index(lines.stream)) += lines.text.size();
+  assignment_.order.offsets.at(index(lines.stream)) += lines.skipped + lines.text.size();
 }
 
 void StandIn::report_delivery(Wire& wire) {

@@ -5,8 +5,10 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <fstream>
+#include <ranges>
 
-#include "agent/disk/folder.hpp"
+#include "agent/disk/save_folder.hpp"
 #include "agent/output/receipt.hpp"
 #include "model/codec.hpp"
 #include "os/files/files.hpp"
@@ -20,11 +22,12 @@ namespace fs = std::filesystem;
 
 constexpr const char* kCommandFile = "output-of";
 
-std::string undelivered_lines(const fs::path& output, const ReceiptFile& receipts) {
-  const std::uint64_t printed = receipts.read().printed_bytes;
-  const std::uint64_t kept = receipts.kept_bytes();
-  if (kept <= printed || !fs::exists(output)) return "";
-  return read_file(output).substr(0, kept).erase(0, std::min(printed, fs::file_size(output)));
+fs::path output_of(const fs::path& disk) { return disk / kStreamFiles.at(index(Stream::kOutput)); }
+
+// For the disk of an earlier release, which noted neither the command nor how much was kept.
+bool has_run_on(const fs::path& disk, const Order& order) {
+  const std::optional<DiskRecord> record = read_record(disk).record;
+  return record && !order.new_job && !difference(record->fingerprint, without_code(order.command));
 }
 
 void require(std::error_code error, const fs::path& path) {
@@ -39,36 +42,81 @@ Descriptor start_afresh(const fs::path& path) {
 
 }  // namespace
 
-bool owes_lines(const fs::path& disk) {
-  const fs::path output = disk / kStreamFiles.at(index(Stream::kOutput));
-  return fs::exists(output) && !undelivered_lines(output, ReceiptFile(disk)).empty();
+std::uint64_t released_bytes(const fs::path& path, std::uint64_t offset) {
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const off_t data = ::lseek(file.get(), static_cast<off_t>(offset), SEEK_DATA);
+  return data < 0 ? 0 : data - offset;
 }
 
-void disown_lines(const fs::path& disk) { fs::remove(disk / kCommandFile); }
+std::vector<Origin> origins_of_output(const fs::path& disk) {
+  auto [run, origins] = read_origins(disk);
+  origins.insert(origins.begin(), Origin());
+  for (const Stretch& stretch : ReceiptFile(disk).stretches())
+    origins.push_back({stretch.offset, run, stretch.place});
+  return origins;
+}
+
+std::vector<KeptLines> kept_lines(const fs::path& disk) {
+  if (!fs::exists(output_of(disk))) return {};
+  const ReceiptFile receipts(disk);
+  const std::uint64_t printed = receipts.read().printed_bytes;
+  std::uint64_t end = fs::file_size(output_of(disk));
+  if (fs::exists(disk / kCommandFile)) end = std::min(end, receipts.kept_bytes());
+  const std::uint64_t first = printed + released_bytes(output_of(disk), printed);
+  std::vector<KeptLines> all;
+  for (const std::vector<Origin> origins = origins_of_output(disk);
+       const Origin& origin : std::views::reverse(origins)) {
+    const std::uint64_t start = std::max(origin.offset, first);
+    if (start >= end) continue;
+    std::string text(end - start, '\0');
+    std::ifstream stream(output_of(disk));
+    if (!stream.seekg(static_cast<std::streamoff>(start)).read(text.data(), std::ssize(text)))
+      throw std::system_error(EIO, std::generic_category(),
+                              "cannot read " + output_of(disk).string());
+    all.insert(all.begin(),
+               {{start, origin.run, origin.place + start - origin.offset}, std::move(text)});
+    end = start;
+  }
+  return all;
+}
+
+void drop_kept_lines(const fs::path& disk) { fs::remove(output_of(disk)); }
+
+void disown_lines(const fs::path& disk) { write_durably(disk / kCommandFile, ""); }
 
 std::vector<Descriptor> begin_streams(const fs::path& disk, const Order& order) {
   const auto path_of = [&](Stream stream) { return disk / kStreamFiles.at(index(stream)); };
   const fs::path output = path_of(Stream::kOutput);
   const ReceiptFile receipts(disk);
-  std::string owed = undelivered_lines(output, receipts);
+  std::string owed;
+  Origins origins{order.run};
+  for (const auto& [origin, text] : kept_lines(disk)) {
+    origins.kept.push_back({owed.size(), origin.run, origin.place});
+    owed += text;
+  }
   const std::string command =
       encode(order.program).header + (order.new_job ? encode(*order.new_job).header : "");
+  const bool is_noted = fs::exists(disk / kCommandFile);
   const bool is_same =
-      fs::exists(disk / kCommandFile) && read_file(disk / kCommandFile).starts_with(command);
+      is_noted ? read_file(disk / kCommandFile).starts_with(command) : has_run_on(disk, order);
   std::string message;
   if (!owed.empty() && !is_same) {
     const fs::path refuge = disk / kUnreadOutputFile;
     require(append_lines(refuge, std::exchange(owed, "")), refuge);
+    origins.kept.clear();
     message =
         fmt::format("polder: lines of an earlier job that were never printed are in {} on {}\n",
                     refuge.string(), host_name());
   }
-  if (!is_same) write_durably(disk / kCommandFile, command);
+  if (!is_same && is_noted) write_durably(disk / kCommandFile, command);
 
   // In this order, a crash can repeat those lines, and cannot lose them.
+  write_origins(disk, {});
   receipts.write({});
   write_durably(output, owed);
   ReceiptFile::renew(disk, owed.size());
+  write_origins(disk, origins);
+  if (!is_noted) write_durably(disk / kCommandFile, command);
 
   std::vector<Descriptor> streams;
   streams.emplace_back(checked(::open(output.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC),

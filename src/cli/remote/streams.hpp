@@ -1,6 +1,7 @@
 // The files of an agent's folder that a relay passes on, as one agent leaves them to the next.
 #pragma once
 
+#include "agent/output/receipt.hpp"
 #include "cli/remote/messages.hpp"
 #include "os/descriptor.hpp"
 
@@ -10,8 +11,20 @@ namespace polder::remote {
 // as printed and no launcher has had. Those of another command go to `unread-output`.
 std::vector<Descriptor> begin_streams(const std::filesystem::path& disk, const Order& order);
 
-// Whether it holds such lines.
-bool owes_lines(const std::filesystem::path& disk);
+struct KeptLines {
+  Origin origin;
+  std::string text;
+};
+
+// Those lines.
+std::vector<KeptLines> kept_lines(const std::filesystem::path& disk);
+void drop_kept_lines(const std::filesystem::path& disk);
+
+// How many of the file's bytes from that offset on have been freed, as by release_front.
+std::uint64_t released_bytes(const std::filesystem::path& path, std::uint64_t offset);
+
+// Of all that `output` has, in order.
+std::vector<Origin> origins_of_output(const std::filesystem::path& disk);
 
 // Makes them those of another command.
 void disown_lines(const std::filesystem::path& disk);

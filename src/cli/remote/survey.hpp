@@ -27,9 +27,9 @@ struct SeenJob {
 
 struct Survey {
   std::map<JobId, SeenJob> jobs;
-  std::set<JobId> over;  // finished or discarded
+  std::set<JobId> over;      // finished or discarded
   std::set<JobId> recorded;  // on any disk. Zero stands for a record that cannot be read
-  unsigned hosts = 0;  // that it speaks for
+  unsigned hosts = 0;        // that it speaks for
 
   void add(const SeenJob& job);
   void add(const Survey& other);

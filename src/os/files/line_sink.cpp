@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
@@ -14,6 +15,7 @@ namespace polder {
 namespace {
 
 constexpr int kLookGapMs = 100;
+constexpr std::uintmax_t kLongRefugeBytes = std::uintmax_t{16} << 20;
 constexpr std::string_view kEraseProgressLine = "\x1b[K";
 
 std::error_code last_error() { return {errno, std::generic_category()}; }
@@ -49,6 +51,19 @@ std::error_code write_some(int descriptor, std::string_view& text) {
     }
   }
   return {};
+}
+
+// Of several writers, only one does.
+void set_aside_if_long(const std::filesystem::path& path) {
+  const auto is_long = [&] {
+    std::error_code missing;
+    return std::filesystem::file_size(path, missing) > kLongRefugeBytes && !missing;
+  };
+  if (!is_long()) return;
+  const Descriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0 || !is_long()) return;
+  std::error_code ignored;
+  std::filesystem::rename(path, path.string() + ".old", ignored);
 }
 
 // As many whole lines as a pipe takes in one piece, or else one long line.
@@ -106,6 +121,7 @@ std::error_code LineSink::write(std::string_view lines) {
     if (!is_unread && divert_ == Divert::kIfUnread) return error;
     is_diverted_ = true;
   }
+  if (divert_ == Divert::kOnAnyFailure) set_aside_if_long(refuge_);
   return append_lines(refuge_, lines);
 }
 

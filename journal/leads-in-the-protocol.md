@@ -8,5 +8,4 @@ crash at the start: other copies serve, or the job halts and the resume names th
 
 **The idle supersteps of `take_over`** pass the rounds that the predecessor had printed beyond its save. An accepted change now prints
 again from the save, so the usual take-over has none. They are not dead: a save of `cd084d8` can have them in its journal, and must replay
-them. One case still makes new ones. A run takes over, prints, and ends with no save of its own, and the next is given no `--accept-changed-program`.
-That one then repeats those lines. Dropping `printed` from a worker's start would end that, and was not tried.
+them. The one case that still made new ones [is fixed](bugs/take-over-with-no-save-repeats-its-lines.md).

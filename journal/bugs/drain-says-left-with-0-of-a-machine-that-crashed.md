@@ -6,8 +6,8 @@
 
 **Cause.** A free lock and a last report without an ending were taken for a departure.
 
-**Fix.** The report must say that the agent left. Otherwise the command says that it was lost, and exits with 69. If a `--local`
-launcher has already removed the machine's folder, the command still cannot tell.
+**Fix.** The report must say that the agent left. Otherwise the command says that it was lost, and exits with 69. If the
+machine's folder is gone too, it says that it cannot tell, also with 69. It had said "has left" there (`test_a_drain_does_not_take_a_lost_folder_for_a_departure`).
 
 **Cost.** None.
 

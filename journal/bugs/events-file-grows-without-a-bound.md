@@ -16,7 +16,9 @@ Each event costs two more `stat` calls, off the step's path.
 
 **Wrong at first.** A run of zeros, as after a power cut, was kept as a part of the line that named the job save.
 
-**Left.** `unread-messages`, and the `output` and `messages` of an agent over ssh, grow with what the program prints.
+**The same elsewhere.** At 16 MiB, `unread-messages` becomes `unread-messages.old`. An agent over ssh punches holes in `output` and `messages`
+behind its receipts, so that all offsets stay. Its workers wait once 16 MiB of messages are unshown, and with no launcher in reach the oldest go.
+A file system without holes keeps all. `test_unread_messages_do_not_grow_without_bound` and `test_an_agents_files_do_not_grow_with_what_is_passed_on` show it.
 
 **Test.** `test_a_long_history_is_cut_back` in `tests/faults/test_bounds.py`, and `tests/cli/history_test.cpp`. The former used to wait
 for a job save, which its job makes only after minutes, or which it read from the status of the run before. It now waits for the cut,

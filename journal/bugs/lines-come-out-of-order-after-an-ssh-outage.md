@@ -11,7 +11,7 @@ lines first.
 They hold back what follows a gap, and drop what repeats, as after a crash of the root. A gap is given up after 90 s, and the
 status is then 1.
 
-**Cost.** No save counts while a gap is waited for.
+**Cost.** No save counted while a gap was waited for, [until that limit went](held-lines-are-given-up-after-90-s.md).
 
 **Test.** `test_lines_keep_their_order_if_the_root_moves_while_its_relay_is_silent` and `test_a_crash_of_the_root_repeats_no_line`
 in `tests/launch/test_delivery.py`. Giving up has no test.

@@ -10,7 +10,8 @@ connection, which ends the step.
 
 **Fix.** The stand-in kills that child first, and a relay in a step stays for as long as its agent.
 
-Left: SIGKILL to an `srun` alone still kills its agent, which the job survives as a crash.
+SIGKILL to an `srun` alone still killed its agent, so that child now goes as soon as the relay answers (`test_an_agent_outlives_its_srun`).
+It is known by its program, so an `srun` behind a site's script keeps it.
 
 **Cost.** None.
 

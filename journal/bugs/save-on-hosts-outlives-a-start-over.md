@@ -1,6 +1,6 @@
 # A save on hosts outlived a `--start-over` elsewhere
 
-**Found by** reading the code, by a model.
+**Found by** reading the code, and by independent testing of backup, restore and upgrade (`discarded-job-comes-back-on-its-old-hosts`), both by a model.
 
 **How it showed.** A job was stopped on three hosts, and then finished with `--start-over` on the launching machine, or on three other hosts. The command on the
 first three resumed the discarded save, with status 0.

@@ -17,7 +17,10 @@ Requeueing at once was the other choice, but it would send a healthy job back in
 file of a requeued job unless it has `--open-mode=append`, so any other job is cancelled, and so is one that was asked to stop.
 That next start had also said "the job starts anew" before "already finished", and no longer does.
 
-Left: the allocation stays idle if the node fails in the job's last 3 s. `--signal=B:` reaches nobody once the script is gone.
+A relay that had heard of its launcher in the job's last 3 s exited at once. It now stays until its stand-in has answered its last message
+(`test_an_allocation_that_loses_its_script_at_the_jobs_end_ends_too`).
+
+Left: the node may fail between the last answer and the end of the script. `--signal=B:` reaches nobody once the script is gone.
 
 **Cost.** None.
 

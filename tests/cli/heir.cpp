@@ -1,5 +1,5 @@
-// Counts aloud up to 60, and stands at 35 while a gate is there: heir GATE_FILE HEIR_FILE
-// While the second file exists, it stands for a changed program that takes the save over.
+// Counts aloud up to 60, and stands at 35 while a gate is there: heir GATE_FILE
+// Beside a file `heir`, it stands for a changed program that takes the save over.
 #include <filesystem>
 #include <thread>
 
@@ -7,7 +7,7 @@
 
 int main(int, char** words) {
   polder::Job job;
-  const bool is_heir = std::filesystem::exists(words[2]);
+  const bool is_heir = std::filesystem::exists("heir");
   const bool has_taken_over = is_heir && job.take_over("only in the old program");
   const auto count = job.state<std::int64_t>("count");
   if (!is_heir) job.state<int>("only in the old program");

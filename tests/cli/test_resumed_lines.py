@@ -76,7 +76,7 @@ def test_a_resume_prints_again_only_if_it_may_differ(
 
 def test_a_take_over_that_made_no_save_repeats_no_line(start_job, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    command = program("heir"), "gate", "heir"
+    command = program("heir"), "gate"
     (tmp_path / "gate").touch()
     old = start_job(OPTIONS, *command)
     old.wait_for(lambda status: status["saved"] == 20 and "34" in old.stdout)

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from lab import HEAD, Ssh, stand_in_of
-from launch.remote_processes import signal_on, signal_relay
+from launch.remote_processes import signal_relay
 from local_cluster import run, wait_until
 from scripted import PYTHON_ENV, script
 
@@ -206,23 +206,14 @@ def test_kept_lines_are_printed_wherever_the_job_goes_on(lab, launch, start_job,
     assert (again.status, lines) == (0, ticker.LINES)
 
 
-def test_a_second_ctrl_c_repeats_at_most_the_lines_on_their_way(launch, ticker):
-    first = launch("--save-every", "job=500")
-    wait_until(lambda: "9" in first.stdout.split(), "some lines")
-    first.launcher.send_signal(signal.SIGUSR2)  # which is a second Ctrl-C with no first
-    printed = first.finish().stdout.split()
-    rest = ticker.finish(launch())
-    assert list(dict.fromkeys(printed + rest)) == ticker.LINES and int(rest[0]) > 3
-
-
-def test_an_interrupted_start_names_the_job_save(lab, launch):
+def test_an_interrupted_start_names_the_job_save(lab, ssh, launch):
     first = launch()
     first.wait_for_superstep(3)
     first.launcher.terminate()
     first.finish()
     saved = first.status()["saved"]
-    for host in "abc":
-        signal_on(lab, host, lambda command: "sshd" in command, "STOP")
+    (lab.work / "login").write_text('case "$*" in *relay) exec sleep 60;; esac')
+    ssh.command = "sh login"
     second = launch()
     wait_until(lambda: processes_with(second, "stand-in --dir"), "the logins")
     second.launcher.terminate()

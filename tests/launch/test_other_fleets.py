@@ -281,6 +281,8 @@ def test_a_refusal_on_one_host_does_not_spoil_the_resume_on_several(lab, launch,
     shutil.copytree(
         lab.disk("a") / "job/disk0", unshared / "disk0", symlinks=True
     )  # as localhost's
+    for host in "abc":
+        (lab.disk(host) / "job/disk0").rename(lab.disk(host) / "job/disk1")
     assert launch("", words=["typo"], directory=unshared).finish().status == 2
     assert lines + ticker.finish(launch("abc", directory=unshared)) == ticker.LINES
 

@@ -18,9 +18,10 @@ constexpr std::uint64_t kUnreleasedBytes = std::uint64_t{4} << 20;
 
 bool Receipt::is_silent() const { return Time::clock::now() > heard + kLauncherSilence; }
 
-Origins read_origins(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / kOriginsFile;
-  return std::filesystem::exists(path) ? decode<Origins>(read_file(path)) : Origins();
+Origins read_origins(const std::filesystem::path& directory) try {
+  return decode<Origins>(read_file(directory / kOriginsFile));
+} catch (const std::runtime_error&) {
+  return {};
 }
 
 void write_origins(const std::filesystem::path& directory, const Origins& origins) {
@@ -31,6 +32,10 @@ void release_front(int file, std::uint64_t passed_bytes) {
   if (passed_bytes < 2 * kUnreleasedBytes) return;
   const auto end = static_cast<off_t>((passed_bytes / kUnreleasedBytes - 1) * kUnreleasedBytes);
   ::fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, end);
+}
+
+bool ReceiptFile::exists_in(const std::filesystem::path& directory) {
+  return std::filesystem::exists(directory / kName);
 }
 
 void ReceiptFile::renew(const std::filesystem::path& directory, std::uint64_t kept_bytes) {

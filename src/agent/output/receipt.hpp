@@ -54,6 +54,8 @@ class ReceiptFile {
  public:
   explicit ReceiptFile(const std::filesystem::path& directory);
 
+  static bool exists_in(const std::filesystem::path& directory);
+
   // For a new agent, whose file starts with so many kept bytes. An old relay cannot write to it.
   static void renew(const std::filesystem::path& directory, std::uint64_t kept_bytes);
 

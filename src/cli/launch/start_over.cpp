@@ -32,6 +32,13 @@ struct ArchiveUser {
   POLDER_FIELDS(directory, working_directory)
 };
 
+template <class Note>
+Note read_or_blank(const fs::path& path) try {
+  return decode<Note>(read_file(path));
+} catch (const std::runtime_error&) {
+  return {};
+}
+
 Beginning beginning_of(const RunOptions& options) {
   const auto value_of = [](const char* name) {
     const char* value = std::getenv(name);
@@ -44,9 +51,8 @@ Beginning beginning_of(const RunOptions& options) {
 
 void spare_job_of_this_allocation(RunOptions& options) {
   const Beginning now = beginning_of(options);
-  const fs::path path = options.directory / kBeginningFile;
-  if (!options.start_over || now.restarts.empty() || !fs::exists(path)) return;
-  const auto last = decode<Beginning>(read_file(path));
+  if (!options.start_over || now.restarts.empty()) return;
+  const auto last = read_or_blank<Beginning>(options.directory / kBeginningFile);
   if (last.allocation != now.allocation || last.program != now.program ||
       last.restarts == now.restarts)
     return;
@@ -66,7 +72,7 @@ JobId name_new_job(const RunOptions& options) {
 void claim_archive(const RunOptions& options) {
   if (options.archive.empty()) return;
   const fs::path note = options.archive / kUserFile;
-  const auto user = fs::exists(note) ? decode<ArchiveUser>(read_file(note)) : ArchiveUser();
+  const auto user = read_or_blank<ArchiveUser>(note);
   const fs::path directory = user.directory;
   std::error_code unseen;
   if (fs::equivalent(directory, options.directory, unseen)) return;

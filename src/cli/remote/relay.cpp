@@ -35,7 +35,6 @@ namespace fs = std::filesystem;
 constexpr Duration kLookGap = 10ms;
 constexpr Duration kReportGap = 100ms;
 constexpr Duration kOrphanSilence = 3s;  // a stand-in speaks every second
-constexpr Duration kLastWords = 1s;
 constexpr Duration kSlurmGap = 10s;
 constexpr Duration kSendingLookGap = 1ms;
 constexpr std::size_t kMaxLinesBytes = std::size_t{256} << 10;
@@ -54,7 +53,7 @@ class Relay {
   void find_agent();
   bool agent_is_alive();
   void heed_requests(Duration patience);
-  void take(const Signal& signal);
+  void take(const Signal& signal) const;
   void take(const Delivery& delivery);
   void take(const PartReceipt& receipt) { files_.value().take(receipt); }
   void take(const Farewell&) { is_dismissed_ = true; }
@@ -173,14 +172,7 @@ void Relay::heed_requests(Duration patience) {
   }
 }
 
-// An agent that is told to halt at once still notes which lines it has printed.
-void Relay::take(const Signal& signal) {
-  if (signal.number == SIGKILL && agent_ != 0) {
-    ::kill(agent_, SIGUSR2);
-    for (const Time due = Time::clock::now() + kLastWords;
-         agent_is_alive() && Time::clock::now() < due;)
-      std::this_thread::sleep_for(kLookGap);
-  }
+void Relay::take(const Signal& signal) const {
   if (agent_ != 0) ::kill(signal.number == SIGKILL ? -agent_ : agent_, signal.number);
 }
 

@@ -57,7 +57,7 @@ std::vector<Origin> origins_of_output(const fs::path& disk) {
 }
 
 std::vector<KeptLines> kept_lines(const fs::path& disk) {
-  if (!fs::exists(output_of(disk))) return {};
+  if (!ReceiptFile::exists_in(disk) || !fs::exists(output_of(disk))) return {};
   const ReceiptFile receipts(disk);
   const std::uint64_t printed = receipts.read().printed_bytes;
   std::uint64_t end = fs::file_size(output_of(disk));
@@ -80,7 +80,9 @@ std::vector<KeptLines> kept_lines(const fs::path& disk) {
   return all;
 }
 
-void drop_kept_lines(const fs::path& disk) { fs::remove(output_of(disk)); }
+void drop_kept_lines(const fs::path& disk) {
+  if (ReceiptFile::exists_in(disk)) fs::remove(output_of(disk));
+}
 
 void disown_lines(const fs::path& disk) { write_durably(disk / kCommandFile, ""); }
 

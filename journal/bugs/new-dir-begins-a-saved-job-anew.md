@@ -17,9 +17,12 @@ unfinished saves, and for the jobs that it knows to be over. A disk that passes 
 | has gone on to another job, or still has this one, which runs or was started from another folder | it is another job |
 | anything else, and always under Slurm, which passes on variables that nobody names | refused, with both remedies |
 
-`--dir` now notes its job's id, and hosts hand it that job's disks whoever has them. So a folder that was only out of sight gets its job back.
+`--dir` now notes its job's id, and a disk keeps a trace of each `--dir` that an adoption took it from. So a folder that was only out of sight gets its job back.
 Taking over every save that fits, as cd084d8 did, gave one member of an ensemble the other's state. Letting the new folder go by the old one's
 name was dropped, since a later job under that name would share its disks.
+
+**Wrong at first,** as independent testing showed. Hosts handed a `--dir` all disks with its job's id, and a copy that is restored from an archive has
+that id too (`test_a_job_leaves_the_disks_of_its_copy_alone`). And a lost `--dir` that came back under its own name did not learn its number of machines.
 
 **Cost.** One more login on each host for the first run of a `--dir` with `--scratch`, and up to 10 s if a host does not answer. A second job with the
 very same command is refused while the first is halted on the same scratch.

@@ -9,6 +9,9 @@ first three resumed the discarded save, with status 0.
 
 **Fix.** `--dir` notes the ids of the last 64 jobs that `--start-over` has discarded there. A host empties a disk with one of those before it gives it to an agent.
 
+**Wrong at first,** as independent testing showed. A local `--start-over` that was refused had discarded the job all the same, and a job that came back
+from an archive stayed on the list (`test_a_refused_start_over_discards_nothing`, `test_a_discarded_job_that_is_restored_keeps_its_saves`).
+
 **Cost.** None.
 
 **Left.** A job of cd084d8 has no id in its `--dir` until it has been resumed once.

@@ -68,7 +68,7 @@ TEST_F(Disks, StayWithTheirJobUntilItHasFinished) {
   std::ofstream(scratch_ / "disk0/saves/job-0000000000000007-superstep-1-seat-0").close();
   write_record_file(scratch_ / "disk0/record", saved_job());
   EXPECT_THROW(adopt("one, renamed"), UsageError);
-  EXPECT_EQ(adopt("one"), std::nullopt);
+  EXPECT_EQ(adopt("one"), JobId{7});
   EXPECT_EQ(adopt("four", {"true", "other"}), std::nullopt);
   EXPECT_EQ(claim("fourth", "a", "four"), "disk2");
   write_record_file(scratch_ / "disk0/record", {.finished = true});

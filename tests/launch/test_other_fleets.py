@@ -240,9 +240,41 @@ def test_a_new_dir_resumes_the_save_of_one_that_is_lost(lab, launch, ticker, is_
     shutil.rmtree(lab.shared / "job")
     lines += halt(launch("abc", options, directory=lab.shared / "other"))
     shutil.rmtree(lab.shared / "other")
-    last = launch("abc", options, directory=lab.shared / "third")
+    last = launch("abc", options, directory=lab.shared / ("third" if is_shared else "other"))
     assert lines + ticker.finish(last) == ticker.LINES
     assert "starting 6 machines" in last.stderr
+
+
+def test_a_job_leaves_the_disks_of_its_copy_alone(lab, launch, ticker):
+    options = f"--scratch scratch --archive {lab.shared}/"
+    lines = halt(launch("abc", options + "archive"))
+    shutil.copytree(lab.shared / "archive", lab.shared / "backup")
+    assert (
+        lines + ticker.finish(launch("abc", options + "backup", directory=lab.shared / "copy"))
+        == ticker.LINES
+    )
+    assert lines + ticker.finish(launch("abc", options + "archive")) == ticker.LINES
+
+
+def test_a_refused_start_over_discards_nothing(lab, launch, ticker):
+    unshared, archive = lab.work / "job", f"--archive {lab.shared}/archive"
+    halt(launch("", archive, words=["other"], directory=lab.work / "other"))
+    shutil.rmtree(lab.work / "other")
+    lines = halt(launch("abc", directory=unshared))
+    for mistake in (archive, "--trace missing/trace"):
+        assert launch("", f"--start-over {mistake}", directory=unshared).finish().status == 2
+    assert lines + ticker.finish(launch("abc", directory=unshared)) == ticker.LINES
+
+
+@pytest.mark.parametrize("hosts", ["def", ""])
+def test_a_discarded_job_that_is_restored_keeps_its_saves(lab, launch, ticker, hosts):
+    archive = f"--archive {lab.shared}/archive"
+    lines = halt(launch("abc", archive))
+    halt(launch("abc", "--start-over"))
+    for disk in lab.shared.glob("job/disk*"):
+        shutil.rmtree(disk)
+    lines += halt(launch(hosts, archive))
+    assert lines + ticker.finish(launch("def", "--without-majority")) == ticker.LINES
 
 
 def test_a_dir_that_was_thought_lost_takes_its_job_back(lab, launch, ticker):

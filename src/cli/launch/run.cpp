@@ -194,9 +194,9 @@ int run_job(RunOptions options) {
   terminal().set_refuge(options.directory / kUnreadMessagesFile);
   take_over(options.directory);
   if (!agent) claim_archive(options);
+  ProgressDisplay progress_display(options, settings);
   if (fleet) offer_disks_to_hosts(options.directory);
   const std::string note = launches_locally(options) ? keep_disks_here(options) : "";
-  ProgressDisplay progress_display(options, settings);
   terminal().say(opening);
   progress_display.start();
   const std::optional<Ending> ending =

@@ -31,6 +31,7 @@ struct Note {
   fs::path scratch;
   JobId job{};
   std::string hosts;
+  std::string former_owner;
   std::vector<JobId> discarded;  // of which some hosts may still have a save
 };
 
@@ -39,7 +40,7 @@ Note read_note(const fs::path& directory) {
   std::ifstream file(directory / kMachinesFile);
   if (!(file >> note.machines >> note.directory >> note.scratch)) return {};
   if (std::uint64_t id = 0; file >> id) note.job = JobId{id};
-  file >> std::quoted(note.hosts);
+  file >> std::quoted(note.hosts) >> std::quoted(note.former_owner);
   for (std::uint64_t id = 0; file >> id;) note.discarded.push_back(JobId{id});
   return note;
 }
@@ -50,7 +51,8 @@ void write_note(const fs::path& directory, const Note& note) {
        << note.directory << '\n'
        << note.scratch << '\n'
        << index(note.job) << '\n'
-       << std::quoted(note.hosts) << '\n';
+       << std::quoted(note.hosts) << '\n'
+       << std::quoted(note.former_owner) << '\n';
   for (const JobId job : note.discarded) text << index(job) << '\n';
   write_durably(directory / kMachinesFile, text.str());
 }
@@ -146,13 +148,15 @@ SavedDisks survey_disks(const RunOptions& options) {
   refuse_if_moved(options, note);
   SavedDisks saved{.machines = note.machines, .discarded = note.discarded};
   if (note.machines > 0) saved.job = note.job;
+  saved.former_owner = note.former_owner;
   std::vector<fs::path> disks = local_disks(options.directory);
   std::ranges::copy(remote::disks_of(options.directory, kOwnDirectory), std::back_inserter(disks));
   if (const std::string owner = disk_owner(options); owner != kOwnDirectory) {
     std::ranges::copy(remote::disks_of(options.scratch, owner), std::back_inserter(disks));
   }
-  std::erase_if(disks,
-                [&](const fs::path& disk) { return remote::holds_one_of(disk, note.discarded); });
+  std::erase_if(disks, [&](const fs::path& disk) {
+    return remote::has_had_a_relay(disk) && remote::holds_one_of(disk, note.discarded);
+  });
   remote::sort_by_worth(disks, command_of(options));
   if (disks.empty()) return saved;
   const DiskRecord last = read_record(disks.front()).record.value_or(DiskRecord());
@@ -186,6 +190,8 @@ void note_job(const RunOptions& options, const JobOnHosts& now) {
   if (options.start_over) discard_untaken_disks(options.directory);
   if (now.is_finished) discard_untaken_disks(options.directory, now.job);
   if (options.start_over && note.job != now.job && now.job != JobId{}) discard_noted_job(note);
+  if (note.job != now.job) note.former_owner = now.former_owner;
+  std::erase(note.discarded, now.job);  // it may have come back from an archive
   note.job = now.is_finished ? JobId{} : now.job;
   note.machines = now.machines;
   note.hosts = now.hosts;
@@ -239,6 +245,14 @@ void put_note_back(const fs::path& directory, const std::string& note) {
 }
 
 void offer_disks_to_hosts(const fs::path& directory) {
+  // A discarded job may have come back here from an archive. If not, the records retire it.
+  Note note = read_note(directory);
+  const auto is_here = [&](JobId job) {
+    return std::ranges::any_of(local_disks(directory), [&](const fs::path& disk) {
+      return remote::holds_one_of(disk, {job});
+    });
+  };
+  if (std::erase_if(note.discarded, is_here) > 0) write_note(directory, note);
   for (const fs::path& disk : local_disks(directory)) {
     remote::give_to_owner(disk, kOwnDirectory);
     move_disk(disk, "disk");

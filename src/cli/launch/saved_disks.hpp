@@ -15,7 +15,8 @@ struct SavedDisks {
   // One of its files, within --dir, if it last ran on this host alone and no archive has it.
   std::filesystem::path local_file;
 
-  std::optional<JobId> job;  // these two as in Claimant
+  std::optional<JobId> job;  // these three as in Claimant
+  std::string former_owner;
   std::vector<JobId> discarded;
 };
 
@@ -35,6 +36,7 @@ struct JobOnHosts {
   unsigned machines = 0;  // zero if there is nothing to resume
   std::string hosts;
   bool is_finished = false;
+  std::string former_owner;  // only at an adoption
 
   bool operator==(const JobOnHosts&) const = default;
 };

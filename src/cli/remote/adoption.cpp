@@ -89,10 +89,11 @@ Circumstances circumstances_of(const RunOptions& options) {
 
 std::optional<SeenJob> job_to_adopt(const Survey& survey, const RunOptions& options) {
   std::vector<SeenJob> saved;
-  for (const auto& [id, job] : survey.jobs) {
-    if (!survey.over.contains(id)) saved.push_back(job);
+  for (const auto& [key, job] : survey.jobs) {
+    if (!survey.over.contains(job.record.job)) saved.push_back(job);
   }
-  if (std::ranges::count(saved, disk_owner(options), &SeenJob::owner) > 0) return std::nullopt;
+  const auto own = std::ranges::find(saved, disk_owner(options), &SeenJob::owner);
+  if (own != saved.end()) return *own;
   const auto is_from_here = [](const SeenJob& job) {
     return job.circumstances.working_directory == fs::current_path();
   };
@@ -147,9 +148,11 @@ bool adopt_saved_job(const RunOptions& options, const Fleet& fleet) {
   if (!job || signals().ask_to_end()) return false;
   claim_folder(options.directory, FolderUse::kJob);
   const DirectoryLock lock(options.directory);
-  note_job(options,
-           {job->record.job, static_cast<unsigned>(job->record.seat_count), host_names(fleet)});
-  inherit_disks(options.scratch, disk_owner(options), job->record.job);
+  note_job(options, {job->record.job, static_cast<unsigned>(job->record.seat_count),
+                     host_names(fleet), false, job->owner});
+  if (job->owner == disk_owner(options)) return true;
+  inherit_disks(options.scratch,
+                {.owner = disk_owner(options), .job = job->record.job, .former_owner = job->owner});
   terminal().say(fmt::format(
       "the hosts hold this job's save at superstep {}, and its --dir {} is gone, so it goes on in "
       "{}",

@@ -90,6 +90,7 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
               .run = new_run_name(options.program)} {
   common_.owner = disk_owner(options);
   common_.job = saved_.job;
+  common_.former_owner = saved_.former_owner;
   common_.discarded = saved_.discarded;
   common_.command = command_of(options);
   common_.circumstances = circumstances_of(options);

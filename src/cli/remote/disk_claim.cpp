@@ -209,10 +209,20 @@ bool holds_one_of(const fs::path& disk, const std::vector<JobId>& jobs) {
   return record && std::ranges::count(jobs, record->job) > 0;
 }
 
-void inherit_disks(const fs::path& scratch, const std::string& owner, JobId job) {
+void inherit_disks(const fs::path& scratch, const Claimant& claimant) {
+  if (!claimant.job) return;
+  const std::string& owner = claimant.owner;
   for (const fs::path& disk : all_disks(scratch)) {
-    if (owner_of(disk).empty() || owner_of(disk) == owner) continue;
-    if (!holds_one_of(disk, {job})) continue;
+    const auto trace_of = [&](const std::string& name) {
+      return disk / kClaims /
+             fmt::format("was-{:016x}-{:016x}", digest_of(std::as_bytes(std::span(name)))[0],
+                         index(*claimant.job));
+    };
+    const std::string other = owner_of(disk);
+    if (other.empty() || other == owner) continue;
+    if (other != claimant.former_owner && !fs::exists(trace_of(owner))) continue;
+    if (!holds_one_of(disk, {*claimant.job})) continue;
+    fs::create_directory(trace_of(other));
     const fs::path draft = disk / kClaims / fmt::format("heir-{:08x}", std::random_device()());
     fs::create_symlink(owner, draft);
     rename_durably(draft, disk / kClaims / kOwnerLink);
@@ -230,7 +240,7 @@ void drop_claims(const fs::path& disk) { fs::remove_all(disk / kClaims); }
 bool has_had_a_relay(const fs::path& disk) { return !run_tokens(disk / kClaims).empty(); }
 
 fs::path claim_disk(const fs::path& scratch, const Claimant& claimant) {
-  if (claimant.job) inherit_disks(scratch, claimant.owner, *claimant.job);
+  inherit_disks(scratch, claimant);
   std::vector<fs::path> own = disks_of(scratch, claimant.owner);
   sort_by_worth(own, claimant.command);
   std::ranges::stable_partition(

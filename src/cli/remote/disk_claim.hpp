@@ -17,9 +17,10 @@ struct Claimant {
   std::string owner;  // the launcher's --dir, as seen from the scratch folder
   std::string run;
   std::string machine;
-  std::optional<JobId> job;      // its disks are the owner's, whatever --dir had them before
+  std::optional<JobId> job;      // the owner's
   std::vector<JobId> discarded;  // by a --start-over that may not have reached this host
   Fingerprint command;
+  std::string former_owner;  // from which it has adopted that job
 };
 
 // The worthiest of the owner's that is free. So each finds an agent again in a resume, in whatever
@@ -60,8 +61,9 @@ void give_to_owner(const std::filesystem::path& disk, const std::string& owner);
 
 bool holds_one_of(const std::filesystem::path& disk, const std::vector<JobId>& jobs);
 
-// Gives the owner the disks of that job that have another.
-void inherit_disks(const std::filesystem::path& scratch, const std::string& owner, JobId job);
+// Gives the owner those disks of its job that the former owner has, or that an adoption took from
+// it. Any others with that job are a copy's.
+void inherit_disks(const std::filesystem::path& scratch, const Claimant& claimant);
 
 // Deletes its saves and its record.
 void discard_job_on(const std::filesystem::path& disk);

@@ -89,8 +89,8 @@ class RemoteRun {
   bool is_closing_ = false;              // the stand-ins have been told to kill their agents
   const std::string hosts_ = host_names(fleet_);
   std::optional<JobOnHosts> noted_;
-  std::map<Pod, ViewNumber> reviewed_;                      // for debts
-  remote::Beginnings seated_;                               // ever, in those views
+  std::map<Pod, ViewNumber> reviewed_;  // for debts
+  remote::Beginnings seated_;           // ever, in those views
   bool has_missed_a_view_ = false;
   Time held_since_ = Time::clock::now();  // the far future once the user knows
   AgentProcesses processes_{false};

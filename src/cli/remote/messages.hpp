@@ -38,9 +38,10 @@ struct Order {
   std::string collect;           // empty for nothing
   std::string marker;            // a file in `collect`: a host that sees it shares that folder
   std::optional<JobId> new_job;  // that --start-over begins
-  std::optional<JobId> job;      // these three as in Claimant
+  std::optional<JobId> job;      // these four as in Claimant
   std::vector<JobId> discarded;
   Fingerprint command;
+  std::string former_owner;
   Circumstances circumstances;
   bool only_surveys = false;  // the relay answers with a Survey, and ends
 
@@ -49,7 +50,7 @@ struct Order {
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
   POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file,
                 key, run, workers_on_host, collect, marker, new_job, job, discarded, command,
-                circumstances, only_surveys, disk, offsets)
+                former_owner, circumstances, only_surveys, disk, offsets)
 };
 
 // To the relay, after the order: for the agent, or with SIGKILL for all its processes.

@@ -119,7 +119,7 @@ void Relay::start_agent() {
   }
   const std::string ledger = open_ledger();
   disk_ = claim_disk(order_.scratch, {order_.owner, order_.run, order_.name, order_.job,
-                                      order_.discarded, order_.command});
+                                      order_.discarded, order_.command, order_.former_owner});
   remove_report(disk_);
   write_durably(disk_ / kKeyFile, order_.key);
   const std::vector<Descriptor> streams = begin_streams(disk_, order_);

@@ -24,7 +24,8 @@ Circumstances circumstances_of(const fs::path& disk) {
 }  // namespace
 
 void Survey::add(const SeenJob& job) {
-  SeenJob& sum = jobs.try_emplace(job.record.job, job).first->second;
+  SeenJob& sum =
+      jobs.try_emplace(std::to_string(index(job.record.job)) + ' ' + job.owner, job).first->second;
   std::set<MachineId> ids = sum.record.ids;
   ids.insert(job.record.ids.begin(), job.record.ids.end());
   const bool is_running = sum.is_running || job.is_running;

@@ -26,10 +26,10 @@ struct SeenJob {
 };
 
 struct Survey {
-  std::map<JobId, SeenJob> jobs;
-  std::set<JobId> over;      // finished or discarded
-  std::set<JobId> recorded;  // on any disk. Zero stands for a record that cannot be read
-  unsigned hosts = 0;        // that it speaks for
+  std::map<std::string, SeenJob> jobs;  // by id and owner, since a copy keeps the id
+  std::set<JobId> over;                 // finished or discarded
+  std::set<JobId> recorded;             // on any disk. Zero stands for a record that cannot be read
+  unsigned hosts = 0;                   // that it speaks for
 
   void add(const SeenJob& job);
   void add(const Survey& other);

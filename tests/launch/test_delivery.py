@@ -206,6 +206,18 @@ def test_kept_lines_are_printed_wherever_the_job_goes_on(lab, launch, start_job,
     assert (again.status, lines) == (0, ticker.LINES)
 
 
+@pytest.mark.xfail(strict=True, reason="resume-elsewhere-never-prints-the-kept-lines")
+def test_kept_lines_that_are_lost_with_their_host_fail_the_run(lab, launch, ticker):
+    first = launch()
+    root = next(m["host"] for m in first.wait_for_superstep(3)["machines"] if m["root"])
+    lose_launcher(first)
+    ticker.release()
+    wait_for_agents_to_end(lab)
+    shutil.rmtree(lab.disk(root) / "job")
+    again = launch().finish()
+    assert again.status != 0 or again.stdout.split()[-1:] == ticker.LINES[-1:]
+
+
 def test_an_interrupted_start_names_the_job_save(lab, ssh, launch):
     first = launch()
     first.wait_for_superstep(3)

@@ -18,13 +18,13 @@ constexpr std::uint64_t kUnreleasedBytes = std::uint64_t{4} << 20;
 
 bool Receipt::is_silent() const { return Time::clock::now() > heard + kLauncherSilence; }
 
-Origins read_origins(const std::filesystem::path& directory) try {
-  return decode<Origins>(read_file(directory / kOriginsFile));
+OutputOrigins read_origins(const std::filesystem::path& directory) try {
+  return decode<OutputOrigins>(read_file(directory / kOriginsFile));
 } catch (const std::runtime_error&) {
   return {};
 }
 
-void write_origins(const std::filesystem::path& directory, const Origins& origins) {
+void write_origins(const std::filesystem::path& directory, const OutputOrigins& origins) {
   write_durably(directory / kOriginsFile, encode(origins).header);
 }
 

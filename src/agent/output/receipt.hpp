@@ -29,22 +29,22 @@ struct Stretch {
 };
 
 // The same for a run that is named, or not known if the name is empty.
-struct Origin {
+struct LineOrigin {
   std::uint64_t offset = 0;
   std::string run;
   std::uint64_t place = 0;
   POLDER_FIELDS(offset, run, place)
 };
 
-struct Origins {
-  std::string run;           // the agent's
-  std::vector<Origin> kept;  // of the lines that the file began with
+struct OutputOrigins {
+  std::string run;               // the agent's
+  std::vector<LineOrigin> kept;  // of the lines that the file began with
   POLDER_FIELDS(run, kept)
 };
 
 // Empty if they are not known.
-Origins read_origins(const std::filesystem::path& directory);
-void write_origins(const std::filesystem::path& directory, const Origins& origins);
+OutputOrigins read_origins(const std::filesystem::path& directory);
+void write_origins(const std::filesystem::path& directory, const OutputOrigins& origins);
 
 // Frees the disk of what has been passed on, but for its last part. Offsets stay as they are.
 void release_front(int file, std::uint64_t passed_bytes);

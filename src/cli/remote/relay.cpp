@@ -211,10 +211,10 @@ bool Relay::pass_on_lines(Stream stream, bool to_the_end) {
     size -= std::min(size, skipped);
   }
   if (size <= offset) return false;
-  Origin from;
+  LineOrigin from;
   if (stream == Stream::kOutput && receipts_) {
     const std::uint64_t start = offset + skipped;
-    for (const Origin& origin : origins_of_output(disk_)) {
+    for (const LineOrigin& origin : origins_of_output(disk_)) {
       if (origin.offset <= start) from = {start, origin.run, origin.place + start - origin.offset};
       if (origin.offset > start) size = std::min(size, origin.offset - skipped);
     }

@@ -48,9 +48,9 @@ std::uint64_t released_bytes(const fs::path& path, std::uint64_t offset) {
   return data < 0 ? 0 : data - offset;
 }
 
-std::vector<Origin> origins_of_output(const fs::path& disk) {
+std::vector<LineOrigin> origins_of_output(const fs::path& disk) {
   auto [run, origins] = read_origins(disk);
-  origins.insert(origins.begin(), Origin());
+  origins.insert(origins.begin(), LineOrigin());
   for (const Stretch& stretch : ReceiptFile(disk).stretches())
     origins.push_back({stretch.offset, run, stretch.place});
   return origins;
@@ -64,8 +64,8 @@ std::vector<KeptLines> kept_lines(const fs::path& disk) {
   if (fs::exists(disk / kCommandFile)) end = std::min(end, receipts.kept_bytes());
   const std::uint64_t first = printed + released_bytes(output_of(disk), printed);
   std::vector<KeptLines> all;
-  for (const std::vector<Origin> origins = origins_of_output(disk);
-       const Origin& origin : std::views::reverse(origins)) {
+  for (const std::vector<LineOrigin> origins = origins_of_output(disk);
+       const LineOrigin& origin : std::views::reverse(origins)) {
     const std::uint64_t start = std::max(origin.offset, first);
     if (start >= end) continue;
     std::string text(end - start, '\0');
@@ -91,7 +91,7 @@ std::vector<Descriptor> begin_streams(const fs::path& disk, const Order& order) 
   const fs::path output = path_of(Stream::kOutput);
   const ReceiptFile receipts(disk);
   std::string owed;
-  Origins origins{order.run};
+  OutputOrigins origins{order.run};
   for (const auto& [origin, text] : kept_lines(disk)) {
     origins.kept.push_back({owed.size(), origin.run, origin.place});
     owed += text;

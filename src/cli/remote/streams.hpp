@@ -12,7 +12,7 @@ namespace polder::remote {
 std::vector<Descriptor> begin_streams(const std::filesystem::path& disk, const Order& order);
 
 struct KeptLines {
-  Origin origin;
+  LineOrigin origin;
   std::string text;
 };
 
@@ -24,7 +24,7 @@ void drop_kept_lines(const std::filesystem::path& disk);
 std::uint64_t released_bytes(const std::filesystem::path& path, std::uint64_t offset);
 
 // Of all that `output` has, in order.
-std::vector<Origin> origins_of_output(const std::filesystem::path& disk);
+std::vector<LineOrigin> origins_of_output(const std::filesystem::path& disk);
 
 // Makes them those of another command.
 void disown_lines(const std::filesystem::path& disk);

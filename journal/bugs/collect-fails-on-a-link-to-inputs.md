@@ -6,10 +6,13 @@
 
 **Cause.** All behind a new link was taken for the job's, also what could not be listed.
 
-**Fix.** A folder outside that cannot be listed, and has not changed since the run began, is no failure. A file behind a link to an outside folder is
-left alone if it has not changed since the job came to that host. So inputs are not copied, and need not be readable. A name that this host
-has collected before stays due, or the launcher would keep another file under it.
+**Fix.** A folder outside that cannot be listed, and has not changed since the run began, is no failure. Nor is such a file.
 
-**Cost.** A program that picks an earlier job's results by a link to their folder does not get them copied. A link to a file does that.
+**Still open:** readable inputs are copied, and by the code that fails if the launcher has the same link to a read-only folder. We tried
+leaving alone all files from before the job came to the host. Independent testing, by a model, showed that this loses the job's own frames
+on a shared disk after a resume on another host (collect-skips-the-jobs-own-frames-behind-a-link), so it was undone. It needs the time of
+the job's first start, which hosts do not know. `test_inputs_behind_a_link_are_not_copied` is the expected failure.
+
+**Cost.** None.
 
 **Test.** `AClosedFolderAmongLinkedInputsIsNoFailure` and the two after it in `tests/launch/collect_test.cpp`.

@@ -377,3 +377,23 @@ def test_cp_takes_the_jobs_copy_for_the_file(model, command):
     model.start(body, "rate")
     model.expect_first_version()
     assert [path.read_text() for path in (model.folder / "out").iterdir()] == ["1"] * 3
+
+
+def test_a_restarted_worker_gets_no_more_looks_at_a_stand_in_than_the_job_took(model):
+    model.write("out", "")
+    body = (
+        "os.path.exists('out')\nrate = lambda: 1 + (step.number == 299 and os.path.exists('out'))"
+    )
+    model.start(body, "out")
+    model.stop()
+    (model.folder / "out").unlink()
+    model.run()
+    model.expect_first_version()
+
+
+@pytest.mark.xfail(strict=True, reason="argument-that-is-asked-about-otherwise-mixes-two-versions")
+def test_an_argument_that_is_only_measured_keeps_its_size(model):
+    model.write("size", "1")
+    model.start("RATE = os.path.getsize('size')\nrate = lambda: RATE", "size")
+    after_a_crash(model, lambda: model.write("size", "22"))
+    model.expect_first_version()

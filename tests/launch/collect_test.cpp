@@ -423,7 +423,7 @@ TEST_F(CollectTest, AClosedFolderAmongLinkedInputsIsNoFailure) {
   EXPECT_EQ(failure_, "");
 }
 
-TEST_F(CollectTest, BehindALinkToAFolderOnlyWhatTheJobWroteIsSent) {
+TEST_F(CollectTest, BehindALinkToAFolderAllIsSentButAClosedInput) {
   const OrdinaryUser user(top_, 65534);
   order_.collect = top_ / "own";
   fs::remove(here_);
@@ -436,12 +436,12 @@ TEST_F(CollectTest, BehindALinkToAFolderOnlyWhatTheJobWroteIsSent) {
   begin_run(1);
   fs::create_symlink("../inputs", top_ / "own/inputs");
   collect();
-  EXPECT_THAT(collected(), ElementsAre("inputs/index"));
+  EXPECT_THAT(collected(), ElementsAre("inputs/index", "inputs/terrain"));
   begin_run(2);
   fs::remove(top_ / "own/inputs");
   fs::create_symlink("../inputs", top_ / "own/inputs");
   collect();
-  EXPECT_THAT(collected(), ElementsAre("inputs/index"));
+  EXPECT_THAT(collected(), ElementsAre("inputs/index", "inputs/terrain"));
 }
 
 TEST_F(CollectTest, ALinkThatIsSwitchedToAnOlderFolderLeavesNoStaleCopy) {

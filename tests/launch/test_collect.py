@@ -259,3 +259,13 @@ def test_the_forecast_that_is_set_aside_is_not_collected(lab, launch):
     assert job.finish().status == 75
     assert (lab.disk("a") / "results/previous_forecast/map.png").exists()
     assert not (lab.work / "results/previous_forecast").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="collect-fails-on-a-link-to-inputs")
+def test_inputs_behind_a_link_are_not_copied(lab, launch, ticker):
+    lab.run("b", "sh", "-ec", "mkdir inputs; touch inputs/terrain")
+    job = launch()
+    job.wait_for_superstep(2)
+    lab.run("b", "ln", "-s", "../inputs", "results/inputs")
+    ticker.finish(job)
+    assert not (lab.work / "results/inputs").exists()

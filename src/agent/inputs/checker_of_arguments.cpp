@@ -70,11 +70,12 @@ std::optional<Answer> Checker::note_presence(const std::string& name, const Ques
       find(kAbsenceOf + name)) {
     return std::nullopt;
   }
-  const bool waits =
-      !question.is_repeat && processes_[question.process].look_at(key) >= kLooksOfAWait;
+  const std::uint64_t looks = question.is_repeat ? 1 : processes_[question.process].look_at(key);
+  const bool waits = looks >= kLooksOfAWait;
   const std::optional<Stamp> stamp = stamp_of(name);
   if (stamp && stamp->is_file) {
     if (!find(key)) note(key, {.kind = Kind::kData, .first = {.detail = stamp->size}});
+    if (looks > 1 && !find(key)->declared) note(key, {.declared = true});
     looks_owed_.try_emplace(name);
   }
   if (!find(key)) return std::nullopt;
@@ -83,7 +84,7 @@ std::optional<Answer> Checker::note_presence(const std::string& name, const Ques
   if (waits || (!question.is_repeat && (owed == looks_owed_.end() || owed->second == 0)))
     return std::nullopt;
   if (!question.is_repeat) --owed->second;
-  if (stamp) return std::nullopt;
+  if (stamp || (looks > 1 && !find(key)->declared)) return std::nullopt;
   return Answer{
       .other_path = stand_ins_.try_emplace(name, "", find(key)->first.detail).first->second.path(),
       .hint = fmt::format("{} was there when the job first looked, and the job goes on as "

@@ -58,7 +58,8 @@ using Ledger = std::map<std::string, Record>;
 inline const std::string kAbsenceOf = "the absence of ";
 
 // Followed by a file among the arguments that was asked about and found. It counts as written once
-// a process has waited for the file to go, or the job has removed it.
+// a process has waited for the file to go, or the job has removed it. It counts as declared once a
+// process has found it twice.
 inline const std::string kPresenceOf = "the presence of ";
 
 // Followed by a database. SQLite reads what is in there in place of the database's own pages.

@@ -1,6 +1,8 @@
 #include "cli/remote/file_ledger.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <random>
@@ -153,16 +155,13 @@ void FileLedger::begin_run() {
         missed ? missed->since <= changed && changed <= missed->until : was_cut_short;
     const FileTime written = std::max({file.stamp.modified, file.stamp.born, file.linked});
     return is_from_the_stay && std::min(changed, written) <= ended && !stays_foreign(file) &&
-           !is_linked_input(file, missed ? missed->since : arrived);
+           !is_closed_input(file, missed ? missed->since : arrived);
   };
 
   const FileTime began = FileTime::clock::now();
   const Listing listing = list();
   Foreign foreign;
   for (const ListedFile& file : listing.files) {
-    if (file.is_outside &&
-        (own_.files.contains(file.name) || foreign_.once_own.contains(file.name)))
-      foreign.once_own.insert(file.name);
     if (is_own(file)) {
       note_own(file);
     } else {
@@ -216,11 +215,12 @@ FileTime FileLedger::arrival() const {
   return stay && stay->job == own_.job ? std::min(stay->since, own_.run_began) : own_.run_began;
 }
 
-// A link to a folder does not make the job the writer of what was in it. But the launcher's copy
-// of another file under that name must not pass for this one.
-bool FileLedger::is_linked_input(const ListedFile& file, FileTime arrived) const {
+// One that can be read is sent, since the job may have written it from another host.
+bool FileLedger::is_closed_input(const ListedFile& file, FileTime arrived) const {
   return file.is_outside && file.stamp.changed + tick_of(file.stamp.changed) < arrived &&
-         !own_.files.contains(file.name) && !foreign_.once_own.contains(file.name);
+         !own_.files.contains(file.name) &&
+         ::faccessat(AT_FDCWD, (fs::path(order_.collect) / file.name).c_str(), R_OK, AT_EACCESS) !=
+             0;
 }
 
 // Of what cannot be read: it lies outside, behind a link, and was so before the job came.
@@ -269,7 +269,7 @@ FileLedger::Survey FileLedger::survey(std::optional<JobId> job, bool is_last) {
     }
     const FileTime arrived = arrival();
     for (const ListedFile& file : listing.files) {
-      if (stays_foreign(file) || is_linked_input(file, arrived)) continue;
+      if (stays_foreign(file) || is_closed_input(file, arrived)) continue;
       const FileVersion& version = note_own(file);
       if (is_last || version.is_due() || version.is_touched)
         survey.files.emplace_back(file.name, version);

@@ -68,8 +68,7 @@ class FileLedger {
   struct Foreign {
     std::map<std::string, FileStamp> files;
     std::set<std::string> unreadable;
-    std::set<std::string> once_own;  // of those that lie outside
-    POLDER_FIELDS(files, unreadable, once_own)
+    POLDER_FIELDS(files, unreadable)
   };
 
   void update(const std::function<void()>& change);
@@ -78,7 +77,7 @@ class FileLedger {
   Listing list() const;
   void check_for_loss(bool is_agent_running);
   FileTime arrival() const;
-  bool is_linked_input(const ListedFile& file, FileTime arrived) const;
+  bool is_closed_input(const ListedFile& file, FileTime arrived) const;
   bool is_closed_input(const std::string& name) const;
   void begin_run();
   void learn_job(JobId job);

@@ -12,6 +12,8 @@ A million in a row have not passed yet.
 | `898da54` | 100000000 | 54,232, and stopped | 100025751, which `6641bd4` mends |
 | `6641bd4` | 110000000 | 152,178, and stopped | 110024663, [since mended](resume-majority.md#beginning-again); 110039611 and 110047226, which `c7476ea` mends |
 | `c7476ea` | 120000000 | 254,223, and stopped | 120088605, the same fault as 110024663; 120199397, whose resume began from superstep 0 although its halt had lost no copy of 2, and which is not traced |
+| several, up to `63e3ea0` | 30000000 | 299,992 | eight, each mended before the next row. Six were bugs, and two [wrong checks](simulator.md#what-it-found-that-we-left) |
+| `63e3ea0` | 30300000 | 180,000, and stopped | none |
 
 The first took 63 minutes, or 58 ms of CPU a schedule, on a busy AMD EPYC virtual machine of 32 cores. It was built with
 link-time and profile-guided optimization and a free-list allocator.

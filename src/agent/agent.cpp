@@ -4,11 +4,13 @@
 
 #include <random>
 
+#include "agent/disk/save_folder.hpp"
 #include "agent/driver.hpp"
 #include "agent/fingerprint.hpp"
 #include "agent/signals.hpp"
 #include "model/errors.hpp"
 #include "os/ipc/shared_memory.hpp"
+#include "protocol/lifecycle/ownership.hpp"
 
 namespace polder {
 namespace {
@@ -72,6 +74,15 @@ Ending ending_by_exception(const std::string& machine) {
   }
 }
 
+// The disk outlasts the agent, and so may the job. A launcher hears the other machines too.
+void add_what_is_left(Ending& halt, const AgentOptions& options) {
+  halt.job_save = job_save_known_to(
+      {.record = read_record(options.directory).record, .start_over = options.settings.start_over});
+  if (options.job_directory || options.settings.machines == 1) return;
+  halt.was_alone = true;
+  if (halt.job_save == Superstep{}) halt.outcome = Outcome::kUnknown;
+}
+
 }  // namespace
 
 std::optional<Ending> run_agent(const AgentOptions& options) {
@@ -80,6 +91,7 @@ std::optional<Ending> run_agent(const AgentOptions& options) {
     return volunteer_until_the_end(options, reporter);
   } catch (const std::exception&) {
     Ending ending = ending_by_exception(options.member.name);
+    if (ending.outcome == Outcome::kHalted) add_what_is_left(ending, options);
     reporter.publish({.shape = options.settings.shape,
                       .member = options.member,
                       .left = true,

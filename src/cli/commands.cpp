@@ -91,7 +91,7 @@ std::optional<AgentReport> await_drain(MachineStatus machine) {
 }  // namespace
 
 int show_status(const fs::path& directory, bool as_json) {
-  const JobStatus job = require_job(directory);
+  const JobStatus job = doubt_old_reports(require_job(directory));
   fmt::print("{}", as_json ? to_text(status_json(job)) + '\n' : status_text(job));
   return 0;
 }

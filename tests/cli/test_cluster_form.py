@@ -43,11 +43,11 @@ def start_machine(start_job, dawdler, reserve_ports, tmp_path):
     ports = [reserve_ports() for _ in range(5)]
     join = ",".join(f"localhost:{port}" for port in ports[:3])
 
-    def start(number, more="", key=key, machines=3, env=None, domain=None):
+    def start(number, more="", key=key, machines=3, domain=None, **how):
         job = f"--shape 6 --machines {machines} --join {join} --key {key} {more}"
         options = f"{job} --port {ports[number]} --domain {domain or f'd{number}'}"
         directory = tmp_path / f"machine{number}"
-        return start_job(options, *dawdler.command, directory=directory, env=env)
+        return start_job(options, *dawdler.command, directory=directory, **how)
 
     return start
 
@@ -116,6 +116,39 @@ def test_a_host_whose_disk_hangs_exits_with_0_at_the_finish(start_machine, dawdl
     results = [machine.finish(120) for machine in machines]
     assert [result.status for result in results] == [0] * 3
     assert "gives up on its disk" in results[2].stderr
+
+
+def test_a_start_that_cannot_write_does_not_deny_the_job_save(start_machine, tmp_path):
+    def start_without_room_for_the_store(number):
+        folder = tmp_path / f"machine{number}"
+        (folder / "control").mkdir(parents=True, exist_ok=True)
+        (folder / ".polder").touch()
+        script = f'mount -t tmpfs -o ro none {folder}/control && exec "$@"'
+        prefix = [*"unshare --map-root-user --mount sh -c".split(), script, "-"]
+        return start_machine(number, prefix=prefix)
+
+    machines = [start_machine(number) for number in range(3)]
+    machines[0].wait_for_superstep(2)
+    assert start_without_room_for_the_store(3).finish().status == LOST_TOUCH
+    os.killpg(machines[0].launcher.pid, signal.SIGINT)
+    assert [machine.finish().status for machine in machines] == [75] * 3
+    saved = machines[0].status()["saved"]
+
+    member = start_without_room_for_the_store(0)
+    result = member.finish()
+    assert result.status == 75 and f"job save at superstep {saved}" in result.stderr
+    assert member.status()["saved"] == saved
+
+
+def test_a_machine_that_cannot_report_does_not_say_running_for_ever(start_machine, dawdler):
+    machines = [start_machine(number) for number in range(3)]
+    machines[2].wait_for(lambda status: status["state"] == "running" and status["saved_in_memory"])
+    agent = machines[2].launcher
+    agent.send_signal(signal.SIGSTOP)
+    finish(machines[:2], dawdler)
+    wait_until(lambda: machines[2].status()["state"] == "unknown", "the doubt", seconds=90)
+    assert not machines[2].status()["pods"][0]["protected"]
+    machines[2].kill()
 
 
 def test_a_drain_does_not_take_a_crash_for_a_departure(start_machine):

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import program, run, wait_until
+from local_cluster import has_exited, program, run, wait_until
 
 
 def polder(command, job, *words):
@@ -78,6 +78,37 @@ def test_machines_that_stay_frozen_with_their_disks_halt_the_job(start_job, dawd
     assert job.finish().status == 75
     assert job.status()["state"] == "halted"
     assert not job.processes()
+
+
+def test_process_ids_from_another_host_get_no_signal(start_job, dawdler):
+    elsewhere = [*"unshare --map-root-user --uts sh -c".split(), 'hostname far && exec "$@"', "-"]
+    job = start_job("--shape 3 --local 3 --spares 1", *dawdler.command, prefix=elsewhere)
+    frozen = plain_member(status := job.wait_for(whole(4)))
+    job.launcher.kill()
+    job.signal_machine(frozen, signal.SIGSTOP)
+    dawdler.release()
+    others = [machine["pid"] for machine in status["machines"] if machine != frozen]
+    wait_until(lambda: all(map(has_exited, others)), "the finish")
+
+    here = start_job("--shape 3 --local 3 --start-over", *dawdler.command, directory=job.directory)
+    assert here.finish().status == 2
+    assert not has_exited(frozen["pid"])
+    job.kill()
+
+
+@pytest.mark.parametrize("torn", [b"\0" * 9000, b'{"time":1' + b"\0" * 9], ids=["zeros", "a part"])
+def test_a_resume_takes_off_what_a_power_cut_left_of_the_events(start_job, dawdler, torn):
+    job = start_job("--shape 3 --local 3", *dawdler.command)
+    job.wait_for_superstep(2)
+    assert polder("stop", job).status == 0 and job.finish().status == 75
+    before = job.events()
+    with (job.directory / "events.jsonl").open("ab") as events:
+        events.write(torn)
+    assert dawdler.finishes(
+        start_job("--shape 3 --local 3", *dawdler.command, directory=job.directory)
+    )
+    assert job.events()[: len(before)] == before
+    assert [event["kind"] for event in job.events()].count("plan") == 2
 
 
 def test_an_evicted_machine_that_wakes_becomes_a_spare(start_job, dawdler):

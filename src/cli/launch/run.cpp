@@ -83,7 +83,7 @@ JobStatus await_earlier_run(const std::filesystem::path& directory) {
       directory.string()));
 }
 
-// Clears away what an earlier run left of its status and its frozen machines.
+// Clears away what an earlier run left: its status, its frozen machines and its torn lines.
 void take_over(const std::filesystem::path& directory) {
   remove_report(directory);
   const JobStatus job = await_earlier_run(directory);
@@ -99,6 +99,8 @@ void take_over(const std::filesystem::path& directory) {
     const DirectoryLock has_exited(path);
     remove_report(path);
   }
+  for (const char* name : {kHistoryFile, kUnreadOutputFile, kUnreadMessagesFile})
+    cut_to_whole_lines(directory / name);
 }
 
 void prepare_archive(const RunOptions& options) {

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "cli/status/remains.hpp"
+#include "os/net/address.hpp"
 
 namespace polder {
 namespace {
@@ -16,6 +17,8 @@ namespace fs = std::filesystem;
 
 // Nobody evicts a spare, so one that is paused for this long is given up here.
 constexpr Duration kSpareSilence = 3s;
+// After so long, a disk that hangs may have halted the job.
+constexpr std::chrono::seconds kOldReport{30};
 
 bool holds(const PodView& view, MachineId machine) {
   return std::ranges::count(view.seats, machine, &Member::id) > 0 ||
@@ -231,6 +234,23 @@ std::optional<JobStatus> read_job_status(const fs::path& directory) {
   if (machines.empty() && !is_held) return std::nullopt;
   JobStatus job = merge(std::move(machines), true, is_held);
   if (job.state == JobState::kHalted) account_for_disks(job, directory);
+  return job;
+}
+
+JobStatus doubt_old_reports(JobStatus job) {
+  const auto is_news = [](const MachineStatus& machine) {
+    // Another host's times may be of another clock.
+    return machine.live && (machine.report.host != host_name() ||
+                            std::chrono::system_clock::now() - machine.report.written < kOldReport);
+  };
+  if (job.state != JobState::kRunning || std::ranges::any_of(job.machines, is_news)) return job;
+  job.state = JobState::kUnknown;
+  job.ending =
+      Ending{Outcome::kUnknown,
+             fmt::format("no agent here has reported for {} s, so it is frozen or its disk hangs",
+                         kOldReport.count())};
+  job.forecast.reset();
+  for (PodStatus& pod : job.pods) pod.is_protected = false;
   return job;
 }
 

@@ -33,6 +33,10 @@ JobStatus merge(std::vector<MachineStatus> machines, bool is_local, bool is_held
 // while a machine is still exiting, and afterwards the one that a resume will find.
 std::optional<JobStatus> read_job_status(const std::filesystem::path& directory);
 
+// For the user. Agents whose disk hangs cannot take back that the job is running, so their last
+// word counts only for a time.
+JobStatus doubt_old_reports(JobStatus job);
+
 // Zero for a position that is not known yet.
 Superstep superstep_at(const Position& position, Level level);
 

@@ -74,7 +74,9 @@ class StatusPage::Server {
   std::thread thread;
 
  private:
-  JobStatus job() const { return read_job_status(directory_).value_or(JobStatus()); }
+  JobStatus job() const {
+    return doubt_old_reports(read_job_status(directory_).value_or(JobStatus()));
+  }
 
   Json page_data() {
     const JobStatus status = job();

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <fstream>
 #include <vector>
 
 #include "os/compression/packing.hpp"
@@ -186,6 +187,22 @@ Blob copy_to_disk(const fs::path& directory, const Blob& pieces) {
     if (const auto digest = pieces[at]->known_digest()) copies.back()->adopt_digest(*digest);
   }
   return copies;
+}
+
+void cut_to_whole_lines(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::ate);
+  const std::streamoff size = file.tellg();
+  std::streamoff end = size;
+  std::array<char, 4096> block{};
+  while (end > 0) {
+    const std::streamoff start = std::max<std::streamoff>(end - std::ssize(block), 0);
+    if (!file.seekg(start).read(block.data(), end - start)) return;
+    const std::size_t found = std::string_view(block.data(), end - start).rfind('\n');
+    end = start + static_cast<std::streamoff>(found + 1);
+    if (found != std::string_view::npos) break;
+  }
+  std::error_code ignored;
+  if (end < size) std::filesystem::resize_file(path, end, ignored);
 }
 
 std::string read_file(const fs::path& path) {

@@ -9,6 +9,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [What prior work teaches](prior-work.md)
 - [What the code assumes of others](assumptions.md)
 - [The baseline](baseline.md)
+- [Where the manual promises less than the project's aim](promises-against-the-brief.md)
 
 ## Rounds and the network
 

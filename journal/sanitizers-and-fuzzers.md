@@ -49,3 +49,8 @@ The fuzzers were once built only by their own preset, and a rename broke one unn
 
 After the readers of series changed, `fuzz_flood_text` ran for ten minutes from the texts of their tests. It tried 87,729 inputs, of up to 113 bytes, and found nothing.
 It does not reach the readers of rasters other than ASCII grids.
+
+## At `2276035`
+
+The C++ tests passed with no report under the address and undefined-behaviour sanitizers (777), and under the thread sanitizer (748), the store's among them.
+The tests with real processes were not run under either.

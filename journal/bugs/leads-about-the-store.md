@@ -10,4 +10,4 @@ They came from independent testing and reading of the core, by a model.
 | Dead spares are never erased | True, and left. Each leaves under 1 KB for the rest of the run, so a crash every minute for 30 hours leaves under 2 MB. A pod passes over one that refuses or does not answer, and seats a live one in a later view. Erasing needs a verdict on a machine that nobody watches, and a wrong one would lose a live spare for good, since it may offer itself only once |
 | Healing slowed from 1.4 s to 8 s over 525 crashes of keepers | Not traced. By reading, a new member replays the whole log, with every earlier change of members, until a snapshot at 100,000 entries ends that. So it is bounded, and a learner has 30 s, doubled with each failure |
 | Live keepers were evicted in five random histories, and one halted by itself | Not traced, as their records are gone. They ran on overloaded cores, where [busy members were removed](crash-in-every-pod-chokes-the-store-for-minutes.md) and stalled agents are evicted by design |
-| Four of the store's tests fail under the thread sanitizer | Not run again |
+| Four of the store's tests fail under the thread sanitizer | They pass at `2276035`, with no report |

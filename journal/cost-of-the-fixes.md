@@ -28,4 +28,12 @@ The cures for fast flow and [for weirs](bugs/weir-passes-too-much.md) cost far m
 
 Steep terrain also takes more steps: up to 3.2 times as many in one trial of `46fffc6`.
 
+The cure for low, ramped and oblique weirs adds this, by the same method:
+
+| command | `2276035` | `3e9999e` | ratio |
+|---|---|---|---|
+| `polder-flood --synthetic wet --cells 512 --steps 3000` | 6.10 | 9.90 | 1.62 |
+| `run -- polder-flood --synthetic basin --cells 2048 --steps 3000` | 7.70 | 10.25 | 1.33 |
+| `run -- example-pagerank 1000000 20` | 3.69 | 3.83 | 1.04 |
+
 Not measured: the forecast with crashes, Zarr output and Python.

@@ -14,3 +14,6 @@ lines. Zeros in the middle of a file were not seen, and are not mended.
 **Cost.** None. Events are still not synced, so a power cut loses the last ones.
 
 **Test.** `test_a_resume_takes_off_what_a_power_cut_left_of_the_events` in `tests/cli/test_launcher.py`.
+
+**What failed.** The first version searched back through the whole file. It took 200 MiB of zeros off the file of
+`test_a_long_history_is_cut_back`, which then had nothing to cut. The search now ends after 16 MiB, and the test is unchanged.

@@ -190,19 +190,17 @@ Blob copy_to_disk(const fs::path& directory, const Blob& pieces) {
 }
 
 void cut_to_whole_lines(const std::filesystem::path& path) {
+  constexpr std::streamoff kLongestTail = std::streamoff{16} << 20;
   std::ifstream file(path, std::ios::ate);
   const std::streamoff size = file.tellg();
-  std::streamoff end = size;
-  std::array<char, 4096> block{};
-  while (end > 0) {
-    const std::streamoff start = std::max<std::streamoff>(end - std::ssize(block), 0);
-    if (!file.seekg(start).read(block.data(), end - start)) return;
-    const std::size_t found = std::string_view(block.data(), end - start).rfind('\n');
-    end = start + static_cast<std::streamoff>(found + 1);
-    if (found != std::string_view::npos) break;
-  }
+  if (size <= 0) return;
+  const std::streamoff start = std::max<std::streamoff>(size - kLongestTail, 0);
+  std::string tail(size - start, '\0');
+  if (!file.seekg(start).read(tail.data(), std::ssize(tail))) return;
+  const std::size_t whole = tail.rfind('\n') + 1;
+  if (whole == tail.size() || (whole == 0 && start > 0)) return;
   std::error_code ignored;
-  if (end < size) std::filesystem::resize_file(path, end, ignored);
+  std::filesystem::resize_file(path, start + whole, ignored);
 }
 
 std::string read_file(const fs::path& path) {

@@ -50,7 +50,7 @@ void note_progress();
 std::string read_file(const std::filesystem::path& path);
 
 // Takes off what a power cut has left after a file's last whole line. Nobody else may be appending.
-// A file that is missing or cannot be changed stays as it is.
+// A file that is missing, cannot be changed, or ends no line in its last 16 MiB stays as it is.
 void cut_to_whole_lines(const std::filesystem::path& path);
 
 // Empty if there is no such directory. One that cannot be read is an error.

@@ -24,6 +24,11 @@ def pytest_addoption(parser):
     add("--trace-seconds", type=float, default=float("inf"), help="replay only this much of it")
 
 
+def pytest_collection_modifyitems(items):
+    """Starts the long tests first, so that none runs on alone after all the others."""
+    items.sort(key=lambda item: item.get_closest_marker("long") is None)
+
+
 @pytest.fixture
 def start_job(tmp_path):
     """Starts jobs, and checks at the end of the test that they left no process behind.

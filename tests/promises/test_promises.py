@@ -71,7 +71,11 @@ def test_promises_hold_for_halos_and_transfers_past_the_log_budget(tmp_path):
     [
         (Workload("2x3", 5, 12, 30, 15, "shifter", width=600), "replayed"),
         (Workload("2x6", 6, 40, 25, 30, "ripple", width=200), "boxes moved"),
-        (Workload("2x3", 7, 120, 0, 0, "flood", width=97), "frames read early"),
+        pytest.param(
+            Workload("2x3", 7, 120, 0, 0, "flood", width=97),
+            "frames read early",
+            marks=pytest.mark.long,
+        ),
     ],
     ids=lambda value: getattr(value, "program", ""),
 )

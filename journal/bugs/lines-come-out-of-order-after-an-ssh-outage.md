@@ -15,3 +15,7 @@ status is then 1.
 
 **Test.** `test_lines_keep_their_order_if_the_root_moves_while_its_relay_is_silent` and `test_a_crash_of_the_root_repeats_no_line`
 in `tests/launch/test_delivery.py`. Giving up has no test.
+
+**It showed again** once lines were held in a file, when the bug's script was run anew: status 1, with 13 of 400 lines. The job now finished during the gap,
+while the stand-in slept between two calls, up to 30 s apart. So nobody called a host that was back. A stand-in now makes one last call when the run ends.
+That delays the end by up to 5 s if a host answers nothing. `test_a_host_that_is_back_is_called_before_the_run_ends` failed without it, and the script is right again.

@@ -123,6 +123,19 @@ def test_lines_that_are_stuck_on_a_host_fail_the_run(lab, launch, ticker):
     assert result.status == 1 and f"`output` under {lab.work}/job on {root}" in result.stderr
 
 
+def test_a_host_that_is_back_is_called_before_the_run_ends(lab, ssh, launch, ticker):
+    outage, wrapper = lab.work / "outage", lab.work / "ssh"
+    wrapper.write_text(f'[ -e {outage} ] && echo >>{outage} && exit 255; exec {ssh.command} "$@"')
+    ssh.command = f"sh {wrapper}"
+    job = launch()
+    root = next(machine for machine in job.wait_for_superstep(3)["machines"] if machine["root"])
+    outage.touch()
+    signal_relay(lab, root["host"], "KILL")
+    wait_until(lambda: len(outage.read_text()) >= 6, "calls that are far apart", 60)
+    outage.unlink()
+    assert ticker.finish(job) == ticker.LINES
+
+
 def test_the_same_command_prints_the_lines_that_a_host_kept(lab, launch, ticker):
     first = launch("--save-every", "job=5")
     root = next(m["host"] for m in first.wait_for_superstep(3)["machines"] if m["root"])

@@ -35,6 +35,7 @@ constexpr Duration kLongestCallGap = 30s;
 constexpr Duration kCallSilence = 60s;
 constexpr Duration kOrphanSilence = 10min;
 constexpr Duration kLastSilence = 1500ms;
+constexpr Duration kLoginTime = 5s;  // for a call that begins after a kill
 
 constexpr const char* kBookmarkFile = "bookmark";
 constexpr const char* kLitterFile = "litter";
@@ -277,12 +278,13 @@ void StandIn::call() {
   wire.send(assignment_.order);
   if (files_) files_->forget_receipts();  // they were for the last relay
   const Time began = Time::clock::now();
+  const Duration last_patience = signals().kill ? kLoginTime : kLastSilence;
   std::optional<Time> killed;
   std::set<int> sent;
   while (!has_ended_ && !wire.is_closed() &&
          Time::clock::now() < std::max(began, heard_) + kCallSilence) {
     if (signals().kill) killed = killed.value_or(Time::clock::now());
-    if (gives_up() && Time::clock::now() > killed.value_or(Time()) + kLastSilence) return;
+    if (gives_up() && Time::clock::now() > killed.value_or(Time()) + last_patience) return;
     if (heard_ > began) {
       pass_on_signals(wire, sent);
       report_delivery(wire);
@@ -318,7 +320,8 @@ StandInExit StandIn::run() {
     for (const Time due = Time::clock::now() + gap; Time::clock::now() < due && !signals().kill;) {
       std::this_thread::sleep_for(kLookGap);
     }
-    if (gives_up()) break;
+    // A host that has come back since the last call may hold lines and files.
+    if (gives_up() && !(signals().kill && has_reported_)) break;
   }
   if (!complaint_.empty() && !signals().kill) {
     terminal().say(fmt::format("cannot run a machine on {}: {}", assignment_.host, complaint_));

@@ -55,7 +55,7 @@ Packing::Packing(const Json& array, const Json& attributes)
   }
   // xarray and GDAL keep their mark as the fill value. zarr-python's default of 0 marks nothing.
   for (const double fill : numbers_in(array, "fill_value")) {
-    const bool is_mark = fill != 0 || changes_numbers();
+    const bool is_mark = fill != 0 || is_packed();
     if (is_mark && attributes.contains("_ARRAY_DIMENSIONS")) missing_.push_back(fill);
   }
   std::erase_if(missing_, [](double mark) { return std::isnan(mark); });

@@ -113,6 +113,15 @@ def test_floats_get_what_xarray_shows(run_script, tmp_path, encoding):
     np.testing.assert_array_equal(np.load(tmp_path / "in/height.npy"), HEIGHTS)
 
 
+def test_a_scale_of_one_makes_a_fill_value_of_zero_a_mark(run_script, tmp_path):
+    data = xarray.Dataset({"cover": ("x", [1, np.nan, 3])})
+    encoding = {"scale_factor": 1.0, "dtype": "uint8", "_FillValue": 0}
+    data.to_zarr(tmp_path / "in", encoding={"cover": encoding})
+    result = run_script(reader(tmp_path / "in/cover", shape=3, dtype="float32"))
+    assert result.status == 0, result.stderr
+    np.testing.assert_array_equal(np.load(tmp_path / "in/cover.npy"), [1, np.nan, 3])
+
+
 @pytest.mark.parametrize(
     "stored, dtype, mark, attributes",
     [

@@ -1,4 +1,4 @@
-# An argument that is asked about in other ways mixes two versions (open)
+# An argument that is asked about in other ways mixes two versions (partly open)
 
 **Found by** independent testing, by a model.
 
@@ -6,6 +6,12 @@
 
 **Cause.** Only a regular file that is gone gets a stand-in, and `lstat` does not ask the agent.
 
-**Open.** Nothing was tried. The ledger has the first size, and could be compared.
+**Fix.** A file whose size has changed gets the stand-in too, which has the first size, and a finished job runs again. A process that was shown that size
+and then opens the new file fails the job, since it might read only so many bytes. `--accept-changed-inputs` goes on.
 
-**Test.** `test_an_argument_that_is_only_measured_keeps_its_size` in `tests/faults/test_found_files.py`, an expected failure.
+**Cost.** That refusal also meets a program which only asked whether the file exists, if the file is first read after a change and a restart.
+
+**Still open:** `isdir` and `lexists`. A folder among the arguments is most often the output's, which a program makes if it is missing, and a stand-in would keep it from that.
+`realpath` calls `lstat` on each name, which would use up the looks that tell a question from a wait. So both would break more programs than they mend, and were not built.
+
+**Test.** `test_an_argument_that_is_only_measured_keeps_its_size` and the three after it in `tests/faults/test_found_files.py`. The last is an expected failure.

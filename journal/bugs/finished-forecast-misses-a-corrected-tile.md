@@ -1,4 +1,4 @@
-# A finished forecast missed a corrected tile (partly open)
+# A finished forecast missed a corrected tile
 
 **Found by** independent testing of the forecast, by a model.
 
@@ -8,9 +8,10 @@
 
 **Fix.** Each tile is declared when it is first read, at any depth.
 
-Still open: a scale or NODATA that is set in an `.aux.xml`. The job keeps no record of a file that is absent, and a GIS writes statistics into
-that file whenever it shows the raster. `--start-over` takes the change.
+A scale, unit or NODATA that was set in an `.aux.xml` was missed too, and so was a new `.prj`. A program cannot declare these: they may be absent, and a
+GIS writes statistics into the first whenever it shows the raster. So the agent notes a digest of what they mean beside each file that is read in parts.
+Only a finished job goes by it, so a wrong guess costs a run and never fails one. A running forecast compares its decoded values, as before.
 
-**Cost.** A message to the agent for each tile that a worker reads.
+**Cost.** A message to the agent for each tile that a worker reads, and two records in the ledger.
 
-**Test.** `tests/flood_files/test_corrected_tiles.py`, where the side file is an expected failure.
+**Test.** `tests/flood_files/test_corrected_tiles.py`.

@@ -20,8 +20,11 @@ time in which a touch cannot be forgiven.
 own reads all of each file that it uses. A resume reads nothing that has the same stamp. The ledger gains 16 bytes for each block.
 On tmpfs, a file that is not checked in parts is read at each opening.
 
-**Still open.** On tmpfs no store need stamp a file. There, a store through a mapping goes unseen in a file that a worker holds open, and in
-the unread rest of an input that is read bit by bit. Only reading it again at every use would show that.
+On tmpfs no store need stamp a file. So one that a worker holds open there is read again, before each line and save, while anybody has it open for
+writing, which a lease shows, and once after each writer has closed it, which inotify shows. With no writer, that costs one more reading after each opening.
 
-**Test.** `tests/faults/test_unseen_changes.py`, with an expected failure for tmpfs, and
+**Still open,** on tmpfs alone: a store through a mapping goes unseen in the unread rest of an input that is read bit by bit. In another user's file, which
+takes no lease, it shows only once the writer has closed it.
+
+**Test.** `tests/faults/test_unseen_changes.py`, and
 `ReadsNoBlockThatAnotherMachineHasReadUnderTheSameStamp` with its neighbours in `tests/agent/input_checker_test.cpp`.

@@ -391,9 +391,48 @@ def test_a_restarted_worker_gets_no_more_looks_at_a_stand_in_than_the_job_took(m
     model.expect_first_version()
 
 
-@pytest.mark.xfail(strict=True, reason="argument-that-is-asked-about-otherwise-mixes-two-versions")
 def test_an_argument_that_is_only_measured_keeps_its_size(model):
     model.write("size", "1")
     model.start("RATE = os.path.getsize('size')\nrate = lambda: RATE", "size")
     after_a_crash(model, lambda: model.write("size", "22"))
+    model.expect_first_version()
+    expect_a_new_run(model, 2)
+
+
+def test_new_bytes_are_not_read_by_the_old_size(model):
+    body = """
+        size = os.path.getsize("feed")
+        rate = lambda: 1 if step.number < 299 else int(open("feed").read(size))
+    """
+    model.write("feed", "1")
+    model.start(body, "feed")
+    model.stop()
+    model.write("feed", "01")
+    (model.folder / "slow").unlink()
+    model.run()
+    model.expect_refusal("feed")
+    model.run("--accept-changed-inputs")
+    model.expect_first_version()
+
+
+def test_a_worker_that_waits_sees_an_argument_grow(model):
+    body = """
+        while os.path.getsize("feed") < 2 and os.path.exists("resumed"):
+            pass
+        rate = lambda: 1
+    """
+    model.write("feed", "1")
+    model.start(body, "feed")
+    model.stop()
+    model.write("feed", "22")
+    model.write("resumed", "")
+    model.run()
+    model.expect_first_version()
+
+
+@pytest.mark.xfail(strict=True, reason="argument-that-is-asked-about-otherwise-mixes-two-versions")
+def test_a_folder_among_the_arguments_that_is_only_asked_about_stays(model):
+    (model.folder / "switch").mkdir()
+    model.start("RATE = 2 - os.path.isdir('switch')\nrate = lambda: RATE", "switch")
+    after_a_crash(model, (model.folder / "switch").rmdir)
     model.expect_first_version()

@@ -9,7 +9,6 @@ import pytest
 
 from faults.versioned import EPOCHS, LARGE, Model
 
-SLUG = "large-inputs-go-by-their-time-stamps"
 HELD_OPEN = "big = os.open('big', os.O_RDONLY)\nrate = lambda: int(os.pread(big, 1, 0))"
 
 
@@ -71,7 +70,7 @@ def in_memory():
         ("disk", "rate = lambda: int(open('big').read(1))"),
         ("disk", HELD_OPEN),
         ("memory", "rate = lambda: int(open('big').read(1))"),
-        pytest.param("memory", HELD_OPEN, marks=pytest.mark.xfail(strict=True, reason=SLUG)),
+        ("memory", HELD_OPEN),
     ],
     ids=["opened again", "held open", "opened again on tmpfs", "held open on tmpfs"],
 )
@@ -83,4 +82,19 @@ def test_a_store_through_an_open_mapping_is_noticed(model, in_memory, place, bod
         cells[0:1] = b"1"
         model.start(body, "big")
         cells[0:1] = b"2"
+        expect_no_mixed_result(model)
+
+
+@pytest.mark.parametrize("stored", [b"1", b"2"])
+def test_a_brief_mapping_on_tmpfs_counts_by_what_it_stores(model, in_memory, stored):
+    model.link("big", in_memory)
+    model.write("big", "1" * LARGE)
+    model.start(HELD_OPEN, "big")
+    model.job.wait_for_superstep(8)
+    with open(in_memory, "r+b") as file, mmap.mmap(file.fileno(), 0) as cells:
+        assert cells[0:1] == b"1"  # a page that was read first takes a store with no stamp
+        cells[0:1] = stored
+    if stored == b"1":
+        model.expect_first_version()
+    else:
         expect_no_mixed_result(model)

@@ -15,12 +15,15 @@ def write_tile(folder, number, height):
     return str(path)
 
 
-def assert_runs_again(folder, start_job, terrain, correct):
+def assert_runs_again(folder, start_job, terrain, correct, look=None):
     path = folder / "scenario.toml"
     path.write_text(f'terrain = "{terrain}"\nmanning = 0.04\nduration = 1\ninitial_level = 3\n')
     command = "--shape 2", program("polder-flood"), path, "--out", folder / "out"
     job = start_job(*command)
     before = job.finish().digest
+    if look:
+        look()
+        assert "already finished" in start_job(*command, directory=job.directory).finish().stderr
     correct()
     again = start_job(*command, directory=job.directory).finish()
     assert "digest" in again.stdout and again.digest != before
@@ -36,13 +39,25 @@ def test_a_corrected_tile(tmp_path, start_job, is_nested):
     assert_runs_again(tmp_path, start_job, "dem.vrt", lambda: write_tile(tmp_path, 4, 2.0))
 
 
-@pytest.mark.xfail(strict=True, reason="finished-forecast-misses-a-corrected-tile")
-def test_a_scale_in_a_new_side_file(tmp_path, start_job):
+CORRECTIONS = {
+    "scale": lambda band: band.SetScale(0.3048),
+    "offset": lambda band: band.SetOffset(1),
+    "unit": lambda band: band.SetUnitType("ft"),
+}
+
+
+@pytest.mark.parametrize("what", CORRECTIONS)
+def test_a_correction_in_a_side_file(tmp_path, start_job, what):
     path = str(tmp_path / "dem.asc")
     gdal.Translate(path, write_tile(tmp_path, 0, 1.0)).FlushCache()
 
-    def set_scale():
+    def correct():
         raster = gdal.Open(path)
-        raster.GetRasterBand(1).SetScale(0.3048)
+        CORRECTIONS[what](raster.GetRasterBand(1))
 
-    assert_runs_again(tmp_path, start_job, "dem.asc", set_scale)
+    def show_in_a_gis():
+        gdal.Info(path, stats=True)
+        assert "STATISTICS" in (tmp_path / "dem.asc.aux.xml").read_text()
+
+    look = show_in_a_gis if what == "offset" else None
+    assert_runs_again(tmp_path, start_job, "dem.asc", correct, look)

@@ -11,6 +11,7 @@
 #include "agent/inputs/folder_digests.hpp"
 #include "agent/inputs/listings.hpp"
 #include "agent/inputs/modules.hpp"
+#include "agent/inputs/side_files.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 #include "os/process/process.hpp"
@@ -411,6 +412,10 @@ Answer Checker::declare(const std::string& name, const input_socket::Request& re
   if (!known && stamp) note_input(name, *stamp, in_parts);
   const Record* record = find(name);
   if (!record || record->kind == Kind::kUnread) return {};
+  if (in_parts && stamp && stamp->is_file && !find(kSideFileOf + name)) {
+    note(kSideFileOf + name,
+         {.kind = Kind::kData, .first = {.detail = digest_of_side_files(name)}});
+  }
   if (request.act == Act::kDeclare) declared_.insert(name);
   if (request.act != Act::kStart && !record->declared) note(name, {.declared = true});
   if (record->is_listed()) {

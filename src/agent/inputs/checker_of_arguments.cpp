@@ -49,7 +49,14 @@ std::optional<Answer> Checker::note_argument(const std::string& name, const Ques
     }
     note(kAbsenceOf + name, {.written = true});
   }
-  if (question.request.act == Act::kOpen) note_file(name, Kind::kData, true);
+  if (question.request.act != Act::kOpen) return std::nullopt;
+  // It might read only as many bytes as the file once had.
+  if (process.misjudged.contains(name)) {
+    throw Changed(name, fmt::format("{} has changed since the job first looked at it. Put it back "
+                                    "to resume, or pass --accept-changed-inputs",
+                                    name));
+  }
+  note_file(name, Kind::kData, true);
   return std::nullopt;
 }
 
@@ -61,11 +68,12 @@ void Checker::note_worker_start(bool is_from_a_save) {
   }
 }
 
-// The same for a file that goes. Processes that a worker starts use up that worker's looks, or a
-// wait with a new process for each look would never end.
+// The same for a file that goes or grows. Processes that a worker starts use up that worker's
+// looks, or a wait with a new process for each look would never end.
 std::optional<Answer> Checker::note_presence(const std::string& name, const Question& question) {
   const std::string key = kPresenceOf + name;
   const Record* file = find(name);
+  processes_[question.process].misjudged.erase(name);
   if ((file && (file->copied || file->written)) || is_script(name) || is_written(key) ||
       find(kAbsenceOf + name)) {
     return std::nullopt;
@@ -84,9 +92,22 @@ std::optional<Answer> Checker::note_presence(const std::string& name, const Ques
   if (waits || (!question.is_repeat && (owed == looks_owed_.end() || owed->second == 0)))
     return std::nullopt;
   if (!question.is_repeat) --owed->second;
-  if (stamp || (looks > 1 && !find(key)->declared)) return std::nullopt;
+  const Sighting& first = find(key)->first;
+  // Hosts may have had files of their own, of other sizes, all along.
+  const bool is_resized =
+      stamp && stamp->is_file && stamp->size != first.detail && stamp->changed_ns > first.time_ns;
+  if ((stamp && !is_resized) || (looks > 1 && !find(key)->declared)) return std::nullopt;
+  const std::string stand_in = stand_ins_.try_emplace(name, "", first.detail).first->second.path();
+  if (is_resized) {
+    processes_[question.process].misjudged.insert(name);
+    return Answer{.other_path = stand_in,
+                  .hint = fmt::format("{} had {} bytes when the job first looked, and the job goes "
+                                      "on as if it still had. To take it as it is, pass "
+                                      "--accept-changed-inputs",
+                                      name, first.detail)};
+  }
   return Answer{
-      .other_path = stand_ins_.try_emplace(name, "", find(key)->first.detail).first->second.path(),
+      .other_path = stand_in,
       .hint = fmt::format("{} was there when the job first looked, and the job goes on as "
                           "if it still were. To do without it, pass "
                           "--accept-changed-inputs",

@@ -8,6 +8,7 @@
 #include "agent/inputs/listings.hpp"
 #include "agent/inputs/module_lists.hpp"
 #include "agent/inputs/modules.hpp"
+#include "agent/inputs/side_files.hpp"
 
 namespace polder::inputs {
 namespace {
@@ -27,8 +28,13 @@ bool has_changed(const Ledger& ledger, const std::string& name, Contents& conten
   }
   if (name.starts_with(kPresenceOf)) {
     const std::string file = name.substr(kPresenceOf.size());
+    const std::optional<Stamp> stamp = stamp_of(file);
     return !ledger.contains(file) && !ledger.contains(kAbsenceOf + file) &&
-           record.first.host == this_host() && !stamp_of(file);
+           record.first.host == this_host() && (!stamp || stamp->size != record.first.detail);
+  }
+  if (name.starts_with(kSideFileOf)) {
+    const std::string file = name.substr(kSideFileOf.size());
+    return !is_written(ledger, file) && digest_of_side_files(file) != record.first.detail;
   }
   const bool has_moved = record.first.host == this_host() && record.first.search_path != 0 &&
                          record.first.place != place_of(name, record);

@@ -30,7 +30,9 @@ std::set<std::uint64_t> inodes_of(pid_t process) {
 }  // namespace
 
 void OpenFiles::add(pid_t process, const std::string& path, std::uint64_t digest) {
-  if (const std::optional<Stamp> stamp = stamp_of(path)) files_[process][path] = {*stamp, digest};
+  if (const std::optional<Stamp> stamp = stamp_of(path))
+    files_[process][path] = {*stamp, digest,
+                             process != kForGood && StoreWatch::is_needed_for(path)};
 }
 
 void OpenFiles::forget(const std::string& path) {
@@ -40,17 +42,28 @@ void OpenFiles::forget(const std::string& path) {
 }
 
 std::optional<std::string> OpenFiles::find_overwritten(Contents& contents) {
+  // First, or a file could change and be closed after its last check.
+  std::map<pid_t, std::set<std::uint64_t>> open;
+  std::set<std::string> watched;
+  for (const auto& [process, files] : files_) {
+    if (process != kForGood) open[process] = inodes_of(process);
+    for (const auto& [path, version] : files) {
+      if (version.needs_watch) watched.insert(path);
+    }
+  }
+  std::set<std::string> suspects = watch_.suspects_among(watched);
   for (auto& [process, files] : files_) {
-    const auto inodes = process == kForGood ? std::nullopt : std::optional(inodes_of(process));
+    const auto inodes = open.find(process);
     for (const auto& [path, version] : files) {
       const std::optional<Stamp> now = stamp_of(path);
-      if (now && now->is_same_file(version.stamp) && now != version.stamp &&
+      if (now && now->is_same_file(version.stamp) &&
+          (suspects.erase(path) > 0 || now != version.stamp) &&
           contents.digest_of(path) != version.digest) {
         return path;
       }
     }
     std::erase_if(files, [&](const auto& file) {
-      return inodes && !inodes->contains(file.second.stamp.inode);
+      return inodes != open.end() && !inodes->second.contains(file.second.stamp.inode);
     });
   }
   std::erase_if(files_, [](const auto& entry) { return entry.second.empty(); });

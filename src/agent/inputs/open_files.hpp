@@ -6,6 +6,7 @@
 #include <set>
 
 #include "agent/inputs/contents.hpp"
+#include "agent/inputs/store_watch.hpp"
 
 namespace polder::inputs {
 
@@ -27,9 +28,11 @@ class OpenFiles {
   struct Version {
     Stamp stamp;
     std::uint64_t digest = 0;
+    bool needs_watch = false;
   };
 
   std::map<pid_t, std::map<std::string, Version>> files_;
+  StoreWatch watch_;
 };
 
 }  // namespace polder::inputs

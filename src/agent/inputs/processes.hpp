@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include <set>
 #include <unordered_map>
 
 #include "agent/inputs/contents.hpp"
@@ -15,6 +16,8 @@ class Process {
   bool has_seen(std::string_view name) const { return looks_.contains(digest_of_text(name)); }
   std::uint64_t look_at(std::string_view name) { return ++looks_[digest_of_text(name)]; }
   bool sees_first(std::string_view name) { return look_at(name) == 1; }
+
+  std::set<std::string> misjudged;  // arguments of which it was last told an earlier size
 
  private:
   std::int64_t first_seen_ns_ = now_ns();

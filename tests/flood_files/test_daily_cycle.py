@@ -373,6 +373,21 @@ def test_an_edit_before_the_first_save_counts_from_the_start(tmp_path, start_job
     assert ",0.5,tide.csv" not in record.read_text() and not updates_of(job)
 
 
+@pytest.mark.parametrize("rain", [LIVE, '{file = "other.csv", live = true}', "3"])
+def test_a_job_with_no_save_begins_again_with_the_edited_scenario(tmp_path, start_job, rain):
+    job, _ = start_endless(tmp_path, start_job, STEP)
+    job.kill()
+    (tmp_path / "other.csv").write_text(f"0,40\n{ENDLESS},40\n")
+    path = scenario(tmp_path, "out", f"duration = 100\n{STEP}", rain)
+    expected = run(*flood(path, out=tmp_path / "fresh")).digest
+    job = start_job(
+        f"{SELDOM_SAVED} --accept-changed-inputs", *flood(path), directory=job.directory
+    )
+    wait_for(job, lambda: "digest" in job.stdout or "kept the old" in job.stderr, "its end")
+    assert "kept the old" not in job.stderr and job.finish().digest == expected
+    assert files(tmp_path / "out") == files(tmp_path / "fresh")
+
+
 def test_updates_outlast_a_power_cut_before_the_first_save(tmp_path, start_job):
     job, resume = start_endless(tmp_path, start_job)
     offer_while_held(job, tmp_path / "rain.csv", f"{ENDLESS - 1000},2\n{ENDLESS},2\n")

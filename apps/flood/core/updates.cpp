@@ -145,8 +145,10 @@ void Updates::drop_withdrawn(std::vector<FeedRow>& rows, double now) const {
     if (row.feed >= in_force_.size() || !problem_.feeds[row.feed].is_editable) continue;
     put(updated.try_emplace(row.feed, in_force_[row.feed]).first->second, row.time, row.value);
   }
-  // The first rows of live series may not reach a new duration, so a later look takes that.
-  if (is_start) updated.erase(kDurationFeed);
+  // The first rows of live series may not reach a longer duration, so a later look takes that.
+  const auto first_duration = std::ranges::find(rows, kDurationFeed, &FeedRow::feed);
+  if (is_start && first_duration != rows.end() && problem_.duration > first_duration->value)
+    updated.erase(kDurationFeed);
   for (const auto& [feed, series] : updated) {
     Series offer;
     try {
@@ -161,7 +163,11 @@ void Updates::drop_withdrawn(std::vector<FeedRow>& rows, double now) const {
     for (std::size_t row = 0; is_start && row < offer.times.size(); ++row) {
       first_rows.push_back({first_look, feed, offer.times[row], offer.values[row]});
     }
-    rows.insert(rows.begin(), first_rows.begin(), first_rows.end());
+    // In the order of a look.
+    const auto comes_later = [&, feed = feed](const FeedRow& row) {
+      return row.taken_at != first_look || row.feed < feed;
+    };
+    rows.insert(std::ranges::find_if(rows, comes_later), first_rows.begin(), first_rows.end());
   }
 }
 

@@ -19,31 +19,34 @@ class BulletinFiles final : public Bulletins {
       : scenario_(scenario),
         folder_(std::move(folder)),
         job_(job),
+        mark_(mark_for(job, scenario.problem)),
         staging_(folder_, new_draft_number()),
         results_(open_result_files(scenario, folder_ / kSoFarFolder, Stage::kSoFar)) {}
 
   void take_over() override try {
-    if (job_of(folder_) == job_) return;
+    if (mark_in(folder_) == mark_) return;
     mark_folder(folder_, std::nullopt);
     fs::remove_all(folder_ / kSoFarFolder);
     set_results_aside(scenario_, folder_);
     prepare_folder(folder_ / kSoFarFolder);
     sync_folder(folder_);
-    mark_folder(folder_, job_);
+    mark_folder(folder_, mark_);
   } catch (const fs::filesystem_error& error) {
     cannot_write(folder_, error.code().message());
   }
 
   std::vector<FeedRow> shown_forcing(bool has_begun) const override {
-    const std::optional<std::uint64_t> job = job_of(folder_);
-    if (!(job ? job == job_ : has_begun) || !fs::exists(folder_ / kForcingTable)) return {};
+    const std::optional<std::uint64_t> mark = mark_in(folder_);
+    // A save has checked the scenario, and allows for a statement that was added.
+    const bool is_ours = has_begun ? !mark || is_mark_of_job(*mark, job_) : mark == mark_;
+    if (!is_ours || !fs::exists(folder_ / kForcingTable)) return {};
     return read_record(folder_ / kForcingTable);
   }
 
   void show_forcing(std::span<const FeedRow> rows) override {
     replace(kForcingTable, forcing_table(scenario_.problem, rows));
     sync_folder(folder_);
-    mark_folder(folder_, job_);
+    mark_folder(folder_, mark_);
   }
 
   void show(const Tables& tables) override {
@@ -63,6 +66,7 @@ class BulletinFiles final : public Bulletins {
   const Scenario& scenario_;
   fs::path folder_;
   std::uint64_t job_;
+  std::uint64_t mark_;
   Staging staging_;
   std::unique_ptr<Results> results_;
   bool has_begun_ = false;

@@ -234,7 +234,9 @@ class DraftFiles final : public Draft, Contents {
     fs::remove(folder / kAsideMark, still_written);
     // The job may yet halt with no save, and then needs the record of its updates.
     const auto is_live = [](const Feed& feed) { return feed.is_live || feed.grids; };
-    if (job_of(folder) != job_ || std::ranges::none_of(scenario_.problem.feeds, is_live))
+    const std::optional<std::uint64_t> mark = mark_in(folder);
+    if (!mark || !job_ || !is_mark_of_job(*mark, *job_) ||
+        std::ranges::none_of(scenario_.problem.feeds, is_live))
       mark_folder(folder, std::nullopt);
     if (scenario_.problem.lines.empty()) fs::remove(folder / "discharges.csv");
     if (scenario_.problem.hazard != Hazard::kNone) return;

@@ -17,4 +17,5 @@ has it. An amount or a name changes no unit, unless a word such as `in` leads up
 Later we let more through: the remark `rain in mm` beside a level, a column `sensor offset`, a station number such as `0123` under a label that says so,
 a list of points headed `x,y,value,flag`, and the attribute `unit = "1"`. The last two are in `tests/flood_files/test_raster_meaning.py`.
 
-**Still refused,** with a remedy: `25,120.5` in a column whose first value is NA, which could be one number.
+`25,120.5` was refused after a row with NA, as if it could be one number. But a program that writes NA leaves out no cell, so a split number
+would make the row too long. The test is `TakesNaForAMissingNumber`.

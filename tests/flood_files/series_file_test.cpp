@@ -540,6 +540,30 @@ TEST_F(ReadSeries, FindsAUnitThatIsRunTogether) {
   }
 }
 
+TEST_F(ReadSeries, FindsAUnitThatRunsIntoAnyWordOrNumber) {
+  const std::string rows = "\n0,2\n3600,2";
+  for (const char* label : {"rain_inh", "rain_inpd", "rain_mmpd", "rain_mms", "pcpin"}) {
+    expect_refusal(std::string("t,") + label + rows, "State the unit", kRainRate);
+  }
+  for (const char* label : {"flow_cfs2", "cfs00060", "releasecfs", "qoutcfs", "flowm3h",
+                            "inflowm3h", "inflowls", "wl_m", "depth_m"}) {
+    expect_refusal(std::string("t,") + label + rows, "State the unit");
+  }
+  for (const char* label : {"inflowm3s", "Bowl 3 m", "flow at depth 3 m", "flows", "releases"}) {
+    expect_hour(std::string("t,") + label + rows, 2);
+  }
+  for (const char* label : {"rain MMS", "rain_ind", "rainfall", "rainmmh"}) {
+    expect_hour(std::string("t,") + label + rows, 2, kRainRate);
+  }
+}
+
+TEST_F(ReadSeries, TakesNaForAMissingNumber) {
+  file_.column = "q";
+  expect_hour("t,q,load\n0,1.5,NA\n3600,25,120.5");
+  expect_refusal("t,q,load\n0,1.5,NA\n3600,25,120.5,NA", "columns");
+  expect_refusal("t,q,flag\n0,1.5,good\n3600,25,120.5", "could be one number");
+}
+
 TEST_F(ReadSeries, PassesOverWhatIsSaidOfOtherThings) {
   expect_hour("t,level (m),remark\n0,1.5,\n3600,2,rain in mm", 1.5, kLevel);
   expect_refusal("t,level (m),remark\n0,1.5,\n3600,2,rain. Level in mm", "change the unit", kLevel);

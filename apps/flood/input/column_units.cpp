@@ -144,8 +144,9 @@ class UnitFinder {
   void refuse_other_measures(const std::string& label, const std::string& place) const {
     if (&measure_ == &kTimes) return;
     // Beside a flow, a length may be a part of the gauge's name.
-    static const std::regex no_flow(R"(^(?!.*(flow|discharge|release)).*(stage|level|height|elev))",
-                                    std::regex::icase);
+    static const std::regex no_flow(
+        R"(^(?!.*(flow|discharge|release)).*(stage|level|height|elev|depth|\bwl(?![a-z])))",
+        std::regex::icase);
     const bool may_be_length =
         &measure_ == &kRainRates || std::regex_search(label.substr(0, 200), no_flow);
     for (const Measure* other : {&kFlows, &kRainRates, &kHeights, &kVolumes}) {

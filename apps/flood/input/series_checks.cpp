@@ -87,7 +87,10 @@ void refuse_split_numbers(const Table& table, std::size_t value_column) {
              !could_be_thousands(row, column);
     };
     const auto has_no_place_for_one = [&](const Row& row) {
-      return row.written <= column || (!row.cell(column).empty() && !is_number(row.cell(column)));
+      static const std::regex no_value("|NA|N/A|#N/A|NaN|NULL", std::regex::icase);
+      const std::string& cell = row.cell(column);
+      return row.written <= column ||
+             (!is_number(cell) && !std::regex_match(cell.substr(0, 9), no_value));
     };
     const bool is_of_text = column != value_column &&
                             std::ranges::none_of(table.rows, is_reading) &&

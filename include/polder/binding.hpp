@@ -16,4 +16,10 @@ void describe_next_element(Worker& worker, std::string description);
 // yields nothing, it may still have been left early.
 bool may_lack_exit(Worker& worker);
 
+// Whether, if the present superstep leaves its loop, only Ending::kJump keeps all that it has seen.
+bool is_short_of_room(Worker& worker);
+
+// Whether it runs again to leave its loop, and sees other cells before its wait() than at first.
+bool is_shown_other_cells(Worker& worker);
+
 }  // namespace polder::core

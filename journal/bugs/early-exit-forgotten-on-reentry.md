@@ -53,7 +53,12 @@ ends the superstep (`src/worker/loops/exit_budget.hpp`).
   used to pass for a `break`.
 - Python sees in the bytecode whether an exit uses a variable from before a `wait()`, or may have stored something before
   one, and keeps it whole if so. Independent testing found that the first version saw only the last `wait()`, and no stores
-  (`test_what_an_exit_stores_outlasts_many_calls`). What a called function puts into an array by index still passes for a kernel's work.
+  (`test_what_an_exit_stores_outlasts_many_calls`).
+- Bytecode does not tell what a called function stores into the program's own array from a kernel's work on a view, so that was lost.
+  Beyond the bound, Python now copies the arrays, lists and dictionaries that the body can reach as the loop opens (`python/polder/containers.py`).
+  If one has changed that the rest of the program can reach too, the exit is kept. If none has, a reprise on other cells has its stores taken back.
+  That costs about 1 ms and those copies for each such call. An array inside a library's object, such as a data frame, is not seen.
+  (`test_what_a_function_stores_into_an_array_outlasts_many_calls`)
 
 Three other ways were weighed. To refuse every exit beyond the bound would fail the manual's solver in a plain `for`. To run the
 way back in twice, on different cells, and compare memory fails on dead values, as [comparing frames](local-variable-of-a-loop-is-lost-silently.md)
@@ -68,5 +73,7 @@ open, even by `break`, is refused, and needs an outer loop of supersteps. So is 
 **Still open.** In C and C++, beyond the bound, a variable that carries cells past `wait()` and out of the loop is
 [lost](local-variable-of-a-loop-is-lost-silently.md) like any other that outlives its superstep. `polder check` has no 128 MiB
 to spend, so it finds that after five calls (`test_check_finds_cells_that_a_variable_carries_past_wait`).
+Neither the right answer nor a refusal can be had. Such a program and the manual's solver make the same calls with the same cells.
+The first may need any cell of any exit, and the second must run without end in bounded memory, as it did under `cd084d8`.
 A reprise also still writes through a mapping that is
 older than it, and in a child process.

@@ -1,15 +1,16 @@
-# A list of timings on `self` fails a resume (not changed)
+# A list of timings on `self` failed a resume
 
 **Found by** independent testing of a fix, by a model.
 
 **How it showed.** `self.timings.append(...)` in a loop fails the resume, though nothing reads the list. `cd084d8` went on.
 
-**Cause.** The [check of variables](python-variable-check-misses-common-loops.md) cannot tell a timing from a result that the
+**Cause.** The [check of variables](python-variable-check-misses-common-loops.md) could not tell a timing from a result that the
 caller reads.
 
-**Fix.** None. The loop warns when it starts, and `self._timings` is left alone. The changelog has that step. The message
-named `self`, which nobody can rename. It now names `self.timings`.
+**Fix.** No result may depend on a clock. So what only adds up or collects readings of `time`'s clocks, and arithmetic on them, is
+left alone (`python/polder/timings.py`). It still counts if anything else goes into it, if the loop tests whether it is empty, or if a line
+takes its `len` and nothing else of it. A name with `_` in front is the way out for those, and for a clock behind a function of the program.
 
-**Cost.** None.
+**Cost.** After a rollback, timings cover only the supersteps since, as under `cd084d8`.
 
-**Test.** The table in `test_a_variable_that_would_be_lost_is_named_at_once`.
+**Test.** `test_timings_on_an_object_do_not_stop_a_resume`, and the table in `test_a_variable_that_would_be_lost_is_named_at_once`.

@@ -6,8 +6,8 @@
 
 **Cause.** The idle supersteps that pass the predecessor's printed rounds were real boundaries.
 
-**Fix.** They carry no transfers.
+**Fix.** They carry no transfers. Today only a save of `cd084d8` brings any.
 
 **Cost.** None.
 
-**Test.** `TakeOver.RunsNoTransferBeforeTheFirstLoop` in `tests/worker/take_over_test.cpp`.
+**Test.** `TakeOver.RunsNoTransfer*` in `tests/worker/take_over_test.cpp`.

@@ -138,6 +138,9 @@ void bind_control(py::class_<Worker>& type) {
     self.retire_views();
   });
   type.def("may_lack_exit", [](Worker& self) { return core::may_lack_exit(self.core()); });
+  type.def("is_short_of_room", [](Worker& self) { return core::is_short_of_room(self.core()); });
+  type.def("is_shown_other_cells",
+           [](Worker& self) { return core::is_shown_other_cells(self.core()); });
   type.def("finish", [](Worker& self) { self.core().finish(); });
   type.def("fail", [](Worker& self, std::string_view message) { self.job->fail(message); });
   type.def("print", [](Worker& self, std::uint64_t step, std::string_view line) {

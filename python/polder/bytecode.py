@@ -9,7 +9,7 @@ import functools
 import itertools
 import operator
 from types import CodeType, FrameType
-from typing import Callable, Iterator, Mapping, Optional
+from typing import Callable, Iterable, Iterator, Mapping, Optional
 
 _SCOPES = ("FAST", "NAME", "GLOBAL", "DEREF")
 LOADS = {f"LOAD_{scope}" for scope in (*_SCOPES, "FAST_CHECK", "CLOSURE")}
@@ -30,6 +30,7 @@ CHANGING_CALLS = GROWING_METHODS | set(
 _COLLECTING_CALLS = ("append", "appendleft", "extend", "insert", "setattr", "setdefault")
 _OTHER_CHANGES = ("STORE_GLOBAL", "STORE_DEREF", "DELETE_ATTR", "DELETE_SUBSCR")
 _PURE = ("LOAD_", "COMPARE_OP", "IS_OP", "CONTAINS_OP", "BINARY_", "UNARY_", "TO_BOOL")
+_READS = ("LOAD_", "IMPORT_")
 _MOST_CONDITIONS = 6
 
 
@@ -59,6 +60,31 @@ class Code:
         line = self._lines[self._offsets[at]]
         on_line = (each for each in self.all if self._lines[each.offset] == line)
         return {each.argval for each in on_line if isinstance(each.argval, str)}
+
+    def names_by_line(self) -> Iterable[list[str]]:
+        lines: dict[Optional[int], list[str]] = collections.defaultdict(list)
+        for each in self.all:
+            lines[self._lines[each.offset]] += [each.argval] * isinstance(each.argval, str)
+        return lines.values()
+
+    def statement_of(self, at: int) -> range:
+        """The assignment or call that ends there or next. Empty if it branches, or unpacks."""
+        while not self.all[at].opname.startswith(("STORE_", "POP_TOP", "RETURN_", "RERAISE")):
+            at += 1
+            if at == len(self.all):
+                return range(0)
+        places = self._run_that_leaves(0, at + 1, lambda to: not self._is_jump(to))
+        swaps = any(self.all[to].opname.startswith(("SWAP", "ROT_", "UNPACK")) for to in places)
+        return range(0) if swaps and not any(map(self.is_in_place, places)) else places
+
+    def is_tested(self, at: int) -> bool:
+        """Whether the value that it leaves is taken as true or false."""
+        return self.all[at + 1].opname.startswith(("POP_JUMP", "JUMP_IF", "TO_BOOL", "UNARY_NOT"))
+
+    def names_read(self, places: Iterable[int]) -> set[str]:
+        """Of variables and attributes, also as strings that getattr() may be given."""
+        loads = (self.all[at] for at in places if self.all[at].opname.startswith(_READS))
+        return {each.argval for each in loads if isinstance(each.argval, str)}
 
     def reach(
         self, start: int, stops: Callable[[int], bool], jumps: Mapping[int, bool] = {}
@@ -191,14 +217,26 @@ class Code:
 
     def _condition(self, branch: int) -> tuple[tuple[str, object], ...]:
         """The instructions that compute it, if it calls nothing."""
-        at, missing = branch, 1
-        while missing:
-            each = self.all[at - 1]
-            if self.all[at].is_jump_target or not each.opname.startswith((*_PURE, "EXTENDED_ARG")):
-                return ()
-            at, missing = at - 1, missing - dis.stack_effect(each.opcode, each.arg)
-        deeds = (each for each in self.all[at:branch] if each.opname not in _IDLE)
+        pure = (*_PURE, "EXTENDED_ARG")
+        places = self._run_that_leaves(1, branch, lambda at: self.all[at].opname.startswith(pure))
+        if self.all[branch].is_jump_target:
+            return ()
+        deeds = (self.all[at] for at in places if self.all[at].opname not in _IDLE)
         return tuple((each.opname, each.argval) for each in deeds)
+
+    def _run_that_leaves(self, values: int, end: int, allows: Callable[[int], bool]) -> range:
+        """The shortest before `end` that adds so many to the stack, or none if it can be entered
+        in its middle."""
+        for at in range(end - 1, -1, -1):
+            each = self.all[at]
+            if not allows(at):
+                break
+            values -= dis.stack_effect(each.opcode, each.arg)
+            if values == 0:
+                return range(at, end)
+            if each.is_jump_target:
+                break
+        return range(0)
 
     def _successors(self, at: int, jumps: Optional[bool]) -> Iterator[int]:
         if self._is_jump(at) and jumps is not False:

@@ -1,4 +1,4 @@
-"""Whether the functions that a loop's body can reach store anything outside their frames."""
+"""The functions and objects of a program that some of its names lead to."""
 
 from __future__ import annotations
 
@@ -6,8 +6,16 @@ import functools
 import os
 import sys
 import sysconfig
-from types import BuiltinMethodType, CodeType, FrameType, FunctionType, MethodType, ModuleType
-from typing import Callable, Iterable, Iterator, Mapping
+from types import (
+    BuiltinMethodType,
+    CodeType,
+    FrameType,
+    FunctionType,
+    MethodType,
+    ModuleType,
+    SimpleNamespace,
+)
+from typing import Callable, Collection, Iterable, Iterator, Mapping, Optional
 
 from polder.bytecode import CHANGING_CALLS, Code, code_of
 
@@ -40,50 +48,71 @@ def _stores(function: CodeType, test: Test) -> bool:
     )
 
 
-def _names_in(function: CodeType) -> Iterator[str]:
-    yield from function.co_names
-    for each in function.co_consts:
-        yield from _names_in(each) if isinstance(each, CodeType) else ()
+@functools.cache
+def _names_in(function: CodeType) -> set[str]:
+    code = code_of(function)
+    names = code.names_read(range(len(code.all))) & {*function.co_names}
+    return names.union(*(_names_in(each) for each in function.co_consts if type(each) is CodeType))
 
 
-class _Search:
-    """Looks up each name that it meets in each object that it meets, as any may be passed on."""
+class Search:
+    """Looks up each name that it meets in each object that it meets, as any may be passed on.
+    It does not follow the names in `closed` functions."""
 
-    def __init__(self, names: Iterable[str], frame: FrameType, test: Test):
+    def __init__(
+        self, names: Iterable[str], frames: list[FrameType], closed: Collection[CodeType] = ()
+    ):
         self._names = {*names, "__call__", "__enter__", "__exit__"}
-        self._spaces: list[Mapping[str, object]] = [frame.f_globals, frame.f_locals]
-        self._file = frame.f_code.co_filename
-        self._test = test
+        self._spaces: list[Mapping[str, object]] = [
+            space for frame in frames for space in (frame.f_globals, frame.f_locals)
+        ]
+        self._file = frames[0].f_code.co_filename
+        self._closed = closed
         self._seen: dict[int, object] = {}
-
-    def finds_store(self) -> bool:
-        while True:
+        self.functions: set[CodeType] = set()
+        count = -1
+        while len(self._seen) > count:
             count = len(self._seen)
-            found = [space[name] for space in self._spaces for name in self._names & space.keys()]
-            if any(map(self._visit, found)):
-                return True
-            if len(self._seen) == count:
-                return False
+            for _, value in self.named():
+                self._visit(value)
 
-    def _visit(self, value: object) -> bool:
+    def named(self) -> list[tuple[str, object]]:
+        spaces = {id(space): space for space in self._spaces}.values()
+        return [(name, space[name]) for space in spaces for name in self._names & space.keys()]
+
+    def objects(self) -> Iterable[object]:
+        return self._seen.values()
+
+    def finds_store(self, test: Test) -> bool:
+        """Whether the test holds somewhere in the functions."""
+        return any(_stores(function, test) for function in self.functions) or any(
+            value.__name__ in CHANGING_CALLS and isinstance(value.__self__, (list, set, dict))
+            for value in self.objects()
+            if type(value) is BuiltinMethodType
+        )
+
+    def storing_functions(self) -> set[CodeType]:
+        return {function for function in self.functions if _stores(function, Code.stores_outside)}
+
+    def _visit(self, value: object) -> None:
         if id(value) in self._seen:
-            return False
+            return
         self._seen[id(value)] = value
-        if isinstance(value, BuiltinMethodType):
-            return value.__name__ in CHANGING_CALLS and isinstance(
-                value.__self__, (list, set, dict)
-            )
         if isinstance(value, FunctionType) and _is_program(value.__code__.co_filename, self._file):
-            if _stores(value.__code__, self._test):
-                return True
+            if value.__code__ in self._closed:
+                return
+            self.functions.add(value.__code__)
             self._names.update(_names_in(value.__code__))
             self._spaces.append(value.__globals__)
         self._spaces += self._spaces_of(value)
-        return any(map(self._visit, _parts_of(value)))
+        for part in _parts_of(value):
+            self._visit(part)
 
     def _spaces_of(self, value: object) -> list[Mapping[str, object]]:
         if isinstance(value, ModuleType):
             return [vars(value)] if self._is_own(value) else []
+        if type(value) is SimpleNamespace:
+            return [vars(value)]
         kinds = (value if isinstance(value, type) else type(value)).__mro__
         own = [vars(kind) for kind in kinds if self._is_own(sys.modules.get(kind.__module__))]
         return [*own, getattr(value, "__dict__", {})] if own else []
@@ -96,6 +125,7 @@ class _Search:
 
 def _parts_of(value: object) -> Iterator[object]:
     if isinstance(value, FunctionType):
+        yield from (*(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).values())
         for cell in value.__closure__ or ():
             try:
                 yield cell.cell_contents
@@ -112,6 +142,10 @@ def _parts_of(value: object) -> Iterator[object]:
         yield from (item for item in items if not isinstance(item, (list, tuple, dict)))
 
 
-def any_stores(names: Iterable[str], frame: FrameType, test: Test) -> bool:
-    """Whether the test holds somewhere in a function that these names lead to from that frame."""
-    return _Search(names, frame, test).finds_store()
+def frames_from(frame: FrameType) -> list[FrameType]:
+    """That one, and those of the program that have called it."""
+    frames, file = [frame], frame.f_code.co_filename
+    caller: Optional[FrameType] = frame
+    while caller := caller and caller.f_back:
+        frames += [caller] if _is_program(caller.f_code.co_filename, file) else []
+    return frames

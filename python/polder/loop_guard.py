@@ -11,6 +11,7 @@ from typing import Iterator, Optional
 
 from polder import _core
 from polder.bytecode import code_of, doing
+from polder.containers import Containers
 from polder.statement import ForStatement, statement_at
 
 # As in polder/core.hpp.
@@ -38,6 +39,7 @@ class LoopGuard:
         # kept, or closing the generator would not drop what that holds.
         self._wrappers: dict[CodeType, ForStatement] = {}
         self._consumer: Optional[tuple[FrameType, ForStatement]] = None
+        self._containers: Optional[tuple[Containers, Containers]] = None
 
     def advancing(self) -> bool:
         """Returns whether it must hear of each further superstep, and of each call of Polder."""
@@ -59,11 +61,14 @@ class LoopGuard:
         frame, statement = self._consumer or [*_statements_from(sys._getframe(1))][-1]
         if number is None and self._worker.may_lack_exit():
             self._refuse_unknown_exit(sys._getframe(1))
+        if number is not None and (
+            self._worker.is_short_of_room() or self._worker.is_shown_other_cells()
+        ):
+            self._containers = statement.containers(frame)
         if self._is_direct and not statement.suspects:
             return
-        variables = {**frame.f_globals, **frame.f_locals}
-        within = [f"`{name}`" for name in statement.lost(variables, within=True)]
-        after = [f"`{name}`" for name in statement.lost(variables, within=False)]
+        within = [f"`{name}`" for name in statement.lost(frame, within=True)]
+        after = [f"`{name}`" for name in statement.lost(frame, within=False)]
         within += self._counting_wrappers(statement)
         lost = after if number is None else within if number > 0 else []
         file, line = frame.f_code.co_filename, frame.f_lineno
@@ -115,11 +120,29 @@ class LoopGuard:
         if statement and doing(frame) in ("POP_TOP", "FOR_ITER") and statement.holds(frame.f_lasti):
             if doing(frame) == "FOR_ITER":  # a wrapper has run out, before the body began
                 return _BREAK
-            is_plain = statement.is_plain_break(frame.f_lasti) and not statement.stores_on_leaving
-            if not is_plain or statement.stores_results(frame):
-                return _JUMP if statement.leaves_by_earlier_values(frame) else _JUMP_BY_STATES
-            return _BREAK_AFTER_CALLS if statement.may_store(frame) else _BREAK
+            return self._way_of_leaving(statement, frame)
         return None
+
+    def _way_of_leaving(self, statement: ForStatement, frame: FrameType) -> int:
+        """Bytecode does not tell a store into a view from one into another array. So where that
+        decides what is kept, those arrays are compared with how the loop found them."""
+        early = late = None
+        if self._containers:
+            early, late = self._containers
+            early.forget_unchanged()
+            late.forget_unchanged()
+        elif self._worker.is_short_of_room():  # which its own inner loops have used up
+            early, late = statement.containers(frame) or (None, None)
+        for containers in filter(None, (early, late)):
+            statement.forget_scratch(containers, frame)
+        if early:
+            if self._worker.is_shown_other_cells():
+                early.put_back()  # the first execution had left them as they were
+            return _JUMP
+        is_plain = statement.is_plain_break(frame.f_lasti) and not statement.stores_on_leaving
+        if late or not is_plain or statement.stores_results(frame):
+            return _JUMP if statement.leaves_by_earlier_values(frame) else _JUMP_BY_STATES
+        return _BREAK_AFTER_CALLS if statement.may_store(frame) else _BREAK
 
     def _refuse_unknown_exit(self, caller: FrameType) -> None:
         for frame, statement in _statements_from(caller):

@@ -5,10 +5,12 @@ from __future__ import annotations
 import functools
 from collections.abc import Mapping
 from types import CodeType, FrameType
-from typing import Collection
+from typing import Collection, Optional
 
 from polder.bytecode import LOADS, STORES, Code, code_of, drops_result
-from polder.callees import any_stores
+from polder.callees import Search, frames_from
+from polder.containers import Containers
+from polder.timings import Path, is_counted, timings
 from polder.uses import Key, Use, changes, reads
 
 _ATTRIBUTES = {"LOAD_METHOD", "LOAD_ATTR"}
@@ -58,6 +60,7 @@ class ForStatement:
         self._outlives = functools.cache(
             lambda name: code.reads_first(name, self.end) or name in grown and code.is_given(name)
         )
+        self._timings: Optional[set[Path]] = None
         self.suspects = sorted(
             name
             for name in self._rebound | grown | results
@@ -78,11 +81,23 @@ class ForStatement:
 
     def may_store(self, frame: FrameType) -> bool:
         """In a function that it calls, if only into a view."""
-        return any_stores(self._names_at(self._sound), frame, Code.stores_outside)
+        return self._search(self._sound, frame).finds_store(Code.stores_outside)
 
     def stores_results(self, frame: FrameType) -> bool:
         """Into an object or a global that its caller may read, also in a function that it calls."""
         return self._stores_results_at(self._sound, frame)
+
+    def containers(self, frame: FrameType) -> Optional[tuple[Containers, Containers]]:
+        """Those that the body can reach before a wait(), and after one. None if it has no exit."""
+        if not self._way_out - self._raising:
+            return None
+        early, late = self._before_waits, self._sound - self._before_waits
+        return Containers(self._search(early, frame)), Containers(self._search(late, frame))
+
+    def forget_scratch(self, containers: Containers, frame: FrameType) -> None:
+        if containers:
+            kernels = self._search(self._sound, frame).storing_functions()
+            containers.forget_scratch(self._search_outside(frame, kernels))
 
     def exit_may_matter(self, frame: FrameType) -> bool:
         """Whether it has a way out after which the program does otherwise than if it ran out."""
@@ -134,19 +149,29 @@ class ForStatement:
             for path in filled
         )
 
-    def lost(self, variables: dict[str, object], within: bool) -> list[str]:
-        """What would be wrong in `variables`, within the loop or after it, if supersteps were left
-        out."""
+    def lost(self, frame: FrameType, within: bool) -> list[str]:
+        """What would be wrong, within the loop or after it, if supersteps were left out."""
+        variables = {**frame.f_globals, **frame.f_locals}
         is_used = self._carried if within else self._outlives
         names = [name for name in self.suspects if name in variables and is_used(name)]
-        return sorted({part for name in names for part in self._changed(name, variables[name])})
+        uses = [use for name in names for use in self._changed(name, variables[name])]
+        if uses and self._timings is None:
+            functions = self._search_outside(frame, set()).functions
+            functions |= self._search(self._sound, frame).functions
+            functions |= {caller.f_code for caller in frames_from(frame)}
+            self._timings = {
+                path
+                for path in timings(self.code, self._body, variables)
+                if not is_counted(path[-1], map(code_of, functions))
+            }
+        return sorted({use.name() for use in uses if use.target not in (self._timings or ())})
 
-    def _changed(self, name: str, value: object) -> list[str]:
+    def _changed(self, name: str, value: object) -> list[Use]:
         if name in self._rebound:
-            return [name]
+            return [Use(self.head, (name,), "store")]
         uses = [use for use in self._growing + self._stores if use.path[0] == name]
         return [
-            use.name()
+            use
             for use in uses
             if use.can_change(value) and (use in self._growing or self._is_result(use, value))
         ]
@@ -168,8 +193,17 @@ class ForStatement:
             for at in ends - {self.head}
         )
 
-    def _names_at(self, places: set[int]) -> set[str]:
-        return {name for at in places if isinstance(name := self.code.all[at].argval, str)}
+    def _search(self, places: set[int], frame: FrameType) -> Search:
+        return Search(self.code.names_read(places), [frame])
+
+    def _search_outside(self, frame: FrameType, closed: set[CodeType]) -> Search:
+        """From the rest of the program, and from what the body does as it leaves."""
+        frames = frames_from(frame)
+        leaving = self._way_out - self._before_waits if self._waits else self._way_out
+        names = self.code.names_read(set(range(len(self.code.all))) - set(self._body) | leaving)
+        for code in (code_of(caller.f_code) for caller in frames[1:]):
+            names |= code.names_read(range(len(code.all)))
+        return Search(names, frames, {frame.f_code, *closed})
 
     def _may_escape(self, use: Use) -> bool:
         """A variable of the body that is only indexed is taken for a view."""
@@ -186,7 +220,7 @@ class ForStatement:
                 for use in self._uses
                 if use.at in places and not any(part.startswith("_") for part in use.path)
             )
-            or any_stores(self._names_at(places), frame, Code.stores_result)
+            or self._search(places, frame).finds_store(Code.stores_result)
         )
 
     def _read_afterwards(self) -> list[Use]:

@@ -48,7 +48,7 @@ class Use(NamedTuple):
     def can_change(self, variable: object) -> bool:
         """Polder's own objects have methods with the same names as a list's."""
         objects = self.objects(variable)
-        if self.how in ("store", "clear") and any(map(_is_file, objects)):
+        if self.how in ("store", "clear") and any(map(is_file, objects)):
             return False
         if _CALL in self.path:
             return isinstance(objects[-1], (*_CONTAINERS, np.ndarray))
@@ -62,7 +62,7 @@ def _part(owner: object, name: str) -> object:
     return inspect.getattr_static(owner, name, None)
 
 
-def _is_file(value: object) -> bool:
+def is_file(value: object) -> bool:
     """Then what is stored in it outlives a rollback."""
     if isinstance(value, np.memmap):
         return value.mode in ("r+", "w+")

@@ -571,3 +571,12 @@ void polder::core::describe_next_element(Worker& worker, std::string description
 bool polder::core::may_lack_exit(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).supersteps_.may_lack_exit();
 }
+
+bool polder::core::is_short_of_room(Worker& worker) {
+  const worker::LoopStack& loops = dynamic_cast<worker::Worker&>(worker).loops_;
+  return !loops.reentering() && !loops.has_room_for_exit();
+}
+
+bool polder::core::is_shown_other_cells(Worker& worker) {
+  return dynamic_cast<worker::Worker&>(worker).loops_.in_reprise_with_gap();
+}

@@ -93,6 +93,8 @@ class Worker : public core::Worker {
  private:
   friend void core::describe_next_element(core::Worker& worker, std::string description);
   friend bool core::may_lack_exit(core::Worker& worker);
+  friend bool core::is_short_of_room(core::Worker& worker);
+  friend bool core::is_shown_other_cells(core::Worker& worker);
 
   enum class Status : std::uint8_t { kRunning, kObserving, kAbandoned, kFinished, kFailed };
 

@@ -16,12 +16,13 @@ from local_cluster import SANITIZER, program, run
 SHAPES = [("4", 3), ("2x3", 6), ("3x4", 9), ("2x2x3", 12), ("2x5", 8), ("2x1x2x3", 12)]
 
 
-def start_random_program(start_job, seed, *options):
+def start_random_program(start_job, seed, *options, **settings):
     """The program checks every read against a serial interpreter, which also gives its output."""
     shape, machines = SHAPES[seed % len(SHAPES)]
     command = [program("polder-random-program"), seed, *options]
     expected = run(*command, "--expected-output", shape).stdout.splitlines()
-    return start_job(f"--shape {shape} --local {machines} --spares 1", *command), expected
+    flags = f"--shape {shape} --local {machines} --spares 1"
+    return start_job(flags, *command, **settings), expected
 
 
 def check_through_crashes(start_job, seed, crash_after, *options):
@@ -57,13 +58,31 @@ def test_layouts_change_through_crashes(start_job, seed):
 def test_zarr_frames_are_right_through_crashes(start_job, tmp_path, seed, options):
     options = *options, "--store", tmp_path / "out.zarr"
     check_through_crashes(start_job, seed, (0.3, 0.8), *options)
+    check_store(tmp_path / "out.zarr", seed, *options)
+
+
+def check_store(store, seed, *options):
     command = program("polder-random-program"), seed, *options, "--supersteps", 120, "--list-stored"
     listing = run(*command, "--expected-output", SHAPES[seed % len(SHAPES)][0]).stdout.splitlines()
     assert listing
     for name, *expected in map(str.split, listing):
-        frames = zarr.open_array(tmp_path / "out.zarr" / name, mode="r")[...]
+        frames = zarr.open_array(store / name, mode="r")[...]
         cells = [int.from_bytes(cell.tobytes(), "little") for cell in frames.flat]
         assert cells == [int(bits) for bits in expected], name
+
+
+@pytest.mark.parametrize("seed", [138, 139])
+def test_random_programs_are_right_through_a_resume(start_job, tmp_path, seed):
+    features = "--relayout", "--store", tmp_path / "out.zarr"
+    options = *features, "--supersteps", 120, "--pause-ms", 20
+    job, expected = start_random_program(start_job, seed, *options)
+    job.wait_for_superstep(10)
+    run(program("polder"), "stop", "--dir", job.directory)
+    first = job.finish()
+    assert first.status == 75, first.stderr
+    rest = start_random_program(start_job, seed, *options, directory=job.directory)[0].finish()
+    assert rest.status == 0 and (first.stdout + rest.stdout).splitlines() == expected, rest.stderr
+    check_store(tmp_path / "out.zarr", seed, *features)
 
 
 def test_crashes_in_the_middle_of_moves(start_job, tmp_path):

@@ -37,6 +37,13 @@ def stop_and_resume(start_job, tmp_path):
     return play
 
 
+def check(folder, body):
+    variables = [f"{name}={value}" for name, value in PYTHON_ENV.items()]
+    command = program("polder"), "check", "--shape", 1, "--rollbacks", 1, "--"
+    result = run("env", *variables, *command, *script(folder, body))
+    assert result.status == 0, result
+
+
 def test_loops_are_left_the_same_way_after_a_resume(stop_and_resume):
     body = """
         cells = job.array("cells", 2**18, np.float64, access=polder.Access.CLOSED)
@@ -241,10 +248,83 @@ def test_what_an_exit_stores_outlasts_many_calls(tmp_path, before, after):
             pass
         assert total == 36
     """
-    variables = [f"{name}={value}" for name, value in PYTHON_ENV.items()]
-    check = program("polder"), "check", "--shape", 1, "--rollbacks", 1, "--"
-    result = run("env", *variables, *check, *script(tmp_path, body))
-    assert result.status == 0, result
+    check(tmp_path, body)
+
+
+@pytest.mark.parametrize(
+    "before, after, total",
+    [
+        ("store(out, cells[0])", "if not step.number: break", 36),
+        ("store(out, cells[0])", "return 1", 36),
+        ("pass", "if store(out, step.get(count)): break", 36),
+        ("store(table[0], cells[0])", "break", 36),
+        ("store(record.rows[0], cells[0])", "break", 36),
+        ("note(cells[0])", "break", 36),
+        ("row = out[:]; row[0] = cells[0]", "break", 36),
+        ("store(out, cells[0] - step.get(count))", "return 1", 0),
+    ],
+)
+def test_what_a_function_stores_into_an_array_outlasts_many_calls(tmp_path, before, after, total):
+    """In the last case the first run changes nothing, and so only one on other cells would."""
+    body = f"""
+        import types
+        array, count = job.array("array", 1, np.int64), job.state("count", np.int64)
+        table, record = np.zeros((8, 1), int), types.SimpleNamespace(rows=[[0]])
+
+        def store(into, value):
+            into[0] = int(value)
+            return True
+
+        def note(value, into=table[1]):
+            np.add(value, 0, out=into)
+
+        def solve(out):
+            for step in job.supersteps():
+                cells = step.update(array)
+                cells += 1
+                step.set(count, step.get(count) + 1)
+                {before}
+                step.wait()
+                {after}
+
+        total = 0
+        for call in range(8):
+            solve(out := np.zeros(1, int))
+            total += out[0] + table.sum() + record.rows[0][0]
+        for step in job.supersteps(5):
+            pass
+        assert total == {total}
+    """
+    check(tmp_path, body)
+
+
+def test_scratch_arrays_and_constants_let_a_solver_be_called_without_end(run_script):
+    body = """
+        cells = job.array("cells", 2**20, np.int64)
+
+        class Solver:
+            def __init__(self, weights):
+                self.weights, self.scratch = weights, np.zeros(1, int)
+
+            def kernel(self, view, more):
+                np.add(view[:1], self.weights, out=self.scratch)
+                more[:] = self.scratch
+                view[:] = more[0]
+
+            def solve(self, more):
+                for step in job.supersteps():
+                    self.kernel(step.update(cells), more)
+                    step.wait()
+                    return step.number
+
+        weights, _more = np.ones(1, int), np.zeros(1, int)
+        solver = Solver(weights)
+        for call in range(90):
+            solver.solve(_more)
+        job.print(job.get(cells, 7), weights)
+    """
+    result = run_script(body, "1")
+    assert (result.status, result.stdout) == (0, "90 [1]\n"), result.stderr
 
 
 def test_too_many_returns_of_cells_are_refused_without_a_crash(run_script):
@@ -398,6 +478,29 @@ def test_a_resume_refuses_a_variable_that_it_has_lost(stop_and_resume, kind):
     assert result.status == 1 and "program.py:6 changes `total`" in result.stderr
 
 
+def test_timings_on_an_object_do_not_stop_a_resume(stop_and_resume):
+    body = """
+        import time
+        count = job.state("count", np.int64)
+
+        class Model:
+            def __init__(self):
+                self.timings, self.busy = [], 0.0
+
+            def run(self):
+                for step in job.supersteps(3):
+                    start = time.perf_counter()
+                    step.set(count, step.get(count) + 1)
+                    self.timings.append(time.perf_counter() - start)
+                    self.busy += time.perf_counter() - start
+
+        Model().run()
+    """
+    result = stop_and_resume(body + HOLD + "        job.print(job.get(count))")
+    assert (result.status, result.stdout) == (0, "3\n3\n"), result.stderr
+    assert "Warning" not in result.stderr
+
+
 def test_a_global_that_only_a_function_reads_is_named(tmp_path):
     body = """
         def value():
@@ -420,6 +523,8 @@ def test_a_global_that_only_a_function_reads_is_named(tmp_path):
 
 CELLS = "a = job.array('a', 4, np.int64); x = lambda step: step.update(a)"
 MAPPED = "import tempfile; x = np.memmap(tempfile.TemporaryFile(), mode='w+', shape=2)"
+TIMED = "import time; x = lambda: 0; x.all = []; x.sum = x.time = y = 0; x.now = lambda: 1"
+SPAN = "start = time.perf_counter(); span = time.perf_counter() - start; "
 TWICE = """if {}: x = step.number
                 if {}: print(x)"""
 
@@ -437,6 +542,17 @@ TWICE = """if {}: x = step.number
         ("x = lambda: 0; x.time = 0", "step in LOOP", "x.time = x.time + 1", "", "`x.time`"),
         ("x = lambda: 0; x.all = []", "step in LOOP", "x.all.append(1)", "", "`x.all`"),
         ("x = lambda: 0; x._all = []", "step in LOOP", "x._all.append(1)", "", None),
+        (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "sum(x.all) / len(x.all)", None),
+        (TIMED, "step in LOOP", SPAN + "x.sum += 1000 * span; y += span", "x.sum, y", None),
+        (TIMED, "step in LOOP", SPAN + "x.sum += span; x.time += 1", "", "`x.time`"),
+        (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "len(x.all)", "`x.all`"),
+        (TIMED, "step in LOOP", SPAN + "x.all.append((span, step.number))", "", "`x.all`"),
+        (TIMED, "step in LOOP", SPAN + "x.all.append(span); x.all.append(1)", "", "`x.all`"),
+        (TIMED, "step in LOOP", SPAN + "x.all or print(1); x.all.append(span)", "", "`x.all`"),
+        (TIMED, "step in LOOP", "x.sum += x.now()", "", "`x.sum`"),
+        (TIMED, "step in LOOP", "x.sum += step.observe(time.time)", "", "`x.sum`"),
+        (TIMED, "step in LOOP", "x.time, now = 1, time.time(); x.sum += x.time", "", "`x.sum`"),
+        (TIMED, "step in LOOP", "y = time.time()", "print(y)", "`y`"),
         ("x = [0]", "step in LOOP", "x[0] = x[0] + 1", "", "`x`"),
         ("x = lambda: 0", "step in LOOP", "x.sum = 0; x.sum += 1", "", None),
         ("x = np.zeros(2)", "step in LOOP", "x[1] = 1; x[0] = x[1]", "", None),

@@ -6,5 +6,8 @@ configure_file(veteran.cpp moved.cpp COPYONLY)
 add_executable(veteran-moved ${CMAKE_CURRENT_BINARY_DIR}/moved.cpp)
 target_link_libraries(veteran-moved PRIVATE polder::polder)
 
+add_executable(settler settler.cpp)
+target_link_libraries(settler PRIVATE polder::polder)
+
 add_library(slow_reads SHARED slow_reads.cpp)
 set_target_properties(slow_reads PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)

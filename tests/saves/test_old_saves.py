@@ -130,3 +130,15 @@ def test_a_save_without_exits_is_refused_where_one_matters(start_job, tmp_path, 
         assert result.status == 1 and "ran out or was left early" in result.stderr, result
         result = resume(("break", "return True", f"found = {CALL}")).finish()
     assert (result.status, result.stdout) == (0, "400\n"), result.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="upgraded-save-forgets-a-return-and-answers-wrongly"
+)
+def test_a_save_without_exits_gives_no_wrong_result_in_cpp(start_job, tmp_path):
+    directory = shutil.copytree(Path(__file__).parent / "python-cd084d8/job", tmp_path / "job")
+    (tmp_path / "model.py").touch()  # the save names it as an argument
+    options, prefix = "--shape 1 --accept-changed-program", ["env", "-C", str(tmp_path)]
+    job = start_job(options, program("settler"), "model.py", directory=directory, prefix=prefix)
+    result = job.finish()
+    assert result.stdout in ("400\n", ""), result.stderr

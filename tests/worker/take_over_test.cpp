@@ -2,6 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "hub.hpp"
+#include "model/codec.hpp"
+#include "model/spaces.hpp"
+#include "worker/saves/chain_builder.hpp"
 
 namespace polder::testing {
 namespace {
@@ -168,6 +171,50 @@ TEST(TakeOver, RunsNoTransferBeforeTheFirstLoop) {
     for (auto& step : job.once()) step.put(to, 0, 7);
   };
   EXPECT_EQ(succeed(old, heir), "");
+}
+
+// cd084d8 began a take-over with idle supersteps, and noted their number beside the predecessor.
+// Here a program plays them, and its saves get that note.
+TEST(TakeOver, RunsNoTransferInTheIdleRoundsOfAnEarlierRelease) {
+  constexpr Index kIdle = 5;
+  core::Predecessor predecessor;
+  Index moves = kIdle;  // that the save has
+  const auto heir = [&](bool plays_idle) -> Program {
+    return [&, plays_idle](Job& job) {
+      predecessor = job.take_over("mark").value();
+      const auto mark = job.inherit(job.array<int>("mark", {10}));
+      job.transfer(0, mark.part({0, 9}), mark.part({1, 10}));
+      core::Iteration at;
+      if (plays_idle) at = job.untyped().open_loop(0, kIdle, {"take_over", 0});
+      while (at.step != core::StepId{})
+        at = job.untyped().end_superstep(at.step, core::Ending::kNext);
+      for (auto& step : job.once()) {
+        const std::vector<int> cells = step.get_box(mark, job.bounds(mark));
+        EXPECT_EQ(std::ranges::count(cells, 7), 1 + moves);
+      }
+    };
+  };
+  Hub old("1");
+  ASSERT_EQ(old.run([](Job& job) {
+    const auto mark = job.array<int>("mark", {10});
+    for (auto& step : job.once()) step.put(mark, 0, 7);
+  }),
+            "");
+  Hub earlier("1");
+  earlier.origins = {old.workers[0].saves.back().state};
+  ASSERT_EQ(earlier.run(heir(true)), "");
+
+  for (moves = 1; moves <= kIdle; ++moves) {
+    Hub hub("1");
+    hub.origins = {earlier.workers[0].saves.at(moves - 1).state};
+    Chain& chain = hub.origins[0].at(space_id(SpaceKind::kControl));
+    std::string control = load_string(chain);
+    const auto note = [&](Index idle) { return encode(std::pair(predecessor, idle)).header; };
+    control.replace(control.find(note(0)), note(0).size(), note(kIdle));
+    store_string(chain, control, heap());
+    EXPECT_EQ(hub.run(heir(false)), "");
+    for (const auto& save : hub.workers[0].saves) EXPECT_EQ(hub.replay({}, save, heir(false)), "");
+  }
 }
 
 }  // namespace

@@ -116,8 +116,8 @@ bool LoopStack::enter_if_open(std::string site) {
 }
 
 bool LoopStack::end_reprise(Ending ending) {
-  const bool has_gap = reprises_.back().exit.has_gap;
-  if (has_gap && (ending == Ending::kNext || journal().has_wait_after(way_in_->place))) {
+  if (in_reprise_with_gap() &&
+      (ending == Ending::kNext || journal().has_wait_after(way_in_->place))) {
     throw UsageError(
         "the program has hidden state: on the way back in, this superstep did not leave its loop "
         "as "
@@ -131,12 +131,14 @@ bool LoopStack::end_reprise(Ending ending) {
   return enter_if_open(std::move(site));
 }
 
+bool LoopStack::has_room_for_exit() const {
+  const auto is_spent = [](const LoopFrame& frame) { return frame.exits.is_spent(); };
+  return sights_.size() <= kMaxDeclarations / 2 && std::ranges::none_of(frames_, is_spent);
+}
+
 LoopStack::Keeping LoopStack::keeping(Ending ending) const {
   if (ending == Ending::kNext || ending == Ending::kBreak) return Keeping::kNothing;
-  const auto is_spent = [](const LoopFrame& frame) { return frame.exits.is_spent(); };
-  const bool has_room =
-      sights_.size() <= kMaxDeclarations / 2 && std::ranges::none_of(frames_, is_spent);
-  if (has_room || ending == Ending::kJump) return Keeping::kAll;
+  if (has_room_for_exit() || ending == Ending::kJump) return Keeping::kAll;
   if (ending == Ending::kBreakAfterCalls) return Keeping::kNothing;
   return frames_.back().journal.has_viewed_since_wait() ? Keeping::kAll : Keeping::kSinceWait;
 }
@@ -160,7 +162,8 @@ void LoopStack::record_exit(Keeping keeping) {
     throw UsageError(
         "so many loops have been left early, with no superstep ending around them, that a rollback "
         "could not show each its cells again. Call this loop from the supersteps of an outer one, "
-        "as in `for (auto& time : job.supersteps(count))`, and keep its result in a state");
+        "as in `for (auto& time : job.supersteps(count))`, and keep its result in a state. In "
+        "Python, start the name of a scratch array with `_`");
   }
   Encoder record;
   record(exit, frame);

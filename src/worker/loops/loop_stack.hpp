@@ -51,12 +51,14 @@ class LoopStack {
   void reenter(std::vector<LoopFrame> saved, bool same_edition);
   bool reentering() const { return way_in_.has_value(); }
   bool in_reprise() const { return !reprises_.empty(); }
+  bool in_reprise_with_gap() const { return in_reprise() && reprises_.back().exit.has_gap; }
   void require_arrived() const;
   std::vector<LoopFrame> start_afresh();  // instead, and returns the saved frames
 
   // Whether the loop has a frame, which is then the innermost. A finished loop has none.
   bool open(Level level, Index count, core::Site site);
   bool end_reprise(core::Ending ending);  // the same, for the loop of the reprise
+  bool has_room_for_exit() const;
   Keeping keeping(core::Ending ending) const;
   void advance(core::Ending ending, Keeping keeping);  // the innermost loop, to its next superstep
   core::Iteration yield();  // that superstep; or closes the loop, if it has no more

@@ -110,7 +110,7 @@ void CopyCheck::on_effect(Agent& agent, Effect& effect) {
     }
   }
   const auto* write = std::get_if<effect::WriteRecord>(&effect);
-  if (write && !write->record.seats.empty()) require_copies(agent, write->record.job_save);
+  if (write) require_copies(agent, write->record.job_save);
   const auto* tell = std::get_if<effect::TellWorker>(&effect);
   const auto* start = tell ? std::get_if<to_worker::Start>(&tell->message) : nullptr;
   if (start) check_start(agent, *start);
@@ -228,8 +228,8 @@ CopyCheck::Copies CopyCheck::room_for_copies(const std::vector<PodStatus>& pods)
     std::set<std::string_view> domains;
     std::set<MachineId> machines;
     for (const std::size_t either : {pod, (pod + 1) % pods_.size()}) {
-      const PodView& known = pods.at(either).view;
-      const PodView& view = known.seats.empty() ? ledger_.view(static_cast<Pod>(either)) : known;
+      const bool is_known = !pods.empty() && !pods.at(either).view.seats.empty();
+      const PodView& view = is_known ? pods[either].view : ledger_.view(static_cast<Pod>(either));
       for (const Member& member : view.seats) {
         domains.insert(world_.agent(member.id).host().domain);
         machines.insert(member.id);

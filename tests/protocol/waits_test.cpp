@@ -107,5 +107,28 @@ TEST_F(ACopy, StallsIfItsOffersAreLost) {
   EXPECT_GT(longest_stall_, 1min);
 }
 
+// m0 asks m1 for a minute, and keeps hearing from it, as from a relay.
+std::vector<MachineId> left_unanswered(bool do_they_arrive) {
+  const Settings settings{.shape = Shape::parse("1x3"), .machines = 3};
+  Context asker{settings, machine(0), Time{} + 1h, heap()};
+  Context other{settings, machine(1), Time{} + 1h, heap()};
+  const auto carry = [](Context& from, Context& to) {
+    for (const Effect& effect : std::exchange(from.effects, {}))
+      to.post.accept(unseal(std::get<effect::Transmit>(effect).frame));
+  };
+  for (const Time end = asker.now + 1min; asker.now < end; other.now = asker.now += kHeartbeat) {
+    asker.post.ask(other.self, Pulse{});
+    if (do_they_arrive) carry(asker, other);
+    other.post.send(asker.self, Bundle{});
+    carry(other, asker);
+  }
+  return asker.post.unanswered_for(50s);
+}
+
+TEST(AQuestion, IsUnansweredIfItIsLostAlthoughThePeerIsHeard) {
+  EXPECT_EQ(left_unanswered(false), std::vector{machine(1).id});
+  EXPECT_TRUE(left_unanswered(true).empty());
+}
+
 }  // namespace
 }  // namespace polder

@@ -74,6 +74,8 @@ void Post::ask(const Contact& to, LetterBody message) {
   }
   receiver.was_asked_directly = receiver.was_asked_directly || !to.via;
   receiver.last_asked = now_;
+  // Its other letters show that it lives, but only the reply shows that it hears this machine.
+  if (!to.via && heard_within(to.id, kQuestionDropped)) waits_.repeat(to, {Wait::Kind::kPulse});
 }
 
 void Post::follow_up(const std::function<bool(MachineId)>& matters) {
@@ -112,6 +114,8 @@ bool Post::accept(const Letter& letter) {
 
 // Nobody asks for a standing message, so other letters tell that one more has been lost.
 void Post::note_progress(Peer& sender, const Letter& letter) {
+  if (!letter.from.via && std::holds_alternative<Pulse>(letter.message))
+    waits_.settle(letter.from.id, {Wait::Kind::kPulse});
   if (is_standing(letter.message)) {
     sender.standing_heard = std::max(sender.standing_heard, letter.sequence);
   } else if (letter.last_standing > std::max(sender.standing_heard, sender.standing_missed)) {
@@ -175,7 +179,8 @@ Duration Post::unanswered(MachineId id) const {
 }
 
 std::vector<MachineId> Post::unanswered_for(Duration span) const {
-  std::vector<MachineId> silent;
+  // One that hears nobody finds that out first, and leaves so that it can be replaced.
+  std::vector<MachineId> silent = waits_.deaf_for(span + kQuestionLapses);
   for (const auto& [id, peer] : peers_) {
     if (peer.first_asked && peer.last_asked - *peer.first_asked > span) silent.push_back(id);
   }

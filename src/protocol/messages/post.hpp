@@ -63,7 +63,7 @@ class Post {
   Duration silence(MachineId id) const;  // since it began to owe one, until that question lapses
   // For how long the machine has been asked again and again without an answer.
   Duration unanswered(MachineId id) const;
-  std::vector<MachineId> unanswered_for(Duration span) const;
+  std::vector<MachineId> unanswered_for(Duration span) const;  // also if it says other things
 
   void forget_idle_peers();
 

@@ -28,9 +28,14 @@ Wait Wait::for_copy(Kind kind, const Item& item, std::size_t pieces_held) {
 }
 
 std::string_view name_of(Wait::Kind kind) {
-  constexpr std::array kNames{"the workers' messages", "a boundary's tally",   "a read",
-                              "the offer of a copy",   "the pieces of a copy", "observed values",
-                              "orders or reports"};
+  constexpr std::array kNames{"the workers' messages",
+                              "a boundary's tally",
+                              "a read",
+                              "the offer of a copy",
+                              "the pieces of a copy",
+                              "observed values",
+                              "orders or reports",
+                              "a question"};
   return kNames.at(index(kind));
 }
 
@@ -61,9 +66,19 @@ std::vector<Waits::Stall> Waits::stalls(Duration cut_off) {
   std::vector<Stall> stalls;
   for (const auto& [key, repeats] : waits_) {
     const Duration length = repeats.last - repeats.first;
-    if (length > kShortestStall) stalls.push_back({repeats.peer, key.second.kind, length});
+    if (length > kShortestStall && key.second.kind != Wait::Kind::kPulse)
+      stalls.push_back({repeats.peer, key.second.kind, length});
   }
   return stalls;
+}
+
+std::vector<MachineId> Waits::deaf_for(Duration span) const {
+  std::vector<MachineId> deaf;
+  for (const auto& [key, repeats] : waits_) {
+    if (key.second.kind == Wait::Kind::kPulse && repeats.last - repeats.first > span)
+      deaf.push_back(key.first);
+  }
+  return deaf;
 }
 
 }  // namespace polder

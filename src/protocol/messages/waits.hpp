@@ -15,7 +15,16 @@ namespace polder {
 // Something that is ready at one end of a link, and wanted at the other. No wait for a worker is
 // one.
 struct Wait {
-  enum class Kind : std::uint8_t { kBatch, kCount, kRead, kOffer, kPieces, kLog, kStanding };
+  enum class Kind : std::uint8_t {
+    kBatch,
+    kCount,
+    kRead,
+    kOffer,
+    kPieces,
+    kLog,
+    kStanding,
+    kPulse
+  };
 
   Kind kind{};
   std::array<std::uint64_t, 5> name{};  // a wait that has come further has another
@@ -50,6 +59,8 @@ class Waits {
 
   // The waits that have been repeated for a while without progress.
   std::vector<Stall> stalls(Duration cut_off);
+  // Those of kPulse are not among them. Their peers hear nothing at all from this machine.
+  std::vector<MachineId> deaf_for(Duration span) const;
 
  private:
   struct Repeats {

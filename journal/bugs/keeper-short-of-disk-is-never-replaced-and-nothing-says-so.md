@@ -14,8 +14,9 @@ take a working machine from an unprotected pod.
 
 **Cost.** About 10 s without protection, and up to three changes of members. The mark lasts as long as the agent's identity.
 
-**Left.** Where no three other seated machines can keep the store, as in a single pod of three, the machine is invited ever more rarely until it has room. The pod is not `protected` meanwhile.
-A spare could take its seat, as for a slow machine. That was not tried. `test_a_spare_replaces_a_keeper_that_cannot_start_in_one_pod_of_three` marks it.
+Where no three other seated machines can keep the store, as in a single pod of three, a spare takes the machine's seat in a planned move, with no rollback.
+It returns as a spare. The spares may lack room too, so the pod waits four times as long after each machine that was found unfit. With no spare, the machine
+is invited ever more rarely until it has room, and the pod is not `protected`.
 
-**Test.** `test_a_keeper_that_cannot_start_is_passed_over` in `tests/cli/test_host_limits.py`, `Roster.PassesOverUnfitKeepersWhileThereAreThreeOthers`,
+**Test.** `test_a_keeper_that_cannot_start_is_passed_over` and `test_a_spare_replaces_a_keeper_that_cannot_start_in_one_pod_of_three` in `tests/cli/test_host_limits.py`, `Roster.PassesOverUnfitKeepersWhileThereAreThreeOthers`,
 and `Patience.ANewKeeperThatCannotStartSaysWhy`.

@@ -82,7 +82,6 @@ def test_a_keeper_that_cannot_start_is_passed_over(start_job, with_etcd, tmp_pat
     job.wait_for_superstep(status["superstep"] + 10)
 
 
-@pytest.mark.xfail(strict=True, reason="keeper-short-of-disk-is-never-replaced-and-nothing-says-so")
 def test_a_spare_replaces_a_keeper_that_cannot_start_in_one_pod_of_three(
     start_job, with_etcd, tmp_path
 ):
@@ -101,6 +100,11 @@ def test_a_spare_replaces_a_keeper_that_cannot_start_in_one_pod_of_three(
     crash(members(status, 0)[2:])
     wait_until(lambda: "unfit" in [event["kind"] for event in job.events()], "the verdict")
     wait_until(lambda: job.status()["pods"][0]["protected"], "another keeper", 20)
+    status = job.status()
+    assert rollbacks(status) == [1]
+    crash(members(status, 0)[:1])
+    status = job.wait_for(lambda now: rollbacks(now) == [2])
+    job.wait_for_superstep(status["superstep"] + 10)
 
 
 def test_a_disk_that_is_too_small_for_etcd_is_named(start_job, tmp_path):

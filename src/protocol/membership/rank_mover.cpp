@@ -1,6 +1,13 @@
 #include "protocol/membership/rank_mover.hpp"
 
+#include <algorithm>
+
 namespace polder {
+namespace {
+
+constexpr std::size_t kMostRefitsThatCount = 6;
+
+}  // namespace
 
 void RankMover::think(const Save& base, bool has_printed_all) {
   std::optional<Change> change = needed_move();
@@ -9,6 +16,7 @@ void RankMover::think(const Save& base, bool has_printed_all) {
   const Duration waited =
       change && change->drained ? leader_.reports().of(*change->drained).draining_for : Duration();
   if (!change) change = wider_seating();
+  if (!change) change = fitter_seating();
   if (!change) change = faster_seating();
   leader_.scheduler().set_moving(change ? std::optional(move) : std::nullopt, waited);
   const bool is_ready = !leader_.is_running() || leader_.scheduler().is_ready_to_move();
@@ -37,6 +45,26 @@ std::optional<Change> RankMover::wider_seating() {
   const Change change{.drained = *std::find_if(machines_.rbegin(), machines_.rend(), is_doubled)};
   const bool helps = leader_.is_settled() && view_changer_.domains_after(change) > domains_;
   return widening_.held(context_.now, helps) > kDeference ? std::optional(change) : std::nullopt;
+}
+
+// An unfit machine stays a keeper only if no other seated one can be. The spares may be unfit too,
+// so each machine that was found so makes the pod wait four times as long.
+std::optional<Change> RankMover::fitter_seating() {
+  const std::set<MachineId>& unfit = context_.roster->unfit_keepers();
+  if (unfit.empty()) return std::nullopt;
+  const std::vector<Member> keepers = context_.roster->keepers();
+  const auto found = std::ranges::find_if(keepers, [&](const Member& keeper) {
+    return unfit.contains(keeper.id) && includes(machines_, keeper.id);
+  });
+  if (found == keepers.end()) return std::nullopt;
+  view_changer_.scout(10 * kHeartbeat);
+  const Change change{.drained = *found};
+  const bool helps =
+      view_changer_.does_the_store_answer() && view_changer_.would_leave_it_whole(change);
+  const Duration patience =
+      kDeference * (1 << 2 * std::min(unfit.size() - 1, kMostRefitsThatCount));
+  const bool is_due = refitting_.held(context_.now, helps) > patience;
+  return is_due && leader_.can_move() ? std::optional(change) : std::nullopt;
 }
 
 // Only a pod that could lose a machine at any moment of the move makes one for speed.

@@ -1,5 +1,5 @@
 // Planned changes of view: ranks leave a machine that is draining, has too many, shares its
-// domain in a pod that lacks one, or is slow.
+// domain in a pod that lacks one, is needed as a keeper and cannot be one, or is slow.
 #pragma once
 
 #include "protocol/leaders/pod_leader.hpp"
@@ -26,6 +26,7 @@ class RankMover {
  private:
   std::optional<Change> needed_move();
   std::optional<Change> wider_seating();
+  std::optional<Change> fitter_seating();
   std::optional<Change> faster_seating();
 
   const Context& context_;
@@ -35,6 +36,7 @@ class RankMover {
   PodLeader& leader_;
   ViewChanger& view_changer_;
   ConditionTimer widening_;
+  ConditionTimer refitting_;
   DrainJudge drain_judge_;
   Stragglers stragglers_{context_, view_};
 };

@@ -55,6 +55,7 @@ class Roster {
   // Machines that are unfit count only if there are not three others.
   std::vector<Member> keepers() const;
   void set_unfit_keepers(std::set<MachineId> machines) { unfit_keepers_ = std::move(machines); }
+  const std::set<MachineId>& unfit_keepers() const { return unfit_keepers_; }
 
  private:
   std::vector<Member> keepers_without(const std::set<MachineId>& excluded) const;

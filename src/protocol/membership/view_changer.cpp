@@ -164,6 +164,10 @@ std::vector<Spare> ViewChanger::live_spares() const {
   return live;
 }
 
+bool ViewChanger::does_the_store_answer() const {
+  return context_.now - store_answered_ <= kLongestWaitToSwap;
+}
+
 // Slow spares come last. A swap takes only one that is much faster, and that no pod has needed.
 std::vector<Spare> ViewChanger::spares_for(const Change& change) const {
   std::vector<Spare> spares = live_spares();
@@ -171,7 +175,7 @@ std::vector<Spare> ViewChanger::spares_for(const Change& change) const {
     return context_.post.probe_time_of(spare.member.id);
   };
   if (change.swap) {
-    if (context_.now - store_answered_ > kLongestWaitToSwap) return {};
+    if (!does_the_store_answer()) return {};
     std::erase_if(spares, [&](const Spare& spare) {
       return spare.free < context_.settings.slow_after ||
              !is_much_slower(context_.post.probe_time_of(change.drained->id), probe_time_of(spare));

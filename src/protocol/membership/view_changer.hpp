@@ -45,6 +45,8 @@ class ViewChanger {
   }
   // With as many machines and domains, and with enough to go on if one of them is lost.
   bool would_leave_it_whole(const Change& change) const;
+  // While it scouts. Only then is a move made that the pod can do without.
+  bool does_the_store_answer() const;
 
   // Until this call, later views keep them.
   void release_former_members() { has_released_ = true; }

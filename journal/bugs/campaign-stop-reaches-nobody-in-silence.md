@@ -6,6 +6,6 @@
 
 **Cause.** 94c8489 made it ask one machine after another, and nothing followed the loop.
 
-**Fix.** It raises there.
+**Fix.** It raises there. It also takes 69 from a machine only if that run has had a cut, or was made to let that machine go.
 
-**Test.** `test_a_stop_that_no_machine_takes_is_an_error` in `tests/promises/test_fleets.py`.
+**Test.** `tests/promises/test_fleets.py`.

@@ -145,7 +145,7 @@ class Driver:
 
     def stop(self) -> None:
         self.faults.append(Fault("stop", EVERY_MACHINE, time.time(), beyond=True))
-        self.fleet.stop()
+        self.fleet.stop(self.faults)
         with contextlib.suppress(Stuck):
             self._wait_for(lambda: False)
         self._resume()

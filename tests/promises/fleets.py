@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from faults.disks import VolatileDisk
+from promises.history import Fault
 from promises.record import Recording, Setup
 
 MACHINES_PER_POD = 3
@@ -64,12 +65,18 @@ class Fleet(ABC):
     def running(self) -> bool:
         return any(recording.process.poll() is None for recording in self.recordings.values())
 
-    def stop(self) -> None:
-        """Asks further machines while the last one says that it could not reach the job."""
-        for live in (r for r in list(self.recordings.values()) if r.process.poll() is None):
+    def stop(self, faults: Iterable[Fault]) -> None:
+        """A machine may say that it could not reach the job only if this run has had a cut, or
+        has been made to let that machine go. Then the next one is asked."""
+        met = {(fault.kind, fault.machine) for fault in faults if fault.time > self._last_end}
+        was_cut = any(kind == "cut" for kind, _ in met)
+        for name, live in list(self.recordings.items()):
+            if live.process.poll() is not None:
+                continue
             command = [f"{self.setup.programs}/polder", "stop", f"--dir={live.directory}"]
             done = subprocess.run(command, capture_output=True)
-            if done.returncode != os.EX_UNAVAILABLE:
+            is_excused = was_cut or ("slow", name) in met or ("drain", name) in met
+            if done.returncode != os.EX_UNAVAILABLE or not is_excused:
                 return done.check_returncode()
         raise RuntimeError("no machine could reach the job to stop it")
 

@@ -275,6 +275,7 @@ class Schedule : Observer {
       require(reason.ends_with("--start-over") && !copies_.named_save_survives(),
               "a resume was wrongly refused: {}", reason);
       world_.settings.start_over = true;
+      world_.settings.former_job = job_;
       ++coverage_["lost every copy of a job save"];
     }
     return true;

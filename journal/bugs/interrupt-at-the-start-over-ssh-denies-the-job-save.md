@@ -6,10 +6,9 @@
 
 **Cause.** It went by the hosts' reports, and none had come.
 
-**Fix.** It also goes by the events in `--dir`, as a local launcher does.
+**Fix.** It also goes by the events in `--dir`, as a local launcher does. So does `polder status`, which had said that no job has run there.
+It gives the job save and the state `unknown`, since nothing was heard of the hosts.
 
 **Cost.** None.
-
-**Left.** `polder status` then says that no job has run there, until the next start.
 
 **Test.** `test_an_interrupted_start_names_the_job_save` in `tests/launch/test_delivery.py`.

@@ -11,6 +11,9 @@
 
 **Cost.** With no launcher in reach, one more synced write to the archive for each batch of lines.
 
-**Left.** With no archive, if the host that kept a run's last lines stays away from the resume, nothing tells that they are missing.
+**With no archive,** a host that kept a run's last lines could still stay away unnoticed, as only later lines showed a gap. The same held within one run.
+Now every disk's record has how many bytes its run has printed, and a finish tells all machines the sum. A relay passes that on when it takes a disk, and when
+its agent ends. The launcher holds it like a line of no length, so the gap shows, and the status is 1. If `--dir` is lost too, nothing knows what was printed.
 
-**Test.** `test_kept_lines_are_printed_wherever_the_job_goes_on` in `tests/launch/test_delivery.py`.
+**Test.** `test_kept_lines_are_printed_wherever_the_job_goes_on`, `test_kept_lines_that_are_away_with_their_host_fail_the_run` and
+`test_last_lines_that_are_lost_with_the_root_fail_the_run` in `tests/launch/test_delivery.py`.

@@ -16,4 +16,6 @@ The wait was first cut off after 2 s. We wrongly blamed that for a failure of th
 
 **Test.** `test_a_second_ctrl_c_repeats_no_line_however_slow_the_disks` in `tests/cli/test_resumed_lines.py`.
 
-**Left.** Over ssh the agents are still killed at once, so lines may repeat there.
+**Over ssh** the relay still killed at once. Now it lets a root write its record first. That root keeps the lines that have no receipt, so the next launcher gets them
+by their place, and drops those that had arrived. A stand-in that was killed behind a stalled reader also repeated part of its batch, so its mark now moves with each piece that a pipe takes.
+The tests are the two `test_a_second_ctrl_c_repeats_no_line*` in `tests/launch/test_delivery.py`.

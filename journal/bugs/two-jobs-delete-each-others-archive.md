@@ -8,8 +8,8 @@
 
 **Fix.** The lease of [resume-from-archive-runs-beside-the-old-job](resume-from-archive-runs-beside-the-old-job.md)
 refuses the second job. The root also reads the record before each write and deletion, and halts if it is no longer its
-own. `--start-over` discards an archive's job only if a disk has that job too, or if it has the same arguments and the
-disks have no other save.
+own. `--start-over` discards an archive's job only if a disk has that job too, or
+[if its `--dir` has run it](start-over-in-another-folder-wipes-a-jobs-own-disks.md).
 
 **Cost.** One more read of the archive's record for each write of it.
 

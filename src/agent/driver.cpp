@@ -477,6 +477,7 @@ void Driver::perform(effect::Exit effect) {
   if (ending_ && ending_->outcome != Outcome::kFinished) {
     self_.start_over = options_.settings.start_over;
     self_.own_job = options_.settings.own_job;
+    self_.former_job = options_.settings.former_job;
     const Superstep known = job() ? machine_->status().job_save : job_save_known_to(self_);
     ending_->job_save = std::max(ending_->job_save, known);
     // The far side of a cut has not heard of the stop, and may resume by itself.

@@ -9,6 +9,7 @@
 
 #include "agent/disk/lock.hpp"
 #include "agent/signals.hpp"
+#include "cli/status/history.hpp"
 #include "cli/status/page.hpp"
 #include "cli/status/status_json.hpp"
 #include "cli/status/status_text.hpp"
@@ -45,6 +46,15 @@ JobStatus require_job(const fs::path& directory) {
         job ? "To stop it, send SIGUSR1 to its `polder run`" : "This one can resume it"));
   }
   if (job) return std::move(*job);
+  // A start clears the reports away, and may end before any host has sent a new one.
+  if (fs::exists(directory / kMarkFile) && fs::exists(directory / kHistoryFile)) {
+    const Superstep saved = last_job_save(directory);
+    return {.state = JobState::kUnknown,
+            .ending = Ending{Outcome::kUnknown, "the last start here heard from no machine", saved},
+            .superstep = saved,
+            .saved = saved,
+            .job_save = saved};
+  }
   throw UsageError(
       fmt::format("no job has run in {}. Give the --dir of its `polder run`", directory.string()));
 }

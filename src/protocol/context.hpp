@@ -64,6 +64,10 @@ struct Context {
   void conclude(Outcome outcome, std::string reason) {
     if (!verdict) verdict = Ending{outcome, std::move(reason)};
   }
+  void conclude_finished() {
+    if (!verdict)
+      verdict = Ending{.outcome = Outcome::kFinished, .printed_bytes = decisions.printed_bytes};
+  }
   void conclude_apart(std::string reason) {
     if (verdict) return;
     verdict = {Outcome::kHalted, std::move(reason)};

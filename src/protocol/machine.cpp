@@ -40,6 +40,7 @@ class Machine::Parts {
     self_.machines = context_.settings.machines;
     self_.start_over = context_.settings.start_over;
     self_.own_job = context_.settings.own_job;
+    self_.former_job = context_.settings.former_job;
     context_.table_of = std::move(table_of);
   }
 

@@ -42,6 +42,8 @@ struct Settings {
   bool has_every_disk = false;          // all the job's disks are on this host, so none can be late
   // The job that this very command has run, or is to begin. `start_over` spares it.
   std::optional<JobId> own_job;
+  // One that the launcher's --dir has run. `start_over` discards it even if no disk has it.
+  std::optional<JobId> former_job;
   BarrierShape barrier;
   std::optional<std::size_t> watched_pods;       // overrides the function of that name
   std::optional<std::size_t> most_direct_seats;  // overrides the Router's own limit

@@ -20,7 +20,9 @@ class LineOrderTest : public testing::Test {
     EXPECT_TRUE(order.print(place, lines, write_));
   }
 
-  const WriteLines write_ = [this](std::string_view text) { return !(printed_ += text).empty(); };
+  const WriteLines write_ = [this](std::string_view text, const LineSink::OnPiece&) {
+    return !(printed_ += text).empty();
+  };
   const fs::path job_ = testing::TempDir() + "polder-lines-" + std::to_string(::getpid());
   std::string printed_;
 };

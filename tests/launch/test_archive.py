@@ -71,3 +71,21 @@ def test_the_save_of_another_dir_is_neither_discarded_nor_taken(
     ).finish()
     assert other.status == 2 and f"that of --dir {job.directory}" in other.stderr
     assert int(ticker.finish(start())[0]) >= saved
+
+
+def test_a_start_over_spares_a_save_in_an_archive_that_names_no_dir(
+    start_job, start, ticker, archive, tmp_path
+):
+    job = start("--save-every job=2")
+    saved = job.wait_for(lambda status: status["job_save"] > 0)["job_save"]
+    job.launcher.terminate()
+    assert job.finish().status == 75
+    (archive / ".polder-dir").unlink()  # as under --join, and in an earlier release
+    ticker.release()
+    (tmp_path / "tuesday").mkdir()
+    options = f"--shape 2x3 --local 6 --archive {archive} --start-over"
+    where = {"directory": tmp_path / "other", "prefix": ["env", "-C", tmp_path / "tuesday"]}
+    for _ in range(2):
+        other = start_job(options, *ticker.command, **where).finish()
+        assert other.status == 2 and "holds another job's save" in other.stderr
+    assert int(ticker.finish(start())[0]) >= saved

@@ -11,7 +11,7 @@ import pytest
 
 from lab import HEAD, Ssh, stand_in_of
 from launch.remote_processes import signal_relay
-from local_cluster import run, wait_until
+from local_cluster import program, run, wait_until
 from scripted import PYTHON_ENV, script
 
 
@@ -219,16 +219,85 @@ def test_kept_lines_are_printed_wherever_the_job_goes_on(lab, launch, start_job,
     assert (again.status, lines) == (0, ticker.LINES)
 
 
-@pytest.mark.xfail(strict=True, reason="resume-elsewhere-never-prints-the-kept-lines")
-def test_kept_lines_that_are_lost_with_their_host_fail_the_run(lab, launch, ticker):
+@pytest.mark.parametrize("ends_by", ["a finish", "a stop"])
+def test_kept_lines_that_are_away_with_their_host_fail_the_run(lab, launch, ticker, ends_by):
     first = launch()
     root = next(m["host"] for m in first.wait_for_superstep(3)["machines"] if m["root"])
     lose_launcher(first)
+    folder = lab.disk(root) / "job"
+    if ends_by == "a stop":
+        output = folder / "disk0/output"
+        wait_until(lambda: len(output.read_text()) > len(first.stdout) + 4, "lines with no receipt")
+        lab.run(root, program("polder"), "stop", "--dir", "job/disk0")
     ticker.release()
     wait_for_agents_to_end(lab)
-    shutil.rmtree(lab.disk(root) / "job")
+    hidden = folder.rename(folder.with_name("hidden"))
     again = launch().finish()
-    assert again.status != 0 or again.stdout.split()[-1:] == ticker.LINES[-1:]
+    assert again.status == 1 and f"`output` under {lab.work}/job" in again.stderr
+
+    shutil.rmtree(folder)
+    hidden.rename(folder)
+    assert "unread-output" in launch().finish().stderr
+    fetched = (first.directory / "unread-output").read_text()
+    assert set((first.stdout + fetched + again.stdout).split()) == set(ticker.LINES)
+
+
+def test_last_lines_that_are_lost_with_the_root_fail_the_run(lab, launch):
+    body = """
+        import os, time
+        for step in job.supersteps(1000):
+            if not os.path.exists(GATE + "2"):
+                time.sleep(0.1)
+            while step.number == 3 and not os.path.exists(GATE):
+                time.sleep(0.01)
+            if job.rank == 0 and step.number < 5:
+                step.print(step.number)
+    """.replace(
+        "GATE", repr(str(lab.shared / "gate"))
+    )
+    job = launch(
+        "--save-every",
+        "job=5",
+        command=script(lab.shared, body),
+        prefix=["env", f"PYTHONPATH={PYTHON_ENV['PYTHONPATH']}"],
+    )
+    root = next(machine for machine in job.wait_for_superstep(2)["machines"] if machine["root"])
+    signal_relay(lab, root["host"], "STOP")
+    (lab.shared / "gate").touch()
+    job.wait_for(lambda status: status["job_save"] > 5, "a save that counts them as printed")
+    lab.power_off(root["host"])
+    (lab.shared / "gate2").touch()
+    result = job.finish()
+    assert result.status == 1 and "some of its lines" in result.stderr
+
+
+def interrupt_twice(job):
+    job.launcher.send_signal(signal.SIGINT)
+    job.launcher.send_signal(signal.SIGUSR2)  # as a second one, which might merge with the first
+    assert job.finish().status == 75
+
+
+def test_a_second_ctrl_c_repeats_no_line(launch, ticker):
+    first = launch()
+    first.wait_for_superstep(3)
+    ticker.release()
+    wait_until(lambda: len(first.stdout.split()) > 20, "lines in quick succession")
+    interrupt_twice(first)
+    assert first.stdout.split() + ticker.finish(launch()) == ticker.LINES
+
+
+def test_a_second_ctrl_c_repeats_no_line_that_a_stalled_reader_has_taken(lab, launch):
+    pipe, command = lab.shared / "pipe", [program("chatter"), 40, 1000, 100]
+    os.mkfifo(pipe)
+    first = launch(command=command, prefix=["sh", "-c", f'exec "$@" > {pipe}', "-"])
+    with pipe.open() as reader:
+        text = reader.read(150_000)
+        first.wait_for_superstep(3)
+        interrupt_twice(first)
+        text += reader.read()
+    again = launch(command=command).finish()
+    numbers = [int(line.split()[0]) for line in (text + again.stdout).splitlines()]
+    assert again.status == 0 and len(numbers) == 40_000 and numbers == sorted(set(numbers))
 
 
 def test_an_interrupted_start_names_the_job_save(lab, ssh, launch):
@@ -243,6 +312,7 @@ def test_an_interrupted_start_names_the_job_save(lab, ssh, launch):
     wait_until(lambda: processes_with(second, "stand-in --dir"), "the logins")
     second.launcher.terminate()
     assert f"job save at superstep {saved}" in second.finish().stderr
+    assert second.status()["job_save"] == saved
 
 
 @pytest.mark.parametrize("loses_launcher", [False, True])
@@ -276,6 +346,17 @@ def test_an_agents_files_do_not_grow_with_what_is_passed_on(lab, launch, loses_l
         files = [(lab.disk(host) / "job/disk0" / name).stat() for host in "abc"]
         assert max(file.st_blocks * 512 for file in files) < mebibytes << 20
     assert max(file.st_size for file in files) > 1300 * 30_000
+
+
+def test_a_start_over_on_blank_hosts_discards_its_own_archived_save(lab, launch, ticker):
+    archive = ["--archive", str(lab.shared / "archive")]
+    first = launch(*archive)
+    first.wait_for_superstep(3)
+    first.launcher.terminate()
+    assert first.finish().status == 75
+    for host in "abc":
+        shutil.rmtree(lab.disk(host) / "job")
+    assert ticker.finish(launch(*archive, "--start-over")) == ticker.LINES
 
 
 def test_a_host_with_only_the_archives_mount_point_is_named(lab, launch):

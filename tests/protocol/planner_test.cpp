@@ -430,6 +430,19 @@ TEST_F(Planner, StartsOverWithoutTheArchiveOfAnotherJob) {
   EXPECT_THAT(refusal(), HasSubstr("holds another job's save"));
 }
 
+TEST_F(Planner, StartsOverFromBlankDisksOnlyIfTheLauncherHasRunTheArchivesJob) {
+  save_job_at(10);
+  volunteers[0].archived.record = volunteers[0].record;
+  for (Volunteer& disk : volunteers) {
+    disk.record.reset();
+    disk.files.clear();
+  }
+  start_over();
+  EXPECT_THAT(refusal(), HasSubstr("no disk here shows to be this job's"));
+  volunteers[0].former_job = kOldJob;
+  EXPECT_EQ(std::get<Plan>(draw()).retired, std::vector{kOldJob});
+}
+
 TEST_F(Planner, WaitsForMoreDisksIfTheseAreFromBeforeTheVoters) {
   save_job_at(10);
   EXPECT_TRUE(std::holds_alternative<Plan>(draw(0s)));

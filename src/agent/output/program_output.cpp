@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "agent/output/held_lines.hpp"
+#include "agent/signals.hpp"
 
 namespace polder {
 namespace {
@@ -112,7 +113,11 @@ void ProgramOutput::confirm() {
 Round ProgramOutput::stop() {
   abandon();
   thread_.add([this] {
-    if (!receipts_) confirm_written();
+    if (!receipts_) return confirm_written();
+    // They may be on their way to the reader. The next launcher drops those that have arrived.
+    if (!signals().kill || unconfirmed_.empty()) return;
+    if (!sink_.sync() && !receipts_->keep(unconfirmed_.back().end))
+      last_printed_ = unconfirmed_.back().round;
   });
   thread_.finish();
   return last_printed_;

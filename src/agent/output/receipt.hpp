@@ -39,7 +39,9 @@ struct LineOrigin {
 struct OutputOrigins {
   std::string run;               // the agent's
   std::vector<LineOrigin> kept;  // of the lines that the file began with
-  POLDER_FIELDS(run, kept)
+  std::uint64_t found_run = 0;   // in the disk's record as the agent began
+  std::string found_run_name;
+  POLDER_FIELDS(run, kept, found_run, found_run_name)
 };
 
 // Empty if they are not known.

@@ -27,7 +27,6 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr Duration kLookGap = 100ms;
-constexpr Duration kLastWords = 30s;    // for a disk that hangs
 constexpr Duration kExitTime = 5s;      // for agents that have nothing to write to exit
 constexpr Duration kLostDiskTime = 5s;  // until `protected` surely speaks of after the loss
 constexpr Duration kStartUpTime = 60s;  // after a loss during start-up
@@ -258,15 +257,10 @@ void LocalRun::let_agents_exit() {
   }
 }
 
-// It notes which lines it has printed, so that a resume repeats none.
 void LocalRun::let_root_stop_printing() {
-  const auto is_printing = [](const MachineStatus& machine) {
-    return is_winding_up(machine) && machine.report.status.is_root &&
-           (!machine.exiting || machine.report.has_files_to_write);
-  };
   for (const Time deadline = Time::clock::now() + kLastWords; Time::clock::now() < deadline;) {
     const JobStatus job = read_job_status(options_.directory).value_or(JobStatus());
-    if (std::ranges::none_of(job.machines, is_printing)) return;
+    if (std::ranges::none_of(job.machines, has_lines_to_note)) return;
     for (const MachineStatus& machine : job.machines) {  // or another would take over from it
       if (!machine.live) continue;
       ::kill(machine.report.pid, SIGUSR2);

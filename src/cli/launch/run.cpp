@@ -170,7 +170,7 @@ int run_job(RunOptions options) {
     options.machines = fleet->machines;
     options.lone = fleet->is_lone;
   }
-  const Settings settings = settings_of(options);
+  Settings settings = settings_of(options);
   find_program(options.program.front());
   // Under `--local` the launcher checks for all its agents.
   const bool is_local_agent = options.job_directory && options.job_directory != options.directory;
@@ -195,7 +195,8 @@ int run_job(RunOptions options) {
   const DirectoryLock lock(options.directory);
   terminal().set_refuge(options.directory / kUnreadMessagesFile);
   take_over(options.directory);
-  if (!agent) claim_archive(options);
+  if (!agent && options.start_over) settings.former_job = own_archived_job(options);
+  const std::function<void()> give_archive_back = agent ? [] {} : claim_archive(options);
   ProgressDisplay progress_display(options, settings);
   if (fleet) offer_disks_to_hosts(options.directory);
   const std::string note = launches_locally(options) ? keep_disks_here(options) : "";
@@ -204,7 +205,10 @@ int run_job(RunOptions options) {
   const std::optional<Ending> ending =
       agent ? checking_output(options.directory, [&] { return run_agent(*agent); })
             : launch(options, settings, fleet);
-  if (ending && ending->outcome == Outcome::kRefused) put_note_back(options.directory, note);
+  if (ending && ending->outcome == Outcome::kRefused) {
+    put_note_back(options.directory, note);
+    give_archive_back();
+  }
   progress_display.finish();
   terminal().say(ending ? describe(*ending) : "drained: the job goes on without this machine");
   return exit_status(ending);

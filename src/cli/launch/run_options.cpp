@@ -119,6 +119,8 @@ void add_machine_flags(CLI::App& app, RunOptions& options) {
   app.add_option("--overload", options.overload)->check(between(1, kMaxOverload));
   app.add_option_function<std::uint64_t>(
       "--own-job", [&options](std::uint64_t id) { options.own_job = JobId{id}; });
+  app.add_option_function<std::uint64_t>(
+      "--former-job", [&options](std::uint64_t id) { options.former_job = JobId{id}; });
   app.add_option("--watched-pods", options.watched_pods)->check(CLI::PositiveNumber);
 }
 
@@ -258,6 +260,7 @@ Settings settings_of(const RunOptions& options) {
                     .without_majority = options.without_majority,
                     .accept_older_save = options.accept_older_save,
                     .own_job = options.own_job,
+                    .former_job = options.former_job,
                     .watched_pods = options.watched_pods};
   // Machines that share a host are as fast as each other.
   if (options.replace_slow == "off" || launches_locally(options)) settings.slow_after.reset();
@@ -328,6 +331,8 @@ std::vector<std::string> flags_for(const Settings& settings) {
   if (settings.without_majority) flags.emplace_back("--without-majority");
   if (settings.accept_older_save) flags.emplace_back("--accept-older-save");
   if (const auto job = settings.own_job) flags.push_back(fmt::format("--own-job={}", index(*job)));
+  if (const auto job = settings.former_job)
+    flags.push_back(fmt::format("--former-job={}", index(*job)));
   if (settings.lone) flags.emplace_back("--lone");
   if (settings.crowded) flags.emplace_back("--crowded");
   if (settings.overload > 1) flags.push_back(fmt::format("--overload={}", settings.overload));

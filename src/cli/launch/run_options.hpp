@@ -32,6 +32,7 @@ struct RunOptions {
   bool without_majority = false;
   bool accept_older_save = false;
   std::optional<JobId> own_job;
+  std::optional<JobId> former_job;
   unsigned resume_attempts = 0;
   std::filesystem::path directory;
   std::filesystem::path archive;

@@ -203,6 +203,22 @@ std::optional<JobId> noted_job(const fs::path& directory) {
   return note.directory.empty() ? std::nullopt : std::optional(note.job);
 }
 
+std::optional<JobId> own_archived_job(const RunOptions& options) {
+  if (options.archive.empty()) return std::nullopt;
+  const std::optional<DiskRecord> record = read_record(options.archive).record;
+  if (!record) return std::nullopt;
+  const Note note = read_note(options.directory);
+  std::vector<fs::path> disks = local_disks(options.directory);
+  std::ranges::copy(remote::disks_of(options.directory, kOwnDirectory), std::back_inserter(disks));
+  const auto has_it = [&](const fs::path& disk) {
+    return remote::holds_one_of(disk, {record->job});
+  };
+  const bool is_own = note.job == record->job ||
+                      std::ranges::count(note.discarded, record->job) > 0 ||
+                      std::ranges::any_of(disks, has_it);
+  return is_own ? std::optional(record->job) : std::nullopt;
+}
+
 std::optional<SavedElsewhere> saved_elsewhere(const RunOptions& options, const std::string& hosts) {
   const Note note = read_note(options.directory);
   if (note.machines == 0 || options.start_over || can_resume_from_archive(options) ||

@@ -56,6 +56,9 @@ std::optional<SavedElsewhere> saved_elsewhere(const RunOptions& options, const s
 // The last that has run on other hosts from that --dir, or zero if it is over.
 std::optional<JobId> noted_job(const std::filesystem::path& directory);
 
+// The archive's job, if the note or a disk in --dir shows that it has run from there.
+std::optional<JobId> own_archived_job(const RunOptions& options);
+
 // Whether the command has a --scratch, and neither its --dir nor its flags say which job it means.
 bool may_stand_in_for_another(const RunOptions& options);
 

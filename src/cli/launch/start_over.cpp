@@ -39,6 +39,12 @@ Note read_or_blank(const fs::path& path) try {
   return {};
 }
 
+void note_user(const fs::path& note, const ArchiveUser& user) try {
+  write_durably(note, encode(user).header);
+} catch (const std::system_error&) {
+  return;  // the job halts when it finds that it cannot write there
+}
+
 Beginning beginning_of(const RunOptions& options) {
   const auto value_of = [](const char* name) {
     const char* value = std::getenv(name);
@@ -69,27 +75,23 @@ JobId name_new_job(const RunOptions& options) {
   return now.job;
 }
 
-void claim_archive(const RunOptions& options) {
-  if (options.archive.empty()) return;
+std::function<void()> claim_archive(const RunOptions& options) {
+  if (options.archive.empty()) return [] {};
   const fs::path note = options.archive / kUserFile;
   const auto user = read_or_blank<ArchiveUser>(note);
   const fs::path directory = user.directory;
   std::error_code unseen;
-  if (fs::equivalent(directory, options.directory, unseen)) return;
+  if (fs::equivalent(directory, options.directory, unseen)) return [] {};
   if (!directory.empty() && fs::exists(directory / kLockFile, unseen) &&
       can_resume_from_archive(options)) {
-    if (!options.start_over && fs::equivalent(user.working_directory, ".", unseen)) return;
+    if (!options.start_over && fs::equivalent(user.working_directory, ".", unseen)) return [] {};
     throw UsageError(fmt::format(
         "--archive {} holds another job's save, that of --dir {}. Give this job an archive of its "
         "own, or clear that folder",
         options.archive.string(), user.directory));
   }
-  try {
-    write_durably(note,
-                  encode(ArchiveUser{fs::absolute(options.directory), fs::current_path()}).header);
-  } catch (const std::system_error&) {
-    return;  // the job halts when it finds that it cannot write there
-  }
+  note_user(note, {fs::absolute(options.directory), fs::current_path()});
+  return [note, user] { note_user(note, user); };
 }
 
 }  // namespace polder

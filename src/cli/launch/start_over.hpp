@@ -1,6 +1,8 @@
 // What --start-over may discard, and that it acts once. Only for a launcher.
 #pragma once
 
+#include <functional>
+
 #include "cli/launch/run_options.hpp"
 
 namespace polder {
@@ -12,8 +14,8 @@ void spare_job_of_this_allocation(RunOptions& options);
 JobId name_new_job(const RunOptions& options);
 
 // Two jobs may have the same words. So this throws UsageError if the archive has the save of
-// another
-// --dir that still exists, and the command would discard it, or resume it from another folder.
-void claim_archive(const RunOptions& options);
+// another --dir that still exists, and the command would discard it, or resume it from another
+// folder. What it returns gives the archive back, for a run that is refused.
+std::function<void()> claim_archive(const RunOptions& options);
 
 }  // namespace polder

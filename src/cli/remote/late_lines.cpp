@@ -60,7 +60,9 @@ void take_from_disks(const fs::path& job) {
 void catch_up(const fs::path& job, const std::set<std::string>& runs, Gaps gaps) {
   LineSink output(STDOUT_FILENO, job / kUnreadOutputFile, LineSink::Divert::kIfUnread,
                   [] { return signals().kill.load(); });
-  const auto write = [&](std::string_view lines) { return !output.write(lines) && !output.sync(); };
+  const auto write = [&](std::string_view lines, const LineSink::OnPiece& on_piece) {
+    return !output.write(lines, on_piece) && !output.sync();
+  };
   for (const std::string& run : runs) {
     LineOrder order(job, run);
     order.catch_up(write, gaps);
@@ -81,14 +83,16 @@ void gather_late_lines(const RunOptions& options) {
   if (launches_locally(options)) take_from_disks(job);
   const fs::path refuge = job / kUnreadOutputFile;
   bool has_set_aside = false;
+  const auto set_aside = [&](std::string_view lines, const LineSink::OnPiece&) {
+    has_set_aside |= !lines.empty();
+    return lines.empty() || !append_lines(refuge, lines);
+  };
   const std::set<std::string> runs = LineOrder::runs_in(job);
   for (std::size_t later = runs.size(); const std::string& run : runs) {
     LineOrder order(job, run);
     const bool is_old = --later >= kMostMarks && !order.holds_lines();
     if (!is_old && !options.start_over && run.ends_with(tag_of(options.program))) continue;
-    has_set_aside |= order.holds_lines();
-    order.catch_up([&](std::string_view lines) { return !append_lines(refuge, lines); },
-                   Gaps::kGiveUp);
+    order.catch_up(set_aside, Gaps::kGiveUp);
     if (!order.holds_lines()) order.forget();
   }
   if (has_set_aside)
@@ -117,8 +121,11 @@ Ending with_late_lines(const RunOptions& options, const std::function<Ending()>&
   if (!has_gaps) return ending;
   return {
       Outcome::kFailed,
-      "the program finished, but some of its lines were on a host that was out of reach, and are "
-      "left out. The same command fetches them from a host that is back, to `unread-output`"};
+      fmt::format(
+          "the program finished, but some of its lines were on a host that was out of reach, in a "
+          "file `output` under {}, and are "
+          "left out. The same command fetches them from a host that is back, to `unread-output`",
+          scratch_of(options).string())};
 }
 
 void close_earlier_runs(const fs::path& job, const std::string& run, const WriteLines& write) {

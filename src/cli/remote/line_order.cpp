@@ -11,7 +11,6 @@
 #include "agent/output/held_lines.hpp"
 #include "agent/signals.hpp"
 #include "os/files/files.hpp"
-#include "os/files/line_sink.hpp"
 
 namespace polder::remote {
 namespace {
@@ -75,10 +74,14 @@ LineOrder::Mark LineOrder::read() const {
           std::max(mark.reported_gaps, own_.reported_gaps)};
 }
 
-// A mark that a power cut took back would make a gap of lines that are printed.
-void LineOrder::keep(const Mark& mark) {
+void LineOrder::note(const Mark& mark) {
   own_ = mark;
   std::ignore = ::pwrite(file_.get(), &mark, sizeof mark, 0);
+}
+
+// A mark that a power cut took back would make a gap of lines that are printed.
+void LineOrder::keep(const Mark& mark) {
+  note(mark);
   ::fdatasync(file_.get());
 }
 
@@ -87,8 +90,13 @@ bool LineOrder::write_new(std::uint64_t place, std::string_view lines, const Wri
   mark.gaps += mark.printed_bytes < place ? 1 : 0;
   const std::size_t old = std::min(std::max(mark.printed_bytes, place) - place, lines.size());
   if (mark.gaps > 0 && old > 0) append_lines(job_ / kUnreadOutputFile, lines.substr(0, old));
-  if (old == lines.size()) return true;
-  if (!write(lines.substr(old))) return false;
+  if (place + lines.size() <= mark.printed_bytes) return true;
+  mark.printed_bytes = place + old;
+  const auto note_piece = [&](std::size_t bytes) {
+    mark.printed_bytes += bytes;
+    note(mark);
+  };
+  if (!write(lines.substr(old), note_piece)) return false;
   mark.printed_bytes = place + lines.size();
   keep(mark);
   return true;
@@ -100,8 +108,10 @@ void LineOrder::write_held(const WriteLines& write, Gaps gaps) {
     if (held.place > printed_bytes() && gaps == Gaps::kAwait) return;
     std::ifstream file(held.path);
     std::uint64_t place = held.place;
-    for (std::string piece; !(piece = read_piece(file)).empty(); place += piece.size()) {
+    while (file.good()) {
+      const std::string piece = read_piece(file);
       if (!write_new(place, piece, write)) return;
+      place += piece.size();
     }
     if (!file.eof()) return;
     fs::remove(held.path);

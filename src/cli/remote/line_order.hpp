@@ -9,11 +9,12 @@
 
 #include "model/ids.hpp"
 #include "os/descriptor.hpp"
+#include "os/files/line_sink.hpp"
 
 namespace polder::remote {
 
 // False if the lines could not be written.
-using WriteLines = std::function<bool(std::string_view)>;
+using WriteLines = std::function<bool(std::string_view, const LineSink::OnPiece&)>;
 
 class LineOrder {
  public:
@@ -22,7 +23,8 @@ class LineOrder {
 
   static std::set<std::string> runs_in(const std::filesystem::path& job);
 
-  // Writes those that are new, or holds them. False if neither can be done.
+  // Writes those that are new, or holds them. False if neither can be done. Even no lines are held,
+  // and then show that those before their place are missing.
   bool print(std::uint64_t place, std::string_view lines, const WriteLines& write);
 
   // Writes the held lines whose turn has come, or all of them and counts the gaps.
@@ -44,6 +46,7 @@ class LineOrder {
   };
 
   Mark read() const;
+  void note(const Mark& mark);
   void keep(const Mark& mark);
   bool write_new(std::uint64_t place, std::string_view lines, const WriteLines& write);
   void write_held(const WriteLines& write, Gaps gaps);

@@ -20,6 +20,7 @@
 #include "cli/remote/stay.hpp"
 #include "cli/remote/streams.hpp"
 #include "cli/remote/wire.hpp"
+#include "cli/status/job_status.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 #include "os/files/line_sink.hpp"
@@ -53,13 +54,15 @@ class Relay {
   void find_agent();
   bool agent_is_alive();
   void heed_requests(Duration patience);
-  void take(const Signal& signal) const;
+  void take(const Signal& signal);
   void take(const Delivery& delivery);
   void take(const PartReceipt& receipt) { files_.value().take(receipt); }
   void take(const Farewell&) { is_dismissed_ = true; }
+  void kill_if_due() const;
   bool is_backed_up(Stream stream) const;
   void show_life(Duration patience);
   bool pass_on_lines(Stream stream, bool to_the_end);
+  void pass_on_end_of_lines();
   void pass_on_report();
   Duration pass_on_files();
   std::string pass_on_last_files();
@@ -82,6 +85,7 @@ class Relay {
   bool is_dismissed_ = false;
   std::atomic<Time> heard_ = Time::clock::now();
   Time report_due_;
+  std::optional<Time> kill_due_;  // at the latest
 };
 
 // It lists the whole folder, which may take long. A signal is left unread, for the agent.
@@ -139,6 +143,7 @@ void Relay::start_agent() {
   command.emplace_back("--");
   command.insert(command.end(), order_.program.begin(), order_.program.end());
   wire_.send(News(Placed{disk_, ledger}));
+  pass_on_end_of_lines();
   agent_ = detach(command, {.output = streams[index(Stream::kOutput)].get(),
                             .error = streams[index(Stream::kMessages)].get()});
 }
@@ -157,6 +162,7 @@ void Relay::find_agent() {
 
 bool Relay::agent_is_alive() {
   if (agent_ == 0) return false;
+  kill_if_due();
   const bool is_child = order_.disk.empty();
   if (is_child ? ::waitpid(agent_, nullptr, WNOHANG) == 0 : DirectoryLock::is_held(disk_)) {
     return true;
@@ -172,8 +178,18 @@ void Relay::heed_requests(Duration patience) {
   }
 }
 
-void Relay::take(const Signal& signal) const {
-  if (agent_ != 0) ::kill(signal.number == SIGKILL ? -agent_ : agent_, signal.number);
+void Relay::take(const Signal& signal) {
+  if (agent_ == 0) return;
+  if (signal.number == SIGKILL) kill_due_ = kill_due_.value_or(Time::clock::now() + kLastWords);
+  kill_if_due();
+  ::kill(agent_, signal.number == SIGKILL ? SIGUSR2 : signal.number);
+}
+
+void Relay::kill_if_due() const {
+  if (!kill_due_) return;
+  const JobStatus job = read_job_status(disk_).value_or(JobStatus());
+  if (Time::clock::now() > *kill_due_ || std::ranges::none_of(job.machines, has_lines_to_note))
+    ::kill(-agent_, SIGKILL);
 }
 
 void Relay::take(const Delivery& delivery) {
@@ -230,6 +246,10 @@ bool Relay::pass_on_lines(Stream stream, bool to_the_end) {
   return true;
 }
 
+void Relay::pass_on_end_of_lines() {
+  if (const std::optional<Lines> end = end_of_recorded_lines(disk_)) wire_.send(News(*end));
+}
+
 void Relay::pass_on_report() {
   report_due_ = Time::clock::now() + kReportGap;
   std::string report = read_report_file(disk_);
@@ -281,6 +301,7 @@ void Relay::pass_on_the_rest() {
              std::min(receipts_->kept_bytes(), order_.offsets.at(index(Stream::kOutput)))) {
     show_life(kReportGap);
   }
+  pass_on_end_of_lines();
   pass_on_report();
 }
 
@@ -329,7 +350,7 @@ void Relay::run() {
     const Duration patience = pass_on_files();
     heed_requests(is_busy ? 0ms : patience);
   }
-  if (is_in_a_step()) outlive_agent();
+  if (is_in_a_step() || kill_due_) outlive_agent();
   if (!was_launched_from_a_node() || !has_seen_the_job_end()) return take_leave();
   const std::jthread releaser(std::bind_front(&Relay::release_allocation, this));
   take_leave();

@@ -66,7 +66,7 @@ class StandIn {
   bool print_in_order(const Lines& lines);
   void print(const Lines& lines);
   void show(const Lines& lines);
-  bool write_out(std::string_view lines);
+  bool write_out(std::string_view lines, const LineSink::OnPiece& on_piece);
   void report_delivery(Wire& wire);
   void send_receipts(Wire& wire);
   bool gives_up() const;
@@ -148,9 +148,9 @@ void StandIn::take(const Placed& placed) {
 
 // The agent halts when it hears of a failure, and a resume prints those lines. But it may have gone
 // on while it could not hear, so they are also kept.
-bool StandIn::write_out(std::string_view lines) {
+bool StandIn::write_out(std::string_view lines, const LineSink::OnPiece& on_piece) {
   const bool was_diverted = output_.is_diverted();
-  if (print_error_ == 0) print_error_ = output_.write(lines).value();
+  if (print_error_ == 0) print_error_ = output_.write(lines, on_piece).value();
   if (print_error_ == 0) print_error_ = output_.sync().value();
   if (print_error_ != 0) {
     append_lines(output_.refuge(), lines);
@@ -163,12 +163,13 @@ bool StandIn::write_out(std::string_view lines) {
 // The lines of a run that this folder has no mark of are all new.
 bool StandIn::print_in_order(const Lines& lines) {
   const WriteLines write = std::bind_front(&StandIn::write_out, this);
-  if (print_error_ != 0) return write(lines.text);
+  if (print_error_ != 0) return write(lines.text, {});
   if (lines.run == assignment_.order.run) {
-    if (!std::exchange(has_printed_own_, true)) close_earlier_runs(job_, lines.run, write);
+    if (!lines.text.empty() && !std::exchange(has_printed_own_, true))
+      close_earlier_runs(job_, lines.run, write);
     return order_.print(lines.place, lines.text, write);
   }
-  if (!LineOrder::runs_in(job_).contains(lines.run)) return write(lines.text);
+  if (!LineOrder::runs_in(job_).contains(lines.run)) return write(lines.text, {});
   return LineOrder(job_, lines.run).print(lines.place, lines.text, write);
 }
 

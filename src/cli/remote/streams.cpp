@@ -30,6 +30,12 @@ bool has_run_on(const fs::path& disk, const Order& order) {
   return record && !order.new_job && !difference(record->fingerprint, without_code(order.command));
 }
 
+// An agent may end before it has written a record.
+std::string name_of_run(const DiskRecord& record, const fs::path& disk) {
+  const OutputOrigins origins = read_origins(disk);
+  return record.run == origins.found_run ? origins.found_run_name : origins.run;
+}
+
 void require(std::error_code error, const fs::path& path) {
   if (error) throw std::system_error(error, "cannot write " + path.string());
 }
@@ -49,10 +55,11 @@ std::uint64_t released_bytes(const fs::path& path, std::uint64_t offset) {
 }
 
 std::vector<LineOrigin> origins_of_output(const fs::path& disk) {
-  auto [run, origins] = read_origins(disk);
+  const OutputOrigins noted = read_origins(disk);
+  std::vector<LineOrigin> origins = noted.kept;
   origins.insert(origins.begin(), LineOrigin());
   for (const Stretch& stretch : ReceiptFile(disk).stretches())
-    origins.push_back({stretch.offset, run, stretch.place});
+    origins.push_back({stretch.offset, noted.run, stretch.place});
   return origins;
 }
 
@@ -84,6 +91,12 @@ void drop_kept_lines(const fs::path& disk) {
   if (ReceiptFile::exists_in(disk)) fs::remove(output_of(disk));
 }
 
+std::optional<Lines> end_of_recorded_lines(const fs::path& disk) {
+  const std::optional<DiskRecord> record = read_record(disk).record;
+  if (!record || record->printed_bytes == 0) return std::nullopt;
+  return Lines{Stream::kOutput, "", name_of_run(*record, disk), record->printed_bytes};
+}
+
 void disown_lines(const fs::path& disk) { write_durably(disk / kCommandFile, ""); }
 
 std::vector<Descriptor> begin_streams(const fs::path& disk, const Order& order) {
@@ -91,7 +104,8 @@ std::vector<Descriptor> begin_streams(const fs::path& disk, const Order& order) 
   const fs::path output = path_of(Stream::kOutput);
   const ReceiptFile receipts(disk);
   std::string owed;
-  OutputOrigins origins{order.run};
+  const DiskRecord record = read_record(disk).record.value_or(DiskRecord());
+  OutputOrigins origins{order.run, {}, record.run, name_of_run(record, disk)};
   for (const auto& [origin, text] : kept_lines(disk)) {
     origins.kept.push_back({owed.size(), origin.run, origin.place});
     owed += text;

@@ -26,6 +26,10 @@ std::uint64_t released_bytes(const std::filesystem::path& path, std::uint64_t of
 // Of all that `output` has, in order.
 std::vector<LineOrigin> origins_of_output(const std::filesystem::path& disk);
 
+// No text, at the place up to which the disk's record counts its run's lines as printed. Those may
+// have been kept on another host, and so the launcher learns that it lacks them.
+std::optional<Lines> end_of_recorded_lines(const std::filesystem::path& disk);
+
 // Makes them those of another command.
 void disown_lines(const std::filesystem::path& disk);
 

@@ -67,6 +67,11 @@ bool is_winding_up(const MachineStatus& machine) {
   return machine.exiting || (machine.live && !machine.paused && machine.report.status.pod);
 }
 
+bool has_lines_to_note(const MachineStatus& machine) {
+  return is_winding_up(machine) && machine.report.status.is_root &&
+         (!machine.exiting || machine.report.has_files_to_write);
+}
+
 bool is_still_writing(const MachineStatus& machine) {
   return is_winding_up(machine) &&
          (machine.report.has_lines_to_write || machine.report.has_files_to_write) &&

@@ -27,4 +27,9 @@ bool is_winding_up(const MachineStatus& machine);
 // And whether for as long as a slow reader or a slow disk takes.
 bool is_still_writing(const MachineStatus& machine);
 
+// A root that is interrupted notes which lines it has printed, so that a resume repeats none. It is
+// killed only after that, or after so long on a disk that hangs.
+bool has_lines_to_note(const MachineStatus& machine);
+inline constexpr Duration kLastWords = std::chrono::seconds(30);
+
 }  // namespace polder

@@ -111,9 +111,9 @@ LineSink::LineSink(int descriptor, std::filesystem::path refuge, Divert divert,
   is_file_ = ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode);
 }
 
-std::error_code LineSink::write(std::string_view lines) {
+std::error_code LineSink::write(std::string_view lines, const OnPiece& on_piece) {
   if (!is_diverted_) {
-    const std::error_code error = write_to_stream(lines);
+    const std::error_code error = write_to_stream(lines, on_piece);
     if (!error || error == std::errc::operation_canceled) return error;
     const bool is_unread = error == std::errc::broken_pipe ||
                            error == std::errc::connection_reset ||
@@ -133,7 +133,7 @@ std::error_code LineSink::sync() const {
 }
 
 // Leaves in `lines` those that were not written.
-std::error_code LineSink::write_to_stream(std::string_view& lines) const {
+std::error_code LineSink::write_to_stream(std::string_view& lines, const OnPiece& on_piece) const {
   if (is_file_) return write_all_or_none(descriptor_, lines);
   while (!lines.empty()) {
     if (gives_up_()) return std::make_error_code(std::errc::operation_canceled);
@@ -144,6 +144,7 @@ std::error_code LineSink::write_to_stream(std::string_view& lines) const {
         descriptor_, is_terminal_ ? std::string(kEraseProgressLine).append(piece) : piece);
     if (error) return error;
     lines.remove_prefix(piece.size());
+    if (on_piece) on_piece(piece.size());
   }
   return {};
 }

@@ -18,6 +18,8 @@ std::error_code append_lines(const std::filesystem::path& file, std::string_view
 
 class LineSink {
  public:
+  // Hears of each piece that a pipe or a terminal has taken, as the next may wait for ever.
+  using OnPiece = std::function<void(std::size_t bytes)>;
   enum class Divert : std::uint8_t { kIfUnread, kOnAnyFailure };
 
   // Lines go to the end of the file `refuge` once nobody will ever read the stream, as when its
@@ -28,7 +30,7 @@ class LineSink {
 
   // A file gets all of them or none. A pipe gets a line only once it has room for all of it, so
   // that neither another writer nor a crash can split one.
-  std::error_code write(std::string_view lines);
+  std::error_code write(std::string_view lines, const OnPiece& on_piece = {});
   // Makes what has gone to a file outlast a power cut.
   std::error_code sync() const;
 
@@ -36,7 +38,7 @@ class LineSink {
   const std::filesystem::path& refuge() const { return refuge_; }
 
  private:
-  std::error_code write_to_stream(std::string_view& lines) const;
+  std::error_code write_to_stream(std::string_view& lines, const OnPiece& on_piece) const;
 
   int descriptor_;
   std::filesystem::path refuge_;

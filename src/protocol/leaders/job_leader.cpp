@@ -78,7 +78,7 @@ void JobLeader::think(const Progress& own) {
   stop_if_asked(own);
   if (all_pods([](const Summary::Standing& pod) { return pod.condition.done; }) &&
       decisions_.printed >= leading.spread.fastest[kJobLevel].sent) {
-    context_.conclude(Outcome::kFinished, "");
+    context_.conclude_finished();
   }
 }
 

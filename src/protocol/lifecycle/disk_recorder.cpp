@@ -32,13 +32,15 @@ DiskRecord DiskRecorder::draft() const {
                    .retired = plan.retired,
                    .went_back_in = plan.went_back_in,
                    .observes = decisions.observes,
-                   .may_differ = decisions.may_differ};
+                   .may_differ = decisions.may_differ,
+                   .printed_bytes = decisions.printed_bytes};
   if (is_of_this_job()) {
     draft.ids = record_->ids;
     // A machine that returns to its run has yet to hear of what it once knew.
     if (record_->run == plan.run) {
       draft.job_save = std::max(draft.job_save, record_->job_save);
       draft.printed = std::max(draft.printed, record_->printed);
+      draft.printed_bytes = std::max(draft.printed_bytes, record_->printed_bytes);
       draft.may_differ = draft.may_differ || record_->may_differ;
       draft.voters = std::max(draft.voters, record_->voters);
     }

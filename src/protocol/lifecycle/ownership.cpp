@@ -96,14 +96,12 @@ bool is_asked_to_start_over(const std::vector<Volunteer>& volunteers, const Trac
          });
 }
 
-// An archive is shared more easily than a disk. So its job is meant only if a disk has that job
-// too, or if it has this command and the disks have no other save.
-void start_over(Past& past, Traces& traces) {
-  const bool disks_have_a_save = std::ranges::any_of(traces, [](const auto& entry) {
-    return entry.second.is_saved() && !entry.second.hosts.empty();
-  });
+// An archive is shared more easily than a disk, and two jobs may have the same words. So its job is
+// meant only if a disk has that job too, or the launcher has run it.
+void start_over(Past& past, Traces& traces, const std::vector<Volunteer>& volunteers) {
   for (const auto& [job, trace] : traces) {
-    if (!trace.hosts.empty() || (trace.is_alike && !disks_have_a_save)) retire(past, job);
+    if (!trace.hosts.empty() || std::ranges::count(volunteers, job, &Volunteer::former_job) > 0)
+      retire(past, job);
   }
   traces.clear();
 }
@@ -155,10 +153,11 @@ void check_archive(Past& past, const Traces& traces, const Volunteer& founder) {
       difference(record->fingerprint, without_code(without_settings(founder.fingerprint)));
   const bool is_chosen = past.last && past.last->job == record->job;
   if (is_chosen && (!change || !traces.at(record->job).hosts.empty())) return;
+  const char* doubt = past.starts_over ? ", or one that no disk here shows to be this job's" : "";
   past.conflict = fmt::format(
       "--archive {} holds another job's save{}. Give this job an archive of its own, or clear that "
       "folder",
-      founder.archived.folder, change ? fmt::format(" ({})", *change) : "");
+      founder.archived.folder, change ? fmt::format(" ({})", *change) : doubt);
 }
 
 }  // namespace
@@ -170,7 +169,7 @@ Past recall(const std::vector<Volunteer>& volunteers) {
     past.latest_run = std::max(past.latest_run, trace.sum.run);
   past.starts_over = is_asked_to_start_over(volunteers, traces);
   drop_retired(past, traces);
-  if (past.starts_over) start_over(past, traces);
+  if (past.starts_over) start_over(past, traces, volunteers);
   choose_job(past, traces);
   for (const Volunteer& volunteer : volunteers) check_archive(past, traces, volunteer);
   if (past.retired.size() > kMostRetired) {

@@ -88,11 +88,12 @@ struct DiskRecord {
   Fingerprint saved_with;  // of the job save, if the run has accepted another
   bool observes = false;   // these two as in JobDecisions
   bool may_differ = false;
+  std::uint64_t printed_bytes = 0;  // that run has counted at least so many as printed
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
                 first_seat_count, voters, ids, retired, went_back_in, saved_with, observes,
-                may_differ)
+                may_differ, printed_bytes)
 };
 
 // What a founder has found in the archive, whose files every machine can read.
@@ -116,12 +117,13 @@ struct Volunteer {
   std::string lost_record;   // why it cannot tell what its disk or the archive holds
   std::string unread_file;   // why a file of a save is not among `files`, for the first such
   std::size_t machines = 0;  // that it was told the run has
-  bool start_over = false;   // these two as in its Settings
+  bool start_over = false;   // these three as in its Settings
   std::optional<JobId> own_job;
+  std::optional<JobId> former_job;
   std::set<MachineId> callers;  // of a founder: who asked it for the store before there was one
   std::set<JobId> outdated;     // those of its records whose inputs may have changed
   POLDER_FIELDS(member, founder, standby, fingerprint, record, files, archived, lost_record,
-                unread_file, machines, start_over, own_job, callers, outdated)
+                unread_file, machines, start_over, own_job, former_job, callers, outdated)
 };
 
 // A worker that ended before its time.
@@ -232,8 +234,9 @@ struct Ending {
   bool may_be_cut = false;        // it is for machines that may be alive, and cannot hear of it
   bool may_pass = false;          // a refusal that further machines, or the end of a cut, may lift
   bool was_before_a_run = false;  // no plan could be drawn up
+  std::uint64_t printed_bytes = 0;  // by the whole run, if it has finished
   POLDER_FIELDS(outcome, reason, job_save, was_asked, remains, in_memory, was_saved_first,
-                was_alone, may_pass, was_before_a_run, may_be_cut)
+                was_alone, may_pass, was_before_a_run, may_be_cut, printed_bytes)
 };
 
 }  // namespace polder

@@ -57,7 +57,7 @@ This is what became of each. The aim is five promises: saves on two machines, ex
 | 8 | the default log | three times the state, and at least 256 MiB |
 | 9 | job saves | 0.5% of the run, at most 2 minutes apart. The projection uses these now |
 | 10 | `saved` | a resume starts there or later |
-| 11 | the same bits after a resume | but for what is observed afresh |
+| 11 | the same bits after a resume | those of a failure-free run, as in the second promise. With `observe`, that is the run that observed the same |
 | 12 | a measured time in a state | the job fails if the replay check sees it |
 | 13 | status 1 | also lines or files that were not delivered |
 | 14 | three machines for a pod | needed for the first promise. Fewer run, with the limits that the guarantees list |

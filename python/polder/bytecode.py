@@ -77,6 +77,16 @@ class Code:
         swaps = any(self.all[to].opname.startswith(("SWAP", "ROT_", "UNPACK")) for to in places)
         return range(0) if swaps and not any(map(self.is_in_place, places)) else places
 
+    def expression_before(self, at: int) -> range:
+        return self._run_that_leaves(1, at, lambda to: not self._is_jump(to))
+
+    def stores_all(self, at: int) -> bool:
+        """As `x[:] = ...` and `x[...] = ...` do."""
+        if self.all[at].opname != "STORE_SUBSCR":
+            return False
+        index = [(self.all[to].opname, self.all[to].argval) for to in self.expression_before(at)]
+        return index in ([("LOAD_CONST", ...)], [("LOAD_CONST", None)] * 2 + [("BUILD_SLICE", 2)])
+
     def is_tested(self, at: int) -> bool:
         """Whether the value that it leaves is taken as true or false."""
         return self.all[at + 1].opname.startswith(("POP_JUMP", "JUMP_IF", "TO_BOOL", "UNARY_NOT"))
@@ -156,6 +166,9 @@ class Code:
     def only_returns(self, start: int) -> bool:
         deeds = {self.all[at].opname for at in self.reach(start, lambda _: False)}
         return deeds <= {"LOAD_CONST", "LOAD_FAST", "RETURN_VALUE", "RETURN_CONST", *_IDLE}
+
+    def is_argument(self, name: str) -> bool:
+        return name in self._arguments
 
     def is_given(self, name: str) -> bool:
         """Whether the variable's object comes from outside this function, and so outlives it."""
@@ -260,9 +273,10 @@ def doing(frame: FrameType) -> str:
     return code.all[code.place(frame.f_lasti)].opname
 
 
-def drops_result(frame: FrameType) -> bool:
-    """Whether its caller does."""
+def name_of_result(frame: FrameType) -> str:
+    """That its caller gives it, if any. One that is dropped counts as `_`."""
     if not frame.f_back or not doing(frame.f_back).startswith("CALL"):
-        return False
+        return ""
     code = code_of(frame.f_back.f_code)
-    return code.all[code.place(frame.f_back.f_lasti) + 1].opname == "POP_TOP"
+    after = code.place(frame.f_back.f_lasti) + 1
+    return "_" if code.all[after].opname == "POP_TOP" else code.variable(after, STORES) or ""

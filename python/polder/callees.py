@@ -80,6 +80,9 @@ class Search:
         spaces = {id(space): space for space in self._spaces}.values()
         return [(name, space[name]) for space in spaces for name in self._names & space.keys()]
 
+    def has(self, name: str) -> bool:
+        return name in self._names
+
     def objects(self) -> Iterable[object]:
         return self._seen.values()
 

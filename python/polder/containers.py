@@ -72,7 +72,7 @@ def _owner(value: object) -> object:
 
 def _is_same(now: Any, before: Any) -> bool:
     if isinstance(now, np.ndarray):
-        return now.tobytes() == before.tobytes()
+        return bool(now.tobytes() == before.tobytes())
     if isinstance(now, dict):
         now, before = [*now, *now.values()], [*before, *before.values()]
     return len(now) == len(before) and all(map(operator.is_, now, before))

@@ -10,7 +10,7 @@ from types import CodeType, FrameType
 from typing import Iterator, Optional
 
 from polder import _core
-from polder.bytecode import code_of, doing
+from polder.bytecode import code_of, doing, name_of_result
 from polder.containers import Containers
 from polder.statement import ForStatement, statement_at
 
@@ -19,6 +19,19 @@ _BREAK, _JUMP, _JUMP_BY_STATES, _BREAK_AFTER_CALLS = range(1, 5)
 
 # Each has a count or a place of its own, which a rollback loses.
 _COUNTING_WRAPPERS = {"enumerate", "zip", "islice"}
+
+_GATHERING_CALLS = {
+    "sum",
+    "fsum",
+    "list",
+    "tuple",
+    "set",
+    "dict",
+    "sorted",
+    "max",
+    "min",
+    "fromiter",
+}
 
 _REMEDY = (
     "Keep what outlives a superstep in a state, a list or an array of the job, and count with "
@@ -65,11 +78,13 @@ class LoopGuard:
             self._worker.is_short_of_room() or self._worker.is_shown_other_cells()
         ):
             self._containers = statement.containers(frame)
-        if self._is_direct and not statement.suspects:
+        gathered = _gathered(frame)
+        if self._is_direct and not statement.suspects and not gathered:
             return
         within = [f"`{name}`" for name in statement.lost(frame, within=True)]
         after = [f"`{name}`" for name in statement.lost(frame, within=False)]
-        within += self._counting_wrappers(statement)
+        within += self._counting_wrappers(statement) + gathered
+        after += gathered
         lost = after if number is None else within if number > 0 else []
         file, line = frame.f_code.co_filename, frame.f_lineno
         if lost and "POLDER_CHECK" not in os.environ:  # which shows what comes of it
@@ -172,6 +187,18 @@ def _statements_from(frame: Optional[FrameType]) -> Iterator[tuple[FrameType, Fo
             if not _is_generator(frame):
                 return
         frame = frame.f_back
+
+
+def _gathered(frame: FrameType) -> list[str]:
+    """What a comprehension or the like collects from all supersteps, if the program uses it."""
+    kind, caller = frame.f_code.co_name, frame.f_back
+    if not kind.endswith(("comp>", "<genexpr>")) or name_of_result(frame).startswith("_"):
+        return []
+    if kind != "<genexpr>":
+        return ["the value of its comprehension"]
+    code = code_of(caller.f_code) if caller else None
+    names = code.names_on_line_of(code.place(caller.f_lasti)) if code and caller else set()
+    return [f"the value of {name}()" for name in sorted(names & _GATHERING_CALLS)]
 
 
 def _is_generator(frame: FrameType) -> bool:

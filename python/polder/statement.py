@@ -7,11 +7,14 @@ from collections.abc import Mapping
 from types import CodeType, FrameType
 from typing import Collection, Optional
 
-from polder.bytecode import LOADS, STORES, Code, code_of, drops_result
+import numpy as np
+
+from polder.bytecode import LOADS, STORES, Code, code_of, name_of_result
 from polder.callees import Search, frames_from
 from polder.containers import Containers
-from polder.timings import Path, is_counted, timings
-from polder.uses import Key, Use, changes, reads
+from polder.indirect import true_changes
+from polder.timings import is_counted, timings
+from polder.uses import Key, Path, Use, changes, last_steps, reads
 
 _ATTRIBUTES = {"LOAD_METHOD", "LOAD_ATTR"}
 
@@ -34,7 +37,8 @@ class ForStatement:
         self._waits = [at for at in self._body if code.variable(at, _ATTRIBUTES) == "wait"]
         self._is_given = functools.cache(code.is_given)
         self._uses = changes(code, self._body)
-        scratch = {use.path for use in self._uses if use.how in ("store", "clear")}
+        uses = true_changes(code, self._body)
+        scratch = {use.path for use in uses if use.how in ("store", "clear")}
         self._rebound = {
             name
             for at in self._body
@@ -43,15 +47,16 @@ class ForStatement:
         }
         uses = [
             use
-            for use in self._uses
+            for use in uses
             if use.at not in self._way_out and not any(part.startswith("_") for part in use.path)
         ]
         self._growing = [
             use for use in uses if not any(use.path[: len(part)] == part for part in scratch)
         ]
-        self._stores = [use for use in uses if use.how == "store"]
+        self._stores = [use for use in uses if use.how == "store" and use in self._uses]
+        self._deposits = self._left_for_others()
         self._later_reads = self._read_afterwards()
-        grown = {use.path[0] for use in self._growing}
+        grown = {use.path[0] for use in self._growing + self._deposits}
         results = {use.path[0] for use in self._stores} & {use.path[0] for use in self._later_reads}
         outcomes = code.outcomes(self._body)
         self._carried = functools.cache(
@@ -60,6 +65,8 @@ class ForStatement:
         self._outlives = functools.cache(
             lambda name: code.reads_first(name, self.end) or name in grown and code.is_given(name)
         )
+        self._first_callees: Optional[set[CodeType]] = None
+        self._fetched: dict[Use, bool] = {}
         self._timings: Optional[set[Path]] = None
         self.suspects = sorted(
             name
@@ -80,8 +87,14 @@ class ForStatement:
         return goes_on and not any(map(self._outlives, self._set))
 
     def may_store(self, frame: FrameType) -> bool:
-        """In a function that it calls, if only into a view."""
-        return self._search(self._sound, frame).finds_store(Code.stores_outside)
+        """Also in a function that it calls, and if only into a view."""
+        code = self.code
+        grown = {code.variable(at + 1, STORES) for at in self._sound if code.is_in_place(at)}
+        return (
+            any(map(code.stores_outside, self._sound))
+            or any(name and not name.startswith("_") for name in grown)
+            or self._search(self._sound, frame).finds_store(Code.stores_outside)
+        )
 
     def stores_results(self, frame: FrameType) -> bool:
         """Into an object or a global that its caller may read, also in a function that it calls."""
@@ -116,7 +129,7 @@ class ForStatement:
             for at in way_out
             if code.all[at].opname == "POP_TOP" and code.goes_on_alike(at + 1, self.end)
         }
-        is_in_vain = code.only_returns(self.end) and drops_result(frame)
+        is_in_vain = code.only_returns(self.end) and name_of_result(frame) == "_"
         return self._gets_out(self.head + 1, breaks) and not is_in_vain
 
     def leaves_by_earlier_values(self, frame: FrameType) -> bool:
@@ -154,10 +167,20 @@ class ForStatement:
         variables = {**frame.f_globals, **frame.f_locals}
         is_used = self._carried if within else self._outlives
         names = [name for name in self.suspects if name in variables and is_used(name)]
-        uses = [use for name in names for use in self._changed(name, variables[name])]
+        uses = [
+            use
+            for name in names
+            for use in self._changed(name, variables[name])
+            if name in self._rebound or use in self._uses or not self._is_used_by_calls(use, frame)
+        ]
+        uses += [
+            use
+            for use in self._deposits
+            if use.path[0] in names and self._is_fetched(use, variables[use.path[0]], frame)
+            if not within or self._is_partial(use)
+        ]
         if uses and self._timings is None:
-            functions = self._search_outside(frame, set()).functions
-            functions |= self._search(self._sound, frame).functions
+            functions = self._search_outside(frame, set()).functions | self._callees(frame)
             functions |= {caller.f_code for caller in frames_from(frame)}
             self._timings = {
                 path
@@ -181,6 +204,59 @@ class ForStatement:
         return any(
             store.overlaps(read) and (read.how == "read" or grows) for read in self._later_reads
         )
+
+    def _left_for_others(self) -> list[Use]:
+        """Stores into an object from outside that the body never reads, and so is no scratch.
+        A superstep that leaves the loop stores them again, but for those of other supersteps."""
+        stores = {use.at for use in self._stores}
+        read = [use for use in last_steps(self.code, self._body).values() if use.at not in stores]
+        return [
+            store
+            for store in self._stores
+            if self._is_given(store.path[0])
+            if not any(store.overlaps(use) and len(use.path) >= len(store.path) for use in read)
+            if self._goes_by_number(store) or not self._way_out - self._raising
+        ]
+
+    def _goes_by_number(self, store: Use) -> bool:
+        code = self.code
+        if code.all[store.at].opname != "STORE_SUBSCR":
+            return False
+        numbers = {"number"}
+        for at in self._body[1:]:
+            name = code.variable(at, STORES)
+            if name and numbers & code.names_read(code.expression_before(at)):
+                numbers.add(name)
+        return bool(numbers & code.names_read(code.expression_before(store.at)))
+
+    def _is_partial(self, store: Use) -> bool:
+        """Whether the last superstep may leave what an earlier one has stored."""
+        stores = {use.at for use in self._stores if use.path == store.path}
+        passed = self.code.reach(self.head + 1, lambda at: at in stores or at not in self._body)
+        return self.head in passed or self._goes_by_number(store)
+
+    def _is_used_by_calls(self, use: Use, frame: FrameType) -> bool:
+        """Then it may be scratch, which one of them fills or reads."""
+        return any(use.last_name in function.co_names for function in self._callees(frame))
+
+    def _callees(self, frame: FrameType) -> set[CodeType]:
+        if self._first_callees is None:
+            self._first_callees = self._search(self._sound, frame).functions
+        return self._first_callees
+
+    def _is_fetched(self, store: Use, value: object, frame: FrameType) -> bool:
+        """By the rest of the program, and by no function that the body calls."""
+        if store not in self._fetched:
+            name, callees = store.last_name, self._callees(frame)
+            is_item = self.code.all[store.at].opname == "STORE_SUBSCR"
+            owner = store._replace(path=store.path[: store.path.index(name) + 1]).objects(value)[-1]
+            self._fetched[store] = (
+                (not is_item or isinstance(owner, (np.ndarray, list, dict)))
+                and store.can_change(value)
+                and not self._is_used_by_calls(store, frame)
+                and (self.code.is_argument(name) or self._search_outside(frame, callees).has(name))
+            )
+        return self._fetched[store]
 
     def _onward(self, start: int) -> set[int]:
         return self.code.reach(start, lambda at: at not in self._body)
@@ -215,6 +291,7 @@ class ForStatement:
         code, variables = self.code, {**frame.f_globals, **frame.f_locals}
         return (
             any(code.sets_outer_variable(at) and code.stores_result(at) for at in places)
+            or "setattr" in code.names_read(places)
             or any(
                 self._may_escape(use) and use.can_change(variables.get(use.path[0]))
                 for use in self._uses

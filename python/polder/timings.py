@@ -8,9 +8,7 @@ import time
 from typing import Iterable, Mapping
 
 from polder.bytecode import STORES, Code
-from polder.uses import Use, changes, reads
-
-Path = tuple[str, ...]
+from polder.uses import Path, Use, changes, reads
 
 _KINDS = ("time", "perf_counter", "monotonic", "process_time", "thread_time")
 _CLOCKS = [getattr(time, kind + unit) for kind in _KINDS for unit in ("", "_ns")]

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import inspect
 import mmap
-from collections.abc import MutableMapping, MutableSequence, MutableSet
+from collections.abc import MutableMapping, MutableSequence, MutableSet, ValuesView
 from typing import Iterator, NamedTuple
 
 import numpy as np
@@ -16,6 +16,8 @@ _FILE_LIBRARIES = {"h5py", "h5netcdf", "netCDF4", "tables", "zarr", "shelve", "d
 _MEASURES = {"shape", "size", "dtype", "ndim", "nbytes"}
 _CALL = "()"
 
+Path = tuple[str, ...]
+
 
 class Key(str):
     """In a path, as in `name["key"]`."""
@@ -23,13 +25,18 @@ class Key(str):
 
 class Use(NamedTuple):
     at: int
-    path: tuple[str, ...]  # a variable, and the attributes, keys and calls that lead on from it
-    how: str  # store, clear, add or method, which change it; or read or measure
+    path: Path  # a variable, and the attributes, keys and calls that lead on from it
+    how: str  # store, clear, add, operator or method, which change it; or read or measure
+    is_of_item: bool = False  # rather than of the object itself
 
     @property
     def target(self) -> tuple[str, ...]:
         """What a call returns can only be a part of the method's object."""
         return self.path[: max(self.path.index(_CALL) - 1, 1)] if _CALL in self.path else self.path
+
+    @property
+    def last_name(self) -> str:
+        return [part for part in self.target if not isinstance(part, Key)][-1]
 
     def name(self) -> str:
         first, *rest = self.target
@@ -50,7 +57,9 @@ class Use(NamedTuple):
         objects = self.objects(variable)
         if self.how in ("store", "clear") and any(map(is_file, objects)):
             return False
-        if _CALL in self.path:
+        if self.is_of_item:
+            objects[-1] = _an_item(objects[-1])
+        if _CALL in self.path or self.is_of_item or self.how == "operator":
             return isinstance(objects[-1], (*_CONTAINERS, np.ndarray))
         is_new_item = objects[-1] is None and isinstance(self.path[-1], Key)
         return self.how != "method" or is_new_item or isinstance(objects[-1], _CONTAINERS)
@@ -60,6 +69,13 @@ def _part(owner: object, name: str) -> object:
     if isinstance(name, Key):
         return owner.get(name) if isinstance(owner, dict) else None
     return inspect.getattr_static(owner, name, None)
+
+
+def _an_item(owner: object) -> object:
+    if isinstance(owner, np.ndarray):
+        return owner if owner.ndim > 1 else None
+    items = owner.values() if isinstance(owner, dict) else owner
+    return next(iter(items), None) if isinstance(items, (list, tuple, ValuesView)) else None
 
 
 def is_file(value: object) -> bool:
@@ -117,6 +133,10 @@ def changes(code: Code, places: range) -> list[Use]:
     return [use for _, use in _walk(code, places) if use.how not in ("read", "measure")]
 
 
+def last_steps(code: Code, places: range) -> dict[int, Use]:
+    """One for each expression, with its whole path, by its first place."""
+    return dict(_walk(code, places))
+
+
 def reads(code: Code, places: range) -> list[Use]:
-    """One for each expression, with its whole path."""
-    return [use for use in dict(_walk(code, places)).values() if use.how in ("read", "measure")]
+    return [use for use in last_steps(code, places).values() if use.how in ("read", "measure")]

@@ -110,6 +110,35 @@ def test_a_break_stores_again_what_it_stored(stop_and_resume):
     assert (result.status, result.stdout) == (0, "5 [7]\n" * 2), result.stderr
 
 
+def test_a_break_stores_again_by_a_second_name_or_a_call(stop_and_resume):
+    body = """
+        def solve(table, record):
+            own = np.zeros(1)
+            for step in job.supersteps():
+                row = table[0]
+                row[0] = step.number
+                if step.number == 1:
+                    break
+            for step in job.supersteps():
+                np.copyto(table[1], step.number)
+                if step.number == 2:
+                    break
+            for step in job.supersteps():
+                own.fill(step.number)
+                if step.number == 3:
+                    break
+            for step in job.supersteps():
+                setattr(record, "last", step.number)
+                if step.number == 4:
+                    break
+            return [*table.flat, *own, getattr(record, "last", 0)]
+
+        results = solve(np.zeros((2, 1)), lambda: 0)
+    """
+    result = stop_and_resume(body + HOLD + "        job.print(*map(int, results))")
+    assert (result.status, result.stdout) == (0, "1 2 3 4\n" * 2), result.stderr
+
+
 def test_a_break_stores_again_through_other_files_and_objects(stop_and_resume, tmp_path):
     module = """
         class Monitor:
@@ -260,7 +289,8 @@ def test_what_an_exit_stores_outlasts_many_calls(tmp_path, before, after):
         ("store(table[0], cells[0])", "break", 36),
         ("store(record.rows[0], cells[0])", "break", 36),
         ("note(cells[0])", "break", 36),
-        ("row = out[:]; row[0] = cells[0]", "break", 36),
+        ("row = out[:]; row[0] = cells[0]", "if not step.number: break", 36),
+        ("np.copyto(out, cells)", "if not step.number: break", 36),
         ("store(out, cells[0] - step.get(count))", "return 1", 0),
     ],
 )
@@ -525,6 +555,7 @@ CELLS = "a = job.array('a', 4, np.int64); x = lambda step: step.update(a)"
 MAPPED = "import tempfile; x = np.memmap(tempfile.TemporaryFile(), mode='w+', shape=2)"
 TIMED = "import time; x = lambda: 0; x.all = []; x.sum = x.time = y = 0; x.now = lambda: 1"
 SPAN = "start = time.perf_counter(); span = time.perf_counter() - start; "
+HOLDER = "x = lambda: 0; x.a = np.zeros(2); x.t = 0"
 TWICE = """if {}: x = step.number
                 if {}: print(x)"""
 
@@ -553,6 +584,25 @@ TWICE = """if {}: x = step.number
         (TIMED, "step in LOOP", "x.sum += step.observe(time.time)", "", "`x.sum`"),
         (TIMED, "step in LOOP", "x.time, now = 1, time.time(); x.sum += x.time", "", "`x.sum`"),
         (TIMED, "step in LOOP", "y = time.time()", "print(y)", "`y`"),
+        ("x = np.zeros(2)", "step in LOOP", "np.add(x, 1, out=x)", "", "`x`"),
+        ("x = np.zeros(2)", "step in LOOP", "x[:] = x + 1", "", "`x`"),
+        ("x = np.zeros(2)", "step in LOOP", "np.copyto(x, 1); np.add(x, 1, out=x)", "", None),
+        (HOLDER, "step in LOOP", "np.maximum(x.a, 1, out=x.a)", "", "`x.a`"),
+        (HOLDER, "step in LOOP", "np.add(1, 1, out=x.a); np.add(x.a, 1, out=x.a)", "", None),
+        (HOLDER, "step in LOOP", "np.add(1, 1, x.a); np.add(x.a, 1, out=x.a)", "", None),
+        (HOLDER, "step in LOOP", "y = x.a; np.add(1, 1, y); y += 1", "", None),
+        (HOLDER + "; f = lambda: x.a.fill(0)", "step in LOOP", "f(); x.a[:] = x.a + 1", "", None),
+        (HOLDER, "step in LOOP", "y = x.a; y += 1", "", "`x.a`"),
+        (HOLDER, "step in LOOP", "y = x.a; y[:] = 0; y += 1", "", None),
+        (HOLDER, "step in LOOP", "y = x.a * 2; y += 1", "", None),
+        (HOLDER, "step in LOOP", "y = x.a.copy(); y += 1", "", None),
+        (HOLDER, "step in LOOP", "y = x.a[0]; y += 1", "", None),
+        (HOLDER, "step in LOOP", "y = x.t; y += 1", "", None),
+        ("x = np.zeros((2, 2))", "step in LOOP", "y = x[0]; y += 1", "", "`x`"),
+        ("x = np.zeros((2, 2))", "step in LOOP", "y = x[[0, 1]]; y += 1", "", None),
+        ("x = np.zeros((2, 2))", "step in LOOP", "y = x[x > 0]; y += 1", "", None),
+        ("x = [[], []]", "step in LOOP", "for y in x: y.append(1)", "", "`x`"),
+        ("x = [1, 2]", "step in LOOP", "for y in x: y += 1", "", None),
         ("x = [0]", "step in LOOP", "x[0] = x[0] + 1", "", "`x`"),
         ("x = lambda: 0", "step in LOOP", "x.sum = 0; x.sum += 1", "", None),
         ("x = np.zeros(2)", "step in LOOP", "x[1] = 1; x[0] = x[1]", "", None),
@@ -596,6 +646,45 @@ def test_a_variable_that_would_be_lost_is_named_at_once(
                 {inside}
             {after}
         main()
+    """
+    variables = [f"{name}={value}" for name, value in PYTHON_ENV.items()]
+    result = run("env", *variables, *script(tmp_path, body))
+    assert result.status == 0
+    assert f"changes {lost}, so" in result.stderr if lost else not result.stderr
+
+
+@pytest.mark.parametrize(
+    "inside, after, lost",
+    [
+        ("given[step.number] = 1", "", "`given`"),
+        ("n = step.number; self.series[n] = 1", "model.series", "`self.series`"),
+        ("if step.number == 0: self.arrival = 1", "model.arrival", "`self.arrival`"),
+        ("self.arrival = 1", "", None),
+        ("given[:] = 1; given.sum()", "", None),
+        ("self.series[:] = 1; self.use()", "model.series", None),
+        ("self.arrival = 1\n                    if step.number: break", "model.arrival", None),
+        ("pass", "x = [1 for step in job.supersteps(2)]", "the value of its comprehension"),
+        ("pass", "x = sum(1 for step in job.supersteps(2))", "the value of sum()"),
+        ("pass", "[1 for step in job.supersteps(2)]", None),
+        ("pass", "x = any(step.number for step in job.supersteps(1))", None),
+    ],
+)
+def test_what_a_loop_leaves_for_its_caller_is_named(tmp_path, inside, after, lost):
+    body = f"""
+        class Model:
+            def __init__(self):
+                self.series, self.arrival = np.zeros(2), 0
+
+            def use(self):
+                return self.series.sum()
+
+            def run(self, given):
+                for step in job.supersteps(2):
+                    {inside}
+
+        model = Model()
+        model.run(np.zeros(2))
+        {after}
     """
     variables = [f"{name}={value}" for name, value in PYTHON_ENV.items()]
     result = run("env", *variables, *script(tmp_path, body))

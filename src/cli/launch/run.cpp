@@ -196,6 +196,7 @@ int run_job(RunOptions options) {
   terminal().set_refuge(options.directory / kUnreadMessagesFile);
   take_over(options.directory);
   if (!agent && options.start_over) settings.former_job = own_archived_job(options);
+  if (fleet) options.archived_directory = archived_directory(options);
   const std::function<void()> give_archive_back = agent ? [] {} : claim_archive(options);
   ProgressDisplay progress_display(options, settings);
   if (fleet) offer_disks_to_hosts(options.directory);

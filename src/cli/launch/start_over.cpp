@@ -75,6 +75,11 @@ JobId name_new_job(const RunOptions& options) {
   return now.job;
 }
 
+fs::path archived_directory(const RunOptions& options) {
+  if (options.start_over || !can_resume_from_archive(options)) return {};
+  return read_or_blank<ArchiveUser>(options.archive / kUserFile).directory;
+}
+
 std::function<void()> claim_archive(const RunOptions& options) {
   if (options.archive.empty()) return [] {};
   const fs::path note = options.archive / kUserFile;

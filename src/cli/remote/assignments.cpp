@@ -10,6 +10,7 @@
 #include "cli/folder_listing.hpp"
 #include "cli/launch/ports.hpp"
 #include "cli/remote/adoption.hpp"
+#include "cli/remote/disk_claim.hpp"
 #include "cli/remote/late_lines.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
@@ -73,6 +74,8 @@ void mark_for_collecting(Order& order, const fs::path& folder, const fs::path& j
   if (!std::ofstream(folder / order.marker)) {
     throw UsageError(fmt::format("cannot write to --collect {}", folder.string()));
   }
+  const FileStamp stamp = stamp_of(folder).value_or(FileStamp());
+  order.receiver = fmt::format("{} {}", stamp.inode, stamp.born.time_since_epoch().count());
 }
 
 }  // namespace
@@ -91,6 +94,9 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
   common_.owner = disk_owner(options);
   common_.job = saved_.job;
   common_.former_owner = saved_.former_owner;
+  common_.former_directory = saved_.former_owner.empty()
+                                 ? options.archived_directory
+                                 : directory_named(saved_.former_owner, common_.scratch);
   common_.discarded = saved_.discarded;
   common_.command = command_of(options);
   common_.circumstances = circumstances_of(options);

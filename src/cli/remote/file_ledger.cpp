@@ -124,6 +124,10 @@ void FileLedger::check_for_loss(bool is_agent_running) {
 }
 
 std::string FileLedger::open() {
+  if (!order_.former_directory.empty()) {
+    const DirectoryLock lock = await_lock(collecting_folder(order_).parent_path());
+    inherit_collecting_folder(order_);
+  }
   const DirectoryLock lock = await_lock(directory_);
   load();
   check_for_loss(false);
@@ -203,6 +207,13 @@ void FileLedger::learn_job(JobId job) {
   own_has_news_ = true;
 }
 
+// A receipt holds for one folder. Until the job is known, the files may be another's.
+void FileLedger::learn_receiver() {
+  if (std::exchange(own_.receiver, order_.receiver) == order_.receiver) return;
+  for (auto& [name, version] : own_.files) version.copy.reset();
+  own_has_news_ = true;
+}
+
 bool FileLedger::stays_foreign(const ListedFile& file) const {
   const auto old = foreign_.files.find(file.name);
   return old != foreign_.files.end() && !own_.files.contains(file.name) &&
@@ -260,7 +271,10 @@ FileLedger::Survey FileLedger::survey(std::optional<JobId> job, bool is_last) {
     check_for_loss(!is_last);
     // The relay of an earlier run may not know yet that its connection has died.
     const bool is_current = own_.run == order_.run || own_.run.empty();
-    if (job && is_current) learn_job(*job);
+    if (job && is_current) {
+      learn_job(*job);
+      learn_receiver();
+    }
     const FileTime began = FileTime::clock::now();
     const Listing listing = list();
     for (const auto& [name, why] : listing.unreadable) {

@@ -62,7 +62,8 @@ class FileLedger {
     FileTime listed;                // when the last whole listing began
     std::map<std::string, FileVersion> files;
     std::set<std::string> unreadable;  // as the run began
-    POLDER_FIELDS(id, run, run_began, job, awaits_job, at_work, listed, files, unreadable)
+    std::string receiver;              // of the copies, as in Order
+    POLDER_FIELDS(id, run, run_began, job, awaits_job, at_work, listed, files, unreadable, receiver)
   };
   // It may be large and seldom changes, so it has a file of its own.
   struct Foreign {
@@ -81,6 +82,7 @@ class FileLedger {
   bool is_closed_input(const std::string& name) const;
   void begin_run();
   void learn_job(JobId job);
+  void learn_receiver();
   bool stays_foreign(const ListedFile& file) const;
   const FileVersion& note_own(const ListedFile& file);
 

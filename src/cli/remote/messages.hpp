@@ -37,6 +37,8 @@ struct Order {
   std::uint64_t workers_on_host = 0;
   std::string collect;           // empty for nothing
   std::string marker;            // a file in `collect`: a host that sees it shares that folder
+  std::string receiver;          // tells the launcher's `collect` from an earlier one of that name
+  std::string former_directory;  // an earlier --dir of the job, if it may have had another
   std::optional<JobId> new_job;  // that --start-over begins
   std::optional<JobId> job;      // these four as in Claimant
   std::vector<JobId> discarded;
@@ -49,8 +51,8 @@ struct Order {
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
   POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file,
-                key, run, workers_on_host, collect, marker, new_job, job, discarded, command,
-                former_owner, circumstances, only_surveys, disk, offsets)
+                key, run, workers_on_host, collect, marker, receiver, former_directory, new_job,
+                job, discarded, command, former_owner, circumstances, only_surveys, disk, offsets)
 };
 
 // To the relay, after the order: for the agent, or with SIGKILL for all its processes.

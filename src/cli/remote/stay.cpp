@@ -42,6 +42,19 @@ std::optional<Stay> read_stay(const Order& order) {
   }
 }
 
+void inherit_collecting_folder(const Order& order) {
+  Order former = order;
+  if (order.owner == ".") former.scratch = order.former_directory;  // there is no --scratch
+  former.owner = owner_name(order.former_directory, former.scratch);
+  const std::optional<Stay> stay = read_stay(former);
+  const std::optional<Stay> own = read_stay(order);
+  if (!stay || order.job.value_or(stay->job) != stay->job || (own && own->job == stay->job)) return;
+  const std::filesystem::path folder = collecting_folder(order);
+  std::filesystem::remove_all(folder);
+  std::filesystem::copy(collecting_folder(former), folder,
+                        std::filesystem::copy_options::recursive);
+}
+
 void note_arrival(const Order& order, JobId job, FileTime agent_began) {
   update(order, [&](const std::optional<Stay>& old) {
     return Stay{job, old && old->job == job ? std::min(old->since, agent_began) : agent_began};

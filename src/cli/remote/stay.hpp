@@ -17,6 +17,9 @@ struct Stay {
 // In the scratch folder, and of this user, host and --dir alone.
 std::filesystem::path collecting_folder(const Order& order);
 
+// Copies that of the job's former --dir there. The caller locks the parent folder.
+void inherit_collecting_folder(const Order& order);
+
 // A run does not need the note, so these ignore failures.
 std::optional<Stay> read_stay(const Order& order);
 void note_arrival(const Order& order, JobId job, FileTime agent_began);

@@ -40,6 +40,19 @@ TEST_F(LineOrderTest, LinesBehindAGapWaitForItAlsoInALaterRun) {
   EXPECT_FALSE(later.holds_lines() || later.take_gaps());
 }
 
+TEST_F(LineOrderTest, ARunWithNoMarkBeginsWithItsEarliestLines) {
+  LineOrder order(job_, "1", LineOrder::kUnknownStart);
+  print(order, 6, "d\n");
+  print(order, 2, "");
+  print(order, 4, "c\n");
+  EXPECT_EQ(printed_, "");
+  order.catch_up(write_, LineOrder::Gaps::kGiveUp);
+  EXPECT_FALSE(order.take_gaps());
+  print(order, 2, "b\n");
+  EXPECT_EQ(printed_, "c\nd\n");
+  EXPECT_EQ(fs::file_size(job_ / "unread-output"), 2U);
+}
+
 TEST_F(LineOrderTest, AGapIsKnownInLaterRuns) {
   LineOrder first(job_, "1");
   print(first, 0, "a\n");

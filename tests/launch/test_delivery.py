@@ -242,6 +242,33 @@ def test_kept_lines_that_are_away_with_their_host_fail_the_run(lab, launch, tick
     assert set((first.stdout + fetched + again.stdout).split()) == set(ticker.LINES)
 
 
+def test_an_upgrade_from_the_first_release_repeats_no_line(lab, launch, ticker):
+    first = launch()
+    first.wait_for_superstep(3)
+    first.launcher.terminate()
+    printed = first.finish().stdout.split()
+    for host in "abc":  # that release had none of these
+        lab.run(host, "sh", "-ec", "cd job/disk0; rm output-o* receipt")
+    assert printed + ticker.finish(launch()) == ticker.LINES
+
+
+def test_kept_lines_keep_their_order_when_the_dir_is_lost(lab, ssh, launch, ticker):
+    first = launch()
+    root = next(m["host"] for m in first.wait_for_superstep(3)["machines"] if m["root"])
+    lose_launcher(first)
+    lab.run(root, program("polder"), "drain", "--dir", "job/disk0")
+    ticker.release()
+    wait_for_agents_to_end(lab)
+    shutil.rmtree(first.directory)
+    (lab.work / "login").write_text(
+        f'case "$*" in *" {root} exec"*) sleep 2;; esac\nexec {ssh.command} "$@"\n'
+    )
+    ssh.command = "sh login"
+    again = launch().finish()
+    lines = list(dict.fromkeys((first.stdout + again.stdout).split()))
+    assert (again.status, lines) == (0, ticker.LINES)
+
+
 def test_last_lines_that_are_lost_with_the_root_fail_the_run(lab, launch):
     body = """
         import os, time

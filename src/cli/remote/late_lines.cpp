@@ -101,11 +101,14 @@ void gather_late_lines(const RunOptions& options) {
 
 Ending with_late_lines(const RunOptions& options, const std::function<Ending()>& run) {
   const fs::path& job = options.directory;
-  const std::set<std::string> earlier = LineOrder::runs_in(job);
+  std::set<std::string> earlier = LineOrder::runs_in(job);
   catch_up(job, earlier, launches_locally(options) ? Gaps::kGiveUp : Gaps::kAwait);
   Ending ending = run();
   if (ending.outcome == Outcome::kRefused || signals().kill) return ending;
   take_from_archive(options);
+  for (const std::string& name : LineOrder::runs_in(job)) {
+    if (LineOrder(job, name).awaits_its_start()) earlier.insert(name);
+  }
   if (ending.outcome == Outcome::kFinished) catch_up(job, earlier, Gaps::kGiveUp);
   catch_up(job, LineOrder::runs_in(job), Gaps::kAwait);
   if (ending.outcome != Outcome::kFinished) return ending;
@@ -123,8 +126,8 @@ Ending with_late_lines(const RunOptions& options, const std::function<Ending()>&
       Outcome::kFailed,
       fmt::format(
           "the program finished, but some of its lines were on a host that was out of reach, in a "
-          "file `output` under {}, and are "
-          "left out. The same command fetches them from a host that is back, to `unread-output`",
+          "file `output` under {}, and are left out. The same command fetches them from a host "
+          "that is back, to `unread-output`",
           scratch_of(options).string())};
 }
 

@@ -55,7 +55,9 @@ LineOrder::LineOrder(const fs::path& job, std::string run, std::uint64_t start)
                              "cannot write in " + job.string()));
   if (const int error = ::posix_fallocate(file_.get(), 0, sizeof(Mark)))
     throw std::system_error(error, std::generic_category(), "cannot write in " + job.string());
-  if (is_new && start > 0) keep({start});
+  if (!is_new || start == 0) return;
+  const Turn turn(file_);
+  if (printed_bytes() == 0) keep(start == kUnknownStart ? Mark{.start = start} : Mark{start});
 }
 
 std::set<std::string> LineOrder::runs_in(const fs::path& job) {
@@ -71,7 +73,8 @@ LineOrder::Mark LineOrder::read() const {
   Mark mark;
   std::ignore = ::pread(file_.get(), &mark, sizeof mark, 0);
   return {std::max(mark.printed_bytes, own_.printed_bytes), std::max(mark.gaps, own_.gaps),
-          std::max(mark.reported_gaps, own_.reported_gaps)};
+          std::max(mark.reported_gaps, own_.reported_gaps),
+          own_.printed_bytes > 0 ? own_.start : mark.start};
 }
 
 void LineOrder::note(const Mark& mark) {
@@ -87,9 +90,14 @@ void LineOrder::keep(const Mark& mark) {
 
 bool LineOrder::write_new(std::uint64_t place, std::string_view lines, const WriteLines& write) {
   Mark mark = read();
+  if (mark.start == kUnknownStart) {
+    if (lines.empty()) return true;
+    mark.start = mark.printed_bytes = place;
+  }
   mark.gaps += mark.printed_bytes < place ? 1 : 0;
   const std::size_t old = std::min(std::max(mark.printed_bytes, place) - place, lines.size());
-  if (mark.gaps > 0 && old > 0) append_lines(job_ / kUnreadOutputFile, lines.substr(0, old));
+  if ((mark.gaps > 0 || place < mark.start) && old > 0)
+    append_lines(job_ / kUnreadOutputFile, lines.substr(0, old));
   if (place + lines.size() <= mark.printed_bytes) return true;
   mark.printed_bytes = place + old;
   const auto note_piece = [&](std::size_t bytes) {

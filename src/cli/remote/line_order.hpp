@@ -18,7 +18,9 @@ using WriteLines = std::function<bool(std::string_view, const LineSink::OnPiece&
 
 class LineOrder {
  public:
-  // If the run has no mark, its output counts as printed up to `start`.
+  // If the run has no mark, its output counts as printed up to `start`. If that is unknown, it is
+  // where the first lines are that get written. Any that come from before go to `unread-output`.
+  static constexpr std::uint64_t kUnknownStart = ~std::uint64_t{0};
   LineOrder(const std::filesystem::path& job, std::string run, std::uint64_t start = 0);
 
   static std::set<std::string> runs_in(const std::filesystem::path& job);
@@ -32,6 +34,7 @@ class LineOrder {
   void catch_up(const WriteLines& write, Gaps gaps);
 
   bool holds_lines() const;
+  bool awaits_its_start() const { return read().start == kUnknownStart; }
   std::uint64_t printed_bytes() const { return read().printed_bytes; }
 
   // Whether some gap was given up since the last call.
@@ -43,6 +46,7 @@ class LineOrder {
     std::uint64_t printed_bytes = 0;
     std::uint64_t gaps = 0;
     std::uint64_t reported_gaps = 0;
+    std::uint64_t start = 0;
   };
 
   Mark read() const;

@@ -160,7 +160,7 @@ bool StandIn::write_out(std::string_view lines, const LineSink::OnPiece& on_piec
   return true;
 }
 
-// The lines of a run that this folder has no mark of are all new.
+// The lines of a run that this folder has no mark of are all new, but may come from several hosts.
 bool StandIn::print_in_order(const Lines& lines) {
   const WriteLines write = std::bind_front(&StandIn::write_out, this);
   if (print_error_ != 0) return write(lines.text, {});
@@ -169,8 +169,9 @@ bool StandIn::print_in_order(const Lines& lines) {
       close_earlier_runs(job_, lines.run, write);
     return order_.print(lines.place, lines.text, write);
   }
-  if (!LineOrder::runs_in(job_).contains(lines.run)) return write(lines.text, {});
-  return LineOrder(job_, lines.run).print(lines.place, lines.text, write);
+  if (lines.run.empty() || (lines.text.empty() && !LineOrder::runs_in(job_).contains(lines.run)))
+    return write(lines.text, {});
+  return LineOrder(job_, lines.run, LineOrder::kUnknownStart).print(lines.place, lines.text, write);
 }
 
 void StandIn::print(const Lines& lines) {

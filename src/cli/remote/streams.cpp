@@ -102,6 +102,9 @@ void disown_lines(const fs::path& disk) { write_durably(disk / kCommandFile, "")
 std::vector<Descriptor> begin_streams(const fs::path& disk, const Order& order) {
   const auto path_of = [&](Stream stream) { return disk / kStreamFiles.at(index(stream)); };
   const fs::path output = path_of(Stream::kOutput);
+  // The first release kept no receipts, so nothing tells which of its lines were printed.
+  if (!ReceiptFile::exists_in(disk) && fs::exists(output))
+    fs::rename(output, disk / kUnreadOutputFile);
   const ReceiptFile receipts(disk);
   std::string owed;
   const DiskRecord record = read_record(disk).record.value_or(DiskRecord());

@@ -13,4 +13,17 @@ Even with no friction, Ritter's front has only 27 m/s after those 15 s. So the f
 - A limit by a fixed run-up, such as 400 m, makes steady, deep flows on long chutes too deep.
 - A limit by the loss of depth downhill holds a front back, which [made surges](supercritical-flow-breaks-into-false-surges.md) before.
 
+**What failed.** We put upwind advection into a scratch copy of the scalar loop, after Stelling and Duinmeijer, with no crests and with the whole inertia. Its four variants
+conserved momentum, or energy where water speeds up, with or without the viscosity and the cap. All passed this bug's test and the breach's, and all failed those of weirs and of fronts. With energy, no viscosity and the cap at a Froude number of 4:
+
+| | with advection | limit |
+|---|---|---|
+| a channel of 4 cells at an angle, whose depth is 2 m | 2.54 m | 2.34 m |
+| flow over a levee, as a share of the formula's | 1.8 and 1.9, and 35 up a gentle ramp | 1.05 |
+| a front's peak over its final depth | 1.25 | 1.1 |
+| overshoot in a valley's hollows | 0.28 | 0.05 |
+| Merewether's step of 0.05 s | refused after 19 s | |
+
+It also needs a reach of two cells. It was one short trial, and the 35 may be a fault of ours at the held level. It does not show that advection cannot work.
+
 **Test.** `test_a_dam_break_is_no_faster_than_with_no_friction` in `tests/flood/test_steep_slope.py`, an expected failure.

@@ -56,6 +56,7 @@ Independent testing, by a model, then found three faults in the crests:
 
 A drowned weir loses no head but by friction, so it passes its free flow for longer than a real one. With 1.75 m2/s and 0.8, 1 and 1.5 m of
 water behind the crest, the head is 1.00, 1.03 and 1.52 m. With no recovery of the velocity head it would be 1.04, 1.16 and 1.57 m.
+That is open, and `test_a_drowned_weir_loses_head` is an expected failure. [Advection](dam-break-on-a-slope-runs-too-fast.md) was tried for it, and made free weirs wrong.
 
 **Cost.** 4 bytes a cell, and a third reading of the terrain, with 33 cells around a worker's box. Digests change. With
 [the cure of hollows](hollows-overshoot-and-slosh.md), Merewether is 0.114 m from TUFLOW for 0.121 m and 0.234 m from observation for 0.257 m, in 20,381 chosen steps for 20,243.

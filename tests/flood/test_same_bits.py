@@ -4,8 +4,10 @@ import functools
 import math
 import re
 
+import numpy as np
 import pytest
 
+from flood_scenarios import NORTH, WEST, write_raster
 from local_cluster import program, run
 
 # Neither number divides evenly by any shape or interval below.
@@ -91,6 +93,19 @@ def test_results_with_a_chosen_time_step(cluster_digest, tmp_path, shape, every)
     assert len(files) >= 5
     for file in files:
         assert (cluster / file.name).read_bytes() == file.read_bytes(), file.name
+
+
+def test_breaches_that_face_every_way(cluster_digest, tmp_path):
+    y, x = np.mgrid[-50:50, -200:200]
+    ring = (abs(np.hypot(y, x) - 30) < 1.5) & (np.sin(7 * np.arctan2(y, x)) < 0.9)
+    write_raster(tmp_path / "bed.tif", 3.0 * ring, (WEST, 2, 0, NORTH, 0, -2))
+    write_raster(tmp_path / "lake.tif", 2.0 * (np.hypot(y, x) < 28), (WEST, 2, 0, NORTH, 0, -2))
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(
+        'terrain = "bed.tif"\ninitial_depth = "lake.tif"\nmanning = 0.03\nduration = 10\n'
+    )
+    digest = cluster_digest("3x2", scenario, "--out", tmp_path / "cluster")
+    assert digest == serial_digest(scenario, "--out", tmp_path / "serial")
 
 
 def test_an_unstable_time_step_ends_the_job_with_advice(start_job, tmp_path):

@@ -1,4 +1,4 @@
-"""An overtopped levee passes what a broad-crested weir does."""
+"""An overtopped or breached levee passes what a broad-crested weir does."""
 
 import csv
 
@@ -19,7 +19,7 @@ def levee(rise):
     return bed
 
 
-def share_of_the_formula(folder, bed, open_rows=ROWS):
+def share_of_the_formula(folder, bed, open_rows=ROWS, east='[[outflow]]\nedge = "east"'):
     write_raster(folder / "bed.tif", bed, (WEST, CELL, 0, NORTH, 0, -CELL))
     behind = WEST + 11 * CELL
     (folder / "scenario.toml").write_text(
@@ -34,8 +34,7 @@ def share_of_the_formula(folder, bed, open_rows=ROWS):
         [[line]]
         name = "levee"
         points = [[{behind}, {NORTH}], [{behind}, {NORTH - len(bed) * CELL}]]
-        [[outflow]]
-        edge = "east"
+        {east}
         """
     )
     run(program("polder-flood-serial"), folder / "scenario.toml", "--out", folder / "out")
@@ -48,9 +47,31 @@ def test_a_crest_passes_critical_flow(tmp_path, rise):
     assert share_of_the_formula(tmp_path, levee(rise)) == pytest.approx(1, abs=0.05)
 
 
-@pytest.mark.xfail(strict=True, reason="breach-passes-too-much")
-def test_a_breach_down_to_the_ground_passes_critical_flow(tmp_path):
-    bed = np.full((25, 60), 12.0)
+def breach(cells, sill=0):
+    """In a levee of 3 m, which is five times as long."""
+    bed = np.full((5 * cells + 4, 60), 12.0 - sill)
     bed[:, 11:] -= 0.01 * CELL * np.arange(49)
-    bed[:10, 10] = bed[15:, 10] = 15
-    assert share_of_the_formula(tmp_path, bed, open_rows=5) < 1.2
+    bed[:, 10] = 15
+    bed[2 * cells + 2 : 3 * cells + 2, 10] = 12
+    return bed
+
+
+@pytest.mark.parametrize("cells, sill", [(5, 0), (1, 0), (5, 0.1), (5, 0.3), (20, 0)])
+def test_a_breach_passes_critical_flow(tmp_path, cells, sill):
+    share = share_of_the_formula(tmp_path, breach(cells, sill), open_rows=cells)
+    assert share == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.xfail(strict=True, reason="breach-passes-too-much")
+def test_a_breach_of_over_32_cells_passes_critical_flow(tmp_path):
+    assert share_of_the_formula(tmp_path, breach(34), open_rows=34) < 1.2
+
+
+@pytest.mark.xfail(strict=True, reason="weir-passes-too-much")
+def test_a_drowned_weir_loses_head(tmp_path):
+    """Water on the crest stands as high as that behind it, and has its speed from the fall."""
+    bed = np.full((ROWS, 14), 10.0)
+    bed[:, 10] = 12
+    behind = f'[[level]]\nedge = "east"\nlevel = {12 + 0.9 * HEAD}'
+    drowned = 0.9 * (2 * 9.81 * 0.1) ** 0.5 / 1.705
+    assert share_of_the_formula(tmp_path, bed, east=behind) < 1.15 * drowned

@@ -107,6 +107,34 @@ TEST(Weir, HoldsARiverOfOneCell) {
   EXPECT_NEAR(Answer(problem).cells[1].east / weir_flow(1, 1), 1, 0.04);
 }
 
+// A levee of 3 m, sheer or with sides of about 1 in 3, on ground that is rough by 3 cm.
+TEST(Breach, PassesCriticalFlowAtAnAngleToTheGrid) {
+  constexpr double kWidth = 12;
+  for (const auto& [degrees, rise] : {std::pair(10.0, 0.7), {25, 9}, {45, 0.7}}) {
+    const double flow =
+        flow_over(degrees, 2 * kWidth, 1.5, [rise = rise](double beyond, double along) {
+          const double levee = std::max(0.0, 3 - rise * std::max(std::abs(beyond) - 1, 0.0));
+          return (std::abs(along) < kWidth / 2 ? 0 : levee) - 0.04 * std::max(beyond, 0.0) +
+                 0.03 * std::sin(1000 * beyond * along);
+        });
+    EXPECT_NEAR(2 * flow / (1.705 * std::pow(1.5, 1.5)), 1, 0.12) << degrees;
+  }
+}
+
+TEST(Breach, IsNotSeenInABridgeOverAStreamWithinItsBanks) {
+  const auto depth_with = [](double embankment) {
+    Problem problem = slope_of(0, 2, 40, 100);
+    problem.rows = 31;
+    problem.bed = field_of([=](Index row, Index column) {
+      const Index aside = std::abs(row - 15);
+      return -0.04 * column + (aside < 2 ? -0.6 : column == 20 && aside > 2 ? embankment : 0);
+    });
+    problem.inflows = {{{{14, 0, 17, 1}}, Series::constant(4)}};
+    return Answer(problem).cells[15 * 40 + 19].depth;
+  };
+  EXPECT_NEAR(depth_with(3) / depth_with(0), 1, 0.01);
+}
+
 // The greatest peak above a final depth, and the greatest difference between two final depths a few
 // seconds apart. Both are shares of the deepest water, away from the inflow and the edges.
 std::pair<float, float> overshoot_and_swing(Problem problem) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "core/gaps.hpp"
 #include "core/ground.hpp"
 #include "core/scheme.hpp"
 
@@ -22,11 +23,9 @@ constexpr float kSkimmedDepth = 0.15F;  // m
 // A face that lies across a levee's side carries the river, and no overflow.
 constexpr float kLeastSquaredWidth = 0.3F;
 
-// `of_face(a cell's bed, the way to the face's other cell, the way at right angles)` may look
-// `reach` cells away.
-template <class OfFace>
-void read_faces(const Problem& problem, const Plane<float>& faces, Index reach, OfFace of_face) {
-  const Window& window = faces.window;
+// Calls `action(some rows of the window, their bed and that of `reach` cells around them)`.
+template <class Action>
+void for_each_band(const Problem& problem, const Window& window, Index reach, Action action) {
   if (window.empty()) return;
   const Index rows = std::max(kCellsAtOnce / window.columns(), 2 * reach);
   std::vector<float> heights;
@@ -35,11 +34,7 @@ void read_faces(const Problem& problem, const Plane<float>& faces, Index reach, 
     heights.assign(band.grown(reach).size(), kWall);
     const Plane<float> bed{heights.data(), band.grown(reach)};
     read_bed(problem, bed.part(problem.grid()));
-    for_each_cell(band, [&](Index row, Index column) {
-      const float* const here = bed.at(row, column);
-      *faces.at(row, column) =
-          scheme::pack_faces(of_face(here, 1, bed.stride), of_face(here, bed.stride, 1));
-    });
+    action(band, bed);
   }
 }
 
@@ -83,11 +78,10 @@ bool is_on_top(const float* sill, Index up, Index aside) {
   });
 }
 
-float crest_after(const float* bed, Index to_next, Index aside) {
+scheme::Crest crest_after(const float* bed, Index to_next, Index aside) {
   const Index up = bed[0] < bed[to_next] ? to_next : -to_next;
   const float* const sill = up > 0 ? bed + to_next : bed;
-  if (bed[0] == bed[to_next] || *sill >= kWall || !is_on_top(sill, up, aside))
-    return scheme::pack_crest({});
+  if (bed[0] == bed[to_next] || *sill >= kWall || !is_on_top(sill, up, aside)) return {};
   const Ramp ramp = ramp_to(sill, up, kLongestRamp);
   // One way may lead off the crest's back, whose fall says nothing of its angle.
   const auto rise_from = [&](Index way) {
@@ -95,24 +89,65 @@ float crest_after(const float* bed, Index to_next, Index aside) {
   };
   const float askew = std::max(rise_from(aside), rise_from(-aside)) / ramp.rise;
   const float pool = static_cast<float>(std::min(ramp.cells, kShortestPool)) / kShortestPool;
-  return scheme::pack_crest({ramp.height - (1 - pool) * std::min(ramp.height, kSkimmedDepth),
-                             std::max(1 / (1 + askew * askew), kLeastSquaredWidth)});
+  return {ramp.height - (1 - pool) * std::min(ramp.height, kSkimmedDepth),
+          std::max(1 / (1 + askew * askew), kLeastSquaredWidth), up < 0};
+}
+
+// With no advection, water would lose no level as it speeds up into a gap. So a gap is a crest as
+// high as its banks, for water from the nearer open ground.
+scheme::Crest gap_between(const Gap& here, const Gap& next, std::int16_t Gap::*part) {
+  scheme::Crest crest;
+  Index nearest = kGapReach;
+  for (const bool is_backward : {false, true}) {
+    const Gap& gap = is_backward ? here : next;
+    const Index cells = (gap.*part < 0) == is_backward ? gap.before : gap.beyond;
+    if (gap.*part == 0 || cells == 0 || cells >= nearest) continue;
+    nearest = cells;
+    const float squared_width = static_cast<float>(gap.*part * gap.*part) /
+                                static_cast<float>(gap.east * gap.east + gap.south * gap.south);
+    crest = {gap.height, std::max(squared_width, kLeastSquaredWidth), is_backward};
+  }
+  return crest;
+}
+
+float pack_higher(const scheme::Crest& one, const scheme::Crest& other) {
+  return scheme::pack_crest(other.height > one.height ? other : one);
 }
 
 }  // namespace
 
 void read_chutes(const Problem& problem, const Plane<float>& chutes) {
   const auto most_fall = static_cast<float>(scheme::kSteepestBed * problem.cell_size);
-  read_faces(problem, chutes, 2, [&](const float* bed, Index to_next, Index) {
+  const auto chute_after = [&](const float* bed, Index to_next) {
     const float fall = bed[0] - bed[to_next];
     const float lead = fall > 0 ? bed[-to_next] - bed[0] : bed[2 * to_next] - bed[to_next];
     const float most = std::clamp(scheme::kMostSteepening * lead, 0.0F, most_fall);
     return std::clamp(fall, -most, most);
+  };
+  for_each_band(problem, chutes.window, 2, [&](const Window& band, const Plane<float>& bed) {
+    for_each_cell(band, [&](Index row, Index column) {
+      const float* const here = bed.at(row, column);
+      *chutes.at(row, column) =
+          scheme::pack_faces(chute_after(here, 1), chute_after(here, bed.stride));
+    });
   });
 }
 
 void read_crests(const Problem& problem, const Plane<float>& crests) {
-  read_faces(problem, crests, kLongestRamp + 1, crest_after);
+  constexpr Index kReach = std::max(kLongestRamp, kGapReach) + 1;
+  for_each_band(problem, crests.window, kReach, [&](const Window& band, const Plane<float>& bed) {
+    std::vector<Gap> found(band.grown(1).size());
+    const Plane<Gap> gaps{found.data(), band.grown(1)};
+    find_gaps(bed, gaps);
+    for_each_cell(band, [&](Index row, Index column) {
+      const float* const here = bed.at(row, column);
+      const Gap* const gap = gaps.at(row, column);
+      *crests.at(row, column) = scheme::pack_faces(
+          pack_higher(crest_after(here, 1, bed.stride), gap_between(gap[0], gap[1], &Gap::east)),
+          pack_higher(crest_after(here, bed.stride, 1),
+                      gap_between(gap[0], gap[gaps.stride], &Gap::south)));
+    });
+  });
 }
 
 }  // namespace flood

@@ -83,7 +83,7 @@ HWY_INLINE Vector squared_speed_onto(Vector crest, Vector head, Vector giver) {
   const Vector squared_width = hn::ConvertTo(Wide(), hn::BitCast(bits, hn::And(crest, width_bits)) +
                                                          hn::Set(bits, scheme::kWidthUnit)) *
                                all(scheme::kWidthScale);
-  const Vector r = head / (head + hn::AndNot(width_bits, crest));
+  const Vector r = head / (head + hn::Abs(hn::AndNot(width_bits, crest)));
   const Vector r2 = r * r;
   const Vector r8 = (r2 * r2) * (r2 * r2);
   return (all(2 * scheme::kWeirSquaredSpeed) * squared_width) * (head * head * head) /
@@ -142,11 +142,11 @@ HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vecto
   const Vector pushed = flow - gravity * force;
   const Vector ahead = hn::IfThenElse(pushed > all(0), chute, hn::Neg(chute));
   const Vector giver = hn::IfThenElse(pushed > all(0), depth, next_depth);
-  const auto falls = hn::Xor(pushed > all(0), next_bed > bed);
-  const Vector onto_crest = squared_speed_onto(hn::IfThenZeroElse(falls, crest), face, giver);
+  const auto meets = hn::Xor(pushed > all(0), crest < all(0));
+  const Vector onto_crest = squared_speed_onto(hn::IfThenElseZero(meets, crest), face, giver);
   return {pushed,
-          hn::Max(hn::Min(onto_crest, giver * all(scheme::kMostSquaredSpeed)),
-                  (share * share) * (normal_per_fall * ahead)),
+          hn::Min(onto_crest, hn::Max(giver * all(scheme::kMostSquaredSpeed),
+                                      (share * share) * (normal_per_fall * ahead))),
           of_kept / gravity, flow - of_waves * force, face >= all(step.dry_depth)};
 }
 

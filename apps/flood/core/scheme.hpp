@@ -159,26 +159,29 @@ inline float south_half(float faces) {
   return std::bit_cast<float>(std::bit_cast<std::uint32_t>(faces) << kHalfBits);
 }
 
-// The top of a weir or a levee, as water that climbs a face meets it.
+// The top of a weir or a levee, or a gap in one, as water meets it at a face.
 struct Crest {
-  float height = 0;         // m, above the ground before it. 0 if the face has none
-  float squared_width = 1;  // of the crest's length over the face's, which is less at an angle
+  float height = 0;          // m, above the ground before it. 0 if the face has none
+  float squared_width = 1;   // of the crest's length over the face's, which is less at an angle
+  bool is_backward = false;  // whether that water runs west or north
 };
 
-// In a half, the width takes the height's last four bits, and counts sixteenths from 1.
+// In a half, the width takes the height's last four bits, and counts sixteenths from 1. The
+// sign is the direction.
 inline constexpr std::uint32_t kWidthUnit = 1U << kHalfBits;
 inline constexpr std::uint32_t kWidthBits = 15 * kWidthUnit;
 inline constexpr float kWidthScale = 1.0F / (16 * kWidthUnit);
 
 inline float pack_crest(const Crest& crest) {
   const auto width = static_cast<std::uint32_t>(std::lround(16 * crest.squared_width) - 1);
-  return std::bit_cast<float>((std::bit_cast<std::uint32_t>(crest.height) & ~kWidthBits) |
+  const float height = crest.is_backward ? -crest.height : crest.height;
+  return std::bit_cast<float>((std::bit_cast<std::uint32_t>(height) & ~kWidthBits) |
                               width * kWidthUnit);
 }
 inline Crest unpack_crest(float half) {
   const auto bits = std::bit_cast<std::uint32_t>(half);
-  return {std::bit_cast<float>(bits & ~kWidthBits),
-          static_cast<float>((bits & kWidthBits) + kWidthUnit) * kWidthScale};
+  return {std::abs(std::bit_cast<float>(bits & ~kWidthBits)),
+          static_cast<float>((bits & kWidthBits) + kWidthUnit) * kWidthScale, half < 0};
 }
 
 // The greatest squared speed, in the cell that gives it, of water that climbs onto a crest.
@@ -239,11 +242,11 @@ inline Face step_face(const Coefficients& step, float flow, float chute, float c
   const float giver = pushed > 0 ? here.depth : next.depth;
   const float evenness = upper / std::max(lower, step.dry_depth);
   const float share = std::clamp(kShareOfEven * evenness - 1, 0.0F, kMostShare);
-  const bool climbs = (pushed > 0) == (next.bed > here.bed);
-  const float onto_crest = squared_speed_onto(unpack_crest(climbs ? crest : 0), face, giver);
-  const float most_speed =
-      std::sqrt(std::max(std::min(onto_crest, giver * kMostSquaredSpeed),
-                         (share * share) * (normal_per_fall * (pushed > 0 ? chute : -chute))));
+  const bool meets = (pushed > 0) != (crest < 0);
+  const float onto_crest = squared_speed_onto(unpack_crest(meets ? crest : 0), face, giver);
+  const float most_speed = std::sqrt(std::min(
+      onto_crest, std::max(giver * kMostSquaredSpeed,
+                           (share * share) * (normal_per_fall * (pushed > 0 ? chute : -chute)))));
   const float most = giver * std::min(most_speed, step.cap);
   const float capped = std::clamp(pushed, -most, most);
   const float kept = (capped - flow) * (of_kept / gravity) + (flow + step.rounder);

@@ -508,6 +508,18 @@ def test_a_resume_refuses_a_variable_that_it_has_lost(stop_and_resume, kind):
     assert result.status == 1 and "program.py:6 changes `total`" in result.stderr
 
 
+@pytest.mark.xfail(strict=True, reason="local-variable-of-a-loop-is-lost-silently")
+def test_what_a_called_function_changes_gives_no_wrong_result(stop_and_resume):
+    body = """
+        draws = np.random.default_rng(1)
+        for step in job.supersteps(3):
+            draws.random()
+    """
+    end = "        job.print(draws.random() == np.random.default_rng(1).random(4)[-1])"
+    result = stop_and_resume(body + HOLD + end)
+    assert result.stdout == "True\n" * 2 or result.status == 1
+
+
 def test_timings_on_an_object_do_not_stop_a_resume(stop_and_resume):
     body = """
         import time

@@ -11,7 +11,8 @@
 **Still open:** readable inputs are copied, and by the code that fails if the launcher has the same link to a read-only folder. We tried
 leaving alone all files from before the job came to the host. Independent testing, by a model, showed that this loses the job's own frames
 on a shared disk after a resume on another host (collect-skips-the-jobs-own-frames-behind-a-link), so it was undone. It needs the time of
-the job's first start, which hosts do not know. `test_inputs_behind_a_link_are_not_copied` is the expected failure.
+the job's first start, which hosts do not know. Even with it, a file server whose clock is behind would make the job's first frames look like inputs. A needless copy
+is the smaller harm. `test_inputs_behind_a_link_are_not_copied` is the expected failure.
 
 **Cost.** None.
 

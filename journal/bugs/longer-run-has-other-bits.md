@@ -6,10 +6,11 @@
 
 **Cause:** A step's length and the phase of lumped forcing were counted back from the end of the run.
 
-**Fix:** Given steps count forward, and only the run's last may be shorter. Nothing is lumped. A run that is stopped within its
-last period learns its new duration only after that short step, so its bits may still differ if the step does not divide the old
-duration.
+**Fix:** Given steps count forward, and only the run's last may be shorter. Nothing is lumped.
 
-**Cost:** None.
+A run that was stopped within its last period still learnt its new duration only after that short step, and had written a frame for it. So a period now ends
+just before the last step, except in a job that an earlier release began. A run with chosen steps still keeps a frame at its old end, with that time.
 
-**Test:** `tests/flood_core/step_test.cpp`, `GivenOnesDoNotDependOnTheDuration`.
+**Cost:** One more meeting of all machines in a run with a given step.
+
+**Test:** `tests/flood_core/step_test.cpp`, `GivenOnesDoNotDependOnTheDuration`, and `HasTheBitsOfALongOneThoughItIsLengthenedInItsLastPeriod` in `forecast_test.cpp`.

@@ -166,6 +166,23 @@ class KeptBulletins final : public Bulletins {
   KeptResults results_;
 };
 
+// The old end lies within a step.
+TEST(Forecast, HasTheBitsOfALongOneThoughItIsLengthenedInItsLastPeriod) {
+  Problem problem = crowded_basin(41, 100);
+  const double step = problem.time_step.value();
+  problem.gauge_every = 16 * step;
+  problem.duration = 60 * step;
+  const std::uint64_t expected = run_serial(problem, nullptr).digest;
+
+  problem.duration = 20.5 * step;
+  const auto duration = [=](double now, double) {
+    return Series::constant((now > 0 ? 60 : 20.5) * step);
+  };
+  problem.feeds = {{"duration", duration}};
+  EXPECT_EQ(run_serial(problem, nullptr).digest, expected);
+  expect_serial_results(problem, "2x2", 12, true);
+}
+
 // The run ends between two reports, and is lengthened there.
 TEST(Forecast, GoesOnFromEverySaveAmongUpdatesAndResultsSoFar) {
   Problem problem = crowded_basin(41, 100);

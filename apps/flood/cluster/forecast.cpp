@@ -99,7 +99,7 @@ class Forecast {
       show_progress(clock.time());
       if (!clock.finished(problem_)) {
         take_stretch(clock);
-        if (clock.ends_period()) end_period(outer, clock);
+        if (clock.ends_period(problem_)) end_period(outer, clock);
       }
       outer.set(clock_, clock);
       if (clock.finished(problem_)) break;
@@ -157,7 +157,7 @@ class Forecast {
     bool has_frame = false;
     do {
       has_frame = ends_frame(problem_, clock.next(problem_));
-    } while (!has_frame && !clock.ends_period());
+    } while (!has_frame && !clock.ends_period(problem_));
     stretch().take(before, clock.steps() - before.steps(), clock.awaits_review());
     if (has_frame) frames_->write(clock.time(), false);
   }
@@ -214,6 +214,7 @@ void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index>
   Problem given = problem;
   if (check_inputs(job, problem, keeps_results) || old) {
     given.may_hold_currents = true;
+    given.has_old_periods = true;
   } else if (check_folder) {
     check_folder();
   }

@@ -117,9 +117,12 @@ bool Clock::awaits_review() const {
   return period_steps_ > 0 && taken > 0 && (taken == period_steps_ || now_.next_report == reports_);
 }
 
-bool Clock::ends_period() const {
+bool Clock::ends_period(const Problem& problem) const {
   if (period_steps_ > 0) return awaits_review();
-  return now_.steps % kMostPeriod == 0 || now_.next_report == reports_;
+  if (now_.steps % kMostPeriod == 0 || now_.next_report == reports_) return true;
+  // A longer duration must be known before the last step, which is cut short and has a frame.
+  return !problem.feeds.empty() && !problem.has_old_periods && now_.next_report + 1 == reports_ &&
+         next_given(problem).ends_report;
 }
 
 void Clock::follow(const Problem& problem) {

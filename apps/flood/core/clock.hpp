@@ -63,7 +63,7 @@ class Clock {
   bool awaits_review() const;
 
   // After a step. A period of given time steps needs no review, but may be followed by news.
-  bool ends_period() const;
+  bool ends_period(const Problem& problem) const;
 
   // Between two periods, once the problem's duration may have changed. If the run had ended between
   // two multiples of `gauge_every`, its last report is due again, later.

@@ -155,6 +155,7 @@ struct Problem {
   double duration = 0;              // from time 0
   std::optional<double> time_step;  // chosen as the run goes if absent
   bool may_hold_currents = false;   // nobody can shorten its step: it is made up, or an old save
+  bool has_old_periods = false;     // as in such a save: none ends just before the last step
   double gauge_every = 0;           // 0 reports only the start and the end
   double frame_every = 0;           // 0 writes no frames
 

@@ -91,7 +91,7 @@ Summary run_serial(const Problem& given, Results* results) {
       const Model::Outcome outcome = model->step(tick);
       found = found | outcome.found;
       if (record) record->after(tick, outcome.moved, *model);
-    } while (!clock.ends_period());
+    } while (!clock.ends_period(problem));
     if (clock.awaits_review() &&
         !clock.review(problem, found | Survey{deepest_in(model->water().depth, grid)})) {
       copy(kept.water(), model->water(), grid);

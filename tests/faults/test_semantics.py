@@ -58,11 +58,11 @@ def test_layouts_change_through_crashes(start_job, seed):
 def test_zarr_frames_are_right_through_crashes(start_job, tmp_path, seed, options):
     options = *options, "--store", tmp_path / "out.zarr"
     check_through_crashes(start_job, seed, (0.3, 0.8), *options)
-    check_store(tmp_path / "out.zarr", seed, *options, "--supersteps", 120)
+    check_store(tmp_path / "out.zarr", seed, *options)
 
 
 def check_store(store, seed, *options):
-    command = program("polder-random-program"), seed, *options, "--list-stored"
+    command = program("polder-random-program"), seed, *options, "--supersteps", 120, "--list-stored"
     listing = run(*command, "--expected-output", SHAPES[seed % len(SHAPES)][0]).stdout.splitlines()
     assert listing
     for name, *expected in map(str.split, listing):
@@ -71,11 +71,12 @@ def check_store(store, seed, *options):
         assert cells == [int(bits) for bits in expected], name
 
 
-def test_a_random_program_is_right_through_a_resume(start_job, tmp_path):
-    seed, features = 139, ("--relayout", "--store", tmp_path / "out.zarr", "--supersteps", 60)
-    options = *features, "--pause-ms", 20
+@pytest.mark.parametrize("seed", [138, 139])
+def test_random_programs_are_right_through_a_resume(start_job, tmp_path, seed):
+    features = "--relayout", "--store", tmp_path / "out.zarr"
+    options = *features, "--supersteps", 120, "--pause-ms", 20
     job, expected = start_random_program(start_job, seed, *options)
-    job.wait_for_superstep(5)
+    job.wait_for_superstep(10)
     run(program("polder"), "stop", "--dir", job.directory)
     first = job.finish()
     assert first.status == 75, first.stderr

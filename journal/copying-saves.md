@@ -129,3 +129,11 @@ So it pays even on one host. The profile showed no other waste for each byte: th
 TLS and waking threads. It has not been run on real machines.
 
 Counting numbers shrink to almost nothing, which would flatter a link. So the benchmarks of large regions move noise.
+
+## How a save travels
+
+A seat offers a new save to its partner at once. Unless the user
+fixes an interval or a log is full, no save is taken while a machine holds two.
+
+A save travels behind the steps: its receiver asks for fewer pieces at a time whenever they begin to queue. The bulk lane squeezes each piece that
+would lose an eighth or more. A partner keeps it so, *dormant*, until it writes a file or takes over the seat. Lost files are repaired one at a time.

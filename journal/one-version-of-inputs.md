@@ -67,3 +67,13 @@ On two cores of a 32-core AMD EPYC host at a load of 80 to 160, so these are rou
 A Python worker waits for its agent about 120 times as it starts. The last row also spans the flood model's move to the stencil
 library, so it shows only that a restart has not become slower. Nothing here was measured on a large fleet. There, each machine that reads
 new blocks adds entries that all others hear.
+
+## As it stands
+
+The agent preloads a library into its workers, which asks it before a file is opened by name (`src/os/ipc/input_preload.cpp`).
+A thread of the agent answers with the file or with a copy in memory (`src/agent/inputs/`). Its **ledger** has a digest of
+each file or part that the job has read. What is new goes into the control store, from which every agent hears it, and until it
+has come back the agent passes on nothing that its workers say. So two versions are noticed before the second has any effect. The agent adds the
+ledger and the copies to each save. It also logs the ledger on its disk before it passes on a printed line or writes a record.
+A digest is used again only under the same inode, size and times, once dirty pages are written back. Machines share those of large inputs block by block.
+What the job writes is no input. A worker writes such a file only once the store knows that, and an agent that finds a file changed asks the store first.

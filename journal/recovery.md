@@ -75,3 +75,14 @@ Each row is two runs:
 
 The last view came after 1.5 to 2.9 s, with no order among the rows. We left the niceness alone: busy workers would then slow every recovery and
 every election, which this light program cannot show. The history has not been played again on real machines.
+
+## The steps in full
+
+1. A leader watches its members, and they watch it. After 0.7 s of silence, or a refused connection,
+   the watcher asks witnesses. Only the leader's two **deputies** accuse it at once, and the other members later, in turn.
+   Meanwhile a spare fetches the suspect's image, and it has kept memory warm for the workers.
+2. One transaction installs the next view and claims a spare. Views list the evicted machine until the pod is repaired. If it
+   had only stalled, it hands out its copies until they are whole, and comes back as a spare.
+3. Members stop their workers and report. The leader picks the newest whole save. It waits for former members only if a
+   newer one has had its copies, and no longer is whole.
+4. Workers start again from `main`, skip to the saved position, and replay.

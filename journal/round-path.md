@@ -120,3 +120,11 @@ Small and middling gathers between machines stay at two to three times MPI, whic
 
 Adds now cost about what an empty step does. That is 12 messages among a pod's four agents, each of which wakes three times. The profile is flat but for the scheduler,
 and `SCHED_BATCH` changed nothing beyond the noise. Fewer messages would take a star, and so a second hop on real networks.
+
+## Publications in a round
+
+Members publish a snapshot of their open arrays. Above the pod, that snapshot is on the partner before the tally leaves. Within the pod,
+  a tile is shown only on demand (`src/worker/arrays/publisher.hpp`).
+
+A boundary is one round at each level. Further rounds follow if its writes changed a halo
+or a publication that somebody can still read.

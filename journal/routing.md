@@ -98,3 +98,8 @@ the log can hold one state more than it reports.
 - **The barrier's list of senders** has N² entries in an all-to-all round, and each of the 16 machines at its top handles a sixteenth.
 - **Views.** After a crash in every pod, each machine looks up each pod as it hears of the change: 56 requests a machine at 4,096.
 - **Many senders with one receiver** are not routed, since none of them scatters. That receiver has N links. So has one that gets over 64 KiB from everybody.
+
+## The thresholds
+
+Declared traffic, traffic within a pod and anything over 64 KiB goes directly. A machine that scatters the rest over more than 4√N of the N seats,
+and more than 32, sends it along the rows and columns of a grid of **relays**, which keep nothing (`src/protocol/messages/router.hpp`).

@@ -111,3 +111,9 @@ We first moved a window that outgrew its frame into a new mapping. One host neve
 2 to 4 ms a MB, so each such move stalled a machine for 0.4 to 0.9 s, and its neighbours with it. The stall also made it look slow, which
 moved the cuts again. Rows are now laid out anew within the same pages (`c2cb2cd`), and the longest such stall fell to about 0.3 s, with most under 0.1.
 The same cost is why a first leg takes twice as long, and why `basin` needs 5 to 10 s to reach its cuts.
+
+## Words in the code
+
+The first worker of each seat, its **captain**, holds the seat's box in private memory, and steps it with a thread for each core. A save gets those
+cells through a *keepsake*. A superstep is a **leg** of many steps, and its boundary is a **swap**: a closed round whose sources are named anew each
+time, since the cuts move. [Stencils](../docs/stencil.md#how-it-runs) has the method.

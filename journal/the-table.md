@@ -131,3 +131,11 @@ is one run of each:
 
     bench/polder-bench local unprotected,crowd,paced,none,shape=16x64,machines=48,steps=4000 \
         polder,crowd,paced,kestrel,shape=16x64,machines=48,steps=4000,gap=15
+
+## As it stands
+
+For the pod's rounds, a seat's workers meet at a **table** in shared memory (`src/model/table.hpp`), and read each other's parcels with no system
+call. The last to arrive wakes the agent, which checks the claims and sends one frame to each peer. A pod that fits one table combines its own tallies. Outer rounds and large parts go over a socket.
+
+A worker that needs nothing from the agent may lead it by eight rounds, but catches up for a save or an outer round. So the protocol hears
+every round of every worker in order, and holds a pod back by not delivering.

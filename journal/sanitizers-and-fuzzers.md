@@ -54,3 +54,23 @@ It does not reach the readers of rasters other than ASCII grids.
 
 The C++ tests passed with no report under the address and undefined-behaviour sanitizers (777), and under the thread sanitizer (748), the store's among them.
 The tests with real processes were not run under either.
+
+## What they cover
+
+- Both presets turn on libstdc++'s bounds checks, because no sanitizer sees an overrun within shared memory.
+- ThreadSanitizer sees no race between processes, so `tests/worker/table_race_test.cpp` plays workers and agent as threads.
+- It leaves out the simulator, whose fibers would take 80 GB, and the flood's kernel, which has no threads.
+- Tests that install Polder or measure memory are skipped.
+
+| target | feeds |
+|---|---|
+| `fuzz_framing` | any bytes to a link's reader |
+| `fuzz_stripes` | frames over links that keep no pace with each other, and any bytes as a stripe |
+| `fuzz_packing`, `fuzz_squeeze` | any bytes to be compressed or expanded |
+| `fuzz_chunk` | any cells of a stencil, through their code and back |
+| `fuzz_codec` | any bytes to the decoder of each message, store record and save |
+| `fuzz_table` | any round buffers, and stray writes to their table, to the agent |
+| `fuzz_flood_text` | any text as a series or an ASCII grid. Give it a folder of real ones |
+| `fuzz_frame_file` | a damaged file to the reader of saves and records |
+| `fuzz_record` | any bytes as a record or a label, of either format |
+| `fuzz_machine` | edited frames to six machines in a running job. It is slow: add `-len_control=0 -max_len=64` |

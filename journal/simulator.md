@@ -158,3 +158,42 @@ checks allowed. A resume could start from a save that had been written but never
 that had named an older one (seed 8902). The root then marked its record as it halted, until
 [halts began to write newer saves on purpose](endings.md). And a pod whose machines had all been replaced started again from nothing, and
 called itself protected, before it halted (seed 8901). Each view now carries the pod's base.
+
+## The checks in full
+
+Each schedule has one to six faults, aimed at the Nth input, effect or message of a random kind. Within the promise, a pod's next crash
+waits until it is protected and a lost keeper is replaced. A job that halts is resumed until it finishes, often on another number of machines, with late hosts, old, blank and foreign disks, or an archive. The agent's own code, TLS,
+etcd and two resumes at once are left out.
+
+Half of the protected schedules look their pods up, as a fleet of over 256 machines does. Half of all schedules send their
+scattered traffic through [relays](../docs/architecture.md#routes).
+
+| promise | check |
+|---|---|
+| saved means held twice | When a leader reports a save, each rank's pages are in the memory of two domains. A job save's files are on three disks in three domains, as far as crashes have left a pod and the next so many of each, before any record names it, and every seat's record names it before it is reported. The simulator tracks the bytes itself. Within the promise, no worker starts from before a save that was reported. Beyond it, a halt must follow. |
+| nobody leaves with a last copy | When a drained machine exits with 0 it has no seat, and the others have every copy of the reported saves. |
+| saves survive | Within the promise the job never halts, and no pod starts before a pod save that it reported. No pod reads as protected while a machine that it has lost still votes. |
+| exact reads, each write once | Every read, and the final state, equals the interpreter's. |
+| crashes stay local | A pod that no fault hit starts its workers once. Without loss or cuts, its reads wait under 600 ms. |
+| halting | A resume starts from the reported job save or a later one, if its files are left. After a cut that lost nothing, it starts from the last save in memory. No job takes a disk with another's save, or resumes without its voters. However the disks are parted, only one side could resume. |
+| output | Lines come once and in order. Only a lost root's last second may be repeated, and a program that observes must repeat those after the save that it resumes from. None lies beyond a stop's save. |
+| logs | After every turn, a machine keeps in memory at most the budget and one superstep's traffic of the seats that it has. It spills no more than [the guarantees](../docs/guarantees.md#logs) say. |
+| progress | Some worker gets further every 45 s, until all agents have exited. |
+
+## The planted bugs
+
+`--plant NAME` tampers with what goes into and out of the protocol, to show that the checks catch it.
+
+| name | bug |
+|---|---|
+| `early-count` | a save counts before its copy exists |
+| `early-sync` | a file counts before it is written |
+| `early-leave` | a drained machine leaves before its files are copied |
+| `early-trim` | a log is trimmed before the save |
+| `missed-duplicate` | a resent batch is taken as the next round's |
+| `stale-version` | reads get the version before |
+| `hidden-stranger` | a disk with another job's save is offered as blank |
+| `hidden-save` | disks are offered without their job save |
+| `hidden-observer` | a resume does not learn that the program observes |
+| `every-vote` | each disk casts all votes |
+| `shared-domain` | two copies on one host |

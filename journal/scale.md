@@ -256,3 +256,65 @@ the wait could be twice the interval between saves. It is gone. This program sle
   them on the way up would remove the last linear cost, which matters from about 33,000 machines.
 - **Spares repeat their offer,** every second in a small fleet. It looked like waste. But a transaction that fails makes the
   client catch up on what its watch has missed.
+
+## In the simulator
+
+    build/release/bin/polder-sim --scale 4096
+
+This runs the real protocol on [virtual time](../docs/simulator.md), in pods of 64 machines, with one scripted
+worker a machine and one spare a pod. A worker trades 256 bytes with two neighbours every 50 ms. After
+every tenth step the job has an open round, in which each worker sends to one other pod. The job starts,
+runs steadily, takes a job save, loses a machine in every pod at once, and resumes after a power cut. The
+agent, TLS and etcd are not part of it.
+
+Figures are for seed 1, sent and received together. Where there are three, they are the mean, the 99th
+percentile, which is a leader, and the worst machine. Up to 256 machines, each
+[knows the whole fleet](../docs/architecture.md#what-a-machine-knows).
+
+| machines | 256 | 1,024 | 4,096 | 16,384 |
+|---|---|---|---|---|
+| messages a second, steady | 115 / 912 / 1,100 | 113 / 910 / 1,190 | 111 / 897 / 1,170 | 111 / 919 / 1,180 |
+| the same, during the job save | 192 / 2,560 / 2,890 | 183 / 2,420 / 3,010 | 178 / 2,320 / 3,130 | 171 / 2,200 / 2,990 |
+| KB a second, steady | 43 / 461 / 514 | 45 / 502 / 782 | 45 / 516 / 949 | 46 / 527 / 1,760 |
+| the same, with the crashes | 76 / 1,740 / 1,800 | 87 / 2,070 / 2,950 | 81 / 1,970 / 3,820 | 82 / 1,980 / 7,160 |
+| links, steady | 8 / 66 / 70 | 8 / 68 / 74 | 8 / 67 / 93 | 8 / 68 / 95 |
+| links, with the crashes | 12 / 73 / 73 | 13 / 79 / 90 | 13 / 85 / 117 | 13 / 85 / 119 |
+| the protocol's memory, KB | 110 / 234 / 252 | 140 / 265 / 448 | 175 / 317 / 999 | 283 / 410 / 4,090 |
+| store requests for each machine: start-up, crashes, resume | 1.1, 0.1, 1.1 | 5.2, 0.6, 5.2 | 6.7, 1.0, 6.7 | 7.8, 1.9, 7.8 |
+| KB from the store for each machine, in those phases | 9, 8, 36 | 14, 8, 59 | 19, 9, 76 | 22, 12, 90 |
+| the largest write to the store, a resume's plan, KB | 34 | 154 | 652 | 2,760 |
+| seconds from the crashes until all pods are protected and past a job superstep | 1.3 | 1.3 | 1.8 | 1.9 |
+| the simulator's own CPU time and memory | 3 s, 0.1 GB | 12 s, 0.3 GB | 76 s, 1.6 GB | 433 s, 8.7 GB |
+
+For memory, the middle figure is the last pod's leader, and the last is the root. While nothing fails, the store hears only from the
+spares: about once a second each. Only the worst machines, memory and the plan
+[grow faster than a logarithm](#what-grows-faster-than-a-logarithm).
+
+With `--all-to-all`, every worker sends an empty parcel to every other in the job's round, through [relays](../docs/architecture.md#routes). For the mean and the worst machine:
+
+| machines | 256 | 1,024 | 4,096 |
+|---|---|---|---|
+| links, steady | 75 / 90 | 93 / 109 | 126 / 144 |
+| links, with the crashes | 77 / 92 | 96 / 118 | 130 / 186 |
+| messages a second, steady | 742 / 2,110 | 1,050 / 2,650 | 1,420 / 2,950 |
+| the protocol's memory, KB | 226 / 401 | 681 / 4,120 | 2,490 / 16,400 |
+| store requests for each machine, with the crashes | 0.1 | 10 | 56 |
+| the simulator's own CPU time and memory | 9 s, 0.1 GB | 180 s, 1.7 GB | 2,500 s, 26 GB |
+
+## What grows faster than a logarithm
+
+The rows are in the order in which they would matter, for N machines in pods of 64.
+
+| what | growth | matters at |
+|---|---|---|
+| an open round of the job that is all-to-all | A machine has about 2√N links for it, but still a letter for every other, and every pod's view. Those at the top of the barrier list N²/16 senders. One that gets over 64 KiB from everybody, or is the only receiver, has N links | At 4,096 machines, 22 MB a round at the top of the barrier, and 230,000 requests to the store after a crash in every pod. Declared halos and transfers are not affected |
+| records of inputs, if each machine reads its own part of a file | Every machine hears of every record, through the store | Not measured. About 1,000 machines, where the keepers would send two million messages |
+| joining the store | Agents spread their first connections over 30 ms for each machine beyond 256, up to 31 s | The keepers. With one core each, they have failed to start 1,000 machines |
+| a stencil's census | Every machine gets a report of 120 bytes from every other, and plans all cuts | 0.5 MB for each census at 4,096 machines, beside 1 MB or more of cells in each superstep |
+| the root's traffic, since it hears of every pod, and that of the 16 machines at the top of the job's barrier, which each pass on a sixteenth of its list of senders | 66 bytes a second for each machine of the fleet, and 310 during a crash in every pod | A tenth of 1 Gbit/s at 33,000 machines with those crashes, and at 180,000 without |
+| a resume's plan, which is one write that lists the holders of every seat's files | 168 bytes a machine with the simulator's short names, and up to 400 with long ones | 26,000 to 62,000 machines, where it passes the store's limit of 10 MiB |
+| the root's memory, since it keeps every view | 240 bytes for each machine of the fleet | 100 MB at 420,000 machines |
+
+A save's list of pages grows with its seat's state, and not with the fleet. A leader's traffic grows with
+its pod: in pods of 64 it is 2.3 MB/s for the half second of a job save. Each agent's status file has a blank
+entry for every pod that it does not show.

@@ -47,3 +47,12 @@ Now each raster has a thread, and the worker fetches the next strip meanwhile. T
 In a run of one step in one process, the main thread's user time fell from 2.8 to 1.7 s. With no core idle, the
 wall time fell only from 2.9 to 3.3 s, to 2.6 to 3.0 s, and at 2x3 we saw no clear change. We have no figure
 from an idle host. What remains is mostly reading the terrain again, and 0.4 s for compressing the map.
+
+## Preparing the published cases
+
+Each case is a folder with a `scenario.toml`, its inputs and its reference:
+
+| folder | public source | preparation | reference |
+|---|---|---|---|
+| `merewether` | [ANUGA](https://github.com/GeoscienceAustralia/anuga_core) at `c11406f3`, `validation_tests/case_studies/merewether` | Raise the ground 3 m inside the house outlines. Manning's n is 0.02 on the road and 0.04 elsewhere. 1,000 s in steps of 0.05 s | `ObservationPoints.csv`, for gauges `p0`, `p1` and `p4` |
+| `ea-test4` | [hydroflux](https://github.com/franciscoparrao/hydroflux) at `23161c4f`, `benchmarks/data/uk_ea/test4`, from [Zenodo](https://doi.org/10.5281/zenodo.4066824) | A flat terrain of 5 m cells, with n 0.05. 18,000 s in steps of 0.5 s | `gauges.csv`, with the peaks of `g1` to `g6` in its fourth column, and `reference-acc-1m-every-600s.csv` |

@@ -107,3 +107,17 @@ guess costs one period. Test 4 went from 80,964 steps to 13,861, and 256 more th
   guess long again four times, and 640 steps were taken back.
 - **Frames** of a period wait on disk as drafts. Writing them in place and again after a failure seemed enough, until a
   test of crashes showed a replay putting the discarded frame over the published one.
+
+## What its accuracy follows from
+
+A channel at an angle to the grid has stair-step banks, so it stands deeper than it should: by up to 16% if it is 4 cells
+wide, and 3.4% if it is 16 (`tests/flood/test_oblique_channel.py`). A steady flow does not depend on the time step.
+
+With the chosen step, peak depths and discharges on 60 random slopes are within 3% of those with a step ten times shorter, and a front's
+timing within a step (`tests/flood_core/step_test.cpp`).
+
+The equations leave out advection, and so suit slow, subcritical floods better than dam breaks. Fast water is given less inertia, which keeps
+a steady flow from breaking into false surges. Down an even slope of up to 1 in 2 it stands at its normal depth at any Froude number, also behind a front. It takes
+that speed within a cell, where real water needs a run-up, so a dam break's front on a slope can arrive in under half the true time. Over a crest, or into water twice as deep,
+no current passes a Froude number of 1.5. A weir or a levee passes what the broad-crested weir formula gives, within 4% along the grid and about 10% at an angle to it (20% if it is 3 cells long), if it
+is at least a fifth of its head high. So does a breach of up to 32 cells, with banks of 0.5 m and level ground three times as wide before it: within about 20%, or 40% if it is 3 cells wide. Other gaps with no sill pass up to 2.6 times too much. Water behind a crest holds that flow back only once it stands nearly as high as that before it, which can then be 11% too low.

@@ -150,3 +150,10 @@ A first try cut the power of 64 machines that we had picked by number. Two of th
 - A replay that shares a crashed machine's box among idle machines. A crash under `kestrel` still costs up to 7% of a run.
 - A census that is awaited a leg later, worth 3% in a model that has been too hopeful once.
 - In three dimensions, cheaper packing and saves.
+
+## Notes on the manual's table of where the time goes
+
+- On `wet` the kernel takes 1.22 ns a cell, where the roofline's, in cache and with no network, takes 0.93.
+- Most waiting is for a machine whose cores have just slowed down. The cuts follow within a few supersteps.
+- A machine at `district` has work for only 0.1 s without its neighbours, so a pause of 0.2 s holds them up.
+- `heat3d` sends 1.7 MB for each machine and step, thirty times as much as the flood.

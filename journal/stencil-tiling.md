@@ -117,3 +117,12 @@ The same cost is why a first leg takes twice as long, and why `basin` needs 5 to
 The first worker of each seat, its **captain**, holds the seat's box in private memory, and steps it with a thread for each core. A save gets those
 cells through a *keepsake*. A superstep is a **leg** of many steps, and its boundary is a **swap**: a closed round whose sources are named anew each
 time, since the cuts move. [Stencils](../docs/stencil.md#how-it-runs) has the method.
+
+## The method in brief
+
+The grid is halved again and again, between pods first, so each machine has one compact box. A superstep takes many
+steps. A machine first steps the rim of the pyramid that follows from its own cells, and sends it. It steps the
+core while that travels, which is what lets it sit out a late message or a paused neighbour. Then it fills the gaps
+between the pyramids. A job's first few supersteps are short, and fit the cuts to the machines. Only cells near corners are stepped twice. Within a machine, threads take tiles through
+many steps while those are in the cache. The machines' speeds and work spread with the exchanges, as
+[observed values](../docs/programming.md#observed-values), and the cuts follow them.

@@ -20,3 +20,12 @@ new, so the shape follows the writer, and steps back during a replay of rank 0.
 
 The flood model keeps [its own writer](flood-results.md). It also runs with no `Job` or no shared folder, writes
 into a staging folder, and needs coordinates, a reference system and a no-data value.
+
+## Replays and resumes, since then
+
+A replay
+changes nothing of a write that is over, which the file `.progress` tells it. To know a replay from a resume, the group's first worker
+[observes](../docs/programming.md#observed-values) in each write. A new run starts again at frame 0, and a resume or a take-over at the frame of its save.
+It fails if the frames before that one are gone, or another job's.
+If a resumed job ends without repeating a write, the store goes back to the write before. For that, `.polder-kept` holds each
+write that a save fell on, until a job save has passed it: a whole array, or the metadata of frames.

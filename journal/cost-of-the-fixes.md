@@ -36,4 +36,15 @@ The cure for low, ramped and oblique weirs adds this, by the same method:
 | `run -- polder-flood --synthetic basin --cells 2048 --steps 3000` | 7.70 | 10.25 | 1.33 |
 | `run -- example-pagerank 1000000 20` | 3.69 | 3.83 | 1.04 |
 
-Not measured: the forecast with crashes, Zarr output and Python.
+In all, with [the cure for breaches](bugs/breach-passes-too-much.md). `basin` stands for `run --spares 2 -- polder-flood --synthetic basin --cells 2048 --steps 9000`.
+
+| command | `cd084d8` | `8806993` | ratio |
+|---|---|---|---|
+| `polder-flood --synthetic wet --cells 512 --steps 3000` | 1.76 | 9.79 | 5.56 |
+| `basin` | 8.33 | 26.78 | 3.22 |
+| `basin`, with a machine of one pod killed after 3 s and one of the other after 6 s | 11.02 | 29.94 | 2.72 |
+| `run -- example-pagerank 1000000 20` | 3.75 | 3.65 | 0.97 |
+
+The two crashes cost about 3 s in both. Each pod rolled back once, and every run had its commit's calm digest.
+
+Not measured: Zarr output and Python.

@@ -74,3 +74,10 @@ The tests with real processes were not run under either.
 | `fuzz_frame_file` | a damaged file to the reader of saves and records |
 | `fuzz_record` | any bytes as a record or a label, of either format |
 | `fuzz_machine` | edited frames to six machines in a running job. It is slow: add `-len_control=0 -max_len=64` |
+
+## At `178c577`
+
+All eleven fuzzers ran for ten minutes each on a busy host, with 2.4 to 5 minutes of CPU time, and found nothing. `fuzz_machine` saw 6,500 inputs and `fuzz_flood_text`
+39,000. The others saw 0.36 to 6.2 million. Under `asan`, 100 tests with real processes passed with no report before the run was stopped.
+
+On a Debian 12 fresh from `debootstrap`, `scripts/demo` passed. `scripts/test` on 2 cores passed the 818 C++ tests there, and 222 of the others before it was stopped.

@@ -14,6 +14,7 @@ from typing import Callable, Iterable, Iterator, Mapping, Optional
 _SCOPES = ("FAST", "NAME", "GLOBAL", "DEREF")
 LOADS = {f"LOAD_{scope}" for scope in (*_SCOPES, "FAST_CHECK", "CLOSURE")}
 STORES = {f"STORE_{scope}" for scope in _SCOPES}
+ATTRIBUTES = {"LOAD_METHOD", "LOAD_ATTR"}
 _GOTOS = {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT", "JUMP_ABSOLUTE"}
 _ENDS = {"RETURN_VALUE", "RETURN_CONST", "RAISE_VARARGS", "RERAISE"}
 _IDLE = {"NOP", "EXTENDED_ARG", "END_FOR"}
@@ -61,10 +62,12 @@ class Code:
         on_line = (each for each in self.all if self._lines[each.offset] == line)
         return {each.argval for each in on_line if isinstance(each.argval, str)}
 
-    def names_by_line(self) -> Iterable[list[str]]:
+    def words_by_line(self) -> Iterable[list[str]]:
+        """Names and operators."""
         lines: dict[Optional[int], list[str]] = collections.defaultdict(list)
         for each in self.all:
-            lines[self._lines[each.offset]] += [each.argval] * isinstance(each.argval, str)
+            word = each.argrepr if each.opname == "BINARY_OP" else each.argval
+            lines[self._lines[each.offset]] += [word] * isinstance(word, str)
         return lines.values()
 
     def statement_of(self, at: int) -> range:
@@ -152,6 +155,10 @@ class Code:
         keywords = self._constants[names.arg or 0] if is_constant else None
         return isinstance(keywords, tuple) and keywords[-1:] == ("out",)
 
+    def is_part_for_output(self, at: int) -> bool:
+        """As in `out=x[1:]`."""
+        return self.all[at].opname in ("BINARY_SUBSCR", "BINARY_SLICE") and self.is_out_argument(at)
+
     def goes_on_alike(self, one: int, other: int) -> bool:
         """The compiler copies short endings of a function, so two places can be as good as one."""
         deed = operator.attrgetter("opname", "arg")
@@ -182,7 +189,7 @@ class Code:
             return (each.argval in CHANGING_CALLS and not is_theirs) or self.is_out_argument(at)
         if self.is_in_place(at):
             return self.variable(at + 1, STORES) in self._arguments
-        return each.opname in (*READING, *_OTHER_CHANGES)
+        return each.opname in (*READING, *_OTHER_CHANGES) or self.is_part_for_output(at)
 
     def sets_outer_variable(self, at: int) -> bool:
         each = self.all[at]
@@ -204,7 +211,8 @@ class Code:
         """As in `x[0] = x[0] + 1`, where the target's expression begins at `start`."""
         deed = operator.attrgetter("opname", "argval")
         last = self.all[store]
-        target = [*map(deed, self.all[start:store]), (READING[last.opname], last.argval)]
+        reading = READING.get(last.opname, last.opname)
+        target = [*map(deed, self.all[start:store]), (reading, last.argval)]
         line = self._lines[self._offsets[start]]
         return any(
             list(map(deed, self.all[at:][: len(target)])) == target

@@ -4,19 +4,32 @@ from __future__ import annotations
 
 from typing import Iterator, Optional
 
-from polder.bytecode import STORES, Code
+import numpy as np
+
+from polder.bytecode import ATTRIBUTES, STORES, Code
 from polder.uses import Path, Use, changes, last_steps, reads
 
 
 def true_changes(code: Code, body: range) -> list[Use]:
-    uses = [use for use in changes(code, body) if not code.is_out_argument(use.at)]
+    def is_whole_output(use: Use) -> bool:
+        return code.is_out_argument(use.at) and use.how not in ("store", "add")
+
+    uses = [use for use in changes(code, body) if not is_whole_output(use)]
     uses = [_as_sum(code, body, use) if code.stores_all(use.at) else use for use in uses]
     for first, use in last_steps(code, body).items():
-        if code.is_out_argument(use.at):
+        if is_whole_output(use):
             uses.append(_as_sum(code, body, use._replace(how="clear")))
+        elif _follows_ufunc_at(code, first) and use.path == use.target:
+            uses.append(use._replace(how="operator"))
         elif code.all[first - 1].argval == "copyto":
             uses.append(use._replace(how="clear"))
     return uses + list(_through_second_names(code, body, uses))
+
+
+def _follows_ufunc_at(code: Code, first: int) -> bool:
+    """As `x` does in `np.add.at(x, ...)`."""
+    ufunc = vars(np).get(code.variable(first - 2, ATTRIBUTES) or "")
+    return isinstance(ufunc, np.ufunc) and code.variable(first - 1, ATTRIBUTES) == "at"
 
 
 def _as_sum(code: Code, body: range, use: Use) -> Use:

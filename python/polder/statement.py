@@ -9,14 +9,12 @@ from typing import Collection, Optional
 
 import numpy as np
 
-from polder.bytecode import LOADS, STORES, Code, code_of, name_of_result
+from polder.bytecode import ATTRIBUTES, LOADS, STORES, Code, code_of, name_of_result
 from polder.callees import Search, frames_from
 from polder.containers import Containers
 from polder.indirect import true_changes
 from polder.timings import is_counted, timings
 from polder.uses import Key, Path, Use, changes, last_steps, reads
-
-_ATTRIBUTES = {"LOAD_METHOD", "LOAD_ATTR"}
 
 
 class ForStatement:
@@ -34,7 +32,7 @@ class ForStatement:
         self._raising = {at for at in self._way_out if not self._gets_out(at, ())}
         self._sound = set(self._body) - self._raising
         self.stores_on_leaving = any(map(code.stores_outside, self._way_out - self._raising))
-        self._waits = [at for at in self._body if code.variable(at, _ATTRIBUTES) == "wait"]
+        self._waits = [at for at in self._body if code.variable(at, ATTRIBUTES) == "wait"]
         self._is_given = functools.cache(code.is_given)
         self._uses = changes(code, self._body)
         uses = true_changes(code, self._body)
@@ -151,7 +149,7 @@ class ForStatement:
         if not self._waits:
             return any(map(self._outlives, names)) or any(
                 code.variable(at, LOADS) in self._set
-                and (code.all[at].argval != step or code.all[at + 1].opname not in _ATTRIBUTES)
+                and (code.all[at].argval != step or code.all[at + 1].opname not in ATTRIBUTES)
                 for at in self._way_out - self._raising
             )
         after = {at for wait in self._waits for at in self._onward(wait)}

@@ -31,12 +31,14 @@ def timings(code: Code, body: range, variables: Mapping[str, object]) -> set[Pat
             use.path in timed or _is_clock(use, variables) for use in others
         )
 
-    while more := {
-        path
-        for path, all_places in places.items()
-        if path not in timed
-        if all(is_timed(path, at) for at in [at for at in all_places if at in body] or all_places)
-    }:
+    def holds_only_readings(path: Path) -> bool:
+        within = [at for at in places[path] if at in body]
+        is_set_first = min(places[path]) < body.start and not code.is_argument(path[-1])
+        return bool(within or is_set_first) and all(
+            is_timed(path, at) for at in within or places[path]
+        )
+
+    while more := set(filter(holds_only_readings, places.keys() - timed)):
         timed |= more
 
     def grows(path: Path) -> bool:
@@ -50,11 +52,11 @@ def timings(code: Code, body: range, variables: Mapping[str, object]) -> set[Pat
 
 
 def is_counted(name: str, functions: Iterable[Code]) -> bool:
-    """The length of a list of timings is a result like any other, unless it goes into a mean."""
+    """The length of a list of timings is a result like any other, but for a mean or a median."""
     return any(
-        "len" in line and line.count(name) == 1
+        name in line and "len" in line and (line.count(name) == 1 or {"/", "//"}.isdisjoint(line))
         for code in functions
-        for line in code.names_by_line()
+        for line in code.words_by_line()
     )
 
 

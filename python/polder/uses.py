@@ -115,7 +115,7 @@ def _walk(code: Code, places: range) -> Iterator[tuple[int, Use]]:
         part = (_CALL,) if each.opname in ("CALL", "CALL_KW", "CALL_FUNCTION_EX") else part
         if each.opname in READING and code.all[at - 1].opname == "SWAP":
             yield first, Use(at, path, "add")
-        elif each.opname in READING:
+        elif each.opname in READING or (code.is_part_for_output(at) and not part):
             yield first, Use(
                 at, path + part, "add" if code.reads_its_target(first, at) else "store"
             )

@@ -61,3 +61,15 @@ def test_a_correction_in_a_side_file(tmp_path, start_job, what):
 
     look = show_in_a_gis if what == "offset" else None
     assert_runs_again(tmp_path, start_job, "dem.asc", correct, look)
+
+
+NOTES = '<PAMDataset><PAMRasterBand band="{}">{}</PAMRasterBand></PAMDataset>'
+SCALE = "<Scale>0.5</Scale>"
+
+
+@pytest.mark.parametrize("edited", [NOTES.format(1, f"<!-- {SCALE} -->"), NOTES.format(2, SCALE)])
+def test_a_side_file_that_is_edited_by_hand(tmp_path, start_job, edited):
+    gdal.Translate(str(tmp_path / "dem.asc"), write_tile(tmp_path, 0, 1.0)).FlushCache()
+    notes = tmp_path / "dem.asc.aux.xml"
+    notes.write_text(NOTES.format(1, SCALE))
+    assert_runs_again(tmp_path, start_job, "dem.asc", lambda: notes.write_text(edited))

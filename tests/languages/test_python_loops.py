@@ -572,6 +572,11 @@ TWICE = """if {}: x = step.number
                 if {}: print(x)"""
 
 
+def missed(*case):
+    reason = "python-guard-misses-out-into-a-slice"
+    return pytest.param(*case, marks=pytest.mark.xfail(strict=True, reason=reason))
+
+
 @pytest.mark.parametrize(
     "before, steps, inside, after, lost",
     [
@@ -596,6 +601,19 @@ TWICE = """if {}: x = step.number
         (TIMED, "step in LOOP", "x.sum += step.observe(time.time)", "", "`x.sum`"),
         (TIMED, "step in LOOP", "x.time, now = 1, time.time(); x.sum += x.time", "", "`x.sum`"),
         (TIMED, "step in LOOP", "y = time.time()", "print(y)", "`y`"),
+        (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "len(x.all), sum(x.all)", "`x.all`"),
+        (TIMED, "step in LOOP", "y += given", "given = time.time()", "`y`"),
+        ("x = np.zeros(2)", "step in LOOP", "np.add(x[1:], 1, out=x[1:])", "", "`x`"),
+        ("x = np.zeros(2)", "step in LOOP", "x[:] = 1; np.add(x[1:], 1, out=x[1:])", "", None),
+        ("x = np.zeros(2)", "step in LOOP", "np.add(x[:1], 1, out=x[1:])", "", None),
+        ("x = np.ones((2, 2))", "step in LOOP", "np.add(1, 1, out=x[step.number])", "x", "`x`"),
+        (CELLS, "step in LOOP", "y = x(step); np.add(y[1:], 1, out=y[1:])", "", None),
+        ("x = np.zeros(2)", "step in LOOP", "np.add.at(x, 0, 1)", "", "`x`"),
+        ("x = np.zeros(2)", "step in LOOP", "x.fill(0); np.add.at(x, 0, 1)", "", None),
+        (CELLS, "step in LOOP", "np.add.at(x(step), 0, 1)", "", None),
+        (CELLS, "step in LOOP", "y = x(step); np.add.at(y, 0, 1)", "", None),
+        missed("x = np.zeros(2)", "step in LOOP", "x[step.number] = 1", "x[0] = 1; x.sum()", "`x`"),
+        missed("x = np.zeros(2)", "step in LOOP", "y = x + 1; x[:] = y", "", "`x`"),
         ("x = np.zeros(2)", "step in LOOP", "np.add(x, 1, out=x)", "", "`x`"),
         ("x = np.zeros(2)", "step in LOOP", "x[:] = x + 1", "", "`x`"),
         ("x = np.zeros(2)", "step in LOOP", "np.copyto(x, 1); np.add(x, 1, out=x)", "", None),
@@ -652,7 +670,7 @@ def test_a_variable_that_would_be_lost_is_named_at_once(
     tmp_path, before, steps, inside, after, lost
 ):
     body = f"""
-        def main():
+        def main(given=0.5):
             {before}
             for {steps.replace("LOOP", "job.supersteps(2)")}:
                 {inside}

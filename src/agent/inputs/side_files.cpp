@@ -10,20 +10,28 @@ namespace polder::inputs {
 std::uint64_t digest_of_side_files(const std::filesystem::path& raster) {
   static const std::regex meaningful(
       "(Scale|Offset|NoDataValue|UnitType|Description|SRS|GeoTransform)( .*)?|"
-      "MDI key=.(units?|long_name|standard_name|positive).",
+      "MDI key=.(units?|long_name|standard_name|positive|nodata_values).",
       std::regex::icase);
   constexpr std::size_t kLongestTag = 200;
 
   std::uint64_t sum = 0;
+  std::string band;
+  bool is_comment = false;
   std::ifstream notes(raster.native() + ".aux.xml");
   for (std::string element; std::getline(notes, element, '<');) {
-    const std::size_t end = element.find('>');
-    if (end < kLongestTag && std::regex_match(element.substr(0, end), meaningful))
-      sum += digest_of_text(element);
+    if (is_comment || element.starts_with("!--")) {
+      is_comment = element.find("-->") == std::string::npos;
+      continue;
+    }
+    const std::string tag = element.substr(0, std::min(element.find('>'), kLongestTag));
+    if (tag.starts_with("PAMRasterBand")) band = tag;
+    if (tag == "/PAMRasterBand") band.clear();
+    if (std::regex_match(tag, meaningful)) sum += digest_of_text(band + element);
   }
   // Once these are there, the program can declare them.
   const std::string stem = raster.parent_path() / raster.stem();
-  for (const std::string& file : {stem + ".prj", raster.native() + ".msk"}) {
+  for (const std::string& file :
+       {stem + ".prj", stem + ".PRJ", raster.native() + ".msk", raster.native() + ".MSK"}) {
     if (stamp_of(file)) sum += digest_of_text(std::filesystem::path(file).extension().native());
   }
   return sum;

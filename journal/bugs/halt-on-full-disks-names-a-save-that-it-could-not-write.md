@@ -8,8 +8,10 @@
 
 **Fix.** Such a halt names only the job save. The machines still write what they can, and the resume uses it.
 
-**Left.** A halt for another cause still names the saves in memory, although writing them may fill both disks of a seat.
+In a halt for another cause, such as a cut, a machine that fails to write the saves in its memory says so, and names only the job save. So does a status that has its report.
+A machine that hears nothing of that failure cannot know of it, so its message gives full disks as an exception, beside lost ones.
 
 **Cost.** None.
 
-**Test.** `NamesNoSaveInMemoryInAHaltForItsDisk` in `tests/protocol/machine_test.cpp`.
+**Test.** `NamesNoSaveInMemoryInAHaltForItsDisk` in `tests/protocol/machine_test.cpp`, and
+`test_a_halt_for_a_cut_names_no_save_that_it_could_not_write` in `tests/faults/test_cuts.py`.

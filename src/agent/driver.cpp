@@ -183,6 +183,12 @@ std::optional<Ending> Driver::run() {
     publish(clock());
     if (const auto hang = find_hung_disk(options_.settings.cut_off)) abandon_disk(*hang);
   }
+  if (const auto why = disk_.failure_to_save();
+      why && ending_ && ending_->in_memory > ending_->job_save) {
+    reporter_.say(
+        fmt::format("{} could not write the saves in its memory: {}", self_.member.name, *why));
+    ending_->in_memory = {};
+  }
   has_written_all_ = true;
   publish(clock());
   return ending_;
@@ -199,6 +205,7 @@ std::optional<std::string> Driver::find_hung_disk(Duration grace) {
 // The disk's thread cannot be ended, and may yet wake, so nothing that it uses may be destroyed.
 void Driver::abandon_disk(const std::string& why) {
   reporter_.say(fmt::format("{} gives up on its disk: {}", self_.member.name, why));
+  if (ending_) ending_->in_memory = {};
   has_written_all_ = true;
   publish(clock());
   control_.reset();
@@ -480,9 +487,10 @@ void Driver::perform(effect::Exit effect) {
     self_.former_job = options_.settings.former_job;
     const Superstep known = job() ? machine_->status().job_save : job_save_known_to(self_);
     ending_->job_save = std::max(ending_->job_save, known);
-    // The far side of a cut has not heard of the stop, and may resume by itself.
-    if (ending_->was_asked && ending_->may_be_cut && options_.resume_attempts > 0)
-      ending_->was_alone = true;
+    // What overtook the stop may be a cut, whose far side has not heard of it and resumes.
+    const bool was_overtaken =
+        ending_->outcome == Outcome::kHalted && ending_->was_asked && !ending_->was_saved_first;
+    if (was_overtaken && options_.resume_attempts > 0) ending_->was_alone = true;
   }
   has_news_ = true;
   workers_.stop_all();

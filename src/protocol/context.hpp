@@ -68,11 +68,6 @@ struct Context {
     if (!verdict)
       verdict = Ending{.outcome = Outcome::kFinished, .printed_bytes = decisions.printed_bytes};
   }
-  void conclude_apart(std::string reason) {
-    if (verdict) return;
-    verdict = {Outcome::kHalted, std::move(reason)};
-    verdict->may_be_cut = true;
-  }
   void conclude_as_asked(std::string reason = "it was asked to stop") {
     if (verdict) return;
     verdict = {Outcome::kHalted, std::move(reason), {}, true};

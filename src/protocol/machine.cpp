@@ -498,9 +498,10 @@ void Machine::Parts::check_silence() {
   context_.post.follow_up(std::bind_front(&Parts::is_seated, this));
   for (const MachineId id : context_.post.unanswered_for(cut_off)) {
     if (!is_seated(id)) continue;
-    context_.conclude_apart(fmt::format(
-        "part of pod {} was silent for {:g} s: {} did not answer {}",
-        index(*context_.roster->pod_of(id)), seconds(cut_off), name_of({id}), context_.self.name));
+    context_.conclude(Outcome::kHalted,
+                      fmt::format("part of pod {} was silent for {:g} s: {} did not answer {}",
+                                  index(*context_.roster->pod_of(id)), seconds(cut_off),
+                                  name_of({id}), context_.self.name));
   }
   check_waits();
   // Nobody tells a machine that is leaving of the next view.

@@ -157,6 +157,20 @@ def test_a_long_cut_loses_no_save_that_counted_in_memory(make_cluster, network):
     assert agents[0].status()["resumed_from"] >= status["saved_in_memory"]
 
 
+def test_a_halt_for_a_cut_names_no_save_that_it_could_not_write(make_cluster, network):
+    cluster = make_cluster("--cut-off-after 5 --crash-every 1")
+    agents = cluster.start(cluster.hosts)
+    agents[0].wait_for(lambda now: now["saved_in_memory"] > now["saved"] > 0)
+    network.cut(*cluster.pods)
+    for agent in agents[:3]:
+        (agent.directory / "saves").rename(agent.directory / "kept")
+        (agent.directory / "saves").touch()
+    for agent in agents[:3]:
+        result = agent.finish()
+        assert result.status == HALTED
+        assert "resumes from the job save" in result.stderr and "or later" not in result.stderr
+
+
 def test_two_sides_of_a_cut_never_both_resume(make_cluster, network):
     """Each side has every piece of the job save, and gets fresh machines to fill its gaps."""
     cluster = make_cluster("--save-every job=10 --cut-off-after 5")

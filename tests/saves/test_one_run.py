@@ -106,6 +106,17 @@ def test_a_stop_claims_nothing_of_a_side_that_may_resume_by_itself(fleet):
     assert stop.status == 69 and "may be running" in stop.stderr
 
 
+def test_nor_does_one_in_a_pod_that_a_cut_has_split(fleet):
+    """Which halt comes first there is a race."""
+    fleet.options = "--shape 5 --machines 5 --cut-off-after 5 --save-every job=2"
+    agents = fleet.start(range(5), "--resume-attempts 1")
+    for agent in agents:
+        agent.wait_for(lambda status: is_protected(status) and status["saved"] > 0)
+    fleet.cut([1, 2])  # two keepers, which lack the copies of some seats
+    stop = run(program("polder"), "stop", "--dir", agents[2].directory)
+    assert stop.status == 69 and "may be running" in stop.stderr
+
+
 def test_a_side_that_has_lost_most_voters_stands_still(fleet):
     fleet.options, fleet.founders = "--shape 5 --machines 5 --cut-off-after 5 --save-every job=2", 5
     agents = fleet.start(range(5))

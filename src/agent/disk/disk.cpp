@@ -53,7 +53,12 @@ void Disk::finish() {
 void Disk::perform(effect::WriteFile effect) {
   enqueue([this, effect = std::move(effect)] {
     std::erase(set_aside_, effect.file);
-    write_save_file(saves_.path_of(effect.file), effect.file, effect.image);
+    try {
+      write_save_file(saves_.path_of(effect.file), effect.file, effect.image);
+    } catch (const std::runtime_error& error) {
+      failure_to_save_ = error.what();
+      throw;
+    }
     if (archive_) archive_->keep(effect.file, effect.image);
     answer(input::FileWritten{effect.file});
   });

@@ -44,6 +44,8 @@ class Disk {
 
   // Blocks until all effects are carried out. None may follow.
   void finish();
+  // After that: why a file of a save is not on this disk, for the last such.
+  const std::optional<std::string>& failure_to_save() const { return failure_to_save_; }
 
  private:
   void write_record(const DiskRecord& record);
@@ -58,6 +60,7 @@ class Disk {
   std::function<void(Input)> on_input_;
   std::vector<SaveFile> set_aside_;
   std::optional<Archive> archive_;
+  std::optional<std::string> failure_to_save_;
   std::optional<DiskRecord> wanted_;  // the last that it was asked to write
   RecordGuard guard_;                 // of that one
   std::mutex recording_;              // for the next three

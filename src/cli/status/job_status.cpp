@@ -87,6 +87,12 @@ std::optional<Ending> merge_endings(const std::vector<MachineStatus>& machines) 
   }
   if (!best) return std::nullopt;
   Ending ending = *best->ending;
+  for (const MachineStatus& machine : machines) {
+    const AgentReport& report = machine.report;
+    // One that could not write the saves in its memory names none.
+    if (report.ending && weakness(report) == weakness(*best))
+      ending.in_memory = std::min(ending.in_memory, report.ending->in_memory);
+  }
   ending.was_asked = std::ranges::any_of(machines,
                                          [](const MachineStatus& machine) {
                                            return machine.report.status.pod &&

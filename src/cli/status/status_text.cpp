@@ -97,7 +97,7 @@ std::string describe(const Ending& ending) {
   if (ending.in_memory > ending.job_save) {
     return fmt::format(
         "halted: {}. The same command resumes from superstep {} or later. If a pod has lost its "
-        "disks, it {}",
+        "disks or filled them, it {}",
         ending.reason, index(ending.in_memory),
         ending.job_save == Superstep{}
             ? "starts again"

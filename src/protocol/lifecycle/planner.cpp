@@ -164,6 +164,24 @@ bool is_put_back(const Settings& settings, const DiskRecord& last,
          newest_whole(settings, last, disks, Usable::kOnlyLines).superstep() == last.job_save;
 }
 
+// As after a power cut in the job's first moment, before most of them had a record. Such a disk
+// may have one by now, from a later agent.
+bool may_be_its_voters(const std::vector<Volunteer>& disks, const DiskRecord& last) {
+  const Voters& voters = last.voters;
+  const auto is_voter = [&](MachineId id) { return voters.includes(id); };
+  std::multiset<std::string_view> others;
+  for (const Volunteer& disk : disks) {
+    if (!disk.record || std::ranges::none_of(disk.record->ids, is_voter))
+      others.insert(disk.member.domain);
+  }
+  std::set<MachineId> ids = last.ids;
+  for (std::size_t at = 0; at < std::min(voters.domains.size(), voters.present.size()); ++at) {
+    if (!ids.contains(voters.present[at]) && others.extract(voters.domains[at]))
+      ids.insert(voters.present[at]);
+  }
+  return voters.are_mostly_among(ids);
+}
+
 // Makes the plan of a new job that of a resume, or says why it cannot.
 std::optional<Ending> resume(const Settings& settings, const Past& past,
                              const std::vector<Volunteer>& disks, Plan& plan) {
@@ -188,9 +206,8 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
     return refuse_to_go_back(settings, last, disks, origins.superstep());
   }
   if (!settings.without_majority && !past.has_majority()) {
-    // The disks that are here may be the voters', which never had a record. Then nothing tells this
-    // from a job's first start, unless an agent is resuming its own.
-    if (has_no_save && !last.voters.are_confirmed() && !is_own_job(last.job, disks)) {
+    // Nothing tells this from a job's first start, unless an agent is resuming its own.
+    if (has_no_save && may_be_its_voters(disks, last) && !is_own_job(last.job, disks)) {
       mark_printed(last.printed, is_changed || last.may_differ, origins, plan);
       return std::nullopt;
     }
@@ -344,7 +361,7 @@ bool falls_short(const Past& past, const Plan& plan, const std::vector<Volunteer
 void name_voters(const Settings& settings, Plan& plan) {
   if (!settings.protect || !plan.voters.present.empty()) return;
   const Roster roster(Seating(settings.shape, settings.machines), plan.views);
-  plan.voters = {{plan.run}, due_voters(roster, plan.views.size())};
+  plan.voters = first_voters(roster, plan.run, plan.views.size());
 }
 
 void locate_voters(const std::vector<Volunteer>& volunteers, Plan& plan) {

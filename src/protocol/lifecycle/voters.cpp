@@ -52,13 +52,21 @@ std::vector<MachineId> due_voters(const Roster& roster, std::size_t pods) {
   return {due.begin(), due.end()};
 }
 
+Voters first_voters(const Roster& roster, std::uint64_t run, std::size_t pods) {
+  Voters voters{{run}, due_voters(roster, pods)};
+  for (const MachineId id : voters.present) {
+    const std::vector<Member>& seated = roster.view(roster.pod_of(id).value()).seats;
+    voters.domains.push_back(std::ranges::find(seated, id, &Member::id)->domain);
+  }
+  return voters;
+}
+
 Voters next_voters(Voters voters, const Roster& roster, std::uint64_t run, std::size_t pods) {
   const Voters::Edition next{run, index(roster.view(Pod{0}).number), voters.edition.back() + 1};
   if (!voters.former.empty()) return {next, std::move(voters.present), {}};
   std::vector<MachineId> due = due_voters(roster, pods);
   if (due != voters.present) return {next, std::move(due), std::move(voters.present)};
-  if (!voters.are_confirmed()) voters.edition = next;
-  return voters;
+  return voters.are_confirmed() ? voters : Voters{next, std::move(voters.present)};
 }
 
 }  // namespace polder

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "model/ids.hpp"
@@ -17,18 +18,19 @@ struct Voters {
   using Edition = std::array<std::uint64_t, 3>;  // the run, the root's view, and a count
 
   Edition edition{};
-  std::vector<MachineId> present;  // sorted. None in a job that is not protected
-  std::vector<MachineId> former;   // until all have recorded the change, these vote too
+  std::vector<MachineId> present;    // sorted. None in a job that is not protected
+  std::vector<MachineId> former;     // until all have recorded the change, these vote too
+  std::vector<std::string> domains;  // of the present ones, until they are confirmed
 
   std::set<MachineId> all() const;
   bool includes(MachineId id) const;
   bool are_mostly_among(const std::set<MachineId>& ids) const;
-  // A job's first plan names them, before any has a record. So a blank disk may be a voter's until
-  // the root has seen all record them.
+  // A job's first plan names them, before any has a record. So any disk in a voter's domain
+  // may be that voter's, until the root has seen all record them.
   bool are_confirmed() const { return edition.back() > 0; }
 
   auto operator<=>(const Voters&) const = default;
-  POLDER_FIELDS(edition, present, former)
+  POLDER_FIELDS(edition, present, former, domains)
 };
 
 // Pairs of a voter and a machine that has its disk under a later id.
@@ -38,6 +40,8 @@ std::vector<Pod> voting_pods(std::size_t pods);
 
 // The seated machines, or in a large job a few that are spread over the pods.
 std::vector<MachineId> due_voters(const Roster& roster, std::size_t pods);
+
+Voters first_voters(const Roster& roster, std::uint64_t run, std::size_t pods);
 
 // For the root, once every seated machine has recorded `voters`: the next step toward the due ones.
 Voters next_voters(Voters voters, const Roster& roster, std::uint64_t run, std::size_t pods);

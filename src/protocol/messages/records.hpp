@@ -231,12 +231,11 @@ struct Ending {
       in_memory{};  // a halt writes this to the disks too. The resume needs those of every pod
   bool was_saved_first = false;   // by a stop, so the memories have nothing to add
   bool was_alone = false;         // no store confirmed it, so the others may have gone on
-  bool may_be_cut = false;        // it is for machines that may be alive, and cannot hear of it
   bool may_pass = false;          // a refusal that further machines, or the end of a cut, may lift
   bool was_before_a_run = false;  // no plan could be drawn up
   std::uint64_t printed_bytes = 0;  // by the whole run, if it has finished
   POLDER_FIELDS(outcome, reason, job_save, was_asked, remains, in_memory, was_saved_first,
-                was_alone, may_pass, was_before_a_run, may_be_cut, printed_bytes)
+                was_alone, may_pass, was_before_a_run, printed_bytes)
 };
 
 }  // namespace polder

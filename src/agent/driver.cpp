@@ -490,7 +490,8 @@ void Driver::perform(effect::Exit effect) {
     // What overtook the stop may be a cut, whose far side has not heard of it and resumes.
     const bool was_overtaken =
         ending_->outcome == Outcome::kHalted && ending_->was_asked && !ending_->was_saved_first;
-    if (was_overtaken && options_.resume_attempts > 0) ending_->was_alone = true;
+    const bool resumes = options_.resume_attempts > 0 || options_.is_resume_attempt;
+    if (was_overtaken && resumes) ending_->was_alone = true;
   }
   has_news_ = true;
   workers_.stop_all();

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from faults.namespaces import Network
-from local_cluster import program, run, wait_until
+from local_cluster import SANITIZER, program, run, wait_until
 
 HALTED = 75
 
@@ -19,7 +19,7 @@ class Fleet:
         self._start_job, self._folder = start_job, folder
         assert run(program("polder"), "keygen", folder / "key").status == 0
 
-    def start(self, numbers, more=""):
+    def start(self, numbers, more="", env=None):
         join = ",".join(host.address for host in self.hosts[: self.founders])
         for number in numbers:
             self.agents[number] = self._start_job(
@@ -27,6 +27,7 @@ class Fleet:
                 *[program("ticker"), self._folder / "gate"],
                 directory=self._folder / f"h{number}",
                 prefix=self.hosts[number].prefix,
+                env=env,
             )
         return [self.agents[number] for number in numbers]
 
@@ -115,6 +116,27 @@ def test_nor_does_one_in_a_pod_that_a_cut_has_split(fleet):
     fleet.cut([1, 2])  # two keepers, which lack the copies of some seats
     stop = run(program("polder"), "stop", "--dir", agents[2].directory)
     assert stop.status == 69 and "may be running" in stop.stderr
+
+
+def test_spares_begin_no_second_job_beside_a_voter_of_the_first_moment(fleet, tmp_path):
+    fleet.options, fleet.founders = "--shape 3 --machines 3", 5
+    (tmp_path / "hung").touch()
+    unconfirmed = {
+        "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
+        "ASAN_OPTIONS": "verify_asan_link_order=0",
+        "HELD_SYNCS_WHILE": str(tmp_path / "hung"),
+        "HELD_SYNCS_OF": "/h2/record",
+    }
+    voter = fleet.start(range(3), env=unconfirmed)[0]
+    wait_until((voter.directory / "record").exists, "the first record")
+    fleet.cut([1, 2])
+    voter.kill()
+    agents = fleet.start([0, 3, 4], "--cut-off-after 4")
+    wait_until(lambda: any(one.stdout or one.launcher.poll() for one in agents), "the outcome")
+    assert not any(agent.stdout for agent in agents)
+    for agent in agents:
+        result = agent.finish()
+        assert result.status == 2 and "--without-majority" in result.stderr
 
 
 def test_a_side_that_has_lost_most_voters_stands_still(fleet):

@@ -29,8 +29,8 @@ def ssh(lab):
 def launch(lab, ssh, start_job, ticker):
     (lab.work / "hosts").write_text("a\nb\nc\n")
 
-    def start(*options, name="job", command=ticker.command, prefix=()):
-        words = ["--shape", "3", *options, "--hosts", "hosts", "--ssh", ssh.command]
+    def start(*options, name="job", command=ticker.command, prefix=(), shape="3"):
+        words = ["--shape", shape, *options, "--hosts", "hosts", "--ssh", ssh.command]
         return start_job(
             words, *command, directory=lab.work / name, prefix=[*lab.on(HEAD), *prefix]
         )
@@ -217,6 +217,23 @@ def test_kept_lines_are_printed_wherever_the_job_goes_on(lab, launch, start_job,
         again = launch(*options).finish()
     lines = list(dict.fromkeys((first.stdout + again.stdout).split()))
     assert (again.status, lines) == (0, ticker.LINES)
+
+
+def test_a_refused_run_leaves_the_kept_lines_of_a_live_job(lab, launch, ticker):
+    archive = lab.shared / "archive"
+    first = launch("--archive", str(archive))
+    lose_launcher(first)
+    wait_until(lambda: list(archive.glob(".polder-held-*")), "lines in the archive")
+    refused = launch("--archive", str(archive), "--port", "7900", name="other").finish()
+    assert (refused.status, refused.stdout) == (2, "") and "is in use" in refused.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="new-job-prints-the-last-jobs-lines-as-its-own")
+def test_a_new_job_does_not_print_the_kept_lines_of_the_last(lab, launch, ticker):
+    lose_launcher(launch())
+    ticker.release()
+    wait_for_agents_to_end(lab)
+    assert ticker.finish(launch(shape="6")) == ticker.LINES
 
 
 @pytest.mark.parametrize("ends_by", ["a finish", "a stop"])

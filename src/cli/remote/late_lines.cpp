@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "agent/disk/archive_lease.hpp"
 #include "agent/disk/folder.hpp"
 #include "agent/output/held_lines.hpp"
 #include "agent/signals.hpp"
@@ -79,7 +80,10 @@ std::string new_run_name(const std::vector<std::string>& program) {
 
 void gather_late_lines(const RunOptions& options) {
   const fs::path& job = options.directory;
-  take_from_archive(options);
+  // The lines of a live job stay for its own resume, as this run is going to be refused.
+  const fs::path& archive = options.archive;
+  if (!archive.empty() && !held_lines(archive).empty() && !ArchiveLease::is_held(archive))
+    take_from_archive(options);
   if (launches_locally(options)) take_from_disks(job);
   const fs::path refuge = job / kUnreadOutputFile;
   bool has_set_aside = false;

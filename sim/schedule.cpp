@@ -250,6 +250,7 @@ class Schedule : Observer {
       require(was_faulted_, "a run with no fault {}",
               farewells.empty() ? "ended" : describe(farewells.front().ending));
       world_.settings.without_majority = world_.settings.start_over = false;
+      world_.settings.former_job.reset();
       world_.settings.accept_older_save = false;
       return false;
     }

@@ -43,6 +43,7 @@ struct Settings {
   // The job that this very command has run, or is to begin. `start_over` spares it.
   std::optional<JobId> own_job;
   // One that the launcher's --dir has run. `start_over` discards it even if no disk has it.
+  // Without that flag, a host or the archive is known to have it, so the run waits for its record.
   std::optional<JobId> former_job;
   BarrierShape barrier;
   std::optional<std::size_t> watched_pods;       // overrides the function of that name

@@ -245,6 +245,41 @@ def test_a_new_dir_resumes_the_save_of_one_that_is_lost(lab, launch, ticker, is_
     assert "starting 6 machines" in last.stderr
 
 
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_a_lost_dir_does_not_undo_a_start_over(lab, launch, ticker, has_finished):
+    old = halt(launch("abc", "--scratch scratch"))
+    new = launch("def", "--scratch scratch --start-over", words=["new"] * has_finished)
+    wait_until(lambda: len(new.stdout.splitlines()) > len(old) + 1, "a later superstep")
+    if has_finished:
+        ticker.finish(new)
+    lines = [] if has_finished else halt(new)
+    shutil.rmtree(lab.shared / "job")
+    again = launch("abcdef", "--scratch scratch --machines 3", late="def")
+    assert lines + ticker.finish(again) == ticker.LINES
+
+
+@pytest.mark.parametrize("before", ["def", "defabc"])
+def test_blank_hosts_wait_for_the_late_spares_that_have_the_save(lab, launch, ticker, before):
+    options = "--scratch scratch --machines 3"
+    lines = halt(launch(before, options))
+    for host in "abc":  # as if they had been down
+        shutil.rmtree(lab.disk(host) / "scratch", ignore_errors=True)
+    again = launch("abcdef", options, late="def")
+    assert lines + ticker.finish(again) == ticker.LINES
+
+
+def test_a_lost_dir_does_not_choose_between_two_of_its_jobs(lab, launch, ticker):
+    saved = {}
+    for hosts in ("abc", "def"):
+        saved[hosts] = halt(launch(hosts, "--scratch scratch"))
+        shutil.rmtree(lab.shared / "job")
+    ticker.release()
+    refused = launch("abcdef", "--scratch scratch", late="def").finish()
+    assert (refused.status, refused.stdout) == (2, "")
+    assert "on a, b, c" in refused.stderr and "on d, e, f" in refused.stderr
+    assert saved["def"] + ticker.finish(launch("def", "--scratch scratch")) == ticker.LINES
+
+
 def test_a_job_leaves_the_disks_of_its_copy_alone(lab, launch, ticker):
     options = f"--scratch scratch --archive {lab.shared}/"
     lines = halt(launch("abc", options + "archive"))
@@ -275,6 +310,22 @@ def test_a_discarded_job_that_is_restored_keeps_its_saves(lab, launch, ticker, h
         shutil.rmtree(disk)
     lines += halt(launch(hosts, archive))
     assert lines + ticker.finish(launch("def", "--without-majority")) == ticker.LINES
+
+
+def test_a_backup_is_not_overwritten_by_the_later_job_of_its_hosts(lab, launch, ticker):
+    options = f"--archive {lab.shared}/archive --scratch "
+    lines = halt(launch("abc", options + "scratch"))
+    for name in ("job", "archive"):
+        shutil.copytree(lab.shared / name, lab.work / f"{name}-backup", symlinks=True)
+    halt(launch("abc", options + "scratch --start-over"))
+    for name in ("job", "archive"):
+        shutil.rmtree(lab.shared / name)
+        shutil.move(lab.work / f"{name}-backup", lab.shared / name)
+    ticker.release()
+    refused = launch("abc", options + "scratch").finish()
+    assert (refused.status, refused.stdout) == (2, "")
+    assert "Give another --scratch" in refused.stderr
+    assert lines + ticker.finish(launch("abc", options + "another")) == ticker.LINES
 
 
 def test_a_dir_that_was_thought_lost_takes_its_job_back(lab, launch, ticker):

@@ -443,6 +443,14 @@ TEST_F(Planner, StartsOverFromBlankDisksOnlyIfTheLauncherHasRunTheArchivesJob) {
   EXPECT_EQ(std::get<Plan>(draw()).retired, std::vector{kOldJob});
 }
 
+TEST_F(Planner, WaitsForTheJobThatTheLauncherHasSeen) {
+  for (Volunteer& disk : volunteers) disk.former_job = kOldJob;
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(30s)));
+  EXPECT_THAT(refusal(), HasSubstr("none of the hosts that have the job's save"));
+  save_job_at(10);
+  EXPECT_EQ(std::get<Plan>(draw(0s)).superstep, Superstep{10});
+}
+
 TEST_F(Planner, WaitsForMoreDisksIfTheseAreFromBeforeTheVoters) {
   save_job_at(10);
   EXPECT_TRUE(std::holds_alternative<Plan>(draw(0s)));

@@ -151,7 +151,9 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
                        : fmt::format("halted: {}. Resuming", ending.reason));
     take_over(options.directory);
     settings.accept_older_save = false;
-    if (!ending.was_before_a_run) forget_acceptance(settings);
+    if (ending.was_before_a_run) continue;
+    forget_acceptance(settings);
+    if (!settings.start_over) settings.former_job.reset();  // its disks may be lost by now
   }
 }
 
@@ -165,8 +167,7 @@ int run_job(RunOptions options) {
   std::optional<Fleet> fleet;
   if (launches_remotely(options)) {
     fleet = assemble_fleet(options);
-    remote::require_saved_job(options, *fleet);
-    if (remote::adopt_saved_job(options, *fleet)) fleet = assemble_fleet(options);
+    options.former_job = remote::find_meant_job(options, *fleet);
     options.machines = fleet->machines;
     options.lone = fleet->is_lone;
   }

@@ -191,6 +191,7 @@ void note_job(const RunOptions& options, const JobOnHosts& now) {
   if (now.is_finished) discard_untaken_disks(options.directory, now.job);
   if (options.start_over && note.job != now.job && now.job != JobId{}) discard_noted_job(note);
   if (note.job != now.job) note.former_owner = now.former_owner;
+  std::ranges::copy(now.discarded, std::back_inserter(note.discarded));
   std::erase(note.discarded, now.job);  // it may have come back from an archive
   note.job = now.is_finished ? JobId{} : now.job;
   note.machines = now.machines;
@@ -221,13 +222,17 @@ std::optional<JobId> own_archived_job(const RunOptions& options) {
 
 std::optional<SavedElsewhere> saved_elsewhere(const RunOptions& options, const std::string& hosts) {
   const Note note = read_note(options.directory);
-  if (note.machines == 0 || options.start_over || can_resume_from_archive(options) ||
-      (note.hosts == hosts && note.scratch == names_of(options).scratch)) {
-    return std::nullopt;
-  }
-  return SavedElsewhere{
-      note.job, fmt::format("with --dir {} and --scratch {}, on {:.200}", note.directory.string(),
-                            note.scratch.string(), note.hosts)};
+  if (note.machines == 0 || options.start_over) return std::nullopt;
+  return SavedElsewhere{note.job,
+                        fmt::format("with --dir {} and --scratch {}, on {:.200}",
+                                    note.directory.string(), note.scratch.string(), note.hosts),
+                        note.hosts != hosts || note.scratch != names_of(options).scratch};
+}
+
+std::vector<JobId> discarded_jobs(const RunOptions& options) {
+  Note note = read_note(options.directory);
+  if (options.start_over) discard_noted_job(note);
+  return note.discarded;
 }
 
 bool may_stand_in_for_another(const RunOptions& options) {

@@ -36,7 +36,8 @@ struct JobOnHosts {
   unsigned machines = 0;  // zero if there is nothing to resume
   std::string hosts;
   bool is_finished = false;
-  std::string former_owner;  // only at an adoption
+  std::string former_owner;  // these two only at an adoption
+  std::vector<JobId> discarded;
 
   bool operator==(const JobOnHosts&) const = default;
 };
@@ -48,9 +49,10 @@ void note_job(const RunOptions& options, const JobOnHosts& now);
 struct SavedElsewhere {
   JobId job{};
   std::string where;
+  bool has_moved = false;  // it last ran on other hosts or in another folder than now
 };
 
-// If the command is to resume a job that last ran on other hosts or in another folder than now.
+// If the command is to resume a job from the disks of its hosts.
 std::optional<SavedElsewhere> saved_elsewhere(const RunOptions& options, const std::string& hosts);
 
 // The last that has run on other hosts from that --dir, or zero if it is over.
@@ -58,6 +60,9 @@ std::optional<JobId> noted_job(const std::filesystem::path& directory);
 
 // The archive's job, if the note or a disk in --dir shows that it has run from there.
 std::optional<JobId> own_archived_job(const RunOptions& options);
+
+// Those that a --start-over in --dir has discarded, or that this command's will.
+std::vector<JobId> discarded_jobs(const RunOptions& options);
 
 // Whether the command has a --scratch, and neither its --dir nor its flags say which job it means.
 bool may_stand_in_for_another(const RunOptions& options);

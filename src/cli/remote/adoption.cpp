@@ -1,6 +1,7 @@
 #include "cli/remote/adoption.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <list>
@@ -27,6 +28,7 @@ constexpr Duration kStragglerTime = 10s;  // once most hosts have answered
 
 // A question to one host.
 struct Inquiry {
+  std::string host;
   std::vector<std::string> command;
   unsigned calls = 0;
   std::optional<Call> call;
@@ -41,8 +43,11 @@ bool pursue(Inquiry& inquiry, const Order& order, Survey& survey) try {
   }
   inquiry.call->complaints->receive(0ms);
   const std::vector<std::string> answers = inquiry.call->wire->receive(0ms).messages;
-  if (!answers.empty()) survey.add(decode<Survey>(answers.front()));
-  return !answers.empty();
+  if (answers.empty()) return false;
+  auto answer = decode<Survey>(answers.front());
+  for (auto& [key, job] : answer.jobs) job.hosts = {inquiry.host};
+  survey.add(answer);
+  return true;
 } catch (const std::runtime_error&) {
   return true;
 }
@@ -50,9 +55,10 @@ bool pursue(Inquiry& inquiry, const Order& order, Survey& survey) try {
 Survey ask_hosts(const RunOptions& options, const Fleet& fleet) {
   std::list<Inquiry> open;
   for (const AgentSlot& slot : fleet.slots) {
-    if (slot.place == 0) open.emplace_back().command = relay_command(options, fleet, slot.host);
+    if (slot.place == 0)
+      open.emplace_back(slot.host.name, relay_command(options, fleet, slot.host));
   }
-  const std::size_t hosts = open.size();
+  const std::size_t hosts = count_hosts(fleet);
   const Order order{.scratch = fs::absolute(scratch_of(options)), .only_surveys = true};
   Survey survey;
   for (Time deadline = Time::clock::now() + kAnswerTime;
@@ -74,6 +80,30 @@ bool has_same_command(const SeenJob& job, const RunOptions& options) {
          (job.circumstances.program.empty() || job.circumstances.variables == ours.variables);
 }
 
+// The agents would go on with the one whose hosts are first.
+void refuse_rivals(const std::vector<SeenJob>& own, const RunOptions& options) {
+  if (own.size() < 2) return;
+  std::vector<std::string> places;
+  for (const SeenJob& job : own) {
+    places.push_back(
+        fmt::format("superstep {} on {}", index(job.record.job_save), fmt::join(job.hosts, ", ")));
+  }
+  throw UsageError(fmt::format(
+      "the hosts hold saves of several jobs that had --dir {}: {}. Nothing was deleted. Name only "
+      "the hosts of the one to resume, or pass --start-over",
+      options.directory.string(), fmt::join(places, ", and ")));
+}
+
+// What the lost --dir knew, as far as it concerns these hosts.
+std::vector<JobId> discarded_on_hosts(const Survey& survey, const RunOptions& options) {
+  std::vector<JobId> jobs;
+  for (const auto& [key, job] : survey.jobs) {
+    if (job.owner == disk_owner(options) && survey.is_discarded(job))
+      jobs.push_back(job.record.job);
+  }
+  return jobs;
+}
+
 }  // namespace
 
 Circumstances circumstances_of(const RunOptions& options) {
@@ -83,17 +113,21 @@ Circumstances circumstances_of(const RunOptions& options) {
   for (auto& [name, value] : variables) {
     if (const char* text = std::getenv(name.c_str())) value = text;
   }
+  // The same in each attempt, of which a later one has the job that --start-over began in its list.
+  static const std::int64_t launched = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   return {fs::path(options.program.front()).filename(), fs::current_path(),
-          digest_of(bytes_in(encode(variables).header)).front()};
+          digest_of(bytes_in(encode(variables).header)).front(), discarded_jobs(options), launched};
 }
 
 std::optional<SeenJob> job_to_adopt(const Survey& survey, const RunOptions& options) {
+  std::vector<SeenJob> own;
   std::vector<SeenJob> saved;
   for (const auto& [key, job] : survey.jobs) {
-    if (!survey.over.contains(job.record.job)) saved.push_back(job);
+    if (survey.over.contains(job.record.job) || survey.is_discarded(job)) continue;
+    (job.owner == disk_owner(options) ? own : saved).push_back(job);
   }
-  const auto own = std::ranges::find(saved, disk_owner(options), &SeenJob::owner);
-  if (own != saved.end()) return *own;
+  refuse_rivals(own, options);
+  if (!own.empty()) return own.front();
   const auto is_from_here = [](const SeenJob& job) {
     return job.circumstances.working_directory == fs::current_path();
   };
@@ -126,14 +160,21 @@ std::optional<SeenJob> job_to_adopt(const Survey& survey, const RunOptions& opti
       remedies));
 }
 
-void require_saved_job(const RunOptions& options, const Fleet& fleet) {
+namespace {
+
+std::optional<JobId> find_saved_job(const RunOptions& options, const Fleet& fleet) {
   const std::optional<SavedElsewhere> saved = saved_elsewhere(options, host_names(fleet));
-  if (!saved || survey_disks(options).in_sight > 0) return;
+  // A run may start without its spares, and so without all the hosts that have the save.
+  const bool may_leave_some_out = fleet.slots.size() > fleet.machines;
+  if (!saved || (!saved->has_moved && !may_leave_some_out) || survey_disks(options).in_sight > 0)
+    return std::nullopt;
   const Survey survey = ask_hosts(options, fleet);
-  if (survey.hosts == 0 || survey.recorded.contains(saved->job) ||
-      survey.recorded.contains(JobId{}) || survey.over.contains(saved->job) ||
-      signals().ask_to_end()) {
-    return;
+  if (saved->job != JobId{} && (survey.hosts == 0 || survey.recorded.contains(saved->job)))
+    return saved->job;
+  const bool is_lost = !saved->has_moved && survey.hosts == count_hosts(fleet);
+  if (is_lost || survey.hosts == 0 || survey.recorded.contains(JobId{}) ||
+      survey.over.contains(saved->job) || signals().ask_to_end()) {
+    return std::nullopt;
   }
   throw UsageError(
       fmt::format("the job in {} was saved {}, and no host that answers has a part of it here. "
@@ -142,23 +183,40 @@ void require_saved_job(const RunOptions& options, const Fleet& fleet) {
                   options.directory.string(), saved->where));
 }
 
-bool adopt_saved_job(const RunOptions& options, const Fleet& fleet) {
-  if (!may_stand_in_for_another(options)) return false;
-  const std::optional<SeenJob> job = job_to_adopt(ask_hosts(options, fleet), options);
-  if (!job || signals().ask_to_end()) return false;
+std::optional<JobId> adopt_saved_job(const RunOptions& options, Fleet& fleet) {
+  const Survey survey = ask_hosts(options, fleet);
+  const std::optional<SeenJob> job = job_to_adopt(survey, options);
+  const std::vector<JobId> discarded = discarded_on_hosts(survey, options);
+  if ((!job && discarded.empty()) || signals().ask_to_end()) return std::nullopt;
   claim_folder(options.directory, FolderUse::kJob);
   const DirectoryLock lock(options.directory);
+  if (!job) {
+    note_job(options, {.discarded = discarded});
+    return std::nullopt;
+  }
   note_job(options, {job->record.job, static_cast<unsigned>(job->record.seat_count),
-                     host_names(fleet), false, job->owner});
-  if (job->owner == disk_owner(options)) return true;
-  inherit_disks(options.scratch,
-                {.owner = disk_owner(options), .job = job->record.job, .former_owner = job->owner});
-  terminal().say(fmt::format(
-      "the hosts hold this job's save at superstep {}, and its --dir {} is gone, so it goes on in "
-      "{}",
-      index(job->record.job_save), directory_named(job->owner, options.scratch).string(),
-      options.directory.string()));
-  return true;
+                     host_names(fleet), false, job->owner, discarded});
+  if (job->owner != disk_owner(options)) {
+    inherit_disks(
+        options.scratch,
+        {.owner = disk_owner(options), .job = job->record.job, .former_owner = job->owner});
+    terminal().say(fmt::format(
+        "the hosts hold this job's save at superstep {}, and its --dir {} is gone, so it goes on "
+        "in {}",
+        index(job->record.job_save), directory_named(job->owner, options.scratch).string(),
+        options.directory.string()));
+  }
+  fleet = assemble_fleet(options);
+  return job->record.job;
+}
+
+}  // namespace
+
+std::optional<JobId> find_meant_job(const RunOptions& options, Fleet& fleet) {
+  if (may_stand_in_for_another(options)) return adopt_saved_job(options, fleet);
+  if (!can_resume_from_archive(options)) return find_saved_job(options, fleet);
+  const std::optional<JobId> noted = survey_disks(options).job;
+  return noted == own_archived_job(options) ? noted : std::nullopt;
 }
 
 }  // namespace polder::remote

@@ -12,10 +12,9 @@ Circumstances circumstances_of(const RunOptions& options);
 // The saved job that this command goes on with. Throws UsageError if one may or may not be meant.
 std::optional<SeenJob> job_to_adopt(const Survey& survey, const RunOptions& options);
 
+// The saved job that the run must not pass over, if the archive or a host is seen to have it. A
+// --dir that knows of no job may become that of a saved one, and then the fleet is assembled anew.
 // Throws UsageError if --dir knows of a save that these hosts would pass over.
-void require_saved_job(const RunOptions& options, const Fleet& fleet);
-
-// Asks the hosts, if --dir knows of no job. Returns whether it has become the --dir of a saved one.
-bool adopt_saved_job(const RunOptions& options, const Fleet& fleet);
+std::optional<JobId> find_meant_job(const RunOptions& options, Fleet& fleet);
 
 }  // namespace polder::remote

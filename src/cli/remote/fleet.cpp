@@ -99,6 +99,10 @@ Fleet assemble_fleet(const RunOptions& options) {
   return fleet;
 }
 
+std::size_t count_hosts(const Fleet& fleet) {
+  return std::ranges::count(fleet.slots, 0U, &AgentSlot::place);
+}
+
 std::string host_names(const Fleet& fleet) {
   std::set<std::string> names;
   for (const AgentSlot& slot : fleet.slots) names.insert(slot.host.name);
@@ -123,10 +127,9 @@ bool leave_out_drained(Fleet& fleet) {
 }
 
 std::string describe(const Fleet& fleet) {
-  std::string text =
-      fmt::format("starting {} and {} on {}", counted(fleet.machines, "machine"),
-                  counted(fleet.slots.size() - fleet.machines, "spare"),
-                  counted(std::ranges::count(fleet.slots, 0U, &AgentSlot::place), "host"));
+  std::string text = fmt::format("starting {} and {} on {}", counted(fleet.machines, "machine"),
+                                 counted(fleet.slots.size() - fleet.machines, "spare"),
+                                 counted(count_hosts(fleet), "host"));
   const auto crowded = std::ranges::find_if(fleet.slots, [](const AgentSlot& slot) {
     return slot.host.slots && *slot.host.slots < slot.workers_on_host;
   });

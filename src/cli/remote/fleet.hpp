@@ -28,6 +28,7 @@ Fleet deal_out(const std::vector<remote::Host>& hosts, const RunOptions& options
 Fleet assemble_fleet(const RunOptions& options);
 
 // Sorted.
+std::size_t count_hosts(const Fleet& fleet);
 std::string host_names(const Fleet& fleet);
 
 // Runs `polder relay` on that host.

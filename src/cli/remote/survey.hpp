@@ -8,12 +8,14 @@
 
 namespace polder::remote {
 
-// What tells two jobs apart although their records are alike.
+// Of a disk's last run: what tells two jobs apart although their records are alike.
 struct Circumstances {
   std::string program;  // its file's name
   std::string working_directory;
-  std::uint64_t variables = 0;  // a digest of those that the user has named
-  POLDER_FIELDS(program, working_directory, variables)
+  std::uint64_t variables = 0;   // a digest of those that the user has named
+  std::vector<JobId> discarded;  // from its --dir, by then
+  std::int64_t launched = 0;     // by the launcher's clock. Zero if unknown
+  POLDER_FIELDS(program, working_directory, variables, discarded, launched)
 };
 
 // An unfinished job with a save, as the disks of its latest run have it.
@@ -22,7 +24,8 @@ struct SeenJob {
   Circumstances circumstances;
   DiskRecord record;  // with the ids of all its disks
   bool is_running = false;
-  POLDER_FIELDS(owner, circumstances, record, is_running)
+  std::set<std::string> hosts;  // that have reported it, as the launcher names them
+  POLDER_FIELDS(owner, circumstances, record, is_running, hosts)
 };
 
 struct Survey {
@@ -31,9 +34,15 @@ struct Survey {
   std::set<JobId> recorded;             // on any disk. Zero stands for a record that cannot be read
   unsigned hosts = 0;                   // that it speaks for
 
+  // By id and owner: the last launch that had that job for discarded.
+  std::map<std::string, std::int64_t> discards;
+
+  // By a --start-over, since which it has not come back from an archive.
+  bool is_discarded(const SeenJob& job) const;
+
   void add(const SeenJob& job);
   void add(const Survey& other);
-  POLDER_FIELDS(jobs, over, recorded, hosts)
+  POLDER_FIELDS(jobs, over, recorded, hosts, discards)
 };
 
 // For a relay, once its agent's run has started.

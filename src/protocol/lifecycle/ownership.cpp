@@ -146,6 +146,26 @@ void choose_job(Past& past, const Traces& traces) {
   }
 }
 
+// The launcher has seen the job that it means, in the archive or on a host, but this is not it.
+void check_meant_job(Past& past, const Traces& traces, const Volunteer& disk) {
+  const std::optional<JobId> meant = disk.former_job;
+  if (!meant || disk.start_over || disk.own_job || traces.contains(*meant)) return;
+  const std::optional<DiskRecord>& archived = disk.archived.record;
+  if (!is_among(past.retired, *meant)) {
+    past.lacks_meant_job = true;
+    past.conflict =
+        "none of the hosts that have the job's save has come. Nothing was deleted. Bring them "
+        "back, "
+        "or pass --start-over";
+  } else if (archived && archived->job == meant && guards_a_save(*archived, {})) {
+    past.conflict = fmt::format(
+        "--dir and --archive {} hold a job at superstep {}, but these hosts have gone on to a "
+        "later one. Nothing was deleted. Give another --scratch to resume the first, or clear the "
+        "archive to leave it",
+        disk.archived.folder, index(archived->job_save));
+  }
+}
+
 void check_archive(Past& past, const Traces& traces, const Volunteer& founder) {
   const std::optional<DiskRecord>& record = founder.archived.record;
   if (!record || !past.conflict.empty() || !guards_a_save(*record, past.retired)) return;
@@ -171,7 +191,10 @@ Past recall(const std::vector<Volunteer>& volunteers) {
   drop_retired(past, traces);
   if (past.starts_over) start_over(past, traces, volunteers);
   choose_job(past, traces);
-  for (const Volunteer& volunteer : volunteers) check_archive(past, traces, volunteer);
+  for (const Volunteer& volunteer : volunteers) {
+    check_meant_job(past, traces, volunteer);
+    check_archive(past, traces, volunteer);
+  }
   if (past.retired.size() > kMostRetired) {
     past.retired.erase(past.retired.begin(), past.retired.end() - kMostRetired);
   }

@@ -14,7 +14,8 @@ struct Past {
   std::vector<JobId> retired;      // as in DiskRecord
   std::uint64_t latest_run = 0;
   bool starts_over = false;
-  std::string conflict;  // why no job may run here, if so
+  std::string conflict;          // why no job may run here, if so
+  bool lacks_meant_job = false;  // so a disk that is late may end the conflict
 
   bool has_majority() const { return last->voters.are_mostly_among(last->ids); }
 };

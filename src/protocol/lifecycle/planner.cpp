@@ -294,6 +294,7 @@ std::optional<Ending> refuse_archive_in_use(const std::vector<Volunteer>& volunt
 std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
                                     const std::vector<Volunteer>& volunteers, Plan& plan) {
   if (auto obstacle = refuse_archive_in_use(volunteers)) return obstacle;
+  if (past.lacks_meant_job) return shortage(settings, past.conflict);
   if (!past.conflict.empty()) return refusal(past.conflict);
   if (auto obstacle = past.last ? resume(settings, past, volunteers, plan) : std::nullopt)
     return obstacle;

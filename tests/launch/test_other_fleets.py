@@ -163,15 +163,18 @@ def test_a_drained_host_stays_away_although_a_file_is_left_there(lab, launch, ti
     assert_stays_away(job, "d")
 
 
-def test_a_host_that_missed_a_finish_takes_the_next_job(lab, launch, ticker):
+@pytest.mark.parametrize("loses_dir", [False, True])
+def test_a_host_that_missed_a_finish_takes_the_next_job(lab, launch, ticker, loses_dir):
     options = "--scratch scratch --no-respawn --save-every job=2"
     first = launch("abcd", f"{options} --spares 1")
     wait_until(lambda: any(lab.disk("c").glob("scratch/disk0/saves/job-*")), "a save on c")
     victim = next(m for m in first.wait_for(is_protected)["machines"] if m["host"] == "c")
     lab.run("c", "kill", "-KILL", victim["pid"])
     ticker.finish(first)
-    shutil.rmtree(lab.shared / "job")
-    for name in ("next", "third"):  # which finds no record of the finish any more
+    if loses_dir:
+        shutil.rmtree(lab.shared / "job")
+    # The third finds no record of the finish any more.
+    for name in ("next", "third") if loses_dir else ("next",):
         assert ticker.finish(launch("abc", options, directory=lab.shared / name)) == ticker.LINES
 
 

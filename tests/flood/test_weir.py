@@ -19,9 +19,9 @@ def levee(rise):
     return bed
 
 
-def share_of_the_formula(folder, bed, open_rows=ROWS, east='[[outflow]]\nedge = "east"'):
+def share_of_the_formula(folder, bed, open_rows=ROWS, east='[[outflow]]\nedge = "east"', line=11):
     write_raster(folder / "bed.tif", bed, (WEST, CELL, 0, NORTH, 0, -CELL))
-    behind = WEST + 11 * CELL
+    behind = WEST + line * CELL
     (folder / "scenario.toml").write_text(
         f"""
         terrain = "bed.tif"
@@ -65,6 +65,22 @@ def test_a_breach_passes_critical_flow(tmp_path, cells, sill):
 @pytest.mark.xfail(strict=True, reason="breach-passes-too-much")
 def test_a_breach_of_over_32_cells_passes_critical_flow(tmp_path):
     assert share_of_the_formula(tmp_path, breach(34), open_rows=34) < 1.2
+
+
+@pytest.mark.xfail(strict=True, reason="two-breaches-side-by-side-pass-too-much")
+def test_a_breach_with_a_pier_passes_critical_flow(tmp_path):
+    bed = breach(20)
+    bed[50:54, 10] = 15
+    assert share_of_the_formula(tmp_path, bed, open_rows=16) < 1.2
+
+
+@pytest.mark.xfail(strict=True, reason="breach-in-a-thin-oblique-levee-passes-too-much")
+def test_a_breach_in_a_thin_levee_off_the_grid_passes_critical_flow(tmp_path):
+    row, column = np.mgrid[-42:42, -9:51] + 0.51
+    beyond = column + np.tan(np.radians(5)) * row
+    levee = (abs(beyond) < 0.7) & (abs(row) > 6)
+    bed = 12 + 3 * levee - 0.02 * CELL * np.maximum(beyond - 1, 0)
+    assert share_of_the_formula(tmp_path, bed, open_rows=12, line=16) < 1.2
 
 
 @pytest.mark.xfail(strict=True, reason="weir-passes-too-much")

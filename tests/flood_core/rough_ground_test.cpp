@@ -135,6 +135,37 @@ TEST(Breach, IsNotSeenInABridgeOverAStreamWithinItsBanks) {
   EXPECT_NEAR(depth_with(3) / depth_with(0), 1, 0.01);
 }
 
+TEST(Breach, IsNotSeenBetweenHousesThatTheWaterNeverTouches) {
+  const auto depth_with = [](double houses) {
+    Problem problem = slope_of(0, 2, 60, 300);
+    problem.rows = 60;
+    problem.manning = 0.02F;
+    problem.bed = field_of([=](Index row, Index column) {
+      const double aside = std::abs(row - 29.5);
+      const bool is_house = aside > 5 && aside < 19 && column >= 30 && column < 40;
+      return -0.02 * column + (aside > 3 ? 0.125 : 0) + (is_house ? houses : 0);
+    });
+    problem.inflows = {{{{27, 0, 33, 1}}, Series::constant(1.3)}};
+    return Answer(problem).cells[30 * 60 + 29].depth;
+  };
+  EXPECT_NEAR(depth_with(5) / depth_with(0), 1, 0.01);
+}
+
+TEST(Breach, IsNotSeenAtAJunctionOfStreetsOffTheGrid) {
+  for (const double degrees : {20, 33}) {
+    // The side street leads so many cells to the left, and to the right.
+    const auto flow_with = [=](double left, double right) {
+      return flow_over(degrees, 10, 0.6, [=](double beyond, double along) {
+        const bool is_side_street = std::abs(beyond - 6) < 5 && along > -left && along < right;
+        return -0.01 * beyond + (std::abs(along) < 5 || is_side_street ? 0 : 5);
+      });
+    };
+    const double straight = flow_with(0, 0);
+    EXPECT_GT(flow_with(40, 0) / straight, 0.97) << degrees;
+    EXPECT_GT(flow_with(40, 14) / straight, 0.97) << degrees;
+  }
+}
+
 // The greatest peak above a final depth, and the greatest difference between two final depths a few
 // seconds apart. Both are shares of the deepest water, away from the inflow and the edges.
 std::pair<float, float> overshoot_and_swing(Problem problem) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 #include <optional>
 #include <span>
 
@@ -20,6 +21,8 @@ static_assert(kLongestApproach + kLongestJet + kNarrowing * kWidestGap + 2 < kGa
 constexpr float kLeastBank = 0.5F;    // m
 constexpr float kHighestBank = 100;   // m, for a wall
 constexpr float kUnevenness = 0.15F;  // m. Open ground with a deeper channel is no wider than that
+constexpr float kLeastKerb = 0.05F;   // m. Nor with a shallower one that runs on, as a road does
+constexpr Index kKerbCells = 8;
 
 // A direction, whose longer part is kTurns cells.
 constexpr Index kTurns = 4;
@@ -32,6 +35,8 @@ struct Way {
 
   Way operator-() const { return {-east, -south}; }
   Way turned() const { return {south, -east}; }
+
+  Index squared_length(Index cells) const { return cells * cells * (east * east + south * south); }
 
   // After so many cells in the longer direction.
   Index offset(Index cells, Index stride) const {
@@ -65,6 +70,13 @@ struct View {
     while (cells < most && *moved(way, cells + 1).bed < level) ++cells;
     return cells;
   }
+
+  // The same before a bank that is climbed in one cell, on ground of any slope.
+  Index cells_to_wall(Way way, Index most) const {
+    Index cells = 0;
+    while (cells < most && *moved(way, cells + 1).bed < *moved(way, cells).bed + kLeastBank) ++cells;
+    return cells;
+  }
 };
 
 // A line through a cell from bank to bank.
@@ -76,9 +88,7 @@ struct Span {
   Index cells() const { return ahead + behind + 1; }
   Index bank_cells() const { return cells() + 2; }
   Index open_cells() const { return kNarrowing * cells() + 2; }
-  Index squared_length() const {
-    return cells() * cells() * (way.east * way.east + way.south * way.south);
-  }
+  Index squared_length() const { return way.squared_length(cells()); }
 };
 
 // The ground so many cells along a bank. A thin one at an angle strays from the line.
@@ -120,15 +130,48 @@ bool is_as_wide(const View& cell, Way way, float level, Index cells) {
 bool faces_a_gap(const View& open, const Span& span, Way way) {
   Index last_open = 0;
   Index narrow = 0;
-  for (Index cells = 1; cells <= std::min(kLongestJet, last_open + 2 * kShortestStretch); ++cells) {
+  const Index most = open.cells_to_wall(way, kLongestJet);
+  for (Index cells = 1; cells <= std::min(most, last_open + 2 * kShortestStretch); ++cells) {
     const View on = open.moved(way, cells);
-    if (*on.bed >= *open.moved(way, cells - 1).bed + kLeastBank) return false;
     const float bank = *on.bed + kLeastBank;
     if (is_as_wide(on, span.way, bank, span.open_cells())) last_open = cells;
     narrow = is_as_wide(on, span.way, bank, span.open_cells() / 2) ? 0 : narrow + 1;
     if (narrow == kShortestStretch) return true;
   }
   return false;
+}
+
+// Whether one line of sight within 45 degrees of the way is twice as long as another, as at a
+// junction of streets. Those across a river or a lake are more alike.
+bool is_junction(const View& open, const Span& span, Way way) {
+  const View middle = open.moved(span.way, (span.ahead - span.behind) / 2);
+  const Index most = kNarrowing * span.bank_cells();
+  Index shortest = std::numeric_limits<Index>::max();
+  Index longest = 0;
+  for (const Way either : kWays) {
+    const Index along = either.east * way.east + either.south * way.south;
+    if (2 * along * along < either.squared_length(1) * way.squared_length(1)) continue;
+    const Index sight =
+        either.squared_length(1 + middle.cells_to_wall(along > 0 ? either : -either, most));
+    shortest = std::min(shortest, sight);
+    longest = std::max(longest, sight);
+  }
+  return longest > 4 * shortest;
+}
+
+// Whether the ground to both sides is higher on average. Bumps cancel out along the way.
+bool lies_between_kerbs(const View& open, const Span& span, Way way) {
+  const Index length = open.room(way, *open.bed + kLeastBank, kKerbCells);
+  float excess = 0;
+  for (Index cells = 0; cells <= length; ++cells) {
+    const View on = open.moved(way, cells);
+    for (const Way side : {span.way, -span.way}) {
+      const Index width = on.room(side, *on.bed + kLeastBank, span.open_cells() / 2);
+      for (Index aside = 1; aside <= width; ++aside)
+        excess += std::max(*on.moved(side, aside).bed - *on.bed, -kLeastBank) - kLeastKerb;
+    }
+  }
+  return excess > 0;
 }
 
 // The cells to the open ground in one direction, or 0.
@@ -139,7 +182,10 @@ std::int16_t cells_to_open_ground(const View& cell, const Span& span, Way way) {
     const View before = cell.moved(way, cells);
     const float level = std::max(*cell.bed, *before.bed) + kUnevenness;
     open = is_as_wide(before, span.way, level, span.open_cells()) ? open + 1 : 0;
-    if (open == kShortestStretch) return faces_a_gap(before, span, way) ? 0 : cells;
+    if (open < kShortestStretch) continue;
+    const bool is_false = faces_a_gap(before, span, way) || is_junction(before, span, way) ||
+                          lies_between_kerbs(before, span, way);
+    return is_false ? 0 : cells;
   }
   return 0;
 }

@@ -85,6 +85,19 @@ def test_a_store_through_an_open_mapping_is_noticed(model, in_memory, place, bod
         expect_no_mixed_result(model)
 
 
+MAPPED = "import numpy\nbig = numpy.memmap('big', mode='r')\nrate = lambda: int(chr(big[0]))"
+
+
+@pytest.mark.parametrize("body", [HELD_OPEN, MAPPED], ids=["held open", "mapped"])
+@pytest.mark.parametrize("stored", ["1", "2"])
+def test_an_open_input_is_followed_to_its_new_name(model, body, stored):
+    model.write("big", "1" * LARGE)
+    model.start(body, "big")
+    with (model.folder / "big").rename(model.folder / "moved big").open("r+") as file:
+        file.write(stored)
+    model.expect_first_version() if stored == "1" else expect_no_mixed_result(model)
+
+
 @pytest.mark.parametrize("stored", [b"1", b"2"])
 def test_a_brief_mapping_on_tmpfs_counts_by_what_it_stores(model, in_memory, stored):
     model.link("big", in_memory)

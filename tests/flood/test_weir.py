@@ -1,9 +1,11 @@
 """An overtopped or breached levee passes what a broad-crested weir does."""
 
 import csv
+import random
 
 import numpy as np
 import pytest
+from osgeo import gdal
 
 from flood_scenarios import NORTH, WEST, write_raster
 from local_cluster import program, run
@@ -91,3 +93,24 @@ def test_a_drowned_weir_loses_head(tmp_path):
     behind = f'[[level]]\nedge = "east"\nlevel = {12 + 0.9 * HEAD}'
     drowned = 0.9 * (2 * 9.81 * 0.1) ** 0.5 / 1.705
     assert share_of_the_formula(tmp_path, bed, east=behind) < 1.15 * drowned
+
+
+@pytest.mark.xfail(strict=True, reason="mirrored-terrain-has-other-peak-depths")
+def test_a_mirrored_town_has_the_mirrored_peaks(tmp_path):
+    chance, bed, pond = random.Random(1), np.full((120, 120), 20.0), np.zeros((120, 120))
+    for _ in range(70):
+        y, x = chance.randrange(120), chance.randrange(120)
+        bed[y : y + chance.randint(3, 15), x : x + chance.randint(3, 15)] = 24
+    pond[:60, :40] = np.maximum(21.5 - bed[:60, :40], 0)
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(
+        'terrain = "bed.tif"\ninitial_depth = "pond.tif"\nmanning = 0.03\nduration = 150'
+    )
+
+    def peaks(mirror, out):
+        for name, cells in (("bed.tif", bed), ("pond.tif", pond)):
+            write_raster(tmp_path / name, mirror(cells), (WEST, CELL, 0, NORTH, 0, -CELL))
+        run(program("polder-flood-serial"), scenario, "--out", out)
+        return mirror(gdal.Open(str(out / "greatest_depth.tif")).ReadAsArray())
+
+    assert abs(peaks(np.asarray, tmp_path / "a") - peaks(np.fliplr, tmp_path / "b")).max() < 0.05

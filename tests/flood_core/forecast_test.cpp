@@ -183,6 +183,20 @@ TEST(Forecast, HasTheBitsOfALongOneThoughItIsLengthenedInItsLastPeriod) {
   expect_serial_results(problem, "2x2", 12, true);
 }
 
+TEST(Forecast, IsNotLengthenedAfterItsLastGivenStep) {
+  Problem problem = crowded_basin(41, 100);
+  const double end = 20.5 * problem.time_step.value();
+  problem.duration = end;
+  const std::uint64_t expected = run_serial(problem, nullptr).digest;
+
+  const auto duration = [=](double now, double) {
+    return Series::constant(now < end ? end : 3 * end);
+  };
+  problem.feeds = {{"duration", duration}};
+  EXPECT_EQ(run_serial(problem, nullptr).digest, expected);
+  expect_serial_results(problem, "2x2", 12, true);
+}
+
 // The run ends between two reports, and is lengthened there.
 TEST(Forecast, GoesOnFromEverySaveAmongUpdatesAndResultsSoFar) {
   Problem problem = crowded_basin(41, 100);

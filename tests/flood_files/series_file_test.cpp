@@ -542,12 +542,16 @@ TEST_F(ReadSeries, FindsAUnitThatIsRunTogether) {
 
 TEST_F(ReadSeries, FindsAUnitThatRunsIntoAnyWordOrNumber) {
   const std::string rows = "\n0,2\n3600,2";
-  for (const char* label : {"rain_inh", "rain_inpd", "rain_mmpd", "rain_mms", "pcpin"}) {
+  for (const char* label : {"rain_inh", "rain_inpd", "rain_mmpd", "rain_mms", "pcpin", "RAIN_INH",
+                            "RAIN_MMPD", "rain_mmd1"}) {
     expect_refusal(std::string("t,") + label + rows, "State the unit", kRainRate);
   }
   for (const char* label : {"flow_cfs2", "cfs00060", "releasecfs", "qoutcfs", "flowm3h",
-                            "inflowm3h", "inflowls", "wl_m", "depth_m"}) {
+                            "inflowm3h", "inflowls", "wl_m", "depth_m", "flow_lps2", "pump_gpm2"}) {
     expect_refusal(std::string("t,") + label + rows, "State the unit");
+  }
+  for (const char* label : {"level_ft2", "tideft"}) {
+    expect_refusal(std::string("t,") + label + rows, "State the unit", kLevel);
   }
   for (const char* label : {"inflowm3s", "Bowl 3 m", "flow at depth 3 m", "flows", "releases"}) {
     expect_hour(std::string("t,") + label + rows, 2);

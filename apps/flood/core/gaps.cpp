@@ -74,7 +74,8 @@ struct View {
   // The same before a bank that is climbed in one cell, on ground of any slope.
   Index cells_to_wall(Way way, Index most) const {
     Index cells = 0;
-    while (cells < most && *moved(way, cells + 1).bed < *moved(way, cells).bed + kLeastBank) ++cells;
+    while (cells < most && *moved(way, cells + 1).bed < *moved(way, cells).bed + kLeastBank)
+      ++cells;
     return cells;
   }
 };

@@ -153,13 +153,16 @@ std::vector<std::string> words_of(std::string_view text) {
       respelling(R"(\xc2\xb7|\xc2\xa0|[_,;:=+"'\s()\[\]{}]|[-.](?!\d))", " "),
       respelling(R"(\b(u ?s *(survey *)?(ft|foot|feet)|(ft|foot|feet) *us)\b)", "usfoot"),
       respelling(R"(\b(cubic|cu) +([a-z]+))", "$2^3"),
-      respelling(R"((flow|discharge|runoff|rain|rainfall|precip|precipitation|prcp|intensity|rate|)"
-                 R"(level|stage|height|elev|elevation|release|pcp|ppt)(k?cfs|cms|cusecs?|mgd|gpm|)"
-                 R"(ft3?|feet|(m3|ft3|l)p?(s|h|hr|d|day|min)|)"
-                 R"((mm|cm|in|inch|inches)(p?(h|hr|hour|min|day))?)\b)",
-                 "$1 $2"),
+      respelling(
+          R"((flow|discharge|runoff|rain|rainfall|precip|precipitation|prcp|intensity|rate|)"
+          R"(level|stage|height|elev|elevation|tide|release|pcp|ppt)(k?cfs|cms|cusecs?|mgd|gpm|)"
+          R"(ft3?|feet|(m3|ft3|l)p?(s|h|hr|d|day|min)|)"
+          R"((mm|cm|in|inch|inches)(p?(h|hr|hour|min|day))?)\b)",
+          "$1 $2"),
       respelling(R"(([a-z]{2})cfs(?![a-z]))", "$1 cfs"),
-      respelling(R"(cfs(?=\d))", "cfs "),
+      respelling(R"((cfs|\b(?:cms|lps|mgd|gpm|mm[hd]))(?=\d))", "$1 "),
+      respelling(R"(\b(level|stage|tide) ft(?=[124-9]))", "$1 ft "),
+      respelling(R"(\b(rain|rainfall|precip) (?:(in)(h)|(mm|cm|in)p(d))\b)", "$1 $2$4/$3$5"),
       respelling(R"(\b(q|flow|discharge|level|stage|wl|rain|time)(?=[a-z]{2}))", "$1 "),
       respelling(R"( +(per|pro|par|por|je) +| */ *)", "/"),
       Respelling{std::regex(R"(([a-z]|ü)([A-Z]))"), "$1 $2"}};

@@ -3,28 +3,35 @@
 #include <fmt/core.h>
 
 #include <fstream>
-#include <limits>
 
 namespace polder::inputs {
 namespace {
 
 namespace fs = std::filesystem;
 
-// Of all that the process has open or mapped.
-std::set<std::uint64_t> inodes_of(pid_t process) {
-  std::set<std::uint64_t> inodes;
+using PathsByInode = std::map<std::uint64_t, fs::path>;
+
+// Where all that the process has open or mapped lies now.
+PathsByInode files_of(pid_t process) {
+  PathsByInode files;
   std::error_code gone;
   for (fs::directory_iterator at(fmt::format("/proc/{}/fd", process), gone), end; at != end;
        at.increment(gone)) {
-    if (const std::optional<Stamp> stamp = stamp_of(at->path())) inodes.insert(stamp->inode);
+    if (const std::optional<Stamp> stamp = stamp_of(at->path()))
+      files.emplace(stamp->inode, fs::read_symlink(*at, gone));
   }
   std::ifstream maps(fmt::format("/proc/{}/maps", process));
   std::string field;
-  for (std::uint64_t inode = 0; maps >> field >> field >> field >> field >> inode;
-       maps.ignore(std::numeric_limits<int>::max(), '\n')) {
-    inodes.insert(inode);
+  for (std::uint64_t inode = 0;
+       maps >> field >> field >> field >> field >> inode && std::getline(maps, field);) {
+    files.emplace(inode, field.erase(0, field.find('/')));
   }
-  return inodes;
+  return files;
+}
+
+std::optional<Stamp> stamp_if_same_file(const fs::path& path, const Stamp& known) {
+  const std::optional<Stamp> now = stamp_of(path);
+  return now && now->is_same_file(known) ? now : std::nullopt;
 }
 
 }  // namespace
@@ -43,10 +50,10 @@ void OpenFiles::forget(const std::string& path) {
 
 std::optional<std::string> OpenFiles::find_overwritten(Contents& contents) {
   // First, or a file could change and be closed after its last check.
-  std::map<pid_t, std::set<std::uint64_t>> open;
+  std::map<pid_t, PathsByInode> open;
   std::set<std::string> watched;
   for (const auto& [process, files] : files_) {
-    if (process != kForGood) open[process] = inodes_of(process);
+    if (process != kForGood) open[process] = files_of(process);
     for (const auto& [path, version] : files) {
       if (version.needs_watch) watched.insert(path);
     }
@@ -55,10 +62,14 @@ std::optional<std::string> OpenFiles::find_overwritten(Contents& contents) {
   for (auto& [process, files] : files_) {
     const auto inodes = open.find(process);
     for (const auto& [path, version] : files) {
-      const std::optional<Stamp> now = stamp_of(path);
-      if (now && now->is_same_file(version.stamp) &&
-          (suspects.erase(path) > 0 || now != version.stamp) &&
-          contents.digest_of(path) != version.digest) {
+      fs::path place = path;
+      std::optional<Stamp> now = stamp_if_same_file(place, version.stamp);
+      if (!now && inodes != open.end() && inodes->second.contains(version.stamp.inode)) {
+        place = inodes->second.at(version.stamp.inode);
+        now = stamp_if_same_file(place, version.stamp);
+      }
+      if (now && (suspects.erase(path) > 0 || now != version.stamp) &&
+          contents.digest_of(place) != version.digest) {
         return path;
       }
     }

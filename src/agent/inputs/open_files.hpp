@@ -20,8 +20,9 @@ class OpenFiles {
 
   bool has_any_to_close() const { return files_.size() > files_.count(kForGood); }
 
-  // Returns one whose content has changed while it may have been open, and forgets those that are
-  // closed. A file that was renamed over it does no harm, since the reader keeps the old one.
+  // Returns one whose content has changed while it may have been open, under any name, and forgets
+  // those that are closed. A file that was renamed over it does no harm, since the reader keeps the
+  // old one.
   std::optional<std::string> find_overwritten(Contents& contents);
 
  private:

@@ -122,6 +122,20 @@ def test_old_disks_do_not_pass_for_the_newest_beside_a_damaged_record(start, arc
     assert finish(start("here", f"--archive {archive}")) == saved
 
 
+@pytest.mark.parametrize("place", ["job", "archive"])
+def test_a_backup_copied_over_a_later_save_is_refused(start, tmp_path, archive, place):
+    options = f"--archive {archive}" * (place == "archive")
+    stop(start("job", options))
+    backup = shutil.copytree(tmp_path / place, tmp_path / "backup")
+    later = stop(start("job", f"{options} --accept-changed-program"))
+    shutil.copytree(backup, tmp_path / place, dirs_exist_ok=True)
+    folder = "job" if place == "job" else "new"
+    (tmp_path / "gate").touch()
+    refused = start(folder, options).finish()
+    assert refused.status == REFUSED and "later run" in refused.stderr and not refused.stdout
+    assert finish(start(folder, f"{options} --accept-changed-program")) == later
+
+
 def test_a_save_from_the_archive_gets_its_copies_on_disks(start, archive):
     saved = stop(start("here", f"--archive {archive}"))
     moved = start("there", f"--archive {archive}")

@@ -182,6 +182,28 @@ bool may_be_its_voters(const std::vector<Volunteer>& disks, const DiskRecord& la
   return voters.are_mostly_among(ids);
 }
 
+// A run writes its record before its files. So if they lie beside an earlier one, that has been put
+// back, and nothing tells which program made them.
+bool lies_beside_a_restored_record(const Origins& origins, const DiskRecord& last,
+                                   const std::vector<Volunteer>& disks) {
+  const auto holds_both = [&](const auto& folder) {
+    return folder.record && std::ranges::count(folder.files, origins.run, &SaveFile::run) > 0;
+  };
+  return origins.run > last.run && std::ranges::any_of(disks, [&](const Volunteer& disk) {
+           return holds_both(disk) || holds_both(disk.archived);
+         });
+}
+
+Ending refuse_unrecorded_save(const Settings& settings, const Origins& origins) {
+  return shortage(
+      settings,
+      fmt::format("the save at superstep {} is of a later run than any record here, as when a "
+                  "backup is copied over a job's folders, so another program may have made it. "
+                  "Nothing was deleted. Clear --dir and the archive and then restore the backup, "
+                  "or pass --accept-changed-program to go on from that save",
+                  index(origins.superstep())));
+}
+
 // Makes the plan of a new job that of a resume, or says why it cannot.
 std::optional<Ending> resume(const Settings& settings, const Past& past,
                              const std::vector<Volunteer>& disks, Plan& plan) {
@@ -201,6 +223,10 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
   const bool is_changed =
       put_back || settings.accept_changed_program || settings.accept_changed_inputs;
   if (is_changed) origins = newest_whole(settings, last, disks, Usable::kOnlyLines);
+  if (lies_beside_a_restored_record(origins, last, disks)) {
+    if (!settings.accept_changed_program) return refuse_unrecorded_save(settings, origins);
+    plan.run = std::max(plan.run, run_after(origins.run, plan.run << (64 - kRandomRunBits)));
+  }
   const bool goes_back = origins.superstep() < last.job_save;
   if (goes_back && (!settings.accept_older_save || origins.superstep() == Superstep{})) {
     return refuse_to_go_back(settings, last, disks, origins.superstep());

@@ -54,3 +54,31 @@ handshake means "try again".
   reorder the first frames, so the lower address chooses.
 - **Handshakes run on the bulk thread**, for both lanes. Anybody who can reach the port can start one,
   and hundreds of agents call the root at start-up.
+
+## The frames on a link
+
+The dialler's
+first record is a hello with the link version (5), the lane, both addresses and a stripe number. Frames follow:
+
+| bytes | field |
+|---|---|
+| 4 | length of the header, at most 1 GiB |
+| 4 | number of attachments, at most 1,048,576 |
+| 24 each | each attachment's length (4 bytes, at most 256 KiB), whether a checksum follows (4), and that checksum |
+| | the header |
+| | the attachments, end to end |
+
+A length beyond its limit ends the link. When two agents dial each other at once, the one with the
+lower address sends an empty frame on the link that both are to use.
+
+The bulk lane may use up to 16 connections, each with one stripe of a frame. There, every header ends in 24 bytes
+that say which frame it belongs to (`src/os/net/stripes.hpp`). After those come each attachment's true length (4 bytes), and
+a byte that says whether the receiver may leave them squeezed. An attachment that is shorter than its true length has
+the form of `src/model/squeeze.cpp` or `src/model/record_code.cpp`, and the checksum of its plain bytes.
+
+| | step lane | bulk lane |
+|---|---|---|
+| queued for one peer before frames are dropped | 64 MiB | 1 GiB |
+| least retransmission timeout (200 ms before Linux 6.15) | 5 ms, rounded up to clock ticks | 20 ms |
+| unacknowledged data ends the link after | 2 s | 4 s |
+| an idle link closes after | 3 minutes | 3 minutes |

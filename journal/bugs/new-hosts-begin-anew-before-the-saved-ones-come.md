@@ -7,11 +7,13 @@ longer. The job began at 0, and said that its save was on none of the disks. So 
 
 **Cause.** A run may start without its spares, and blank founders know of no job to wait for.
 
-**Fix.** The launcher asks the hosts before a resume that has spares, as it did when the hosts had changed. If one has the job, the agents are told its id, and
+**Fix.** The launcher asks the hosts before a run that has spares, also if `--dir` is lost and there is no `--scratch`. If one has the job, the agents are told its id, and
 plan nothing until a disk with its record has come. After the cut-off time they refuse. If none has it, the job begins anew only when all have answered.
 
 **What failed.** Starting the blank founders only once a host with the save had reported. The job still began anew.
 
-**Cost.** One more login on each host for such a resume, and up to 10 s if one hangs. If all disks are lost and a host is down as well, it takes `--start-over`.
+**Cost.** One more login on each host for such a run, a job's first too, and up to 10 s if one hangs. If all disks are lost and a host is down as well, it takes `--start-over`.
 
-**Test.** `test_blank_hosts_wait_for_the_late_spares_that_have_the_save` in `tests/launch/test_other_fleets.py`, and `Planner.WaitsForTheJobThatTheLauncherHasSeen`.
+**Left.** If `--dir` is lost and every host with the save is down or left out, nothing shows that there was a job.
+
+**Test.** `test_blank_hosts_wait_for_the_late_spares_that_have_the_save` and `test_spares_with_the_save_are_awaited_although_dir_is_lost` in `tests/launch/test_other_fleets.py`, and `Planner.WaitsForTheJobThatTheLauncherHasSeen`.

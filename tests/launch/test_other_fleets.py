@@ -271,6 +271,21 @@ def test_blank_hosts_wait_for_the_late_spares_that_have_the_save(lab, launch, ti
     assert lines + ticker.finish(again) == ticker.LINES
 
 
+def test_spares_with_the_save_are_awaited_although_dir_is_lost(lab, launch, ticker):
+    lines = halt(launch("def", directory=lab.work / "job"))
+    shutil.rmtree(lab.work / "job")
+    again = launch("abcdef", "--spares 3", late="def", directory=lab.work / "job")
+    assert lines + ticker.finish(again) == ticker.LINES
+
+
+def test_an_interrupted_start_does_not_say_that_a_finished_job_starts_again(launch, ticker):
+    ticker.finish(launch("abc"))
+    again = launch("abc", late="abc")
+    wait_until(lambda: "starting 3 machines" in again.stderr, "the start")
+    again.launcher.terminate()
+    assert "The last job here had finished" in again.finish().stderr
+
+
 def test_a_lost_dir_does_not_choose_between_two_of_its_jobs(lab, launch, ticker):
     saved = {}
     for hosts in ("abc", "def"):

@@ -17,6 +17,7 @@
 #include "cli/remote/adoption.hpp"
 #include "cli/remote/late_lines.hpp"
 #include "cli/remote/launcher.hpp"
+#include "cli/status/history.hpp"
 #include "cli/status/status_text.hpp"
 #include "cli/terminal.hpp"
 #include "control/keepers/etcd_program.hpp"
@@ -157,6 +158,16 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
   }
 }
 
+// A start may end before any machine has said that there is nothing to do.
+std::string last_words(const Ending& ending, const RunOptions& options) {
+  if (ending.outcome != Outcome::kHalted || ending.job_save > Superstep{} || options.start_over ||
+      !has_last_job_finished(options.directory)) {
+    return describe(ending);
+  }
+  return fmt::format("halted: {}. The last job here had finished, and only --start-over repeats it",
+                     ending.reason);
+}
+
 }  // namespace
 
 int run_job(RunOptions options) {
@@ -212,7 +223,8 @@ int run_job(RunOptions options) {
     give_archive_back();
   }
   progress_display.finish();
-  terminal().say(ending ? describe(*ending) : "drained: the job goes on without this machine");
+  terminal().say(ending ? last_words(*ending, options)
+                        : "drained: the job goes on without this machine");
   return exit_status(ending);
 }
 

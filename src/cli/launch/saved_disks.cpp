@@ -235,8 +235,8 @@ std::vector<JobId> discarded_jobs(const RunOptions& options) {
   return note.discarded;
 }
 
-bool may_stand_in_for_another(const RunOptions& options) {
-  return !options.scratch.empty() && !options.start_over && !noted_job(options.directory) &&
+bool knows_of_no_job(const RunOptions& options) {
+  return !options.start_over && !noted_job(options.directory) &&
          local_disks(options.directory).empty() && !can_resume_from_archive(options);
 }
 

@@ -64,8 +64,8 @@ std::optional<JobId> own_archived_job(const RunOptions& options);
 // Those that a --start-over in --dir has discarded, or that this command's will.
 std::vector<JobId> discarded_jobs(const RunOptions& options);
 
-// Whether the command has a --scratch, and neither its --dir nor its flags say which job it means.
-bool may_stand_in_for_another(const RunOptions& options);
+// Whether neither the command's --dir nor its flags say which job it means.
+bool knows_of_no_job(const RunOptions& options);
 
 // These rename the disks in --dir for the coming run. The first throws UsageError if the job's save
 // is on other hosts. It returns what was noted of those, to be put back if the run is refused.

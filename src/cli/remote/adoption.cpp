@@ -128,6 +128,7 @@ std::optional<SeenJob> job_to_adopt(const Survey& survey, const RunOptions& opti
   }
   refuse_rivals(own, options);
   if (!own.empty()) return own.front();
+  if (options.scratch.empty()) return std::nullopt;
   const auto is_from_here = [](const SeenJob& job) {
     return job.circumstances.working_directory == fs::current_path();
   };
@@ -162,11 +163,18 @@ std::optional<SeenJob> job_to_adopt(const Survey& survey, const RunOptions& opti
 
 namespace {
 
+// A run may start without them, and so without all the hosts that have the save.
+bool has_spares(const Fleet& fleet) { return fleet.slots.size() > fleet.machines; }
+
+// Without a --scratch, the disks lie in --dir itself, so no other can stand in for it.
+bool may_adopt(const RunOptions& options, const Fleet& fleet) {
+  return knows_of_no_job(options) &&
+         (!options.scratch.empty() || (has_spares(fleet) && survey_disks(options).in_sight == 0));
+}
+
 std::optional<JobId> find_saved_job(const RunOptions& options, const Fleet& fleet) {
   const std::optional<SavedElsewhere> saved = saved_elsewhere(options, host_names(fleet));
-  // A run may start without its spares, and so without all the hosts that have the save.
-  const bool may_leave_some_out = fleet.slots.size() > fleet.machines;
-  if (!saved || (!saved->has_moved && !may_leave_some_out) || survey_disks(options).in_sight > 0)
+  if (!saved || (!saved->has_moved && !has_spares(fleet)) || survey_disks(options).in_sight > 0)
     return std::nullopt;
   const Survey survey = ask_hosts(options, fleet);
   if (saved->job != JobId{} && (survey.hosts == 0 || survey.recorded.contains(saved->job)))
@@ -213,7 +221,7 @@ std::optional<JobId> adopt_saved_job(const RunOptions& options, Fleet& fleet) {
 }  // namespace
 
 std::optional<JobId> find_meant_job(const RunOptions& options, Fleet& fleet) {
-  if (may_stand_in_for_another(options)) return adopt_saved_job(options, fleet);
+  if (may_adopt(options, fleet)) return adopt_saved_job(options, fleet);
   if (!can_resume_from_archive(options)) return find_saved_job(options, fleet);
   const std::optional<JobId> noted = survey_disks(options).job;
   return noted == own_archived_job(options) ? noted : std::nullopt;

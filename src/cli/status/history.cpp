@@ -6,6 +6,18 @@
 #include "agent/output/history_file.hpp"
 
 namespace polder {
+namespace {
+
+Json last_word_on_the_job_save(const std::filesystem::path& directory) {
+  std::ifstream file(directory / kHistoryFile);
+  std::string last;
+  for (std::string line; std::getline(file, line);) {
+    if (names_the_job_save(line)) last = line;
+  }
+  return Json::parse(last, nullptr, false);
+}
+
+}  // namespace
 
 History::History(const std::filesystem::path& directory, std::size_t capacity, bool with_saves)
     : file_(directory / kHistoryFile), capacity_(capacity), with_saves_(with_saves) {}
@@ -31,14 +43,14 @@ const std::deque<Json>& History::read() {
 }
 
 Superstep last_job_save(const std::filesystem::path& directory) {
-  std::ifstream file(directory / kHistoryFile);
-  std::string last;
-  for (std::string line; std::getline(file, line);) {
-    if (names_the_job_save(line)) last = line;
-  }
-  const Json event = Json::parse(last, nullptr, false);
+  const Json event = last_word_on_the_job_save(directory);
   const bool names_one = event.contains("superstep") && event["superstep"].is_number_unsigned();
   return names_one ? Superstep{event["superstep"].get<std::uint64_t>()} : Superstep{};
+}
+
+bool has_last_job_finished(const std::filesystem::path& directory) {
+  const Json event = last_word_on_the_job_save(directory);
+  return event.contains("kind") && event["kind"] == "finish";
 }
 
 }  // namespace polder

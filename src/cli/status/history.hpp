@@ -25,5 +25,6 @@ class History {
 
 // The job save that the last run in this directory left, by its history. Zero if it finished.
 Superstep last_job_save(const std::filesystem::path& directory);
+bool has_last_job_finished(const std::filesystem::path& directory);
 
 }  // namespace polder

@@ -11,6 +11,6 @@ refused because the archive was in use. The real resume printed them again, from
 
 **Cost.** Up to 2 s at a resume, if the archive has kept lines and its last holder was killed.
 
-**Left.** A run with another `--dir` that is refused for another reason, once the job has ended, still prints them.
+A run that is refused for another reason [gives them back](mistyped-resume-drops-the-kept-lines.md).
 
 **Test.** `test_a_refused_run_leaves_the_kept_lines_of_a_live_job` in `tests/launch/test_delivery.py`.

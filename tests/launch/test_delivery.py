@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import stat
+import subprocess
 import time
 
 import numpy as np
@@ -228,12 +229,129 @@ def test_a_refused_run_leaves_the_kept_lines_of_a_live_job(lab, launch, ticker):
     assert (refused.status, refused.stdout) == (2, "") and "is in use" in refused.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="new-job-prints-the-last-jobs-lines-as-its-own")
-def test_a_new_job_does_not_print_the_kept_lines_of_the_last(lab, launch, ticker):
-    lose_launcher(launch())
+def stop(job):
+    """Returns what it has printed, once it has made a few supersteps."""
+    wait_until(lambda: len(job.stdout.split()) > 2, "some lines", 30)
+    job.launcher.terminate()
+    result = job.finish()
+    assert result.status == 75, result.stderr
+    return result.stdout.split()
+
+
+def test_runs_over_ssh_and_on_one_host_take_turns(lab, launch, start_job, ticker):
+    name = lab.shared / "job"
+    lines = stop(launch(name=name))
+    lines += ticker.finish(start_job("--shape 3 --local 3", *ticker.command, directory=name))
+    assert lines + ticker.finish(launch(name=name)) == ticker.LINES
+
+
+def join_by_hand(lab, ticker, *options):
+    """Starts an agent on each disk that a run over ssh has left."""
+    flags = "--shape 3 --machines 3 --join a,b,c --dir job/disk0 --key job/disk0/key".split()
+    command = [program("polder"), "run", *flags, *options, "--", *ticker.command]
+    return [
+        subprocess.Popen([*lab.on(host), *command], stdout=subprocess.PIPE, text=True)
+        for host in "abc"
+    ]
+
+
+def halt_with_kept_lines(lab, job):
+    lose_launcher(job)
+    outputs = [*lab.folder.glob("disks/*/job/disk0/output"), *job.directory.glob("disk*/output")]
+    wait_until(
+        lambda: any(len(path.read_text()) > len(job.stdout) + 4 for path in outputs),
+        "lines with no receipt",
+    )
+    stop_own = f"for disk in {job.directory}/disk*; do $0 stop --dir $disk; done; :"
+    lab.run("a", "sh", "-c", stop_own, program("polder"))
+    wait_for_agents_to_end(lab)
+
+
+@pytest.mark.parametrize("where", ["over ssh", "on one host"])
+def test_a_mistyped_resume_loses_no_kept_line(lab, launch, start_job, ticker, where):
+    first = launch(name="job" if where == "over ssh" else lab.shared / "job")
+    halt_with_kept_lines(lab, first)
+
+    def resume(*command):
+        if where == "over ssh":
+            return launch(command=command)
+        return start_job("--shape 3 --local 3", *command, directory=first.directory)
+
+    refused = resume(*ticker.command, "typo").finish()
+    assert (refused.status, refused.stdout) == (2, "")
+    lines = first.stdout.split() + ticker.finish(resume(*ticker.command))
+    assert list(dict.fromkeys(lines)) == ticker.LINES
+
+
+@pytest.mark.parametrize("where", ["over ssh", "with no --dir left", "on one host"])
+def test_a_new_job_does_not_print_the_kept_lines_of_the_last(lab, launch, start_job, ticker, where):
+    first = launch(name=lab.shared / "job" if where == "on one host" else "job")
+    lose_launcher(first)
     ticker.release()
     wait_for_agents_to_end(lab)
-    assert ticker.finish(launch(shape="6")) == ticker.LINES
+    if where == "with no --dir left":
+        shutil.rmtree(first.directory)
+    if where == "on one host":
+        second = start_job("--shape 6 --local 3", *ticker.command, directory=first.directory)
+    else:
+        second = launch(shape="6")
+    assert ticker.finish(second) == ticker.LINES and "unread-output" in second.stderr
+    lines = (first.stdout + (first.directory / "unread-output").read_text()).split()
+    assert list(dict.fromkeys(lines)) == ticker.LINES
+
+
+def test_agents_that_are_started_by_hand_go_on_with_the_lines(lab, launch, ticker):
+    first = launch()
+    halt_with_kept_lines(lab, first)
+    ticker.release()
+    lines = first.stdout.split()
+    for agent in join_by_hand(lab, ticker):
+        lines += agent.communicate(timeout=30)[0].split()
+    assert set(lines) == set(ticker.LINES)
+    assert ticker.finish(launch()) == []
+
+
+def test_a_refused_run_gives_the_archive_its_kept_lines_back(lab, launch, ticker):
+    archive = ["--archive", str(lab.shared / "archive")]
+    first = launch(*archive)
+    halt_with_kept_lines(lab, first)
+    for host in "abc":
+        shutil.rmtree(lab.disk(host) / "job")
+    refused = launch(*archive, name="other", shape="6").finish()
+    assert (refused.status, refused.stdout) == (2, "")
+    lines = first.stdout.split() + ticker.finish(launch(*archive))
+    assert list(dict.fromkeys(lines)) == ticker.LINES
+
+
+@pytest.mark.xfail(strict=True, reason="kept-lines-without-a-relay")
+def test_agents_that_are_started_by_hand_print_the_archives_kept_lines(lab, launch, ticker):
+    archive = ["--archive", str(lab.shared / "archive")]
+    first = launch(*archive)
+    halt_with_kept_lines(lab, first)
+    for host in "abc":
+        lab.run(host, "sh", "-ec", "mv job/disk0/key .; rm -r job/disk0/*; mv key job/disk0")
+    ticker.release()
+    lines = first.stdout.split()
+    for agent in join_by_hand(lab, ticker, *archive):
+        lines += agent.communicate(timeout=30)[0].split()
+    assert "999" in lines
+    assert set(lines) == set(ticker.LINES)
+
+
+@pytest.mark.xfail(strict=True, reason="kept-lines-without-a-relay")
+def test_a_new_job_on_one_host_does_not_print_the_lines_of_an_unsaved_one(
+    lab, launch, start_job, ticker
+):
+    command = [shutil.copy(ticker.command[0], lab.shared), ticker.command[1]]
+    first = launch("--save-every", "job=2000", name=lab.shared / "job", command=command)
+    lose_launcher(first)
+    time.sleep(12)  # after which the lines count as printed
+    for host in "abc":
+        lab.power_off(host)
+    with open(command[0], "ab") as rebuilt:
+        rebuilt.write(b"\0")
+    second = start_job("--shape 3 --local 3", *command, directory=first.directory)
+    assert ticker.finish(second) == ticker.LINES
 
 
 @pytest.mark.parametrize("ends_by", ["a finish", "a stop"])

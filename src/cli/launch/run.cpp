@@ -135,7 +135,6 @@ std::optional<Ending> checking_output(const std::filesystem::path& directory,
 // Launches the job, and again after each halt that --resume-attempts covers.
 Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet) {
   if (settings.start_over) settings.own_job = name_new_job(options);
-  remote::gather_late_lines(options);
   const auto run = [&] {
     return fleet ? run_remotely(options, settings, *fleet) : run_locally(options, settings);
   };
@@ -143,6 +142,7 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
     Ending ending = checking_output(options.directory, [&] {
                       return remote::with_late_lines(options, run);
                     }).value();
+    remote::set_aside_disowned_lines(options.directory);
     if (attempts == 0 || !is_resumable(ending) || signals().ask_to_end() ||
         (fleet && !leave_out_drained(*fleet))) {
       return ending;
@@ -214,6 +214,7 @@ int run_job(RunOptions options) {
   if (fleet) offer_disks_to_hosts(options.directory);
   const std::string note = launches_locally(options) ? keep_disks_here(options) : "";
   terminal().say(opening);
+  if (agent) remote::take_disk_from_relay(options);
   progress_display.start();
   const std::optional<Ending> ending =
       agent ? checking_output(options.directory, [&] { return run_agent(*agent); })

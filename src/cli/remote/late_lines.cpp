@@ -2,16 +2,18 @@
 
 #include <fmt/core.h>
 
-#include <random>
 #include <thread>
 
 #include "agent/disk/archive_lease.hpp"
 #include "agent/disk/folder.hpp"
+#include "agent/disk/save_folder.hpp"
 #include "agent/output/held_lines.hpp"
 #include "agent/signals.hpp"
+#include "cli/launch/saved_disks.hpp"
+#include "cli/remote/line_owner.hpp"
 #include "cli/remote/streams.hpp"
+#include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
-#include "model/operations.hpp"
 #include "os/files/files.hpp"
 #include "os/files/line_sink.hpp"
 
@@ -26,44 +28,94 @@ constexpr std::size_t kMostMarks = 16;
 constexpr Duration kLookGap = 50ms;
 constexpr Duration kLatecomerTime = 10s;
 
-std::string tag_of(const std::vector<std::string>& program) {
-  return fmt::format("{:016x}", digest_of(bytes_in(encode(program).header)).front());
-}
-
-void take_in(const fs::path& job, const std::string& run, std::uint64_t place,
-             std::string_view lines) {
-  const LineOrder has_a_mark(job, run, place);
-  if (const std::error_code error = hold_lines(job, run, place, lines))
+void take_in(const fs::path& job, const KeptLines& kept, JobId owner) {
+  LineOrder(job, kept.origin.run, kept.origin.place).note_owner(owner);
+  if (const std::error_code error = hold_lines(job, kept.origin.run, kept.origin.place, kept.text))
     throw std::system_error(error, "cannot write in " + job.string());
 }
 
 // Only the jobs of one command may share an archive's lines.
-void take_from_archive(const RunOptions& options) {
-  if (options.archive.empty()) return;
+std::vector<KeptLines> take_from_archive(const RunOptions& options, const std::string& run) {
+  std::vector<KeptLines> taken;
+  if (options.archive.empty()) return taken;
   for (const HeldLines& held : held_lines(options.archive)) {
-    if (!held.run.ends_with(tag_of(options.program))) continue;
-    take_in(options.directory, held.run, held.place, read_file(held.path));
+    if (!have_one_command(held.run, run)) continue;
+    const LineOrigin origin{0, held.run, held.place};
+    taken.push_back({origin, read_file(held.path)});
+    take_in(options.directory, taken.back(),
+            read_record(options.archive).record.value_or(DiskRecord()).job);
     fs::remove(held.path);
+  }
+  return taken;
+}
+
+// The job may go on from another --dir. If the archive refuses them, this one still has them.
+void return_to_archive(const RunOptions& options, const std::vector<KeptLines>& taken) {
+  if (taken.empty()) return;
+  const std::set<std::string> unprinted = runs_with_lines(options.directory);
+  for (const auto& [origin, text] : taken) {
+    if (unprinted.contains(origin.run))
+      std::ignore = hold_lines(options.archive, origin.run, origin.place, text);
   }
 }
 
 // No relay will come to the disks of a job that goes on here.
 void take_from_disks(const fs::path& job) {
-  std::vector<KeptLines> all;
-  for (const auto& [number, disk] : machine_directories(job))
-    std::ranges::move(kept_lines(disk), std::back_inserter(all));
-  std::ranges::sort(all, {}, [](const KeptLines& kept) { return kept.origin.place; });
-  for (const auto& [origin, text] : all)
-    take_in(job, origin.run.empty() ? new_run_name({}) : origin.run, origin.place, text);
-  for (const auto& [number, disk] : machine_directories(job)) drop_kept_lines(disk);
+  std::vector<std::pair<KeptLines, JobId>> all;
+  for (const auto& [number, disk] : machine_directories(job)) {
+    const Lines end = end_of_recorded_lines(disk).value_or(Lines());
+    for (KeptLines& kept : kept_lines(disk)) {
+      const JobId owner = kept.origin.run == end.run ? end.job : JobId{};
+      if (kept.origin.run.empty()) kept.origin.run = new_run_name({});
+      all.emplace_back(std::move(kept), owner);
+    }
+  }
+  std::ranges::sort(all, {}, [](const auto& entry) { return entry.first.origin.place; });
+  for (const auto& [kept, owner] : all) take_in(job, kept, owner);
+  for (const auto& [number, disk] : machine_directories(job)) {
+    drop_kept_lines(disk);
+    note_run_without_a_relay(disk);
+  }
+}
+
+bool resumes(const RunOptions& options, const DiskRecord& record) {
+  return !options.start_over && !record.finished &&
+         !difference(record.fingerprint, without_code(command_of(options)));
+}
+
+// Agents on this host print without waiting for anybody, so the disks must tell beforehand.
+std::set<std::string> runs_that_go_on_here(const RunOptions& options, const Successor& successor) {
+  std::set<std::string> runs = own_runs(options.directory);
+  if (runs.empty()) return runs;
+  std::vector<fs::path> folders;
+  if (!options.archive.empty()) folders.push_back(options.archive);
+  for (const auto& [number, disk] : machine_directories(options.directory)) folders.push_back(disk);
+  std::set<JobId> resumable;
+  std::set<JobId> finished;
+  for (const fs::path& folder : folders) {
+    const std::optional<DiskRecord> record = read_record(folder).record;
+    if (record && record->finished) finished.insert(record->job);
+    if (record && resumes(options, *record)) resumable.insert(record->job);
+  }
+  std::erase_if(runs, [&](const std::string& run) {
+    const JobId owner = LineOrder(options.directory, run).owner();
+    return owner == JobId{} ? !successor.continues(run, owner)
+                            : !resumable.contains(owner) || finished.contains(owner);
+  });
+  return runs;
+}
+
+WriteLines standard_output(const fs::path& job) {
+  const auto output =
+      std::make_shared<LineSink>(STDOUT_FILENO, job / kUnreadOutputFile,
+                                 LineSink::Divert::kIfUnread, [] { return signals().kill.load(); });
+  return [output](std::string_view lines, const LineSink::OnPiece& on_piece) {
+    return !output->write(lines, on_piece) && !output->sync();
+  };
 }
 
 void catch_up(const fs::path& job, const std::set<std::string>& runs, Gaps gaps) {
-  LineSink output(STDOUT_FILENO, job / kUnreadOutputFile, LineSink::Divert::kIfUnread,
-                  [] { return signals().kill.load(); });
-  const auto write = [&](std::string_view lines, const LineSink::OnPiece& on_piece) {
-    return !output.write(lines, on_piece) && !output.sync();
-  };
+  const WriteLines write = standard_output(job);
   for (const std::string& run : runs) {
     LineOrder order(job, run);
     order.catch_up(write, gaps);
@@ -71,60 +123,28 @@ void catch_up(const fs::path& job, const std::set<std::string>& runs, Gaps gaps)
   }
 }
 
-}  // namespace
-
-std::string new_run_name(const std::vector<std::string>& program) {
-  return fmt::format("{:012x}{:08x}{}", std::chrono::system_clock::now().time_since_epoch() / 1ms,
-                     std::random_device()(), tag_of(program));
+// Returns the runs whose lines it has left.
+std::set<std::string> print_before_local_run(const RunOptions& options,
+                                             const Successor& successor) {
+  take_from_disks(options.directory);
+  const std::set<std::string> runs = runs_that_go_on_here(options, successor);
+  catch_up(options.directory, runs, Gaps::kGiveUp);
+  std::set<std::string> left = LineOrder::runs_in(options.directory);
+  std::erase_if(left, [&](const std::string& run) { return runs.contains(run); });
+  return left;
 }
 
-void gather_late_lines(const RunOptions& options) {
+// Of a run that has finished.
+Ending check_for_gaps(const RunOptions& options, Ending ending) {
   const fs::path& job = options.directory;
-  // The lines of a live job stay for its own resume, as this run is going to be refused.
-  const fs::path& archive = options.archive;
-  if (!archive.empty() && !held_lines(archive).empty() && !ArchiveLease::is_held(archive))
-    take_from_archive(options);
-  if (launches_locally(options)) take_from_disks(job);
-  const fs::path refuge = job / kUnreadOutputFile;
-  bool has_set_aside = false;
-  const auto set_aside = [&](std::string_view lines, const LineSink::OnPiece&) {
-    has_set_aside |= !lines.empty();
-    return lines.empty() || !append_lines(refuge, lines);
-  };
-  const std::set<std::string> runs = LineOrder::runs_in(job);
-  for (std::size_t later = runs.size(); const std::string& run : runs) {
-    LineOrder order(job, run);
-    const bool is_old = --later >= kMostMarks && !order.holds_lines();
-    if (!is_old && !options.start_over && run.ends_with(tag_of(options.program))) continue;
-    order.catch_up(set_aside, Gaps::kGiveUp);
-    if (!order.holds_lines()) order.forget();
-  }
-  if (has_set_aside)
-    terminal().say("lines of an earlier job that were never printed are in " + refuge.string());
-}
-
-Ending with_late_lines(const RunOptions& options, const std::function<Ending()>& run) {
-  const fs::path& job = options.directory;
-  std::set<std::string> earlier = LineOrder::runs_in(job);
-  catch_up(job, earlier, launches_locally(options) ? Gaps::kGiveUp : Gaps::kAwait);
-  Ending ending = run();
-  if (ending.outcome == Outcome::kRefused || signals().kill) return ending;
-  take_from_archive(options);
-  for (const std::string& name : LineOrder::runs_in(job)) {
-    if (LineOrder(job, name).awaits_its_start()) earlier.insert(name);
-  }
-  if (ending.outcome == Outcome::kFinished) catch_up(job, earlier, Gaps::kGiveUp);
-  catch_up(job, LineOrder::runs_in(job), Gaps::kAwait);
-  if (ending.outcome != Outcome::kFinished) return ending;
-  if (!held_lines(job).empty()) {
+  if (!runs_with_lines(job).empty()) {
     return {
         Outcome::kFailed,
         "the program finished, but some of its lines are on a host that is out of reach, and the "
         "later ones wait for them. The same command prints all that it can find"};
   }
   bool has_gaps = false;
-  for (const std::string& name : LineOrder::runs_in(job))
-    has_gaps |= LineOrder(job, name).take_gaps();
+  for (const std::string& name : own_runs(job)) has_gaps |= LineOrder(job, name).take_gaps();
   if (!has_gaps) return ending;
   return {
       Outcome::kFailed,
@@ -135,8 +155,78 @@ Ending with_late_lines(const RunOptions& options, const std::function<Ending()>&
           scratch_of(options).string())};
 }
 
+}  // namespace
+
+Ending with_late_lines(const RunOptions& options, const std::function<Ending()>& run) {
+  const fs::path& job = options.directory;
+  Successor successor{new_run_name(options.program), {}, options.start_over};
+  // The lines of a live job stay for its own resume, as this run is going to be refused.
+  const fs::path& archive = options.archive;
+  std::vector<KeptLines> archived;
+  if (!archive.empty() && !held_lines(archive).empty() && !ArchiveLease::is_held(archive))
+    archived = take_from_archive(options, successor.run);
+  std::set<std::string> earlier;
+  std::set<std::string> passed_over;  // by agents that print for themselves
+  Ending ending;
+  try {
+    if (launches_locally(options)) passed_over = print_before_local_run(options, successor);
+    earlier = LineOrder::runs_in(job);
+    ending = run();
+  } catch (const std::runtime_error&) {
+    return_to_archive(options, archived);
+    throw;
+  }
+  successor.job = read_job_status(job).value_or(JobStatus()).id().value_or(JobId{});
+  const bool has_started = successor.job != JobId{};
+  const bool has_finished = ending.outcome == Outcome::kFinished;
+  if (!has_started && !has_finished) return_to_archive(options, archived);
+  if ((!has_started && !has_finished) || ending.outcome == Outcome::kRefused || signals().kill)
+    return ending;
+  take_from_archive(options, successor.run);
+  for (const std::string& name : passed_over) {
+    if (has_started) LineOrder(job, name).note_owner(LineOrder::kDisowned);
+  }
+  disown_other_jobs(job, successor);
+  std::set<std::string> overdue = own_runs(job);
+  std::erase_if(overdue, [&](const std::string& name) {
+    return !earlier.contains(name) && !LineOrder(job, name).awaits_its_start();
+  });
+  if (has_finished) catch_up(job, overdue, Gaps::kGiveUp);
+  catch_up(job, own_runs(job), Gaps::kAwait);
+  return has_finished ? check_for_gaps(options, ending) : ending;
+}
+
+void set_aside_disowned_lines(const fs::path& job) {
+  const fs::path refuge = job / kUnreadOutputFile;
+  bool has_set_aside = false;
+  const auto set_aside = [&](std::string_view lines, const LineSink::OnPiece&) {
+    has_set_aside |= !lines.empty();
+    return lines.empty() || !append_lines(refuge, lines);
+  };
+  const std::set<std::string> runs = LineOrder::runs_in(job);
+  for (std::size_t later = runs.size(); const std::string& run : runs) {
+    LineOrder order(job, run);
+    const bool is_old = --later >= kMostMarks && !order.holds_lines();
+    if (!is_old && order.owner() != LineOrder::kDisowned) continue;
+    order.catch_up(set_aside, Gaps::kGiveUp);
+    if (!order.holds_lines()) order.forget();
+  }
+  if (has_set_aside)
+    terminal().say("lines of an earlier job that were never printed are in " + refuge.string());
+}
+
+void take_disk_from_relay(const RunOptions& options) {
+  const fs::path& disk = options.directory;
+  note_run_without_a_relay(disk);
+  std::string text;
+  for (const KeptLines& kept : kept_lines(disk)) text += kept.text;
+  if (text.empty()) return;
+  const std::optional<DiskRecord> record = read_record(disk).record;
+  if (record && resumes(options, *record) && standard_output(disk)(text, {})) drop_kept_lines(disk);
+}
+
 void close_earlier_runs(const fs::path& job, const std::string& run, const WriteLines& write) {
-  for (const std::string& earlier : LineOrder::runs_in(job)) {
+  for (const std::string& earlier : own_runs(job)) {
     if (earlier == run) continue;
     LineOrder order(job, earlier);
     std::uint64_t reached = order.printed_bytes();

@@ -4,18 +4,19 @@
 
 #include "cli/launch/run_options.hpp"
 #include "cli/remote/line_order.hpp"
+#include "cli/remote/line_owner.hpp"
 #include "protocol/messages/records.hpp"
 
 namespace polder::remote {
 
-// Names sort by age, and tell the runs of other commands.
-std::string new_run_name(const std::vector<std::string>& program);
-
-// Before the first run. The lines of another job go to `unread-output`.
-void gather_late_lines(const RunOptions& options);
-
 // Prints them around the run. A finish becomes a failure if some are missing.
 Ending with_late_lines(const RunOptions& options, const std::function<Ending()>& run);
+
+// After that. Those of other jobs go to `unread-output`.
+void set_aside_disowned_lines(const std::filesystem::path& job);
+
+// For an agent that is started by hand. If it resumes the disk's job, this prints the kept lines.
+void take_disk_from_relay(const RunOptions& options);
 
 // For a stand-in, before the first line of its run: waits while earlier runs' lines keep coming,
 // and then writes the rest.

@@ -6,13 +6,13 @@
 #include <algorithm>
 #include <csignal>
 
-#include "agent/output/held_lines.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/agent_processes.hpp"
 #include "cli/launch/saved_disks.hpp"
 #include "cli/remote/assignments.hpp"
 #include "cli/remote/collect.hpp"
 #include "cli/remote/debts.hpp"
+#include "cli/remote/line_owner.hpp"
 #include "cli/status/history.hpp"
 #include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
@@ -46,13 +46,6 @@ struct RemoteMachine {
 
 bool is_awake(const MachineStatus& machine) { return machine.live && !machine.paused; }
 
-std::optional<JobId> id_of(const JobStatus& job) {
-  for (const MachineStatus& machine : job.machines) {
-    if (machine.report.status.job) return machine.report.status.job;
-  }
-  return std::nullopt;
-}
-
 // One run of the job: from starting its machines until it ends.
 class RemoteRun {
  public:
@@ -69,7 +62,7 @@ class RemoteRun {
   void on_end(RemoteMachine& machine, ProcessEnd end);
   void note_saves(const JobStatus& job);
   void review_debts(const JobStatus& job);
-  void mention_held_lines();
+  void mention_held_lines(const JobStatus& job);
   void note_unreported_debt(const Member& member, const JobStatus& job, Pod pod, JobId id) const;
   bool may_start_spares() const;
   void start_stand_in(RemoteMachine& machine);
@@ -107,12 +100,13 @@ JobStatus RemoteRun::look(Duration patience) {
   if (std::ranges::any_of(job.machines, is_at_work)) heard_ = Time::clock::now();
   note_saves(job);
   review_debts(job);
-  mention_held_lines();
+  mention_held_lines(job);
   return job;
 }
 
-void RemoteRun::mention_held_lines() {
-  if (held_lines(options_.directory).empty()) held_since_ = Time::clock::now();
+void RemoteRun::mention_held_lines(const JobStatus& job) {
+  if (!job.id() || remote::runs_with_lines(options_.directory).empty())
+    held_since_ = Time::clock::now();
   if (Time::clock::now() - kLongHold < held_since_) return;
   held_since_ = Time::max();
   terminal().say(
@@ -122,7 +116,7 @@ void RemoteRun::mention_held_lines() {
 
 // Once for each view in which workers have started.
 void RemoteRun::review_debts(const JobStatus& job) {
-  const std::optional<JobId> known = id_of(job);
+  const std::optional<JobId> known = job.id();
   if (!known) return;
   const JobId id = *known;
   bool has_news = false;
@@ -165,7 +159,7 @@ void RemoteRun::note_saves(const JobStatus& job) {
       job.machines, [](const MachineStatus& machine) { return machine.report.status.started; });
   const unsigned machines = has_save && !is_finished ? fleet_.machines : 0;
   if (!has_started && !is_finished) return;
-  const JobOnHosts now{id_of(job).value_or(JobId{}), machines, hosts_, is_finished};
+  const JobOnHosts now{job.id().value_or(JobId{}), machines, hosts_, is_finished};
   if (now == noted_) return;
   try {
     note_job(options_, now);

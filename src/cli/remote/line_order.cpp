@@ -57,7 +57,10 @@ LineOrder::LineOrder(const fs::path& job, std::string run, std::uint64_t start)
     throw std::system_error(error, std::generic_category(), "cannot write in " + job.string());
   if (!is_new || start == 0) return;
   const Turn turn(file_);
-  if (printed_bytes() == 0) keep(start == kUnknownStart ? Mark{.start = start} : Mark{start});
+  Mark mark = read();
+  if (mark.printed_bytes > 0) return;
+  (start == kUnknownStart ? mark.start : mark.printed_bytes) = start;
+  keep(mark);
 }
 
 std::set<std::string> LineOrder::runs_in(const fs::path& job) {
@@ -74,7 +77,7 @@ LineOrder::Mark LineOrder::read() const {
   std::ignore = ::pread(file_.get(), &mark, sizeof mark, 0);
   return {std::max(mark.printed_bytes, own_.printed_bytes), std::max(mark.gaps, own_.gaps),
           std::max(mark.reported_gaps, own_.reported_gaps),
-          own_.printed_bytes > 0 ? own_.start : mark.start};
+          own_.printed_bytes > 0 ? own_.start : mark.start, std::max(mark.owner, own_.owner)};
 }
 
 void LineOrder::note(const Mark& mark) {
@@ -138,6 +141,24 @@ bool LineOrder::print(std::uint64_t place, std::string_view lines, const WriteLi
     if (!hold_lines(job_, run_, place, lines)) return true;
     if (signals().kill) return false;
   }
+}
+
+bool LineOrder::hold(std::uint64_t place, std::string_view lines) {
+  for (; !signals().kill; std::this_thread::sleep_for(kRoomLookGap)) {
+    const Turn turn(file_);
+    if (!hold_lines(job_, run_, place, lines)) return true;
+  }
+  return false;
+}
+
+void LineOrder::note_owner(JobId job) {
+  const auto is_news = [&] { return owner() != job && (owner() == JobId{} || job == kDisowned); };
+  if (!is_news()) return;
+  const Turn turn(file_);
+  if (!is_news()) return;
+  Mark mark = read();
+  mark.owner = job;
+  keep(mark);
 }
 
 void LineOrder::catch_up(const WriteLines& write, Gaps gaps) {

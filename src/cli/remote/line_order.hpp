@@ -10,6 +10,7 @@
 #include "model/ids.hpp"
 #include "os/descriptor.hpp"
 #include "os/files/line_sink.hpp"
+#include "protocol/identity.hpp"
 
 namespace polder::remote {
 
@@ -29,6 +30,9 @@ class LineOrder {
   // and then show that those before their place are missing.
   bool print(std::uint64_t place, std::string_view lines, const WriteLines& write);
 
+  // Holds them even if it is their turn. False as above.
+  bool hold(std::uint64_t place, std::string_view lines);
+
   // Writes the held lines whose turn has come, or all of them and counts the gaps.
   enum class Gaps : std::uint8_t { kAwait, kGiveUp };
   void catch_up(const WriteLines& write, Gaps gaps);
@@ -36,6 +40,11 @@ class LineOrder {
   bool holds_lines() const;
   bool awaits_its_start() const { return read().start == kUnknownStart; }
   std::uint64_t printed_bytes() const { return read().printed_bytes; }
+
+  // Whose run it was, if that is known. The first word stands, until another job disowns the run.
+  static constexpr JobId kDisowned{~std::uint64_t{0}};
+  JobId owner() const { return read().owner; }
+  void note_owner(JobId job);
 
   // Whether some gap was given up since the last call.
   bool take_gaps();
@@ -47,6 +56,7 @@ class LineOrder {
     std::uint64_t gaps = 0;
     std::uint64_t reported_gaps = 0;
     std::uint64_t start = 0;
+    JobId owner{};
   };
 
   Mark read() const;

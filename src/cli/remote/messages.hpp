@@ -100,7 +100,8 @@ struct Lines {
   std::string run;            // that printed them, if that is known
   std::uint64_t place = 0;    // in its output
   std::uint64_t skipped = 0;  // bytes before the text that the file no longer has
-  POLDER_FIELDS(stream, text, run, place, skipped)
+  JobId job{};                // of that run, if this tells it
+  POLDER_FIELDS(stream, text, run, place, skipped, job)
 };
 
 inline constexpr std::array kPreviewEndings{".ovr", ".ovr.aux.xml", ".aux.xml", ".msk", ".msk.ovr"};

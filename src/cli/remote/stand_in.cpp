@@ -14,6 +14,7 @@
 #include "cli/remote/debts.hpp"
 #include "cli/remote/file_writer.hpp"
 #include "cli/remote/late_lines.hpp"
+#include "cli/remote/line_owner.hpp"
 #include "cli/remote/stream_writer.hpp"
 #include "cli/terminal.hpp"
 #include "os/files/files.hpp"
@@ -35,7 +36,8 @@ constexpr Duration kLongestCallGap = 30s;
 constexpr Duration kCallSilence = 60s;
 constexpr Duration kOrphanSilence = 10min;
 constexpr Duration kLastSilence = 1500ms;
-constexpr Duration kLoginTime = 5s;  // for a call that begins after a kill
+constexpr Duration kLoginTime = 5s;    // for a call that begins after a kill
+constexpr Duration kReportTime = 10s;  // for the report of a start, after the run's first line
 
 constexpr const char* kBookmarkFile = "bookmark";
 constexpr const char* kLitterFile = "litter";
@@ -63,6 +65,9 @@ class StandIn {
  private:
   void call();
   void pass_on_signals(Wire& wire, std::set<int>& sent) const;
+  JobId started_job() const { return started_ != JobId{} ? started_.load() : order_.owner(); }
+  void admit_earlier_runs(const WriteLines& write);
+  bool print_earlier(const Lines& lines, const WriteLines& write);
   bool print_in_order(const Lines& lines);
   void print(const Lines& lines);
   void show(const Lines& lines);
@@ -101,7 +106,10 @@ class StandIn {
   LineSink output_{STDOUT_FILENO, job_ / kUnreadOutputFile, LineSink::Divert::kIfUnread};
   LineSink messages_{STDERR_FILENO, job_ / kUnreadMessagesFile, LineSink::Divert::kOnAnyFailure};
   LineOrder order_{job_, assignment_.order.run};
-  bool has_printed_own_ = false;  // lines of this run
+  bool has_printed_own_ = false;         // lines of this run
+  bool has_admitted_ = false;            // those of earlier runs
+  std::atomic<JobId> started_{};         // as its own agent has reported
+  std::map<std::string, JobId> owners_;  // of runs, as the relay has told
   std::atomic<std::uint64_t> printed_bytes_ = offset_of(Stream::kOutput);
   std::atomic<int> print_error_ = 0;
   Delivery delivery_;  // as the relay knows it
@@ -160,18 +168,49 @@ bool StandIn::write_out(std::string_view lines, const LineSink::OnPiece& on_piec
   return true;
 }
 
+void StandIn::admit_earlier_runs(const WriteLines& write) {
+  has_admitted_ = true;
+  const Order& order = assignment_.order;
+  order_.note_owner(started_job());
+  disown_other_jobs(job_, {order.run, started_job(), order.new_job.has_value()});
+  for (const std::string& run : runs_with_lines(job_)) {
+    LineOrder earlier(job_, run);
+    if (run != order.run) earlier.catch_up(write, LineOrder::Gaps::kAwait);
+    if (earlier.holds_lines()) return;
+  }
+}
+
 // The lines of a run that this folder has no mark of are all new, but may come from several hosts.
+bool StandIn::print_earlier(const Lines& lines, const WriteLines& write) {
+  if (lines.job != JobId{}) owners_[lines.run] = lines.job;
+  if (lines.text.empty() && !LineOrder::runs_in(job_).contains(lines.run)) return true;
+  const Order& order = assignment_.order;
+  LineOrder earlier(job_, lines.run, LineOrder::kUnknownStart);
+  earlier.note_owner(owners_[lines.run]);
+  const Successor successor{order.run, started_job(), order.new_job.has_value()};
+  if (has_admitted_ && successor.continues(lines.run, earlier.owner()))
+    return earlier.print(lines.place, lines.text, write);
+  if (has_admitted_) earlier.note_owner(LineOrder::kDisowned);
+  return (lines.text.empty() && lines.place <= earlier.printed_bytes()) ||
+         earlier.hold(lines.place, lines.text);
+}
+
+// Only the start of this run shows whether it goes on with the job of the earlier ones.
 bool StandIn::print_in_order(const Lines& lines) {
   const WriteLines write = std::bind_front(&StandIn::write_out, this);
   if (print_error_ != 0) return write(lines.text, {});
-  if (lines.run == assignment_.order.run) {
-    if (!lines.text.empty() && !std::exchange(has_printed_own_, true))
-      close_earlier_runs(job_, lines.run, write);
-    return order_.print(lines.place, lines.text, write);
+  const bool is_own = lines.run == assignment_.order.run;
+  const bool is_first = is_own && !lines.text.empty() && !std::exchange(has_printed_own_, true);
+  const bool must_decide = is_first && !runs_with_lines(job_).empty();
+  for (const Time deadline = Time::clock::now() + kReportTime;
+       must_decide && started_job() == JobId{} && Time::clock::now() < deadline &&
+       !signals().kill;) {
+    std::this_thread::sleep_for(kLookGap);
   }
-  if (lines.run.empty() || (lines.text.empty() && !LineOrder::runs_in(job_).contains(lines.run)))
-    return write(lines.text, {});
-  return LineOrder(job_, lines.run, LineOrder::kUnknownStart).print(lines.place, lines.text, write);
+  if (!has_admitted_ && (must_decide || started_job() != JobId{})) admit_earlier_runs(write);
+  if (is_first) close_earlier_runs(job_, lines.run, write);
+  if (is_own) return order_.print(lines.place, lines.text, write);
+  return lines.run.empty() ? write(lines.text, {}) : print_earlier(lines, write);
 }
 
 void StandIn::print(const Lines& lines) {
@@ -241,6 +280,8 @@ void StandIn::take(const Report& report) {
   std::optional<AgentReport> copy = parse_report(report.content);
   if (!copy) return;
   note_debt(*copy);
+  if (const std::optional<JobId> job = copy->status.job; job && started_.exchange(*job) != *job)
+    take(Lines{.run = assignment_.order.run});  // so that the writer hears of it
   copy->remote_host = assignment_.host;
   copy->host = host_name();
   copy->pid = ::getpid();

@@ -10,6 +10,7 @@
 
 #include "agent/disk/save_folder.hpp"
 #include "agent/output/receipt.hpp"
+#include "cli/remote/line_owner.hpp"
 #include "model/codec.hpp"
 #include "os/files/files.hpp"
 #include "os/files/line_sink.hpp"
@@ -58,6 +59,7 @@ std::vector<LineOrigin> origins_of_output(const fs::path& disk) {
   const OutputOrigins noted = read_origins(disk);
   std::vector<LineOrigin> origins = noted.kept;
   origins.insert(origins.begin(), LineOrigin());
+  if (noted.run.empty()) return origins;
   for (const Stretch& stretch : ReceiptFile(disk).stretches())
     origins.push_back({stretch.offset, noted.run, stretch.place});
   return origins;
@@ -93,8 +95,15 @@ void drop_kept_lines(const fs::path& disk) {
 
 std::optional<Lines> end_of_recorded_lines(const fs::path& disk) {
   const std::optional<DiskRecord> record = read_record(disk).record;
-  if (!record || record->printed_bytes == 0) return std::nullopt;
-  return Lines{Stream::kOutput, "", name_of_run(*record, disk), record->printed_bytes};
+  if (!record) return std::nullopt;
+  return Lines{
+      .run = name_of_run(*record, disk), .place = record->printed_bytes, .job = record->job};
+}
+
+void note_run_without_a_relay(const fs::path& disk) {
+  if (read_origins(disk).run.empty()) return;
+  const DiskRecord record = read_record(disk).record.value_or(DiskRecord());
+  write_origins(disk, {"", origins_of_output(disk), record.run, name_of_run(record, disk)});
 }
 
 void disown_lines(const fs::path& disk) { write_durably(disk / kCommandFile, ""); }
@@ -109,17 +118,21 @@ std::vector<Descriptor> begin_streams(const fs::path& disk, const Order& order) 
   std::string owed;
   const DiskRecord record = read_record(disk).record.value_or(DiskRecord());
   OutputOrigins origins{order.run, {}, record.run, name_of_run(record, disk)};
-  for (const auto& [origin, text] : kept_lines(disk)) {
-    origins.kept.push_back({owed.size(), origin.run, origin.place});
-    owed += text;
-  }
   const std::string command =
       encode(order.program).header + (order.new_job ? encode(*order.new_job).header : "");
   const bool is_noted = fs::exists(disk / kCommandFile);
   const bool is_same =
       is_noted ? read_file(disk / kCommandFile).starts_with(command) : has_run_on(disk, order);
+  for (auto [origin, text] : kept_lines(disk)) {
+    if (origin.run.empty() && !is_same) {  // or the launcher would print them at once
+      origin = {.run = new_run_name({})};
+      if (record.printed_bytes == 0) origins.found_run_name = origin.run;
+    }
+    origins.kept.push_back({owed.size(), origin.run, origin.place});
+    owed += text;
+  }
   std::string message;
-  if (!owed.empty() && !is_same) {
+  if (!owed.empty() && is_noted && fs::is_empty(disk / kCommandFile)) {
     const fs::path refuge = disk / kUnreadOutputFile;
     require(append_lines(refuge, std::exchange(owed, "")), refuge);
     origins.kept.clear();

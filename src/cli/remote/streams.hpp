@@ -8,7 +8,7 @@
 namespace polder::remote {
 
 // Opens them for a new agent, by Stream. They are empty, but for lines that the last agent counted
-// as printed and no launcher has had. Those of another command go to `unread-output`.
+// as printed and no launcher has had. Disowned ones go to `unread-output`.
 std::vector<Descriptor> begin_streams(const std::filesystem::path& disk, const Order& order);
 
 struct KeptLines {
@@ -27,10 +27,14 @@ std::uint64_t released_bytes(const std::filesystem::path& path, std::uint64_t of
 std::vector<LineOrigin> origins_of_output(const std::filesystem::path& disk);
 
 // No text, at the place up to which the disk's record counts its run's lines as printed. Those may
-// have been kept on another host, and so the launcher learns that it lacks them.
+// have been kept on another host, and so the launcher learns that it lacks them, and whose they
+// are.
 std::optional<Lines> end_of_recorded_lines(const std::filesystem::path& disk);
 
-// Makes them those of another command.
+// Before an agent starts on the disk with no relay. What it records is not of the last relay's run.
+void note_run_without_a_relay(const std::filesystem::path& disk);
+
+// Once their job is discarded.
 void disown_lines(const std::filesystem::path& disk);
 
 }  // namespace polder::remote

@@ -264,6 +264,13 @@ Superstep superstep_at(const Position& position, Level level) {
   return index(level) < position.levels.size() ? position[level].superstep : Superstep{};
 }
 
+std::optional<JobId> JobStatus::id() const {
+  for (const MachineStatus& machine : machines) {
+    if (machine.report.status.job) return machine.report.status.job;
+  }
+  return std::nullopt;
+}
+
 bool is_seated(const JobStatus& job, MachineId machine) {
   return std::ranges::any_of(job.pods, [=](const auto& pod) { return holds(pod.view, machine); });
 }

@@ -23,6 +23,7 @@ struct JobStatus {
   std::vector<MachineStatus> machines;  // the dead too
   std::vector<Member> elsewhere;        // seated machines whose directories are on other hosts
 
+  std::optional<JobId> id() const;  // none until a machine has reported its start
   bool has_ended() const { return state != JobState::kStarting && state != JobState::kRunning; }
 };
 

@@ -3,6 +3,7 @@
 If a change breaks this, users' saves break too. See "Versions" in docs/formats.md.
 """
 
+import filecmp
 import shutil
 from pathlib import Path
 
@@ -35,7 +36,10 @@ def resume(fixture, start_job, tmp_path):
 
 
 def records(directory):
-    return {path.read_bytes() for path in directory.glob("*/record")}
+    """Those that count."""
+    paths = list(directory.glob("*/record"))
+    interim = [path.with_suffix(".interim") for path in paths]
+    return {(new if new.exists() else old).read_bytes() for old, new in zip(paths, interim)}
 
 
 def check_end(job, fixture):
@@ -70,6 +74,21 @@ def test_it_stays_accepted_before_it_has_saved_anything(fixture, resume):
     wait_until(lambda: records(stalled.directory).isdisjoint(old), "the new records")
     stalled.kill()
     check_end(resume(""), fixture)
+
+
+@pytest.mark.parametrize("fixture", [Path(__file__).parent / "format-1-b48aecc"], ids=["b48aecc"])
+def test_a_failed_resume_leaves_the_files_of_format_1_as_they_are(fixture, start_job, tmp_path):
+    copy = shutil.copytree(fixture, tmp_path / "copy")
+    files = [*fixture.glob("**/record"), *fixture.glob("**/saves/*")]
+
+    def resume(name):
+        flags = f"--shape 2x2 --accept-changed-program --archive {copy}/archive"
+        return start_job(flags, program(name), directory=copy / "job")
+
+    assert resume("settler").finish().status == 1  # its declarations differ
+    changed = [path for path in files if not filecmp.cmp(path, copy / path.relative_to(fixture))]
+    assert files and not changed
+    check_end(resume("veteran-moved"), fixture)
 
 
 def test_changed_arguments_are_not_accepted(resume):

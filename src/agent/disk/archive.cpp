@@ -147,8 +147,9 @@ void Archive::keep_record(DiskRecord record) {
     }
   }
   keeps_record_ = true;
-  replace(directory_ / kRecordFile,
-          [&](const fs::path& draft) { write_record_file(draft, record); });
+  const RecordPlace place = place_for(record, directory_);
+  replace(place.path,
+          [&](const fs::path& draft) { write_record_file(draft, record, place.label); });
   if (record.finished || record.job_save > tidied_for_) delete_old_saves(record);
 }
 

@@ -126,7 +126,8 @@ void Disk::note_printed(Round round) {
   const std::scoped_lock lock(recording_);
   const DiskRecord last = last_record(round);
   try {
-    if (record_ != last) write_record_file(directory_ / kRecordFile, last, &reserve_);
+    const RecordPlace place = place_for(last, directory_);
+    if (record_ != last) write_record_file(place.path, last, place.label, &reserve_);
     is_closed_ = true;
   } catch (const std::system_error&) {
     return;  // and so a resume repeats some lines
@@ -136,10 +137,10 @@ void Disk::note_printed(Round round) {
 void Disk::write_record(const DiskRecord& record) {
   const std::scoped_lock lock(recording_);
   if (is_closed_) return;
-  const fs::path path = directory_ / kRecordFile;
-  write_record_file(path, record);
+  const RecordPlace place = place_for(record, directory_);
+  write_record_file(place.path, record, place.label);
   record_ = record;
-  reserve_.hold(fs::file_size(path) + kRecordGrowthBytes);
+  reserve_.hold(fs::file_size(place.path) + kRecordGrowthBytes);
 }
 
 void Disk::enqueue(std::function<void()> task) {

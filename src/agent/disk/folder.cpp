@@ -20,14 +20,16 @@ namespace fs = std::filesystem;
 constexpr const char* kControlFolder = "control";
 
 std::vector<std::string> reserved_names(FolderUse use) {
-  if (use == FolderUse::kArchive) return {kRecordFile, kSavesFolder, kLedgersFolder, kLeaseFile};
+  if (use == FolderUse::kArchive)
+    return {kRecordFile, kInterimRecordFile, kSavesFolder, kLedgersFolder, kLeaseFile};
   std::vector<std::string> names{kHistoryFile, kUnreadOutputFile, kUnreadMessagesFile,
                                  std::string(kUnreadMessagesFile) + ".old"};
   if (use == FolderUse::kJob) {
     names.emplace_back(kKeyFile);
   } else {
-    names.insert(names.end(), {kRecordFile, kReserveFile, kLedgersFolder, kSavesFolder,
-                               kControlFolder, kReportFile, kReportDraftFile, kAssignmentFile});
+    names.insert(names.end(),
+                 {kRecordFile, kInterimRecordFile, kReserveFile, kLedgersFolder, kSavesFolder,
+                  kControlFolder, kReportFile, kReportDraftFile, kAssignmentFile});
   }
   for (const std::string& name : std::vector(names)) {
     names.push_back(name + std::string(kTemporarySuffix));

@@ -30,6 +30,10 @@ Seating seating_of(const Fingerprint& fingerprint, const fs::path& path) try {
   throw Malformed(path.string() + " lacks a shape or a number of machines");
 }
 
+std::string label_for(const DiskRecord& old) {
+  return fmt::format("after job {:016x} run {}", index(old.job), old.run);
+}
+
 }  // namespace
 
 bool is_polders(const fs::path& folder) {
@@ -68,6 +72,22 @@ SaveFile read_label(const fs::path& path) {
   const fs::path record = path.parent_path().parent_path() / kRecordFile;
   file.seat_count = read_record_file(record).first_seat_count;
   return file;
+}
+
+std::optional<std::string> interim_label(const fs::path& path, const DiskRecord& later) try {
+  if (later.finished || read_frame_version(path) != 1) return std::nullopt;
+  const DiskRecord old = read_record(path);
+  if (later.job != old.job || later.job_save != old.job_save) return std::nullopt;
+  return label_for(old);
+} catch (const std::runtime_error&) {
+  return std::nullopt;  // there is no record to keep
+}
+
+std::optional<fs::path> find_interim_record(const fs::path& path) {
+  const fs::path interim = path.parent_path() / kInterimRecordFile;
+  if (!fs::exists(interim) || read_frame_label(interim) != label_for(read_record(path)))
+    return std::nullopt;
+  return interim;
 }
 
 std::optional<fs::path> find(const fs::path& saves, const SaveFile& file) try {

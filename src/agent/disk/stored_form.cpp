@@ -4,7 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "agent/disk/folder.hpp"
 #include "agent/disk/format_1.hpp"
 #include "os/files/frame_file.hpp"
 
@@ -43,8 +42,15 @@ T from_cbor(const std::string& bytes, const fs::path& path) try {
 
 }  // namespace
 
-void write_record_file(const fs::path& path, const DiskRecord& record, Reserve* reserve) {
-  write_frame_file(path, kRecordFile, {to_cbor(record), {}}, reserve);
+RecordPlace place_for(const DiskRecord& record, const fs::path& directory) {
+  if (const auto label = format_1::interim_label(directory / kRecordFile, record))
+    return {directory / kInterimRecordFile, *label};
+  return {directory / kRecordFile, kRecordFile};
+}
+
+void write_record_file(const fs::path& path, const DiskRecord& record, std::string_view label,
+                       Reserve* reserve) {
+  write_frame_file(path, label, {to_cbor(record), {}}, reserve);
 }
 
 void write_save_file(const fs::path& path, const SaveFile& file, const Frame& image) {
@@ -52,7 +58,11 @@ void write_save_file(const fs::path& path, const SaveFile& file, const Frame& im
 }
 
 DiskRecord read_record_file(const fs::path& path) {
-  if (read_frame_version(path) == 1) return format_1::read_record(path);
+  if (read_frame_version(path) == 1) {
+    const std::optional<fs::path> interim = format_1::find_interim_record(path);
+    if (!interim) return format_1::read_record(path);
+    return from_cbor<DiskRecord>(read_frame_file(*interim).header, *interim);
+  }
   return from_cbor<DiskRecord>(read_frame_file(path).header, path);
 }
 

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "agent/disk/folder.hpp"
 #include "model/frame.hpp"
 #include "protocol/messages/records.hpp"
 
@@ -11,9 +12,17 @@ namespace polder {
 
 class Reserve;
 
+// Where and how a folder's next record is to be written.
+struct RecordPlace {
+  std::filesystem::path path;
+  std::string label;
+};
+
+RecordPlace place_for(const DiskRecord& record, const std::filesystem::path& directory);
+
 // As in frame_file.hpp, these block and throw.
 void write_record_file(const std::filesystem::path& path, const DiskRecord& record,
-                       Reserve* reserve = nullptr);
+                       std::string_view label = kRecordFile, Reserve* reserve = nullptr);
 void write_save_file(const std::filesystem::path& path, const SaveFile& file, const Frame& image);
 
 // These also read format 1.

@@ -65,3 +65,13 @@ Runs with and without took turns. No machine was as slow in these as in the run 
 
 Slowness may follow the work, as where busy hyperthreads share cores. Swapping would then never end, so each swap that soon
 follows another makes its pod wait four times as long. That allows about seven in 30 hours.
+
+## The rule as it stands
+
+Each agent times a fixed piece of arithmetic ten times a second. A pod saves, and swaps a machine for a spare, when:
+
+- it has taken 1.5 times as long as both the pod's median machine and the spare, for 3 s plus twice the time of a save and a
+  restart. That wait grows fourfold with each swap that soon follows another;
+- the pod is `protected` and has three failure domains, the machine is no keeper of the control store, and the store answers within 3 s.
+
+The slow machine becomes the last spare to be chosen.

@@ -64,3 +64,23 @@ could be most of the grid. Since `a1479cb` a captain holds the two in turn. We r
 
 A replay must move the cuts as the first run did. So a slow spare that takes over a fast machine's large box replays slowly: on 192 machines one crash cost 20.9 s,
 of which 18 s went to replaying 12 s of work.
+
+## The columns of the summary
+
+For a stencil, `--summary` has a row for each machine: of over 16, the median and the five busiest. Workers that only lend their cores are left out,
+and a replay counts like the first time.
+
+| column | share of the run's wall time |
+|---|---|
+| `useful` | the kernel, on the machine's own cells |
+| `twice` | the kernel, on cells that a neighbour steps too. Every cell is taken to cost the same |
+| `idle` | stepping, less the CPU time that its threads got: cores without work, or taken by the agent, another program or a pause |
+| `packing` | packing, handing over and unpacking halos |
+| `planning` | planning supersteps, finding what rests, and making room for cells that move |
+| `waiting` | for neighbours' halos |
+| `saving`, `restoring` | the worker's part in them |
+| `outside` | the program's other code and supersteps, such as its input and output |
+| `rest` | start-up, shutdown, time as a spare or dead, and what a killed worker had not yet reported |
+
+Beside them stand the agent's CPU time, the megabytes that it sent (halos and saves), and the CPU time
+for each cell that was stepped.

@@ -177,3 +177,13 @@ its worker's 512 MiB.
 - **A crash** costs the restart and the replay, of at most [one interval](../docs/architecture.md#saves-and-logs) and the second that a save
   takes to copy. But while a job save is written, memory has room for only one more, and it comes late: on one
   shared disk, 9.7 s after the last (one earlier run, on a loaded host).
+
+## Measuring them again
+
+These need an idle host with 32 cores.
+
+```sh
+bench/polder-bench local {unprotected,polder,one-sided,all-to-all},box,hot,none,steps=1000    # scattered reads and adds
+bench/polder-bench local {unprotected,polder,one-sided},box,operations,none,steps=200         # each call, and 16 MiB regions
+bench/machine-memory bench/polder-bench local polder,heavy,churn,kestrel,steps=1800           # 512 MiB a worker
+```

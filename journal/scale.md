@@ -318,3 +318,9 @@ The rows are in the order in which they would matter, for N machines in pods of 
 A save's list of pages grows with its seat's state, and not with the fleet. A leader's traffic grows with
 its pod: in pods of 64 it is 2.3 MB/s for the half second of a job save. Each agent's status file has a blank
 entry for every pod that it does not show.
+
+## The cost of a save in the projection
+
+At best a save costs 0.13 s: `heavy`'s stall, and a tenth of the 0.45 s that 512 MiB take on one TLS
+stream. In `heavy` itself, where eight workers share one host's memory, a save has cost as much as 0.55 s,
+which is taken for the dear saves.

@@ -6,7 +6,7 @@
 
 **Cause.** Ground that is even within 0.15 m counted as open, so the road between the houses was a gap.
 
-**Fix.** Ground is not open if, over eight cells of the way, its sides are 0.05 m higher on average (`lies_between_kerbs` in `apps/flood/core/gaps.cpp`). Bumps cancel out, and a kerb does not.
+**Fix.** Ground is not open if, over eight cells of the way, it falls toward the gap and its sides are 0.05 m higher on average (`lies_between_kerbs` in `apps/flood/core/gaps.cpp`). Bumps cancel out, and a kerb does not.
 
 **Cost.** Water that stands well above such kerbs passes between the houses with no loss of head, as before that fix.
 

@@ -2,7 +2,7 @@
 
 **Found by** independent testing of [the fix for breaches](breach-passes-too-much.md), by a model. That fix has caused it.
 
-**How it shows.** In four random towns, peaks differ from the mirror's by up to 0.03, 0.03, 0.05 and 0.40 m, and by over 0.05 m in 16 of their 57,600 cells.
+**How it shows.** In four random towns, peaks differ from the mirror's by up to 0.03, 0.06, 0.19 and 0.42 m, and by over 0.05 m in 32 of their 57,600 cells.
 Among thin oblique walls it was up to 0.85 m, before [junctions were told from breaches](side-street-dams-a-street-that-lies-off-the-grid.md).
 
 **Cause.** Of two spans that are equally short the first is taken, and only one of them may find open ground. A face between two equally near open grounds also takes the first.

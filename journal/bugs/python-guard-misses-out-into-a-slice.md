@@ -6,7 +6,7 @@
 
 **Cause.** The guard followed `out=` only to a whole name, and did not know a ufunc's `at`.
 
-**Fix.** `out=h[i]` counts as `h[i] = ...` does, and `at` as `+=`.
+**Fix.** `out=h[i]` counts as `h[i] = ...` does, and `at` as `+=`, [unless it may be scratch](scratch-filled-by-a-call-refuses-the-resume.md).
 
 **Cost.** Such programs get a warning, and fail after a rollback.
 

@@ -7,7 +7,7 @@ status 0. So did a count from `steps, took = len(times), sum(times)`.
 
 **Cause.** A name was judged by its stores alone, also if all came after the loop. And any line that named a list twice was taken for a mean.
 
-**Fix.** A name that the loop does not set holds readings only if it is set before the loop, and is no argument. A mean or a median needs a division.
+**Fix.** A name that the loop does not set holds readings only if it is set before the loop. A length counts on a line that sets several variables.
 
 **Cost.** None.
 

@@ -14,13 +14,23 @@ def true_changes(code: Code, body: range) -> list[Use]:
     def is_whole_output(use: Use) -> bool:
         return code.is_out_argument(use.at) and use.how not in ("store", "add")
 
-    uses = [use for use in changes(code, body) if not is_whole_output(use)]
+    def may_be_scratch(use: Use) -> bool:
+        if use.how == "add":
+            return not _is_first(code, body, use.path, use.at)
+        return "SLICE" in code.all[use.at - 1].opname + code.all[use.at].opname
+
+    uses = [
+        use
+        for use in changes(code, body)
+        if not (is_whole_output(use) or code.is_part_for_output(use.at) and may_be_scratch(use))
+    ]
     uses = [_as_sum(code, body, use) if code.stores_all(use.at) else use for use in uses]
     for first, use in last_steps(code, body).items():
         if is_whole_output(use):
             uses.append(_as_sum(code, body, use._replace(how="clear")))
         elif _follows_ufunc_at(code, first) and use.path == use.target:
-            uses.append(use._replace(how="operator"))
+            if _is_first(code, body, use.path, use.at):
+                uses.append(use._replace(how="operator"))
         elif code.all[first - 1].argval == "copyto":
             uses.append(use._replace(how="clear"))
     return uses + list(_through_second_names(code, body, uses))

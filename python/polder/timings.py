@@ -33,7 +33,7 @@ def timings(code: Code, body: range, variables: Mapping[str, object]) -> set[Pat
 
     def holds_only_readings(path: Path) -> bool:
         within = [at for at in places[path] if at in body]
-        is_set_first = min(places[path]) < body.start and not code.is_argument(path[-1])
+        is_set_first = min(places[path]) < body.start
         return bool(within or is_set_first) and all(
             is_timed(path, at) for at in within or places[path]
         )
@@ -52,9 +52,9 @@ def timings(code: Code, body: range, variables: Mapping[str, object]) -> set[Pat
 
 
 def is_counted(name: str, functions: Iterable[Code]) -> bool:
-    """The length of a list of timings is a result like any other, but for a mean or a median."""
+    """The length of a list of timings is a result, unless it goes into one figure with them."""
     return any(
-        name in line and "len" in line and (line.count(name) == 1 or {"/", "//"}.isdisjoint(line))
+        name in line and "len" in line and (line.count(name) == 1 or line.count("=") > 1)
         for code in functions
         for line in code.words_by_line()
     )

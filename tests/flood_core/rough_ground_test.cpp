@@ -121,6 +121,19 @@ TEST(Breach, PassesCriticalFlowAtAnAngleToTheGrid) {
   }
 }
 
+TEST(Breach, IsSeenBehindAPostAndInADip) {
+  for (const auto& [post, sides] : {std::pair(3.0, 0.0), {0, 0.08}}) {
+    const double flow =
+        flow_over(0, 20, 1, [post = post, sides = sides](double beyond, double along) {
+          const bool is_aside = std::abs(along) > 5;
+          if (std::abs(beyond) < 2) return is_aside ? 3.0 : 0;
+          if (beyond > 0) return -0.04 * beyond;
+          return std::hypot(beyond + 13, along) < 1.2 ? post : is_aside ? sides : 0;
+        });
+    EXPECT_NEAR(2 * flow / 1.705, 1, 0.12) << post;
+  }
+}
+
 TEST(Breach, IsNotSeenInABridgeOverAStreamWithinItsBanks) {
   const auto depth_with = [](double embankment) {
     Problem problem = slope_of(0, 2, 40, 100);

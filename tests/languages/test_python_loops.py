@@ -567,6 +567,7 @@ CELLS = "a = job.array('a', 4, np.int64); x = lambda step: step.update(a)"
 MAPPED = "import tempfile; x = np.memmap(tempfile.TemporaryFile(), mode='w+', shape=2)"
 TIMED = "import time; x = lambda: 0; x.all = []; x.sum = x.time = y = 0; x.now = lambda: 1"
 SPAN = "start = time.perf_counter(); span = time.perf_counter() - start; "
+FILLED = "x = np.zeros(2); fill = lambda cells: cells.fill(0)"
 HOLDER = "x = lambda: 0; x.a = np.zeros(2); x.t = 0"
 TWICE = """if {}: x = step.number
                 if {}: print(x)"""
@@ -601,7 +602,12 @@ def missed(*case):
         (TIMED, "step in LOOP", "x.sum += step.observe(time.time)", "", "`x.sum`"),
         (TIMED, "step in LOOP", "x.time, now = 1, time.time(); x.sum += x.time", "", "`x.sum`"),
         (TIMED, "step in LOOP", "y = time.time()", "print(y)", "`y`"),
-        (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "len(x.all), sum(x.all)", "`x.all`"),
+        (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "n, y = len(x.all), x.all", "`x.all`"),
+        (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "x.all[int(len(x.all) * 0.9)]", None),
+        (TIMED + "; given = time.time()", "step in LOOP", "y += time.time() - given", "y", None),
+        (FILLED, "step in LOOP", "fill(x); np.add.at(x, 0, 1)", "", None),
+        (FILLED, "step in LOOP", "fill(x); np.add(x[1:], 1, out=x[1:])", "", None),
+        (FILLED, "step in LOOP", "np.add(1, 1, out=x[1:])", "fill(x)", None),
         (TIMED, "step in LOOP", "y += given", "given = time.time()", "`y`"),
         ("x = np.zeros(2)", "step in LOOP", "np.add(x[1:], 1, out=x[1:])", "", "`x`"),
         ("x = np.zeros(2)", "step in LOOP", "x[:] = 1; np.add(x[1:], 1, out=x[1:])", "", None),

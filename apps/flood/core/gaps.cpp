@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <array>
-#include <limits>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "core/problem.hpp"
 
@@ -23,6 +23,9 @@ constexpr float kHighestBank = 100;   // m, for a wall
 constexpr float kUnevenness = 0.15F;  // m. Open ground with a deeper channel is no wider than that
 constexpr float kLeastKerb = 0.05F;   // m. Nor with a shallower one that runs on, as a road does
 constexpr Index kKerbCells = 8;
+constexpr float kLeastRoadFall = 0.003F;  // m in a cell. Slower water is not held back by a gap
+
+constexpr std::size_t kLinesPastAShed = 2;  // of sight, which it may block
 
 // A direction, whose longer part is kTurns cells.
 constexpr Index kTurns = 4;
@@ -142,27 +145,27 @@ bool faces_a_gap(const View& open, const Span& span, Way way) {
   return false;
 }
 
-// Whether one line of sight within 45 degrees of the way is twice as long as another, as at a
-// junction of streets. Those across a river or a lake are more alike.
+// Whether one line of sight within 45 degrees of the way is twice as long as several others, as at
+// a junction of streets. Those across a river or a lake are more alike.
 bool is_junction(const View& open, const Span& span, Way way) {
   const View middle = open.moved(span.way, (span.ahead - span.behind) / 2);
   const Index most = kNarrowing * span.bank_cells();
-  Index shortest = std::numeric_limits<Index>::max();
-  Index longest = 0;
+  std::vector<Index> sights;
   for (const Way either : kWays) {
     const Index along = either.east * way.east + either.south * way.south;
     if (2 * along * along < either.squared_length(1) * way.squared_length(1)) continue;
-    const Index sight =
-        either.squared_length(1 + middle.cells_to_wall(along > 0 ? either : -either, most));
-    shortest = std::min(shortest, sight);
-    longest = std::max(longest, sight);
+    sights.push_back(
+        either.squared_length(1 + middle.cells_to_wall(along > 0 ? either : -either, most)));
   }
-  return longest > 4 * shortest;
+  std::ranges::sort(sights);
+  return sights.back() > 4 * sights[kLinesPastAShed];
 }
 
-// Whether the ground to both sides is higher on average. Bumps cancel out along the way.
+// Whether the way falls toward the gap, with higher ground to both sides. Bumps cancel out.
 bool lies_between_kerbs(const View& open, const Span& span, Way way) {
   const Index length = open.room(way, *open.bed + kLeastBank, kKerbCells);
+  if (*open.moved(way, length).bed - *open.bed <= kLeastRoadFall * static_cast<float>(length))
+    return false;
   float excess = 0;
   for (Index cells = 0; cells <= length; ++cells) {
     const View on = open.moved(way, cells);

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "cli/remote/file_sender.hpp"
+#include "cli/remote/roster_book.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 
@@ -74,20 +75,21 @@ class CollectTest : public testing::Test {
 
   int try_to_collect(bool is_last = true) {
     FileReceiver receiver({.name = "m0", .collect = here_, .marker = order_.marker},
-                          top_ / "litter");
+                          top_ / "litter", directory_);
     std::deque<PartReceipt> receipts;
     int parts = 0;
     const auto send = [&](const FilePart& part) {
       const std::optional<PartReceipt> instead = on_part_(parts++);
       receipts.push_back(instead ? *instead : receiver.receive(part));
     };
+    const auto ask = [&](const Inventory& list) { receipts.push_back(receiver.receive(list)); };
     const auto receive = [&](Duration) {
       if (std::exchange(loses_receipt_, false)) throw CutOff();
       PartReceipt receipt = receipts.at(0);
       receipts.pop_front();
       return receipt;
     };
-    failure_ = FileSender(order_, {send, receive}).run_round(job_, is_last);
+    failure_ = FileSender(order_, {send, receive, ask}).run_round(job_, is_last);
     on_part_ = kPassOn;
     return parts;
   }
@@ -106,6 +108,7 @@ class CollectTest : public testing::Test {
   const fs::path there_ = top_ / "there";
   Order order_{
       .name = "m0", .scratch = top_ / "scratch", .collect = there_, .marker = ".polder-collect-1"};
+  fs::path directory_;  // the launcher's
   JobId job_{};
   std::function<std::optional<PartReceipt>(int)> on_part_ = kPassOn;
   bool loses_receipt_ = false;
@@ -474,6 +477,45 @@ TEST_F(CollectTest, AnotherUserCanCollectWithTheSameScratch) {
   const OrdinaryUser user(top_, 4242);
   order_.collect = top_ / "own";
   EXPECT_NO_THROW(begin_run(2));
+}
+
+TEST_F(CollectTest, WhatALostLauncherLeftIsRemoved) {
+  for (const char* name : {"lost-1", "a/.draft-lost-1-m0", "live-2", "a/.draft-live-2-m0", "a/b"})
+    write(here_ / name, "");
+  remove_leftovers(here_, "lost-");
+  EXPECT_THAT(collected(), ElementsAre("a/.draft-live-2-m0", "a/b", "live-2"));
+}
+
+TEST_F(CollectTest, SendsAgainOnlyWhatTheLauncherLacks) {
+  for (const char* name : {"gone", "older", "cut", "rounded", "kept"}) write(there_ / name, "new");
+  collect();
+  const auto written = fs::last_write_time(here_ / "cut");
+  fs::remove(here_ / "gone");
+  write(here_ / "older", "old", 1h);
+  fs::resize_file(here_ / "cut", 1);
+  fs::last_write_time(here_ / "cut", written);
+  fs::last_write_time(here_ / "rounded", written - 1s);
+  EXPECT_EQ(collect(false), 3);
+  for (const char* name : {"gone", "older", "cut"}) EXPECT_EQ(read_file(here_ / name), "new");
+}
+
+TEST_F(CollectTest, AFileThatTheJobCannotHaveWrittenIsSetAside) {
+  directory_ = top_ / "job";
+  for (const char* name : {"edited", "copied"}) write(there_ / name, "result");
+  collect();
+  let_clocks_tick();
+  write(here_ / "edited", "the user's");
+  write(here_ / "copied", "result");
+  collect();
+  EXPECT_THAT(collected(), ElementsAre(".polder-replaced-edited", "copied", "edited"));
+  EXPECT_EQ(read_file(here_ / "edited"), "result");
+  EXPECT_EQ(read_file(here_ / ".polder-replaced-edited"), "the user's");
+  EXPECT_EQ(collect(), 0);
+
+  RosterBook(directory_, here_, "run").begin_run({});
+  note_shared_folder(directory_);
+  write(here_ / "edited", "a worker's on the launching machine");
+  EXPECT_EQ(collect(), 0);
 }
 
 TEST_F(CollectTest, TheDraftOfAReceiverThatWasKilledIsRemoved) {

@@ -1,26 +1,27 @@
-"""`--collect` after the launching machine has lost its folders."""
+"""`--collect` after the launching machine has lost its folders, or got them back from a backup."""
 
 import os
 import shutil
 import signal
+import subprocess
 
 import pytest
 
 from lab import HEAD, Ssh, stand_in_of
 from local_cluster import program, wait_until
 
-
-@pytest.fixture
-def host_letters():
-    return "abc"
+STEPS = range(300)
+NO_HOST_IS_LEFT = pytest.mark.xfail(
+    strict=True, reason="lost-dir-and-a-replaced-host-leave-files-behind"
+)
 
 
 @pytest.fixture
 def launch(lab, start_job, ticker):
-    (lab.work / "hosts").write_text("a\nb\nc\n")
     flags = ["--shape", "3", "--collect", "results", "--hosts", "hosts", "--ssh", Ssh(lab).command]
 
-    def start(name, *options):
+    def start(name, *options, hosts="abc"):
+        (lab.work / "hosts").write_text("\n".join(hosts) + "\n")
         command = [program("scribe"), ticker.command[1]]
         return start_job(
             [*flags, *options], *command, directory=lab.work / name, prefix=lab.on(HEAD)
@@ -33,6 +34,44 @@ def frames_in(*folders):
     return {path.relative_to(one) for one in folders for path in one.glob("results/[012]/*")}
 
 
+def files_in(folder):
+    paths = [path for path in (folder / "results").rglob("[!.]*") if path.is_file()]
+    return {str(path.relative_to(folder / "results")): path.read_text() for path in paths}
+
+
+def wrong_files(lab):
+    """Those of a whole job that the launching machine lacks, or has with other bytes."""
+    frames = {f"{r}/{n}": "x" * (1 if n % 20 else 400_000) + str(n) for r in "012" for n in STEPS}
+    expected = {**frames, "latest": "299", **{f"final-{rank}": "300" for rank in "012"}}
+    found = files_in(lab.work)
+    return [name for name in {*expected, *found} if expected.get(name) != found.get(name)]
+
+
+def options_for(lab, keeper):
+    folder = (lab.work if keeper == "scratch" else lab.shared) / keeper
+    return [f"--{keeper}", str(folder)] if keeper != "dir" else []
+
+
+def lose_launcher(lab, job):
+    machines = job.wait_for_superstep(3)["machines"]
+    wait_until(lambda: frames_in(lab.work), "a collected frame")
+    for pid in [job.launcher.pid, *(stand_in_of(job, one) for one in machines)]:
+        os.kill(pid, signal.SIGKILL)
+    disks = [lab.disk(host) for host in "abc"]
+    wait_until(lambda: len(frames_in(*disks) - frames_in(lab.work)) > 6, "frames that are due")
+
+
+def wait_for_agents_to_end(lab):
+    for host in "abc":
+        wait_until(lambda: "--job-dir" not in lab.run(host, "ps", "-eww", "-o", "args"), "the end")
+
+
+def stop_on_the_hosts(lab, keeper):
+    disk = "scratch/disk0" if keeper == "scratch" else "job/disk0"
+    lab.run("a", program("polder"), "stop", "--dir", disk)
+    wait_for_agents_to_end(lab)
+
+
 @pytest.mark.parametrize(
     "keeper, name, loses_results",
     [("scratch", "other", False), ("scratch", "job", True), ("archive", "other", False)],
@@ -40,18 +79,11 @@ def frames_in(*folders):
 def test_all_results_arrive_after_the_launchers_folders_were_lost(
     lab, launch, ticker, keeper, name, loses_results
 ):
-    options = [f"--{keeper}", str((lab.work if keeper == "scratch" else lab.shared) / keeper)]
+    options = options_for(lab, keeper)
     disks = [lab.disk(host) for host in "abc"]
     first = launch("job", *options)
-    machines = first.wait_for_superstep(3)["machines"]
-    wait_until(lambda: frames_in(lab.work), "a collected frame")
-    for pid in [first.launcher.pid, *(stand_in_of(first, one) for one in machines)]:
-        os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: len(frames_in(*disks) - frames_in(lab.work)) > 6, "frames that are due")
-    disk = "scratch/disk0" if keeper == "scratch" else "job/disk0"
-    lab.run("a", program("polder"), "stop", "--dir", disk)
-    for host in "abc":
-        wait_until(lambda: "--job-dir" not in lab.run(host, "ps", "-eww", "-o", "args"), "the halt")
+    lose_launcher(lab, first)
+    stop_on_the_hosts(lab, keeper)
     shutil.rmtree(first.directory)
     if loses_results:
         shutil.rmtree(lab.work / "results")
@@ -60,3 +92,127 @@ def test_all_results_arrive_after_the_launchers_folders_were_lost(
     ticker.finish(again)
     assert again.status()["resumed_from"] > 0
     assert frames_in(lab.work) == frames_in(*disks)
+
+
+@pytest.mark.parametrize("keeper, name", [("dir", "job"), ("archive", "other")])
+def test_a_job_that_finished_unseen_is_collected_to_a_new_machine(
+    lab, launch, ticker, keeper, name
+):
+    first = launch("job", *options_for(lab, keeper))
+    lose_launcher(lab, first)
+    ticker.release()
+    wait_for_agents_to_end(lab)
+    for folder in first.directory, lab.work / "results":
+        shutil.rmtree(folder)
+    ticker.finish(launch(name, *options_for(lab, keeper)))
+    assert not wrong_files(lab)
+
+
+@pytest.mark.parametrize(
+    "keeper, name, hosts",
+    [("dir", "job", "abd"), pytest.param("archive", "other", "d", marks=NO_HOST_IS_LEFT)],
+)
+def test_a_lost_dir_does_not_hide_a_host_that_is_left_out(lab, launch, ticker, keeper, name, hosts):
+    options = options_for(lab, keeper)
+    first = launch("job", *options)
+    lose_launcher(lab, first)
+    stop_on_the_hosts(lab, keeper)
+    shutil.rmtree(first.directory)
+    ticker.release()
+    result = launch(name, *options, hosts=hosts).finish()
+    absent = ", ".join(sorted(set("abc") - set(hosts)))
+    assert wrong_files(lab)
+    assert result.status == 1 and f"in results on {absent}." in result.stderr
+    again = launch(name, *options, hosts="abcd").finish()
+    assert "in results on" not in again.stderr and not wrong_files(lab)
+
+
+def back_up_and_go_on(lab, job):
+    wait_until(lambda: frames_in(lab.work) and (lab.work / "results/latest").exists(), "a round")
+    shutil.copytree(lab.work / "results", lab.work / "backup", ignore=shutil.ignore_patterns(".d*"))
+    job.wait_for_superstep(job.wait_for_superstep(1)["superstep"] + 5)
+
+
+def restore(lab, command):
+    subprocess.run(command, shell=True, cwd=lab.work, check=True)
+
+
+IN_PLACE = "rm -r results/*; cp -a backup/. results"
+WITH_NEW_TIMES = "rm -r results; cp -r backup results"
+
+
+@pytest.mark.parametrize(
+    "when, command",
+    [
+        ("finished", WITH_NEW_TIMES),
+        ("stopped", IN_PLACE),
+        ("running", IN_PLACE),
+    ],
+)
+def test_a_folder_from_a_backup_is_brought_up_to_date(lab, launch, ticker, when, command):
+    job = launch("job")
+    back_up_and_go_on(lab, job)
+    if when == "finished":
+        ticker.finish(job)
+    elif when == "stopped":
+        job.launcher.terminate()
+        assert job.finish().status == 75
+    else:
+        wait_until(
+            lambda: len(frames_in(lab.work)) > len(list(lab.work.glob("backup/*/*"))) + 9, "more"
+        )
+        command = "rm results/*/[0-9]; cp -a backup/0 results"  # which spares the drafts
+    restore(lab, command)
+    ticker.finish(job if when == "running" else launch("job"))
+    assert not wrong_files(lab)
+
+
+@pytest.mark.xfail(strict=True, reason="copied-results-folder-keeps-a-stale-file")
+def test_a_folder_from_a_backup_is_mended_although_a_host_has_shared_it(lab, launch, ticker):
+    job = launch("job")
+    back_up_and_go_on(lab, job)
+    ticker.finish(job)
+    ticker.finish(launch("job", hosts=["a", "b", "c", "localhost"]))
+    restore(lab, WITH_NEW_TIMES)
+    ticker.finish(launch("job"))
+    assert not wrong_files(lab)
+
+
+def test_a_folder_from_a_backup_does_not_hide_a_host_that_is_left_out(lab, launch, ticker):
+    job = launch("job")
+    back_up_and_go_on(lab, job)
+    ticker.finish(job)
+    assert launch("job", hosts="abd").finish().status == 0
+    restore(lab, IN_PLACE)
+    result = launch("job", hosts="abd").finish()
+    assert result.status == 1 and "in results on c." in result.stderr
+    ticker.finish(launch("job"))
+    assert not wrong_files(lab)
+
+
+def test_results_that_were_moved_away_do_not_come_back_with_another_job(lab, launch, ticker):
+    ticker.finish(launch("job"))
+    shutil.rmtree(lab.work / "results")
+    assert launch("job", "--archive", "unshared").finish().status == 2
+    assert not files_in(lab.work)
+
+
+@pytest.fixture
+def run_after_a_cleared_scratch(lab, launch, ticker):
+    first = launch("job")
+    lose_launcher(lab, first)
+    stop_on_the_hosts(lab, "dir")
+    shutil.rmtree(first.directory)
+    shutil.rmtree(next(lab.disk("c").glob("job/collected-*")))
+    ticker.release()
+    return launch("job").finish()
+
+
+def test_a_host_that_has_lost_its_list_of_files_is_named(run_after_a_cleared_scratch):
+    result = run_after_a_cleared_scratch
+    assert result.status == 1 and "in results on c." in result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="cleared-scratch-leaves-results-on-the-host")
+def test_a_host_that_has_lost_its_list_of_files_sends_them(lab, run_after_a_cleared_scratch):
+    assert not wrong_files(lab)

@@ -33,7 +33,7 @@ struct RunOptions {
   bool accept_older_save = false;
   std::optional<JobId> own_job;
   std::optional<JobId> former_job;
-  std::filesystem::path archived_directory;  // the last --dir of the job that the archive resumes
+  std::filesystem::path archived_directory;  // the last --dir of the archive's job
   unsigned resume_attempts = 0;
   std::filesystem::path directory;
   std::filesystem::path archive;

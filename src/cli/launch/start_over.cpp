@@ -5,6 +5,7 @@
 #include <random>
 
 #include "agent/disk/folder.hpp"
+#include "agent/disk/save_folder.hpp"
 #include "cli/launch/saved_disks.hpp"
 #include "model/codec.hpp"
 #include "model/errors.hpp"
@@ -75,8 +76,16 @@ JobId name_new_job(const RunOptions& options) {
   return now.job;
 }
 
+std::optional<JobId> archived_job(const RunOptions& options) {
+  if (options.start_over || options.archive.empty()) return std::nullopt;
+  const std::optional<DiskRecord> record = read_record(options.archive).record;
+  if (!record || (record->finished && difference(record->fingerprint, command_of(options))))
+    return std::nullopt;
+  return record->job;
+}
+
 fs::path archived_directory(const RunOptions& options) {
-  if (options.start_over || !can_resume_from_archive(options)) return {};
+  if (!archived_job(options)) return {};
   return read_or_blank<ArchiveUser>(options.archive / kUserFile).directory;
 }
 

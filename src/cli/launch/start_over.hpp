@@ -13,7 +13,10 @@ void spare_job_of_this_allocation(RunOptions& options);
 // The id of the job that the flag begins, which is kept for such a requeue.
 JobId name_new_job(const RunOptions& options);
 
-// The --dir that last used the archive, if this run resumes from it. Call it before claim_archive.
+// The archive's job, if this command may resume it or find it finished.
+std::optional<JobId> archived_job(const RunOptions& options);
+
+// The --dir that last used the archive, if there is such a job. Call it before claim_archive.
 std::filesystem::path archived_directory(const RunOptions& options);
 
 // Two jobs may have the same words. So this throws UsageError if the archive has the save of

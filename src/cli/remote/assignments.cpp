@@ -9,9 +9,12 @@
 
 #include "cli/folder_listing.hpp"
 #include "cli/launch/ports.hpp"
+#include "cli/launch/start_over.hpp"
 #include "cli/remote/adoption.hpp"
+#include "cli/remote/collect.hpp"
 #include "cli/remote/disk_claim.hpp"
 #include "cli/remote/late_lines.hpp"
+#include "cli/remote/roster_book.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
@@ -56,26 +59,44 @@ bool is_numeric(const std::string& host) {
   return !not_numeric;
 }
 
+// Other jobs may collect to this folder too, and need their markers.
+std::string marker_prefix(const fs::path& job) {
+  std::error_code unseen;
+  return fmt::format("{}{:016x}-", kMarker, fs::hash_value(fs::weakly_canonical(job, unseen)));
+}
+
 void mark_for_collecting(Order& order, const fs::path& folder, const fs::path& job) {
   order.collect = fs::absolute(folder);
   if (lies_within(order.scratch, order.collect)) {
     throw UsageError(
         "--collect would take in the saves too. Give the results a folder of their own");
   }
-  // Other jobs may collect to this folder too, and need their markers.
-  const std::string prefix =
-      fmt::format("{}{:016x}-", kMarker, fs::hash_value(fs::weakly_canonical(job)));
-  order.marker = fmt::format("{}{:08x}", prefix, std::random_device()());
+  order.marker = fmt::format("{}{:08x}", marker_prefix(job), std::random_device()());
   std::error_code ignored;
   fs::create_directories(folder, ignored);
-  for (const fs::path& path : fs::directory_iterator(folder, ignored)) {
-    if (path.filename().native().starts_with(prefix)) fs::remove(path);  // of a killed launcher
-  }
+  remove_leftovers(folder, marker_prefix(job));
   if (!std::ofstream(folder / order.marker)) {
     throw UsageError(fmt::format("cannot write to --collect {}", folder.string()));
   }
-  const FileStamp stamp = stamp_of(folder).value_or(FileStamp());
-  order.receiver = fmt::format("{} {}", stamp.inode, stamp.born.time_since_epoch().count());
+}
+
+// The hosts keep their ledgers by --dir, and the job may have had another.
+void look_back(Order& order, const RunOptions& options) {
+  const std::optional<JobId> archived = archived_job(options);
+  const RosterBook book(options.directory, order.collect, order.run);
+  book.begin_run(archived ? archived_roster(options.archive, order.collect, *archived)
+                          : std::nullopt);
+  const std::optional<JobId> meant = order.job ? order.job : archived;
+  const HostRoster roster = book.find(meant);
+  order.former_job = meant.value_or(roster.job);
+  order.former_directories = roster.directories;
+  if (!options.archived_directory.empty())
+    order.former_directories.insert(options.archived_directory);
+  if (!order.former_owner.empty())
+    order.former_directories.insert(directory_named(order.former_owner, order.scratch));
+  for (const std::string& former : order.former_directories) {
+    if (!stamp_of(former)) remove_leftovers(order.collect, marker_prefix(former));
+  }
 }
 
 }  // namespace
@@ -94,9 +115,6 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
   common_.owner = disk_owner(options);
   common_.job = saved_.job;
   common_.former_owner = saved_.former_owner;
-  common_.former_directory = saved_.former_owner.empty()
-                                 ? options.archived_directory
-                                 : directory_named(saved_.former_owner, common_.scratch);
   common_.discarded = saved_.discarded;
   common_.command = command_of(options);
   common_.circumstances = circumstances_of(options);
@@ -120,7 +138,9 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
         spans_hosts_ && is_loopback(hosts[slot]) ? ip_towards(others) : hosts[slot];
     founders_.push_back(format_address({host, port_of(fleet.slots[slot])}));
   }
-  if (!options.collect.empty()) mark_for_collecting(common_, options.collect, options.directory);
+  if (options.collect.empty()) return;
+  mark_for_collecting(common_, options.collect, options.directory);
+  look_back(common_, options);
 }
 
 Assignments::~Assignments() {

@@ -8,6 +8,8 @@
 #include <fstream>
 
 #include "cli/folder_listing.hpp"
+#include "cli/remote/block_reader.hpp"
+#include "cli/remote/roster_book.hpp"
 #include "model/codec.hpp"
 #include "os/files/files.hpp"
 #include "os/files/line_sink.hpp"
@@ -15,9 +17,12 @@
 namespace polder::remote {
 namespace {
 
+using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr Duration kPreviewSlack = std::chrono::seconds(30);
+constexpr const char* kDraftPrefix = ".draft-";
+constexpr const char* kSetAsidePrefix = ".polder-replaced-";
 
 // A GIS shows its overviews, masks and statistics of a file in place of the file. It made them on
 // this host, where the program that replaces the file cannot remove them.
@@ -30,6 +35,32 @@ void remove_stale_previews(const fs::path& file, const FilePart& part) {
     // The program may have written one on another host, a moment before the file.
     if (!missing && made < part.written - kPreviewSlack) fs::remove(preview);
   }
+}
+
+bool is_stale_preview(const std::string& path, FileTime written) {
+  return std::ranges::any_of(kPreviewEndings, [&](std::string_view ending) {
+    if (!path.ends_with(ending)) return false;
+    const std::optional<FileStamp> file = stamp_of(path.substr(0, path.size() - ending.size()));
+    return file && written < file->modified - kPreviewSlack;
+  });
+}
+
+// As by an editor or `cp -r`. Stamps in whole seconds cannot show it.
+bool was_written_here(const FileStamp& stamp) {
+  return stamp.modified.time_since_epoch() % 1s != 0s &&
+         (stamp.modified == stamp.changed || stamp.modified == stamp.born);
+}
+
+// Neither a receiver nor the job has given it its time, which so says nothing of its age.
+bool is_intruder(const FileStamp& stamp, const fs::path& job) {
+  return !job.empty() && S_ISREG(stamp.mode) && was_written_here(stamp) && !has_shared_folder(job);
+}
+
+// It may be the user's work, unless it has the bytes of the draft.
+void set_aside(const fs::path& target, std::uint64_t size, const fs::path& draft) {
+  if (size == fs::file_size(draft) && digest_of_start(target, size) == digest_of_start(draft, size))
+    return;
+  fs::rename(target, target.parent_path() / (kSetAsidePrefix + target.filename().string()));
 }
 
 // If the host's link of that name leads elsewhere, what lies behind this one is not the part's to
@@ -61,11 +92,27 @@ std::string destination_of(const fs::path& folder, const fs::path& name) {
   return lies_within(place, folder) ? fs::proximate(place, folder, nowhere) : place;
 }
 
-FileReceiver::FileReceiver(const Order& order, fs::path notes)
+bool has_copy_of(const SentFile& sent, const fs::path& folder, const fs::path& job) {
+  const fs::path path = folder / sent.path;
+  const std::optional<FileStamp> copy = stamp_of(path);
+  if (!copy) return is_stale_preview(path, sent.written);
+  const FileStamp& original = sent.original;
+  const bool has_its_size = copy->size == original.size;
+  if (has_its_size && copy->inode == original.inode && copy->modified == original.modified)
+    return true;
+  if (!S_ISREG(copy->mode) || is_intruder(*copy, job)) return false;
+  if (copy->modified > sent.written) return true;
+  // A backup or a file system may have rounded its time.
+  return has_its_size &&
+         (copy->modified == sent.written || digest_of_start(path, copy->size) == sent.digest);
+}
+
+FileReceiver::FileReceiver(const Order& order, fs::path notes, fs::path job)
     : folder_(order.collect),
       marker_(order.marker),
       mark_(receiver_mark(order)),
-      notes_(std::move(notes)) {
+      notes_(std::move(notes)),
+      job_(std::move(job)) {
   remove_litter();  // of one that was killed
 }
 
@@ -105,6 +152,7 @@ bool FileReceiver::may_be_the_original(const FilePart& part, const fs::path& tar
   if (!stamp || stamp->inode != part.inode) return false;
   if (part.is_apart && fs::exists(target.parent_path() / mark_)) return false;
   mark(target.parent_path());
+  if (!job_.empty()) note_shared_folder(job_);
   return true;
 }
 
@@ -139,6 +187,14 @@ PartReceipt FileReceiver::receive(const FilePart& part) {
   }
 }
 
+PartReceipt FileReceiver::receive(const Inventory& inventory) const {
+  PartReceipt receipt;
+  for (const SentFile& sent : inventory.files) {
+    if (!has_copy_of(sent, folder_, job_)) receipt.lacking.insert(sent.path);
+  }
+  return receipt;
+}
+
 // Whom the folders on the host keep from the file, and those here do not, the copy's mode must.
 void FileReceiver::begin_draft(const FilePart& part, const fs::path& name) {
   const std::string failure = "cannot write " + (folder_ / name).string();
@@ -162,7 +218,7 @@ void FileReceiver::begin_draft(const FilePart& part, const fs::path& name) {
     }
     pass_folder();
   }
-  draft_ = folder / (".draft-" + mark_);
+  draft_ = folder / (kDraftPrefix + mark_);
   note_litter(draft_);
   fs::remove(draft_);
   const std::uint32_t rights = *mode & ACCESSPERMS & (admitted_there | ~admitted_here);
@@ -186,19 +242,41 @@ void FileReceiver::install(const FilePart& part, const fs::path& target) {
   const Descriptor folder(::open(target.parent_path().c_str(), O_DIRECTORY | O_CLOEXEC));
   while (::flock(folder.get(), LOCK_EX) != 0 && errno == EINTR) continue;
   std::error_code missing;
-  if (fs::last_write_time(target, missing) <= part.written || fs::is_directory(target)) {
+  const FileStamp old = stamp_of(target).value_or(FileStamp());
+  const bool is_newer = fs::last_write_time(target, missing) > part.written;
+  if (!is_newer || is_intruder(old, job_) || fs::is_directory(target)) {
+    if (is_newer && S_ISREG(old.mode)) set_aside(target, old.size, draft_);
     remove_stale_previews(target, part);
     fs::rename(draft_, target);
+    if (was_written_here(stamp_of(target).value_or(FileStamp())))  // by chance
+      fs::last_write_time(target, part.written + 1ns);
     ::flock(folder.get(), LOCK_UN);
     checked(::fsync(folder.get()), "cannot write " + target.string());
   }
   drop_draft();
 }
 
+void remove_leftovers(const fs::path& folder, const std::string& prefix) {
+  std::error_code ignored;
+  for (const fs::path& marker : fs::directory_iterator(folder, ignored)) {
+    const std::string name = marker.filename();
+    if (!name.starts_with(prefix)) continue;
+    for (const ListedFile& file : list_files(folder, {}).files) {
+      if (fs::path(file.name).filename().native().starts_with(kDraftPrefix + name))
+        fs::remove(folder / file.name, ignored);
+    }
+    fs::remove(marker, ignored);
+  }
+}
+
+bool is_interim_folder(const fs::path& path) {
+  return stamp_of(path / ".until-finished").has_value();
+}
+
 void remove_interim_folders(const fs::path& folder) {
   std::error_code ignored;  // the results are whole either way
   for (const fs::path& entry : fs::directory_iterator(folder, ignored)) {
-    if (fs::exists(entry / ".until-finished", ignored)) fs::remove_all(entry, ignored);
+    if (is_interim_folder(entry)) fs::remove_all(entry, ignored);
   }
 }
 

@@ -19,10 +19,15 @@ inline std::string receiver_mark(const Order& order) {
 // Where `name` in `folder` leads, relative to the folder if that is within it. Empty for nowhere.
 std::string destination_of(const std::filesystem::path& folder, const std::filesystem::path& name);
 
+// Whether the folder of that --dir has this version of the file, or one that its job wrote later.
+bool has_copy_of(const SentFile& sent, const std::filesystem::path& folder,
+                 const std::filesystem::path& job);
+
 class FileReceiver {
  public:
   // It lists its drafts and marks in the file `notes`, and removes those that are listed there.
-  FileReceiver(const Order& order, std::filesystem::path notes);
+  // With no --dir for `job`, it takes any file in the folder for the job's.
+  FileReceiver(const Order& order, std::filesystem::path notes, std::filesystem::path job = {});
   ~FileReceiver();
 
   // The program may have emptied the folder, and so removed the launcher's marker.
@@ -30,6 +35,7 @@ class FileReceiver {
 
   // Once a part is refused, so is the rest of its file.
   PartReceipt receive(const FilePart& part);
+  PartReceipt receive(const Inventory& inventory) const;
 
  private:
   bool may_be_the_original(const FilePart& part, const std::filesystem::path& target);
@@ -45,12 +51,18 @@ class FileReceiver {
   std::string marker_;
   std::string mark_;
   std::filesystem::path notes_;
+  std::filesystem::path job_;
   std::set<std::filesystem::path> litter_;
   std::optional<PartReceipt> refusal_;
   std::filesystem::path draft_;  // beside its target
   Descriptor file_;
   std::uint64_t size_ = 0;  // of the draft
 };
+
+// If a killed launcher has left a marker with that prefix: removes it, and the drafts of its run.
+void remove_leftovers(const std::filesystem::path& folder, const std::string& prefix);
+
+bool is_interim_folder(const std::filesystem::path& path);
 
 // Once the job has finished and all its files have arrived: removes the subfolders that the program
 // has marked as of use only until then. Hosts that wrote them may be gone, so none can say so.

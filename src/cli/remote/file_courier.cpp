@@ -12,7 +12,8 @@ constexpr Duration kLookGap = 10ms;
 
 FileCourier::FileCourier(const Order& order)
     : sender_(order, {.send = [this](FilePart part) { send(std::move(part)); },
-                      .receive = std::bind_front(&FileCourier::receive, this)}) {}
+                      .receive = std::bind_front(&FileCourier::receive, this),
+                      .ask = [this](Inventory inventory) { send(std::move(inventory)); }}) {}
 
 FileCourier::~FileCourier() {
   const std::scoped_lock lock(mutex_);
@@ -43,7 +44,8 @@ std::string FileCourier::run_round(const Agent& agent, const ResultsRequest& req
   std::string failure = sender_.run_round(agent.job, agent.has_ended);
   if (failure.empty()) {
     send(Collected{sender_.ledger_name(),
-                   agent.has_ended ? std::nullopt : std::optional(agent.machine), request});
+                   agent.has_ended ? std::nullopt : std::optional(agent.machine), request,
+                   sender_.check()});
     while (!receive(kRoundGap)) continue;
   }
   is_in_round_ = false;

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <random>
-#include <thread>
 
 #include "agent/disk/lock.hpp"
 #include "model/codec.hpp"
@@ -20,7 +19,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* kOwnFile = "own";
 constexpr const char* kForeignFile = "foreign";
-constexpr Duration kLockLookGap = 2ms;
 constexpr Duration kClockTick = 10ms;  // of the clock that stamps files
 
 // When the name came to have these bytes, which was after `listed`. A file that is moved or copied
@@ -63,21 +61,10 @@ void store_news(const fs::path& path, FileStamp& known, const auto& part, bool& 
   has_news = false;
 }
 
-DirectoryLock await_lock(const fs::path& directory) {
-  for (;; std::this_thread::sleep_for(kLockLookGap)) {
-    if (auto lock = DirectoryLock::try_take(directory)) return std::move(*lock);
-  }
-}
-
-fs::path directory_for(const Order& order) {
-  const std::string folder = (fs::path(order.collect) / "").lexically_normal();
-  return collecting_folder(order) /
-         fmt::format("{:016x}", digest_of(std::as_bytes(std::span(folder)))[0]);
-}
-
 }  // namespace
 
-FileLedger::FileLedger(const Order& order) : order_(order), directory_(directory_for(order)) {}
+FileLedger::FileLedger(const Order& order)
+    : order_(order), directory_(collecting_folder(order) / key_of_folder(order.collect)) {}
 
 void FileLedger::load() {
   load_if_changed(directory_ / kOwnFile, own_file_, own_);
@@ -124,7 +111,7 @@ void FileLedger::check_for_loss(bool is_agent_running) {
 }
 
 std::string FileLedger::open() {
-  if (!order_.former_directory.empty()) {
+  if (!order_.former_directories.empty()) {
     const DirectoryLock lock = await_lock(collecting_folder(order_).parent_path());
     inherit_collecting_folder(order_);
   }
@@ -207,13 +194,6 @@ void FileLedger::learn_job(JobId job) {
   own_has_news_ = true;
 }
 
-// A receipt holds for one folder. Until the job is known, the files may be another's.
-void FileLedger::learn_receiver() {
-  if (std::exchange(own_.receiver, order_.receiver) == order_.receiver) return;
-  for (auto& [name, version] : own_.files) version.copy.reset();
-  own_has_news_ = true;
-}
-
 bool FileLedger::stays_foreign(const ListedFile& file) const {
   const auto old = foreign_.files.find(file.name);
   return old != foreign_.files.end() && !own_.files.contains(file.name) &&
@@ -265,16 +245,14 @@ const FileVersion& FileLedger::note_own(const ListedFile& file) {
   return version;
 }
 
-FileLedger::Survey FileLedger::survey(std::optional<JobId> job, bool is_last) {
+FileLedger::Survey FileLedger::survey(std::optional<JobId> job, bool is_last, bool wants_all) {
   Survey survey;
   update([&] {
     check_for_loss(!is_last);
     // The relay of an earlier run may not know yet that its connection has died.
     const bool is_current = own_.run == order_.run || own_.run.empty();
-    if (job && is_current) {
-      learn_job(*job);
-      learn_receiver();
-    }
+    survey.is_of_the_job = job && is_current;
+    if (job && is_current) learn_job(*job);
     const FileTime began = FileTime::clock::now();
     const Listing listing = list();
     for (const auto& [name, why] : listing.unreadable) {
@@ -285,7 +263,7 @@ FileLedger::Survey FileLedger::survey(std::optional<JobId> job, bool is_last) {
     for (const ListedFile& file : listing.files) {
       if (stays_foreign(file) || is_closed_input(file, arrived)) continue;
       const FileVersion& version = note_own(file);
-      if (is_last || version.is_due() || version.is_touched)
+      if (is_last || wants_all || version.is_due() || version.is_touched)
         survey.files.emplace_back(file.name, version);
     }
     if (!survey.failure.empty()) return;

@@ -40,13 +40,14 @@ class FileLedger {
   const std::string& name() const { return own_.id; }
 
   struct Survey {
-    FileVersions files;     // to send, or to compare with their copies, oldest first
-    std::string failure;    // why the list may lack some
-    bool is_final = false;  // no agent of the job is left on this host
+    FileVersions files;          // to send, or to compare with their copies, oldest first
+    std::string failure;         // why the list may lack some
+    bool is_final = false;       // no agent of the job is left on this host
+    bool is_of_the_job = false;  // and not perhaps of an earlier one
   };
   // The last, once the agent is gone, has all the job's files: a write through a mapping may leave
   // no trace but the bytes.
-  Survey survey(std::optional<JobId> job, bool is_last);
+  Survey survey(std::optional<JobId> job, bool is_last, bool wants_all = false);
   void note_copies(const FileVersions& copied);
 
   const std::filesystem::path& directory() const { return directory_; }
@@ -62,8 +63,7 @@ class FileLedger {
     FileTime listed;                // when the last whole listing began
     std::map<std::string, FileVersion> files;
     std::set<std::string> unreadable;  // as the run began
-    std::string receiver;              // of the copies, as in Order
-    POLDER_FIELDS(id, run, run_began, job, awaits_job, at_work, listed, files, unreadable, receiver)
+    POLDER_FIELDS(id, run, run_began, job, awaits_job, at_work, listed, files, unreadable)
   };
   // It may be large and seldom changes, so it has a file of its own.
   struct Foreign {
@@ -82,7 +82,6 @@ class FileLedger {
   bool is_closed_input(const std::string& name) const;
   void begin_run();
   void learn_job(JobId job);
-  void learn_receiver();
   bool stays_foreign(const ListedFile& file) const;
   const FileVersion& note_own(const ListedFile& file);
 

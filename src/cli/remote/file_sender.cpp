@@ -4,8 +4,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <fstream>
 
+#include "cli/remote/block_reader.hpp"
 #include "cli/remote/collect.hpp"
 
 namespace polder::remote {
@@ -14,8 +14,6 @@ namespace {
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
-constexpr std::size_t kBlockBytes = std::size_t{16} << 10;
-constexpr std::size_t kMaxPartBytes = 16 * kBlockBytes;
 constexpr std::size_t kLeastWeight = 4096;
 
 // Lines and reports queue behind the parts, so the window shrinks if those take longer than this.
@@ -26,40 +24,7 @@ constexpr std::size_t kMaxWindowBytes = 4 * kMaxPartBytes;
 constexpr Duration kTurnLookGap = 2ms;
 constexpr Duration kTurnPatience = 3s;  // for a receipt, since the connection may have died
 constexpr unsigned kTriesInLastRound = 3;
-
-// Reads the start of a file, and digests it.
-class Reader {
- public:
-  Reader(const fs::path& path, std::uint64_t size) : file_(path, std::ios::binary), left_(size) {}
-
-  // Whole blocks, so that the digest is the same however it is read.
-  std::string read(std::size_t most_bytes) {
-    std::string bytes(std::min(left_, most_bytes / kBlockBytes * kBlockBytes), '\0');
-    bytes.resize(file_.read(bytes.data(), std::ssize(bytes)).gcount());
-    left_ -= bytes.size();
-    for (std::size_t at = 0; at < bytes.size(); at += kBlockBytes) {
-      const std::span block(std::string_view(bytes).substr(at, kBlockBytes));
-      const std::array both{digest_, digest_of(std::as_bytes(block))};
-      digest_ = digest_of(std::as_bytes(std::span(both)));
-    }
-    return bytes;
-  }
-
-  bool has_failed() const { return !file_; }
-  bool is_done() const { return left_ == 0; }
-  const Digest& digest() const { return digest_; }
-
- private:
-  std::ifstream file_;
-  std::uint64_t left_;
-  Digest digest_{};
-};
-
-std::optional<Digest> digest_of_start(const fs::path& path, std::uint64_t size) {
-  Reader reader(path, size);
-  while (!reader.has_failed() && !reader.is_done()) reader.read(kMaxPartBytes);
-  return reader.has_failed() ? std::nullopt : std::optional(reader.digest());
-}
+constexpr std::size_t kMostInInventory = 1000;
 
 // Call it before the file is read.
 bool will_show_changes(const fs::path& path, const FileStamp& stamp) {
@@ -93,6 +58,10 @@ std::set<std::string> previews_beside(const fs::path& path) {
   return endings;
 }
 
+SentFile sent_file_of(const std::string& name, const FileVersion& version) {
+  return {name, version.stamp, version.written, version.copy.value().digest};
+}
+
 }  // namespace
 
 void FileSender::take_turn() {
@@ -107,14 +76,19 @@ void FileSender::take_turn() {
 
 std::string FileSender::run_round(std::optional<JobId> job, bool is_last) {
   take_turn();
-  FileLedger::Survey survey = ledger_.survey(job, is_last);
+  FileLedger::Survey survey = ledger_.survey(job, is_last, !check_);
   failure_ = survey.failure;
-  for (auto& [name, version] : survey.files) due_.push_back({std::move(name), version});
   const auto end_round = [&] {
+    for (const auto& [name, version] : copied_) note_newest(name, version);
     ledger_.note_copies(std::exchange(copied_, {}));
     turn_.reset();
   };
   try {
+    if (survey.is_of_the_job && (is_last || !check_)) check_copies(*job, survey);
+    for (auto& [name, version] : survey.files) {
+      if (is_last || version.is_due() || version.is_touched)
+        due_.push_back({std::move(name), version});
+    }
     send_all(is_last, survey.is_final);
   } catch (...) {
     end_round();
@@ -122,6 +96,39 @@ std::string FileSender::run_round(std::optional<JobId> job, bool is_last) {
   }
   end_round();
   return failure_;
+}
+
+// The launcher's folder may have been lost since a receipt, or replaced by an earlier copy.
+void FileSender::check_copies(JobId job, FileLedger::Survey& survey) {
+  std::set<std::string> lacking;
+  Inventory inventory;
+  const auto ask = [&] {
+    link_.ask(std::exchange(inventory, {}));
+    lacking.merge(next_receipt().lacking);
+  };
+  for (const auto& [name, version] : survey.files) {
+    if (version.copy) inventory.files.push_back(sent_file_of(name, version));
+    if (inventory.files.size() == kMostInInventory) ask();
+  }
+  if (!inventory.files.empty()) ask();
+  if (survey.failure.empty()) check_ = {job};
+  FileVersions lost;
+  for (auto& [name, version] : survey.files) {
+    if (lacking.contains(name)) {
+      version.copy.reset();
+      lost.emplace_back(name, version);
+    }
+    note_newest(name, version);
+  }
+  ledger_.note_copies(lost);
+}
+
+void FileSender::note_newest(const std::string& name, const FileVersion& version) {
+  if (!check_ || !version.copy || (check_->newest && check_->newest->written > version.written) ||
+      is_interim_folder(order_.collect / *fs::path(name).begin())) {
+    return;
+  }
+  check_->newest = sent_file_of(name, version);
 }
 
 // A file that changes as it is read is left for a later round, if there is one. This round is then
@@ -177,7 +184,7 @@ bool FileSender::send(Due due) {
                 .modes = modes_on_the_way(order_.collect, due.name),
                 .links = links_on_the_way(order_.collect, due.name)};
   due.version.is_touched = !will_show_changes(path, *first);
-  for (Reader reader(path, first->size); !part.is_last; part.offset += part.bytes.size()) {
+  for (BlockReader reader(path, first->size); !part.is_last; part.offset += part.bytes.size()) {
     part.bytes = reader.read(std::clamp(window_bytes_ / 4, kBlockBytes, kMaxPartBytes));
     const FileStamp now = stamp_of(path).value_or(FileStamp());
     const bool is_untouched = now.is_untouched_since(*first);
@@ -207,9 +214,14 @@ void FileSender::send_part(FilePart part, std::optional<Due> completes) {
   while (unanswered_weight_ >= std::max(window_bytes_, kLeastWindowBytes)) await_receipt();
 }
 
-void FileSender::await_receipt() {
+PartReceipt FileSender::next_receipt() {
   std::optional<PartReceipt> receipt;
   while (!(receipt = link_.receive(kTurnPatience))) turn_.reset();
+  return *receipt;
+}
+
+void FileSender::await_receipt() {
+  const PartReceipt receipt = next_receipt();
   Unanswered part = std::move(unanswered_.front());
   unanswered_.pop_front();
   unanswered_weight_ -= part.weight;
@@ -217,10 +229,10 @@ void FileSender::await_receipt() {
                       ? window_bytes_ / 2
                       : std::min(window_bytes_ + part.weight, kMaxWindowBytes);
 
-  if (!receipt->failure.empty()) return fail(receipt->failure);
+  if (!receipt.failure.empty()) return fail(receipt.failure);
   if (!part.completes) return;
   Due& due = *part.completes;
-  if (receipt->may_be_the_original && !is_shared(due.name)) {
+  if (receipt.may_be_the_original && !is_shared(due.name)) {
     if (std::exchange(due.is_apart, true))
       return fail("cannot tell " + due.name + " from its copy");
     due.version.copy.reset();

@@ -14,6 +14,7 @@ class FileSender {
     std::function<void(FilePart)> send;
     // The next, if it comes within that time. Throws to end the round.
     std::function<std::optional<PartReceipt>(Duration)> receive;
+    std::function<void(Inventory)> ask;
   };
 
   FileSender(const Order& order, Link link)
@@ -24,6 +25,9 @@ class FileSender {
 
   // Blocks until each file has been answered. Returns why some file is left behind, or nothing.
   std::string run_round(std::optional<JobId> job, bool is_last);
+
+  // The first round that knows the job makes one, and so does the last.
+  const std::optional<Check>& check() const { return check_; }
 
  private:
   struct Due {
@@ -39,10 +43,13 @@ class FileSender {
   };
 
   void take_turn();
+  void check_copies(JobId job, FileLedger::Survey& survey);
+  void note_newest(const std::string& name, const FileVersion& version);
   void send_all(bool is_last, bool is_final);
   bool needs_sending(Due& due);
   bool send(Due due);
   void send_part(FilePart part, std::optional<Due> completes);
+  PartReceipt next_receipt();
   void await_receipt();
   bool is_shared(const std::string& name) const;
   void fail(const std::string& reason);
@@ -51,6 +58,7 @@ class FileSender {
   Link link_;
   FileLedger ledger_;
   std::size_t window_bytes_ = 0;  // that may be unanswered
+  std::optional<Check> check_;
 
   // Of the round under way.
   std::optional<DirectoryLock> turn_;  // spares the relays of a host from sending a file twice

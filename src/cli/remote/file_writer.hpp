@@ -12,13 +12,16 @@ namespace polder::remote {
 
 class FileWriter {
  public:
-  FileWriter(const Order& order, const std::filesystem::path& notes) : receiver_(order, notes) {}
+  FileWriter(const Order& order, const std::filesystem::path& notes,
+             const std::filesystem::path& job)
+      : receiver_(order, notes, job) {}
 
   void renew_marker() {
     thread_.add([this] { receiver_.renew_marker(); });
   }
 
-  void add(const FilePart& part) {
+  // A FilePart or an Inventory.
+  void add(const auto& part) {
     auto task = std::make_shared<std::packaged_task<PartReceipt()>>(
         [this, part] { return receiver_.receive(part); });
     receipts_.push_back(task->get_future());

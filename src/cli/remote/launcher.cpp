@@ -13,6 +13,7 @@
 #include "cli/remote/collect.hpp"
 #include "cli/remote/debts.hpp"
 #include "cli/remote/line_owner.hpp"
+#include "cli/remote/roster_book.hpp"
 #include "cli/status/history.hpp"
 #include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
@@ -53,7 +54,10 @@ class RemoteRun {
       : options_(options),
         settings_(settings),
         fleet_(fleet),
-        assignments_(options, settings, fleet) {}
+        assignments_(options, settings, fleet) {
+    if (!options.collect.empty())
+      rosters_.emplace(options.directory, options.collect, assignments_.run());
+  }
 
   Ending run();
 
@@ -77,6 +81,7 @@ class RemoteRun {
   const Settings& settings_;
   Fleet& fleet_;
   remote::Assignments assignments_;
+  std::optional<remote::RosterBook> rosters_;
   std::vector<RemoteMachine> machines_;  // by agent slot
   Time heard_ = Time::clock::now();      // from a machine with a seat
   bool is_closing_ = false;              // the stand-ins have been told to kill their agents
@@ -101,6 +106,7 @@ JobStatus RemoteRun::look(Duration patience) {
   note_saves(job);
   review_debts(job);
   mention_held_lines(job);
+  if (rosters_) rosters_->copy_news_to(options_.archive);
   return job;
 }
 
@@ -335,7 +341,9 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
   }
   if (options_.collect.empty()) return ending;
   const remote::Debts debts(options_.directory);
-  if (const std::set<std::string> lost = debts.hosts(); !lost.empty()) {
+  std::set<std::string> lost = debts.hosts();
+  lost.merge(rosters_.value().hosts_in_doubt());
+  if (!lost.empty()) {
     return {Outcome::kFailed,
             fmt::format("the program finished, but some of its results may still be in {} on {}. "
                         "The same command fetches them from a host that is back. To do without "
@@ -353,6 +361,7 @@ Ending RemoteRun::run() {
   }
   for (JobStatus job;; job = look(kLookGap)) {
     if (const std::optional<Ending> found = find_ending(job)) {
+      if (rosters_ && found->outcome == Outcome::kFinished) rosters_->note_finish();
       job = let_agents_exit();
       return check_results(job.ending.value_or(*found), job);
     }

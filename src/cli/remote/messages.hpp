@@ -13,6 +13,7 @@
 #include "agent/output/report.hpp"
 #include "agent/output/reporter.hpp"
 #include "agent/output/result_delivery.hpp"
+#include "cli/remote/roster.hpp"
 #include "cli/remote/survey.hpp"
 
 namespace polder::remote {
@@ -37,8 +38,6 @@ struct Order {
   std::uint64_t workers_on_host = 0;
   std::string collect;           // empty for nothing
   std::string marker;            // a file in `collect`: a host that sees it shares that folder
-  std::string receiver;          // tells the launcher's `collect` from an earlier one of that name
-  std::string former_directory;  // an earlier --dir of the job, if it may have had another
   std::optional<JobId> new_job;  // that --start-over begins
   std::optional<JobId> job;      // these four as in Claimant
   std::vector<JobId> discarded;
@@ -47,11 +46,15 @@ struct Order {
   Circumstances circumstances;
   bool only_surveys = false;  // the relay answers with a Survey, and ends
 
+  // The job that the run may go on with, and each --dir that it may have had.
+  JobId former_job{};
+  std::set<std::string> former_directories;
+
   // After a broken connection: the agent's folder, and how much of each stream has arrived.
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
   POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file,
-                key, run, workers_on_host, collect, marker, receiver, former_directory, new_job,
+                key, run, workers_on_host, collect, marker, former_job, former_directories, new_job,
                 job, discarded, command, former_owner, circumstances, only_surveys, disk, offsets)
 };
 
@@ -71,13 +74,14 @@ struct Delivery {
   POLDER_FIELDS(handled, printed_bytes, error)
 };
 
-// To the relay, for each FilePart and Collected in turn. After a last part, the file is safe under
-// its name.
+// To the relay, for each FilePart, Inventory and Collected in turn. After a last part, the file is
+// safe under its name.
 struct PartReceipt {
   std::string failure;  // empty for none
   // Nothing was written, as the file there has the same inode number. It has a mark beside it now.
   bool may_be_the_original = false;
-  POLDER_FIELDS(failure, may_be_the_original)
+  std::set<std::string> lacking;  // of an Inventory
+  POLDER_FIELDS(failure, may_be_the_original, lacking)
 };
 
 // To the relay, for Ended.
@@ -85,13 +89,14 @@ struct Farewell {
   POLDER_NO_FIELDS
 };
 
-using Request = std::variant<Signal, Delivery, PartReceipt, Farewell>;
+using Request = std::variant<Signal, Delivery, PartReceipt, Farewell, HostRoster>;
 
 // From the relay, before the agent starts, so that none can run unknown to its stand-in.
 struct Placed {
   std::string disk;
   std::string ledger;  // of its collected files. Empty if it has none, or shares the folder
-  POLDER_FIELDS(disk, ledger)
+  std::optional<HostRoster> roster;  // of the last job that the host had
+  POLDER_FIELDS(disk, ledger, roster)
 };
 
 struct Lines {
@@ -125,7 +130,8 @@ struct Collected {
   std::string ledger;                // which after a broken connection may not be the one in Placed
   std::optional<MachineId> at_work;  // then. None if the agent had ended
   ResultsRequest request;            // the agent's last before then
-  POLDER_FIELDS(ledger, at_work, request)
+  std::optional<Check> check;
+  POLDER_FIELDS(ledger, at_work, request, check)
 };
 
 // An AgentReport, as its file holds it.
@@ -141,6 +147,6 @@ struct Ended {
   POLDER_FIELDS(complaint, left_behind)
 };
 
-using News = std::variant<Placed, Lines, FilePart, Collected, Report, Ended>;
+using News = std::variant<Placed, Lines, FilePart, Collected, Report, Ended, Inventory>;
 
 }  // namespace polder::remote

@@ -57,6 +57,7 @@ class Relay {
   void take(const Signal& signal);
   void take(const Delivery& delivery);
   void take(const PartReceipt& receipt) { files_.value().take(receipt); }
+  void take(const HostRoster& roster);
   void take(const Farewell&) { is_dismissed_ = true; }
   void kill_if_due() const;
   bool is_backed_up(Stream stream) const;
@@ -65,6 +66,7 @@ class Relay {
   void pass_on_end_of_lines();
   void pass_on_report();
   Duration pass_on_files();
+  std::optional<JobId> job_found_finished() const;
   std::string pass_on_last_files();
   void pass_on_the_rest();
   bool is_unheard() const { return Time::clock::now() > heard_.load() + kOrphanSilence; }
@@ -80,6 +82,7 @@ class Relay {
   std::optional<ReceiptFile> receipts_;
   Delivery delivery_;
   std::optional<FileCourier> files_;
+  std::optional<HostRoster> roster_;
   std::string report_;
   bool has_started_ = false;  // the agent's run
   bool is_dismissed_ = false;
@@ -142,7 +145,7 @@ void Relay::start_agent() {
   command.insert(command.end(), order_.flags.begin(), order_.flags.end());
   command.emplace_back("--");
   command.insert(command.end(), order_.program.begin(), order_.program.end());
-  wire_.send(News(Placed{disk_, ledger}));
+  wire_.send(News(Placed{disk_, ledger, read_roster(order_)}));
   pass_on_end_of_lines();
   agent_ = detach(command, {.output = streams[index(Stream::kOutput)].get(),
                             .error = streams[index(Stream::kMessages)].get()});
@@ -197,6 +200,11 @@ void Relay::take(const Delivery& delivery) {
   if (receipts_)
     receipts_->write({delivery.printed_bytes, delivery.error, Time::clock::now(),
                       delivery.handled.at(index(Stream::kMessages))});
+}
+
+void Relay::take(const HostRoster& roster) {
+  roster_ = roster;
+  keep_roster(order_, roster);
 }
 
 bool Relay::is_backed_up(Stream stream) const {
@@ -262,6 +270,7 @@ void Relay::pass_on_report() {
     note_circumstances(disk_, order_.circumstances);
     // The key was written as the agent was started, perhaps by another relay.
     note_arrival(order_, *job, stamp_of(disk_ / kKeyFile).value_or(FileStamp()).modified);
+    if (roster_) keep_roster(order_, *roster_);
   }
   wire_.send(News(Report{report_}));
   if (job && files_) files_->note_agent(*job, parsed->member.id);
@@ -276,9 +285,20 @@ Duration Relay::pass_on_files() {
   return 0ms;
 }
 
+// No report names a job that had already finished. This host may last have had an earlier one.
+std::optional<JobId> Relay::job_found_finished() const {
+  const std::optional<Stay> stay = read_stay(order_);
+  if (has_started_ || !roster_ || !stay || stay->job != roster_->job) return std::nullopt;
+  const std::optional<Ending> ending = read_report(disk_).value_or(AgentReport()).ending;
+  const bool is_finished =
+      roster_->is_finished || (ending && ending->outcome == Outcome::kFinished);
+  return is_finished ? std::optional(stay->job) : std::nullopt;
+}
+
 // Returns why some file has no receipt.
 std::string Relay::pass_on_last_files() {
   if (!files_) return "";
+  if (const std::optional<JobId> job = job_found_finished()) files_->note_agent(*job, {});
   files_->note_end_of_agent();
   for (Time sign_due; !wire_.is_closed(); heed_requests(pass_on_files())) {
     if (const std::optional<std::string> failure = files_->outcome()) return *failure;

@@ -15,6 +15,7 @@
 #include "cli/remote/file_writer.hpp"
 #include "cli/remote/late_lines.hpp"
 #include "cli/remote/line_owner.hpp"
+#include "cli/remote/roster_book.hpp"
 #include "cli/remote/stream_writer.hpp"
 #include "cli/terminal.hpp"
 #include "os/files/files.hpp"
@@ -83,6 +84,7 @@ class StandIn {
   void take(const Placed& placed);
   void take(const Lines& lines);
   void take(const FilePart& part) { files_.value().add(part); }
+  void take(const Inventory& inventory) { files_.value().add(inventory); }
   void take(const Collected& collected);
   void take(const Report& report);
   void take(const Ended& ended);
@@ -92,6 +94,8 @@ class StandIn {
   Assignment assignment_;
   Descriptor bookmark_;
   std::optional<FileWriter> files_;
+  std::optional<RosterBook> rosters_;
+  bool has_joined_ = false;  // the roster
   std::string ledger_ = read_bookmark(directory_).ledger;
   MachineId machine_{};       // in the last report
   ResultsRequest delivered_;  // the last
@@ -131,7 +135,9 @@ StandIn::StandIn(const fs::path& directory)
                   "cannot write in " + directory.string())) {
   fs::remove(directory / kAssignmentFile);
   const Order& order = assignment_.order;
-  if (!order.collect.empty()) files_.emplace(order, directory / kLitterFile);
+  if (order.collect.empty()) return;
+  files_.emplace(order, directory / kLitterFile, job_);
+  rosters_.emplace(job_, order.collect, order.run);
 }
 
 // If the disk refuses, a successor repeats lines and loses none.
@@ -146,7 +152,9 @@ void StandIn::keep_bookmark() const {
 void StandIn::take(const Placed& placed) {
   assignment_.order.disk = placed.disk;
   ledger_ = placed.ledger;
+  if (rosters_) rosters_->hear(placed, assignment_.host);
   if (ledger_.empty()) {
+    note_shared_folder(job_);
     assignment_.order.collect.clear();
   } else {
     files_.value().renew_marker();
@@ -244,6 +252,7 @@ void StandIn::report_delivery(Wire& wire) {
 
 void StandIn::send_receipts(Wire& wire) {
   if (!files_) return;
+  if (const std::optional<HostRoster> roster = rosters_.value().news()) wire.send(Request(*roster));
   while (const std::optional<PartReceipt> receipt = files_->next_receipt()) {
     if (!receipt->failure.empty() && !std::exchange(has_warned_, true))
       terminal().say(receipt->failure);
@@ -258,12 +267,15 @@ void StandIn::take(const Collected& collected) {
   debts.settle(collected.ledger, assignment_.order, at_work);
   debts.note_delivery(collected.ledger, collected.request);
   if (collected.ledger == ledger_) delivered_ = collected.request;
+  rosters_.value().note_check(collected);
   files_.value().add_empty_receipt();
 }
 
 void StandIn::note_debt(const AgentReport& report) {
   const Status& status = report.status;
   machine_ = report.member.id;
+  if (rosters_ && status.job && !std::exchange(has_joined_, true))
+    rosters_->join(*status.job, ledger_, assignment_.host);
   if (ledger_.empty() || !status.pod) return;
   Debts(job_).add({.ledger = ledger_,
                    .machine = machine_,
@@ -320,6 +332,7 @@ void StandIn::call() {
   Wire& wire = *call.wire;
   wire.send(assignment_.order);
   if (files_) files_->forget_receipts();  // they were for the last relay
+  if (rosters_) rosters_->forget_news();
   const Time began = Time::clock::now();
   const Duration last_patience = signals().kill ? kLoginTime : kLastSilence;
   std::optional<Time> killed;

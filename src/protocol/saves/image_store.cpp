@@ -145,6 +145,9 @@ void ImageStore::seek(const Item& item, const Orders::Standing& orders, bool is_
   search.renewed = context_.now;
   if (files_.is_synced(item)) {
     read(item);
+    // The disk may hang, and until the image is here no former member can return as a spare.
+    if (is_stranded(context_, context_.roster->view(*pod_)) && !copier_.is_receiving(item))
+      search.ask(context_, item, orders);
   } else if (files_.is_archived(item)) {
     if (!waits_its_turn(item, search)) files_.read(item, false);
   } else if (!copier_.is_receiving(item) && !waits_its_turn(item, search) &&

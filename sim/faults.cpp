@@ -10,20 +10,33 @@ using enum FaultKind;
 void Faults::on_run() {
   ++run_;
   lost_one_at_start_ = all_return_ = false;
+  swapped_out_.clear();
 }
 
 void Faults::on_effect(Agent& agent, Effect& effect) {
   const auto* exit = std::get_if<effect::Exit>(&effect);
   if (exit && (!exit->ending || exit->ending->outcome == Outcome::kUnknown)) respawn(agent.host());
+  const auto* note = std::get_if<effect::Note>(&effect);
+  if (note && scenario_.within_promise && note->text.starts_with("most of the job's voters"))
+    return_swapped_out();
+}
+
+// A real one always returns as a spare, with its vote. Here it may stay away until that is missed.
+void Faults::return_swapped_out() {
+  for (Agent* agent : std::exchange(swapped_out_, {})) {
+    if (!crashed_.contains(agent)) boot_spare(agent->host(), {});
+  }
 }
 
 // Few planned faults would meet the moment at which a swap has left copies outside the pod.
 void Faults::on_commit(const StoreEntry& entry) {
   if (!keys::is_view(entry.key)) return;
   const Pod pod = keys::pod_in(entry.key);
-  if (ledger_.view(pod).swap.reason.empty() || world_.random.percent(50)) return;
+  if (ledger_.view(pod).swap.reason.empty()) return;
+  swapped_out_.push_back(&world_.agent(ledger_.view(pod).leaving->id));
+  if (world_.random.percent(50)) return;
   Agents agents = ledger_.members(pod);
-  agents.push_back(&world_.agent(ledger_.view(pod).leaving->id));
+  agents.push_back(swapped_out_.back());
   Agent* victim = world_.random.pick(agents);
   victim->after(world_.random.skewed(500ms, 4), [=, this] { inflict(kCrash, *victim); });
 }

@@ -48,12 +48,14 @@ class Faults : public Observer {
   void break_link(Agent& victim);
   void respawn(Host& host);
   void rescue();
+  void return_swapped_out();
   void boot_spare(Host& host, Duration delay);
 
   World& world_;
   Ledger& ledger_;
   const Scenario& scenario_;
   std::set<const Agent*> crashed_;
+  Agents swapped_out_;  // for being slow
   std::uint64_t run_ = 0;
   bool lost_one_at_start_ = false;
   bool all_return_ = false;  // as spares, since a pod may be left on one machine

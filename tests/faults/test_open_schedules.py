@@ -6,11 +6,9 @@ from local_cluster import program, run
 
 SEEDS = [9550, 20032441, 20044601, 20035261, 20051535, 30000869, 30025685, 30055908, 30090053]
 SEEDS += [30137175, 30165561, 30191743, 30265670, 40048464, 40144309, 50009649]
-OPEN = pytest.mark.xfail(
-    strict=True, reason="stranded-pod-with-a-hung-disk-keeps-its-spares-waiting"
-)
+SEEDS += [60043973, 61006698]
 
 
-@pytest.mark.parametrize("seed", [*SEEDS, pytest.param(61006698, marks=OPEN)])
+@pytest.mark.parametrize("seed", SEEDS)
 def test_a_schedule_keeps_the_rules_of_saves(seed):
     assert run(program("polder-sim"), "--seed", seed, "--jobs", 1).status == 0

@@ -74,6 +74,35 @@ def test_a_resume_prints_again_only_if_it_may_differ(
     assert ("replace any that were printed" in result.stderr) == (len(expected) > 30)
 
 
+def test_a_resume_takes_no_save_that_a_run_elsewhere_has_replaced(start_job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    options = "--shape 2x3 --local 6 --save-every job=20 --save-every pod=1 --archive archive"
+
+    def start(rain, flag="", **where):
+        text = GAUGE.replace("RAIN", f"{rain}\n        for _ in step.pod.supersteps(1): pass")
+        command = script(tmp_path, text.replace("== 35", "== 25") if rain else text)
+        return start_job(f"{options} {flag}", *command, env=PYTHON_ENV, **where)
+
+    (tmp_path / "gate").touch()
+    first = start(1, "--cut-off-after 3 --no-respawn", directory=tmp_path / "here")
+    first.wait_for(lambda status: status["saved"] == 20 and "24 1" in first.stdout)
+    one, another, _ = [m for m in first.status()["machines"] if m["pod"] == 1]
+    first.signal_machine(one)
+    first.wait_for(lambda now: now["pods"][1]["rollbacks"] and now["pods"][1]["protected"])
+    first.signal_machine(another)
+    assert first.finish().status == 75 and list(first.directory.glob("m*/saves/*-superstep-24-*"))
+
+    second = start(0, "--accept-changed-program", directory=tmp_path / "there")
+    wait_until(lambda: "34 0" in second.stdout, "the gate")
+    interrupt_twice(second)
+    (tmp_path / "gate").unlink()
+
+    last = start(0, directory=first.directory).finish()
+    expected = [f"{number} 0" for number in range(20, 60)] + ["total 20"]
+    lines = (second.stdout + last.stdout).splitlines()  # the last few may have been on their way
+    assert last.status == 0 and list(dict.fromkeys(lines)) == expected
+
+
 def test_a_take_over_that_made_no_save_repeats_no_line(start_job, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     command = program("heir"), "gate"

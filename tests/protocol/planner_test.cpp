@@ -276,6 +276,71 @@ TEST_F(Planner, RunsNoFinishedJobAgainForADiskOnWhichAnotherProgramHasFinished) 
   EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kFinished);
 }
 
+// Between two runs on these disks come others on blank ones, which leave only the archive's record.
+class RunsElsewhere : public Planner {
+ protected:
+  RunsElsewhere() {
+    save_job_at(10);
+    for (Volunteer& disk : volunteers) {
+      for (SaveFile& file : disk.files) archive().files.push_back(file);
+    }
+    archive().record = volunteers[0].record;
+    archive().record->ids = archive().record->voters.all();
+    halt_at(Pod{0}, 18, 18);
+    halt_at(Pod{1}, 18, 18);
+  }
+  ArchiveOffer& archive() { return volunteers[0].archived; }
+  void record(const Plan& plan) {
+    archive().record->run = plan.run;
+    archive().record->starts = plan.starts;
+    archive().record->printed = Round{100};
+  }
+  void run_elsewhere(bool accepts_a_change) {
+    const std::vector<Volunteer> disks = volunteers;
+    wipe({0, 1, 2, 3, 4, 5});
+    settings.accept_changed_program = accepts_a_change;
+    const Plan plan = std::get<Plan>(draw());
+    settings.accept_changed_program = false;
+    volunteers = disks;
+    record(plan);
+  }
+  Superstep start() const { return std::get<Plan>(draw()).superstep; }
+};
+
+TEST_F(RunsElsewhere, LeaveAHaltsSavesIfTheyCannotDiffer) {
+  run_elsewhere(false);
+  EXPECT_EQ(start(), Superstep{18});
+}
+
+TEST_F(RunsElsewhere, VoidThemOnceTheyObserve) {
+  run_elsewhere(false);
+  archive().record->may_differ = true;
+  EXPECT_EQ(start(), Superstep{10});
+}
+
+TEST_F(RunsElsewhere, VoidThemAfterAChangeHoweverManyFollow) {
+  run_elsewhere(true);
+  for (int runs = 0; runs < 40; ++runs) run_elsewhere(false);
+  EXPECT_EQ(start(), Superstep{10});
+}
+
+TEST_F(RunsElsewhere, LeaveTheSavesThatTheyBeganWith) {
+  archive().record->may_differ = true;
+  record(std::get<Plan>(draw()));
+  EXPECT_EQ(start(), Superstep{18});
+  halt_at(Pod{0}, 25, 25);
+  halt_at(Pod{1}, 25, 25);
+  EXPECT_EQ(start(), Superstep{18});
+}
+
+TEST_F(RunsElsewhere, LetNoResumeGoBehindANamedSaveUnasked) {
+  save_job_at(20);
+  run_elsewhere(true);
+  EXPECT_THAT(refusal(), HasSubstr("went on without the job save at superstep 20"));
+  settings.accept_older_save = true;
+  EXPECT_EQ(start(), Superstep{10});
+}
+
 TEST_F(Planner, NeedsAMajorityOfTheLastRun) {
   save_job_at(10);
   wipe({0, 2, 4});

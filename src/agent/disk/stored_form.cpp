@@ -17,10 +17,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Save, point, position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SaveFile, job, seat, seat_count, save, run, floors,
                                                 can_replay)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Voters, edition, present, former, domains)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunStart, run, superstep, may_differ,
+                                                resumes_a_halt, origin_run, passed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, job, run, fingerprint, seats, job_save,
                                                 printed, finished, seat_count, first_seat_count,
                                                 voters, ids, retired, went_back_in, saved_with,
-                                                observes, may_differ, printed_bytes)
+                                                observes, may_differ, printed_bytes, starts)
 
 namespace {
 

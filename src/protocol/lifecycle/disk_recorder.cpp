@@ -33,7 +33,8 @@ DiskRecord DiskRecorder::draft() const {
                    .went_back_in = plan.went_back_in,
                    .observes = decisions.observes,
                    .may_differ = decisions.may_differ,
-                   .printed_bytes = decisions.printed_bytes};
+                   .printed_bytes = decisions.printed_bytes,
+                   .starts = plan.starts};
   if (is_of_this_job()) {
     draft.ids = record_->ids;
     // A machine that returns to its run has yet to hear of what it once knew.

@@ -109,6 +109,17 @@ class Search {
   std::vector<Candidates> pods_;
 };
 
+// Whether a later run went on without this save, and may have printed what contradicts it.
+bool is_void(const SaveFile& file, const DiskRecord& record) {
+  return std::ranges::any_of(record.starts, [&](const RunStart& start) {
+    if (!(start.may_differ || record.may_differ) || run_number(file.run) >= run_number(start.run))
+      return false;
+    if (is_line(file.save)) return job_superstep(file.save) > start.superstep;
+    return !start.resumes_a_halt || file.run != start.origin_run ||
+           file.save.position[kJobLevel].passed > start.passed;
+  });
+}
+
 }  // namespace
 
 bool is_bare_line(const SaveFile& file) {
@@ -139,6 +150,7 @@ Origins find_origins(const std::vector<Volunteer>& disks, const DiskRecord& reco
     for (const SaveFile& file : files) {
       if (is_bare_line(file) && with_logs.contains(name_of(file))) continue;
       if (file.job != record.job || (usable == Usable::kOnlyLines && !is_line(file.save))) continue;
+      if (is_void(file, record)) continue;
       const bool keeps_seats = file.seat_count == seat_count;
       runs.try_emplace({file.run, keeps_seats, file.seat_count}, shape, file.seat_count,
                        keeps_seats)

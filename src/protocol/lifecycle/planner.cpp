@@ -19,6 +19,7 @@ namespace {
 constexpr Duration kStragglers = 3s;
 
 constexpr std::size_t kMostNamedSeats = 8;
+constexpr std::size_t kMostStarts = 16;
 
 Ending refusal(std::string reason) { return {Outcome::kRefused, std::move(reason)}; }
 
@@ -95,6 +96,16 @@ Ending refuse_to_go_back(const Settings& settings, const DiskRecord& last,
         "program and inputs. Resume like that and then stop the job, or {}",
         index(last.job_save), last.seat_count, way_back));
   }
+  DiskRecord unaware = last;
+  unaware.starts.clear();
+  if (newest_whole(settings, unaware, disks, Usable::kOnlyLines).superstep() == last.job_save) {
+    return shortage(
+        settings,
+        fmt::format("a later run went on without the job save at superstep {}, and its lines may "
+                    "contradict that save. Nothing was deleted. To resume from the save, leave out "
+                    "that run's disks and archive. To keep to its lines, {}",
+                    index(last.job_save), way_back));
+  }
   const auto unread =
       std::ranges::find_if(disks, [](const Volunteer& disk) { return !disk.unread_file.empty(); });
   return shortage(
@@ -130,6 +141,21 @@ void start_from(Origins origins, const DiskRecord& last, Plan& plan) {
   for (const Save& origin : plan.origins) {
     if (is_line(origin)) plan.printed = std::max(plan.printed, origin.position[kJobLevel].passed);
   }
+}
+
+// Disks that take no part in this run keep the saves that it goes on without.
+void note_start(const DiskRecord& last, bool may_differ, Plan& plan) {
+  RunStart start{plan.run, plan.superstep, may_differ, plan.resumes_a_halt, plan.origin_run};
+  for (const Save& origin : plan.origins)
+    start.passed = std::max(start.passed, origin.position[kJobLevel].passed);
+  plan.starts = last.starts;
+  // Tries from one save take one place.
+  std::erase_if(plan.starts, [&](RunStart earlier) {
+    earlier.run = start.run;
+    return earlier == start;
+  });
+  if (plan.starts.size() >= kMostStarts) plan.starts.erase(plan.starts.begin());
+  plan.starts.push_back(start);
 }
 
 Plan plan_a_new_job(const Settings& settings, const Past& past,
@@ -250,11 +276,12 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
   const bool had_other_inputs = is_outdated(last.job, disks) && origins.run != last.run;
   // A stencil takes two more supersteps on another number of machines.
   const bool moves_cells = last.observes && last.seat_count != plan.first_seat_count;
-  mark_printed(last.printed, is_changed || had_other_inputs || last.may_differ || moves_cells,
-               origins, plan);
+  const bool may_differ = is_changed || had_other_inputs || last.may_differ || moves_cells;
+  mark_printed(last.printed, may_differ, origins, plan);
   plan.voters = last.voters;
   plan.went_back_in = goes_back ? plan.run : last.went_back_in;
   start_from(std::move(origins), last, plan);
+  note_start(last, may_differ, plan);
   return std::nullopt;
 }
 

@@ -68,6 +68,21 @@ struct SaveFile {
   POLDER_FIELDS(job, seat, save, run, floors, can_replay, seat_count)
 };
 
+// Where a resume began. If it differs from the runs before it, its lines have replaced theirs from
+// there on, and so their later saves are void.
+struct RunStart {
+  std::uint64_t run = 0;
+  Superstep superstep{};
+  bool may_differ = false;  // as far as its plan could tell
+  // If it took a halt's saves: their run, and the last job round that any of them had passed.
+  bool resumes_a_halt = false;
+  std::uint64_t origin_run = 0;
+  Round passed{};
+
+  bool operator==(const RunStart&) const = default;
+  POLDER_FIELDS(run, superstep, may_differ, resumes_a_halt, origin_run, passed)
+};
+
 // What a disk knows of the last run that it took part in.
 struct DiskRecord {
   JobId job{};
@@ -89,11 +104,12 @@ struct DiskRecord {
   bool observes = false;   // these two as in JobDecisions
   bool may_differ = false;
   std::uint64_t printed_bytes = 0;  // that run has counted at least so many as printed
+  std::vector<RunStart> starts;     // of the job's last few resumes, up to that run
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
                 first_seat_count, voters, ids, retired, went_back_in, saved_with, observes,
-                may_differ, printed_bytes)
+                may_differ, printed_bytes, starts)
 };
 
 // What a founder has found in the archive, whose files every machine can read.
@@ -177,9 +193,10 @@ struct Plan {
   Voters voters;
   Heirs heirs;                          // among the volunteers
   std::set<MachineId> archived_voters;  // whose votes the archive casts
-  std::vector<JobId> retired;           // these three as in the record
+  std::vector<JobId> retired;           // these four as in the record
   std::uint64_t went_back_in = 0;
   Fingerprint saved_with;
+  std::vector<RunStart> starts;
   bool starts_over = false;
   bool is_archived = false;  // the archive has files of the origins
   // Some origin is a pod's own save. No archive holds that, and no changed program or other number
@@ -189,7 +206,7 @@ struct Plan {
   POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep, job_save,
                 origin_run, former_seat_count, machines, first_seat_count, voters, retired,
                 went_back_in, saved_with, starts_over, is_archived, resumes_a_halt, observers,
-                prints_again, heirs, archived_voters)
+                prints_again, heirs, archived_voters, starts)
 };
 
 // The same for one pod that the plan in the store does not cover.

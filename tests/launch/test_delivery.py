@@ -384,7 +384,13 @@ def test_an_upgrade_from_the_first_release_repeats_no_line(lab, launch, ticker):
     printed = first.finish().stdout.split()
     for host in "abc":  # that release had none of these
         lab.run(host, "sh", "-ec", "cd job/disk0; rm output-o* receipt")
-    assert printed + ticker.finish(launch()) == ticker.LINES
+        (lab.disk(host) / "job/disk0/unread-output").write_text("older\n")
+    again = launch()
+    again.wait_for_superstep(len(printed) + 1)
+    aside = [(lab.disk(host) / "job/disk0/unread-output").read_text().split() for host in "abc"]
+    assert printed + ticker.finish(again) == ticker.LINES
+    assert max(aside, key=len) == ["older", *printed]
+    assert "may never have been printed" in again.stderr and "unread-output" in again.stderr
 
 
 def test_kept_lines_keep_their_order_when_the_dir_is_lost(lab, ssh, launch, ticker):

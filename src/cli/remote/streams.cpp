@@ -47,6 +47,24 @@ Descriptor start_afresh(const fs::path& path) {
   return Descriptor(checked(::open(path.c_str(), flags, 0644), "cannot write " + path.string()));
 }
 
+// That release kept no receipts, so nothing tells which of its lines were printed. Returns what to
+// tell the user.
+std::string put_first_releases_lines_aside(const fs::path& disk) {
+  const fs::path output = output_of(disk);
+  if (ReceiptFile::exists_in(disk) || !fs::exists(output) || fs::is_empty(output)) return "";
+  const fs::path refuge = disk / kUnreadOutputFile;
+  if (fs::exists(refuge)) {
+    require(append_lines(refuge, read_file(output)), refuge);
+    fs::remove(output);
+  } else {
+    fs::rename(output, refuge);
+  }
+  return fmt::format(
+      "polder: the lines of an earlier release's last run are in {} on {}. If that run lost its "
+      "launcher, some may never have been printed\n",
+      refuge.string(), host_name());
+}
+
 }  // namespace
 
 std::uint64_t released_bytes(const fs::path& path, std::uint64_t offset) {
@@ -111,9 +129,7 @@ void disown_lines(const fs::path& disk) { write_durably(disk / kCommandFile, "")
 std::vector<Descriptor> begin_streams(const fs::path& disk, const Order& order) {
   const auto path_of = [&](Stream stream) { return disk / kStreamFiles.at(index(stream)); };
   const fs::path output = path_of(Stream::kOutput);
-  // The first release kept no receipts, so nothing tells which of its lines were printed.
-  if (!ReceiptFile::exists_in(disk) && fs::exists(output))
-    fs::rename(output, disk / kUnreadOutputFile);
+  std::string message = put_first_releases_lines_aside(disk);
   const ReceiptFile receipts(disk);
   std::string owed;
   const DiskRecord record = read_record(disk).record.value_or(DiskRecord());
@@ -131,12 +147,11 @@ std::vector<Descriptor> begin_streams(const fs::path& disk, const Order& order) 
     origins.kept.push_back({owed.size(), origin.run, origin.place});
     owed += text;
   }
-  std::string message;
   if (!owed.empty() && is_noted && fs::is_empty(disk / kCommandFile)) {
     const fs::path refuge = disk / kUnreadOutputFile;
     require(append_lines(refuge, std::exchange(owed, "")), refuge);
     origins.kept.clear();
-    message =
+    message +=
         fmt::format("polder: lines of an earlier job that were never printed are in {} on {}\n",
                     refuge.string(), host_name());
   }

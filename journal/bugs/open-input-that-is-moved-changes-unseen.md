@@ -10,6 +10,4 @@
 
 **Cost.** An open input is read once more after it was moved.
 
-**Left.** A file that is edited, moved and closed, all between two checks, still goes unseen.
-
 **Test.** `test_an_open_input_is_followed_to_its_new_name` in `tests/faults/test_unseen_changes.py`.

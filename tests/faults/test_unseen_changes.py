@@ -1,9 +1,12 @@
 """Large inputs go by their content, whatever their time stamps say."""
 
+import contextlib
 import mmap
 import os
 import shutil
 import tempfile
+import time
+from pathlib import Path
 
 import pytest
 
@@ -94,6 +97,46 @@ def test_an_open_input_is_followed_to_its_new_name(model, body, stored):
     model.write("big", "1" * LARGE)
     model.start(body, "big")
     with (model.folder / "big").rename(model.folder / "moved big").open("r+") as file:
+        file.write(stored)
+    model.expect_first_version() if stored == "1" else expect_no_mixed_result(model)
+
+
+def leads_to(descriptor, file):
+    with contextlib.suppress(FileNotFoundError):
+        return descriptor.samefile(file)
+
+
+def test_a_moved_input_may_be_deleted_while_it_is_read_again(model):
+    model.write("big", "1")
+    os.truncate(model.folder / "big", 40 * LARGE)
+    model.start(MAPPED, "big", options="--save-every job=2")
+    agents = [Path(f"/proc/{each['pid']}/fd") for each in model.job.status()["machines"]]
+    moved = (model.folder / "big").rename(model.folder / "moved")
+    deadline = time.monotonic() + 30
+    while not any(leads_to(at, moved) for folder in agents for at in folder.iterdir()):
+        assert time.monotonic() < deadline
+    moved.unlink()
+    model.expect_first_version()
+
+
+ONLY_MAPPED = f"""{MAPPED}
+for number in os.listdir('/proc/self/fd'):
+    if os.path.realpath('/proc/self/fd/' + number).endswith('/big'): os.close(int(number))"""
+NO_DESCRIPTOR = pytest.mark.xfail(
+    strict=True, reason="open-input-that-is-edited-and-unlinked-changes-unseen"
+)
+
+
+@pytest.mark.parametrize(
+    "body, stored",
+    [(MAPPED, "1"), (MAPPED, "2"), pytest.param(ONLY_MAPPED, "2", marks=NO_DESCRIPTOR)],
+    ids=["same", "edited", "edited and only mapped"],
+)
+def test_an_open_input_is_checked_after_it_has_lost_its_name(model, body, stored):
+    model.write("big", "1" * LARGE)
+    model.start(body, "big")
+    with (model.folder / "big").open("r+") as file:
+        (model.folder / "big").unlink()
         file.write(stored)
     model.expect_first_version() if stored == "1" else expect_no_mixed_result(model)
 

@@ -553,7 +553,8 @@ TEST_F(ReadSeries, FindsAUnitThatRunsIntoAnyWordOrNumber) {
   for (const char* label : {"level_ft2", "tideft"}) {
     expect_refusal(std::string("t,") + label + rows, "State the unit", kLevel);
   }
-  for (const char* label : {"inflowm3s", "Bowl 3 m", "flow at depth 3 m", "flows", "releases"}) {
+  for (const char* label : {"flow_cms2", "LPS3_m3s", "inflowm3s", "Bowl 3 m", "flow at depth 3 m",
+                            "flows", "releases"}) {
     expect_hour(std::string("t,") + label + rows, 2);
   }
   for (const char* label : {"rain MMS", "rain_ind", "rainfall", "rainmmh"}) {

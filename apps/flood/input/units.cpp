@@ -160,7 +160,7 @@ std::vector<std::string> words_of(std::string_view text) {
           R"((mm|cm|in|inch|inches)(p?(h|hr|hour|min|day))?)\b)",
           "$1 $2"),
       respelling(R"(([a-z]{2})cfs(?![a-z]))", "$1 cfs"),
-      respelling(R"((cfs|\b(?:cms|lps|mgd|gpm|mm[hd]))(?=\d))", "$1 "),
+      respelling(R"((cfs| (?:lps|mgd|gpm|mmd))(?=\d))", "$1 "),
       respelling(R"(\b(level|stage|tide) ft(?=[124-9]))", "$1 ft "),
       respelling(R"(\b(rain|rainfall|precip) (?:(in)(h)|(mm|cm|in)p(d))\b)", "$1 $2$4/$3$5"),
       respelling(R"(\b(q|flow|discharge|level|stage|wl|rain|time)(?=[a-z]{2}))", "$1 "),

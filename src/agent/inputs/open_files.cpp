@@ -11,14 +11,14 @@ namespace fs = std::filesystem;
 
 using PathsByInode = std::map<std::uint64_t, fs::path>;
 
-// Where all that the process has open or mapped lies now.
+// A path to all that the process has open or mapped. A descriptor's outlasts the file's name.
 PathsByInode files_of(pid_t process) {
   PathsByInode files;
   std::error_code gone;
   for (fs::directory_iterator at(fmt::format("/proc/{}/fd", process), gone), end; at != end;
        at.increment(gone)) {
     if (const std::optional<Stamp> stamp = stamp_of(at->path()))
-      files.emplace(stamp->inode, fs::read_symlink(*at, gone));
+      files.emplace(stamp->inode, at->path());
   }
   std::ifstream maps(fmt::format("/proc/{}/maps", process));
   std::string field;
@@ -51,9 +51,13 @@ void OpenFiles::forget(const std::string& path) {
 std::optional<std::string> OpenFiles::find_overwritten(Contents& contents) {
   // First, or a file could change and be closed after its last check.
   std::map<pid_t, PathsByInode> open;
+  PathsByInode places;
   std::set<std::string> watched;
   for (const auto& [process, files] : files_) {
-    if (process != kForGood) open[process] = files_of(process);
+    if (process != kForGood) {
+      const PathsByInode& its = open[process] = files_of(process);
+      places.insert(its.begin(), its.end());
+    }
     for (const auto& [path, version] : files) {
       if (version.needs_watch) watched.insert(path);
     }
@@ -65,11 +69,11 @@ std::optional<std::string> OpenFiles::find_overwritten(Contents& contents) {
       fs::path place = path;
       std::optional<Stamp> now = stamp_if_same_file(place, version.stamp);
       if (!now && inodes != open.end() && inodes->second.contains(version.stamp.inode)) {
-        place = inodes->second.at(version.stamp.inode);
+        place = places.at(version.stamp.inode);
         now = stamp_if_same_file(place, version.stamp);
       }
       if (now && (suspects.erase(path) > 0 || now != version.stamp) &&
-          contents.digest_of(place) != version.digest) {
+          contents.digest_of(place) != version.digest && stamp_if_same_file(place, version.stamp)) {
         return path;
       }
     }

@@ -1,16 +1,16 @@
 """Large inputs go by their content, whatever their time stamps say."""
 
-import contextlib
+import ctypes
 import mmap
 import os
+import select
 import shutil
 import tempfile
-import time
-from pathlib import Path
 
 import pytest
 
 from faults.versioned import EPOCHS, LARGE, Model
+from local_cluster import PATIENCE_SECONDS
 
 HELD_OPEN = "big = os.open('big', os.O_RDONLY)\nrate = lambda: int(os.pread(big, 1, 0))"
 
@@ -101,21 +101,16 @@ def test_an_open_input_is_followed_to_its_new_name(model, body, stored):
     model.expect_first_version() if stored == "1" else expect_no_mixed_result(model)
 
 
-def leads_to(descriptor, file):
-    with contextlib.suppress(FileNotFoundError):
-        return descriptor.samefile(file)
-
-
 def test_a_moved_input_may_be_deleted_while_it_is_read_again(model):
     model.write("big", "1")
-    os.truncate(model.folder / "big", 40 * LARGE)
+    os.truncate(model.folder / "big", 80 * LARGE)
     model.start(MAPPED, "big", options="--save-every job=2")
-    agents = [Path(f"/proc/{each['pid']}/fd") for each in model.job.status()["machines"]]
-    moved = (model.folder / "big").rename(model.folder / "moved")
-    deadline = time.monotonic() + 30
-    while not any(leads_to(at, moved) for folder in agents for at in folder.iterdir()):
-        assert time.monotonic() < deadline
-    moved.unlink()
+    libc, in_access = ctypes.CDLL(None), 1
+    with open(libc.inotify_init(), "rb") as readings:
+        libc.inotify_add_watch(readings.fileno(), bytes(model.folder / "big"), in_access)
+        moved = (model.folder / "big").rename(model.folder / "moved")
+        assert select.select([readings], [], [], PATIENCE_SECONDS)[0]
+        moved.unlink()
     model.expect_first_version()
 
 

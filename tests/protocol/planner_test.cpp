@@ -276,6 +276,15 @@ TEST_F(Planner, RunsNoFinishedJobAgainForADiskOnWhichAnotherProgramHasFinished) 
   EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kFinished);
 }
 
+TEST_F(Planner, SaysThatAJobHasFinishedBesideAnotherJobsSave) {
+  for (Volunteer& disk : volunteers) disk.fingerprint["arguments"] = "mine";
+  save_job_at(10);
+  for (Volunteer& disk : volunteers) disk.record->finished = true;
+  add_blank({6});
+  volunteers[6].record.emplace(stranger(false)).fingerprint["arguments"] = "other";
+  EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kFinished);
+}
+
 // Between two runs on these disks come others on blank ones, which leave only the archive's record.
 class RunsElsewhere : public Planner {
  protected:

@@ -148,3 +148,20 @@ def test_a_side_that_has_lost_most_voters_stands_still(fleet):
     ring = [int(name[1:]) for name in view["text"].split("runs on ")[1].split(", ")]
     fleet.cut([ring[0], ring[2]])  # two keepers, which have a copy of every seat
     assert agents[ring[0]].finish(60).status == HALTED
+
+
+@pytest.mark.xfail(strict=True, reason="cut-off-spares-undo-a-stop-through-the-archive")
+def test_spares_beyond_a_cut_leave_a_stopped_job_in_its_archive(fleet, tmp_path):
+    fleet.options = "--shape 3 --machines 3 --cut-off-after 4 --save-every job=2"
+    fleet.options += f" --resume-attempts 3 --archive {tmp_path}/archive"
+    fleet.replace_the_join_hosts()
+    seated = [fleet.agents[number] for number in range(3, 6)]
+    spares = fleet.start(range(3), "--standby")
+    for agent in seated + spares:
+        agent.wait_for(lambda status: status["saved"] > 0)
+    fleet.cut(range(3))
+    wait_until(lambda: all("Resuming" in spare.stderr for spare in spares), "the spares' halt")
+    seated[0].wait_for(is_protected)
+    fleet.stop(range(3, 6))
+    wait_until(lambda: any(one.stdout or one.launcher.poll() for one in spares), "the outcome")
+    assert not any(spare.stdout for spare in spares), "the spares have resumed the job"

@@ -106,11 +106,12 @@ void start_over(Past& past, Traces& traces, const std::vector<Volunteer>& volunt
   traces.clear();
 }
 
-// The command's own job comes first, then any other that has something to lose.
+// The command's own job comes first, even if it is done, then any other that has something to lose.
 auto claim_of(const Trace& trace) {
   const DiskRecord& sum = trace.sum;
   const bool has_work = trace.is_saved() || (!sum.finished && trace.has_files);
-  const bool is_own = trace.is_alike && !sum.finished && (has_work || trace.has_majority());
+  const bool is_meant = sum.finished ? trace.is_done : trace.is_alike;
+  const bool is_own = is_meant && (has_work || trace.has_majority());
   return std::tuple(is_own, trace.is_saved(), has_work, trace.has_majority(), trace.is_alike,
                     !sum.finished);
 }

@@ -10,7 +10,7 @@ the hosts' disks, without a word, and replaced the restored save in the archive.
 **Fix.** The launcher tells the agents which saved job its `--dir` notes. If the archive has that job and the disks have left it behind, the run is
 refused, and nothing is deleted. With another `--scratch` the restored job goes on.
 
-**Cost.** None.
+**Cost.** It is refused also if the later job has finished, where the restored one used to go on. Either may be meant then, so that stays.
 
 **Not changed.** Hosts that have a newer save of the same job resume from that, and the archive follows. If they have finished it, they say so, and the
 restored save stays.

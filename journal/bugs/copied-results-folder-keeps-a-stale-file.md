@@ -7,13 +7,12 @@
 **Cause.** A receipt held for as long as the folder had its inode. And `cp -r` gives a stale file a new time, with which it beat the host's version.
 
 **Fix.** In its first and last round a host lists the files that have a receipt, and sends those again that the launcher lacks. This replaces the folder's
-inode. For each host, `--dir` keeps the newest file that it delivered. If that is gone and the host is too, the status is 1. A file whose time was
-stamped on the launching machine loses to any host's. If its bytes differ it may be the user's work, so it is kept as `.polder-replaced-NAME`.
+inode. For each host, `--dir` keeps the newest file that it delivered. If that is gone and the host is too, the status is 1.
 
-**Open.** If the job has also run on a host that shares the folder, such as `localhost`, a stale file with a new time cannot be told from one that a worker
-wrote there, and stays. So does one on a file system that counts whole seconds. Copies that keep their times are mended there too.
+**Open.** A stale file with a new time, as `cp -r` leaves it, stays. It cannot be told from the user's edit or a later job's result, and
+[replacing those lost data](finished-rerun-reverts-edited-results.md). Copies that keep their times are mended.
 
 **Cost.** Two `stat`s for each file on the launcher in each run. Files that the user moves away come again at the end, or give status 1 if their host is gone.
 
-**Test.** The `test_a_folder_from_a_backup_*` in `tests/launch/test_lost_launcher.py`, seen to fail without the fix. The one for a shared folder is expected to
-fail. `SendsAgainOnlyWhatTheLauncherLacks` and the next in `tests/launch/collect_test.cpp`.
+**Test.** The `test_a_folder_from_a_backup_*` in `tests/launch/test_lost_launcher.py`, seen to fail without the fix. The one with new times is expected to
+fail. `SendsAgainOnlyWhatTheLauncherLacks` in `tests/launch/collect_test.cpp`.

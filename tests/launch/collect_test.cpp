@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "cli/remote/file_sender.hpp"
-#include "cli/remote/roster_book.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 
@@ -75,7 +74,7 @@ class CollectTest : public testing::Test {
 
   int try_to_collect(bool is_last = true) {
     FileReceiver receiver({.name = "m0", .collect = here_, .marker = order_.marker},
-                          top_ / "litter", directory_);
+                          top_ / "litter");
     std::deque<PartReceipt> receipts;
     int parts = 0;
     const auto send = [&](const FilePart& part) {
@@ -108,7 +107,6 @@ class CollectTest : public testing::Test {
   const fs::path there_ = top_ / "there";
   Order order_{
       .name = "m0", .scratch = top_ / "scratch", .collect = there_, .marker = ".polder-collect-1"};
-  fs::path directory_;  // the launcher's
   JobId job_{};
   std::function<std::optional<PartReceipt>(int)> on_part_ = kPassOn;
   bool loses_receipt_ = false;
@@ -497,25 +495,6 @@ TEST_F(CollectTest, SendsAgainOnlyWhatTheLauncherLacks) {
   fs::last_write_time(here_ / "rounded", written - 1s);
   EXPECT_EQ(collect(false), 3);
   for (const char* name : {"gone", "older", "cut"}) EXPECT_EQ(read_file(here_ / name), "new");
-}
-
-TEST_F(CollectTest, AFileThatTheJobCannotHaveWrittenIsSetAside) {
-  directory_ = top_ / "job";
-  for (const char* name : {"edited", "copied"}) write(there_ / name, "result");
-  collect();
-  let_clocks_tick();
-  write(here_ / "edited", "the user's");
-  write(here_ / "copied", "result");
-  collect();
-  EXPECT_THAT(collected(), ElementsAre(".polder-replaced-edited", "copied", "edited"));
-  EXPECT_EQ(read_file(here_ / "edited"), "result");
-  EXPECT_EQ(read_file(here_ / ".polder-replaced-edited"), "the user's");
-  EXPECT_EQ(collect(), 0);
-
-  RosterBook(directory_, here_, "run").begin_run({});
-  note_shared_folder(directory_);
-  write(here_ / "edited", "a worker's on the launching machine");
-  EXPECT_EQ(collect(), 0);
 }
 
 TEST_F(CollectTest, TheDraftOfAReceiverThatWasKilledIsRemoved) {

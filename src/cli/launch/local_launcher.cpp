@@ -12,7 +12,6 @@
 #include "agent/signals.hpp"
 #include "cli/launch/agent_processes.hpp"
 #include "cli/launch/ports.hpp"
-#include "cli/remote/roster_book.hpp"
 #include "cli/status/history.hpp"
 #include "cli/status/job_status.hpp"
 #include "cli/status/remains.hpp"
@@ -300,7 +299,6 @@ Ending LocalRun::run() {
 }  // namespace
 
 Ending run_locally(const RunOptions& options, Settings settings) {
-  remote::note_shared_folder(options.directory);
   settings.without_majority = true;  // the lock on the directory rules out a second side
   Ending ending = LocalRun(options, settings).run();
   if (ending.outcome != Outcome::kHalted) return ending;

@@ -9,7 +9,6 @@
 
 #include "cli/folder_listing.hpp"
 #include "cli/remote/block_reader.hpp"
-#include "cli/remote/roster_book.hpp"
 #include "model/codec.hpp"
 #include "os/files/files.hpp"
 #include "os/files/line_sink.hpp"
@@ -17,12 +16,10 @@
 namespace polder::remote {
 namespace {
 
-using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr Duration kPreviewSlack = std::chrono::seconds(30);
 constexpr const char* kDraftPrefix = ".draft-";
-constexpr const char* kSetAsidePrefix = ".polder-replaced-";
 
 // A GIS shows its overviews, masks and statistics of a file in place of the file. It made them on
 // this host, where the program that replaces the file cannot remove them.
@@ -43,24 +40,6 @@ bool is_stale_preview(const std::string& path, FileTime written) {
     const std::optional<FileStamp> file = stamp_of(path.substr(0, path.size() - ending.size()));
     return file && written < file->modified - kPreviewSlack;
   });
-}
-
-// As by an editor or `cp -r`. Stamps in whole seconds cannot show it.
-bool was_written_here(const FileStamp& stamp) {
-  return stamp.modified.time_since_epoch() % 1s != 0s &&
-         (stamp.modified == stamp.changed || stamp.modified == stamp.born);
-}
-
-// Neither a receiver nor the job has given it its time, which so says nothing of its age.
-bool is_intruder(const FileStamp& stamp, const fs::path& job) {
-  return !job.empty() && S_ISREG(stamp.mode) && was_written_here(stamp) && !has_shared_folder(job);
-}
-
-// It may be the user's work, unless it has the bytes of the draft.
-void set_aside(const fs::path& target, std::uint64_t size, const fs::path& draft) {
-  if (size == fs::file_size(draft) && digest_of_start(target, size) == digest_of_start(draft, size))
-    return;
-  fs::rename(target, target.parent_path() / (kSetAsidePrefix + target.filename().string()));
 }
 
 // If the host's link of that name leads elsewhere, what lies behind this one is not the part's to
@@ -92,7 +71,7 @@ std::string destination_of(const fs::path& folder, const fs::path& name) {
   return lies_within(place, folder) ? fs::proximate(place, folder, nowhere) : place;
 }
 
-bool has_copy_of(const SentFile& sent, const fs::path& folder, const fs::path& job) {
+bool has_copy_of(const SentFile& sent, const fs::path& folder) {
   const fs::path path = folder / sent.path;
   const std::optional<FileStamp> copy = stamp_of(path);
   if (!copy) return is_stale_preview(path, sent.written);
@@ -100,19 +79,18 @@ bool has_copy_of(const SentFile& sent, const fs::path& folder, const fs::path& j
   const bool has_its_size = copy->size == original.size;
   if (has_its_size && copy->inode == original.inode && copy->modified == original.modified)
     return true;
-  if (!S_ISREG(copy->mode) || is_intruder(*copy, job)) return false;
+  if (!S_ISREG(copy->mode)) return false;
   if (copy->modified > sent.written) return true;
   // A backup or a file system may have rounded its time.
   return has_its_size &&
          (copy->modified == sent.written || digest_of_start(path, copy->size) == sent.digest);
 }
 
-FileReceiver::FileReceiver(const Order& order, fs::path notes, fs::path job)
+FileReceiver::FileReceiver(const Order& order, fs::path notes)
     : folder_(order.collect),
       marker_(order.marker),
       mark_(receiver_mark(order)),
-      notes_(std::move(notes)),
-      job_(std::move(job)) {
+      notes_(std::move(notes)) {
   remove_litter();  // of one that was killed
 }
 
@@ -152,7 +130,6 @@ bool FileReceiver::may_be_the_original(const FilePart& part, const fs::path& tar
   if (!stamp || stamp->inode != part.inode) return false;
   if (part.is_apart && fs::exists(target.parent_path() / mark_)) return false;
   mark(target.parent_path());
-  if (!job_.empty()) note_shared_folder(job_);
   return true;
 }
 
@@ -190,7 +167,7 @@ PartReceipt FileReceiver::receive(const FilePart& part) {
 PartReceipt FileReceiver::receive(const Inventory& inventory) const {
   PartReceipt receipt;
   for (const SentFile& sent : inventory.files) {
-    if (!has_copy_of(sent, folder_, job_)) receipt.lacking.insert(sent.path);
+    if (!has_copy_of(sent, folder_)) receipt.lacking.insert(sent.path);
   }
   return receipt;
 }
@@ -242,14 +219,9 @@ void FileReceiver::install(const FilePart& part, const fs::path& target) {
   const Descriptor folder(::open(target.parent_path().c_str(), O_DIRECTORY | O_CLOEXEC));
   while (::flock(folder.get(), LOCK_EX) != 0 && errno == EINTR) continue;
   std::error_code missing;
-  const FileStamp old = stamp_of(target).value_or(FileStamp());
-  const bool is_newer = fs::last_write_time(target, missing) > part.written;
-  if (!is_newer || is_intruder(old, job_) || fs::is_directory(target)) {
-    if (is_newer && S_ISREG(old.mode)) set_aside(target, old.size, draft_);
+  if (fs::last_write_time(target, missing) <= part.written || fs::is_directory(target)) {
     remove_stale_previews(target, part);
     fs::rename(draft_, target);
-    if (was_written_here(stamp_of(target).value_or(FileStamp())))  // by chance
-      fs::last_write_time(target, part.written + 1ns);
     ::flock(folder.get(), LOCK_UN);
     checked(::fsync(folder.get()), "cannot write " + target.string());
   }

@@ -19,15 +19,13 @@ inline std::string receiver_mark(const Order& order) {
 // Where `name` in `folder` leads, relative to the folder if that is within it. Empty for nowhere.
 std::string destination_of(const std::filesystem::path& folder, const std::filesystem::path& name);
 
-// Whether the folder of that --dir has this version of the file, or one that its job wrote later.
-bool has_copy_of(const SentFile& sent, const std::filesystem::path& folder,
-                 const std::filesystem::path& job);
+// Whether the folder has this version of the file, or a later one.
+bool has_copy_of(const SentFile& sent, const std::filesystem::path& folder);
 
 class FileReceiver {
  public:
   // It lists its drafts and marks in the file `notes`, and removes those that are listed there.
-  // With no --dir for `job`, it takes any file in the folder for the job's.
-  FileReceiver(const Order& order, std::filesystem::path notes, std::filesystem::path job = {});
+  FileReceiver(const Order& order, std::filesystem::path notes);
   ~FileReceiver();
 
   // The program may have emptied the folder, and so removed the launcher's marker.
@@ -51,7 +49,6 @@ class FileReceiver {
   std::string marker_;
   std::string mark_;
   std::filesystem::path notes_;
-  std::filesystem::path job_;
   std::set<std::filesystem::path> litter_;
   std::optional<PartReceipt> refusal_;
   std::filesystem::path draft_;  // beside its target

@@ -12,9 +12,7 @@ namespace polder::remote {
 
 class FileWriter {
  public:
-  FileWriter(const Order& order, const std::filesystem::path& notes,
-             const std::filesystem::path& job)
-      : receiver_(order, notes, job) {}
+  FileWriter(const Order& order, const std::filesystem::path& notes) : receiver_(order, notes) {}
 
   void renew_marker() {
     thread_.add([this] { receiver_.renew_marker(); });

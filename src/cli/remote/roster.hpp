@@ -17,11 +17,10 @@ struct HostRoster {
   std::string run;                           // its latest. Such names sort by time
   std::map<std::string, std::string> hosts;  // by ledger, as in Placed
   std::set<std::string> directories;         // each --dir that it has had
-  bool is_shared = false;    // a program may have written in the launcher's folder itself
-  bool is_finished = false;  // as the present run has found
+  bool is_finished = false;                  // as the present run has found
 
   bool operator==(const HostRoster&) const = default;
-  POLDER_FIELDS(job, run, hosts, directories, is_shared, is_finished)
+  POLDER_FIELDS(job, run, hosts, directories, is_finished)
 };
 
 // A file for which a host has a receipt.

@@ -17,7 +17,6 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr const char* kBooksFolder = ".polder-collected";  // in --dir
-constexpr const char* kSharedFile = "shared";
 constexpr const char* kBookFile = "book";
 constexpr const char* kCheckPrefix = "check-";
 constexpr Duration kNewsGapPerHost = 5ms;
@@ -85,7 +84,6 @@ void RosterBook::doubt(JobId job, const std::string& ledger) const {
 
 void RosterBook::merge(Book& book, const HostRoster& told) const {
   if (book.has_started && book.current != told.job) return;
-  if (told.is_shared) note_shared_folder(job_);
   HostRoster& known = book.rosters.try_emplace(told.job, HostRoster{told.job}).first->second;
   if (known.run < told.run) {
     for (const auto& [ledger, host] : known.hosts) doubt(told.job, ledger);
@@ -105,7 +103,7 @@ void RosterBook::doubt_lost_files(const Book& book) const {
       const fs::path file = folder_ / (kCheckPrefix + ledger);
       const std::optional<NotedCheck> noted = read_note<NotedCheck>(file);
       if (!noted || noted->check.job != job || noted->last_of == run_ || !noted->check.newest ||
-          has_copy_of(*noted->check.newest, collect_, job_)) {
+          has_copy_of(*noted->check.newest, collect_)) {
         continue;
       }
       doubt(job, ledger);
@@ -117,8 +115,7 @@ void RosterBook::doubt_lost_files(const Book& book) const {
 void RosterBook::begin_run(const std::optional<HostRoster>& archived) const {
   update([&](Book& book) {
     // Not its hosts: the archive cannot tell whether they had sent all, and often they are gone.
-    if (archived)
-      merge(book, {archived->job, archived->run, {}, archived->directories, archived->is_shared});
+    if (archived) merge(book, {archived->job, archived->run, {}, archived->directories});
     doubt_lost_files(book);
   });
 }
@@ -172,7 +169,6 @@ std::optional<HostRoster> RosterBook::current() const {
   const Book book = read();
   if (!book.current) return std::nullopt;
   HostRoster roster = book.rosters.at(*book.current);
-  roster.is_shared = has_shared_folder(job_);
   roster.is_finished = book.is_finished;
   return roster;
 }
@@ -206,14 +202,6 @@ std::optional<HostRoster> archived_roster(const fs::path& archive, const fs::pat
                                           JobId job) {
   const std::optional<HostRoster> roster = read_note<HostRoster>(file_in_archive(archive, collect));
   return roster && roster->job == job ? roster : std::nullopt;
-}
-
-bool has_shared_folder(const fs::path& job) {
-  return stamp_of(job / kBooksFolder / kSharedFile).has_value();
-}
-
-void note_shared_folder(const fs::path& job) {
-  std::ofstream(job / kBooksFolder / kSharedFile, std::ios::app);
 }
 
 }  // namespace polder::remote

@@ -56,8 +56,4 @@ class RosterBook {
 std::optional<HostRoster> archived_roster(const std::filesystem::path& archive,
                                           const std::filesystem::path& collect, JobId job);
 
-// Whether a program of that --dir may have written on the launching machine, since it collects.
-bool has_shared_folder(const std::filesystem::path& job);
-void note_shared_folder(const std::filesystem::path& job);
-
 }  // namespace polder::remote

@@ -136,7 +136,7 @@ StandIn::StandIn(const fs::path& directory)
   fs::remove(directory / kAssignmentFile);
   const Order& order = assignment_.order;
   if (order.collect.empty()) return;
-  files_.emplace(order, directory / kLitterFile, job_);
+  files_.emplace(order, directory / kLitterFile);
   rosters_.emplace(job_, order.collect, order.run);
 }
 
@@ -154,7 +154,6 @@ void StandIn::take(const Placed& placed) {
   ledger_ = placed.ledger;
   if (rosters_) rosters_->hear(placed, assignment_.host);
   if (ledger_.empty()) {
-    note_shared_folder(job_);
     assignment_.order.collect.clear();
   } else {
     files_.value().renew_marker();

@@ -63,11 +63,12 @@ class Code:
         return {each.argval for each in on_line if isinstance(each.argval, str)}
 
     def words_by_line(self) -> Iterable[list[str]]:
-        """Names, and `=` for each variable that is set."""
+        """Names, operators, and `=` for each variable that is set."""
         lines: dict[Optional[int], list[str]] = collections.defaultdict(list)
         for each in self.all:
             line = lines[self._lines[each.offset]]
             line += [each.argval] * isinstance(each.argval, str) + ["="] * (each.opname in STORES)
+            line += [each.argrepr] * (each.opname == "BINARY_OP")
         return lines.values()
 
     def statement_of(self, at: int) -> range:

@@ -149,19 +149,20 @@ TEST(Breach, IsNotSeenInABridgeOverAStreamWithinItsBanks) {
 }
 
 TEST(Breach, IsNotSeenBetweenHousesThatTheWaterNeverTouches) {
-  const auto depth_with = [](double houses) {
-    Problem problem = slope_of(0, 2, 60, 300);
+  const auto depth_with = [](double cell, double houses) {
+    Problem problem = slope_of(0, cell, 60, 150 * cell);
     problem.rows = 60;
     problem.manning = 0.02F;
     problem.bed = field_of([=](Index row, Index column) {
       const double aside = std::abs(row - 29.5);
       const bool is_house = aside > 5 && aside < 19 && column >= 30 && column < 40;
-      return -0.02 * column + (aside > 3 ? 0.125 : 0) + (is_house ? houses : 0);
+      return -0.01 * cell * column + (aside > 3 ? 0.125 : 0) + (is_house ? houses : 0);
     });
-    problem.inflows = {{{{27, 0, 33, 1}}, Series::constant(1.3)}};
+    problem.inflows = {{{{27, 0, 33, 1}}, Series::constant(0.65 * cell)}};
     return Answer(problem).cells[30 * 60 + 29].depth;
   };
-  EXPECT_NEAR(depth_with(5) / depth_with(0), 1, 0.01);
+  for (const double cell : {2.0, 0.25})
+    EXPECT_NEAR(depth_with(cell, 5) / depth_with(cell, 0), 1, 0.01) << cell;
 }
 
 TEST(Breach, IsNotSeenAtAJunctionOfStreetsOffTheGrid) {

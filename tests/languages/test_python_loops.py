@@ -604,6 +604,7 @@ def missed(*case):
         (TIMED, "step in LOOP", "y = time.time()", "print(y)", "`y`"),
         (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "n, y = len(x.all), x.all", "`x.all`"),
         (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "x.all[int(len(x.all) * 0.9)]", None),
+        (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "n, y = 1 / len(x.all), x.all", None),
         (TIMED + "; given = time.time()", "step in LOOP", "y += time.time() - given", "y", None),
         (FILLED, "step in LOOP", "fill(x); np.add.at(x, 0, 1)", "", None),
         (FILLED, "step in LOOP", "fill(x); np.add(x[1:], 1, out=x[1:])", "", None),

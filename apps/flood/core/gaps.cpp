@@ -23,7 +23,7 @@ constexpr float kHighestBank = 100;   // m, for a wall
 constexpr float kUnevenness = 0.15F;  // m. Open ground with a deeper channel is no wider than that
 constexpr float kLeastKerb = 0.05F;   // m. Nor with a shallower one that runs on, as a road does
 constexpr Index kKerbCells = 8;
-constexpr float kLeastRoadFall = 0.003F;  // m in a cell. Slower water is not held back by a gap
+constexpr float kLeastRoadSlope = 0.0015F;  // Slower water is not held back by a gap
 
 constexpr std::size_t kLinesPastAShed = 2;  // of sight, which it may block
 
@@ -64,8 +64,9 @@ constexpr auto kWays = [] {
 struct View {
   const float* bed;
   Index stride;
+  float cell_size;
 
-  View moved(Way way, Index cells) const { return {bed + way.offset(cells, stride), stride}; }
+  View moved(Way way, Index cells) const { return {bed + way.offset(cells, stride), stride, cell_size}; }
 
   // The cells before the first that is as high as `level`, up to `most`.
   Index room(Way way, float level, Index most) const {
@@ -164,7 +165,7 @@ bool is_junction(const View& open, const Span& span, Way way) {
 // Whether the way falls toward the gap, with higher ground to both sides. Bumps cancel out.
 bool lies_between_kerbs(const View& open, const Span& span, Way way) {
   const Index length = open.room(way, *open.bed + kLeastBank, kKerbCells);
-  if (*open.moved(way, length).bed - *open.bed <= kLeastRoadFall * static_cast<float>(length))
+  if (*open.moved(way, length).bed - *open.bed <= kLeastRoadSlope * open.cell_size * static_cast<float>(length))
     return false;
   float excess = 0;
   for (Index cells = 0; cells <= length; ++cells) {
@@ -234,21 +235,21 @@ void find_in_run(const View& first, std::span<Gap> gaps) {
     const auto behind = highest_toward(first, -way);
     for (std::size_t at = 0; at < gaps.size(); ++at) {
       if (first.bed[at] < kWall && std::min(ahead[at], behind[at]) >= first.bed[at] + kLeastBank)
-        try_span({first.bed + at, first.stride}, way, shortest[at]);
+        try_span({first.bed + at, first.stride, first.cell_size}, way, shortest[at]);
     }
   }
   for (std::size_t at = 0; at < gaps.size(); ++at) {
-    if (shortest[at]) gaps[at] = gap_across({first.bed + at, first.stride}, *shortest[at]);
+    if (shortest[at]) gaps[at] = gap_across({first.bed + at, first.stride, first.cell_size}, *shortest[at]);
   }
 }
 
 }  // namespace
 
-void find_gaps(const Plane<const float>& bed, const Plane<Gap>& gaps) {
+void find_gaps(const Plane<const float>& bed, float cell_size, const Plane<Gap>& gaps) {
   const Window& window = gaps.window;
   for (Index row = window.top; row < window.bottom; ++row) {
     for (Index left = window.left; left < window.right; left += kRun) {
-      find_in_run({bed.at(row, left), bed.stride},
+      find_in_run({bed.at(row, left), bed.stride, cell_size},
                   std::span(gaps.at(row, left), std::min(kRun, window.right - left)));
     }
   }

@@ -21,6 +21,6 @@ struct Gap {
 inline constexpr Index kGapReach = 148;
 
 // Sets the cells that lie in a gap.
-void find_gaps(const Plane<const float>& bed, const Plane<Gap>& gaps);
+void find_gaps(const Plane<const float>& bed, float cell_size, const Plane<Gap>& gaps);
 
 }  // namespace flood

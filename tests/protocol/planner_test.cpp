@@ -52,7 +52,7 @@ class Planner : public testing::Test {
       disk.record->ids = {disk.member.id};
       for (const Seat held : {Seat{seat}, Seat{(seat + 1) % 6}}) {
         disk.files.push_back(
-            {.job = kOldJob, .seat = held, .save = line_at(superstep), .seat_count = 6});
+            {.job = kOldJob, .seat = held, .save = line_at(superstep), .run = 3, .seat_count = 6});
       }
     }
   }
@@ -61,7 +61,7 @@ class Planner : public testing::Test {
       Volunteer& disk = volunteers[index(seat)];
       disk.record->printed = Round{100};
       disk.files.push_back(
-          {kOldJob, seat, detached(line_at(superstep)), 0, {Round{floor}, Round{}}, true, 6});
+          {kOldJob, seat, detached(line_at(superstep)), 3, {Round{floor}, Round{}}, true, 6});
     }
   }
   std::vector<std::uint64_t> origins() const {
@@ -348,6 +348,16 @@ TEST_F(RunsElsewhere, LetNoResumeGoBehindANamedSaveUnasked) {
   EXPECT_THAT(refusal(), HasSubstr("went on without the job save at superstep 20"));
   settings.accept_older_save = true;
   EXPECT_EQ(start(), Superstep{10});
+}
+
+TEST_F(RunsElsewhere, LeaveTheSavesOfFormat1WhichNameNoRun) {
+  save_job_at(20);
+  for (Volunteer& disk : volunteers) {
+    std::erase_if(disk.files, [](const SaveFile& file) { return !is_line(file.save); });
+    for (SaveFile& file : disk.files) file.run = 0;
+  }
+  run_elsewhere(true);
+  EXPECT_EQ(start(), Superstep{20});
 }
 
 TEST_F(Planner, NeedsAMajorityOfTheLastRun) {

@@ -111,6 +111,7 @@ class Search {
 
 // Whether a later run went on without this save, and may have printed what contradicts it.
 bool is_void(const SaveFile& file, const DiskRecord& record) {
+  if (file.run == 0) return false;  // of format 1, whose release may have gone on since
   return std::ranges::any_of(record.starts, [&](const RunStart& start) {
     if (!(start.may_differ || record.may_differ) || run_number(file.run) >= run_number(start.run))
       return false;

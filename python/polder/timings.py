@@ -54,7 +54,9 @@ def timings(code: Code, body: range, variables: Mapping[str, object]) -> set[Pat
 def is_counted(name: str, functions: Iterable[Code]) -> bool:
     """The length of a list of timings is a result, unless it goes into one figure with them."""
     return any(
-        name in line and "len" in line and (line.count(name) == 1 or line.count("=") > 1 and "/" not in line)
+        name in line
+        and "len" in line
+        and (line.count(name) == 1 or line.count("=") > 1 and "/" not in line)
         for code in functions
         for line in code.words_by_line()
     )

@@ -66,7 +66,9 @@ struct View {
   Index stride;
   float cell_size;
 
-  View moved(Way way, Index cells) const { return {bed + way.offset(cells, stride), stride, cell_size}; }
+  View moved(Way way, Index cells) const {
+    return {bed + way.offset(cells, stride), stride, cell_size};
+  }
 
   // The cells before the first that is as high as `level`, up to `most`.
   Index room(Way way, float level, Index most) const {
@@ -165,7 +167,8 @@ bool is_junction(const View& open, const Span& span, Way way) {
 // Whether the way falls toward the gap, with higher ground to both sides. Bumps cancel out.
 bool lies_between_kerbs(const View& open, const Span& span, Way way) {
   const Index length = open.room(way, *open.bed + kLeastBank, kKerbCells);
-  if (*open.moved(way, length).bed - *open.bed <= kLeastRoadSlope * open.cell_size * static_cast<float>(length))
+  if (*open.moved(way, length).bed - *open.bed <=
+      kLeastRoadSlope * open.cell_size * static_cast<float>(length))
     return false;
   float excess = 0;
   for (Index cells = 0; cells <= length; ++cells) {
@@ -181,6 +184,8 @@ bool lies_between_kerbs(const View& open, const Span& span, Way way) {
 
 // The cells to the open ground in one direction, or 0.
 std::int16_t cells_to_open_ground(const View& cell, const Span& span, Way way) {
+  // A corner of the grid leads nowhere, although an edge there may be open.
+  if (cell.room(-way, kWall, span.cells()) < span.cells()) return 0;
   const Index most = cell.room(way, *cell.bed + kLeastBank, kLongestApproach);
   Index open = 0;
   for (std::int16_t cells = 1; cells <= most; ++cells) {
@@ -239,7 +244,8 @@ void find_in_run(const View& first, std::span<Gap> gaps) {
     }
   }
   for (std::size_t at = 0; at < gaps.size(); ++at) {
-    if (shortest[at]) gaps[at] = gap_across({first.bed + at, first.stride, first.cell_size}, *shortest[at]);
+    if (shortest[at])
+      gaps[at] = gap_across({first.bed + at, first.stride, first.cell_size}, *shortest[at]);
   }
 }
 

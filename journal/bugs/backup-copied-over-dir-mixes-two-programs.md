@@ -15,3 +15,6 @@ The message says how to get either save. Passing over those files would have mea
 so there the program is compared only with the records that are left.
 
 **Test.** `test_a_backup_copied_over_a_later_save_is_refused` in `tests/saves/test_whose_save.py`, for `--dir` and for the archive.
+
+**Open.** If the record is damaged on every disk that holds the later files, the old program still resumes from them. One damaged record of three was refused.
+`test_a_damaged_record_lets_no_backup_resume_a_later_program`, in the same file, is expected to fail.

@@ -19,3 +19,5 @@ So does a job of `b48aecc` that has no save and has lost half of its disks, as i
 disk in a voter's own domain be told from that voter's.
 
 **Test.** `tests/protocol/first_moment_test.cpp`, and `test_spares_begin_no_second_job_beside_a_voter_of_the_first_moment` in `tests/saves/test_one_run.py`.
+
+**Open.** Spares in the missing voters' own domains still begin a second job. That case of the last test is expected to fail.

@@ -17,3 +17,5 @@ crash. We built neither.
 **Cost.** After a halt that was no stop, such a program prints the lines since its save again, even if they are the same.
 
 **Test.** `test_a_resume_prints_again_only_if_it_may_differ` in `tests/cli/test_resumed_lines.py`.
+
+**Open.** The repeated lines. `test_a_resume_that_observes_the_same_repeats_no_line`, in the same file, is expected to fail.

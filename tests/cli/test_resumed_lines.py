@@ -74,6 +74,21 @@ def test_a_resume_prints_again_only_if_it_may_differ(
     assert ("replace any that were printed" in result.stderr) == (len(expected) > 30)
 
 
+@pytest.mark.xfail(strict=True, reason="resume-never-prints-lines-after-other-observations")
+def test_a_resume_that_observes_the_same_repeats_no_line(start_job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "gate").touch()
+    command = script(tmp_path, GAUGE.replace("RAIN", "step.observe(lambda: 1)"))
+    first = start_job(OPTIONS, *command, env=PYTHON_ENV)
+    first.wait_for(lambda status: status["saved"] == 20 and "34 1" in first.stdout)
+    interrupt_twice(first)
+    (tmp_path / "gate").unlink()
+    second = start_job(OPTIONS, *command, directory=first.directory, env=PYTHON_ENV).finish()
+    assert second.status == 0, second.stderr
+    expected = [f"{number} 1" for number in range(60)] + ["total 60"]
+    assert (first.stdout + second.stdout).splitlines() == expected
+
+
 def test_a_resume_takes_no_save_that_a_run_elsewhere_has_replaced(start_job, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     options = "--shape 2x3 --local 6 --save-every job=20 --save-every pod=1 --archive archive"

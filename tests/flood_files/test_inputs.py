@@ -272,3 +272,13 @@ def test_a_dated_series_counts_from_the_start_of_the_scenario(folder):
 def test_a_results_folder_that_cannot_be_made_is_named(folder):
     folder.out.write_text("a file is in the way")
     assert f"cannot write results to {folder.out}" in folder.refusal()
+
+
+@pytest.mark.xfail(strict=True, reason="numbered-and-capital-unit-labels-are-passed-over")
+def test_a_level_labelled_wl_ft2_is_not_read_in_metres(folder):
+    tide = "[[level]]\nedge = 'west'\nlevel = 'tide.csv'\n"
+    (folder.path / "tide.csv").write_text("t,wl_m\n0,2\n60,2\n")
+    in_metres = folder.run(tide).digest
+    (folder.path / "tide.csv").write_text("t,wl_ft2\n0,2\n60,2\n")
+    result = folder.run(tide)
+    assert "State the unit" in result.stderr or result.digest != in_metres

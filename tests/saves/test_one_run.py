@@ -15,15 +15,16 @@ class Fleet:
     def __init__(self, network, start_job, folder):
         self.network, self.hosts = network, network.add_hosts(7)
         self.options, self.founders = "", 3
-        self.agents = {}
+        self.agents, self.own_options = {}, {}
         self._start_job, self._folder = start_job, folder
         assert run(program("polder"), "keygen", folder / "key").status == 0
 
     def start(self, numbers, more="", env=None):
         join = ",".join(host.address for host in self.hosts[: self.founders])
         for number in numbers:
+            options = f"{self.options} {self.own_options.get(number, '')} {more}"
             self.agents[number] = self._start_job(
-                f"{self.options} {more} --join {join} --key {self._folder}/key --name h{number}",
+                f"{options} --join {join} --key {self._folder}/key --name h{number}",
                 *[program("ticker"), self._folder / "gate"],
                 directory=self._folder / f"h{number}",
                 prefix=self.hosts[number].prefix,
@@ -118,7 +119,19 @@ def test_nor_does_one_in_a_pod_that_a_cut_has_split(fleet):
     assert stop.status == 69 and "may be running" in stop.stderr
 
 
-def test_spares_begin_no_second_job_beside_a_voter_of_the_first_moment(fleet, tmp_path):
+@pytest.mark.parametrize(
+    "racks",
+    [
+        pytest.param("", id="in other domains"),
+        pytest.param(
+            "abcbc",
+            id="in the missing voters' domains",
+            marks=pytest.mark.xfail(strict=True, reason="first-moment-cut-begins-a-second-job"),
+        ),
+    ],
+)
+def test_spares_begin_no_second_job_beside_a_voter_of_the_first_moment(fleet, tmp_path, racks):
+    fleet.own_options = {number: f"--domain {rack}" for number, rack in enumerate(racks)}
     fleet.options, fleet.founders = "--shape 3 --machines 3", 5
     (tmp_path / "hung").touch()
     unconfirmed = {

@@ -2,12 +2,14 @@
 
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 
 from faults.injuries import crash, members, wait_until_protected, wait_until_whole
 from faults.mixer import Mixer
 from local_cluster import BUILD, program, wait_until
+from scripted import PYTHON_ENV, script
 
 REFUSED, HALTED = 2, 75
 NEVER = "--save-every job=100000"
@@ -136,6 +138,29 @@ def test_a_backup_copied_over_a_later_save_is_refused(start, tmp_path, archive, 
     assert finish(start(folder, f"{options} --accept-changed-program")) == later
 
 
+@pytest.mark.xfail(strict=True, reason="backup-copied-over-dir-mixes-two-programs")
+def test_a_damaged_record_lets_no_backup_resume_a_later_program(start_job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    ticker, folder = tmp_path / "ticker", tmp_path / "job"
+
+    def start(flag=""):
+        options = f"--shape 6 --local 3 --spares 1 {NEVER} {flag}"
+        return start_job(options, ticker, tmp_path / "gate", directory=folder)
+
+    shutil.copy(program("ticker"), ticker)
+    saved = stop(start())
+    backup = shutil.copytree(folder, tmp_path / "backup")
+    ticker.write_bytes(ticker.read_bytes() + b"a patch")
+    assert stop(start("--accept-changed-program")) > saved
+    shutil.copy(program("ticker"), ticker)
+    shutil.copytree(backup, folder, dirs_exist_ok=True)
+    for save in folder.glob("m*/saves/*"):  # only the spare's record is left
+        save.parent.with_name("record").write_bytes(b"")
+    (tmp_path / "gate").touch()
+    last = start()
+    assert last.finish().status == REFUSED or last.status()["resumed_from"] == saved
+
+
 def test_a_save_from_the_archive_gets_its_copies_on_disks(start, archive):
     saved = stop(start("here", f"--archive {archive}"))
     moved = start("there", f"--archive {archive}")
@@ -189,3 +214,40 @@ def test_the_job_save_after_a_halt_fits_every_resume(start_job, tmp_path, archiv
         shutil.rmtree(second.directory)
     last = start("" if how == "from the archive" else "--accept-changed-program")
     assert (last.wait_for_superstep(1)["resumed_from"] or 0) >= saved
+
+
+@pytest.mark.xfail(strict=True, reason="accepted-input-fails-the-resume-on-hosts-that-were-down")
+def test_an_accepted_input_holds_on_disks_that_were_away(start_job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    reader = """
+        import os, sys, time
+        rain = int(open(sys.argv[1]).read())
+        for step in job.supersteps(1000):
+            for _ in step.pod.supersteps(1):
+                time.sleep(0 if os.path.exists("gate") else 0.2)
+            if job.rank == 0:
+                step.print(step.number)
+    """
+    folder, rain = tmp_path / "job", tmp_path / "rain.txt"
+    command = [*script(tmp_path, reader), rain]
+
+    def start(flag=""):
+        options = f"--shape 2x3 --local 6 {NEVER} {flag}"
+        return start_job(options, *command, directory=folder, env=PYTHON_ENV)
+
+    rain.write_text("1")
+    first = start()
+    away = [Path(machine["dir"]).name for machine in members(wait_until_whole(first), 1)[1:]]
+    saved = stop(first)
+    for name in away:
+        (folder / name).rename(tmp_path / name)
+    rain.write_text("1000")
+    second = start("--accept-changed-inputs")
+    second.wait_for_superstep(saved + 3)
+    second.kill()
+    for name in away:
+        shutil.rmtree(folder / name)
+        (tmp_path / name).rename(folder / name)
+    (tmp_path / "gate").touch()
+    result = start().finish()
+    assert result.status == 0, result.stderr

@@ -20,6 +20,6 @@ These are the worst depths of 24 junctions, 3 to 10 cells wide and at 7 to 41 de
 | the lines of sight | 1.03 |
 
 **Cost.** A breach with a large building close before it is no longer seen. With [the rule for kerbs](houses-beside-a-road-dam-water-that-never-touches-them.md),
-Merewether is 0.053 m from TUFLOW for 0.054 m, in 20,736 chosen steps. Twenty breaches of 3 to 20 cells at 0 to 45 degrees pass what they did. Steps are untouched.
+Merewether is 0.053 m from TUFLOW for 0.054 m, in 20,750 chosen steps. Twenty breaches of 3 to 20 cells at 0 to 45 degrees pass what they did. Steps are untouched.
 
 **Test.** `Breach.IsNotSeenAtAJunctionOfStreetsOffTheGrid` in `tests/flood_core/rough_ground_test.cpp`.

@@ -126,3 +126,9 @@ None of their 2.5 million records was wrong. Four histories failed:
 At `d317705`, the recorder ran at `12x8` on 48 machines through 368 pauses, 50 crashes and 12 killed workers. A cut halted it, and it resumed on 36. A power loss of all followed, and it resumed on 48.
 None of its 156,831 records was wrong, and no other pod was held up. **It did not reach its end:** the script's limit of 108 s for the last run ended it 44 turns short, while it was still stepping.
 So the checks of endings, coverage and the last 456 lines failed. One rollback with no fault of its own came 0.06 s before the last event, as the machines were being killed.
+
+## Near the end of the fixes
+
+An independent checker, written by a model, held 94 histories with 1,149 faults against the promises at `a6fdce5`. It found no wrong read, lost line or resume
+behind a reported save. Of nine more on an overloaded host, just before `1ec5e3d`, one had a line twice, with no loss of its printer near the first. Its seed
+passed when run again, and its files were not kept, so the cause is unknown.

@@ -127,3 +127,5 @@ only after its second unanswered question, so each reader's machine waited for i
 alternated by their number, and the order flipped when the machine became silent: a read under way then
 asked the dead machine again, for 100 ms more. Now one unanswered question is enough, and each read remembers whom it
 asked last. A wrong guess costs nothing, since the partner has the same bytes.
+
+`polder-sim --barriers 60` times nine shapes of a pod's barrier, with a round trip of 1.5 ms and 60 µs of CPU for each message at each end.

@@ -72,9 +72,9 @@ inline constexpr float kHaste = static_cast<float>(8 * kWaveOverCurrent / kGravi
 // denormal arithmetic either, and no flow is -0.
 //
 // A slope that adds less than half of that in a step moves nothing. So steps under a quarter of a
-// second round as much finer as they are shorter.
-inline float flow_rounder(double time_step) {
-  return std::ldexp(12.0F, std::min(std::ilogb(4 * time_step), 0));
+// second, or an eighth for each metre of a cell, round as much finer as they are shorter.
+inline float flow_rounder(double time_step, double cell_size) {
+  return std::ldexp(12.0F, std::min(std::ilogb(time_step * std::min(4.0, 8 / cell_size)), 0));
 }
 
 // Water moves between cells, and enters them, in whole grains of depth, which is exact. Otherwise a
@@ -124,7 +124,7 @@ struct Coefficients {
         most_fall(static_cast<float>(kSteepestBed * cell_size)),
         continuity(static_cast<float>(time_step / cell_size)),
         room(static_cast<float>(kRoom * cell_size / time_step)),
-        rounder(flow_rounder(time_step)) {}
+        rounder(flow_rounder(time_step, cell_size)) {}
 
   float dry_depth;
   float gravity;     // g dt / dx, with the lead

@@ -53,7 +53,10 @@ class Model:
         (self.folder / "new-link").rename(self.folder / name)
 
     def compile(self, name, rate):
-        self.write("rate.c", f"int number = {rate}; int rate(void) {{ return number; }}")
+        self.compile_source(name, f"int number = {rate}; int rate(void) {{ return number; }}")
+
+    def compile_source(self, name, source):
+        self.write("rate.c", source)
         subprocess.run(
             ["cc", "-shared", "-fPIC", "rate.c", "-o", name], cwd=self.folder, check=True
         )

@@ -278,7 +278,7 @@ Answer Checker::read(const std::string& name, const Question& question) {
   const std::string path = question.request.path.data();  // it may be a link's former target
   if (contents_.digest_of(fs::equivalent(path, name, missing) ? name : path) != record->digest)
     refuse(name);
-  if (opens) open_files_.add(question.process, name, record->digest);
+  if (opens) open_files_.add(question.process, name, record->digest, question.line);
   return {};
 }
 
@@ -311,7 +311,7 @@ Answer Checker::read_from_folder(const std::string& folder, const std::string& n
   const input_socket::Part part{digest_of_text(name), contents_.digest_of(name).value_or(0)};
   if (before.value_or(part.digest) != part.digest) refuse(name);
   note_parts(folder, {&part, 1}, false);
-  open_files_.add(question.process, name, part.digest);
+  open_files_.add(question.process, name, part.digest, question.line);
   return {};
 }
 
@@ -376,7 +376,7 @@ Answer Checker::update(const std::string& name, const Question& question) {
   const Record* record = find(name);
   if (!record || record->written || record->kind != Kind::kData) return {};
   if (contents_.digest_of(name) != record->digest) refuse(name);
-  open_files_.add(question.process, name, record->digest);
+  open_files_.add(question.process, name, record->digest, question.line);
   if (is_database(name)) {
     note_folder_digest(kLogOf + name);
     unwatched_.insert(kLogOf + name);

@@ -19,6 +19,7 @@ struct Question {
   input_socket::Request request;
   std::vector<input_socket::Part> parts;
   pid_t process = 0;
+  input_socket::Address line;
   bool is_repeat = false;  // the answer to it was held back
 };
 

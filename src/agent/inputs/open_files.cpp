@@ -36,10 +36,14 @@ std::optional<Stamp> stamp_if_same_file(const fs::path& path, const Stamp& known
 
 }  // namespace
 
-void OpenFiles::add(pid_t process, const std::string& path, std::uint64_t digest) {
-  if (const std::optional<Stamp> stamp = stamp_of(path))
-    files_[process][path] = {*stamp, digest,
-                             process != kForGood && StoreWatch::is_needed_for(path)};
+void OpenFiles::add(pid_t process, const std::string& path, std::uint64_t digest,
+                    std::optional<input_socket::Address> line) {
+  const std::optional<Stamp> stamp = stamp_of(path);
+  if (!stamp) return;
+  Version& version = files_[process][path];
+  version = {*stamp, digest, process != kForGood && StoreWatch::is_needed_for(path),
+             std::move(version.lines)};
+  if (line) version.lines.push_back(*line);
 }
 
 void OpenFiles::forget(const std::string& path) {
@@ -53,13 +57,15 @@ std::optional<std::string> OpenFiles::find_overwritten(Contents& contents) {
   std::map<pid_t, PathsByInode> open;
   PathsByInode places;
   std::set<std::string> watched;
-  for (const auto& [process, files] : files_) {
+  for (auto& [process, files] : files_) {
+    for (auto& [path, version] : files) {
+      std::erase_if(version.lines, [](const auto& line) { return !line.is_in_use(); });
+      if (version.needs_watch) watched.insert(path);
+    }
+    // After the lines, or a file could be opened in between.
     if (process != kForGood) {
       const PathsByInode& its = open[process] = files_of(process);
       places.insert(its.begin(), its.end());
-    }
-    for (const auto& [path, version] : files) {
-      if (version.needs_watch) watched.insert(path);
     }
   }
   std::set<std::string> suspects = watch_.suspects_among(watched);
@@ -78,7 +84,8 @@ std::optional<std::string> OpenFiles::find_overwritten(Contents& contents) {
       }
     }
     std::erase_if(files, [&](const auto& file) {
-      return inodes != open.end() && !inodes->second.contains(file.second.stamp.inode);
+      return inodes != open.end() && file.second.lines.empty() &&
+             !inodes->second.contains(file.second.stamp.inode);
     });
   }
   std::erase_if(files_, [](const auto& entry) { return entry.second.empty(); });

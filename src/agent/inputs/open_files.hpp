@@ -4,9 +4,11 @@
 #include <sys/types.h>
 
 #include <set>
+#include <vector>
 
 #include "agent/inputs/contents.hpp"
 #include "agent/inputs/store_watch.hpp"
+#include "os/ipc/input_socket.hpp"
 
 namespace polder::inputs {
 
@@ -15,7 +17,9 @@ class OpenFiles {
   // Stands for a process that never closes the file, as with a library.
   static constexpr pid_t kForGood = 0;
 
-  void add(pid_t process, const std::string& path, std::uint64_t digest);
+  // It counts as open for as long as the process keeps the line on which it asked.
+  void add(pid_t process, const std::string& path, std::uint64_t digest,
+           std::optional<input_socket::Address> line = std::nullopt);
   void forget(const std::string& path);  // the job itself writes it
 
   bool has_any_to_close() const { return files_.size() > files_.count(kForGood); }
@@ -30,6 +34,7 @@ class OpenFiles {
     Stamp stamp;
     std::uint64_t digest = 0;
     bool needs_watch = false;
+    std::vector<input_socket::Address> lines;  // of those who may have yet to open it
   };
 
   std::map<pid_t, std::map<std::string, Version>> files_;

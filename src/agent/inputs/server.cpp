@@ -68,15 +68,16 @@ std::optional<Server::Caller> Server::receive() {
   std::array<input_socket::Part, input_socket::kMostParts> parts;
   std::array into{iovec{&question.request, sizeof question.request}, iovec{&parts, sizeof parts}};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
-  msghdr message{&caller.address, sizeof caller.address, into.data(),
-                 into.size(),     control.data(),        control.size()};
+  msghdr message{&question.line.name, sizeof question.line.name,
+                 into.data(),         into.size(),
+                 control.data(),      control.size()};
   const ssize_t length = ::recvmsg(socket_.native_handle(), &message, 0);
   if (length < static_cast<ssize_t>(sizeof question.request)) return std::nullopt;
   const auto sender =
       load_unaligned<ucred>(reinterpret_cast<std::byte*>(CMSG_DATA(CMSG_FIRSTHDR(&message))));
   if (sender.uid != ::getuid()) return std::nullopt;
 
-  caller.address_length = message.msg_namelen;
+  question.line.length = message.msg_namelen;
   question.process = sender.pid;
   question.request.path.back() = '\0';
   question.parts.assign(parts.begin(),
@@ -106,8 +107,9 @@ void Server::serve(const Caller& caller) {
   if (!answer.hint.empty()) handlers_.hint(answer.hint);
   if (answer.needs_store && !publisher_.is_settled()) return waiting_.push_back(caller);
   if (!answer.missing_copy) {
+    const input_socket::Address& line = caller.question.line;
     ::sendto(socket_.native_handle(), answer.other_path.data(), answer.other_path.size(), 0,
-             reinterpret_cast<const sockaddr*>(&caller.address), caller.address_length);
+             reinterpret_cast<const sockaddr*>(&line.name), line.length);
     return;
   }
   if (Time::clock::now() - caller.since > kLongestWaitForCopy) {

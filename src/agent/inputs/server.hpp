@@ -46,8 +46,6 @@ class Server {
  private:
   struct Caller {
     Question question;
-    sockaddr_un address{};
-    socklen_t address_length = 0;
     Time since = Time::clock::now();
   };
 

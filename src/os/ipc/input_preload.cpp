@@ -68,7 +68,9 @@ class Redirected {
   }
   Redirected(Act act, int folder, const char* path, int flags = O_RDONLY) {
     const int error = errno;
-    const char* answer = polder::input_socket::ask(act, folder, path, other_);
+    const bool reads = act == Act::kOpen || act == Act::kUpdate;
+    const char* answer =
+        polder::input_socket::ask(act, folder, path, other_, {}, reads ? &line_ : nullptr);
     path_ = answer != nullptr ? answer : path;
     errno = error;
     polder::WriteGuard* const guard = write_guard;
@@ -97,6 +99,7 @@ class Redirected {
 
   polder::input_socket::Path other_;
   polder::input_socket::Path stand_in_;
+  polder::input_socket::Line line_;
   const char* path_;
 };
 

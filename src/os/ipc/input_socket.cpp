@@ -70,7 +70,24 @@ socklen_t address_of(const char* name, sockaddr_un& address) {
   return sizeof address.sun_family + 1 + length;
 }
 
-const char* ask(Act act, int folder, const char* path, Path& other, std::span<const Part> parts) {
+Line::~Line() {
+  const int error = errno;
+  if (socket_ >= 0) ::close(socket_);
+  errno = error;
+}
+
+void Line::keep(int socket) { socket_ = ::fcntl(socket, F_DUPFD_CLOEXEC, socket); }
+
+bool Address::is_in_use() const {
+  const int probe = ::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  const bool is_gone = ::connect(probe, reinterpret_cast<const sockaddr*>(&name), length) < 0 &&
+                       errno == ECONNREFUSED;
+  ::close(probe);
+  return !is_gone;
+}
+
+const char* ask(Act act, int folder, const char* path, Path& other, std::span<const Part> parts,
+                Line* kept) {
   const char* agent = std::getenv(kSocketVariable);
   if (agent == nullptr || path == nullptr || path[0] == '\0') return path;
   Request request{.act = act, .is_observing = is_observing};
@@ -87,6 +104,7 @@ const char* ask(Act act, int folder, const char* path, Path& other, std::span<co
   std::array message{iovec{&request, sizeof request},
                      iovec{const_cast<Part*>(parts.data()), parts.size_bytes()}};
   const ssize_t length = converse(line, agent, message, other);
+  if (kept != nullptr && length == 0) kept->keep(line);
   ::close(line);
   if (length < 0) return nullptr;
   other[length] = '\0';

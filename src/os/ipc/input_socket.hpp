@@ -58,12 +58,36 @@ inline std::atomic<bool> is_observing = false;
 // Sets that, in the preloaded library.
 void report_observing(bool now);
 
+// The socket on which a process asks. It keeps that until it has acted on the answer, so that the
+// agent can tell a file that is not open yet from one that is closed again.
+class Line {
+ public:
+  Line() = default;
+  Line(const Line&) = delete;
+  Line& operator=(const Line&) = delete;
+  ~Line();
+
+  // Under another number, since a program may count on `open` to give the lowest.
+  void keep(int socket);
+
+ private:
+  int socket_ = -1;
+};
+
+// Of a line, as the agent sees it.
+struct Address {
+  sockaddr_un name{};
+  socklen_t length = 0;
+
+  bool is_in_use() const;
+};
+
 // The path that the process should use: `path` itself, or one that is written to `other`. A
 // relative path starts at the descriptor `folder`. Null if there is an agent, but it cannot be
 // reached. To a declaration, the agent answers with a digest in place of a path. An agent that
 // refuses gives no answer, but ends the job.
 const char* ask(Act act, int folder, const char* path, Path& other,
-                std::span<const Part> parts = {});
+                std::span<const Part> parts = {}, Line* kept = nullptr);
 
 // Tells the agent of the executable and its libraries, if any are new since the last call.
 void report_loaded_code();

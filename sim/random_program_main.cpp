@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <filesystem>
 #include <random>
 #include <thread>
 
@@ -16,11 +17,13 @@ int main(int argc, char** argv) try {
   std::uint64_t seed = 0;
   std::uint64_t supersteps = 20;
   std::uint32_t pause_ms = 0;
+  std::string gate;
   std::string expected_shape;
   sim::Features features;
   app.add_option("seed", seed)->required();
   app.add_option("--supersteps", supersteps, "About how many the job runs")->capture_default_str();
   app.add_option("--pause-ms", pause_ms, "Sleep in each superstep, so that faults can land");
+  app.add_option("--crawl-until", gate, "Sleep ten times as long until this file exists");
   app.add_option("--expected-output", expected_shape, "Only print what a job of this shape must");
   app.add_flag("--observe", features.observes, "Observe values that differ in every execution");
   app.add_flag("--relayout", features.relayouts, "Change the arrays' layouts now and then");
@@ -43,8 +46,10 @@ int main(int argc, char** argv) try {
   Job job;
   const Shape shape{{job.shape().begin(), job.shape().end()}};
   std::mt19937_64 noise(std::random_device{}());
-  sim::play(job, sim::random_script(seed, shape, supersteps, features), std::ref(noise),
-            [&] { std::this_thread::sleep_for(std::chrono::milliseconds(pause_ms)); });
+  sim::play(job, sim::random_script(seed, shape, supersteps, features), std::ref(noise), [&] {
+    const bool crawls = !gate.empty() && !std::filesystem::exists(gate);
+    std::this_thread::sleep_for(std::chrono::milliseconds(pause_ms) * (crawls ? 10 : 1));
+  });
 } catch (const std::exception& error) {
   fmt::print(stderr, "polder-random-program: {}\n", error.what());
   return 1;

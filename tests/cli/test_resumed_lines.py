@@ -101,7 +101,10 @@ def test_a_resume_takes_no_save_that_a_run_elsewhere_has_replaced(start_job, tmp
     (tmp_path / "gate").touch()
     first = start(1, "--cut-off-after 3 --no-respawn", directory=tmp_path / "here")
     first.wait_for(lambda status: status["saved"] == 20 and "24 1" in first.stdout)
-    one, another, _ = [m for m in first.status()["machines"] if m["pod"] == 1]
+    status = first.wait_for(
+        lambda now: all(p["saved"] == 25 and p["protected"] for p in now["pods"])
+    )
+    one, another, _ = [m for m in status["machines"] if m["pod"] == 1]
     first.signal_machine(one)
     first.wait_for(lambda now: now["pods"][1]["rollbacks"] and now["pods"][1]["protected"])
     first.signal_machine(another)

@@ -1,6 +1,7 @@
 """Cuts between agents in the cluster form, each on a host of its own in a private network."""
 
 import os
+import re
 import shutil
 import signal
 import time
@@ -167,8 +168,10 @@ def test_a_halt_for_a_cut_names_no_save_that_it_could_not_write(make_cluster, ne
         (agent.directory / "saves").touch()
     for agent in agents[:3]:
         result = agent.finish()
-        assert result.status == HALTED
-        assert "resumes from the job save" in result.stderr and "or later" not in result.stderr
+        assert result.status == HALTED and "resumes from the job save" in result.stderr
+        # The cut may have met a save that had reached this disk, and did not count there yet.
+        for named in re.findall(r"superstep (\d+) or later", result.stderr):
+            assert len(list(agent.directory.glob(f"*/*-superstep-{named}-*"))) == 3
 
 
 def test_two_sides_of_a_cut_never_both_resume(make_cluster, network):

@@ -74,12 +74,13 @@ def check_store(store, seed, *options):
 @pytest.mark.parametrize("seed", [138, 139])
 def test_random_programs_are_right_through_a_resume(start_job, tmp_path, seed):
     features = "--relayout", "--store", tmp_path / "out.zarr"
-    options = *features, "--supersteps", 120, "--pause-ms", 20
+    options = *features, "--supersteps", 120, "--pause-ms", 20, "--crawl-until", tmp_path / "gate"
     job, expected = start_random_program(start_job, seed, *options)
     job.wait_for_superstep(10)
     run(program("polder"), "stop", "--dir", job.directory)
     first = job.finish()
     assert first.status == 75, first.stderr
+    (tmp_path / "gate").touch()
     rest = start_random_program(start_job, seed, *options, directory=job.directory)[0].finish()
     assert rest.status == 0 and (first.stdout + rest.stdout).splitlines() == expected, rest.stderr
     check_store(tmp_path / "out.zarr", seed, *features)

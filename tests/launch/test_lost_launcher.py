@@ -57,8 +57,8 @@ def lose_launcher(lab, job):
     wait_until(lambda: frames_in(lab.work), "a collected frame")
     for pid in [job.launcher.pid, *(stand_in_of(job, one) for one in machines)]:
         os.kill(pid, signal.SIGKILL)
-    disks = [lab.disk(host) for host in "abc"]
-    wait_until(lambda: len(frames_in(*disks) - frames_in(lab.work)) > 6, "frames that are due")
+    for disk in map(lab.disk, "abc"):
+        wait_until(lambda: len(frames_in(disk) - frames_in(lab.work)) > 2, "frames that are due")
 
 
 def wait_for_agents_to_end(lab):

@@ -22,12 +22,14 @@ def launch(lab, start_job, ticker):
     ssh = Ssh(lab)
 
     def start(hosts, options="", *, words=(), late="", directory=lab.shared / "job", prefix=()):
-        """With no hosts, it runs on the launching machine. Logins on those in `late` take 2 s."""
+        """With no hosts, it runs on the launching machine. Logins on those in `late` take 2 s.
+        Beside a file `hung`, no relay answers."""
         flags = ["--shape", "6", *options.split()]
         if hosts:
             (lab.work / "hosts").write_text("\n".join(hosts))
             login = lab.work / "login"
             login.write_text(
+                'case "$*" in *relay) [ -e hung ] && exec sleep 60;; esac\n'
                 f'case "$*" in *" "[{late}-]" exec"*) sleep 2;; esac\nexec {ssh.command} "$@"\n'
             )
             flags += ["--hosts", "hosts", "--ssh", f"sh {login}"]
@@ -278,9 +280,10 @@ def test_spares_with_the_save_are_awaited_although_dir_is_lost(lab, launch, tick
     assert lines + ticker.finish(again) == ticker.LINES
 
 
-def test_an_interrupted_start_does_not_say_that_a_finished_job_starts_again(launch, ticker):
+def test_an_interrupted_start_does_not_say_that_a_finished_job_starts_again(lab, launch, ticker):
     ticker.finish(launch("abc"))
-    again = launch("abc", late="abc")
+    (lab.work / "hung").touch()
+    again = launch("abc")
     wait_until(lambda: "starting 3 machines" in again.stderr, "the start")
     again.launcher.terminate()
     assert "The last job here had finished" in again.finish().stderr

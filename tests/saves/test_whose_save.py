@@ -148,7 +148,9 @@ def test_a_damaged_record_lets_no_backup_resume_a_later_program(start_job, tmp_p
         return start_job(options, ticker, tmp_path / "gate", directory=folder)
 
     shutil.copy(program("ticker"), ticker)
-    saved = stop(start())
+    first = start()
+    wait_until((folder / "m3/record").exists, "the spare's record")
+    saved = stop(first)
     backup = shutil.copytree(folder, tmp_path / "backup")
     ticker.write_bytes(ticker.read_bytes() + b"a patch")
     assert stop(start("--accept-changed-program")) > saved

@@ -113,11 +113,12 @@ struct Context {
     return ordinal(save) >= ordinal(base) || awaits_disks || is_for_a_halt;
   }
 
-  // Whether this machine's disk is among the voters, also under an earlier machine's id.
-  bool votes() const {
-    return decisions.voters.includes(self.id) ||
-           std::ranges::count(decisions.heirs, self.id, &Heirs::value_type::second) > 0;
+  // Whether that machine's disk is among the voters, also under an earlier machine's id.
+  bool votes(MachineId id) const {
+    return decisions.voters.includes(id) ||
+           std::ranges::count(decisions.heirs, id, &Heirs::value_type::second) > 0;
   }
+  bool votes() const { return votes(self.id); }
 
   // Whether this run has printed a later round of the job, as it has before a rollback.
   bool has_printed_beyond(Round round) const {

@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "fixtures.hpp"
+#include "model/codec.hpp"
 #include "protocol/leaders/pod_leader.hpp"
+#include "protocol/membership/view_changer.hpp"
 
 namespace polder {
 namespace {
@@ -71,6 +73,43 @@ TEST_F(Neighbour, KeepsNobodyWhileItWaitsForASpare) {
   change_pod_0(view_of({1, 1, 1}));
   hear_of_pod_0(1, false);
   EXPECT_TRUE(releases_former_members());
+}
+
+// Machine 3 was drained, and then machine 4. The pod has released both.
+class ReleasedMachines : public testing::Test {
+ protected:
+  ReleasedMachines() {
+    PodView view = view_of({0, 1, 2});
+    view.evicted = {machine(3)};
+    view.leaving = machine(4);
+    context_.plan = {.views = {view}, .origins = {start_}};
+    context_.directory.begin(*context_.plan);
+  }
+
+  std::string kept_by_the_next_view(const std::vector<MachineId>& voters) {
+    context_.decisions.voters.former = voters;
+    ViewChanger view_changer(context_, Pod{0});
+    view_changer.release_former_members();
+    view_changer.propose({}, start_);
+    const Transaction& proposal = std::get<effect::Transact>(context_.effects.back()).transaction;
+    return names(
+        former_members(decode<PodView>(proposal.put.at(context_.directory.view_key(Pod{0})))));
+  }
+
+  const Save start_ = save_at(kJobLevel, 0);
+  Context context_{{.shape = Shape::parse("1x3"), .machines = 3}, machine(0), Time(), heap()};
+};
+
+TEST_F(ReleasedMachines, StayInTheViewWhileTheyVote) {
+  EXPECT_EQ(kept_by_the_next_view({machine(3).id, machine(4).id}), "m3 m4");
+  EXPECT_EQ(kept_by_the_next_view({machine(3).id}), "m3");
+  EXPECT_EQ(kept_by_the_next_view({machine(4).id}), "m4");
+  EXPECT_EQ(kept_by_the_next_view({machine(0).id}), "");
+}
+
+TEST_F(ReleasedMachines, StayInTheViewWithAnInheritedVote) {
+  context_.decisions.heirs.emplace(machine(9).id, machine(4).id);
+  EXPECT_EQ(kept_by_the_next_view({machine(9).id}), "m4");
 }
 
 }  // namespace

@@ -193,9 +193,13 @@ PodView ViewChanger::draft(const Change& change) const {
   const Roster& roster = *context_.roster;
   const PodView& view = roster.view(pod_);
   PodView next = next_view(view, change, spares_for(change), roster.is_another_stranded(pod_));
-  if (has_released_) return next;
-  next.evicted.insert(next.evicted.end(), view.evicted.begin(), view.evicted.end());
-  if (next.leaving && view.leaving) next.evicted.push_back(*view.leaving);
+  // A machine exits as soon as no view names it, and a drained one would take its vote along.
+  const auto is_kept = [&](const Member& former) {
+    return !has_released_ || context_.votes(former.id);
+  };
+  std::ranges::copy_if(view.evicted, std::back_inserter(next.evicted), is_kept);
+  if (!view.leaving || !is_kept(*view.leaving)) return next;
+  if (next.leaving) next.evicted.push_back(*view.leaving);
   if (!next.leaving) next.leaving = view.leaving;
   return next;
 }

@@ -48,7 +48,7 @@ class ViewChanger {
   // While it scouts. Only then is a move made that the pod can do without.
   bool does_the_store_answer() const;
 
-  // Until this call, later views keep them.
+  // Until this call, later views keep them. After it, only those that still vote.
   void release_former_members() { has_released_ = true; }
 
   // Call it until the view changes.

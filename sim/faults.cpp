@@ -1,5 +1,7 @@
 #include "faults.hpp"
 
+#include <fmt/core.h>
+
 #include "protocol/membership/roster.hpp"
 #include "protocol/messages/keys.hpp"
 
@@ -15,10 +17,17 @@ void Faults::on_run() {
 
 void Faults::on_effect(Agent& agent, Effect& effect) {
   const auto* exit = std::get_if<effect::Exit>(&effect);
-  if (exit && (!exit->ending || exit->ending->outcome == Outcome::kUnknown)) respawn(agent.host());
+  if (exit && (!exit->ending || exit->ending->outcome == Outcome::kUnknown))
+    respawn(agent.host(), leaves_a_stranded_pod(agent));
   const auto* note = std::get_if<effect::Note>(&effect);
   if (note && scenario_.within_promise && note->text.starts_with("most of the job's voters"))
     return_swapped_out();
+}
+
+// The pod lets it go early in order to have it back, and a real one always returns.
+bool Faults::leaves_a_stranded_pod(const Agent& agent) const {
+  const std::optional<Pod> pod = ledger_.pod_of(agent);
+  return scenario_.within_promise && pod && has_one_domain(ledger_.view(*pod));
 }
 
 // A real one always returns as a spare, with its vote. Here it may stay away until that is missed.
@@ -255,7 +264,8 @@ bool Faults::is_second_crash(const Agent& victim) {
 // A crash may leave a pod on one machine if every lost host can come back as a spare that suits it,
 // and if some pod still has the machines to keep the store alone.
 bool Faults::may_strand() {
-  const std::set domains(scenario_.domains.begin(), scenario_.domains.end());
+  std::set<std::string_view> domains;
+  for (const Host& host : world_.hosts) domains.insert(host.domain);
   if (domains.size() < world_.hosts.size() || !world_.store().is_whole() ||
       world_.network.is_cut() || !std::ranges::all_of(world_.living(), &Agent::is_sound) ||
       !ledger_.plan())
@@ -269,6 +279,24 @@ bool Faults::may_strand() {
 void Faults::drain(Agent& victim) {
   victim.strike();
   victim.post(input::DrainAsked{});
+  drained_.insert(&victim);
+  if (scenario_.within_promise && was_a_last_resort(victim))
+    boot_spare(world_.add_host(fmt::format("d{}", world_.hosts.size())), world_.random.up_to(2s));
+}
+
+// Whether the pod that evicted it has no other way back to a second domain. A drained machine is no
+// spare, and stays until its copies are replaced, so only a new host keeps the job from halting.
+bool Faults::was_a_last_resort(const Agent& drained) {
+  if (!ledger_.plan()) return false;
+  for (const Pod pod : world_.settings.shape.pods(kJobLevel, Pod{})) {
+    const PodView& view = ledger_.view(pod);
+    if (!includes(view.evicted, drained.member().id)) continue;
+    std::vector<Member> left = former_members(view);
+    left.insert(left.end(), view.seats.begin(), view.seats.end());
+    std::erase_if(left, [&](const Member& m) { return drained_.contains(&world_.agent(m.id)); });
+    return count_domains(left) < 2;
+  }
+  return false;
 }
 
 void Faults::crash(const Agents& victims) {
@@ -313,9 +341,10 @@ void Faults::break_link(Agent& victim) {
 }
 
 // A job cannot start without its full number of machines, so one lost before the plan comes back.
-void Faults::respawn(Host& host) {
-  if (ledger_.plan() && !all_return_ && !world_.random.percent(scenario_.respawn_percent)) return;
-  boot_spare(host, world_.random.skewed(3s, 4));
+void Faults::respawn(Host& host, bool is_awaited) {
+  const bool returns =
+      !ledger_.plan() || all_return_ || world_.random.percent(scenario_.respawn_percent);
+  if (returns || is_awaited) boot_spare(host, world_.random.skewed(3s, 4));
 }
 
 // Every lost host comes back, since any pod may take the spare that was meant for another.

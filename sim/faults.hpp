@@ -40,13 +40,15 @@ class Faults : public Observer {
   bool may_lose(const Agents& victims, FaultKind kind);
   bool is_second_crash(const Agent& victim);
   bool may_strand();
+  bool was_a_last_resort(const Agent& drained);
+  bool leaves_a_stranded_pod(const Agent& agent) const;
 
   void drain(Agent& victim);
   void crash(const Agents& victims);
   void ail(Agent& victim, Duration length);
   void cut(const Agents& side, Duration length);
   void break_link(Agent& victim);
-  void respawn(Host& host);
+  void respawn(Host& host, bool is_awaited = false);
   void rescue();
   void return_swapped_out();
   void boot_spare(Host& host, Duration delay);
@@ -55,6 +57,7 @@ class Faults : public Observer {
   Ledger& ledger_;
   const Scenario& scenario_;
   std::set<const Agent*> crashed_;
+  std::set<const Agent*> drained_;
   Agents swapped_out_;  // for being slow
   std::uint64_t run_ = 0;
   bool lost_one_at_start_ = false;

@@ -1,10 +1,19 @@
-# A stranded pod halts although a spare could come (open)
+# The simulator gave a stranded pod no spare, and forbade it to halt
 
-**Found by** the simulator, at seeds 62073871 and 62140924. Both fail on `4d9141c` too.
+**Found by** the simulator, at seeds 62073871 and 62140924. Both are faults of the simulator's model, and the protocol is unchanged.
 
-**How it shows.** The job halts with "down to one machine, and no spare came", within the promise. In the first, an overload and a drain evict two machines of a pod,
-which stay alive and do not return as spares. In the second, two slow machines have given way and left, and return only as the wait ends.
+**How it showed.** The job halted with "down to one machine, and no spare came", in a schedule that was marked as within the promise.
 
-**Cause.** Not traced, and no fix was tried. The second may be the simulator's own, which holds such machines back until the root misses most voters.
+**Cause.** In neither could a spare come, and a pod on one machine then halts, as `docs/guarantees.md` says.
 
-**Test.** The seeds in `tests/faults/test_open_schedules.py`, expected failures.
+- 62073871: an overload evicts two machines of a pod of three, and both are then drained. The simulator let any machine without a seat be drained, but these two were
+  the pod's only way back to a second domain: the one spare shares the survivor's. A drained machine is no spare, and rightly stays while it holds a second copy.
+- 62140924: a slow machine gives its seat to a spare that has just crashed, and the pod loses another machine. The pod lets the slow one go within 5 ms, to have it back as a spare.
+  A real agent returns at once (`src/agent/agent.cpp`). The simulator left that to chance, until the root missed most voters, 6 s later.
+
+**Fix.** In `sim/faults.cpp`. A machine that a stranded pod lets go always returns. A drain that takes a pod's last way back brings one new host, within 2 s.
+No fault is withheld and no check is changed: the job must still finish in both schedules.
+
+**Not chosen.** Refusing that drain would have dropped the case, in which drained and evicted machines hand their copies to a newcomer.
+
+**Test.** The seeds in `tests/faults/test_open_schedules.py`. Both fail with the old model, and pass with the new one, with or without [the fix for drained voters](drained-machine-leaves-beside-a-dead-disk.md).

@@ -17,6 +17,7 @@ A million in a row have not passed yet.
 | `178c577` | 40000000 | about 300,000 | two, which `818c63e` mends |
 | `4d9141c` | 60000000 | 299,999, and stopped | 60043973, a fault of the simulator's model |
 | `0a01d51` | 62000000 | 169,997, and stopped | [62021296](bugs/drained-machine-leaves-beside-a-dead-disk.md), [62073871 and 62140924](bugs/stranded-pod-halts-although-a-spare-could-come.md): one bug, since mended, and two faults of the model |
+| `6d86258` | 70000000 and 72000000 | 26,000, and 6,000 with `--favour` from 71000000 | none |
 
 The first took 63 minutes, or 58 ms of CPU a schedule, on a busy AMD EPYC virtual machine of 32 cores. It was built with
 link-time and profile-guided optimization and a free-list allocator.

@@ -13,7 +13,14 @@ that takes longer, one is always due at just that moment. The tests' inputs were
 So a failed `open`, a dead process and two threads that open one file need no message of their own. Holding the file itself while asking was considered:
 a listing of descriptors is not atomic, and could miss both the held one and the new one.
 
-**Cost.** Two more system calls in the worker for each file that it opens to read, and three in the agent for one that it watches.
+Its first form caused two bugs, which independent testing of the fix by a model found. A fork by another thread copied the socket, so a closed input stayed watched,
+and an edit failed a sound job: the worker now disconnects the socket, and the agent asks whether it is connected. And with both standard input and output closed,
+the socket took the number that `freopen` then took back: it now keeps off those.
 
-**Test.** `test_an_input_that_is_slow_to_open_is_watched` in `tests/faults/test_unseen_changes.py`, which failed without the fix. The case of 2 GB was then right in 6 runs of 6.
-`test_an_input_gets_the_lowest_descriptor` shows that the kept socket does not change what `open` returns.
+**Cost.** Three more system calls in the worker for each file that it opens to read, and three in the agent for one that it watches. With 100,000 openings by each of three
+workers, the first form took 25.5 s against 23.5 s: medians of five runs in turns, within their spread.
+
+**Left.** A worker with just one descriptor free cannot keep the socket, and has the old window. A `siglongjmp` out of `open` leaks it.
+
+**Test.** `test_an_input_that_is_slow_to_open_is_watched` in `tests/faults/test_opening_inputs.py`, which failed without the fix. The case of 2 GB was then right in 6 runs of 6.
+Three more tests there show that the kept socket changes nothing else. Two of them failed with the first form.

@@ -88,36 +88,6 @@ def test_a_store_through_an_open_mapping_is_noticed(model, in_memory, place, bod
         expect_no_mixed_result(model)
 
 
-SLOW_OPEN = """
-#define _GNU_SOURCE
-#include <string.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-int openat(int folder, const char* path, int flags, int mode) {
-  if (strcmp(path, "big") == 0) sleep(2);
-  return syscall(SYS_openat, folder, path, flags, mode);
-}
-"""
-
-
-def test_an_input_that_is_slow_to_open_is_watched(model):
-    """The agent looks around after its answer, and before the file is open."""
-    model.write("big", "1" * LARGE)
-    model.compile_source("slow.so", SLOW_OPEN)
-    slowly = ["sh", "-c", 'LD_PRELOAD=$LD_PRELOAD:$PWD/slow.so exec "$@"', "sh"]
-    model.start(HELD_OPEN, "big", wrapper=slowly)
-    with (model.folder / "big").open("r+") as file:
-        file.write("2")
-    (model.folder / "slow").unlink()
-    model.expect_refusal("big")
-
-
-def test_an_input_gets_the_lowest_descriptor(model):
-    model.write("big", "1" * LARGE)
-    model.start(f"os.close(0)\n{HELD_OPEN}\nassert big == 0", "big")
-    model.expect_first_version()
-
-
 MAPPED = "import numpy\nbig = numpy.memmap('big', mode='r')\nrate = lambda: int(chr(big[0]))"
 
 

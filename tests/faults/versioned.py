@@ -61,12 +61,15 @@ class Model:
             ["cc", "-shared", "-fPIC", "rate.c", "-o", name], cwd=self.folder, check=True
         )
 
-    def start(self, body, *arguments, wrapper=(), options="", script="model.py"):
+    def start(self, body, *arguments, **settings):
+        self.launch(body, *arguments, **settings)
+        self.job.wait_for_superstep(2)
+
+    def launch(self, body, *arguments, wrapper=(), options="", script="model.py"):
         self.write(script, MODEL.format(textwrap.indent(textwrap.dedent(body), "    ")))
         self.write("slow", "")
         self.command = [*wrapper, *PYTHON, script, *arguments]
         self.run(options)
-        self.job.wait_for_superstep(2)
 
     def run(self, options=""):
         self.job = self._start_job(

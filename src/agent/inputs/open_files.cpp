@@ -4,6 +4,8 @@
 
 #include <fstream>
 
+#include "os/process/process.hpp"
+
 namespace polder::inputs {
 namespace {
 
@@ -11,7 +13,8 @@ namespace fs = std::filesystem;
 
 using PathsByInode = std::map<std::uint64_t, fs::path>;
 
-// A path to all that the process has open or mapped. A descriptor's outlasts the file's name.
+// A path to all that the process or its descendants have open or mapped. A descriptor's outlasts
+// the file's name.
 PathsByInode files_of(pid_t process) {
   PathsByInode files;
   std::error_code gone;
@@ -26,6 +29,8 @@ PathsByInode files_of(pid_t process) {
        maps >> field >> field >> field >> field >> inode && std::getline(maps, field);) {
     files.emplace(inode, field.erase(0, field.find('/')));
   }
+  // Last, or a file could be handed to a new child in between.
+  for (const pid_t child : children_of(process)) files.merge(files_of(child));
   return files;
 }
 

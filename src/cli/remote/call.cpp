@@ -5,9 +5,9 @@
 
 #include <csignal>
 #include <filesystem>
-#include <fstream>
 
 #include "cli/launch/detach.hpp"
+#include "os/process/process.hpp"
 #include "os/process/spawn.hpp"
 
 namespace polder::remote {
@@ -36,8 +36,7 @@ void Call::spare_the_agent() const {
            "srun";
   };
   if (!runs_srun(pid_)) return;
-  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", pid_));
-  for (pid_t child = 0; children >> child;) {
+  for (const pid_t child : children_of(pid_)) {
     if (runs_srun(child)) ::kill(child, SIGKILL);
   }
 }

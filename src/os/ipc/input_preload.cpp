@@ -58,6 +58,8 @@ constexpr int kLooksAtName = O_RDONLY | O_NOFOLLOW;
 constexpr int kRemoves = O_WRONLY | O_TRUNC | O_NOFOLLOW;
 constexpr int kMakes = O_WRONLY | O_CREAT | O_EXCL;
 
+bool reads(Act act) { return act == Act::kOpen || act == Act::kUpdate; }
+
 // The path to use in place of the program's.
 class Redirected {
  public:
@@ -68,9 +70,8 @@ class Redirected {
   }
   Redirected(Act act, int folder, const char* path, int flags = O_RDONLY) {
     const int error = errno;
-    const bool reads = act == Act::kOpen || act == Act::kUpdate;
     const char* answer =
-        polder::input_socket::ask(act, folder, path, other_, {}, reads ? &line_ : nullptr);
+        polder::input_socket::ask(act, folder, path, other_, {}, reads(act) ? &line_ : nullptr);
     path_ = answer != nullptr ? answer : path;
     errno = error;
     polder::WriteGuard* const guard = write_guard;
@@ -196,20 +197,19 @@ auto examine(int folder, const char* path, int flags, auto* status, const auto& 
 
 int descriptor_of(int descriptor) { return descriptor; }
 int descriptor_of(FILE* stream) { return stream != nullptr ? ::fileno(stream) : -1; }
-void close_again(int descriptor) { ::close(descriptor); }
-void close_again(FILE* stream) { std::fclose(stream); }
 
 // A file that is replaced between the agent's check and the opening is checked again.
-auto open_checked(Act act, int folder, const char* path, int flags, const auto& open) {
+auto open_checked(Act act, int folder, const char* path, int flags, const auto& open,
+                  const auto& undo) {
   for (int tries = kMostTries;; --tries) {
-    const ino_t before = act == Act::kOpen ? inode_of(folder, path, 0) : 0;
+    const ino_t before = reads(act) ? inode_of(folder, path, 0) : 0;
     const Redirected file(act, folder, path, flags);
     const auto opened = open(file);
     const int descriptor = descriptor_of(opened);
     if (descriptor < 0) return opened;
     if (before != 0 && file.path() == path && tries > 1 &&
         inode_of(descriptor, "", AT_EMPTY_PATH) != before) {
-      close_again(opened);
+      undo(opened);
       continue;
     }
     only_read[descriptor % only_read.size()] = act == Act::kUpdate;
@@ -226,9 +226,10 @@ auto open_checked(Act act, int folder, const char* path, int flags, const auto& 
 }
 
 int open_at(int folder, const char* path, int flags, mode_t mode) {
-  return open_checked(act_of(flags), folder, path, flags, [&](const Redirected& file) {
+  const auto open = [&](const Redirected& file) {
     return NEXT(openat)(folder, file.path(), file.without_if_copy(flags, O_NOFOLLOW), mode);
-  });
+  };
+  return open_checked(act_of(flags), folder, path, flags, open, ::close);
 }
 
 // At once, so that a library has next to no time to change between its loading and its check.
@@ -267,12 +268,15 @@ int __open_2(const char* path, int flags) { return open_at(AT_FDCWD, path, flags
 int __openat_2(int folder, const char* path, int flags) { return open_at(folder, path, flags, 0); }
 
 FILE* fopen(const char* path, const char* mode) {
-  return open_checked(act_of(mode), AT_FDCWD, path, flags_of(mode),
-                      [&](const Redirected& file) { return NEXT(fopen)(file.path(), mode); });
+  const auto open = [&](const Redirected& file) { return NEXT(fopen)(file.path(), mode); };
+  return open_checked(act_of(mode), AT_FDCWD, path, flags_of(mode), open, std::fclose);
 }
 
 FILE* freopen(const char* path, const char* mode, FILE* stream) {
-  return NEXT(freopen)(Redirected(act_of(mode), path, flags_of(mode)).path(), mode, stream);
+  const auto open = [&](const Redirected& file) {
+    return NEXT(freopen)(file.path(), mode, stream);
+  };
+  return open_checked(act_of(mode), AT_FDCWD, path, flags_of(mode), open, [](FILE*) {});
 }
 
 DIR* opendir(const char* path) { return NEXT(opendir)(Redirected(Act::kList, path).path()); }

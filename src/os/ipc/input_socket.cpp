@@ -13,6 +13,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <string_view>
+#include <tuple>
 
 namespace polder::input_socket {
 namespace {
@@ -71,19 +72,26 @@ socklen_t address_of(const char* name, sockaddr_un& address) {
 }
 
 Line::~Line() {
+  if (socket_ < 0) return;
   const int error = errno;
-  if (socket_ >= 0) ::close(socket_);
+  const sockaddr nobody{AF_UNSPEC};
+  std::ignore = ::connect(socket_, &nobody, sizeof nobody);  // a fork may have copied it
+  ::close(socket_);
   errno = error;
 }
 
-void Line::keep(int socket) { socket_ = ::fcntl(socket, F_DUPFD_CLOEXEC, socket); }
+// Not under the number of a standard stream, which `freopen` takes back.
+void Line::keep(int socket) {
+  socket_ = ::fcntl(socket, F_DUPFD_CLOEXEC, std::max(socket, STDERR_FILENO + 1));
+}
 
+// A socket that is connected to the agent lets nobody else connect.
 bool Address::is_in_use() const {
   const int probe = ::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  const bool is_gone = ::connect(probe, reinterpret_cast<const sockaddr*>(&name), length) < 0 &&
+  const bool is_free = ::connect(probe, reinterpret_cast<const sockaddr*>(&name), length) == 0 ||
                        errno == ECONNREFUSED;
   ::close(probe);
-  return !is_gone;
+  return !is_free;
 }
 
 const char* ask(Act act, int folder, const char* path, Path& other, std::span<const Part> parts,

@@ -13,6 +13,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstring>
+#include <fstream>
 #include <optional>
 
 #include "model/errors.hpp"
@@ -240,6 +241,17 @@ std::vector<std::string> output_of(const std::vector<std::string>& command) {
   while (!end) loop.run_one();
   if (end->success()) return lines;
   throw UsageError(fmt::format("{} {}: {}", command.front(), end->describe(), complaint));
+}
+
+std::vector<pid_t> children_of(pid_t process) {
+  std::vector<pid_t> children;
+  std::error_code gone;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), gone), end;
+       thread != end; thread.increment(gone)) {
+    std::ifstream list(thread->path() / "children");
+    for (pid_t child = 0; list >> child;) children.push_back(child);
+  }
+  return children;
 }
 
 void raise_descriptor_limit() {

@@ -80,6 +80,9 @@ std::filesystem::path find_program(const std::string& name);
 
 std::filesystem::path own_program();
 
+// Of all its threads. None if it has ended.
+std::vector<pid_t> children_of(pid_t process);
+
 // Runs a command to its end. Throws UsageError if that fails.
 std::vector<std::string> output_of(const std::vector<std::string>& command);
 

@@ -8,6 +8,6 @@
 
 **Fix.** Not if the line divides.
 
-**Cost.** None.
+**Cost.** It hid [a count on the same line](count-beside-a-mean-of-timings-is-lost.md).
 
 **Test.** The table in `test_a_variable_that_would_be_lost_is_named_at_once`, in `tests/languages/test_python_loops.py`.

@@ -56,7 +56,7 @@ def is_counted(name: str, functions: Iterable[Code]) -> bool:
     return any(
         name in line
         and "len" in line
-        and (line.count(name) == 1 or line.count("=") > 1 and "/" not in line)
+        and (line.count(name) == 1 or line.count("=") > 1 and f"#{name}" in line)
         for code in functions
         for line in code.words_by_line()
     )

@@ -567,6 +567,7 @@ CELLS = "a = job.array('a', 4, np.int64); x = lambda step: step.update(a)"
 MAPPED = "import tempfile; x = np.memmap(tempfile.TemporaryFile(), mode='w+', shape=2)"
 TIMED = "import time; x = lambda: 0; x.all = []; x.sum = x.time = y = 0; x.now = lambda: 1"
 SPAN = "start = time.perf_counter(); span = time.perf_counter() - start; "
+KEPT = SPAN + "x.all.append(span)"
 FILLED = "x = np.zeros(2); fill = lambda cells: cells.fill(0)"
 HOLDER = "x = lambda: 0; x.a = np.zeros(2); x.t = 0"
 TWICE = """if {}: x = step.number
@@ -591,10 +592,10 @@ def missed(*case):
         ("x = lambda: 0; x.time = 0", "step in LOOP", "x.time = x.time + 1", "", "`x.time`"),
         ("x = lambda: 0; x.all = []", "step in LOOP", "x.all.append(1)", "", "`x.all`"),
         ("x = lambda: 0; x._all = []", "step in LOOP", "x._all.append(1)", "", None),
-        (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "sum(x.all) / len(x.all)", None),
+        (TIMED, "step in LOOP", KEPT, "sum(x.all) / len(x.all)", None),
         (TIMED, "step in LOOP", SPAN + "x.sum += 1000 * span; y += span", "x.sum, y", None),
         (TIMED, "step in LOOP", SPAN + "x.sum += span; x.time += 1", "", "`x.time`"),
-        (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "len(x.all)", "`x.all`"),
+        (TIMED, "step in LOOP", KEPT, "len(x.all)", "`x.all`"),
         (TIMED, "step in LOOP", SPAN + "x.all.append((span, step.number))", "", "`x.all`"),
         (TIMED, "step in LOOP", SPAN + "x.all.append(span); x.all.append(1)", "", "`x.all`"),
         (TIMED, "step in LOOP", SPAN + "x.all or print(1); x.all.append(span)", "", "`x.all`"),
@@ -602,9 +603,12 @@ def missed(*case):
         (TIMED, "step in LOOP", "x.sum += step.observe(time.time)", "", "`x.sum`"),
         (TIMED, "step in LOOP", "x.time, now = 1, time.time(); x.sum += x.time", "", "`x.sum`"),
         (TIMED, "step in LOOP", "y = time.time()", "print(y)", "`y`"),
-        (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "n, y = len(x.all), x.all", "`x.all`"),
-        (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "x.all[int(len(x.all) * 0.9)]", None),
-        (TIMED, "step in LOOP", SPAN + "x.all.append(span)", "n, y = 1 / len(x.all), x.all", None),
+        (TIMED, "step in LOOP", KEPT, "n, y = len(x.all), x.all", "`x.all`"),
+        (TIMED, "step in LOOP", KEPT, "x.all[int(len(x.all) * 0.9)]", None),
+        (TIMED, "step in LOOP", KEPT, "n, y = 1 / len(x.all), x.all", None),
+        (TIMED, "step in LOOP", KEPT, "n, y = len(x.all), sum(x.all) / len(x.all)", "`x.all`"),
+        (TIMED, "step in LOOP", KEPT, "n, y = len('ab'), sum(x.all) / max(len(x.all), 1)", None),
+        (TIMED, "step in LOOP", KEPT, "n, y = min(x.all), sorted(x.all)[len(x.all) // 2]", None),
         (TIMED + "; given = time.time()", "step in LOOP", "y += time.time() - given", "y", None),
         (FILLED, "step in LOOP", "fill(x); np.add.at(x, 0, 1)", "", None),
         (FILLED, "step in LOOP", "fill(x); np.add(x[1:], 1, out=x[1:])", "", None),

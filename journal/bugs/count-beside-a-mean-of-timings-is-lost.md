@@ -1,0 +1,14 @@
+# A count beside a mean of timings was lost, and a median beside another timing failed the resume
+
+**Found by** independent testing of [the fix for means of timings](mean-and-worst-timing-on-one-line-refuse-the-resume.md), by a model. That fix had caused the first half.
+
+**How it showed.** After a resume, `steps, mean = len(times), sum(times) / len(times)` gave 21 steps for 30, with status 0.
+`best, median = min(times), sorted(times)[len(times) // 2]` was refused as hidden state.
+
+**Cause.** A `/` anywhere on a line excused every `len` on it, and nothing else did.
+
+**Fix.** On a line that sets several variables, each `len` is judged by itself: it is no count if it lies within a quotient or an index.
+
+**Cost.** The first program fails its resume, and the message names the list.
+
+**Test.** Three rows of `test_a_variable_that_would_be_lost_is_named_at_once` in `tests/languages/test_python_loops.py`. Two of them failed without the fix.

@@ -25,10 +25,12 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
   std::optional<CpuProbe> cpu_probe;
   if (options.settings.slow_after && options.settings.protect) cpu_probe.emplace();
   std::optional<Eviction> evicted;
+  std::optional<std::uint64_t> own_run;
   while (true) {
     Volunteer self{.member = options.member,
                    .standby = options.standby || evicted,
-                   .fingerprint = fingerprint};
+                   .fingerprint = fingerprint,
+                   .own_run = own_run};
     self.member.id = random_id();
     Driver driver(options, std::move(self), evicted, reporter, cpu_probe ? &*cpu_probe : nullptr);
     std::optional<Ending> ending = driver.run();
@@ -40,6 +42,7 @@ std::optional<Ending> volunteer_until_the_end(AgentOptions options, Reporter& re
 
     if (const std::optional<JobId> job = driver.job()) {
       options.settings.own_job = job;
+      own_run = driver.run_id();
       options.settings.accept_older_save = false;
     }
     evicted = ending ? std::nullopt : std::optional(driver.eviction());

@@ -230,6 +230,10 @@ std::optional<JobId> Driver::job() const {
   return machine_ ? machine_->status(Status::Scope::kMachine).job : std::nullopt;
 }
 
+std::uint64_t Driver::run_id() const {
+  return machine_.value().status(Status::Scope::kMachine).run;
+}
+
 Eviction Driver::eviction() const { return {machine_.value().status().job_save}; }
 
 void Driver::on_joined(bool founder) {

@@ -34,6 +34,7 @@ class Driver {
   // The addresses of some machines that were in the run.
   std::vector<std::string> peers() const;
   std::optional<JobId> job() const;  // if it has come to a run
+  std::uint64_t run_id() const;      // only if it has a job
   Eviction eviction() const;         // if `run` gave no ending
 
  private:

@@ -11,6 +11,7 @@ Status status_of(const Context& context, const PodMember* pod_member, Status::Sc
                 .seat_memory_bytes = context.decisions.seat_memory_bytes};
   if (!context.plan) return status;
   status.job = context.plan->job;
+  status.run = context.plan->run;
   const Superstep origin = context.plan->superstep;
   if (origin > Superstep{}) status.resumed_from = origin;
   if (!pod_member) return status;

@@ -23,6 +23,7 @@ struct Status {
 
   bool started = false;
   std::optional<JobId> job;  // once it has started
+  std::uint64_t run = 0;     // of that job
   std::optional<Pod> pod;    // none for a spare
   bool is_root = false;      // leads pod 0: it has the freshest news, and prints the output
   std::optional<Superstep> resumed_from;

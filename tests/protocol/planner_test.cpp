@@ -497,6 +497,27 @@ TEST_F(Planner, NeitherObeysNorTakesTheDiskOfAnotherJob) {
   EXPECT_FALSE(reason_to_stay_out(std::get<Plan>(draw()), volunteers[2]));
 }
 
+TEST_F(Planner, LeavesAJobStoppedIfAllAgentsAreFromBeforeTheStop) {
+  save_job_at(10);
+  for (Volunteer& agent : volunteers) {
+    agent.own_job = kOldJob;
+    agent.own_run = 3;
+  }
+  EXPECT_TRUE(std::holds_alternative<Plan>(draw())) << "after a halt";
+  volunteers[4].record->was_stopped = true;
+  const Ending stop = std::get<Ending>(draw());
+  EXPECT_TRUE(stop.outcome == Outcome::kHalted && stop.was_asked);
+  EXPECT_EQ(stop.job_save, Superstep{10});
+
+  volunteers[1].own_run.reset();
+  EXPECT_TRUE(std::holds_alternative<Plan>(draw())) << "the user has started one";
+  volunteers[1].own_run = run_after(3, 0);
+  EXPECT_TRUE(std::holds_alternative<Plan>(draw())) << "a resume halted before it had a record";
+  volunteers[1].own_run = 3;
+  volunteers[2].record->run = run_after(3, 0);
+  EXPECT_TRUE(std::holds_alternative<Plan>(draw())) << "a later run has halted";
+}
+
 TEST_F(Planner, StartsOverOnlyOnce) {
   save_job_at(10);
   volunteers[0].start_over = true;

@@ -163,7 +163,6 @@ def test_a_side_that_has_lost_most_voters_stands_still(fleet):
     assert agents[ring[0]].finish(60).status == HALTED
 
 
-@pytest.mark.xfail(strict=True, reason="cut-off-spares-undo-a-stop-through-the-archive")
 def test_spares_beyond_a_cut_leave_a_stopped_job_in_its_archive(fleet, tmp_path):
     fleet.options = "--shape 3 --machines 3 --cut-off-after 4 --save-every job=2"
     fleet.options += f" --resume-attempts 3 --archive {tmp_path}/archive"
@@ -175,6 +174,11 @@ def test_spares_beyond_a_cut_leave_a_stopped_job_in_its_archive(fleet, tmp_path)
     fleet.cut(range(3))
     wait_until(lambda: all("Resuming" in spare.stderr for spare in spares), "the spares' halt")
     seated[0].wait_for(is_protected)
-    fleet.stop(range(3, 6))
+    saved = fleet.stop(range(3, 6))
     wait_until(lambda: any(one.stdout or one.launcher.poll() for one in spares), "the outcome")
     assert not any(spare.stdout for spare in spares), "the spares have resumed the job"
+    for spare in spares:
+        result = spare.finish()
+        assert result.status == HALTED and "asked to stop" in result.stderr and not result.stdout
+    again = fleet.start(range(3))[0]
+    assert again.wait_for(lambda status: status["resumed_from"])["resumed_from"] == saved

@@ -138,6 +138,7 @@ void Archive::keep_record(DiskRecord record) {
       if (found->finished || (found->job_save > record.job_save && !record.finished)) return;
       record.printed = std::max(record.printed, found->printed);
       record.voters = std::max(record.voters, found->voters);
+      record.was_stopped = record.was_stopped || found->was_stopped;
     }
   } else if (!keeps_record_ && !may_discard_) {
     for (const SaveFile& file : saves_.labelled_files().files) {

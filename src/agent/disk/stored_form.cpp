@@ -22,7 +22,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunStart, run, superstep, may_di
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, job, run, fingerprint, seats, job_save,
                                                 printed, finished, seat_count, first_seat_count,
                                                 voters, ids, retired, went_back_in, saved_with,
-                                                observes, may_differ, printed_bytes, starts)
+                                                observes, may_differ, printed_bytes, starts,
+                                                was_stopped)
 
 namespace {
 

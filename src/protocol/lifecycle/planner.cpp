@@ -343,10 +343,29 @@ std::optional<Ending> refuse_archive_in_use(const std::vector<Volunteer>& volunt
   return std::nullopt;
 }
 
+// Agents that were cut off have not heard of a stop. Only one that the user has started since then
+// shows that the job is to go on.
+std::optional<Ending> heed_missed_stop(const Past& past, const std::vector<Volunteer>& volunteers) {
+  if (!past.last || !past.last->was_stopped) return std::nullopt;
+  const DiskRecord& last = *past.last;
+  const auto has_missed_it = [&](const Volunteer& agent) {
+    return agent.own_job == last.job && agent.own_run &&
+           run_number(*agent.own_run) <= run_number(last.run);
+  };
+  if (!std::ranges::all_of(volunteers, has_missed_it)) return std::nullopt;
+  return Ending{.outcome = Outcome::kHalted,
+                .reason = "it was asked to stop while this machine was out of touch",
+                .job_save = last.job_save,
+                .was_asked = true,
+                .was_saved_first = true,
+                .was_before_a_run = true};
+}
+
 // Fills in where the plan starts from, or says why it cannot.
 std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
                                     const std::vector<Volunteer>& volunteers, Plan& plan) {
   if (auto obstacle = refuse_archive_in_use(volunteers)) return obstacle;
+  if (auto stop = heed_missed_stop(past, volunteers)) return stop;
   if (past.lacks_meant_job) return shortage(settings, past.conflict);
   if (!past.conflict.empty()) return refusal(past.conflict);
   if (auto obstacle = past.last ? resume(settings, past, volunteers, plan) : std::nullopt)

@@ -105,11 +105,12 @@ struct DiskRecord {
   bool may_differ = false;
   std::uint64_t printed_bytes = 0;  // that run has counted at least so many as printed
   std::vector<RunStart> starts;     // of the job's last few resumes, up to that run
+  bool was_stopped = false;         // that run ended as it was asked to
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
                 first_seat_count, voters, ids, retired, went_back_in, saved_with, observes,
-                may_differ, printed_bytes, starts)
+                may_differ, printed_bytes, starts, was_stopped)
 };
 
 // What a founder has found in the archive, whose files every machine can read.
@@ -138,8 +139,9 @@ struct Volunteer {
   std::optional<JobId> former_job;
   std::set<MachineId> callers;  // of a founder: who asked it for the store before there was one
   std::set<JobId> outdated;     // those of its records whose inputs may have changed
+  std::optional<std::uint64_t> own_run;  // of `own_job`: the last that this very agent was in
   POLDER_FIELDS(member, founder, standby, fingerprint, record, files, archived, lost_record,
-                unread_file, machines, start_over, own_job, former_job, callers, outdated)
+                unread_file, machines, start_over, own_job, former_job, callers, outdated, own_run)
 };
 
 // A worker that ended before its time.

@@ -39,10 +39,14 @@ std::optional<std::string> difference(const Fingerprint& before, const Fingerpri
   return std::nullopt;
 }
 
+std::uint64_t digest_of_facts(const Fingerprint& fingerprint) {
+  return digest_of(bytes_in(encode(fingerprint).header)).front();
+}
+
 std::uint64_t edition_of(const Fingerprint& fingerprint) {
   Fingerprint facts = without_settings(fingerprint);
   facts.erase(kGroupingFact);
-  return digest_of(bytes_in(encode(facts).header)).front();
+  return digest_of_facts(facts);
 }
 
 }  // namespace polder

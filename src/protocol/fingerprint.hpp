@@ -29,6 +29,9 @@ Fingerprint without_files(Fingerprint fingerprint);
 // Says which fact of `now` is new or has changed, if any.
 std::optional<std::string> difference(const Fingerprint& before, const Fingerprint& now);
 
+// One number for all of it. Saves hold it, so it must not change between releases.
+std::uint64_t digest_of_facts(const Fingerprint& fingerprint);
+
 // One number for all but the settings. Within a job it changes only when a user accepts changed
 // code.
 std::uint64_t edition_of(const Fingerprint& fingerprint);

@@ -226,6 +226,31 @@ TEST_F(Planner, GivesAChangedProgramOnlyAJobSave) {
   EXPECT_EQ(origins(), (std::vector<std::uint64_t>{10, 10}));
 }
 
+TEST_F(Planner, TakesFilesBesideLostRecordsOnlyIfTheSameProgramMadeThem) {
+  save_job_at(10);
+  add_blank({6});
+  volunteers[6].record = volunteers[0].record;
+  settings.without_majority = true;
+  const std::uint64_t later = run_after(run_after(3, 0), 0);
+  const auto label = [&](std::uint64_t made_with) {
+    for (Volunteer& disk : volunteers | std::views::take(6)) {
+      disk.record.reset();
+      for (SaveFile& file : disk.files) {
+        file.run = later;
+        file.made_with = made_with;
+      }
+    }
+  };
+  label(digest_of_facts({{"program", "b"}}));
+  EXPECT_THAT(refusal(), HasSubstr("later run"));
+  label(0);
+  EXPECT_THAT(refusal(), HasSubstr("later run"));
+  label(digest_of_facts({{"program", "a"}}));
+  const Plan plan = std::get<Plan>(draw());
+  EXPECT_EQ(plan.origin_run, later);
+  EXPECT_GT(run_number(plan.run), run_number(later));
+}
+
 TEST_F(Planner, TakesAllFilesFromOneRun) {
   save_job_at(10);
   save_job_at(20);

@@ -208,16 +208,25 @@ bool may_be_its_voters(const std::vector<Volunteer>& disks, const DiskRecord& la
   return voters.are_mostly_among(ids);
 }
 
-// A run writes its record before its files. So if they lie beside an earlier one, that has been put
-// back, and nothing tells which program made them.
-bool lies_beside_a_restored_record(const Origins& origins, const DiskRecord& last,
-                                   const std::vector<Volunteer>& disks) {
-  const auto holds_both = [&](const auto& folder) {
-    return folder.record && std::ranges::count(folder.files, origins.run, &SaveFile::run) > 0;
+// For the files of a run that no record names. A run writes its record first. So if they lie beside
+// an earlier one, that has been put back. If it is only lost, their labels tell what made them.
+bool may_take_unrecorded_run(std::uint64_t run, const Fingerprint& now,
+                             const std::vector<Volunteer>& disks) {
+  const std::uint64_t digest = digest_of_facts(now);
+  bool is_alike = false;
+  bool is_restored = false;
+  const auto examine = [&](const auto& folder) {
+    for (const SaveFile& file : folder.files) {
+      if (file.run != run) continue;
+      is_alike = is_alike || file.made_with == digest;
+      is_restored = is_restored || folder.record;
+    }
   };
-  return origins.run > last.run && std::ranges::any_of(disks, [&](const Volunteer& disk) {
-           return holds_both(disk) || holds_both(disk.archived);
-         });
+  for (const Volunteer& disk : disks) {
+    examine(disk);
+    examine(disk.archived);
+  }
+  return is_alike && !is_restored;
 }
 
 Ending refuse_unrecorded_save(const Settings& settings, const Origins& origins) {
@@ -249,8 +258,13 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
   const bool is_changed =
       put_back || settings.accept_changed_program || settings.accept_changed_inputs;
   if (is_changed) origins = newest_whole(settings, last, disks, Usable::kOnlyLines);
-  if (lies_beside_a_restored_record(origins, last, disks)) {
-    if (!settings.accept_changed_program) return refuse_unrecorded_save(settings, origins);
+  // A script or settings file that is missing counts as unchanged, since the job has its copy.
+  Fingerprint fingerprint = plan.fingerprint;
+  fingerprint.insert(last.fingerprint.begin(), last.fingerprint.end());
+  if (origins.run > last.run) {
+    if (!settings.accept_changed_program &&
+        !may_take_unrecorded_run(origins.run, fingerprint, disks))
+      return refuse_unrecorded_save(settings, origins);
     plan.run = std::max(plan.run, run_after(origins.run, plan.run << (64 - kRandomRunBits)));
   }
   const bool goes_back = origins.superstep() < last.job_save;
@@ -268,8 +282,7 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
                     "be running it. If they are not, pass --without-majority");
   }
   plan.job = last.job;
-  // A script or settings file that is missing counts as unchanged, since the job has its copy.
-  plan.fingerprint.insert(last.fingerprint.begin(), last.fingerprint.end());
+  plan.fingerprint = std::move(fingerprint);
   if (!put_back) {
     plan.saved_with = last.saved_with.empty() && differs ? last.fingerprint : last.saved_with;
   }

@@ -62,10 +62,16 @@ struct SaveFile {
   std::vector<Round> floors;
   // Whether its pod would send again what it sent after this save, so that others may start later.
   bool can_replay = false;
-  std::size_t seat_count = 0;  // of the whole job
+  std::size_t seat_count = 0;   // of the whole job
+  std::uint64_t made_with = 0;  // the digest of its run's fingerprint, if the writer knew that
 
-  bool operator==(const SaveFile&) const = default;
-  POLDER_FIELDS(job, seat, save, run, floors, can_replay, seat_count)
+  // Copies of one file may differ in `made_with`.
+  bool operator==(const SaveFile& other) const {
+    return job == other.job && seat == other.seat && save == other.save && run == other.run &&
+           floors == other.floors && can_replay == other.can_replay &&
+           seat_count == other.seat_count;
+  }
+  POLDER_FIELDS(job, seat, save, run, floors, can_replay, seat_count, made_with)
 };
 
 // Where a resume began. If it differs from the runs before it, its lines have replaced theirs from

@@ -11,10 +11,12 @@ newest files, and compares the program only with the records.
 **Fix.** A save of a later run than every record, in a folder that has a record, is refused unless `--accept-changed-program` is given.
 The message says how to get either save. Passing over those files would have meant deleting the newer work.
 
-**Cost.** Such a restore is refused even if the program never changed. Later files beside a damaged record still count, as before,
-so there the program is compared only with the records that are left.
+The first fix left out files whose record is damaged or missing, since a job must resume from those. So with every such record damaged, the old program still
+resumed from them. A file's label now has `made_with`, a digest of its run's fingerprint, and there the save is taken only if that is the command's own.
+The new run is then numbered after the files' run.
 
-**Test.** `test_a_backup_copied_over_a_later_save_is_refused` in `tests/saves/test_whose_save.py`, for `--dir` and for the archive.
+**Cost.** A restore over sound records is refused even if the program never changed. Files of earlier releases have no `made_with`, so they need the flag
+if no record of their run is left.
 
-**Open.** If the record is damaged on every disk that holds the later files, the old program still resumes from them. One damaged record of three was refused.
-`test_a_damaged_record_lets_no_backup_resume_a_later_program`, in the same file, is expected to fail.
+**Tests.** In `tests/saves/test_whose_save.py`, `test_a_backup_copied_over_a_later_save_is_refused`, for `--dir` and for the archive, and
+`test_a_damaged_record_lets_no_backup_resume_a_later_program`. Also `Planner.TakesFilesBesideLostRecordsOnlyIfTheSameProgramMadeThem`.

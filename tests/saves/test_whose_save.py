@@ -138,7 +138,6 @@ def test_a_backup_copied_over_a_later_save_is_refused(start, tmp_path, archive, 
     assert finish(start(folder, f"{options} --accept-changed-program")) == later
 
 
-@pytest.mark.xfail(strict=True, reason="backup-copied-over-dir-mixes-two-programs")
 def test_a_damaged_record_lets_no_backup_resume_a_later_program(start_job, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     ticker, folder = tmp_path / "ticker", tmp_path / "job"

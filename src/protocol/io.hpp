@@ -199,6 +199,7 @@ struct Print {
   std::vector<Printout> lines;
   Round round{};
   std::uint64_t place = 0;  // how many bytes the run has printed before them
+  JobId job{};
 };
 
 // No replay from this save will write the files that the workers wrote before it, so those must

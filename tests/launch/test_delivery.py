@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import stat
+import struct
 import subprocess
 import time
 
@@ -323,35 +324,64 @@ def test_a_refused_run_gives_the_archive_its_kept_lines_back(lab, launch, ticker
     assert list(dict.fromkeys(lines)) == ticker.LINES
 
 
-@pytest.mark.xfail(strict=True, reason="kept-lines-without-a-relay")
-def test_agents_that_are_started_by_hand_print_the_archives_kept_lines(lab, launch, ticker):
+def clear_disks(lab, hosts):
+    for host in hosts:
+        lab.run(host, "sh", "-ec", "mv job/disk0/key .; rm -r job/disk0/*; mv key job/disk0")
+
+
+def lines_of(agents):
+    """Those of the agent that has the earliest come first."""
+    outputs = [agent.communicate(timeout=30)[0].split() for agent in agents]
+    assert [agent.returncode for agent in agents] == [0] * len(agents)
+    return sum(sorted(filter(None, outputs), key=lambda lines: int(lines[0])), [])
+
+
+@pytest.mark.parametrize("cleared", ["every disk", "the root's disk", "no disk"])
+def test_agents_that_are_started_by_hand_print_the_archives_kept_lines(
+    lab, launch, ticker, cleared
+):
     archive = ["--archive", str(lab.shared / "archive")]
     first = launch(*archive)
     halt_with_kept_lines(lab, first)
-    for host in "abc":
-        lab.run(host, "sh", "-ec", "mv job/disk0/key .; rm -r job/disk0/*; mv key job/disk0")
+    roots = [host for host in "abc" if (lab.disk(host) / "job/disk0/output").read_text()]
+    clear_disks(lab, {"every disk": "abc", "the root's disk": roots, "no disk": ""}[cleared])
     ticker.release()
-    lines = first.stdout.split()
-    for agent in join_by_hand(lab, ticker, *archive):
-        lines += agent.communicate(timeout=30)[0].split()
-    assert "999" in lines
-    assert set(lines) == set(ticker.LINES)
+    later = lines_of(join_by_hand(lab, ticker, *archive))
+    assert later == ticker.LINES[-len(later) :]
+    assert list(dict.fromkeys(first.stdout.split() + later)) == ticker.LINES
+    assert ticker.finish(launch(*archive)) == []
 
 
-@pytest.mark.xfail(strict=True, reason="kept-lines-without-a-relay")
+def test_a_new_job_that_is_started_by_hand_leaves_the_archives_kept_lines(lab, launch, ticker):
+    archive = lab.shared / "archive"
+    halt_with_kept_lines(lab, launch("--archive", str(archive)))
+    ticker.release()
+    agents = join_by_hand(lab, ticker, "--archive", str(archive), "--start-over")
+    assert lines_of(agents) == ticker.LINES
+    assert list(archive.glob(".polder-held-*"))
+
+
+def has_kept_lines(disk):
+    receipt = (disk / "receipt").read_bytes()
+    printed, kept = struct.unpack_from("Q24xQ", receipt)
+    return kept > printed
+
+
 def test_a_new_job_on_one_host_does_not_print_the_lines_of_an_unsaved_one(
     lab, launch, start_job, ticker
 ):
     command = [shutil.copy(ticker.command[0], lab.shared), ticker.command[1]]
     first = launch("--save-every", "job=2000", name=lab.shared / "job", command=command)
     lose_launcher(first)
-    time.sleep(12)  # after which the lines count as printed
+    wait_until(lambda: any(map(has_kept_lines, first.directory.glob("disk*"))), "kept lines", 30)
     for host in "abc":
         lab.power_off(host)
     with open(command[0], "ab") as rebuilt:
         rebuilt.write(b"\0")
     second = start_job("--shape 3 --local 3", *command, directory=first.directory)
-    assert ticker.finish(second) == ticker.LINES
+    assert ticker.finish(second) == ticker.LINES and "unread-output" in second.stderr
+    lines = (first.stdout + (first.directory / "unread-output").read_text()).split()
+    assert list(dict.fromkeys(lines)) == ticker.LINES[: len(set(lines))]
 
 
 @pytest.mark.parametrize("ends_by", ["a finish", "a stop"])

@@ -28,7 +28,8 @@ ProgramOutput::ProgramOutput(asio::io_context& loop, const AgentOptions& options
       reporter_(reporter),
       on_input_(std::move(on_input)),
       sink_(STDOUT_FILENO, options.job_directory.value_or(options.directory) / kUnreadOutputFile,
-            LineSink::Divert::kIfUnread, [this] { return has_stopped_.load(); }) {
+            LineSink::Divert::kIfUnread, [this] { return has_stopped_.load(); }),
+      earlier_lines_(options.print_earlier_lines) {
   if (options.job_directory != options.directory) return;
   receipts_.emplace(options.directory);
   archive_ = options.archive;
@@ -45,8 +46,9 @@ void ProgramOutput::print(const effect::Print& effect) {
   if (has_stopped_) return;
   const bool was_diverted = sink_.is_diverted();
   const std::string text = text_of(effect.lines);
-  std::error_code error;
-  if (receipts_ && std::exchange(next_place_, effect.place + text.size()) != effect.place) {
+  std::error_code error = print_earlier_lines(effect.job);
+  if (!error && receipts_ &&
+      std::exchange(next_place_, effect.place + text.size()) != effect.place) {
     const auto end = static_cast<std::uint64_t>(::lseek(STDOUT_FILENO, 0, SEEK_END));
     error = receipts_->begin({end, effect.place});
   }
@@ -61,6 +63,19 @@ void ProgramOutput::print(const effect::Print& effect) {
   unconfirmed_.push_back({effect.round, receipts_ ? ::lseek(STDOUT_FILENO, 0, SEEK_CUR) : 0,
                           effect.place, archive_.empty() ? "" : text});
   if (--unwritten_ == 0) confirm_written();  // one wait serves all that came meanwhile
+}
+
+std::error_code ProgramOutput::print_earlier_lines(JobId job) try {
+  std::error_code error;
+  const auto write = [&](std::string_view lines, const LineSink::OnPiece& on_piece) {
+    if (!error) error = sink_.write(lines, on_piece);
+    if (!error) error = sink_.sync();
+    return !error;
+  };
+  if (earlier_lines_) std::exchange(earlier_lines_, nullptr)(job, write);
+  return error;
+} catch (const std::system_error& failure) {
+  return failure.code();
 }
 
 void ProgramOutput::confirm_written() {

@@ -42,6 +42,7 @@ class ProgramOutput {
 
   // These run on the thread.
   void print(const effect::Print& effect);
+  std::error_code print_earlier_lines(JobId job);
   void confirm_written();
   void await_receipts();
   std::error_code keep_unconfirmed();
@@ -55,6 +56,7 @@ class ProgramOutput {
   std::atomic<std::size_t> unwritten_ = 0;
   std::atomic<bool> has_stopped_ = false;
   LineSink sink_;
+  PrintEarlierLines earlier_lines_;      // until it is called
   std::optional<ReceiptFile> receipts_;  // only behind a relay
   std::filesystem::path archive_;        // these two too
   std::string run_;

@@ -9,7 +9,6 @@
 #include "agent/disk/save_folder.hpp"
 #include "agent/output/held_lines.hpp"
 #include "agent/signals.hpp"
-#include "cli/launch/saved_disks.hpp"
 #include "cli/remote/line_owner.hpp"
 #include "cli/remote/streams.hpp"
 #include "cli/status/job_status.hpp"
@@ -78,60 +77,13 @@ void take_from_disks(const fs::path& job) {
   }
 }
 
-bool resumes(const RunOptions& options, const DiskRecord& record) {
-  return !options.start_over && !record.finished &&
-         !difference(record.fingerprint, without_code(command_of(options)));
-}
-
-// Agents on this host print without waiting for anybody, so the disks must tell beforehand.
-std::set<std::string> runs_that_go_on_here(const RunOptions& options, const Successor& successor) {
-  std::set<std::string> runs = own_runs(options.directory);
-  if (runs.empty()) return runs;
-  std::vector<fs::path> folders;
-  if (!options.archive.empty()) folders.push_back(options.archive);
-  for (const auto& [number, disk] : machine_directories(options.directory)) folders.push_back(disk);
-  std::set<JobId> resumable;
-  std::set<JobId> finished;
-  for (const fs::path& folder : folders) {
-    const std::optional<DiskRecord> record = read_record(folder).record;
-    if (record && record->finished) finished.insert(record->job);
-    if (record && resumes(options, *record)) resumable.insert(record->job);
-  }
-  std::erase_if(runs, [&](const std::string& run) {
-    const JobId owner = LineOrder(options.directory, run).owner();
-    return owner == JobId{} ? !successor.continues(run, owner)
-                            : !resumable.contains(owner) || finished.contains(owner);
-  });
-  return runs;
-}
-
-WriteLines standard_output(const fs::path& job) {
-  const auto output =
-      std::make_shared<LineSink>(STDOUT_FILENO, job / kUnreadOutputFile,
-                                 LineSink::Divert::kIfUnread, [] { return signals().kill.load(); });
-  return [output](std::string_view lines, const LineSink::OnPiece& on_piece) {
-    return !output->write(lines, on_piece) && !output->sync();
-  };
-}
-
-void catch_up(const fs::path& job, const std::set<std::string>& runs, Gaps gaps) {
-  const WriteLines write = standard_output(job);
+void catch_up(const fs::path& job, const std::set<std::string>& runs, const WriteLines& write,
+              Gaps gaps) {
   for (const std::string& run : runs) {
     LineOrder order(job, run);
     order.catch_up(write, gaps);
     if (order.holds_lines()) return;
   }
-}
-
-// Returns the runs whose lines it has left.
-std::set<std::string> print_before_local_run(const RunOptions& options,
-                                             const Successor& successor) {
-  take_from_disks(options.directory);
-  const std::set<std::string> runs = runs_that_go_on_here(options, successor);
-  catch_up(options.directory, runs, Gaps::kGiveUp);
-  std::set<std::string> left = LineOrder::runs_in(options.directory);
-  std::erase_if(left, [&](const std::string& run) { return runs.contains(run); });
-  return left;
 }
 
 // Of a run that has finished.
@@ -157,6 +109,15 @@ Ending check_for_gaps(const RunOptions& options, Ending ending) {
 
 }  // namespace
 
+WriteLines standard_output(const fs::path& job) {
+  const auto output =
+      std::make_shared<LineSink>(STDOUT_FILENO, job / kUnreadOutputFile,
+                                 LineSink::Divert::kIfUnread, [] { return signals().kill.load(); });
+  return [output](std::string_view lines, const LineSink::OnPiece& on_piece) {
+    return !output->write(lines, on_piece) && !output->sync();
+  };
+}
+
 Ending with_late_lines(const RunOptions& options, const std::function<Ending()>& run) {
   const fs::path& job = options.directory;
   Successor successor{new_run_name(options.program), {}, options.start_over};
@@ -166,10 +127,9 @@ Ending with_late_lines(const RunOptions& options, const std::function<Ending()>&
   if (!archive.empty() && !held_lines(archive).empty() && !ArchiveLease::is_held(archive))
     archived = take_from_archive(options, successor.run);
   std::set<std::string> earlier;
-  std::set<std::string> passed_over;  // by agents that print for themselves
   Ending ending;
   try {
-    if (launches_locally(options)) passed_over = print_before_local_run(options, successor);
+    if (launches_locally(options)) take_from_disks(job);
     earlier = LineOrder::runs_in(job);
     ending = run();
   } catch (const std::runtime_error&) {
@@ -183,16 +143,14 @@ Ending with_late_lines(const RunOptions& options, const std::function<Ending()>&
   if ((!has_started && !has_finished) || ending.outcome == Outcome::kRefused || signals().kill)
     return ending;
   take_from_archive(options, successor.run);
-  for (const std::string& name : passed_over) {
-    if (has_started) LineOrder(job, name).note_owner(LineOrder::kDisowned);
-  }
   disown_other_jobs(job, successor);
   std::set<std::string> overdue = own_runs(job);
   std::erase_if(overdue, [&](const std::string& name) {
     return !earlier.contains(name) && !LineOrder(job, name).awaits_its_start();
   });
-  if (has_finished) catch_up(job, overdue, Gaps::kGiveUp);
-  catch_up(job, own_runs(job), Gaps::kAwait);
+  const WriteLines write = standard_output(job);
+  if (has_finished) catch_up(job, overdue, write, Gaps::kGiveUp);
+  catch_up(job, own_runs(job), write, Gaps::kAwait);
   return has_finished ? check_for_gaps(options, ending) : ending;
 }
 
@@ -215,14 +173,13 @@ void set_aside_disowned_lines(const fs::path& job) {
     terminal().say("lines of an earlier job that were never printed are in " + refuge.string());
 }
 
-void take_disk_from_relay(const RunOptions& options) {
-  const fs::path& disk = options.directory;
-  note_run_without_a_relay(disk);
-  std::string text;
-  for (const KeptLines& kept : kept_lines(disk)) text += kept.text;
-  if (text.empty()) return;
-  const std::optional<DiskRecord> record = read_record(disk).record;
-  if (record && resumes(options, *record) && standard_output(disk)(text, {})) drop_kept_lines(disk);
+PrintEarlierLines lines_of_local_launcher(const RunOptions& options) {
+  return [folder = options.job_directory.value(), run = new_run_name(options.program),
+          starts_over = options.start_over](JobId job, const WriteLines& write) {
+    if (runs_with_lines(folder).empty()) return;
+    disown_other_jobs(folder, {run, job, starts_over});
+    catch_up(folder, own_runs(folder), write, Gaps::kGiveUp);
+  };
 }
 
 void close_earlier_runs(const fs::path& job, const std::string& run, const WriteLines& write) {

@@ -9,14 +9,17 @@
 
 namespace polder::remote {
 
+// If nobody reads it, the lines go to `unread-output` in that folder.
+WriteLines standard_output(const std::filesystem::path& job);
+
 // Prints them around the run. A finish becomes a failure if some are missing.
 Ending with_late_lines(const RunOptions& options, const std::function<Ending()>& run);
 
 // After that. Those of other jobs go to `unread-output`.
 void set_aside_disowned_lines(const std::filesystem::path& job);
 
-// For an agent that is started by hand. If it resumes the disk's job, this prints the kept lines.
-void take_disk_from_relay(const RunOptions& options);
+// For an agent under `--local`: those that its launcher holds.
+PrintEarlierLines lines_of_local_launcher(const RunOptions& options);
 
 // For a stand-in, before the first line of its run: waits while earlier runs' lines keep coming,
 // and then writes the rest.

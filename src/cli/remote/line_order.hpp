@@ -14,9 +14,6 @@
 
 namespace polder::remote {
 
-// False if the lines could not be written.
-using WriteLines = std::function<bool(std::string_view, const LineSink::OnPiece&)>;
-
 class LineOrder {
  public:
   // If the run has no mark, its output counts as printed up to `start`. If that is unknown, it is

@@ -49,6 +49,9 @@ class LineSink {
   bool is_diverted_ = false;
 };
 
+// False if the lines could not be written.
+using WriteLines = std::function<bool(std::string_view, const LineSink::OnPiece&)>;
+
 // Keeps a standard stream that the user has closed from becoming the next file that is opened.
 // Writing to it still fails.
 void reserve_standard_streams();

@@ -15,7 +15,7 @@ void Printer::print_next_round(const std::vector<Printout>& lines) {
   handed_bytes_ = std::max(handed_bytes_, context_.decisions.printed_bytes);
   if (!lines.empty()) {
     on_their_way_.push_back({handed_over_, handed_bytes_, size_of(lines)});
-    context_.emit(effect::Print{lines, handed_over_, handed_bytes_});
+    context_.emit(effect::Print{lines, handed_over_, handed_bytes_, context_.plan->job});
     pending_bytes_ += size_of(lines);
     handed_bytes_ += size_of(lines);
   }

@@ -7,6 +7,7 @@ import stat
 import struct
 import subprocess
 import time
+import types
 
 import numpy as np
 import pytest
@@ -256,8 +257,9 @@ def join_by_hand(lab, ticker, *options):
     ]
 
 
-def halt_with_kept_lines(lab, job):
+def halt_with_kept_lines(lab, job, once_lost=lambda: None):
     lose_launcher(job)
+    once_lost()
     outputs = [*lab.folder.glob("disks/*/job/disk0/output"), *job.directory.glob("disk*/output")]
     wait_until(
         lambda: any(len(path.read_text()) > len(job.stdout) + 4 for path in outputs),
@@ -333,7 +335,8 @@ def lines_of(agents):
     """Those of the agent that has the earliest come first."""
     outputs = [agent.communicate(timeout=30)[0].split() for agent in agents]
     assert [agent.returncode for agent in agents] == [0] * len(agents)
-    return sum(sorted(filter(None, outputs), key=lambda lines: int(lines[0])), [])
+    outputs.sort(key=lambda lines: [int(line) for line in lines[:1]])
+    return [line for lines in outputs for line in lines]
 
 
 @pytest.mark.parametrize("cleared", ["every disk", "the root's disk", "no disk"])
@@ -350,6 +353,26 @@ def test_agents_that_are_started_by_hand_print_the_archives_kept_lines(
     assert later == ticker.LINES[-len(later) :]
     assert list(dict.fromkeys(first.stdout.split() + later)) == ticker.LINES
     assert ticker.finish(launch(*archive)) == []
+
+
+def test_the_archives_kept_lines_come_although_no_line_follows(lab, launch, ticker, monkeypatch):
+    body = f"""
+        import os, time
+        for step in job.supersteps(1000):
+            if not os.path.exists({ticker.command[1]!r}):
+                time.sleep(0.1)
+            while step.number == 5 and not os.path.exists({str(lab.shared / "lost")!r}):
+                time.sleep(0.01)
+            if job.rank == 0 and step.number == 5:
+                step.print("12345")
+    """
+    monkeypatch.setenv("PYTHONPATH", PYTHON_ENV["PYTHONPATH"])
+    once = types.SimpleNamespace(command=script(lab.shared, body))
+    archive = ["--archive", str(lab.shared / "archive")]
+    halt_with_kept_lines(lab, launch(*archive, command=once.command), (lab.shared / "lost").touch)
+    clear_disks(lab, "abc")
+    ticker.release()
+    assert lines_of(join_by_hand(lab, once, *archive)) == ["12345"]
 
 
 def test_a_new_job_that_is_started_by_hand_leaves_the_archives_kept_lines(lab, launch, ticker):

@@ -12,4 +12,11 @@ command does not fetch them. They must be copied by hand. Before there were rost
 **Not done.** Taking all that is younger than the job would collect other jobs' files. And nothing tells this host from a new one of the same name, whose
 round would then pass for all that the old one owed.
 
+**Tried, and taken back.** A relay outlived its agent, and if the launcher was gone by then, left a copy of the ledger in the collected folder, with the time of the end.
+A host with no ledger went on from that copy. All files then arrived, and none that was written later, after a stop or a finish and with the whole scratch folder cleared. But:
+
+- A resume with no `--collect` does not know that folder, and leaves the copy out of date. With the scratch folder cleared after that, the old copy answered for the
+  host: status 0, with 25 files missing. That is worse than a host that is named. The copy would have to be held against the job's latest run on that host, which was noted only in the folder that is lost.
+- If the relay dies with the host, there is no copy, and the status is still 1. One that is made earlier has no end, so it would take in what other jobs wrote since.
+
 **Test.** `test_a_host_that_has_lost_its_list_of_files_sends_them` in `tests/launch/test_lost_launcher.py`, expected to fail, and the one before it for the status.

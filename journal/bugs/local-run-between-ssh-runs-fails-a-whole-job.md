@@ -14,7 +14,7 @@ relay's run, so the later run's count was held against the earlier run's mark.
 **Found on the way.** Agents that were started with `--join` never printed the lines that their disks had kept for a lost launcher, and ended with 0. Now each
 prints its own disk's, if it resumes that job.
 
-The archive's copies [stay there](kept-lines-without-a-relay.md).
+The root prints [the archive's copies](kept-lines-without-a-relay.md).
 
 **Cost.** One synced write, as the first such agent starts.
 

@@ -14,7 +14,7 @@ import pytest
 
 from lab import HEAD, Ssh, stand_in_of
 from launch.remote_processes import signal_relay
-from local_cluster import program, run, wait_until
+from local_cluster import PATIENCE_SECONDS, program, run, wait_until
 from scripted import PYTHON_ENV, script
 
 
@@ -333,7 +333,7 @@ def clear_disks(lab, hosts):
 
 def lines_of(agents):
     """Those of the agent that has the earliest come first."""
-    outputs = [agent.communicate(timeout=30)[0].split() for agent in agents]
+    outputs = [agent.communicate(timeout=PATIENCE_SECONDS)[0].split() for agent in agents]
     assert [agent.returncode for agent in agents] == [0] * len(agents)
     outputs.sort(key=lambda lines: [int(line) for line in lines[:1]])
     return [line for lines in outputs for line in lines]
@@ -359,7 +359,7 @@ def test_the_archives_kept_lines_come_although_no_line_follows(lab, launch, tick
     body = f"""
         import os, time
         for step in job.supersteps(1000):
-            if not os.path.exists({ticker.command[1]!r}):
+            if not os.path.exists({str(ticker.command[1])!r}):
                 time.sleep(0.1)
             while step.number == 5 and not os.path.exists({str(lab.shared / "lost")!r}):
                 time.sleep(0.01)

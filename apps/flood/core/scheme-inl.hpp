@@ -60,10 +60,13 @@ HWY_INLINE Vector scaled_power(Vector x) { return all(scheme::scaled_power(hn::G
 
 #endif
 
-HWY_INLINE Vector grain_scale(Vector depth) {
+HWY_INLINE Vector power_of_two_in(Vector value) {
   const hn::RebindToSigned<Wide> bits;
-  return hn::And(hn::Max(depth, all(scheme::kGrainScale)),
-                 hn::BitCast(Wide(), hn::Set(bits, scheme::kExponentBits)));
+  return hn::And(value, hn::BitCast(Wide(), hn::Set(bits, scheme::kExponentBits)));
+}
+
+HWY_INLINE Vector grain_scale(Vector depth) {
+  return power_of_two_in(hn::Max(depth, all(scheme::kGrainScale)));
 }
 
 HWY_INLINE Vector east_half(Vector faces) {
@@ -157,9 +160,12 @@ HWY_INLINE Faces apply(const scheme::Coefficients& step, const Forces& forces, V
   const Vector most_speed = hn::Sqrt(hn::IfThenElseZero(forces.wet, forces.most_squared_speed));
   const Vector most = giver * hn::Min(most_speed, all(step.cap));
   const Vector capped = hn::Min(hn::Max(pushed, hn::Neg(most)), most);
-  const Vector rounder = all(1.5F) * grain_scale(hn::Max(depth, next_depth));
-  const Vector kept = (capped - flow) * forces.new_share + (flow + all(step.rounder));
-  return {hn::IfThenElseZero(forces.wet, kept - all(step.rounder)),
+  const Vector deeper = hn::Max(depth, next_depth);
+  const Vector rounder = all(1.5F) * grain_scale(deeper);
+  const Vector kept_rounder =
+      all(step.rounder) * power_of_two_in(hn::Min(deeper, all(scheme::kFilmDepth)));
+  const Vector kept = (capped - flow) * forces.new_share + (flow + kept_rounder);
+  return {hn::IfThenElseZero(forces.wet, kept - kept_rounder),
           fused(capped, all(step.continuity), rounder) - rounder,
           hn::Min(hn::Abs(hn::IfThenElseZero(forces.wet, forces.current)) /
                       hn::Max(giver, all(step.dry_depth)),

@@ -77,6 +77,10 @@ inline float flow_rounder(double time_step, double cell_size) {
   return std::ldexp(12.0F, std::min(std::ilogb(time_step * std::min(4.0, 8 / cell_size)), 0));
 }
 
+// A film's flow is small, and its lead is great, so a step takes the kept flow only a little of the
+// way. Water under this depth rounds as much finer as it is thinner, or that flow would stall.
+inline constexpr float kFilmDepth = 0.125F;
+
 // Water moves between cells, and enters them, in whole grains of depth, which is exact. Otherwise a
 // steady gain of less than the spacing of floats is rounded away at every step. From a depth of 8 m
 // on, a grain is that spacing.
@@ -84,11 +88,12 @@ inline constexpr double kGrain = 0x1p-21;
 inline constexpr float kGrainScale = 4;  // floats from here to its double are kGrain apart
 inline constexpr std::int32_t kExponentBits = 0x7f800000;
 
-// The power of two from which on floats are one of this depth's grains apart.
-inline float grain_scale(float depth) {
-  return std::bit_cast<float>(std::bit_cast<std::int32_t>(std::max(depth, kGrainScale)) &
-                              kExponentBits);
+inline float power_of_two_in(float value) {
+  return std::bit_cast<float>(std::bit_cast<std::int32_t>(value) & kExponentBits);
 }
+
+// The power of two from which on floats are one of this depth's grains apart.
+inline float grain_scale(float depth) { return power_of_two_in(std::max(depth, kGrainScale)); }
 
 // What a depth gets when a running total of kGrain rises from `before` by `more`: as many of its
 // own grains as fall due. The total may wrap.
@@ -124,7 +129,7 @@ struct Coefficients {
         most_fall(static_cast<float>(kSteepestBed * cell_size)),
         continuity(static_cast<float>(time_step / cell_size)),
         room(static_cast<float>(kRoom * cell_size / time_step)),
-        rounder(flow_rounder(time_step, cell_size)) {}
+        rounder(flow_rounder(time_step, cell_size) / kFilmDepth) {}
 
   float dry_depth;
   float gravity;     // g dt / dx, with the lead
@@ -133,7 +138,7 @@ struct Coefficients {
   float most_fall;   // of the bed, from one cell to the next
   float continuity;  // dt / dx
   float room;        // the most for `gravity` as a viscosity, times the sum of both depths
-  float rounder;
+  float rounder;     // of flows, for each metre of depth up to kFilmDepth
 };
 
 // The old state on one side of a face.
@@ -249,10 +254,11 @@ inline Face step_face(const Coefficients& step, float flow, float chute, float c
                            (share * share) * (normal_per_fall * (pushed > 0 ? chute : -chute)))));
   const float most = giver * std::min(most_speed, step.cap);
   const float capped = std::clamp(pushed, -most, most);
-  const float kept = (capped - flow) * (of_kept / gravity) + (flow + step.rounder);
+  const float kept_rounder = step.rounder * power_of_two_in(std::min(deeper, kFilmDepth));
+  const float kept = (capped - flow) * (of_kept / gravity) + (flow + kept_rounder);
   const float rounder = 1.5F * grain_scale(deeper);
   return {
-      kept - step.rounder, std::fma(capped, step.continuity, rounder) - rounder,
+      kept - kept_rounder, std::fma(capped, step.continuity, rounder) - rounder,
       std::min(std::abs(flow - of_waves * force) / std::max(giver, step.dry_depth), most_speed)};
 }
 

@@ -8,6 +8,6 @@
 
 **Fix.** A gap must lead on for as far as it is wide, without meeting such a wall.
 
-**Cost.** A breach that is nearer to the grid's edge, or to a hole in the terrain, is not seen.
+**Cost.** A breach that is nearer to the grid's edge, or to a hole in the terrain, was not seen [until a later fix](breach-near-nodata-or-the-edge-passes-too-much.md).
 
 **Test.** `test_a_steady_river_has_mannings_speed_in_every_cell` in `tests/flood_files/test_warnings.py`.

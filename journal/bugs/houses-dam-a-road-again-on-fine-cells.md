@@ -8,6 +8,6 @@
 
 **Fix.** It is a slope, which gives the same on cells of 2 m.
 
-**Cost.** None.
+**Cost.** It [dammed a smooth road on coarse cells](houses-dam-a-gentle-road-on-coarse-cells.md).
 
 **Test.** `Breach.IsNotSeenBetweenHousesThatTheWaterNeverTouches` in `tests/flood_core/rough_ground_test.cpp`.

@@ -134,6 +134,45 @@ TEST(Breach, IsSeenBehindAPostAndInADip) {
   }
 }
 
+TEST(Breach, IsSeenWithAHoleInTheTerrainBehindIt) {
+  for (const double levee : {3.0, double{kWall}}) {
+    const double flow = flow_over(0, 20, 1, [=](double beyond, double along) -> double {
+      if (std::abs(beyond) < 2) return std::abs(along) > 5 ? levee : 0;
+      if (std::abs(beyond - 8) < 1 && std::abs(along) < 3) return kWall;
+      return -0.04 * std::max(beyond, 0.0);
+    });
+    EXPECT_NEAR(2 * flow / 1.705, 1, 0.12) << levee;
+  }
+}
+
+TEST(Breach, IsSeenBeforeAnOpenEdge) {
+  for (const Index columns : {22, 28}) {
+    Problem problem{.rows = 50, .columns = columns, .cell_size = 2, .manning = 0.02F};
+    problem.bed = field_of([](Index row, Index column) {
+      const bool is_levee = column >= 16 && column < 20 && std::abs(row - 24.5) > 5;
+      return is_levee ? 3 : -0.04 * std::max<Index>(column - 19, 0);
+    });
+    problem.duration = 100;
+    problem.levels = {{.mask = field_of([](Index, Index column) { return column < 10; }),
+                       .points = {{Series::constant(1)}}}};
+    problem.outflows = {Edge::kEast};
+    EXPECT_NEAR(Answer(problem).cells[25 * columns + 17].east / 1.705, 1, 0.12) << columns;
+  }
+}
+
+// The river's bank and the open edge make a corner.
+TEST(Breach, IsNotSeenWhereARiverLeavesTheGrid) {
+  Problem problem = slope_of(0, 2, 40, 300);
+  problem.rows = 60;
+  problem.manning = 0.03F;
+  problem.bed = field_of(
+      [](Index row, Index column) { return -0.02 * column + (row < 15 || row >= 45 ? 3 : 0); });
+  problem.inflows = {{{{15, 0, 45, 1}}, Series::constant(60)}};
+  const Answer answer(problem);
+  for (Index column = 30; column < 39; ++column)
+    EXPECT_NEAR(answer.cells[15 * 40 + column].east, 1, 0.01) << column;
+}
+
 TEST(Breach, IsNotSeenInABridgeOverAStreamWithinItsBanks) {
   const auto depth_with = [](double embankment) {
     Problem problem = slope_of(0, 2, 40, 100);
@@ -163,6 +202,23 @@ TEST(Breach, IsNotSeenBetweenHousesThatTheWaterNeverTouches) {
   };
   for (const double cell : {2.0, 0.25})
     EXPECT_NEAR(depth_with(cell, 5) / depth_with(cell, 0), 1, 0.01) << cell;
+}
+
+TEST(Breach, IsNotSeenBetweenHousesOnASmoothAndGentleRoad) {
+  for (const auto& [cell, is_mapped] : {std::pair(5.0, false), {2, true}}) {
+    Problem problem = slope_of(0, cell, 60, 500 * cell);
+    problem.rows = 60;
+    problem.manning = is_mapped ? 0.03F : 0.012F;
+    if (is_mapped) problem.manning_field = field_of([](Index, Index) { return 0.012; });
+    problem.bed = field_of([cell = cell](Index row, Index column) {
+      const double aside = std::abs(row - 29.5);
+      const bool is_house = aside > 5 && aside < 19 && column >= 30 && column < 40;
+      return -0.0014 * cell * column + (aside > 3 ? 0.14 : 0) + (is_house ? 5 : 0);
+    });
+    const double flow = std::pow(0.12, 5.0 / 3) * std::sqrt(0.0014) / 0.012;
+    problem.inflows = {{{{27, 0, 33, 1}}, Series::constant(6 * cell * flow)}};
+    EXPECT_NEAR(Answer(problem).cells[30 * 60 + 29].depth, 0.12, 0.002) << cell;
+  }
 }
 
 TEST(Breach, IsNotSeenAtAJunctionOfStreetsOffTheGrid) {

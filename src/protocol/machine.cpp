@@ -416,7 +416,8 @@ std::vector<Effect> Machine::Parts::advance(Time now) {
   }
   if (proposal_ && !ending_broadcast_ && !exited_ && !proposal_->think()) {
     Ending unconfirmed = proposal_->ending();
-    unconfirmed.was_alone = unconfirmed.outcome == Outcome::kHalted && !unconfirmed.was_saved_first;
+    unconfirmed.was_alone =
+        unconfirmed.outcome != Outcome::kFinished && !unconfirmed.was_saved_first;
     end(std::move(unconfirmed));
   }
   if (ending_broadcast_ && !exited_ && ending_broadcast_->think())
@@ -527,7 +528,7 @@ void Machine::Parts::propose_verdict() {
       context_.settings.machines > 1 && ending.outcome == Outcome::kHalted &&
       context_.now - context_.post.last_heard_anybody() > context_.settings.cut_off / 2;
   if (deaf || !is_seated) {
-    ending.was_alone = is_seated;
+    ending.was_alone = is_seated || ending.outcome == Outcome::kFailed;
     if (pod_member_) pod_member_->close(ending);
     if (!pod_member_) ending.remains = Remains::kUnseen;
     return leave(ending);

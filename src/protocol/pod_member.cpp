@@ -434,7 +434,7 @@ void PodMember::stop_workers() {
 void PodMember::close(const Ending& ending) {
   const Outcome outcome = ending.outcome;
   stop_workers();
-  const bool nothing_to_resume = context_.decisions.job_save == Superstep{};
+  const bool nothing_to_resume = context_.decisions.job_save == Superstep{} && !ending.was_alone;
   DiskRecord last = record();
   last.finished =
       outcome == Outcome::kFinished || (outcome == Outcome::kFailed && nothing_to_resume);

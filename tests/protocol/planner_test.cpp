@@ -301,6 +301,16 @@ TEST_F(Planner, RunsNoFinishedJobAgainForADiskOnWhichAnotherProgramHasFinished) 
   EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kFinished);
 }
 
+TEST_F(Planner, ResumesASaveBesideADiskThatSawTheJobFailBeforeIt) {
+  save_job_at(10);
+  DiskRecord& record = *volunteers[0].record;
+  volunteers[0].files.clear();
+  record.job_save = {};
+  record.finished = true;
+  record.fingerprint.clear();
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
+}
+
 TEST_F(Planner, SaysThatAJobHasFinishedBesideAnotherJobsSave) {
   for (Volunteer& disk : volunteers) disk.fingerprint["arguments"] = "mine";
   save_job_at(10);

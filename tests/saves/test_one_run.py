@@ -7,6 +7,7 @@ import pytest
 
 from faults.namespaces import Network
 from local_cluster import SANITIZER, program, run, wait_until
+from scripted import PYTHON_ENV, script
 
 HALTED = 75
 
@@ -16,6 +17,7 @@ class Fleet:
         self.network, self.hosts = network, network.add_hosts(7)
         self.options, self.founders = "", 3
         self.agents, self.own_options = {}, {}
+        self.command = [program("ticker"), folder / "gate"]
         self._start_job, self._folder = start_job, folder
         assert run(program("polder"), "keygen", folder / "key").status == 0
 
@@ -25,7 +27,7 @@ class Fleet:
             options = f"{self.options} {self.own_options.get(number, '')} {more}"
             self.agents[number] = self._start_job(
                 f"{options} --join {join} --key {self._folder}/key --name h{number}",
-                *[program("ticker"), self._folder / "gate"],
+                *self.command,
                 directory=self._folder / f"h{number}",
                 prefix=self.hosts[number].prefix,
                 env=env,
@@ -183,3 +185,45 @@ def test_spares_beyond_a_cut_leave_a_stopped_job_in_its_archive(fleet, tmp_path)
         spare.kill()
     again = fleet.start(range(3))[0]
     assert again.wait_for(lambda status: status["resumed_from"])["resumed_from"] == saved
+
+
+FAILS_ON_REQUEST = """
+    import os, time
+    for step in job.supersteps(1000):
+        time.sleep(0.2)
+        if job.rank == 0 and os.path.exists("hold"):
+            os.rename("hold", "held")
+            while not os.path.exists("fail"):
+                time.sleep(0.01)
+            raise OSError("the file server is out of reach")
+        if job.rank == 0:
+            step.print(step.number)
+"""
+
+
+@pytest.mark.parametrize("archive", [False, True], ids=["it comes back", "it keeps the archive"])
+def test_a_failure_beyond_a_cut_discards_no_save(fleet, tmp_path, monkeypatch, archive):
+    monkeypatch.chdir(tmp_path)
+    fleet.command = script(tmp_path, FAILS_ON_REQUEST)
+    fleet.options = "--shape 2x3 --machines 6 --save-every job=100000"
+    fleet.options += f" --archive {tmp_path}/archive" * archive
+    agents = fleet.start(range(6), env=PYTHON_ENV)
+    for agent in agents:
+        agent.wait_for(lambda status: status["superstep"] > 1)
+    [spare] = fleet.start([6], env=PYTHON_ENV)
+    wait_until((spare.directory / "record").exists, "the spare")
+    [root] = wait_until(lambda: [at for at, agent in enumerate(agents) if agent.stdout], "a line")
+    agents[root].wait_for(is_protected)
+
+    (tmp_path / "hold").touch()
+    wait_until((tmp_path / "held").exists, "the worker")
+    fleet.cut([root])
+    (tmp_path / "fail").touch()
+    assert agents[root].finish().status == 1
+    spare.wait_for(is_protected)
+    others = [number for number in range(7) if number != root]
+    saved = fleet.stop(others)
+
+    fleet.network.heal()
+    first = fleet.start(others if archive else [root, *others[:5]], env=PYTHON_ENV)[-1]
+    assert first.wait_for_superstep(1)["resumed_from"] == saved > 0

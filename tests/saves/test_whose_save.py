@@ -218,7 +218,9 @@ def test_the_job_save_after_a_halt_fits_every_resume(start_job, tmp_path, archiv
 
 
 # Not strict: the resume succeeds if another host's news of the acceptance comes first.
-@pytest.mark.xfail(reason="accepted-input-fails-the-resume-on-hosts-that-were-down")
+@pytest.mark.xfail(
+    raises=AssertionError, reason="accepted-input-fails-the-resume-on-hosts-that-were-down"
+)
 def test_an_accepted_input_holds_on_disks_that_were_away(start_job, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     reader = """
@@ -248,7 +250,7 @@ def test_an_accepted_input_holds_on_disks_that_were_away(start_job, tmp_path, mo
     second.wait_for_superstep(saved + 3)
     second.kill()
     for name in away:
-        shutil.rmtree(folder / name)
+        shutil.rmtree(folder / name, ignore_errors=True)  # a spare may not have made it
         (tmp_path / name).rename(folder / name)
     (tmp_path / "gate").touch()
     result = start().finish()

@@ -44,6 +44,15 @@ DiskRecord sum_of(const std::vector<const DiskRecord*>& records) {
   return sum;
 }
 
+// A machine may have seen the job fail before it heard of the first job save.
+void drop_refuted_failures(std::vector<const DiskRecord*>& records) {
+  const auto is_saved = [](const DiskRecord* record) { return record->job_save > Superstep{}; };
+  if (std::ranges::none_of(records, is_saved)) return;
+  std::erase_if(records, [&](const DiskRecord* record) {
+    return record->finished && record->fingerprint.empty() && !is_saved(record);
+  });
+}
+
 Traces trace_jobs(const std::vector<Volunteer>& volunteers) {
   Traces traces;
   std::set<JobId> with_files;
@@ -59,6 +68,7 @@ Traces trace_jobs(const std::vector<Volunteer>& volunteers) {
     for (const SaveFile& file : disk.files) with_files.insert(file.job);
   }
   for (auto& [job, trace] : traces) {
+    drop_refuted_failures(trace.records);
     trace.sum = sum_of(trace.records);
     trace.has_files = with_files.contains(job);
     trace.is_alike = !difference(trace.sum.fingerprint,

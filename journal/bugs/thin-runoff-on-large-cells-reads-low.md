@@ -11,6 +11,10 @@ and the unit went with the step alone.
 
 **Cost.** Digests change on such cells, and flows have a few more bits to send and save. That was not measured.
 
-**Still open.** With steps of 0.1 s or less on those cells, the discharge is off by 4 to 7%. Such a step moves under five grains of depth, which is the likely cause.
+**Still open.** With steps of 0.1 s or less on those cells, the discharge is off by 4 to 7%. Such a step moves under five grains of depth, and the flow settles where that number rounds up or down.
+[Finer rounding of a film's flow](thin-runoff-reads-low-with-the-chosen-step.md) does not cure it.
+
+**Tried.** In the scalar scheme, a dither of up to half a grain, made from the step's time and added before the moved depth is rounded, brought all three steps of the test within 0.1%.
+It is not in the product. It changes every face, could take more from a nearly dry cell than it holds, and was checked against no other test.
 
 **Test.** `tests/flood/test_thin_runoff.py`, with an expected failure for 0.1 s.

@@ -498,13 +498,25 @@ def interrupt_twice(job):
     assert job.finish().status == 75
 
 
-def test_a_second_ctrl_c_repeats_no_line(launch, ticker):
-    first = launch()
-    first.wait_for_superstep(3)
-    ticker.release()
-    wait_until(lambda: len(first.stdout.split()) > 20, "lines in quick succession")
+def test_a_second_ctrl_c_repeats_no_line(lab, launch):
+    body = """
+        import os, time
+        for step in job.supersteps(2000):
+            while step.number == 1999 and not os.path.exists(GATE):  # so that it cannot end first
+                time.sleep(0.01)
+            if job.rank == 0:
+                step.print(step.number)
+    """.replace(
+        "GATE", repr(str(lab.shared / "gate"))
+    )
+    command, prefix = script(lab.shared, body), ["env", f"PYTHONPATH={PYTHON_ENV['PYTHONPATH']}"]
+    first = launch(command=command, prefix=prefix)
+    wait_until(lambda: len(first.stdout.split()) > 200, "lines in quick succession")
     interrupt_twice(first)
-    assert first.stdout.split() + ticker.finish(launch()) == ticker.LINES
+    (lab.shared / "gate").touch()
+    again = launch(command=command, prefix=prefix).finish()
+    assert again.status == 0, again.stderr
+    assert (first.stdout + again.stdout).split() == [str(number) for number in range(2000)]
 
 
 def test_a_second_ctrl_c_repeats_no_line_that_a_stalled_reader_has_taken(lab, launch):

@@ -497,6 +497,33 @@ TEST_F(CollectTest, SendsAgainOnlyWhatTheLauncherLacks) {
   for (const char* name : {"gone", "older", "cut"}) EXPECT_EQ(read_file(here_ / name), "new");
 }
 
+TEST_F(CollectTest, EachOlderFileThatTakesTheCopysPlaceIsKept) {
+  write(there_ / "file", "result");
+  collect();
+  write(top_ / "mine", "moved here", 1h);
+  fs::rename(top_ / "mine", here_ / "file");
+  EXPECT_EQ(collect(), 1);
+  const auto written = fs::last_write_time(here_ / "file");
+  write(here_ / "file", "edited, with its time");
+  fs::last_write_time(here_ / "file", written);
+  EXPECT_EQ(collect(), 1);
+  ASSERT_THAT(collected(),
+              ElementsAre(".polder-replaced-1-file", ".polder-replaced-2-file", "file"));
+  EXPECT_EQ(read_file(here_ / ".polder-replaced-1-file"), "moved here");
+  EXPECT_EQ(read_file(here_ / ".polder-replaced-2-file"), "edited, with its time");
+  EXPECT_EQ(read_file(here_ / "file"), "result");
+}
+
+TEST_F(CollectTest, NothingIsSentOrKeptForALaterEdit) {
+  write(there_ / "file", "result");
+  collect();
+  let_clocks_tick();
+  write(here_ / "file", "the user's");
+  EXPECT_EQ(collect(), 0);
+  EXPECT_THAT(collected(), ElementsAre("file"));
+  EXPECT_EQ(read_file(here_ / "file"), "the user's");
+}
+
 TEST_F(CollectTest, TheDraftOfAReceiverThatWasKilledIsRemoved) {
   const Order order{.collect = here_};
   FileReceiver killed(order, top_ / "litter");

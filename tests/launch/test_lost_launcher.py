@@ -179,6 +179,16 @@ def test_the_same_command_leaves_edited_results_alone(lab, launch, ticker):
     assert edited.read_text() == "the user's"
 
 
+def test_the_same_command_keeps_a_file_that_was_moved_over_a_result(lab, launch, ticker):
+    (lab.work / "mine").write_text("the user's")
+    ticker.finish(launch("job"))
+    (lab.work / "mine").rename(lab.work / "results/latest")
+    result = launch("job").finish()
+    assert result.status == 0 and "results/.polder-replaced-1-latest" in result.stderr
+    assert (lab.work / "results/.polder-replaced-1-latest").read_text() == "the user's"
+    assert not wrong_files(lab)
+
+
 def test_a_folder_from_a_backup_does_not_hide_a_host_that_is_left_out(lab, launch, ticker):
     job = launch("job")
     back_up_and_go_on(lab, job)

@@ -1,6 +1,7 @@
 #include "cli/remote/collect.hpp"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -9,6 +10,7 @@
 
 #include "cli/folder_listing.hpp"
 #include "cli/remote/block_reader.hpp"
+#include "cli/terminal.hpp"
 #include "model/codec.hpp"
 #include "os/files/files.hpp"
 #include "os/files/line_sink.hpp"
@@ -20,6 +22,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kPreviewSlack = std::chrono::seconds(30);
 constexpr const char* kDraftPrefix = ".draft-";
+constexpr std::size_t kLongestKeptName = 200;
 
 // A GIS shows its overviews, masks and statistics of a file in place of the file. It made them on
 // this host, where the program that replaces the file cannot remove them.
@@ -60,6 +63,21 @@ void remove_stale_link(const fs::path& folder, const fs::path& name, const FileP
   }
   ::unlink(link.c_str());  // another host's receiver may have been first
   if (fs::is_symlink(link)) throw std::runtime_error("cannot replace the link " + link.string());
+}
+
+// Under a second name, so that its own is never empty. Several hosts may ask for the same file.
+fs::path keep_aside(const fs::path& file) {
+  const std::string name = file.filename().string().substr(0, kLongestKeptName);
+  for (unsigned number = 1;; ++number) {
+    fs::path aside = file.parent_path() / fmt::format(".polder-replaced-{}-{}", number, name);
+    std::error_code error;
+    fs::create_hard_link(file, aside, error);
+    if (error && error != std::errc::file_exists) fs::copy_file(file, aside, error);
+    if (!error) return aside;
+    if (error != std::errc::file_exists)
+      throw std::system_error(error, "cannot keep " + file.string() + " before it is replaced");
+    if (fs::equivalent(file, aside, error)) return aside;
+  }
 }
 
 }  // namespace
@@ -164,10 +182,25 @@ PartReceipt FileReceiver::receive(const FilePart& part) {
   }
 }
 
+// An older file in a copy's place may be a stale backup, or the user's own. Nothing tells which.
 PartReceipt FileReceiver::receive(const Inventory& inventory) const {
   PartReceipt receipt;
+  std::vector<fs::path> kept;
   for (const SentFile& sent : inventory.files) {
-    if (!has_copy_of(sent, folder_)) receipt.lacking.insert(sent.path);
+    if (has_copy_of(sent, folder_)) continue;
+    try {
+      const std::optional<FileStamp> other = stamp_of(folder_ / sent.path);
+      if (other && S_ISREG(other->mode)) kept.push_back(keep_aside(folder_ / sent.path));
+      receipt.lacking.insert(sent.path);
+    } catch (const std::system_error& error) {
+      receipt.failure = error.what();
+    }
+  }
+  if (!kept.empty()) {
+    terminal().say(fmt::format(
+        "results are fetched again where older files have taken their place. Those are kept as "
+        "{}{}",
+        kept.front().string(), kept.size() > 1 ? fmt::format(" and {} more", kept.size() - 1) : ""));
   }
   return receipt;
 }

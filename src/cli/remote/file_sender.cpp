@@ -104,14 +104,16 @@ void FileSender::check_copies(JobId job, FileLedger::Survey& survey) {
   Inventory inventory;
   const auto ask = [&] {
     link_.ask(std::exchange(inventory, {}));
-    lacking.merge(next_receipt().lacking);
+    PartReceipt receipt = next_receipt();
+    fail(receipt.failure);
+    lacking.merge(receipt.lacking);
   };
   for (const auto& [name, version] : survey.files) {
     if (version.copy) inventory.files.push_back(sent_file_of(name, version));
     if (inventory.files.size() == kMostInInventory) ask();
   }
   if (!inventory.files.empty()) ask();
-  if (survey.failure.empty()) check_ = {job};
+  if (failure_.empty()) check_ = {job};
   FileVersions lost;
   for (auto& [name, version] : survey.files) {
     if (lacking.contains(name)) {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "agent/disk/lock.hpp"
+#include "agent/disk/save_folder.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/saved_disks.hpp"
 #include "cli/remote/call.hpp"
@@ -225,6 +226,13 @@ std::optional<JobId> find_meant_job(const RunOptions& options, Fleet& fleet) {
   if (!can_resume_from_archive(options)) return find_saved_job(options, fleet);
   const std::optional<JobId> noted = survey_disks(options).job;
   return noted == own_archived_job(options) ? noted : std::nullopt;
+}
+
+bool is_seen_to_be_over(JobId job, const RunOptions& options, const Fleet& fleet) {
+  const std::optional<DiskRecord> archived =
+      options.archive.empty() ? std::nullopt : read_record(options.archive).record;
+  return (archived && archived->job == job && archived->finished) ||
+         ask_hosts(options, fleet).over.contains(job);
 }
 
 }  // namespace polder::remote

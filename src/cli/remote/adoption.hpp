@@ -17,4 +17,7 @@ std::optional<SeenJob> job_to_adopt(const Survey& survey, const RunOptions& opti
 // Throws UsageError if --dir knows of a save that these hosts would pass over.
 std::optional<JobId> find_meant_job(const RunOptions& options, Fleet& fleet);
 
+// Whether the archive or a host shows that the job has finished, or was given up.
+bool is_seen_to_be_over(JobId job, const RunOptions& options, const Fleet& fleet);
+
 }  // namespace polder::remote

@@ -9,6 +9,7 @@
 #include "agent/signals.hpp"
 #include "cli/launch/agent_processes.hpp"
 #include "cli/launch/saved_disks.hpp"
+#include "cli/remote/adoption.hpp"
 #include "cli/remote/assignments.hpp"
 #include "cli/remote/collect.hpp"
 #include "cli/remote/debts.hpp"
@@ -65,6 +66,7 @@ class RemoteRun {
   JobStatus look(Duration patience);
   void on_end(RemoteMachine& machine, ProcessEnd end);
   void note_saves(const JobStatus& job);
+  void note_earlier_finish(const JobStatus& job);
   void review_debts(const JobStatus& job);
   void mention_held_lines(const JobStatus& job);
   void note_unreported_debt(const Member& member, const JobStatus& job, Pod pod, JobId id) const;
@@ -87,6 +89,8 @@ class RemoteRun {
   bool is_closing_ = false;              // the stand-ins have been told to kill their agents
   const std::string hosts_ = host_names(fleet_);
   std::optional<JobOnHosts> noted_;
+  // In --dir, until this run is known to have taken its place.
+  std::optional<SavedElsewhere> saved_ = saved_elsewhere(options_, hosts_);
   std::map<Pod, ViewNumber> reviewed_;  // for debts
   remote::Beginnings seated_;           // ever, in those views
   bool has_missed_a_view_ = false;
@@ -164,7 +168,8 @@ void RemoteRun::note_saves(const JobStatus& job) {
   const bool has_started = std::ranges::any_of(
       job.machines, [](const MachineStatus& machine) { return machine.report.status.started; });
   const unsigned machines = has_save && !is_finished ? fleet_.machines : 0;
-  if (!has_started && !is_finished) return;
+  if (has_started) saved_.reset();
+  if (!has_started && (!is_finished || saved_)) return;
   const JobOnHosts now{job.id().value_or(JobId{}), machines, hosts_, is_finished};
   if (now == noted_) return;
   try {
@@ -173,6 +178,14 @@ void RemoteRun::note_saves(const JobStatus& job) {
   } catch (const std::system_error&) {
     return;  // the job does not need this disk, and the next look tries again
   }
+}
+
+// No report names a job that had already finished, and the saved one may be another.
+void RemoteRun::note_earlier_finish(const JobStatus& job) {
+  if (!saved_ || job.state != JobState::kFinished) return;
+  if (saved_->job != JobId{} && !remote::is_seen_to_be_over(saved_->job, options_, fleet_)) return;
+  saved_.reset();
+  note_saves(job);
 }
 
 // A run may start without its spares, so they must not be the ones that get the saved disks. No run
@@ -350,7 +363,7 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
                         "them, delete {}",
                         options_.collect.string(), fmt::join(lost, ", "), debts.folder().string())};
   }
-  remote::remove_interim_folders(options_.collect);
+  if (!saved_) remote::remove_interim_folders(options_.collect);
   return ending;
 }
 
@@ -363,6 +376,7 @@ Ending RemoteRun::run() {
     if (const std::optional<Ending> found = find_ending(job)) {
       if (rosters_ && found->outcome == Outcome::kFinished) rosters_->note_finish();
       job = let_agents_exit();
+      note_earlier_finish(job);
       return check_results(job.ending.value_or(*found), job);
     }
     if (signals().ask_to_end()) {

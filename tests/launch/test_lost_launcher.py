@@ -20,9 +20,9 @@ NO_HOST_IS_LEFT = pytest.mark.xfail(
 def launch(lab, start_job, ticker):
     flags = ["--shape", "3", "--collect", "results", "--hosts", "hosts", "--ssh", Ssh(lab).command]
 
-    def start(name, *options, hosts="abc"):
+    def start(name, *options, hosts="abc", gate=ticker.command[1]):
         (lab.work / "hosts").write_text("\n".join(hosts) + "\n")
-        command = [program("scribe"), ticker.command[1]]
+        command = [program("scribe"), gate]
         return start_job(
             [*flags, *options], *command, directory=lab.work / name, prefix=lab.on(HEAD)
         )
@@ -199,6 +199,53 @@ def test_a_folder_from_a_backup_does_not_hide_a_host_that_is_left_out(lab, launc
     assert result.status == 1 and "in results on c." in result.stderr
     ticker.finish(launch("job"))
     assert not wrong_files(lab)
+
+
+def stop_with_a_save(job):
+    job.wait_for_superstep(3)
+    job.launcher.terminate()
+    assert job.finish().status == 75
+
+
+def test_a_removed_result_is_owed_by_the_host_with_its_last_version(lab, launch, ticker):
+    options = options_for(lab, "archive")
+    stop_with_a_save(launch("job", *options))
+    ticker.finish(launch("job", *options, hosts="d"))
+    assert launch("job", *options).finish().status == 0
+    for removed in "latest", "0/299":  # the other hosts have an early `latest`
+        (lab.work / "results" / removed).unlink()
+        result = launch("job", *options).finish()
+        assert result.status == 1 and "in results on d." in result.stderr
+        ticker.finish(launch("job", *options, hosts="abcd"))
+        assert not wrong_files(lab)
+
+
+def test_a_finished_jobs_command_leaves_another_jobs_save_noted(lab, launch, ticker):
+    options = options_for(lab, "archive")
+    ticker.finish(launch("job", *options))
+    stop_with_a_save(launch("job", hosts="d", gate="other"))
+    (lab.work / "results/so_far").mkdir()
+    (lab.work / "results/so_far/.until-finished").touch()
+    result = launch("job", *options, hosts="abcd").finish()
+    assert result.status == 0 and "already finished" in result.stderr
+    assert (lab.work / "results/so_far").exists()
+    (lab.work / "other").touch()
+    result = launch("job", gate="other").finish()
+    assert result.status == 2 and "no host that answers has a part of it" in result.stderr
+
+
+def test_a_saved_job_that_finished_unseen_is_no_longer_noted(lab, launch, ticker):
+    job = launch("job", "--save-every", "job=2")
+    note = job.directory / ".polder-machines"
+    wait_until(lambda: note.exists() and note.read_text().startswith("3"), "a noted save")
+    lose_launcher(lab, job)
+    ticker.release()
+    wait_for_agents_to_end(lab)
+    (lab.work / "results/so_far").mkdir()
+    (lab.work / "results/so_far/.until-finished").touch()
+    assert "already finished" in launch("job").finish().stderr
+    assert not (lab.work / "results/so_far").exists()
+    ticker.finish(launch("job", hosts="d"))
 
 
 def test_results_that_were_moved_away_do_not_come_back_with_another_job(lab, launch, ticker):

@@ -274,14 +274,14 @@ void remove_leftovers(const fs::path& folder, const std::string& prefix) {
   }
 }
 
-bool is_interim_folder(const fs::path& path) {
-  return stamp_of(path / ".until-finished").has_value();
+bool is_interim_file(const fs::path& folder, const fs::path& name) {
+  return !name.empty() && stamp_of(folder / *name.begin() / ".until-finished").has_value();
 }
 
 void remove_interim_folders(const fs::path& folder) {
   std::error_code ignored;  // the results are whole either way
   for (const fs::path& entry : fs::directory_iterator(folder, ignored)) {
-    if (is_interim_folder(entry)) fs::remove_all(entry, ignored);
+    if (is_interim_file(folder, entry.filename())) fs::remove_all(entry, ignored);
   }
 }
 

@@ -59,7 +59,7 @@ class FileReceiver {
 // If a killed launcher has left a marker with that prefix: removes it, and the drafts of its run.
 void remove_leftovers(const std::filesystem::path& folder, const std::string& prefix);
 
-bool is_interim_folder(const std::filesystem::path& path);
+bool is_interim_file(const std::filesystem::path& folder, const std::filesystem::path& name);
 
 // Once the job has finished and all its files have arrived: removes the subfolders that the program
 // has marked as of use only until then. Hosts that wrote them may be gone, so none can say so.

@@ -13,7 +13,8 @@ constexpr Duration kLookGap = 10ms;
 FileCourier::FileCourier(const Order& order)
     : sender_(order, {.send = [this](FilePart part) { send(std::move(part)); },
                       .receive = std::bind_front(&FileCourier::receive, this),
-                      .ask = [this](Inventory inventory) { send(std::move(inventory)); }}) {}
+                      .ask = [this](Inventory inventory) { send(std::move(inventory)); },
+                      .tell = [this](Confirmed files) { send(std::move(files)); }}) {}
 
 FileCourier::~FileCourier() {
   const std::scoped_lock lock(mutex_);

@@ -79,7 +79,8 @@ std::string FileSender::run_round(std::optional<JobId> job, bool is_last) {
   FileLedger::Survey survey = ledger_.survey(job, is_last, !check_);
   failure_ = survey.failure;
   const auto end_round = [&] {
-    for (const auto& [name, version] : copied_) note_newest(name, version);
+    for (const auto& [name, version] : copied_) note_confirmed(name, version);
+    tell_confirmed();
     ledger_.note_copies(std::exchange(copied_, {}));
     turn_.reset();
   };
@@ -120,17 +121,21 @@ void FileSender::check_copies(JobId job, FileLedger::Survey& survey) {
       version.copy.reset();
       lost.emplace_back(name, version);
     }
-    note_newest(name, version);
+    note_confirmed(name, version);
   }
   ledger_.note_copies(lost);
 }
 
-void FileSender::note_newest(const std::string& name, const FileVersion& version) {
-  if (!check_ || !version.copy || (check_->newest && check_->newest->written > version.written) ||
-      is_interim_folder(order_.collect / *fs::path(name).begin())) {
-    return;
-  }
-  check_->newest = sent_file_of(name, version);
+void FileSender::note_confirmed(const std::string& name, const FileVersion& version) {
+  if (!check_ || !version.copy || is_interim_file(order_.collect, name)) return;
+  const SentFile& sent = confirmed_.emplace_back(sent_file_of(name, version));
+  if (!check_->newest || check_->newest->written <= sent.written) check_->newest = sent;
+  if (confirmed_.size() == kMostInInventory) tell_confirmed();
+}
+
+void FileSender::tell_confirmed() {
+  if (!confirmed_.empty())
+    link_.tell({check_.value().job, ledger_.name(), std::exchange(confirmed_, {})});
 }
 
 // A file that changes as it is read is left for a later round, if there is one. This round is then

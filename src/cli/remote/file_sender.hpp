@@ -15,6 +15,7 @@ class FileSender {
     // The next, if it comes within that time. Throws to end the round.
     std::function<std::optional<PartReceipt>(Duration)> receive;
     std::function<void(Inventory)> ask;
+    std::function<void(Confirmed)> tell = [](const Confirmed&) {};
   };
 
   FileSender(const Order& order, Link link)
@@ -44,7 +45,8 @@ class FileSender {
 
   void take_turn();
   void check_copies(JobId job, FileLedger::Survey& survey);
-  void note_newest(const std::string& name, const FileVersion& version);
+  void note_confirmed(const std::string& name, const FileVersion& version);
+  void tell_confirmed();
   void send_all(bool is_last, bool is_final);
   bool needs_sending(Due& due);
   bool send(Due due);
@@ -66,6 +68,7 @@ class FileSender {
   std::deque<Unanswered> unanswered_;
   std::size_t unanswered_weight_ = 0;
   FileVersions copied_;
+  std::vector<SentFile> confirmed_;  // and not yet told
   std::string failure_;
 };
 

@@ -147,6 +147,6 @@ struct Ended {
   POLDER_FIELDS(complaint, left_behind)
 };
 
-using News = std::variant<Placed, Lines, FilePart, Collected, Report, Ended, Inventory>;
+using News = std::variant<Placed, Lines, FilePart, Collected, Report, Ended, Inventory, Confirmed>;
 
 }  // namespace polder::remote

@@ -8,6 +8,7 @@
 
 #include "cli/folder_listing.hpp"
 #include "model/bytes.hpp"
+#include "protocol/identity.hpp"
 
 namespace polder::remote {
 
@@ -36,6 +37,14 @@ struct SentFile {
 struct Inventory {
   std::vector<SentFile> files;
   POLDER_FIELDS(files)
+};
+
+// From a relay, with no receipt: files that the launcher has confirmed, now or earlier.
+struct Confirmed {
+  JobId job{};
+  std::string ledger;
+  std::vector<SentFile> files;
+  POLDER_FIELDS(job, ledger, files)
 };
 
 // The launcher has answered a host's whole inventory of that job.

@@ -6,6 +6,7 @@
 
 #include "cli/remote/collect.hpp"
 #include "cli/remote/debts.hpp"
+#include "cli/remote/latest_versions.hpp"
 #include "cli/remote/stay.hpp"
 #include "model/codec.hpp"
 #include "os/files/files.hpp"
@@ -18,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kBooksFolder = ".polder-collected";  // in --dir
 constexpr const char* kBookFile = "book";
+constexpr const char* kVersionsFile = "versions";
 constexpr const char* kCheckPrefix = "check-";
 constexpr Duration kNewsGapPerHost = 5ms;
 
@@ -112,11 +114,35 @@ void RosterBook::doubt_lost_files(const Book& book) const {
   }
 }
 
+// A host fills a gap with the version that it has, and an absent one may have had a later one. A
+// file that is merely missing after a run may have been deleted by the program.
+void RosterBook::doubt_latest_versions(const Book& book) const {
+  if (!book.current) return;
+  std::set<std::string> absent;
+  for (const auto& [ledger, host] : book.rosters.at(*book.current).hosts) {
+    const auto noted = read_note<NotedCheck>(folder_ / (kCheckPrefix + ledger));
+    if (!noted || noted->last_of != run_) absent.insert(ledger);
+  }
+  std::set<std::string> doubted;
+  sift_versions(folder_ / kVersionsFile, [&](const Confirmed& owner, const SentFile& file) {
+    if (owner.job != book.current) return true;
+    if (is_interim_file(collect_, file.path)) return false;
+    if (has_copy_of(file, collect_)) return true;
+    const bool is_owed =
+        stamp_of(collect_ / file.path) || (!book.has_started && absent.contains(owner.ledger));
+    if (is_owed && doubted.insert(owner.ledger).second) doubt(owner.job, owner.ledger);
+    return false;
+  });
+}
+
 void RosterBook::begin_run(const std::optional<HostRoster>& archived) const {
   update([&](Book& book) {
     // Not its hosts: the archive cannot tell whether they had sent all, and often they are gone.
     if (archived) merge(book, {archived->job, archived->run, {}, archived->directories});
     doubt_lost_files(book);
+    sift_versions(folder_ / kVersionsFile, [&](const Confirmed& owner, const SentFile&) {
+      return book.rosters.contains(owner.job);
+    });
   });
 }
 
@@ -142,6 +168,10 @@ void RosterBook::join(JobId job, const std::string& ledger, const std::string& h
     book.current = job;
     book.has_started = true;
   });
+}
+
+void RosterBook::note_confirmed(const Confirmed& confirmed) const {
+  append_versions(folder_ / kVersionsFile, confirmed);
 }
 
 // With no sync: the next round does it again.
@@ -189,7 +219,10 @@ void RosterBook::copy_news_to(const fs::path& archive) try {
 }
 
 std::set<std::string> RosterBook::hosts_in_doubt() const {
-  update([&](const Book& book) { doubt_lost_files(book); });
+  update([&](const Book& book) {
+    doubt_lost_files(book);
+    doubt_latest_versions(book);
+  });
   const HostRoster roster = current().value_or(HostRoster());
   std::set<std::string> hosts;
   for (const auto& [ledger, host] : roster.hosts) {

@@ -18,6 +18,7 @@ class RosterBook {
 
   void hear(const Placed& placed, const std::string& host) const;
   void join(JobId job, const std::string& ledger, const std::string& host) const;
+  void note_confirmed(const Confirmed& confirmed) const;
   void note_check(const Collected& collected) const;
   void note_finish() const;
 
@@ -41,6 +42,7 @@ class RosterBook {
   void update(const std::function<void(Book&)>& change) const;
   void merge(Book& book, const HostRoster& told) const;
   void doubt_lost_files(const Book& book) const;
+  void doubt_latest_versions(const Book& book) const;
   void doubt(JobId job, const std::string& ledger) const;
   std::filesystem::path doubt_file(JobId job, const std::string& ledger) const;
 

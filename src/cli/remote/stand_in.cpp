@@ -85,6 +85,7 @@ class StandIn {
   void take(const Lines& lines);
   void take(const FilePart& part) { files_.value().add(part); }
   void take(const Inventory& inventory) { files_.value().add(inventory); }
+  void take(const Confirmed& confirmed) { rosters_.value().note_confirmed(confirmed); }
   void take(const Collected& collected);
   void take(const Report& report);
   void take(const Ended& ended);

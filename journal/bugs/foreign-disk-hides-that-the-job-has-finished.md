@@ -9,6 +9,6 @@ advised `--start-over`, which would have deleted that save.
 
 **Fix.** A job that this very command has finished is its own too, if most of its voters are there. An unfinished job of the same command still comes first.
 
-**Cost.** None. With fewer of its voters, or a stranger that differs only in its code or settings files, the refusal stays.
+**Cost.** It made [a `--dir` forget the other save](finished-command-makes-dir-forget-a-saved-job.md), which is fixed. With fewer of its voters, or a stranger that differs only in its code or settings files, the refusal stays.
 
 **Test.** `Planner.SaysThatAJobHasFinishedBesideAnotherJobsSave` in `tests/protocol/planner_test.cpp`.

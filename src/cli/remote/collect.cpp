@@ -200,7 +200,8 @@ PartReceipt FileReceiver::receive(const Inventory& inventory) const {
     terminal().say(fmt::format(
         "results are fetched again where older files have taken their place. Those are kept as "
         "{}{}",
-        kept.front().string(), kept.size() > 1 ? fmt::format(" and {} more", kept.size() - 1) : ""));
+        kept.front().string(),
+        kept.size() > 1 ? fmt::format(" and {} more", kept.size() - 1) : ""));
   }
   return receipt;
 }

@@ -1,4 +1,5 @@
-// A log in the launcher's --dir that tells which host has the latest version of each collected file.
+// A log in the launcher's --dir that tells which host has the latest version of each collected
+// file.
 #pragma once
 
 #include <functional>

@@ -33,7 +33,6 @@ _OTHER_CHANGES = ("STORE_GLOBAL", "STORE_DEREF", "DELETE_ATTR", "DELETE_SUBSCR")
 _PURE = ("LOAD_", "COMPARE_OP", "IS_OP", "CONTAINS_OP", "BINARY_", "UNARY_", "TO_BOOL")
 _READS = ("LOAD_", "IMPORT_")
 _PATHS = {*LOADS, *ATTRIBUTES, "PUSH_NULL", "EXTENDED_ARG", "LOAD_CONST", "BINARY_SUBSCR"}
-_FIGURES = ("BINARY_TRUE_DIVIDE", "BINARY_SUBSCR", "BINARY_SLICE")
 _MOST_CONDITIONS = 6
 
 
@@ -65,15 +64,15 @@ class Code:
         return {each.argval for each in on_line if isinstance(each.argval, str)}
 
     def words_by_line(self) -> Iterable[list[str]]:
-        """Names, `=` for each variable that is set, and `#x` where the length of `x` is taken for
-        another end than a quotient or an index."""
+        """Names, `=` for each variable that is set, and for each `len(x)` what it goes into:
+        `/x` for one figure with the items of `x`, `?x` for a condition, and else `#x`."""
         lines: dict[Optional[int], list[str]] = collections.defaultdict(list)
         for at, each in enumerate(self.all):
             line = lines[self._lines[each.offset]]
             line += [each.argval] * isinstance(each.argval, str) + ["="] * (each.opname in STORES)
-            if self.variable(at, LOADS) == "len" and not self._is_in_quotient_or_index(at):
+            if self.variable(at, LOADS) == "len":
                 argument = itertools.takewhile(lambda to: to.opname in _PATHS, self.all[at:])
-                line += [f"#{to.argval}" for to in argument]
+                line += [f"{self._use_of_length(at, to.argval)}{to.argval}" for to in argument]
         return lines.values()
 
     def statement_of(self, at: int) -> range:
@@ -239,12 +238,21 @@ class Code:
             open_ends += {self._functions[one] for one in used & self._functions.keys()} - seen
         return False
 
-    def _is_in_quotient_or_index(self, at: int) -> bool:
-        return any(
-            at in self.expression_before(after)
-            for after, each in enumerate(self.all[at:], at + 1)
-            if each.opname in _FIGURES or (each.opname, each.argrepr) == ("BINARY_OP", "/")
-        )
+    def _use_of_length(self, at: int, name: object) -> str:
+        for later, each in enumerate(self.all[at:], at):
+            divides = each.opname == "BINARY_TRUE_DIVIDE" or (each.opname, each.argrepr) == (
+                "BINARY_OP",
+                "/",
+            )
+            if divides and at in self.expression_before(later):
+                return "/"
+            if divides or each.opname in ("BINARY_SUBSCR", "BINARY_SLICE"):
+                figure = self.expression_before(later + 1)
+                if at in figure and [self.all[to].argval for to in figure].count(name) > 1:
+                    return "/"
+            if self.is_tested(later - 1) and at in self.expression_before(later):
+                return "?"
+        return "#"
 
     def _is_jump(self, at: int) -> bool:
         return self.all[at].opcode in dis.hasjrel or self.all[at].opcode in dis.hasjabs

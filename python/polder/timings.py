@@ -53,10 +53,14 @@ def timings(code: Code, body: range, variables: Mapping[str, object]) -> set[Pat
 
 def is_counted(name: str, functions: Iterable[Code]) -> bool:
     """The length of a list of timings is a result, unless it goes into one figure with them."""
+
+    def takes_length_alone(line: list[str]) -> bool:
+        return f"#{name}" in line or (f"?{name}" in line and f"/{name}" not in line)
+
     return any(
         name in line
         and "len" in line
-        and (line.count(name) == 1 or line.count("=") > 1 and f"#{name}" in line)
+        and (line.count(name) == 1 or line.count("=") > 1 and takes_length_alone(line))
         for code in functions
         for line in code.words_by_line()
     )

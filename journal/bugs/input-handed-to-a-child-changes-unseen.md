@@ -8,7 +8,9 @@
 
 **Fix.** It also looks among those of that process's descendants.
 
-**Cost.** A look at open inputs reads one more file of `/proc` for each thread, and the descriptors of each child.
+**Cost.** A look at open inputs reads one more file of `/proc` for each thread, and, for a file that its opener has closed, the descriptors of each child.
+Reading those always took 14% of a core beside 32 idle children. A pool that was forked while an input was open has that open too, so an edit in place fails the job
+even if the pool never reads it. Independent testing of the fix, by a model, found both.
 
 **Still open.** A child whose opener has ended is nobody's descendant, as after `sh -c 'exec 3<big; cat <&3 &'`. Looking through the opener's process group
 found it, and was dropped: workers share the group of whatever launched the job, so a feed that the same script started would have passed for a reader.

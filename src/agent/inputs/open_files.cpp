@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "os/process/process.hpp"
@@ -13,8 +14,7 @@ namespace fs = std::filesystem;
 
 using PathsByInode = std::map<std::uint64_t, fs::path>;
 
-// A path to all that the process or its descendants have open or mapped. A descriptor's outlasts
-// the file's name.
+// A path to all that the process has open or mapped. A descriptor's outlasts the file's name.
 PathsByInode files_of(pid_t process) {
   PathsByInode files;
   std::error_code gone;
@@ -29,9 +29,17 @@ PathsByInode files_of(pid_t process) {
        maps >> field >> field >> field >> field >> inode && std::getline(maps, field);) {
     files.emplace(inode, field.erase(0, field.find('/')));
   }
-  // Last, or a file could be handed to a new child in between.
-  for (const pid_t child : children_of(process)) files.merge(files_of(child));
   return files;
+}
+
+// With those of its descendants, until these are all found. The children come last, or a file could
+// be handed to a new one in between.
+void add_files_of(pid_t process, const std::set<std::uint64_t>& sought, PathsByInode& files) {
+  const auto is_found = [&](std::uint64_t inode) { return files.contains(inode); };
+  files.merge(files_of(process));
+  for (const pid_t child : children_of(process)) {
+    if (!std::ranges::all_of(sought, is_found)) add_files_of(child, sought, files);
+  }
 }
 
 std::optional<Stamp> stamp_if_same_file(const fs::path& path, const Stamp& known) {
@@ -63,13 +71,16 @@ std::optional<std::string> OpenFiles::find_overwritten(Contents& contents) {
   PathsByInode places;
   std::set<std::string> watched;
   for (auto& [process, files] : files_) {
+    std::set<std::uint64_t> sought;
     for (auto& [path, version] : files) {
+      sought.insert(version.stamp.inode);
       std::erase_if(version.lines, [](const auto& line) { return !line.is_in_use(); });
       if (version.needs_watch) watched.insert(path);
     }
     // After the lines, or a file could be opened in between.
     if (process != kForGood) {
-      const PathsByInode& its = open[process] = files_of(process);
+      PathsByInode& its = open[process];
+      add_files_of(process, sought, its);
       places.insert(its.begin(), its.end());
     }
   }

@@ -47,4 +47,6 @@ In all, with [the cure for breaches](bugs/breach-passes-too-much.md). `basin` st
 
 The two crashes cost about 3 s in both. Each pod rolled back once, and every run had its commit's calm digest.
 
+With the cures for [thin runoff](bugs/thin-runoff-on-large-cells-reads-low.md), at `5cb74a9`, the first two rows were 1.74 against 9.78 (5.63) and 7.82 against 28.43 (3.63).
+
 Not measured: Zarr output and Python.

@@ -9,7 +9,7 @@ and the unit went with the step alone.
 
 **Fix.** On cells of over 2 m the unit goes with both. Those two cases are now 1.3% and 0.3% low.
 
-**Cost.** Digests change on such cells, and flows have a few more bits to send and save. That was not measured.
+**Cost.** Digests change on such cells, and flows have a few more bits to send and save. See [the cost in all](../cost-of-the-fixes.md).
 
 **Still open.** With steps of 0.1 s or less on those cells, the discharge is off by 4 to 7%. Such a step moves under five grains of depth, and the flow settles where that number rounds up or down.
 [Finer rounding of a film's flow](thin-runoff-reads-low-with-the-chosen-step.md) does not cure it.

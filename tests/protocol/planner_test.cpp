@@ -255,7 +255,7 @@ TEST_F(Planner, TakesAllFilesFromOneRun) {
   save_job_at(10);
   save_job_at(20);
   for (const int number : {0, 1}) {
-    for (SaveFile& file : volunteers[number].files | std::views::drop(2)) file.run = 2;
+    for (SaveFile& file : volunteers[number].files | std::views::drop(2)) file.run = 4;
   }
   settings.accept_older_save = true;
   EXPECT_EQ(origins(), (std::vector<std::uint64_t>{10, 10}));
@@ -337,6 +337,7 @@ class RunsElsewhere : public Planner {
   void record(const Plan& plan) {
     archive().record->run = plan.run;
     archive().record->starts = plan.starts;
+    archive().record->ancestors = plan.ancestors;
     archive().record->printed = Round{100};
   }
   void run_elsewhere(bool accepts_a_change) {
@@ -385,14 +386,146 @@ TEST_F(RunsElsewhere, LetNoResumeGoBehindANamedSaveUnasked) {
   EXPECT_EQ(start(), Superstep{10});
 }
 
-TEST_F(RunsElsewhere, LeaveTheSavesOfFormat1WhichNameNoRun) {
+TEST_F(RunsElsewhere, VoidTheSavesOfFormat1Too) {
   save_job_at(20);
   for (Volunteer& disk : volunteers) {
     std::erase_if(disk.files, [](const SaveFile& file) { return !is_line(file.save); });
     for (SaveFile& file : disk.files) file.run = 0;
   }
   run_elsewhere(true);
+  EXPECT_THAT(refusal(), HasSubstr("went on without the job save at superstep 20"));
+}
+
+// An open bug, which test_whose_save.py expects to fail. The upgrade printed nothing, and b48aecc
+// then went on without the archive.
+TEST_F(RunsElsewhere, DISABLED_LeaveALaterSaveOfFormat1IfTheyFailed) {
+  run_elsewhere(true);
+  archive().record->printed = Round{10};
+  wipe({0, 1, 2, 3, 4, 5});
+  save_job_at(20);
+  for (Volunteer& disk : volunteers) {
+    disk.record->run = 4;
+    disk.record->voters.edition = {4};
+    for (SaveFile& file : disk.files) file.run = 0;
+  }
+  ASSERT_TRUE(std::holds_alternative<Plan>(draw())) << refusal();
   EXPECT_EQ(start(), Superstep{20});
+}
+
+// After a job save at 10, these disks and the archive have each had runs that the other missed.
+class TwoHistories : public Planner {
+ protected:
+  struct Runs {
+    int count = 1;
+    std::optional<std::uint64_t> job_save;  // none if they halt at once
+    std::string program = "a";
+  };
+
+  // Either side may have the higher random bits.
+  void part(const Runs& on_disks, const Runs& archived, bool archive_is_higher) {
+    volunteers = blank_;
+    save_job_at(10);
+    const std::vector<Volunteer> backup = volunteers;
+    go_on(archived, archive_is_higher ? 2 : 1);
+    ArchiveOffer archive{.record = volunteers[0].record};
+    archive.record->ids = archive.record->voters.all();
+    for (const Volunteer& disk : volunteers)
+      archive.files.insert(archive.files.end(), disk.files.begin(), disk.files.end());
+    volunteers = backup;
+    go_on(on_disks, archive_is_higher ? 1 : 2);
+    volunteers[0].archived = archive;
+    give(archived.program);
+  }
+  void give(const std::string& program) {
+    for (Volunteer& disk : volunteers) disk.fingerprint = {{"program", program}};
+  }
+  void go_on(const Runs& runs, std::uint64_t random) {
+    give(runs.program);
+    Settings flags = settings;
+    flags.accept_changed_program = runs.program != "a";
+    for (int count = 0; count < runs.count; ++count) {
+      const Plan plan = std::get<Plan>(draw_up_plan(flags, volunteers, 61s, random << 32));
+      for (Volunteer& disk : volunteers) {
+        DiskRecord& record = *disk.record;
+        record.run = plan.run;
+        record.fingerprint = plan.fingerprint;
+        record.starts = plan.starts;
+        record.ancestors = plan.ancestors;
+        if (!runs.job_save) continue;
+        record.voters.edition = {plan.run, 0, 1};
+        record.job_save = Superstep{*runs.job_save};
+        for (SaveFile& file : disk.files) {
+          file.run = plan.run;
+          file.save = line_at(*runs.job_save);
+        }
+      }
+    }
+  }
+
+ private:
+  const std::vector<Volunteer> blank_ = volunteers;
+};
+
+TEST_F(TwoHistories, ResumesThatHaltedAtOnceOutrankNoRealRun) {
+  for (const int tries : {1, 2, 40}) {
+    for (const bool archive_is_higher : {false, true}) {
+      part({tries}, {1, 45, "b"}, archive_is_higher);
+      ASSERT_TRUE(std::holds_alternative<Plan>(draw())) << refusal();
+      const Plan plan = std::get<Plan>(draw());
+      EXPECT_EQ(plan.superstep, Superstep{45});
+      EXPECT_GT(run_number(plan.run), run_number(volunteers[0].record->run));
+      give("a");
+      EXPECT_THAT(refusal(), HasSubstr("--accept-changed-program"));
+    }
+  }
+}
+
+TEST_F(TwoHistories, TheirHaltsSavesOutrankNoneEither) {
+  part({2}, {}, false);
+  for (Volunteer& disk : volunteers) {
+    for (SaveFile file : std::vector(disk.files)) {
+      file.run = disk.record->run;
+      file.save = line_at(12);
+      disk.files.push_back(file);
+    }
+  }
+  ArchiveOffer& archive = volunteers[0].archived;
+  for (SaveFile& file : archive.files) {
+    file.run = archive.record->run;
+    file.save = line_at(35);
+  }
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{35});
+}
+
+TEST_F(TwoHistories, TheFurthestGoesOnIfTheyCannotDiffer) {
+  for (const int count : {1, 2, 3}) {
+    part({count, 60}, {2, 36}, true);
+    EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{60});
+    part({count, 36}, {2, 60}, false);
+    EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{60});
+  }
+}
+
+TEST_F(TwoHistories, AGivenUpSaveDoesNotReturn) {
+  for (const int count : {1, 2}) {
+    for (const bool archive_is_higher : {false, true}) {
+      settings.accept_older_save = false;
+      part({1, 60}, {count, 36, "b"}, archive_is_higher);
+      ASSERT_TRUE(std::holds_alternative<Ending>(draw()));
+      EXPECT_THAT(refusal(), HasSubstr("went on without the job save at superstep 60"));
+      settings.accept_older_save = true;
+      EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{36});
+    }
+  }
+}
+
+TEST_F(TwoHistories, NorIfItsHistoryHadMoreRuns) {
+  part({3, 60}, {1, 36, "b"}, true);
+  settings.accept_changed_program = true;
+  ASSERT_TRUE(std::holds_alternative<Ending>(draw()));
+  EXPECT_THAT(refusal(), HasSubstr("gone on twice"));
+  start_over();
+  EXPECT_EQ(std::get<Plan>(draw()).job, kNewJob);
 }
 
 TEST_F(Planner, NeedsAMajorityOfTheLastRun) {

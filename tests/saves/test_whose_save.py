@@ -8,7 +8,7 @@ import pytest
 
 from faults.injuries import crash, members, wait_until_protected, wait_until_whole
 from faults.mixer import Mixer
-from local_cluster import BUILD, program, wait_until
+from local_cluster import BUILD, program, run, wait_until
 from scripted import PYTHON_ENV, script
 
 REFUSED, HALTED = 2, 75
@@ -255,3 +255,52 @@ def test_an_accepted_input_holds_on_disks_that_were_away(start_job, tmp_path, mo
     (tmp_path / "gate").touch()
     result = start().finish()
     assert result.status == 0, result.stderr
+
+
+@pytest.fixture
+def start_edition(start_job, tmp_path, archive, monkeypatch):
+    """As `start`, with the archive, and with a ticker whose bytes end in `patch`."""
+    monkeypatch.chdir(tmp_path)
+    ticker = tmp_path / "ticker"
+
+    def start_in(folder, options="", patch=b""):
+        ticker.unlink(missing_ok=True)
+        ticker.write_bytes(Path(program("ticker")).read_bytes() + patch)
+        ticker.chmod(0o755)
+        flags = f"--shape 6 --local 3 {NEVER} --archive {archive} {options}"
+        return start_job(flags, ticker, tmp_path / "gate", directory=tmp_path / folder)
+
+    return start_in
+
+
+def test_resumes_that_never_reached_the_archive_outrank_no_later_run(start_edition, archive):
+    stop(start_edition("here"))
+    shutil.rmtree(archive / "ledgers")
+    (archive / "ledgers").touch()  # so that it takes no record, as if it were full
+    for _ in range(2):
+        assert start_edition("there").finish().status == HALTED
+    (archive / "ledgers").unlink()
+    saved = stop(start_edition("here", "--accept-changed-program", b"mended"))
+    archive.with_name("gate").touch()
+    refused = start_edition("there").finish()
+    assert refused.status == REFUSED and "--accept-changed-program" in refused.stderr
+    assert finish(start_edition("there", patch=b"mended")) == saved
+
+
+def test_a_save_that_a_restore_gave_up_does_not_return(start_edition, tmp_path, archive):
+    first = stop(start_edition("old"))
+    backup = shutil.copytree(archive, tmp_path / "backup")
+    given_up = start_edition("old")
+    given_up.wait_for_superstep(first + 15)
+    stop(given_up)
+    shutil.rmtree(archive)
+    backup.rename(archive)
+    stop(start_edition("new", "--accept-changed-program", b"mended"))
+    saved = stop(start_edition("new", patch=b"mended"))
+    assert finish(start_edition("old", "--accept-older-save", b"mended")) == saved
+
+
+@pytest.mark.xfail(strict=True, reason="failed-upgrades-record-voids-the-first-releases-later-save")
+def test_a_failed_upgrade_leaves_the_later_save_of_format_1():
+    only = "--gtest_filter=RunsElsewhere.DISABLED_LeaveALaterSaveOfFormat1IfTheyFailed"
+    assert run(program("protocol_tests"), "--gtest_also_run_disabled_tests", only).status == 0

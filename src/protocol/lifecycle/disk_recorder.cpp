@@ -34,7 +34,8 @@ DiskRecord DiskRecorder::draft() const {
                    .observes = decisions.observes,
                    .may_differ = decisions.may_differ,
                    .printed_bytes = decisions.printed_bytes,
-                   .starts = plan.starts};
+                   .starts = plan.starts,
+                   .ancestors = plan.ancestors};
   if (is_of_this_job()) {
     draft.ids = record_->ids;
     // A machine that returns to its run has yet to hear of what it once knew.

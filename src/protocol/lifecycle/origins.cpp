@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/lifecycle/lineage.hpp"
 #include "protocol/seating.hpp"
 
 namespace polder {
@@ -111,7 +112,6 @@ class Search {
 
 // Whether a later run went on without this save, and may have printed what contradicts it.
 bool is_void(const SaveFile& file, const DiskRecord& record) {
-  if (file.run == 0) return false;  // of format 1, whose release may have gone on since
   return std::ranges::any_of(record.starts, [&](const RunStart& start) {
     if (!(start.may_differ || record.may_differ) || run_number(file.run) >= run_number(start.run))
       return false;
@@ -119,6 +119,13 @@ bool is_void(const SaveFile& file, const DiskRecord& record) {
     return !start.resumes_a_halt || file.run != start.origin_run ||
            file.save.position[kJobLevel].passed > start.passed;
   });
+}
+
+// A file that the record `beside` it does not account for is left to the planner.
+bool is_of_another_history(const SaveFile& file, const std::optional<DiskRecord>& beside,
+                           const DiskRecord& record) {
+  return !descends_from(record, file.run) && beside && beside->job == file.job &&
+         run_number(file.run) <= run_number(beside->run);
 }
 
 }  // namespace
@@ -147,11 +154,11 @@ Origins find_origins(const std::vector<Volunteer>& disks, const DiskRecord& reco
         with_logs.insert(name_of(file));
     }
   }
-  const auto add = [&](const std::vector<SaveFile>& files, const Member* holder) {
-    for (const SaveFile& file : files) {
+  const auto add = [&](const auto& folder, const Member* holder) {
+    for (const SaveFile& file : folder.files) {
       if (is_bare_line(file) && with_logs.contains(name_of(file))) continue;
       if (file.job != record.job || (usable == Usable::kOnlyLines && !is_line(file.save))) continue;
-      if (is_void(file, record)) continue;
+      if (is_void(file, record) || is_of_another_history(file, folder.record, record)) continue;
       const bool keeps_seats = file.seat_count == seat_count;
       runs.try_emplace({file.run, keeps_seats, file.seat_count}, shape, file.seat_count,
                        keeps_seats)
@@ -159,8 +166,8 @@ Origins find_origins(const std::vector<Volunteer>& disks, const DiskRecord& reco
     }
   };
   for (const Volunteer& disk : disks) {
-    add(disk.files, &disk.member);
-    add(disk.archived.files, nullptr);
+    add(disk, &disk.member);
+    add(disk.archived, nullptr);
   }
   // A later run's saves come first, unless they are from before a job save that was recorded.
   Origins best = Search(shape, seat_count, true).settle({});

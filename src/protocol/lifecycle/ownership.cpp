@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "protocol/lifecycle/lineage.hpp"
+
 namespace polder {
 namespace {
 
@@ -17,7 +19,8 @@ struct Trace {
   std::vector<const DiskRecord*> records;
   DiskRecord sum;
   std::vector<std::string> hosts;  // that have a record
-  bool is_archived = false;
+  const DiskRecord* archived = nullptr;
+  bool is_disputed = false;  // as in ChosenHistory
   bool has_files = false;
   bool is_alike = false;  // the command could resume it, at most with a change accepted
   bool is_done = false;   // this very command has finished it
@@ -28,8 +31,8 @@ struct Trace {
 
 using Traces = std::map<JobId, Trace>;
 
-DiskRecord sum_of(const std::vector<const DiskRecord*>& records) {
-  DiskRecord sum = **std::ranges::max_element(records, {}, &DiskRecord::run);
+DiskRecord sum_of(const std::vector<const DiskRecord*>& records, const DiskRecord& last) {
+  DiskRecord sum = last;
   for (const DiskRecord* record : records) {
     sum.finished = sum.finished || record->finished;
     if (record->run >= sum.went_back_in) sum.job_save = std::max(sum.job_save, record->job_save);
@@ -63,13 +66,16 @@ Traces trace_jobs(const std::vector<Volunteer>& volunteers) {
     }
     if (const std::optional<DiskRecord>& archived = disk.archived.record) {
       traces[archived->job].records.push_back(&*archived);
-      traces[archived->job].is_archived = true;
+      const DiskRecord*& newest = traces[archived->job].archived;  // founders read it in turn
+      if (newest == nullptr || newest->run < archived->run) newest = &*archived;
     }
     for (const SaveFile& file : disk.files) with_files.insert(file.job);
   }
   for (auto& [job, trace] : traces) {
     drop_refuted_failures(trace.records);
-    trace.sum = sum_of(trace.records);
+    const ChosenHistory history = choose_history(trace.records, trace.archived);
+    trace.sum = sum_of(trace.records, *history.last);
+    trace.is_disputed = history.is_disputed;
     trace.has_files = with_files.contains(job);
     trace.is_alike = !difference(trace.sum.fingerprint,
                                  without_code(without_settings(volunteers.front().fingerprint)));
@@ -133,7 +139,7 @@ std::string place_of(const Trace& trace) {
     names.resize(kMostNamed);
     names.emplace_back("others");
   }
-  if (trace.is_archived) names.emplace_back("the archive");
+  if (trace.archived != nullptr) names.emplace_back("the archive");
   return fmt::format("superstep {} on {}", index(trace.sum.job_save), fmt::join(names, ", "));
 }
 
@@ -147,6 +153,12 @@ void choose_job(Past& past, const Traces& traces) {
     past.finished = best.sum.job;
   } else {
     past.last = best.sum;
+    if (best.is_disputed) {
+      past.conflict =
+          "the job has gone on twice from one save, as after a restore: once on these disks, and "
+          "once in the archive. The two may differ. Nothing was deleted. Leave out or clear the "
+          "disks to go on from the archive, or clear the archive to go on from the disks";
+    }
   }
   for (const auto& [job, other] : traces) {
     if (&other == &best || !other.is_saved() || !other.is_alike) continue;
@@ -197,8 +209,10 @@ void check_archive(Past& past, const Traces& traces, const Volunteer& founder) {
 Past recall(const std::vector<Volunteer>& volunteers) {
   Past past;
   Traces traces = trace_jobs(volunteers);
-  for (const auto& [job, trace] : traces)
-    past.latest_run = std::max(past.latest_run, trace.sum.run);
+  for (const auto& [job, trace] : traces) {
+    for (const DiskRecord* record : trace.records)
+      past.latest_run = std::max(past.latest_run, record->run);
+  }
   past.starts_over = is_asked_to_start_over(volunteers, traces);
   drop_retired(past, traces);
   if (past.starts_over) start_over(past, traces, volunteers);

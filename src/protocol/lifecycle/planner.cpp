@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "protocol/lifecycle/first_views.hpp"
+#include "protocol/lifecycle/lineage.hpp"
 #include "protocol/lifecycle/origins.hpp"
 #include "protocol/lifecycle/ownership.hpp"
 #include "protocol/membership/roster.hpp"
@@ -98,6 +99,7 @@ Ending refuse_to_go_back(const Settings& settings, const DiskRecord& last,
   }
   DiskRecord unaware = last;
   unaware.starts.clear();
+  unaware.ancestors = {~std::uint64_t{0}};  // so that every run passes for one
   if (newest_whole(settings, unaware, disks, Usable::kOnlyLines).superstep() == last.job_save) {
     return shortage(
         settings,
@@ -132,6 +134,7 @@ void start_from(Origins origins, const DiskRecord& last, Plan& plan) {
   plan.resumes_a_halt = !std::ranges::all_of(origins.saves, is_line);
   plan.job_save = std::min(last.job_save, plan.superstep);
   plan.origin_run = origins.run;
+  plan.ancestors = ancestors_after(last, origins.run);
   if (origins.seat_count != plan.first_seat_count) plan.former_seat_count = origins.seat_count;
   plan.first_seat_count = last.first_seat_count;
   plan.origins = std::move(origins.saves);

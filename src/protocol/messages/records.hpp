@@ -109,14 +109,15 @@ struct DiskRecord {
   Fingerprint saved_with;  // of the job save, if the run has accepted another
   bool observes = false;   // these two as in JobDecisions
   bool may_differ = false;
-  std::uint64_t printed_bytes = 0;  // that run has counted at least so many as printed
-  std::vector<RunStart> starts;     // of the job's last few resumes, up to that run
-  bool was_stopped = false;         // that run ended as it was asked to
+  std::uint64_t printed_bytes = 0;       // that run has counted at least so many as printed
+  std::vector<RunStart> starts;          // of the job's last few resumes, up to that run
+  bool was_stopped = false;              // that run ended as it was asked to
+  std::vector<std::uint64_t> ancestors;  // the last few runs that led to that one, in order
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
                 first_seat_count, voters, ids, retired, went_back_in, saved_with, observes,
-                may_differ, printed_bytes, starts, was_stopped)
+                may_differ, printed_bytes, starts, was_stopped, ancestors)
 };
 
 // What a founder has found in the archive, whose files every machine can read.
@@ -201,10 +202,11 @@ struct Plan {
   Voters voters;
   Heirs heirs;                          // among the volunteers
   std::set<MachineId> archived_voters;  // whose votes the archive casts
-  std::vector<JobId> retired;           // these four as in the record
+  std::vector<JobId> retired;           // these five as in the record
   std::uint64_t went_back_in = 0;
   Fingerprint saved_with;
   std::vector<RunStart> starts;
+  std::vector<std::uint64_t> ancestors;
   bool starts_over = false;
   bool is_archived = false;  // the archive has files of the origins
   // Some origin is a pod's own save. No archive holds that, and no changed program or other number
@@ -214,7 +216,7 @@ struct Plan {
   POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep, job_save,
                 origin_run, former_seat_count, machines, first_seat_count, voters, retired,
                 went_back_in, saved_with, starts_over, is_archived, resumes_a_halt, observers,
-                prints_again, heirs, archived_voters, starts)
+                prints_again, heirs, archived_voters, starts, ancestors)
 };
 
 // The same for one pod that the plan in the store does not cover.

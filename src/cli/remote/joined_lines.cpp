@@ -92,7 +92,8 @@ void print_lines_of_archive(const fs::path& archive, JobId job, const WriteLines
   const std::set<std::string> runs = LineOrder::runs_in(archive);
   for (const HeldLines& held : held_lines(archive)) {
     if (!runs.contains(held.run) || LineOrder(archive, held.run).owner() != job) continue;
-    const KeptLines kept{{0, held.run, held.place}, read_file(held.path)};
+    const LineOrigin origin{0, held.run, held.place};
+    const KeptLines kept{origin, read_file(held.path)};
     const std::uint64_t reached = write_unshown(archive, kept, write);
     note_shown(archive, held.run, held.place, reached);  // for a disk that comes late
     if (reached < held.place + kept.text.size()) return;

@@ -18,16 +18,17 @@ void Faults::on_run() {
 void Faults::on_effect(Agent& agent, Effect& effect) {
   const auto* exit = std::get_if<effect::Exit>(&effect);
   if (exit && (!exit->ending || exit->ending->outcome == Outcome::kUnknown))
-    respawn(agent.host(), leaves_a_stranded_pod(agent));
+    respawn(agent.host(), !exit->ending && leaves_a_stranded_pod(agent));
   const auto* note = std::get_if<effect::Note>(&effect);
   if (note && scenario_.within_promise && note->text.starts_with("most of the job's voters"))
     return_swapped_out();
 }
 
-// The pod lets it go early in order to have it back, and a real one always returns.
+// The pod lets it go early in order to have it back, and a real one returns unless it is drained.
 bool Faults::leaves_a_stranded_pod(const Agent& agent) const {
   const std::optional<Pod> pod = ledger_.pod_of(agent);
-  return scenario_.within_promise && pod && has_one_domain(ledger_.view(*pod));
+  return scenario_.within_promise && !drained_.contains(&agent) && pod &&
+         has_one_domain(ledger_.view(*pod));
 }
 
 // A real one always returns as a spare, with its vote. Here it may stay away until that is missed.

@@ -11,7 +11,7 @@
 - 62140924: a slow machine gives its seat to a spare that has just crashed, and the pod loses another machine. The pod lets the slow one go within 5 ms, to have it back as a spare.
   A real agent returns at once (`src/agent/agent.cpp`). The simulator left that to chance, until the root missed most voters, 6 s later.
 
-**Fix.** In `sim/faults.cpp`. A machine that a stranded pod lets go always returns. A drain that takes a pod's last way back brings one new host, within 2 s.
+**Fix.** In `sim/faults.cpp`. A machine that a stranded pod lets go always returns, unless it was drained or has lost touch with the job. A drain that takes a pod's last way back brings one new host, within 2 s.
 No fault is withheld and no check is changed: the job must still finish in both schedules.
 
 **Not chosen.** Refusing that drain would have dropped the case, in which drained and evicted machines hand their copies to a newcomer.

@@ -19,7 +19,13 @@ class ProgressCheck : public Observer {
 
   void on_run() override {
     furthest_.clear();
+    used_dead_disks_.clear();
     allow_more_time();
+  }
+
+  // No machine can tell it from a sound one until its first use, so the fault counts from then.
+  void on_use_of_a_dead_disk(const Host& host) override {
+    if (used_dead_disks_.insert(host.number).second) allow_more_time();
   }
 
   void on_input(Agent&, Input& input) override {
@@ -36,6 +42,7 @@ class ProgressCheck : public Observer {
 
   World& world_;
   std::map<Rank, std::uint64_t> furthest_;
+  std::set<std::size_t> used_dead_disks_;
   Time deadline_;
 };
 

@@ -251,8 +251,10 @@ void Agent::use_disk(Action operation) {
 }
 
 void Agent::finish_disk_operation() {
-  if (host_.disk.is_dead)
+  if (host_.disk.is_dead) {
+    for (Observer* observer : world_.observers) observer->on_use_of_a_dead_disk(host_);
     return after(kWaitForTheDisk, [this] { post(input::DiskFailed{"it has not answered"}); });
+  }
   const Duration hung = std::max(host_.disk.hung_until, world_.clock.now()) - world_.clock.now();
   after(hung + world_.random.up_to(world_.weather.disk), [this] {
     disk_queue_.front()();

@@ -23,6 +23,7 @@ class Observer {
   virtual void on_turn(Agent&) {}  // after its last effect
   virtual void on_commit(const StoreEntry&) {}
   virtual void on_death(Agent&) {}
+  virtual void on_use_of_a_dead_disk(const Host&) {}
 };
 
 // What an agent would find on that host's disk.

@@ -12,3 +12,9 @@ SEEDS += [60043973, 61006698, 62021296, 62073871, 62140924]
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_schedule_keeps_the_rules_of_saves(seed):
     assert run(program("polder-sim"), "--seed", seed, "--jobs", 1).status == 0
+
+
+@pytest.mark.parametrize("seed", [71000155, 71002275])
+def test_a_dead_disk_that_is_first_used_late_halts_the_job(seed):
+    faults = ["drain", "several drains", "dead disk", "hung disk", "crash"]
+    assert run(program("polder-sim"), "--seed", seed, "--jobs", 1, "--favour", *faults).status == 0

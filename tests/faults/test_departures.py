@@ -297,3 +297,23 @@ def test_a_drained_voter_stays_until_the_voters_have_changed(counter):
     (folder / "hung").unlink()
     wait_for_exits([going])
     counter.finish(job)
+
+
+# Not strict: on a busy host the machine with the held disk may be evicted, and the voters follow.
+@pytest.mark.xfail(reason="drained-voter-is-held-by-a-stranded-pod")
+def test_a_released_voter_leaves_although_its_pod_is_then_stranded(counter):
+    counter.slow_disks = "hung"
+    options = f"--shape 2x3 --local 6 --no-respawn --cut-off-after 6 {NO_JOB_SAVES}"
+    job = counter.start(options, HELD_SYNCS_OF="/record")
+    status = wait_until_whole(job)
+    marker = job.directory / members(status, 0)[1]["id"] / "hung"
+    marker.touch()
+    _, going, lost = members(status, 1)
+    command = [program("polder"), "drain", "--dir", job.directory, going["id"]]
+    with subprocess.Popen(command) as drain:
+        moved = job.wait_for(lambda now: going["id"] not in {m["id"] for m in members(now, 1)})
+        job.wait_for_superstep(moved["superstep"] + 20)
+        crash([lost])
+        wait_until(lambda: any(e["kind"] == "fault" for e in job.events()), "a new view")
+        marker.unlink()
+    assert drain.returncode == 0

@@ -1,0 +1,16 @@
+# A drained voter is held by a pod that then stands still
+
+**Open.** It is a cost of [the fix for drained voters](drained-machine-leaves-beside-a-dead-disk.md), which stays: the old bug could take the last but one copy away.
+
+**Found by** independent testing of that fix on real processes, by a model.
+
+**How it shows.** A 2x3 job has no spare, and a slow disk keeps the voters from following. A machine of pod 1 is drained, to be started again once it has left, and a second one crashes.
+The drained machine stays for the cut-off time, and the job halts with "down to one machine, and no spare came". Before that fix it left at once, came back as a spare, and the job finished.
+Nothing is lost, and the same command resumes.
+
+**Cause.** The pod had released the machine, which stayed only for its vote. The next view forgets that release, and a pod on one machine gives no other (`PodLeader::follow_recovery`).
+
+**Considered, not built.** The machine could remember its release, or leave a stranded pod once it is dismissed, as an evicted one does. Either way it could leave with the second copy
+of a pod on one machine, and nothing says that a drained machine returns. To seat it again would undo the drain, which is a new step in the protocol.
+
+**Test.** `test_a_released_voter_leaves_although_its_pod_is_then_stranded` in `tests/faults/test_departures.py`, an expected failure. It passes on a build from before that fix.

@@ -7,8 +7,9 @@ A test that was written to guard this fix showed the opposite mistake: beside it
 
 **Cause.** Any wall on the way out made a corner, and nothing else did. But a river's own bank and the edge make one too.
 
-**Fix.** A corner has a wall as one of its banks, ends at a bank of any kind, and does not widen before that.
+**Fix.** A corner has a wall as one of its banks, ends at a bank of any kind, and does not widen before that. That must hold from every cell of the span.
+The first form judged each cell alone, and independent testing by a model showed that a van behind a breach in a wall of NODATA then raised its flow by half.
 
 **Cost.** None was seen. A breach in a levee of NODATA is still taken for a corner if the grid ends right at the levee's back.
 
-**Test.** `Breach.IsSeenWithAHoleInTheTerrainBehindIt`, `IsSeenBeforeAnOpenEdge` and `IsNotSeenWhereARiverLeavesTheGrid` in `tests/flood_core/rough_ground_test.cpp`.
+**Test.** `Breach.IsSeenWithAHoleInTheTerrainBehindIt`, `IsSeenInAWallWithAVanInTheStreetBehindIt`, `IsSeenBeforeAnOpenEdge` and `IsNotSeenWhereARiverLeavesTheGrid` in `tests/flood_core/rough_ground_test.cpp`.

@@ -1,13 +1,14 @@
-# Houses dammed a smooth, gentle road
+# Houses dam a smooth, gentle road
+
+**Open.**
 
 **Found by** independent testing of [the fix for fine cells](houses-dam-a-road-again-on-fine-cells.md), by a model. That fix had brought it to cells of over 2 m.
 
-**How it showed.** With n = 0.012 and a slope of 0.0014, a flow of 0.120 m stood 0.142 m deep between two houses that it never touched.
+**How it shows.** With n = 0.012 and a slope of 0.0014, a flow of 0.120 m stands 0.142 m deep between two houses that it never touches.
 
-**Cause.** A road had to fall by 0.0015, as slower water is not held back by a gap. But smooth ground is fast on less.
+**Cause.** A road has to fall by 0.0015, as slower water is not held back by a gap. But smooth ground is fast on less.
 
-**Fix.** The least slope is at most 5.5 n squared. There, water as deep as a kerb of 0.15 m reaches a crest's limit. Nothing changes for an n of 0.017 or more.
+**Tried.** A least slope of at most 5.5 n squared cured it (`7ea49a3`). Independent testing of that, by a model, showed a breach at the foot of a dip of 7 cm
+on such ground passing 2.5 times too much. That is worse, so it was undone.
 
-**Cost.** On smoother ground, a breach at the foot of a dip is missed from that gentler slope on.
-
-**Test.** `Breach.IsNotSeenBetweenHousesOnASmoothAndGentleRoad` in `tests/flood_core/rough_ground_test.cpp`.
+**Test.** `test_houses_do_not_dam_a_smooth_and_gentle_road` in `tests/flood/test_weir.py`, expected to fail.

@@ -114,3 +114,9 @@ def test_a_mirrored_town_has_the_mirrored_peaks(tmp_path):
         return mirror(gdal.Open(str(out / "greatest_depth.tif")).ReadAsArray())
 
     assert abs(peaks(np.asarray, tmp_path / "a") - peaks(np.fliplr, tmp_path / "b")).max() < 0.05
+
+
+@pytest.mark.xfail(strict=True, reason="houses-dam-a-gentle-road-on-coarse-cells")
+def test_houses_do_not_dam_a_smooth_and_gentle_road():
+    only = "--gtest_filter=Breach.DISABLED_IsNotSeenBetweenHousesOnASmoothAndGentleRoad"
+    assert run(program("flood_core_tests"), "--gtest_also_run_disabled_tests", only).status == 0

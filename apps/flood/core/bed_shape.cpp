@@ -138,10 +138,7 @@ void read_crests(const Problem& problem, const Plane<float>& crests) {
   for_each_band(problem, crests.window, kReach, [&](const Window& band, const Plane<float>& bed) {
     std::vector<Gap> found(band.grown(1).size());
     const Plane<Gap> gaps{found.data(), band.grown(1)};
-    std::vector<float> squares(found.size(), problem.manning * problem.manning);
-    const Plane<float> roughness{squares.data(), gaps.window};
-    if (problem.manning_field) read_roughness(problem, roughness.part(problem.grid()));
-    find_gaps(bed, roughness, static_cast<float>(problem.cell_size), gaps);
+    find_gaps(bed, static_cast<float>(problem.cell_size), gaps);
     for_each_cell(band, [&](Index row, Index column) {
       const float* const here = bed.at(row, column);
       const Gap* const gap = gaps.at(row, column);

@@ -23,10 +23,7 @@ constexpr float kHighestBank = 100;   // m, for a wall
 constexpr float kUnevenness = 0.15F;  // m. Open ground with a deeper channel is no wider than that
 constexpr float kLeastKerb = 0.05F;   // m. Nor with a shallower one that runs on, as a road does
 constexpr Index kKerbCells = 8;
-
-// Water on a gentler road is too slow to be held back by a gap. Smooth ground needs less.
-constexpr float kLeastRoadSlope = 0.0015F;
-constexpr float kLeastSlopePerRoughness = 5.5F;
+constexpr float kLeastRoadSlope = 0.0015F;  // Slower water is not held back by a gap
 
 constexpr std::size_t kLinesPastAShed = 2;  // of sight, which it may block
 
@@ -67,10 +64,10 @@ constexpr auto kWays = [] {
 struct View {
   const float* bed;
   Index stride;
-  float least_road_fall = 0;  // m in a cell
+  float cell_size;
 
   View moved(Way way, Index cells) const {
-    return {bed + way.offset(cells, stride), stride, least_road_fall};
+    return {bed + way.offset(cells, stride), stride, cell_size};
   }
 
   // The cells before the first that is as high as `level`, up to `most`.
@@ -170,7 +167,8 @@ bool is_junction(const View& open, const Span& span, Way way) {
 // Whether the way falls toward the gap, with higher ground to both sides. Bumps cancel out.
 bool lies_between_kerbs(const View& open, const Span& span, Way way) {
   const Index length = open.room(way, *open.bed + kLeastBank, kKerbCells);
-  if (*open.moved(way, length).bed - *open.bed <= open.least_road_fall * static_cast<float>(length))
+  if (*open.moved(way, length).bed - *open.bed <=
+      kLeastRoadSlope * open.cell_size * static_cast<float>(length))
     return false;
   float excess = 0;
   for (Index cells = 0; cells <= length; ++cells) {
@@ -185,15 +183,20 @@ bool lies_between_kerbs(const View& open, const Span& span, Way way) {
 }
 
 // Whether the span cuts off a corner of the grid, which is no gap although an edge there may be
-// open. Behind a breach the ground widens, even if it ends soon.
+// open. Behind a breach the ground widens or runs on, at least beside an obstacle.
 bool leads_into_a_corner(const View& cell, const Span& span, Way way) {
-  const Index room = cell.room(way, *cell.bed + kLeastBank, span.cells());
   const float higher_bank = std::max(*cell.moved(span.way, span.ahead + 1).bed,
                                      *cell.moved(-span.way, span.behind + 1).bed);
-  if (room == span.cells() || higher_bank < kWall) return false;
-  const View last = cell.moved(way, room);
-  return !is_as_wide(last, span.way, std::min(*cell.bed, *last.bed) + kLeastBank,
-                     span.bank_cells());
+  if (higher_bank < kWall) return false;
+  for (Index along = -span.behind; along <= span.ahead; ++along) {
+    const View first = cell.moved(span.way, along);
+    const Index room = first.room(way, *first.bed + kLeastBank, span.cells());
+    const View last = first.moved(way, room);
+    if (room == span.cells() ||
+        is_as_wide(last, span.way, std::min(*first.bed, *last.bed) + kLeastBank, span.bank_cells()))
+      return false;
+  }
+  return true;
 }
 
 // The cells to the open ground in one direction, or 0.
@@ -246,31 +249,29 @@ void try_span(const View& cell, Way way, std::optional<Span>& shortest) {
   if (has_long_banks(cell, span)) shortest = span;
 }
 
-void find_in_run(const View& first, const float* roughness, float cell_size, std::span<Gap> gaps) {
+void find_in_run(const View& first, std::span<Gap> gaps) {
   std::array<std::optional<Span>, kRun> shortest;
   for (const Way way : kWays) {
     const auto ahead = highest_toward(first, way);
     const auto behind = highest_toward(first, -way);
     for (std::size_t at = 0; at < gaps.size(); ++at) {
       if (first.bed[at] < kWall && std::min(ahead[at], behind[at]) >= first.bed[at] + kLeastBank)
-        try_span({first.bed + at, first.stride}, way, shortest[at]);
+        try_span({first.bed + at, first.stride, first.cell_size}, way, shortest[at]);
     }
   }
   for (std::size_t at = 0; at < gaps.size(); ++at) {
-    if (!shortest[at]) continue;
-    const float slope = std::min(kLeastRoadSlope, kLeastSlopePerRoughness * roughness[at]);
-    gaps[at] = gap_across({first.bed + at, first.stride, slope * cell_size}, *shortest[at]);
+    if (shortest[at])
+      gaps[at] = gap_across({first.bed + at, first.stride, first.cell_size}, *shortest[at]);
   }
 }
 
 }  // namespace
 
-void find_gaps(const Plane<const float>& bed, const Plane<const float>& roughness, float cell_size,
-               const Plane<Gap>& gaps) {
+void find_gaps(const Plane<const float>& bed, float cell_size, const Plane<Gap>& gaps) {
   const Window& window = gaps.window;
   for (Index row = window.top; row < window.bottom; ++row) {
     for (Index left = window.left; left < window.right; left += kRun) {
-      find_in_run({bed.at(row, left), bed.stride}, roughness.at(row, left), cell_size,
+      find_in_run({bed.at(row, left), bed.stride, cell_size},
                   std::span(gaps.at(row, left), std::min(kRun, window.right - left)));
     }
   }

@@ -20,8 +20,7 @@ struct Gap {
 // How far from a cell the bed is read.
 inline constexpr Index kGapReach = 148;
 
-// Sets the cells that lie in a gap. `roughness` is Manning's n squared, for the same cells.
-void find_gaps(const Plane<const float>& bed, const Plane<const float>& roughness, float cell_size,
-               const Plane<Gap>& gaps);
+// Sets the cells that lie in a gap.
+void find_gaps(const Plane<const float>& bed, float cell_size, const Plane<Gap>& gaps);
 
 }  // namespace flood

@@ -11,8 +11,11 @@ and one such record outweighed all that named a job save.
 **Fix.** Only a confirmed failure is recorded so. And such a record does not count beside one of the same job that names a job save. That also covers disks that
 `cd084d8` has marked, and a failure that crosses the first save.
 
-**Cost.** After a failure that the store did not confirm within a second, the job counts as unfinished. The same command resumes it, and a changed program starts anew as before.
-A host that was cut off says that it cannot tell how the job stands, when asked to stop it.
+At first an unconfirmed failure left no mark at all. Independent testing of that, by a model, showed that a rerun with a mended environment then left out the lines that
+the failed run had printed, and was refused on other hosts. A record now has `has_failed`. If no save is in sight, a new job begins, which does not retire the old one.
 
-**Test.** `test_a_failure_beyond_a_cut_discards_no_save` in `tests/saves/test_one_run.py`, and `Planner.ResumesASaveBesideADiskThatSawTheJobFailBeforeIt`.
+**Cost.** One more name in a record. After a failure that the store did not confirm within a second, `polder stop` on a host of `--join` exits with 69.
+
+**Test.** `test_a_failure_beyond_a_cut_discards_no_save` in `tests/saves/test_one_run.py`, `Planner.ResumesASaveBesideADiskThatSawTheJobFailBeforeIt`
+and `Planner.BeginsANewJobAfterAnUnconfirmedFailureOnlyIfNothingIsSaved`.
 The first try at a test killed the worker with `SIGABRT`, which only restarts it.

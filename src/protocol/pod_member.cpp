@@ -439,6 +439,7 @@ void PodMember::close(const Ending& ending) {
   last.finished =
       outcome == Outcome::kFinished || (outcome == Outcome::kFailed && nothing_to_resume);
   if (last.finished && outcome == Outcome::kFailed) last.fingerprint.clear();
+  last.has_failed = outcome == Outcome::kFailed;
   last.was_stopped = ending.was_saved_first;
   last.printed_bytes = std::max(last.printed_bytes, ending.printed_bytes);
   disk_recorder_.write(std::move(last));

@@ -311,6 +311,19 @@ TEST_F(Planner, ResumesASaveBesideADiskThatSawTheJobFailBeforeIt) {
   EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
 }
 
+TEST_F(Planner, BeginsANewJobAfterAnUnconfirmedFailureOnlyIfNothingIsSaved) {
+  save_job_at(10);
+  volunteers[0].record->has_failed = true;
+  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
+  for (Volunteer& disk : volunteers) {
+    disk.files.clear();
+    disk.record->job_save = {};
+  }
+  const Plan plan = std::get<Plan>(draw());
+  EXPECT_NE(plan.job, kOldJob);
+  EXPECT_TRUE(plan.retired.empty());  // other hosts may have gone on, and saved it
+}
+
 TEST_F(Planner, SaysThatAJobHasFinishedBesideAnotherJobsSave) {
   for (Volunteer& disk : volunteers) disk.fingerprint["arguments"] = "mine";
   save_job_at(10);

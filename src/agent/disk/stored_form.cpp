@@ -23,7 +23,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, job, run, fingerprin
                                                 printed, finished, seat_count, first_seat_count,
                                                 voters, ids, retired, went_back_in, saved_with,
                                                 observes, may_differ, printed_bytes, starts,
-                                                was_stopped, ancestors)
+                                                was_stopped, ancestors, has_failed)
 
 namespace {
 

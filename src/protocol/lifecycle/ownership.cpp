@@ -39,6 +39,7 @@ DiskRecord sum_of(const std::vector<const DiskRecord*>& records, const DiskRecor
     if (record->run == sum.run && record->saved_with.empty()) sum.saved_with.clear();
     if (record->run == sum.run) sum.printed = std::max(sum.printed, record->printed);
     if (record->run == sum.run && record->was_stopped) sum.was_stopped = true;
+    if (record->run == sum.run && record->has_failed) sum.has_failed = true;
     sum.observes = sum.observes || record->observes;
     sum.may_differ = sum.may_differ || record->may_differ;
     sum.voters = std::max(sum.voters, record->voters);

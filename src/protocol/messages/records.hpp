@@ -112,12 +112,13 @@ struct DiskRecord {
   std::uint64_t printed_bytes = 0;       // that run has counted at least so many as printed
   std::vector<RunStart> starts;          // of the job's last few resumes, up to that run
   bool was_stopped = false;              // that run ended as it was asked to
+  bool has_failed = false;               // as this machine saw it. The others may have gone on
   std::vector<std::uint64_t> ancestors;  // the last few runs that led to that one, in order
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
                 first_seat_count, voters, ids, retired, went_back_in, saved_with, observes,
-                may_differ, printed_bytes, starts, was_stopped, ancestors)
+                may_differ, printed_bytes, starts, was_stopped, ancestors, has_failed)
 };
 
 // What a founder has found in the archive, whose files every machine can read.

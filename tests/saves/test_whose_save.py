@@ -138,22 +138,41 @@ def test_a_backup_copied_over_a_later_save_is_refused(start, tmp_path, archive, 
     assert finish(start(folder, f"{options} --accept-changed-program")) == later
 
 
-def test_a_damaged_record_lets_no_backup_resume_a_later_program(start_job, tmp_path, monkeypatch):
+TICKS_WITH_A_MODULE = """
+    import os, time, rates
+    for step in job.supersteps(1000):
+        time.sleep(0 if os.path.exists("gate") else 0.2)
+        if job.rank == 0:
+            step.print(step.number)
+"""
+UNLABELLED = pytest.mark.xfail(strict=True, reason="backup-copied-over-dir-mixes-two-programs")
+
+
+@pytest.mark.parametrize("name", ["ticker", pytest.param("rates.py", marks=UNLABELLED)])
+def test_a_damaged_record_lets_no_backup_resume_a_later_program(
+    start_job, tmp_path, monkeypatch, name
+):
     monkeypatch.chdir(tmp_path)
-    ticker, folder = tmp_path / "ticker", tmp_path / "job"
+    code, folder = tmp_path / name, tmp_path / "job"
+    if name == "ticker":
+        shutil.copy(program("ticker"), code)
+        command = [code, tmp_path / "gate"]
+    else:
+        code.write_text("RAIN = 1\n")
+        command = script(tmp_path, TICKS_WITH_A_MODULE)
+    original = code.read_bytes()
 
     def start(flag=""):
         options = f"--shape 6 --local 3 --spares 1 {NEVER} {flag}"
-        return start_job(options, ticker, tmp_path / "gate", directory=folder)
+        return start_job(options, *command, directory=folder, env=PYTHON_ENV)
 
-    shutil.copy(program("ticker"), ticker)
     first = start()
     wait_until((folder / "m3/record").exists, "the spare's record")
     saved = stop(first)
     backup = shutil.copytree(folder, tmp_path / "backup")
-    ticker.write_bytes(ticker.read_bytes() + b"a patch")
+    code.write_bytes(original + b"# a patch")
     assert stop(start("--accept-changed-program")) > saved
-    shutil.copy(program("ticker"), ticker)
+    code.write_bytes(original)
     shutil.copytree(backup, folder, dirs_exist_ok=True)
     for save in folder.glob("m*/saves/*"):  # only the spare's record is left
         save.parent.with_name("record").write_bytes(b"")

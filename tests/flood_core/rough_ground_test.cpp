@@ -146,11 +146,22 @@ TEST(Breach, IsSeenWithAHoleInTheTerrainBehindIt) {
 }
 
 TEST(Breach, IsSeenInAWallWithAVanInTheStreetBehindIt) {
-  const double flow = flow_over(0, 20, 1, [](double beyond, double along) -> double {
-    if (std::abs(along) > 5 && beyond > -2) return beyond < 2 ? kWall : 5;
-    return -0.04 * std::max(beyond, 0.0) + (std::abs(beyond - 8) < 1 && std::abs(along) < 2) * 1.5;
+  Problem problem{.rows = 50, .columns = 50, .cell_size = 2, .manning = 0.02F};
+  problem.bed = field_of([](Index row, Index column) -> double {
+    const double aside = std::abs(row - 24.5);
+    if (aside > 5 && column >= 16 && column < 20) return kWall;
+    const bool is_house = aside > 5 && column >= 22;
+    const bool is_van = aside < 2 && (column == 25 || column == 26);
+    return -0.04 * std::max<Index>(column - 19, 0) + (is_house ? 5 : 0) + (is_van ? 1.5 : 0);
   });
-  EXPECT_NEAR(2 * flow / 1.705, 1, 0.12);
+  problem.duration = 200;
+  problem.levels = {{.mask = field_of([](Index, Index column) { return column < 10; }),
+                     .points = {{Series::constant(1)}}}};
+  problem.outflows = {Edge::kEast};
+  const Answer answer(problem);
+  double flow = 0;
+  for (Index row = 20; row < 30; ++row) flow += answer.cells[row * 50 + 17].east / 10;
+  EXPECT_NEAR(flow / 1.705, 1, 0.12);
 }
 
 TEST(Breach, IsSeenBeforeAnOpenEdge) {

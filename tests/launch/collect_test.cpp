@@ -514,6 +514,26 @@ TEST_F(CollectTest, EachOlderFileThatTakesTheCopysPlaceIsKept) {
   EXPECT_EQ(read_file(here_ / "file"), "result");
 }
 
+TEST_F(CollectTest, OfVersionsWithOneTimeNoneIsLacking) {
+  FileReceiver receiver({.collect = here_}, top_ / "litter");
+  const auto written = fs::file_time_type::clock::now() - 1h;
+  const auto send = [&](const std::string& bytes, fs::file_time_type time) {
+    const FilePart part{
+        .path = "file", .bytes = bytes, .is_last = true, .written = time, .modes = {0755, 0644}};
+    EXPECT_EQ(receiver.receive(part).failure, "");
+  };
+  Inventory inventory;
+  for (const std::string bytes : {"bb", "a", "ccc"}) {
+    send(bytes, written);
+    inventory.files.push_back(
+        {"file", {.size = bytes.size()}, std::chrono::file_clock::to_sys(written)});
+    EXPECT_THAT(receiver.receive(inventory).lacking, IsEmpty());
+  }
+  EXPECT_THAT(collected(), ElementsAre("file"));
+  send("next", written + 1ns);
+  EXPECT_EQ(read_file(here_ / "file"), "next");
+}
+
 TEST_F(CollectTest, NothingIsSentOrKeptForALaterEdit) {
   write(there_ / "file", "result");
   collect();

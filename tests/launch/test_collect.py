@@ -1,5 +1,6 @@
 """Which files `--collect` brings to the launching machine, and what it says of the rest."""
 
+import itertools
 import mmap
 import os
 import shutil
@@ -224,6 +225,51 @@ def test_no_copy_replaces_its_original_in_a_shared_folder(lab, launch, ticker):
         ticker.finish(job)
         assert os.fstat(table.fileno()).st_nlink == 1
     assert sorted(os.listdir(results)) == ["table"]
+
+
+@pytest.mark.xfail(strict=True, reason="file-renamed-on-a-sharing-host-loses-to-an-earlier-one")
+def test_a_draft_that_is_renamed_in_a_shared_folder_wins(lab, launch, ticker):
+    results = lab.shared / "results"
+    results.mkdir()
+    for place in lab.work, lab.disk("a"):
+        (place / "results").symlink_to(results)
+    job = launch()
+    job.wait_for_superstep(2)
+    lab.run(
+        "a", "sh", "-ec", "echo final > results/.draft-best; touch -d -1min results/.draft-best"
+    )
+    for name in "best", "next":  # so that the first has its receipt
+        lab.run("b", "sh", "-ec", f"echo early > results/{name}")
+        wait_until((results / name).exists, "a round")
+    lab.run("a", "mv", "results/.draft-best", "results/best")
+    ticker.finish(job)
+    assert (results / "best").read_text() == "final\n"
+
+
+def write_in_one_second(lab):
+    """Returns a name that a has written, and then b."""
+    for name in map("table{}".format, itertools.count()):
+        early, late = (lab.disk(host) / "results" / name for host in "ab")
+        early.write_text("early")
+        time.sleep(0.05)
+        late.write_text("late")
+        if int(early.stat().st_ctime) == int(late.stat().st_ctime):
+            return name
+
+
+@pytest.mark.xfail(strict=True, reason="whole-second-times-fail-a-sound-collect")
+def test_the_later_file_wins_in_a_folder_that_keeps_whole_seconds(lab, launch, ticker):
+    lab.run(HEAD, "mkfs.ext4", "-q", "-I", "128", "image", "16M")
+    lab.run(HEAD, "sh", "-ec", "mkdir results; mount -o loop image results")
+    job = launch()
+    job.wait_for_superstep(2)
+    signal_relay(lab, "a", "STOP")
+    name = write_in_one_second(lab)
+    wait_until(lambda: name in lab.run(HEAD, "ls", "results").split(), "b's copy")
+    signal_relay(lab, "a", "CONT")
+    ticker.finish(job)
+    assert lab.run(HEAD, "cat", f"results/{name}") == "late"
+    assert ".polder-replaced" not in lab.run(HEAD, "ls", "-A", "results")
 
 
 def test_a_private_results_folder_stays_private(lab, launch, ticker):

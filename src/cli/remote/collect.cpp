@@ -253,7 +253,13 @@ void FileReceiver::install(const FilePart& part, const fs::path& target) {
   const Descriptor folder(::open(target.parent_path().c_str(), O_DIRECTORY | O_CLOEXEC));
   while (::flock(folder.get(), LOCK_EX) != 0 && errno == EINTR) continue;
   std::error_code missing;
-  if (fs::last_write_time(target, missing) <= part.written || fs::is_directory(target)) {
+  const auto other = fs::last_write_time(target, missing);
+  if (other == part.written && fs::file_size(target, missing) != size_) {
+    // The winner of a tie must be the later, or the loser's host would find its copy damaged.
+    fs::last_write_time(draft_, part.written + std::chrono::nanoseconds(1));
+    checked(::fsync(file_.get()), "cannot write " + target.string());
+  }
+  if (other <= part.written || fs::is_directory(target)) {
     remove_stale_previews(target, part);
     fs::rename(draft_, target);
     ::flock(folder.get(), LOCK_UN);

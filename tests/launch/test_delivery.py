@@ -1,6 +1,7 @@
 """What reaches the launching machine over ssh, and what the exit status says of the rest."""
 
 import os
+import select
 import shutil
 import signal
 import stat
@@ -331,10 +332,10 @@ def clear_disks(lab, hosts):
         lab.run(host, "sh", "-ec", "mv job/disk0/key .; rm -r job/disk0/*; mv key job/disk0")
 
 
-def lines_of(agents):
+def lines_of(agents, status=0):
     """Those of the agent that has the earliest come first."""
     outputs = [agent.communicate(timeout=PATIENCE_SECONDS)[0].split() for agent in agents]
-    assert [agent.returncode for agent in agents] == [0] * len(agents)
+    assert [agent.returncode for agent in agents] == [status] * len(agents)
     outputs.sort(key=lambda lines: [int(line) for line in lines[:1]])
     return [line for lines in outputs for line in lines]
 
@@ -384,10 +385,19 @@ def test_a_new_job_that_is_started_by_hand_leaves_the_archives_kept_lines(lab, l
     assert list(archive.glob(".polder-held-*"))
 
 
-def has_kept_lines(disk):
-    receipt = (disk / "receipt").read_bytes()
-    printed, kept = struct.unpack_from("Q24xQ", receipt)
-    return kept > printed
+def test_a_resume_by_hand_does_not_print_the_kept_lines_of_the_job_before(lab, launch, ticker):
+    halt_with_kept_lines(lab, launch())
+    agents = join_by_hand(lab, ticker, "--start-over")
+    assert select.select([agent.stdout for agent in agents], [], [], PATIENCE_SECONDS)[0]
+    lab.run("a", program("polder"), "stop", "--dir", "job/disk0")
+    lines = lines_of(agents, status=75)
+    ticker.release()
+    assert lines + lines_of(join_by_hand(lab, ticker)) == ticker.LINES
+
+
+def kept_lines(disk):
+    printed, kept = struct.unpack_from("Q24xQ", (disk / "receipt").read_bytes())
+    return (disk / "output").read_text()[printed:kept].split()
 
 
 def test_a_new_job_on_one_host_does_not_print_the_lines_of_an_unsaved_one(
@@ -396,15 +406,17 @@ def test_a_new_job_on_one_host_does_not_print_the_lines_of_an_unsaved_one(
     command = [shutil.copy(ticker.command[0], lab.shared), ticker.command[1]]
     first = launch("--save-every", "job=2000", name=lab.shared / "job", command=command)
     lose_launcher(first)
-    wait_until(lambda: any(map(has_kept_lines, first.directory.glob("disk*"))), "kept lines", 30)
+    wait_until(lambda: any(map(kept_lines, first.directory.glob("disk*"))), "kept lines", 30)
     for host in "abc":
         lab.power_off(host)
+    kept = {line for disk in first.directory.glob("disk*") for line in kept_lines(disk)}
     with open(command[0], "ab") as rebuilt:
         rebuilt.write(b"\0")
     second = start_job("--shape 3 --local 3", *command, directory=first.directory)
     assert ticker.finish(second) == ticker.LINES and "unread-output" in second.stderr
     lines = (first.stdout + (first.directory / "unread-output").read_text()).split()
     assert list(dict.fromkeys(lines)) == ticker.LINES[: len(set(lines))]
+    assert kept and kept <= set(lines)
 
 
 @pytest.mark.parametrize("ends_by", ["a finish", "a stop"])
@@ -500,23 +512,22 @@ def interrupt_twice(job):
 
 def test_a_second_ctrl_c_repeats_no_line(lab, launch):
     body = """
-        import os, time
-        for step in job.supersteps(2000):
-            while step.number == 1999 and not os.path.exists(GATE):  # so that it cannot end first
-                time.sleep(0.01)
+        import os
+        for step in job.supersteps(10**9):  # so that it is printing whenever the signals come
             if job.rank == 0:
-                step.print(step.number)
+                step.print(step.number, "again" if os.path.exists(MARK) else "first")
     """.replace(
-        "GATE", repr(str(lab.shared / "gate"))
+        "MARK", repr(str(lab.shared / "mark"))
     )
     command, prefix = script(lab.shared, body), ["env", f"PYTHONPATH={PYTHON_ENV['PYTHONPATH']}"]
     first = launch(command=command, prefix=prefix)
-    wait_until(lambda: len(first.stdout.split()) > 200, "lines in quick succession")
+    wait_until(lambda: first.stdout.count("\n") > 200, "lines in quick succession")
     interrupt_twice(first)
-    (lab.shared / "gate").touch()
-    again = launch(command=command, prefix=prefix).finish()
-    assert again.status == 0, again.stderr
-    assert (first.stdout + again.stdout).split() == [str(number) for number in range(2000)]
+    (lab.shared / "mark").touch()
+    again = launch(command=command, prefix=prefix)
+    wait_until(lambda: again.stdout.count("again") > 200, "the resume's lines", PATIENCE_SECONDS)
+    numbers = (first.stdout.split() + stop(again))[::2]
+    assert numbers == [str(number) for number in range(len(numbers))]
 
 
 def test_a_second_ctrl_c_repeats_no_line_that_a_stalled_reader_has_taken(lab, launch):

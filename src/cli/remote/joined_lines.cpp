@@ -19,6 +19,17 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Names the job that the disk's record had after the last run with a relay.
+constexpr const char* kOwnerFile = "output-owner";
+
+std::string name_of_job(const DiskRecord& record) { return encode(record.job).header; }
+
+// Before a new job can replace the record.
+void note_owner_of_lines(const fs::path& disk) {
+  if (read_origins(disk).run.empty()) return;
+  write_durably(disk / kOwnerFile, name_of_job(read_record(disk).record.value_or(DiskRecord())));
+}
+
 // The archive's lines are copies of the disks'. So an empty file there names each stretch of a run
 // that some agent has dealt with. Unlike one shared mark, these need no lock between hosts.
 void note_shown(const fs::path& archive, const std::string& run, std::uint64_t from,
@@ -79,6 +90,7 @@ void print_lines_of_disk(const RunOptions& options) {
       difference(record->fingerprint, without_code(command_of(options)))) {
     return;
   }
+  if (fs::exists(disk / kOwnerFile) && read_file(disk / kOwnerFile) != name_of_job(*record)) return;
   const WriteLines write = standard_output(disk);
   const std::vector<KeptLines> all = kept_lines(disk);
   for (const KeptLines& kept : all) {
@@ -104,6 +116,7 @@ void print_lines_of_archive(const fs::path& archive, JobId job, const WriteLines
 }  // namespace
 
 PrintEarlierLines take_over_from_relays(const RunOptions& options) {
+  note_owner_of_lines(options.directory);
   note_run_without_a_relay(options.directory);
   print_lines_of_disk(options);
   const fs::path& archive = options.archive;

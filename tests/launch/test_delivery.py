@@ -395,6 +395,21 @@ def test_a_resume_by_hand_does_not_print_the_kept_lines_of_the_job_before(lab, l
     assert lines + lines_of(join_by_hand(lab, ticker)) == ticker.LINES
 
 
+@pytest.mark.xfail(strict=True, reason="lines-shown-by-hand-come-again-over-ssh")
+def test_kept_lines_that_were_printed_by_hand_do_not_come_again_over_ssh(lab, launch, ticker):
+    archive = ["--archive", str(lab.shared / "archive")]
+    halt_with_kept_lines(lab, launch(*archive))
+    roots = [host for host in "abc" if (lab.disk(host) / "job/disk0/output").read_text()]
+    for host in roots:
+        lab.run(host, "cp", "-a", "job", "away")
+    clear_disks(lab, roots)
+    ticker.release()
+    lines_of(join_by_hand(lab, ticker, *archive))
+    for host in roots:
+        lab.run(host, "sh", "-ec", "rm -r job; mv away job")
+    assert ticker.finish(launch(*archive)) == []
+
+
 def kept_lines(disk):
     printed, kept = struct.unpack_from("Q24xQ", (disk / "receipt").read_bytes())
     return (disk / "output").read_text()[printed:kept].split()

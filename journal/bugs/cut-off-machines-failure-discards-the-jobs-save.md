@@ -12,10 +12,12 @@ and one such record outweighed all that named a job save.
 `cd084d8` has marked, and a failure that crosses the first save.
 
 At first an unconfirmed failure left no mark at all. Independent testing of that, by a model, showed that a rerun with a mended environment then left out the lines that
-the failed run had printed, and was refused on other hosts. A record now has `has_failed`. If no save is in sight, a new job begins, which does not retire the old one.
+the failed run had printed, and was refused on other hosts. A record now has `has_failed`. If most voters have that and none names a job save, the failure counts as confirmed.
+Going by one such record was wrong too, as the next such testing showed: the failed host and two blank ones ran a second copy beside the live job.
+A rerun on a minority of the hosts is refused without `--without-majority`, as after any halt.
 
 **Cost.** One more name in a record. After a failure that the store did not confirm within a second, `polder stop` on a host of `--join` exits with 69.
 
 **Test.** `test_a_failure_beyond_a_cut_discards_no_save` in `tests/saves/test_one_run.py`, `Planner.ResumesASaveBesideADiskThatSawTheJobFailBeforeIt`
-and `Planner.BeginsANewJobAfterAnUnconfirmedFailureOnlyIfNothingIsSaved`.
+and `Planner.BeginsANewJobAfterAnUnconfirmedFailureOnlyIfMostSawIt`.
 The first try at a test killed the worker with `SIGABRT`, which only restarts it.

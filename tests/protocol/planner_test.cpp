@@ -311,7 +311,7 @@ TEST_F(Planner, ResumesASaveBesideADiskThatSawTheJobFailBeforeIt) {
   EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
 }
 
-TEST_F(Planner, BeginsANewJobAfterAnUnconfirmedFailureOnlyIfNothingIsSaved) {
+TEST_F(Planner, BeginsANewJobAfterAnUnconfirmedFailureOnlyIfMostSawIt) {
   save_job_at(10);
   volunteers[0].record->has_failed = true;
   EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10});
@@ -319,9 +319,9 @@ TEST_F(Planner, BeginsANewJobAfterAnUnconfirmedFailureOnlyIfNothingIsSaved) {
     disk.files.clear();
     disk.record->job_save = {};
   }
-  const Plan plan = std::get<Plan>(draw());
-  EXPECT_NE(plan.job, kOldJob);
-  EXPECT_TRUE(plan.retired.empty());  // other hosts may have gone on, and saved it
+  EXPECT_EQ(std::get<Plan>(draw()).job, kOldJob);
+  for (Volunteer& disk : volunteers) disk.record->has_failed = true;
+  EXPECT_NE(std::get<Plan>(draw()).job, kOldJob);
 }
 
 TEST_F(Planner, SaysThatAJobHasFinishedBesideAnotherJobsSave) {

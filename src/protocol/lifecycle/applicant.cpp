@@ -107,6 +107,7 @@ void Applicant::close(const Ending& ending) {
   if (!context_.plan) return;
   DiskRecord last = disk_recorder_.draft();
   last.finished = ending.outcome == Outcome::kFinished;
+  last.has_failed = ending.outcome == Outcome::kFailed;
   last.was_stopped = ending.was_saved_first;
   last.printed_bytes = std::max(last.printed_bytes, ending.printed_bytes);
   disk_recorder_.write(std::move(last));

@@ -33,17 +33,25 @@ using Traces = std::map<JobId, Trace>;
 
 DiskRecord sum_of(const std::vector<const DiskRecord*>& records, const DiskRecord& last) {
   DiskRecord sum = last;
+  std::set<MachineId> failed;
   for (const DiskRecord* record : records) {
     sum.finished = sum.finished || record->finished;
     if (record->run >= sum.went_back_in) sum.job_save = std::max(sum.job_save, record->job_save);
     if (record->run == sum.run && record->saved_with.empty()) sum.saved_with.clear();
     if (record->run == sum.run) sum.printed = std::max(sum.printed, record->printed);
     if (record->run == sum.run && record->was_stopped) sum.was_stopped = true;
-    if (record->run == sum.run && record->has_failed) sum.has_failed = true;
+    if (record->run == sum.run && record->has_failed)
+      failed.insert(record->ids.begin(), record->ids.end());
     sum.observes = sum.observes || record->observes;
     sum.may_differ = sum.may_differ || record->may_differ;
     sum.voters = std::max(sum.voters, record->voters);
     sum.ids.insert(record->ids.begin(), record->ids.end());
+  }
+  // A failure that most voters saw is as good as confirmed.
+  if (!sum.finished && sum.job_save == Superstep{} && !failed.empty() &&
+      sum.voters.are_mostly_among(failed)) {
+    sum.finished = true;
+    sum.fingerprint.clear();
   }
   return sum;
 }
@@ -151,7 +159,7 @@ void choose_job(Past& past, const Traces& traces) {
                         return std::tuple(claim_of(trace), trace.is_done, trace.sum.run);
                       })->second;
   if (best.sum.finished) {
-    past.finished = best.sum.job;
+    if (!best.sum.fingerprint.empty()) past.finished = best.sum.job;  // or else it has failed
   } else {
     past.last = best.sum;
     if (best.is_disputed) {

@@ -251,8 +251,7 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
   const bool has_no_save = std::max(origins.superstep(), last.job_save) == Superstep{};
   const bool is_accepted = settings.accept_changed_inputs &&
                            !refuse_change(settings, last.fingerprint, plan.fingerprint);
-  if (has_no_save && !is_accepted && (differs || last.has_failed || is_outdated(last.job, disks)))
-    return std::nullopt;
+  if (has_no_save && !is_accepted && (differs || is_outdated(last.job, disks))) return std::nullopt;
   const bool put_back = is_put_back(settings, last, disks, plan.fingerprint);
   if (differs && !put_back) {
     if (auto ending = refuse_change(settings, last.fingerprint, plan.fingerprint)) return ending;

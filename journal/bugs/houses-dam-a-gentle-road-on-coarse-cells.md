@@ -11,4 +11,4 @@
 **Tried.** A least slope of at most 5.5 n squared cured it (`7ea49a3`). Independent testing of that, by a model, showed a breach at the foot of a dip of 7 cm
 on such ground passing 2.5 times too much. That is worse, so it was undone.
 
-**Test.** `test_houses_do_not_dam_a_smooth_and_gentle_road` in `tests/flood/test_weir.py`, expected to fail.
+**Test.** `test_a_breach_is_told_from_other_gaps` in `tests/flood/test_weir.py`, expected to fail.

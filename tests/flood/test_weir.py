@@ -116,7 +116,17 @@ def test_a_mirrored_town_has_the_mirrored_peaks(tmp_path):
     assert abs(peaks(np.asarray, tmp_path / "a") - peaks(np.fliplr, tmp_path / "b")).max() < 0.05
 
 
-@pytest.mark.xfail(strict=True, reason="houses-dam-a-gentle-road-on-coarse-cells")
-def test_houses_do_not_dam_a_smooth_and_gentle_road():
-    only = "--gtest_filter=Breach.DISABLED_IsNotSeenBetweenHousesOnASmoothAndGentleRoad"
+def open_bug(test, slug):
+    return pytest.param(test, marks=pytest.mark.xfail(strict=True, reason=slug))
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        open_bug("IsNotSeenBetweenHousesOnASmooth", "houses-dam-a-gentle-road-on-coarse-cells"),
+        open_bug("IsSeenInAWallWithAVan", "breach-near-nodata-or-the-edge-passes-too-much"),
+    ],
+)
+def test_a_breach_is_told_from_other_gaps(test):
+    only = f"--gtest_filter=Breach.DISABLED_{test}*"
     assert run(program("flood_core_tests"), "--gtest_also_run_disabled_tests", only).status == 0

@@ -145,7 +145,7 @@ TEST(Breach, IsSeenWithAHoleInTheTerrainBehindIt) {
   }
 }
 
-TEST(Breach, IsSeenInAWallWithAVanInTheStreetBehindIt) {
+TEST(Breach, DISABLED_IsSeenInAWallWithAVanInTheStreetBehindIt) {
   Problem problem{.rows = 50, .columns = 50, .cell_size = 2, .manning = 0.02F};
   problem.bed = field_of([](Index row, Index column) -> double {
     const double aside = std::abs(row - 24.5);

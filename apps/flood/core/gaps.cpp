@@ -183,20 +183,15 @@ bool lies_between_kerbs(const View& open, const Span& span, Way way) {
 }
 
 // Whether the span cuts off a corner of the grid, which is no gap although an edge there may be
-// open. Behind a breach the ground widens or runs on, at least beside an obstacle.
+// open. Behind a breach the ground widens, even if it ends soon.
 bool leads_into_a_corner(const View& cell, const Span& span, Way way) {
+  const Index room = cell.room(way, *cell.bed + kLeastBank, span.cells());
   const float higher_bank = std::max(*cell.moved(span.way, span.ahead + 1).bed,
                                      *cell.moved(-span.way, span.behind + 1).bed);
-  if (higher_bank < kWall) return false;
-  for (Index along = -span.behind; along <= span.ahead; ++along) {
-    const View first = cell.moved(span.way, along);
-    const Index room = first.room(way, *first.bed + kLeastBank, span.cells());
-    const View last = first.moved(way, room);
-    if (room == span.cells() ||
-        is_as_wide(last, span.way, std::min(*first.bed, *last.bed) + kLeastBank, span.bank_cells()))
-      return false;
-  }
-  return true;
+  if (room == span.cells() || higher_bank < kWall) return false;
+  const View last = cell.moved(way, room);
+  return !is_as_wide(last, span.way, std::min(*cell.bed, *last.bed) + kLeastBank,
+                     span.bank_cells());
 }
 
 // The cells to the open ground in one direction, or 0.

@@ -9,8 +9,9 @@
 
 **Fix.** On a line that sets several variables, each `len` is judged by itself: it is no count if it is a divisor, or lies in a quotient or subscript that has the list too,
 or in a condition beside such a one. The first form excused any quotient or index, and no condition. Independent testing of it, by a model, showed that it lost
-`levels[len(times)]`, and refused a mean with `if len(times) else 0`.
+`levels[len(times)]`, and refused a mean with `if len(times) else 0`. The second form lost `len(times) or 1` and refused `len(times) / total`, so `or` is no condition,
+and a quotient with no constant passes for a rate. `total / len(times)` passes for a mean, even if `total` is no timing.
 
 **Cost.** The first program fails its resume, and the message names the list.
 
-**Test.** Eight rows of `test_a_variable_that_would_be_lost_is_named_at_once` in `tests/languages/test_python_loops.py`. Two of them failed without the fix, and three with its first form.
+**Test.** Ten rows of `test_a_variable_that_would_be_lost_is_named_at_once` in `tests/languages/test_python_loops.py`. Two of them failed without the fix, and three with its first form.

@@ -248,9 +248,11 @@ class Code:
                 return "/"
             if divides or each.opname in ("BINARY_SUBSCR", "BINARY_SLICE"):
                 figure = self.expression_before(later + 1)
-                if at in figure and [self.all[to].argval for to in figure].count(name) > 1:
+                has_items = [self.all[to].argval for to in figure].count(name) > 1
+                is_rate = divides and all(self.all[to].opname != "LOAD_CONST" for to in figure)
+                if at in figure and (has_items or is_rate):
                     return "/"
-            if self.is_tested(later - 1) and at in self.expression_before(later):
+            if each.opname.startswith("POP_JUMP") and at in self.expression_before(later):
                 return "?"
         return "#"
 

@@ -614,6 +614,8 @@ def missed(*case):
         (TIMED, "step in LOOP", KEPT, "n, y = 1 if len(x.all) > 9 else 0, max(x.all)", "`x.all`"),
         (TIMED, "step in LOOP", KEPT, "n, y = 1 / len(x.all) if len(x.all) else 0, x.all", None),
         (TIMED, "step in LOOP", KEPT, "n, y = len(x.all) / sum(x.all), max(x.all)", None),
+        (TIMED, "step in LOOP", KEPT, "n, y = len(x.all) / time.time(), max(x.all)", None),
+        (TIMED, "step in LOOP", KEPT, "n, y = len(x.all) or 1, sum(x.all) / len(x.all)", "`x.all`"),
         (TIMED + "; given = time.time()", "step in LOOP", "y += time.time() - given", "y", None),
         (FILLED, "step in LOOP", "fill(x); np.add.at(x, 0, 1)", "", None),
         (FILLED, "step in LOOP", "fill(x); np.add(x[1:], 1, out=x[1:])", "", None),

@@ -11,7 +11,7 @@
 
 Both halts name the disk, and both jobs resume and pass every other check.
 
-**Fix.** The 45 s count from the first use of a dead disk, once for each disk in a run (`sim/check/progress.hpp`). No machine can tell such a schedule from one in which the disk dies
-just before that write, and the check already allowed that one this time. The limit, the faults and the schedules are the same.
+**Fix.** A job has at least 31 s from the first use of a dead disk, once for each disk in a run (`sim/check/progress.hpp`). No machine can tell such a schedule from one in which the disk dies
+just before that write, and the check already allowed that one this time. The faults and the schedules are the same. A review by a model found the first form, a fresh 45 s, looser than needed.
 
 **Test.** `test_a_dead_disk_that_is_first_used_late_halts_the_job` in `tests/faults/test_open_schedules.py`. Both seeds fail with the old check.

@@ -25,7 +25,8 @@ class ProgressCheck : public Observer {
 
   // No machine can tell it from a sound one until its first use, so the fault counts from then.
   void on_use_of_a_dead_disk(const Host& host) override {
-    if (used_dead_disks_.insert(host.number).second) allow_more_time();
+    if (used_dead_disks_.insert(host.number).second)
+      deadline_ = std::max(deadline_, world_.clock.now() + std::chrono::seconds(31));
   }
 
   void on_input(Agent&, Input& input) override {

@@ -1,4 +1,4 @@
-#include "cli/remote/line_order.hpp"
+#include "cli/remote/lines/line_order.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>

@@ -9,7 +9,7 @@
 #include "agent/fingerprint.hpp"
 #include "agent/output/receipt.hpp"
 #include "cli/remote/adoption.hpp"
-#include "cli/remote/streams.hpp"
+#include "cli/remote/lines/streams.hpp"
 #include "model/errors.hpp"
 
 namespace polder::remote {

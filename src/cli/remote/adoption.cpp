@@ -11,9 +11,9 @@
 #include "agent/disk/save_folder.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/saved_disks.hpp"
-#include "cli/remote/call.hpp"
 #include "cli/remote/disk_claim.hpp"
-#include "cli/remote/messages.hpp"
+#include "cli/remote/transport/call.hpp"
+#include "cli/remote/transport/messages.hpp"
 #include "cli/terminal.hpp"
 #include "model/errors.hpp"
 

@@ -13,7 +13,7 @@
 #include "cli/remote/adoption.hpp"
 #include "cli/remote/collect.hpp"
 #include "cli/remote/disk_claim.hpp"
-#include "cli/remote/late_lines.hpp"
+#include "cli/remote/lines/late_lines.hpp"
 #include "cli/remote/roster_book.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"

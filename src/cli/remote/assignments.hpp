@@ -3,7 +3,7 @@
 
 #include "cli/launch/saved_disks.hpp"
 #include "cli/remote/fleet.hpp"
-#include "cli/remote/stand_in.hpp"
+#include "cli/remote/transport/stand_in.hpp"
 
 namespace polder::remote {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cli/remote/messages.hpp"
+#include "cli/remote/transport/messages.hpp"
 #include "os/descriptor.hpp"
 
 namespace polder::remote {

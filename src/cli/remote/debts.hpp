@@ -3,7 +3,7 @@
 // what it did since its last delivery. The debts lie in the launcher's --dir.
 #pragma once
 
-#include "cli/remote/messages.hpp"
+#include "cli/remote/transport/messages.hpp"
 #include "cli/status/job_status.hpp"
 
 namespace polder::remote {

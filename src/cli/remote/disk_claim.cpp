@@ -13,7 +13,7 @@
 
 #include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
-#include "cli/remote/streams.hpp"
+#include "cli/remote/lines/streams.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 

@@ -13,7 +13,7 @@
 #include "cli/remote/assignments.hpp"
 #include "cli/remote/collect.hpp"
 #include "cli/remote/debts.hpp"
-#include "cli/remote/line_owner.hpp"
+#include "cli/remote/lines/line_owner.hpp"
 #include "cli/remote/roster_book.hpp"
 #include "cli/status/history.hpp"
 #include "cli/status/job_status.hpp"

@@ -146,10 +146,10 @@ void RosterBook::begin_run(const std::optional<HostRoster>& archived) const {
   });
 }
 
-void RosterBook::hear(const Placed& placed, const std::string& host) const {
-  if (!placed.roster) return;
-  HostRoster told = *placed.roster;
-  if (!placed.ledger.empty()) told.hosts.emplace(placed.ledger, host);
+void RosterBook::hear(const ResultsGreeting& greeting, const std::string& host) const {
+  if (!greeting.roster) return;
+  HostRoster told = *greeting.roster;
+  if (!greeting.ledger.empty()) told.hosts.emplace(greeting.ledger, host);
   update([&](Book& book) { merge(book, told); });
 }
 

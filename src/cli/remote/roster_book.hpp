@@ -3,7 +3,7 @@
 // checked.
 #pragma once
 
-#include "cli/remote/messages.hpp"
+#include "cli/remote/transport/messages.hpp"
 
 namespace polder::remote {
 
@@ -16,7 +16,7 @@ class RosterBook {
   // Before any stand-in starts, and so before a file is sent again.
   void begin_run(const std::optional<HostRoster>& archived) const;
 
-  void hear(const Placed& placed, const std::string& host) const;
+  void hear(const ResultsGreeting& greeting, const std::string& host) const;
   void join(JobId job, const std::string& ledger, const std::string& host) const;
   void note_confirmed(const Confirmed& confirmed) const;
   void note_check(const Collected& collected) const;

@@ -4,7 +4,7 @@
 
 #include "agent/disk/lock.hpp"
 #include "cli/folder_listing.hpp"
-#include "cli/remote/messages.hpp"
+#include "cli/remote/transport/messages.hpp"
 
 namespace polder::remote {
 

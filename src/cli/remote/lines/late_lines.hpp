@@ -3,8 +3,8 @@
 #pragma once
 
 #include "cli/launch/run_options.hpp"
-#include "cli/remote/line_order.hpp"
-#include "cli/remote/line_owner.hpp"
+#include "cli/remote/lines/line_order.hpp"
+#include "cli/remote/lines/line_owner.hpp"
 #include "protocol/messages/records.hpp"
 
 namespace polder::remote {

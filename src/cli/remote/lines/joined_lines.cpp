@@ -1,4 +1,4 @@
-#include "cli/remote/joined_lines.hpp"
+#include "cli/remote/lines/joined_lines.hpp"
 
 #include <fmt/core.h>
 
@@ -10,8 +10,8 @@
 #include "agent/disk/save_folder.hpp"
 #include "agent/output/held_lines.hpp"
 #include "cli/launch/saved_disks.hpp"
-#include "cli/remote/late_lines.hpp"
-#include "cli/remote/streams.hpp"
+#include "cli/remote/lines/late_lines.hpp"
+#include "cli/remote/lines/streams.hpp"
 #include "os/files/files.hpp"
 
 namespace polder::remote {

@@ -3,7 +3,7 @@
 // launcher.
 #pragma once
 
-#include "cli/remote/messages.hpp"
+#include "cli/remote/transport/messages.hpp"
 
 namespace polder::remote {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "agent/output/receipt.hpp"
-#include "cli/remote/messages.hpp"
+#include "cli/remote/transport/messages.hpp"
 #include "os/descriptor.hpp"
 
 namespace polder::remote {

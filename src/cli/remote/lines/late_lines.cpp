@@ -1,4 +1,4 @@
-#include "cli/remote/late_lines.hpp"
+#include "cli/remote/lines/late_lines.hpp"
 
 #include <fmt/core.h>
 
@@ -9,8 +9,8 @@
 #include "agent/disk/save_folder.hpp"
 #include "agent/output/held_lines.hpp"
 #include "agent/signals.hpp"
-#include "cli/remote/line_owner.hpp"
-#include "cli/remote/streams.hpp"
+#include "cli/remote/lines/line_owner.hpp"
+#include "cli/remote/lines/streams.hpp"
 #include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
 #include "os/files/files.hpp"

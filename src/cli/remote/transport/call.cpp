@@ -1,4 +1,4 @@
-#include "cli/remote/call.hpp"
+#include "cli/remote/transport/call.hpp"
 
 #include <fmt/core.h>
 #include <sys/wait.h>

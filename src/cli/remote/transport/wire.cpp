@@ -1,4 +1,4 @@
-#include "cli/remote/wire.hpp"
+#include "cli/remote/transport/wire.hpp"
 
 #include <poll.h>
 #include <unistd.h>

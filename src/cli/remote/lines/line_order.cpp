@@ -1,4 +1,4 @@
-#include "cli/remote/line_order.hpp"
+#include "cli/remote/lines/line_order.hpp"
 
 #include <fcntl.h>
 #include <sys/file.h>

@@ -1,11 +1,11 @@
-#include "cli/remote/line_owner.hpp"
+#include "cli/remote/lines/line_owner.hpp"
 
 #include <fmt/core.h>
 
 #include <random>
 
 #include "agent/output/held_lines.hpp"
-#include "cli/remote/line_order.hpp"
+#include "cli/remote/lines/line_order.hpp"
 #include "model/bytes.hpp"
 #include "model/codec.hpp"
 #include "model/operations.hpp"

@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "cli/remote/wire.hpp"
+#include "cli/remote/transport/wire.hpp"
 #include "os/descriptor.hpp"
 
 namespace polder::remote {

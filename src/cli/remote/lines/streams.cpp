@@ -1,4 +1,4 @@
-#include "cli/remote/streams.hpp"
+#include "cli/remote/lines/streams.hpp"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -10,7 +10,7 @@
 
 #include "agent/disk/save_folder.hpp"
 #include "agent/output/receipt.hpp"
-#include "cli/remote/line_owner.hpp"
+#include "cli/remote/lines/line_owner.hpp"
 #include "model/codec.hpp"
 #include "os/files/files.hpp"
 #include "os/files/line_sink.hpp"

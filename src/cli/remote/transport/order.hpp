@@ -1,0 +1,48 @@
+// What a stand-in asks of a relay as it calls.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cli/remote/lines/line_messages.hpp"
+#include "cli/remote/survey.hpp"
+
+namespace polder::remote {
+
+// To the relay, first. It travels on standard input, so no shell sees the arguments, and no list
+// of processes shows the key.
+struct Order {
+  std::string name;
+  std::vector<std::string> flags;  // of its `polder run`, but for those that name files there
+  std::vector<std::string> program;
+  std::map<std::string, std::string> environment;
+  std::string working_directory;
+  std::string scratch;     // holds the folders of the host's agents
+  std::string owner;       // as in Claimant
+  std::string saved_file;  // within `scratch`: a host that lacks it would begin the job anew
+  std::string key;
+  std::string run;
+  std::uint64_t workers_on_host = 0;
+  std::string collect;           // empty for nothing
+  std::string marker;            // a file in `collect`: a host that sees it shares that folder
+  std::optional<JobId> new_job;  // that --start-over begins
+  std::optional<JobId> job;      // these four as in Claimant
+  std::vector<JobId> discarded;
+  Fingerprint command;
+  std::string former_owner;
+  Circumstances circumstances;
+  bool only_surveys = false;  // the relay answers with a Survey, and ends
+
+  // The job that the run may go on with, and each --dir that it may have had.
+  JobId former_job{};
+  std::set<std::string> former_directories;
+
+  // After a broken connection: the agent's folder, and how much of each stream has arrived.
+  std::string disk;
+  std::array<std::uint64_t, kStreamFiles.size()> offsets{};
+  POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file,
+                key, run, workers_on_host, collect, marker, former_job, former_directories, new_job,
+                job, discarded, command, former_owner, circumstances, only_surveys, disk, offsets)
+};
+
+}  // namespace polder::remote

@@ -1,0 +1,250 @@
+#include "cli/remote/transport/stand_in.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <csignal>
+#include <thread>
+
+#include "agent/disk/lock.hpp"
+#include "agent/signals.hpp"
+#include "cli/remote/lines/stand_in_lines.hpp"
+#include "cli/remote/results/stand_in_results.hpp"
+#include "cli/remote/transport/call.hpp"
+#include "cli/terminal.hpp"
+#include "os/files/files.hpp"
+#include "os/net/address.hpp"
+
+namespace polder::remote {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+constexpr Duration kLookGap = 50ms;
+constexpr Duration kWritingLookGap = 2ms;
+constexpr Duration kDeliveryGap = 1s;
+constexpr Duration kFirstCallGap = 200ms;
+constexpr Duration kLongestCallGap = 30s;
+
+// Of silence: before calling again, before giving up with no launcher left, and after a kill.
+constexpr Duration kCallSilence = 60s;
+constexpr Duration kOrphanSilence = 10min;
+constexpr Duration kLastSilence = 1500ms;
+constexpr Duration kLoginTime = 5s;  // for a call that begins after a kill
+
+constexpr const char* kBookmarkFile = "bookmark";
+
+// How far a stand-in has got, for its successor. It is written in place, and never gets shorter.
+struct Bookmark {
+  std::string disk;
+  std::string ledger;
+  std::array<std::uint64_t, kStreamFiles.size()> offsets{};
+  POLDER_FIELDS(disk, ledger, offsets)
+};
+
+Bookmark read_bookmark(const fs::path& directory) {
+  std::error_code missing;
+  if (fs::is_empty(directory / kBookmarkFile, missing) || missing) return {};
+  return decode<Bookmark>(read_file(directory / kBookmarkFile));
+}
+
+class StandIn {
+ public:
+  explicit StandIn(const fs::path& directory);
+
+  StandInExit run();
+
+ private:
+  void call();
+  void pass_on_signals(Wire& wire, std::set<int>& sent) const;
+  void report_delivery(Wire& wire);
+  bool gives_up() const;
+  void keep_bookmark() const;
+  void take(const Placed& placed);
+  void take(const Lines& lines);
+  void take(const ResultsNews& news) { results_.take(news); }
+  void take(const Report& report);
+  void take(const Ended& ended);
+
+  fs::path directory_;
+  DirectoryLock lock_;
+  Assignment assignment_;
+  Descriptor bookmark_;
+  Time heard_ = Time::clock::now();
+  bool has_reported_ = read_report(directory_).has_value();
+  bool has_left_files_ = false;
+  bool has_ended_ = false;
+  std::string complaint_;  // the last, from the relay or from what runs it
+
+  const fs::path job_ = directory_.parent_path();
+  StandInResults results_{directory_, assignment_.order, assignment_.host,
+                          read_bookmark(directory_).ledger};
+  StandInLines lines_{job_, assignment_.order, assignment_.host};
+  Delivery delivery_;  // as the relay knows it
+  Time delivery_due_;
+};
+
+StandIn::StandIn(const fs::path& directory)
+    : directory_(directory),
+      lock_(directory),
+      assignment_(decode<Assignment>(read_file(directory / kAssignmentFile))),
+      bookmark_(
+          checked(::open((directory / kBookmarkFile).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644),
+                  "cannot write in " + directory.string())) {
+  fs::remove(directory / kAssignmentFile);
+}
+
+// If the disk refuses, a successor repeats lines and loses none.
+void StandIn::keep_bookmark() const {
+  const Bookmark bookmark{assignment_.order.disk, results_.ledger(),
+                          lines_.offsets_for_a_successor()};
+  const std::string bytes = encode(bookmark).header;
+  std::ignore = ::pwrite(bookmark_.get(), bytes.data(), bytes.size(), 0);
+}
+
+void StandIn::take(const Placed& placed) {
+  assignment_.order.disk = placed.disk;
+  results_.take(placed.results);
+  keep_bookmark();
+}
+
+void StandIn::take(const Lines& lines) {
+  lines_.take(lines);
+  assignment_.order.offsets.at(index(lines.stream)) += lines.skipped + lines.text.size();
+}
+
+void StandIn::report_delivery(Wire& wire) {
+  const Delivery delivery = lines_.delivery();
+  if (delivery == delivery_ && Time::clock::now() < delivery_due_) return;
+  if (delivery != delivery_) keep_bookmark();
+  wire.send(Request(delivery));
+  delivery_ = delivery;
+  delivery_due_ = Time::clock::now() + kDeliveryGap;
+}
+
+void StandIn::take(const Report& report) {
+  std::optional<AgentReport> copy = parse_report(report.content);
+  if (!copy) return;
+  results_.note_report(*copy);
+  if (copy->status.job) lines_.note_start(*copy->status.job);
+  copy->remote_host = assignment_.host;
+  copy->host = host_name();
+  copy->pid = ::getpid();
+  copy->written = std::chrono::system_clock::now();
+  write_report(directory_, *copy);
+  has_reported_ = true;
+}
+
+void StandIn::take(const Ended& ended) {
+  has_ended_ = true;
+  complaint_ = ended.complaint;
+  has_left_files_ = !ended.left_behind.empty();
+  if (has_left_files_) {
+    terminal().say(fmt::format("results are left on {}: {}", assignment_.host, ended.left_behind));
+  }
+}
+
+// An agent that has not reported yet may not have its signal handlers either.
+void StandIn::pass_on_signals(Wire& wire, std::set<int>& sent) const {
+  const auto pass_on = [&](bool is_due, int number) {
+    if (is_due && sent.insert(number).second) wire.send(Request(Signal{number}));
+  };
+  pass_on(signals().stop && has_reported_, SIGUSR1);
+  pass_on(signals().terminate && has_reported_, SIGTERM);
+  pass_on(signals().kill, SIGKILL);
+}
+
+bool StandIn::gives_up() const {
+  const Duration silence = Time::clock::now() - heard_;
+  return (signals().kill && silence > kLastSilence) ||
+         (silence > kOrphanSilence && !DirectoryLock::is_held(job_));
+}
+
+void StandIn::call() {
+  Call call(assignment_.command);
+  Wire& wire = *call.wire;
+  wire.send(assignment_.order);
+  results_.begin_call();
+  const Time began = Time::clock::now();
+  const Duration last_patience = signals().kill ? kLoginTime : kLastSilence;
+  std::optional<Time> killed;
+  std::set<int> sent;
+  while (!has_ended_ && !wire.is_closed() &&
+         Time::clock::now() < std::max(began, heard_) + kCallSilence) {
+    if (signals().kill) killed = killed.value_or(Time::clock::now());
+    if (gives_up() && Time::clock::now() > killed.value_or(Time()) + last_patience) return;
+    if (heard_ > began) {
+      pass_on_signals(wire, sent);
+      report_delivery(wire);
+      results_.send_receipts(wire);
+    }
+    const bool is_writing =
+        delivery_.handled != assignment_.order.offsets || results_.owes_receipts();
+    const Wire::Arrivals arrivals = wire.receive(is_writing ? kWritingLookGap : kLookGap);
+    if (arrivals.has_bytes && heard_ > began) heard_ = Time::clock::now();
+    if (!arrivals.messages.empty() && heard_ <= began) call.spare_the_agent();
+    for (const std::string& message : arrivals.messages) {
+      std::visit([this](const auto& news) { take(news); }, decode<News>(message));
+      heard_ = Time::clock::now();
+    }
+    for (std::string& line :
+         call.complaints->receive(wire.is_closed() ? kLookGap : 0ms).other_lines) {
+      if (!has_ended_) complaint_ = std::move(line);
+    }
+  }
+  if (!has_ended_) return;
+  wire.send(Request(Farewell{}));
+  call.await_end(kLastSilence);
+}
+
+StandInExit StandIn::run() {
+  Duration gap = kFirstCallGap;
+  for (unsigned calls = 1;; ++calls) {
+    const Time began = Time::clock::now();
+    call();
+    if (has_ended_ || gives_up() || (assignment_.order.disk.empty() && calls == kCallsToStart))
+      break;
+    gap = heard_ > began ? kFirstCallGap : std::min(2 * gap, kLongestCallGap);
+    for (const Time due = Time::clock::now() + gap; Time::clock::now() < due && !signals().kill;) {
+      std::this_thread::sleep_for(kLookGap);
+    }
+    // A host that has come back since the last call may hold lines and files.
+    if (gives_up() && !(signals().kill && has_reported_)) break;
+  }
+  if (!complaint_.empty() && !signals().kill) {
+    terminal().say(fmt::format("cannot run a machine on {}: {}", assignment_.host, complaint_));
+  }
+  if (!has_reported_) return StandInExit::kNotStarted;
+  if (!has_ended_ || !complaint_.empty()) return StandInExit::kIncomplete;
+  if (has_left_files_) return StandInExit::kFilesLeft;
+  return signals().terminate ? StandInExit::kDrained : StandInExit::kEnded;
+}
+
+}  // namespace
+
+void leave_assignment(const fs::path& directory, const Assignment& assignment) {
+  mark_machine_folder(directory);
+  remove_report(directory);
+  fs::remove(directory / kBookmarkFile);
+  write_durably(directory / kAssignmentFile, encode(assignment).header);
+}
+
+bool leave_succession(const fs::path& directory, Assignment assignment) {
+  const Bookmark bookmark = read_bookmark(directory);
+  if (bookmark.disk.empty()) return false;
+  assignment.order.disk = bookmark.disk;
+  if (bookmark.ledger.empty()) assignment.order.collect.clear();
+  assignment.order.offsets = bookmark.offsets;
+  write_durably(directory / kAssignmentFile, encode(assignment).header);
+  return true;
+}
+
+std::string ledger_of(const fs::path& directory) { return read_bookmark(directory).ledger; }
+
+int run_stand_in(const fs::path& directory) {
+  catch_signals();
+  return static_cast<int>(StandIn(directory).run());
+}
+
+}  // namespace polder::remote

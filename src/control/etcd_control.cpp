@@ -15,9 +15,7 @@ class EtcdControl final : public Control {
  public:
   EtcdControl(asio::io_context& io, ControlOptions options, const ControlHandlers& handlers)
       : mailbox_(io),
-        session_(loop_, std::move(options),
-                 {for_agent(handlers.joined), for_agent(handlers.changed),
-                  for_agent(handlers.waiting), for_agent(handlers.failed)}),
+        session_(loop_, std::move(options), for_agent(handlers)),
         thread_([this, failed = for_agent(handlers.failed)] { run(failed); }) {}
 
   ~EtcdControl() override {
@@ -52,6 +50,13 @@ class EtcdControl final : public Control {
   template <class Argument>
   std::function<void(Argument)> for_agent(std::function<void(Argument)> callback) {
     return [this, callback](Argument argument) { mailbox_.post(callback, std::move(argument)); };
+  }
+
+  // The binding must name every handler, so a new one does not compile until it is passed on.
+  ControlHandlers for_agent(const ControlHandlers& handlers) {
+    const auto& [joined, changed, waiting, failed, called] = handlers;
+    return {for_agent(joined), for_agent(changed), for_agent(waiting), for_agent(failed),
+            for_agent(called)};
   }
 
   void run(const std::function<void(std::string)>& failed) {

@@ -30,6 +30,7 @@ class Fleet : public testing::Test {
     std::map<std::string, StoreEntry> heard;
     std::string waiting;
     std::string failure;
+    std::set<MachineId> callers;
   };
 
   Fleet() { JobKey::generate().save(root_ / "key"); }
@@ -63,7 +64,8 @@ class Fleet : public testing::Test {
                           {[&agent](bool founder) { agent.founder = founder; },
                            [&agent](const StoreEntry& entry) { agent.heard[entry.key] = entry; },
                            [&agent](const std::string& reason) { agent.waiting = reason; },
-                           [&agent](const std::string& message) { agent.failure = message; }});
+                           [&agent](const std::string& message) { agent.failure = message; },
+                           [&agent](MachineId id) { agent.callers.insert(id); }});
   }
 
   void await_joined() {

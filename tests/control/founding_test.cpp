@@ -60,6 +60,12 @@ TEST_F(Founding, AMinorityWaitsAndSaysForWhom) {
   step(0);
 }
 
+TEST_F(Founding, AJoinHostHearsWhoIsCallingBeforeThereIsAStore) {
+  for (int machine : {0, 3}) launch(machine, options(machine));
+  await("the call", [&] { return agents_[0].callers.contains(agents_[3].member.id); });
+  EXPECT_FALSE(agents_[0].founder.has_value());
+}
+
 TEST_F(Founding, AFounderThatDiesWhileFoundingHoldsNobodyUp) {
   for (int machine : {0, 1, 2, 3}) launch(machine, options(machine));
   await("the first member", [&] { return agents_[0].control->keeps_store(); });

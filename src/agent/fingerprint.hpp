@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "agent/inputs/contents.hpp"
+#include "agent/inputs/files/contents.hpp"
 #include "protocol/messages/records.hpp"
 #include "protocol/settings.hpp"
 

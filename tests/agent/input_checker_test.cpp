@@ -11,8 +11,8 @@
 
 #include "agent/fingerprint.hpp"
 #include "agent/inputs/checker.hpp"
-#include "agent/inputs/listings.hpp"
-#include "agent/inputs/publisher.hpp"
+#include "agent/inputs/files/listings.hpp"
+#include "agent/inputs/ledger/publisher.hpp"
 #include "model/codec.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"

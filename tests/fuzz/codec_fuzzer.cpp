@@ -3,7 +3,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "agent/drill/network_faults.hpp"
-#include "agent/inputs/ledger.hpp"
+#include "agent/inputs/ledger/ledger.hpp"
 #include "agent/output/report.hpp"
 #include "cli/remote/transport/messages.hpp"
 #include "cli/remote/transport/stand_in.hpp"

@@ -8,10 +8,10 @@
 #include <ranges>
 
 #include "agent/fingerprint.hpp"
-#include "agent/inputs/folder_digests.hpp"
-#include "agent/inputs/listings.hpp"
-#include "agent/inputs/modules.hpp"
-#include "agent/inputs/side_files.hpp"
+#include "agent/inputs/code/modules.hpp"
+#include "agent/inputs/files/folder_digests.hpp"
+#include "agent/inputs/files/listings.hpp"
+#include "agent/inputs/files/side_files.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 #include "os/process/process.hpp"

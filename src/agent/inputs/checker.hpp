@@ -6,10 +6,10 @@
 #include <span>
 #include <vector>
 
-#include "agent/inputs/ledger.hpp"
-#include "agent/inputs/names.hpp"
+#include "agent/inputs/code/processes.hpp"
+#include "agent/inputs/files/names.hpp"
+#include "agent/inputs/ledger/ledger.hpp"
 #include "agent/inputs/open_files.hpp"
-#include "agent/inputs/processes.hpp"
 #include "os/ipc/input_socket.hpp"
 #include "polder/error.hpp"
 

@@ -5,7 +5,7 @@
 
 #include "agent/fingerprint.hpp"
 #include "agent/inputs/checker.hpp"
-#include "agent/inputs/modules.hpp"
+#include "agent/inputs/code/modules.hpp"
 
 namespace polder::inputs {
 namespace {

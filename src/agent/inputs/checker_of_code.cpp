@@ -3,8 +3,8 @@
 
 #include "agent/fingerprint.hpp"
 #include "agent/inputs/checker.hpp"
-#include "agent/inputs/module_lists.hpp"
-#include "agent/inputs/modules.hpp"
+#include "agent/inputs/code/module_lists.hpp"
+#include "agent/inputs/code/modules.hpp"
 
 namespace polder::inputs {
 namespace {

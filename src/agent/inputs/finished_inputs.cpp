@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "agent/fingerprint.hpp"
-#include "agent/inputs/folder_digests.hpp"
-#include "agent/inputs/ledger_log.hpp"
-#include "agent/inputs/listings.hpp"
-#include "agent/inputs/module_lists.hpp"
-#include "agent/inputs/modules.hpp"
-#include "agent/inputs/side_files.hpp"
+#include "agent/inputs/code/module_lists.hpp"
+#include "agent/inputs/code/modules.hpp"
+#include "agent/inputs/files/folder_digests.hpp"
+#include "agent/inputs/files/listings.hpp"
+#include "agent/inputs/files/side_files.hpp"
+#include "agent/inputs/ledger/ledger_log.hpp"
 
 namespace polder::inputs {
 namespace {

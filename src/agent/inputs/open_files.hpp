@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "agent/inputs/contents.hpp"
+#include "agent/inputs/files/contents.hpp"
 #include "agent/inputs/store_watch.hpp"
 #include "os/ipc/input_socket.hpp"
 

@@ -1,8 +1,8 @@
 #include "agent/inputs/resumption.hpp"
 
-#include "agent/inputs/folder_digests.hpp"
-#include "agent/inputs/ledger_log.hpp"
-#include "agent/inputs/modules.hpp"
+#include "agent/inputs/code/modules.hpp"
+#include "agent/inputs/files/folder_digests.hpp"
+#include "agent/inputs/ledger/ledger_log.hpp"
 #include "os/files/files.hpp"
 
 namespace polder::inputs {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "agent/inputs/checker.hpp"
-#include "agent/inputs/saved_ledger.hpp"
+#include "agent/inputs/ledger/saved_ledger.hpp"
 #include "agent/options.hpp"
 
 namespace polder::inputs {

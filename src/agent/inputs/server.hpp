@@ -7,8 +7,8 @@
 #include <list>
 
 #include "agent/inputs/checker.hpp"
-#include "agent/inputs/ledger_log.hpp"
-#include "agent/inputs/publisher.hpp"
+#include "agent/inputs/ledger/ledger_log.hpp"
+#include "agent/inputs/ledger/publisher.hpp"
 #include "agent/options.hpp"
 #include "model/snapshot.hpp"
 

@@ -5,8 +5,8 @@
 // listing is named after what it holds, and never conflicts.
 #pragma once
 
-#include "agent/inputs/contents.hpp"
-#include "agent/inputs/ledger.hpp"
+#include "agent/inputs/files/contents.hpp"
+#include "agent/inputs/ledger/ledger.hpp"
 
 namespace polder::inputs {
 

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "agent/inputs/parts.hpp"
-#include "agent/inputs/stamps.hpp"
+#include "agent/inputs/files/stamps.hpp"
+#include "agent/inputs/ledger/parts.hpp"
 
 namespace polder::inputs {
 

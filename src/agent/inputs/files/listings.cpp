@@ -1,10 +1,10 @@
-#include "agent/inputs/listings.hpp"
+#include "agent/inputs/files/listings.hpp"
 
 #include <fmt/core.h>
 
 #include <algorithm>
 
-#include "agent/inputs/folder_digests.hpp"
+#include "agent/inputs/files/folder_digests.hpp"
 #include "os/net/address.hpp"
 
 namespace polder::inputs {

@@ -1,4 +1,4 @@
-#include "agent/inputs/names.hpp"
+#include "agent/inputs/files/names.hpp"
 
 #include <algorithm>
 #include <optional>

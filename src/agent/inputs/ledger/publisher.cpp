@@ -1,4 +1,4 @@
-#include "agent/inputs/publisher.hpp"
+#include "agent/inputs/ledger/publisher.hpp"
 
 #include <fmt/core.h>
 

@@ -1,8 +1,8 @@
-#include "agent/inputs/folder_digests.hpp"
+#include "agent/inputs/files/folder_digests.hpp"
 
 #include <fmt/core.h>
 
-#include "agent/inputs/names.hpp"
+#include "agent/inputs/files/names.hpp"
 
 namespace polder::inputs {
 

@@ -2,8 +2,8 @@
 // message.
 #pragma once
 
-#include "agent/inputs/contents.hpp"
-#include "agent/inputs/ledger.hpp"
+#include "agent/inputs/files/contents.hpp"
+#include "agent/inputs/ledger/ledger.hpp"
 
 namespace polder::inputs {
 

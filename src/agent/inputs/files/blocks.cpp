@@ -1,11 +1,11 @@
-#include "agent/inputs/blocks.hpp"
+#include "agent/inputs/files/blocks.hpp"
 
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <random>
 
-#include "agent/inputs/listings.hpp"
+#include "agent/inputs/files/listings.hpp"
 
 namespace polder::inputs {
 namespace {

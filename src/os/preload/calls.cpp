@@ -1,17 +1,15 @@
-// The library that an agent preloads into its workers. Before the C library opens a file by name,
-// this asks the agent, which checks the job's inputs and may name its copy of one instead.
+// The library that an agent preloads into its workers: the calls of the C library that it stands in
+// for. Each first asks the agent, which checks the job's inputs and may name its copy of one, and
+// then the worker's guard, which may divert it (guarded_files.hpp).
 #undef _FORTIFY_SOURCE
 #include <dirent.h>
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <fts.h>
 #include <ftw.h>
 #include <glob.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <atomic>
 #include <cerrno>
 #include <cstdarg>
@@ -20,36 +18,17 @@
 #include <cstring>
 
 #include "os/ipc/input_socket.hpp"
-#include "os/ipc/write_guard.hpp"
+#include "os/preload/guarded_files.hpp"
+#include "os/preload/next.hpp"
+#include "os/preload/open_copies.hpp"
 
 namespace {
 
+using namespace polder::preload;
 using polder::input_socket::Act;
-
-std::atomic<polder::WriteGuard*> write_guard = nullptr;
 
 // By descriptor, modulo its size: whether it was opened to be updated, and is not yet written to.
 std::array<std::atomic<bool>, 1 << 16> only_read;
-
-// The last files that were empty when this process opened them to write.
-std::array<std::atomic<std::uint64_t>, 4096> begun;
-std::atomic<std::size_t> begun_count = 0;
-
-std::uint64_t key_of(const struct stat& file) { return file.st_ino ^ file.st_dev << 44; }
-
-// A copy bears its original's device and inode number, since `cp` and others make sure that the
-// file which they have opened is the one that they looked at.
-struct Identity {
-  dev_t device = 0;
-  ino_t inode = 0;  // 0 for the file's own
-};
-
-// By descriptor, modulo its size. An entry holds only while the descriptor leads to that copy.
-struct OpenCopy {
-  std::atomic<std::uint64_t> key;
-  Identity original;
-};
-std::array<OpenCopy, 4096> open_copies;
 
 constexpr int kMostTries = 3;
 
@@ -65,8 +44,7 @@ class Redirected {
  public:
   // For a call that the agent need not hear of.
   Redirected(int folder, const char* path, int flags) : path_(path) {
-    polder::WriteGuard* const guard = write_guard;
-    if (guard != nullptr) divert(*guard, folder, flags);
+    if (divert(folder, path_, flags, diverted_)) path_ = diverted_.data();
   }
   Redirected(Act act, int folder, const char* path, int flags = O_RDONLY) {
     const int error = errno;
@@ -74,8 +52,7 @@ class Redirected {
         polder::input_socket::ask(act, folder, path, other_, {}, reads(act) ? &line_ : nullptr);
     path_ = answer != nullptr ? answer : path;
     errno = error;
-    polder::WriteGuard* const guard = write_guard;
-    if (guard != nullptr && !is_copy()) divert(*guard, folder, flags);
+    if (!is_copy() && divert(folder, path_, flags, diverted_)) path_ = diverted_.data();
   }
   Redirected(Act act, const char* path, int flags = O_RDONLY)
       : Redirected(act, AT_FDCWD, path, flags) {}
@@ -90,16 +67,8 @@ class Redirected {
   bool is_copy() const { return path_ == other_.data(); }
 
  private:
-  void divert(polder::WriteGuard& guard, int folder, int flags) {
-    const int error = errno;
-    stand_in_[0] = '\0';
-    if (path_ != nullptr && path_[0] != '\0' && guard.divert(folder, path_, flags, stand_in_))
-      path_ = stand_in_.data();
-    errno = error;
-  }
-
   polder::input_socket::Path other_;
-  polder::input_socket::Path stand_in_;
+  polder::input_socket::Path diverted_;
   polder::input_socket::Line line_;
   const char* path_;
 };
@@ -122,27 +91,16 @@ int flags_of(const char* mode) {
   return (both != 0 ? both : O_WRONLY) | O_CREAT | only_new | (mode[0] == 'w' ? O_TRUNC : O_APPEND);
 }
 
-// A superstep that runs again finds its own work done.
-int unless_done_before(int result, int error_if_so) {
-  return result < 0 && errno == error_if_so && write_guard != nullptr ? 0 : result;
-}
-
 mode_t mode_in(int flags, va_list rest) {
   const bool creates = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
   return creates ? va_arg(rest, mode_t) : 0;
 }
 
-// The definition that this library hides.
-#define NEXT(name)                                                                \
-  [] {                                                                            \
-    static void* const next = ::dlsym(RTLD_NEXT, #name);                          \
-    return reinterpret_cast<decltype(&::name)>(next); /* NOLINT(*-parentheses) */ \
-  }()
-
 ino_t inode_of(int folder, const char* path, int flags) {
   struct stat status {};
   const int error = errno;
-  const bool is_file = NEXT(fstatat)(folder, path, &status, flags) == 0 && S_ISREG(status.st_mode);
+  const bool is_file =
+      POLDER_NEXT(fstatat)(folder, path, &status, flags) == 0 && S_ISREG(status.st_mode);
   errno = error;
   return is_file ? status.st_ino : 0;
 }
@@ -153,46 +111,14 @@ bool has_name(const char* path) {
   return given != nullptr && path[0] != '\0';
 }
 
-Identity original_of(const Redirected& file, int folder, const char* path) {
-  struct stat status {};
-  const int error = errno;
-  if (file.is_copy()) NEXT(fstatat)(folder, path, &status, 0);
-  errno = error;
-  return {status.st_dev, status.st_ino};
-}
-
-Identity original_of(int descriptor) {
-  const OpenCopy& copy = open_copies[descriptor % open_copies.size()];
-  struct stat status {};
-  const bool holds =
-      copy.key != 0 && NEXT(fstat)(descriptor, &status) == 0 && key_of(status) == copy.key;
-  return holds ? copy.original : Identity();
-}
-
-int with_identity(int result, struct stat* status, Identity identity) {
-  if (result == 0 && identity.inode != 0) {
-    status->st_dev = identity.device;
-    status->st_ino = identity.inode;
-  }
-  return result;
-}
-
-int with_identity(int result, struct statx* status, Identity identity) {
-  if (result == 0 && identity.inode != 0) {
-    status->stx_dev_major = major(identity.device);
-    status->stx_dev_minor = minor(identity.device);
-    status->stx_ino = identity.inode;
-  }
-  return result;
-}
-
 auto examine(int folder, const char* path, int flags, auto* status, const auto& call) {
   if ((flags & AT_EMPTY_PATH) != 0 && !has_name(path))
     return with_identity(call(path), status, original_of(folder));
   if ((flags & AT_SYMLINK_NOFOLLOW) != 0)
     return call(Redirected(folder, path, kLooksAtName).path());
   const Redirected file(Act::kStat, folder, path);
-  return with_identity(call(file.path()), status, original_of(file, folder, path));
+  return with_identity(call(file.path()), status,
+                       file.is_copy() ? identity_of(folder, path) : Identity());
 }
 
 int descriptor_of(int descriptor) { return descriptor; }
@@ -213,21 +139,15 @@ auto open_checked(Act act, int folder, const char* path, int flags, const auto& 
       continue;
     }
     only_read[descriptor % only_read.size()] = act == Act::kUpdate;
-    struct stat status {};
-    if (file.is_copy() && NEXT(fstat)(descriptor, &status) == 0) {
-      OpenCopy& copy = open_copies[descriptor % open_copies.size()];
-      copy.original = original_of(file, folder, path);
-      copy.key = key_of(status);
-    }
-    if ((flags & O_CREAT) != 0 && ::fstat(descriptor, &status) == 0 && status.st_size == 0)
-      begun[begun_count++ % begun.size()] = key_of(status);
+    if (file.is_copy()) note_open_copy(descriptor, identity_of(folder, path));
+    note_if_begun(descriptor, flags);
     return opened;
   }
 }
 
 int open_at(int folder, const char* path, int flags, mode_t mode) {
   const auto open = [&](const Redirected& file) {
-    return NEXT(openat)(folder, file.path(), file.without_if_copy(flags, O_NOFOLLOW), mode);
+    return POLDER_NEXT(openat)(folder, file.path(), file.without_if_copy(flags, O_NOFOLLOW), mode);
   };
   return open_checked(act_of(flags), folder, path, flags, open, ::close);
 }
@@ -242,10 +162,6 @@ extern "C" {
 
 void polder_redirects_reads() {}
 void polder_observes(bool now) { polder::input_socket::is_observing = now; }
-void polder_guard_writes(polder::WriteGuard* guard) { write_guard = guard; }
-bool polder_has_begun(const struct stat* file) {
-  return std::find(begun.begin(), begun.end(), key_of(*file)) != begun.end();
-}
 
 int open(const char* path, int flags, ...) {
   va_list rest;
@@ -268,28 +184,28 @@ int __open_2(const char* path, int flags) { return open_at(AT_FDCWD, path, flags
 int __openat_2(int folder, const char* path, int flags) { return open_at(folder, path, flags, 0); }
 
 FILE* fopen(const char* path, const char* mode) {
-  const auto open = [&](const Redirected& file) { return NEXT(fopen)(file.path(), mode); };
+  const auto open = [&](const Redirected& file) { return POLDER_NEXT(fopen)(file.path(), mode); };
   return open_checked(act_of(mode), AT_FDCWD, path, flags_of(mode), open, std::fclose);
 }
 
 FILE* freopen(const char* path, const char* mode, FILE* stream) {
   const auto open = [&](const Redirected& file) {
-    return NEXT(freopen)(file.path(), mode, stream);
+    return POLDER_NEXT(freopen)(file.path(), mode, stream);
   };
   return open_checked(act_of(mode), AT_FDCWD, path, flags_of(mode), open, [](FILE*) {});
 }
 
-DIR* opendir(const char* path) { return NEXT(opendir)(Redirected(Act::kList, path).path()); }
+DIR* opendir(const char* path) { return POLDER_NEXT(opendir)(Redirected(Act::kList, path).path()); }
 
 // These list folders without a call of `opendir` that this library would see.
 DIR* fdopendir(int folder) {
   const Redirected listed(Act::kList, folder, ".");
-  return NEXT(fdopendir)(folder);
+  return POLDER_NEXT(fdopendir)(folder);
 }
 
 int scandir(const char* path, dirent*** names, int (*select)(const dirent*),
             int (*compare)(const dirent**, const dirent**)) {
-  return NEXT(scandir)(Redirected(Act::kList, path).path(), names, select, compare);
+  return POLDER_NEXT(scandir)(Redirected(Act::kList, path).path(), names, select, compare);
 }
 
 int glob(const char* pattern, int flags, int (*on_error)(const char*, int),
@@ -302,22 +218,22 @@ int glob(const char* pattern, int flags, int (*on_error)(const char*, int),
     const bool descends = std::strchr(pattern + plain, '/') != nullptr;
     const Redirected listed(descends ? Act::kListAll : Act::kList, folder.data());
   }
-  return NEXT(glob)(pattern, flags, on_error, found);
+  return POLDER_NEXT(glob)(pattern, flags, on_error, found);
 }
 
 int ftw(const char* path, __ftw_func_t visit, int descriptors) {
-  return NEXT(ftw)(Redirected(Act::kListAll, path).path(), visit, descriptors);
+  return POLDER_NEXT(ftw)(Redirected(Act::kListAll, path).path(), visit, descriptors);
 }
 
 int nftw(const char* path, __nftw_func_t visit, int descriptors, int flags) {
-  return NEXT(nftw)(Redirected(Act::kListAll, path).path(), visit, descriptors, flags);
+  return POLDER_NEXT(nftw)(Redirected(Act::kListAll, path).path(), visit, descriptors, flags);
 }
 
 FTS* fts_open(char* const* paths, int options, int (*compare)(const FTSENT**, const FTSENT**)) {
   for (char* const* path = paths; *path != nullptr; ++path) {
     const Redirected listed(Act::kListAll, *path);
   }
-  return NEXT(fts_open)(paths, options, compare);
+  return POLDER_NEXT(fts_open)(paths, options, compare);
 }
 
 int stat(const char* path, struct stat* status) noexcept {
@@ -325,7 +241,7 @@ int stat(const char* path, struct stat* status) noexcept {
 }
 
 int fstat(int file, struct stat* status) noexcept {
-  return with_identity(NEXT(fstat)(file, status), status, original_of(file));
+  return with_identity(POLDER_NEXT(fstat)(file, status), status, original_of(file));
 }
 
 // Programs that were built against glibc 2.32 or older call these two.
@@ -333,18 +249,20 @@ int __xstat(int /*version*/, const char* path, struct stat* status) { return sta
 int __fxstat(int /*version*/, int file, struct stat* status) { return fstat(file, status); }
 
 int fstatat(int folder, const char* path, struct stat* status, int flags) noexcept {
-  return examine(folder, path, flags, status,
-                 [&](const char* used) { return NEXT(fstatat)(folder, used, status, flags); });
+  return examine(folder, path, flags, status, [&](const char* used) {
+    return POLDER_NEXT(fstatat)(folder, used, status, flags);
+  });
 }
 
 int statx(int folder, const char* path, int flags, unsigned mask, struct statx* status) noexcept {
-  return examine(folder, path, flags, status,
-                 [&](const char* used) { return NEXT(statx)(folder, used, flags, mask, status); });
+  return examine(folder, path, flags, status, [&](const char* used) {
+    return POLDER_NEXT(statx)(folder, used, flags, mask, status);
+  });
 }
 
 int access(const char* path, int mode) noexcept {
-  if ((mode & (W_OK | X_OK)) != 0) return NEXT(access)(path, mode);
-  return NEXT(access)(Redirected(Act::kStat, path).path(), mode);
+  if ((mode & (W_OK | X_OK)) != 0) return POLDER_NEXT(access)(path, mode);
+  return POLDER_NEXT(access)(Redirected(Act::kStat, path).path(), mode);
 }
 
 int lstat(const char* path, struct stat* status) noexcept {
@@ -352,10 +270,10 @@ int lstat(const char* path, struct stat* status) noexcept {
 }
 
 ssize_t readlink(const char* path, char* target, size_t size) noexcept {
-  return NEXT(readlink)(Redirected(Act::kResolve, path, kLooksAtName).path(), target, size);
+  return POLDER_NEXT(readlink)(Redirected(Act::kResolve, path, kLooksAtName).path(), target, size);
 }
 
-// Not by NEXT, which may find an older version of it.
+// Not by POLDER_NEXT, which may find an older version of it.
 char* realpath(const char* path, char* resolved) noexcept {
   const Redirected link(Act::kResolve, path);
   char* const real = ::canonicalize_file_name(path);
@@ -367,14 +285,15 @@ char* realpath(const char* path, char* resolved) noexcept {
 
 int renameat2(int from_folder, const char* from, int folder, const char* to,
               unsigned flags) noexcept {
-  polder::WriteGuard* const guard = write_guard;
   std::array<polder::input_socket::Path, 2> others{};
-  if (guard != nullptr && guard->divert_rename(from_folder, from, folder, to, others))
+  if (divert_rename(from_folder, from, folder, to, others))
     return unless_done_before(
-        NEXT(renameat2)(AT_FDCWD, others[0].data(), AT_FDCWD, others[1].data(), flags), ENOENT);
+        POLDER_NEXT(renameat2)(AT_FDCWD, others[0].data(), AT_FDCWD, others[1].data(), flags),
+        ENOENT);
   polder::input_socket::ask(Act::kRemove, from_folder, from, others[0]);
   const Redirected file(Act::kWrite, folder, to, kLooksAtName);
-  return unless_done_before(NEXT(renameat2)(from_folder, from, folder, file.path(), flags), ENOENT);
+  return unless_done_before(POLDER_NEXT(renameat2)(from_folder, from, folder, file.path(), flags),
+                            ENOENT);
 }
 
 int renameat(int from_folder, const char* from, int folder, const char* to) noexcept {
@@ -387,7 +306,7 @@ int rename(const char* from, const char* to) noexcept {
 
 int unlinkat(int folder, const char* path, int flags) noexcept {
   return unless_done_before(
-      NEXT(unlinkat)(folder, Redirected(Act::kRemove, folder, path, kRemoves).path(), flags),
+      POLDER_NEXT(unlinkat)(folder, Redirected(Act::kRemove, folder, path, kRemoves).path(), flags),
       ENOENT);
 }
 
@@ -395,16 +314,17 @@ int unlink(const char* path) noexcept { return unlinkat(AT_FDCWD, path, 0); }
 int rmdir(const char* path) noexcept { return unlinkat(AT_FDCWD, path, AT_REMOVEDIR); }
 
 int remove(const char* path) noexcept {
-  return unless_done_before(NEXT(remove)(Redirected(Act::kRemove, path, kRemoves).path()), ENOENT);
+  return unless_done_before(POLDER_NEXT(remove)(Redirected(Act::kRemove, path, kRemoves).path()),
+                            ENOENT);
 }
 
 int truncate(const char* path, off_t length) noexcept {
-  return NEXT(truncate)(Redirected(Act::kWrite, path, O_RDWR).path(), length);
+  return POLDER_NEXT(truncate)(Redirected(Act::kWrite, path, O_RDWR).path(), length);
 }
 
 int mkdirat(int folder, const char* path, mode_t mode) noexcept {
   return unless_done_before(
-      NEXT(mkdirat)(folder, Redirected(Act::kMakeFolder, folder, path, kMakes).path(), mode),
+      POLDER_NEXT(mkdirat)(folder, Redirected(Act::kMakeFolder, folder, path, kMakes).path(), mode),
       EEXIST);
 }
 
@@ -412,7 +332,7 @@ int mkdir(const char* path, mode_t mode) noexcept { return mkdirat(AT_FDCWD, pat
 
 int symlinkat(const char* target, int folder, const char* path) noexcept {
   return unless_done_before(
-      NEXT(symlinkat)(target, folder, Redirected(folder, path, kMakes).path()), EEXIST);
+      POLDER_NEXT(symlinkat)(target, folder, Redirected(folder, path, kMakes).path()), EEXIST);
 }
 
 int symlink(const char* target, const char* path) noexcept {
@@ -424,7 +344,7 @@ ssize_t pwrite(int file, const void* bytes, size_t count, off_t offset) {
   if (file >= 0 && only_read[file % only_read.size()].exchange(false)) {
     const Redirected written(Act::kWrite, file, ".");
   }
-  return NEXT(pwrite)(file, bytes, count, offset);
+  return POLDER_NEXT(pwrite)(file, bytes, count, offset);
 }
 
 int creat(const char* path, mode_t mode) {

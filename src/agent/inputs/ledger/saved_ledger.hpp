@@ -1,8 +1,8 @@
 // The space of a save that holds the job's inputs. It outlives a release: see docs/formats.md.
 #pragma once
 
-#include "agent/inputs/contents.hpp"
-#include "agent/inputs/ledger.hpp"
+#include "agent/inputs/files/contents.hpp"
+#include "agent/inputs/ledger/ledger.hpp"
 #include "model/snapshot.hpp"
 
 namespace polder::inputs {

@@ -15,8 +15,8 @@
 #include <set>
 #include <utility>
 
-#include "agent/inputs/contents.hpp"
-#include "agent/inputs/ledger.hpp"
+#include "agent/inputs/files/contents.hpp"
+#include "agent/inputs/ledger/ledger.hpp"
 #include "model/store.hpp"
 
 namespace polder::inputs {

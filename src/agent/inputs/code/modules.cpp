@@ -1,12 +1,12 @@
-#include "agent/inputs/modules.hpp"
+#include "agent/inputs/code/modules.hpp"
 
 #include <algorithm>
 #include <functional>
 #include <sstream>
 
 #include "agent/fingerprint.hpp"
-#include "agent/inputs/contents.hpp"
-#include "agent/inputs/names.hpp"
+#include "agent/inputs/files/contents.hpp"
+#include "agent/inputs/files/names.hpp"
 #include "os/process/process.hpp"
 
 namespace polder::inputs {

@@ -1,4 +1,4 @@
-#include "agent/inputs/stamps.hpp"
+#include "agent/inputs/files/stamps.hpp"
 
 #include <fcntl.h>
 #include <sys/stat.h>

@@ -1,4 +1,4 @@
-#include "agent/inputs/parts.hpp"
+#include "agent/inputs/ledger/parts.hpp"
 
 #include <algorithm>
 

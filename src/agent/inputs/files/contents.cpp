@@ -1,4 +1,4 @@
-#include "agent/inputs/contents.hpp"
+#include "agent/inputs/files/contents.hpp"
 
 #include <fcntl.h>
 #include <fmt/core.h>

@@ -2,7 +2,7 @@
 // So the ledger holds which modules and folders were in each folder of modules, as parts.
 #pragma once
 
-#include "agent/inputs/ledger.hpp"
+#include "agent/inputs/ledger/ledger.hpp"
 
 namespace polder::inputs {
 

@@ -6,7 +6,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "agent/inputs/contents.hpp"
+#include "agent/inputs/files/contents.hpp"
 
 namespace polder::inputs {
 

@@ -1,9 +1,9 @@
-#include "agent/inputs/side_files.hpp"
+#include "agent/inputs/files/side_files.hpp"
 
 #include <fstream>
 #include <regex>
 
-#include "agent/inputs/stamps.hpp"
+#include "agent/inputs/files/stamps.hpp"
 
 namespace polder::inputs {
 

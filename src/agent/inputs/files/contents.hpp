@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "agent/inputs/blocks.hpp"
+#include "agent/inputs/files/blocks.hpp"
 #include "os/descriptor.hpp"
 
 namespace polder::inputs {

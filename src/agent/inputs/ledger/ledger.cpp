@@ -1,4 +1,4 @@
-#include "agent/inputs/ledger.hpp"
+#include "agent/inputs/ledger/ledger.hpp"
 
 #include <filesystem>
 

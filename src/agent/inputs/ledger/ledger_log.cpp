@@ -1,4 +1,4 @@
-#include "agent/inputs/ledger_log.hpp"
+#include "agent/inputs/ledger/ledger_log.hpp"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -7,7 +7,7 @@
 #include <random>
 
 #include "agent/disk/folder.hpp"
-#include "agent/inputs/contents.hpp"
+#include "agent/inputs/files/contents.hpp"
 #include "model/codec.hpp"
 #include "os/files/files.hpp"
 

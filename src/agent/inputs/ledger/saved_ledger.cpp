@@ -1,4 +1,4 @@
-#include "agent/inputs/saved_ledger.hpp"
+#include "agent/inputs/ledger/saved_ledger.hpp"
 
 #include "model/codec.hpp"
 #include "model/operations.hpp"

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "agent/inputs/parts.hpp"
+#include "agent/inputs/ledger/parts.hpp"
 #include "model/ids.hpp"
 
 namespace polder::inputs {

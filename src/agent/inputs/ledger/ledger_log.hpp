@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "agent/disk/disk_watch.hpp"
-#include "agent/inputs/ledger.hpp"
+#include "agent/inputs/ledger/ledger.hpp"
 #include "os/descriptor.hpp"
 #include "protocol/messages/records.hpp"
 

@@ -1,11 +1,11 @@
-#include "agent/inputs/module_lists.hpp"
+#include "agent/inputs/code/module_lists.hpp"
 
 #include <algorithm>
 #include <set>
 #include <utility>
 
-#include "agent/inputs/contents.hpp"
-#include "agent/inputs/modules.hpp"
+#include "agent/inputs/code/modules.hpp"
+#include "agent/inputs/files/contents.hpp"
 
 namespace polder::inputs {
 namespace {

@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <vector>
 
-#include "agent/inputs/ledger.hpp"
-#include "agent/inputs/processes.hpp"
+#include "agent/inputs/code/processes.hpp"
+#include "agent/inputs/ledger/ledger.hpp"
 
 namespace polder::inputs {
 

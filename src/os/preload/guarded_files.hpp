@@ -1,0 +1,19 @@
+// The preloaded library's side of a WriteGuard, which keeps a repeated superstep from changing
+// files.
+#pragma once
+
+#include "os/ipc/write_guard.hpp"
+
+namespace polder::preload {
+
+// As in WriteGuard, but false while there is none. They leave errno alone.
+bool divert(int folder, const char* path, int flags, input_socket::Path& other);
+bool divert_rename(int from_folder, const char* from, int folder, const char* to,
+                   std::array<input_socket::Path, 2>& others);
+
+// A superstep that runs again finds its own work done, so that error is no failure.
+int unless_done_before(int result, int error_if_so);
+
+void note_if_begun(int descriptor, int flags);  // after each opening: see has_begun
+
+}  // namespace polder::preload

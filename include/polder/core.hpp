@@ -211,7 +211,9 @@ struct Predecessor {
     Index count = 0;        // negative if open-ended
     Index finished = 0;     // supersteps
     Index inner_loops = 0;  // that the superstep under way had opened
+    std::string site;       // as in "model.cpp:40". Empty if a release before 0.4.0 took over
 
+    // Journals hold the sites apart.
     template <class Archive>
     void serialize(Archive& archive) {
       archive(count, finished, inner_loops);
@@ -227,6 +229,11 @@ struct Predecessor {
   void serialize(Archive& archive) {
     archive(names, loops);
   }
+};
+
+struct SavedState {
+  std::string name;
+  std::function<std::string()> bytes;  // this worker's
 };
 
 class Worker {
@@ -262,6 +269,9 @@ class Worker {
   virtual std::optional<Predecessor> take_over(std::string_view name) = 0;
   virtual void inherit(ArrayId array) = 0;
   virtual void inherit(StateId state) = 0;
+  // All the predecessor's states and keepsakes, as declared, for an heir that is not declared
+  // alike. None on the way back in to a later save.
+  virtual std::optional<std::vector<SavedState>> saved_states() = 0;
   virtual void discard(StepId step, ArrayId array) = 0;
 
   virtual ArrayInfo info(ArrayId array) = 0;

@@ -132,6 +132,12 @@ class Drafts {
   void publish(const Describe& describe) const;  // makes all drafts the mosaic's next frames
   void discard() const { publish({}); }
 
+  // As Job::inherit.
+  void inherit(Job& job) const {
+    job.inherit(added_);
+    job.inherit(waiting_);
+  }
+
   bool empty(const Step& step) const { return step.get(waiting_).empty(); }
 
  private:

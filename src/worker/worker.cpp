@@ -202,6 +202,11 @@ void Worker::inherit(StateId state) {
   });
 }
 
+std::optional<std::vector<core::SavedState>> Worker::saved_states() {
+  if (loops_.reentering()) return std::nullopt;
+  return running([&] { return supersteps_.saved_states(); });
+}
+
 void Worker::discard(StepId step, ArrayId array) {
   view_keepsake(step);
   effect(step, [&](LoopFrame&) {

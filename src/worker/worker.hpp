@@ -40,6 +40,7 @@ class Worker : public core::Worker {
   std::optional<core::Predecessor> take_over(std::string_view name) override;
   void inherit(core::ArrayId array) override;
   void inherit(core::StateId state) override;
+  std::optional<std::vector<core::SavedState>> saved_states() override;
   void discard(core::StepId step, core::ArrayId array) override;
 
   core::ArrayInfo info(core::ArrayId array) override;

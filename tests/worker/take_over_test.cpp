@@ -43,6 +43,7 @@ void new_program(Job& job) {
     const auto cells = job.inherit(job.array<int>("old cells", {8}, closed()));
     EXPECT_EQ(job.get(count), 3);
     EXPECT_EQ(old->loops.at(0).finished, 3);
+    EXPECT_EQ(old->loops.at(0).site, "take_over_test.cpp:22");
     for (auto& step : job.supersteps(3)) {
       if (step.number() == 2) step.discard(cells);
       step.sum(total, step.read(cells)(step.tile(cells).begin[0]));

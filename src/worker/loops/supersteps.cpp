@@ -23,6 +23,8 @@ constexpr Superstep kAdviseAt{1000};
 // Only saves that keep exits have it.
 SpaceId exits_mark() { return space_id(SpaceKind::kControl, 1); }
 
+const std::uint64_t kSitesOfPredecessor = source_of_value(ValueKind::kPredecessor, 1);
+
 std::string name_of(const Collective& collective) {
   constexpr std::array kNames{"sum", "min", "max", "all_gather"};
   if (collective.kind != Collective::Kind::kBroadcast) return kNames.at(index(collective.kind));
@@ -53,6 +55,10 @@ std::optional<core::Predecessor> Supersteps::take_over(std::string_view name) {
   if (known && !known->empty()) {
     core::Predecessor predecessor;
     std::tie(predecessor, idle_supersteps_) = decode<Succession>(chars_in(*known));
+    if (const auto saved = loops_.replay_if_next(kSitesOfPredecessor)) {
+      const auto sites = decode<std::vector<std::string>>(chars_in(*saved));
+      for (std::size_t at = 0; at < sites.size(); ++at) predecessor.loops[at].site = sites[at];
+    }
     return predecessor;
   }
   core::Predecessor predecessor{names_in(saved_control_.declarations)};
@@ -66,7 +72,7 @@ std::optional<core::Predecessor> Supersteps::take_over(std::string_view name) {
       throw UsageError("cannot take over a save in which an array's layout has changed");
     }
     predecessor.loops.push_back(
-        {frame.count, frame.number, static_cast<Index>(frame.loops_opened)});
+        {frame.count, frame.number, static_cast<Index>(frame.loops_opened), frame.site});
   }
   predecessor.loops.erase(predecessor.loops.begin());  // which stands for the job
   boundaries_.take_over(std::move(saved_control_.boundaries));
@@ -82,7 +88,11 @@ std::optional<core::Predecessor> Supersteps::answer(std::uint64_t source, std::s
   const std::string known =
       has_name ? encode(Succession{*predecessor_, idle_supersteps_}).header : "";
   loops_.journal().record(source, bytes_in(known));
-  return has_name ? predecessor_ : std::nullopt;
+  if (!has_name) return std::nullopt;
+  std::vector<std::string> sites;
+  for (const core::Predecessor::Loop& loop : predecessor_->loops) sites.push_back(loop.site);
+  loops_.journal().record(kSitesOfPredecessor, bytes_in(encode(sites).header));
+  return predecessor_;
 }
 
 // An earlier release let the rounds pass idle that the predecessor had had beyond its save, and the

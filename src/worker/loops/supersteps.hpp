@@ -29,6 +29,7 @@ class Supersteps {
   std::optional<core::Predecessor> take_over(std::string_view name);
   void inherit(core::ArrayId array);
   void inherit(core::StateId state);
+  std::vector<core::SavedState> saved_states() { return inherited_state().states(); }
   void inherit_if_saved(core::StateId state);  // does nothing outside a take-over
 
   // On the way back in, the newest declaration must be the one that the save has.

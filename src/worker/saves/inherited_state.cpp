@@ -26,14 +26,16 @@ std::vector<std::size_t> numbers_of(const Declaration& wanted, std::span<const D
   return numbers;
 }
 
+std::string name_in(const Declaration& declaration, std::string_view kind) {
+  return declaration.what.substr(kind.size(), declaration.what.size() - kind.size() - 1);
+}
+
 }  // namespace
 
 std::vector<std::string> names_in(std::span<const Declaration> declarations) {
   std::vector<std::string> names;
   for (const std::string_view kind : {kArray, kState}) {
-    for (const Declaration& one : of_kind(declarations, kind)) {
-      names.push_back(one.what.substr(kind.size(), one.what.size() - kind.size() - 1));
-    }
+    for (const Declaration& one : of_kind(declarations, kind)) names.push_back(name_in(one, kind));
   }
   return names;
 }
@@ -71,6 +73,15 @@ void InheritedState::give(Catalog& catalog, core::ArrayId array) {
   SharedArray& heir = catalog[array];
   const std::size_t number = number_in_save(catalog, kArray, index(array) - 1);
   heir.inherit(state_[space_id(SpaceKind::kArray, number + 1)]);
+}
+
+std::vector<core::SavedState> InheritedState::states() {
+  std::vector<core::SavedState> states;
+  for (const Declaration& saved : of_kind(declarations_, kState)) {
+    const Chain& chain = state_[space_id(SpaceKind::kState, states.size())];
+    states.push_back({name_in(saved, kState), [chain] { return load_string(chain); }});
+  }
+  return states;
 }
 
 bool InheritedState::has(const Catalog& catalog, core::StateId state) const {

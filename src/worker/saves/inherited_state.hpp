@@ -17,6 +17,7 @@ class InheritedState {
   // Gives it its saved values. Throws UsageError if the save has none that was declared alike.
   void give(Catalog& catalog, core::ArrayId array);
   void give(Catalog& catalog, core::StateId state);
+  std::vector<core::SavedState> states();
   bool has(const Catalog& catalog, core::StateId state) const;
   void require_as_many_namesakes(const Catalog& catalog) const;  // once all are declared
 

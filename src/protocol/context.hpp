@@ -47,7 +47,8 @@ struct Context {
   std::optional<Roster> roster;
   Directory directory{*this};
   JobDecisions decisions;
-  Superstep shelved{};  // as in the pod's orders
+  NamedEntries entries;  // for its record
+  Superstep shelved{};   // as in the pod's orders
   StoreHealth store_health{};
   // What the spares that keep in touch with this machine have recorded.
   std::map<MachineId, Voters::Edition> spares;

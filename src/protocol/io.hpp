@@ -120,6 +120,12 @@ struct Weighed {
   std::uint64_t bytes = 0;
 };
 
+// For this machine's record, unless that has a later version.
+struct EntrySet {
+  std::string name;
+  NamedEntry entry;
+};
+
 struct StopAsked {};   // save the job and halt it
 struct DrainAsked {};  // move this machine's ranks away, and leave
 
@@ -131,7 +137,7 @@ using Input =
                  input::StoreExamined, input::FileWritten, input::RecordWritten, input::FileRead,
                  input::Spilled, input::DiskFailed, input::Printed, input::PrintFailed,
                  input::Probed, input::Weighed, input::StopAsked, input::DrainAsked, input::Flowing,
-                 input::Stalled, input::ResultsDelivered>;
+                 input::Stalled, input::ResultsDelivered, input::EntrySet>;
 
 namespace effect {
 

@@ -167,6 +167,9 @@ void Machine::Parts::handle(Input input, Time now) {
           [&](input::Weighed& weighed) {
             context_.decisions.merge({.seat_memory_bytes = weighed.bytes});
           },
+          [&](input::EntrySet& set) {
+            take_newer(context_.entries, {{set.name, set.entry}});
+          },
           [&](input::StopAsked&) {
             context_.decisions.stopping = true;
             applicant_.note_stop();
@@ -293,6 +296,9 @@ void Machine::Parts::begin(Plan plan) {
                             .recorded = plan.job_save,
                             .voters = plan.voters,
                             .heirs = plan.heirs});
+  take_newer(context_.entries, plan.entries);
+  if (self_.record && self_.record->job == plan.job && self_.record->run == plan.run)
+    take_newer(context_.entries, self_.record->entries);
   context_.directory.begin(plan);
   context_.plan = std::move(plan);
   spare_file_server_.emplace(context_, copier_, self_.files);

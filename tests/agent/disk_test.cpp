@@ -75,6 +75,12 @@ TEST_F(DiskTest, KeepsEveryFieldOfARecordAndArgumentsOfAnyBytes) {
   EXPECT_EQ(read_record(directory_).record, record);
 }
 
+TEST_F(DiskTest, KeepsNamedEntriesOfAnyBytes) {
+  const DiskRecord record{.entries = {{"a.b", {3, {'\xff', '\0', 'x'}}}}};
+  with_disk([&](Disk& disk) { disk.perform(effect::WriteRecord{record}); });
+  EXPECT_EQ(read_record(directory_).record, record);
+}
+
 TEST_F(DiskTest, SaysWhichRecordItHasWritten) {
   const DiskRecord record{.job = JobId{7}, .job_save = Superstep{4}};
   const auto answers = with_disk([&](Disk& disk) { disk.perform(effect::WriteRecord{record}); });

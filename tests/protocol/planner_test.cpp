@@ -780,6 +780,13 @@ TEST_F(Planner, NeverTakesARecordThatCannotBeReadForNoSave) {
   EXPECT_TRUE(reason_to_stay_out(blank, volunteers[2]));
 }
 
+TEST_F(Planner, HandsOnTheNewestVersionOfEachEntry) {
+  save_job_at(10);
+  volunteers[1].record->entries = {{"a", {2, "new"}}, {"b", {1, "only"}}};
+  volunteers[4].record->entries = {{"a", {1, "old"}}};
+  EXPECT_EQ(std::get<Plan>(draw()).entries, volunteers[1].record->entries);
+}
+
 TEST_F(Planner, SaysWhatChanged) {
   save_job_at(10);
   for (Volunteer& volunteer : volunteers) volunteer.fingerprint["program"] = std::string("b");

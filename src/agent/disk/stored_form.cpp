@@ -9,6 +9,15 @@
 
 namespace polder {
 
+// A value may hold any bytes.
+void to_json(nlohmann::json& json, const NamedEntry& entry) {
+  json = {entry.version, nlohmann::json::binary({entry.value.begin(), entry.value.end()})};
+}
+void from_json(const nlohmann::json& json, NamedEntry& entry) {
+  const nlohmann::json::binary_t& bytes = json.at(1).get_binary();
+  entry = {json.at(0), {bytes.begin(), bytes.end()}};
+}
+
 // A field that is missing keeps its default, and one that is unknown is passed over.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Progress, sent, passed, superstep)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Position, levels)
@@ -23,7 +32,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, job, run, fingerprin
                                                 printed, finished, seat_count, first_seat_count,
                                                 voters, ids, retired, went_back_in, saved_with,
                                                 observes, may_differ, printed_bytes, starts,
-                                                was_stopped, ancestors, has_failed)
+                                                was_stopped, ancestors, has_failed, entries)
 
 namespace {
 

@@ -35,7 +35,8 @@ DiskRecord DiskRecorder::draft() const {
                    .may_differ = decisions.may_differ,
                    .printed_bytes = decisions.printed_bytes,
                    .starts = plan.starts,
-                   .ancestors = plan.ancestors};
+                   .ancestors = plan.ancestors,
+                   .entries = context_.entries};
   if (is_of_this_job()) {
     draft.ids = record_->ids;
     // A machine that returns to its run has yet to hear of what it once knew.
@@ -56,7 +57,7 @@ bool DiskRecorder::is_behind() const {
   const JobDecisions& decisions = context_.decisions;
   return !is_of_this_job() || record_->run != context_.plan->run ||
          decisions.secured > record_->job_save || decisions.voters > record_->voters ||
-         (decisions.may_differ && !record_->may_differ);
+         context_.entries != record_->entries || (decisions.may_differ && !record_->may_differ);
 }
 
 bool DiskRecorder::is_writing_a_mark() const {

@@ -39,6 +39,7 @@ DiskRecord sum_of(const std::vector<const DiskRecord*>& records, const DiskRecor
     if (record->run >= sum.went_back_in) sum.job_save = std::max(sum.job_save, record->job_save);
     if (record->run == sum.run && record->saved_with.empty()) sum.saved_with.clear();
     if (record->run == sum.run) sum.printed = std::max(sum.printed, record->printed);
+    if (record->run == sum.run) take_newer(sum.entries, record->entries);
     if (record->run == sum.run && record->was_stopped) sum.was_stopped = true;
     if (record->run == sum.run && record->has_failed)
       failed.insert(record->ids.begin(), record->ids.end());

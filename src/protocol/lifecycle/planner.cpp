@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/lifecycle/first_mark.hpp"
 #include "protocol/lifecycle/first_views.hpp"
 #include "protocol/lifecycle/lineage.hpp"
 #include "protocol/lifecycle/origins.hpp"
@@ -120,15 +121,6 @@ Ending refuse_to_go_back(const Settings& settings, const DiskRecord& last,
                   way_back));
 }
 
-// A run that may differ from the last skips none of its own lines.
-void mark_printed(Round before, bool may_differ, const Origins& origins, Plan& plan) {
-  plan.printed = before;
-  for (const Save& origin : origins.saves) {
-    if (may_differ) plan.printed = std::min(plan.printed, origin.position[kJobLevel].passed);
-  }
-  plan.prints_again = plan.printed < before;
-}
-
 void start_from(Origins origins, const DiskRecord& last, Plan& plan) {
   plan.superstep = origins.superstep();
   plan.resumes_a_halt = !std::ranges::all_of(origins.saves, is_line);
@@ -141,9 +133,7 @@ void start_from(Origins origins, const DiskRecord& last, Plan& plan) {
   plan.origin_holders = std::move(origins.holders);
   plan.is_archived = origins.is_archived;
   plan.observers = std::move(origins.observers);
-  for (const Save& origin : plan.origins) {
-    if (is_line(origin)) plan.printed = std::max(plan.printed, origin.position[kJobLevel].passed);
-  }
+  plan.entries = last.entries;
 }
 
 // Disks that take no part in this run keep the saves that it goes on without.
@@ -277,7 +267,7 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
   if (!settings.without_majority && !past.has_majority()) {
     // Nothing tells this from a job's first start, unless an agent is resuming its own.
     if (has_no_save && may_be_its_voters(disks, last) && !is_own_job(last.job, disks)) {
-      mark_printed(last.printed, is_changed || last.may_differ, origins, plan);
+      choose_first_mark(last, is_changed, last.seat_count, plan);
       return std::nullopt;
     }
     return shortage(settings,
@@ -293,10 +283,11 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
   // A stencil takes two more supersteps on another number of machines.
   const bool moves_cells = last.observes && last.seat_count != plan.first_seat_count;
   const bool may_differ = is_changed || had_other_inputs || last.may_differ || moves_cells;
-  mark_printed(last.printed, may_differ, origins, plan);
+  const std::size_t seat_count = plan.first_seat_count;
   plan.voters = last.voters;
   plan.went_back_in = goes_back ? plan.run : last.went_back_in;
   start_from(std::move(origins), last, plan);
+  choose_first_mark(last, is_changed || had_other_inputs, seat_count, plan);
   note_start(last, may_differ, plan);
   return std::nullopt;
 }

@@ -13,6 +13,7 @@
 #include "protocol/fingerprint.hpp"
 #include "protocol/identity.hpp"
 #include "protocol/lifecycle/voters.hpp"
+#include "protocol/messages/entries.hpp"
 
 namespace polder {
 
@@ -114,11 +115,12 @@ struct DiskRecord {
   bool was_stopped = false;              // that run ended as it was asked to
   bool has_failed = false;               // as this machine saw it. The others may have gone on
   std::vector<std::uint64_t> ancestors;  // the last few runs that led to that one, in order
+  NamedEntries entries;
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
                 first_seat_count, voters, ids, retired, went_back_in, saved_with, observes,
-                may_differ, printed_bytes, starts, was_stopped, ancestors, has_failed)
+                may_differ, printed_bytes, starts, was_stopped, ancestors, has_failed, entries)
 };
 
 // What a founder has found in the archive, whose files every machine can read.
@@ -214,10 +216,11 @@ struct Plan {
   // of machines may be able to use it, so it never becomes a job save.
   bool resumes_a_halt = false;
   std::set<Pod> observers;  // whose origins cannot replay, as in SaveFile
+  NamedEntries entries;     // the newest that the last run has recorded
   POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep, job_save,
                 origin_run, former_seat_count, machines, first_seat_count, voters, retired,
                 went_back_in, saved_with, starts_over, is_archived, resumes_a_halt, observers,
-                prints_again, heirs, archived_voters, starts, ancestors)
+                prints_again, heirs, archived_voters, starts, ancestors, entries)
 };
 
 // The same for one pod that the plan in the store does not cover.

@@ -304,9 +304,12 @@ bool has_finished_before(const Past& past, const std::vector<Volunteer>& volunte
          });
 }
 
-Ending already_finished() {
-  return {Outcome::kFinished,
-          "this job has already finished, so nothing was run. Pass --start-over to run it again"};
+Ending already_finished(const Past& past) {
+  return {
+      .outcome = Outcome::kFinished,
+      .reason =
+          "this job has already finished, so nothing was run. Pass --start-over to run it again",
+      .job = *past.finished};
 }
 
 // A record that cannot be read may name a job save, so it rules out a start from the beginning.
@@ -379,14 +382,15 @@ std::optional<Ending> choose_origin(const Settings& settings, const Past& past,
     return obstacle;
   if (plan.superstep > Superstep{} || past.starts_over) return std::nullopt;
   if (auto obstacle = refuse_to_start_anew(volunteers)) return obstacle;
-  return has_finished_before(past, volunteers) ? std::optional(already_finished()) : std::nullopt;
+  return has_finished_before(past, volunteers) ? std::optional(already_finished(past))
+                                               : std::nullopt;
 }
 
 Ending too_few(const Settings& settings, const std::vector<Volunteer>& volunteers) {
   const Past past = recall(volunteers);
   if (has_finished_before(past, volunteers) && !past.starts_over && past.conflict.empty() &&
       !refuse_to_start_anew(volunteers)) {
-    return already_finished();
+    return already_finished(past);
   }
   return {
       .outcome = Outcome::kHalted,

@@ -265,8 +265,9 @@ struct Ending {
   bool may_pass = false;          // a refusal that further machines, or the end of a cut, may lift
   bool was_before_a_run = false;  // no plan could be drawn up
   std::uint64_t printed_bytes = 0;  // by the whole run, if it has finished
+  JobId job{};                      // only if that had finished before, so that nothing was run
   POLDER_FIELDS(outcome, reason, job_save, was_asked, remains, in_memory, was_saved_first,
-                was_alone, may_pass, was_before_a_run, printed_bytes)
+                was_alone, may_pass, was_before_a_run, printed_bytes, job)
 };
 
 }  // namespace polder

@@ -1,5 +1,6 @@
 // polder-flood: one worker of a forecast.
 #include <polder/polder.hpp>
+#include <utility>
 
 #include "cluster/forecast.hpp"
 #include "gis/gis.hpp"
@@ -22,8 +23,9 @@ void run(polder::Job& job, const Options& options) {
     if (!options.scenario.empty())
       bulletins = gis().open_bulletins(scenario, options.out, id != 0 ? id : new_draft_number());
   }
+  bool is_described = false;
   const auto describe = [&](Index frame, double time, const std::string& zarray) {
-    return gis().describe_frames(scenario, frame, time, zarray);
+    return gis().describe_frames(scenario, frame, time, zarray, std::exchange(is_described, true));
   };
   const auto check_folder = [&] {
     if (!options.out.empty()) gis().refuse_to_replace_inputs(scenario, options.out);

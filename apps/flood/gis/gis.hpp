@@ -28,7 +28,7 @@ struct Gis {
                                                std::uint64_t job);
 
   StoreFiles (*describe_frames)(const Scenario& scenario, Index frame, double time,
-                                const std::string& zarray);
+                                const std::string& zarray, bool is_described);
 };
 
 // Loads the module at the first call. Throws InputError if it or GDAL is not installed.

@@ -135,6 +135,7 @@ class DraftFiles final : public Draft, Contents {
            {std::pair(kStore, &layers_), {kStateStore, &state_layers_}}) {
         if (layers->empty()) continue;
         for (const char* axis : {"x", "y"}) prepare_folder(folder / store / axis);
+        if (!scenario_.placement.crs_wkt.empty()) prepare_folder(folder / store / kCrsArray);
         for (const Layer& layer : *layers) prepare_folder(folder / store / layer.name);
       }
     });
@@ -252,6 +253,10 @@ class DraftFiles final : public Draft, Contents {
     if (!fs::exists(frames / kFrameLayer)) return;
     if (scenario_.problem.frame_every > 0) {
       for (const char* name : {"pam", kFrameLayer}) remove_side_files(frames / name);
+      for (const auto& [name, bytes] : gdal_notes_of_frames(scenario_.placement)) {
+        fs::remove(frames / name);
+        write_file(frames / name, bytes);
+      }
     } else {
       fs::remove_all(frames);
     }

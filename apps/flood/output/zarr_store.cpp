@@ -2,7 +2,10 @@
 
 #include <blosc.h>
 #include <cpl_conv.h>
+#include <cpl_minixml.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <ogr_spatialref.h>
 
 #include <bit>
 #include <nlohmann/json.hpp>
@@ -15,6 +18,8 @@ using Json = nlohmann::json;
 static_assert(std::endian::native == std::endian::little);
 
 constexpr int kCompressionLevel = 5;
+constexpr const char* kGdalNotes = "pam.aux.xml";
+constexpr Layer kFrames{kFrameLayer, "Depth", "m"};
 
 std::string compress(std::span<const float> values) {
   const std::size_t bytes = values.size_bytes();
@@ -55,22 +60,56 @@ Json coordinates_of(Index count, Index chunk) {
   return array;
 }
 
+// Debian's GDAL reads no grid mapping in Zarr. Its own attribute _CRS makes it swap the axes, and
+// keeps xarray from writing netCDF. So it gets each array's system from a side file, which it
+// looks for in the folder that was opened: the store's, or the array's.
+StoreFiles gdal_notes(const Placement& map, std::span<const Layer> layers, int dimensions) {
+  if (map.crs_wkt.empty()) return {};
+  OGRSpatialReference crs(map.crs_wkt.c_str());
+  crs.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
+  const std::vector<int> axes = crs.GetDataAxisToSRSAxisMapping();  // 1 for x, which comes last
+  const std::string mapping =
+      fmt::format("{},{}", dimensions + 1 - axes.at(0), dimensions + 1 - axes.at(1));
+  const CPLXMLTreeCloser notes(CPLCreateXMLNode(nullptr, CXT_Element, "PAMDataset"));
+  for (const Layer& layer : layers) {
+    CPLXMLNode* array = CPLCreateXMLNode(notes.get(), CXT_Element, "Array");
+    CPLAddXMLAttributeAndValue(array, "name", fmt::format("/{}", layer.name).c_str());
+    CPLAddXMLAttributeAndValue(CPLCreateXMLElementAndValue(array, "SRS", map.crs_wkt.c_str()),
+                               "dataAxisToSRSAxisMapping", mapping.c_str());
+  }
+  const std::unique_ptr<char, void (*)(void*)> text(CPLSerializeXMLTree(notes.get()), VSIFree);
+  StoreFiles files{{kGdalNotes, text.get()}};
+  for (const Layer& layer : layers)
+    files.emplace_back(fmt::format("{}/{}", layer.name, kGdalNotes), text.get());
+  return files;
+}
+
 // All of a store but its layers' chunks.
 class Catalog {
  public:
-  explicit Catalog(const Scenario& scenario) : map_(scenario.placement) {
+  explicit Catalog(const Scenario& scenario) : map_(scenario.placement), start_(scenario.start) {
     add_axis("x", scenario.problem.columns, [&](double column) { return map_.x(column); });
     add_axis("y", scenario.problem.rows, [&](double row) { return map_.y(row); });
+    if (!map_.crs_wkt.empty()) add_crs();
   }
 
-  void add_layer(const Layer& layer, Json array, const std::vector<std::string>& dimensions) {
-    Json attributes{
-        {"_ARRAY_DIMENSIONS", dimensions}, {"long_name", layer.description}, {"units", layer.unit}};
+  // Call it once, after add_time().
+  void add_layers(std::span<const Layer> layers, const Json& array,
+                  const std::vector<std::string>& dimensions) {
+    Json attributes{{"_ARRAY_DIMENSIONS", dimensions}};
+    if (!coordinates_.empty())
+      attributes["coordinates"] = fmt::to_string(fmt::join(coordinates_, " "));
     if (!map_.crs_wkt.empty()) {
-      attributes["_CRS"] = {{"wkt", map_.crs_wkt}};  // for GDAL
-      attributes["crs"] = map_.crs_wkt;              // for rioxarray
+      attributes["grid_mapping"] = kCrsArray;
+      attributes["crs"] = map_.crs_wkt;
     }
-    describe(layer.name, std::move(array), std::move(attributes));
+    std::ranges::copy(gdal_notes(map_, layers, static_cast<int>(dimensions.size())),
+                      std::back_inserter(chunks_));
+    for (const Layer& layer : layers) {
+      attributes["long_name"] = layer.description;
+      attributes["units"] = layer.unit;
+      describe(layer.name, array, attributes);
+    }
   }
 
   void add_attributes(Json attributes) { metadata_[".zattrs"] = std::move(attributes); }
@@ -81,6 +120,15 @@ class Catalog {
     describe(
         "time", coordinates_of(frame + 1, 1),
         {{"_ARRAY_DIMENSIONS", {"time"}}, {"long_name", "Time since the start"}, {"units", "s"}});
+    if (!start_) return;
+    chunks_.emplace_back(fmt::format("date/{}", frame), pack_coordinates({time}));
+    Json dates = coordinates_of(frame + 1, 1);
+    dates["fill_value"] = "NaN";  // for the frames of a forecast that 0.3.0 began
+    describe("date", std::move(dates),
+             {{"_ARRAY_DIMENSIONS", {"time"}},
+              {"units", "seconds since " + in_utc(*start_)},
+              {"calendar", "proleptic_gregorian"}});
+    coordinates_.emplace_back("date");
   }
 
   // Readers go by .zmetadata, so it comes last, and shows all the rest at once.
@@ -115,7 +163,21 @@ class Catalog {
          {"units", map_.metres_per_unit == 1 ? "m" : fmt::format("{} m", map_.metres_per_unit)}});
   }
 
+  // CF's grid mapping, whose one value means nothing.
+  void add_crs() {
+    chunks_.emplace_back(fmt::format("{}/0", kCrsArray), pack_coordinates({0}));
+    Json array = coordinates_of(1, 1);
+    array["shape"] = array["chunks"] = Json::array();
+    describe(kCrsArray, std::move(array),
+             {{"_ARRAY_DIMENSIONS", Json::array()},
+              {"crs_wkt", map_.crs_wkt},
+              {"spatial_ref", map_.crs_wkt}});
+    coordinates_.emplace_back(kCrsArray);
+  }
+
   const Placement& map_;
+  std::optional<Instant> start_;
+  std::vector<std::string> coordinates_;  // that are no dimension's own
   StoreFiles chunks_;
   Json metadata_{{".zgroup", {{"zarr_format", 2}}}};
 };
@@ -123,22 +185,24 @@ class Catalog {
 }  // namespace
 
 StoreFiles describe_frames(const Scenario& scenario, Index frame, double time,
-                           const std::string& zarray) {
+                           const std::string& zarray, bool is_described) {
   Json array = Json::parse(zarray);
   array["fill_value"] = kNoData;
   Catalog catalog(scenario);
   catalog.add_time(frame, time);
-  catalog.add_layer({kFrameLayer, "Depth", "m"}, std::move(array), {"time", "y", "x"});
+  catalog.add_layers({&kFrames, 1}, array, {"time", "y", "x"});
   StoreFiles files = catalog.files();
-  if (frame == 0) return files;
+  if (frame == 0 || !is_described) return files;
   // Each file costs a sync, for which the whole job waits.
   std::erase_if(files, [](const auto& file) {
     const std::string& name = file.first;
-    return name.starts_with("x/") || name.starts_with("y/") || name.ends_with(".zattrs") ||
-           name == ".zgroup";
+    return name.starts_with("x/") || name.starts_with("y/") || name.starts_with(kCrsArray) ||
+           name.ends_with(".zattrs") || name == ".zgroup" || name.ends_with(kGdalNotes);
   });
   return files;
 }
+
+StoreFiles gdal_notes_of_frames(const Placement& map) { return gdal_notes(map, {&kFrames, 1}, 3); }
 
 StoreFiles describe_results(const Scenario& scenario, std::span<const Layer> layers, Index side,
                             std::string_view attributes) {
@@ -146,7 +210,7 @@ StoreFiles describe_results(const Scenario& scenario, std::span<const Layer> lay
       array_of("<f4", {scenario.problem.rows, scenario.problem.columns}, {side, side}, kNoData);
   Catalog catalog(scenario);
   if (!attributes.empty()) catalog.add_attributes(Json::parse(attributes));
-  for (const Layer& layer : layers) catalog.add_layer(layer, array, {"y", "x"});
+  catalog.add_layers(layers, array, {"y", "x"});
   return catalog.files();
 }
 

@@ -12,6 +12,19 @@ namespace polder::core {
 // types and offsets of its fields. A save with another description has another declaration.
 void describe_next_element(Worker& worker, std::string description);
 
+// For a binding that saves the program's variables itself. Each save calls `fill`, after its
+// superstep's views have ended, and holds what that returns. It may throw UsageError.
+void keep_in_saves(Worker& worker, std::function<std::string()> fill);
+
+// What `fill` gave for the save that this worker starts from. None if that save had no `fill`.
+std::optional<std::string> saved_blob(Worker& worker);
+
+bool is_on_way_back_in(Worker& worker);
+
+// Whether the user has said, by `--accept-old-save`, that no result depends on what the save of an
+// earlier release lacks.
+bool is_old_save_accepted();
+
 // Whether the loop that was opened last lies in a save of a release that kept no exits. If it
 // yields nothing, it may still have been left early.
 bool may_lack_exit(Worker& worker);

@@ -136,10 +136,8 @@ struct Iteration {
 // How a superstep ends.
 enum class Ending : std::uint8_t {
   kNext,
-  kBreak,           // the program goes on as if the loop had run out
-  kJump,            // it goes elsewhere, as by a `return`, maybe with any value that it has seen
-  kJumpByStates,    // the same, but with none from before its last wait(), as the rules ask
-  kBreakAfterCalls  // a kBreak, but a function that the superstep called may have stored something
+  kBreak,  // it leaves its loop, and the program goes on as if that had run out
+  kJump    // it leaves its loop for any place, and maybe with any value that it has seen
 };
 
 struct RawView {
@@ -168,6 +166,15 @@ class Keepsake {
   virtual void load(Bytes saved) = 0;
   // Of 128 KiB or so that the seed picks, and that a right replay computes alike.
   virtual std::uint64_t digest_of_sample(std::uint64_t /*seed*/) const { return 0; }
+};
+
+// A variable of the program. See Scope::keep.
+struct Variable {
+  const void* address = nullptr;
+  std::size_t unit_bytes = 0;
+  bool can_grow = false;  // or else it has one unit
+  std::function<Bytes()> read;
+  std::function<void(Bytes)> write;
 };
 
 // What one worker gives another in a swap. `rank` is the other's.
@@ -285,6 +292,7 @@ class Worker {
   // A negative count makes the loop open-ended.
   virtual Iteration open_loop(int level, Index count, Site site) = 0;
   virtual Iteration end_superstep(StepId step, Ending ending) = 0;
+  virtual void end_loop(StepId step) = 0;
   virtual void abandon(StepId step) noexcept = 0;  // an exception has left the superstep
   virtual void arrive(StepId step) = 0;
   virtual void arrive_with(StepId step, ArrayId array, std::span<const Box<3>> boxes) = 0;
@@ -318,6 +326,9 @@ class Worker {
                         std::span<std::byte> out) = 0;
   virtual void write_box(StepId step, ArrayId array, Operation operation, const Box<3>& box,
                          Bytes values) = 0;
+
+  virtual void keep(Variable variable) = 0;
+  virtual void release(const void* variable) noexcept = 0;
 
   // Returned bytes last until the next call.
   virtual Bytes get_state(StepId step, StateId state) = 0;

@@ -10,6 +10,7 @@ namespace polder {
 // The range in `for (auto& step : group.supersteps(n))`. Leaving it by `break` or `return` ends the
 // superstep with its boundary. After a rollback, a loop that had run out yields nothing, one that
 // was left early yields that last superstep with no effects, and an open one goes on where it was.
+// Step::end_loop makes a loop run out.
 class [[nodiscard]] Loop {
  public:
   struct Iterator {
@@ -28,7 +29,7 @@ class [[nodiscard]] Loop {
     if (std::uncaught_exceptions() > exceptions_) {
       worker_.abandon(step_.id_);
     } else {
-      end_superstep(core::Ending::kJumpByStates);
+      end_superstep(core::Ending::kJump);
     }
   }
 

@@ -130,6 +130,8 @@ void polder_relayout(polder_step step, polder_array array, const polder_layout* 
 polder_step polder_open_loop(int level, int64_t count, const char* file, int line) POLDER_NOEXCEPT;
 void polder_next(polder_step* step) POLDER_NOEXCEPT;
 void polder_leave(polder_step* step) POLDER_NOEXCEPT;  // does nothing if the loop has ended
+// Makes this superstep its loop's last. The body goes on, and the loop then runs out.
+void polder_end_loop(polder_step step) POLDER_NOEXCEPT;
 void polder_arrive(polder_step step) POLDER_NOEXCEPT;
 void polder_arrive_with(polder_step step, polder_array array, const polder_box* boxes,
                         size_t count) POLDER_NOEXCEPT;
@@ -153,6 +155,11 @@ void polder_read_box(polder_step step, polder_array array, polder_box box,
                      void* out) POLDER_NOEXCEPT;
 void polder_write_box(polder_step step, polder_array array, polder_operation operation,
                       polder_box box, const void* values) POLDER_NOEXCEPT;
+
+// Makes `size` bytes of the program's own outlive rollbacks and resumes, until the superstep around
+// this call ends, or else the job. Release a variable that does not live that long.
+void polder_keep(void* variable, size_t size) POLDER_NOEXCEPT;
+void polder_release(const void* variable) POLDER_NOEXCEPT;
 
 // Counts are in elements. Returns how many the state holds, and copies at most `capacity`.
 size_t polder_get(polder_step step, polder_state state, void* out, size_t capacity) POLDER_NOEXCEPT;

@@ -5,7 +5,7 @@
 #include <exception>
 #include <source_location>
 
-#include "polder/handles.hpp"
+#include "polder/variables.hpp"
 
 namespace polder {
 
@@ -107,6 +107,14 @@ class Scope {
     return elements_of<T>(worker_->get_state(id_, list.id));
   }
 
+  // Makes a variable of the program outlive rollbacks and resumes, as in `job.keep(time)`. It is
+  // copied at every superstep, until the superstep around this call ends, or else the job. It must
+  // live that long: for one that does not, see Keeping.
+  template <Keepable T>
+  void keep(T& variable) const {
+    worker_->keep(core::variable_of(variable));
+  }
+
   // Takes all messages that boundaries have delivered so far, by sender and then in the order sent.
   template <class T>
   std::vector<Message<T>> receive(Mailbox<T> mailbox) const {
@@ -184,6 +192,23 @@ class Scope {
     };
     return worker_->observe(id_, as_bytes, size);
   }
+};
+
+// As Scope::keep, for as long as this object lives. It suits the local variables of a function.
+class [[nodiscard]] Keeping {
+ public:
+  template <Keepable T>
+  Keeping(const Scope& scope, T& variable)
+      : worker_(scope.untyped()), variable_(std::addressof(variable)) {
+    scope.keep(variable);
+  }
+  Keeping(const Keeping&) = delete;
+  Keeping& operator=(const Keeping&) = delete;
+  ~Keeping() { worker_.release(variable_); }
+
+ private:
+  core::Worker& worker_;
+  const void* variable_;
 };
 
 }  // namespace polder

@@ -38,6 +38,11 @@ class Step : public Scope {
 
   Index number() const { return number_; }  // counts this loop's supersteps, from 0
 
+  // Makes this superstep its loop's last. The body goes on, and the loop then runs out. All members
+  // must call it. Unlike with `break`, saves keep nothing of this superstep, and it never runs
+  // again.
+  void end_loop() const { worker_->end_loop(id_); }
+
   // Views of the worker's own tile. They cannot be taken again on the way back into a loop, so a
   // superstep may take none before an inner loop: put such work in `for (auto& s : pod().once())`.
   //

@@ -205,10 +205,10 @@ void polder_next(polder_step* step) noexcept {
 }
 
 void polder_leave(polder_step* step) noexcept {
-  if (step->id != 0)
-    *step = step_of(worker().end_superstep(id(*step), core::Ending::kJumpByStates));
+  if (step->id != 0) *step = step_of(worker().end_superstep(id(*step), core::Ending::kJump));
 }
 
+void polder_end_loop(polder_step step) noexcept { worker().end_loop(id(step)); }
 void polder_arrive(polder_step step) noexcept { worker().arrive(id(step)); }
 void polder_arrive_with(polder_step step, polder_array array, const polder_box* boxes,
                         size_t count) noexcept {
@@ -288,6 +288,13 @@ void polder_write_box(polder_step step, polder_array array, polder_operation ope
   worker().write_box(id(step), id(array), static_cast<core::Operation>(operation), wide,
                      bytes_at(values, wide.size() * about.element.size));
 }
+
+void polder_keep(void* variable, size_t size) noexcept {
+  if (variable == nullptr || size == 0) polder_fail("polder_keep needs an address and a size");
+  worker().keep(core::variable_at(variable, size));
+}
+
+void polder_release(const void* variable) noexcept { worker().release(variable); }
 
 size_t polder_get(polder_step step, polder_state state, void* out, size_t capacity) noexcept {
   const core::Bytes bytes = worker().get_state(id(step), id(state));

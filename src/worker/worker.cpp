@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <cstdlib>
+
+#include "model/environment.hpp"
 #include "os/ipc/input_socket.hpp"
 #include "worker/rounds/unpack.hpp"
 
@@ -260,6 +263,10 @@ core::Iteration Worker::end_superstep(StepId step, core::Ending ending) {
   return running([&] { return supersteps_.end_superstep(step, ending); });
 }
 
+void Worker::end_loop(StepId step) {
+  running([&] { loops_.end_loop(step); });
+}
+
 // The frames stay, so that a later message names the superstep that the exception came from.
 void Worker::abandon(StepId) noexcept {
   if (status_ == Status::kRunning) status_ = Status::kAbandoned;
@@ -432,6 +439,12 @@ void Worker::write_box(StepId step, ArrayId array, Operation operation, const Bo
   });
 }
 
+void Worker::keep(core::Variable variable) {
+  running([&] { supersteps_.variables().add(std::move(variable)); });
+}
+
+void Worker::release(const void* variable) noexcept { supersteps_.variables().remove(variable); }
+
 Bytes Worker::get_state(StepId step, StateId state) {
   const auto read = [&] { return catalog_[state].bytes(); };
   const auto value = journalled(step, source_of_value(ValueKind::kState, index(state)), read);
@@ -572,6 +585,20 @@ void Worker::print(StepId step, std::string_view line) {
 void polder::core::describe_next_element(Worker& worker, std::string description) {
   dynamic_cast<worker::Worker&>(worker).catalog_.describe_next_element(std::move(description));
 }
+
+void polder::core::keep_in_saves(Worker& worker, std::function<std::string()> fill) {
+  dynamic_cast<worker::Worker&>(worker).supersteps_.binding_space().set_fill(std::move(fill));
+}
+
+std::optional<std::string> polder::core::saved_blob(Worker& worker) {
+  return dynamic_cast<worker::Worker&>(worker).supersteps_.binding_space().saved();
+}
+
+bool polder::core::is_on_way_back_in(Worker& worker) {
+  return dynamic_cast<worker::Worker&>(worker).loops_.reentering();
+}
+
+bool polder::core::is_old_save_accepted() { return std::getenv(kAcceptOldSaveVariable) != nullptr; }
 
 bool polder::core::may_lack_exit(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).supersteps_.may_lack_exit();

@@ -52,6 +52,7 @@ class Worker : public core::Worker {
 
   core::Iteration open_loop(int level, Index count, core::Site site) override;
   core::Iteration end_superstep(core::StepId step, core::Ending ending) override;
+  void end_loop(core::StepId step) override;
   void abandon(core::StepId step) noexcept override;
   void arrive(core::StepId step) override;
   void arrive_with(core::StepId step, core::ArrayId array, std::span<const Box3> boxes) override;
@@ -78,6 +79,9 @@ class Worker : public core::Worker {
   void write_box(core::StepId step, core::ArrayId array, Operation operation, const Box3& box,
                  Bytes values) override;
 
+  void keep(core::Variable variable) override;
+  void release(const void* variable) noexcept override;
+
   Bytes get_state(core::StepId step, core::StateId state) override;
   void set_state(core::StepId step, core::StateId state, Bytes value, bool append) override;
   void reduce(core::StepId step, core::StateId result, Operation operation, Bytes values) override;
@@ -93,6 +97,9 @@ class Worker : public core::Worker {
 
  private:
   friend void core::describe_next_element(core::Worker& worker, std::string description);
+  friend void core::keep_in_saves(core::Worker& worker, std::function<std::string()> fill);
+  friend std::optional<std::string> core::saved_blob(core::Worker& worker);
+  friend bool core::is_on_way_back_in(core::Worker& worker);
   friend bool core::may_lack_exit(core::Worker& worker);
   friend bool core::is_short_of_room(core::Worker& worker);
   friend bool core::is_shown_other_cells(core::Worker& worker);

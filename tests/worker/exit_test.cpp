@@ -30,6 +30,11 @@ Index solve(const Job& job, Array<double> cells, State<double> greatest) {
   return -1;
 }
 
+std::ptrdiff_t count_sights(const from_worker::Saved& save) {
+  const auto is_sight = [](const auto& space) { return kind_of(space.first) == SpaceKind::kSight; };
+  return std::ranges::count_if(save.state, is_sight);
+}
+
 TEST(Exit, ASolverReturnsTheSameWhateverItsSize) {
   for (const Index size : {8, 1 << 19}) {
     run_and_replay("2x2", [&](Job& job) {
@@ -224,7 +229,7 @@ TEST(Exit, ShowsAStencilAsItWas) {
 }
 
 // As when a plain `for` calls a solver for every time step.
-TEST(Exit, ManyDropTheViewsThatAWaitHasEnded) {
+TEST(Exit, ManyKeepTheViewsThatAWaitHasEnded) {
   const Program program = [](Job& job) {
     const auto cells = job.array<double>("cells", {1 << 21}, {.access = Access::kClosed});
     const auto greatest = job.state<double>("greatest");
@@ -237,15 +242,13 @@ TEST(Exit, ManyDropTheViewsThatAWaitHasEnded) {
   Hub hub("1");
   hub.save_every = {{kJobLevel, 61}};
   ASSERT_EQ(hub.run(program), "");
-  const from_worker::Saved& save = hub.workers[0].saves.at(0);
-  const auto is_sight = [](const auto& space) { return kind_of(space.first) == SpaceKind::kSight; };
-  EXPECT_EQ(std::ranges::count_if(save.state, is_sight), 11);
-  EXPECT_EQ(hub.replay({}, save, program), "");
+  EXPECT_EQ(count_sights(hub.workers[0].saves.at(0)), 20);
+  EXPECT_EQ(hub.replay({}, hub.workers[0].saves.at(0), program), "");
 }
 
-// The numbers of sights would run out, and each inner solver lies in a superstep of its own.
-TEST(Exit, SmallAndNestedSolversAreCalledWithoutEnd) {
-  for (const auto& [size, times] : {std::pair(1, 70'000), std::pair(1 << 20, 100)}) {
+// More sights than a job has declarations, and each inner solver lies in a superstep of its own.
+TEST(Exit, SmallAndNestedSolversAreCalledManyTimes) {
+  for (const auto& [size, times] : {std::pair(1, 70'000), std::pair(1 << 20, 30)}) {
     const Program program = [size = size, times = times](Job& job) {
       const auto cells = job.array<double>("cells", {size}, {.access = Access::kClosed});
       const auto greatest = job.state<double>("greatest");
@@ -286,25 +289,87 @@ Program swapper(Index times, bool waits) {
   };
 }
 
-TEST(Exit, ManyKeepTheViewsThatAreOpen) {
-  Hub hub("1");
-  hub.save_every = {{kJobLevel, 31}};
-  ASSERT_EQ(hub.run(swapper(30, false)), "");
-  EXPECT_EQ(hub.replay({}, hub.workers[0].saves.at(0), swapper(30, false)), "");
-}
-
-TEST(Exit, TooManyWithOpenViewsAreRefusedWithoutACrash) {
-  for (const char* shape : {"1", "2x1"}) {
-    EXPECT_THAT(Hub(shape).run(swapper(100, false)), HasSubstr("so many loops have been left"));
+TEST(Exit, ManyReturnWhatTheyHadSeen) {
+  for (const bool waits : {false, true}) {
+    Hub hub("1");
+    hub.save_every = {{kJobLevel, 31}};
+    ASSERT_EQ(hub.run(swapper(30, waits)), "");
+    EXPECT_EQ(hub.replay({}, hub.workers[0].saves.at(0), swapper(30, waits)), "");
   }
 }
 
-TEST(Exit, OneThatGoesByAVariableFromBeforeItsWaitIsNoBreak) {
+TEST(Exit, TooManyAreRefusedWithoutACrash) {
+  for (const auto& [shape, waits] : {std::pair("1", true), std::pair("2x1", false)}) {
+    EXPECT_THAT(Hub(shape).run(swapper(100, waits)), HasSubstr("step.end_loop()"));
+  }
+}
+
+TEST(EndLoop, KeepsNothingAndNeverRunsAgain) {
+  int bodies = 0;
+  const Program program = [&](Job& job) {
+    const auto cells = job.array<Index>("cells", {1 << 20}, {.access = Access::kClosed});
+    for (Index time = 0; time < 100; ++time) {
+      for (auto& step : job.supersteps()) {
+        ++bodies;
+        if (step.number() == 1) step.end_loop();
+        std::fill_n(step.update(cells).row(), 1 << 20, time);
+      }
+    }
+    idle(job);
+  };
   Hub hub("1");
-  hub.save_every = {{kJobLevel, 31}};
-  ASSERT_EQ(hub.run(swapper(30, true)), "");
-  EXPECT_THAT(hub.replay({}, hub.workers[0].saves.at(0), swapper(30, true)),
-              HasSubstr("a variable from before its wait()"));
+  hub.save_every = {{kJobLevel, 200}};
+  ASSERT_EQ(hub.run(program), "");
+  EXPECT_EQ(count_sights(hub.workers[0].saves.at(0)), 0);
+  EXPECT_EQ(hub.replay({}, hub.workers[0].saves.at(0), program), "");
+  EXPECT_EQ(bodies, 200);
+}
+
+TEST(EndLoop, HoldsFromAnInnerLoopAndBeforeAReturn) {
+  run_and_replay("2x2", [](Job& job) {
+    const auto steps = job.state<int>("steps");
+    for (auto& epoch : job.supersteps(9)) {
+      for (auto& step : epoch.pod().supersteps(3)) {
+        step.set(steps, step.get(steps) + 1);
+        if (epoch.number() == 1 && step.number() == 0) epoch.end_loop();
+      }
+    }
+    const auto returns = [&] {
+      for (auto& step : job.supersteps()) {
+        step.end_loop();
+        if (step.number() == 0) return true;
+      }
+      return false;
+    };
+    EXPECT_TRUE(returns());
+    idle(job);
+    EXPECT_EQ(job.get(steps), 6);
+  });
+}
+
+TEST(EndLoop, MayReplaceABreakOfTheProgramThatSaved) {
+  bool breaks = true;
+  const Program program = [&](Job& job) {
+    for (auto& step : job.supersteps()) {
+      if (step.number() < 2) continue;
+      if (breaks) break;
+      step.end_loop();
+    }
+    idle(job);
+  };
+  Hub hub("1");
+  ASSERT_EQ(hub.run(program), "");
+  breaks = false;
+  for (const auto& save : hub.workers[0].saves) EXPECT_EQ(hub.replay({}, save, program), "");
+}
+
+TEST(EndLoop, ThatOnlySomeMembersCallFailsTheJob) {
+  const Program program = [](Job& job) {
+    for (auto& step : job.supersteps(3)) {
+      if (job.rank() == 1) step.end_loop();
+    }
+  };
+  EXPECT_THAT(Hub("2").run(program), HasSubstr("finishing the job"));
 }
 
 TEST(Exit, GoesByAStateAfterManyReads) {

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <cstdlib>
 
 namespace polder::worker {
 
@@ -12,7 +11,7 @@ class ExitBudget {
   void add(std::uint64_t bytes) {
     if (is_spent()) excess_bytes_ += bytes;
     bytes_ += bytes;
-    if (bytes > 0 && bytes_ > free_bytes()) ++costly_exits_;
+    if (bytes > 0 && bytes_ > kFreeBytes) ++costly_exits_;
   }
   std::uint64_t bytes() const { return bytes_; }
 
@@ -22,14 +21,9 @@ class ExitBudget {
   bool is_overdrawn() const { return excess_bytes_ > kMostExcessBytes; }
 
  private:
+  static constexpr std::uint64_t kFreeBytes = std::uint64_t{128} << 20;
   static constexpr std::uint64_t kMostCostlyExits = 4;
   static constexpr std::uint64_t kMostExcessBytes = std::uint64_t{512} << 20;
-
-  // `polder check` must show with small arrays what would go wrong with large ones.
-  static std::uint64_t free_bytes() {
-    static const bool is_under_check = std::getenv("POLDER_CHECK") != nullptr;
-    return is_under_check ? 0 : std::uint64_t{128} << 20;
-  }
 
   std::uint64_t bytes_ = 0;
   std::uint64_t costly_exits_ = 0;

@@ -17,7 +17,8 @@ enum class ValueKind : std::uint8_t {
   kArray,
   kState = 2,
   kMailbox,
-  kSight = 10,
+  kVariables = 9,
+  kSight,
   kWait,  // no value: the superstep has taken a view, and now passes a boundary
   kExit,
   kPredecessor,

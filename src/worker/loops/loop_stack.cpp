@@ -14,6 +14,11 @@ namespace {
 
 using core::Ending;
 
+// Python's guard still tells these apart.
+constexpr Ending kBreakAfterCalls{4};
+
+constexpr std::size_t kMostSights = std::size_t{1} << 24;  // that the spaces of a save can number
+
 std::string site_text(core::Site site) {
   return fmt::format("{}:{}", site.file.substr(site.file.rfind('/') + 1), site.line);
 }
@@ -70,25 +75,26 @@ bool LoopStack::open(Level level, Index count, core::Site site) {
         "pass the boundary first with wait()",
         where));
   }
-  const std::string signature = signature_of(level, count);
-  if (reentering()) return reopen(signature, std::move(where));
+  if (reentering()) return reopen(level, count, std::move(where));
   outer.journal.settle();
   ++outer.loops_opened;
-  outer.trail = mix(outer.trail, signature);
+  outer.trail = mix(outer.trail, signature_of(level, count));
   outer.sites = mix(outer.sites, where);
   frames_.push_back({.level = level, .site = std::move(where), .count = count});
   innermost().sights_before = sights_.size();
   return true;
 }
 
-bool LoopStack::reopen(std::string_view signature, std::string site) {
+bool LoopStack::reopen(Level level, Index count, std::string site) {
   way_in_->sites = mix(way_in_->sites, site);
-  way_in_->trail = mix(way_in_->trail, signature);
+  way_in_->trail = mix(way_in_->trail, signature_of(level, count));
   const auto left = replay_if_next(source_of_value(ValueKind::kExit, 0, ++way_in_->loops_opened));
   if (!left) return enter_if_open(std::move(site));
 
   auto [exit, frame] = decode<std::pair<Exit, LoopFrame>>(chars_in(*left));
-  if (signature != signature_of(frame.level, frame.count)) refuse_way_in();
+  // end_loop() may have changed the count of a loop that was left in its last superstep.
+  if (level != frame.level || (count != frame.count && frame.count != frame.number + 1))
+    refuse_way_in();
   innermost().exits.add(exit.bytes);
   sights_.resize(std::max<std::size_t>(sights_.size(), exit.sights));
   frame.site = std::move(site);
@@ -115,7 +121,15 @@ bool LoopStack::enter_if_open(std::string site) {
   return true;
 }
 
+void LoopStack::end_loop(core::StepId step) {
+  if (step == core::StepId{}) throw UsageError("only a superstep can end its loop");
+  LoopFrame& frame = find(step);
+  if (!reentering()) frame.count = frame.number + 1;
+  if (in_reprise() && &frame == &innermost()) reprises_.back().has_ended_loop = true;
+}
+
 bool LoopStack::end_reprise(Ending ending) {
+  if (reprises_.back().has_ended_loop) ending = Ending::kBreak;
   if (in_reprise_with_gap() &&
       (ending == Ending::kNext || journal().has_wait_after(way_in_->place))) {
     throw UsageError(
@@ -139,7 +153,7 @@ bool LoopStack::has_room_for_exit() const {
 LoopStack::Keeping LoopStack::keeping(Ending ending) const {
   if (ending == Ending::kNext || ending == Ending::kBreak) return Keeping::kNothing;
   if (has_room_for_exit() || ending == Ending::kJump) return Keeping::kAll;
-  if (ending == Ending::kBreakAfterCalls) return Keeping::kNothing;
+  if (ending == kBreakAfterCalls) return Keeping::kNothing;
   return frames_.back().journal.has_viewed_since_wait() ? Keeping::kAll : Keeping::kSinceWait;
 }
 
@@ -158,12 +172,12 @@ void LoopStack::record_exit(Keeping keeping) {
     for (const Segment& segment : sight) exit.bytes += size_of(segment.pages);
   }
   outer.exits.add(exit.bytes);
-  if (outer.exits.is_overdrawn() || sights_.size() > kMaxDeclarations) {
+  if (outer.exits.is_overdrawn() || sights_.size() > kMostSights) {
     throw UsageError(
-        "so many loops have been left early, with no superstep ending around them, that a rollback "
-        "could not show each its cells again. Call this loop from the supersteps of an outer one, "
-        "as in `for (auto& time : job.supersteps(count))`, and keep its result in a state. In "
-        "Python, start the name of a scratch array with `_`");
+        "so many loops have been left early, with no superstep ending around them, that saves "
+        "cannot hold the cells that each has seen. End this loop with step.end_loop() in place of "
+        "`break` or `return`, and take its result from a state. Or call it from the supersteps of "
+        "an outer loop");
   }
   Encoder record;
   record(exit, frame);
@@ -224,8 +238,7 @@ std::optional<Bytes> LoopStack::replay(std::uint64_t source) {
 }
 
 std::optional<Bytes> LoopStack::replay_if_next(std::uint64_t source) {
-  Journal::Place first;
-  return journal().replay(way_in_ ? way_in_->place : first, source);
+  return journal().replay(way_in_ ? way_in_->place : arrival_, source);
 }
 
 std::string LoopStack::describe() const {

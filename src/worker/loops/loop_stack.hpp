@@ -58,6 +58,7 @@ class LoopStack {
   // Whether the loop has a frame, which is then the innermost. A finished loop has none.
   bool open(Level level, Index count, core::Site site);
   bool end_reprise(core::Ending ending);  // the same, for the loop of the reprise
+  void end_loop(core::StepId step);
   bool has_room_for_exit() const;
   Keeping keeping(core::Ending ending) const;
   void advance(core::Ending ending, Keeping keeping);  // the innermost loop, to its next superstep
@@ -75,7 +76,7 @@ class LoopStack {
   void note_wait();
   // None if a reprise asks, after a view, for what its superstep had not asked for.
   std::optional<Bytes> replay(std::uint64_t source);
-  // The same if the next value is from that source. On arrival, the next is the frame's first.
+  // The same if the next value is from that source. On arrival, they come from the frame's first.
   std::optional<Bytes> replay_if_next(std::uint64_t source);
   std::uint64_t loops_opened() {
     return way_in_ ? way_in_->loops_opened : innermost().loops_opened;
@@ -110,10 +111,11 @@ class LoopStack {
   struct Reprise {
     Exit exit;
     WayIn outer;
+    bool has_ended_loop = false;  // as a program does that has since given up its `break`
   };
 
   std::size_t depth() const { return way_in_ ? way_in_->depth : frames_.size() - 1; }
-  bool reopen(std::string_view signature, std::string site);
+  bool reopen(Level level, Index count, std::string site);
   bool enter_if_open(std::string site);
   bool has_retraced() const;
   void record_exit(Keeping keeping);
@@ -121,6 +123,7 @@ class LoopStack {
 
   std::vector<LoopFrame> frames_;  // those of reprises stand among the saved ones
   std::optional<WayIn> way_in_;
+  Journal::Place arrival_;  // in the journal of the superstep that follows the save
   std::vector<Reprise> reprises_;
   std::vector<Chain> sights_;
   bool same_edition_ = true;

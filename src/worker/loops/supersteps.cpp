@@ -21,7 +21,7 @@ using Succession = std::pair<core::Predecessor, Index>;  // and the idle superst
 constexpr Superstep kAdviseAt{1000};
 
 // Only saves that keep exits have it.
-SpaceId exits_mark() { return space_id(SpaceKind::kControl, 1); }
+SpaceId exits_mark() { return space_id(ControlSpace::kExitsMark); }
 
 const std::uint64_t kSitesOfPredecessor = source_of_value(ValueKind::kPredecessor, 1);
 
@@ -41,6 +41,7 @@ Supersteps::Supersteps(AgentConnection& agent, Catalog& catalog, Boundaries& bou
   saved_state_ = std::move(*state);
   control_chain_ = std::move(saved_state_[space_id(SpaceKind::kControl)]);
   exits_mark_ = std::move(saved_state_[exits_mark()]);
+  binding_space_.take_from(saved_state_);
   saved_control_ = decode<Control>(load_string(control_chain_));
   loops.reenter(std::move(saved_control_.frames), saved_control_.edition == agent.edition());
 }
@@ -125,6 +126,7 @@ InheritedState& Supersteps::inherited_state() {
 
 core::Iteration Supersteps::open_loop(Level level, Index count, core::Site site) {
   end_take_over();
+  variables_.refuse_dead_ones();
   may_lack_exit_ = loops_.reentering() && exits_mark_.empty();
   if (loops_.reentering()) return go_on_in(loops_.open(level, count, site));
   loops_.open(level, count, site);
@@ -142,10 +144,12 @@ core::Iteration Supersteps::go_on_in(bool has_entered_loop) {
   }
   if (!has_entered_loop) {
     layouts_.replay(Moment::kAfterInnerLoop);
+    variables_.replay(KeptVariables::Moment::kAfterInnerLoop);
     return {};
   }
   loops_.innermost().relayouts_before = catalog_.relayout_count();
   layouts_.replay(Moment::kStart);
+  if (loops_.innermost().number > 0) variables_.replay(KeptVariables::Moment::kStart);
   if (!loops_.reentering()) restore();
   return yield();
 }
@@ -153,7 +157,9 @@ core::Iteration Supersteps::go_on_in(bool has_entered_loop) {
 core::Iteration Supersteps::yield() {
   const std::uint64_t before = loops_.innermost().relayouts_before;
   const core::Iteration next = loops_.yield();
-  if (next.step == core::StepId{}) layouts_.record(Moment::kAfterInnerLoop, before);
+  if (next.step != core::StepId{}) return next;
+  layouts_.record(Moment::kAfterInnerLoop, before);
+  variables_.record(KeptVariables::Moment::kAfterInnerLoop);
   return next;
 }
 
@@ -161,6 +167,7 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
   if (!loops_.in_reprise()) loops_.require_arrived();
   LoopFrame& frame = loops_.find(step);
   if (&frame != &loops_.innermost()) throw UsageError("a superstep ended before its inner loop");
+  variables_.end_superstep();
   if (loops_.in_reprise()) {
     boundaries_.expire_views();
     stand_ins_.end_superstep();
@@ -179,6 +186,7 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
   replay_check_.pass(boundaries_.position());
   loops_.advance(ending, keeping);
   layouts_.record(Moment::kStart, frame.relayouts_before);
+  variables_.record(KeptVariables::Moment::kStart);
 
   if (agent_.take_save_order(point)) save(point);
   if (agent_.expects_save()) prepare_save();
@@ -317,6 +325,7 @@ void Supersteps::save(const SavePoint& point) {
   for (std::size_t number = 0; number < loops_.sights().size(); ++number) {
     state[space_id(SpaceKind::kSight, number)] = loops_.sights()[number];
   }
+  binding_space_.save(state, agent_.allocator());
   Encoder control;
   // As in Control.
   control(agent_.edition(), catalog_.declarations(), loops_.save(), boundaries_.save(state));

@@ -2,10 +2,12 @@
 #pragma once
 
 #include "worker/loops/file_guard.hpp"
+#include "worker/loops/kept_variables.hpp"
 #include "worker/loops/layout_journal.hpp"
 #include "worker/loops/replay_check.hpp"
 #include "worker/loops/stand_ins.hpp"
 #include "worker/rounds/boundaries.hpp"
+#include "worker/saves/binding_space.hpp"
 #include "worker/saves/inherited_state.hpp"
 
 namespace polder::worker {
@@ -24,6 +26,8 @@ class Supersteps {
   void skip_wait(const LoopFrame& frame);  // on the way back in
   bool may_lack_exit() const { return may_lack_exit_; }
   StandIns& stand_ins() { return stand_ins_; }
+  KeptVariables& variables() { return variables_; }
+  BindingSpace& binding_space() { return binding_space_; }
   void finish(const std::function<void()>& after_last_boundary);
 
   std::optional<core::Predecessor> take_over(std::string_view name);
@@ -68,6 +72,8 @@ class Supersteps {
   LoopStack& loops_;
   ReplayCheck replay_check_{agent_, catalog_};
   LayoutJournal layouts_{catalog_, loops_};
+  KeptVariables variables_{loops_};
+  BindingSpace binding_space_;
   Chain control_chain_;
   Chain exits_mark_;
   bool may_lack_exit_ = false;

@@ -1,0 +1,131 @@
+// A variable that the program keeps has the values of the first run, from every save.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "hub.hpp"
+
+namespace polder::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+void idle(const Job& job) {
+  for (auto& step : job.supersteps(2)) step.wait();
+}
+
+TEST(Keep, AVariableGoesOnThroughSeveralLoops) {
+  run_and_replay("2", [](Job& job) {
+    Index total = 0;
+    job.keep(total);
+    for (auto& step : job.supersteps(5)) total += step.number();
+    const Index first = total;
+    for (auto& step : job.supersteps(3)) total += first * step.number();
+    idle(job);
+    EXPECT_EQ(first, 10);
+    EXPECT_EQ(total, 40);
+  });
+}
+
+TEST(Keep, CodeThatRunsAgainSeesTheValuesOfItsTime) {
+  run_and_replay("2x2", [](Job& job) {
+    Index time = 0;
+    job.keep(time);
+    for (auto& epoch : job.supersteps(3)) {
+      EXPECT_EQ(time++, 5 * epoch.number());
+      for (auto& step : epoch.pod().supersteps()) {
+        if (++time == 5 * epoch.number() + 3) break;
+        EXPECT_LT(step.number(), 1);
+      }
+      EXPECT_EQ(time, 5 * epoch.number() + 3);
+      for (auto& step : epoch.pod().supersteps(2)) time += 2 * step.number();
+    }
+    EXPECT_EQ(time, 15);
+  });
+}
+
+TEST(Keep, TakesVectorsStringsArraysAndGenerators) {
+  run_and_replay("1", [](Job& job) {
+    std::vector<Index> squares;
+    std::string word;
+    double sums[2] = {};
+    std::minstd_rand random(7);
+    job.keep(squares), job.keep(word), job.keep(sums), job.keep(random);
+    for (auto& step : job.supersteps(4)) {
+      squares.push_back(step.number() * step.number());
+      word += static_cast<char>('a' + step.number());
+      sums[step.number() % 2] += 1.5;
+      random();
+    }
+    std::minstd_rand expected(7);
+    expected.discard(4);
+    EXPECT_EQ(std::tuple(squares, word, sums[1], random),
+              std::tuple(std::vector<Index>{0, 1, 4, 9}, "abcd", 3.0, expected));
+  });
+}
+
+TEST(Keep, GoesWithLayoutsThatChange) {
+  run_and_replay("2", [](Job& job) {
+    const auto cells = job.array<int>("cells", {10});
+    Index cut = 1;
+    job.keep(cut);
+    for (auto& step : job.supersteps(3)) step.relayout(cells, {{0, 10}, {{{cut *= 2}}}});
+    idle(job);
+    EXPECT_EQ(std::pair(cut, job.tile(cells, 0).end[0]), std::pair(Index{8}, Index{8}));
+  });
+}
+
+Index count_to(const Job& job, Index end) {
+  Index count = 0;
+  const Keeping keeping(job, count);
+  for (auto& step : job.supersteps()) {
+    if (++count == end) step.end_loop();
+  }
+  return count;
+}
+
+TEST(Keep, EndsWithItsGuardOrItsSuperstep) {
+  run_and_replay("1", [](Job& job) {
+    EXPECT_EQ(count_to(job, 3) + count_to(job, 2), 5);
+    for (auto& epoch : job.supersteps(2)) {
+      std::vector<Index> counts;
+      epoch.keep(counts);
+      for (auto& step : job.supersteps(2)) counts.push_back(count_to(job, step.number() + 1));
+      EXPECT_THAT(counts, ::testing::ElementsAre(1, 2));
+    }
+  });
+}
+
+[[gnu::noinline]] void keep_a_local(const Job& job) {
+  std::array<Index, 1000> locals{};
+  job.keep(locals.front());
+}
+
+TEST(Keep, ALocalOfAFunctionThatHasReturnedFailsTheJob) {
+  const Program program = [](Job& job) {
+    keep_a_local(job);
+    idle(job);
+  };
+  EXPECT_THAT(Hub("1").run(program), HasSubstr("polder::Keeping"));
+}
+
+TEST(Keep, ASaveWithOtherVariablesIsRefused) {
+  const auto keeping = [](auto... variables) -> Program {
+    return [=](Job& job) mutable {
+      (job.keep(variables), ...);
+      idle(job);
+    };
+  };
+  const std::vector programs{keeping(), keeping(1), keeping(1.0), keeping(1, 1)};
+  for (const Program& saver : programs) {
+    Hub hub("1");
+    ASSERT_EQ(hub.run(saver), "");
+    for (const Program& other : programs) {
+      const std::string failure = hub.replay({}, hub.workers[0].saves.at(0), other);
+      EXPECT_EQ(failure.find("keep()") == std::string::npos, &other == &saver) << failure;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace polder::testing

@@ -77,8 +77,8 @@ def test_check_restores_into_every_loop(tmp_path, loops):
     assert result.status == 1 and "has hidden state" in result.stdout, result
 
 
-@pytest.mark.parametrize("kind, status", [("returns", 0), ("returns-after-wait", 1)])
-def test_check_finds_cells_that_a_variable_carries_past_wait(tmp_path, kind, status):
+@pytest.mark.parametrize("kind, status", [("returns", 0), ("returns-after-wait", 0), ("local", 1)])
+def test_check_tells_what_a_return_carries_from_a_lost_variable(tmp_path, kind, status):
     (tmp_path / "go").touch()
     command = program("forgetful"), kind, tmp_path, 8
     result = run(program("polder"), "check", "--shape", 2, "--", *command)

@@ -148,28 +148,20 @@ def result_after_a_crash(start_job, folder, kind, before=0):
     return job.finish()
 
 
-@pytest.mark.parametrize("kind", ["sound", "file", "later-file", "return"])
+@pytest.mark.parametrize("kind", ["sound", "file", "later-file", "return", "kept"])
 def test_after_a_crash_the_result_is_right(start_job, tmp_path, kind):
     result = result_after_a_crash(start_job, tmp_path, kind)
     assert (result.status, result.stdout) == (0, "right\n"), result.stderr
 
 
-def test_a_return_goes_by_its_view_after_many_exits(start_job, tmp_path):
-    assert result_after_a_crash(start_job, tmp_path, "returns", before=25).stdout == "right\n"
+@pytest.mark.parametrize("kind", ["returns", "returns-after-wait"])
+def test_a_return_goes_by_its_view_after_many_exits(start_job, tmp_path, kind):
+    assert result_after_a_crash(start_job, tmp_path, kind, before=25).stdout == "right\n"
 
 
 def test_a_replay_that_differs_only_on_the_lost_machine_fails(start_job, tmp_path):
     result = result_after_a_crash(start_job, tmp_path, "one-rank")
     assert result.status == 1 and "rank 2" in result.stderr and "state 'last'" in result.stderr
-
-
-@pytest.mark.xfail(strict=True, reason="local-variable-of-a-loop-is-lost-silently")
-@pytest.mark.parametrize("kind, before", [("local", 0), ("returns-after-wait", 25)])
-def test_a_lost_variable_that_shows_only_after_its_loop_gives_no_wrong_result(
-    start_job, tmp_path, kind, before
-):
-    result = result_after_a_crash(start_job, tmp_path, kind, before)
-    assert result.stdout == "right\n" or result.status == 1
 
 
 @pytest.mark.xfail(strict=True, reason="colliding-writes-in-job-loops-depend-on-shape")

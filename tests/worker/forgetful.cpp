@@ -102,6 +102,7 @@ int main(int count, char** words) {
   const auto last = job.state<Index>("last");
   const auto least = job.state<Index>("least");
   Index local = 0;
+  if (kind == "kept") job.keep(local);
   for (auto& step : job.supersteps(kSteps)) {
     while (step.number() == 8 && !exists(folder / "go")) {
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
@@ -109,7 +110,8 @@ int main(int count, char** words) {
     ++local;
     step.set(last, kind == "one-rank" && job.rank() == 2 ? local : step.number() + 1);
   }
-  for (auto& step : job.once()) step.min(least, kind == "local" ? local : step.get(last));
+  const bool shows_local = kind == "local" || kind == "kept";
+  for (auto& step : job.once()) step.min(least, shows_local ? local : step.get(last));
   if (job.rank() == 0)
     job.print(has_returned && has_file && job.get(least) == kSteps ? "right" : "wrong");
 }

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `FindsAUnitThatRunsIntoAnyWordOrNumber` in `tests/flood_files/series_file_test.cpp`.
+**Test.** `AssumesSiOnlyUnderPlainLabels` in `tests/flood_files/series_file_test.cpp`.
+
+**Since then,** the search for spellings is gone, and [any unknown word is refused](../units-that-are-understood.md).

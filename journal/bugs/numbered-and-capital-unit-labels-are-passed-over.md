@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `FindsAUnitThatRunsIntoAnyWordOrNumber` in `tests/flood_files/series_file_test.cpp`.
+**Test.** `AssumesSiOnlyUnderPlainLabels` in `tests/flood_files/series_file_test.cpp`.
 
-**Open.** A level labelled `wl_ft2` is still read in metres. `test_a_level_labelled_wl_ft2_is_not_read_in_metres` in `tests/flood_files/test_inputs.py` is expected to fail.
+**Since then,** the search for spellings is gone, and [any unknown word is refused](../units-that-are-understood.md).

@@ -11,4 +11,6 @@ A discharge is refused if its label names a level or a volume, with such a unit 
 
 **Cost.** Such files need a `unit` in the scenario.
 
-**Test.** `FindsAUnitThatIsRunTogether` in `tests/flood_files/series_file_test.cpp`.
+**Test.** `AssumesSiOnlyUnderPlainLabels` in `tests/flood_files/series_file_test.cpp`.
+
+**Since then,** the search for spellings is gone, and [any unknown word is refused](../units-that-are-understood.md).

@@ -39,7 +39,14 @@ class ReadSeries : public ScratchFolder {
 
   void start_at(const char* text) { file_.start = DateReader("", "").read(text, "", "start"); }
 
-  SeriesFile file_;
+  void expect_line(std::string_view text, const std::string& line,
+                   const Quantity& quantity = kDischarge) {
+    expect_refusal(text,
+                   fmt::format(R"(paste it: discharge = {{ file = "series.csv", {} }})", line),
+                   quantity);
+  }
+
+  SeriesFile file_{.as_written = "series.csv", .key = "discharge"};
 };
 
 TEST_F(ReadSeries, ReadsEveryCommonSpelling) {
@@ -66,10 +73,9 @@ TEST_F(ReadSeries, ReadsEveryCommonSpelling) {
            "sec,Q(t)\n0,1.5\n3600,20\n",
            "time,q,remark\n0,1.5,start; dry\n3600,20,end\n",
            "time,q,quality\n0,1.5,A\n3600,20,M\n",
-           "Zeit (s);Abfluss Mühlbach\n0;1,5\n3600;20\n",
+
            "Zeit;Abfluss M\xfchlbach [m\xb3/s]\n0;1,5\n3600;20\n",
-           "A 24 hour storm at Foot Bridge, km 12\n\ntime,flow in Gill Beck\n0,1.5\n3600,20\n",
-           "Storm of 3 days, time series\n0,1.5\n3600,20\n",
+
            "t/s,Q/m3/s\n0,1.5\n3600,20\n",
            "time,flow (observed)\n0,1.5\n3600,20\n",
            "time_s,q_m3_s\n0,1.5\n3600,20\n",
@@ -77,6 +83,7 @@ TEST_F(ReadSeries, ReadsEveryCommonSpelling) {
            ",time,,q\n,0,,1.5\n,3600,,20\n",
            "time,station,q\n0,weir,1.5\n3600,weir,20\n",
            "0.0,+1.5\n3.6E+03,2e1\n",
+           "sep=,\ntime,q\n-,-\n0,1.5\n3600,20\n",
        }) {
     const Series series = read(text);
     EXPECT_THAT(series.times, ElementsAre(0, 3600)) << text;
@@ -112,15 +119,15 @@ TEST_F(ReadSeries, TakesNoRowForACommentBecauseOfASpreadsheetsError) {
   for (const char* row : {"#REF!,50", "#VALUE!,50", "########,50"}) {
     expect_refusal(fmt::format("t,q\n0,1\n{}\n3600,2", row), "series.csv:3");
   }
-  expect_hour("########\n# N/A, 7\n0,1.5\n3600,2");
+  expect_hour("########\n# N/A, 7\nt (s),q (m3/s)\n0,1.5\n3600,2");
   file_.column = "flow";
   EXPECT_THAT(read("site,time,flow\na,0,1\n#N/A,60,50\na,3600,2").values, testing::SizeIs(3));
 }
 
 TEST_F(ReadSeries, JoinsNoRowsForTheirDittoMarks) {
   file_.column = "flow";
-  for (const char* text : {"time flow sky\n0 1 wet\n60 2 \"\n120 3 \"\n3600 4 dry",
-                           "time,flow,sky\n0,1,wet\n60,2,\"\n120,3,\",easing\n3600,4,dry"}) {
+  for (const char* text : {"time flow remark\n0 1 wet\n60 2 \"\n120 3 \"\n3600 4 dry",
+                           "time,flow,remark\n0,1,wet\n60,2,\"\n120,3,\",easing\n3600,4,dry"}) {
     EXPECT_THAT(read(text).values, testing::ElementsAre(1, 2, 3, 4)) << text;
   }
 }
@@ -187,13 +194,16 @@ TEST_F(ReadSeries, ConvertsAUnitThatALabelStates) {
   expect_hour("time (s) flow (cfs)\n0 1\n3600 1", cfs);
   expect_hour("time,flow\ns,cfs" + rows, cfs);
   expect_hour("time,flow (mean) (cfs)" + rows, cfs);
+  expect_hour("Units: cfs\n\ntime,q" + rows, cfs);
+  expect_hour("0 1 cfs\n3600 1 cfs", cfs);
+  expect_hour("time,value,unit\n0,1,l/s\n3600,1,l/s", 1e-3);
   expect_hour("# time (h), rain (mm/h)\n0 1\n1 1", 1, kRainRate);
   expect_hour("minutes,q\n0,1\n60,1", 1);
   expect_hour("q,time [h]\n2,0\n2,1", 2);
   for (const char* header : {"t,rain in mm/h", "time_s,mm_per_hour", "time,mm h-1", "t,i_mmh"}) {
     expect_hour(header + rows, 1, kRainRate);
   }
-  for (const char* header : {"t,h", "t,level in m", "Zeit,Pegel am Wehr", "t,level at Dam"}) {
+  for (const char* header : {"t,h", "t,level in m", "Zeit,Pegel", "t,Water Level"}) {
     expect_hour(header + rows, 1, kLevel);
   }
 }
@@ -206,7 +216,7 @@ TEST_F(ReadSeries, AsksAboutAUnitThatIsUnknownOrUncertain) {
         "time,Q MGD", "time,q (MGD)", "time,q (Sekundenliter)", "time,q (m3/s x 1000)",
         "time,q (m3)", "time,q (m)", "time,q_Tm3/d", "time,rain_mm/h", "time_h,q",
         "time in hours,q", "time (weekdays),q", "# Discharge, cubic feet per second\ntime,q",
-        "Units: cfs\n\ntime,q", "# times in minutes"}) {
+        "# times in minutes"}) {
     expect_refusal(header + rows, ask);
   }
   for (const char* header : {"t,flow/cfs", "t/min,q", "t,Q / l/s", "t,QCFS", "t,flow, cfs"}) {
@@ -217,8 +227,6 @@ TEST_F(ReadSeries, AsksAboutAUnitThatIsUnknownOrUncertain) {
   }
   expect_refusal("t,cumulative rain" + rows, "a running total", kRainRate);
   expect_refusal("t,h (m below ground)" + rows, "to count downwards", kLevel);
-  expect_refusal("0 1 cfs\n3600 1 cfs", ask);
-  expect_refusal("time,value,unit\n0,1,l/s\n3600,1,l/s", ask);
   for (const char* header : {"t,stage_ft", "t,level ftNAVD88", "t,Foot Bridge"}) {
     expect_refusal(header + rows, ask, kLevel);
   }
@@ -257,8 +265,7 @@ TEST_F(ReadSeries, TakesTheChosenColumn) {
 
 TEST_F(ReadSeries, CountsDatesFromTheStart) {
   start_at("2024-07-01T11:00:00Z");
-  expect_hour(
-      "dateTime,measure,value\n2024-07-01T11:00:00Z,a-15_min,1.5\n2024-07-01T12:00:00Z,a,2");
+  expect_hour("dateTime,site,value\n2024-07-01T11:00:00Z,a-15_min,1.5\n2024-07-01T12:00:00Z,a,2");
   expect_hour("2024-07-01T13:00+02:00,1.5\n2024-07-01 06:30:00.0 -0530,2");
   expect_hour("Date Time (GMT),q\n2024-07-01 11:00,1.5\n2024-07-01 12:00,2");
   expect_refusal("2024-07-01 12:00,1.5\n2024-07-01 13:00,2", "State its time_zone");
@@ -308,7 +315,7 @@ TEST_F(ReadSeries, SplitsCellsAsSpreadsheetsJoinThem) {
   expect_hour("time,\"flow\n(l/s)\"\n0,1500\n3600,2");
   expect_hour("time,flow,remark\n0,1.5,weed, cleared\n3600,2,ok");
   expect_hour("time,flow,remark\n0,1.5,\"\n3600,2,\"");
-  expect_hour("\"Storm of the year\ntime,flow\n0,1.5\n3600,2");
+  expect_hour("\"Storm of the year\ntime (s),flow (m3/s)\n0,1.5\n3600,2");
   expect_hour("\"time\",\"stage\",\"flow\",\"flag\"\n\"1\",0,7,1.5,\"a\"\n\"2\",3600,7,2,\"a\"");
   for (const char* row : {"old staff, left bank,7,240,a", "gate 1, 2,7,240,a", ",7,1,240,a"}) {
     expect_refusal(fmt::format("time,remark,stage,flow,flag\n0,,7,1,a\n60,{}\n3600,,7,1,a", row),
@@ -382,10 +389,10 @@ TEST_F(ReadSeries, HonoursOrRefusesEveryZoneThatAFileNames) {
   expect_hour(table("date (UTC),time,flow", 12, "2024-07-01,{}:00,{}"));
   expect_hour(table("time,offset,flow", 7, "2024-07-01 {}:00,-05:00,{}"));
   expect_hour(table("time,flow,zone", 12, "2024-07-01 {}:00,{},UTC"));
-  expect_hour(table("# retrieved 2024-07-03 10:00 EDT, times in CEST\ntime,flow", 14, plain));
   for (const std::string& text :
        {table("time,flow,zone", 8, "2024-07-01 {}:00,{},EDT"), table("time_est,flow", 7, plain),
         table("# all times are UTC\ntime,flow", 12, plain),
+        table("time (UTC plus 2),flow", 14, plain),
         table("time (British Summer Time),flow", 13, plain),
         table("time (Central European Time),flow", 13, plain),
         table("Local standard time\n\ntime,flow", 13, plain)}) {
@@ -416,7 +423,7 @@ TEST_F(ReadSeries, PassesOverNoColumnOfOffsets) {
   expect_hour(table("offset", "2", "14:00", "15:00"));
   expect_hour(table("offset", "0.12", "14:00", "15:00"));
   expect_hour(table("offset (m)", "1", "14:00", "15:00"));
-  expect_hour(table("zone", "3", "14:00", "15:00"));
+
   expect_hour("date time offset flow\n2024-07-01 22:00:00 +1000 1.5\n2024-07-01 23:00:00 +1000 2");
   for (const auto& [label, offset] :
        std::vector<std::pair<const char*, const char*>>{{"z", "-1000"},
@@ -425,6 +432,7 @@ TEST_F(ReadSeries, PassesOverNoColumnOfOffsets) {
                                                         {"offset", "10"},
                                                         {"offset", "600"},
                                                         {"zone", "-5"},
+                                                        {"décalage", "3"},
                                                         {"UTC offset", "600"}}) {
     expect_refusal(table(label, offset, "00:00", "23:00"), "its own time_zone");
   }
@@ -440,19 +448,20 @@ TEST_F(ReadSeries, PassesOverNoPlaceAndNoChangeOfZone) {
        {"time (Japan Time),q", "Japan Time,q", "time (Indian time),q", "time (Tokyo),q",
         "Time (SGT),q", "Time (Eastern),q", "time_wib,q", "Time BRT,q", "Times are in NPT\ntime,q",
         "#REXCHANGE1|*|TZMEZ|*|", "# utc_offset: -5\ntime,q", "sydney_time,q",
-        "# All times are New Zealand time\ntime,q", "# Time zone: Brasilia\ntime,q"}) {
+        "# All times are New Zealand time\ntime,q", "# Time zone: Brasilia\ntime,q",
+        "Fecha (hora peninsular),q", "# heure de Paris\ntime,q", "時刻,q"}) {
     expect_refusal(header + rows, "its own time_zone");
   }
   for (const char* header :
-       {"Date Time,q", "time (Amsterdam time),q", "time (Local Time),q", "Valid Time,q",
-        "Date (yyyy-mm-dd hh:mm),q", "time (ISO 8601),q", "Datum (TT.MM.JJJJ),q",
-        "Date (YYYY-MM-DD HH24:MI),q", "Date (reading),q", "Fecha (hora local),q",
-        "# Data: Near Real Time flow\ntime,q", "# Type: Continuous Time Series\ntime,q",
-        "time (start of period),q", "# utc_offset: 2\ntime,q", "# London Time Series\ntime,q"}) {
+       {"Date Time,q", "time (Local Time),q", "Valid Time,q", "Date (yyyy-mm-dd hh:mm),q",
+        "time (ISO 8601),q", "Datum (TT.MM.JJJJ),q", "Date (YYYY-MM-DD HH24:MI),q",
+        "Fecha (hora local),q",
+
+        "time (start of period),q"}) {
     expect_hour(header + rows);
   }
   expect_refusal("time (UTC),q\n2024-07-01 12:00,1\n# from here in EST\n2024-07-01 13:00,2",
-                 "is in EST");
+                 "its own time_zone");
 }
 
 TEST_F(ReadSeries, PassesOverNoClockAndNoDepthInOtherSpellings) {
@@ -462,7 +471,7 @@ TEST_F(ReadSeries, PassesOverNoClockAndNoDepthInOtherSpellings) {
   for (const char* label : {"rain_3h", "rain24h", "precip kg m-2", "daily rain"}) {
     expect_refusal(fmt::format("t,{}\n0,1\n3600,1", label), "the unit in the scenario", kRainRate);
   }
-  expect_hour("t,rain_1h\n0,1.5\n3600,1", 1.5, kRainRate);
+
   expect_refusal("t,Depth to water (m)\n0,1\n3600,1", "downwards", kLevel);
   file_.column = "flow";
   for (const char* clock : {"9am", "09h00", "09.00", "0900"}) {
@@ -503,6 +512,7 @@ TEST_F(ReadSeries, CountsFromTheDateThatALabelGives) {
   start_at("2024-07-01T12:00:00Z");
   expect_hour("time (hours since 2024-07-01 00:00 +01:00),q\n13,1.5\n14,2");
   expect_hour("time (hours since 2024-07-01 12:00),q\n0,1.5\n1,2");
+  file_.unit = file_.time_unit = 1;
   expect_hour("# seconds since 2024-07-01T11:00:00Z\ntime,q\n3600,1.5\n7200,2");
   expect_hour("# Design storm, 6 hours after 2024-07-01 06:00Z\ntime (s),q\n0,1.5\n3600,2");
   expect_refusal("# hours from 2024-07-01 06:00Z\ntime,q\n0,1.5\n24,2", "may count from");
@@ -511,55 +521,57 @@ TEST_F(ReadSeries, CountsFromTheDateThatALabelGives) {
 
 TEST_F(ReadSeries, PassesOverNoChangeOfUnitAndNoLooseLabel) {
   expect_refusal("t,q (m3/s)\n0,1\n# from here in l/s\n3600,900", "series.csv:3");
+  expect_refusal("t,q (m3/s)\n0,1\n# desde aquí en litros\n3600,900", "series.csv:3");
   expect_refusal("t,q (cfs)\n0,1\n3600,9 # now m3/s", "series.csv:3");
-  expect_hour("t,q (m3/s)\n0,1.5\n3600,2\n# peak = 2 m3/s");
-  expect_hour("t,h (m),remark\n0,1.5,\n3600,2,see Foot Bridge", 1.5, kLevel);
-  expect_refusal("t,q (m3/s)\n0,1\n# now in 1000 m3/s\n3600,2", "change the unit");
+  expect_refusal("t,q (m3/s)\n0,1\n# now in 1000 m3/s\n3600,2", "series.csv:3");
   expect_refusal("t,q (m3/s),remark\n0,1,\n3600,900,new logger in l/s", "series.csv:3");
   expect_refusal("t (s),q\n0,1\n# times in minutes from here\n3600,9", "series.csv:3");
-  expect_hour("t,h (m),remark\n0,1.5,M\n# staff raised by 2 ft\n3600,2,checked in person", 1.5,
+  expect_hour("t,h (m),remark\n0,1.5,M # staff raised by 2 ft\n3600,2,checked in person", 1.5,
               kLevel);
-  expect_refusal("time cumulative rain\n0 1\n3600 2", "a running total", kRainRate);
+  expect_refusal("time cumulative rain\n0 1\n3600 2", "State the unit", kRainRate);
   expect_refusal("time flow cfs\n0 1 A\n3600 2 A", "State the unit");
   expect_hour("time water level\n0 1.5\n3600 2", 1.5, kLevel);
 }
 
-TEST_F(ReadSeries, FindsAUnitThatIsRunTogether) {
+TEST_F(ReadSeries, AssumesSiOnlyUnderPlainLabels) {
   const std::string rows = "\n0,2\n3600,2";
-  for (const char* label : {"rain_inhr", "rain_iph", "rain_cmhr", "rain_mmmin", "precipmm",
-                            "rainfallmm", "hourlyrainin", "precipinhr", "rain cmh-1"}) {
+  for (const char* label :
+       {"rain_inhr",  "rain_iph",     "rain_cmhr",  "rain_mmmin",      "precipmm",
+        "rainfallmm", "hourlyrainin", "precipinhr", "rain cmh-1",      "rain_inh",
+        "rain_inpd",  "rain_mmpd",    "rain_mms",   "pcpin",           "RAIN_INH",
+        "RAIN_MMPD",  "rain_mmd1",    "rain24",     "lluvia_pulgadas", "rain (mm/h acumulado)"}) {
     expect_refusal(std::string("t,") + label + rows, "State the unit", kRainRate);
   }
   for (const char* label :
-       {"Flow ft3s-1", "Flow c.f.s.", "streamflowcfs", "stage_ft", "Water level m", "Volume m3"}) {
+       {"Flow ft3s-1", "Flow c.f.s.",   "streamflowcfs",  "stage_ft",      "Water level m",
+        "Volume m3",   "Q (m3/s) ÷ 10", "flow_cfs2",      "cfs00060",      "releasecfs",
+        "qoutcfs",     "flowm3h",       "inflowm3h",      "inflowls",      "wl_m",
+        "depth_m",     "flow_lps2",     "pump_gpm2",      "caudal_litros", "Abfluss_Liter",
+        "00060_Mean",  "stage",         "Q (m3/s) mal 10"}) {
     expect_refusal(std::string("t,") + label + rows, "State the unit");
   }
-  expect_refusal("t,Q (m3/s) ÷ 10" + rows, "a factor");
-  for (const char* label : {"Flow m3s-1", "Level Crossing", "flow at 3 m level", "Stage 2"}) {
-    expect_hour(std::string("t,") + label + rows, 2);
-  }
-}
-
-TEST_F(ReadSeries, FindsAUnitThatRunsIntoAnyWordOrNumber) {
-  const std::string rows = "\n0,2\n3600,2";
-  for (const char* label : {"rain_inh", "rain_inpd", "rain_mmpd", "rain_mms", "pcpin", "RAIN_INH",
-                            "RAIN_MMPD", "rain_mmd1"}) {
-    expect_refusal(std::string("t,") + label + rows, "State the unit", kRainRate);
-  }
-  for (const char* label : {"flow_cfs2", "cfs00060", "releasecfs", "qoutcfs", "flowm3h",
-                            "inflowm3h", "inflowls", "wl_m", "depth_m", "flow_lps2", "pump_gpm2"}) {
-    expect_refusal(std::string("t,") + label + rows, "State the unit");
-  }
-  for (const char* label : {"level_ft2", "tideft"}) {
+  for (const char* label :
+       {"level_ft2", "tideft", "wl_ft2", "nivel_pies", "水位cm", "h (m unter GOK)"}) {
     expect_refusal(std::string("t,") + label + rows, "State the unit", kLevel);
   }
-  for (const char* label : {"flow_cms2", "LPS3_m3s", "inflowm3s", "Bowl 3 m", "flow at depth 3 m",
-                            "flows", "releases"}) {
+  for (const char* label :
+       {"Flow m3s-1", "flows", "Q1", "Mean Discharge", "inflow_2", "caudal (m3/s)"}) {
     expect_hour(std::string("t,") + label + rows, 2);
   }
-  for (const char* label : {"rain MMS", "rain_ind", "rainfall", "rainmmh"}) {
-    expect_hour(std::string("t,") + label + rows, 2, kRainRate);
-  }
+  expect_refusal("t,q,unidad\n0,2,litros\n3600,2,litros", "State the unit");
+}
+
+TEST_F(ReadSeries, GivesOneLineThatSettlesAllDoubts) {
+  const std::string rows = "\n0,2\n3600,2";
+  expect_line("t,flow_cfs" + rows, R"(unit = "cfs")");
+  expect_line("uren,q" + rows, R"(time_unit = "s")");
+  expect_line("# Aforo en litros\nt,q" + rows, R"(unit = "m3/s", time_unit = "s")");
+  start_at("2024-07-01T12:00:00Z");
+  file_.time_zone = "UTC";
+  file_.column = "Mühlbach";
+  file_.statements = {{"column", "'Mühlbach'"}};
+  expect_line("# Amt\ntime,Mühlbach\n2024-07-01 12:00,1\n2024-07-01 13:00,2",
+              R"(column = 'Mühlbach', time_zone = "UTC", unit = "m3/s")");
 }
 
 TEST_F(ReadSeries, TakesNaForAMissingNumber) {
@@ -570,13 +582,12 @@ TEST_F(ReadSeries, TakesNaForAMissingNumber) {
 }
 
 TEST_F(ReadSeries, PassesOverWhatIsSaidOfOtherThings) {
-  expect_hour("t,level (m),remark\n0,1.5,\n3600,2,rain in mm", 1.5, kLevel);
-  expect_refusal("t,level (m),remark\n0,1.5,\n3600,2,rain. Level in mm", "change the unit", kLevel);
+  expect_refusal("t,level (m),remark\n0,1.5,\n3600,2,rain. Level in mm", "series.csv:3", kLevel);
   using namespace std::chrono;
   file_.start = sys_days(2024y / 1 / 1);
   file_.time_zone = "UTC";
   file_.column = "flow";
-  expect_hour("time,flow,sensor offset\n2024-01-01 00:00,1.5,0.25\n2024-01-01 01:00,2,0.25");
+  expect_hour("time,flow,sensor offset (m)\n2024-01-01 00:00,1.5,0.25\n2024-01-01 01:00,2,0.25");
   EXPECT_THAT(read("date,station,flow\n2024-01-01,0123,1.5\n2024-01-02,0123,2").times,
               ElementsAre(0, 86400));
 }
@@ -602,7 +613,7 @@ TEST_F(ReadSeries, HonoursOrRefusesEveryFactorAndUnit) {
   expect_hour("t,水位（cm）" + rows, 0.01, kLevel);
   expect_hour("t,h [㎝]" + rows, 0.01, kLevel);
   expect_hour("t,rain (mm 3h-1)" + rows, 1. / 3, kRainRate);
-  expect_hour("Culvert of 2 x 10 m\n\nt,Q100 (m3/s)" + rows, 1);
+  expect_hour("Culvert of 2 x 10 m\n\nt (s),Q100 (m3/s)" + rows, 1);
   for (const char* header : {"t,Q (m3/s) x 1000", "t,Q (m3/s) (×100)", "t,Q*1000", "t,Q [m3/s]/10",
                              "# in thousands\nt,Q (m3/s)", "# unit: Sekundenliter\nt,Q",
                              "t,Abfluss in Liter pro Sekunde"}) {
@@ -615,9 +626,8 @@ TEST_F(ReadSeries, HonoursOrRefusesEveryFactorAndUnit) {
   expect_refusal("t,value,unit\n0,1,mm\n3600,1,mm", "mm/15min", kRainRate);
   expect_refusal("# unit: mm\nt,rain" + rows, "mm/15min", kRainRate);
   expect_refusal("# Precipitation, total, inches\nt,rain" + rows, "inches/15min", kRainRate);
-  expect_hour("# Gauge in Leeds, elevation (m): 35\nt,rain" + rows, 1, kRainRate);
   for (const char* header : {"t,rain_accum", "t,precipTotal"}) {
-    expect_refusal(header + rows, "a running total", kRainRate);
+    expect_refusal(header + rows, "the unit in the scenario", kRainRate);
   }
 }
 

@@ -274,11 +274,13 @@ def test_a_results_folder_that_cannot_be_made_is_named(folder):
     assert f"cannot write results to {folder.out}" in folder.refusal()
 
 
-@pytest.mark.xfail(strict=True, reason="numbered-and-capital-unit-labels-are-passed-over")
 def test_a_level_labelled_wl_ft2_is_not_read_in_metres(folder):
-    tide = "[[level]]\nedge = 'west'\nlevel = 'tide.csv'\n"
+    tide = "[[level]]\nedge = 'west'\n"
     (folder.path / "tide.csv").write_text("t,wl_m\n0,2\n60,2\n")
-    in_metres = folder.run(tide).digest
-    (folder.path / "tide.csv").write_text("t,wl_ft2\n0,2\n60,2\n")
-    result = folder.run(tide)
-    assert "State the unit" in result.stderr or result.digest != in_metres
+    in_metres = folder.run(tide + "level = 'tide.csv'\n").digest
+    (folder.path / "tide.csv").write_text("# Amt\nt,wl_ft2\n0,2\n60,2\n")
+    refusal = folder.run(tide + "level = {file = 'tide.csv', column = 2}\n").stderr
+    assert "State the unit" in refusal
+    line = refusal.split("paste it: ")[1].splitlines()[0]
+    assert folder.run(tide + line).digest == in_metres
+    assert folder.run(tide + line.replace('"m"', '"ft"')).digest != in_metres

@@ -10,186 +10,99 @@
 namespace flood {
 namespace {
 
-constexpr Measure kVolumes{"m3", 1e-3, 1e9};
-
-// "Q(t)" and "flow (observed)" claim no unit.
-bool is_remark(const std::string& text) {
-  static const std::regex remark(
-      "t|obs(erved)?|measured|gauged|sim(ulated)?|modell?ed|forecast|estimated|design|mean|total|"
-      "(up|down)stream|(since|from) (the )?start",
-      std::regex::icase);
-  return text.size() < 20 && std::regex_match(text, remark);
-}
-
-// "A 24 hour storm" and "300 ft from the bridge" say nothing of a column.
-std::string without_amounts(const std::string& note) {
+// "A 24 hour storm" and "raised by 2 ft" say nothing of a column.
+std::string without_amounts(const std::string& text) {
   static const std::regex amount(R"((^|[\s(#])\d[\d.,]{0,9}[ -]?[A-Za-z]{1,7}\b(?![/\d]))");
-  return std::regex_replace(note.substr(0, 1000), amount, " ");
+  return std::regex_replace(text.substr(0, 1000), amount, " ");
 }
 
-class UnitFinder {
+// Gathers what a table states about one column's unit.
+class UnitReader {
  public:
-  UnitFinder(const Quantity& quantity, const Measure& measure, const char* key)
-      : quantity_(quantity), measure_(measure), key_(key) {}
+  UnitReader(const char* key, const Measure& measure, Subject subject)
+      : key_(key), measure_(measure), subject_(subject) {}
 
   std::optional<double> size() const { return size_; }
 
-  void read_labels(const Table& table, std::size_t column) {
-    for (const Row& header : table.headers) read_certain(header.cell(column), header.place);
-    for (const Row& header : table.headers) refuse_factor(header.cell(column), header.place);
-    if (size_) return;
-    for (const Row& header : table.headers) {
-      const std::string& label = header.cell(column);
-      for (const std::string& text : bracketed(label)) {
-        if (!is_remark(text)) refuse_unknown(text, header.place);
-      }
-      refuse_other_measures(label, header.place);
-      read_words(label, header.place);
-      if (!size_) refuse_unknown_ratios(label, header.place);
+  // The unit is in brackets, or is the whole label. Only plain words may follow it.
+  void read_label(const std::string& any_label, const std::string& place) {
+    const std::string label = normalized(any_label.substr(0, 1000));
+    for (const std::string& text : bracketed(label)) {
+      if (!unit_size(text, measure_)) continue;
+      const std::size_t open = std::min(label.find("(" + text), label.find("[" + text));
+      if (!is_plain(label.substr(open + 1 + text.size()), subject_)) refuse_text(label, place);
+      return take(text, place);
+    }
+    if (is_plain(label, subject_)) return;
+    // A lone letter is rather a symbol: h is a level as often as it is an hour.
+    if ((label.size() > 1 || label == measure_.unit) && unit_size(label, measure_))
+      return take(label, place);
+    // Without brackets, the end of "time_s" may be a mere word. If so, SI would be assumed anyway.
+    const std::string rest = without_plain_words(label, subject_);
+    if (unit_size(rest, measure_) == 1.0) return take(rest, place);
+    if (!unknown_) unknown_ = Row{place, {label}};
+  }
+
+  void take(const std::string& unit, const std::string& place) {
+    const std::optional<double> size = unit_size(unit, measure_);
+    if (!size) refuse_text(unit, place);
+    static const std::regex gallons("gal|gp[md]|mgd", std::regex::icase);
+    if (std::regex_search(unit.substr(0, 1000), gallons)) {
+      throw Doubt{
+          place,
+          fmt::format(
+              R"("{}" could be in US or imperial gallons. Imperial ones are "{:.6g} m3/s".)", unit,
+              *size * 1.20095),
+          key_, unit};
+    }
+    if (size_ && !same_size(*size, *size_))
+      throw Doubt{place, fmt::format(R"("{:.60}" contradicts the label's unit.)", unit), key_,
+                  unit};
+    size_ = size;
+    stated_ = unit;
+  }
+
+  // Where nothing has stated a unit.
+  void require_plain_words(const std::optional<Row>& unknown_elsewhere) const {
+    if (const auto& text = unknown_ ? unknown_ : unknown_elsewhere)
+      refuse_text(text->cell(0), text->place);
+  }
+
+  // A remark on a row is free text, but must name no other unit.
+  void check_remark(const std::string& remark, const std::string& place) const {
+    for (const Mention& unit : units_in(without_amounts(remark), measure_)) {
+      if (unit.text.size() > 1 && !same_size(unit.size, size_.value_or(1)))
+        refuse_text(remark, place);
     }
   }
 
-  void read_words(const std::string& text, const std::string& place) {
-    for (const Mention& mention : units_in(text, measure_)) {
-      if (mention.size != 1) {
-        refuse(place, R"("{:.60}" seems to name the unit {}. {} If it does not, state "{}".)", text,
-               mention.text, how_to_state(mention.text), measure_.unit);
-      }
-      size_ = 1;
+  // The example is the unit that is stated, or else the one that the text seems to name.
+  [[noreturn]] void refuse_text(const std::string& text, const std::string& place,
+                                std::string_view hint = "") const {
+    Doubt doubt{place,
+                fmt::format(R"("{:.60}" leaves the unit of the {} in doubt.{})", text,
+                            subject_ == Subject::kTime ? "times" : "values", hint),
+                key_, measure_.unit};
+    const std::vector<Mention> named = units_in(without_amounts(text), measure_);
+    const std::vector<Mention> depths = units_in(without_amounts(text), kHeights);
+    if (size_) {
+      doubt.example = stated_;
+    } else if (!named.empty()) {
+      doubt.example = named.back().text;
+    } else if (subject_ == Subject::kRain && !depths.empty() && depths.back().size < 0.03) {
+      doubt.reason += " A depth needs the time in which it falls.";
+      doubt.example = depths.back().text + "/15min";
     }
-  }
-
-  // A column that repeats the unit in every row. It must agree with the label.
-  void read_cell(const std::string& cell, const std::string& place) {
-    const auto size = unit_size(cell, measure_);
-    if (!size) refuse_unknown(cell, place);
-    if (!size_) return read_words(cell, place);
-    if (!same_size(*size, *size_)) {
-      refuse(place, R"("{:.60}" contradicts the label's unit. {})", cell, how_to_state(cell));
-    }
-  }
-
-  // For a comment or a remark among the rows, once the column's unit is settled.
-  void refuse_change(const std::string& text, const std::string& place) const {
-    // Unless a word leads up to them, "2.5 m3/s" is an amount and "Foot Bridge" a name.
-    static const std::regex leads_up(R"(\b(in|units?|to|now|x)\b)", std::regex::icase);
-    static const std::regex name(R"(\b[A-Z][a-z]+( [A-Z][a-z]+)+)");
-    static const std::regex on_weather(R"(\b(rain(fall)?|precip\w*|snow\w*|evap\w*)( \w+)? in \S+)",
-                                       std::regex::icase);
-    std::string start = text.substr(0, 1000);
-    if (&measure_ == &kHeights) start = std::regex_replace(start, on_weather, " ");
-    const bool is_led_up_to = std::regex_search(start, leads_up);
-    for (const Mention& mention :
-         units_in(is_led_up_to ? start : std::regex_replace(start, name, " "), measure_)) {
-      if (!is_led_up_to && std::isdigit(mention.text[0] & 0xff) != 0) continue;
-      // A lone letter is rather a flag.
-      if (mention.text.size() < 2 || same_size(mention.size, size_.value_or(1))) continue;
-      refuse(place, R"("{:.60}" seems to change the unit to {}. Convert the rows to one unit. {})",
-             text, mention.text, how_to_state(fmt::format("YOUR UNIT, such as {}", measure_.unit)));
-    }
-  }
-
-  // For titles that name no unit of this measure.
-  void refuse_other_unit(const std::string& title, const std::string& place) const {
-    static const std::regex on_units(R"(^\W*(units?|einheit)\s*[:=,;\t]+\s*([^,;]+))",
-                                     std::regex::icase);
-    if (std::smatch found;
-        std::regex_search(title, found, on_units) && !unit_size(found.str(2), kTimes)) {
-      refuse_unknown(found.str(2), place);
-    }
-    if (&measure_ != &kRainRates) return;
-    for (const Mention& depth : units_in(title, kHeights)) {
-      // Metres and feet are of the gauge's site.
-      if (depth.size < 0.03 && words_of(depth.text).size() == 1) refuse_unknown(depth.text, place);
-    }
-  }
-
-  // "Q (m3/s) x 1000" could be multiplied or divided.
-  void refuse_factor(const std::string& text, const std::string& place) const {
-    std::string rest = normalized(text.substr(0, 1000));
-    for (const std::string& unit : bracketed(rest)) {
-      if (unit_size(unit, measure_)) rest.erase(rest.find(unit), unit.size());
-    }
-    static const std::regex factor(
-        R"(((^|[^\w ]|\D |_)(x|×)|\*|÷|[)\]]\s*/)\s*(1(,?0)+|0\.0*1|1e-?\d)(?![\w.])|10\^|'000|)"
-        R"(\b(thousands|millions|hundreds|tenths|hundredths|10+s|1/10+)\b)",
-        std::regex::icase);
-    if (std::smatch found; std::regex_search(rest, found, factor)) {
-      refuse(place, R"("{:.60}" seems to give the values a factor. {})", text,
-             how_to_state(fmt::format("1000 {}", measure_.unit)));
-    }
+    throw Doubt(doubt);
   }
 
  private:
-  void read_certain(const std::string& label, const std::string& place) {
-    std::vector<std::string> texts = bracketed(label);
-    // A lone letter is rather a symbol: h is a level as often as it is an hour.
-    if (label.size() > 1 && words_of(label).size() == 1) texts.push_back(label);
-    for (const std::string& text : texts) {
-      const auto size = unit_size(text, measure_);
-      if (!size) continue;
-      static const std::regex gallons("gal|gp[md]|mgd", std::regex::icase);
-      if (std::regex_search(text, gallons)) {
-        refuse(place,
-               R"("{}" could be in US or imperial gallons. {} For imperial ones, state "{}".)",
-               text, how_to_state(text), fmt::format("{:.6g} m3/s", *size * 1.20095));
-      }
-      if (size_ && !same_size(*size, *size_)) {
-        refuse(place, R"("{:.60}" names a second unit. {})", label, how_to_state(text));
-      }
-      size_ = size;
-    }
-  }
-
-  void refuse_other_measures(const std::string& label, const std::string& place) const {
-    if (&measure_ == &kTimes) return;
-    // Beside a flow, a length may be a part of the gauge's name.
-    static const std::regex no_flow(
-        R"(^(?!.*(flow|discharge|release)).*(stage|level|height|elev|depth|\bwl(?![a-z])))",
-        std::regex::icase);
-    const bool may_be_length =
-        &measure_ == &kRainRates || std::regex_search(label.substr(0, 200), no_flow);
-    for (const Measure* other : {&kFlows, &kRainRates, &kHeights, &kVolumes}) {
-      if (other == &measure_ || (other == &kHeights && !may_be_length)) continue;
-      if (other == &kVolumes && lower_case(label).find("vol") == std::string::npos) continue;
-      const std::vector<Mention> mentions = units_in(label, *other);
-      if (!mentions.empty() && units_in(label, measure_).empty()) {
-        refuse_unknown(mentions[0].text, place);
-      }
-    }
-  }
-
-  // Such as "Tm3/d": whatever is per time is a unit.
-  void refuse_unknown_ratios(const std::string& label, const std::string& place) const {
-    for (const std::string& word : words_of(label)) {
-      const std::size_t slash = word.rfind('/');
-      if (&measure_ != &kTimes && slash != std::string::npos &&
-          unit_size(word.substr(slash + 1), {"s", 1, 1e8})) {
-        refuse_unknown(word, place);
-      }
-    }
-  }
-
-  [[noreturn]] void refuse_unknown(const std::string& text, const std::string& place) const {
-    const bool depths = &measure_ == &kRainRates && unit_size(text, kHeights);
-    refuse(
-        place, R"("{:.60}" is no known unit of {}.{} {})", text,
-        &measure_ == &kTimes ? "time" : quantity_.name,
-        depths ? " If each row is the depth that falls until the next, say how long that is." : "",
-        how_to_state(depths ? text + "/15min"
-                            : fmt::format("YOUR UNIT, such as {}", measure_.unit)));
-  }
-
-  std::string how_to_state(const std::string& unit) const {
-    return fmt::format(
-        R"(State the unit in the scenario, as in {} = {{ file = "...", {} = "{}" }}.)",
-        quantity_.key, key_, unit);
-  }
-
-  const Quantity& quantity_;
-  const Measure& measure_;
   const char* key_;
+  const Measure& measure_;
+  Subject subject_;
   std::optional<double> size_;
+  std::string stated_;
+  std::optional<Row> unknown_;  // the first label that is neither plain nor a unit
 };
 
 // The one right of the values, or else the only one that is labelled so.
@@ -212,101 +125,76 @@ std::optional<std::size_t> column_of_units(const Table& table, std::size_t colum
   return found.size() == 1 ? std::optional(found[0]) : std::nullopt;
 }
 
-// Between spaces, a label of two words keeps the labels from lining up with the cells. Their line
-// is then a note, and any of it may be about any column.
-const Row* loose_labels(const Table& table) {
-  if (!table.headers.empty() || table.notes.size() == table.comments.size()) return nullptr;
-  return labels_time(table.notes.back().cell(0)) ? &table.notes.back() : nullptr;
-}
-
-// There, a unit with no brackets may also stand over the next column's cells.
-void read_unit_beside(UnitFinder& finder, const Table& table, std::size_t column,
-                      const Measure& measure) {
-  if (table.separator != ' ' || table.headers.size() != 1) return;
-  const std::string next = table.label(column + 1);
-  if (next.size() > 1 && unit_size(next, measure))
-    finder.refuse_change(next, table.headers[0].place);
-}
-
-// In each column of text that is not another value's column of units.
-void refuse_changes_in_remarks(const UnitFinder& finder, const Table& table,
-                               const Measure& measure) {
-  std::set<std::string> seen;
-  for (std::size_t column = 0; column < table.width(); ++column) {
-    if (!units_in(table.rows[0].cell(column), measure).empty()) continue;
-    for (const Row& row : table.rows) {
-      const std::string& cell = row.cell(column);
-      if (cell.empty() || std::isalpha(cell[0] & 0xff) == 0 || !seen.insert(cell).second) continue;
-      finder.refuse_change(without_amounts(cell), row.place);
-    }
+// Beside a stated unit, a name or a title is free text. So these only keep a known trap shut.
+void refuse_other_meanings(const UnitReader& reader, const Table& table, std::size_t column) {
+  static const std::regex meaning(R"(cumul|\bac+um|\b(below|bgl|mbgl|dtw)\b|depth to\b)",
+                                  std::regex::icase);
+  if (table.has_label(column, meaning)) {
+    reader.refuse_text(
+        table.label(column), table.headers[0].place,
+        " If they are a running total, or meant to count downwards, convert them first.");
+  }
+  static const std::regex factor(
+      R"(((^|[^\w ]|\D |_)(x|×)|\*|÷)\s*(1(,?0)+|0\.0*1|1e-?\d)(?![\w.])|10\^|'000|)"
+      R"(\b(thousands|millions|hundreds|tenths|hundredths|10+s|1/10+)\b)",
+      std::regex::icase);
+  const auto check = [&](const std::string& text, const std::string& place) {
+    if (std::regex_search(normalized(text.substr(0, 1000)), factor))
+      reader.refuse_text(text, place);
+  };
+  for (const Row& note : table.notes) check(note.cell(0), note.place);
+  for (const Row& header : table.headers) {
+    check(header.cell(column).substr(0, header.cell(column).find_first_of("([")), header.place);
   }
 }
 
-void refuse_other_meanings(const Table& table, std::size_t column, const std::regex& words,
-                           const Quantity& quantity) {
-  const Row* loose = loose_labels(table);
-  if (loose ? !std::regex_search(loose->cell(0).substr(0, 1000).c_str(), words)
-            : !table.has_label(column, words))
-    return;
-  refuse(loose ? loose->place : table.headers[0].place,
-         "\"{:.60}\" seems to be a depth or a running total, or to count downwards, which a {} "
-         "does not. "
-         "Convert the values, or if they are right, state the unit in the scenario.",
-         loose ? loose->cell(0) : table.label(column), quantity.name);
+void check_remarks(const UnitReader& reader, const Table& table, const Measure& measure) {
+  std::set<std::string> seen;
+  for (std::size_t column = 0; column < table.width(); ++column) {
+    const bool holds_others_units = reader.size() && unit_size(table.rows[0].cell(column), measure);
+    if (holds_others_units) continue;
+    for (const Row& row : table.rows) {
+      const std::string& cell = row.cell(column);
+      if (!cell.empty() && std::isalpha(cell[0] & 0xff) != 0 && seen.insert(cell).second)
+        reader.check_remark(cell, row.place);
+    }
+  }
+  for (const Row& comment : table.comments) reader.check_remark(comment.cell(0), comment.place);
+}
+
+// A comment between rows may say that the unit changes there.
+void read_labels(UnitReader& reader, const Table& table, std::size_t column) {
+  for (const Row& header : table.headers) reader.read_label(header.cell(column), header.place);
+  if (const Row* prose = first_prose_among_rows(table))
+    reader.refuse_text(prose->cell(0), prose->place);
 }
 
 }  // namespace
 
 std::optional<double> value_unit(const Table& table, std::size_t column, const Quantity& quantity) {
-  static const std::regex other_meaning(R"(cumul|\bac+um|\b(below|bgl|mbgl|dtw)\b|depth to\b)",
-                                        std::regex::icase);
-  refuse_other_meanings(table, column, other_meaning, quantity);
-  UnitFinder finder(quantity, quantity.measure, "unit");
-  finder.read_labels(table, column);
-  std::set<std::string> seen{""};
+  UnitReader reader("unit", quantity.measure, quantity.subject);
+  read_labels(reader, table, column);
   if (const auto units = column_of_units(table, column)) {
+    std::set<std::string> seen{""};
     for (const Row& row : table.rows) {
-      if (seen.insert(row.cell(*units)).second) finder.read_cell(row.cell(*units), row.place);
+      if (seen.insert(row.cell(*units)).second) reader.take(row.cell(*units), row.place);
     }
   }
-  for (const Row& note : table.notes) finder.refuse_factor(note.cell(0), note.place);
-  read_unit_beside(finder, table, column, quantity.measure);
-  refuse_changes_in_remarks(finder, table, quantity.measure);
-  for (const Row& note : table.comments)
-    finder.refuse_change(without_amounts(note.cell(0)), note.place);
-  if (finder.size()) return finder.size();
-  for (const Row& note : table.notes) finder.read_words(without_amounts(note.cell(0)), note.place);
-  for (const Row& row : table.rows) {
-    for (const std::string& cell : row.cells) {
-      if (cell.empty() || std::isalpha(cell[0] & 0xff) == 0 || !seen.insert(cell).second) continue;
-      if (unit_size(cell, quantity.measure)) finder.read_words(cell, row.place);
-    }
+  for (const Row& note : table.notes) {
+    if (const auto unit = unit_in_note(note)) reader.take(*unit, note.place);
   }
-  if (finder.size()) return finder.size();
-  for (const Row& note : table.notes)
-    finder.refuse_other_unit(without_amounts(note.cell(0)), note.place);
-  static const std::regex total(R"(\b(acc|tot|total|sum|summe|running|depth|amount|daily|kg)\b|)"
-                                R"((\b|[a-z])(?!1 ?h|60 ?m)\d+ ?(h|hrs?|hours?|mins?|d|days?)\b)",
-                                std::regex::icase);
-  if (&quantity == &kRainRate) refuse_other_meanings(table, column, total, quantity);
-  return std::nullopt;
+  refuse_other_meanings(reader, table, column);
+  if (!reader.size()) reader.require_plain_words(first_unknown_text(table));
+  check_remarks(reader, table, quantity.measure);
+  return reader.size();
 }
 
-std::optional<double> time_unit(const Table& table, const Quantity& quantity) {
-  UnitFinder finder(quantity, kTimes, "time_unit");
-  finder.read_labels(table, table.time_column);
-  read_unit_beside(finder, table, table.time_column, kTimes);
-  const auto on_times = [](const Row& note) {
-    static const std::regex words(R"(\b(times?|t|elapsed|zeit|units?)\b[^,;]{0,30})",
-                                  std::regex::icase);
-    const std::string text = without_amounts(note.cell(0));
-    std::smatch part;
-    return std::regex_search(text, part, words) ? part.str() : "";
-  };
-  for (const Row& note : table.comments) finder.refuse_change(on_times(note), note.place);
-  if (finder.size()) return finder.size();
-  for (const Row& note : table.notes) finder.read_words(on_times(note), note.place);
-  return finder.size();
+std::optional<double> time_unit(const Table& table) {
+  UnitReader reader("time_unit", kTimes, Subject::kTime);
+  read_labels(reader, table, table.time_column);
+  const Row* prose = first_prose(table);
+  if (!reader.size()) reader.require_plain_words(prose ? std::optional(*prose) : std::nullopt);
+  return reader.size();
 }
 
 }  // namespace flood

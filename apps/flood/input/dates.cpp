@@ -17,6 +17,8 @@
 #include <vector>
 
 #include "input/refuse.hpp"
+#include "input/table_lines.hpp"
+#include "input/text.hpp"
 #include "input/zones.hpp"
 
 namespace flood {
@@ -147,7 +149,12 @@ void refuse_dates_without_start(std::string_view place) {
 DateReader::DateReader(std::string zone, std::string format, bool is_stated)
     : zone_(std::move(zone)), format_(std::move(format)), is_stated_(is_stated) {
   static const std::regex fields("%[E:]?.");
-  zone_of_format_ = zone_within(std::regex_replace(format_, fields, " "), false);
+  const std::string words = std::regex_replace(format_, fields, "%");
+  for (const char* separators : {"%()[],", "%()[], "}) {
+    for (const std::string_view part : split(words, separators)) {
+      if (zone_of_format_.empty()) zone_of_format_ = zone_of(std::string(trimmed(part, " ")));
+    }
+  }
 }
 
 Instant DateReader::read(const std::string& text, const std::string& zone_beside,

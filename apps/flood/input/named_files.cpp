@@ -66,7 +66,9 @@ std::optional<Instant> start_of(const Section& scenario) {
 
 SeriesFile series_file(const Section& section, const Quantity& quantity, const Section& scenario,
                        bool may_be_gone) {
-  SeriesFile file{.start = start_of(scenario), .time_zone = text_or(scenario, "time_zone")};
+  SeriesFile file{.start = start_of(scenario),
+                  .time_zone = text_or(scenario, "time_zone"),
+                  .key = quantity.key};
   const auto locate = [&](const Section& in, std::string_view key) {
     file.as_written = in.text(key);
     file.path = may_be_gone || file.is_live ? in.location(key) : in.path(key);
@@ -77,6 +79,7 @@ SeriesFile series_file(const Section& section, const Quantity& quantity, const S
   }
   const Section stated = section.table(
       quantity.key, {"file", "column", "unit", "time_unit", "time_zone", "date_format", "live"});
+  file.statements = stated.as_text();
   file.is_live = stated.flag("live", false);
   locate(stated, "file");
   file.unit = unit(stated, "unit", quantity.measure);

@@ -50,7 +50,7 @@ class SeriesReader {
     const auto unit = file_.unit ? file_.unit : value_unit(table_, column_, quantity_);
     for (double& value : series.values) value *= unit.value_or(1);
     std::optional<double> seconds = table_.dated ? 1 : file_.time_unit;
-    if (!seconds) seconds = time_unit(table_, quantity_);
+    if (!seconds) seconds = time_unit(table_);
     const double origin = table_.dated ? 0 : time_origin(table_, file_);
     // To the microsecond, so that 0.1 h is 360 s and no less.
     for (double& time : series.times) {
@@ -206,12 +206,10 @@ class SeriesReader {
     }
     const double end = series.times.back();
     if (end >= duration) return;
-    const std::string on_units =
-        knows_time_unit
-            ? ""
-            : fmt::format(R"( If times are not in seconds, state their unit, as in {} = )"
-                          R"({{ file = "...", time_unit = "h" }}.)",
-                          quantity_.key);
+    const std::string on_units = knows_time_unit
+                                     ? ""
+                                     : " If times are not in seconds, state their unit, as in " +
+                                           file_.stating("time_unit", "h");
     // Rain that has stopped needs no further row, unless it is over in what could be minutes.
     const bool stopped = series.between == Series::Between::kHeld && series.values.back() == 0;
     const bool hasty = end * 30 < duration && end < 30 * static_cast<double>(rows_.size() - 1);
@@ -229,10 +227,43 @@ class SeriesReader {
   std::size_t column_ = 1;
 };
 
+SeriesFile with_example(SeriesFile file, const Doubt& doubt, const Quantity& quantity) {
+  file.statements[doubt.key] = fmt::format("{:?}", doubt.example);
+  if (doubt.key == "unit") file.unit = unit_size(doubt.example, quantity.measure).value_or(1);
+  if (doubt.key == "time_unit") file.time_unit = unit_size(doubt.example, kTimes).value_or(1);
+  if (doubt.key == "time_zone")
+    std::tie(file.time_zone, file.has_own_zone) = std::pair(doubt.example, true);
+  return file;
+}
+
 }  // namespace
 
+std::string SeriesFile::stating(const std::string& name, const std::string& text) const {
+  std::string line = fmt::format("{} = {{ file = {:?}", key, as_written);
+  for (const auto& [other, value] : statements) {
+    if (other != "file" && other != name) line += fmt::format(", {} = {}", other, value);
+  }
+  return fmt::format("{}, {} = {:?} }}", line, name, text);
+}
+
 Series read_series(const SeriesFile& file, const Quantity& quantity, double duration, double from) {
-  return SeriesReader(file, quantity).read(from, duration);
+  try {
+    return SeriesReader(file, quantity).read(from, duration);
+  } catch (const Doubt& first) {
+    // The line must do for both columns.
+    const SeriesFile stated = with_example(file, first, quantity);
+    Doubt last = first;
+    try {
+      SeriesReader(stated, quantity).read(from, duration);
+    } catch (const Doubt& second) {
+      last = second;
+    } catch (const InputError&) {  // which is for the next run to report
+    }
+    refuse(first.place, "{} {} in the scenario. Correct this line as needed, and paste it: {}",
+           first.reason,
+           first.key == "time_zone" ? "Give the series its own time_zone" : "State the unit",
+           stated.stating(last.key, last.example));
+  }
 }
 
 }  // namespace flood

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
 
 #include "core/series.hpp"
 #include "input/dates.hpp"
+#include "input/plain_words.hpp"
 #include "input/units.hpp"
 
 namespace flood {
@@ -15,12 +17,14 @@ struct Quantity {
   const char* name;
   const char* key;  // in a scenario
   const Measure& measure;
+  Subject subject;
   Series::Between between = Series::Between::kLinear;
 };
 
-inline constexpr Quantity kDischarge{"discharge", "discharge", kFlows};
-inline constexpr Quantity kLevel{"level", "level", kHeights};
-inline constexpr Quantity kRainRate{"rain rate", "rate", kRainRates, Series::Between::kHeld};
+inline constexpr Quantity kDischarge{"discharge", "discharge", kFlows, Subject::kDischarge};
+inline constexpr Quantity kLevel{"level", "level", kHeights, Subject::kLevel};
+inline constexpr Quantity kRainRate{"rain rate", "rate", kRainRates, Subject::kRain,
+                                    Series::Between::kHeld};
 
 // A file, and what a scenario states about it. That counts above what the file says.
 struct SeriesFile {
@@ -34,6 +38,19 @@ struct SeriesFile {
   std::string as_written;  // the path, relative to the scenario
   bool is_live = false;
   bool has_own_zone = false;  // or else `time_zone` is the scenario's, below what the file says
+  std::string key;            // that names the file in the scenario
+  std::map<std::string, std::string> statements;  // of its table there, in TOML
+
+  // That line of the scenario, with one statement more.
+  std::string stating(const std::string& name, const std::string& text) const;
+};
+
+// What the readers of units and zones throw where the scenario must state one.
+struct Doubt {
+  std::string place;
+  std::string reason;
+  std::string key;      // to be stated
+  std::string example;  // of its value
 };
 
 // Reads a series in seconds and in its measure's unit. The rows must cover the time from `from` to

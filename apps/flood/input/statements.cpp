@@ -95,6 +95,10 @@ void Statements::add(const SeriesFile& file, const Quantity& quantity,
   is_idle_.emplace(Key(file.as_written, "unit"), [=] {
     return file.is_live ? file.unit.value_or(1) == 1 : reads_as(with(file, &SeriesFile::unit, {}));
   });
+  is_idle_.emplace(Key(file.as_written, "time_unit"), [=] {
+    return file.is_live ? file.time_unit.value_or(1) == 1
+                        : reads_as(with(file, &SeriesFile::time_unit, {}));
+  });
   is_idle_.emplace(Key(file.as_written, "time_zone"), [=] {
     const SeriesFile plain = with(file, &SeriesFile::has_own_zone, false);
     return file.is_live ? scenario_zone.empty() || file.time_zone == scenario_zone

@@ -14,25 +14,16 @@
 namespace flood {
 namespace {
 
-constexpr std::string_view kStateZone =
-    R"(Give the series its own time_zone, as in { file = "...", time_zone = "UTC" }.)";
-
-// "Retrieved 2024-07-01 10:00 EDT" says nothing of the rows.
-std::string without_stamps(const std::string& title) {
-  static const std::regex stamp(
-      R"([^-+ ]( +|T)\d\d?:\d\d(:[\d.]+)?( ?[AP]M)? ?([-+][\d:]+)? ?\(?[A-Z]*)");
-  return std::regex_replace(title.substr(0, 1000), stamp, " ");
+[[noreturn]] void refuse_zone(const std::string& place, std::string reason,
+                              const SeriesFile& file) {
+  throw Doubt{place, std::move(reason), "time_zone",
+              file.time_zone.empty() ? "UTC" : file.time_zone};
 }
 
-void refuse_other_place(const std::string& name, const std::string& place, const SeriesFile& file) {
-  std::string zone = lower_case(file.time_zone);
-  std::ranges::replace(zone, '_', ' ');
-  if (name.empty() || std::ranges::count(split(zone, "/ "), lower_case(name)) > 0 ||
-      zone.ends_with("/" + lower_case(name)))
-    return;
-  refuse(place,
-         R"(this seems to say that times are those of {:.60}, but the scenario's zone is "{}". {})",
-         name, file.time_zone, kStateZone);
+[[noreturn]] void refuse_text(const Row& text, const SeriesFile& file) {
+  refuse_zone(text.place,
+              fmt::format(R"("{:.60}" leaves the zone of the times in doubt.)", text.cell(0)),
+              file);
 }
 
 class DateColumn {
@@ -49,69 +40,78 @@ class DateColumn {
   // `otherwise` is the zone of rows that have none.
   std::vector<double> read(const std::string& otherwise) const { return read(zone_, otherwise); }
 
-  // Numbers that could be offsets, as -1000 or a column "offset" of 10, may as well be readings.
-  // They must only not change the `seconds` that were read without them.
+  // Numbers that could be offsets, as a column of -1000 or of 10, may as well be readings. Unless
+  // their label says so, they must not change the `seconds` that were read without them.
   void refuse_doubtful_offsets(const std::vector<double>& seconds) const {
-    static const std::regex hint(R"(\b(offset|utc|gmt)\b)", std::regex::icase);
-    static const std::regex as_by_a_clock(R"(\+\d\d|-0\d|-1[012](00)?)");
-    static const std::regex has_sign(R"([-+][\d.]+)");
-    static const std::regex zone(R"(\bzone\b)", std::regex::icase);
-    static const std::regex of_a_gauge(
-        R"(\b(sensor|datum|gauge|gage|level|stage|zero|calibration|pressure|staff) offset\b)",
-        std::regex::icase);
     for (std::size_t column = 0; !zone_ && column < table_.width(); ++column) {
-      const auto all_match = [&](const std::regex& form) {
-        return std::ranges::all_of(table_.rows, [&](const Row& row) {
-          return row.cell(column).size() < 9 && std::regex_match(row.cell(column), form);
-        });
-      };
-      if (!is_spare(column) || !units_in(table_.label(column), kHeights).empty()) continue;
-      if (table_.has_label(column, of_a_gauge)) continue;
-      if (!table_.has_label(column, hint) && !all_match(as_by_a_clock) &&
-          !(table_.has_label(column, zone) && all_match(has_sign)))
-        continue;
-      std::set<std::string> cells;
-      for (const Row& row : table_.rows) cells.insert(row.cell(column));
+      if (!is_spare(column) || is_of_readings(column)) continue;
       const auto is_offset = [&](const std::string& cell) {
         return offset_of(zone_in(cell, offset_unit(column))) || offset_of(zone_in(cell, 60)) ||
                offset_of(zone_in(cell, 1));
       };
-      if (cells.size() > 2 || !std::ranges::all_of(cells, is_offset)) continue;
+      std::set<std::string> cells;  // of summer and winter
+      const auto fits = [&](const Row& row) {
+        const auto [cell, is_new] = cells.insert(row.cell(column));
+        return !is_new || (cells.size() <= 2 && is_offset(*cell));
+      };
+      if (!std::ranges::all_of(table_.rows, fits)) continue;
       if (offset_of(zone_in(*cells.begin(), offset_unit(column))) && read(column, "") == seconds)
         continue;
-      refuse(table_.rows[0].place,
-             R"(column {} could hold offsets from UTC. If it does, label it "UTC offset", with )"
-             "(min) or (s) if they are in those. Or else: {}",
-             column + 1, kStateZone);
+      refuse_zone(
+          table_.rows[0].place,
+          fmt::format(
+              R"(column {} could hold offsets from UTC. If it does, label it "UTC offset", with )"
+              "(min) or (s) if they are in those. Or else:",
+              column + 1),
+          file_);
     }
   }
 
-  // A label's place is no zone that could be looked up, so it must be in the scenario's.
-  void refuse_places_in_labels() const {
-    for (const Row& header : table_.headers) {
-      for (const std::size_t column : {date_, clock_.value_or(date_)}) {
-        refuse_other_place(place_within(without_stamps(header.cell(column)), true), header.place,
-                           file_);
-      }
+  // The scenario's zone is for files that cannot have named another.
+  void require_plain_words() const {
+    for (const Row& label : labels()) {
+      if (!is_plain(label.cell(0), Subject::kTime)) refuse_text(label, file_);
     }
+    if (const auto text = first_unknown_text(table_)) refuse_text(*text, file_);
   }
 
   std::string zone_in_labels() const {
     std::string zone;
-    for (const Row& header : table_.headers) {
-      for (const std::size_t column : {date_, clock_.value_or(date_)}) {
-        const std::string named = zone_within(without_stamps(header.cell(column)), true);
-        if (named.empty()) continue;
-        if (!zone.empty() && named != zone) {
-          refuse(header.place, "the labels name both {} and {}. {}", zone, named, kStateZone);
-        }
-        zone = named;
-      }
+    for (const Row& label : labels()) {
+      const std::string named = zone_of(without_plain_words(label.cell(0), Subject::kTime));
+      if (named.empty()) continue;
+      if (!zone.empty() && named != zone)
+        refuse_zone(label.place, fmt::format("the labels name both {} and {}.", zone, named),
+                    file_);
+      zone = named;
     }
     return zone;
   }
 
+  bool needs_zone(const std::vector<double>& seconds) const { return read("+00:15") != seconds; }
+
  private:
+  std::vector<Row> labels() const {
+    std::vector<Row> all;
+    for (const Row& header : table_.headers) {
+      for (const std::size_t column : {date_, clock_.value_or(date_)})
+        all.push_back({header.place, {header.cell(column)}});
+    }
+    return all;
+  }
+
+  bool is_of_readings(std::size_t column) const {
+    const std::string label = table_.label(column);
+    static const std::regex as_by_a_clock(R"(\+\d\d|-0\d|-1[012](00)?)");
+    if (std::regex_match(table_.rows[0].cell(column).substr(0, 9), as_by_a_clock) &&
+        bracketed(label).empty())
+      return false;
+    const auto is_unit = [](const std::string& text) {
+      return unit_size(text, kHeights) || unit_size(text, kFlows) || unit_size(text, kRainRates);
+    };
+    return is_plain(label, Subject::kAnything) || std::ranges::any_of(bracketed(label), is_unit);
+  }
+
   std::vector<double> read(std::optional<std::size_t> zones, const std::string& otherwise) const {
     DateReader dates(file_.time_zone, file_.date_format, file_.has_own_zone);
     const std::optional<double> unit = zones ? offset_unit(*zones) : std::nullopt;
@@ -139,7 +139,7 @@ class DateColumn {
       if (minutes > 14 * 60 || std::fmod(minutes, 15) != 0) return cell + "?";
       return offset_text(std::chrono::minutes(std::lround(std::copysign(minutes, *number))));
     }
-    std::string zone = zone_within(" " + cell, true);
+    std::string zone = zone_of(cell);
     if (!zone.empty() || cell.empty()) return zone;
     const bool is_unsigned = std::isdigit(cell[0] & 0xff) != 0;
     // 600 could be minutes, or six hours.
@@ -224,9 +224,9 @@ class DateColumn {
   static bool is_zone(const std::string& cell) {
     static const std::regex start(R"([A-Za-z].*|[-+]\d\d?:\d\d|(\+[01]|-0)\d(00|30|45))");
     if (cell.size() > 40 || !std::regex_match(cell, start)) return false;
-    std::string bare = cell;
-    std::erase(bare, ' ');
-    return looks_like_zone(cell) || offset_of(cell) || zone_within(" " + cell, false) == bare;
+    const bool is_word =
+        cell.find('/') == std::string::npos && std::ranges::any_of(cell, ::islower);
+    return looks_like_zone(cell) || offset_of(cell) || (!is_word && !zone_of(cell).empty());
   }
 
   // The column after the time and its AM or PM.
@@ -283,8 +283,10 @@ void refuse_other_clock(const Table& table, std::size_t column, std::size_t valu
     const DateColumn dates(table, other, values, file);
     const std::string zone = dates.zone_in_labels();
     if (zone.empty() || dates.read(zone) == seconds) continue;
-    refuse(table.rows[0].place, R"(column {} gives other times than column {} does in "{}". {})",
-           other + 1, column + 1, file.time_zone, kStateZone);
+    refuse_zone(table.rows[0].place,
+                fmt::format(R"(column {} gives other times than column {} does in "{}".)",
+                            other + 1, column + 1, file.time_zone),
+                file);
   }
 }
 
@@ -297,20 +299,13 @@ std::vector<double> seconds_of_dates(const Table& table, std::size_t column, std
   const std::string labelled = dates.zone_in_labels();
   std::vector<double> seconds = dates.read(labelled);
   dates.refuse_doubtful_offsets(seconds);
-  const bool needs_zone = labelled.empty() && dates.read("+00:15") != seconds;
-  if (needs_zone) {
-    dates.refuse_places_in_labels();
+  if (!dates.needs_zone(seconds)) return seconds;
+  if (labelled.empty()) {
     refuse_other_clock(table, column, values, file, seconds);
+    dates.require_plain_words();
   }
-  // A title's zone may be a mere word, or be about something else, so it must only not contradict.
-  for (const Row& note : labelled.empty() ? table.notes : table.comments) {
-    const std::string text = without_stamps(note.cell(0));
-    const std::string zone = zone_within(text, false);
-    if (zone.empty() && needs_zone) refuse_other_place(place_within(text, false), note.place, file);
-    if (zone.empty() || dates.read(zone) == seconds) continue;
-    refuse(note.place, R"(this seems to say that times are in {}, and not in "{}". {})", zone,
-           labelled.empty() ? file.time_zone : labelled, kStateZone);
-  }
+  // It may say that the zone changes there.
+  if (const Row* prose = first_prose_among_rows(table)) refuse_text(*prose, file);
   return seconds;
 }
 

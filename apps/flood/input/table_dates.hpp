@@ -8,7 +8,7 @@
 namespace flood {
 
 // The dates in a column, as seconds from the start. The clock time may have a column of its own,
-// and the zone may stand in any column, label or title. Throws InputError rather than guess.
+// and the zone may stand in a column or a label. Throws InputError or a Doubt rather than guess.
 std::vector<double> seconds_of_dates(const Table& table, std::size_t column, std::size_t values,
                                      const SeriesFile& file);
 

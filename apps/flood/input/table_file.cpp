@@ -78,6 +78,7 @@ class TableFinder {
     for (std::size_t at = preamble; at < lines_.size(); ++at) {
       const std::string& place = records_[at].place;
       CutLine& line = lines_[at];
+      if (!line.cells.empty() && !line.comment.empty()) table_.remarked.insert(place);
       if (!line.cells.empty()) table_.rows.push_back({place, std::move(line.cells), line.written});
       if (!line.comment.empty()) table_.comments.push_back({place, {line.comment}});
     }

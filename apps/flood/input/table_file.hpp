@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <regex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,7 @@ struct Table {
   std::vector<Row> headers;   // lines that label the columns, such as one of names and one of units
   std::vector<Row>
       rows;  // none if no line holds a time and a number; the note is then the last line
+  std::set<std::string> remarked;  // the places of rows that end in a comment
   std::size_t time_column = 0;
   bool dated = false;  // or else times are numbers
 

@@ -45,21 +45,24 @@ std::string for_udunits(Words words) {
   static const std::array rules{
       respelling(R"(\busfoot)", "US_survey_foot"),
       respelling(R"(\b(l|m3|ft3|mm|cm|in)(s|sec|min|h|hr|d|day)\^?-1\b)", "($1/$2)"),
-      respelling(R"(\b(cfs|cusecs?)\b)", "(ft3/s)"), respelling(R"(\bkcfs\b)", "(1000 ft3/s)"),
-      respelling(R"(\b(cms|cumecs?)\b)", "(m3/s)"), respelling(R"(\bcfm\b)", "(ft3/min)"),
-      respelling(R"(\bcmh\b)", "(m3/h)"), respelling(R"(\bcmd\b)", "(m3/d)"),
+      respelling(R"(\b(cfs|cusecs?)\b)", "(ft3/s)"),
+      respelling(R"(\bkcfs\b)", "(1000 ft3/s)"),
+      respelling(R"(\b(cms|cumecs?)\b)", "(m3/s)"),
+      respelling(R"(\bcfm\b)", "(ft3/min)"),
+      respelling(R"(\bcmh\b)", "(m3/h)"),
+      respelling(R"(\bcmd\b)", "(m3/d)"),
       respelling(R"(\b(l|m3|ft3)p?(s|sec|min|h|hr|d|day)\b)", "($1/$2)"),
-      respelling(R"(\blpm\b)", "(l/min)"), respelling(R"(\bmld\b)", "(1000 m3/d)"),
-      respelling(R"(\bgpm\b)", "(gallon/min)"), respelling(R"(\bgpd\b)", "(gallon/d)"),
-      respelling(R"(\bmgd\b)", "(1e6 gallon/d)"), respelling(R"(\bmgal\b)", "(1e6 gallon)"),
+      respelling(R"(\blpm\b)", "(l/min)"),
+      respelling(R"(\bmld\b)", "(1000 m3/d)"),
+      respelling(R"(\bgpm\b)", "(gallon/min)"),
+      respelling(R"(\bgpd\b)", "(gallon/d)"),
+      respelling(R"(\bmgd\b)", "(1e6 gallon/d)"),
+      respelling(R"(\bmgal\b)", "(1e6 gallon)"),
       respelling(R"(\bgal\b)", "gallon"),
       respelling(R"(\b(afd\b|(af|ac ft)/(d|day)\b))", "(acre_foot/d)"),
-      respelling(R"(\bmm(h|d)\b)", "(mm/$1)"), respelling(R"(\biph\b)", "(in/h)"),
-      respelling(R"(\b(mm|cm|in|inch|inches)ph\b)", "($1/h)"),
-      respelling(R"(\b(mm|cm|in|inch|inches)(?:p|per)?(sec|min|hr|hour|day)\b)", "($1/$2)"),
-      // In capitals, these are more likely the initials of a service.
-      Respelling{std::regex(R"(\b(mm(?=s)|in(?=h)|(?:mm|cm|in)(?=p))(?:p|per)?([shd])\b)"),
-                 "($1/$2)"},
+      respelling(R"(\bmm(h|d)\b)", "(mm/$1)"),
+      respelling(R"(\biph\b)", "(in/h)"),
+      respelling(R"(\b(mm|cm|in)p?(hr|hour|day|min)\b)", "($1/$2)"),
       respelling(R"(\b(hrs|std|stunden?|heures?|horas?|uur)\b)", "h"),
       respelling(R"(\b(mins|minuten|minutos)\b)", "min"),
       respelling(R"(\b(secs|sek|sekunden?|seconde[sn]?|segundos)\b)", "s"),
@@ -126,16 +129,6 @@ std::optional<Leading> leading_unit(Words words, const Measure& measure) {
   return std::nullopt;
 }
 
-// Physicists label a column "t/min" or "Q/l/s". But the "h" of "mm/h" is no such unit.
-std::optional<Mention> unit_after_symbol(const std::string& word, const Measure& measure) {
-  const std::size_t slash = word.find('/');
-  if (slash == std::string::npos || slash + 1 == word.size()) return std::nullopt;
-  if (size_of({&word, 1}, kFlows) || size_of({&word, 1}, kRainRates)) return std::nullopt;
-  const std::string divisor = word.substr(slash + 1);
-  const auto size = size_of({&divisor, 1}, measure);
-  return size ? std::optional(Mention{divisor, *size}) : std::nullopt;
-}
-
 }  // namespace
 
 std::vector<std::string> words_of(std::string_view text) {
@@ -153,17 +146,6 @@ std::vector<std::string> words_of(std::string_view text) {
       respelling(R"(\xc2\xb7|\xc2\xa0|[_,;:=+"'\s()\[\]{}]|[-.](?!\d))", " "),
       respelling(R"(\b(u ?s *(survey *)?(ft|foot|feet)|(ft|foot|feet) *us)\b)", "usfoot"),
       respelling(R"(\b(cubic|cu) +([a-z]+))", "$2^3"),
-      respelling(
-          R"((flow|discharge|runoff|rain|rainfall|precip|precipitation|prcp|intensity|rate|)"
-          R"(level|stage|height|elev|elevation|tide|release|pcp|ppt)(k?cfs|cms|cusecs?|mgd|gpm|)"
-          R"(ft3?|feet|(m3|ft3|l)p?(s|h|hr|d|day|min)|)"
-          R"((mm|cm|in|inch|inches)(p?(h|hr|hour|min|day))?)\b)",
-          "$1 $2"),
-      respelling(R"(([a-z]{2})cfs(?![a-z]))", "$1 cfs"),
-      respelling(R"((cfs| (?:lps|mgd|gpm|mmd))(?=\d))", "$1 "),
-      respelling(R"(\b(level|stage|tide) ft(?=[124-9]))", "$1 ft "),
-      respelling(R"(\b(rain|rainfall|precip) (?:(in)(h)|(mm|cm|in)p(d))\b)", "$1 $2$4/$3$5"),
-      respelling(R"(\b(q|flow|discharge|level|stage|wl|rain|time)(?=[a-z]{2}))", "$1 "),
       respelling(R"( +(per|pro|par|por|je) +| */ *)", "/"),
       Respelling{std::regex(R"(([a-z]|ü)([A-Z]))"), "$1 $2"}};
   const std::string spaced = respelt(normalized(text.substr(0, kMostLetters)), rules);
@@ -181,13 +163,14 @@ std::optional<double> unit_size(std::string_view text, const Measure& measure) {
     words = words.subspan(1);
     unit = leading_unit(words, measure);
   }
-  // What follows may name a datum, but must not change the size or the direction.
-  static const std::regex arithmetic(
-      R"(.*[/*^].*|.*-\d|10+|1e\d|x|×|(x|×)[\d.]+(e\d)?|below|thousands?|millions?)");
-  const auto is_arithmetic = [](const std::string& word) {
-    return std::regex_match(word, arithmetic);
-  };
-  if (!unit || std::ranges::any_of(words.subspan(unit->words), is_arithmetic)) return std::nullopt;
+  // Only the name of a datum may follow, as in "m a.s.l." and "ft above NAVD88".
+  static const std::regex datum(
+      "above|over|relative|to|the|of|mean|sea|level|water|equivalent|local|chart|ordnance|gauge|"
+      "datum|geoid|ellipsoid|[aslmnu]|ü|über|a?m?sl|a?odn?|ahd|nap|nh?n|ml+w|mh+w|lat|cd|taw|"
+      R"((navd|ngvd|ngf|ign|egm|wgs|cgvd|nzvd|evrf)\d*|88|29|84|96|2008)",
+      std::regex::icase);
+  const auto is_datum = [](const std::string& word) { return std::regex_match(word, datum); };
+  if (!unit || !std::ranges::all_of(words.subspan(unit->words), is_datum)) return std::nullopt;
   // "mm/h*10" may say what the values were multiplied by, or what they should be.
   static const std::regex factor(R"((.*[^*\d]\*)?[\d.]+|.*[a-z]\d\*[\d.]+)");
   if (std::regex_match(words[unit->words - 1].substr(0, 100), factor)) return std::nullopt;
@@ -225,8 +208,6 @@ std::vector<Mention> units_in(std::string_view text, const Measure& measure) {
     if (const auto unit = leading_unit(words, measure)) {
       taken = unit->words;
       mentions.push_back({fmt::to_string(fmt::join(words.first(taken), " ")), unit->size});
-    } else if (const auto divisor = unit_after_symbol(words[0], measure)) {
-      mentions.push_back(*divisor);
     }
     words = words.subspan(taken);
   }

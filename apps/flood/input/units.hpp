@@ -26,7 +26,7 @@ inline constexpr double kHeaviestRain = 2500;     // mm/h: more than in any minu
 inline constexpr double kLeastMarkInRates = 250;  // mm/h: packed rain is often 99 or 999 below that
 inline constexpr double kRateInMetresPerSecond = 1000 * 3600;  // mm/h
 
-// The size of the unit that `text` states, such as "cfs", "mm per day" or "ft above NAVD88".
+// The size of the unit that is all of `text`, such as "cfs", "mm per day" or "ft above NAVD88".
 std::optional<double> unit_size(std::string_view text, const Measure& measure);
 
 // The moment that UDUNITS reads from what follows "since" in a unit of time, in seconds since 1970

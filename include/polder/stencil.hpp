@@ -160,26 +160,50 @@ class Stencil {
         core_(core::Stencil::declare(*worker_, name, N, core::widen(Box<N>{{}, extents}), reach,
                                      options)) {}
 
+  // By its name, a later program can inherit it.
   template <Plain T>
-  Field<T> field() {
-    return {core_->add_field({core::FieldKind::kStepped, std::vector<std::byte>(sizeof(T))})};
+  Field<T> field(std::string name = {}) {
+    return {core_->add_field(
+        {core::FieldKind::kStepped, std::vector<std::byte>(sizeof(T)), {}, std::move(name)})};
   }
   template <Plain T>
-  Record<T> record() {
-    return {core_->add_field({core::FieldKind::kRecord, std::vector<std::byte>(sizeof(T))})};
+  Record<T> record(std::string name = {}) {
+    return {core_->add_field(
+        {core::FieldKind::kRecord, std::vector<std::byte>(sizeof(T)), {}, std::move(name)})};
   }
+
   // `load` sets the cells of a box in the grid, always to the same values. It is called from the
   // program's own thread and in a superstep, whenever this worker comes to need more cells. It may
-  // read the job's arrays and states.
+  // read the job's arrays and states. A save knows nothing of a constant with a name, so a program
+  // may gain or lose one and still resume.
+  template <class T>
+  using Load = std::function<void(const Box<N>&, const FieldView<T, N>&)>;
   template <Plain T>
-  Constant<T> constant(std::function<void(const Box<N>&, const FieldView<T, N>&)> load,
-                       const Value<T>& outside = {}, InSaves in_saves = InSaves::kNamed) {
+  Constant<T> constant(std::string name, Load<T> load, const Value<T>& outside = {}) {
     const core::Bytes bytes = core::bytes_of(outside);
     const auto raw_load = [load = std::move(load)](const core::RawSlice& raw) {
       load(core::narrow<N>(raw.box), {raw.next[0], raw.addressing});
     };
     return {core_->add_field(
-        {core::FieldKind::kConstant, {bytes.begin(), bytes.end()}, raw_load, in_saves})};
+        {core::FieldKind::kConstant, {bytes.begin(), bytes.end()}, raw_load, std::move(name)})};
+  }
+  template <Plain T>
+  Constant<T> constant(Load<T> load, const Value<T>& outside = {}) {
+    return constant<T>({}, std::move(load), outside);
+  }
+
+  // As Job::inherit, for a field or a record, and its part of the kept copy. The cells come from
+  // the predecessor's stencil of this name and these extents: from the field or record of the same
+  // name, or else `saved_as`. One that had no name goes by its place among them, from "0".
+  template <class Handle>
+  Handle inherit(Handle handle, std::string_view saved_as = {}) {
+    core_->inherit(handle.id, saved_as);
+    return handle;
+  }
+
+  // Nothing, unless the predecessor was saved within an advance of that stencil.
+  std::optional<Advanced> advance_of(const Job::Predecessor& old) const {
+    return core_->advance_of(old);
   }
 
   // The cells that this worker holds now, to set or to read in place. The workers' boxes tile the

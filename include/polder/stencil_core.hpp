@@ -24,8 +24,11 @@ struct StencilOptions {
   bool threads = true;
 };
 
-// A save opens only for a program with the constants that it names.
-enum class InSaves : std::uint8_t { kNamed, kUnnamed };
+// How far an advance had come.
+struct Advanced {
+  Index steps = 0;
+  Index taken = 0;
+};
 
 }  // namespace polder
 
@@ -88,7 +91,7 @@ struct FieldSpec {
   FieldKind kind = FieldKind::kStepped;
   std::vector<std::byte> outside;  // one element: the value of cells beyond the grid
   std::function<void(const RawSlice&)> load;
-  InSaves in_saves = InSaves::kNamed;
+  std::string name;  // may be empty
 };
 
 struct RawRules {
@@ -109,6 +112,8 @@ class Stencil {
   virtual ~Stencil() = default;
 
   virtual std::size_t add_field(FieldSpec spec) = 0;
+  virtual void inherit(std::size_t field, std::string_view saved_as) = 0;
+  virtual std::optional<Advanced> advance_of(const Predecessor& old) = 0;
   virtual RawSlice own(StepId step) = 0;
   virtual void advance(Index steps, const RawRules& rules, Site site) = 0;
   virtual void keep(StepId step) = 0;

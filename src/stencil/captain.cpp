@@ -5,23 +5,15 @@
 #include <random>
 #include <utility>
 
-#include "model/codec.hpp"
 #include "model/operations.hpp"
 #include "os/process/cores.hpp"
 #include "stencil/reach_check.hpp"
+#include "stencil/saved_form.hpp"
 #include "stencil/sweep.hpp"
 #include "stencil/timekeeper.hpp"
 
 namespace polder::stencil {
 namespace {
-
-// Comes first in a save, after its size in 4 bytes. The cells follow as cargo.
-struct SavedHeader {
-  std::uint32_t version = 1;
-  Cuts::State cuts;
-  Census::Progress census;
-  POLDER_FIELDS(version, cuts, census)
-};
 
 std::chrono::nanoseconds busy_time(const core::Effort& effort) {
   return effort.stepping + effort.packing + effort.planning;
@@ -195,9 +187,7 @@ void Captain::receive(const Dealings& in, Index steps, std::span<const core::Pac
 
 std::vector<Bytes> Captain::save(Packer& packer, std::string& header) {
   if (!canvas_.is_laid_out()) return {};
-  const std::string fields = encode(SavedHeader{1, cuts_.state(), census_.progress()}).header;
-  header = chars_in(core::bytes_of(static_cast<std::uint32_t>(fields.size())));
-  header += fields;
+  header = with_size(SavedHeader{1, cuts_.state(), census_.progress()});
   const Manifest cells{{}, box(), box()};
   std::vector<Bytes> parts = std::move(packer.pack(canvas_, 0, {&cells, 1}, threads_).front());
   parts.insert(parts.begin(), bytes_in(header));
@@ -205,14 +195,12 @@ std::vector<Bytes> Captain::save(Packer& packer, std::string& header) {
 }
 
 void Captain::load(Bytes saved) {
-  const auto size = load_unaligned<std::uint32_t>(saved.data());
-  auto header = decode<SavedHeader>(chars_in(saved.subspan(sizeof size, size)));
+  auto header = take_part<SavedHeader>(saved);
   cuts_.restore(std::move(header.cuts));
   census_.progress() = std::move(header.census);
   own();
   const Manifest cells{{}, box(), box()};
-  const Bytes cargo = saved.subspan(sizeof size + size);
-  unpack(canvas_, 0, {&cells, 1}, cut_into_forms(canvas_, cells, cargo), threads_);
+  unpack(canvas_, 0, {&cells, 1}, cut_into_forms(canvas_, cells, saved), threads_);
 }
 
 std::uint64_t Captain::digest_of_sample(std::uint64_t seed) const {

@@ -31,17 +31,17 @@ std::vector<Box3> chunk_boxes(const Box3& cells) {
   return boxes;
 }
 
+ChunkShape shape_of(const Box3& box, std::size_t element_bytes, std::size_t buffers = 1) {
+  return {element_bytes, box.size() / box.extent(2), box.extent(2), buffers};
+}
+
 std::vector<Chunk> chunks_of(const Canvas& canvas, std::span<const Manifest> manifests) {
   std::vector<Chunk> chunks;
   for (std::size_t at = 0; at < manifests.size(); ++at) {
     for (std::size_t field = 0; field < canvas.fields().size(); ++field) {
       const auto add = [&](const Box3& cells, std::size_t buffers) {
         for (const Box3& box : chunk_boxes(cells)) {
-          const Index columns = box.extent(2);
-          chunks.push_back({at,
-                            field,
-                            box,
-                            {canvas.element_bytes(field), box.size() / columns, columns, buffers}});
+          chunks.push_back({at, field, box, shape_of(box, canvas.element_bytes(field), buffers)});
         }
       };
       const core::FieldKind kind = canvas.fields()[field].kind;
@@ -120,6 +120,26 @@ std::vector<Bytes> cut_into_forms(const Canvas& canvas, const Manifest& manifest
   }
   POLDER_ASSERT(joined.empty());
   return forms;
+}
+
+std::size_t length_of_field(const Box3& box, std::size_t element_bytes, Bytes joined) {
+  std::size_t length = 0;
+  for (const Box3& chunk : chunk_boxes(box)) {
+    length += length_of_form(shape_of(chunk, element_bytes), joined.subspan(length));
+  }
+  return length;
+}
+
+std::string field_of_zeros(const Box3& box, std::size_t element_bytes) {
+  std::string joined;
+  std::vector<std::byte> form;
+  for (const Box3& chunk : chunk_boxes(box)) {
+    const ChunkShape shape = shape_of(chunk, element_bytes);
+    std::vector<std::byte> zeros(shape.bytes());
+    encode_chunk(shape, zeros, form);
+    joined += chars_in(form);
+  }
+  return joined;
 }
 
 void unpack(const Canvas& canvas, Index steps_ahead, std::span<const Manifest> manifests,

@@ -21,6 +21,10 @@ class Packer {
 std::vector<core::Bytes> cut_into_forms(const Canvas& canvas, const Manifest& manifest,
                                         core::Bytes joined);
 
+// One field's box in a save: its length, if `joined` begins with it, and the bytes for all zeros.
+std::size_t length_of_field(const Box3& box, std::size_t element_bytes, core::Bytes joined);
+std::string field_of_zeros(const Box3& box, std::size_t element_bytes);
+
 // `forms` are the parts that pack() gave, manifest after manifest.
 void unpack(const Canvas& canvas, Index steps_ahead, std::span<const Manifest> manifests,
             std::span<const core::Bytes> forms, Threads& threads);

@@ -1,6 +1,6 @@
 #include "stencil/rhythm.hpp"
 
-#include "stencil/cuts.hpp"
+#include "stencil/census.hpp"
 
 namespace polder::stencil {
 namespace {
@@ -74,7 +74,8 @@ Box3 innermost_box(const Grid& grid, const Teams& teams) {
 
 }  // namespace
 
-Rhythm::Rhythm(const Grid& grid, const Teams& teams, const StencilOptions& options) {
+Rhythm::Rhythm(const Grid& grid, const Teams& teams, const StencilOptions& options)
+    : legs_to_act_(Census::legs_to_act(teams.count())) {
   const Box3 box = innermost_box(grid, teams);
   step_time_ = options.cell_time * box.size() / std::min(teams.size(0), kExpectedCores);
   const auto cost = [&](Index steps) { return overhead(grid, box, step_time_, steps); };
@@ -84,12 +85,13 @@ Rhythm::Rhythm(const Grid& grid, const Teams& teams, const StencilOptions& optio
   if (options.exchange_every && teams.pod_count() > 1) leg_steps_ = *options.exchange_every;
 }
 
-Rhythm::Course::Course(const Rhythm& rhythm, Index steps, Index empty_legs, Index short_legs)
+Rhythm::Course::Course(const Rhythm& rhythm, Index steps, Opening opening)
     : steps_(steps),
-      empty_legs_(empty_legs),
+      empty_legs_(opening == Opening::kEmptyAndShortLegs ? rhythm.legs_to_act_ : 0),
       short_steps_(static_cast<Index>(kShortLeg / rhythm.step_time_) + 1),
-      short_legs_(2 * short_steps_ < rhythm.leg_steps_ && steps > short_legs * rhythm.leg_steps_
-                      ? short_legs
+      short_legs_(opening != Opening::kNone && 2 * short_steps_ < rhythm.leg_steps_ &&
+                          steps > 2 * rhythm.legs_to_act_ * rhythm.leg_steps_
+                      ? 2 * rhythm.legs_to_act_
                       : 0),
       long_legs_(ceiling_of(steps - short_legs_ * short_steps_, rhythm.leg_steps_)) {}
 

@@ -14,14 +14,18 @@ struct Leg {
   Index steps = 0;
 };
 
+// Of a stencil's first advance. Legs of no steps take the cuts to the cells that move, before any
+// are stepped unevenly. Short ones then fit them to the machines' speeds.
+enum class Opening : std::uint8_t { kNone, kShortLegs, kEmptyAndShortLegs };
+
 class Rhythm {
  public:
   Rhythm(const Grid& grid, const Teams& teams, const StencilOptions& options);
 
-  // The legs of one advance. It may open with legs of no steps, and then short ones.
+  // The legs of one advance.
   class Course {
    public:
-    Course(const Rhythm& rhythm, Index steps, Index empty_legs, Index short_legs);
+    Course(const Rhythm& rhythm, Index steps, Opening opening);
 
     Index legs() const { return empty_legs_ + short_legs_ + long_legs_; }
     Leg operator[](Index number) const;
@@ -42,6 +46,7 @@ class Rhythm {
  private:
   std::chrono::duration<double> step_time_{};
   Index leg_steps_ = 1;
+  Index legs_to_act_;
 };
 
 }  // namespace polder::stencil

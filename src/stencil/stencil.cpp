@@ -3,10 +3,10 @@
 
 #include <utility>
 
-#include "model/codec.hpp"
 #include "model/errors.hpp"
 #include "model/operations.hpp"
 #include "stencil/captain.hpp"
+#include "stencil/inheritance.hpp"
 #include "stencil/likeness.hpp"
 
 namespace polder::stencil {
@@ -24,12 +24,10 @@ class Spare : public core::Keepsake {
   std::string bytes;
 };
 
-// Comes first in every worker's save, after its size in 4 bytes.
-struct SavedTeams {
-  std::vector<int> captains;  // that hold the cells
-  bool are_even = false;      // as in Stencil
-  POLDER_FIELDS(captains, are_even)
-};
+Teams teams_of(core::Worker& worker, std::vector<int> seat_starts, bool threads) {
+  return {worker.group_size(0), static_cast<int>(worker.shape().back()), std::move(seat_starts),
+          threads};
+}
 
 // As polder::Loop, which needs a source_location.
 template <class Body>
@@ -47,33 +45,53 @@ void run_loop(core::Worker& worker, int level, Index count, core::Site site, Bod
 
 class Stencil : public core::Stencil, public core::Keepsake {
  public:
-  Stencil(core::Worker& worker, const Grid& grid, const StencilOptions& options,
+  Stencil(core::Worker& worker, std::string_view name, const Plan& plan,
           std::shared_ptr<Spare> spare)
       : worker_(worker),
-        grid_(grid),
-        teams_(worker.group_size(0), static_cast<int>(worker.shape().back()), worker.seat_starts(),
-               options.threads),
-        first_teams_(options.threads ? teams_.led_by(worker.first_seat_starts()) : teams_),
-        rhythm_(grid, first_teams_, options),
+        name_(name),
+        grid_(plan.grid),
+        teams_(teams_of(worker, worker.seat_starts(), plan.options.threads)),
+        rhythm_(grid_, first_teams(plan.options.threads), plan.options),
         spare_(std::move(spare)),
         has_advanced_(worker.declare_state("stencil has advanced", core::element_of<bool>(),
                                            core::bytes_of(false))) {}
 
   std::size_t add_field(core::FieldSpec spec) override {
     if (is_in_use_) worker_.fail("a stencil's fields must be declared before it is first used");
-    if (spec.in_saves == InSaves::kNamed) {
-      // A state of that name makes all workers, and a save, agree on the fields.
-      const auto number = std::ranges::count(fields_, InSaves::kNamed, &core::FieldSpec::in_saves);
-      worker_.declare_state(
-          fmt::format("stencil field {} of kind {}", number, static_cast<int>(spec.kind)),
-          {core::Type::kPlain, spec.outside.size()}, spec.outside);
+    const auto namesakes = std::ranges::count(fields_, spec.name, &core::FieldSpec::name);
+    if (!spec.name.empty() && namesakes > 0) {
+      worker_.fail(fmt::format("stencil '{}' already has a field '{}'", name_, spec.name));
+    }
+    // A state of that name makes all workers, and a save, agree on the fields.
+    if (spec.name.empty() || spec.kind != core::FieldKind::kConstant) {
+      worker_.declare_state(spec.name.empty() ? name_of_field(namesakes, spec.kind)
+                                              : name_of_field(name_, spec.name, spec.kind),
+                            {core::Type::kPlain, spec.outside.size()}, spec.outside);
     }
     fields_.push_back(std::move(spec));
     nowhere_.push_back(nullptr);
     return fields_.size() - 1;
   }
 
+  void inherit(std::size_t field, std::string_view saved_as) override {
+    const std::optional<std::vector<core::SavedState>> states = worker_.saved_states();
+    if (!states) return;
+    const core::FieldSpec& heir = fields_.at(field);
+    refusing([&] {
+      if (!inheritance_) inheritance_.emplace(*states, name_, grid_, worker_.rank());
+      inheritance_->assign(field, heir, saved_as.empty() ? heir.name : saved_as);
+    });
+  }
+
+  std::optional<Advanced> advance_of(const core::Predecessor& old) override {
+    std::optional<Advanced> advanced;
+    const auto plan_teams = [&](bool threads) { return first_teams(threads); };
+    refusing([&] { advanced = stencil::advance_of(old, name_, grid_, plan_teams); });
+    return advanced;
+  }
+
   core::RawSlice own(core::StepId step) override {
+    take_inheritance();
     const bool counts = worker_.view_keepsake(step);
     const bool is_first = std::exchange(owned_in_, step) != step;
     if (!counts) {
@@ -100,15 +118,12 @@ class Stencil : public core::Stencil, public core::Keepsake {
     if (std::ranges::count(fields_, core::FieldKind::kStepped, &core::FieldSpec::kind) == 0) {
       worker_.fail("advance() needs a field to step");
     }
-    // Workers compare their loops' sites, and unequal steps could make equally many legs.
-    const std::string call =
-        fmt::format("advance({}) at {}", steps, site.file.substr(site.file.rfind('/') + 1));
+    take_inheritance();
+    const std::string call = site_of_advance(steps, site.file);
     site.file = call;
-    // Legs of no steps take the cuts to the cells that move, before any are stepped unevenly. Short
-    // ones then fit them to the machines' speeds.
     const bool is_first = worker_.get_state({}, has_advanced_).front() == std::byte{};
-    const Index opening = is_first ? Census::legs_to_act(first_teams_.count()) : 0;
-    const Rhythm::Course course(rhythm_, steps, rules.rests ? opening : 0, 2 * opening);
+    const Opening opening = rules.rests ? Opening::kEmptyAndShortLegs : Opening::kShortLegs;
+    const Rhythm::Course course(rhythm_, steps, is_first ? opening : Opening::kNone);
     bool has_new_rules = true;
     run_loop(worker_, 0, course.legs(), site, [&](core::Iteration at) {
       count_in_pod(site);
@@ -121,6 +136,7 @@ class Stencil : public core::Stencil, public core::Keepsake {
   }
 
   void keep(core::StepId step) override {
+    take_inheritance();
     if (!worker_.view_keepsake(step)) return;
     cells();
     spare_->bytes.clear();
@@ -128,6 +144,7 @@ class Stencil : public core::Stencil, public core::Keepsake {
   }
 
   void revert(core::StepId step) override {
+    take_inheritance();
     owned_in_ = {};
     if (!worker_.view_keepsake(step)) return;
     if (captain() && spare_->bytes.empty()) worker_.fail("revert() must follow a keep()");
@@ -136,8 +153,9 @@ class Stencil : public core::Stencil, public core::Keepsake {
   }
 
   std::vector<Bytes> save() override {
+    take_inheritance();
     auto parts = captain_ ? captain_->save(packer_, saved_header_) : std::vector<Bytes>{};
-    saved_teams_ = encode(encode(SavedTeams{holders().captains(), are_even_}).header).header;
+    saved_teams_ = with_size(SavedTeams{holders().captains(), are_even_});
     parts.insert(parts.begin(), bytes_in(saved_teams_));
     return parts;
   }
@@ -145,16 +163,14 @@ class Stencil : public core::Stencil, public core::Keepsake {
   void load(Bytes saved) override {
     stand_in_.reset();
     if (saved.empty()) return;
-    const auto size = load_unaligned<std::uint32_t>(saved.data());
-    auto [captains, are_even] = decode<SavedTeams>(chars_in(saved.subspan(sizeof size, size)));
+    auto [captains, are_even] = take_part<SavedTeams>(saved);
     are_even_ = are_even;
     if (captains != holders().captains()) {
       captain_.reset();
       former_teams_.reset();
       if (captains != teams_.captains()) former_teams_ = teams_.led_by(std::move(captains));
     }
-    if (const Bytes cells = saved.subspan(sizeof size + size); !cells.empty())
-      captain()->load(cells);
+    if (!saved.empty()) captain()->load(saved);
   }
 
   std::uint64_t digest_of_sample(std::uint64_t seed) const override {
@@ -162,6 +178,25 @@ class Stencil : public core::Stencil, public core::Keepsake {
   }
 
  private:
+  void refusing(const std::function<void()>& work) try { work(); } catch (const UsageError& error) {
+    worker_.fail(error.what());
+  }
+
+  // It waits for the first use or save, by when all fields are declared.
+  void take_inheritance() {
+    if (!inheritance_) return;
+    const Inheritance inheritance = *std::exchange(inheritance_, std::nullopt);
+    refusing([&] {
+      load(bytes_in(inheritance.cells(fields_, teams_)));
+      spare_->bytes = inheritance.kept_copy(fields_, teams_);
+    });
+  }
+
+  // They set the legs for good. A resume tells by the count of rounds which lines it has printed.
+  Teams first_teams(bool threads) const {
+    return teams_of(worker_, worker_.first_seat_starts(), threads);
+  }
+
   const Teams& holders() const { return former_teams_ ? *former_teams_ : teams_; }
 
   core::RawSlice cells() {
@@ -229,10 +264,9 @@ class Stencil : public core::Stencil, public core::Keepsake {
   }
 
   core::Worker& worker_;
+  std::string name_;
   Grid grid_;
   Teams teams_;
-  // Set the legs for good. A resume tells by the count of rounds which lines it has printed.
-  Teams first_teams_;
   // Hold the cells after a resume on another number of machines, for two more legs.
   std::optional<Teams> former_teams_;
   bool are_even_ = false;  // the first of those has given them equal areas
@@ -241,6 +275,7 @@ class Stencil : public core::Stencil, public core::Keepsake {
   core::StateId has_advanced_;
   std::vector<core::FieldSpec> fields_;
   std::vector<std::byte*> nowhere_;  // by field
+  std::optional<Inheritance> inheritance_;
   bool is_in_use_ = false;
   std::unique_ptr<Captain> captain_;
   core::StepId owned_in_{};
@@ -276,14 +311,10 @@ std::shared_ptr<Stencil> Stencil::declare(Worker& worker, std::string_view name,
     refuse("exchange_every and cell_time must be positive");
   }
   const auto spare = std::make_shared<stencil::Spare>();
-  const auto declared = std::make_shared<stencil::Stencil>(
-      worker, stencil::Grid{grid, 3 - dimensions, reach}, options, spare);
-  // The name holds all that the plan follows from, so that workers and saves must agree on it.
-  worker.declare_keepsake(
-      fmt::format("stencil {} {} {} {} {} {}", name, describe(grid, dimensions), reach,
-                  options.cell_time.count(), options.exchange_every.value_or(0), options.threads),
-      declared);
-  worker.declare_keepsake(fmt::format("kept copy of stencil {}", name), spare);
+  const stencil::Plan plan{{grid, 3 - dimensions, reach}, options};
+  const auto declared = std::make_shared<stencil::Stencil>(worker, name, plan, spare);
+  worker.declare_keepsake(stencil::name_of_cells(name, plan), declared);
+  worker.declare_keepsake(stencil::name_of_kept_copy(name), spare);
   return declared;
 }
 

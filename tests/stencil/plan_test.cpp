@@ -142,26 +142,27 @@ TEST(Plan, KeepsLegsShortBesideSmallBoxes) {
 
 TEST(Plan, ExchangesAsRarelyAsTheProgramAsks) {
   const Rhythm rhythm(kGrid, fleet(3), {.exchange_every = 500});
-  const Rhythm::Course course(rhythm, 5000, 0, 0);
+  const Rhythm::Course course(rhythm, 5000, Opening::kNone);
   ASSERT_EQ(course.legs(), 10);
   for (Index number = 0; number < 10; ++number) {
     EXPECT_EQ(course[number].first, 500 * number);
     EXPECT_EQ(course[number].steps, 500);
   }
-  EXPECT_GT(Rhythm::Course(Rhythm(kGrid, fleet(3), {}), 5000, 0, 0).legs(), 20);
+  EXPECT_GT(Rhythm::Course(Rhythm(kGrid, fleet(3), {}), 5000, Opening::kNone).legs(), 20);
 }
 
 TEST(Plan, OpensALongAdvanceWithShortLegs) {
   const Rhythm rhythm(kGrid, fleet(3), {});
+  const Index empty = Census::legs_to_act(fleet(3).count());
   for (const Index steps : {0, 1, 300, 5001}) {
-    const Rhythm::Course course(rhythm, steps, 3, 6);
+    const Rhythm::Course course(rhythm, steps, Opening::kEmptyAndShortLegs);
     Index taken = 0;
-    for (Index number = 3; number < course.legs(); ++number) {
+    for (Index number = empty; number < course.legs(); ++number) {
       EXPECT_EQ(course[number].first, std::exchange(taken, taken + course[number].steps));
-      EXPECT_LE(course[number].steps, rhythm.leg_steps() / (steps > 5000 && number < 9 ? 4 : 1));
+      EXPECT_LE(course[number].steps, rhythm.leg_steps() / (steps > 5000 && number < 3 * empty ? 4 : 1));
     }
     EXPECT_EQ(taken, steps);
-    EXPECT_EQ(course[2].steps, 0);
+    EXPECT_EQ(course[empty - 1].steps, 0);
   }
 }
 

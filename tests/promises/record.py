@@ -91,10 +91,13 @@ class Recording:
         source = self.directory / "events.jsonl"
         with self._copying, contextlib.suppress(FileNotFoundError), open(source, "rb") as events:
             events.seek(self._events_copied)
-            if news := [line for line in events if line.endswith(b"\n")]:
-                with open(self.folder / "events.jsonl", "ab") as copy:
-                    self._events_copied += copy.write(b"".join(news))
-            for line in news:
+            # In one read, or the rest of a line that is being written would pass for another.
+            lines, newline, _ = events.read().rpartition(b"\n")
+            if not newline:
+                return
+            with open(self.folder / "events.jsonl", "ab") as copy:
+                self._events_copied += copy.write(lines + newline)
+            for line in lines.split(b"\n"):
                 with contextlib.suppress(ValueError):  # a power cut may have torn it
                     self.events.append(json.loads(line))
 

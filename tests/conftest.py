@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 from pathlib import Path
 
 import pytest
@@ -22,6 +23,15 @@ def pytest_addoption(parser):
     add("--fleet", type=int, default=0, help="machines to start, crash, stop and resume")
     add("--fault-trace", type=Path, help="a record of faults to replay, as JSON")
     add("--trace-seconds", type=float, default=float("inf"), help="replay only this much of it")
+
+
+def pytest_configure(config):
+    """Tests that run side by side get cores of their own, so that none stalls another."""
+    if lane := getattr(config, "workerinput", None):
+        cores = sorted(os.sched_getaffinity(0))
+        share = max(len(cores) // lane["workercount"], 1)
+        first = int(lane["workerid"].removeprefix("gw")) * share % len(cores)
+        os.sched_setaffinity(0, cores[first:][:share])
 
 
 def pytest_collection_modifyitems(items):

@@ -10,7 +10,7 @@ import time
 import uuid
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Callable, Iterator, Optional, Sequence, TypeVar
+from typing import Any, Callable, Generator, Iterator, Optional, Sequence, TypeVar
 
 ROOT = Path(__file__).resolve().parent.parent
 BUILD = Path(os.environ.get("POLDER_BUILD", ROOT / "build" / "release")).resolve()
@@ -18,6 +18,8 @@ SANITIZER = {"asan": "libasan.so.8", "tsan": "libtsan.so.2"}.get(BUILD.name)
 
 # Only a hang should ever reach this. Sanitizers make programs about ten times slower.
 PATIENCE_SECONDS = 1500.0 if SANITIZER else 300.0
+
+POLL_SECONDS = 0.02
 
 Json = dict[str, Any]
 T = TypeVar("T")
@@ -35,7 +37,7 @@ def wait_until(probe: Callable[[], Optional[T]], what: str, seconds: float = PAT
     deadline = time.monotonic() + seconds
     while not (value := probe()):
         assert time.monotonic() < deadline, f"waited {seconds} s for {what}"
-        time.sleep(0.02)
+        time.sleep(POLL_SECONDS)
     return value
 
 
@@ -118,6 +120,24 @@ class Job:
         result = run(program("polder"), "status", "--dir", self.directory, "--json")
         return json.loads(result.stdout) if result.status == 0 else None
 
+    def _follow_status(self) -> Generator[Json, None, None]:
+        """The newest status, again and again, for as long as the launcher runs and there is one."""
+        words = ["status", "--dir", self.directory, "--json", "--every", POLL_SECONDS]
+        command = [str(word) for word in (program("polder"), *words)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as source:
+            assert source.stdout
+            try:
+                rest = b""
+                while self.launcher.poll() is None:
+                    assert select.select([source.stdout], [], [], PATIENCE_SECONDS)[0], "no status"
+                    if not (more := os.read(source.stdout.fileno(), 1 << 20)):
+                        return
+                    *lines, rest = (rest + more).split(b"\n")
+                    if lines:
+                        yield json.loads(lines[-1])
+            finally:
+                source.kill()
+
     def events(self) -> list[Json]:
         """The whole lines of events.jsonl so far."""
         path = self.directory / "events.jsonl"
@@ -126,13 +146,21 @@ class Job:
 
     def wait_for(self, condition: Callable[[Json], object], what: str = "a status") -> Json:
         """Returns the first status that meets `condition`. Fails if the job ends without one."""
+        deadline = time.monotonic() + PATIENCE_SECONDS
 
         def probe() -> Optional[Json]:
-            ended = self.launcher.poll() is not None
-            status = self.status()
-            if status and condition(status):
-                return status
-            assert not ended, f"the job ended before {what}: {status}\n{self.stderr}"
+            if self.launcher.poll() is not None:
+                last = self.status()
+                assert last and condition(
+                    last
+                ), f"the job ended before {what}: {last}\n{self.stderr}"
+                return last
+            with contextlib.closing(self._follow_status()) as statuses:
+                for status in statuses:
+                    if condition(status):
+                        return status
+                    if time.monotonic() > deadline:
+                        break
             return None
 
         return wait_until(probe, what)

@@ -106,6 +106,14 @@ int show_status(const fs::path& directory, bool as_json) {
   return 0;
 }
 
+int follow_status(const fs::path& directory, bool as_json, std::chrono::duration<double> every) {
+  while (true) {
+    show_status(directory, as_json);
+    checked(std::fflush(stdout), "cannot write to standard output");
+    std::this_thread::sleep_for(every);
+  }
+}
+
 int serve_status(const fs::path& directory, const std::string& address) {
   require_job(directory);
   catch_signals();

@@ -6,6 +6,8 @@
 namespace polder {
 
 int show_status(const std::filesystem::path& directory, bool as_json);
+int follow_status(const std::filesystem::path& directory, bool as_json,
+                  std::chrono::duration<double> every);  // until it is ended
 int serve_status(const std::filesystem::path& directory, const std::string& address);
 
 // These return once it is done.

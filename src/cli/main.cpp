@@ -52,7 +52,14 @@ int dispatch(int count, char** words) {
   CLI::App& status = *app.add_subcommand("status", "Show how a job is doing, or how it ended");
   add_directory(status, path);
   status.add_flag("--json", as_json, "Print JSON");
-  status.add_option("--page", page, "Serve the status page until Ctrl-C")->type_name("[HOST:]PORT");
+  double every = 0;
+  CLI::Option* const follows =
+      status.add_option("--every", every, "Show it again at this interval, until Ctrl-C")
+          ->type_name("SECONDS")
+          ->check(CLI::Range(0.001, 86400.0));
+  status.add_option("--page", page, "Serve the status page until Ctrl-C")
+      ->type_name("[HOST:]PORT")
+      ->excludes(follows);
 
   CLI::App& stop = *app.add_subcommand("stop", "Save a job and halt it");
   add_directory(stop, path);
@@ -97,6 +104,7 @@ int dispatch(int count, char** words) {
   }
 
   if (run) return run_job(run_options);
+  if (*follows) return follow_status(path, as_json, std::chrono::duration<double>(every));
   if (status) return page.empty() ? show_status(path, as_json) : serve_status(path, page);
   if (stop) return stop_job(path);
   if (drain) return drain_machine(path, machine);

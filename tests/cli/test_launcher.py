@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -228,3 +229,16 @@ def test_a_program_that_exits_early_fails_the_job(start_job):
     assert "status 3: no rain data" in result.stderr.splitlines()[-1]
     assert job.status()["state"] == "failed"
     assert not job.processes()
+
+
+def test_status_can_be_followed(start_job, dawdler):
+    job = start_job("--shape 2", *dawdler.command)
+    job.wait_for_superstep(1)
+    command = program("polder"), "status", "--dir", job.directory, "--json", "--every", "0.05"
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as follower:
+        assert follower.stdout
+        states = (json.loads(line)["state"] for line in follower.stdout)
+        assert next(states) == "running"
+        assert dawdler.finishes(job)
+        assert next(state for state in states if state != "running") == "finished"
+    assert follower.returncode == -signal.SIGPIPE

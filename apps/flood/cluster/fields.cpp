@@ -17,12 +17,13 @@ Plane<T> plane_of(const polder::FieldView<T, 2>& view, const polder::Box<2>& box
 template <class T>
 polder::Constant<T> declare_constant(polder::Stencil<2>& stencil, const Problem& problem,
                                      void (*read)(const Problem&, const Plane<T>&), T outside = {},
-                                     polder::InSaves in_saves = polder::InSaves::kNamed) {
+                                     std::string name = {}) {
   return stencil.constant<T>(
+      std::move(name),
       [&problem, read](const polder::Box<2>& box, const polder::FieldView<T, 2>& cells) {
         read(problem, plane_of(cells, box));
       },
-      outside, in_saves);
+      outside);
 }
 
 }  // namespace
@@ -35,8 +36,8 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
       east_(stencil_.field<float>()),
       south_(stencil_.field<float>()),
       bed_(declare_constant(stencil_, problem, read_bed, kWall)),
-      chutes_(declare_constant(stencil_, problem, read_chutes, 0.0F, polder::InSaves::kUnnamed)),
-      crests_(declare_constant(stencil_, problem, read_crests, 0.0F, polder::InSaves::kUnnamed)),
+      chutes_(declare_constant(stencil_, problem, read_chutes, 0.0F, "chutes")),
+      crests_(declare_constant(stencil_, problem, read_crests, 0.0F, "crests")),
       uniform_roughness_(problem.manning * problem.manning),
       uniform_infiltration_(problem.infiltration),
       boxes_(job.list<Window>("boxes")) {

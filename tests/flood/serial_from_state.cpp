@@ -1,5 +1,5 @@
 // serial-from-state FILE [the arguments of polder-flood]: the plain loop, from the moment and the
-// three planes of water in a file. Prints the digest.
+// planes of water in a file. Prints the digest.
 #include <fmt/core.h>
 
 #include <fstream>
@@ -25,15 +25,15 @@ int main(int argc, char** argv) {
     });
   }
 
-  const auto look = [&] { return Survey{deepest_in(model.water().depth, grid)}; };
   const WaterBuffer at_start(grid);
-  for (Clock clock(problem, {look().deepest}, moment); !clock.finished(problem);) {
+  for (Clock clock(problem, survey_at_rest(model.water().depth, grid), moment);
+       !clock.finished(problem);) {
     copy(model.water(), at_start.water(), grid);
     Survey found;
     while (!clock.finished(problem) && !clock.awaits_review()) {
       found = found | model.step(clock.next(problem)).found;
     }
-    if (!problem.time_step && !clock.review(problem, found | look())) {
+    if (!problem.time_step && !clock.review(problem, found)) {
       copy(at_start.water(), model.water(), grid);
     }
   }

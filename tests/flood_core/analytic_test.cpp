@@ -82,7 +82,7 @@ TEST_P(Analytic, SteadyFlowOnASlopeHasManningsDepth) {
   for (Index column = 20; column < 180; ++column) {
     ASSERT_NEAR(outcome.depth[200 + column], expected, 0.01 * expected) << column;
   }
-  EXPECT_NEAR(outcome.imbalance(), 0, 1e-4);
+  EXPECT_NEAR(outcome.imbalance(), 0, 1e-8);
 }
 
 TEST_P(Analytic, HuntersWaveAdvancesOverAPlain) {
@@ -92,24 +92,28 @@ TEST_P(Analytic, HuntersWaveAdvancesOverAPlain) {
   Series level;
   for (double time = 0; time <= 3600; time += 5) {
     level.times.push_back(time);
-    level.values.push_back(exact(0, time));
+    level.values.push_back(exact(0, time) + 1 / (2 * 9.81));  // still water has the whole head
   }
-  const Outcome outcome({.rows = 1,
-                         .columns = 100,
-                         .cell_size = 50,
-                         .bed = field_of(flat),
-                         .manning = 0.03F,
-                         .duration = 3600,
-                         .time_step = step(2),
-                         .levels = {{.edge = Edge::kWest, .points = {{level}}}}});
-  double squares = 0;
-  for (int column = 0; column < 100; ++column) {
-    squares += std::pow(outcome.depth[column] - exact(50.0 * column, 3600), 2);
-  }
-  EXPECT_LT(std::sqrt(squares / 100), 0.05);
+  const auto error_on = [&](double cell) {
+    const auto columns = static_cast<Index>(5000 / cell);
+    const Outcome outcome({.rows = 1,
+                           .columns = columns,
+                           .cell_size = cell,
+                           .bed = field_of(flat),
+                           .manning = 0.03F,
+                           .duration = 3600,
+                           .time_step = step(cell / 25),
+                           .levels = {{.edge = Edge::kWest, .points = {{level}}}}});
+    double squares = 0;
+    for (Index column = 0; column < columns; ++column) {
+      squares += std::pow(outcome.depth[column] - exact(cell * column, 3600), 2);
+    }
+    return std::sqrt(squares / columns);
+  };
+  EXPECT_LT(error_on(50), 0.075);
+  EXPECT_LT(error_on(25), 0.05);
 }
 
-// A face's cap would hold back this flow at a step that suits its waves.
 TEST_P(Analytic, FastFlowHasManningsDepth) {
   const Outcome outcome({.rows = 200,
                          .columns = 1,
@@ -137,8 +141,9 @@ TEST_P(Analytic, RainRunsSteadilyDownASteepHill) {
                          .rains = {{{0, 0, 1, 100}, Series::constant(kRate)}}});
   for (Index column = 10; column < 90; ++column) {
     const double expected = std::pow(0.05 * kRate * 10 * (column + 1) / std::sqrt(0.1), 0.6);
-    ASSERT_NEAR(outcome.depth[column] / expected, 1, 0.01) << column;
-    ASSERT_NEAR(outcome.greatest[column] / expected, 1, 0.01) << column;
+    const double limit = column < 20 ? 0.013 : 0.01;  // the error is of first order
+    ASSERT_NEAR(outcome.depth[column] / expected, 1, limit) << column;
+    ASSERT_NEAR(outcome.greatest[column] / expected, 1, limit) << column;
   }
 }
 
@@ -165,7 +170,7 @@ TEST_P(Analytic, AWaveThatEntersAtAHeldLevelKeepsItsHeight) {
   }
 }
 
-// With no lead in the flows, ripples of 6 mm stay all over this pond.
+// With no lead in the pressure, ripples stay all over this pond.
 TEST_P(Analytic, LowFrictionBringsNoChequerboard) {
   constexpr Index kSide = 60;
   const Outcome outcome({.rows = kSide,
@@ -185,7 +190,7 @@ TEST_P(Analytic, LowFrictionBringsNoChequerboard) {
   }
 }
 
-// Flows are rounded, and a short step adds little to them.
+// A short step adds little to a velocity, and moves little water.
 TEST(Rounding, AShallowPondLevelsOutAtAShortStep) {
   const Outcome outcome(
       {.rows = 1,
@@ -203,7 +208,7 @@ TEST(Balance, HoldsWithEveryKindOfForcing) {
   const Outcome outcome(crowded_basin(90, 2000));
   const Balance& end = outcome.reports.back().balance;
   EXPECT_GT(std::min({end.inflow, end.rain, end.outflow, std::abs(end.level)}), 0);
-  EXPECT_NEAR(outcome.imbalance(), 0, 1e-4);
+  EXPECT_NEAR(outcome.imbalance(), 0, 1e-8);
 }
 
 TEST(Balance, DrizzleOnDeepWaterIsNotRoundedAway) {
@@ -233,12 +238,12 @@ TEST(Clock, ChoosesStableStepsForRainOnDryHills) {
   EXPECT_EQ(outcome.reports[5].time, 3500);
   EXPECT_EQ(outcome.reports[6].time, 3600);
   EXPECT_NEAR(outcome.reports[6].balance.rain, 0.1 * 600 * 600, 1);
-  EXPECT_NEAR(outcome.imbalance(), 0, 1e-4);
+  EXPECT_NEAR(outcome.imbalance(), 0, 1e-8);
 }
 
 // No guess from the dry plain could foresee how deep the shaft gets.
 TEST(Clock, TakesAPeriodAgainRatherThanFail) {
-  const auto shaft = [](Index row, Index column) { return row == 5 && column == 9 ? -500 : 0; };
+  const auto shaft = [](Index row, Index column) { return row == 5 && column == 9 ? -400 : 0; };
   const Outcome outcome({.rows = 10,
                          .columns = 12,
                          .cell_size = 2,
@@ -248,18 +253,19 @@ TEST(Clock, TakesAPeriodAgainRatherThanFail) {
                          .inflows = {{{{5, 1, 6, 2}}, {{0, 200, 201}, {0, 0, 12}}}}});
   EXPECT_GT(outcome.summary.steps_taken_back, 0);
   EXPECT_LT(outcome.summary.steps_taken_back, outcome.summary.steps / 4);
-  EXPECT_GT(outcome.depth[5 * 12 + 9], 500);
+  EXPECT_GT(outcome.depth[5 * 12 + 9], 400);
   EXPECT_NEAR(outcome.reports.back().balance.inflow, 12 * 199.5, 1e-3);
-  EXPECT_NEAR(outcome.imbalance(), 0, 1e-4);
+  EXPECT_NEAR(outcome.imbalance(), 0, 1e-8);
 }
 
 TEST(Clock, ReviewsSteadyWaterSeldomAndNearTheLimit) {
   const Problem sea{.cell_size = 10, .duration = 10'000};
-  const Survey steady{.deepest = 10};
+  const Survey steady = survey_at_rest(10);
   Clock clock(sea, steady);
   Index reviews = 0;
   for (; !clock.finished(sea); ++reviews) {
-    while (!clock.awaits_review()) ASSERT_GT(stable_depth(sea, clock.next(sea).length), 10);
+    while (!clock.awaits_review())
+      ASSERT_LT(clock.next(sea).length, 0.68 * 10 / std::sqrt(9.81 * 10));
     ASSERT_TRUE(clock.review(sea, steady));
   }
   EXPECT_LT(clock.steps(), 10'000 / (0.64 * 10 / std::sqrt(9.81 * 10)));

@@ -98,9 +98,10 @@ TEST(Model, RefusesAnUnstableStepAndNamesOneThatDoes) {
   EXPECT_NO_THROW(stepped_digest(problem));
 }
 
-TEST(Scheme, PowerIsAccurateForEveryDepth) {
+TEST(Scheme, DragIsAccurateForEveryDepth) {
+  const scheme::Coefficients step(1, 1, 1e-6F);
   for (float x = 1e-6F; x < 1e4F; x *= 1.0001F) {
-    ASSERT_NEAR(scheme::scaled_power(x) / scheme::kPowerScale / std::pow(x, 7.0 / 3), 1, 2.3e-3);
+    ASSERT_NEAR(scheme::drag_of(step, x, 1) * std::pow(x, 4.0 / 3) / 9.81, 1, 6.3e-4);
   }
 }
 

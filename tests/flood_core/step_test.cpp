@@ -15,6 +15,25 @@ double normal_depth(double flow, double slope) {
   return std::pow(0.03 * flow / std::sqrt(slope), 0.6);
 }
 
+// An inflow arrives at rest. Its water takes so many cells to reach the normal speed.
+Index run_up(double flow, double depth, double slope, double cell) {
+  const double height = std::max(7 * depth, 1.5 * std::pow(flow / depth, 2) / 9.81);
+  return 5 + static_cast<Index>(height / slope / cell);
+}
+
+// What a refusal names, for a problem whose step is too long.
+double advised_step(const Problem& problem) {
+  try {
+    run_serial(problem, nullptr);
+  } catch (const InputError& error) {
+    const std::string message = error.what();
+    EXPECT_THAT(message, testing::HasSubstr("is unstable"));
+    return std::stod(message.substr(message.rfind('=') + 1));
+  }
+  ADD_FAILURE() << "the step was taken";
+  return *problem.time_step;
+}
+
 RainGrid even_grid(const Problem& problem, double rate) {
   return {problem.grid(),
           [](Index, Index) { return Pixel(); },
@@ -67,7 +86,7 @@ TEST(TimeStep, TheChosenOneAgreesWithOneTenTimesShorter) {
     problem.gauge_every /= static_cast<double>(steps_per_report);
     problem.time_step = problem.gauge_every / 10;
     const Answer fine(problem);
-    EXPECT_NEAR(chosen.imbalance(), 0, 1e-6);
+    EXPECT_NEAR(chosen.imbalance(), 0, 2e-8);  // so few cells do not average their rounding
     for (Index cell = 0; cell < problem.columns; ++cell) {
       ASSERT_NEAR(chosen.cells[cell].greatest_depth / fine.cells[cell].greatest_depth, 1, 0.03)
           << cell;
@@ -81,27 +100,33 @@ TEST(TimeStep, FastFlowKeepsItsNormalDepth) {
     for (const std::optional<double> step : {std::optional<double>(), std::optional(0.04)}) {
       Problem problem = fed(slope_of(slope, 2, 300, 1200), {{0, 600}, {0, 0.5}});
       problem.time_step = step;
-      for (const FinalCell& cell : Answer(problem).cells) {
-        ASSERT_NEAR(cell.greatest_depth / normal_depth(0.5, slope), 1, 0.02) << slope;
+      const Answer answer(problem);
+      const double depth = normal_depth(0.5, slope);
+      for (const FinalCell& cell : std::span(answer.cells).subspan(run_up(0.5, depth, slope, 2))) {
+        ASSERT_NEAR(cell.greatest_depth / depth, 1, 0.02) << slope;
       }
     }
   }
 }
 
 // Froude's number is 0.6 to 12, and the depth from a 500th of a cell's fall to 130 times it.
-TEST(SteepSlope, ASuddenFlowNeverPassesItsNormalDepth) {
+TEST(SteepSlope, ASuddenFlowSettlesAtItsNormalDepth) {
   for (const double cell : {1, 30}) {
     for (const double slope : {0.01, 0.03, 0.12, 0.3}) {
       for (const auto& [flow, manning] :
            {std::pair(0.05, 0.04), {0.5, 0.02}, {8, 0.012}, {8, 0.02}}) {
         const double depth = normal_depth(flow * manning / 0.03, slope);
-        const double duration = (400 * cell + 6 * depth / slope) * depth / flow;
-        Problem problem = fed(slope_of(slope, cell, 60, duration), Series::constant(flow));
+        const Index before = run_up(flow, depth, slope, cell);
+        const double duration = (400 + 3 * before) * cell * depth / flow;
+        Problem problem = fed(slope_of(slope, cell, before + 55, duration), Series::constant(flow));
         problem.manning = static_cast<float>(manning);
         const Answer answer(problem);
-        for (const FinalCell& one : std::span(answer.cells).subspan(5, 50)) {
+        // Beyond a Froude number of 1.5 the equations themselves make a front grow into a surge.
+        const bool surges = flow / depth > 1.5 * std::sqrt(9.81 * depth);
+        for (const FinalCell& one : std::span(answer.cells).subspan(before, 50)) {
           ASSERT_NEAR(one.depth / depth, 1, 0.02) << cell << " " << slope << " " << flow;
-          ASSERT_LT(one.greatest_depth / depth, 1.02) << cell << " " << slope << " " << flow;
+          ASSERT_LT(one.greatest_depth / depth, surges ? 1.2 : 1.02)
+              << cell << " " << slope << " " << flow;
         }
       }
     }
@@ -111,12 +136,12 @@ TEST(SteepSlope, ASuddenFlowNeverPassesItsNormalDepth) {
 TEST(SteepSlope, AWeirIsNone) {
   Problem problem = fed(slope_of(0, 2, 60, 3000), Series::constant(2));
   problem.bed = field_of([](Index, Index column) { return 3 * (column == 30) - 0.002 * column; });
-  const double crest = Answer(problem).cells[30].depth;
-  EXPECT_NEAR(2 / crest / std::sqrt(9.81 * crest), 1.5, 0.02);
+  const double head = Answer(problem).cells[29].depth - 3;
+  EXPECT_NEAR(2 / (1.705 * std::pow(head, 1.5)), 1, 0.02);
 }
 
 TEST(SteepSlope, HasItsNormalDepthInEveryDirection) {
-  constexpr Index kCells = 80;
+  constexpr Index kCells = 100;
   for (const Edge edge : {Edge::kEast, Edge::kSouth, Edge::kWest, Edge::kNorth}) {
     const bool is_row = edge == Edge::kEast || edge == Edge::kWest;
     const bool is_forward = edge == Edge::kEast || edge == Edge::kSouth;
@@ -130,7 +155,9 @@ TEST(SteepSlope, HasItsNormalDepthInEveryDirection) {
          .duration = 100,
          .inflows = {{{{row, column, row + 1, column + 1}}, Series::constant(2)}},
          .outflows = {edge}});
-    for (const FinalCell& one : std::span(answer.cells).subspan(5, kCells - 10)) {
+    const Index before = run_up(2, normal_depth(2, 0.1), 0.1, 1);
+    for (const FinalCell& one :
+         std::span(answer.cells).subspan(is_forward ? before : 5, kCells - before - 5)) {
       ASSERT_NEAR(one.greatest_depth / normal_depth(2, 0.1), 1, 0.01);
     }
   }
@@ -162,15 +189,9 @@ TEST(SteepSlope, RaisesNoFalseWavesInTheLakeAtItsFoot) {
 TEST(SteepSlope, RefusesALongStepWithOneThatDoes) {
   Problem problem = fed(slope_of(0.3, 2, 60, 60), Series::constant(1));
   problem.manning = 0.012F;
-  problem.time_step = 0.06;
-  try {
-    run_serial(problem, nullptr);
-    FAIL() << "the step was taken";
-  } catch (const InputError& error) {
-    const std::string message = error.what();
-    problem.time_step = std::stod(message.substr(message.rfind('=') + 1));
-  }
-  EXPECT_NEAR(Answer(problem).cells[30].depth / normal_depth(0.012 / 0.03, 0.3), 1, 0.01);
+  problem.time_step = 0.2;
+  problem.time_step = advised_step(problem);
+  EXPECT_NEAR(Answer(problem).cells[50].depth / normal_depth(0.012 / 0.03, 0.3), 1, 0.01);
 }
 
 TEST(TimeStep, TheChosenOneDoesNotBackUpAWeir) {
@@ -181,17 +202,10 @@ TEST(TimeStep, TheChosenOneDoesNotBackUpAWeir) {
   EXPECT_NEAR(chosen / Answer(problem).cells[28].depth, 1, 0.01);
 }
 
-TEST(TimeStep, AGivenOneThatHoldsACurrentBackIsRefusedWithOneThatDoes) {
+TEST(TimeStep, AGivenOneThatACurrentMakesUnstableIsRefusedWithOneThatDoes) {
   Problem problem = fed(slope_of(0.005, 10, 100, 6000), {{0, 2000}, {0, 2.357}});
   problem.time_step = 1.5;
-  try {
-    run_serial(problem, nullptr);
-    FAIL() << "the step was taken";
-  } catch (const InputError& error) {
-    const std::string message = error.what();
-    ASSERT_THAT(message, testing::HasSubstr("would hold a current back"));
-    problem.time_step = std::stod(message.substr(message.rfind('=') + 1));
-  }
+  problem.time_step = advised_step(problem);
   EXPECT_NEAR(Answer(problem).cells[50].depth, 1, 0.01);
 }
 
@@ -210,8 +224,8 @@ TEST(TimeStep, GivenOnesDoNotDependOnTheDuration) {
 
 TEST(Outflow, KeepsAGentleRiverAtItsNormalDepth) {
   for (const double slope : {1e-4, 3e-4}) {
-    for (const FinalCell& cell :
-         Answer(fed(slope_of(slope, 20, 50, 60'000), Series::constant(1))).cells) {
+    const Answer answer(fed(slope_of(slope, 20, 50, 60'000), Series::constant(1)));
+    for (const FinalCell& cell : std::span(answer.cells).subspan(2)) {
       ASSERT_NEAR(cell.depth / normal_depth(1, slope), 1, 0.005) << slope;
     }
   }

@@ -46,8 +46,10 @@ def run_river(folder, turns, sections="", **settings):
 def test_a_steady_river_has_mannings_speed_in_every_cell(folder, turns, hazard, expected):
     run_river(folder, turns, hazard=f'"{hazard}"')
     speed = read_raster(folder.out / "greatest_speed.tif")
-    np.testing.assert_allclose(speed, FLOW / DEPTH, rtol=0.02)  # the outflow holds back 1%
-    np.testing.assert_allclose(read_raster(folder.out / "greatest_hazard.tif"), expected, rtol=0.02)
+    hazards = read_raster(folder.out / "greatest_hazard.tif")
+    for raster, truth in (speed, FLOW / DEPTH), (hazards, expected):
+        below_inflow = np.rot90(raster, -turns)[:, 1:]  # whose water arrives at rest
+        np.testing.assert_allclose(below_inflow, truth, rtol=0.02)  # the outflow holds back 1%
     assert (xarray.open_zarr(folder.out / "results.zarr").greatest_speed == speed).all()
 
 

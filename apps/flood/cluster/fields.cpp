@@ -1,6 +1,5 @@
 #include "cluster/fields.hpp"
 
-#include "core/bed_shape.hpp"
 #include "core/requirements.hpp"
 
 namespace flood {
@@ -16,10 +15,9 @@ Plane<T> plane_of(const polder::FieldView<T, 2>& view, const polder::Box<2>& box
 
 template <class T>
 polder::Constant<T> declare_constant(polder::Stencil<2>& stencil, const Problem& problem,
-                                     void (*read)(const Problem&, const Plane<T>&), T outside = {},
-                                     std::string name = {}) {
+                                     void (*read)(const Problem&, const Plane<T>&),
+                                     T outside = {}) {
   return stencil.constant<T>(
-      std::move(name),
       [&problem, read](const polder::Box<2>& box, const polder::FieldView<T, 2>& cells) {
         read(problem, plane_of(cells, box));
       },
@@ -32,12 +30,9 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
                bool has_peaks)
     : stencil_(job, "flood", {problem.rows, problem.columns}, 1,
                {.cell_time = kCellTime, .exchange_every = exchange_every}),
-      depth_(stencil_.field<float>()),
-      east_(stencil_.field<float>()),
-      south_(stencil_.field<float>()),
+      water_{stencil_.field<float>(), stencil_.field<float>(), stencil_.field<float>(),
+             stencil_.field<float>(), stencil_.field<float>()},
       bed_(declare_constant(stencil_, problem, read_bed, kWall)),
-      chutes_(declare_constant(stencil_, problem, read_chutes, 0.0F, "chutes")),
-      crests_(declare_constant(stencil_, problem, read_crests, 0.0F, "crests")),
       uniform_roughness_(problem.manning * problem.manning),
       uniform_infiltration_(problem.infiltration),
       boxes_(job.list<Window>("boxes")) {
@@ -56,8 +51,6 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
 
 GroundView Fields::ground(const Slice& slice) const {
   GroundView ground{.bed = plane_of(slice.read(bed_), slice.box()),
-                    .chutes = plane_of(slice.read(chutes_), slice.box()),
-                    .crests = plane_of(slice.read(crests_), slice.box()),
                     .uniform_roughness = uniform_roughness_,
                     .uniform_infiltration = uniform_infiltration_};
   if (roughness_) ground.roughness = plane_of(slice.read(*roughness_), slice.box());
@@ -67,17 +60,13 @@ GroundView Fields::ground(const Slice& slice) const {
 }
 
 WaterView Fields::water(const Slice& slice) const {
-  const auto plane = [&](polder::Field<float> field) {
-    return plane_of(slice.read(field), slice.box());
-  };
-  return {plane(depth_), plane(east_), plane(south_)};
+  return WaterView::from(
+      [&](std::size_t number) { return plane_of(slice.read(water_[number]), slice.box()); });
 }
 
 Water Fields::next_water(const Slice& slice) const {
-  const auto plane = [&](polder::Field<float> field) {
-    return plane_of(slice.write(field), slice.box());
-  };
-  return {plane(depth_), plane(east_), plane(south_)};
+  return Water::from(
+      [&](std::size_t number) { return plane_of(slice.write(water_[number]), slice.box()); });
 }
 
 Peaks Fields::peaks(const Slice& slice) const {

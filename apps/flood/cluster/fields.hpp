@@ -38,12 +38,8 @@ class Fields {
 
  private:
   polder::Stencil<2> stencil_;
-  polder::Field<float> depth_;
-  polder::Field<float> east_;
-  polder::Field<float> south_;
+  std::array<polder::Field<float>, Water::kPlaneCount> water_;
   polder::Constant<float> bed_;
-  polder::Constant<float> chutes_;
-  polder::Constant<float> crests_;
   float uniform_roughness_;
   std::optional<polder::Constant<float>> roughness_;
   std::optional<polder::Constant<CoastPlace>> masks_;

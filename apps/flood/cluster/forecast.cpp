@@ -53,8 +53,8 @@ class Forecast {
         recorder_(keeps_results ? std::make_unique<Recorder>(job, problem_, fields_) : nullptr),
         clock_(job.state<Clock>("clock")),
         found_here_(job.state<Survey>("survey here")),
-        deepest_(job.state<float>("deepest")),
-        fastest_(job.state<float>("fastest")),
+        speed_(job.state<float>("speed")),
+        overdraft_(job.state<float>("overdraft")),
         from_{given.start_time} {
     if (problem_.frame_every > 0) frames_.emplace(job, problem_, fields_, frame_store, frame_chunk);
     if (!problem_.feeds.empty()) meetings_.emplace(job, updates_, recorder_.get(), bulletins);
@@ -86,11 +86,11 @@ class Forecast {
 
   // Returns the clock at the end.
   Clock run() {
-    Clock clock(problem_, {job_.get(deepest_)}, from_);
+    Clock clock(problem_, {job_.get(speed_)}, from_);
     if (problem_.time_step && !frames_ && !meetings_) {
       // Nothing needs all machines to reach the same step.
       const Index steps = fixed_step_count(problem_);
-      stretch().take(clock, steps - clock.steps(), false);
+      stretch().take(clock, steps - clock.steps());
       return {problem_, {}, {problem_.duration, steps, report_count(problem_)}};
     }
     for (const polder::Step& outer : job_.supersteps()) {
@@ -139,10 +139,10 @@ class Forecast {
     if (meetings_) job_.show_progress(time, problem_.duration, "s simulated", problem_.start_time);
   }
 
-  // Only a step finds speeds. The first review will see them.
+  // The first review will see the currents.
   void begin_first_period(const polder::Step& step) const {
     const Plane<const float> depth = fields_.water(fields_.stencil().own(step)).depth;
-    step.max(deepest_, deepest_in(depth, depth.window));
+    step.max(speed_, survey_at_rest(depth, depth.window).speed);
     fields_.stencil().keep(step);
   }
 
@@ -158,20 +158,20 @@ class Forecast {
     do {
       has_frame = ends_frame(problem_, clock.next(problem_));
     } while (!has_frame && !clock.ends_period(problem_));
-    stretch().take(before, clock.steps() - before.steps(), clock.awaits_review());
+    stretch().take(before, clock.steps() - before.steps());
     if (has_frame) frames_->write(clock.time(), false);
   }
 
   void end_period(const polder::Step& outer, Clock& clock) {
     const bool is_guessed = clock.awaits_review();
     for (const polder::Step& step : job_.once()) {
-      step.max(deepest_, step.get(found_here_).deepest);
-      step.max(fastest_, step.get(found_here_).fastest);
+      step.max(speed_, step.get(found_here_).speed);
+      step.max(overdraft_, step.get(found_here_).overdraft);
       step.set(found_here_, {});
       if (meetings_) meetings_->look(step, clock.time());
     }
     const bool stands =
-        !is_guessed || clock.review(problem_, {outer.get(deepest_), outer.get(fastest_)});
+        !is_guessed || clock.review(problem_, {outer.get(speed_), outer.get(overdraft_)});
     if (frames_ && is_guessed) frames_->settle(outer, stands);
     const bool has_news = stands && meetings_ && meetings_->take_news(outer);
     if (has_news) {
@@ -195,8 +195,8 @@ class Forecast {
   std::unique_ptr<Recorder> recorder_;
   polder::State<Clock> clock_;        // at the start of the stretch
   polder::State<Survey> found_here_;  // in the period so far
-  polder::State<float> deepest_;
-  polder::State<float> fastest_;
+  polder::State<float> speed_;
+  polder::State<float> overdraft_;
   Clock::Moment from_;
   std::optional<Stretch> stretch_;
   std::optional<Frames> frames_;
@@ -213,7 +213,6 @@ void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index>
   // A job cannot change its time step or its files, so it keeps what was accepted when it began.
   Problem given = problem;
   if (check_inputs(job, problem, keeps_results) || old) {
-    given.may_hold_currents = true;
     given.has_old_periods = true;
   } else if (check_folder) {
     check_folder();

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "cluster/swap.hpp"
-#include "core/kernel.hpp"
+#include "core/cell_loops.hpp"
 
 namespace flood {
 namespace {

@@ -10,10 +10,9 @@ Stretch::Stretch(const Problem& problem, const Fields& fields, Recorder* recorde
                  polder::State<Survey> found)
     : problem_(problem), fields_(fields), recorder_(recorder), found_(found), model_(problem) {}
 
-void Stretch::take(const Clock& clock, Index steps, bool surveys) {
+void Stretch::take(const Clock& clock, Index steps) {
   clock_ = clock;
   origin_ = clock.steps();
-  steps_ = steps;
   first_prepared_ = 0;
   prepared_.clear();
   const polder::Rules<2> rules{
@@ -33,7 +32,7 @@ void Stretch::take(const Clock& clock, Index steps, bool surveys) {
             step.set(found_, step.get(found_) | std::exchange(noted_, {}));
             if (recorder_) recorder_->settle(step, origin_);
           }};
-  fields_.stencil().advance(steps + (surveys ? 1 : 0), rules);
+  fields_.stencil().advance(steps, rules);
 }
 
 // A worker that starts again in the middle of a stretch winds its clock forward.
@@ -41,7 +40,7 @@ std::vector<polder::Box<2>> Stretch::prepare(const Window& cells, Index first, I
   while (clock_.steps() < origin_ + first) clock_.next(problem_);
   prepared_.clear();
   first_prepared_ = first;
-  while (clock_.steps() < origin_ + std::min(end, steps_)) {
+  while (clock_.steps() < origin_ + end) {
     prepared_.push_back(model_.terms(clock_.next(problem_), cells));
   }
   std::vector<polder::Box<2>> boxes;
@@ -49,7 +48,7 @@ std::vector<polder::Box<2>> Stretch::prepare(const Window& cells, Index first, I
   return boxes;
 }
 
-// Null for the survey, and on a worker that has no cells.
+// Null on a worker that has no cells.
 const Model::Terms* Stretch::terms(Index step) const {
   const Index at = step - first_prepared_;
   return at < std::ssize(prepared_) ? &prepared_[at] : nullptr;
@@ -60,17 +59,13 @@ void Stretch::step_slice(const Slice& slice) {
   const Window owned = window_of(slice.owned());
   const WaterView old = fields_.water(slice);
   const Water next = fields_.next_water(slice);
-  const Model::Terms* const step = terms(slice.step());
-  if (!step) {
-    copy(old, next, box);
-    return note({.deepest = deepest_in(old.depth, owned)});
-  }
+  const Model::Terms& step = *terms(slice.step());
   const auto [found, moved] =
-      model_.step(*step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{},
+      model_.step(step, fields_.ground(slice), old, next, box, recorder_ ? owned : Window{},
                   kernel::Cells::kInSkewedTile);
   if (!problem_.time_step) note(found);
   if (!recorder_) return;
-  recorder_->record(slice, next.depth, step->tick, moved);
+  recorder_->record(slice, next.depth, step.tick, moved);
   // Before the step, since a speed needs the cells around its own.
   if (problem_.hazard != Hazard::kNone)
     kernel::record_hazards(problem_, old, fields_.hazard_peaks(slice), owned);

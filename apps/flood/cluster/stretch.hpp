@@ -14,9 +14,8 @@ class Stretch {
   Stretch(const Problem& problem, const Fields& fields, Recorder* recorder,
           polder::State<Survey> found);
 
-  // Takes the clock's next `steps` steps. With `surveys`, one more pass then finds the depths that
-  // the last step has left, and changes nothing.
-  void take(const Clock& clock, Index steps, bool surveys);
+  // Takes the clock's next `steps` steps.
+  void take(const Clock& clock, Index steps);
 
  private:
   std::vector<polder::Box<2>> prepare(const Window& cells, Index first, Index end);
@@ -32,7 +31,6 @@ class Stretch {
 
   Clock clock_;       // after the last step that was prepared
   Index origin_ = 0;  // the clock's count of steps when the stretch began
-  Index steps_ = 0;
   Index first_prepared_ = 0;
   std::vector<Model::Terms> prepared_;
 

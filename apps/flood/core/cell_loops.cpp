@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/grains.hpp"
 #include "core/hazard.hpp"
 #include "core/vector_targets.hpp"
 
@@ -17,10 +18,14 @@ namespace flood::kernel::HWY_NAMESPACE {
 
 constexpr auto kGrain = static_cast<float>(scheme::kGrain);
 
+HWY_INLINE Vector grain_scale(Vector depth) {
+  return from_bits(bits(max(depth, scheme::kGrainScale)) & scheme::kExponentBits).values;
+}
+
 std::int64_t AddRain(const std::int32_t* before, const std::int32_t* grains,
                      const Plane<const float>& bed, const Plane<float>& depth, const Window& box) {
   const hn::RebindToSigned<Wide> whole;
-  const Columns columns(depth, box, 0);
+  const Columns columns(depth, box);
   const std::int32_t* const line = grains - (box.left - columns.first);
   const std::int32_t* const totals = before - (box.left - columns.first);
   std::int64_t total = 0;
@@ -85,11 +90,31 @@ Volume SoakAway(const GroundView& ground, const Plane<float>& depth, const Windo
   return volume_of(kGrain) * total;
 }
 
+// It writes only what changes, so that quiet cells cost no memory traffic.
+void RecordPeaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
+                 float dry_depth, float time) {
+  const Columns columns(depth, box);
+  for (Index row = box.top; row < box.bottom; ++row) {
+    const float* const depths = depth.at(row, columns.first);
+    float* const greatest = peaks.greatest_depth.at(row, columns.first);
+    float* const arrival = peaks.arrival_time.at(row, columns.first);
+    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
+      const Vector now = lanes.keep(load(depths + at));
+      const Vector peak = load(greatest + at);
+      if (hn::AllFalse(Wide(), now > peak)) return;
+      lanes.store(hn::Max(now, peak), greatest + at);
+      const auto arrived = hn::And(peak < all(dry_depth), now >= all(dry_depth));
+      if (hn::AllFalse(Wide(), arrived)) return;
+      lanes.store(hn::IfThenElse(arrived, all(time), load(arrival + at)), arrival + at);
+    });
+  }
+}
+
 void RaiseHazards(const Problem& problem, const WaterView& water, const HazardPeaks& peaks,
                   const Window& box, const OpenSide& open) {
   const Vector least_depth = all(std::max(problem.dry_depth, kLeastHazardDepth));
   const Vector half = all(problem.hazard == Hazard::kRating ? 0.5F : 0);
-  const Columns columns(water.depth, box, 0);
+  const Columns columns(water.depth, box);
   const Index left = columns.first;
   for (Index row = box.top; row < box.bottom; ++row) {
     const float* const depths = water.depth.at(row, left);
@@ -101,7 +126,7 @@ void RaiseHazards(const Problem& problem, const WaterView& water, const HazardPe
     const float* const south = water.south.at(row - open.south, left);
     float* const speeds = peaks.speed.at(row, left);
     float* const hazards = peaks.hazard.at(row, left);
-    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR __attribute__((always_inline)) {
+    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR FLOOD_INLINE {
       const Vector depth = lanes.keep(load(depths + at));
       const auto counts = depth >= least_depth;
       if (hn::AllFalse(Wide(), counts)) return;
@@ -130,6 +155,7 @@ namespace flood::kernel {
 
 HWY_EXPORT(AddRain);
 HWY_EXPORT(SoakAway);
+HWY_EXPORT(RecordPeaks);
 HWY_EXPORT(RaiseHazards);
 
 std::int64_t add_rain(const std::int32_t* before, const std::int32_t* grains,
@@ -140,6 +166,11 @@ std::int64_t add_rain(const std::int32_t* before, const std::int32_t* grains,
 Volume soak_away(const GroundView& ground, const Plane<float>& depth, const Window& box,
                  double from, double until) {
   return HWY_DYNAMIC_DISPATCH(SoakAway)(ground, depth, box, from, until);
+}
+
+void record_peaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
+                  float dry_depth, float time) {
+  if (!box.empty()) HWY_DYNAMIC_DISPATCH(RecordPeaks)(depth, peaks, box, dry_depth, time);
 }
 
 void record_hazards(const Problem& problem, const WaterView& water, const HazardPeaks& peaks,

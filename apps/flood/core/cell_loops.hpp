@@ -3,7 +3,7 @@
 #include "core/ground.hpp"
 #include "core/volume.hpp"
 
-// Vector loops that only some problems need, under the rules of kernel.hpp.
+// Vector loops for the forcing and the records, under the rules of kernel.hpp.
 namespace flood::kernel {
 
 // Adds a line of grains to the ground in each row of the box, as scheme::due_at, and returns how
@@ -16,6 +16,10 @@ std::int64_t add_rain(const std::int32_t* before, const std::int32_t* grains,
 // Takes from the depths in `box` what soaks away between two times, and returns how much.
 Volume soak_away(const GroundView& ground, const Plane<float>& depth, const Window& box,
                  double from, double until);
+
+// Raises the peaks to the depth at `time`.
+void record_peaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
+                  float dry_depth, float time);
 
 // Raises the greatest speed and hazard in `box` to those of the water, which is read one cell
 // beyond it.

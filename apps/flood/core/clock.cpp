@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "core/scheme.hpp"
-
 namespace flood {
 namespace {
 
@@ -46,22 +44,14 @@ constexpr Index kMostPeriod = 1024;
 constexpr Index kPeriodGrowth = 4;
 constexpr double kMostRise = 0.2;  // of the pace, that one period should see
 
-// The shares of the scheme's two limits that a guess aims at, and that a period may use.
-struct Shares {
-  double wave;
-  double flow;
-};
-constexpr Shares kAim{0.95, 0.88};
-constexpr Shares kAllowed{1, 1};
+// The share of the scheme's limit that a guess aims at.
+constexpr double kAim = 0.95;
 
-// The steps a second that water needs.
-double pace_for(const Problem& problem, const Survey& water, Shares shares) {
+// The steps a second that a guess takes for this water.
+double pace_for(const Problem& problem, const Survey& water) {
   constexpr float kLeastDepth = 0.1F;  // dry ground would allow any step
-  const double wave =
-      std::sqrt(scheme::kGravity * std::max({water.deepest, kLeastDepth, problem.dry_depth}));
-  return std::max(wave / (shares.wave * scheme::kWaveLimit),
-                  water.fastest / (shares.flow * scheme::kFlowLimit)) /
-         problem.cell_size;
+  const Survey least = survey_at_rest(std::max(kLeastDepth, problem.dry_depth));
+  return (water | least).speed / (kAim * problem.cell_size);
 }
 
 }  // namespace
@@ -104,7 +94,7 @@ Clock::Clock(const Problem& problem, const Survey& initial)
 Clock::Clock(const Problem& problem, const Survey& water, const Moment& from)
     : now_(from), longest_step_(problem.time_step.value_or(0)), reports_(report_count(problem)) {
   if (problem.time_step) return;
-  needed_pace_ = pace_for(problem, water, kAim);
+  needed_pace_ = pace_for(problem, water);
   begin_period(needed_pace_, kLeastPeriod);
 }
 
@@ -160,12 +150,12 @@ Tick Clock::next_chosen(const Problem& problem) {
 
 bool Clock::review(const Problem& problem, const Survey& found) {
   const double pace = 1 / longest_taken_;
-  const double needed = pace_for(problem, found, kAim);
-  if (pace_for(problem, found, kAllowed) > pace) {
+  const double needed = pace_for(problem, found);
+  if (is_too_long(problem, longest_taken_, found)) {
     steps_taken_back_ += now_.steps - start_.steps;
     doubted_until_ = now_.time;
     now_ = start_;
-    // An unstable step exaggerates the need, and a flow that is held back hides it.
+    // An unstable step exaggerates the need, and an overdraft does not show it.
     begin_period(std::clamp(needed, 1.25 * pace, 2 * pace), period_steps_ / kPeriodGrowth);
     return false;
   }
@@ -187,34 +177,21 @@ void Clock::begin_period(double pace, Index steps) {
   steps_to_report_ = 0;
 }
 
-float stable_depth(const Problem& problem, double step) {
-  const double wave = scheme::kWaveLimit * problem.cell_size / step;
-  return static_cast<float>(wave * wave / scheme::kGravity);
+bool is_too_long(const Problem& problem, double step, const Survey& water) {
+  // Cells that rest are not surveyed everywhere, so they must not count anywhere.
+  const float resting = survey_at_rest(problem.dry_depth).speed;
+  return water.overdraft > 0 || (water.speed > resting && water.speed * step > problem.cell_size);
 }
 
-bool is_too_long(const Problem& problem, const Tick& tick, const Survey& water) {
-  if (!problem.time_step) return false;
-  return water.deepest > stable_depth(problem, tick.length) ||
-         (!problem.may_hold_currents &&
-          water.fastest * tick.length > scheme::kFlowLimit * problem.cell_size);
-}
-
-void refuse_step(const Problem& problem, const Tick& tick, const Survey& water, Index row,
-                 Index column) {
-  // Water also deepens by moving: a bore doubles at a wall, and a front falls into a ditch. Any of
-  // it may come to run as fast as the scheme allows, and on a chute a current gains as it deepens.
-  const float depth = 2 * water.deepest + 1;
-  const float speed = std::max(std::sqrt(depth * scheme::kMostSquaredSpeed), 2 * water.fastest);
-  const double advice = 1 / pace_for(problem, {depth, speed}, kAim);
-  const bool is_unstable = is_too_long(problem, tick, {.deepest = water.deepest});
+void refuse_step(const Problem& problem, const Tick& tick, const Survey& water, float depth,
+                 Index row, Index column) {
+  // The water has only just passed the limit, and may go on rising.
+  constexpr double kMargin = 2;
+  const double advice = std::min(1 / pace_for(problem, water), tick.length) / kMargin;
   throw InputError(
-      fmt::format("a time step of {:.3g} s {} at {:.6g} s, where the water in row {}, column {} "
-                  "{}: set time_step = {:.2g}, or leave it out",
-                  tick.length, is_unstable ? "is unstable" : "would hold a current back",
-                  tick.start, row, column,
-                  is_unstable ? fmt::format("is {:.3g} m deep", water.deepest)
-                              : fmt::format("runs at {:.3g} m/s", water.fastest),
-                  advice));
+      fmt::format("a time step of {:.3g} s is unstable at {:.6g} s, where the water in row {}, "
+                  "column {} is {:.3g} m deep: set time_step = {:.2g}, or leave it out",
+                  tick.length, tick.start, row, column, depth, advice));
 }
 
 }  // namespace flood

@@ -69,8 +69,8 @@ class Clock {
   // two multiples of `gauge_every`, its last report is due again, later.
   void follow(const Problem& problem);
 
-  // `found` has the deepest and the fastest water of the whole period. Returns
-  // whether the period stands. If not, the clock is back at its start, and all else must follow.
+  // `found` is the survey of all its steps. Returns whether the period stands. If not, the clock is
+  // back at its start, and all else must follow.
   bool review(const Problem& problem, const Survey& found);
 
   // Of the steps that have not been taken back.
@@ -98,14 +98,11 @@ class Clock {
   std::size_t reports_ = 0;
 };
 
-// The deepest water in which a step of this length is stable.
-float stable_depth(const Problem& problem, double step);
+// Whether a step of this length is unstable in such water, or has made water.
+bool is_too_long(const Problem& problem, double step, const Survey& water);
 
-// Whether the time step is given, and would make this water unstable or hold its current back.
-bool is_too_long(const Problem& problem, const Tick& tick, const Survey& water);
-
-// Throws InputError about such water in a cell, naming a time step that would do.
+// Throws InputError about a given step and such water in a cell, naming a shorter step.
 [[noreturn]] void refuse_step(const Problem& problem, const Tick& tick, const Survey& water,
-                              Index row, Index column);
+                              float depth, Index row, Index column);
 
 }  // namespace flood

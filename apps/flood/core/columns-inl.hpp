@@ -7,29 +7,22 @@
 #endif
 
 #include <array>
-#include <bit>
 
-#include "core/scheme-inl.hpp"
+#include "core/lanes-inl.hpp"
+
+#define FLOOD_INLINE __attribute__((always_inline))  // for the actions on a row's vectors
 
 HWY_BEFORE_NAMESPACE();
 namespace flood::kernel::HWY_NAMESPACE {
 
-inline constexpr Index kLanes = hn::MaxLanes(Wide());
-
-HWY_INLINE Vector load(const float* cells) { return hn::LoadU(Wide(), cells); }
-
 // The lanes of a vector that lie wholly in a box.
 struct AllLanes {
-  static constexpr bool kIsInner = true;
-
   static HWY_INLINE Vector keep(Vector values) { return values; }
   static HWY_INLINE void store(Vector values, float* cells) { hn::StoreU(values, Wide(), cells); }
 };
 
 // The same at the end of a row. Another thread may be writing the cells beyond it.
 struct SomeLanes {
-  static constexpr bool kIsInner = false;
-
   HWY_INLINE SomeLanes(Index first, Index end)
       : mask(hn::AndNot(hn::FirstN(Wide(), std::clamp<Index>(first, 0, kLanes)),
                         hn::FirstN(Wide(), std::clamp<Index>(end, 0, kLanes)))) {}
@@ -52,13 +45,11 @@ struct SomeLanes {
   hn::Mask<Wide> mask;
 };
 
-// The aligned vectors that cover a box's columns, and `before` more to the west.
+// The aligned vectors that cover a box's columns.
 struct Columns {
-  HWY_INLINE Columns(const Plane<const float>& plane, const Window& box, Index before)
-      : first(
-            box.left - before -
-            static_cast<Index>(std::bit_cast<std::uintptr_t>(plane.at(box.top, box.left - before)) /
-                               sizeof(float) % kLanes)),
+  HWY_INLINE Columns(const Plane<const float>& plane, const Window& box)
+      : first(box.left - lane_of(plane.at(box.top, box.left)) % kLanes),
+        count(box.right - first),
         last((box.right - 1 - first) / kLanes * kLanes),
         head(box.left - first, box.right - first),
         tail(0, box.right - first - last) {}
@@ -71,7 +62,15 @@ struct Columns {
     if (last > 0) action(last, tail);
   }
 
+  // The same, with a further vector if the column east of the box needs one.
+  template <class Action>
+  HWY_INLINE void for_each_and_next(Action action) const {
+    for_each(action);
+    if (count % kLanes == 0) action(count, SomeLanes(0, 0));
+  }
+
   Index first;
+  Index count;  // from the first to the box's end
   Index last;
   SomeLanes head;
   SomeLanes tail;

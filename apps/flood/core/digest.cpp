@@ -17,7 +17,10 @@ std::uint64_t digest(const WaterView& water, const Window& window) {
       };
       const std::uint64_t place =
           mix(~join(static_cast<std::uint32_t>(row), static_cast<std::uint32_t>(column)));
-      sum += mix(mix(place ^ join(bits(water.east), bits(water.south))) ^ bits(water.depth));
+      const std::uint64_t flows = mix(place ^ join(bits(water.east), bits(water.south)));
+      const std::uint64_t faces =
+          mix(flows ^ join(bits(water.east_velocity), bits(water.south_velocity)));
+      sum += mix(faces ^ bits(water.depth));
     }
   }
   return sum;

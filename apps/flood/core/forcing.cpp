@@ -7,41 +7,25 @@
 #include <utility>
 
 #include "core/cell_loops.hpp"
-#include "core/scheme.hpp"
+#include "core/grains.hpp"
 
 namespace flood {
 namespace {
 
-// Beyond an outflow the ground goes on falling as it does at the edge, or else this steeply.
-constexpr float kFlatOutflowSlope = 0.001F;
-
 // Adds to all cells but walls, and returns how much.
-Volume add_depth(const Grains& grains, const GroundView& ground, const Plane<float>& depth,
+Volume add_depth(const Grains& grains, const GroundView& ground, const Forced& forced,
                  const Window& cells) {
   constexpr auto kGrain = static_cast<float>(scheme::kGrain);
   std::int64_t total = 0;
   for_each_cell(cells, [&](Index row, Index column) {
     if (ground.is_wall(row, column)) return;
-    float& value = *depth.at(row, column);
+    float& value = *forced.depth.at(row, column);
     const std::int32_t due = scheme::due_at(value, grains.before, grains.more);
     value += static_cast<float>(due) * kGrain;
+    *forced.arrived.at(row, column) += static_cast<float>(due) * kGrain;
     total += due;
   });
   return volume_of(kGrain) * total;
-}
-
-// What leaves a cell in a step, at `rate` times the power 5/3 of the depth that is left. With the
-// depth before, a longer step would draw the edge down.
-float outflow_from(float depth, float rate) {
-  constexpr int kNewtonSteps = 3;
-  float drop = 0;
-  for (int step = 0; step < kNewtonSteps; ++step) {
-    const float left = depth - drop;
-    const float leaving = rate * left * left * left * left *
-                          static_cast<float>(scheme::kPowerScale) / scheme::scaled_power(left);
-    drop += (leaving - drop) / (1 + 5 * leaving / (3 * left));
-  }
-  return std::min(drop, depth / 2);
 }
 
 // Returns the gain.
@@ -57,6 +41,7 @@ Forcing::Forcing(const Problem& problem) : problem_(problem), rainfall_(problem)
         {RunningTotal(inflow.discharge), area_of(inflow, problem),
          std::accumulate(inflow.cells.begin(), inflow.cells.end(), Window(), std::bit_or())});
   }
+  for (const Edge edge : problem.outflows) outflows_.emplace_back(problem, edge);
   std::size_t first_point = 0;
   for (const Level& level : problem.levels) {
     if (level.edge) {
@@ -71,7 +56,9 @@ Forcing::Forcing(const Problem& problem) : problem_(problem), rainfall_(problem)
 }
 
 Forcing::Dose Forcing::dose(const Tick& tick, const Window& cells) {
-  Dose dose{.tick = tick, .showers = rainfall_.showers(tick, cells)};
+  Dose dose{.tick = tick,
+            .step = {tick.length, problem_.cell_size, problem_.dry_depth},
+            .showers = rainfall_.showers(tick, cells)};
   for (const Supply& supply : supplies_) {
     // In whole grains, so that a step gets one whenever another is due.
     const auto grains_until = [&](double time) {
@@ -87,46 +74,52 @@ Forcing::Dose Forcing::dose(const Tick& tick, const Window& cells) {
   return dose;
 }
 
-Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const Plane<float>& depth,
-                       const Window& box) const {
+bool Forcing::feeds(const Dose& dose, const Window& cells) const {
+  for (std::size_t inflow = 0; inflow < supplies_.size(); ++inflow) {
+    if (dose.inflows[inflow].more > 0 && !(supplies_[inflow].bounds & cells).empty()) return true;
+  }
+  return false;
+}
+
+Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const WaterView& old,
+                       const Forced& forced, const Window& box) const {
+  const Plane<float>& depth = forced.depth;
   Volumes moved;
   if (box.empty()) return moved;
   for (std::size_t inflow = 0; inflow < supplies_.size(); ++inflow) {
     const Grains& amount = dose.inflows[inflow];
     if (amount.more <= 0 || (supplies_[inflow].bounds & box).empty()) continue;
     for (const Window& cells : problem_.inflows[inflow].cells) {
-      moved.inflow += add_depth(amount, ground, depth, cells & box);
+      moved.inflow += add_depth(amount, ground, forced, cells & box);
     }
   }
   for (const Shower& shower : dose.showers) moved.rain += shower.fall(ground, depth, box);
   if (problem_.has_infiltration()) {
     moved.infiltration = kernel::soak_away(ground, depth, box, dose.tick.start, dose.tick.end());
   }
-  const auto continuity = static_cast<float>(dose.tick.length / problem_.cell_size);
-  for (const Edge edge : problem_.outflows)
-    moved.outflow += drain(edge, continuity, ground, depth, box);
+  for (const Outflow& outflow : outflows_)
+    moved.outflow += outflow.drain(dose.step, ground, old, depth, box);
   moved.level = hold_levels(dose, ground, depth, box);
   return moved;
 }
 
-// Manning's uniform flow crosses the edge for one step.
-Volume Forcing::drain(Edge edge, float continuity, const GroundView& ground,
-                      const Plane<float>& depths, const Window& box) const {
-  Volume lost = 0;
-  for_each_cell(cells_on(edge, problem_.grid()) & box, [&](Index row, Index column) {
-    float& depth = *depths.at(row, column);
-    if (depth < problem_.dry_depth) return;
-    const float inner = *ground.bed.at(row + (edge == Edge::kNorth) - (edge == Edge::kSouth),
-                                       column + (edge == Edge::kWest) - (edge == Edge::kEast));
-    const float fall = inner >= kWall ? 0 : inner - *ground.bed.at(row, column);
-    const float slope =
-        fall > 0 ? fall / static_cast<float>(problem_.cell_size) : kFlatOutflowSlope;
-    const float drop =
-        outflow_from(depth, continuity * std::sqrt(slope / ground.roughness_at(row, column)));
-    const float rounder = 1.5F * scheme::grain_scale(depth);
-    lost -= replace(depth, std::max(0.0F, depth - ((drop + rounder) - rounder)));
-  });
-  return lost;
+bool Forcing::is_held(const GroundView& ground, Index row, Index column) const {
+  const auto has_cell = [&](const HeldEdge& edge) { return edge.cells.contains(row, column); };
+  return (ground.masks.data && *ground.masks.at(row, column)) ||
+         std::ranges::any_of(held_edges_, has_cell);
+}
+
+void Forcing::still_held_faces(const GroundView& ground, const Water& next,
+                               const Window& box) const {
+  const auto still = [&](Index row, Index column) {
+    if (!is_held(ground, row, column)) return;
+    if (is_held(ground, row, column + 1))
+      *next.east.at(row, column) = *next.east_velocity.at(row, column) = 0;
+    if (is_held(ground, row + 1, column))
+      *next.south.at(row, column) = *next.south_velocity.at(row, column) = 0;
+  };
+  if (ground.has_mask_in(box)) return for_each_cell(box, still);
+  for (const HeldEdge& edge : held_edges_) for_each_cell(edge.cells & box, still);
 }
 
 // Where levels overlap, the last one holds. A wall is above them all.

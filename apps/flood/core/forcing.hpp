@@ -5,13 +5,16 @@
 
 #include "core/clock.hpp"
 #include "core/ground.hpp"
+#include "core/outflow.hpp"
 #include "core/rain.hpp"
+#include "core/scheme.hpp"
 #include "core/volume.hpp"
 
 namespace flood {
 
 // Inflows, rain, infiltration, outflows and held levels, applied in that order after the water has
-// moved. Each looks at one cell's depth alone, so none widens a step's reach.
+// moved. A box also forces the cells east and south of it, so a cell's forcing may read only the
+// old water and the ground of that cell and of those to its west, north and north-west.
 class Forcing {
  public:
   explicit Forcing(const Problem& problem);
@@ -19,6 +22,7 @@ class Forcing {
   // What the sources do in one tick.
   struct Dose {
     Tick tick;
+    scheme::Coefficients step;
     std::vector<Grains> inflows;  // the depth that each adds
     std::vector<Shower> showers;
     std::vector<float> levels;  // at the points of all levels
@@ -27,9 +31,17 @@ class Forcing {
   // It may be applied only to `cells`. Throws InputError.
   Dose dose(const Tick& tick, const Window& cells);
 
-  // Changes the depth in `box`, and returns what it has moved there.
-  Volumes apply(const Dose& dose, const GroundView& ground, const Plane<float>& depth,
-                const Window& box) const;
+  // Whether any water arrives at rest in these cells.
+  bool feeds(const Dose& dose, const Window& cells) const;
+
+  // Changes the depth in `box`, and returns what it has moved there. Where it feeds, it adds to
+  // what has arrived.
+  Volumes apply(const Dose& dose, const GroundView& ground, const WaterView& old,
+                const Forced& forced, const Window& box) const;
+
+  // Held water is still, or a jet could feed itself. This closes the box's faces between held
+  // cells.
+  void still_held_faces(const GroundView& ground, const Water& next, const Window& box) const;
 
   // The windows in which these doses may change a dry cell that is under no mask.
   std::vector<Window> stirred(std::span<const Dose> doses) const;
@@ -46,14 +58,14 @@ class Forcing {
     std::vector<CoastPlace> places;  // of each
   };
 
-  Volume drain(Edge edge, float continuity, const GroundView& ground, const Plane<float>& depth,
-               const Window& box) const;
+  bool is_held(const GroundView& ground, Index row, Index column) const;
   Volume hold_levels(const Dose& dose, const GroundView& ground, const Plane<float>& depth,
                      const Window& box) const;
 
   const Problem& problem_;
   std::vector<Supply> supplies_;  // by inflow
   Rainfall rainfall_;
+  std::vector<Outflow> outflows_;
   std::vector<HeldEdge> held_edges_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/bed_shape.hpp"
+#include "core/resumed_water.hpp"
 
 namespace flood {
 namespace {
@@ -35,6 +35,35 @@ void fill(const Plane<T>& plane, T value) {
   for (Index row = plane.window.top; row < plane.window.bottom; ++row) {
     std::fill_n(plane.at(row, plane.window.left), plane.window.columns(), value);
   }
+}
+
+void read_initial_depth(const Problem& problem, const Plane<const float>& bed,
+                        const Plane<float>& depth) {
+  problem.initial_depth ? read_into(depth, problem.initial_depth) : fill(depth, 0.0F);
+  const std::optional<float> level = problem.initial_level;
+  for_each_cell(depth.window, [&](Index row, Index column) {
+    const float height = *bed.at(row, column);
+    float& value = *depth.at(row, column);
+    value = height >= kWall ? 0 : std::max(0.0F, level ? *level - height : value);
+  });
+}
+
+// A face needs the cells on both its sides, which need not be this worker's.
+void read_earlier_faces(const Problem& problem, const Water& water) {
+  const EarlierState& earlier = problem.earlier;
+  const Window cells = water.depth.window;
+  const PlaneBuffer around(cells.grown(1), 2);
+  const Plane<float> bed = around.plane(0);
+  const Plane<float> depth = around.plane(1);
+  fill(bed, kWall);
+  read_bed(problem, bed.part(problem.grid()));
+  read_initial_depth(problem, bed, depth.part(problem.grid()));
+  read_into(water.east, earlier.east);
+  read_into(water.south, earlier.south);
+  if (!earlier.east_velocity) return derive_faces(bed, depth, water, cells, problem.dry_depth);
+  read_into(water.east_velocity, earlier.east_velocity);
+  read_into(water.south_velocity, earlier.south_velocity);
+  fit_faces(bed, depth, water, cells, problem.dry_depth);
 }
 
 }  // namespace
@@ -81,16 +110,13 @@ void read_masks(const Problem& problem, const Plane<CoastPlace>& masks) {
 }
 
 void read_initial_water(const Problem& problem, const Plane<const float>& bed, const Water& water) {
-  if (problem.earlier.east) read_into(water.east, problem.earlier.east);
-  if (problem.earlier.south) read_into(water.south, problem.earlier.south);
-  const Plane<float>& depth = water.depth;
-  problem.initial_depth ? read_into(depth, problem.initial_depth) : fill(depth, 0.0F);
-  const std::optional<float> level = problem.initial_level;
-  for_each_cell(depth.window, [&](Index row, Index column) {
-    const float height = *bed.at(row, column);
-    float& value = *depth.at(row, column);
-    value = height >= kWall ? 0 : std::max(0.0F, level ? *level - height : value);
-  });
+  read_initial_depth(problem, bed, water.depth);
+  if (!problem.earlier.east) return;
+  const Window cells = water.depth.window;
+  for (Index rows = kCellsAtOnce / (cells.columns() + 1) + 1, top = cells.top; top < cells.bottom;
+       top += rows) {
+    read_earlier_faces(problem, water.part(cells.rows_between(top, top + rows)));
+  }
 }
 
 void read_earlier_peaks(const Problem& problem, const Peaks& peaks, const HazardPeaks& hazards) {
@@ -103,20 +129,14 @@ void read_earlier_peaks(const Problem& problem, const Peaks& peaks, const Hazard
 
 Ground::Ground(const Problem& problem, const Window& window)
     : bed_(window, 1),
-      chutes_(window, 1),
-      crests_(window, 1),
       roughness_(problem.manning_field ? window : Window{}, 1),
       infiltration_(problem.infiltration_field ? window : Window{}, 1),
       masks_(has_masks(problem) ? window.size() : 0),
       view_{.bed = bed_.plane(0),
-            .chutes = chutes_.plane(0),
-            .crests = crests_.plane(0),
             .uniform_roughness = problem.manning * problem.manning,
             .uniform_infiltration = problem.infiltration} {
   fill(bed_.plane(0), kWall);
   read_bed(problem, bed_.plane(0).part(problem.grid()));
-  read_chutes(problem, chutes_.plane(0).part(problem.grid()));
-  read_crests(problem, crests_.plane(0).part(problem.grid()));
   if (problem.manning_field) {
     read_roughness(problem, roughness_.plane(0).part(problem.grid()));
     view_.roughness = roughness_.plane(0);
@@ -135,9 +155,7 @@ Ground::Ground(const Problem& problem, const Window& window)
 void Ground::fill_initial(const Problem& problem, const Water& water) const {
   const Window& window = view_.bed.window;
   for (const Plane<float>& plane : water.planes()) fill(plane.part(window), 0.0F);
-  const Window cells = window & problem.grid();
-  read_initial_water(problem, view_.bed,
-                     {water.depth.part(cells), water.east.part(cells), water.south.part(cells)});
+  read_initial_water(problem, view_.bed, water.part(window & problem.grid()));
 }
 
 }  // namespace flood

@@ -11,8 +11,6 @@ namespace flood {
 // What never changes about some cells. Beyond the grid they are walls.
 struct GroundView {
   Plane<const float> bed;
-  Plane<const float> chutes;     // as scheme::pack_faces, with the bed's stride
-  Plane<const float> crests;     // likewise
   Plane<const float> roughness;  // Manning's n squared, with the bed's stride. Absent if uniform
   float uniform_roughness = 0;
   Plane<const CoastPlace> masks;    // by the last level whose mask has a cell. Absent with none
@@ -35,7 +33,7 @@ void read_roughness(const Problem& problem, const Plane<float>& roughness);
 void read_infiltration(const Problem& problem, const Plane<float>& rates);
 void read_masks(const Problem& problem, const Plane<CoastPlace>& masks);
 
-// The flows start as zeros.
+// The faces start as zeros.
 void read_initial_water(const Problem& problem, const Plane<const float>& bed, const Water& water);
 
 // Both start as zeros. The second is not touched unless the problem has a hazard.
@@ -53,8 +51,6 @@ class Ground {
 
  private:
   PlaneBuffer bed_;
-  PlaneBuffer chutes_;
-  PlaneBuffer crests_;
   PlaneBuffer roughness_;
   PlaneBuffer infiltration_;
   std::vector<CoastPlace> masks_;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <hwy/cache_control.h>
 
 #include <algorithm>
 #include <array>
@@ -15,102 +14,51 @@
 #include <hwy/highway.h>
 
 #include "core/columns-inl.hpp"
+#include "core/scheme-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace flood::kernel::HWY_NAMESPACE {
 
-constexpr Index kPanelColumns = 2048;  // a wider box is stepped in parts
+HWY_INLINE Lanes lanes_at(const float* cells) { return load(cells); }
 
-// A row's old values from one column on, and the faces of its cells.
-template <bool kUniform>
-class Row {
- public:
-  HWY_INLINE Row(const GroundView& ground, const WaterView& old, Index row, Index column)
-      : bed_(ground.bed.at(row, column)),
-        chutes_(ground.chutes.at(row, column)),
-        crests_(ground.crests.at(row, column)),
-        roughness_(kUniform ? nullptr : ground.roughness.at(row, column)),
-        uniform_roughness_(ground.uniform_roughness),
-        ground_stride_(ground.bed.stride),
-        depth_(old.depth.at(row, column)),
-        east_(old.east.at(row, column)),
-        south_(old.south.at(row, column)),
-        stride_(old.depth.stride) {}
+HWY_INLINE float greatest(Lanes lanes) { return hn::GetLane(hn::MaxOfLanes(Wide(), lanes.values)); }
 
-  HWY_INLINE Row below() const {
-    Row row = *this;
-    row.bed_ += ground_stride_;
-    row.chutes_ += ground_stride_;
-    row.crests_ += ground_stride_;
-    if constexpr (!kUniform) row.roughness_ += ground_stride_;
-    row.depth_ += stride_;
-    row.east_ += stride_;
-    row.south_ += stride_;
-    return row;
+// One value for each column of a box with its far sides, from the first aligned vector on.
+using RowValues = std::array<float, kMostColumns + 2 * kLineCells>;
+
+// Each vector hands its last east face to the next, and each row its south faces.
+float MoveWater(const Coefficients step, const WaterView& old, const Plane<float>& depth,
+                const Window box) {
+  const Columns columns(old.depth, box);
+  alignas(HWY_MAX_BYTES) RowValues moved_north;
+  const float* const north = old.south.at(box.top - 1, columns.first);
+  for (Index at = 0; at <= box.right - columns.first; at += kLanes) {
+    hn::Store(moved_by(step, lanes_at(north + at)).values, Wide(), &moved_north[at]);
   }
-
-  HWY_INLINE Vector depth(Index at) const { return load(depth_ + at); }
-
-  // What the next row will be the first to read. The processor does not foresee it in time.
-  HWY_INLINE void fetch_ahead(Index at) const {
-    hwy::Prefetch(bed_ + 2 * ground_stride_ + at);
-    hwy::Prefetch(chutes_ + ground_stride_ + at);
-    hwy::Prefetch(crests_ + ground_stride_ + at);
-    hwy::Prefetch(depth_ + 2 * stride_ + at);
-    hwy::Prefetch(east_ + 2 * stride_ + at);
-    hwy::Prefetch(south_ + stride_ + at);
+  Lanes overdraft = 0.0F;
+  for (Index row = box.top; row <= box.bottom; ++row) {
+    const float* const depths = old.depth.at(row, columns.first);
+    const float* const east = old.east.at(row, columns.first);
+    const float* const south = old.south.at(row, columns.first);
+    float* const new_depths = depth.at(row, columns.first);
+    Vector carried = moved_by(step, lanes_at(east - 1)).values;
+    Lanes least = 0.0F;
+    columns.for_each_and_next([&](Index at, const auto& lanes) HWY_ATTR FLOOD_INLINE {
+      const Lanes eastward = moved_by(step, lanes_at(east + at));
+      const Lanes southward = moved_by(step, lanes_at(south + at));
+      const Vector rotated = rotate_up(eastward.values);
+      const Lanes west = hn::IfThenElse(hn::FirstN(Wide(), 1), carried, rotated);
+      const Lanes left =
+          depth_after(lanes_at(depths + at), west, eastward, lanes_at(&moved_north[at]), southward);
+      carried = rotated;
+      least = min(lanes.keep(left.values), least);
+      hn::Store(southward.values, Wide(), &moved_north[at]);
+      hn::StoreU(max(left, 0.0F).values, Wide(), new_depths + at);
+    });
+    if (row < box.bottom) overdraft = max(-least, overdraft);
   }
-
-  HWY_INLINE bool has_only_dry_faces(const scheme::Coefficients& step, Index at) const {
-    const Vector deepest =
-        hn::Max(hn::Max(depth(at), depth(at + 1)), hn::Max(depth(at), depth(at + stride_)));
-    return hn::AllFalse(Wide(), deepest >= all(step.dry_depth));
-  }
-
-  HWY_INLINE Forces east_forces(const scheme::Coefficients& step, Index at) const {
-    const float* north = south_ - stride_;
-    const Vector crossing =
-        (load(north + at) + load(south_ + at)) + (load(north + at + 1) + load(south_ + at + 1));
-    return forces_on(step, load(east_ + at), east_half(load(chutes_ + at)),
-                     east_half(load(crests_ + at)), load(bed_ + at), load(bed_ + at + 1), depth(at),
-                     depth(at + 1), crossing, friction(step, at, 1));
-  }
-
-  HWY_INLINE Forces south_forces(const scheme::Coefficients& step, Index at) const {
-    const float* below = east_ + stride_;
-    const Vector crossing =
-        (load(east_ + at - 1) + load(east_ + at)) + (load(below + at - 1) + load(below + at));
-    return forces_on(step, load(south_ + at), south_half(load(chutes_ + at)),
-                     south_half(load(crests_ + at)), load(bed_ + at),
-                     load(bed_ + ground_stride_ + at), depth(at), depth(at + stride_), crossing,
-                     friction(step, at, ground_stride_));
-  }
-
-  HWY_INLINE Faces east(const scheme::Coefficients& step, const Forces& forces, Index at) const {
-    return apply(step, forces, load(east_ + at), depth(at), depth(at + 1));
-  }
-
-  HWY_INLINE Faces south(const scheme::Coefficients& step, const Forces& forces, Index at) const {
-    return apply(step, forces, load(south_ + at), depth(at), depth(at + stride_));
-  }
-
- private:
-  HWY_INLINE Vector friction(const scheme::Coefficients& step, Index at, Index to_next) const {
-    if constexpr (kUniform) return all(2 * uniform_roughness_ * step.friction);
-    return (load(roughness_ + at) + load(roughness_ + at + to_next)) * all(step.friction);
-  }
-
-  const float* bed_;
-  const float* chutes_;
-  const float* crests_;
-  const float* roughness_;
-  float uniform_roughness_;
-  Index ground_stride_;
-  const float* depth_;
-  const float* east_;
-  const float* south_;
-  Index stride_;
-};
+  return greatest(overdraft);
+}
 
 // Fetches what a skewed tile takes in at its next steps: the row above it, and the line to the west
 // of each row. The processor stalls at a few dozen fetches in a row, so each row asks for its
@@ -119,11 +67,12 @@ class Outskirts {
  public:
   HWY_INLINE Outskirts(const GroundView& ground, const WaterView& old, const Water& next,
                        const Window& box)
-      : planes_{old.depth,     old.east,
-                old.south,     next.depth,
-                next.east,     next.south,
-                ground.bed,    ground.chutes,
-                ground.crests, ground.is_uniform() ? ground.bed : ground.roughness},
+      : planes_{old.depth,          old.east,
+                old.south,          old.east_velocity,
+                old.south_velocity, next.depth,
+                next.east,          next.south,
+                next.east_velocity, next.south_velocity,
+                ground.bed,         ground.is_uniform() ? ground.bed : ground.roughness},
         box_(box),
         column_(box.left - kLineCells),
         cells_each_row_((box.columns() / kLineCells / box.rows() + 1) * kLineCells) {}
@@ -144,106 +93,158 @@ class Outskirts {
     }
   }
 
-  std::array<Plane<const float>, 2 * Water::kPlaneCount + 4> planes_;
+  std::array<Plane<const float>, 2 * Water::kPlaneCount + 2> planes_;
   Window box_;
   Index column_;
   Index cells_each_row_;
 };
 
-// One pass, in which each vector hands its last east face to the next, and each row its south
-// faces. The time goes with the number of instructions, so the common cases have loops of their
-// own.
-template <bool kUniform, bool kSkipsDry, Cells kCells>
-HWY_NOINLINE Survey move_over(const scheme::Coefficients step, const GroundView& ground,
-                              const WaterView& old, const Water& next, const Window box) {
-  const Columns columns(old.depth, box, 1);
-  const Faces closed{all(0), all(0), all(0)};
-  alignas(HWY_MAX_BYTES) std::array<float, kPanelColumns + 2 * kLanes> moved_north;
-  const Row<kUniform> above(ground, old, box.top - 1, columns.first);
-  for (Index at = 0; at <= columns.last; at += kLanes) {
-    hn::Store(above.south(step, above.south_forces(step, at), at).moved, Wide(), &moved_north[at]);
+// What a row's cells are to their faces, but for their beds and depths. One pointer reaches all of
+// it, which spares registers.
+class alignas(HWY_MAX_BYTES) CellRow {
+ public:
+  HWY_INLINE void set(Index at, const Cell<Lanes>& cell) {
+    put(cell.sides[0].led_depth, led_depth_, at);
+    put(cell.sides[0].drag, drag_, at);
+    put(cell.sides[0].squared_approach, squared_approach_, at);
+    set_axis<0>(at, cell.sides[0]);
+    set_axis<1>(at, cell.sides[1]);
   }
 
-  Outskirts outskirts(ground, old, next, box);
-  Vector deepest = all(0);
-  Vector fastest = all(0);
-  Row<kUniform> cells = above;
-  const Index stride = next.depth.stride;
-  float* new_depth = next.depth.at(box.top - 1, columns.first);
-  float* new_east = next.east.at(box.top - 1, columns.first);
-  float* new_south = next.south.at(box.top - 1, columns.first);
-  for (Index row = box.top; row < box.bottom; ++row) {
-    cells = cells.below();
-    new_depth += stride;
-    new_east += stride;
-    new_south += stride;
-    if constexpr (kCells == Cells::kInSkewedTile) outskirts.fetch_with(row);
-    Vector carried = closed.moved;
-    const auto forces_at = [&](Index at) HWY_ATTR __attribute__((always_inline)) {
-      return std::pair(cells.east_forces(step, at), cells.south_forces(step, at));
-    };
-    auto forces = forces_at(0);
-    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR __attribute__((always_inline)) {
-      if constexpr (kCells == Cells::kInMemory) cells.fetch_ahead(at);
-      // The next vector's roots and quotients are under way while this one is finished.
-      auto own = forces;
-      if (!kSkipsDry && (lanes.kIsInner || at < columns.last)) forces = forces_at(at + kLanes);
-      Faces east = closed;
-      Faces south = closed;
-      if (!kSkipsDry || !cells.has_only_dry_faces(step, at)) {
-        if constexpr (kSkipsDry) own = forces_at(at);
-        east = cells.east(step, own.first, at);
-        south = cells.south(step, own.second, at);
-      }
-      const Vector rotated = rotate_up(east.moved);
-      const Vector moved_west = hn::IfThenElse(hn::FirstN(Wide(), 1), carried, rotated);
-      const Vector gain = (moved_west - east.moved) + (load(&moved_north[at]) - south.moved);
-      const Vector depth = cells.depth(at);
-      carried = rotated;
-      deepest = hn::Max(deepest, lanes.keep(depth));
-      fastest = hn::Max(fastest, lanes.keep(hn::Max(east.speed, south.speed)));
-      hn::Store(south.moved, Wide(), &moved_north[at]);
-      lanes.store(hn::Max(depth + gain, all(0)), new_depth + at);
-      lanes.store(east.flow, new_east + at);
-      lanes.store(south.flow, new_south + at);
+  HWY_INLINE Side<Lanes> side(int axis, Index at, const float* bed, const float* depth) const {
+    return {load(bed),
+            load(depth),
+            load(&led_depth_[at]),
+            load(&drag_[at]),
+            load(&squared_approach_[at]),
+            load(&squared_entry_[axis][at]),
+            load(&impulse_[axis][at]),
+            load(&half_resistance_[axis][at])};
+  }
+
+  // The last face of a vector reads the next one's first lane, though it may lie beyond the box.
+  HWY_INLINE void clear(Index at) {
+    const Side<Lanes> none{0.0F, 0.0F, 0.0F, 0.0F, 0.0F, 0.0F, 0.0F, 0.0F};
+    set(at, {{none, none}, 0.0F});
+  }
+
+ private:
+  static HWY_INLINE void put(Lanes lanes, RowValues& values, Index at) {
+    hn::Store(lanes.values, Wide(), &values[at]);
+  }
+
+  template <int kAxis>
+  HWY_INLINE void set_axis(Index at, const Side<Lanes>& side) {
+    put(side.squared_entry, squared_entry_[kAxis], at);
+    put(side.impulse, impulse_[kAxis], at);
+    put(side.half_resistance, half_resistance_[kAxis], at);
+  }
+
+  RowValues led_depth_;
+  RowValues drag_;
+  RowValues squared_approach_;
+  std::array<RowValues, 2> squared_entry_;
+  std::array<RowValues, 2> impulse_;
+  std::array<RowValues, 2> half_resistance_;
+};
+
+// Steps a box's faces a row at a time, with the cells one row ahead.
+class Sweep {
+ public:
+  HWY_INLINE Sweep(const Coefficients& step, const GroundView& ground, const WaterView& old,
+                   const Forced& forced, const Water& next, const Window& box)
+      : step_(step),
+        ground_(ground),
+        old_(old),
+        forced_(forced),
+        next_(next),
+        columns_(old.depth, box) {
+    for (CellRow& cells : rows_) cells.clear(columns_.last + kLanes);
+  }
+
+  // Returns the signals in the box's columns.
+  HWY_NOINLINE Lanes prepare(Index row) {
+    const Coefficients step = step_;
+    const Columns columns = columns_;
+    const OldFaces<Lanes, lanes_at> faces(old_, row, columns.first);
+    const float* const old_depths = old_.depth.at(row, columns.first);
+    const float* const depths = forced_.depth.at(row, columns.first);
+    const float* const arrived =
+        forced_.arrived.data ? forced_.arrived.at(row, columns.first) : nullptr;
+    const float* const roughness =
+        ground_.is_uniform() ? nullptr : ground_.roughness.at(row, columns.first);
+    const Lanes uniform_roughness = ground_.uniform_roughness;
+    CellRow& cells = cells_in(row);
+    Lanes fastest = 0.0F;
+    columns.for_each_and_next([&](Index at, const auto& lanes) HWY_ATTR FLOOD_INLINE {
+      const Lanes depth = load(depths + at);
+      const Cell<Lanes> cell = prepare_cell<Lanes>(
+          step, 0.0F, roughness ? lanes_at(roughness + at) : uniform_roughness,
+          load(old_depths + at), depth, arrived ? dilution(lanes_at(arrived + at), depth) : 0.0F,
+          faces.pair(0, at), faces.pair(1, at));
+      cells.set(at, cell);
+      fastest = max(lanes.keep(cell.signal.values), fastest);
+    });
+    return fastest;
+  }
+
+  // The east faces of a row and its depths, or else its south faces.
+  template <int kAxis>
+  HWY_NOINLINE void step_faces(Index row) {
+    const Coefficients step = step_;
+    const Columns columns = columns_;
+    const Index first = columns.first;
+    const OldFaces<Lanes, lanes_at> faces(old_, row, first);
+    const float* const beds = ground_.bed.at(row, first);
+    const float* const next_beds = ground_.bed.at(row + kAxis, first + 1 - kAxis);
+    const float* const depths = forced_.depth.at(row, first);
+    const float* const next_depths = forced_.depth.at(row + kAxis, first + 1 - kAxis);
+    float* const new_depths = next_.depth.at(row, first);
+    float* const velocities = (kAxis ? next_.south_velocity : next_.east_velocity).at(row, first);
+    float* const flows = (kAxis ? next_.south : next_.east).at(row, first);
+    const CellRow& here = cells_in(row);
+    const CellRow& next = cells_in(row + kAxis);
+    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR FLOOD_INLINE {
+      const Face<Lanes> face =
+          step_face(step, here.side(kAxis, at, beds + at, depths + at),
+                    next.side(kAxis, at + 1 - kAxis, next_beds + at, next_depths + at),
+                    faces.around(kAxis, at));
+      if constexpr (kAxis == 0) lanes.store(load(depths + at), new_depths + at);
+      lanes.store(face.velocity.values, velocities + at);
+      lanes.store(face.flow.values, flows + at);
     });
   }
-  return {hn::GetLane(hn::MaxOfLanes(Wide(), deepest)),
-          hn::GetLane(hn::MaxOfLanes(Wide(), fastest))};
-}
 
-// Looking for dry vectors costs 3% where there are none, and halves the time where all are.
-bool looks_wet(const Plane<const float>& depth, const Window& box, float dry_depth) {
-  for (const Index row : {box.top, (box.top + box.bottom) / 2, box.bottom - 1}) {
-    for (const Index column : {box.left, (box.left + box.right) / 2, box.right - 1}) {
-      if (*depth.at(row, column) < dry_depth) return false;
-    }
+ private:
+  HWY_INLINE CellRow& cells_in(Index row) { return rows_[row & 1]; }
+
+  const Coefficients& step_;
+  const GroundView& ground_;
+  const WaterView& old_;
+  const Forced& forced_;
+  const Water& next_;
+  Columns columns_;
+  std::array<CellRow, 2> rows_;
+};
+
+float StepFaces(const Coefficients& step, const GroundView& ground, const WaterView& old,
+                const Forced& forced, const Water& next, const Window& box, Cells cells) {
+  Sweep sweep(step, ground, old, forced, next, box);
+  Outskirts outskirts(ground, old, next, box);
+  Lanes fastest = 0.0F;
+  Lanes in_row = sweep.prepare(box.top);
+  for (Index row = box.top; row < box.bottom; ++row) {
+    if (cells == Cells::kInSkewedTile) outskirts.fetch_with(row);
+    fastest = max(in_row, fastest);
+    sweep.step_faces<0>(row);
+    in_row = sweep.prepare(row + 1);
+    sweep.step_faces<1>(row);
   }
-  return true;
-}
-
-template <Cells kCells>
-auto loop_for(bool uniform, bool wet) {
-  if (uniform) return wet ? move_over<true, false, kCells> : move_over<true, true, kCells>;
-  return wet ? move_over<false, false, kCells> : move_over<false, true, kCells>;
-}
-
-Survey MoveWater(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
-                 const Water& next, const Window& box, Cells cells) {
-  Survey found;
-  for (Index left = box.left; left < box.right; left += kPanelColumns) {
-    const Window panel{box.top, left, box.bottom, std::min(left + kPanelColumns, box.right)};
-    const bool wet = looks_wet(old.depth, panel, step.dry_depth);
-    constexpr std::array kLoops{loop_for<Cells::kInCache>, loop_for<Cells::kInSkewedTile>,
-                                loop_for<Cells::kInMemory>};
-    const auto move = kLoops.at(static_cast<std::size_t>(cells))(ground.is_uniform(), wet);
-    found = found | move(step, ground, old, next, panel);
-  }
-  return found;
+  return greatest(fastest);
 }
 
 bool IsStill(const WaterView& water, const Window& box, float dry_depth) {
-  const Columns columns(water.depth, box, 0);
+  const Columns columns(water.depth, box);
   for (Index row = box.top; row < box.bottom; ++row) {
     Vector deepest = all(0);
     Vector fastest = all(0);
@@ -259,26 +260,6 @@ bool IsStill(const WaterView& water, const Window& box, float dry_depth) {
   return true;
 }
 
-// It writes only what changes, so that quiet cells cost no memory traffic.
-void RecordPeaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
-                 float dry_depth, float time) {
-  const Columns columns(depth, box, 0);
-  for (Index row = box.top; row < box.bottom; ++row) {
-    const float* const depths = depth.at(row, columns.first);
-    float* const greatest = peaks.greatest_depth.at(row, columns.first);
-    float* const arrival = peaks.arrival_time.at(row, columns.first);
-    columns.for_each([&](Index at, const auto& lanes) HWY_ATTR {
-      const Vector now = lanes.keep(load(depths + at));
-      const Vector peak = load(greatest + at);
-      if (hn::AllFalse(Wide(), now > peak)) return;
-      lanes.store(hn::Max(now, peak), greatest + at);
-      const auto arrived = hn::And(peak < all(dry_depth), now >= all(dry_depth));
-      if (hn::AllFalse(Wide(), arrived)) return;
-      lanes.store(hn::IfThenElse(arrived, all(time), load(arrival + at)), arrival + at);
-    });
-  }
-}
-
 }  // namespace flood::kernel::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -286,22 +267,21 @@ HWY_AFTER_NAMESPACE();
 namespace flood::kernel {
 
 HWY_EXPORT(MoveWater);
+HWY_EXPORT(StepFaces);
 HWY_EXPORT(IsStill);
-HWY_EXPORT(RecordPeaks);
 
-Survey move_water(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
-                  const Water& next, const Window& box, Cells cells) {
-  return box.empty() ? Survey()
-                     : HWY_DYNAMIC_DISPATCH(MoveWater)(step, ground, old, next, box, cells);
+float move_water(const scheme::Coefficients& step, const WaterView& old, const Plane<float>& depth,
+                 const Window& box) {
+  return HWY_DYNAMIC_DISPATCH(MoveWater)(step, old, depth, box);
+}
+
+float step_faces(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
+                 const Forced& forced, const Water& next, const Window& box, Cells cells) {
+  return HWY_DYNAMIC_DISPATCH(StepFaces)(step, ground, old, forced, next, box, cells);
 }
 
 bool is_still(const WaterView& water, const Window& box, float dry_depth) {
   return box.empty() || HWY_DYNAMIC_DISPATCH(IsStill)(water, box, dry_depth);
-}
-
-void record_peaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
-                  float dry_depth, float time) {
-  if (!box.empty()) HWY_DYNAMIC_DISPATCH(RecordPeaks)(depth, peaks, box, dry_depth, time);
 }
 
 namespace {

@@ -15,19 +15,27 @@ namespace flood::kernel {
 // Where the box's cells are, which tells what is worth fetching ahead. A skewed tile is in the
 // cache but for the row and the column by which it moves back at each step
 // (journal/stencil-tiling.md).
-enum class Cells { kInCache, kInSkewedTile, kInMemory };
+enum class Cells { kAnywhere, kInSkewedTile };
 
-// Sets the box in `next` from the cells within one of it in `old`, and returns its greatest old
-// depth and the fastest current through its cells' east and south faces.
-Survey move_water(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
-                  const Water& next, const Window& box, Cells cells = Cells::kInCache);
+// The two halves of a step take boxes of at most so many columns, and none that is empty.
+inline constexpr Index kMostColumns = 512;
+
+// The cells on both sides of a box's east and south faces.
+inline Window with_far_sides(const Window& box) {
+  return {box.top, box.left, box.bottom + 1, box.right + 1};
+}
+
+// Sets `depth` for the box with its far sides to what the old flows leave, and may write a line
+// beyond either end of its rows. Returns the box's overdraft.
+float move_water(const scheme::Coefficients& step, const WaterView& old, const Plane<float>& depth,
+                 const Window& box);
+
+// Sets the box in `next`, once the forcing has changed those depths. Returns its fastest signal.
+float step_faces(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
+                 const Forced& forced, const Water& next, const Window& box, Cells cells);
 
 // Whether the box has no flow, and no cell as deep as `dry_depth`.
 bool is_still(const WaterView& water, const Window& box, float dry_depth);
-
-// Raises the peaks to the depth at `time`.
-void record_peaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
-                  float dry_depth, float time);
 
 // The instruction sets that this processor can run, the widest first. That one is the default.
 std::vector<std::string> instruction_sets();

@@ -1,27 +1,73 @@
 #include "core/model.hpp"
 
+#include "core/grains.hpp"
+
 namespace flood {
+namespace {
+
+// A box is stepped in panels, whose depths stay in the cache from one half of the step to the next.
+constexpr Index kPanelRows = 64;
+
+// This thread's memory for the depths of these cells, which lie in their lines as they do in
+// `like`.
+Forced room_for(const Window& cells, const Plane<const float>& like, bool is_fed) {
+  thread_local const PlaneBuffer memory({0, 0, kPanelRows + 1, kernel::kMostColumns + kLineCells},
+                                        2);
+  const auto plane = [&](Index number) {
+    const Plane<float> whole = memory.plane(number);
+    return Plane<float>{whole.data + lane_of(like.at(cells.top, cells.left)), cells, whole.stride};
+  };
+  if (!is_fed) return {plane(0)};
+  const Plane<float> arrived = plane(1);
+  for (Index row = cells.top; row < cells.bottom; ++row) {
+    std::fill_n(arrived.at(row, cells.left), cells.columns(), 0.0F);
+  }
+  return {plane(0), arrived};
+}
+
+}  // namespace
 
 Model::Terms Model::terms(const Tick& tick, const Window& cells) {
-  return {tick, {tick.length, problem_.cell_size, problem_.dry_depth}, forcing_.dose(tick, cells)};
+  return forcing_.dose(tick, cells.grown(1) & problem_.grid());
 }
 
 Model::Outcome Model::step(const Terms& terms, const GroundView& ground, const WaterView& old,
                            const Water& next, const Window& box, const Window& counted,
                            kernel::Cells cells) const {
-  const Survey found = kernel::move_water(terms.coefficients, ground, old, next, box, cells);
-  if (is_too_long(problem_, terms.tick, found)) {
-    // The same faces once more, one at a time, to name the place.
+  Outcome outcome;
+  for (Index top = box.top; top < box.bottom; top += kPanelRows) {
+    for (Index left = box.left; left < box.right; left += kernel::kMostColumns) {
+      const Window panel = box & Window{top, left, top + kPanelRows, left + kernel::kMostColumns};
+      const auto [found, moved] =
+          step_panel(terms, ground, old, next, panel, counted & panel, cells);
+      outcome.found = outcome.found | found;
+      outcome.moved += moved;
+    }
+  }
+  if (problem_.time_step && is_too_long(problem_, terms.tick.length, outcome.found)) {
+    // The same cells once more, one at a time, to name the place.
     for_each_cell(box, [&](Index row, Index column) {
-      const Survey here = kernel::move_water(terms.coefficients, ground, old, next,
-                                             {row, column, row + 1, column + 1});
-      if (is_too_long(problem_, terms.tick, here))
-        refuse_step(problem_, terms.tick, here, row, column);
+      const Window cell{row, column, row + 1, column + 1};
+      const Survey here = step_panel(terms, ground, old, next, cell, {}, {}).found;
+      if (is_too_long(problem_, terms.tick.length, here))
+        refuse_step(problem_, terms.tick, here, *next.depth.at(row, column), row, column);
     });
   }
-  for (const Window& part : box.around(counted))
-    forcing_.apply(terms.dose, ground, next.depth, part);
-  return {found, forcing_.apply(terms.dose, ground, next.depth, counted)};
+  return outcome;
+}
+
+Model::Outcome Model::step_panel(const Terms& terms, const GroundView& ground, const WaterView& old,
+                                 const Water& next, const Window& panel, const Window& counted,
+                                 kernel::Cells cells) const {
+  const Window sides = kernel::with_far_sides(panel);
+  const Forced forced = room_for(sides, old.depth, forcing_.feeds(terms, sides));
+  const float overdraft = kernel::move_water(terms.step, old, forced.depth, panel);
+  for (const Window& part : (sides & problem_.grid()).around(counted))
+    forcing_.apply(terms, ground, old, forced, part);
+  const Volumes moved = forcing_.apply(terms, ground, old, forced, counted);
+  const float speed = kernel::step_faces(terms.step, ground, old, forced, next, panel, cells);
+  forcing_.still_held_faces(ground, next, panel);
+  return {{speed, overdraft}, moved};
 }
 
 bool Model::rests(const GroundView& ground, const WaterView& water, const Window& box) const {
@@ -33,9 +79,7 @@ bool Model::rests(const GroundView& ground, const WaterView& water, const Window
 }
 
 std::vector<Window> Model::stirred(std::span<const Terms> steps) const {
-  std::vector<Forcing::Dose> doses;
-  for (const Terms& terms : steps) doses.push_back(terms.dose);
-  return forcing_.stirred(doses);
+  return forcing_.stirred(steps);
 }
 
 }  // namespace flood

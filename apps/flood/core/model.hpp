@@ -13,16 +13,12 @@ class Model {
   explicit Model(const Problem& problem) : problem_(problem), forcing_(problem) {}
 
   // What all boxes share in one step.
-  struct Terms {
-    Tick tick;
-    scheme::Coefficients coefficients;
-    Forcing::Dose dose;
-  };
+  using Terms = Forcing::Dose;
   // For boxes within `cells`. Only one thread at a time may ask. Throws InputError.
   Terms terms(const Tick& tick, const Window& cells);
 
   struct Outcome {
-    Survey found;   // in the box: depths before the step, and currents in it
+    Survey found;   // in the box
     Volumes moved;  // in `counted`
   };
 
@@ -30,13 +26,17 @@ class Model {
   // InputError if a given time step is too long for the box's water.
   Outcome step(const Terms& terms, const GroundView& ground, const WaterView& old,
                const Water& next, const Window& box, const Window& counted = {},
-               kernel::Cells cells = kernel::Cells::kInCache) const;
+               kernel::Cells cells = kernel::Cells::kAnywhere) const;
 
   // A cell that has only resting cells around it keeps its values, unless a step stirs it.
   bool rests(const GroundView& ground, const WaterView& water, const Window& box) const;
   std::vector<Window> stirred(std::span<const Terms> steps) const;
 
  private:
+  Outcome step_panel(const Terms& terms, const GroundView& ground, const WaterView& old,
+                     const Water& next, const Window& panel, const Window& counted,
+                     kernel::Cells cells) const;
+
   const Problem& problem_;
   Forcing forcing_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstdlib>
 #include <memory>
 
@@ -9,6 +10,11 @@ namespace flood {
 
 // The kernel works on whole lines of the cache, which hold this many cells.
 inline constexpr Index kLineCells = 16;
+
+// Where a value lies in its line.
+inline Index lane_of(const float* value) {
+  return static_cast<Index>(std::bit_cast<std::uintptr_t>(value) / sizeof(float) % kLineCells);
+}
 
 // Owns some planes over a window, which start as zeros. Their
 // rows take turns, and each row starts a line and has a line of padding on either side.

@@ -122,6 +122,8 @@ enum class Hazard {
 struct EarlierState {
   Field east;
   Field south;
+  Field east_velocity;  // both follow from the flows if they are not set
+  Field south_velocity;
   Field greatest_depth;
   Field arrival_time;
   Field greatest_speed;
@@ -154,8 +156,7 @@ struct Problem {
   double start_time = 0;            // where the earlier run ended
   double duration = 0;              // from time 0
   std::optional<double> time_step;  // chosen as the run goes if absent
-  bool may_hold_currents = false;   // nobody can shorten its step: it is made up, or an old save
-  bool has_old_periods = false;     // as in such a save: none ends just before the last step
+  bool has_old_periods = false;     // as in an old save: none ends just before the last step
   double gauge_every = 0;           // 0 reports only the start and the end
   double frame_every = 0;           // 0 writes no frames
 

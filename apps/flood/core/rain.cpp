@@ -6,7 +6,7 @@
 #include <set>
 
 #include "core/cell_loops.hpp"
-#include "core/scheme.hpp"
+#include "core/grains.hpp"
 
 namespace flood {
 namespace {

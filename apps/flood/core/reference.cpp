@@ -2,65 +2,99 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "core/hazard.hpp"
+#include "core/scheme-inl.hpp"
 
 namespace flood {
+namespace {
+
+namespace single = kernel::HWY_NAMESPACE;
+
+float value_at(const float* cell) { return *cell; }
+using OldFaces = single::OldFaces<float, value_at>;
+
+// It may be below zero.
+float depth_after(const scheme::Coefficients& step, const WaterView& old, Index row, Index column) {
+  const auto moved = [&](const Plane<const float>& flows, Index y, Index x) {
+    return single::moved_by(step, *flows.at(y, x));
+  };
+  return single::depth_after(*old.depth.at(row, column), moved(old.east, row, column - 1),
+                             moved(old.east, row, column), moved(old.south, row - 1, column),
+                             moved(old.south, row, column));
+}
+
+// With the wall at its east end.
+std::vector<single::Cell<float>> prepare_row(const scheme::Coefficients& step,
+                                             const GroundView& ground, const WaterView& old,
+                                             const Forced& forced, Index row, Index columns) {
+  std::vector<single::Cell<float>> cells(columns + 1);
+  const OldFaces faces(old, row, 0);
+  for (Index column = 0; column <= columns; ++column) {
+    const float depth = *forced.depth.at(row, column);
+    cells[column] = single::prepare_cell(
+        step, *ground.bed.at(row, column), ground.roughness_at(row, column),
+        *old.depth.at(row, column), depth, single::dilution(*forced.arrived.at(row, column), depth),
+        faces.pair(0, column), faces.pair(1, column));
+  }
+  return cells;
+}
+
+}  // namespace
 
 Reference::Reference(const Problem& problem)
     : problem_(problem),
       ground_(problem, problem.grid().grown(1)),
       forcing_(problem),
       now_(problem.grid().grown(1)),
-      before_(problem.grid().grown(1)) {
+      before_(problem.grid().grown(1)),
+      arrived_(problem.grid().grown(1), 1) {
   ground_.fill_initial(problem, now_.water());
 }
 
-// A cell's south face, or else its east face.
-scheme::Face Reference::step_face(const scheme::Coefficients& step, const Water& old, Index row,
-                                  Index column, bool southward) const {
-  const auto side = [&](Index y, Index x) {
-    return scheme::Side{*ground().bed.at(y, x), *old.depth.at(y, x), ground().roughness_at(y, x),
-                        southward ? *old.east.at(y, x - 1) + *old.east.at(y, x)
-                                  : *old.south.at(y - 1, x) + *old.south.at(y, x)};
-  };
-  const auto half = [&](const Plane<const float>& faces) {
-    const float both = *faces.at(row, column);
-    return southward ? scheme::south_half(both) : scheme::east_half(both);
-  };
-  return scheme::step_face(step, *(southward ? old.south : old.east).at(row, column),
-                           half(ground().chutes), half(ground().crests), side(row, column),
-                           southward ? side(row + 1, column) : side(row, column + 1));
-}
-
 Model::Outcome Reference::step(const Tick& tick) {
-  const scheme::Coefficients step(tick.length, problem_.cell_size, problem_.dry_depth);
+  const Window grid = problem_.grid();
+  const Forcing::Dose dose = forcing_.dose(tick, grid);
   std::swap(now_, before_);
-  const Water old = before_.water();
+  const WaterView old = before_.water();
   const Water now = now_.water();
+  const Forced forced{now.depth, arrived_.plane(0)};
   Survey found;
-  std::vector<scheme::Face> north(problem_.columns);
-  for (Index row = 0; row < problem_.rows; ++row) {
-    scheme::Face west;
-    for (Index column = 0; column < problem_.columns; ++column) {
-      const float depth = *old.depth.at(row, column);
-      const scheme::Face east = step_face(step, old, row, column, false);
-      const scheme::Face south = step_face(step, old, row, column, true);
-      const Survey here{depth, std::max(east.speed, south.speed)};
-      if (here.deepest > found.deepest || here.fastest > found.fastest) {
-        if (is_too_long(problem_, tick, here)) refuse_step(problem_, tick, here, row, column);
-        found = found | here;
-      }
+  const auto note = [&](const Survey& here, Index row, Index column) {
+    if (problem_.time_step && is_too_long(problem_, tick.length, here))
+      refuse_step(problem_, tick, here, *now.depth.at(row, column), row, column);
+    found = found | here;
+  };
+
+  for_each_cell(grid, [&](Index row, Index column) {
+    const float depth = depth_after(dose.step, old, row, column);
+    *forced.depth.at(row, column) = single::max(depth, 0.0F);
+    *forced.arrived.at(row, column) = 0;
+    if (-depth > found.overdraft) note({.overdraft = -depth}, row, column);
+  });
+  const Volumes moved = forcing_.apply(dose, ground(), old, forced, grid);
+
+  auto below = prepare_row(dose.step, ground(), old, forced, 0, grid.right);
+  for (Index row = 0; row < grid.bottom; ++row) {
+    const auto cells =
+        std::exchange(below, prepare_row(dose.step, ground(), old, forced, row + 1, grid.right));
+    const OldFaces faces(old, row, 0);
+    for (Index column = 0; column < grid.right; ++column) {
+      const auto& [sides, signal] = cells[column];
+      const auto east = single::step_face(dose.step, sides[0], cells[column + 1].sides[0],
+                                          faces.around(0, column));
+      const auto south =
+          single::step_face(dose.step, sides[1], below[column].sides[1], faces.around(1, column));
       *now.east.at(row, column) = east.flow;
       *now.south.at(row, column) = south.flow;
-      const float gain = (west.moved - east.moved) + (north[column].moved - south.moved);
-      west = east;
-      north[column] = south;
-      *now.depth.at(row, column) = std::max(0.0F, depth + gain);
+      *now.east_velocity.at(row, column) = east.velocity;
+      *now.south_velocity.at(row, column) = south.velocity;
+      if (signal > found.speed) note({.speed = signal}, row, column);
     }
   }
-  return {found, forcing_.apply(forcing_.dose(tick, problem_.grid()), ground(), now.depth,
-                                problem_.grid())};
+  forcing_.still_held_faces(ground(), now, grid);
+  return {found, moved};
 }
 
 void Reference::record_hazards(const HazardPeaks& peaks) const {

@@ -20,14 +20,12 @@ class Reference {
   const GroundView& ground() const { return ground_.view(); }
 
  private:
-  scheme::Face step_face(const scheme::Coefficients& step, const Water& old, Index row,
-                         Index column, bool southward) const;
-
   const Problem& problem_;
   Ground ground_;
   Forcing forcing_;
   WaterBuffer now_;
   WaterBuffer before_;
+  PlaneBuffer arrived_;
 };
 
 }  // namespace flood

@@ -50,6 +50,7 @@ void fill_cells(const GroundView& ground, const WaterView& water, const Peaks& p
     };
     *cells.at(row, column) = {value(ground.bed),           value(water.depth),
                               value(water.east),           value(water.south),
+                              value(water.east_velocity),  value(water.south_velocity),
                               value(peaks.greatest_depth), value(peaks.arrival_time),
                               value(hazards.speed),        value(hazards.hazard)};
   });

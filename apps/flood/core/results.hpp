@@ -51,6 +51,8 @@ struct FinalCell {
   float depth = 0;
   float east = 0;
   float south = 0;
+  float east_velocity = 0;
+  float south_velocity = 0;
   float greatest_depth = 0;
   float arrival_time = 0;    // when it first reached `dry_depth`, if it ever did
   float greatest_speed = 0;  // both 0 unless the problem has a hazard

@@ -1,4 +1,9 @@
-// scheme.hpp in vectors. Highway includes this once for each instruction set.
+// The scheme, after Stelling and Duinmeijer (2003): its one definition, in which `V` is a float or
+// Lanes. Highway includes this once for each instruction set.
+//
+// A step moves the water by the stored flows, lets the forcing change the depths, and then finds
+// each face's next velocity and flow. Altogether it reads no further than one cell. Each operation
+// is exactly rounded, so all processors give the same bits, and so does a mirrored or turned grid.
 #if defined(FLOOD_SCHEME_INL) == defined(HWY_TARGET_TOGGLE)
 #ifdef FLOOD_SCHEME_INL
 #undef FLOOD_SCHEME_INL
@@ -6,171 +11,239 @@
 #define FLOOD_SCHEME_INL
 #endif
 
-#include <hwy/highway.h>
-
-#include "core/plane_buffer.hpp"
+#include "core/grains.hpp"
+#include "core/lanes-inl.hpp"
 #include "core/scheme.hpp"
+#include "core/water.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace flood::kernel::HWY_NAMESPACE {
 
-namespace hn = hwy::HWY_NAMESPACE;
+using scheme::Coefficients;
 
-// Without the instruction, Highway's MulAdd rounds twice. Such processors take a cell at a time.
-using Wide = hn::CappedTag<float, HWY_NATIVE_FMA ? kLineCells : 1>;
-using Vector = hn::Vec<Wide>;
+// Water moves in whole grains, no finer than the spacing of floats at either cell's depth. So a sum
+// is rounded only as a depth rises past a power of two. A flow's last byte holds the exponent that
+// sets its grain, because one of those depths is beyond the reach of some cells that need it.
+inline constexpr std::uint32_t kLastByte = 0xff;
+inline constexpr int kMantissaBits = 23;
 
-HWY_INLINE Vector all(float value) { return hn::Set(Wide(), value); }
-
-#if HWY_NATIVE_FMA
-
-HWY_INLINE Vector fused(Vector a, Vector b, Vector c) { return hn::MulAdd(a, b, c); }
-HWY_INLINE Vector fused_minus(Vector a, Vector b, Vector c) { return hn::NegMulAdd(a, b, c); }
-
-// Each lane moves to the next, and the last to the first.
-HWY_INLINE Vector rotate_up(Vector values) {
-  const hn::RebindToSigned<Wide> bits;
-  const auto sources = hn::Iota(bits, -1) & hn::Set(bits, hn::MaxLanes(Wide()) - 1);
-  return hn::TableLookupLanes(values, hn::IndicesFromVec(Wide(), sources));
+template <class V>
+HWY_INLINE V with_grain(V flow, V both_depths) {
+  return from_bits((bits(flow) & ~kLastByte) | (bits(both_depths) >> kMantissaBits));
 }
 
-HWY_INLINE Vector scaled_power(Vector x) {
-  const hn::RebindToSigned<Wide> bits;
-  const hn::Repartition<std::int16_t, Wide> halves;
-  // One instruction multiplies each upper half by -kThird, and each lower half by 0.
-  const auto factors = hn::BitCast(halves, hn::Set(bits, -scheme::kThird * (1 << 16)));
-  auto more = hn::Zero(bits);
-  const auto third =
-      hn::ReorderWidenMulAccumulate(bits, hn::BitCast(halves, x), factors, hn::Zero(bits), more);
-  const Vector guess = hn::BitCast(
-      Wide(), hn::RearrangeToOddPlusEven(third, more) + hn::Set(bits, scheme::kCubeRootBits));
-  const Vector two_thirds = x * guess;
-  const Vector four_thirds = two_thirds * two_thirds;
-  return four_thirds * fused_minus(four_thirds, guess, x);
+// In m. The rounder has the flow's sign, so that both directions round alike.
+template <class V>
+HWY_INLINE V moved_by(const Coefficients& step, V flow) {
+  const V rounder = from_bits((bits(flow) & ~scheme::kExponentBits) |
+                              (bits(flow) << kMantissaBits & scheme::kExponentBits));
+  return fma(flow, step.courant, rounder) - rounder;
 }
 
-#else
-
-HWY_INLINE Vector fused(Vector a, Vector b, Vector c) {
-  return all(std::fma(hn::GetLane(a), hn::GetLane(b), hn::GetLane(c)));
-}
-HWY_INLINE Vector fused_minus(Vector a, Vector b, Vector c) { return fused(hn::Neg(a), b, c); }
-HWY_INLINE Vector rotate_up(Vector values) { return values; }
-HWY_INLINE Vector scaled_power(Vector x) { return all(scheme::scaled_power(hn::GetLane(x))); }
-
-#endif
-
-HWY_INLINE Vector power_of_two_in(Vector value) {
-  const hn::RebindToSigned<Wide> bits;
-  return hn::And(value, hn::BitCast(Wide(), hn::Set(bits, scheme::kExponentBits)));
+// From what each face has moved. It is below zero only if the step is too long.
+template <class V>
+HWY_INLINE V depth_after(V depth, V west, V east, V north, V south) {
+  return depth + ((west - east) + (north - south));
 }
 
-HWY_INLINE Vector grain_scale(Vector depth) {
-  return power_of_two_in(hn::Max(depth, all(scheme::kGrainScale)));
+// g dt n^2 / h^(4/3), from a guess at h^(-1/3) that is made of the float's upper half.
+template <class V>
+HWY_INLINE V drag_of(const Coefficients& step, V depth, V roughness) {
+  constexpr std::uint32_t kCubeRootBits = 0x54a30000;
+  constexpr std::uint32_t kThird = (1 << 16) / 3;
+  const V h = max(depth, step.dry_depth);
+  const V guess = from_bits(kCubeRootBits - ((bits(h) >> 16) * kThird & 0xffff0000U));
+  const V square = guess * guess;
+  const V one = (h * guess) * square;
+  const V correction = fma(fma(step.friction[2], one, step.friction[1]), one, step.friction[0]);
+  return ((square * square) * roughness) * correction;
 }
 
-HWY_INLINE Vector east_half(Vector faces) {
-  const hn::RebindToUnsigned<Wide> bits;
-  return hn::And(faces, hn::BitCast(Wide(), hn::Set(bits, scheme::kUpperHalf)));
-}
-
-HWY_INLINE Vector south_half(Vector faces) {
-  const hn::RebindToUnsigned<Wide> bits;
-  return hn::BitCast(Wide(), hn::ShiftLeft<scheme::kHalfBits>(hn::BitCast(bits, faces)));
-}
-
-// With no crest, r is 1 and this is infinite.
-HWY_INLINE Vector squared_speed_onto(Vector crest, Vector head, Vector giver) {
-  const hn::RebindToSigned<Wide> bits;
-  const Vector width_bits = hn::BitCast(Wide(), hn::Set(bits, scheme::kWidthBits));
-  const Vector squared_width = hn::ConvertTo(Wide(), hn::BitCast(bits, hn::And(crest, width_bits)) +
-                                                         hn::Set(bits, scheme::kWidthUnit)) *
-                               all(scheme::kWidthScale);
-  const Vector r = head / (head + hn::Abs(hn::AndNot(width_bits, crest)));
-  const Vector r2 = r * r;
-  const Vector r8 = (r2 * r2) * (r2 * r2);
-  return (all(2 * scheme::kWeirSquaredSpeed) * squared_width) * (head * head * head) /
-         (((all(2) - r2) - r8 * r8) * (giver * giver));
-}
-
-// As scheme::Face.
-struct Faces {
-  Vector flow;
-  Vector moved;
-  Vector speed;
+// East and south are positive. A closed face holds zeros.
+template <class V>
+struct Face {
+  V velocity;  // m/s
+  V flow;      // m2/s, as with_grain
 };
 
-// The first half of scheme::step_face.
-struct Forces {
-  // All may be no number at all where the face is dry.
-  Vector pushed;
-  Vector most_squared_speed;
-  Vector new_share;
-  Vector current;
-  hn::Mask<Wide> wet;
+// Two opposite faces of a cell, before the step.
+template <class V>
+struct Pair {
+  Face<V> first;  // west or north
+  Face<V> second;
 };
 
-// `crossing` is the sum of both sides', and `friction` that of their roughness, times the step's.
-HWY_INLINE Forces forces_on(const scheme::Coefficients& step, Vector flow, Vector chute,
-                            Vector crest, Vector bed, Vector next_bed, Vector depth,
-                            Vector next_depth, Vector crossing, Vector friction) {
-  const Vector level = bed + depth;
-  const Vector next_level = next_bed + next_depth;
-  const Vector deeper = hn::Max(depth, next_depth);
-  const Vector face = hn::Min(hn::Max(level, next_level) - hn::Max(bed, next_bed), deeper);
-  const Vector speed = hn::Sqrt(crossing * all(0.0625F) * crossing + flow * flow);
-  const Vector drag = speed * friction;
-  const Vector power = scaled_power(face);
-  const Vector upper = hn::IfThenElse(bed > next_bed, depth, next_depth);
-  const Vector lower = hn::IfThenElse(bed > next_bed, next_depth, depth);
-  const Vector fall = hn::Min(hn::Abs(bed - next_bed), all(step.most_fall));
-  const Vector normal_per_fall = power / (face * friction);
-  const Vector per_both = all(1) / (depth + next_depth);
-  const Vector front = hn::Min(normal_per_fall * (fall + fall), all(step.cap * step.cap)) *
-                       ((upper - lower) * per_both);
-  const Vector half_current =
-      hn::Min(speed * per_both, hn::Max(hn::Abs(flow) * per_both, all(0.5F * step.cap)));
-  const Vector haste = hn::Max(half_current * half_current, all(0.25F) * front) * per_both;
-  const Vector of_waves = all(step.gravity) * hn::Max(haste * all(scheme::kHaste), all(1));
-  const Vector of_kept = all(scheme::kNewShare) * of_waves;
-  const Vector of_lead =
-      hn::Min(all(scheme::kViscosity) * half_current * per_both,
-              all(step.room) * per_both + all(step.gravity) - all(1.5F) * of_waves);
-  const Vector gravity = hn::Max(of_waves, of_kept + of_lead);
-  const Vector force =
-      (face * (next_level - level) * power + drag * flow) / (drag * (gravity + gravity) + power);
-  const Vector evenness = upper / hn::Max(lower, all(step.dry_depth));
-  const Vector share = hn::Min(hn::Max(all(scheme::kShareOfEven) * evenness - all(1), all(0)),
-                               all(scheme::kMostShare));
-  const Vector pushed = flow - gravity * force;
-  const Vector ahead = hn::IfThenElse(pushed > all(0), chute, hn::Neg(chute));
-  const Vector giver = hn::IfThenElse(pushed > all(0), depth, next_depth);
-  const auto meets = hn::Xor(pushed > all(0), crest < all(0));
-  const Vector onto_crest = squared_speed_onto(hn::IfThenElseZero(meets, crest), face, giver);
-  return {pushed,
-          hn::Min(onto_crest, hn::Max(giver * all(scheme::kMostSquaredSpeed),
-                                      (share * share) * (normal_per_fall * ahead))),
-          of_kept / gravity, flow - of_waves * force, face >= all(step.dry_depth)};
+// What a cell is to its two faces along one axis, once its water has moved.
+template <class V>
+struct Side {
+  V bed;
+  V depth;
+  V led_depth;
+  V drag;
+  V squared_approach;  // of the water that enters
+  V squared_entry;     // this axis's part of that
+  V impulse;           // of water that slows down, on the face downstream
+  V half_resistance;   // (1 + the drag that is due to the current across) / 2
+};
+
+template <class V>
+struct Cell {
+  Side<V> sides[2];  // for the east and west faces, and for the other two
+  V signal;          // m/s. A step may be as long as the cell's size over this
+};
+
+// An inflow's water arrives at rest, and so slows its cell. This adds to both half resistances.
+template <class V>
+HWY_INLINE V dilution(V arrived, V depth) {
+  return pick(both(arrived > 0.0F, depth > 0.0F), 0.5F * arrived / depth, 0.0F);
 }
 
-HWY_INLINE Faces apply(const scheme::Coefficients& step, const Forces& forces, Vector flow,
-                       Vector depth, Vector next_depth) {
-  const Vector pushed = hn::IfThenElseZero(forces.wet, forces.pushed);
-  const Vector giver = hn::IfThenElse(pushed > all(0), depth, next_depth);
-  const Vector most_speed = hn::Sqrt(hn::IfThenElseZero(forces.wet, forces.most_squared_speed));
-  const Vector most = giver * hn::Min(most_speed, all(step.cap));
-  const Vector capped = hn::Min(hn::Max(pushed, hn::Neg(most)), most);
-  const Vector deeper = hn::Max(depth, next_depth);
-  const Vector rounder = all(1.5F) * grain_scale(deeper);
-  const Vector kept_rounder =
-      all(step.rounder) * power_of_two_in(hn::Min(deeper, all(scheme::kFilmDepth)));
-  const Vector kept = (capped - flow) * forces.new_share + (flow + kept_rounder);
-  return {hn::IfThenElseZero(forces.wet, kept - kept_rounder),
-          fused(capped, all(step.continuity), rounder) - rounder,
-          hn::Min(hn::Abs(hn::IfThenElseZero(forces.wet, forces.current)) /
-                      hn::Max(giver, all(step.dry_depth)),
-                  most_speed)};
+template <class V>
+HWY_INLINE V squared_entry_through(const Pair<V>& faces) {
+  const V entry = max(max(faces.first.velocity, -faces.second.velocity), 0.0F);
+  return entry * entry;
 }
+
+template <class V>
+HWY_INLINE V impulse_between(const Pair<V>& faces) {
+  return (faces.first.flow + faces.second.flow) *
+         max(faces.first.velocity - faces.second.velocity, 0.0F);
+}
+
+// `x` has the west and east faces, and `y` the others. `diluted` is as dilution.
+template <class V>
+HWY_INLINE Cell<V> prepare_cell(const Coefficients& step, V bed, V roughness, V old_depth, V depth,
+                                V diluted, const Pair<V>& x, const Pair<V>& y) {
+  const V drag = drag_of(step, depth, roughness);
+  const V entry_x = squared_entry_through(x);
+  const V entry_y = squared_entry_through(y);
+  const V twice_x = abs(x.first.velocity + x.second.velocity);
+  const V twice_y = abs(y.first.velocity + y.second.velocity);
+  const V twice_speed = sqrt(twice_x * twice_x + twice_y * twice_y);
+  const V twice_current = twice_x + twice_y;
+  const V lead = fma(twice_current, step.lead, scheme::kLeastLead);
+  const V led_depth = fma(lead, depth - old_depth, depth);
+  const V approach = entry_x + entry_y;
+  const V wave = scheme::kWaveWeight * sqrt(depth);
+  return {{{bed, depth, led_depth, drag, approach, entry_x, impulse_between(x),
+            fma(0.25F * drag, twice_speed - twice_x, 0.5F) + diluted},
+           {bed, depth, led_depth, drag, approach, entry_y, impulse_between(y),
+            fma(0.25F * drag, twice_speed - twice_y, 0.5F) + diluted}},
+          max(fma(twice_current, scheme::kCurrentWeight / 2, wave),
+              twice_current * (scheme::kFloodWave / 2))};
+}
+
+// The faces around one, before the step.
+template <class V>
+struct Surroundings {
+  V own;  // velocities of the face itself, of those in line with it, and of those beside it
+  V behind;
+  V ahead;
+  V first;  // to the west or north
+  V second;
+  Pair<V> here;  // the two cells' faces at right angles
+  Pair<V> next;
+};
+
+// A face's velocity after the current has carried its own momentum for a step.
+template <class V>
+HWY_INLINE V advected(const Coefficients& step, const Side<V>& here, const Side<V>& next,
+                      const Surroundings<V>& old) {
+  const V own = old.own;
+  const auto back = own < 0.0F;
+  V brought = pick(back, next.squared_entry, here.squared_entry);
+  V to_first = old.first - own;
+  V to_second = own - old.second;
+  if (any((old.behind * old.ahead) * (old.first * old.second) == 0.0F)) {
+    // If the face upstream is closed, the water has come round a corner, and brings some of the
+    // speed that it had before.
+    const V before = min(own * own, pick(back, next.squared_approach, here.squared_approach));
+    brought =
+        pick(pick(back, old.ahead, old.behind) == 0.0F, (1 - scheme::kClinging) * before, brought);
+    // A closed face has no velocity to give, so banks are slippery.
+    const V first_turn = old.here.first.velocity - old.next.first.velocity;
+    const V second_turn = old.here.second.velocity - old.next.second.velocity;
+    to_first = pick(old.first == 0.0F, scheme::kClinging * first_turn, to_first);
+    to_second = pick(old.second == 0.0F, scheme::kClinging * second_turn, to_second);
+  }
+
+  // Water that speeds up keeps its energy.
+  const V gain = max(fma(own, own, -brought), 0.0F);
+  const V kept = fma(gain, pick(back, 0.5F * step.courant, -0.5F * step.courant), own);
+
+  // Water that slows down keeps its momentum, and so does water that enters from beside.
+  const V from_first = max(old.here.first.flow + old.next.first.flow, 0.0F);
+  const V from_second = min(old.here.second.flow + old.next.second.flow, 0.0F);
+  const V sideways = from_first * to_first + from_second * to_second;
+  const V lengthways = max(here.impulse, 0.0F) + min(next.impulse, 0.0F);
+  return fma((lengthways + sideways) / (here.depth + next.depth), step.courant, kept);
+}
+
+// The face from `here` to `next`, which lies east or south.
+template <class V>
+HWY_INLINE Face<V> step_face(const Coefficients& step, const Side<V>& here, const Side<V>& next,
+                             const Surroundings<V>& old) {
+  if (!any(max(here.depth, next.depth) >= step.dry_depth)) return {0.0F, 0.0F};
+  const V rise = next.bed - here.bed;
+  const V pushed =
+      fma(-step.gravity, rise + (next.led_depth - here.led_depth), advected(step, here, next, old));
+
+  // The water that can pass is the giver's, above the higher bed.
+  const auto back = pushed < 0.0F;
+  V depth = pick(back, next.depth, here.depth) - max(pick(back, -rise, rise), 0.0F);
+  const auto open = both(depth >= step.dry_depth, abs(pushed) >= scheme::kLeastSpeed);
+  depth = min(depth, fma(2.0F, depth, -scheme::kOnset * step.dry_depth));
+
+  // Friction is implicit in the face's own velocity, which makes a quadratic equation.
+  const V half = pick(back, next.half_resistance, here.half_resistance);
+  const V drag = pick(back, next.drag, here.drag);
+  const V velocity = pushed / (half + sqrt(fma(half, half, drag * abs(pushed))));
+
+  // No flow exceeds the critical one for its energy. That makes every weir, breach and brink.
+  const auto fast = both(open, velocity * velocity > scheme::kCritical / 2 * depth);
+  if (any(fast)) {
+    const V across = (old.here.first.velocity + old.here.second.velocity) +
+                     (old.next.first.velocity + old.next.second.velocity);
+    const V squared_speed = fma(across * across, 1.0F / 16, velocity * velocity);
+    const V approach = pick(back, next.squared_approach, here.squared_approach);
+    const V head = fma(approach, scheme::kHeadPerSquaredSpeed, depth);
+    depth = pick(fast, min(depth, head * sqrt(scheme::kCritical * head / squared_speed)), depth);
+  }
+  return {pick(open, velocity, 0.0F),
+          pick(open, with_grain(velocity * depth, here.depth + next.depth), 0.0F)};
+}
+
+// The old water from some cell on. `Load` reads one value there, or a vector of them.
+template <class V, V (*Load)(const float*)>
+class OldFaces {
+ public:
+  HWY_INLINE OldFaces(const WaterView& old, Index row, Index column)
+      : velocities_{old.east_velocity.at(row, column), old.south_velocity.at(row, column)},
+        flows_{old.east.at(row, column), old.south.at(row, column)},
+        steps_{1, old.depth.stride} {}
+
+  // Axis 0 runs east, and axis 1 south.
+  HWY_INLINE Pair<V> pair(int axis, Index at) const {
+    return {face(axis, at - steps_[axis]), face(axis, at)};
+  }
+
+  HWY_INLINE Surroundings<V> around(int axis, Index at) const {
+    const float* const own = velocities_[axis] + at;
+    const Index along = steps_[axis];
+    const Index across = steps_[1 - axis];
+    return {Load(own),          Load(own - along),  Load(own + along),         Load(own - across),
+            Load(own + across), pair(1 - axis, at), pair(1 - axis, at + along)};
+  }
+
+ private:
+  HWY_INLINE Face<V> face(int axis, Index at) const {
+    return {Load(velocities_[axis] + at), Load(flows_[axis] + at)};
+  }
+
+  const float* velocities_[2];
+  const float* flows_[2];
+  Index steps_[2];
+};
 
 }  // namespace flood::kernel::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -80,7 +80,7 @@ Summary run_serial(const Problem& given, Results* results) {
   std::optional<Record> record;
   if (results) record.emplace(problem, *model);
 
-  Clock clock(problem, {.deepest = deepest_in(model->water().depth, grid)});
+  Clock clock(problem, survey_at_rest(model->water().depth, grid));
   const WaterBuffer kept(grid);
   while (!clock.finished(problem)) {
     copy(model->water(), kept.water(), grid);
@@ -92,8 +92,7 @@ Summary run_serial(const Problem& given, Results* results) {
       found = found | outcome.found;
       if (record) record->after(tick, outcome.moved, *model);
     } while (!clock.ends_period(problem));
-    if (clock.awaits_review() &&
-        !clock.review(problem, found | Survey{deepest_in(model->water().depth, grid)})) {
+    if (clock.awaits_review() && !clock.review(problem, found)) {
       copy(kept.water(), model->water(), grid);
       record = kept_record;
     } else if (take_news(updates, clock.time())) {

@@ -1,15 +1,20 @@
 #include "core/survey.hpp"
 
 #include <algorithm>
+#include <cmath>
+
+#include "core/scheme.hpp"
 
 namespace flood {
 
-float deepest_in(const Plane<const float>& depth, const Window& window) {
+Survey survey_at_rest(float depth) { return {.speed = scheme::kWaveWeight * std::sqrt(depth)}; }
+
+Survey survey_at_rest(const Plane<const float>& depth, const Window& window) {
   float deepest = 0;
   for_each_cell(window, [&](Index row, Index column) {
     deepest = std::max(deepest, *depth.at(row, column));
   });
-  return deepest;
+  return survey_at_rest(deepest);
 }
 
 }  // namespace flood

@@ -6,15 +6,17 @@ namespace flood {
 
 // What limits the time step.
 struct Survey {
-  float deepest = 0;  // m
-  float fastest = 0;  // m/s, as scheme::Face::speed
+  float speed = 0;      // m/s, of the fastest signal. A step may be a cell's size over this
+  float overdraft = 0;  // m, the most that a cell gave beyond what it had. That has made water
 
   // The survey of two parts together.
   Survey operator|(const Survey& other) const {
-    return {std::max(deepest, other.deepest), std::max(fastest, other.fastest)};
+    return {std::max(speed, other.speed), std::max(overdraft, other.overdraft)};
   }
 };
 
-float deepest_in(const Plane<const float>& depth, const Window& window);
+// Of still water. Only a step finds the currents.
+Survey survey_at_rest(float depth);
+Survey survey_at_rest(const Plane<const float>& depth, const Window& window);
 
 }  // namespace flood

@@ -13,7 +13,7 @@ namespace flood {
 namespace {
 
 constexpr double kCellSize = 10;
-constexpr double kTimeStep = 0.25;  // exact in binary, and stable up to a depth of 40 m
+constexpr double kTimeStep = 0.25;  // exact in binary, and stable for signals of up to 40 m/s
 
 // A smooth random curve between -1 and 1, with a knot at each whole `place`.
 float noise(std::uint64_t seed, std::uint64_t curve, double place) {
@@ -152,7 +152,6 @@ Problem synthetic_problem(std::string_view name, Index cells, Index steps, std::
   problem.rows = problem.columns = cells;
   problem.cell_size = kCellSize;
   problem.time_step = kTimeStep;
-  problem.may_hold_currents = true;
   problem.duration = static_cast<double>(steps) * kTimeStep;
   if (name == "wet") {
     make_wet(problem, seed);

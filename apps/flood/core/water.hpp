@@ -6,28 +6,41 @@
 
 namespace flood {
 
-// The state of the model over one window. Cells outside the grid hold zeros.
-struct Water {
-  Plane<float> depth;  // m
-  Plane<float> east;   // m2/s through a cell's east face, eastward
-  Plane<float> south;  // m2/s through its south face, southward
+// The state of the model over one window. Closed faces, and cells outside the grid, hold zeros.
+template <class T>
+struct WaterPlanes {
+  Plane<T> depth;          // m
+  Plane<T> east;           // m2/s through a cell's east face, eastward, as scheme::with_grain
+  Plane<T> south;          // the same through its south face, southward
+  Plane<T> east_velocity;  // m/s
+  Plane<T> south_velocity;
 
-  static constexpr std::size_t kPlaneCount = 3;
-  std::array<Plane<float>, kPlaneCount> planes() const { return {depth, east, south}; }
+  static constexpr std::size_t kPlaneCount = 5;
+  std::array<Plane<T>, kPlaneCount> planes() const {
+    return {depth, east, south, east_velocity, south_velocity};
+  }
+
+  // From `plane(number)`, in that order.
+  static WaterPlanes from(const auto& plane) {
+    return {plane(0), plane(1), plane(2), plane(3), plane(4)};
+  }
+
+  WaterPlanes part(const Window& cells) const {
+    return from([&](std::size_t number) { return planes()[number].part(cells); });
+  }
+
+  operator WaterPlanes<const T>() const requires(!std::is_const_v<T>) {
+    return {depth, east, south, east_velocity, south_velocity};
+  }
 };
 
-// The same, to be read only.
-struct WaterView {
-  WaterView(const Plane<const float>& depth, const Plane<const float>& east,
-            const Plane<const float>& south)
-      : depth(depth), east(east), south(south) {}
-  WaterView(const Water& water) : WaterView(water.depth, water.east, water.south) {}
+using Water = WaterPlanes<float>;
+using WaterView = WaterPlanes<const float>;
 
-  std::array<Plane<const float>, Water::kPlaneCount> planes() const { return {depth, east, south}; }
-
-  Plane<const float> depth;
-  Plane<const float> east;
-  Plane<const float> south;
+// The depths in the middle of a step: the water has moved, and the forcing may change them.
+struct Forced {
+  Plane<float> depth;
+  Plane<float> arrived;  // the part of it that inflows have brought, at rest. Absent with none
 };
 
 // Each cell's greatest depth so far, and the time at which it first reached the dry depth. Both
@@ -50,7 +63,9 @@ class WaterBuffer {
  public:
   explicit WaterBuffer(const Window& window) : planes_(window, Water::kPlaneCount) {}
 
-  Water water() const { return {planes_.plane(0), planes_.plane(1), planes_.plane(2)}; }
+  Water water() const {
+    return Water::from([&](Index number) { return planes_.plane(number); });
+  }
 
  private:
   PlaneBuffer planes_;

@@ -14,7 +14,8 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr int kFormat = 1;
+constexpr int kFormat = 2;
+constexpr int kFormatWithoutVelocities = 1;  // of the releases up to 0.3.0
 constexpr const char* kKey = "initial_state";
 
 // JSON has no wider integers.
@@ -39,6 +40,7 @@ struct Attributes {
   double time = 0;
   std::string start;
   std::string hazard;
+  bool has_velocities = true;
   Totals totals;
 };
 
@@ -46,10 +48,11 @@ Attributes read_attributes(const std::filesystem::path& store) {
   polder::declare_input(store / ".zattrs");
   try {
     const Json json = Json::parse(std::ifstream(store / ".zattrs"));
-    if (json.at("polder_flood_state") != kFormat) {
+    const Json& format = json.at("polder_flood_state");
+    if (format != kFormat && format != kFormatWithoutVelocities) {
       refuse(store.string(), "a later release wrote this state");
     }
-    Attributes attributes{json.at("time"), json.at("start"), json.at("hazard")};
+    Attributes attributes{json.at("time"), json.at("start"), json.at("hazard"), format == kFormat};
     const Json totals = Json::parse(json.at("totals").get<std::string>());
     for_each_total(attributes.totals, [&](const char* name, Volume& volume) {
       volume = std::bit_cast<Volume>(totals.at(name).get<Halves>());
@@ -188,6 +191,10 @@ void read_initial_state(const Section& top, const Terrain& terrain, Scenario& sc
   problem.earlier = {.east = layer("east_flow", true),
                      .south = layer("south_flow", true),
                      .totals = earlier.totals};
+  if (earlier.has_velocities) {
+    problem.earlier.east_velocity = layer("east_velocity", true);
+    problem.earlier.south_velocity = layer("south_velocity", true);
+  }
   if (stated && !stated->flag("keep_peaks", true)) return;
 
   problem.earlier.greatest_depth = layer("greatest_depth");

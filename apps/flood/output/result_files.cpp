@@ -42,6 +42,10 @@ std::vector<Layer> state_layers_of(const Problem& problem, Stage stage) {
   layers.front().name = "depth";
   layers.push_back({"east_flow", "Flow through a cell's east face", "m2/s", &FinalCell::east});
   layers.push_back({"south_flow", "Flow through a cell's south face", "m2/s", &FinalCell::south});
+  layers.push_back(
+      {"east_velocity", "Velocity at the east face", "m/s", &FinalCell::east_velocity});
+  layers.push_back(
+      {"south_velocity", "Velocity at the south face", "m/s", &FinalCell::south_velocity});
   layers.push_back({kGroundLayer, "Height of the ground", "m", &FinalCell::bed});
   return layers;
 }

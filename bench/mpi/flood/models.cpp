@@ -110,7 +110,7 @@ class InPlace final : public Skipping {
     std::vector<Window> stepped;
     for (Index top = band_top(cells.top); top < cells.bottom + kBandRows; top += kBandRows) {
       wet_.for_each_active(cells.rows_between(top, top + kBandRows), [&](const Window& part) {
-        step_into(scratch_for(part), part, step, Cells::kInMemory);
+        step_into(scratch_for(part), part, step, Cells::kAnywhere);
         stepped.push_back(part);
       });
       for (const Window& part : waiting) {
@@ -133,12 +133,12 @@ class InPlace final : public Skipping {
 
   Water scratch_for(const Window& part) const {
     const Index top = part.top - (part.top - window_.top) % (2 * kBandRows);
-    Water moved = scratch_.water();
-    for (flood::Plane<float>* plane : {&moved.depth, &moved.east, &moved.south}) {
-      plane->window.top = top;
-      plane->window.bottom = top + 2 * kBandRows;
-    }
-    return moved;
+    return Water::from([&](std::size_t number) {
+      flood::Plane<float> plane = scratch_.water().planes()[number];
+      plane.window.top = top;
+      plane.window.bottom = top + 2 * kBandRows;
+      return plane;
+    });
   }
 
   flood::WaterBuffer scratch_;

@@ -1,0 +1,121 @@
+// One vocabulary for a single float and for a vector of them, with the same bits. Highway includes
+// this once for each instruction set.
+#if defined(FLOOD_LANES_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef FLOOD_LANES_INL
+#undef FLOOD_LANES_INL
+#else
+#define FLOOD_LANES_INL
+#endif
+
+#include "core/vector_targets.hpp"
+// After the targets are chosen.
+#include <hwy/highway.h>
+
+#include <bit>
+#include <cmath>
+
+#include "core/plane_buffer.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace flood::kernel::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+// Without the instruction, Highway's MulAdd rounds twice. Such processors take a cell at a time.
+using Wide = hn::CappedTag<float, HWY_NATIVE_FMA ? kLineCells : 1>;
+using WideBits = hn::RebindToUnsigned<Wide>;
+using Vector = hn::Vec<Wide>;
+using Mask = hn::Mask<Wide>;
+
+inline constexpr Index kLanes = hn::MaxLanes(Wide());
+
+HWY_INLINE Vector all(float value) { return hn::Set(Wide(), value); }
+HWY_INLINE Vector load(const float* cells) { return hn::LoadU(Wide(), cells); }
+
+#if HWY_NATIVE_FMA
+HWY_INLINE Vector fused(Vector a, Vector b, Vector c) { return hn::MulAdd(a, b, c); }
+
+// Each lane moves to the next, and the last to the first.
+HWY_INLINE Vector rotate_up(Vector values) {
+  const hn::RebindToSigned<Wide> bits;
+  const auto sources = hn::Iota(bits, -1) & hn::Set(bits, kLanes - 1);
+  return hn::TableLookupLanes(values, hn::IndicesFromVec(Wide(), sources));
+}
+#else
+HWY_INLINE Vector fused(Vector a, Vector b, Vector c) {
+  return all(std::fma(hn::GetLane(a), hn::GetLane(b), hn::GetLane(c)));
+}
+HWY_INLINE Vector rotate_up(Vector values) { return values; }
+#endif
+
+// Vectors to which a number converts, so that a formula reads as it does for single values.
+struct Lanes {
+  Lanes() = default;
+  HWY_INLINE Lanes(Vector values) : values(values) {}
+  HWY_INLINE Lanes(float value) : values(all(value)) {}
+
+  Vector values;
+};
+
+struct BitLanes {
+  HWY_INLINE BitLanes(hn::Vec<WideBits> values) : values(values) {}
+  HWY_INLINE BitLanes(std::uint32_t value) : values(hn::Set(WideBits(), value)) {}
+
+  hn::Vec<WideBits> values;
+};
+
+HWY_INLINE Lanes operator-(Lanes a) { return hn::Neg(a.values); }
+HWY_INLINE Lanes operator+(Lanes a, Lanes b) { return hn::Add(a.values, b.values); }
+HWY_INLINE Lanes operator-(Lanes a, Lanes b) { return hn::Sub(a.values, b.values); }
+HWY_INLINE Lanes operator*(Lanes a, Lanes b) { return hn::Mul(a.values, b.values); }
+HWY_INLINE Lanes operator/(Lanes a, Lanes b) { return hn::Div(a.values, b.values); }
+HWY_INLINE Mask operator<(Lanes a, Lanes b) { return hn::Lt(a.values, b.values); }
+HWY_INLINE Mask operator>(Lanes a, Lanes b) { return hn::Gt(a.values, b.values); }
+HWY_INLINE Mask operator>=(Lanes a, Lanes b) { return hn::Ge(a.values, b.values); }
+HWY_INLINE Mask operator==(Lanes a, Lanes b) { return hn::Eq(a.values, b.values); }
+
+HWY_INLINE BitLanes operator&(BitLanes a, BitLanes b) { return hn::And(a.values, b.values); }
+HWY_INLINE BitLanes operator|(BitLanes a, BitLanes b) { return hn::Or(a.values, b.values); }
+HWY_INLINE BitLanes operator-(BitLanes a, BitLanes b) { return hn::Sub(a.values, b.values); }
+HWY_INLINE BitLanes operator*(BitLanes a, BitLanes b) { return hn::Mul(a.values, b.values); }
+HWY_INLINE BitLanes operator<<(BitLanes a, int by) { return hn::ShiftLeftSame(a.values, by); }
+HWY_INLINE BitLanes operator>>(BitLanes a, int by) { return hn::ShiftRightSame(a.values, by); }
+
+HWY_INLINE std::uint32_t bits(float a) { return std::bit_cast<std::uint32_t>(a); }
+HWY_INLINE BitLanes bits(Lanes a) { return hn::BitCast(WideBits(), a.values); }
+
+HWY_INLINE float from_bits(std::uint32_t a) { return std::bit_cast<float>(a); }
+HWY_INLINE Lanes from_bits(BitLanes a) { return hn::BitCast(Wide(), a.values); }
+
+// Processors differ in which of two zeros these give, so no result may depend on that.
+HWY_INLINE float max(float a, float b) { return a > b ? a : b; }
+HWY_INLINE Lanes max(Lanes a, Lanes b) { return hn::Max(a.values, b.values); }
+
+HWY_INLINE float min(float a, float b) { return a < b ? a : b; }
+HWY_INLINE Lanes min(Lanes a, Lanes b) { return hn::Min(a.values, b.values); }
+
+HWY_INLINE float abs(float a) { return std::abs(a); }
+HWY_INLINE Lanes abs(Lanes a) { return hn::Abs(a.values); }
+
+HWY_INLINE float sqrt(float a) { return std::sqrt(a); }
+HWY_INLINE Lanes sqrt(Lanes a) { return hn::Sqrt(a.values); }
+
+HWY_INLINE float fma(float a, float b, float c) { return std::fma(a, b, c); }
+HWY_INLINE Lanes fma(Lanes a, Lanes b, Lanes c) { return fused(a.values, b.values, c.values); }
+
+HWY_INLINE float pick(bool where, float yes, float no) { return where ? yes : no; }
+HWY_INLINE Lanes pick(Mask where, Lanes yes, Lanes no) {
+  return hn::IfThenElse(where, yes.values, no.values);
+}
+
+HWY_INLINE bool both(bool a, bool b) { return a && b; }
+HWY_INLINE Mask both(Mask a, Mask b) { return hn::And(a, b); }
+
+// Only to leave out work that would change no lane.
+HWY_INLINE bool any(bool a) { return a; }
+HWY_INLINE bool any(Mask a) { return !hn::AllFalse(Wide(), a); }
+
+}  // namespace flood::kernel::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -352,6 +352,9 @@ class Worker {
   virtual void run_once(const std::function<void()>& work) = 0;
 };
 
+// As Job::publish.
+void publish(const char* path);
+
 template <class T>
 Bytes bytes_of(const T& value) {
   return std::as_bytes(std::span(&value, 1));

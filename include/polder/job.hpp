@@ -90,6 +90,11 @@ class Job : public Scope {
   // changed. For a large file of which a worker reads only a part, see InputInParts.
   void input(const std::filesystem::path& path) { worker_->declare_input(path.string()); }
 
+  // Says that this worker has just written a file, or all that is in a folder, so that `--collect`
+  // can order it among other hosts' versions. Only the files of a static program or tool need
+  // this. Any worker may call it, in a loop or outside, and it waits for nothing.
+  void publish(const std::filesystem::path& path) const { core::publish(path.c_str()); }
+
   // For a program whose loops and declarations have changed since the save that a job resumes from.
   // Call it before any declaration. If the save has an array or state of this name, which only the
   // old program has, the new one runs from its first loop, and may inherit values on the way there.

@@ -191,6 +191,10 @@ size_t polder_observe(polder_step step, size_t (*look)(void* out, size_t capacit
 __attribute__((format(printf, 2, 3))) void polder_printf(polder_step step, const char* format,
                                                          ...) POLDER_NOEXCEPT;
 
+// For `--collect`: this worker has just written the file or folder. Only the files of a static
+// program or tool need this.
+void polder_publish(const char* path) POLDER_NOEXCEPT;
+
 // Tells the status how far the job has come from `start` to `end`, in a unit such as "s simulated".
 void polder_show_progress(double now, double end, const char* unit, double start) POLDER_NOEXCEPT;
 

@@ -146,6 +146,7 @@ void bind_control(py::class_<Worker>& type) {
   type.def("print", [](Worker& self, std::uint64_t step, std::string_view line) {
     self.core().print(StepId{step}, line);
   });
+  type.def_static("publish", [](const std::string& path) { core::publish(path.c_str()); });
   type.def("show_progress", [](Worker& self, double now, double end, std::string_view unit,
                                double start) { self.core().show_progress(now, end, unit, start); });
 }

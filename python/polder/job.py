@@ -107,6 +107,10 @@ class Job(Scope):
         """Declares a file or folder that must be the same on all workers and after a restart."""
         self._worker.declare_input(os.fspath(path))
 
+    def publish(self, path: Path) -> None:
+        """Tells `--collect` that a static tool has just written this file or folder."""
+        self._worker.publish(os.fsencode(path))
+
     def _array(
         self,
         name: str,

@@ -6,13 +6,14 @@ add_library(
   ipc/input_socket.cpp
   ipc/shared_memory.cpp
   ipc/shared_table.cpp
+  ipc/write_notice.cpp
   process/control_groups.cpp
   process/cores.cpp)
 target_link_libraries(polder_channel PUBLIC polder_model)
 
 # It is loaded into any program that a worker runs, so it needs only the C library.
 file(GLOB preload_sources CONFIGURE_DEPENDS preload/*.cpp)
-add_library(polder_preload MODULE ipc/input_socket.cpp ${preload_sources})
+add_library(polder_preload MODULE ipc/input_socket.cpp ipc/write_notice.cpp ${preload_sources})
 target_include_directories(polder_preload PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(
   polder_preload PRIVATE -fno-sanitize=all -fno-exceptions -fno-threadsafe-statics

@@ -1,5 +1,8 @@
 #include "polder/job.hpp"
 
+#include <fcntl.h>
+
+#include "os/ipc/write_notice.hpp"
 #include "worker/process_worker.hpp"
 #include "worker/worker.hpp"
 
@@ -14,6 +17,8 @@ Job::Job(std::unique_ptr<core::Worker> worker) : Scope(*worker, {}), owned_(std:
 Job::~Job() noexcept(false) {
   if (std::uncaught_exceptions() == exceptions_) finish();
 }
+
+void core::publish(const char* path) { write_notice::tell_of_name(AT_FDCWD, path); }
 
 bool run(Port& port, const std::function<void(Job&)>& program) try {
   Job job(port);

@@ -6,6 +6,7 @@
 
 #include "os/ipc/channel.hpp"
 #include "os/ipc/input_socket.hpp"
+#include "os/ipc/write_notice.hpp"
 #include "worker/connection/solo_port.hpp"
 #include "worker/worker.hpp"
 
@@ -29,7 +30,10 @@ void warn_if_one_of_many() {
 struct Connection {
   Connection() : port(connect_to_agent()) {
     input_socket::report_start();
-    if (port) return;
+    if (port) {
+      write_notice::map_own_page();
+      return;
+    }
     warn_if_one_of_many();
     port = std::make_unique<SoloPort>();
   }

@@ -18,6 +18,7 @@
 #include <cstring>
 
 #include "os/ipc/input_socket.hpp"
+#include "os/ipc/write_notice.hpp"
 #include "os/preload/guarded_files.hpp"
 #include "os/preload/next.hpp"
 #include "os/preload/open_copies.hpp"
@@ -65,6 +66,12 @@ class Redirected {
   }
 
   bool is_copy() const { return path_ == other_.data(); }
+
+  // Passes on the result of a call that has given the name new content.
+  int tell_of_write(int folder, int result) const {
+    if (result == 0 && path_ != diverted_.data()) polder::write_notice::tell_of_name(folder, path_);
+    return result;
+  }
 
  private:
   polder::input_socket::Path other_;
@@ -141,6 +148,8 @@ auto open_checked(Act act, int folder, const char* path, int flags, const auto& 
     only_read[descriptor % only_read.size()] = act == Act::kUpdate;
     if (file.is_copy()) note_open_copy(descriptor, identity_of(folder, path));
     note_if_begun(descriptor, flags);
+    if ((act == Act::kWrite || act == Act::kUpdate) && file.path() == path)
+      polder::write_notice::tell_of_open_file(descriptor);
     return opened;
   }
 }
@@ -292,8 +301,8 @@ int renameat2(int from_folder, const char* from, int folder, const char* to,
         ENOENT);
   polder::input_socket::ask(Act::kRemove, from_folder, from, others[0]);
   const Redirected file(Act::kWrite, folder, to, kLooksAtName);
-  return unless_done_before(POLDER_NEXT(renameat2)(from_folder, from, folder, file.path(), flags),
-                            ENOENT);
+  const int result = POLDER_NEXT(renameat2)(from_folder, from, folder, file.path(), flags);
+  return unless_done_before(file.tell_of_write(folder, result), ENOENT);
 }
 
 int renameat(int from_folder, const char* from, int folder, const char* to) noexcept {
@@ -319,7 +328,8 @@ int remove(const char* path) noexcept {
 }
 
 int truncate(const char* path, off_t length) noexcept {
-  return POLDER_NEXT(truncate)(Redirected(Act::kWrite, path, O_RDWR).path(), length);
+  const Redirected file(Act::kWrite, path, O_RDWR);
+  return file.tell_of_write(AT_FDCWD, POLDER_NEXT(truncate)(file.path(), length));
 }
 
 int mkdirat(int folder, const char* path, mode_t mode) noexcept {
@@ -331,8 +341,9 @@ int mkdirat(int folder, const char* path, mode_t mode) noexcept {
 int mkdir(const char* path, mode_t mode) noexcept { return mkdirat(AT_FDCWD, path, mode); }
 
 int symlinkat(const char* target, int folder, const char* path) noexcept {
-  return unless_done_before(
-      POLDER_NEXT(symlinkat)(target, folder, Redirected(folder, path, kMakes).path()), EEXIST);
+  const Redirected link(folder, path, kMakes);
+  const int result = POLDER_NEXT(symlinkat)(target, folder, link.path());
+  return unless_done_before(link.tell_of_write(folder, result), EEXIST);
 }
 
 int symlink(const char* target, const char* path) noexcept {

@@ -6,10 +6,16 @@
 
 #include "model/codec.hpp"
 #include "model/spaces.hpp"
+#include "os/ipc/write_notice.hpp"
 #include "worker/rounds/unpack.hpp"
 
 namespace polder::worker {
 namespace {
+
+// Files that are written from now on bear this position.
+void show(const Position& position) {
+  if (write_notice::own_page != nullptr) write_notice::own_page->show(position);
+}
 
 // An empty collective for no state. After writes, the members of a pod that have split its boundary
 // need a second round, which the others must then take too.
@@ -126,6 +132,7 @@ std::vector<core::Packet> Boundaries::end_swap() {
 SavePoint Boundaries::count_superstep(Level level) {
   Superstep& finished = control_.position[level].superstep;
   finished = finished + 1;
+  show(position());
   return {level, finished};
 }
 
@@ -291,6 +298,7 @@ std::optional<Tally> Boundaries::receive(Level level, const std::string& doing) 
   received_.bodies.clear();
   for (const core::ArrayId array : written_) mark_changed(array);
   progress.passed = progress.sent;
+  show(position());
   control_.published[index(level)] = catalog_.arrays().size();
   // A mate may be through an outer boundary, and read, while this worker still waits in it. If that
   // boundary changes the tiles, it ends with a later round.
@@ -317,6 +325,7 @@ const Boundaries::Control& Boundaries::save(Snapshot& state) {
 
 void Boundaries::take_over(Control control) {
   control_.position = std::move(control.position);
+  show(position());
   for (const Level level : agent_.shape().levels()) {
     Batch waiting = control.outbox.take(level);
     if (split(level) || !waiting.records.empty()) {
@@ -328,6 +337,7 @@ void Boundaries::take_over(Control control) {
 
 void Boundaries::restore(Control control, Snapshot& state) {
   control_ = std::move(control);
+  show(position());
   for (const Level level : agent_.shape().levels()) {
     if (!split(level)) continue;
     InFlight& in_flight = in_flight_[index(level)];

@@ -1,0 +1,55 @@
+// How any process under a worker tells its agent that it has written a file, and how far the
+// program had come then. Nothing is answered. The preloaded library uses this too, so it allocates
+// nothing and needs no C++ runtime.
+#pragma once
+
+#include <array>
+#include <climits>
+#include <cstddef>
+#include <cstdint>
+
+namespace polder::write_notice {
+
+// Paths under /proc. Without them, the calls below do nothing.
+inline constexpr const char* kPipeVariable = "POLDER_WRITES";
+inline constexpr const char* kPageVariable = "POLDER_POSITION";
+
+inline constexpr std::size_t kMostLevels = 32;
+
+// In memory that a worker shares with its agent and its children. The agent fills it for the save
+// that the worker starts from, and the worker moves it on at each boundary.
+struct Page {
+  std::uint32_t start = 0;        // which of the agent's starts of a worker this is
+  std::uint32_t is_way_back = 0;  // the worker is not back at its save yet
+  std::uint64_t ordinal = 0;      // as in Position
+  std::array<std::uint64_t, kMostLevels> boundaries{};  // that each level has passed
+
+  void show(const auto& position) {
+    for (std::size_t level = 0; level < position.levels.size(); ++level) {
+      const auto& progress = position.levels[level];
+      boundaries[level] = index(progress.passed) + index(progress.superstep);
+    }
+    ordinal = position.ordinal();
+    is_way_back = 0;
+  }
+};
+
+// The path follows it, with no link in its folders.
+struct Header {
+  Page page;
+  std::uint64_t path_bytes = 0;
+};
+
+// A pipe keeps no longer write in one piece.
+inline constexpr std::size_t kMostPathBytes = PIPE_BUF - sizeof(Header);
+
+// These keep errno. A relative path starts at the descriptor `folder`. A folder stands for all
+// that is in it.
+void tell_of_open_file(int file);
+void tell_of_name(int folder, const char* path);
+
+// For a worker that has an agent. From then on `own_page` is null only if nobody listens.
+void map_own_page();
+inline Page* own_page = nullptr;
+
+}  // namespace polder::write_notice

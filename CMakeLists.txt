@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(polder VERSION 0.1.0 LANGUAGES C CXX)
+project(polder VERSION 0.4.0 LANGUAGES C CXX)
 
 option(POLDER_BUILD_EXTRAS "Build the flood model and the Python package" ${PROJECT_IS_TOP_LEVEL})
 option(POLDER_BUILD_TESTS "Also build the simulator, examples, benchmarks and tests" ON)

@@ -15,14 +15,14 @@ set_target_properties(
              EXPORT_NAME polder
              LINKER_LANGUAGE CXX
              # Rises whenever a program that was built with the last release could not use it.
-             SOVERSION 2)
+             SOVERSION 3)
 
 install(TARGETS polder_command RUNTIME DESTINATION bin)
 install(TARGETS polder_shared EXPORT polder LIBRARY DESTINATION lib)
 install(DIRECTORY include/polder DESTINATION include)
 
 include(CMakePackageConfigHelpers)
-write_basic_package_version_file(polder-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(polder-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(EXPORT polder NAMESPACE polder:: FILE polder-targets.cmake DESTINATION lib/cmake/polder)
 install(FILES cmake/polder-config.cmake ${PROJECT_BINARY_DIR}/polder-config-version.cmake
         DESTINATION lib/cmake/polder)

@@ -1,11 +1,12 @@
 // serial-from-state FILE [the arguments of polder-flood]: the plain loop, from the moment and the
-// planes of water in a file. Prints the digest.
+// depths and flows in a file. Prints the digest.
 #include <fmt/core.h>
 
 #include <fstream>
 
 #include "core/digest.hpp"
 #include "core/reference.hpp"
+#include "core/resumed_water.hpp"
 #include "options.hpp"
 
 int main(int argc, char** argv) {
@@ -19,11 +20,12 @@ int main(int argc, char** argv) {
   file.exceptions(std::ios::failbit);
   Clock::Moment moment;
   file.read(reinterpret_cast<char*>(&moment), sizeof moment);
-  for (const Plane<float>& plane : model.water().planes()) {
+  for (const Plane<float>& plane : {model.water().depth, model.water().east, model.water().south}) {
     for_each_cell(grid, [&](Index row, Index column) {
       file.read(reinterpret_cast<char*>(plane.at(row, column)), sizeof(float));
     });
   }
+  derive_faces(model.ground().bed, model.water().depth, model.water(), grid, problem.dry_depth);
 
   const WaterBuffer at_start(grid);
   for (Clock clock(problem, survey_at_rest(model.water().depth, grid), moment);

@@ -1,6 +1,6 @@
 """Forecasts that were saved in format 2 go on, and a state of that release gives a hot start.
 
-format-2.tar.xz is from commit cd084d8. Never make it again: users have saves just like these. It
+format-2.tar.xz is from release 0.2.0. Never make it again: users have saves just like these. It
 has two jobs that were stopped early, with their tables, and the state of a run that finished.
 """
 
@@ -53,11 +53,11 @@ def test_a_state_gives_a_hot_start(folder):
     assert_ends_like_a_new_run(folder, folder / "hot", "chosen.toml")
 
 
-def test_a_save_keeps_a_time_step_that_a_new_run_is_refused(tmp_path, start_job):
+def test_a_save_goes_on_although_its_time_step_held_currents_back(tmp_path, start_job):
     """format-2-steep.tar.xz is from the same commit, which let a step hold currents back."""
     shutil.unpack_archive(Path(__file__).parent / "format-2-steep.tar.xz", tmp_path)
     new = run(program("polder-flood"), tmp_path / "steep.toml", "--out", tmp_path / "new")
-    assert "would hold a current back" in new.stderr
+    assert new.digest
     job = start_job(
         "--shape 2 --local 3 --accept-changed-program",
         *(program("polder-flood"), "steep.toml", "--out", "out", "--exchange-every", 12),

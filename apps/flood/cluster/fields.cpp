@@ -30,8 +30,9 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
                bool has_peaks)
     : stencil_(job, "flood", {problem.rows, problem.columns}, 1,
                {.cell_time = kCellTime, .exchange_every = exchange_every}),
-      water_{stencil_.field<float>(), stencil_.field<float>(), stencil_.field<float>(),
-             stencil_.field<float>(), stencil_.field<float>()},
+      water_{stencil_.field<float>("depth"), stencil_.field<float>("east"),
+             stencil_.field<float>("south"), stencil_.field<float>("east velocity"),
+             stencil_.field<float>("south velocity")},
       bed_(declare_constant(stencil_, problem, read_bed, kWall)),
       uniform_roughness_(problem.manning * problem.manning),
       uniform_infiltration_(problem.infiltration),
@@ -41,12 +42,15 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
   if (problem.infiltration_field)
     infiltration_ = declare_constant(stencil_, problem, read_infiltration);
   if (!has_peaks) return;
-  greatest_depth_ = stencil_.record<float>();
-  arrival_time_ = stencil_.record<float>();
+  const auto add_record = [&](const char* name) {
+    return records_.emplace_back(stencil_.record<float>(name));
+  };
+  greatest_depth_ = add_record("greatest depth");
+  arrival_time_ = add_record("arrival time");
   if (problem.hazard == Hazard::kNone) return;
   has_hazard_ = true;
-  greatest_speed_ = stencil_.record<float>();
-  greatest_hazard_ = stencil_.record<float>();
+  greatest_speed_ = add_record("greatest speed");
+  greatest_hazard_ = add_record("greatest hazard");
 }
 
 GroundView Fields::ground(const Slice& slice) const {

@@ -23,6 +23,8 @@ class Fields {
          bool has_peaks);
 
   const polder::Stencil<2>& stencil() const { return stencil_; }
+  std::span<const polder::Field<float>> water_fields() const { return water_; }
+  std::span<const polder::Record<float>> records() const { return records_; }
 
   GroundView ground(const Slice& slice) const;
   WaterView water(const Slice& slice) const;
@@ -50,6 +52,7 @@ class Fields {
   bool has_hazard_ = false;
   polder::Record<float> greatest_speed_;
   polder::Record<float> greatest_hazard_;
+  std::vector<polder::Record<float>> records_;  // those of the four that it has
   polder::List<Window> boxes_;
 };
 

@@ -2,43 +2,17 @@
 
 #include <fmt/format.h>
 
-#include <bit>
 #include <numeric>
 
-#include "cluster/format_1/old_forecast.hpp"
 #include "cluster/meetings.hpp"
+#include "cluster/migration/predecessor.hpp"
+#include "cluster/scenario_digest.hpp"
 #include "cluster/stretch.hpp"
 #include "cluster/swap.hpp"
 #include "core/digest.hpp"
-#include "core/mix.hpp"
 
 namespace flood {
 namespace {
-
-// Jobs of the releases that let a given time step hold currents back saved their inputs without it.
-constexpr std::uint64_t kRefusesHeldCurrents = 1;
-
-// Returns whether the job is one of those.
-bool check_inputs(polder::Job& job, const Problem& problem, bool keeps_results) {
-  const auto inputs_of = [&](std::uint64_t fingerprint) {
-    return mix(mix(fingerprint) + keeps_results) + std::bit_cast<std::uint64_t>(problem.start_time);
-  };
-  // Saved state comes back as it was.
-  const std::uint64_t inputs = inputs_of(problem.fingerprint);
-  const std::uint64_t saved = job.get(job.state("inputs", inputs + kRefusesHeldCurrents));
-  const auto is_ours = [&](std::uint64_t found) {
-    return found == inputs ||
-           (problem.earlier_fingerprints &&
-            std::ranges::count(problem.earlier_fingerprints(), found, inputs_of) > 0);
-  };
-  if (is_ours(saved - kRefusesHeldCurrents)) return false;
-  if (is_ours(saved)) return true;
-  throw InputError(
-      "the scenario, a file that it names, or an option has changed since this job began, or "
-      "differs between machines. Only the duration and the rows of series may change, and a "
-      "statement may be added only if it changes no value. Restore it, or start again with a new "
-      "--dir");
-}
 
 class Forecast {
  public:
@@ -51,7 +25,7 @@ class Forecast {
         problem_(updates_.problem()),
         fields_(job, problem_, exchange_every, keeps_results),
         recorder_(keeps_results ? std::make_unique<Recorder>(job, problem_, fields_) : nullptr),
-        clock_(job.state<Clock>("clock")),
+        clock_(job.state<Clock>("time")),
         found_here_(job.state<Survey>("survey here")),
         speed_(job.state<float>("speed")),
         overdraft_(job.state<float>("overdraft")),
@@ -74,12 +48,10 @@ class Forecast {
     if (frames_) frames_->write(from_.time, true);
   }
 
-  void start_from(const format_1::OldForecast& old) {
-    from_ = old.moment();
-    const bool owes_frame = frames_ && (frames_->inherit() == 0 || old.owes_frame());
-    old.hand_over(job_, fields_, recorder_.get());
-    if (meetings_) meetings_->begin();
-    if (owes_frame) frames_->write(from_.time, true);
+  void start_from(migration::Predecessor& old) {
+    from_ = old.hand_over(job_, problem_,
+                          {fields_, recorder_.get(), frames_ ? &*frames_ : nullptr,
+                           meetings_ ? &*meetings_ : nullptr});
     if (problem_.time_step) return;
     for (const polder::Step& step : job_.once()) begin_first_period(step);
   }
@@ -209,16 +181,15 @@ void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index>
                   const OpenResults& open_results, const FrameStore& frame_store,
                   Bulletins* bulletins, const std::function<void()>& check_folder) {
   const bool keeps_results = static_cast<bool>(open_results);
-  const auto old = format_1::OldForecast::take_over(job, problem, exchange_every, keeps_results);
-  // A job cannot change its time step or its files, so it keeps what was accepted when it began.
-  Problem given = problem;
-  if (check_inputs(job, problem, keeps_results) || old) {
-    given.has_old_periods = true;
-  } else if (check_folder) {
-    check_folder();
-  }
+  const auto old = migration::Predecessor::take_over(job, problem, exchange_every, keeps_results);
+  // Saved state comes back as it was.
+  const auto saved_digest = job.state("scenario", digest_of_scenario(problem, keeps_results));
+  require_digest(problem, keeps_results, job.get(saved_digest));
+  // A job cannot change its files, so it keeps what was accepted when it began.
+  if (!old && check_folder) check_folder();
+  const Problem given = old ? migration::Predecessor::inherited(problem) : problem;
   Forecast forecast(job, given, exchange_every, keeps_results, frame_store,
-                    old ? std::optional(old->frame_chunk()) : std::nullopt, bulletins);
+                    old ? old->frame_chunk() : std::nullopt, bulletins);
   old ? forecast.start_from(*old) : forecast.start();
   forecast.finish(forecast.run(), open_results);
 }

@@ -23,6 +23,7 @@ class Frames {
 
   // Goes on after the frames of the program whose save was taken over. Returns how many they are.
   Index inherit() const { return mosaic_.inherit(job_); }
+  void inherit_drafts() const { drafts_->inherit(job_); }
 
   // All workers call this, between two stretches. A frame that `stands` cannot be taken back.
   void write(double time, bool stands);

@@ -18,6 +18,9 @@ class Meetings {
   // The run's first look at its feeds. It stands outside all loops.
   void begin();
 
+  // Returns the rows that the program whose save was taken over had taken.
+  std::vector<FeedRow> inherit() const { return job_.get(job_.inherit(taken_)); }
+
   // Brings the problem up to date with the job's state, as a worker needs that starts again.
   // Returns whether it has changed.
   bool catch_up(const polder::Scope& scope) { return updates_.catch_up(scope.get(taken_)); }

@@ -31,6 +31,12 @@ class Recorder {
   // Takes on what was recorded before this run's first step.
   void adopt(const polder::Step& step, const Ledger& ledger);
 
+  // The same, from the program whose save was taken over.
+  void inherit() const {
+    job_.inherit(settled_);
+    job_.inherit(collected_);
+  }
+
   // Forgets what the steps after the clock's gave, and the readings of reports that it has yet to
   // reach.
   void go_back(const polder::Step& step, const Clock& clock) const;

@@ -111,7 +111,7 @@ bool Clock::ends_period(const Problem& problem) const {
   if (period_steps_ > 0) return awaits_review();
   if (now_.steps % kMostPeriod == 0 || now_.next_report == reports_) return true;
   // A longer duration must be known before the last step, which is cut short and has a frame.
-  return !problem.feeds.empty() && !problem.has_old_periods && now_.next_report + 1 == reports_ &&
+  return !problem.feeds.empty() && now_.next_report + 1 == reports_ &&
          next_given(problem).ends_report;
 }
 

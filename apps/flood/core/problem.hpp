@@ -156,7 +156,6 @@ struct Problem {
   double start_time = 0;            // where the earlier run ended
   double duration = 0;              // from time 0
   std::optional<double> time_step;  // chosen as the run goes if absent
-  bool has_old_periods = false;     // as in an old save: none ends just before the last step
   double gauge_every = 0;           // 0 reports only the start and the end
   double frame_every = 0;           // 0 writes no frames
 

@@ -102,8 +102,7 @@ void Updates::check_duration(double duration, double now, std::span<const Series
     throw InputError(fmt::format("the run is already past {:.12g} s", duration));
   }
   // That step was cut short, and has a frame.
-  if (problem_.time_step && !problem_.has_old_periods && now >= problem_.duration &&
-      !taken_.empty())
+  if (problem_.time_step && now >= problem_.duration && !taken_.empty())
     throw InputError("the run has taken its last step");
   for (std::size_t feed = 0; feed < series.size(); ++feed) {
     const std::vector<double>& times = series[feed].times;

@@ -1,8 +1,8 @@
-#include "cluster/format_1/old_batch.hpp"
+#include "cluster/migration/format_1/old_batch.hpp"
 
 #include <algorithm>
 
-namespace flood::format_1 {
+namespace flood::migration::format_1 {
 namespace {
 
 // The store has the first row of each band, and then four slots for each step of a batch. A slot
@@ -55,4 +55,4 @@ void close_batch(const Problem& problem, const Window& block, std::span<const Ti
   }
 }
 
-}  // namespace flood::format_1
+}  // namespace flood::migration::format_1

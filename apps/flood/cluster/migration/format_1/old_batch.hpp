@@ -8,7 +8,7 @@
 #include "core/clock.hpp"
 #include "core/water.hpp"
 
-namespace flood::format_1 {
+namespace flood::migration::format_1 {
 
 // In floats, of the array "batch seams".
 Index batch_store_size(const Window& block);
@@ -19,4 +19,4 @@ Index batch_store_size(const Window& block);
 void close_batch(const Problem& problem, const Window& block, std::span<const Tick> epoch,
                  Index taken, const float* store, const Water& water);
 
-}  // namespace flood::format_1
+}  // namespace flood::migration::format_1

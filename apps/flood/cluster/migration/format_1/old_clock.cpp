@@ -1,9 +1,9 @@
-#include "cluster/format_1/old_clock.hpp"
+#include "cluster/migration/format_1/old_clock.hpp"
 
 #include <algorithm>
 #include <cmath>
 
-namespace flood::format_1 {
+namespace flood::migration::format_1 {
 namespace {
 
 constexpr double kGravity = 9.81;
@@ -82,4 +82,4 @@ std::vector<Tick> OldClock::epoch(const Problem& problem, Index most_steps) cons
   return ticks;
 }
 
-}  // namespace flood::format_1
+}  // namespace flood::migration::format_1

@@ -4,7 +4,7 @@
 
 #include "core/clock.hpp"
 
-namespace flood::format_1 {
+namespace flood::migration::format_1 {
 
 // A save holds the clock only as of the start of an epoch, the steps between two exchanges. So this
 // chooses steps as that release did, to tell the time of a save from within one.
@@ -25,4 +25,4 @@ struct OldClock {
   double deepest = 0;
 };
 
-}  // namespace flood::format_1
+}  // namespace flood::migration::format_1

@@ -1,10 +1,10 @@
-#include "cluster/format_1/old_forecast.hpp"
+#include "cluster/migration/format_1/old_forecast.hpp"
 
 #include <cstring>
 
-#include "cluster/format_1/old_batch.hpp"
+#include "cluster/migration/format_1/old_batch.hpp"
 
-namespace flood::format_1 {
+namespace flood::migration::format_1 {
 namespace {
 
 constexpr Index kDefaultExchangeEvery = 500;
@@ -79,18 +79,8 @@ std::vector<std::span<std::byte>> rows_of(std::span<const Plane<float>> planes,
 
 }  // namespace
 
-std::optional<OldForecast> OldForecast::take_over(polder::Job& job, const Problem& problem,
-                                                  std::optional<Index> exchange_every,
-                                                  bool keeps_results) {
-  const std::optional<polder::Job::Predecessor> old = job.take_over("plan");
-  if (!old || !old->declared("water")) return std::nullopt;
-  OldForecast forecast(job, problem, keeps_results);
-  forecast.find_moment(job, *old, exchange_every.value_or(kDefaultExchangeEvery));
-  return forecast;
-}
-
-OldForecast::OldForecast(polder::Job& job, const Problem& problem, bool keeps_results)
-    : problem_(problem) {
+std::vector<Strip> inherit_strips(polder::Job& job, const Problem& problem) {
+  std::vector<Strip> strips;
   // For each pod, its own cells and its extent, and then the rows in each of its strips.
   const std::vector<Index> plan = job.get(job.inherit(job.list<Index>("plan")));
   Window grid;
@@ -100,12 +90,18 @@ OldForecast::OldForecast(polder::Job& job, const Problem& problem, bool keeps_re
     grid = {0, 0, std::max(grid.bottom, owned.bottom), std::max(grid.right, owned.right)};
     for (Index top = extent.top, worker = 0; worker < job.pod().size(); ++worker, top += *next++) {
       const Window block = extent.rows_between(top, top + *next);
-      strips_.push_back({block, block & owned});
+      strips.push_back({block, block & owned});
     }
   }
   if (grid != problem.grid())
     throw InputError("the terrain is not the one that the save was made on");
+  return strips;
+}
 
+OldForecast::OldForecast(polder::Job& job, const polder::Job::Predecessor& old,
+                         const Problem& problem, std::optional<Index> exchange_every,
+                         bool keeps_results)
+    : job_(job), problem_(problem), strips_(inherit_strips(job, problem)) {
   water_ = inherit_sheets(job, "water", kWaterPlanes,
                           [&](int rank) { return with_halo(strips_[rank].block); });
   const auto stores = [&](int pod) {
@@ -117,9 +113,13 @@ OldForecast::OldForecast(polder::Job& job, const Problem& problem, bool keeps_re
     return tiles_of(sizes);
   };
   batch_seams_ = job.inherit(job.pod_array<float, 1>("batch seams", stores, closed()));
-  if (!keeps_results) return;
+  if (keeps_results) inherit_records(job);
+  find_moment(job, old, exchange_every.value_or(kDefaultExchangeEvery));
+}
+
+void OldForecast::inherit_records(polder::Job& job) {
   peaks_ = inherit_sheets(job, "peaks", kPeakPlanes, [&](int rank) { return strips_[rank].owned; });
-  const std::vector<Index> reports(job.ranks(), static_cast<Index>(report_count(problem)));
+  const std::vector<Index> reports(job.ranks(), static_cast<Index>(report_count(problem_)));
   accounts_ = job.inherit(job.array<OldAccount>("accounts", tiles_of(reports), closed()));
   gauge_entries_ = job.inherit(job.list<GaugeEntry>("gauge entries"));
 }
@@ -144,9 +144,9 @@ void OldForecast::find_moment(polder::Job& job, const polder::Job::Predecessor& 
                 (loop < 2 || finished < kPhasesOfFrame);
 }
 
-polder::Point<2> OldForecast::frame_chunk() const {
+polder::Point<2> frame_chunk_of(std::span<const Strip> strips) {
   const auto size_of = [](const Strip& strip) { return strip.owned.size(); };
-  const Window largest = std::ranges::max(strips_, {}, size_of).owned;
+  const Window largest = std::ranges::max(strips, {}, size_of).owned;
   polder::Point<2> chunk{largest.rows(), largest.columns()};
   while (chunk[0] * chunk[1] > kMostChunkCells) {
     Index& longest = *std::ranges::max_element(chunk.at);
@@ -172,10 +172,12 @@ std::vector<Plane<float>> OldForecast::planes(const polder::Step& step, bool to_
   return planes;
 }
 
-void OldForecast::hand_over(polder::Job& job, const Fields& fields, Recorder* recorder) const {
+OldForecast::Handed OldForecast::give(const Heirs& heirs) {
+  polder::Job& job = job_;
+  const Fields& fields = heirs.fields;
   const std::vector<Window> boxes = fields.gather_boxes(job);
   for (const polder::Step& step : job.once()) {
-    if (recorder) hand_over_records(step, *recorder);
+    if (heirs.recorder) hand_over_records(step, *heirs.recorder);
     if (job.levels() > 1 || strips_[step.rank()].owned.empty()) continue;
     const std::vector<Plane<float>> own = planes(step, true);
     close_batch(problem_, strips_[step.rank()].block, epoch_, taken_, step.read(batch_seams_).row(),
@@ -193,6 +195,7 @@ void OldForecast::hand_over(polder::Job& job, const Fields& fields, Recorder* re
     step.discard(batch_seams_);
     if (peaks_) step.discard(*peaks_);
   }
+  return {clock_.moment(), owes_frame_};
 }
 
 void OldForecast::send_band(const polder::Step& step, const Fields& fields,
@@ -251,4 +254,4 @@ void OldForecast::hand_over_records(const polder::Step& step, Recorder& recorder
   step.set(gauge_entries_, {});
 }
 
-}  // namespace flood::format_1
+}  // namespace flood::migration::format_1

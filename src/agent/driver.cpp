@@ -419,6 +419,7 @@ void Driver::publish(Time now) {
   report.has_lines_to_write = output_.is_busy() || reporter_.has_lines_to_write();
   report.has_files_to_write = exit_began_ && !has_written_all_;
   if (machine_) report.status = machine_->status();
+  if (report.status.job && !exit_began_) output_.note_start(*report.status.job, false);
   for (const Lane lane : {Lane::kStep, Lane::kBulk}) {
     if (network_) report.bytes_sent += network_->traffic(lane).bytes_sent;
   }
@@ -445,6 +446,7 @@ void Driver::perform(effect::StartWorker effect) {
   has_news_ = true;
   warm_memory_.release();
   workers_.start(effect.rank);
+  if (effect.rank == Rank{0}) output_.note_start(job().value(), true);
 }
 
 void Driver::perform(effect::StopWorker effect) {

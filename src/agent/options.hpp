@@ -5,14 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "os/files/line_sink.hpp"
 #include "protocol/messages/records.hpp"
 #include "protocol/settings.hpp"
 
 namespace polder {
-
-// Writes the lines that earlier runs of that job have left unprinted. It blocks.
-using PrintEarlierLines = std::function<void(JobId, const WriteLines&)>;
 
 struct AgentOptions {
   Settings settings;
@@ -29,9 +25,6 @@ struct AgentOptions {
   unsigned resume_attempts = 0;
   std::filesystem::path archive;   // empty for none
   bool is_resume_attempt = false;  // so no user has just started it
-
-  // Before a root's first line, as only the plan tells which job runs. None behind a relay.
-  PrintEarlierLines print_earlier_lines;
 };
 
 }  // namespace polder

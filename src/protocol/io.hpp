@@ -206,6 +206,7 @@ struct Print {
   Round round{};
   std::uint64_t place = 0;  // how many bytes the run has printed before them
   JobId job{};
+  std::uint64_t run = 0;
 };
 
 // No replay from this save will write the files that the workers wrote before it, so those must

@@ -109,7 +109,7 @@ TEST_F(Disks, StayWithAFinishedJobUntilItsLinesArePrinted) {
 TEST_F(Disks, KeepWhatAProgramWritesPrivate) {
   const fs::path disk = scratch_ / claim("first", "a");
   std::ofstream(disk / "messages").close();
-  begin_streams(disk, {});
+  begin_streams(disk);
   for (const char* name : {"output", "messages"})
     EXPECT_EQ(fs::status(disk / name).permissions(), fs::perms{0600}) << name;
 }

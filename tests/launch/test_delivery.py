@@ -215,6 +215,8 @@ def test_kept_lines_are_printed_wherever_the_job_goes_on(lab, launch, start_job,
             shutil.rmtree(lab.disk(host) / "job")
         if where == "after an upgrade":  # that release had only a short receipt
             lab.run(host, "sh", "-ec", "cd job/disk0; rm -f output-o*; truncate -s 24 receipt")
+    if where == "after an upgrade":  # and no mark that this one reads
+        next(first.directory.glob(".polder-printed-*")).unlink()
     if where == "on one host":
         again = start_job("--shape 3 --local 3", *ticker.command, directory=name).finish()
     else:
@@ -395,7 +397,6 @@ def test_a_resume_by_hand_does_not_print_the_kept_lines_of_the_job_before(lab, l
     assert lines + lines_of(join_by_hand(lab, ticker)) == ticker.LINES
 
 
-@pytest.mark.xfail(strict=True, reason="lines-shown-by-hand-come-again-over-ssh")
 def test_kept_lines_that_were_printed_by_hand_do_not_come_again_over_ssh(lab, launch, ticker):
     archive = ["--archive", str(lab.shared / "archive")]
     halt_with_kept_lines(lab, launch(*archive))

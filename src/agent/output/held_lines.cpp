@@ -1,50 +1,43 @@
 #include "agent/output/held_lines.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <regex>
 
-#include "os/descriptor.hpp"
 #include "os/files/files.hpp"
 #include "os/files/line_sink.hpp"
 
 namespace polder {
-namespace {
 
 namespace fs = std::filesystem;
 
-std::error_code append_durably(const fs::path& path, std::string_view lines) {
-  const Descriptor file(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-  if (!file) return {errno, std::generic_category()};
-  if (const std::error_code error = write_all_or_none(file.get(), lines)) return error;
-  return {::fdatasync(file.get()) == 0 ? 0 : errno, std::generic_category()};
-}
-
-}  // namespace
-
 std::vector<HeldLines> held_lines(const fs::path& folder) {
-  static const std::regex kName(R"(\.polder-held-(\w+)-(\d{1,18}))");
+  static const std::regex kPlace("([0-9a-f]{16})-([0-9a-f]{16})-([0-9]{1,18})");
   std::vector<HeldLines> all;
-  for (const fs::path& path : list_directory(folder)) {
+  for (const fs::path& path : folder.empty() ? std::vector<fs::path>() : list_directory(folder)) {
     const std::string name = path.filename();
-    if (std::smatch parts; std::regex_match(name, parts, kName))
-      all.push_back({parts[1], std::stoull(parts[2]), path});
+    if (!name.starts_with(kHeldPrefix)) continue;
+    const std::string place = name.substr(kHeldPrefix.size());
+    if (std::smatch parts; std::regex_match(place, parts, kPlace)) {
+      all.push_back({{JobId{std::stoull(parts[1], nullptr, 16)}, std::stoull(parts[2], nullptr, 16),
+                      std::stoull(parts[3])},
+                     path});
+    }
   }
   std::ranges::sort(all);
   return all;
 }
 
-std::error_code hold_lines(const fs::path& folder, const std::string& run, std::uint64_t place,
-                           std::string_view lines) try {
+std::error_code hold_lines(const fs::path& folder, LinePlace place, std::string_view lines) try {
   for (const HeldLines& held : held_lines(folder)) {
-    if (held.run != run || held.place > place) continue;
-    const std::uint64_t end = held.place + fs::file_size(held.path);
-    if (end < place) continue;
-    return append_durably(held.path, lines.substr(std::min(end - place, lines.size())));
+    const LinePlace end = held.place + fs::file_size(held.path);
+    if (place < held.place || place > end) continue;
+    return append_durably(held.path, lines.substr(std::min(end.byte - place.byte, lines.size())));
   }
-  write_durably(folder / fmt::format(".polder-held-{}-{}", run, place), lines);
+  write_durably(folder / fmt::format("{}{:016x}-{:016x}-{}", kHeldPrefix, index(place.job),
+                                     place.run, place.byte),
+                lines);
   return {};
 } catch (const std::system_error& error) {
   return error.code();

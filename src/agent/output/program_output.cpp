@@ -5,7 +5,7 @@
 #include <asio/post.hpp>
 #include <thread>
 
-#include "agent/output/held_lines.hpp"
+#include "agent/output/kept_lines.hpp"
 #include "agent/signals.hpp"
 
 namespace polder {
@@ -29,14 +29,23 @@ ProgramOutput::ProgramOutput(asio::io_context& loop, const AgentOptions& options
       on_input_(std::move(on_input)),
       sink_(STDOUT_FILENO, options.job_directory.value_or(options.directory) / kUnreadOutputFile,
             LineSink::Divert::kIfUnread, [this] { return has_stopped_.load(); }),
-      earlier_lines_(options.print_earlier_lines) {
-  if (options.job_directory != options.directory) return;
-  receipts_.emplace(options.directory);
-  archive_ = options.archive;
-  run_ = read_origins(options.directory).run;
+      folders_{options.job_directory.value_or(options.directory), options.archive},
+      shares_folder_(folders_.own != options.directory) {
+  if (options.job_directory == options.directory) receipts_.emplace(options.directory);
+}
+
+void ProgramOutput::note_start(JobId job, bool is_root) {
+  if (receipts_ || started_as_root_ >= is_root) return;
+  started_as_root_ = is_root;
+  ++unanswered_;
+  thread_.add([this, job, is_root] {
+    if (const std::error_code error = print_earlier_lines(job, is_root)) return fail(error);
+    asio::post(loop_, [this] { --unanswered_; });
+  });
 }
 
 void ProgramOutput::perform(effect::Print effect) {
+  note_start(effect.job, true);
   ++unanswered_;
   ++unwritten_;
   thread_.add([this, effect = std::move(effect)] { print(effect); });
@@ -46,12 +55,10 @@ void ProgramOutput::print(const effect::Print& effect) {
   if (has_stopped_) return;
   const bool was_diverted = sink_.is_diverted();
   const std::string text = text_of(effect.lines);
-  std::error_code error = print_earlier_lines(effect.job);
-  if (!error && receipts_ &&
-      std::exchange(next_place_, effect.place + text.size()) != effect.place) {
-    const auto end = static_cast<std::uint64_t>(::lseek(STDOUT_FILENO, 0, SEEK_END));
-    error = receipts_->begin({end, effect.place});
-  }
+  const LinePlace place{effect.job, effect.run, effect.place};
+  std::error_code error;
+  if (receipts_ && std::exchange(next_place_, place + text.size()) != place)
+    error = note_origin(place);
   if (!error) error = sink_.write(text);
   if (error) {
     confirm_written();
@@ -60,19 +67,33 @@ void ProgramOutput::print(const effect::Print& effect) {
   if (sink_.is_diverted() && !was_diverted) {
     asio::post(loop_, [this, message = describe_diversion(sink_)] { reporter_.say(message); });
   }
-  unconfirmed_.push_back({effect.round, receipts_ ? ::lseek(STDOUT_FILENO, 0, SEEK_CUR) : 0,
-                          effect.place, archive_.empty() ? "" : text});
+  unconfirmed_.push_back({effect.round, receipts_ ? ::lseek(STDOUT_FILENO, 0, SEEK_CUR) : 0, place,
+                          folders_.archive.empty() ? "" : text});
   if (--unwritten_ == 0) confirm_written();  // one wait serves all that came meanwhile
 }
 
-std::error_code ProgramOutput::print_earlier_lines(JobId job) try {
+std::error_code ProgramOutput::note_origin(LinePlace place) const try {
+  std::vector<LineOrigin> origins = read_origins(folders_.own);
+  origins.push_back({static_cast<std::uint64_t>(::lseek(STDOUT_FILENO, 0, SEEK_END)), place});
+  write_origins(folders_.own, origins);
+  return {};
+} catch (const std::system_error& failure) {
+  return failure.code();
+}
+
+// The root prints those of a folder that all share. With `--join`, so does a machine whose own disk
+// has some.
+std::error_code ProgramOutput::print_earlier_lines(JobId job, bool is_root) try {
+  if (!is_root && (shares_folder_ || !LineLog({folders_.own, {}}, job).holds_lines())) return {};
   std::error_code error;
   const auto write = [&](std::string_view lines, const LineSink::OnPiece& on_piece) {
     if (!error) error = sink_.write(lines, on_piece);
     if (!error) error = sink_.sync();
     return !error;
   };
-  if (earlier_lines_) std::exchange(earlier_lines_, nullptr)(job, write);
+  LineLog log(folders_, job);
+  log.catch_up(write, LineLog::kAllRuns);
+  if (!error && !shares_folder_ && folders_.archive.empty()) log.forget_mark();
   return error;
 } catch (const std::system_error& failure) {
   return failure.code();
@@ -104,14 +125,15 @@ void ProgramOutput::await_receipts() {
 // They count as printed from now on, so a resume from the archive alone must find them too.
 std::error_code ProgramOutput::keep_unconfirmed() {
   if (const std::error_code error = sink_.sync()) return error;
+  const std::filesystem::path& archive = folders_.archive;
   std::string stretch;
-  for (auto written = unconfirmed_.begin(); !archive_.empty() && written != unconfirmed_.end();) {
+  LinePlace first;
+  for (auto written = unconfirmed_.begin(); !archive.empty() && written != unconfirmed_.end();) {
+    if (stretch.empty()) first = written->place;
     stretch += written->text;
-    const std::uint64_t end = written->place + written->text.size();
-    if (++written != unconfirmed_.end() && written->place == end) continue;
-    if (const std::error_code error = hold_lines(archive_, run_, end - stretch.size(), stretch))
+    if (++written != unconfirmed_.end() && written->place == first + stretch.size()) continue;
+    if (const std::error_code error = hold_lines(archive, first, std::exchange(stretch, "")))
       return error;
-    stretch.clear();
   }
   return receipts_.value().keep(unconfirmed_.back().end);
 }

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "agent/options.hpp"
+#include "agent/output/line_log.hpp"
 #include "agent/output/receipt.hpp"
 #include "agent/output/reporter.hpp"
 #include "os/files/line_sink.hpp"
@@ -19,6 +20,9 @@ class ProgramOutput {
   ProgramOutput(asio::io_context& loop, const AgentOptions& options, Reporter& reporter,
                 std::function<void(Input)> on_input);
   ~ProgramOutput() { abandon(); }
+
+  // Prints the lines that earlier runs of that job have left here, if it falls to this machine.
+  void note_start(JobId job, bool is_root);
 
   void perform(effect::Print effect);
 
@@ -36,13 +40,14 @@ class ProgramOutput {
   struct Written {
     Round round{};
     off_t end = 0;  // of its lines in the relay's file
-    std::uint64_t place = 0;
+    LinePlace place;
     std::string text;  // only for the archive
   };
 
   // These run on the thread.
   void print(const effect::Print& effect);
-  std::error_code print_earlier_lines(JobId job);
+  std::error_code print_earlier_lines(JobId job, bool is_root);
+  std::error_code note_origin(LinePlace place) const;
   void confirm_written();
   void await_receipts();
   std::error_code keep_unconfirmed();
@@ -56,13 +61,13 @@ class ProgramOutput {
   std::atomic<std::size_t> unwritten_ = 0;
   std::atomic<bool> has_stopped_ = false;
   LineSink sink_;
-  PrintEarlierLines earlier_lines_;      // until it is called
+  const LineFolders folders_;
+  const bool shares_folder_;             // with the other machines of a `--local` launcher
   std::optional<ReceiptFile> receipts_;  // only behind a relay
-  std::filesystem::path archive_;        // these two too
-  std::string run_;
+  std::optional<bool> started_as_root_;
   std::deque<Written> unconfirmed_;
   Round last_printed_{};
-  std::optional<std::uint64_t> next_place_;  // that follows its last lines
+  std::optional<LinePlace> next_place_;  // that follows its last lines
   TaskThread thread_;
 };
 

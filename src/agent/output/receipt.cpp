@@ -9,24 +9,12 @@ namespace polder {
 namespace {
 
 constexpr const char* kName = "receipt";
-constexpr std::size_t kStretchesAt = sizeof(Receipt) + sizeof(std::uint64_t);
-constexpr const char* kOriginsFile = "output-origins";
 constexpr Duration kLauncherSilence = std::chrono::seconds(10);
 constexpr std::uint64_t kUnreleasedBytes = std::uint64_t{4} << 20;
 
 }  // namespace
 
 bool Receipt::is_silent() const { return Time::clock::now() > heard + kLauncherSilence; }
-
-OutputOrigins read_origins(const std::filesystem::path& directory) try {
-  return decode<OutputOrigins>(read_file(directory / kOriginsFile));
-} catch (const std::runtime_error&) {
-  return {};
-}
-
-void write_origins(const std::filesystem::path& directory, const OutputOrigins& origins) {
-  write_durably(directory / kOriginsFile, encode(origins).header);
-}
 
 void release_front(int file, std::uint64_t passed_bytes) {
   if (passed_bytes < 2 * kUnreleasedBytes) return;
@@ -65,22 +53,6 @@ std::uint64_t ReceiptFile::kept_bytes() const {
   std::uint64_t bytes = 0;
   checked(::pread(file_.get(), &bytes, sizeof bytes, sizeof(Receipt)), "cannot read a receipt");
   return bytes;
-}
-
-std::error_code ReceiptFile::begin(const Stretch& stretch) const {
-  const auto at = static_cast<off_t>(kStretchesAt + stretches().size() * sizeof stretch);
-  const bool is_written = ::pwrite(file_.get(), &stretch, sizeof stretch, at) >= 0;
-  return {is_written ? 0 : errno, std::generic_category()};
-}
-
-std::vector<Stretch> ReceiptFile::stretches() const {
-  std::vector<Stretch> all;
-  for (Stretch one;
-       ::pread(file_.get(), &one, sizeof one,
-               static_cast<off_t>(kStretchesAt + all.size() * sizeof one)) == sizeof one;) {
-    all.push_back(one);
-  }
-  return all;
 }
 
 Receipt ReceiptFile::read() const {

@@ -8,6 +8,7 @@
 #include "agent/agent.hpp"
 #include "agent/disk/lock.hpp"
 #include "agent/host.hpp"
+#include "agent/output/kept_lines.hpp"
 #include "agent/output/result_delivery.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/local_launcher.hpp"
@@ -16,7 +17,6 @@
 #include "cli/launch/start_over.hpp"
 #include "cli/remote/adoption.hpp"
 #include "cli/remote/launcher.hpp"
-#include "cli/remote/lines/joined_lines.hpp"
 #include "cli/remote/lines/late_lines.hpp"
 #include "cli/status/history.hpp"
 #include "cli/status/status_text.hpp"
@@ -133,24 +133,6 @@ std::optional<Ending> checking_output(const std::filesystem::path& directory,
                             refuge.string())};
 }
 
-// The run may have had no line of its own for the earlier ones to go before.
-std::optional<Ending> run_by_hand(const AgentOptions& agent) {
-  std::optional<Ending> ending = run_agent(agent);
-  if (!agent.print_earlier_lines || !ending || ending->outcome != Outcome::kFinished) return ending;
-  const Status status = read_report(agent.directory).value_or(AgentReport()).status;
-  if (!status.is_root || !status.job) return ending;
-  const WriteLines write = remote::standard_output(agent.directory);
-  bool is_written = true;
-  agent.print_earlier_lines(*status.job, [&](std::string_view lines, const auto& on_piece) {
-    return is_written = is_written && write(lines, on_piece);
-  });
-  if (is_written) return ending;
-  return Ending{Outcome::kFailed,
-                fmt::format("the program finished, but standard output did not take the lines of "
-                            "an earlier run. They are in {}/.polder-held-*",
-                            agent.archive.string())};
-}
-
 // Launches the job, and again after each halt that --resume-attempts covers.
 Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet> fleet) {
   if (settings.start_over) settings.own_job = name_new_job(options);
@@ -161,7 +143,7 @@ Ending launch(const RunOptions& options, Settings settings, std::optional<Fleet>
     Ending ending = checking_output(options.directory, [&] {
                       return remote::with_late_lines(options, run);
                     }).value();
-    remote::set_aside_disowned_lines(options.directory);
+    remote::set_other_jobs_lines_aside(options, ending);
     if (attempts == 0 || !is_resumable(ending) || signals().ask_to_end() ||
         (fleet && !leave_out_drained(*fleet))) {
       return ending;
@@ -214,7 +196,6 @@ int run_job(RunOptions options) {
     agent->settings.has_every_disk = is_local_agent || settings.lone;
     agent->settings.delivers_results = options.job_directory == options.directory &&
                                        ResultsRequestFile::exists_in(options.directory);
-    if (is_local_agent) agent->print_earlier_lines = remote::lines_of_local_launcher(options);
     JobKey::load(agent->key_file);
   }
   if (options.job_directory) {
@@ -234,10 +215,10 @@ int run_job(RunOptions options) {
   if (fleet) offer_disks_to_hosts(options.directory);
   const std::string note = launches_locally(options) ? keep_disks_here(options) : "";
   terminal().say(opening);
-  if (agent) agent->print_earlier_lines = remote::take_over_from_relays(options);
+  if (agent) hold_kept_lines(options.directory, options.directory);
   progress_display.start();
   const std::optional<Ending> ending =
-      agent ? checking_output(options.directory, [&] { return run_by_hand(*agent); })
+      agent ? checking_output(options.directory, [&] { return run_agent(*agent); })
             : launch(options, settings, fleet);
   if (ending && ending->outcome == Outcome::kRefused) {
     put_note_back(options.directory, note);

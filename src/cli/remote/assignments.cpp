@@ -13,7 +13,6 @@
 #include "cli/remote/adoption.hpp"
 #include "cli/remote/collect.hpp"
 #include "cli/remote/disk_claim.hpp"
-#include "cli/remote/lines/late_lines.hpp"
 #include "cli/remote/roster_book.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
@@ -99,6 +98,12 @@ void look_back(Order& order, const RunOptions& options) {
   }
 }
 
+// Names sort by age.
+std::string new_run_name() {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  return fmt::format("{:012x}{:08x}", now / std::chrono::milliseconds(1), std::random_device()());
+}
+
 }  // namespace
 
 Assignments::Assignments(const RunOptions& options, const Settings& settings, const Fleet& fleet)
@@ -111,7 +116,7 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
               .working_directory = fs::current_path(),
               .scratch = fs::absolute(scratch_of(options)),
               .key = new_key(options.directory / kKeyFile),
-              .run = new_run_name(options.program)} {
+              .run = new_run_name()} {
   common_.owner = disk_owner(options);
   common_.job = saved_.job;
   common_.former_owner = saved_.former_owner;
@@ -157,7 +162,8 @@ std::uint16_t Assignments::port_of(const AgentSlot& slot) const {
 
 Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool standby) const {
   const Host& host = slot.host;
-  Assignment assignment{host.name, relay_command(options_, fleet_, host), common_};
+  Assignment assignment{host.name, relay_command(options_, fleet_, host), common_,
+                        options_.archive};
   Order& order = assignment.order;
   order.name = slot.name;
   order.workers_on_host = slot.workers_on_host;

@@ -13,7 +13,7 @@
 
 #include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
-#include "cli/remote/lines/streams.hpp"
+#include "agent/output/kept_lines.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 
@@ -71,7 +71,7 @@ bool is_used_without_owner(const fs::path& folder) {
 
 bool is_done_with(const fs::path& folder) {
   return !DirectoryLock::is_held(folder) &&
-         read_record(folder).record.value_or(DiskRecord{}).finished && kept_lines(folder).empty();
+         read_record(folder).record.value_or(DiskRecord{}).finished && !has_kept_lines(folder);
 }
 
 // Whether it was nobody's or the owner's, and is now this machine's.
@@ -230,7 +230,6 @@ void inherit_disks(const fs::path& scratch, const Claimant& claimant) {
 }
 
 void discard_job_on(const fs::path& disk) {
-  disown_lines(disk);
   SaveFolder(disk).remove_all();
   fs::remove(disk / kRecordFile);
 }

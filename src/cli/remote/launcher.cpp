@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "agent/output/line_log.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/agent_processes.hpp"
 #include "cli/launch/saved_disks.hpp"
@@ -13,7 +14,6 @@
 #include "cli/remote/assignments.hpp"
 #include "cli/remote/collect.hpp"
 #include "cli/remote/debts.hpp"
-#include "cli/remote/lines/line_owner.hpp"
 #include "cli/remote/roster_book.hpp"
 #include "cli/status/history.hpp"
 #include "cli/status/job_status.hpp"
@@ -115,7 +115,8 @@ JobStatus RemoteRun::look(Duration patience) {
 }
 
 void RemoteRun::mention_held_lines(const JobStatus& job) {
-  if (!job.id() || remote::runs_with_lines(options_.directory).empty())
+  const std::optional<JobId> id = job.id();
+  if (!id || !LineLog({options_.directory, {}}, *id).holds_lines())
     held_since_ = Time::clock::now();
   if (Time::clock::now() - kLongHold < held_since_) return;
   held_since_ = Time::max();

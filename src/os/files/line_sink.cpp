@@ -100,6 +100,13 @@ std::error_code append_lines(const std::filesystem::path& file, std::string_view
   return opened ? write_all_or_none(opened.get(), lines) : last_error();
 }
 
+std::error_code append_durably(const std::filesystem::path& file, std::string_view lines) {
+  const Descriptor opened(::open(file.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  if (!opened) return last_error();
+  if (const std::error_code error = write_all_or_none(opened.get(), lines)) return error;
+  return ::fdatasync(opened.get()) == 0 ? std::error_code() : last_error();
+}
+
 LineSink::LineSink(int descriptor, std::filesystem::path refuge, Divert divert,
                    std::function<bool()> gives_up)
     : descriptor_(descriptor),

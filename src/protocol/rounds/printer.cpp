@@ -15,7 +15,8 @@ void Printer::print_next_round(const std::vector<Printout>& lines) {
   handed_bytes_ = std::max(handed_bytes_, context_.decisions.printed_bytes);
   if (!lines.empty()) {
     on_their_way_.push_back({handed_over_, handed_bytes_, size_of(lines)});
-    context_.emit(effect::Print{lines, handed_over_, handed_bytes_, context_.plan->job});
+    context_.emit(
+        effect::Print{lines, handed_over_, handed_bytes_, context_.plan->job, context_.plan->run});
     pending_bytes_ += size_of(lines);
     handed_bytes_ += size_of(lines);
   }

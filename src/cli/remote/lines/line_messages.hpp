@@ -3,13 +3,14 @@
 
 #include <array>
 
+#include "agent/output/kept_lines.hpp"
 #include "agent/output/reporter.hpp"
 
 namespace polder::remote {
 
 // The files of an agent's folder that the relay passes on as they grow.
 enum class Stream : std::uint8_t { kOutput, kMessages, kEvents };
-inline constexpr std::array kStreamFiles{"output", "messages", kHistoryFile};
+inline constexpr std::array kStreamFiles{kOutputFile, "messages", kHistoryFile};
 
 // To the relay, as lines are written, and every second. It sends only so much beyond `handled`.
 struct Delivery {
@@ -24,11 +25,10 @@ struct Delivery {
 struct Lines {
   Stream stream{};
   std::string text;
-  std::string run;            // that printed them, if that is known
-  std::uint64_t place = 0;    // in its output
+  LinePlace place;            // only of the program's lines
+  bool is_kept = false;       // or else they are of the agent that runs now
   std::uint64_t skipped = 0;  // bytes before the text that the file no longer has
-  JobId job{};                // of that run, if this tells it
-  POLDER_FIELDS(stream, text, run, place, skipped, job)
+  POLDER_FIELDS(stream, text, place, is_kept, skipped)
 };
 
 }  // namespace polder::remote

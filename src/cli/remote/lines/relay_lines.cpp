@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "agent/disk/save_folder.hpp"
 #include "agent/output/history_file.hpp"
 #include "cli/remote/lines/streams.hpp"
 #include "cli/remote/transport/messages.hpp"
@@ -18,7 +19,7 @@ constexpr std::uint64_t kMaxUnhandledBytes = 8 * kMaxLinesBytes;
 
 std::vector<Descriptor> RelayLines::begin(const fs::path& disk) {
   disk_ = disk;
-  std::vector<Descriptor> streams = begin_streams(disk_, order_);
+  std::vector<Descriptor> streams = begin_streams(disk_);
   receipts_.emplace(disk_);
   return streams;
 }
@@ -58,10 +59,11 @@ bool RelayLines::pass_on_lines(Stream stream, bool to_the_end) {
   }
   if (size <= offset) return false;
   LineOrigin from;
-  if (stream == Stream::kOutput && receipts_) {
+  if (stream == Stream::kOutput) {
     const std::uint64_t start = offset + skipped;
-    for (const LineOrigin& origin : origins_of_output(disk_)) {
-      if (origin.offset <= start) from = {start, origin.run, origin.place + start - origin.offset};
+    for (const LineOrigin& origin : read_origins(disk_)) {
+      if (origin.offset <= start)
+        from = {start, origin.place + (start - origin.offset), origin.is_kept};
       if (origin.offset > start) size = std::min(size, origin.offset - skipped);
     }
   }
@@ -72,7 +74,7 @@ bool RelayLines::pass_on_lines(Stream stream, bool to_the_end) {
   if (whole > 0 || (!to_the_end && text.size() < kMaxLinesBytes)) text.resize(whole);
   if (text.empty()) return false;
   offset += skipped + text.size();
-  wire_.send(News(Lines{stream, std::move(text), from.run, from.place, skipped}));
+  wire_.send(News(Lines{stream, std::move(text), from.place, from.is_kept, skipped}));
   return true;
 }
 
@@ -84,8 +86,13 @@ bool RelayLines::pass_on() {
   return is_busy;
 }
 
+// The record counts so many as printed. They may have been kept on another host, and so the
+// launcher learns that it lacks them.
 void RelayLines::pass_on_end() {
-  if (const std::optional<Lines> end = end_of_recorded_lines(disk_)) wire_.send(News(*end));
+  const std::optional<DiskRecord> record = read_record(disk_).record;
+  if (!record || record->printed_bytes == 0) return;
+  wire_.send(
+      News(Lines{.place = {record->job, record->run, record->printed_bytes}, .is_kept = true}));
 }
 
 void RelayLines::pass_on_the_rest(const std::function<void()>& wait) {

@@ -12,7 +12,7 @@ namespace polder::remote {
 
 class RelayLines {
  public:
-  RelayLines(Wire& wire, const Order& order) : wire_(wire), order_(order) {}
+  RelayLines(Wire& wire, const Order& order) : wire_(wire), offsets_(order.offsets) {}
 
   // Opens the streams for a new agent, by Stream.
   std::vector<Descriptor> begin(const std::filesystem::path& disk);
@@ -30,8 +30,7 @@ class RelayLines {
   bool pass_on_lines(Stream stream, bool to_the_end);
 
   Wire& wire_;
-  const Order& order_;
-  std::array<std::uint64_t, kStreamFiles.size()> offsets_ = order_.offsets;
+  std::array<std::uint64_t, kStreamFiles.size()> offsets_;
   std::filesystem::path disk_;
   std::optional<ReceiptFile> receipts_;
   Delivery delivery_;

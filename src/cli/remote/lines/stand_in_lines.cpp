@@ -4,9 +4,8 @@
 
 #include <thread>
 
+#include "agent/output/program_output.hpp"
 #include "agent/signals.hpp"
-#include "cli/remote/lines/late_lines.hpp"
-#include "cli/remote/lines/line_owner.hpp"
 #include "cli/terminal.hpp"
 
 namespace polder::remote {
@@ -15,9 +14,20 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLookGap = 50ms;
-constexpr Duration kReportTime = 10s;  // for the report of a start, after the run's first line
+constexpr Duration kLatecomerTime = 10s;
 
 }  // namespace
+
+StandInLines::StandInLines(LineFolders folders, const Offsets& offsets, std::string host)
+    : folders_(std::move(folders)),
+      host_(std::move(host)),
+      printed_bytes_(offsets.at(index(Stream::kOutput))),
+      writers_{StreamWriter(printed_bytes_, [this](const Lines& lines) { print(lines); }),
+               StreamWriter(offsets.at(index(Stream::kMessages)),
+                            [this](const Lines& lines) { show(lines); }),
+               StreamWriter(offsets.at(index(Stream::kEvents)), [this](const Lines& lines) {
+                 append_to_history(folders_.own / kHistoryFile, lines.text);
+               })} {}
 
 // The agent halts when it hears of a failure, and a resume prints those lines. But it may have gone
 // on while it could not hear, so they are also kept.
@@ -33,49 +43,46 @@ bool StandInLines::write_out(std::string_view lines, const LineSink::OnPiece& on
   return true;
 }
 
-void StandInLines::admit_earlier_runs(const WriteLines& write) {
-  has_admitted_ = true;
-  const Order& order = call_;
-  order_.note_owner(started_job());
-  disown_other_jobs(job_, {order.run, started_job(), order.new_job.has_value()});
-  for (const std::string& run : runs_with_lines(job_)) {
-    LineOrder earlier(job_, run);
-    if (run != order.run) earlier.catch_up(write, LineOrder::Gaps::kAwait);
-    if (earlier.holds_lines()) return;
+LineLog& StandInLines::log_of(JobId job) {
+  return logs_.try_emplace(job, folders_, job).first->second;
+}
+
+// For as long as their lines keep coming.
+void StandInLines::await_earlier_runs(LineLog& log, std::uint64_t run, const WriteLines& write) {
+  Time deadline = Time::clock::now() + kLatecomerTime;
+  const auto write_and_wait = [&](std::string_view lines, const LineSink::OnPiece& on_piece) {
+    const bool is_written = write(lines, on_piece);
+    deadline = is_written ? Time::clock::now() + kLatecomerTime : Time();
+    return is_written;
+  };
+  log.catch_up(write_and_wait);
+  while (log.holds_lines(run) && Time::clock::now() < deadline && !signals().kill) {
+    std::this_thread::sleep_for(kLookGap);
+    log.catch_up(write_and_wait);
   }
+  log.catch_up(write, run);
 }
 
-// The lines of a run that this folder has no mark of are all new, but may come from several hosts.
-bool StandInLines::print_earlier(const Lines& lines, const WriteLines& write) {
-  if (lines.job != JobId{}) owners_[lines.run] = lines.job;
-  if (lines.text.empty() && !LineOrder::runs_in(job_).contains(lines.run)) return true;
-  const Order& order = call_;
-  LineOrder earlier(job_, lines.run, LineOrder::kUnknownStart);
-  earlier.note_owner(owners_[lines.run]);
-  const Successor successor{order.run, started_job(), order.new_job.has_value()};
-  if (has_admitted_ && successor.continues(lines.run, earlier.owner()))
-    return earlier.print(lines.place, lines.text, write);
-  if (has_admitted_) earlier.note_owner(LineOrder::kDisowned);
-  return (lines.text.empty() && lines.place <= earlier.printed_bytes()) ||
-         earlier.hold(lines.place, lines.text);
-}
-
-// Only the start of this run shows whether it goes on with the job of the earlier ones.
-bool StandInLines::print_in_order(const Lines& lines) {
+// Kept lines wait until the start of this run shows that it goes on with their job.
+bool StandInLines::print_in_order(const Lines& lines) try {
   const WriteLines write = std::bind_front(&StandInLines::write_out, this);
   if (print_error_ != 0) return write(lines.text, {});
-  const bool is_own = lines.run == call_.run;
-  const bool is_first = is_own && !lines.text.empty() && !std::exchange(has_printed_own_, true);
-  const bool must_decide = is_first && !runs_with_lines(job_).empty();
-  for (const Time deadline = Time::clock::now() + kReportTime;
-       must_decide && started_job() == JobId{} && Time::clock::now() < deadline &&
-       !signals().kill;) {
-    std::this_thread::sleep_for(kLookGap);
+  const LinePlace& place = lines.place;
+  LineLog& log = log_of(place.job);
+  if (lines.is_kept) {
+    if (!log.hold(place, lines.text)) return false;
+  } else if (std::exchange(job_, place.job) != place.job) {
+    log.begin(place.run);
   }
-  if (!has_admitted_ && (must_decide || started_job() != JobId{})) admit_earlier_runs(write);
-  if (is_first) close_earlier_runs(job_, lines.run, write);
-  if (is_own) return order_.print(lines.place, lines.text, write);
-  return lines.run.empty() ? write(lines.text, {}) : print_earlier(lines, write);
+  if (lines.is_kept || lines.text.empty()) {
+    if (job_ == place.job) log.catch_up(write);
+    return true;
+  }
+  if (!std::exchange(has_printed_own_, true)) await_earlier_runs(log, place.run, write);
+  return log.print(place, lines.text, write);
+} catch (const std::system_error& error) {
+  print_error_ = error.code().value();
+  return write_out(lines.text, {});
 }
 
 void StandInLines::print(const Lines& lines) {
@@ -91,9 +98,8 @@ void StandInLines::show(const Lines& lines) {
   messages_.write(lines.text);
 }
 
-void StandInLines::note_start(JobId job) {
-  if (started_.exchange(job) != job)
-    take(Lines{.run = call_.run});  // so that the writer hears of it
+void StandInLines::note_start(JobId job, std::uint64_t run) {
+  if (!std::exchange(has_noted_start_, true)) take(Lines{.place = {job, run}});
 }
 
 Delivery StandInLines::delivery() const {
@@ -103,7 +109,7 @@ Delivery StandInLines::delivery() const {
   return delivery;
 }
 
-std::array<std::uint64_t, kStreamFiles.size()> StandInLines::offsets_for_a_successor() const {
+StandInLines::Offsets StandInLines::offsets_for_a_successor() const {
   Delivery reached = delivery();
   reached.handled.at(index(Stream::kOutput)) = reached.printed_bytes;
   return reached.handled;

@@ -2,51 +2,42 @@
 #pragma once
 
 #include "agent/output/history_file.hpp"
-#include "agent/output/program_output.hpp"
-#include "cli/remote/lines/line_order.hpp"
+#include "agent/output/line_log.hpp"
 #include "cli/remote/lines/stream_writer.hpp"
-#include "cli/remote/transport/order.hpp"
 
 namespace polder::remote {
 
 class StandInLines {
  public:
-  StandInLines(std::filesystem::path job, Order order, std::string host)
-      : job_(std::move(job)), call_(std::move(order)), host_(std::move(host)) {}
+  using Offsets = std::array<std::uint64_t, kStreamFiles.size()>;
+
+  StandInLines(LineFolders folders, const Offsets& offsets, std::string host);
 
   void take(const Lines& lines) { writers_.at(index(lines.stream)).add(lines); }
-  void note_start(JobId job);
+  void note_start(JobId job, std::uint64_t run);  // as its agent has reported
   Delivery delivery() const;
-  std::array<std::uint64_t, kStreamFiles.size()> offsets_for_a_successor() const;
+  Offsets offsets_for_a_successor() const;
 
  private:
-  JobId started_job() const { return started_ != JobId{} ? started_.load() : order_.owner(); }
-  void admit_earlier_runs(const WriteLines& write);
-  bool print_earlier(const Lines& lines, const WriteLines& write);
+  LineLog& log_of(JobId job);
+  void await_earlier_runs(LineLog& log, std::uint64_t run, const WriteLines& write);
   bool print_in_order(const Lines& lines);
   void print(const Lines& lines);
   void show(const Lines& lines);
   bool write_out(std::string_view lines, const LineSink::OnPiece& on_piece);
-  std::uint64_t offset_of(Stream stream) const { return call_.offsets.at(index(stream)); }
 
-  const std::filesystem::path job_;
-  const Order call_;
+  const LineFolders folders_;
   const std::string host_;
-  LineSink output_{STDOUT_FILENO, job_ / kUnreadOutputFile, LineSink::Divert::kIfUnread};
-  LineSink messages_{STDERR_FILENO, job_ / kUnreadMessagesFile, LineSink::Divert::kOnAnyFailure};
-  LineOrder order_{job_, call_.run};
-  bool has_printed_own_ = false;         // lines of this run
-  bool has_admitted_ = false;            // those of earlier runs
-  std::atomic<JobId> started_{};         // as its own agent has reported
-  std::map<std::string, JobId> owners_;  // of runs, as the relay has told
-  std::atomic<std::uint64_t> printed_bytes_ = offset_of(Stream::kOutput);
+  bool has_noted_start_ = false;
+  LineSink output_{STDOUT_FILENO, folders_.own / kUnreadOutputFile, LineSink::Divert::kIfUnread};
+  LineSink messages_{STDERR_FILENO, folders_.own / kUnreadMessagesFile,
+                     LineSink::Divert::kOnAnyFailure};
+  std::map<JobId, LineLog> logs_;
+  std::optional<JobId> job_;  // that the run goes on with
+  bool has_printed_own_ = false;
+  std::atomic<std::uint64_t> printed_bytes_;
   std::atomic<int> print_error_ = 0;
-  std::array<StreamWriter, kStreamFiles.size()> writers_{
-      StreamWriter(offset_of(Stream::kOutput), [this](const Lines& lines) { print(lines); }),
-      StreamWriter(offset_of(Stream::kMessages), [this](const Lines& lines) { show(lines); }),
-      StreamWriter(offset_of(Stream::kEvents), [this](const Lines& lines) {
-        append_to_history(job_ / kHistoryFile, lines.text);
-      })};
+  std::array<StreamWriter, kStreamFiles.size()> writers_;
 };
 
 }  // namespace polder::remote

@@ -6,7 +6,7 @@
 #include <functional>
 #include <string>
 
-#include "cli/remote/transport/messages.hpp"
+#include "cli/remote/lines/line_messages.hpp"
 #include "os/process/task_thread.hpp"
 
 namespace polder::remote {

@@ -80,7 +80,8 @@ class StandIn {
   const fs::path job_ = directory_.parent_path();
   StandInResults results_{directory_, assignment_.order, assignment_.host,
                           read_bookmark(directory_).ledger};
-  StandInLines lines_{job_, assignment_.order, assignment_.host};
+  StandInLines lines_{
+      {job_, assignment_.archive_folder}, assignment_.order.offsets, assignment_.host};
   Delivery delivery_;  // as the relay knows it
   Time delivery_due_;
 };
@@ -127,7 +128,7 @@ void StandIn::take(const Report& report) {
   std::optional<AgentReport> copy = parse_report(report.content);
   if (!copy) return;
   results_.note_report(*copy);
-  if (copy->status.job) lines_.note_start(*copy->status.job);
+  if (copy->status.job) lines_.note_start(*copy->status.job, copy->status.run);
   copy->remote_host = assignment_.host;
   copy->host = host_name();
   copy->pid = ::getpid();

@@ -11,7 +11,8 @@ struct Assignment {
   std::string host;
   std::vector<std::string> command;  // runs `polder relay` there
   Order order;
-  POLDER_FIELDS(host, command, order)
+  std::string archive_folder;  // as the launcher sees it. Empty for none
+  POLDER_FIELDS(host, command, order, archive_folder)
 };
 
 // A stand-in's exit status.

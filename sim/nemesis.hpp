@@ -11,6 +11,8 @@ class Nemesis : public Observer {
   Nemesis(World& world, Faults& faults, const std::vector<Fault>& plan)
       : world_(world), faults_(faults), plan_(plan) {}
 
+  void retire() { aim_.reset(); }  // once it no longer observes
+
   void on_run() override;
   void on_input(Agent& agent, Input& input) override;
   void on_effect(Agent& agent, Effect& effect) override;

@@ -1,6 +1,7 @@
 #include "plants.hpp"
 
 #include "leftovers.hpp"
+#include "protocol/messages/keys.hpp"
 #include "protocol/seating.hpp"
 
 namespace polder::sim {
@@ -9,12 +10,12 @@ using enum Plant;
 
 const std::map<std::string, Plant>& plants_by_name() {
   static const std::map<std::string, Plant> plants{
-      {"early-count", kEarlyCount},        {"early-sync", kEarlySync},
-      {"early-trim", kEarlyTrim},          {"missed-duplicate", kMissedDuplicate},
-      {"stale-version", kStaleVersion},    {"hidden-stranger", kHiddenStranger},
-      {"hidden-save", kHiddenSave},        {"every-vote", kEveryVote},
-      {"shared-domain", kSharedDomain},    {"early-leave", kEarlyLeave},
-      {"hidden-observer", kHiddenObserver}};
+      {"early-count", kEarlyCount},     {"early-sync", kEarlySync},
+      {"early-trim", kEarlyTrim},       {"missed-duplicate", kMissedDuplicate},
+      {"stale-version", kStaleVersion}, {"hidden-stranger", kHiddenStranger},
+      {"hidden-save", kHiddenSave},     {"every-vote", kEveryVote},
+      {"shared-domain", kSharedDomain}, {"early-leave", kEarlyLeave},
+      {"hidden-fork", kHiddenFork},     {"hidden-observer", kHiddenObserver}};
   return plants;
 }
 
@@ -27,8 +28,21 @@ void Saboteur::on_boot(Volunteer& volunteer) {
     volunteer.files.clear();
   }
   if (plant_ == kHiddenObserver) record->may_differ = false;
+  if (plant_ == kHiddenFork && !has_plan_) follow_all_earlier_runs(*record);
   if (plant_ == kEveryVote) record->ids = record->voters.all();
   if (plant_ == kHiddenStranger && record->job == kSavedStranger) record.reset();
+}
+
+void Saboteur::on_commit(const StoreEntry& entry) {
+  has_plan_ = has_plan_ || entry.key == keys::kPlan;
+}
+
+void Saboteur::follow_all_earlier_runs(DiskRecord& record) const {
+  for (const Host& host : world_.hosts) {
+    const std::optional<DiskRecord>& other = host.disk.record;
+    if (other && other->run < record.run)
+      record.link.followed[other->run] = {Superstep{~std::uint64_t{0}}, true};
+  }
 }
 
 void Saboteur::on_input(Agent&, Input& input) {

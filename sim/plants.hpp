@@ -17,6 +17,7 @@ enum class Plant : std::uint8_t {
   kHiddenStranger,   // a disk with another job's save is offered as blank
   kHiddenSave,       // disks are offered without their job save
   kHiddenObserver,   // disks are offered without the word that the program observes
+  kHiddenFork,       // each disk claims that its run has seen all earlier ones to their end
   kEveryVote,        // each disk casts all votes
   kSharedDomain,     // agents on one host take themselves for separate failure domains
   kEarlyLeave,       // a drained machine leaves as soon as its pod's copies in memory are whole
@@ -29,6 +30,8 @@ class Saboteur : public Observer {
   Saboteur(World& world, Plant plant) : world_(world), plant_(plant) {}
 
   void on_boot(Volunteer& volunteer) override;
+  void on_run() override { has_plan_ = false; }
+  void on_commit(const StoreEntry& entry) override;
   void on_input(Agent& agent, Input& input) override;
   void on_effect(Agent& agent, Effect& effect) override;
 
@@ -39,6 +42,7 @@ class Saboteur : public Observer {
     bool was_resent = false;
   };
 
+  void follow_all_earlier_runs(DiskRecord& record) const;
   void tamper(LetterBody& message);
   void claim_all_copies(Report& report) const;
   void trim_passed_rounds(Orders& orders) const;
@@ -46,6 +50,7 @@ class Saboteur : public Observer {
 
   World& world_;
   Plant plant_;
+  bool has_plan_ = false;
   std::map<std::pair<Rank, Level>, Versions> last_publications_;
   std::map<Pod, Round> passed_;  // at the job level
   std::map<std::tuple<Seat, Seat, Level>, LastBatch> batches_;

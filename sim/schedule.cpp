@@ -1,6 +1,9 @@
 #include "schedule.hpp"
 
+#include <ranges>
+
 #include "check/copies.hpp"
+#include "check/histories.hpp"
 #include "check/logs.hpp"
 #include "check/output.hpp"
 #include "check/progress.hpp"
@@ -16,10 +19,12 @@
 #include "program/player.hpp"
 #include "protocol/messages/keys.hpp"
 #include "protocol/messages/letter.hpp"
+#include "restores.hpp"
 
 namespace polder::sim {
 namespace {
 
+constexpr std::uint64_t kRestoredPercent = 20;
 constexpr const char* kWithoutMajority = "resumed without a majority";
 
 Features features_of(std::uint64_t seed) {
@@ -39,9 +44,11 @@ class Schedule : Observer {
         trace_(world_, verbosity),
         saboteur_(world_, plant),
         random_(mix(seed, 4)) {
-    world_.observers = {&archive_keeper_, &saboteur_, &trace_,    &ledger_,  &resumes_,
-                        &copies_,         &output_,   &restarts_, &stalls_,  &logs_,
-                        &progress_,       &voters_,   &faults_,   &nemesis_, this};
+    world_.observers = {&archive_keeper_, &saboteur_, &trace_,    &ledger_, &resumes_, &histories_,
+                        &copies_,         &output_,   &restarts_, &stalls_, &logs_,    &progress_,
+                        &voters_,         &faults_,   &nemesis_,  this};
+    if (Random(mix(seed, 6)).percent(kRestoredPercent))
+      world_.observers.push_back(&restores_.emplace(world_, ledger_, mix(seed, 7)));
     for (const std::string& domain : scenario_.domains) world_.add_host(domain);
     if (!scenario_.within_promise && random_.percent(20)) world_.archive.emplace();
     if (random_.percent(20)) hand_out_foreign_disks(world_, random_, kFinishedStranger);
@@ -82,10 +89,47 @@ class Schedule : Observer {
     if (logs_.needed_third_superstep()) ++coverage_["a log needed its third superstep"];
     if (logs_.needed_lead()) ++coverage_["a log needed another pod's lead"];
     ++coverage_[scenario_.within_promise ? "within the promise" : "beyond the promise"];
+    if (restores_) restore_a_backup();
     return std::move(coverage_);
   }
 
  private:
+  // The other checks follow one history, and no further fault comes. Workers still check each read.
+  void restore_a_backup() {
+    nemesis_.retire();
+    faults_.on_run();
+    ledger_.listeners.clear();
+    world_.observers = {&archive_keeper_, &saboteur_, &trace_,    &ledger_,
+                        &histories_,      &progress_, &*restores_};
+    const std::string outcome = restores_->play([this] { run_once(true); });
+    if (!outcome.empty()) ++coverage_[outcome];
+  }
+
+  // As after a power cut in a run's first moment.
+  bool lacks_a_first_record() const {
+    const auto is_recorded = [&](MachineId voter) {
+      return std::ranges::any_of(world_.hosts, [&](const Host& host) {
+        return host.disk.record && host.disk.record->ids.contains(voter);
+      });
+    };
+    return std::ranges::any_of(world_.hosts, [&](const Host& host) {
+      const std::optional<DiskRecord>& record = host.disk.record;
+      return record && !record->voters.are_confirmed() &&
+             !std::ranges::all_of(record->voters.present, is_recorded);
+    });
+  }
+
+  // The last run's, unless its disks are away.
+  void choose_a_history(const Ending& refusal) {
+    require(histories_.may_have_forked(), "a resume was wrongly refused: {}", refusal.reason);
+    const std::vector<std::string> runs = offered_runs(refusal);
+    const auto is_offered = [&](const std::string& run) {
+      return std::ranges::count(runs, run) > 0;
+    };
+    world_.settings.resume_from = *std::ranges::find_if(std::views::reverse(runs_), is_offered);
+    ++coverage_["a fault left two histories"];
+  }
+
   bool needs_relay(const effect::Transmit& sent) const {
     if (!scenario_.settings.most_direct_seats) return false;
     const Letter letter = unseal(sent.frame);
@@ -112,6 +156,7 @@ class Schedule : Observer {
     if (entry.key != keys::kPlan) return;
     if (ledger_.plan()->former_seat_count) ++coverage_["resumed on other seats"];
     job_ = ledger_.plan()->job;
+    runs_.push_back(name_of_run(ledger_.plan()->run));
   }
 
   void run_once(bool all_hosts) {
@@ -252,6 +297,7 @@ class Schedule : Observer {
       world_.settings.without_majority = world_.settings.start_over = false;
       world_.settings.former_job.reset();
       world_.settings.accept_older_save = false;
+      world_.settings.resume_from.clear();
       return false;
     }
     const std::string& reason = refusal->ending.reason;
@@ -260,14 +306,20 @@ class Schedule : Observer {
       clear_other_jobs(reason);
       return true;
     }
+    if (reason.ends_with("correct --resume-from")) {
+      world_.settings.resume_from.clear();
+      return true;
+    }
     if (was_faulted_ || !had_all_hosts || reason.ends_with("together")) return true;
-    if (reason.find("--accept-older-save") != std::string::npos) {
+    if (!offered_runs(refusal->ending).empty()) {
+      choose_a_history(refusal->ending);
+    } else if (reason.find("--accept-older-save") != std::string::npos) {
       require(!copies_.named_save_survives(), "a resume was wrongly refused: {}", reason);
       world_.settings.accept_older_save = true;
       ++coverage_["went back to an older save"];
     } else if (reason.ends_with("--without-majority")) {
       const bool lost_a_record = !world_.wrecks.empty() || coverage_.contains("fault: full disk") ||
-                                 coverage_.contains("fault: dead disk");
+                                 coverage_.contains("fault: dead disk") || lacks_a_first_record();
       require(lost_a_record && !world_.settings.without_majority,
               "a resume was wrongly refused: {}", reason);
       world_.settings.without_majority = true;
@@ -276,6 +328,7 @@ class Schedule : Observer {
       require(reason.ends_with("--start-over") && !copies_.named_save_survives(),
               "a resume was wrongly refused: {}", reason);
       world_.settings.start_over = true;
+      world_.settings.resume_from.clear();
       world_.settings.former_job = job_;
       ++coverage_["lost every copy of a job save"];
     }
@@ -291,6 +344,7 @@ class Schedule : Observer {
   ArchiveKeeper archive_keeper_{world_};
   Ledger ledger_{world_};
   ResumeCheck resumes_{world_, ledger_};
+  HistoryCheck histories_{world_, ledger_};
   VoterCheck voters_{world_, ledger_};
   CopyCheck copies_{world_, ledger_, scenario_.within_promise};
   OutputCheck output_{world_, ledger_, script_.lines};
@@ -300,7 +354,9 @@ class Schedule : Observer {
   ProgressCheck progress_{world_};
   Faults faults_{world_, ledger_, scenario_};
   Nemesis nemesis_{world_, faults_, scenario_.faults};
+  std::optional<Restores> restores_;
   Coverage coverage_;
+  std::vector<std::string> runs_;
   JobId job_{};
   std::set<FaultKind> faults_in_run_;
   std::size_t booting_ = 0;

@@ -6,8 +6,8 @@
 
 namespace polder::sim {
 
-// No job takes a disk that has another's save, no resume goes behind a job save that one of its
-// machines names, and none goes without its voters. It goes by the disks, not by what was offered.
+// No job takes a disk that has another's save, and no resume goes without its voters. It goes by
+// the disks, not by what was offered.
 class ResumeCheck : public Observer {
  public:
   ResumeCheck(World& world, const Ledger& ledger) : world_(world), ledger_(ledger) {}
@@ -18,11 +18,8 @@ class ResumeCheck : public Observer {
     if (entry.key != keys::kPlan) return;
     const Plan& plan = *ledger_.plan();
     std::set<MachineId> votes;
-    for (std::size_t number = first_agent_; number < world_.agents.size(); ++number) {
-      Agent& agent = world_.agents[number];
-      if (agent.is_alive() && ledger_.pod_of(agent)) check_save(plan, agent.host().disk.record);
-      add_votes(agent.host(), votes);
-    }
+    for (std::size_t number = first_agent_; number < world_.agents.size(); ++number)
+      add_votes(world_.agents[number].host(), votes);
     for (const Host& wreck : world_.wrecks) add_votes(wreck, votes);
     if (world_.settings.start_over) given_up_.insert(plan.retired.begin(), plan.retired.end());
     const bool is_new = jobs_.insert(plan.job).second;
@@ -43,13 +40,6 @@ class ResumeCheck : public Observer {
  private:
   static void add_votes(const Host& host, std::set<MachineId>& votes) {
     if (host.disk.record) votes.insert(host.disk.record->ids.begin(), host.disk.record->ids.end());
-  }
-
-  static void check_save(const Plan& plan, const std::optional<DiskRecord>& record) {
-    if (!record || record->job != plan.job || record->run < plan.went_back_in) return;
-    require(plan.superstep >= record->job_save,
-            "the job resumed from superstep {}, although a record names job save {}",
-            index(plan.superstep), index(record->job_save));
   }
 
   World& world_;

@@ -135,7 +135,7 @@ void Driver::connect() {
           [this](std::string message) {
             perform(effect::Exit{Ending{Outcome::kRefused, std::move(message)}});
           },
-      .called = [this](MachineId id) { self_.callers.insert(id); }};
+      .called = [this](CallingHost host) { self_.callers[host.id] = host.has_job_save; }};
 
   const HostPort address = parse_address(self_.member.address).value();
   const bool loopback = is_loopback(address.host);
@@ -160,10 +160,11 @@ void Driver::connect() {
   control_ =
       options_.join.empty()
           ? make_memory_control(loop_, std::move(handlers))
-          : make_etcd_control(loop_,
-                              {self_.member, options_.join, options_.hints, options_.directory,
-                               options_.key_file, loopback, options_.settings.machines},
-                              std::move(handlers));
+          : make_etcd_control(
+                loop_,
+                {self_.member, options_.join, options_.hints, options_.directory, options_.key_file,
+                 loopback, options_.settings.machines, job_save_known_to(self_) > Superstep{}},
+                std::move(handlers));
 }
 
 std::optional<Ending> Driver::run() {

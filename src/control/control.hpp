@@ -30,6 +30,12 @@ struct ControlOptions {
   std::filesystem::path key_file;   // the job key
   bool loopback_only = false;       // listen on self's address, not on every interface
   std::size_t machines = 1;         // that the job needs
+  bool has_job_save = false;        // on its disk, so blank hosts that it calls wait for it
+};
+
+struct CallingHost {
+  MachineId id{};
+  bool has_job_save = false;
 };
 
 // These, like all callbacks here, run on the agent's io_context, never inside a call to Control,
@@ -48,7 +54,7 @@ struct ControlHandlers {
   std::function<void(std::string message)> failed;
 
   // Optional. Before `joined`: that agent is looking for the store too.
-  std::function<void(MachineId)> called;
+  std::function<void(CallingHost)> called;
 };
 
 // No call blocks. Destroying it kills this machine's etcd member at once and wipes its data.

@@ -80,7 +80,9 @@ asio::ip::tcp::acceptor claim_ports(asio::io_context& loop, const std::string& a
 Session::Session(asio::io_context& loop, ControlOptions options, ControlHandlers handlers)
     : options_(completed(std::move(options))),
       handlers_(std::move(handlers)),
-      own_{options_.self.id, options_.self.address},
+      own_{.machine = options_.self.id,
+           .address = options_.self.address,
+           .has_job_save = options_.has_job_save},
       port_(claim_ports(loop, listen_address(options_))),
       identity_(write_identity(JobKey::load(options_.key_file).issue({host_of(own_.address)}),
                                options_.directory / "tls")),
@@ -174,7 +176,8 @@ void Session::take_change(StoreEntry entry) {
 }
 
 void Session::take_greeting(const Greeting& greeting) {
-  if (finder_ && !greeting.location && handlers_.called) handlers_.called(greeting.machine);
+  if (finder_ && !greeting.location && handlers_.called)
+    handlers_.called({greeting.machine, greeting.has_job_save});
   if (!greeting.location) return;
   if (finder_) return finder_->ask(greeting.address);
   if (greeting.location->store == own_.location->store) adopt(greeting.location->keeper_list);

@@ -77,6 +77,7 @@ struct FileWritten {
 
 struct RecordWritten {
   DiskRecord record;
+  std::string shortfall;  // why the archive does not name that job save yet, if so
 };
 
 struct FileRead {

@@ -39,6 +39,7 @@ class Machine::Parts {
         real_now_(now) {
     self_.machines = context_.settings.machines;
     self_.start_over = context_.settings.start_over;
+    self_.resume_from = context_.settings.resume_from;
     self_.own_job = context_.settings.own_job;
     self_.former_job = context_.settings.former_job;
     context_.table_of = std::move(table_of);
@@ -145,7 +146,7 @@ void Machine::Parts::handle(Input input, Time now) {
             pod_member_->image_store().files().note_written(written.file);
           },
           [&](input::RecordWritten& written) {
-            disk_recorder_.note_written(std::move(written.record));
+            disk_recorder_.note_written(std::move(written));
             applicant_.note_recorded();
           },
           [&](input::FileRead& read) {
@@ -385,7 +386,7 @@ void Machine::Parts::receive(const input::StoreListed& listing) {
 
 void Machine::Parts::drain() {
   departure_.ask_to_drain();
-  if (!pod_member_) applicant_.withdraw();
+  if (!pod_member_ && !departure_.awaits_a_plan()) applicant_.withdraw();
 }
 
 void Machine::Parts::leave_if_it_may() {
@@ -451,6 +452,7 @@ Duration Machine::Parts::choose_turn() const {
 }
 
 void Machine::Parts::think() {
+  POLDER_ASSERT(context_.decisions.are_in_order());
   witness_.think();
   if (checking_.allows(context_.now, kHeartbeat)) check_silence();
   context_.directory.think();
@@ -459,6 +461,7 @@ void Machine::Parts::think() {
   leave_if_it_may();
   if (exited_) return;
   prefetcher_.think();
+  disk_recorder_.await_archive();
   if (!pod_member_) return applicant_.think();
   pod_member_->think();
   if (pod_member_->is_leaving()) applicant_.vote_without_a_seat();

@@ -39,6 +39,7 @@ struct Settings {
   bool accept_changed_inputs = false;   // or its settings and other data files
   bool without_majority = false;        // resume although half the voters or more are absent
   bool accept_older_save = false;       // or although parts of the job save are
+  std::string resume_from;              // the run to go on from, if the job has several histories
   bool has_every_disk = false;          // all the job's disks are on this host, so none can be late
   // The job that this very command has run, or is to begin. `start_over` spares it.
   std::optional<JobId> own_job;
@@ -73,10 +74,12 @@ inline constexpr unsigned kMaxOverload = 4;
 // Throws UsageError if the shape cannot be seated and protected on that many machines.
 void check(const Settings& settings);
 
-// For the next attempt. The disks know which versions a run has taken, and no others are accepted.
+// For the next attempt. The disks know which versions and which history a run has taken, and no
+// others are accepted.
 inline void forget_acceptance(Settings& settings) {
   settings.accept_changed_program = false;
   settings.accept_changed_inputs = false;
+  settings.resume_from.clear();
 }
 
 }  // namespace polder

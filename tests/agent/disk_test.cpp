@@ -1,6 +1,6 @@
 #include "agent/disk/disk.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <fstream>
 #include <future>
@@ -70,7 +70,13 @@ TEST_F(DiskTest, KeepsEveryFieldOfARecordAndArgumentsOfAnyBytes) {
                           {{1, 2, 3}, {MachineId{8}}, {MachineId{9}}},
                           {MachineId{8}},
                           {JobId{10}},
-                          11};
+                          {11,
+                           12,
+                           Superstep{13},
+                           Round{14},
+                           true,
+                           {{15, Superstep{16}, true, Round{17}}},
+                           {{18, {Superstep{19}, true}}}}};
   with_disk([&](Disk& disk) { disk.perform(effect::WriteRecord{record}); });
   EXPECT_EQ(read_record(directory_).record, record);
 }
@@ -218,6 +224,31 @@ TEST_F(DiskTest, AnArchiveKeepsItsRecordFromAnOlderRootOrRun) {
   follow(2, 10);
   EXPECT_THROW(follow(1, 30), std::system_error);
   EXPECT_EQ(read_record(directory_).record.value().job_save, Superstep{20});
+}
+
+TEST_F(DiskTest, AnArchiveNamesAJobSaveOnlyOnceItHasEverySeat) {
+  const SaveFolder disk(directory_ / "disk");
+  const auto ignore = [](const std::string&) {};
+  Archive root(directory_);
+  Archive other(directory_);
+  DiskRecord record{.job = JobId{7}, .run = 1, .seats = {Seat{1}}, .seat_count = 2};
+  other.follow(record, disk, ignore);
+  record.seats = {Seat{0}};
+  root.follow(record, disk, ignore);
+  const auto keep = [](const Archive& archive, std::uint32_t seat, std::uint64_t superstep) {
+    archive.keep({JobId{7}, Seat{seat}, save_at(superstep).save, 1, {}, false, 2}, image());
+  };
+  Superstep named{};
+  for (const std::uint64_t superstep : {4, 8}) {
+    record.job_save = Superstep{superstep};
+    keep(root, 0, superstep);
+    EXPECT_THAT(root.follow(record, disk, ignore), testing::HasSubstr("has not received seat 1"));
+    EXPECT_EQ(read_record(directory_).record.value().job_save, named);
+    keep(other, 1, superstep);
+    EXPECT_EQ(root.follow(record, disk, ignore), "");
+    EXPECT_EQ(named = read_record(directory_).record.value().job_save, record.job_save);
+    EXPECT_EQ(SaveFolder(directory_).labelled_files().files.size(), 2);
+  }
 }
 
 TEST_F(DiskTest, AskingWhetherALockIsHeldDoesNotReleaseIt) {

@@ -30,7 +30,7 @@ class Fleet : public testing::Test {
     std::map<std::string, StoreEntry> heard;
     std::string waiting;
     std::string failure;
-    std::set<MachineId> callers;
+    std::map<MachineId, bool> callers;
   };
 
   Fleet() { JobKey::generate().save(root_ / "key"); }
@@ -59,13 +59,13 @@ class Fleet : public testing::Test {
   void launch(int machine, const ControlOptions& options) {
     Agent& agent = agents_[machine];
     agent.member = options.self;
-    agent.control =
-        make_etcd_control(loop_, options,
-                          {[&agent](bool founder) { agent.founder = founder; },
-                           [&agent](const StoreEntry& entry) { agent.heard[entry.key] = entry; },
-                           [&agent](const std::string& reason) { agent.waiting = reason; },
-                           [&agent](const std::string& message) { agent.failure = message; },
-                           [&agent](MachineId id) { agent.callers.insert(id); }});
+    agent.control = make_etcd_control(
+        loop_, options,
+        {[&agent](bool founder) { agent.founder = founder; },
+         [&agent](const StoreEntry& entry) { agent.heard[entry.key] = entry; },
+         [&agent](const std::string& reason) { agent.waiting = reason; },
+         [&agent](const std::string& message) { agent.failure = message; },
+         [&agent](CallingHost host) { agent.callers[host.id] = host.has_job_save; }});
   }
 
   void await_joined() {

@@ -61,8 +61,12 @@ TEST_F(Founding, AMinorityWaitsAndSaysForWhom) {
 }
 
 TEST_F(Founding, AJoinHostHearsWhoIsCallingBeforeThereIsAStore) {
-  for (int machine : {0, 3}) launch(machine, options(machine));
-  await("the call", [&] { return agents_[0].callers.contains(agents_[3].member.id); });
+  launch(0, options(0));
+  ControlOptions saved = options(3);
+  saved.has_job_save = true;
+  launch(3, saved);
+  await("the call", [&] { return agents_[0].callers.contains(saved.self.id); });
+  EXPECT_TRUE(agents_[0].callers[saved.self.id]);
   EXPECT_FALSE(agents_[0].founder.has_value());
 }
 

@@ -1,4 +1,4 @@
-// Any bytes, in a file of either format whose checksums hold, are read as a record and as a save's
+// Any bytes, in a file of any format whose checksums hold, are read as a record and as a save's
 // label, or are Malformed.
 #include <unistd.h>
 
@@ -39,7 +39,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   create_directories(folder / "saves");
   write_frame_file(record, bytes, {bytes, {}});
   create_hard_link(record, folder / "saves/file");
-  for (const char version : {'\2', '\1'}) {
+  for (const char version : {'\3', '\2', '\1'}) {
     set_version(record, version);
     read_or_refuse(read_record_file, record);
     read_or_refuse(read_save_label, folder / "saves/file");

@@ -46,8 +46,9 @@ class OneMachine : public testing::Test {
   }
   void hear_the_plan(int number, std::optional<DiskRecord> record = {}) {
     boot(number, std::move(record));
-    const Save start{{}, {std::vector<Progress>(2)}};
-    Plan plan{kJob, 2, {}, {view_of({0, 1, 2}), view_of({3, 4, 5})}, {start, start}};
+    Plan plan{kJob, 2, {}, {view_of({0, 1, 2}), view_of({3, 4, 5})}, {origin_, origin_}};
+    plan.superstep = job_superstep(origin_);
+    for (const Seat seat : Range<Seat>{{}, 6}) plan.origin_holders[seat];
     plan.machines = plan.first_seat_count = 6;
     plan.voters.edition = {plan.run};
     take(input::StoreChanged{{.key = keys::kPlan, .value = encode(plan).header}});
@@ -62,7 +63,7 @@ class OneMachine : public testing::Test {
   }
 
   void report(int from, std::uint32_t view, std::vector<Holding> images = {}) {
-    Report report{{.view = ViewNumber{view}, .running = true, .base = save_at(kJobLevel, 0)},
+    Report report{{.view = ViewNumber{view}, .running = true, .base = origin_},
                   {},
                   std::vector<Round>(2),
                   std::vector<Round>(2)};
@@ -130,6 +131,7 @@ class OneMachine : public testing::Test {
 
   Time now_;
   Member self_;
+  Save origin_ = save_at(kJobLevel, 0);
   std::optional<Machine> machine_;
   std::vector<Effect> effects_;
 };
@@ -253,7 +255,7 @@ TEST_F(OneMachine, SpreadsAHaltIfTheStoreNeverAnswers) {
 TEST_F(OneMachine, NamesNoSaveInMemoryInAHaltForItsDisk) {
   const auto named_after = [&](Input fault) {
     join(1);
-    hear(0, Bulletin{{}, {.saved = Superstep{9}}});
+    hear(0, Bulletin{{}, {.committed = Superstep{9}, .saved = Superstep{9}}});
     take(std::move(fault));
     return decode<Ending>(proposed_ending().value()).in_memory;
   };
@@ -558,16 +560,24 @@ class UnrecordedSave : public OneMachine {
  protected:
   static constexpr Superstep kSave{8};
 
+  UnrecordedSave() { origin_ = save_at(kJobLevel, index(kSave)); }
+
   void write_copies(Superstep recorded_before) {
     join(0);
     for (const int mate : {1, 2}) report(mate, 0);
-    hear(3, Bulletin{{}, {.job_save = kSave, .secured = kSave, .recorded = recorded_before}});
+    hear(3, Bulletin{{},
+                     {.committed = kSave,
+                      .storing = kSave,
+                      .job_save = kSave,
+                      .secured = kSave,
+                      .saved = kSave,
+                      .recorded = recorded_before}});
     record_ = did<effect::WriteRecord>().value().record;
   }
 
   // The root's own disk is 0, those of its mates 1 and 2, and 3 stands for the other pod's.
   void record_on(int disk) {
-    const Save start = save_at(kJobLevel, 0);
+    const Save& start = origin_;
     const Spread spread{start.position, start.position};
     const std::vector<Round> rounds(2);
     const Condition condition{.recorded = kSave};
@@ -599,6 +609,39 @@ TEST_F(UnrecordedSave, IsReportedOnlyOnceEveryRecordNamesIt) {
     EXPECT_EQ(machine_->status().job_save, kSave);
     EXPECT_EQ(did<effect::Note>().value().kind, "job_save");
   }
+}
+
+TEST_F(UnrecordedSave, IsReportedOnlyOnceTheArchiveHasAllOfIt) {
+  write_copies({});
+  for (const int disk : {1, 2, 3}) record_on(disk);
+  take(input::RecordWritten{record_, "the archive lacks a seat"});
+  EXPECT_EQ(machine_->status().job_save, Superstep{});
+  EXPECT_EQ(did<effect::WriteRecord>().value().record.job_save, kSave) << "it asks again";
+  record_on(0);
+  EXPECT_EQ(machine_->status().job_save, kSave);
+}
+
+// So the archive has the word before the stop's save counts, and a root that dies then takes
+// nothing.
+TEST_F(OneMachine, RecordsAStopAsSoonAsItHearsOfIt) {
+  for (const int number : {0, 7}) {
+    join(number);
+    hear(1, Bulletin{{}, {.stopping = true}});
+    EXPECT_TRUE(did<effect::WriteRecord>().value().record.was_stopped);
+  }
+}
+
+TEST_F(OneMachine, StaysForThePlanIfItIsDrainedAfterOfferingASave) {
+  for (const bool has_files : {false, true}) {
+    machine_.emplace(Settings{.shape = Shape::parse("2x3"), .machines = 6},
+                     Volunteer{.member = machine(7), .files = std::vector<SaveFile>(has_files)},
+                     now_);
+    take(input::DrainAsked{});
+    EXPECT_EQ(did<effect::Exit>().has_value(), !has_files);
+    EXPECT_EQ(did<effect::Transact>().value().transaction.erase.empty(), has_files);
+  }
+  for (int turn = 0; turn < 1000 && !did<effect::Exit>(); ++turn) take(input::StoreAnswered{});
+  EXPECT_EQ(did<effect::Exit>().value().ending.value().outcome, Outcome::kUnknown);
 }
 
 TEST_F(UnrecordedSave, IsNamedByAHaltOnlyIfEveryRecordNamesAnEarlierOne) {

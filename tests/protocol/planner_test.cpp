@@ -161,7 +161,8 @@ TEST_F(Planner, WaitsForTheJobSaveAndGoesBackOnlyWhenAsked) {
 
   settings.accept_older_save = false;
   DiskRecord& later = *volunteers[3].record;
-  later.run = later.went_back_in = plan.went_back_in;
+  later.run = plan.run;
+  later.link = plan.link;
   later.job_save = plan.job_save;
   EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{10}) << "it is asked only once";
 }
@@ -224,31 +225,6 @@ TEST_F(Planner, GivesAChangedProgramOnlyAJobSave) {
   for (Volunteer& disk : volunteers) disk.fingerprint = {{"program", "b"}};
   settings.accept_changed_program = true;
   EXPECT_EQ(origins(), (std::vector<std::uint64_t>{10, 10}));
-}
-
-TEST_F(Planner, TakesFilesBesideLostRecordsOnlyIfTheSameProgramMadeThem) {
-  save_job_at(10);
-  add_blank({6});
-  volunteers[6].record = volunteers[0].record;
-  settings.without_majority = true;
-  const std::uint64_t later = run_after(run_after(3, 0), 0);
-  const auto label = [&](std::uint64_t made_with) {
-    for (Volunteer& disk : volunteers | std::views::take(6)) {
-      disk.record.reset();
-      for (SaveFile& file : disk.files) {
-        file.run = later;
-        file.made_with = made_with;
-      }
-    }
-  };
-  label(digest_of_facts({{"program", "b"}}));
-  EXPECT_THAT(refusal(), HasSubstr("later run"));
-  label(0);
-  EXPECT_THAT(refusal(), HasSubstr("later run"));
-  label(digest_of_facts({{"program", "a"}}));
-  const Plan plan = std::get<Plan>(draw());
-  EXPECT_EQ(plan.origin_run, later);
-  EXPECT_GT(run_number(plan.run), run_number(later));
 }
 
 TEST_F(Planner, TakesAllFilesFromOneRun) {
@@ -333,214 +309,6 @@ TEST_F(Planner, SaysThatAJobHasFinishedBesideAnotherJobsSave) {
   EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kFinished);
 }
 
-// Between two runs on these disks come others on blank ones, which leave only the archive's record.
-class RunsElsewhere : public Planner {
- protected:
-  RunsElsewhere() {
-    save_job_at(10);
-    for (Volunteer& disk : volunteers) {
-      for (SaveFile& file : disk.files) archive().files.push_back(file);
-    }
-    archive().record = volunteers[0].record;
-    archive().record->ids = archive().record->voters.all();
-    halt_at(Pod{0}, 18, 18);
-    halt_at(Pod{1}, 18, 18);
-  }
-  ArchiveOffer& archive() { return volunteers[0].archived; }
-  void record(const Plan& plan) {
-    archive().record->run = plan.run;
-    archive().record->starts = plan.starts;
-    archive().record->ancestors = plan.ancestors;
-    archive().record->printed = Round{100};
-  }
-  void run_elsewhere(bool accepts_a_change) {
-    const std::vector<Volunteer> disks = volunteers;
-    wipe({0, 1, 2, 3, 4, 5});
-    settings.accept_changed_program = accepts_a_change;
-    const Plan plan = std::get<Plan>(draw());
-    settings.accept_changed_program = false;
-    volunteers = disks;
-    record(plan);
-  }
-  Superstep start() const { return std::get<Plan>(draw()).superstep; }
-};
-
-TEST_F(RunsElsewhere, LeaveAHaltsSavesIfTheyCannotDiffer) {
-  run_elsewhere(false);
-  EXPECT_EQ(start(), Superstep{18});
-}
-
-TEST_F(RunsElsewhere, VoidThemOnceTheyObserve) {
-  run_elsewhere(false);
-  archive().record->may_differ = true;
-  EXPECT_EQ(start(), Superstep{10});
-}
-
-TEST_F(RunsElsewhere, VoidThemAfterAChangeHoweverManyFollow) {
-  run_elsewhere(true);
-  for (int runs = 0; runs < 40; ++runs) run_elsewhere(false);
-  EXPECT_EQ(start(), Superstep{10});
-}
-
-TEST_F(RunsElsewhere, LeaveTheSavesThatTheyBeganWith) {
-  archive().record->may_differ = true;
-  record(std::get<Plan>(draw()));
-  EXPECT_EQ(start(), Superstep{18});
-  halt_at(Pod{0}, 25, 25);
-  halt_at(Pod{1}, 25, 25);
-  EXPECT_EQ(start(), Superstep{18});
-}
-
-TEST_F(RunsElsewhere, LetNoResumeGoBehindANamedSaveUnasked) {
-  save_job_at(20);
-  run_elsewhere(true);
-  EXPECT_THAT(refusal(), HasSubstr("went on without the job save at superstep 20"));
-  settings.accept_older_save = true;
-  EXPECT_EQ(start(), Superstep{10});
-}
-
-TEST_F(RunsElsewhere, VoidTheSavesOfFormat1Too) {
-  save_job_at(20);
-  for (Volunteer& disk : volunteers) {
-    std::erase_if(disk.files, [](const SaveFile& file) { return !is_line(file.save); });
-    for (SaveFile& file : disk.files) file.run = 0;
-  }
-  run_elsewhere(true);
-  EXPECT_THAT(refusal(), HasSubstr("went on without the job save at superstep 20"));
-}
-
-// An open bug, which test_whose_save.py expects to fail. The upgrade printed nothing, and b48aecc
-// then went on without the archive.
-TEST_F(RunsElsewhere, DISABLED_LeaveALaterSaveOfFormat1IfTheyFailed) {
-  run_elsewhere(true);
-  archive().record->printed = Round{10};
-  wipe({0, 1, 2, 3, 4, 5});
-  save_job_at(20);
-  for (Volunteer& disk : volunteers) {
-    disk.record->run = 4;
-    disk.record->voters.edition = {4};
-    for (SaveFile& file : disk.files) file.run = 0;
-  }
-  ASSERT_TRUE(std::holds_alternative<Plan>(draw())) << refusal();
-  EXPECT_EQ(start(), Superstep{20});
-}
-
-// After a job save at 10, these disks and the archive have each had runs that the other missed.
-class TwoHistories : public Planner {
- protected:
-  struct Runs {
-    int count = 1;
-    std::optional<std::uint64_t> job_save;  // none if they halt at once
-    std::string program = "a";
-  };
-
-  // Either side may have the higher random bits.
-  void part(const Runs& on_disks, const Runs& archived, bool archive_is_higher) {
-    volunteers = blank_;
-    save_job_at(10);
-    const std::vector<Volunteer> backup = volunteers;
-    go_on(archived, archive_is_higher ? 2 : 1);
-    ArchiveOffer archive{.record = volunteers[0].record};
-    archive.record->ids = archive.record->voters.all();
-    for (const Volunteer& disk : volunteers)
-      archive.files.insert(archive.files.end(), disk.files.begin(), disk.files.end());
-    volunteers = backup;
-    go_on(on_disks, archive_is_higher ? 1 : 2);
-    volunteers[0].archived = archive;
-    give(archived.program);
-  }
-  void give(const std::string& program) {
-    for (Volunteer& disk : volunteers) disk.fingerprint = {{"program", program}};
-  }
-  void go_on(const Runs& runs, std::uint64_t random) {
-    give(runs.program);
-    Settings flags = settings;
-    flags.accept_changed_program = runs.program != "a";
-    for (int count = 0; count < runs.count; ++count) {
-      const Plan plan = std::get<Plan>(draw_up_plan(flags, volunteers, 61s, random << 32));
-      for (Volunteer& disk : volunteers) {
-        DiskRecord& record = *disk.record;
-        record.run = plan.run;
-        record.fingerprint = plan.fingerprint;
-        record.starts = plan.starts;
-        record.ancestors = plan.ancestors;
-        if (!runs.job_save) continue;
-        record.voters.edition = {plan.run, 0, 1};
-        record.job_save = Superstep{*runs.job_save};
-        for (SaveFile& file : disk.files) {
-          file.run = plan.run;
-          file.save = line_at(*runs.job_save);
-        }
-      }
-    }
-  }
-
- private:
-  const std::vector<Volunteer> blank_ = volunteers;
-};
-
-TEST_F(TwoHistories, ResumesThatHaltedAtOnceOutrankNoRealRun) {
-  for (const int tries : {1, 2, 40}) {
-    for (const bool archive_is_higher : {false, true}) {
-      part({tries}, {1, 45, "b"}, archive_is_higher);
-      ASSERT_TRUE(std::holds_alternative<Plan>(draw())) << refusal();
-      const Plan plan = std::get<Plan>(draw());
-      EXPECT_EQ(plan.superstep, Superstep{45});
-      EXPECT_GT(run_number(plan.run), run_number(volunteers[0].record->run));
-      give("a");
-      EXPECT_THAT(refusal(), HasSubstr("--accept-changed-program"));
-    }
-  }
-}
-
-TEST_F(TwoHistories, TheirHaltsSavesOutrankNoneEither) {
-  part({2}, {}, false);
-  for (Volunteer& disk : volunteers) {
-    for (SaveFile file : std::vector(disk.files)) {
-      file.run = disk.record->run;
-      file.save = line_at(12);
-      disk.files.push_back(file);
-    }
-  }
-  ArchiveOffer& archive = volunteers[0].archived;
-  for (SaveFile& file : archive.files) {
-    file.run = archive.record->run;
-    file.save = line_at(35);
-  }
-  EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{35});
-}
-
-TEST_F(TwoHistories, TheFurthestGoesOnIfTheyCannotDiffer) {
-  for (const int count : {1, 2, 3}) {
-    part({count, 60}, {2, 36}, true);
-    EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{60});
-    part({count, 36}, {2, 60}, false);
-    EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{60});
-  }
-}
-
-TEST_F(TwoHistories, AGivenUpSaveDoesNotReturn) {
-  for (const int count : {1, 2}) {
-    for (const bool archive_is_higher : {false, true}) {
-      settings.accept_older_save = false;
-      part({1, 60}, {count, 36, "b"}, archive_is_higher);
-      ASSERT_TRUE(std::holds_alternative<Ending>(draw()));
-      EXPECT_THAT(refusal(), HasSubstr("went on without the job save at superstep 60"));
-      settings.accept_older_save = true;
-      EXPECT_EQ(std::get<Plan>(draw()).superstep, Superstep{36});
-    }
-  }
-}
-
-TEST_F(TwoHistories, NorIfItsHistoryHadMoreRuns) {
-  part({3, 60}, {1, 36, "b"}, true);
-  settings.accept_changed_program = true;
-  ASSERT_TRUE(std::holds_alternative<Ending>(draw()));
-  EXPECT_THAT(refusal(), HasSubstr("gone on twice"));
-  start_over();
-  EXPECT_EQ(std::get<Plan>(draw()).job, kNewJob);
-}
-
 TEST_F(Planner, NeedsAMajorityOfTheLastRun) {
   save_job_at(10);
   wipe({0, 2, 4});
@@ -573,12 +341,20 @@ TEST_F(FirstPlan, GoesOnWithMostOfItsVoters) {
   EXPECT_EQ(std::get<Plan>(draw()).job, kOldJob);
 }
 
-TEST_F(FirstPlan, LendsItsIdToNoStartWithoutThem) {
-  record_on(3);
-  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
-  const Plan again = std::get<Plan>(draw());
-  EXPECT_EQ(again.job, kNewJob);
-  EXPECT_EQ(again.printed, Round{2});
+// The blank disks may be spares, in any domain, while the other voters run beyond a cut.
+TEST_F(FirstPlan, DemandsMostOfThemHoweverFewHaveRecordedIt) {
+  for (const int count : {1, 2, 3}) {
+    record_on(count);
+    EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
+    ASSERT_TRUE(std::holds_alternative<Ending>(draw()));
+    EXPECT_THAT(refusal(), HasSubstr("--without-majority"));
+    volunteers[0].outdated = {kOldJob};
+    EXPECT_THAT(refusal(), HasSubstr("--without-majority")) << "with an input that has changed";
+    volunteers[0].outdated.clear();
+  }
+  settings.without_majority = true;
+  EXPECT_EQ(std::get<Plan>(draw()).job, kOldJob);
+  EXPECT_EQ(std::get<Plan>(draw()).printed, Round{2});
 }
 
 TEST_F(FirstPlan, IsNotBegunAgainByAgentsThatWereCutOffFromIt) {
@@ -591,6 +367,9 @@ TEST_F(FirstPlan, IsNotBegunAgainByAgentsThatWereCutOffFromIt) {
 TEST_F(FirstPlan, IsNotResumedFromAHaltsSavesByHalfOfItsVoters) {
   save_job_at(10);
   record_on(6);
+  for (Volunteer& disk : volunteers) {
+ for (SaveFile& file : disk.files) file.run = first.run;
+}
   wipe({1, 3, 5});
   ASSERT_TRUE(std::holds_alternative<Ending>(draw()));
   EXPECT_THAT(refusal(), HasSubstr("--without-majority"));
@@ -696,6 +475,7 @@ TEST_F(Planner, LeavesAJobStoppedIfAllAgentsAreFromBeforeTheStop) {
   EXPECT_TRUE(std::holds_alternative<Plan>(draw())) << "a resume halted before it had a record";
   volunteers[1].own_run = 3;
   volunteers[2].record->run = run_after(3, 0);
+  volunteers[2].record->link = {.sources = {{3, Superstep{10}}}, .followed = {{3, {Superstep{10}, true}}}};
   EXPECT_TRUE(std::holds_alternative<Plan>(draw())) << "a later run has halted";
 }
 
@@ -758,10 +538,20 @@ TEST_F(Planner, WaitsForDisksBeforeItReliesOnTheArchiveAlone) {
 }
 
 TEST_F(Planner, BeginsNoJobBeforeAllWhoCalledHaveCome) {
-  volunteers[0].callers = {machine(1).id, machine(6).id};
+  volunteers[0].callers = {{machine(1).id, false}, {machine(6).id, false}};
   EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s)));
+  EXPECT_TRUE(std::holds_alternative<Plan>(draw(4s))) << "it may have died";
   add_blank({6});
   EXPECT_TRUE(std::holds_alternative<Plan>(draw(0s)));
+}
+
+TEST_F(Planner, WaitsTheCutOffTimeForACallerThatHasAJobSave) {
+  volunteers[0].callers = {{machine(6).id, true}};
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(59s)));
+  EXPECT_TRUE(std::holds_alternative<Plan>(draw()));
+  save_job_at(10);
+  EXPECT_TRUE(std::holds_alternative<KeepWaiting>(draw(0s))) << "it may have another history";
+  EXPECT_TRUE(std::holds_alternative<Plan>(draw(4s))) << "a resume has its majority";
 }
 
 TEST_F(Planner, NeverTakesARecordThatCannotBeReadForNoSave) {

@@ -36,10 +36,7 @@ def resume(fixture, start_job, tmp_path):
 
 
 def records(directory):
-    """Those that count."""
-    paths = list(directory.glob("*/record"))
-    interim = [path.with_suffix(".interim") for path in paths]
-    return {(new if new.exists() else old).read_bytes() for old, new in zip(paths, interim)}
+    return {path.read_bytes() for path in directory.glob("*/record")}
 
 
 def check_end(job, fixture):
@@ -76,10 +73,10 @@ def test_it_stays_accepted_before_it_has_saved_anything(fixture, resume):
     check_end(resume(""), fixture)
 
 
-@pytest.mark.parametrize("fixture", [Path(__file__).parent / "format-1-b48aecc"], ids=["b48aecc"])
-def test_a_failed_resume_leaves_the_files_of_format_1_as_they_are(fixture, start_job, tmp_path):
+@pytest.mark.parametrize("fixture", ARCHIVED, ids=lambda path: path.name)
+def test_a_failed_resume_leaves_the_old_save_as_it_is(fixture, start_job, tmp_path):
     copy = shutil.copytree(fixture, tmp_path / "copy")
-    files = [*fixture.glob("**/record"), *fixture.glob("**/saves/*")]
+    files = list(fixture.glob("**/saves/*"))
 
     def resume(name):
         flags = f"--shape 2x2 --accept-changed-program --archive {copy}/archive"

@@ -125,11 +125,7 @@ def test_nor_does_one_in_a_pod_that_a_cut_has_split(fleet):
     "racks",
     [
         pytest.param("", id="in other domains"),
-        pytest.param(
-            "abcbc",
-            id="in the missing voters' domains",
-            marks=pytest.mark.xfail(strict=True, reason="first-moment-cut-begins-a-second-job"),
-        ),
+        pytest.param("abcbc", id="in the missing voters' domains"),
     ],
 )
 def test_spares_begin_no_second_job_beside_a_voter_of_the_first_moment(fleet, tmp_path, racks):

@@ -1,5 +1,6 @@
 """A save that was reported is never dropped, passed over or run twice: on one host."""
 
+import re
 import shutil
 import signal
 from pathlib import Path
@@ -8,7 +9,7 @@ import pytest
 
 from faults.injuries import crash, members, wait_until_protected, wait_until_whole
 from faults.mixer import Mixer
-from local_cluster import BUILD, program, run, wait_until
+from local_cluster import BUILD, program, wait_until
 from scripted import PYTHON_ENV, script
 
 REFUSED, HALTED = 2, 75
@@ -48,6 +49,15 @@ def finish(job):
     gate.unlink()
     assert result.status == 0 and "999" in result.stdout.split(), result.stderr
     return job.status()["resumed_from"]
+
+
+def offered_runs(job):
+    """By superstep, of a command that is refused for two histories."""
+    refused = job.finish()
+    assert refused.status == REFUSED and not refused.stdout, refused
+    assert "--resume-from" in refused.stderr, refused.stderr
+    runs = re.findall(r"Run (\S+) is at superstep (\d+)", refused.stderr)
+    return {int(superstep): run for run, superstep in runs}
 
 
 def run_another_job(start, folder, options=""):
@@ -133,8 +143,10 @@ def test_a_backup_copied_over_a_later_save_is_refused(start, tmp_path, archive, 
     shutil.copytree(backup, tmp_path / place, dirs_exist_ok=True)
     folder = "job" if place == "job" else "new"
     (tmp_path / "gate").touch()
+    runs = offered_runs(start(folder, f"{options} --accept-changed-program"))
+    options += f" --resume-from {runs[later]}"
     refused = start(folder, options).finish()
-    assert refused.status == REFUSED and "later run" in refused.stderr and not refused.stdout
+    assert refused.status == REFUSED and "--accept-changed-program" in refused.stderr
     assert finish(start(folder, f"{options} --accept-changed-program")) == later
 
 
@@ -145,10 +157,9 @@ TICKS_WITH_A_MODULE = """
         if job.rank == 0:
             step.print(step.number)
 """
-UNLABELLED = pytest.mark.xfail(strict=True, reason="backup-copied-over-dir-mixes-two-programs")
 
 
-@pytest.mark.parametrize("name", ["ticker", pytest.param("rates.py", marks=UNLABELLED)])
+@pytest.mark.parametrize("name", ["ticker", "rates.py"])
 def test_a_damaged_record_lets_no_backup_resume_a_later_program(
     start_job, tmp_path, monkeypatch, name
 ):
@@ -311,15 +322,11 @@ def test_a_save_that_a_restore_gave_up_does_not_return(start_edition, tmp_path, 
     backup = shutil.copytree(archive, tmp_path / "backup")
     given_up = start_edition("old")
     given_up.wait_for_superstep(first + 15)
-    stop(given_up)
+    abandoned = stop(given_up)
     shutil.rmtree(archive)
     backup.rename(archive)
     stop(start_edition("new", "--accept-changed-program", b"mended"))
     saved = stop(start_edition("new", patch=b"mended"))
-    assert finish(start_edition("old", "--accept-older-save", b"mended")) == saved
-
-
-@pytest.mark.xfail(strict=True, reason="failed-upgrades-record-voids-the-first-releases-later-save")
-def test_a_failed_upgrade_leaves_the_later_save_of_format_1():
-    only = "--gtest_filter=RunsElsewhere.DISABLED_LeaveALaterSaveOfFormat1IfTheyFailed"
-    assert run(program("protocol_tests"), "--gtest_also_run_disabled_tests", only).status == 0
+    runs = offered_runs(start_edition("old", "--accept-older-save", b"mended"))
+    assert runs.keys() == {abandoned, saved}
+    assert finish(start_edition("old", f"--resume-from {runs[saved]}", b"mended")) == saved

@@ -25,7 +25,8 @@ TEST(Schedules, KeepThePromises) {
   }
   for (const char* met :
        {"hosts came late", "old disks came back", "cleared another job's disks",
-        "moved to blank hosts with an archive", "fault: several drains", "fault: dead disk"}) {
+        "moved to blank hosts with an archive", "fault: several drains", "fault: dead disk",
+        "chose between two histories", "disks came back to a restored job's chain"}) {
     EXPECT_GT(score.coverage[met], 0) << met;
   }
 }
@@ -162,6 +163,11 @@ TEST(PlantedBug, ResumeOverlooksTheJobSave) {
 
 TEST(PlantedBug, ResumeKeepsLinesThatItMayContradict) {
   EXPECT_THAT(first_violation(Plant::kHiddenObserver), ContainsRegex("lines standing"));
+}
+
+TEST(PlantedBug, TwoHistoriesPassForOne) {
+  EXPECT_THAT(first_violation(Plant::kHiddenFork),
+              ContainsRegex("although a record names job save"));
 }
 
 TEST(PlantedBug, ResumeWithoutItsVoters) {

@@ -25,7 +25,7 @@ void replace(const fs::path& path, const std::function<void(const fs::path&)>& w
 }
 
 // Why the run that keeps `own` must leave alone an archive whose record is `found`. Of two resumes
-// with one number, the first to write has won.
+// that have not seen each other, the first to write has won.
 std::optional<std::string> find_rival(const fs::path& directory, const DiskRecord& found,
                                       const DiskRecord& own, bool has_written) {
   if (found.run == own.run && found.job == own.job) return std::nullopt;
@@ -33,7 +33,7 @@ std::optional<std::string> find_rival(const fs::path& directory, const DiskRecor
     return fmt::format("--archive {} holds another job's save. Give this job an archive of its own",
                        directory.string());
   }
-  const bool is_overtaken = found.job == own.job ? run_number(found.run) >= run_number(own.run)
+  const bool is_overtaken = found.job == own.job ? !own.link.followed.contains(found.run)
                                                  : std::ranges::count(found.retired, own.job) > 0;
   if (!is_overtaken && (!has_written || found.job == own.job)) return std::nullopt;
   return fmt::format("another run has taken over --archive {}", directory.string());
@@ -43,16 +43,23 @@ std::optional<std::string> find_rival(const fs::path& directory, const DiskRecor
   throw std::system_error(std::make_error_code(std::errc::device_or_resource_busy), reason);
 }
 
-std::vector<SaveFile> newest_whole_save(const std::vector<SaveFile>& files, JobId job) {
-  std::map<std::tuple<Superstep, std::uint64_t, std::size_t>, std::vector<SaveFile>> saves;
-  for (const SaveFile& file : files) {
-    if (file.job == job)
-      saves[{file.save.point.superstep, file.run, file.seat_count}].push_back(file);
-  }
+// Of each run.
+std::vector<SaveFile> newest_whole_saves(const std::vector<SaveFile>& files) {
+  std::map<std::tuple<Superstep, JobId, std::uint64_t, std::size_t>, std::vector<SaveFile>> saves;
+  for (const SaveFile& file : files)
+    saves[{file.save.point.superstep, file.job, file.run, file.seat_count}].push_back(file);
+  std::set<std::pair<JobId, std::uint64_t>> runs;
+  std::vector<SaveFile> newest;
   for (const auto& [key, parts] : std::views::reverse(saves)) {
-    if (parts.size() == parts.front().seat_count) return parts;
+    const SaveFile& part = parts.front();
+    if (parts.size() == part.seat_count && runs.emplace(part.job, part.run).second)
+      newest.insert(newest.end(), parts.begin(), parts.end());
   }
-  return {};
+  return newest;
+}
+
+bool is_job_save(const DiskRecord& record, const SaveFile& file) {
+  return names_file(record, file) && job_superstep(file.save) == record.job_save;
 }
 
 }  // namespace
@@ -69,20 +76,13 @@ void Archive::offer_to(Volunteer& self) const {
   if (self.lost_record.empty()) self.lost_record = loss;
   const SaveListing listing = saves_.labelled_files();
   if (self.unread_file.empty()) self.unread_file = listing.unread;
-  std::set<JobId> jobs;
-  for (const SaveFile& file : listing.files) jobs.insert(file.job);
-  std::vector<SaveFile>& files = self.archived.files;
-  for (const JobId job : jobs) {
-    std::ranges::copy(newest_whole_save(listing.files, job), std::back_inserter(files));
-  }
+  std::vector<SaveFile>& files = self.archived.files = newest_whole_saves(listing.files);
   self.archived.folder = directory_;
   if (!record) return;
   // Disks may have what it lacks of the job save.
-  const auto is_job_save = [&record = *record](const SaveFile& file) {
-    return file.job == record.job && job_superstep(file.save) == record.job_save;
-  };
-  if (std::ranges::none_of(files, is_job_save))
-    std::ranges::copy_if(listing.files, std::back_inserter(files), is_job_save);
+  const auto is_named = std::bind_front(is_job_save, *record);
+  if (std::ranges::none_of(files, is_named))
+    std::ranges::copy_if(listing.files, std::back_inserter(files), is_named);
   // It can be resumed with no other disk, so it has all votes.
   record->ids = record->voters.all();
   self.archived.record = std::move(record);
@@ -95,8 +95,8 @@ void Archive::keep(const SaveFile& file, const Frame& image) const {
           [&](const fs::path& draft) { write_save_file(draft, file, image); });
 }
 
-void Archive::follow(const DiskRecord& record, const SaveFolder& disk,
-                     const std::function<void(std::string)>& on_loss) {
+std::string Archive::follow(const DiskRecord& record, const SaveFolder& disk,
+                            const std::function<void(std::string)>& on_loss) {
   run_ = record.run;
   // The lease comes first, since the copying may take long.
   const bool is_root = record.seats.contains(Seat{0});
@@ -104,14 +104,43 @@ void Archive::follow(const DiskRecord& record, const SaveFolder& disk,
   if (!is_root) release();
   if (std::exchange(own_seats_, record.seats) != record.seats) {
     for (const SaveFile& file : disk.labelled_files().files) {
-      const bool is_needed = own_seats_.contains(file.seat) && file.job == record.job &&
+      const bool is_needed = own_seats_.contains(file.seat) && names_file(record, file) &&
                              file.seat_count == record.seat_count &&
                              file.save.point.superstep >= record.job_save;
       if (!is_needed || fs::exists(saves_.path_of(file))) continue;
       if (const auto image = if_sound([&] { return disk.read(file, heap()); })) keep(file, *image);
     }
   }
-  if (is_root) keep_record(record);
+  if (!is_root) return "";
+  std::string shortfall = find_shortfall(record);
+  DiskRecord kept = record;
+  if (!shortfall.empty()) kept.job_save = whole_ > Superstep{} ? whole_ : record.link.superstep;
+  keep_record(std::move(kept));
+  return shortfall;
+}
+
+// The save that the run began with is named whether it is here or not, or the archive alone would
+// pass for that of a job without a save.
+std::string Archive::find_shortfall(const DiskRecord& record) {
+  if (record.job_save <= std::max(whole_, record.link.superstep) || record.finished) {
+    whole_ = std::max(whole_, record.job_save);
+    return "";
+  }
+  std::set<Seat> missing;
+  for (const Seat seat : Range<Seat>{{}, record.seat_count}) missing.insert(seat);
+  for (const SaveFile& file : saves_.labelled_files().files) {
+    if (file.job == record.job && file.run == record.run &&
+        job_superstep(file.save) == record.job_save)
+      missing.erase(file.seat);
+  }
+  if (missing.empty()) {
+    whole_ = record.job_save;
+    return "";
+  }
+  return fmt::format(
+      "--archive {} has not received seat {} of the job save at superstep {}. Check that every "
+      "host has that folder mounted",
+      directory_.string(), index(*missing.begin()), index(record.job_save));
 }
 
 void Archive::hold_lease(const DiskRecord& record,
@@ -136,6 +165,7 @@ void Archive::keep_record(DiskRecord record) {
     // A root that was replaced without its knowledge may still write what it knew.
     if (found->run == record.run) {
       if (found->finished || (found->job_save > record.job_save && !record.finished)) return;
+      take_newer(record.entries, found->entries);
       record.printed = std::max(record.printed, found->printed);
       record.voters = std::max(record.voters, found->voters);
       record.was_stopped = record.was_stopped || found->was_stopped;
@@ -148,16 +178,18 @@ void Archive::keep_record(DiskRecord record) {
     }
   }
   keeps_record_ = true;
-  const RecordPlace place = place_for(record, directory_);
-  replace(place.path,
-          [&](const fs::path& draft) { write_record_file(draft, record, place.label); });
+  replace(directory_ / kRecordFile,
+          [&](const fs::path& draft) { write_record_file(draft, record); });
   if (record.finished || record.job_save > tidied_for_) delete_old_saves(record);
 }
 
-// A save that counts on the disks may not be whole here yet, just after a seat has moved.
+// The save that the run began with may not be whole here yet.
 void Archive::delete_old_saves(const DiskRecord& record) {
-  const auto newest = newest_whole_save(saves_.labelled_files().files, record.job);
-  if (!record.finished && (newest.empty() || job_superstep(newest.front().save) < record.job_save))
+  const auto is_new_enough = [&](const SaveFile& file) {
+    return names_file(record, file) && job_superstep(file.save) >= record.job_save;
+  };
+  if (!record.finished &&
+      std::ranges::none_of(newest_whole_saves(saves_.labelled_files().files), is_new_enough))
     return;
   // A job that failed before its first save has finished too, and is no reason to drop another's.
   const bool replaces_others = record.job_save > Superstep{} || may_discard_;

@@ -22,9 +22,10 @@ class Archive {
   void keep(const SaveFile& file, const Frame& image) const;
 
   // Takes note of this machine's new record, and copies from `disk` what its new seats lack.
-  // `on_loss` is called, on another thread, if some other run then takes the archive.
-  void follow(const DiskRecord& record, const SaveFolder& disk,
-              const std::function<void(std::string)>& on_loss);
+  // `on_loss` is called, on another thread, if some other run then takes the archive. The archive's
+  // record names a job save only once all its files are here. Until then, this returns why not.
+  std::string follow(const DiskRecord& record, const SaveFolder& disk,
+                     const std::function<void(std::string)>& on_loss);
   void release() { lease_.reset(); }
 
   // None if it is missing. A corrupt file is set aside and throws, and an unreadable one only
@@ -33,6 +34,7 @@ class Archive {
 
  private:
   void keep_record(DiskRecord record);
+  std::string find_shortfall(const DiskRecord& record);
   void hold_lease(const DiskRecord& record, const std::function<void(std::string)>& on_loss);
   void delete_old_saves(const DiskRecord& record);
 
@@ -42,6 +44,7 @@ class Archive {
   bool keeps_record_ = false;
   std::uint64_t run_ = 0;
   std::set<Seat> own_seats_;
+  Superstep whole_{};  // the newest job save of this run that is known to be whole here
   Superstep tidied_for_{};
   std::optional<ArchiveLease> lease_;
 };

@@ -92,12 +92,12 @@ void Disk::perform(effect::WriteRecord effect, RecordGuard guard) {
     const auto on_loss = [this](std::string reason) {
       answer(input::DiskFailed{std::move(reason)});
     };
-    if (archive_) archive_->follow(record, saves_, on_loss);
+    std::string shortfall = archive_ ? archive_->follow(record, saves_, on_loss) : "";
     std::erase_if(set_aside_, [&](const SaveFile& file) {
       return file.job == record.job && job_superstep(file.save) < record.job_save &&
              fs::remove(saves_.path_of(file));
     });
-    answer(input::RecordWritten{record});
+    answer(input::RecordWritten{record, std::move(shortfall)});
   });
 }
 
@@ -126,8 +126,7 @@ void Disk::note_printed(Round round) {
   const std::scoped_lock lock(recording_);
   const DiskRecord last = last_record(round);
   try {
-    const RecordPlace place = place_for(last, directory_);
-    if (record_ != last) write_record_file(place.path, last, place.label, &reserve_);
+    if (record_ != last) write_record_file(directory_ / kRecordFile, last, &reserve_);
     is_closed_ = true;
   } catch (const std::system_error&) {
     return;  // and so a resume repeats some lines
@@ -137,10 +136,9 @@ void Disk::note_printed(Round round) {
 void Disk::write_record(const DiskRecord& record) {
   const std::scoped_lock lock(recording_);
   if (is_closed_) return;
-  const RecordPlace place = place_for(record, directory_);
-  write_record_file(place.path, record, place.label);
+  write_record_file(directory_ / kRecordFile, record);
   record_ = record;
-  reserve_.hold(fs::file_size(place.path) + kRecordGrowthBytes);
+  reserve_.hold(fs::file_size(directory_ / kRecordFile) + kRecordGrowthBytes);
 }
 
 void Disk::enqueue(std::function<void()> task) {

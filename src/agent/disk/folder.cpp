@@ -7,7 +7,7 @@
 #include <fstream>
 #include <vector>
 
-#include "agent/disk/format_1.hpp"
+#include "agent/disk/migration/migration.hpp"
 #include "agent/disk/save_folder.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
@@ -21,15 +21,15 @@ constexpr const char* kControlFolder = "control";
 
 std::vector<std::string> reserved_names(FolderUse use) {
   if (use == FolderUse::kArchive)
-    return {kRecordFile, kInterimRecordFile, kSavesFolder, kLedgersFolder, kLeaseFile};
+    return {kRecordFile, migration::kInterimRecordFile, kSavesFolder, kLedgersFolder, kLeaseFile};
   std::vector<std::string> names{kHistoryFile, kUnreadOutputFile, kUnreadMessagesFile,
                                  std::string(kUnreadMessagesFile) + ".old"};
   if (use == FolderUse::kJob) {
     names.emplace_back(kKeyFile);
   } else {
     names.insert(names.end(),
-                 {kRecordFile, kInterimRecordFile, kReserveFile, kLedgersFolder, kSavesFolder,
-                  kControlFolder, kReportFile, kReportDraftFile, kAssignmentFile});
+                 {kRecordFile, migration::kInterimRecordFile, kReserveFile, kLedgersFolder,
+                  kSavesFolder, kControlFolder, kReportFile, kReportDraftFile, kAssignmentFile});
   }
   for (const std::string& name : std::vector(names)) {
     names.push_back(name + std::string(kTemporarySuffix));
@@ -40,7 +40,7 @@ std::vector<std::string> reserved_names(FolderUse use) {
 bool is_there(const fs::path& path) { return fs::exists(fs::symlink_status(path)); }
 
 bool is_polders(const fs::path& folder) {
-  return is_there(folder / kMarkFile) || format_1::is_polders(folder);
+  return is_there(folder / kMarkFile) || migration::is_polders(folder);
 }
 
 // Such as a disk that is mounted there.

@@ -21,7 +21,6 @@ inline constexpr const char* kHistoryFile = "events.jsonl";
 inline constexpr const char* kReportFile = "status";
 inline constexpr const char* kReportDraftFile = "status.new";
 inline constexpr const char* kRecordFile = "record";
-inline constexpr const char* kInterimRecordFile = "record.interim";
 inline constexpr const char* kReserveFile = "record.room";
 inline constexpr const char* kLeaseFile = "lease";
 inline constexpr const char* kLedgersFolder = "ledgers";

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <regex>
 
-#include "agent/disk/format_1.hpp"
+#include "agent/disk/migration/migration.hpp"
 #include "agent/disk/stored_form.hpp"
 #include "os/files/files.hpp"
 #include "os/files/frame_file.hpp"
@@ -53,7 +53,7 @@ RecordReading read_record(const fs::path& directory) {
 SaveFolder::SaveFolder(const fs::path& directory) : path_(directory / kSavesFolder) {}
 
 fs::path SaveFolder::path_of(const SaveFile& file) const {
-  if (const std::optional<fs::path> old = format_1::find(path_, file)) return *old;
+  if (const std::optional<fs::path> old = migration::find_save(path_, file)) return *old;
   return path_ / fmt::format("job-{:016x}-superstep-{}-run-{}-at-{}-seats-{}-seat-{}",
                              index(file.job), index(job_superstep(file.save)), file.run,
                              ordinal(file.save), file.seat_count, index(file.seat));

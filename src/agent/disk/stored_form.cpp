@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "agent/disk/format_1.hpp"
+#include "agent/disk/migration/migration.hpp"
 #include "os/files/frame_file.hpp"
 
 namespace polder {
@@ -18,21 +18,31 @@ void from_json(const nlohmann::json& json, NamedEntry& entry) {
   entry = {json.at(0), {bytes.begin(), bytes.end()}};
 }
 
+// A record may have a thousand of these, so they go without names.
+void to_json(nlohmann::json& json, const ChainLink::Followed& run) {
+  json = {run.job_save, run.is_ancestor};
+}
+void from_json(const nlohmann::json& json, ChainLink::Followed& run) {
+  run = {json.at(0), json.at(1)};
+}
+
 // A field that is missing keeps its default, and one that is unknown is passed over.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Progress, sent, passed, superstep)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Position, levels)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavePoint, level, superstep)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Save, point, position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SaveFile, job, seat, seat_count, save, run, floors,
-                                                can_replay, made_with)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Voters, edition, present, former, domains)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunStart, run, superstep, may_differ,
-                                                resumes_a_halt, origin_run, passed)
+                                                can_replay, same_as_run)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Voters, edition, present, former)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChainLink::Source, run, superstep, has_halt_saves,
+                                                passed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChainLink, parent, anchor, superstep, printed,
+                                                accepts_a_change, sources, followed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, job, run, fingerprint, seats, job_save,
                                                 printed, finished, seat_count, first_seat_count,
-                                                voters, ids, retired, went_back_in, saved_with,
-                                                observes, may_differ, printed_bytes, starts,
-                                                was_stopped, ancestors, has_failed, entries)
+                                                voters, ids, retired, link, saved_with, observes,
+                                                may_differ, printed_bytes, was_stopped, has_failed,
+                                                entries)
 
 namespace {
 
@@ -54,33 +64,30 @@ T from_cbor(const std::string& bytes, const fs::path& path) try {
 
 }  // namespace
 
-RecordPlace place_for(const DiskRecord& record, const fs::path& directory) {
-  if (const auto label = format_1::interim_label(directory / kRecordFile, record))
-    return {directory / kInterimRecordFile, *label};
-  return {directory / kRecordFile, kRecordFile};
-}
-
-void write_record_file(const fs::path& path, const DiskRecord& record, std::string_view label,
-                       Reserve* reserve) {
-  write_frame_file(path, label, {to_cbor(record), {}}, reserve);
+void write_record_file(const fs::path& path, const DiskRecord& record, Reserve* reserve) {
+  write_frame_file(path, kRecordFile, {to_cbor(record), {}}, reserve);
 }
 
 void write_save_file(const fs::path& path, const SaveFile& file, const Frame& image) {
   write_frame_file(path, to_cbor(file), image);
 }
 
+DiskRecord decode_record(const std::string& bytes, const fs::path& path) {
+  return from_cbor<DiskRecord>(bytes, path);
+}
+
+SaveFile decode_label(const std::string& bytes, const fs::path& path) {
+  return from_cbor<SaveFile>(bytes, path);
+}
+
 DiskRecord read_record_file(const fs::path& path) {
-  if (read_frame_version(path) == 1) {
-    const std::optional<fs::path> interim = format_1::find_interim_record(path);
-    if (!interim) return format_1::read_record(path);
-    return from_cbor<DiskRecord>(read_frame_file(*interim).header, *interim);
-  }
-  return from_cbor<DiskRecord>(read_frame_file(path).header, path);
+  if (read_frame_version(path) < kFormatVersion) return migration::read_record(path);
+  return decode_record(read_frame_file(path).header, path);
 }
 
 SaveFile read_save_label(const fs::path& path) {
-  if (read_frame_version(path) == 1) return format_1::read_label(path);
-  return from_cbor<SaveFile>(read_frame_label(path), path);
+  if (read_frame_version(path) < kFormatVersion) return migration::read_label(path);
+  return decode_label(read_frame_label(path), path);
 }
 
 }  // namespace polder

@@ -12,21 +12,17 @@ namespace polder {
 
 class Reserve;
 
-// Where and how a folder's next record is to be written.
-struct RecordPlace {
-  std::filesystem::path path;
-  std::string label;
-};
-
-RecordPlace place_for(const DiskRecord& record, const std::filesystem::path& directory);
-
 // As in frame_file.hpp, these block and throw.
 void write_record_file(const std::filesystem::path& path, const DiskRecord& record,
-                       std::string_view label = kRecordFile, Reserve* reserve = nullptr);
+                       Reserve* reserve = nullptr);
 void write_save_file(const std::filesystem::path& path, const SaveFile& file, const Frame& image);
 
-// These also read format 1.
+// These also read earlier formats.
 DiskRecord read_record_file(const std::filesystem::path& path);
 SaveFile read_save_label(const std::filesystem::path& path);
+
+// These throw Malformed, which names `path`.
+DiskRecord decode_record(const std::string& bytes, const std::filesystem::path& path);
+SaveFile decode_label(const std::string& bytes, const std::filesystem::path& path);
 
 }  // namespace polder

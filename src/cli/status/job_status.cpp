@@ -148,7 +148,12 @@ void settle_state(JobStatus& job, bool is_local, bool is_held) {
     started |= report.status.started;
     any_live |= machine.live;
     any_working |= machine.live && report.status.pod && !(machine.paused && any_member_ended);
-    if (report.ending) job.job_save = std::max(job.job_save, report.ending->job_save);
+  }
+  for (const MachineStatus& machine : job.machines) {
+    const AgentReport& report = machine.report;
+    // A disk that had to stay out names the save of another job, or of another history.
+    if (!report.ending || (started && report.ending->outcome == Outcome::kRefused && !report.status.started)) continue;
+    job.job_save = std::max(job.job_save, report.ending->job_save);
   }
   job.ending = merge_endings(job.machines);
   if (is_local) resolve_doubt(job.ending, any_live);

@@ -62,7 +62,8 @@ struct Greeting {
   std::optional<Proposal> proposal;  // that it has signed
   std::optional<Location> location;  // only once that store has answered this very agent
   std::uint32_t callers = 0;         // agents connected to it lately, as a measure of the crowd
-  POLDER_FIELDS(machine, address, phase, proposal, location, callers)
+  bool has_job_save = false;         // as in its options
+  POLDER_FIELDS(machine, address, phase, proposal, location, callers, has_job_save)
 };
 
 }  // namespace polder::control

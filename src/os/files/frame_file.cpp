@@ -22,12 +22,10 @@ namespace fs = std::filesystem;
 static_assert(std::endian::native == std::endian::little);
 
 constexpr std::array<char, 8> kMagic{'P', 'O', 'L', 'D', 'E', 'R', '\r', '\n'};
-// Also of all that these files hold. Every version keeps the Front as it is.
-constexpr std::uint32_t kVersion = 2;
 
 struct Front {
   std::array<char, 8> magic = kMagic;
-  std::uint32_t version = kVersion;
+  std::uint32_t version = kFormatVersion;
   std::uint32_t label_bytes = 0;
   std::uint64_t header_bytes = 0;
   std::uint64_t attachments = 0;
@@ -71,10 +69,10 @@ class Reader {
     read(std::as_writable_bytes(std::span(&front_, 1)));
     require(front_.magic == kMagic, "it is not a Polder file");
     require(front_.front == checksum_of(front_), "it is corrupt");
-    if (front_.version > kVersion) {
+    if (front_.version > kFormatVersion) {
       throw OtherFormat(
           fmt::format("{}: it has format {}, and this Polder reads only formats up to {}", what_,
-                      front_.version, kVersion));
+                      front_.version, kFormatVersion));
     }
     require(front_.file_bytes == file_bytes, "it has the wrong length");
   }

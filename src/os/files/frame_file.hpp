@@ -12,6 +12,9 @@
 
 namespace polder {
 
+// Also of all that these files hold. Every version keeps a file's first 104 bytes as they are.
+inline constexpr std::uint32_t kFormatVersion = 3;
+
 inline constexpr std::size_t kMaxLabelBytes = std::size_t{1} << 20;
 
 // A sound file from a later release.

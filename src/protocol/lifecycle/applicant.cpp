@@ -1,6 +1,7 @@
 #include "protocol/lifecycle/applicant.hpp"
 
 #include "model/codec.hpp"
+#include "protocol/lifecycle/chain.hpp"
 #include "protocol/lifecycle/planner.hpp"
 #include "protocol/messages/keys.hpp"
 
@@ -60,7 +61,7 @@ void Applicant::offer_itself() {
   const MachineId id = context_.self.id;
   if (!context_.plan) {
     const std::string key = keys::volunteer(id);
-    context_.emit(effect::Transact{{{{key, 0}}, {{key, encode(self_).header}}, {}}});
+    context_.emit(effect::Transact{{{{key, 0}}, {{key, encode(abridged(self_)).header}}, {}}});
   } else if (context_.directory.is_spare()) {
     context_.emit(
         effect::Transact{{{{keys::seen(id), 0}},

@@ -4,7 +4,7 @@ namespace polder {
 
 void DiskRecorder::report(Condition& condition) const {
   if (!synced_ || synced_->seats != record_->seats) return;
-  condition.recorded = synced_->job_save;
+  if (shortfall_.empty()) condition.recorded = synced_->job_save;
   condition.voters = synced_->voters.edition;
 }
 
@@ -30,12 +30,11 @@ DiskRecord DiskRecorder::draft() const {
                    .first_seat_count = plan.first_seat_count,
                    .voters = decisions.voters,
                    .retired = plan.retired,
-                   .went_back_in = plan.went_back_in,
+                   .link = plan.link,
                    .observes = decisions.observes,
                    .may_differ = decisions.may_differ,
                    .printed_bytes = decisions.printed_bytes,
-                   .starts = plan.starts,
-                   .ancestors = plan.ancestors,
+                   .was_stopped = decisions.stopping,
                    .entries = context_.entries};
   if (is_of_this_job()) {
     draft.ids = record_->ids;
@@ -57,16 +56,39 @@ bool DiskRecorder::is_behind() const {
   const JobDecisions& decisions = context_.decisions;
   return !is_of_this_job() || record_->run != context_.plan->run ||
          decisions.secured > record_->job_save || decisions.voters > record_->voters ||
-         context_.entries != record_->entries || (decisions.may_differ && !record_->may_differ);
+         context_.entries != record_->entries || (decisions.stopping && !record_->was_stopped) ||
+         (decisions.may_differ && !record_->may_differ);
 }
 
 bool DiskRecorder::is_writing_a_mark() const {
   return record_ && (!synced_ || synced_->printed < record_->printed);
 }
 
+// A stop's job save counts once the archive has a record of it, so that one must tell of the stop.
 void DiskRecorder::write(DiskRecord record) {
+  record.was_stopped = record.was_stopped || context_.decisions.stopping;
+  if (is_of_this_job() && record_->run == record.run) {
+    POLDER_ASSERT(record.link == record_->link);
+    POLDER_ASSERT(record.job_save >= record_->job_save && record.voters >= record_->voters);
+  }
   record_ = std::move(record);
+  is_writing_ = true;
   context_.emit(effect::WriteRecord{*record_});
+}
+
+void DiskRecorder::note_written(input::RecordWritten written) {
+  synced_ = std::move(written.record);
+  shortfall_ = std::move(written.shortfall);
+  is_writing_ = false;
+}
+
+// A seat that has just moved reaches the archive late. One whose host sees another folder never
+// does.
+void DiskRecorder::await_archive() {
+  if (falling_short_.held(context_.now, !shortfall_.empty()) > context_.settings.cut_off)
+    return context_.conclude(Outcome::kHalted, shortfall_);
+  if (!shortfall_.empty() && !is_writing_ && asking_.allows(context_.now, kPatience))
+    write(*record_);
 }
 
 }  // namespace polder

@@ -20,11 +20,14 @@ class DiskRecorder {
 
   // Of all that this machine knows now, with no seats.
   DiskRecord draft() const;
-  bool is_behind() const;          // the record lacks this run, a job save or a change of voters
+  bool is_behind()
+      const;  // the record lacks this run, a job save, or anything else that must not wait
   bool is_writing_a_mark() const;  // of printed lines
 
   void write(DiskRecord record);
-  void note_written(DiskRecord record) { synced_ = std::move(record); }
+  void note_written(input::RecordWritten written);
+  // Call it on every turn. Writes the record again until the archive has all that it names.
+  void await_archive();
 
  private:
   bool is_of_this_job() const { return record_ && record_->job == context_.plan->job; }
@@ -32,6 +35,10 @@ class DiskRecorder {
   Context& context_;
   std::optional<DiskRecord> record_;
   std::optional<DiskRecord> synced_;
+  std::string shortfall_;  // of that one
+  bool is_writing_ = false;
+  Throttle asking_;
+  ConditionTimer falling_short_;
 };
 
 }  // namespace polder

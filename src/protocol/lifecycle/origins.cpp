@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/lifecycle/lineage.hpp"
+#include "protocol/lifecycle/chain.hpp"
 #include "protocol/seating.hpp"
 
 namespace polder {
@@ -110,24 +110,6 @@ class Search {
   std::vector<Candidates> pods_;
 };
 
-// Whether a later run went on without this save, and may have printed what contradicts it.
-bool is_void(const SaveFile& file, const DiskRecord& record) {
-  return std::ranges::any_of(record.starts, [&](const RunStart& start) {
-    if (!(start.may_differ || record.may_differ) || run_number(file.run) >= run_number(start.run))
-      return false;
-    if (is_line(file.save)) return job_superstep(file.save) > start.superstep;
-    return !start.resumes_a_halt || file.run != start.origin_run ||
-           file.save.position[kJobLevel].passed > start.passed;
-  });
-}
-
-// A file that the record `beside` it does not account for is left to the planner.
-bool is_of_another_history(const SaveFile& file, const std::optional<DiskRecord>& beside,
-                           const DiskRecord& record) {
-  return !descends_from(record, file.run) && beside && beside->job == file.job &&
-         run_number(file.run) <= run_number(beside->run);
-}
-
 }  // namespace
 
 bool is_bare_line(const SaveFile& file) {
@@ -157,8 +139,8 @@ Origins find_origins(const std::vector<Volunteer>& disks, const DiskRecord& reco
   const auto add = [&](const auto& folder, const Member* holder) {
     for (const SaveFile& file : folder.files) {
       if (is_bare_line(file) && with_logs.contains(name_of(file))) continue;
-      if (file.job != record.job || (usable == Usable::kOnlyLines && !is_line(file.save))) continue;
-      if (is_void(file, record) || is_of_another_history(file, folder.record, record)) continue;
+      if (!names_file(record, file) || (usable == Usable::kOnlyLines && !is_line(file.save)))
+        continue;
       const bool keeps_seats = file.seat_count == seat_count;
       runs.try_emplace({file.run, keeps_seats, file.seat_count}, shape, file.seat_count,
                        keeps_seats)

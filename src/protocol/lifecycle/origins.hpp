@@ -24,7 +24,7 @@ bool is_bare_line(const SaveFile& file);
 
 enum class Usable : bool { kOnlyLines, kAllSaves };
 
-// The newest that fit together, of the job that `record` sums up.
+// The newest that fit together, of those that the tip with that record names.
 Origins find_origins(const std::vector<Volunteer>& disks, const DiskRecord& record,
                      const Shape& shape, std::size_t machines, Usable usable);
 

@@ -5,8 +5,6 @@
 
 #include <algorithm>
 
-#include "protocol/lifecycle/lineage.hpp"
-
 namespace polder {
 namespace {
 
@@ -16,80 +14,61 @@ constexpr std::size_t kMostNamed = 6;
 
 // What is left of one job.
 struct Trace {
-  std::vector<const DiskRecord*> records;
-  DiskRecord sum;
-  std::vector<std::string> hosts;  // that have a record
-  const DiskRecord* archived = nullptr;
-  bool is_disputed = false;  // as in ChosenHistory
+  JobChain chain;         // the tip with most to lose comes first
+  bool is_named = false;  // by --resume-from
+  bool is_on_a_disk = false;
   bool has_files = false;
   bool is_alike = false;  // the command could resume it, at most with a change accepted
   bool is_done = false;   // this very command has finished it
 
-  bool has_majority() const { return sum.voters.are_mostly_among(sum.ids); }
-  bool is_saved() const { return !sum.finished && sum.job_save > Superstep{}; }
+  const DiskRecord& record() const { return chain.tips.front().record; }
+  bool has_majority() const { return record().voters.are_mostly_among(record().ids); }
+  bool is_saved() const { return guards_a_save(record(), {}); }
 };
 
 using Traces = std::map<JobId, Trace>;
 
-DiskRecord sum_of(const std::vector<const DiskRecord*>& records, const DiskRecord& last) {
-  DiskRecord sum = last;
-  std::set<MachineId> failed;
-  for (const DiskRecord* record : records) {
-    sum.finished = sum.finished || record->finished;
-    if (record->run >= sum.went_back_in) sum.job_save = std::max(sum.job_save, record->job_save);
-    if (record->run == sum.run && record->saved_with.empty()) sum.saved_with.clear();
-    if (record->run == sum.run) sum.printed = std::max(sum.printed, record->printed);
-    if (record->run == sum.run) take_newer(sum.entries, record->entries);
-    if (record->run == sum.run && record->was_stopped) sum.was_stopped = true;
-    if (record->run == sum.run && record->has_failed)
-      failed.insert(record->ids.begin(), record->ids.end());
-    sum.observes = sum.observes || record->observes;
-    sum.may_differ = sum.may_differ || record->may_differ;
-    sum.voters = std::max(sum.voters, record->voters);
-    sum.ids.insert(record->ids.begin(), record->ids.end());
-  }
-  // A failure that most voters saw is as good as confirmed.
-  if (!sum.finished && sum.job_save == Superstep{} && !failed.empty() &&
-      sum.voters.are_mostly_among(failed)) {
-    sum.finished = true;
-    sum.fingerprint.clear();
-  }
-  return sum;
+// The flag may stay on a command, so it also names the runs that have gone on from its own.
+bool is_named(const DiskRecord& record, const std::set<std::string>& names) {
+  return names.contains(name_of_run(record.run)) ||
+         std::ranges::any_of(record.link.followed, [&](const auto& earlier) {
+           return earlier.second.is_ancestor && names.contains(name_of_run(earlier.first));
+         });
 }
 
-// A machine may have seen the job fail before it heard of the first job save.
-void drop_refuted_failures(std::vector<const DiskRecord*>& records) {
-  const auto is_saved = [](const DiskRecord* record) { return record->job_save > Superstep{}; };
-  if (std::ranges::none_of(records, is_saved)) return;
-  std::erase_if(records, [&](const DiskRecord* record) {
-    return record->finished && record->fingerprint.empty() && !is_saved(record);
+void choose_tips(Trace& trace, const std::set<std::string>& names) {
+  std::vector<Tip>& tips = trace.chain.tips;
+  const auto keep_only = [&](const auto& is_kept) {
+    const bool is_any = std::ranges::any_of(tips, is_kept, &Tip::record);
+    if (is_any) std::erase_if(tips, [&](const Tip& tip) { return !is_kept(tip.record); });
+    return is_any;
+  };
+  trace.is_named =
+      keep_only([&](const DiskRecord& tip) { return names.contains(name_of_run(tip.run)); }) ||
+      keep_only([&](const DiskRecord& tip) { return is_named(tip, names); });
+  std::ranges::sort(tips, std::greater(), [](const Tip& tip) {
+    return std::tuple(!tip.record.finished, tip.record.job_save, tip.record.run);
   });
 }
 
 Traces trace_jobs(const std::vector<Volunteer>& volunteers) {
   Traces traces;
   std::set<JobId> with_files;
+  std::set<std::string> names;
   for (const Volunteer& disk : volunteers) {
-    if (disk.record) {
-      traces[disk.record->job].records.push_back(&*disk.record);
-      traces[disk.record->job].hosts.push_back(disk.member.name);
-    }
-    if (const std::optional<DiskRecord>& archived = disk.archived.record) {
-      traces[archived->job].records.push_back(&*archived);
-      const DiskRecord*& newest = traces[archived->job].archived;  // founders read it in turn
-      if (newest == nullptr || newest->run < archived->run) newest = &*archived;
-    }
+    if (disk.record) traces[disk.record->job].is_on_a_disk = true;
+    if (disk.archived.record) traces.try_emplace(disk.archived.record->job);
     for (const SaveFile& file : disk.files) with_files.insert(file.job);
+    names.insert(disk.resume_from);
   }
   for (auto& [job, trace] : traces) {
-    drop_refuted_failures(trace.records);
-    const ChosenHistory history = choose_history(trace.records, trace.archived);
-    trace.sum = sum_of(trace.records, *history.last);
-    trace.is_disputed = history.is_disputed;
+    const Fingerprint& command = volunteers.front().fingerprint;
+    trace.chain = read_chain(job, volunteers);
+    choose_tips(trace, names);
     trace.has_files = with_files.contains(job);
-    trace.is_alike = !difference(trace.sum.fingerprint,
-                                 without_code(without_settings(volunteers.front().fingerprint)));
-    trace.is_done = trace.sum.finished && trace.sum.fingerprint == volunteers.front().fingerprint;
+    trace.is_alike =
+        !difference(trace.record().fingerprint, without_code(without_settings(command)));
+    trace.is_done = trace.record().finished && trace.record().fingerprint == command;
   }
   return traces;
 }
@@ -106,11 +85,11 @@ void retire(Past& past, JobId job) {
 // Jobs whose disks are here come last, and so are the last to be forgotten.
 void drop_retired(Past& past, Traces& traces) {
   for (const auto& [job, trace] : traces) {
-    for (const JobId earlier : trace.sum.retired) retire(past, earlier);
+    for (const JobId earlier : trace.record().retired) retire(past, earlier);
   }
   std::erase_if(traces, [&](const auto& entry) {
     const bool is_retired = is_among(past.retired, entry.first);
-    if (is_retired || entry.second.sum.finished) retire(past, entry.first);
+    if (is_retired || entry.second.record().finished) retire(past, entry.first);
     return is_retired;
   });
 }
@@ -127,7 +106,7 @@ bool is_asked_to_start_over(const std::vector<Volunteer>& volunteers, const Trac
 // meant only if a disk has that job too, or the launcher has run it.
 void start_over(Past& past, Traces& traces, const std::vector<Volunteer>& volunteers) {
   for (const auto& [job, trace] : traces) {
-    if (!trace.hosts.empty() || std::ranges::count(volunteers, job, &Volunteer::former_job) > 0)
+    if (trace.is_on_a_disk || std::ranges::count(volunteers, job, &Volunteer::former_job) > 0)
       retire(past, job);
   }
   traces.clear();
@@ -135,49 +114,79 @@ void start_over(Past& past, Traces& traces, const std::vector<Volunteer>& volunt
 
 // The command's own job comes first, even if it is done, then any other that has something to lose.
 auto claim_of(const Trace& trace) {
-  const DiskRecord& sum = trace.sum;
-  const bool has_work = trace.is_saved() || (!sum.finished && trace.has_files);
-  const bool is_meant = sum.finished ? trace.is_done : trace.is_alike;
+  const bool is_over = trace.record().finished;
+  const bool has_work = trace.is_saved() || (!is_over && trace.has_files);
+  const bool is_meant = is_over ? trace.is_done : trace.is_alike;
   const bool is_own = is_meant && (has_work || trace.has_majority());
-  return std::tuple(is_own, trace.is_saved(), has_work, trace.has_majority(), trace.is_alike,
-                    !sum.finished);
+  return std::tuple(trace.is_named, is_own, trace.is_saved(), has_work, trace.has_majority(),
+                    trace.is_alike, !is_over);
 }
 
-std::string place_of(const Trace& trace) {
-  std::vector<std::string> names = trace.hosts;
-  if (names.size() > kMostNamed) {
-    names.resize(kMostNamed);
-    names.emplace_back("others");
+// With what helps a user to tell it from another.
+std::string describe(const Tip& tip, const Fingerprint& command) {
+  const DiskRecord& record = tip.record;
+  std::vector<std::string> places = tip.hosts;
+  if (places.size() > kMostNamed) {
+    places.resize(kMostNamed);
+    places.emplace_back("others");
   }
-  if (trace.archived != nullptr) names.emplace_back("the archive");
-  return fmt::format("superstep {} on {}", index(trace.sum.job_save), fmt::join(names, ", "));
+  if (tip.is_archived) places.emplace_back("the archive");
+  const std::string state = record.finished ? "is over"
+                            : record.job_save == Superstep{}
+                                ? "has no job save"
+                                : fmt::format("is at superstep {}", index(record.job_save));
+  const char* doubt = tip.is_unrecorded ? ", in a later run than any record there"
+                      : difference(record.fingerprint, command) && !record.finished
+                          ? ", with another program or other settings than this command"
+                          : "";
+  return fmt::format("{} {} on {}{}", name_of_run(record.run), state, fmt::join(places, ", "),
+                     doubt);
 }
 
-void choose_job(Past& past, const Traces& traces) {
-  if (traces.empty()) return;
+std::string describe(const std::vector<Tip>& tips, const Fingerprint& command) {
+  std::vector<std::string> texts;
+  for (const Tip& tip : tips) texts.push_back("Run " + describe(tip, command));
+  return fmt::format("{}", fmt::join(texts, ". "));
+}
+
+void choose_job(Past& past, const Traces& traces, const Fingerprint& command) {
   const Trace& best = std::ranges::max_element(traces, {}, [](const auto& entry) {
                         const Trace& trace = entry.second;
-                        return std::tuple(claim_of(trace), trace.is_done, trace.sum.run);
+                        return std::tuple(claim_of(trace), trace.is_done, trace.record().run);
                       })->second;
-  if (best.sum.finished) {
-    if (!best.sum.fingerprint.empty()) past.finished = best.sum.job;  // or else it has failed
-  } else {
-    past.last = best.sum;
-    if (best.is_disputed) {
-      past.conflict =
-          "the job has gone on twice from one save, as after a restore: once on these disks, and "
-          "once in the archive. The two may differ. Nothing was deleted. Leave out or clear the "
-          "disks to go on from the archive, or clear the archive to go on from the disks";
-    }
+  if (best.record().finished) {
+    if (best.is_done) past.finished = best.record().job;
+    return;
+  }
+  past.last = best.record();
+  past.runs = best.chain.runs;
+  if (best.chain.tips.size() > 1) {
+    past.fork = fmt::format(
+        "the job has {} histories, as after a restore, and they may differ. {}. Nothing was "
+        "deleted. To go on with one and give up the rest, pass --resume-from RUN",
+        best.chain.tips.size(), describe(best.chain.tips, command));
   }
   for (const auto& [job, other] : traces) {
     if (&other == &best || !other.is_saved() || !other.is_alike) continue;
     if (claim_of(other) != claim_of(best)) continue;
     past.conflict = fmt::format(
-        "this command has been started twice, so there is another job's save beside its own: {}, "
-        "and {}. Nothing was deleted. Leave out or clear the folders of one",
-        place_of(best), place_of(other));
+        "this command has been started twice, so there is another job's save beside its own. {}. "
+        "{}. Nothing was deleted. Pass --resume-from RUN, or leave out or clear the folders of one",
+        describe(best.chain.tips, command), describe(other.chain.tips, command));
   }
+}
+
+void check_named_run(Past& past, const Traces& traces, const Volunteer& disk) {
+  const auto is_named = [](const auto& entry) { return entry.second.is_named; };
+  if (disk.resume_from.empty() || past.starts_over || std::ranges::any_of(traces, is_named)) return;
+  std::string found;
+  for (const auto& [job, trace] : traces)
+    found += describe(trace.chain.tips, disk.fingerprint) + ". ";
+  past.lacks_meant_job = true;
+  past.conflict = fmt::format(
+      "no history on these disks has run {}. {}Nothing was deleted. Start the machines that have "
+      "it, or correct --resume-from",
+      disk.resume_from, found);
 }
 
 // The launcher has seen the job that it means, in the archive or on a host, but this is not it.
@@ -189,8 +198,7 @@ void check_meant_job(Past& past, const Traces& traces, const Volunteer& disk) {
     past.lacks_meant_job = true;
     past.conflict =
         "none of the hosts that have the job's save has come. Nothing was deleted. Bring them "
-        "back, "
-        "or pass --start-over";
+        "back, or pass --start-over";
   } else if (archived && archived->job == meant && guards_a_save(*archived, {})) {
     past.conflict = fmt::format(
         "--dir and --archive {} hold a job at superstep {}, but these hosts have gone on to a "
@@ -206,7 +214,7 @@ void check_archive(Past& past, const Traces& traces, const Volunteer& founder) {
   const auto change =
       difference(record->fingerprint, without_code(without_settings(founder.fingerprint)));
   const bool is_chosen = past.last && past.last->job == record->job;
-  if (is_chosen && (!change || !traces.at(record->job).hosts.empty())) return;
+  if (is_chosen && (!change || traces.at(record->job).is_on_a_disk)) return;
   const char* doubt = past.starts_over ? ", or one that no disk here shows to be this job's" : "";
   past.conflict = fmt::format(
       "--archive {} holds another job's save{}. Give this job an archive of its own, or clear that "
@@ -219,15 +227,14 @@ void check_archive(Past& past, const Traces& traces, const Volunteer& founder) {
 Past recall(const std::vector<Volunteer>& volunteers) {
   Past past;
   Traces traces = trace_jobs(volunteers);
-  for (const auto& [job, trace] : traces) {
-    for (const DiskRecord* record : trace.records)
-      past.latest_run = std::max(past.latest_run, record->run);
-  }
+  for (const auto& [job, trace] : traces)
+    past.latest_run = std::max(past.latest_run, trace.chain.runs.rbegin()->first);
   past.starts_over = is_asked_to_start_over(volunteers, traces);
   drop_retired(past, traces);
   if (past.starts_over) start_over(past, traces, volunteers);
-  choose_job(past, traces);
+  if (!traces.empty()) choose_job(past, traces, volunteers.front().fingerprint);
   for (const Volunteer& volunteer : volunteers) {
+    check_named_run(past, traces, volunteer);
     check_meant_job(past, traces, volunteer);
     check_archive(past, traces, volunteer);
   }
@@ -262,8 +269,7 @@ std::optional<std::string> reason_to_stay_out(const Plan& plan, const Volunteer&
         "start all its machines together. Or else give this machine another --dir",
         name, index(record.job_save));
   }
-  if (record.run == plan.run || record.run < plan.went_back_in || record.job_save <= plan.superstep)
-    return std::nullopt;
+  if (record.run == plan.run || accounts_for(plan.link, record)) return std::nullopt;
   return fmt::format(
       "{} holds this job's save at superstep {}, but the others began at {} without it. Stop them, "
       "and start all machines together",

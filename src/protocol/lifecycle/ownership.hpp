@@ -1,16 +1,21 @@
-// Whose disks these are. A disk belongs to a job, and an unfinished job's save yields only to a
-// newer save of that job, to its finish, or to a --start-over that has seen it. Run numbers of two
-// jobs say nothing about each other.
+// Which job a command means, and which of its histories. `recall` alone decides that, for the
+// planner and for the launchers, from the records that they have gathered.
+//
+// A disk belongs to a job, and an unfinished job's save yields only to a newer save of that job, to
+// its finish, or to a --start-over that has seen it. Run numbers of two jobs say nothing about each
+// other.
 #pragma once
 
-#include "protocol/messages/records.hpp"
+#include "protocol/lifecycle/chain.hpp"
 
 namespace polder {
 
 // What the volunteers' disks and the archive together say of the jobs that ran before.
 struct Past {
-  std::optional<DiskRecord> last;  // all records of the job to go on with, if there is one
-  std::optional<JobId> finished;   // or else of the job that ran last, if it is over
+  std::optional<DiskRecord> last;  // the tip to go on from, if there is one
+  SeenRuns runs;                   // of its job
+  std::string fork;                // why that job cannot be resumed, if it has another tip too
+  std::optional<JobId> finished;   // without a tip: the job that this very command has finished
   std::vector<JobId> retired;      // as in DiskRecord
   std::uint64_t latest_run = 0;
   bool starts_over = false;

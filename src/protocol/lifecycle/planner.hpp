@@ -1,5 +1,4 @@
-// Draws up a run from the machines that have offered themselves, and from what their disks hold. A
-// resume never goes behind a job save that any record names, nor runs beside another.
+// Draws up a run from the machines that have offered themselves, and from what their disks hold.
 #pragma once
 
 #include <variant>

@@ -53,12 +53,7 @@ std::vector<MachineId> due_voters(const Roster& roster, std::size_t pods) {
 }
 
 Voters first_voters(const Roster& roster, std::uint64_t run, std::size_t pods) {
-  Voters voters{{run}, due_voters(roster, pods)};
-  for (const MachineId id : voters.present) {
-    const std::vector<Member>& seated = roster.view(roster.pod_of(id).value()).seats;
-    voters.domains.push_back(std::ranges::find(seated, id, &Member::id)->domain);
-  }
-  return voters;
+  return {{run}, due_voters(roster, pods)};
 }
 
 Voters next_voters(Voters voters, const Roster& roster, std::uint64_t run, std::size_t pods) {

@@ -4,7 +4,6 @@
 
 #include <array>
 #include <set>
-#include <string>
 #include <vector>
 
 #include "model/ids.hpp"
@@ -18,19 +17,17 @@ struct Voters {
   using Edition = std::array<std::uint64_t, 3>;  // the run, the root's view, and a count
 
   Edition edition{};
-  std::vector<MachineId> present;    // sorted. None in a job that is not protected
-  std::vector<MachineId> former;     // until all have recorded the change, these vote too
-  std::vector<std::string> domains;  // of the present ones, until they are confirmed
+  std::vector<MachineId> present;  // sorted. None in a job that is not protected
+  std::vector<MachineId> former;   // until all have recorded the change, these vote too
 
   std::set<MachineId> all() const;
   bool includes(MachineId id) const;
   bool are_mostly_among(const std::set<MachineId>& ids) const;
-  // A job's first plan names them, before any has a record. So any disk in a voter's domain
-  // may be that voter's, until the root has seen all record them.
+  // A job's first plan names them, before any has a record. The root confirms them once all have.
   bool are_confirmed() const { return edition.back() > 0; }
 
   auto operator<=>(const Voters&) const = default;
-  POLDER_FIELDS(edition, present, former, domains)
+  POLDER_FIELDS(edition, present, former)
 };
 
 // Pairs of a voter and a machine that has its disk under a later id.

@@ -8,6 +8,9 @@ namespace {
 // A spot machine has 30 s, and the stop needs the rest.
 constexpr Duration kLongestWaitForASpare = 15s;
 
+// Beyond the time for which a plan waits for stragglers.
+constexpr Duration kLongestWaitForAPlan = 5s;
+
 // A spare asks after its leader every second.
 constexpr Duration kOutOfTouch = 3s;
 
@@ -52,8 +55,14 @@ bool Departure::may_leave(const PodView& view, const Orders::Standing& orders) c
 
 bool Departure::may_leave(Duration silence) const {
   if (!context_.draining_since) return false;
-  return !context_.plan || silence > kOutOfTouch ||
-         (!may_hold_a_last_file() && !is_needed(context_));
+  if (!context_.plan) return !awaits_a_plan() || silence > kOutOfTouch;
+  return silence > kOutOfTouch || (!may_hold_a_last_file() && !is_needed(context_));
+}
+
+// The plan may be counting on the files that it has offered, and only a run can take them over.
+bool Departure::awaits_a_plan() const {
+  return !context_.plan && !files_.empty() &&
+         context_.now - context_.draining_since.value() < kLongestWaitForAPlan;
 }
 
 // A resume may have left the files that it starts from on machines that have no seat.

@@ -32,6 +32,7 @@ class Departure {
   bool may_leave(const PodView& view, const Orders::Standing& orders) const;
   // Of a machine that is in no view, and whose questions have gone unanswered for that long.
   bool may_leave(Duration silence) const;
+  bool awaits_a_plan() const;  // once it has been asked to drain
   // Call it on every turn of a former member.
   void check_silence(Duration since_last_orders);
 

@@ -50,6 +50,13 @@ struct JobDecisions {
 
   void merge(const JobDecisions& other);
 
+  // A line is committed, saved, stored, secured and recorded, in that order. It holds until the
+  // end.
+  bool are_in_order() const {
+    return recorded <= secured && secured <= job_save && job_save <= std::min(storing, saved) &&
+           std::max(saved, shared) <= committed;
+  }
+
   // A halt cannot wait for the records, and the save before may be deleted by then. It names none
   // while a disk could still take the job for one that was never saved.
   Superstep named_by_a_halt() const { return recorded > Superstep{} ? secured : Superstep{}; }

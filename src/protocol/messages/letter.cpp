@@ -20,6 +20,7 @@ class Inspector : public cereal::OutputArchive<Inspector> {
   void check(const Save& save) const {  // only the program's start needs no state
     require(save.point.superstep > Superstep{} || save.position.ordinal() == 0);
   }
+  void check(const JobDecisions& decisions) const { require(decisions.are_in_order()); }
   void check(const Summary& summary) const { by_level(summary.floors); }
   void check(const Orders& orders) const {
     by_level(orders.limits);

@@ -12,6 +12,7 @@
 #include "model/shape.hpp"
 #include "protocol/fingerprint.hpp"
 #include "protocol/identity.hpp"
+#include "protocol/lifecycle/link.hpp"
 #include "protocol/lifecycle/voters.hpp"
 #include "protocol/messages/entries.hpp"
 
@@ -63,31 +64,18 @@ struct SaveFile {
   std::vector<Round> floors;
   // Whether its pod would send again what it sent after this save, so that others may start later.
   bool can_replay = false;
-  std::size_t seat_count = 0;   // of the whole job
-  std::uint64_t made_with = 0;  // the digest of its run's fingerprint, if the writer knew that
+  std::size_t seat_count = 0;  // of the whole job
+  // The parent of its run, if that accepted no change and the writer knew so. Only of use once all
+  // records of the run are lost.
+  std::uint64_t same_as_run = 0;
 
-  // Copies of one file may differ in `made_with`.
+  // Copies of one file may differ in `same_as_run`.
   bool operator==(const SaveFile& other) const {
     return job == other.job && seat == other.seat && save == other.save && run == other.run &&
            floors == other.floors && can_replay == other.can_replay &&
            seat_count == other.seat_count;
   }
-  POLDER_FIELDS(job, seat, save, run, floors, can_replay, seat_count, made_with)
-};
-
-// Where a resume began. If it differs from the runs before it, its lines have replaced theirs from
-// there on, and so their later saves are void.
-struct RunStart {
-  std::uint64_t run = 0;
-  Superstep superstep{};
-  bool may_differ = false;  // as far as its plan could tell
-  // If it took a halt's saves: their run, and the last job round that any of them had passed.
-  bool resumes_a_halt = false;
-  std::uint64_t origin_run = 0;
-  Round passed{};
-
-  bool operator==(const RunStart&) const = default;
-  POLDER_FIELDS(run, superstep, may_differ, resumes_a_halt, origin_run, passed)
+  POLDER_FIELDS(job, seat, save, run, floors, can_replay, seat_count, same_as_run)
 };
 
 // What a disk knows of the last run that it took part in.
@@ -105,22 +93,19 @@ struct DiskRecord {
   std::set<MachineId> ids;  // under which it votes
   // Earlier jobs that had finished, or that --start-over discarded. Their disks are free.
   std::vector<JobId> retired;
-  // The last run that was let go behind the job save. What runs before it named does not count.
-  std::uint64_t went_back_in = 0;
+  ChainLink link;          // of that run
   Fingerprint saved_with;  // of the job save, if the run has accepted another
   bool observes = false;   // these two as in JobDecisions
   bool may_differ = false;
-  std::uint64_t printed_bytes = 0;       // that run has counted at least so many as printed
-  std::vector<RunStart> starts;          // of the job's last few resumes, up to that run
-  bool was_stopped = false;              // that run ended as it was asked to
-  bool has_failed = false;               // as this machine saw it. The others may have gone on
-  std::vector<std::uint64_t> ancestors;  // the last few runs that led to that one, in order
+  std::uint64_t printed_bytes = 0;  // that run has counted at least so many as printed
+  bool was_stopped = false;         // that run was asked to stop
+  bool has_failed = false;          // as this machine saw it. The others may have gone on
   NamedEntries entries;
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
-                first_seat_count, voters, ids, retired, went_back_in, saved_with, observes,
-                may_differ, printed_bytes, starts, was_stopped, ancestors, has_failed, entries)
+                first_seat_count, voters, ids, retired, link, saved_with, observes, may_differ,
+                printed_bytes, was_stopped, has_failed, entries)
 };
 
 // What a founder has found in the archive, whose files every machine can read.
@@ -144,14 +129,17 @@ struct Volunteer {
   std::string lost_record;   // why it cannot tell what its disk or the archive holds
   std::string unread_file;   // why a file of a save is not among `files`, for the first such
   std::size_t machines = 0;  // that it was told the run has
-  bool start_over = false;   // these three as in its Settings
+  bool start_over = false;   // these four as in its Settings
+  std::string resume_from;
   std::optional<JobId> own_job;
   std::optional<JobId> former_job;
-  std::set<MachineId> callers;  // of a founder: who asked it for the store before there was one
-  std::set<JobId> outdated;     // those of its records whose inputs may have changed
+  // Of a founder: who asked it for the store before there was one, and whether that has a job save.
+  std::map<MachineId, bool> callers;
+  std::set<JobId> outdated;              // those of its records whose inputs may have changed
   std::optional<std::uint64_t> own_run;  // of `own_job`: the last that this very agent was in
   POLDER_FIELDS(member, founder, standby, fingerprint, record, files, archived, lost_record,
-                unread_file, machines, start_over, own_job, former_job, callers, outdated, own_run)
+                unread_file, machines, start_over, resume_from, own_job, former_job, callers,
+                outdated, own_run)
 };
 
 // A worker that ended before its time.
@@ -205,11 +193,9 @@ struct Plan {
   Voters voters;
   Heirs heirs;                          // among the volunteers
   std::set<MachineId> archived_voters;  // whose votes the archive casts
-  std::vector<JobId> retired;           // these five as in the record
-  std::uint64_t went_back_in = 0;
+  std::vector<JobId> retired;           // these three as in the record
+  ChainLink link;
   Fingerprint saved_with;
-  std::vector<RunStart> starts;
-  std::vector<std::uint64_t> ancestors;
   bool starts_over = false;
   bool is_archived = false;  // the archive has files of the origins
   // Some origin is a pod's own save. No archive holds that, and no changed program or other number
@@ -218,9 +204,9 @@ struct Plan {
   std::set<Pod> observers;  // whose origins cannot replay, as in SaveFile
   NamedEntries entries;     // the newest that the last run has recorded
   POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep, job_save,
-                origin_run, former_seat_count, machines, first_seat_count, voters, retired,
-                went_back_in, saved_with, starts_over, is_archived, resumes_a_halt, observers,
-                prints_again, heirs, archived_voters, starts, ancestors, entries)
+                origin_run, former_seat_count, machines, first_seat_count, voters, retired, link,
+                saved_with, starts_over, is_archived, resumes_a_halt, observers, prints_again,
+                heirs, archived_voters, entries)
 };
 
 // The same for one pod that the plan in the store does not cover.

@@ -71,7 +71,8 @@ bool SaveFiles::is_synced(const Item& item) const {
 void SaveFiles::write(SaveFile name, const Frame& frame) {
   if (!is_line(name.save)) name.floors = floors_of(decode<Image>(frame), context_.settings.shape);
   name.seat_count = context_.seating.seats().count;
-  if (name.run == context_.plan->run) name.made_with = digest_of_facts(context_.plan->fingerprint);
+  const ChainLink& link = context_.plan->link;
+  if (name.run == context_.plan->run && !link.accepts_a_change) name.same_as_run = link.parent;
   files_[Item::image(name.seat, name.save.point)] = {name};
   context_.emit(effect::WriteFile{std::move(name), frame});
 }

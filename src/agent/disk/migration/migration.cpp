@@ -1,19 +1,20 @@
-#include "agent/disk/format_1.hpp"
+#include "agent/disk/migration/migration.hpp"
 
 #include <fmt/core.h>
 
 #include <cereal/types/tuple.hpp>
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 #include "agent/disk/folder.hpp"
+#include "agent/disk/migration/old_runs.hpp"
 #include "agent/disk/save_folder.hpp"
 #include "agent/disk/stored_form.hpp"
 #include "model/codec.hpp"
 #include "os/files/frame_file.hpp"
 #include "protocol/seating.hpp"
 
-namespace polder::format_1 {
-
+namespace polder::migration {
 namespace {
 
 namespace fs = std::filesystem;
@@ -30,25 +31,8 @@ Seating seating_of(const Fingerprint& fingerprint, const fs::path& path) try {
   throw Malformed(path.string() + " lacks a shape or a number of machines");
 }
 
-std::string label_for(const DiskRecord& old) {
-  return fmt::format("after job {:016x} run {}", index(old.job), old.run);
-}
-
-}  // namespace
-
-bool is_polders(const fs::path& folder) {
-  if (file_starts_with(folder / kRecordFile, "POLDER\r\n") || SaveFolder(folder).holds_anything()) {
-    return true;
-  }
-  const fs::path lock = folder / kLockFile;
-  return fs::is_regular_file(lock) && fs::is_empty(lock) &&
-         (file_starts_with(folder / kHistoryFile, R"({"time":)") ||
-          fs::exists(folder / "control/tls") || fs::exists(folder / "claim" / kLockFile) ||
-          fs::exists(folder / "m0" / kLockFile));
-}
-
 // Its seats were its votes, so their numbers stand in for the ids of machines.
-DiskRecord read_record(const fs::path& path) {
+DiskRecord read_format_1(const fs::path& path) {
   DiskRecord record;
   std::tie(record.job, record.run, record.fingerprint, record.seats, record.job_save,
            record.printed, record.finished, std::ignore) =
@@ -61,11 +45,34 @@ DiskRecord read_record(const fs::path& path) {
   const auto id_of = [&](Seat seat) { return MachineId{index(seat)}; };
   for (const Seat seat : seating.seats()) record.voters.present.push_back(id_of(seat));
   for (const Seat seat : record.seats) record.ids.insert(id_of(seat));
+  record.link = link_of(record, nlohmann::json::object());
   return record;
 }
 
-// A job could not change its number of seats then. Its files count as those of run 0.
+// All but its link has the names of today.
+DiskRecord read_format_2(const fs::path& path) try {
+  const std::string fields = read_frame_file(path).header;
+  DiskRecord record = decode_record(fields, path);
+  record.link = link_of(record, nlohmann::json::from_cbor(fields));
+  return record;
+} catch (const nlohmann::json::exception& error) {
+  throw Malformed(fmt::format("cannot read {}: {}", path.string(), error.what()));
+}
+
+}  // namespace
+
+DiskRecord read_record(const fs::path& path) {
+  if (read_frame_version(path) != 1) return read_format_2(path);
+  DiskRecord record = read_format_1(path);
+  const fs::path interim = path.parent_path() / kInterimRecordFile;
+  const std::string label = fmt::format("after job {:016x} run {}", index(record.job), record.run);
+  if (fs::exists(interim) && read_frame_label(interim) == label) return read_format_2(interim);
+  return record;
+}
+
+// In format 1 a job could not change its number of seats, and its files count as those of run 0.
 SaveFile read_label(const fs::path& path) {
+  if (read_frame_version(path) != 1) return decode_label(read_frame_label(path), path);
   SaveFile file;
   std::tie(file.job, file.seat, file.save) =
       decode<std::tuple<JobId, Seat, Save>>(read_frame_label(path));
@@ -74,23 +81,7 @@ SaveFile read_label(const fs::path& path) {
   return file;
 }
 
-std::optional<std::string> interim_label(const fs::path& path, const DiskRecord& later) try {
-  if (later.finished || read_frame_version(path) != 1) return std::nullopt;
-  const DiskRecord old = read_record(path);
-  if (later.job != old.job || later.job_save != old.job_save) return std::nullopt;
-  return label_for(old);
-} catch (const std::runtime_error&) {
-  return std::nullopt;  // there is no record to keep
-}
-
-std::optional<fs::path> find_interim_record(const fs::path& path) {
-  const fs::path interim = path.parent_path() / kInterimRecordFile;
-  if (!fs::exists(interim) || read_frame_label(interim) != label_for(read_record(path)))
-    return std::nullopt;
-  return interim;
-}
-
-std::optional<fs::path> find(const fs::path& saves, const SaveFile& file) try {
+std::optional<fs::path> find_save(const fs::path& saves, const SaveFile& file) try {
   if (file.run > 0) return std::nullopt;
   const fs::path path = saves / fmt::format("job-{:016x}-superstep-{}-seat-{}", index(file.job),
                                             index(file.save.point.superstep), index(file.seat));
@@ -99,4 +90,15 @@ std::optional<fs::path> find(const fs::path& saves, const SaveFile& file) try {
   return std::nullopt;
 }
 
-}  // namespace polder::format_1
+bool is_polders(const fs::path& folder) {
+  if (file_starts_with(folder / kRecordFile, "POLDER\r\n") || SaveFolder(folder).holds_anything()) {
+    return true;
+  }
+  const fs::path lock = folder / kLockFile;
+  return fs::is_regular_file(lock) && fs::is_empty(lock) &&
+         (file_starts_with(folder / kHistoryFile, R"({"time":)") ||
+          fs::exists(folder / "control/tls") || fs::exists(folder / "claim" / kLockFile) ||
+          fs::exists(folder / "m0" / kLockFile));
+}
+
+}  // namespace polder::migration

@@ -10,7 +10,7 @@ namespace flood {
 namespace {
 
 void run(polder::Job& job, const Options& options) {
-  const Scenario scenario = set_up(options);
+  Scenario scenario = set_up(options);
   OpenResults open_results;
   std::unique_ptr<Bulletins> bulletins;
   if (!options.out.empty()) {
@@ -27,11 +27,14 @@ void run(polder::Job& job, const Options& options) {
   const auto describe = [&](Index frame, double time, const std::string& zarray) {
     return gis().describe_frames(scenario, frame, time, zarray, std::exchange(is_described, true));
   };
-  const auto check_folder = [&] {
-    if (!options.out.empty()) gis().refuse_to_replace_inputs(scenario, options.out);
+  const auto approve = [&](const Problem& as_run, bool is_inherited) {
+    scenario.problem.arrival_depth = as_run.arrival_depth;
+    // A job cannot change its files, so it keeps what was accepted when it began.
+    if (!is_inherited && !options.out.empty())
+      gis().refuse_to_replace_inputs(scenario, options.out);
   };
   run_forecast(job, scenario.problem, options.exchange_every, open_results,
-               {options.out / "frames.zarr", describe}, bulletins.get(), check_folder);
+               {options.out / "frames.zarr", describe}, bulletins.get(), approve);
 }
 
 }  // namespace

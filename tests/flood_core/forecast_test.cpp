@@ -104,7 +104,7 @@ TEST(Forecast, TakesAPeriodAgainWithAllItsResults) {
   Problem problem = crowded_basin(41, 600);
   problem.time_step.reset();
   problem.gauge_every = 7;
-  problem.inflows[0].discharge = {{0, 60, 61}, {0, 0, 4000}};
+  problem.inflows[0].discharge = {{0, 60, 61}, {0, 0, 20'000}};
   ASSERT_GT(run_serial(problem, nullptr).steps_taken_back, 32);
   expect_serial_results(problem, "3", 500, false);
   expect_serial_results(problem, "4x2", 7, false);

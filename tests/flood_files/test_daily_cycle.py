@@ -129,7 +129,8 @@ def test_a_hot_start_needs_no_history_and_may_count_peaks_anew(tmp_path, start_j
     for table in ("balance.csv", "gauges.csv", "discharges.csv"):
         assert read_table(out / table)[-1]["date"] == "2024-01-31T18:15:00Z"
     assert abs(float(balance[-1]["error"])) < 0.01
-    assert read_raster(out / "arrival_time.tif").clip(0).flatten().tolist().count(425) > 1000
+    flooded = read_raster(tmp_path / "first/final_depth.tif") >= 0.1
+    assert flooded.any() and np.array_equal(read_raster(out / "arrival_time.tif") == 425, flooded)
     assert list(xarray.open_zarr(out / "frames.zarr", chunks=None).time) == [425, 600, 900]
     state = xarray.open_zarr(out / "state.zarr", chunks=None)
     assert (state.attrs["time"], state.attrs["start"]) == (900, "2024-01-31T18:00:00Z")

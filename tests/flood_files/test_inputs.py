@@ -229,7 +229,7 @@ def test_results_open_in_place_in_gdal_and_xarray(folder):
     at_gauge = store.sel(x=WEST + 31, y=NORTH - 19, method="nearest")
     depths = gauge_series(folder.out, "a", "depth")[1]
     assert float(at_gauge.final_depth) == pytest.approx(depths[-1], abs=1e-6) and depths[-1] > 0.1
-    assert np.array_equal(store.arrival_time.notnull(), store.greatest_depth >= 0.001)
+    assert np.array_equal(store.arrival_time.notnull(), store.greatest_depth >= 0.1)
     red, _, blue = read_raster(folder.out / "map.png").astype(int)
     assert 0.05 < np.mean(blue - red > 40) < 0.6
 

@@ -1,6 +1,7 @@
 #include "cluster/fields.hpp"
 
 #include "core/requirements.hpp"
+#include "core/updates.hpp"
 
 namespace flood {
 namespace {
@@ -36,7 +37,8 @@ Fields::Fields(polder::Job& job, const Problem& problem, std::optional<Index> ex
       bed_(declare_constant(stencil_, problem, read_bed, kWall)),
       uniform_roughness_(problem.manning * problem.manning),
       uniform_infiltration_(problem.infiltration),
-      boxes_(job.list<Window>("boxes")) {
+      boxes_(job.list<Window>("boxes")),
+      findings_(job.list<Finding>("findings")) {
   if (problem.manning_field) roughness_ = declare_constant(stencil_, problem, read_roughness);
   if (has_masks(problem)) masks_ = declare_constant(stencil_, problem, read_masks);
   if (problem.infiltration_field)
@@ -86,9 +88,12 @@ HazardPeaks Fields::hazard_peaks(const Slice& slice) const {
 
 void Fields::check_requirements(const Problem& problem, const polder::Step& step) const {
   if (problem.requirements.empty()) return;
-  step.all_gather(boxes_, find_witnesses(problem, window_of(stencil_.own(step).box())));
+  step.all_gather(findings_, search_cells(problem, window_of(stencil_.own(step).box())));
   step.wait();
-  require_witnesses(problem, step.get(boxes_));
+  const std::vector<Finding> findings = step.get(findings_);
+  check_findings(problem, findings);
+  if (step.rank() == 0) tell(remarks_on(problem, findings));
+  step.set(findings_, {});
 }
 
 std::vector<Window> Fields::gather_boxes(const polder::Job& job) const {

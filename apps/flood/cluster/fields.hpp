@@ -54,6 +54,7 @@ class Fields {
   polder::Record<float> greatest_hazard_;
   std::vector<polder::Record<float>> records_;  // those of the four that it has
   polder::List<Window> boxes_;
+  polder::List<Finding> findings_;
 };
 
 }  // namespace flood

@@ -179,15 +179,14 @@ class Forecast {
 
 void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
                   const OpenResults& open_results, const FrameStore& frame_store,
-                  Bulletins* bulletins, const std::function<void()>& check_folder) {
+                  Bulletins* bulletins, const Approve& approve) {
   const bool keeps_results = static_cast<bool>(open_results);
   const auto old = migration::Predecessor::take_over(job, problem, exchange_every, keeps_results);
   // Saved state comes back as it was.
   const auto saved_digest = job.state("scenario", digest_of_scenario(problem, keeps_results));
   require_digest(problem, keeps_results, job.get(saved_digest));
-  // A job cannot change its files, so it keeps what was accepted when it began.
-  if (!old && check_folder) check_folder();
   const Problem given = old ? migration::Predecessor::inherited(problem) : problem;
+  if (approve) approve(given, old != nullptr);
   Forecast forecast(job, given, exchange_every, keeps_results, frame_store,
                     old ? old->frame_chunk() : std::nullopt, bulletins);
   old ? forecast.start_from(*old) : forecast.start();

@@ -12,12 +12,14 @@ namespace flood {
 
 using OpenResults = std::function<std::unique_ptr<Results>()>;
 
+// Sees the problem as it will be run, which differs if an earlier release began the job. May throw.
+using Approve = std::function<void(const Problem& problem, bool is_inherited)>;
+
 // Runs a whole forecast as one worker of `job`, and prints its summary. Without `open_results`, it
 // keeps nothing but the state. `frame_store` is used only if the problem asks for frames, and
-// `bulletins` only if it has feeds. `check_folder` may refuse a job, unless an earlier release
-// began it. Throws InputError.
+// `bulletins` only if it has feeds. Throws InputError.
 void run_forecast(polder::Job& job, const Problem& problem, std::optional<Index> exchange_every,
                   const OpenResults& open_results, const FrameStore& frame_store = {},
-                  Bulletins* bulletins = nullptr, const std::function<void()>& check_folder = {});
+                  Bulletins* bulletins = nullptr, const Approve& approve = {});
 
 }  // namespace flood

@@ -30,8 +30,8 @@ void Recorder::start(const polder::Step& step, const Slice& own) {
 
 void Recorder::record(const Slice& slice, const Plane<const float>& depth, const Tick& tick,
                       const Volumes& moved) {
-  kernel::record_peaks(depth, fields_.peaks(slice), window_of(slice.owned()), problem_.dry_depth,
-                       static_cast<float>(tick.end()));
+  kernel::record_peaks(depth, fields_.peaks(slice), window_of(slice.owned()),
+                       problem_.arrival_depth, static_cast<float>(tick.end()));
   if (moved == Volumes{}) return;
   const std::scoped_lock lock(mutex_);
   noted_.add_moved(tick.report, moved);

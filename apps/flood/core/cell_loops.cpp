@@ -92,7 +92,7 @@ Volume SoakAway(const GroundView& ground, const Plane<float>& depth, const Windo
 
 // It writes only what changes, so that quiet cells cost no memory traffic.
 void RecordPeaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
-                 float dry_depth, float time) {
+                 float arrival_depth, float time) {
   const Columns columns(depth, box);
   for (Index row = box.top; row < box.bottom; ++row) {
     const float* const depths = depth.at(row, columns.first);
@@ -103,7 +103,7 @@ void RecordPeaks(const Plane<const float>& depth, const Peaks& peaks, const Wind
       const Vector peak = load(greatest + at);
       if (hn::AllFalse(Wide(), now > peak)) return;
       lanes.store(hn::Max(now, peak), greatest + at);
-      const auto arrived = hn::And(peak < all(dry_depth), now >= all(dry_depth));
+      const auto arrived = hn::And(peak < all(arrival_depth), now >= all(arrival_depth));
       if (hn::AllFalse(Wide(), arrived)) return;
       lanes.store(hn::IfThenElse(arrived, all(time), load(arrival + at)), arrival + at);
     });
@@ -111,32 +111,29 @@ void RecordPeaks(const Plane<const float>& depth, const Peaks& peaks, const Wind
 }
 
 void RaiseHazards(const Problem& problem, const WaterView& water, const HazardPeaks& peaks,
-                  const Window& box, const OpenSide& open) {
+                  const Window& box) {
   const Vector least_depth = all(std::max(problem.dry_depth, kLeastHazardDepth));
   const Vector half = all(problem.hazard == Hazard::kRating ? 0.5F : 0);
   const Columns columns(water.depth, box);
   const Index left = columns.first;
   for (Index row = box.top; row < box.bottom; ++row) {
     const float* const depths = water.depth.at(row, left);
-    const float* const inner =
-        water.depth.at(row + open.north - open.south, left + open.west - open.east);
-    const float* const west = water.east.at(row, left - 1 + open.west);
-    const float* const east = water.east.at(row, left - open.east);
-    const float* const north = water.south.at(row - 1 + open.north, left);
-    const float* const south = water.south.at(row - open.south, left);
     float* const speeds = peaks.speed.at(row, left);
     float* const hazards = peaks.hazard.at(row, left);
     columns.for_each([&](Index at, const auto& lanes) HWY_ATTR FLOOD_INLINE {
       const Vector depth = lanes.keep(load(depths + at));
       const auto counts = depth >= least_depth;
       if (hn::AllFalse(Wide(), counts)) return;
-      const auto leaving = [&](const float* before, const float* after) HWY_ATTR {
-        return hn::Max(load(after + at), all(0)) + hn::Min(load(before + at), all(0));
+      const auto speed_at = [&](const Plane<const float>& flows,
+                                const Plane<const float>& velocities, Index y, Index x) HWY_ATTR {
+        return hn::Min(hn::Abs(load(flows.at(y, x) + at)) / depth,
+                       hn::Abs(load(velocities.at(y, x) + at)));
       };
-      const Vector eastward = leaving(west, east);
-      const Vector southward = leaving(north, south);
-      const Vector speed =
-          hn::Sqrt(eastward * eastward + southward * southward) / hn::Max(depth, load(inner + at));
+      const Vector eastward = hn::Max(speed_at(water.east, water.east_velocity, row, left - 1),
+                                      speed_at(water.east, water.east_velocity, row, left));
+      const Vector southward = hn::Max(speed_at(water.south, water.south_velocity, row - 1, left),
+                                       speed_at(water.south, water.south_velocity, row, left));
+      const Vector speed = hn::Sqrt(eastward * eastward + southward * southward);
       const Vector debris = hn::IfThenElse(depth > all(kDebrisDepth), half + half, half);
       const auto raise = [&](float* cells, Vector values) HWY_ATTR {
         lanes.store(hn::Max(load(cells + at), hn::IfThenElseZero(counts, values)), cells + at);
@@ -169,15 +166,13 @@ Volume soak_away(const GroundView& ground, const Plane<float>& depth, const Wind
 }
 
 void record_peaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
-                  float dry_depth, float time) {
-  if (!box.empty()) HWY_DYNAMIC_DISPATCH(RecordPeaks)(depth, peaks, box, dry_depth, time);
+                  float arrival_depth, float time) {
+  if (!box.empty()) HWY_DYNAMIC_DISPATCH(RecordPeaks)(depth, peaks, box, arrival_depth, time);
 }
 
 void record_hazards(const Problem& problem, const WaterView& water, const HazardPeaks& peaks,
                     const Window& box) {
-  for_each_side(problem, box, [&](const Window& cells, const OpenSide& open) {
-    if (!cells.empty()) HWY_DYNAMIC_DISPATCH(RaiseHazards)(problem, water, peaks, cells, open);
-  });
+  if (!box.empty()) HWY_DYNAMIC_DISPATCH(RaiseHazards)(problem, water, peaks, box);
 }
 
 }  // namespace flood::kernel

@@ -19,7 +19,7 @@ Volume soak_away(const GroundView& ground, const Plane<float>& depth, const Wind
 
 // Raises the peaks to the depth at `time`.
 void record_peaks(const Plane<const float>& depth, const Peaks& peaks, const Window& box,
-                  float dry_depth, float time);
+                  float arrival_depth, float time);
 
 // Raises the greatest speed and hazard in `box` to those of the water, which is read one cell
 // beyond it.

@@ -1,5 +1,7 @@
 #include "core/forcing.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numeric>
@@ -12,15 +14,29 @@
 namespace flood {
 namespace {
 
+// In whole grains, so that a step gets one whenever another is due.
+GrainsOf<std::int64_t> grains_of(const RunningTotal& volume, double area, const Tick& tick) {
+  constexpr double kMostDepth = 1e6;  // m. A Volume can count eight times as much in one cell
+  constexpr double kWrap = 0x1p60;
+  const double before = std::round(volume.until(tick.start) / area / scheme::kGrain);
+  const double more = std::round(volume.until(tick.end()) / area / scheme::kGrain) - before;
+  if (more * scheme::kGrain > kMostDepth) {
+    throw InputError(fmt::format(
+        "an inflow of {:.3g} m3/s cannot enter through {:.3g} m2. Give it a larger radius or box.",
+        more * scheme::kGrain * area / tick.length, area));
+  }
+  return {static_cast<std::int64_t>(std::fmod(before, kWrap)), static_cast<std::int64_t>(more)};
+}
+
 // Adds to all cells but walls, and returns how much.
-Volume add_depth(const Grains& grains, const GroundView& ground, const Forced& forced,
-                 const Window& cells) {
+Volume add_depth(const GrainsOf<std::int64_t>& grains, const GroundView& ground,
+                 const Forced& forced, const Window& cells) {
   constexpr auto kGrain = static_cast<float>(scheme::kGrain);
   std::int64_t total = 0;
   for_each_cell(cells, [&](Index row, Index column) {
     if (ground.is_wall(row, column)) return;
     float& value = *forced.depth.at(row, column);
-    const std::int32_t due = scheme::due_at(value, grains.before, grains.more);
+    const std::int64_t due = scheme::due_at(value, grains.before, grains.more);
     value += static_cast<float>(due) * kGrain;
     *forced.arrived.at(row, column) += static_cast<float>(due) * kGrain;
     total += due;
@@ -35,13 +51,13 @@ Volume replace(float& depth, float value) {
 
 }  // namespace
 
-Forcing::Forcing(const Problem& problem) : problem_(problem), rainfall_(problem) {
+Forcing::Forcing(const Problem& problem)
+    : problem_(problem), rainfall_(problem), outflows_(problem) {
   for (const Inflow& inflow : problem.inflows) {
     supplies_.push_back(
         {RunningTotal(inflow.discharge), area_of(inflow, problem),
          std::accumulate(inflow.cells.begin(), inflow.cells.end(), Window(), std::bit_or())});
   }
-  for (const Edge edge : problem.outflows) outflows_.emplace_back(problem, edge);
   std::size_t first_point = 0;
   for (const Level& level : problem.levels) {
     if (level.edge) {
@@ -58,14 +74,10 @@ Forcing::Forcing(const Problem& problem) : problem_(problem), rainfall_(problem)
 Forcing::Dose Forcing::dose(const Tick& tick, const Window& cells) {
   Dose dose{.tick = tick,
             .step = {tick.length, problem_.cell_size, problem_.dry_depth},
-            .showers = rainfall_.showers(tick, cells)};
-  for (const Supply& supply : supplies_) {
-    // In whole grains, so that a step gets one whenever another is due.
-    const auto grains_until = [&](double time) {
-      return std::llround(supply.volume.until(time) / supply.area / scheme::kGrain);
-    };
-    dose.inflows.push_back(Grains::between(grains_until(tick.start), grains_until(tick.end())));
-  }
+            .showers = rainfall_.showers(tick, cells),
+            .drains = outflows_.drains_in(cells)};
+  for (const Supply& supply : supplies_)
+    dose.inflows.push_back(grains_of(supply.volume, supply.area, tick));
   for (const Level& level : problem_.levels) {
     for (const LevelPoint& point : level.points) {
       dose.levels.push_back(static_cast<float>(point.level.at(tick.end())));
@@ -87,7 +99,7 @@ Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const WaterVi
   Volumes moved;
   if (box.empty()) return moved;
   for (std::size_t inflow = 0; inflow < supplies_.size(); ++inflow) {
-    const Grains& amount = dose.inflows[inflow];
+    const auto& amount = dose.inflows[inflow];
     if (amount.more <= 0 || (supplies_[inflow].bounds & box).empty()) continue;
     for (const Window& cells : problem_.inflows[inflow].cells) {
       moved.inflow += add_depth(amount, ground, forced, cells & box);
@@ -97,8 +109,7 @@ Volumes Forcing::apply(const Dose& dose, const GroundView& ground, const WaterVi
   if (problem_.has_infiltration()) {
     moved.infiltration = kernel::soak_away(ground, depth, box, dose.tick.start, dose.tick.end());
   }
-  for (const Outflow& outflow : outflows_)
-    moved.outflow += outflow.drain(dose.step, ground, old, depth, box);
+  moved.outflow = dose.drains->drain(dose.step, ground, old, depth, box);
   moved.level = hold_levels(dose, ground, depth, box);
   return moved;
 }

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "core/clock.hpp"
+#include "core/drains.hpp"
 #include "core/ground.hpp"
-#include "core/outflow.hpp"
 #include "core/rain.hpp"
 #include "core/scheme.hpp"
 #include "core/volume.hpp"
@@ -23,8 +23,9 @@ class Forcing {
   struct Dose {
     Tick tick;
     scheme::Coefficients step;
-    std::vector<Grains> inflows;  // the depth that each adds
+    std::vector<GrainsOf<std::int64_t>> inflows;  // the depth that each adds
     std::vector<Shower> showers;
+    std::shared_ptr<const Drains> drains;
     std::vector<float> levels;  // at the points of all levels
   };
 
@@ -65,7 +66,7 @@ class Forcing {
   const Problem& problem_;
   std::vector<Supply> supplies_;  // by inflow
   Rainfall rainfall_;
-  std::vector<Outflow> outflows_;
+  Outflows outflows_;
   std::vector<HeldEdge> held_edges_;
 };
 

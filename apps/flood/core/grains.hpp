@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <type_traits>
 
 // The forcing adds and takes water in whole grains of depth. Otherwise a steady gain of less than
 // the spacing of floats is rounded away at every step. From a depth of 8 m on, a grain is that
@@ -21,11 +22,12 @@ inline float grain_scale(float depth) {
 
 // What a depth gets when a running total of kGrain rises from `before` by `more`: as many of its
 // own grains as fall due. The total may wrap.
-inline std::int32_t due_at(float depth, std::int32_t before, std::int32_t more) {
-  const auto size = static_cast<std::uint32_t>(grain_scale(depth) / kGrainScale);
-  const std::uint32_t from = static_cast<std::uint32_t>(before) + size / 2;
-  return static_cast<std::int32_t>(((from + static_cast<std::uint32_t>(more)) & -size) -
-                                   (from & -size));
+template <class Count>
+Count due_at(float depth, Count before, Count more) {
+  using Bits = std::make_unsigned_t<Count>;
+  const auto size = static_cast<Bits>(grain_scale(depth) / kGrainScale);
+  const Bits from = static_cast<Bits>(before) + size / 2;
+  return static_cast<Count>(((from + static_cast<Bits>(more)) & -size) - (from & -size));
 }
 
 }  // namespace flood::scheme

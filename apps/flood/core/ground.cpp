@@ -7,18 +7,15 @@
 namespace flood {
 namespace {
 
-constexpr Index kCellsAtOnce = 1 << 18;
-
 // Calls `action(row, a row of the field's values)` for a window inside the grid, in little memory.
 template <class Action>
 void for_each_row(const Field& field, const Window& window, Action action) {
-  if (window.empty()) return;
-  const Index rows = std::min(kCellsAtOnce / window.columns() + 1, window.rows());
-  std::vector<float> values(rows * window.columns());
-  for (Index top = window.top; top < window.bottom; top += rows) {
-    const Plane<float> band{values.data(), window.rows_between(top, top + rows)};
-    field(band.window, {band.data, band.window.size()});
-    for (Index row = top; row < band.window.bottom; ++row) {
+  std::vector<float> values;
+  for (const Window& cells : bands_of(window)) {
+    values.resize(cells.size());
+    const Plane<float> band{values.data(), cells};
+    field(cells, values);
+    for (Index row = cells.top; row < cells.bottom; ++row) {
       action(row, std::span<const float>(band.at(row, window.left), window.columns()));
     }
   }
@@ -113,9 +110,8 @@ void read_initial_water(const Problem& problem, const Plane<const float>& bed, c
   read_initial_depth(problem, bed, water.depth);
   if (!problem.earlier.east) return;
   const Window cells = water.depth.window;
-  for (Index rows = kCellsAtOnce / (cells.columns() + 1) + 1, top = cells.top; top < cells.bottom;
-       top += rows) {
-    read_earlier_faces(problem, water.part(cells.rows_between(top, top + rows)));
+  for (const Window& band : bands_of(cells)) {
+    read_earlier_faces(problem, water.part(band));
   }
 }
 

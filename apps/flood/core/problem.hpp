@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <functional>
+#include <limits>
 #include <optional>
 #include <span>
 #include <stdexcept>
@@ -27,6 +29,12 @@ inline constexpr float kWall = 1e30F;
 using Field = std::function<void(const Window& window, std::span<float> values)>;
 
 enum class Edge { kNorth, kSouth, kWest, kEast };
+
+inline constexpr std::array kEdges{Edge::kNorth, Edge::kSouth, Edge::kWest, Edge::kEast};
+
+// The way from a cell to its neighbour on that side.
+inline Index rows_toward(Edge side) { return (side == Edge::kSouth) - (side == Edge::kNorth); }
+inline Index columns_toward(Edge side) { return (side == Edge::kEast) - (side == Edge::kWest); }
 
 inline Window cells_on(Edge edge, const Window& grid) {
   Window cells = grid;
@@ -57,6 +65,27 @@ struct Level {
   // At least one, in their order along the coast. A cell has the level of the nearest place on the
   // line through them.
   std::vector<LevelPoint> points;
+};
+
+// Where water leaves the grid, as if its river went on.
+struct Outflow {
+  Outflow() = default;
+  Outflow(Edge whole_edge) : edge(whole_edge) {}
+
+  // It opens the sides of cells that lie on the grid's edge or beside a wall. Each of these, if it
+  // is set, narrows that down.
+  std::optional<Edge> edge;
+  std::optional<Window> box;
+  Field mask;  // to the cells where this is not zero
+
+  // At most one of these two. With neither, the slope is that of the ground upstream.
+  std::optional<float> slope;
+  std::optional<Series> rating;  // m3/s in all, with levels on the bed's datum for its times
+
+  bool is_whole_edge() const { return edge && !box && !mask; }
+  Window cells(const Window& grid) const {
+    return (edge ? cells_on(*edge, grid) : grid) & box.value_or(grid);
+  }
 };
 
 struct Rain {
@@ -131,10 +160,28 @@ struct EarlierState {
   Totals totals;
 };
 
-// What some cell of the grid must meet, for an input to be as it was meant.
+// The least of some value among cells, and the first cell that has it.
+struct Finding {
+  static constexpr double kNothing = std::numeric_limits<double>::infinity();
+  static constexpr double kEnough = -kNothing;  // ends a search
+
+  double value = kNothing;
+  Index row = 0;
+  Index column = 0;
+
+  auto operator<=>(const Finding&) const = default;
+  bool exists() const { return value != kNothing; }
+};
+
+// What must hold of the whole grid, for an input to be as it was meant. Each worker searches its
+// own cells when a forecast begins. A forecast that resumes is not checked again.
 struct Requirement {
-  std::function<bool(const Window& window)> is_met_in;
-  std::string complaint;
+  using Search = std::function<Finding(const Window& cells)>;
+
+  std::vector<Search> searches;
+  // Both take what each search has found in the whole grid. The first throws InputError.
+  std::function<void(std::span<const Finding> least)> check;
+  std::function<std::string(std::span<const Finding> least)> remark;  // for the user, if set
 };
 
 // Everything that decides a forecast, in cells, metres and seconds.
@@ -150,8 +197,9 @@ struct Problem {
   Field initial_depth;
   EarlierState earlier;
   float dry_depth = 0.001F;
-  float infiltration = 0;    // m/s
-  Field infiltration_field;  // if set, replaces `infiltration`
+  float arrival_depth = 0.1F;  // at least `dry_depth`
+  float infiltration = 0;      // m/s
+  Field infiltration_field;    // if set, replaces `infiltration`
 
   double start_time = 0;            // where the earlier run ended
   double duration = 0;              // from time 0
@@ -161,14 +209,14 @@ struct Problem {
 
   std::vector<Inflow> inflows;
   std::vector<Level> levels;
-  std::vector<Edge> outflows;  // other edges are walls
+  std::vector<Outflow> outflows;  // where they overlap, the last one counts
   std::vector<Rain> rains;
   std::vector<RainGrid> rain_grids;
   std::vector<Gauge> gauges;
   std::vector<Line> lines;
   Hazard hazard = Hazard::kNone;
-  std::vector<Requirement> requirements;  // those that a quick search has left open
-  std::vector<Feed> feeds;                // none in a made-up problem
+  std::vector<Requirement> requirements;
+  std::vector<Feed> feeds;  // none in a made-up problem
 
   // A digest of the inputs but for the feeds, by which a resumed run notices that they have
   // changed.

@@ -100,24 +100,22 @@ Model::Outcome Reference::step(const Tick& tick) {
 void Reference::record_hazards(const HazardPeaks& peaks) const {
   const Water water = before_.water();
   const float half = problem_.hazard == Hazard::kRating ? 0.5F : 0;
-  const auto raise = [&](const Window& cells, const OpenSide& open) {
-    for_each_cell(cells, [&](Index row, Index column) {
-      const float depth = *water.depth.at(row, column);
-      if (depth < std::max(problem_.dry_depth, kLeastHazardDepth)) return;
-      const float inner =
-          *water.depth.at(row + open.north - open.south, column + open.west - open.east);
-      const float eastward = std::max(*water.east.at(row, column - open.east), 0.0F) +
-                             std::min(*water.east.at(row, column - 1 + open.west), 0.0F);
-      const float southward = std::max(*water.south.at(row - open.south, column), 0.0F) +
-                              std::min(*water.south.at(row - 1 + open.north, column), 0.0F);
-      const float speed =
-          std::sqrt(eastward * eastward + southward * southward) / std::max(depth, inner);
-      const float hazard = depth * (speed + half) + (depth > kDebrisDepth ? half + half : half);
-      *peaks.speed.at(row, column) = std::max(*peaks.speed.at(row, column), speed);
-      *peaks.hazard.at(row, column) = std::max(*peaks.hazard.at(row, column), hazard);
-    });
-  };
-  for_each_side(problem_, problem_.grid(), raise);
+  for_each_cell(problem_.grid(), [&](Index row, Index column) {
+    const float depth = *water.depth.at(row, column);
+    if (depth < std::max(problem_.dry_depth, kLeastHazardDepth)) return;
+    const auto speed_at = [&](const Plane<float>& flows, const Plane<float>& velocities, Index y,
+                              Index x) {
+      return std::min(std::abs(*flows.at(y, x)) / depth, std::abs(*velocities.at(y, x)));
+    };
+    const float eastward = std::max(speed_at(water.east, water.east_velocity, row, column - 1),
+                                    speed_at(water.east, water.east_velocity, row, column));
+    const float southward = std::max(speed_at(water.south, water.south_velocity, row - 1, column),
+                                     speed_at(water.south, water.south_velocity, row, column));
+    const float speed = std::sqrt(eastward * eastward + southward * southward);
+    const float hazard = depth * (speed + half) + (depth > kDebrisDepth ? half + half : half);
+    *peaks.speed.at(row, column) = std::max(*peaks.speed.at(row, column), speed);
+    *peaks.hazard.at(row, column) = std::max(*peaks.hazard.at(row, column), hazard);
+  });
 }
 
 }  // namespace flood

@@ -1,29 +1,52 @@
 #include "core/requirements.hpp"
 
 namespace flood {
+namespace {
 
-std::vector<Window> find_witnesses(const Problem& problem, const Window& cells) {
-  constexpr Index kCellsAtOnce = 1 << 18;
-  const Index rows = kCellsAtOnce / (cells.columns() + 1) + 1;
-  std::vector<Window> witnesses;
+// Calls `action(requirement, the least finding of each of its searches)`.
+template <class Action>
+void for_each_requirement(const Problem& problem, std::span<const Finding> findings,
+                          Action action) {
+  std::size_t count = 0;
+  for (const Requirement& requirement : problem.requirements) count += requirement.searches.size();
+  std::size_t search = 0;
   for (const Requirement& requirement : problem.requirements) {
-    bool is_met = false;
-    for (Index top = cells.top; !cells.empty() && top < cells.bottom && !is_met; top += rows) {
-      is_met = requirement.is_met_in(cells.rows_between(top, top + rows));
+    std::vector<Finding> least(requirement.searches.size());
+    for (Finding& finding : least) {
+      for (std::size_t at = search++; at < findings.size(); at += count)
+        finding = std::min(finding, findings[at]);
     }
-    witnesses.push_back(is_met ? cells : Window{});
+    action(requirement, least);
   }
-  return witnesses;
 }
 
-void require_witnesses(const Problem& problem, std::span<const Window> witnesses) {
-  const std::size_t count = problem.requirements.size();
-  for (std::size_t number = 0; number < count; ++number) {
-    bool is_met = false;
-    for (std::size_t at = number; at < witnesses.size(); at += count)
-      is_met |= !witnesses[at].empty();
-    if (!is_met) throw InputError(problem.requirements[number].complaint);
+}  // namespace
+
+std::vector<Finding> search_cells(const Problem& problem, const Window& cells) {
+  std::vector<Finding> findings;
+  for (const Requirement& requirement : problem.requirements) {
+    for (const Requirement::Search& search : requirement.searches) {
+      Finding& least = findings.emplace_back();
+      for (const Window& band : bands_of(cells)) {
+        least = std::min(least, search(band));
+        if (least.value == Finding::kEnough) break;
+      }
+    }
   }
+  return findings;
+}
+
+void check_findings(const Problem& problem, std::span<const Finding> findings) {
+  for_each_requirement(problem, findings,
+                       [](const Requirement& one, const auto& least) { one.check(least); });
+}
+
+std::vector<std::string> remarks_on(const Problem& problem, std::span<const Finding> findings) {
+  std::vector<std::string> remarks;
+  for_each_requirement(problem, findings, [&](const Requirement& one, const auto& least) {
+    if (one.remark) remarks.push_back(one.remark(least));
+  });
+  return remarks;
 }
 
 }  // namespace flood

@@ -4,10 +4,11 @@
 
 namespace flood {
 
-// For each of the problem's requirements, `cells` if they meet it, or else an empty window.
-std::vector<Window> find_witnesses(const Problem& problem, const Window& cells);
+// What each search of each of the problem's requirements finds in `cells`. Throws InputError.
+std::vector<Finding> search_cells(const Problem& problem, const Window& cells);
 
-// Takes those lists, one after another, for parts that make up the grid. Throws InputError.
-void require_witnesses(const Problem& problem, std::span<const Window> witnesses);
+// Both take those lists, one after another, for parts that make up the grid. They throw InputError.
+void check_findings(const Problem& problem, std::span<const Finding> findings);
+std::vector<std::string> remarks_on(const Problem& problem, std::span<const Finding> findings);
 
 }  // namespace flood

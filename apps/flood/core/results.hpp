@@ -54,7 +54,7 @@ struct FinalCell {
   float east_velocity = 0;
   float south_velocity = 0;
   float greatest_depth = 0;
-  float arrival_time = 0;    // when it first reached `dry_depth`, if it ever did
+  float arrival_time = 0;    // when it first reached `arrival_depth`, if it ever did
   float greatest_speed = 0;  // both 0 unless the problem has a hazard
   float greatest_hazard = 0;
 };
@@ -63,7 +63,7 @@ struct FinalCell {
 void fill_cells(const GroundView& ground, const WaterView& water, const Peaks& peaks,
                 const HazardPeaks& hazards, const Plane<FinalCell>& cells);
 
-// Marks walls, and in the arrival time also cells that stayed dry.
+// Marks walls, and in the arrival time also cells that it never reached.
 inline constexpr float kNoData = -9999;
 
 // Names within a Zarr store, and contents, in the order in which to write them.

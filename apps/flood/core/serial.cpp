@@ -24,9 +24,10 @@ class Record {
     const Water water = model.water();
     for_each_cell(grid_, [&, peaks = peaks()](Index row, Index column) {
       float& greatest = *peaks.greatest_depth.at(row, column);
-      if (greatest < problem_->dry_depth)
+      const float depth = *water.depth.at(row, column);
+      if (greatest < problem_->arrival_depth && depth >= problem_->arrival_depth)
         *peaks.arrival_time.at(row, column) = static_cast<float>(tick.end());
-      greatest = std::max(greatest, *water.depth.at(row, column));
+      greatest = std::max(greatest, depth);
     });
     if (problem_->hazard != Hazard::kNone) model.record_hazards(hazard_peaks());
     ledger_.add_moved(tick.report, moved);
@@ -75,7 +76,9 @@ Summary run_serial(const Problem& given, Results* results) {
   const Problem& problem = updates.problem();
   const Window grid = problem.grid();
   check_rain_grids(problem, grid);
-  require_witnesses(problem, find_witnesses(problem, grid));
+  const std::vector<Finding> findings = search_cells(problem, grid);
+  check_findings(problem, findings);
+  tell(remarks_on(problem, findings));
   std::optional<Reference> model(problem);
   std::optional<Record> record;
   if (results) record.emplace(problem, *model);

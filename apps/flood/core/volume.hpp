@@ -19,14 +19,18 @@ inline double cubic_metres(Volume volume, double cell_size) {
 }
 
 // A step's part of a running total of depth, in grains. The total may wrap.
-struct Grains {
-  std::int32_t before = 0;
-  std::int32_t more = 0;
+template <class Count>
+struct GrainsOf {
+  Count before = 0;
+  Count more = 0;
 
-  static Grains between(std::int64_t from, std::int64_t until) {
-    return {static_cast<std::int32_t>(from), static_cast<std::int32_t>(until - from)};
+  static GrainsOf between(std::int64_t from, std::int64_t until) {
+    return {static_cast<Count>(from), static_cast<Count>(until - from)};
   }
 };
+
+// Enough for rain. An inflow can add over 1,024 m to a cell in a step that is then taken back.
+using Grains = GrainsOf<std::int32_t>;
 
 // What the forcing has moved.
 struct Volumes {

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 namespace flood {
 
@@ -28,6 +29,10 @@ struct Window {
   // With so many more cells on each side.
   Window grown(Index cells) const {
     return empty() ? Window{} : Window{top - cells, left - cells, bottom + cells, right + cells};
+  }
+
+  Window shifted(Index down, Index across) const {
+    return {top + down, left + across, bottom + down, right + across};
   }
 
   Window operator&(const Window& other) const {
@@ -62,6 +67,16 @@ void for_each_cell(const Window& window, Action action) {
   for (Index row = window.top; row < window.bottom; ++row) {
     for (Index column = window.left; column < window.right; ++column) action(row, column);
   }
+}
+
+// Whole rows of a window, few enough to be read in little memory.
+inline std::vector<Window> bands_of(const Window& window) {
+  constexpr Index kCellsAtOnce = 1 << 18;
+  const Index rows = kCellsAtOnce / (window.columns() + 1) + 1;
+  std::vector<Window> bands;
+  for (Index top = window.top; !window.empty() && top < window.bottom; top += rows)
+    bands.push_back(window.rows_between(top, top + rows));
+  return bands;
 }
 
 // Somebody else's row-major values for a window, addressed by the grid's own rows and columns.

@@ -31,6 +31,7 @@ Section statements(const Section& section, std::string_view key, Raster::Holds h
   if (holds != Raster::Holds::kNumbers) {
     return section.table(key, {"file", "variable", "nodata", "crs", "unit"});
   }
+  if (key == "mask") return section.table(key, {"file", "variable", "nodata", "crs", "value"});
   return section.table(key, {"file", "variable", "nodata", "crs"});
 }
 
@@ -56,6 +57,12 @@ RasterFile raster_file(const Section& section, std::string_view key, Raster::Hol
   file.unit = unit(stated, "unit", holds == Raster::Holds::kRates ? kRainRates : kHeights);
   if (stated.has("positive")) file.downwards = stated.choice("positive", {"up", "down"}) == 1;
   return file;
+}
+
+std::optional<double> mask_value(const Section& section) {
+  if (!section.has_table("mask")) return std::nullopt;
+  const Section stated = statements(section, "mask", Raster::Holds::kNumbers);
+  return stated.has("value") ? std::optional(stated.number("value")) : std::nullopt;
 }
 
 std::optional<Instant> start_of(const Section& scenario) {

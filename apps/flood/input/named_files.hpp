@@ -12,6 +12,9 @@ namespace flood {
 
 RasterFile raster_file(const Section& section, std::string_view key, Raster::Holds holds);
 
+// The value that marks the cells of the section's `mask`, if it states one.
+std::optional<double> mask_value(const Section& section);
+
 // The date of time 0, if the scenario has one.
 std::optional<Instant> start_of(const Section& scenario);
 

@@ -4,7 +4,9 @@
 #include <cmath>
 #include <complex>
 #include <numbers>
+#include <set>
 
+#include "core/outlets.hpp"
 #include "input/refuse.hpp"
 
 namespace flood {
@@ -117,13 +119,24 @@ void append_faces(const Corner& from, const Corner& to, std::vector<CellFace>& f
   }
 }
 
-// Of a face that has a cell on one side only.
-Edge edge_of(const CellFace& face) {
-  if (face.is_south) return face.row < 0 ? Edge::kNorth : Edge::kSouth;
-  return face.column < 0 ? Edge::kWest : Edge::kEast;
+// The cell that water leaves by this face, if it is an outlet or on an edge with a level.
+std::optional<Window> cell_open_at(const CellFace& face, const Problem& problem) {
+  const Window first{face.row, face.column, face.row + 1, face.column + 1};
+  const Edge forward = face.is_south ? Edge::kSouth : Edge::kEast;
+  const Window second = first.shifted(rows_toward(forward), columns_toward(forward));
+  for (const auto& way :
+       {std::pair(first, forward), {second, face.is_south ? Edge::kNorth : Edge::kWest}}) {
+    const Window cell = way.first;
+    const Edge side = way.second;
+    const bool is_held = std::ranges::count(problem.levels, side, &Level::edge) > 0 &&
+                         !(cells_on(side, problem.grid()) & cell).empty();
+    if (is_held || std::ranges::count(find_outlets(problem, cell), side, &Outlet::side) > 0)
+      return cell;
+  }
+  return std::nullopt;
 }
 
-// No face at an open edge has a flow. What leaves there has come through the cell's other faces.
+// No open face has a flow. What leaves there has come through the cell's other faces.
 std::vector<CellFace> way_around(const CellFace& face, Index row, Index column) {
   const auto points_out = [&](const CellFace& one) {
     return one.row == row && one.column == column;
@@ -172,7 +185,7 @@ std::vector<Window> area_cells(const Section& section, const Terrain& terrain) {
   return cells;
 }
 
-Line line_along(const Section& section, const Terrain& terrain, const std::set<Edge>& open_edges) {
+Line line_along(const Section& section, const Terrain& terrain, const Problem& problem) {
   std::vector<Corner> corners;
   for (const auto& [x, y] : section.points("points")) {
     cell_under(x, y, section, terrain);
@@ -202,11 +215,11 @@ Line line_along(const Section& section, const Terrain& terrain, const std::set<E
       })) {
     refuse_wall(section);
   }
+  std::set<std::pair<Index, Index>> passed;
   for (const CellFace& face : drawn) {
-    const Window inside = both_cells(face) & terrain.grid();
-    if (inside.size() == 1 && open_edges.contains(edge_of(face))) {
-      std::ranges::copy(way_around(face, inside.top, inside.left), std::back_inserter(line.faces));
-    }
+    const std::optional<Window> cell = cell_open_at(face, problem);
+    if (cell && passed.emplace(cell->top, cell->left).second)
+      std::ranges::copy(way_around(face, cell->top, cell->left), std::back_inserter(line.faces));
   }
   std::erase_if(line.faces, is_on_edge);
   for (const CellFace& face : line.faces) line.bounds = line.bounds | both_cells(face);
@@ -217,7 +230,8 @@ Edge open_edge(const Section& section, const Terrain& terrain) {
   const auto edge = static_cast<Edge>(section.choice("edge", {"north", "south", "west", "east"}));
   if (!has_ground(cells_on(edge, terrain.grid()), terrain)) {
     refuse(section.place("edge"),
-           "the {} edge of the terrain is all NODATA, which is a wall. Crop the terrain.",
+           "the {} edge of the terrain is all NODATA, which is a wall. Crop the terrain, or in "
+           "place of the edge give a mask, or for an outflow a box.",
            section.text("edge"));
   }
   return edge;

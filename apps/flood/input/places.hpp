@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include <vector>
 
 #include "input/section.hpp"
@@ -23,8 +21,8 @@ Window box_cells(const Section& section, const Terrain& terrain);
 std::vector<Window> area_cells(const Section& section, const Terrain& terrain);
 
 // The faces along `points`, from each cell's corner to the next. Flow to the line's left is
-// positive.
-Line line_along(const Section& section, const Terrain& terrain, const std::set<Edge>& open_edges);
+// positive. The problem must have its levels and outflows.
+Line line_along(const Section& section, const Terrain& terrain, const Problem& problem);
 
 Edge open_edge(const Section& section, const Terrain& terrain);
 

@@ -8,8 +8,10 @@
 #include "input/feed_reader.hpp"
 #include "input/live_rain.hpp"
 #include "input/named_files.hpp"
+#include "input/outflow_checks.hpp"
 #include "input/places.hpp"
 #include "input/rain_cube.hpp"
+#include "input/rating_file.hpp"
 #include "input/refuse.hpp"
 #include "input/state_file.hpp"
 #include "input/statements.hpp"
@@ -20,6 +22,8 @@ namespace {
 // All reports are kept until the end of the run.
 constexpr double kMostReports = 1e6;
 constexpr double kMostFrames = 10'000;
+
+constexpr float kMostArrivalDepth = 5;  // m. More is likely to be in centimetres
 
 toml::table parse(const std::filesystem::path& file) {
   polder::declare_input(file);
@@ -38,10 +42,11 @@ class Reader {
  public:
   Reader(const toml::table& table, const std::filesystem::path& file)
       : top_(table, file, "a scenario",
-             {"terrain",     "manning",     "initial_level", "initial_depth", "initial_state",
-              "duration",    "start",       "time_zone",     "time_step",     "dry_depth",
-              "gauge_every", "frame_every", "inflow",        "level",         "outflow",
-              "rain",        "gauge",       "line",          "infiltration",  "hazard"}),
+             {"terrain",      "manning",     "initial_level", "initial_depth", "initial_state",
+              "duration",     "start",       "time_zone",     "time_step",     "dry_depth",
+              "gauge_every",  "frame_every", "inflow",        "level",         "outflow",
+              "rain",         "gauge",       "line",          "infiltration",  "hazard",
+              "arrival_depth"}),
         terrain_(raster(top_, "terrain", Raster::Holds::kHeights)) {
     // As parsed, so that comments and layout do not count. The duration is a feed.
     toml::table fixed = table;
@@ -55,6 +60,7 @@ class Reader {
         .title = std::move(title), .placement = terrain_.placement(), .datum = terrain_.datum()};
     scenario_.start = start_of(top_);
     read_ground();
+    read_depths();
     if (top_.has("infiltration")) read_infiltration();
     if (top_.has("hazard")) {
       problem_.hazard =
@@ -70,8 +76,11 @@ class Reader {
     for (const auto& section : top_.sections("level", {"edge", "mask", "level", "point"})) {
       problem_.levels.push_back(level(section));
     }
-    for (const auto& section : top_.sections("outflow", {"edge"})) {
-      problem_.outflows.push_back(claim_edge(section));
+    std::vector<std::string> outflow_places;
+    for (const auto& section :
+         top_.sections("outflow", {"edge", "box", "mask", "slope", "rating"})) {
+      problem_.outflows.push_back(outflow(section));
+      outflow_places.push_back(section.place());
     }
     for (const auto& section : top_.sections("rain", {"box", "rate"})) {
       read_rain(section);
@@ -80,10 +89,13 @@ class Reader {
       problem_.gauges.push_back(gauge(section));
     }
     for (const auto& section : top_.sections("line", {"name", "points"})) {
-      problem_.lines.push_back(line_along(section, terrain_, open_edges_));
+      problem_.lines.push_back(line_along(section, terrain_, problem_));
       problem_.lines.back().name = claim_name(section, "line");
     }
-    problem_.requirements = terrain_.open_requirements();
+    problem_.requirements = outflow_requirements(scenario_, outflow_places);
+    const std::vector<Requirement>& of_rasters = terrain_.open_requirements();
+    problem_.requirements.insert(problem_.requirements.begin(), of_rasters.begin(),
+                                 of_rasters.end());
     problem_.fingerprint = fingerprint_.value();
     problem_.earlier_fingerprints = [fixed = fixed_, fingerprint = fingerprint_,
                                      statements = statements_] {
@@ -147,9 +159,19 @@ class Reader {
       problem_.initial_depth =
           terrain_.initial_depth(raster(top_, "initial_depth", Raster::Holds::kDepths));
     }
+  }
+
+  void read_depths() {
     if (top_.has("dry_depth")) problem_.dry_depth = static_cast<float>(top_.positive("dry_depth"));
     if (problem_.dry_depth >= 1)
       refuse(top_.place("dry_depth"), "dry_depth is in metres, such as 0.001");
+    problem_.arrival_depth = top_.has("arrival_depth")
+                                 ? static_cast<float>(top_.positive("arrival_depth"))
+                                 : std::max(problem_.arrival_depth, problem_.dry_depth);
+    if (problem_.arrival_depth < problem_.dry_depth || problem_.arrival_depth > kMostArrivalDepth) {
+      refuse(top_.place("arrival_depth"), "arrival_depth is in metres, from dry_depth ({}) to {}",
+             problem_.dry_depth, kMostArrivalDepth);
+    }
   }
 
   void read_infiltration() {
@@ -176,12 +198,51 @@ class Reader {
     }
     if (level.points.empty()) level.points = {{feeds_->series(section, kLevel)}};
     if (section.has("mask")) {
-      level.mask = terrain_.mask(raster(section, "mask", Raster::Holds::kNumbers));
+      const auto mask = raster(section, "mask", Raster::Holds::kNumbers);
+      level.mask = terrain_.mask(mask, mask_value(section));
+      terrain_.require_ground_outside(level.mask, *mask);
     } else {
       level.edge = claim_edge(section);
     }
     line_up(level, section);
     return level;
+  }
+
+  Outflow outflow(const Section& section) {
+    section.require_at_most_one("slope", "rating");
+    Outflow outflow;
+    if (section.has("box")) outflow.box = box_cells(section, terrain_);
+    if (section.has("mask")) {
+      outflow.mask =
+          terrain_.mask(raster(section, "mask", Raster::Holds::kNumbers), mask_value(section));
+    }
+    if (!outflow.box && !outflow.mask) {
+      if (!section.has("edge"))
+        refuse(section.place(), "an outflow needs an edge, a box or a mask");
+      outflow.edge = claim_edge(section);
+    } else if (section.has("edge")) {
+      outflow.edge = open_edge(section, terrain_);
+    }
+    if (section.has("slope")) {
+      if (section.positive("slope") >= 1)
+        refuse(section.place("slope"), "slope is fall over length, such as 0.001 for 1 in 1,000");
+      outflow.slope = static_cast<float>(section.number("slope"));
+    }
+    if (section.has("rating")) {
+      // Whoever has a part of it needs all its cells.
+      if (!outflow.edge && !outflow.box)
+        refuse(section.place("rating"), "with a rating, also give a box around the mask's cells");
+      outflow.rating = rating(section.path("rating"));
+    }
+    return outflow;
+  }
+
+  Series rating(const std::string& path) {
+    Series curve = read_rating(path);
+    fingerprint_.add(curve.times);
+    fingerprint_.add(curve.values);
+    for (double& level : curve.times) level -= terrain_.datum();
+    return curve;
   }
 
   void read_rain(const Section& section) {

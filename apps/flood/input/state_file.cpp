@@ -42,6 +42,7 @@ struct Attributes {
   std::string hazard;
   bool has_velocities = true;
   Totals totals;
+  std::optional<float> arrival_depth;  // 0.3.0 and earlier went by the dry depth
 };
 
 Attributes read_attributes(const std::filesystem::path& store) {
@@ -53,6 +54,8 @@ Attributes read_attributes(const std::filesystem::path& store) {
       refuse(store.string(), "a later release wrote this state");
     }
     Attributes attributes{json.at("time"), json.at("start"), json.at("hazard"), format == kFormat};
+    if (json.contains("arrival_depth"))
+      attributes.arrival_depth = json.at("arrival_depth").get<float>();
     const Json totals = Json::parse(json.at("totals").get<std::string>());
     for_each_total(attributes.totals, [&](const char* name, Volume& volume) {
       volume = std::bit_cast<Volume>(totals.at(name).get<Halves>());
@@ -139,6 +142,7 @@ std::string describe_state(const Scenario& scenario, const Report& report) {
               {"time", report.time},
               {"start", scenario.start ? in_utc(*scenario.start) : ""},
               {"hazard", name_of(scenario.problem.hazard)},
+              {"arrival_depth", scenario.problem.arrival_depth},
               {"totals", totals.dump()}}
       .dump();
 }
@@ -197,6 +201,16 @@ void read_initial_state(const Section& top, const Terrain& terrain, Scenario& sc
   }
   if (stated && !stated->flag("keep_peaks", true)) return;
 
+  const std::string afresh =
+      RasterFile{.key = kKey, .as_written = store.as_written}.stating("keep_peaks = false");
+  const float kept_depth = earlier.arrival_depth.value_or(problem.dry_depth);
+  if (top.has("arrival_depth") && problem.arrival_depth != kept_depth) {
+    refuse(top.place("arrival_depth"),
+           "the earlier run's arrival times are for arrival_depth = {}. Leave the key out to go on "
+           "with those, or to count all peaks from this run's start, write {}",
+           kept_depth, afresh);
+  }
+  problem.arrival_depth = kept_depth;
   problem.earlier.greatest_depth = layer("greatest_depth");
   problem.earlier.arrival_time = layer("arrival_time");
   if (problem.hazard == Hazard::kNone) return;
@@ -204,7 +218,7 @@ void read_initial_state(const Section& top, const Terrain& terrain, Scenario& sc
     refuse(top.place("hazard"),
            "the earlier run did not record this hazard. To count all peaks from this run's start, "
            "write {}",
-           RasterFile{.key = kKey, .as_written = store.as_written}.stating("keep_peaks = false"));
+           afresh);
   }
   problem.earlier.greatest_speed = layer("greatest_speed");
   problem.earlier.greatest_hazard = layer("greatest_hazard");

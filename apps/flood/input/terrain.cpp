@@ -152,7 +152,19 @@ void Terrain::require_on_ground(Field field, const Raster& source,
     if (is_met_in(grid() & Window{top, left, top + kPieceRows, left + kPieceColumns})) return;
   }
   if (count <= kMostPieces) refuse(source.file().path, "{}", otherwise);
-  open_->push_back({is_met_in, fmt::format("{}: {}", source.file().path, otherwise)});
+  require_somewhere(is_met_in, source, otherwise);
+}
+
+void Terrain::require_somewhere(const std::function<bool(const Window&)>& is_met_in,
+                                const Raster& source, std::string_view otherwise) const {
+  const auto search = [is_met_in](const Window& cells) {
+    return Finding{is_met_in(cells) ? Finding::kEnough : Finding::kNothing};
+  };
+  const auto check = [path = source.file().path,
+                      complaint = std::string(otherwise)](std::span<const Finding> found) {
+    if (!found[0].exists()) refuse(path, "{}", complaint);
+  };
+  open_->push_back({{search}, check});
 }
 
 template <class Convert>
@@ -241,18 +253,59 @@ Field Terrain::state(std::shared_ptr<const Raster> raster, bool is_signed) const
   });
 }
 
-Field Terrain::mask(std::shared_ptr<const Raster> raster) const {
-  Field mask = field(raster, [](const Sample& cell) {
+Field Terrain::mask(std::shared_ptr<const Raster> raster, std::optional<double> value) const {
+  Field mask = field(raster, [value](const Sample& cell) {
+    if (value) return static_cast<float>(cell.value) == static_cast<float>(*value);
     if (cell.value < 0)
       cell.reject_unless_missing("is negative, and a mask holds 0 outside and 1 inside");
     if (cell.value > kGreatestInMask && cell.raster.may_be_mark(cell.value)) cell.reject_as_mark();
     return cell.value > 0;
   });
-  require_on_ground(
-      mask, *raster,
-      "it has no cell above 0 where the terrain has ground, so it would hold no water. NODATA "
-      "in the terrain is wall: give the sea a bed.");
+  require_on_ground(mask, *raster,
+                    fmt::format("it has no cell {} where the terrain has ground, so it would do "
+                                "nothing. NODATA in the terrain is wall: give the sea a bed.",
+                                value ? fmt::format("of {}", *value) : "above 0"));
+  if (!value) require_one_value(raster);
   return mask;
+}
+
+void Terrain::require_one_value(const std::shared_ptr<const Raster>& mask) const {
+  const auto least_times =
+      [values = field(mask, [](const Sample& cell) { return cell.value; })](double sign) {
+        return [=](const Window& cells) {
+          std::vector<float> found(cells.size());
+          values(cells, found);
+          Finding least;
+          for (const float value : found) {
+            if (value > 0) least.value = std::min(least.value, sign * value);
+          }
+          return least;
+        };
+      };
+  const auto check = [file = mask->file()](std::span<const Finding> least) {
+    if (least[0].value >= -least[1].value) return;
+    refuse(file.path,
+           "this mask has several values above 0, from {:.7g} to {:.7g}, as a map of classes has. "
+           "Say which of them marks the boundary, as in {}",
+           least[0].value, -least[1].value,
+           file.stating(fmt::format("value = {:.7g}", -least[1].value)));
+  };
+  open_->push_back({{least_times(1), least_times(-1)}, check});
+}
+
+void Terrain::require_ground_outside(const Field& mask, const Raster& source) const {
+  const auto is_met_in = [mask, bed = bed()](const Window& cells) {
+    std::vector<float> marks(cells.size());
+    std::vector<float> heights(cells.size());
+    mask(cells, marks);
+    bed(cells, heights);
+    return !std::ranges::equal(
+        marks, heights, [](float mark, float height) { return mark != 0 || height >= kWall; });
+  };
+  require_somewhere(
+      is_met_in, source,
+      "this mask covers all the ground, so every cell would be held at its level, and "
+      "rivers and rain would vanish. Mark only the cells where the sea or lake begins.");
 }
 
 std::vector<bool> Terrain::ground(const Window& window) const {

@@ -73,7 +73,7 @@ std::vector<Window> tiles_of(const Window& block) {
 
 void copy_layer(const Plane<const FinalCell>& cells, float FinalCell::*member,
                 const Scenario& scenario, const Plane<float>& values) {
-  const float least_depth = member == &FinalCell::arrival_time ? scenario.problem.dry_depth : 0;
+  const float least_depth = member == &FinalCell::arrival_time ? scenario.problem.arrival_depth : 0;
   const float datum = member == &FinalCell::bed ? static_cast<float>(scenario.datum) : 0;
   for (Index row = cells.window.top; row < cells.window.bottom; ++row) {
     std::ranges::transform(std::span(cells.at(row, cells.window.left), cells.window.columns()),

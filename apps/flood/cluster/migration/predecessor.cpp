@@ -33,9 +33,11 @@ std::unique_ptr<Predecessor> Predecessor::take_over(polder::Job& job, const Prob
 }
 
 // A step that suited the old scheme may be too long for fast water now, and a job cannot change its
-// scenario. A made-up forecast has no scenario, and is a count of steps.
+// scenario. A made-up forecast has no scenario, and is a count of steps. The arrival times that it
+// has are those of the dry depth.
 Problem Predecessor::inherited(Problem problem) {
   if (!problem.feeds.empty()) problem.time_step.reset();
+  problem.arrival_depth = problem.dry_depth;
   return problem;
 }
 

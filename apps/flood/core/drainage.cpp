@@ -1,0 +1,76 @@
+#include "core/drainage.hpp"
+
+#include <numbers>
+#include <queue>
+#include <ranges>
+
+#include "core/problem.hpp"
+
+namespace flood {
+namespace {
+
+constexpr std::int32_t kUnreached = -1;
+constexpr Index kHeadwaterShare = 8;  // they drain less than this part of the mouth's area
+
+}  // namespace
+
+// The ground is flooded from the mouths, always at the lowest cell of the shore.
+Drainage::Drainage(const Plane<const float>& bed, std::span<const Cell> mouths)
+    : window_(bed.window), downstream_(window_.size(), kUnreached), areas_(window_.size()) {
+  const auto height = [&](const Cell& cell) { return *bed.at(cell.row, cell.column); };
+  using Entry = std::pair<float, std::int32_t>;  // a height, and a place in `reached`
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> shore;
+  std::vector<Cell> reached;
+  const auto reach = [&](const Cell& cell, std::int32_t from) {
+    downstream_[index_of(cell)] = from;
+    shore.emplace(height(cell), reached.size());
+    reached.push_back(cell);
+  };
+  for (const Cell& mouth : mouths) reach(mouth, index_of(mouth));
+
+  std::vector<std::int32_t> flooded;
+  while (!shore.empty()) {
+    const Cell cell = reached[shore.top().second];
+    shore.pop();
+    const std::int32_t here = index_of(cell);
+    float steepest = 0;
+    for_each_neighbour(cell, [&](const Cell& other) {
+      const bool is_walled_off =
+          std::min(height({cell.row, other.column}), height({other.row, cell.column})) >= kWall;
+      if (height(other) >= kWall || is_walled_off) return;
+      const std::int32_t there = index_of(other);
+      if (downstream_[there] == kUnreached) reach(other, here);
+      const bool is_diagonal = cell.row != other.row && cell.column != other.column;
+      const float fall =
+          (height(cell) - height(other)) / (is_diagonal ? std::numbers::sqrt2_v<float> : 1);
+      if (areas_[there] > 0 && fall > steepest && downstream_[here] != here) {
+        steepest = fall;
+        downstream_[here] = there;
+      }
+    });
+    areas_[here] = 1;
+    flooded.push_back(here);
+  }
+  for (const std::int32_t cell : std::views::reverse(flooded)) {
+    if (downstream_[cell] != cell) areas_[downstream_[cell]] += areas_[cell];
+  }
+}
+
+std::vector<Cell> Drainage::main_stream(const Cell& mouth, std::size_t most_cells) const {
+  std::vector<Cell> stream{mouth};
+  while (stream.size() < most_cells) {
+    const Cell here = stream.back();
+    Cell branch;
+    Index largest = 0;
+    for_each_neighbour(here, [&](const Cell& other) {
+      if (downstream_[index_of(other)] != index_of(here) || area(other) <= largest) return;
+      largest = area(other);
+      branch = other;
+    });
+    if (largest * kHeadwaterShare < area(mouth)) break;
+    stream.push_back(branch);
+  }
+  return stream;
+}
+
+}  // namespace flood

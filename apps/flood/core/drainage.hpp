@@ -1,0 +1,46 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/window.hpp"
+
+namespace flood {
+
+struct Cell {
+  Index row = 0;
+  Index column = 0;
+};
+
+// Calls `action(cell)` for the eight cells around one, those that share a side with it first.
+template <class Action>
+void for_each_neighbour(const Cell& cell, Action action) {
+  for (const Cell& way : {Cell{-1, 0}, {1, 0}, {0, -1}, {0, 1}, {-1, -1}, {-1, 1}, {1, -1}, {1, 1}})
+    action(Cell{cell.row + way.row, cell.column + way.column});
+}
+
+// The ways by which rain on a window's ground would run to some mouths, once it has filled every
+// hollow. The window's outermost cells must be walls.
+class Drainage {
+ public:
+  Drainage(const Plane<const float>& bed, std::span<const Cell> mouths);
+
+  // How many cells drain through this one.
+  Index area(const Cell& cell) const { return areas_[index_of(cell)]; }
+
+  // Upstream from a mouth, by the larger branch at each fork. It ends before the small headwaters,
+  // which climb the valley's sides.
+  std::vector<Cell> main_stream(const Cell& mouth, std::size_t most_cells) const;
+
+ private:
+  std::int32_t index_of(const Cell& cell) const {
+    return static_cast<std::int32_t>((cell.row - window_.top) * window_.columns() + cell.column -
+                                     window_.left);
+  }
+
+  Window window_;
+  std::vector<std::int32_t> downstream_;  // a mouth's is itself
+  std::vector<std::int32_t> areas_;
+};
+
+}  // namespace flood

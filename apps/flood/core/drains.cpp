@@ -1,0 +1,142 @@
+#include "core/drains.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/river_slopes.hpp"
+
+namespace flood {
+namespace {
+
+// What leaves in a step, where `leaving(left)` goes by the depth that is left. With the depth
+// before, a longer step would draw the edge down. This is the Illinois form of false position.
+template <class Leaving>
+float drop_from(float depth, Leaving leaving) {
+  constexpr int kMostTries = 30;
+  constexpr float kTolerance = 1e-3F;
+  const auto excess = [&](float drop) { return drop - leaving(depth - drop); };
+  float other = 0;
+  float other_excess = excess(other);
+  float drop = std::min(-other_excess, depth);
+  if (drop == 0) return 0;
+  float drop_excess = excess(drop);
+  if (drop_excess <= 0) return drop;
+  for (int tries = 0; tries < kMostTries && std::abs(drop_excess) > kTolerance * drop; ++tries) {
+    const float next = drop + (other - drop) * (drop_excess / (drop_excess - other_excess));
+    const float next_excess = excess(next);
+    if ((next_excess > 0) == (drop_excess > 0)) {
+      other_excess /= 2;
+    } else {
+      other = drop;
+      other_excess = drop_excess;
+    }
+    drop = next;
+    drop_excess = next_excess;
+  }
+  return drop;
+}
+
+// The flows that enter an outlet's cell, in m2/s and without their signs.
+struct Entry {
+  float outward = 0;  // toward the open side
+  float along = 0;
+};
+
+Entry entry_of(const Outlet& outlet, const WaterView& old) {
+  const auto& [row, column, side, outflow, bed] = outlet;
+  const float eastward =
+      std::max(*old.east.at(row, column - 1), 0.0F) + std::min(*old.east.at(row, column), 0.0F);
+  const float southward =
+      std::max(*old.south.at(row - 1, column), 0.0F) + std::min(*old.south.at(row, column), 0.0F);
+  return rows_toward(side) == 0 ? Entry{std::abs(eastward), std::abs(southward)}
+                                : Entry{std::abs(southward), std::abs(eastward)};
+}
+
+float drop_at(const Drain& drain, const scheme::Coefficients& step, float roughness,
+              const WaterView& old, float depth) {
+  const auto conveyance = [&](float left) { return left * speed_at_unit_slope(left, roughness); };
+  if (drain.rating) {
+    return drop_from(depth, [&](float left) {
+      const double root = drain.rating->root_of_slope(double{drain.outlet.bed} + left);
+      return step.courant * conveyance(left) * static_cast<float>(root);
+    });
+  }
+  // The whole current is Manning's, and only its part across the side leaves. So a river may run
+  // along an open side. But water that is backed up there leaves, wherever it has come from.
+  const Entry entry = entry_of(drain.outlet, old);
+  const float squared_along = entry.along * entry.along;
+  const float cosine =
+      squared_along > 0 ? entry.outward / std::sqrt(entry.outward * entry.outward + squared_along)
+                        : 1;
+  return drop_from(depth, [&](float left) {
+    const float whole = conveyance(left) * drain.root_of_slope;
+    const float backed_up = std::sqrt(std::max(whole * whole - 2 * squared_along, 0.0F));
+    return step.courant * std::max(whole * cosine, backed_up);
+  });
+}
+
+}  // namespace
+
+Volume Drains::drain(const scheme::Coefficients& step, const GroundView& ground,
+                     const WaterView& old, const Plane<float>& depth, const Window& box) const {
+  const auto row_of = [](const Drain& drain) { return drain.outlet.row; };
+  Volume lost = 0;
+  for (const auto& square : squares_) {
+    if ((square->bounds & box).empty()) continue;
+    for (auto drain = std::ranges::lower_bound(square->drains, box.top, {}, row_of);
+         drain != square->drains.end() && row_of(*drain) < box.bottom; ++drain) {
+      const Index row = drain->outlet.row;
+      const Index column = drain->outlet.column;
+      if (!box.contains(row, column) || *depth.at(row, column) < step.dry_depth) continue;
+      float& value = *depth.at(row, column);
+      const float drop = drop_at(*drain, step, ground.roughness_at(row, column), old, value);
+      const float left = std::max(0.0F, value - drop);
+      lost += volume_of(value) - volume_of(left);
+      value = left;
+    }
+  }
+  return lost;
+}
+
+std::shared_ptr<const Drains> Outflows::drains_in(const Window& cells) {
+  if (cells == asked_) return answer_;
+  auto drains = std::make_shared<Drains>();
+  const Window inside = cells & problem_.grid();
+  const Window first = slope_square_at(inside.top, inside.left);
+  for (Index top = first.top; top < inside.bottom; top += kSlopeSquareSide) {
+    for (Index left = first.left; left < inside.right; left += kSlopeSquareSide) {
+      auto& square = squares_[{top, left}];
+      if (!square)
+        square = std::make_shared<Drains::Square>(read_square(slope_square_at(top, left)));
+      if (!square->drains.empty()) drains->add(square);
+    }
+  }
+  asked_ = cells;
+  return answer_ = std::move(drains);
+}
+
+Drains::Square Outflows::read_square(const Window& square) {
+  const std::vector<Outlet> outlets = find_outlets(problem_, square);
+  std::vector<RiverSlope> slopes;
+  Drains::Square found;
+  for (const Outlet& outlet : outlets) {
+    const Outflow& outflow = problem_.outflows[outlet.outflow];
+    Drain drain{outlet};
+    if (outflow.rating) {
+      auto& rating = ratings_[outlet.outflow];
+      if (!rating) rating = std::make_shared<Rating>(problem_, outlet.outflow);
+      drain.rating = rating;
+    } else if (outflow.slope) {
+      drain.root_of_slope = std::sqrt(*outflow.slope);
+    } else {
+      if (slopes.empty()) slopes = river_slopes(problem_, outlets);
+      drain.root_of_slope = std::sqrt(slopes[found.drains.size()].slope);
+    }
+    found.drains.push_back(std::move(drain));
+    found.bounds =
+        found.bounds | Window{outlet.row, outlet.column, outlet.row + 1, outlet.column + 1};
+  }
+  return found;
+}
+
+}  // namespace flood

@@ -1,0 +1,70 @@
+#include "input/rating_file.hpp"
+
+#include <array>
+#include <regex>
+
+#include "input/refuse.hpp"
+#include "input/table_lines.hpp"
+#include "input/text.hpp"
+#include "input/units.hpp"
+
+namespace flood {
+namespace {
+
+constexpr const char* kExample = "level (m), discharge (m3/s)";
+
+// The size of the unit in a column's label, which must be `name` with at most a unit in brackets.
+double unit_of(const std::string& label, const char* name, const Measure& measure,
+               const TextLine& line) {
+  const std::regex form(fmt::format(R"(\s*{}\s*([(\[](.+)[)\]])?\s*)", name), std::regex::icase);
+  std::smatch parts;
+  if (!std::regex_match(label, parts, form)) {
+    refuse(line.place,
+           "\"{:.60}\" is neither a number nor the label \"{}\". A rating's header is such as "
+           "\"{}\", and its levels count from the terrain's datum.",
+           label, name, kExample);
+  }
+  if (!parts[2].matched) return 1;
+  const std::optional<double> size = unit_size(parts.str(2), measure);
+  if (!size) refuse(line.place, "\"{}\" is no known unit of {}", parts.str(2), name);
+  return *size;
+}
+
+}  // namespace
+
+Series read_rating(const std::string& path) {
+  Series curve;
+  std::optional<std::array<double, 2>> units;
+  for (const TextLine& line : read_lines(path)) {
+    const std::vector<std::string> cells = cut(line.text, ',').cells;
+    if (cells.empty()) continue;
+    if (cells.size() != 2) {
+      refuse(line.place,
+             "a rating's row has a level and a discharge, with a comma between them and no other");
+    }
+    if (!units && !parse_number(cells[0])) {
+      units = {unit_of(cells[0], "level", kHeights, line),
+               unit_of(cells[1], "discharge", kFlows, line)};
+      continue;
+    }
+    if (!units) units = {1, 1};
+    const auto number = [&](std::size_t column) {
+      const std::optional<double> value = parse_number(cells[column]);
+      if (!value || cells[column].find(',') != std::string::npos)
+        refuse(line.place, "\"{:.60}\" is not a number", cells[column]);
+      return *value * (*units)[column];
+    };
+    const double level = number(0);
+    const double discharge = number(1);
+    if (discharge < 0) refuse(line.place, "a rating's discharge cannot be negative");
+    if (!curve.times.empty() && (level <= curve.times.back() || discharge < curve.values.back()))
+      refuse(line.place, "a rating's levels must rise, and its discharges must not fall");
+    curve.times.push_back(level);
+    curve.values.push_back(discharge);
+  }
+  if (curve.times.size() < 2 || curve.values.back() == 0)
+    refuse(path, "a rating needs two or more rows of \"{}\", with some discharge", kExample);
+  return curve;
+}
+
+}  // namespace flood

@@ -14,6 +14,9 @@ from scripted import PYTHON_ENV, script
 def pytest_addoption(parser):
     parser.addoption("--from-git", action="store_true", help="also install from a fresh clone")
     parser.addoption("--cases", type=Path, help="the folder of the published flood benchmarks")
+    add = parser.getgroup("flood physics").addoption
+    add("--flood-seed", type=int, action="append", help="varies the seeded cases; may be repeated")
+    add("--flood-refine", type=int, default=1, help="divides their cells by this")
     add = parser.getgroup("fault campaigns").addoption
     add("--random-runs", type=int, default=10, help="forecasts with a fault at a random moment")
     add("--delivery-runs", type=int, default=2, help="jobs over ssh with faults at random")
@@ -37,6 +40,15 @@ def pytest_configure(config):
 def pytest_collection_modifyitems(items):
     """Starts the long tests first, so that none runs on alone after all the others."""
     items.sort(key=lambda item: item.get_closest_marker("long") is None)
+
+
+@pytest.fixture
+def cases(request):
+    """The folder of the published flood benchmarks, which are other people's data."""
+    folder = request.config.getoption("--cases") or pytest.skip("needs --cases=FOLDER")
+    if not folder.is_dir():
+        pytest.skip(f"the benchmarks' data is not in {folder}")
+    return folder.resolve()
 
 
 @pytest.fixture

@@ -7,7 +7,6 @@ from flood_scenarios import NORTH, WEST, read_table, write_raster
 from local_cluster import program, run
 
 CELL, ROWS, ABOVE, RAIN = 30, 4, 4, 20
-FEW_GRAINS = pytest.mark.xfail(strict=True, reason="thin-runoff-on-large-cells-reads-low")
 
 
 def share_of_rain_above(tmp_path, cell, above, rain, setting):
@@ -32,7 +31,7 @@ def share_of_rain_above(tmp_path, cell, above, rain, setting):
     return discharge / (rain / 3.6e6 * above * ROWS * cell)
 
 
-@pytest.mark.parametrize("step", [1, 0.5, pytest.param(0.1, marks=FEW_GRAINS)])
+@pytest.mark.parametrize("step", [1, 0.5, 0.1])
 def test_all_rain_above_a_line_crosses_it(tmp_path, step):
     bed = np.tile(100 - 0.02 * CELL * np.arange(20), (ROWS, 1))
     write_raster(tmp_path / "bed.tif", bed, (WEST, CELL, 0, NORTH, 0, -CELL))

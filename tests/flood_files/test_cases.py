@@ -17,14 +17,6 @@ CLUSTER = "--shape 2x3 --local 6"
 
 
 @pytest.fixture
-def cases(request):
-    folder = request.config.getoption("--cases") or pytest.skip("needs --cases=FOLDER")
-    if not folder.is_dir():
-        pytest.skip(f"the benchmarks' data is not in {folder}")
-    return folder.resolve()
-
-
-@pytest.fixture
 def scenario_of(tmp_path, cases, time_step):
     def write(name):
         for file in (cases / name).iterdir():

@@ -77,3 +77,5 @@ has come back the agent passes on nothing that its workers say. So two versions 
 ledger and the copies to each save. It also logs the ledger on its disk before it passes on a printed line or writes a record.
 A digest is used again only under the same inode, size and times, once dirty pages are written back. Machines share those of large inputs block by block.
 What the job writes is no input. A worker writes such a file only once the store knows that, and an agent that finds a file changed asks the store first.
+
+[Inputs are checked as files](inputs-are-checked-as-files.md) has how edits under a reader, and arguments that are only asked about, are dealt with.

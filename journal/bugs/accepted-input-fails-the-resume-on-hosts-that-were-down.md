@@ -1,6 +1,4 @@
-# An accepted input fails the next resume once hosts that were down are back
-
-**Open.** No data is lost.
+# An accepted input failed the next resume once hosts that were down were back
 
 **Found by** independent testing of [an earlier fix](resume-returns-to-a-halts-save-that-a-later-run-replaced.md), by a model.
 
@@ -10,7 +8,7 @@ all hosts and no flag, fails with status 1: the file "has changed". Giving the f
 **Cause.** From reading the code: the acceptance is only in the second run's logs (`Resumption::add_logs`), which those hosts lack. They take it from the control store
 if another host has put it there before they load their save (`Resumption::take_over`), and nothing orders those two.
 
-**Not done.** No fix was tried. It would take a barrier between the hosts, before any of them loads a save.
+**Fix.** Each machine puts the versions that differ from the save into its record, as the entry `inputs.accepted`. The next plan carries that to every host
+before any loads a save, so no barrier is needed. Versions that were accepted but equal the save's stay out, or the entry would list every Python module.
 
-**Test.** `test_an_accepted_input_holds_on_disks_that_were_away` in `tests/saves/test_whose_save.py`, expected to fail. That mark was strict at first,
-until the test passed once in CI: the bug does not always show.
+**Test.** `test_an_accepted_input_holds_on_disks_that_were_away` in `tests/saves/test_whose_save.py`. Before the fix it failed in most runs, but not in all.

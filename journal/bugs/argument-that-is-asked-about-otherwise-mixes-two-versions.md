@@ -1,4 +1,4 @@
-# An argument that is asked about in other ways mixes two versions (partly open)
+# An argument that was asked about in other ways mixed two versions
 
 **Found by** independent testing, by a model.
 
@@ -15,3 +15,6 @@ and then opens the new file fails the job, since it might read only so many byte
 `realpath` calls `lstat` on each name, which would use up the looks that tell a question from a wait. So both would break more programs than they mend, and were not built.
 
 **Test.** `test_an_argument_that_is_only_measured_keeps_its_size` and the three after it in `tests/faults/test_found_files.py`. The last is an expected failure.
+
+**Closed in 0.4.0** by [checking inputs as files](../inputs-are-checked-as-files.md). Kind, size and being a link are recorded alike, and `lstat` asks the agent. A folder that the job makes or writes into is exempt.
+The tests are now in `tests/faults/test_arguments.py`.

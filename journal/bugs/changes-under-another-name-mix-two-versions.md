@@ -24,3 +24,6 @@ or a wait with a new process for each look would never end. A finished job runs 
 `unlink` and `rename`. A program that looks three times is taken to wait, and a spare before the first save is told the truth, since it
 cannot tell a deleted file from one that its host never had. `test_an_argument_that_is_only_asked_about_stays` and the four after it
 are the tests, with an expected failure for three looks.
+
+**Closed in 0.4.0** by [checking inputs as files](../inputs-are-checked-as-files.md). Looks are no longer counted, and there is no stand-in. A worker that starts again and gets another answer fails the job,
+however often it asks. The tests are now in `tests/faults/test_arguments.py`.

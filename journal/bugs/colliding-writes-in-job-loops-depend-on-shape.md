@@ -1,4 +1,4 @@
-# Colliding puts and float adds depend on the shape (open)
+# Colliding puts and float adds depend on the shape (no bug)
 
 **Found by** independent testing of the programming interfaces, by a model.
 
@@ -25,4 +25,5 @@ job that an earlier release has saved. To refuse collisions would fail the same 
 
 **Cost.** None.
 
-**Test.** `test_colliding_puts_land_alike_in_every_shape` in `tests/faults/test_semantics.py`, expected to fail.
+**Test.** `test_colliding_puts_land_by_level_and_then_by_rank` in `tests/faults/test_semantics.py` checks the documented order. It replaces an expected
+failure that demanded one result in all shapes: a job keeps its shape, so the order changes no job's result.

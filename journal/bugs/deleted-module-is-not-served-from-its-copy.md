@@ -17,4 +17,4 @@ At first any new `.so` file was refused, also one that was preloaded at a resume
 code's folder and opens every file fails on a new `.py` file.
 
 **Test.** `test_a_module_that_is_deleted_is_missed` and its two neighbours `test_a_package_that_is_added_is_refused` and
-`test_a_file_that_is_added_is_not_seen` in `tests/faults/test_found_files.py`.
+`test_a_module_that_is_added_is_not_seen` in `tests/faults/test_found_files.py`.

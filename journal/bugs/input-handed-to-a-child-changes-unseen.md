@@ -16,3 +16,5 @@ even if the pool never reads it. Independent testing of the fix, by a model, fou
 found it, and was dropped: workers share the group of whatever launched the job, so a feed that the same script started would have passed for a reader.
 
 **Test.** `test_an_input_that_is_handed_to_a_child_is_watched` in `tests/faults/test_opening_inputs.py`. Its third case is expected to fail.
+
+**Closed in 0.4.0** by [checking inputs as files](../inputs-are-checked-as-files.md). Nobody looks for readers any more, and the third case passes.

@@ -21,3 +21,6 @@ An absolute argument also had another name once it existed, which a test of arch
 **Test.** `test_a_file_that_is_added_is_not_seen` and the two tests after it in `tests/faults/test_found_files.py`.
 
 **Limit.** A program that looks twice before it decides sees the file at its second look.
+
+**Closed in 0.4.0** by [checking inputs as files](../inputs-are-checked-as-files.md). A restart that finds the file fails the job, so a second look gains nothing. Workers that ask at different moments with no restart
+in between still see the file as it is then, which no rule can tell from a wait. The tests are now in `tests/faults/test_arguments.py`.

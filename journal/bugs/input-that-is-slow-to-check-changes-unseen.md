@@ -24,3 +24,6 @@ workers, the first form took 25.5 s against 23.5 s: medians of five runs in turn
 
 **Test.** `test_an_input_that_is_slow_to_open_is_watched` in `tests/faults/test_opening_inputs.py`, which failed without the fix. The case of 2 GB was then right in 6 runs of 6.
 Three more tests there show that the kept socket changes nothing else. Two of them failed with the first form.
+
+**Closed in 0.4.0** by [checking inputs as files](../inputs-are-checked-as-files.md). The agent forgets no file, so the worker keeps no socket.
+`test_an_input_that_takes_the_last_free_descriptor_is_watched` covers what was left.

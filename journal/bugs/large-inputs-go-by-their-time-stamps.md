@@ -28,3 +28,6 @@ takes no lease, it shows only once the writer has closed it.
 
 **Test.** `tests/faults/test_unseen_changes.py`, and
 `ReadsNoBlockThatAnotherMachineHasReadUnderTheSameStamp` with its neighbours in `tests/agent/input_checker_test.cpp`.
+
+**Closed in 0.4.0** by [checking inputs as files](../inputs-are-checked-as-files.md). The lease and inotify are gone. A file on tmpfs is read again for each save and the finish, and so is one whose remembered
+digest has let a new part through. `test_a_store_into_an_unread_file_of_a_folder_on_tmpfs_is_noticed` covers that.

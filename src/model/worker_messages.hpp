@@ -176,8 +176,9 @@ struct Start {
   // What earlier executions observed, in order. Some may be from before the state.
   std::vector<from_worker::Observed> observed;
   std::uint64_t job = 0;
+  bool is_rollback = false;  // its pod has run before in this run
   POLDER_FIELDS(job, shape, rank, state, save_every, crowded, edition, seat_starts,
-                first_seat_starts, footprints, keeps_observed, observed)
+                first_seat_starts, footprints, keeps_observed, observed, is_rollback)
 };
 
 // Comes as soon as it is complete, which may be long before the worker waits for it. A worker that

@@ -33,6 +33,8 @@ add_library(
   files/time_stamps.cpp
   ipc/agent_end.cpp
   ipc/arena.cpp
+  ipc/input_listener.cpp
+  ipc/sealed_file.cpp
   ipc/worker_process.cpp
   net/address.cpp
   net/connect.cpp

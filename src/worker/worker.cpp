@@ -32,6 +32,12 @@ std::vector<int> as_ints(const std::vector<Rank>& ranks) {
   return ints;
 }
 
+input_socket::Place place_in(const LoopStack& loops) {
+  using enum input_socket::Place;
+  if (loops.outside_loops()) return kOutsideLoops;
+  return loops.reentering() ? kOnTheWayIn : kInSuperstep;
+}
+
 }  // namespace
 
 Worker::Worker(Port& port)
@@ -256,11 +262,15 @@ void Worker::relayout(StepId step, ArrayId array, const core::LayoutOfPod& layou
 }
 
 core::Iteration Worker::open_loop(int level, Index count, core::Site site) {
-  return running([&] { return supersteps_.open_loop(to_level(level), count, site); });
+  const auto next = running([&] { return supersteps_.open_loop(to_level(level), count, site); });
+  input_socket::report_place(place_in(loops_));
+  return next;
 }
 
 core::Iteration Worker::end_superstep(StepId step, core::Ending ending) {
-  return running([&] { return supersteps_.end_superstep(step, ending); });
+  const auto next = running([&] { return supersteps_.end_superstep(step, ending); });
+  input_socket::report_place(place_in(loops_));
+  return next;
 }
 
 void Worker::end_loop(StepId step) {

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <thread>
 
+#include "agent/disk/migration/old_ledgers.hpp"
 #include "agent/fingerprint.hpp"
 #include "agent/inputs/checker.hpp"
 #include "agent/inputs/files/listings.hpp"
@@ -306,6 +307,99 @@ TEST_F(InputChecker, WaitsForACopyOnlyIfItsOwnFileDiffers) {
   EXPECT_EQ(other.ask(Act::kOpen, rain).missing_copy, digest_of_text("drizzle"));
   std::ofstream(rain) << "drizzle";
   EXPECT_EQ(read_file(other.ask(Act::kOpen, rain).other_path), "drizzle");
+}
+
+class ManyInputs : public InputChecker {
+ protected:
+  static constexpr std::size_t kFiles = 3 * HeldFiles::kMostDescriptors;
+
+  static std::ptrdiff_t open_descriptors() {
+    return std::distance(fs::directory_iterator("/proc/self/fd"), {});
+  }
+
+  void SetUp() override {
+    fs::create_directory(tiles);
+    for (std::size_t at = 0; at < kFiles; ++at) std::ofstream(tiles / std::to_string(at)) << at;
+    one.ask(Act::kDeclare, terrain);
+    one.ask(Act::kDeclare, tiles);
+    for (std::size_t at = 0; at < kFiles; ++at) one.ask(Act::kOpen, tiles / std::to_string(at));
+  }
+
+  fs::path tiles = folder / "tiles";
+  std::ptrdiff_t open_before = open_descriptors();
+};
+
+TEST_F(ManyInputs, TakeABoundedNumberOfDescriptors) {
+  EXPECT_EQ(open_descriptors() - open_before, HeldFiles::kMostDescriptors + 1);
+}
+
+TEST_F(ManyInputs, AreAllCheckedBeforeASave) {
+  std::fstream(tiles / "0") << 7;
+  EXPECT_THAT([&] { one.checker.check_files(Check::kFull); }, refuses("tiles/0 has changed"));
+}
+
+TEST_F(ManyInputs, MayBeReplacedOnceTheyAreRead) {
+  for (const std::size_t tile : {std::size_t{0}, kFiles - 1}) {
+    fs::remove(tiles / std::to_string(tile));
+    std::ofstream(tiles / std::to_string(tile)) << "new";
+  }
+  EXPECT_NO_THROW(one.checker.check_files(Check::kFull));
+}
+
+TEST_F(ManyInputs, DisplaceNoInputThatWasNamed) {
+  std::fstream(terrain) << "T";
+  fs::remove(terrain);
+  EXPECT_THAT([&] { one.checker.check_files(Check::kQuick); }, refuses("terrain has changed"));
+}
+
+// The argument is there on one host, and not on the other.
+TEST_F(InputChecker, LetsHostsDifferInAnArgumentButNotInASize) {
+  const std::vector<std::string> command{"sh", folder / "own"};
+  Machine without{command};
+  without.ask(Act::kStat, folder / "own");
+  std::ofstream(folder / "own") << "1";
+  Machine with{command};
+  with.ask(Act::kStat, folder / "own");
+  without.tell(with);
+  const auto restart = [&] {
+    with.checker.note_worker_start(true);
+    with.ask(Act::kStat, folder / "own");
+    with.checker.check_arguments();
+  };
+  EXPECT_NO_THROW(restart());
+  fs::remove(folder / "own");
+  EXPECT_NO_THROW(restart());
+  std::ofstream(folder / "own") << "22";
+  EXPECT_THAT(restart, refuses("own has changed"));
+}
+
+TEST(InputLedger, TakesAnAcceptedStateInEitherOrder) {
+  const auto state = [](std::uint64_t finding, std::uint64_t accepted_in) {
+    Ledger ledger{{"x", {.kind = Record::Kind::kState, .accepted_in = accepted_in}}};
+    ledger["x"].parts.add(finding, 0);
+    return ledger;
+  };
+  for (const bool is_first : {false, true}) {
+    Ledger all = is_first ? state(7, 2) : state(5, 0);
+    EXPECT_FALSE(merge(all, is_first ? state(5, 0) : state(7, 2)));
+    EXPECT_EQ(encode(all).header, encode(state(7, 2)).header);
+  }
+}
+
+TEST_F(InputChecker, HoldsAnArgumentToWhatAnOldLedgerSaysOfIt) {
+  const std::string gone = folder / "gone";
+  for (const auto& [record, name] :
+       {std::pair{"the presence of ", gone}, {"the absence of ", terrain}}) {
+    for (const bool was_waited_for : {false, true}) {
+      Ledger old{{record + name, {.kind = Record::Kind::kData, .written = was_waited_for}}};
+      migration::upgrade_arguments(old);
+      Machine machine{{"sh", name}};
+      machine.checker.learn(old);
+      machine.checker.note_worker_start(true);
+      machine.ask(Act::kStat, name);
+      EXPECT_EQ(machine.checker.has_arguments_to_check(), !was_waited_for);
+    }
+  }
 }
 
 TEST(InputPublisher, StoresNoMoreCopiesThanTheWholeJobMayHave) {

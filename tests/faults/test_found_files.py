@@ -88,10 +88,6 @@ OPTIONAL_MODULE = """
         RATE = {}
     rate = lambda: RATE
 """
-OPTIONAL_FILE = """
-    RATE = int(open(sys.argv[1]).read()) if os.path.exists(sys.argv[1]) else 1
-    rate = lambda: RATE
-"""
 
 
 def test_a_module_that_is_deleted_is_missed(model):
@@ -115,39 +111,10 @@ def test_a_package_that_is_added_is_refused(model):
     model.expect_refusal("local_settings/__init__.py")
 
 
-@pytest.mark.parametrize(
-    "body, name, content",
-    [(OPTIONAL_MODULE.format(1), "local_settings.py", "RATE = 2"), (OPTIONAL_FILE, "extra", "2")],
-    ids=["module", "argument"],
-)
-def test_a_file_that_is_added_is_not_seen(model, body, name, content):
-    model.start(body, "extra")
-    after_a_crash(model, lambda: model.write(name, content))
-    assert f"{name} was not there" in model.expect_first_version().stderr
-
-
-def test_an_absolute_argument_that_is_added_before_a_resume_is_not_seen(model):
-    model.start(OPTIONAL_FILE, model.folder / "extra")
-    model.stop()
-    model.write("extra", "2")
-    expect_a_new_run(model, 1)
-
-
-def test_a_finished_job_runs_again_with_an_argument_that_has_arrived(model):
-    model.start(OPTIONAL_FILE, "extra")
-    model.expect_first_version()
-    expect_no_new_run(model)
-    model.write("extra", "2")
-    expect_a_new_run(model, 2)
-
-
-def test_a_job_that_failed_for_a_missing_file_resumes_with_it(model):
-    model.start(f"rate = lambda: step.number < {EPOCHS - 1} or int(open('late').read())", "late")
-    model.stop()
-    model.run()
-    assert model.finish().status == 1
-    model.write("late", "1")
-    expect_a_new_run(model, 1)
+def test_a_module_that_is_added_is_not_seen(model):
+    model.start(OPTIONAL_MODULE.format(1))
+    after_a_crash(model, lambda: model.write("local_settings.py", "RATE = 2"))
+    assert "local_settings.py was not there" in model.expect_first_version().stderr
 
 
 def test_a_finished_job_runs_again_with_code_that_is_found_first(model):
@@ -307,61 +274,6 @@ def test_a_file_under_another_name_keeps_its_version(model, way):
     model.expect_first_version()
 
 
-def test_an_argument_that_is_only_asked_about_stays(model):
-    model.write("switch", "")
-    model.start("RATE = 2 - os.path.exists('switch')\nrate = lambda: RATE", "switch")
-    after_a_crash(model, (model.folder / "switch").unlink)
-    model.expect_first_version()
-
-
-@pytest.mark.xfail(strict=True, reason="changes-under-another-name-mix-two-versions")
-def test_an_argument_that_is_asked_about_three_times_stays(model):
-    model.write("switch", "")
-    body = "RATE = 2 - all([os.path.exists('switch') for _ in range(3)])\nrate = lambda: RATE"
-    model.start(body, "switch")
-    after_a_crash(model, (model.folder / "switch").unlink)
-    model.expect_first_version()
-
-
-def test_such_an_argument_keeps_its_size_through_a_resume(model):
-    model.write("switch", "1")
-    model.start(
-        "RATE = os.path.exists('switch') and os.path.getsize('switch')\nrate = lambda: RATE",
-        "switch",
-    )
-    model.stop()
-    (model.folder / "switch").unlink()
-    model.run()
-    assert "switch was there when the job first looked" in model.expect_first_version().stderr
-    expect_a_new_run(model, 0)
-
-
-@pytest.mark.parametrize("look", ["os.path.exists('hold')", "os.system('test -e hold') == 0"])
-def test_a_worker_that_waits_sees_an_argument_go(model, look):
-    body = f"""
-        os.path.exists("hold")
-        while os.path.exists("resumed") and {look}:
-            pass
-        rate = lambda: 1
-    """
-    model.write("hold", "")
-    model.start(body, "hold")
-    model.stop()
-    (model.folder / "hold").rename(model.folder / "resumed")
-    model.run()
-    model.expect_first_version()
-
-
-@pytest.mark.parametrize("remove", ["os.remove('out')", "os.rename('out', 'out.old')"])
-def test_an_argument_that_the_job_removes_is_gone(model, remove):
-    model.write("out", "")
-    model.start(f"if job.rank == 0 and os.path.exists('out'): {remove}\nrate = lambda: 1", "out")
-    model.stop()
-    model.run()
-    assert "was there" not in model.expect_first_version().stderr
-    expect_no_new_run(model)
-
-
 @pytest.mark.parametrize("command", ["cp", "cp -r", "cp -a"])
 def test_cp_takes_the_jobs_copy_for_the_file(model, command):
     names = ["rate", "physics.py", "data/rain"]
@@ -377,62 +289,3 @@ def test_cp_takes_the_jobs_copy_for_the_file(model, command):
     model.start(body, "rate")
     model.expect_first_version()
     assert [path.read_text() for path in (model.folder / "out").iterdir()] == ["1"] * 3
-
-
-def test_a_restarted_worker_gets_no_more_looks_at_a_stand_in_than_the_job_took(model):
-    model.write("out", "")
-    body = (
-        "os.path.exists('out')\nrate = lambda: 1 + (step.number == 299 and os.path.exists('out'))"
-    )
-    model.start(body, "out")
-    model.stop()
-    (model.folder / "out").unlink()
-    model.run()
-    model.expect_first_version()
-
-
-def test_an_argument_that_is_only_measured_keeps_its_size(model):
-    model.write("size", "1")
-    model.start("RATE = os.path.getsize('size')\nrate = lambda: RATE", "size")
-    after_a_crash(model, lambda: model.write("size", "22"))
-    model.expect_first_version()
-    expect_a_new_run(model, 2)
-
-
-def test_new_bytes_are_not_read_by_the_old_size(model):
-    body = """
-        size = os.path.getsize("feed")
-        rate = lambda: 1 if step.number < 299 else int(open("feed").read(size))
-    """
-    model.write("feed", "1")
-    model.start(body, "feed")
-    model.stop()
-    model.write("feed", "01")
-    (model.folder / "slow").unlink()
-    model.run()
-    model.expect_refusal("feed")
-    model.run("--accept-changed-inputs")
-    model.expect_first_version()
-
-
-def test_a_worker_that_waits_sees_an_argument_grow(model):
-    body = """
-        while os.path.getsize("feed") < 2 and os.path.exists("resumed"):
-            pass
-        rate = lambda: 1
-    """
-    model.write("feed", "1")
-    model.start(body, "feed")
-    model.stop()
-    model.write("feed", "22")
-    model.write("resumed", "")
-    model.run()
-    model.expect_first_version()
-
-
-@pytest.mark.xfail(strict=True, reason="argument-that-is-asked-about-otherwise-mixes-two-versions")
-def test_a_folder_among_the_arguments_that_is_only_asked_about_stays(model):
-    (model.folder / "switch").mkdir()
-    model.start("RATE = 2 - os.path.isdir('switch')\nrate = lambda: RATE", "switch")
-    after_a_crash(model, (model.folder / "switch").rmdir)
-    model.expect_first_version()

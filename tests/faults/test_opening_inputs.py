@@ -1,4 +1,4 @@
-"""A large input is watched from the agent's answer until the last process has closed it."""
+"""A large input is watched from the agent's answer to the end of the run, whoever has it open."""
 
 import time
 
@@ -38,7 +38,6 @@ FREOPEN = """libc, big = ctypes.CDLL(None), 0
 libc.freopen(b'big', b'r', ctypes.c_void_p.in_dll(libc, 'stdin'))"""
 SEVERAL_LOOKS_SECONDS = 2
 OFTEN = "--save-every job=2"
-ORPHAN = pytest.mark.xfail(strict=True, reason="input-handed-to-a-child-changes-unseen")
 
 
 @pytest.fixture
@@ -85,24 +84,21 @@ def test_an_input_that_is_replaced_after_the_answer_is_checked_again(model, open
     model.expect_refusal("big")
 
 
-def test_a_fork_during_an_opening_does_not_keep_the_input_open(model):
-    body = """
-import threading
-loader = threading.Thread(target=lambda: open('big').close())
-loader.start()
-while not os.path.exists(f'waits-{os.getpid()}'): time.sleep(0.01)
-worker = os.getpid()
-if os.fork() == 0:
-    while os.getppid() == worker: time.sleep(0.1)
-    os._exit(0)
-os.mkdir(f'forked-{worker}')
-loader.join()
-rate = lambda: 1"""
+def test_an_input_that_takes_the_last_free_descriptor_is_watched(model):
+    body = f"""
+import resource
+lowest = os.dup(0)
+os.close(lowest)
+limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+resource.setrlimit(resource.RLIMIT_NOFILE, (lowest + 1, limits[1]))
+{READ_ONLY}
+resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+{RATE}"""
     start_until_held(model, body)
-    wait_until(lambda: len(list(model.folder.glob("forked-*"))) == RANKS, "the forks")
+    time.sleep(SEVERAL_LOOKS_SECONDS)
     (model.folder / "held").unlink()
     edit_after_a_save(model)
-    model.expect_first_version()
+    model.expect_refusal("big")
 
 
 @pytest.mark.parametrize(
@@ -110,7 +106,7 @@ rate = lambda: 1"""
     [
         "child = start('cat', stdin=open('big'))",
         "child = start('exec 3<big; cat <&3 & exec 3<&-; wait')",
-        pytest.param("child = start('exec 3<big; cat <&3 &'); child.wait()", marks=ORPHAN),
+        "child = start('exec 3<big; cat <&3 &'); child.wait()",
     ],
     ids=["by the worker", "by a shell", "by a shell that ends"],
 )

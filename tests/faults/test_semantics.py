@@ -164,12 +164,13 @@ def test_a_replay_that_differs_only_on_the_lost_machine_fails(start_job, tmp_pat
     assert result.status == 1 and "rank 2" in result.stderr and "state 'last'" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="colliding-writes-in-job-loops-depend-on-shape")
-def test_colliding_puts_land_alike_in_every_shape(run_script):
+# The last writer of the outermost level wins: the highest rank in the other pod, if there is one.
+@pytest.mark.parametrize("shape, landed", [("4", "3 3 3 3"), ("2x2", "3 3 1 1")])
+def test_colliding_puts_land_by_level_and_then_by_rank(run_script, shape, landed):
     body = """
         cells = job.array("cells", 4, np.int64)
         for step in job.once():
             step.put(cells, np.s_[:], job.rank)
         job.print(*job.get(cells, np.s_[:]))
     """
-    assert run_script(body, "2x2").stdout == run_script(body, "4").stdout
+    assert run_script(body, shape).stdout == f"{landed}\n" * 4

@@ -117,14 +117,11 @@ def test_a_moved_input_may_be_deleted_while_it_is_read_again(model):
 ONLY_MAPPED = f"""{MAPPED}
 for number in os.listdir('/proc/self/fd'):
     if os.path.realpath('/proc/self/fd/' + number).endswith('/big'): os.close(int(number))"""
-NO_DESCRIPTOR = pytest.mark.xfail(
-    strict=True, reason="open-input-that-is-edited-and-unlinked-changes-unseen"
-)
 
 
 @pytest.mark.parametrize(
     "body, stored",
-    [(MAPPED, "1"), (MAPPED, "2"), pytest.param(ONLY_MAPPED, "2", marks=NO_DESCRIPTOR)],
+    [(MAPPED, "1"), (MAPPED, "2"), (ONLY_MAPPED, "2")],
     ids=["same", "edited", "edited and only mapped"],
 )
 def test_an_open_input_is_checked_after_it_has_lost_its_name(model, body, stored):
@@ -149,3 +146,44 @@ def test_a_brief_mapping_on_tmpfs_counts_by_what_it_stores(model, in_memory, sto
         model.expect_first_version()
     else:
         expect_no_mixed_result(model)
+
+
+def test_an_edit_is_noticed_after_every_reader_has_closed_the_input(model):
+    model.write("big", "1" * LARGE)
+    model.start("value = int(open('big').read(1))\nrate = lambda: value", "big")
+    with (model.folder / "big").open("r+") as file:
+        file.write("2")
+    model.expect_refusal("big")
+    model.write("big", "1" * LARGE)
+    model.run()
+    model.expect_first_version()
+
+
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["deleted", "replaced"])
+def test_an_input_that_has_been_read_may_lose_its_name(model, is_replaced):
+    model.write("big", "1" * LARGE)
+    model.start("value = int(open('big').read(1))\nrate = lambda: value", "big")
+    (model.folder / "big").unlink()
+    if is_replaced:
+        model.write("big", "2" * LARGE)
+    model.expect_first_version()
+
+
+def test_a_declared_input_is_checked_although_the_agent_hears_of_no_opening(model):
+    model.write("big", "1" * LARGE)
+    opening = "big = ctypes.CDLL('libc.so.6').open(b'big', 0)"  # not the preloaded library's
+    model.start(f"job.input('big')\n{opening}\nrate = lambda: int(os.pread(big, 1, 0))")
+    with (model.folder / "big").open("r+") as file:
+        file.write("2")
+    model.expect_refusal("big")
+
+
+def test_a_store_into_an_unread_file_of_a_folder_on_tmpfs_is_noticed(model):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        model.link("rain", folder)
+        unread = start_on_a_large_folder(model)
+        with unread.open("r+b") as file, mmap.mmap(file.fileno(), 0) as cells:
+            assert cells[0:1] == b"1"
+            cells[0:1] = b"2"
+        assert model.finish().status == 1
+        assert f"rain/{EPOCHS - 1} has changed" in model.job.stderr

@@ -40,6 +40,7 @@ class Model:
     def __init__(self, start_job, folder):
         self._start_job = start_job
         self.folder = folder
+        self.shape = str(RANKS)
         self.environment = {}
         self.working_directory = None
 
@@ -73,7 +74,7 @@ class Model:
 
     def run(self, options=""):
         self.job = self._start_job(
-            f"--shape {RANKS} --local {RANKS} {options}",
+            f"--shape {self.shape} --local {RANKS} {options}",
             *self.command,
             directory=self.folder / "job",
             env={**PYTHON_ENV, **self.environment},

@@ -247,10 +247,6 @@ def test_the_job_save_after_a_halt_fits_every_resume(start_job, tmp_path, archiv
     assert (last.wait_for_superstep(1)["resumed_from"] or 0) >= saved
 
 
-# Not strict: the resume succeeds if another host's news of the acceptance comes first.
-@pytest.mark.xfail(
-    raises=AssertionError, reason="accepted-input-fails-the-resume-on-hosts-that-were-down"
-)
 def test_an_accepted_input_holds_on_disks_that_were_away(start_job, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     reader = """

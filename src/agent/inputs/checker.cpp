@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
-#include <ranges>
 
 #include "agent/fingerprint.hpp"
 #include "agent/inputs/code/modules.hpp"
@@ -62,17 +61,11 @@ std::optional<std::vector<fs::directory_entry>> entries_if_small(const fs::path&
 }  // namespace
 
 Checker::Checker(const std::vector<std::string>& program, Contents& contents)
-    : command_(program), contents_(contents), program_(stamp_of(find_program(program.front()))) {
-  for (const std::string& argument : program | std::views::drop(1)) {
-    for (const std::string& word : {argument, argument.substr(argument.find('=') + 1)}) {
-      const std::optional<Stamp> stamp = stamp_of(word);
-      if ((stamp && stamp->is_file) || word.starts_with('/')) names_.adopt_word(word);
-      if (!word.empty() && (!stamp || stamp->is_file)) words_.insert(word);  // it may yet appear
-    }
-  }
-  for (const fs::path& folder : folders_of_modules(program)) names_.adopt_word(folder);
-  for (const std::string& word : words_) arguments_.insert(names_.of(word));
-}
+    : command_(program),
+      contents_(contents),
+      program_(stamp_of(find_program(program.front()))),
+      arguments_(program, names_),
+      held_(contents) {}
 
 void Checker::refuse(const std::string& name) const {
   const Record* record = find(name);
@@ -98,12 +91,15 @@ void Checker::learn(const Ledger& news) {
   if (const std::optional<std::string> name = merge(ledger_, news); name && !is_written(*name))
     refuse(*name);
   for (const auto& [name, record] : news) {
-    if (record.written) open_files_.forget(name);
+    if (record.written) held_.forget(name);
   }
 }
 
 void Checker::note(const std::string& name, Record record) {
-  if (!find(name)) {
+  if (const Record* known = find(name)) {
+    record.accepted_in = known->accepted_in;
+    record.first = known->first;
+  } else {
     record.accepted_in = record.kind == Kind::kCode ? code_accepted_in_ : data_accepted_in_;
     record.first.time_ns = now_ns();
     record.first.host = this_host();
@@ -197,23 +193,58 @@ bool Checker::has_changed(const std::string& input_in_parts) {
                               [&](const std::string& file) { return listings.hold(file); });
 }
 
+std::optional<std::uint64_t> Checker::hold(const std::string& name, const std::string& path) {
+  const bool is_named = arguments_.contains(name) || declared_.contains(name);
+  return held_.hold(name, path,
+                    is_named ? HeldFiles::Role::kNamedInput : HeldFiles::Role::kOneOfMany);
+}
+
+void Checker::excuse(const std::string& argument) {
+  if (!is_written(kStateOf + argument))
+    note(kStateOf + argument, {.kind = Kind::kState, .written = true});
+}
+
 Answer Checker::answer(const Question& question) {
   const input_socket::Request& request = question.request;
   const std::string path = request.path.data();
-  if (is_kept_by_polder(path)) return {};
-  Process& process = processes_[question.process];
+  if (is_kept_by_polder(path) || (request.act == Act::kStatLink && !arguments_.may_be_one(path)))
+    return {};
   const bool may_be_data = request.act == Act::kOpen && !is_script(path) && !path.ends_with(".pyc");
   if (request.act == Act::kStart || (may_be_data && names_.adopted_count() <= kMostNamesToFollow))
     names_.follow_links();
   const std::string name = names_.of(path);
-  if (is_argument(name, question.process) && request.is_observing && request.act <= Act::kStat &&
-      !is_script(name) && !declared_.contains(name)) {
-    return {};
+  Arguments::Look look;
+  if (arguments_.recognize(name, question.process) && input_socket::looks(request.act) &&
+      !is_script(name)) {
+    if (request.place != input_socket::Place::kInObserve) {
+      look = arguments_.look(ledger_, name, request);
+    } else if (!declared_.contains(name) && request.act != Act::kResolve) {
+      if (request.act == Act::kOpen) excuse(name);
+      return {};
+    }
   }
+  for (auto& [state, record] : look.news) note(state, std::move(record));
+
+  Answer answer = act_on(name, question);
+  if (answer.hint.empty()) answer.hint = std::move(look.hint);
+  if (!input_socket::changes(request.act)) return answer;
+  for (const std::string& argument : arguments_.touched_by(name, request.act != Act::kMake)) {
+    answer.needs_store = answer.needs_store || argument.starts_with(name);
+    excuse(argument);
+  }
+  return answer;
+}
+
+Answer Checker::act_on(const std::string& name, const Question& question) {
+  const input_socket::Request& request = question.request;
+  const std::string path = request.path.data();
+  Process& process = processes_[question.process];
   switch (request.act) {
     case Act::kOpen:
     case Act::kStat:
       return read(name, question);
+    case Act::kStatLink:
+      return read_entry(name);
     case Act::kList:
       list(name);
       list_code(name);
@@ -226,11 +257,11 @@ Answer Checker::answer(const Question& question) {
     case Act::kWrite:
       return write(find(kLogOf + database_of(name)) ? database_of(name) : name);
     case Act::kRemove:
-      return remove(name);
+      break;
     case Act::kResolve:
       names_.adopt_links_of(path);
       break;
-    case Act::kMakeFolder:
+    case Act::kMake:
       return add_to_folder(name);
     case Act::kLoad:
       load(path, library_name(path), process);
@@ -239,7 +270,7 @@ Answer Checker::answer(const Question& question) {
       load(path, "program " + fs::path(path).filename().string(), process);
       break;
     case Act::kStart:
-      if (!request.is_redirected) check_arguments(request);
+      if (!request.is_redirected) declare_arguments(request);
       break;
     case Act::kDeclare:
     case Act::kDeclareInParts:
@@ -253,21 +284,16 @@ Answer Checker::answer(const Question& question) {
 Answer Checker::read(const std::string& name, const Question& question) {
   const bool opens = question.request.act == Act::kOpen;
   Process& process = processes_[question.process];
-  if (!opens && arguments_.contains(name)) {
-    if (std::optional<Answer> stand_in = note_presence(name, question)) return *stand_in;
-  }
   if (!find(name)) {
-    std::optional<Answer> hidden;
     if (is_script(name)) {
-      hidden = note_script(name, process);
+      if (const std::optional<Answer> hidden = note_script(name, process)) return *hidden;
     } else if (opens && is_archive_of_modules(name)) {
       note_file(name, Kind::kCode, false);
     } else if (const std::optional<std::string> folder = folder_of(ledger_, name)) {
       return read_from_folder(*folder, name, question);
-    } else if (arguments_.contains(name)) {
-      hidden = note_argument(name, question);
+    } else if (opens && arguments_.contains(name)) {
+      note_file(name, Kind::kData, true);
     }
-    if (hidden) return *hidden;
   }
   if (is_module(name) && find(name)) process.sees_first(name);
   const Record* record = find(name);
@@ -276,10 +302,22 @@ Answer Checker::read(const std::string& name, const Question& question) {
   if (!opens && record->kind != Kind::kCode) return {};
   std::error_code missing;
   const std::string path = question.request.path.data();  // it may be a link's former target
-  if (contents_.digest_of(fs::equivalent(path, name, missing) ? name : path) != record->digest)
-    refuse(name);
-  if (opens) open_files_.add(question.process, name, record->digest, question.line);
+  const std::string& file = fs::equivalent(path, name, missing) ? name : path;
+  const auto digest = !opens                        ? contents_.digest_of(file)
+                      : record->kind == Kind::kCode ? held_.hold(name, file, HeldFiles::Role::kCode)
+                                                    : hold(name, file);
+  if (digest != record->digest) refuse(name);
   return {};
+}
+
+// A link is shown as it is, and so is a file that has not changed.
+Answer Checker::read_entry(const std::string& name) {
+  const Record* record = find(name);
+  std::error_code missing;
+  const bool needs_copy = record && record->copied && !record->written &&
+                          !fs::is_symlink(name, missing) &&
+                          contents_.digest_of(name) != record->digest;
+  return needs_copy ? read_copy(name, *record) : Answer();
 }
 
 Answer Checker::hide(const std::string& name, std::string_view option) {
@@ -308,10 +346,9 @@ Answer Checker::read_from_folder(const std::string& folder, const std::string& n
   const std::optional<std::uint64_t> before = record.parts.find(digest_of_text(name));
   if (!before && listings.exist() && !listings.hold(name)) refuse(name);
   if (stamp && question.request.act == Act::kStat) return {};
-  const input_socket::Part part{digest_of_text(name), contents_.digest_of(name).value_or(0)};
+  const input_socket::Part part{digest_of_text(name), hold(name, name).value_or(0)};
   if (before.value_or(part.digest) != part.digest) refuse(name);
   note_parts(folder, {&part, 1}, false);
-  open_files_.add(question.process, name, part.digest, question.line);
   return {};
 }
 
@@ -338,7 +375,7 @@ Answer Checker::write(const std::string& name) {
   add_to_folder(name);
   const std::optional<std::string> library = library_name(name);
   if (!is_written(name)) {
-    open_files_.forget(name);
+    held_.forget(name);
     if (!find(name) && !arguments_.contains(name) && !is_script(name) && !name.ends_with(".so") &&
         !library && !folder_of(ledger_, name)) {
       return {};
@@ -375,8 +412,7 @@ Answer Checker::update(const std::string& name, const Question& question) {
   }
   const Record* record = find(name);
   if (!record || record->written || record->kind != Kind::kData) return {};
-  if (contents_.digest_of(name) != record->digest) refuse(name);
-  open_files_.add(question.process, name, record->digest, question.line);
+  if (hold(name, name) != record->digest) refuse(name);
   if (is_database(name)) {
     note_folder_digest(kLogOf + name);
     unwatched_.insert(kLogOf + name);
@@ -423,7 +459,9 @@ Answer Checker::declare(const std::string& name, const input_socket::Request& re
     note_listing(name, true);
   } else if (!record->is_folder() &&
              (!record->copied || record->written || !request.is_redirected)) {
-    if (contents_.digest_of(name) != record->digest) refuse(name);
+    // Of a mosaic, every machine declares all tiles, and opens few.
+    const bool holds = request.act == Act::kDeclare && !record->written;
+    if ((holds ? hold(name, name) : contents_.digest_of(name)) != record->digest) refuse(name);
   }
   // That process will not say when it opens the file, or which files of the folder.
   if (!request.is_redirected && request.act != Act::kStart && record->kind != Kind::kInParts) {
@@ -434,8 +472,8 @@ Answer Checker::declare(const std::string& name, const input_socket::Request& re
 }
 
 // For a process that will not say what it opens. Its other arguments may be its output.
-void Checker::check_arguments(const input_socket::Request& request) {
-  for (const std::string& name : arguments_) {
+void Checker::declare_arguments(const input_socket::Request& request) {
+  for (const std::string& name : arguments_.names()) {
     if (is_script(name) || is_settings(name)) declare(name, request);
   }
 }
@@ -452,9 +490,12 @@ Answer Checker::read_parts(const std::string& name, std::span<const input_socket
   return {};
 }
 
-void Checker::check_open_files() {
-  if (const std::optional<std::string> path = open_files_.find_overwritten(contents_))
-    refuse(*path);
+void Checker::check_files(Check check) {
+  if (const std::optional<std::string> name = held_.find_edited(check)) refuse(*name);
+  if (check == Check::kFull) {
+    if (const std::optional<std::string> name = contents_.blocks().find_stored_into())
+      refuse(*name);
+  }
   for (const std::string& name : unwatched_) {
     const Record& record = ledger_.at(name);
     if (!is_written(name) && digest_by_name(name, contents_) != record.digest) refuse(name);

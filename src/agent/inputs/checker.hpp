@@ -6,22 +6,15 @@
 #include <span>
 #include <vector>
 
+#include "agent/inputs/arguments.hpp"
+#include "agent/inputs/changed.hpp"
 #include "agent/inputs/code/processes.hpp"
-#include "agent/inputs/files/names.hpp"
-#include "agent/inputs/ledger/ledger.hpp"
-#include "agent/inputs/open_files.hpp"
-#include "os/ipc/input_socket.hpp"
-#include "polder/error.hpp"
+#include "agent/inputs/files/held_files.hpp"
+#include "os/ipc/input_listener.hpp"
 
 namespace polder::inputs {
 
-struct Question {
-  input_socket::Request request;
-  std::vector<input_socket::Part> parts;
-  pid_t process = 0;
-  input_socket::Address line;
-  bool is_repeat = false;  // the answer to it was held back
-};
+using input_socket::Question;
 
 struct Answer {
   std::string other_path;                     // empty for the one that was asked about
@@ -29,12 +22,6 @@ struct Answer {
   std::string hint;                           // if it is not shown as it is now
   bool is_unfinished = false;  // no answer yet: ask again, once news has had its turn
   bool needs_store = false;  // to know first that the job writes what others may take for an input
-};
-
-struct Changed : UsageError {
-  Changed(std::string file, const std::string& message)
-      : UsageError(message), name(std::move(file)) {}
-  std::string name;
 };
 
 // All calls block. They throw UsageError if the job would mix two versions of a file.
@@ -49,13 +36,17 @@ class Checker {
   }
   void note_file(const std::string& name, Record::Kind kind, bool may_copy);
 
-  void note_worker_start(bool is_from_a_save);
+  void note_worker_start(bool is_restart) { arguments_.note_worker_start(ledger_, is_restart); }
   Answer answer(const Question& question);
   void learn(const Ledger& news);
-  void check_open_files();
+  void check_files(Check check);
+  void check_arguments() { arguments_.judge(ledger_); }
 
-  bool has_open_data() const { return open_files_.has_any_to_close() || !unwatched_.empty(); }
-  std::string name_of(const std::string& path) const { return names_.of(path); }
+  // Whether those two have anything to do before a line is printed.
+  bool has_files_to_check() const { return held_.has_data() || !unwatched_.empty(); }
+  bool has_arguments_to_check() const { return arguments_.has_doubts(); }
+
+  const Names& names() const { return names_; }
   bool is_written(const std::string& name) const;
   const Ledger& ledger() const { return ledger_; }
 
@@ -76,28 +67,27 @@ class Checker {
   void note_parts(const std::string& name, std::span<const input_socket::Part> parts,
                   bool checks_listing);
 
+  std::optional<std::uint64_t> hold(const std::string& name, const std::string& path);
+  void excuse(const std::string& argument);
+
+  Answer act_on(const std::string& name, const Question& question);
   Answer read(const std::string& name, const Question& question);
   static Answer hide(const std::string& name, std::string_view option);
   Answer read_from_folder(const std::string& folder, const std::string& name,
                           const Question& question);
   Answer read_copy(const std::string& name, const Record& record);
+  Answer read_entry(const std::string& name);
   Answer write(const std::string& name);
   Answer add_to_folder(const std::string& name);
   Answer update(const std::string& name, const Question& question);
   void list(const std::string& name);
   void list_all(const std::string& name);
   Answer declare(const std::string& name, const input_socket::Request& request);
-  void check_arguments(const input_socket::Request& request);
+  void declare_arguments(const input_socket::Request& request);
   Answer read_parts(const std::string& name, std::span<const input_socket::Part> parts);
 
   bool survey(const std::string& input);
   bool has_changed(const std::string& input_in_parts);
-
-  // In checker_of_arguments.cpp.
-  bool is_argument(const std::string& name, pid_t process);
-  std::optional<Answer> note_argument(const std::string& name, const Question& question);
-  std::optional<Answer> note_presence(const std::string& name, const Question& question);
-  Answer remove(const std::string& name);
 
   // In checker_of_code.cpp.
   void refuse_namesake(const std::string& name, std::uint64_t digest, const Process& process) const;
@@ -118,11 +108,7 @@ class Checker {
   Contents& contents_;
   Names names_;
   std::optional<Stamp> program_;
-  std::set<std::string> words_;      // of the command, that may name files
-  std::set<std::string> arguments_;  // their names
-  // For each that was there: how often workers that have started again may yet be told that it is.
-  std::map<std::string, std::uint64_t> looks_owed_;
-  std::map<std::string, SealedFile> stand_ins_;
+  Arguments arguments_;
   Ledger ledger_;
   Ledger news_;
   std::uint64_t code_accepted_in_ = 0;
@@ -132,7 +118,7 @@ class Checker {
   std::set<std::string> unwatched_;  // inputs that are read with no word of when
   std::map<std::string, Opened> opened_;
   std::map<std::string, Survey> surveys_;  // that are under way
-  OpenFiles open_files_;
+  HeldFiles held_;
   Processes processes_;
   std::set<std::string> plain_folders_;  // that were listed, and hold no modules
 };

@@ -81,15 +81,15 @@ void Checker::load(const std::string& path, std::optional<std::string> role, Pro
   const std::string name = is_second || has_own_record ? own : role.value_or(own);
 
   const Record* record = find(name);
-  const std::optional<std::uint64_t> digest = contents_.digest_of(path);
-  if (!digest || is_written(name)) return;
+  if (is_written(name)) return;
+  const std::optional<std::uint64_t> digest = held_.hold(name, path, HeldFiles::Role::kCode);
+  if (!digest) return;
   if (record && record->digest != *digest) refuse(name);
   if (!record) {
     refuse_namesake(name, *digest, process);
     if (is_for_import(name)) refuse_if_new(name);
     note(name, {.kind = Kind::kCode, .digest = *digest, .first = {.path = path}});
   }
-  open_files_.add(OpenFiles::kForGood, path, *digest);
 }
 
 }  // namespace polder::inputs

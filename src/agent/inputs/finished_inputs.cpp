@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/fingerprint.hpp"
+#include "agent/inputs/arguments.hpp"
 #include "agent/inputs/code/module_lists.hpp"
 #include "agent/inputs/code/modules.hpp"
 #include "agent/inputs/files/folder_digests.hpp"
@@ -22,16 +23,8 @@ bool has_changed(const Ledger& ledger, const std::string& name, Contents& conten
   if (record.is_listed()) return !Listings(ledger, name, contents).hold_all();
   if (name.starts_with(kModulesIn))
     return find_namesake(ledger, name.substr(kModulesIn.size())).has_value();
-  if (name.starts_with(kAbsenceOf)) {
-    const std::string file = name.substr(kAbsenceOf.size());
-    return !ledger.contains(file) && std::filesystem::is_regular_file(file);
-  }
-  if (name.starts_with(kPresenceOf)) {
-    const std::string file = name.substr(kPresenceOf.size());
-    const std::optional<Stamp> stamp = stamp_of(file);
-    return !ledger.contains(file) && !ledger.contains(kAbsenceOf + file) &&
-           record.first.host == this_host() && (!stamp || stamp->size != record.first.detail);
-  }
+  if (record.kind == kState)
+    return !ledger.contains(argument_of(name)) && has_changed_state(ledger, name);
   if (name.starts_with(kSideFileOf)) {
     const std::string file = name.substr(kSideFileOf.size());
     return !is_written(ledger, file) && digest_of_side_files(file) != record.first.detail;
@@ -64,6 +57,8 @@ std::optional<std::string> find_changed_input(const std::filesystem::path& direc
   Contents contents;
   std::set<std::uint64_t> search_paths;
   for (const auto& [name, known] : ledger) {
+    if (!record.finished && name.starts_with(kStateInLoopsOf))
+      continue;  // it may have been waiting
     if (has_changed(ledger, name, contents)) return name + " has changed";
     if (known.first.search_path != 0 && known.first.host == this_host())
       search_paths.insert(known.first.search_path);
@@ -86,7 +81,8 @@ bool is_acceptance_undone(const std::filesystem::path& directory, const DiskReco
     overlay(ledger, log);
   Contents contents;
   return std::ranges::any_of(ledger, [&](const auto& one) {
-    return one.second.accepted_in > *saved_in && has_changed(ledger, one.first, contents);
+    return one.second.accepted_in > *saved_in && !one.first.starts_with(kStateInLoopsOf) &&
+           has_changed(ledger, one.first, contents);
   });
 } catch (const std::runtime_error&) {
   return true;

@@ -56,7 +56,11 @@ Gate::Gate(asio::io_context& loop, const AgentOptions& options,
                        if (hints_.size() < kMaxHints) hints_.insert(hint);
                      }),
            posted_to(loop, [this](const std::string& why) { failure_ = why; }),
-           posted_to(loop, [this](const std::string& what) { on_input_(input::Stalled{what}); })}),
+           posted_to(loop, [this](const std::string& what) { on_input_(input::Stalled{what}); }),
+           posted_to(loop,
+                     [this](const NamedEntry& entry) {
+                       on_input_(input::EntrySet{kAcceptedEntry, entry});
+                     })}),
       thread_([this] {
         const auto until_stopped = asio::make_work_guard(server_loop_);
         server_loop_.run();
@@ -94,12 +98,14 @@ void Gate::pass(Input from_workers) {
   release();
 }
 
-// No printed line, save or finish may rest on a file that was overwritten while it was open, or
-// whose version a power cut would make the job forget.
+// No printed line, save or finish may rest on a file that has been edited, or whose version a power
+// cut would make the job forget. And no other machine may hear from a worker that has found an
+// argument otherwise than its predecessor.
 bool Gate::is_lasting(Input& from_workers) const {
   if (const auto* part = said<from_worker::Send>(from_workers)) {
-    return !part->tally.lines.empty() &&
-           (server_.has_open_data() || !server_.is_settled() || log_->is_behind());
+    return server_.has_arguments_to_check() ||
+           (!part->tally.lines.empty() &&
+            (server_.has_files_to_check() || !server_.is_settled() || log_->is_behind()));
   }
   return server_.has_records() &&
          (said<from_worker::Saved>(from_workers) || said<from_worker::Done>(from_workers));
@@ -108,18 +114,20 @@ bool Gate::is_lasting(Input& from_workers) const {
 void Gate::audit() {
   ++audits_asked_;
   bool is_for_a_save = false;
+  Check depth = Check::kQuick;
   for (Held& held : held_) {
     if (!held.is_lasting || held.audit > 0) continue;
     held.audit = audits_asked_;
     is_for_a_save = is_for_a_save || said<from_worker::Saved>(held.input) != nullptr;
+    if (!said<from_worker::Send>(held.input)) depth = Check::kFull;
   }
   const auto done = posted_to(loop_, [this](const Chain& saved) {
     if (!saved.empty()) saved_ = saved;
     ++audits_done_;
     release();
   });
-  asio::post(server_loop_, [this, done, is_for_a_save, edition = edition_] {
-    server_.audit();
+  asio::post(server_loop_, [this, done, is_for_a_save, depth, edition = edition_] {
+    server_.audit(depth);
     done(is_for_a_save ? server_.save(edition) : Chain());
   });
 }
@@ -152,9 +160,10 @@ void Gate::prepare(to_worker::Start& start) {
     auto space = start.state->extract(space_id(SpaceKind::kInputs));
     if (space) chain = std::move(space.mapped());
   }
-  asio::post(server_loop_, [this, chain = std::move(chain), edition = edition_] {
-    server_.restore(chain, edition);
-  });
+  asio::post(server_loop_,
+             [this, chain = std::move(chain), edition = edition_, is_rollback = start.is_rollback] {
+               server_.restore(chain, edition, is_rollback);
+             });
 }
 
 RecordGuard Gate::record_guard() const {
@@ -165,7 +174,9 @@ RecordGuard Gate::record_guard() const {
 void Gate::hear(const StoreEntry& entry) {
   if (entry.key == keys::kPlan) {
     const auto plan = decode<Plan>(entry.value);
-    asio::post(server_loop_, [this, job = plan.job, run = plan.run] { server_.begin(job, run); });
+    asio::post(server_loop_, [this, job = plan.job, run = plan.run, entries = plan.entries] {
+      server_.begin(job, run, entries);
+    });
   }
   if (!holds_records(entry)) return;
   log_->add(entry.value);

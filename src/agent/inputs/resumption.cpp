@@ -23,17 +23,17 @@ bool is_there(const std::string& name, const Record& record, Contents& contents)
 }  // namespace
 
 void Resumption::add_logs(SavedLedger& saved) const {
-  Ledger logged;
+  if (saved.run == run) return;
+  Ledger logged = acceptances.inherited();
   for (const std::filesystem::path& directory : {options.directory, options.archive}) {
-    if (saved.run == run) return;
     for (const auto& [its_run, log] : read_ledger_logs(directory, job, saved.run)) {
       if (its_run != run) overlay(logged, log);
     }
   }
   // The save does not rest on these, and the job may have failed over that file.
-  std::erase_if(logged, [](const auto& one) {
-    return (one.first.starts_with(kAbsenceOf) || one.first.starts_with(kPresenceOf)) &&
-           !one.second.written;
+  std::erase_if(logged, [&](const auto& one) {
+    return one.second.kind == Kind::kState && !one.second.written &&
+           one.second.accepted_in <= saved.run;
   });
   // No run of this program can have gone on from the save with another version of these.
   std::erase_if(logged, [&](const auto& one) {
@@ -43,7 +43,10 @@ void Resumption::add_logs(SavedLedger& saved) const {
   });
   for (auto& [name, record] : logged) {
     const auto old = saved.ledger.find(name);
-    if (old != saved.ledger.end() && old->second.digest == record.digest) {
+    if (record.kind == Kind::kState) {
+      if (old != saved.ledger.end() && !has_changed_state(saved.ledger, name))
+        old->second.accepted_in = run;
+    } else if (old != saved.ledger.end() && old->second.digest == record.digest) {
       record.copied = old->second.copied;
     } else if (old != saved.ledger.end() && is_there(name, old->second, contents)) {
       old->second.accepted_in = run;  // it was put back, so the save serves as it is
@@ -61,8 +64,10 @@ void Resumption::add_logs(SavedLedger& saved) const {
 Ledger Resumption::remove_accepted(Ledger& ledger) const {
   Ledger removed;
   for (const auto& [name, record] : ledger) {
-    if (record.kind == Kind::kCode && options.settings.accept_changed_program)
+    if ((record.kind == Kind::kCode && options.settings.accept_changed_program) ||
+        (record.kind == Kind::kState && options.settings.accept_changed_inputs)) {
       removed[name] = record;
+    }
     if (record.kind != Kind::kData || !options.settings.accept_changed_inputs ||
         !record.parts.empty() || is_folder_digest(name) ||
         (record.copied && has_lost_its_folder(name))) {
@@ -79,18 +84,7 @@ Ledger Resumption::remove_accepted(Ledger& ledger) const {
   return removed;
 }
 
-// Format 2 names whatever lies in the working directory by a relative path.
-void Resumption::rename_as_today(Ledger& ledger) const {
-  for (auto& [name, record] : std::exchange(ledger, {})) {
-    const std::string prefix = name.starts_with(kListOfFiles) ? kListOfFiles : "";
-    const bool is_path = !name.starts_with(kLibrary);
-    ledger[is_path ? prefix + checker.name_of(name.substr(prefix.size())) : name] =
-        std::move(record);
-  }
-}
-
 Ledger Resumption::take_over(SavedLedger saved) const {
-  if (saved.run == 0) rename_as_today(saved.ledger);
   Ledger& ledger = saved.ledger;
   if (saved.edition != edition)
     std::erase_if(ledger, [](const auto& one) { return one.second.kind == Kind::kCode; });

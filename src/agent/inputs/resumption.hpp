@@ -3,7 +3,7 @@
 #pragma once
 
 #include "agent/inputs/checker.hpp"
-#include "agent/inputs/ledger/saved_ledger.hpp"
+#include "agent/inputs/ledger/acceptances.hpp"
 #include "agent/options.hpp"
 
 namespace polder::inputs {
@@ -13,7 +13,6 @@ struct Resumption {
   // as the checker does.
   Ledger take_over(SavedLedger saved) const;
 
-  void rename_as_today(Ledger& ledger) const;
   void add_logs(SavedLedger& saved) const;
   Ledger remove_accepted(Ledger& ledger) const;
 
@@ -21,6 +20,7 @@ struct Resumption {
   JobId job;
   std::uint64_t run;
   std::uint64_t edition;
+  const Acceptances& acceptances;
   Checker& checker;
   Contents& contents;
 };

@@ -28,17 +28,9 @@ Server::Server(asio::io_context& loop, const AgentOptions& options, Store store,
       handlers_(std::move(handlers)),
       checker_(options.program, contents_),
       publisher_(loop, std::move(store), contents_, options.settings.machines),
-      socket_name_(fmt::format("polder-{:x}-{:x}", ::getpid(), std::random_device()())),
-      socket_(loop),
+      listener_(loop,
+                [this](Question question) { guarded([&] { serve({std::move(question)}); }); }),
       timer_(loop) {
-  constexpr std::string_view kWhat = "cannot make the socket on which workers name their inputs";
-  socket_.assign(checked(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), kWhat));
-  sockaddr_un address{};
-  const socklen_t length = input_socket::address_of(socket_name_.c_str(), address);
-  const int on = 1;
-  checked(::setsockopt(socket_.native_handle(), SOL_SOCKET, SO_PASSCRED, &on, sizeof on), kWhat);
-  checked(::bind(socket_.native_handle(), reinterpret_cast<sockaddr*>(&address), length), kWhat);
-  listen();
   look_around();
 }
 
@@ -53,38 +45,6 @@ void Server::guarded(const std::function<void()>& work) {
   }
 }
 
-// One at a time, so that news from the store is not kept waiting.
-void Server::listen() {
-  socket_.async_wait(asio::posix::stream_descriptor::wait_read, [this](std::error_code) {
-    if (const std::optional<Caller> caller = receive()) guarded([&] { serve(*caller); });
-    listen();
-  });
-}
-
-// None for a datagram that is no question, or is from another user.
-std::optional<Server::Caller> Server::receive() {
-  Caller caller;
-  Question& question = caller.question;
-  std::array<input_socket::Part, input_socket::kMostParts> parts;
-  std::array into{iovec{&question.request, sizeof question.request}, iovec{&parts, sizeof parts}};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
-  msghdr message{&question.line.name, sizeof question.line.name,
-                 into.data(),         into.size(),
-                 control.data(),      control.size()};
-  const ssize_t length = ::recvmsg(socket_.native_handle(), &message, 0);
-  if (length < static_cast<ssize_t>(sizeof question.request)) return std::nullopt;
-  const auto sender =
-      load_unaligned<ucred>(reinterpret_cast<std::byte*>(CMSG_DATA(CMSG_FIRSTHDR(&message))));
-  if (sender.uid != ::getuid()) return std::nullopt;
-
-  question.line.length = message.msg_namelen;
-  question.process = sender.pid;
-  question.request.path.back() = '\0';
-  question.parts.assign(parts.begin(),
-                        parts.begin() + (length - sizeof question.request) / sizeof parts[0]);
-  return caller;
-}
-
 void Server::serve(const Caller& caller) {
   const std::size_t copies = contents_.copy_count();
   Answer answer;
@@ -95,23 +55,17 @@ void Server::serve(const Caller& caller) {
   }
   if (contents_.copy_count() != copies) saved_.reset();
   share(checker_.take_news());
-  has_open_data_ = checker_.has_open_data();
+  show_what_needs_checks();
   if (answer.is_unfinished) return serve_later(caller);
   if (!answer.hint.empty() && !hints_.contains(answer.hint)) {
-    return doubt([this, again = caller, hint = answer.hint]() mutable {
+    return doubt([this, caller, hint = answer.hint] {
       hints_.insert(hint);
-      again.question.is_repeat = true;
-      serve(again);
+      serve(caller);
     });
   }
   if (!answer.hint.empty()) handlers_.hint(answer.hint);
   if (answer.needs_store && !publisher_.is_settled()) return waiting_.push_back(caller);
-  if (!answer.missing_copy) {
-    const input_socket::Address& line = caller.question.line;
-    ::sendto(socket_.native_handle(), answer.other_path.data(), answer.other_path.size(), 0,
-             reinterpret_cast<const sockaddr*>(&line.name), line.length);
-    return;
-  }
+  if (!answer.missing_copy) return listener_.answer(caller.question, answer.other_path);
   if (Time::clock::now() - caller.since > kLongestWaitForCopy) {
     checker_.refuse(caller.question.request.path.data());
   }
@@ -171,27 +125,24 @@ void Server::settle() {
     handlers_.settled();
 }
 
-void Server::learn(const Ledger& records) {
+void Server::check(const std::function<void()>& work) {
   try {
-    checker_.learn(records);
+    work();
   } catch (const Changed& change) {
-    doubt(change, [this, records] { learn(records); });
+    doubt(change, [this, work] { check(work); });
   }
+  show_what_needs_checks();
 }
 
-void Server::check_open_files() {
-  try {
-    checker_.check_open_files();
-  } catch (const Changed& change) {
-    doubt(change, [this] { check_open_files(); });
-  }
-  has_open_data_ = checker_.has_open_data();
+void Server::show_what_needs_checks() {
+  has_files_to_check_ = checker_.has_files_to_check();
+  has_arguments_to_check_ = checker_.has_arguments_to_check();
 }
 
 void Server::look_around() {
   guarded([&] {
     if (doubts_.empty()) {
-      check_open_files();
+      check([this] { checker_.check_files(Check::kQuick); });
     } else {
       ask_about_doubts();
     }
@@ -216,7 +167,8 @@ void Server::share(const Ledger& news) {
   is_settled_ = false;
 }
 
-void Server::begin(JobId job, std::uint64_t run) {
+void Server::begin(JobId job, std::uint64_t run, const NamedEntries& entries) {
+  acceptances_.inherit(entries);
   job_ = job;
   run_ = run;
   const Settings& settings = options_.settings;
@@ -227,13 +179,17 @@ void Server::begin(JobId job, std::uint64_t run) {
 void Server::hear(const StoreEntry& entry) {
   guarded([&] {
     const auto records = decode<Ledger>(entry.value);
-    learn(records);
+    check([this, records] { checker_.learn(records); });
     publisher_.hear(records);
     // After a power cut, a machine that had forgotten an acceptance would go by the save.
     const auto is_accepted = [&](const auto& one) {
-      return one.second.accepted_in != 0 && one.second.parts.empty();
+      return one.second.accepted_in != 0 &&
+             (one.second.parts.empty() || one.second.kind == Record::Kind::kState);
     };
-    if (run_ != 0 && std::ranges::any_of(records, is_accepted)) sync_log();
+    if (run_ != 0 && std::ranges::any_of(records, is_accepted)) {
+      sync_log();
+      record_acceptances();
+    }
     saved_.reset();
     has_records_ = true;
     if (publisher_.is_settled()) serve_those_waiting();
@@ -241,8 +197,11 @@ void Server::hear(const StoreEntry& entry) {
   });
 }
 
-void Server::audit() {
-  guarded([&] { check_open_files(); });
+void Server::audit(Check depth) {
+  guarded([&] {
+    check([this] { checker_.check_arguments(); });
+    check([this, depth] { checker_.check_files(depth); });
+  });
   sync_log();
 }
 
@@ -254,6 +213,10 @@ void Server::sync_log() {
   }
 }
 
+void Server::record_acceptances() {
+  if (const auto entry = acceptances_.new_entry(checker_.ledger())) handlers_.accepted(*entry);
+}
+
 Chain Server::save(std::uint64_t edition) {
   guarded([&] {
     if (!saved_) saved_ = save_ledger(edition, run_, checker_.ledger(), contents_);
@@ -261,22 +224,26 @@ Chain Server::save(std::uint64_t edition) {
   return saved_.value_or(Chain());
 }
 
-void Server::restore(const Chain& chain, std::uint64_t edition) {
+void Server::restore(const Chain& chain, std::uint64_t edition, bool is_rollback) {
   guarded([&] {
     std::vector<Digest> digests;
     for (const Piece& piece : chain.empty() ? Blob() : chain.front().pages)
       digests.push_back(piece->digest());
     if (!restored_.insert(std::move(digests)).second) return;
 
-    SavedLedger saved = chain.empty() ? SavedLedger{edition} : load_ledger(chain);
-    const Resumption resumption{options_, job_, run_, edition, checker_, contents_};
+    SavedLedger saved = chain.empty() ? SavedLedger{edition} : load_ledger(chain, checker_.names());
+    if (saved.run != run_) acceptances_.note_save(saved);
+    const Resumption resumption{options_, job_, run_, edition, acceptances_, checker_, contents_};
     const Ledger news = resumption.take_over(std::move(saved));
     saved_.reset();
     has_records_ = !checker_.ledger().empty();
     share(news);
     share(checker_.take_news());
+    record_acceptances();
   });
-  checker_.note_worker_start(!chain.empty());
+  checker_.note_worker_start(is_rollback ||
+                             (!chain.empty() && !options_.settings.accept_changed_inputs));
+  show_what_needs_checks();
 }
 
 }  // namespace polder::inputs

@@ -2,11 +2,11 @@
 // the agent's, since it reads those files.
 #pragma once
 
-#include <asio/posix/stream_descriptor.hpp>
 #include <atomic>
 #include <list>
 
 #include "agent/inputs/checker.hpp"
+#include "agent/inputs/ledger/acceptances.hpp"
 #include "agent/inputs/ledger/ledger_log.hpp"
 #include "agent/inputs/ledger/publisher.hpp"
 #include "agent/options.hpp"
@@ -21,27 +21,29 @@ class Server {
     std::function<void(std::string)> hint;
     std::function<void(std::string)> failed;   // then it never settles or answers again
     std::function<void(std::string)> stalled;  // the store has taken nothing for the cut-off time
+    std::function<void(NamedEntry)> accepted;
   };
 
   Server(asio::io_context& loop, const AgentOptions& options, Store store, LedgerLog& log,
          Handlers handlers);
 
-  // Any thread may call these four. Each is up to date before a worker gets its answer.
-  const std::string& socket_name() const { return socket_name_; }
+  // Any thread may call these five. Each is up to date before a worker gets its answer.
+  const std::string& socket_name() const { return listener_.name(); }
   bool has_records() const { return has_records_; }
-  bool has_open_data() const { return has_open_data_; }
+  bool has_files_to_check() const { return has_files_to_check_; }
+  bool has_arguments_to_check() const { return has_arguments_to_check_; }
   bool is_settled() const { return is_settled_; }  // the store has all, and no doubt is left
 
-  void begin(JobId job, std::uint64_t run);
+  void begin(JobId job, std::uint64_t run, const NamedEntries& entries);
   void hear(const StoreEntry& entry);
 
-  // Before something that lasts: open files are still the same, and the disk has the ledger.
-  void audit();
+  // Before something that lasts: the files are still the same, and the disk has the ledger.
+  void audit(Check depth);
 
   // The records and copies, as a space of a save. `edition` is the program's.
   Chain save(std::uint64_t edition);
   // Before a worker starts, from that space or from the program's start.
-  void restore(const Chain& chain, std::uint64_t edition);
+  void restore(const Chain& chain, std::uint64_t edition, bool is_rollback);
 
  private:
   struct Caller {
@@ -50,20 +52,19 @@ class Server {
   };
 
   void guarded(const std::function<void()>& work);
-  void listen();
-  std::optional<Caller> receive();
   void serve(const Caller& caller);
   void serve_those_waiting();
   void serve_later(const Caller& caller);
   void serve_unfinished();
   void look_around();
-  void learn(const Ledger& records);
-  void check_open_files();
+  void check(const std::function<void()>& work);  // again, if the job has written what has changed
+  void show_what_needs_checks();
   void doubt(std::function<void()> then);
   void doubt(const Changed& change, std::function<void()> if_written);
   void ask_about_doubts();
   void settle();
   void sync_log();
+  void record_acceptances();
   void share(const Ledger& news);
 
   const AgentOptions& options_;
@@ -73,9 +74,9 @@ class Server {
   std::uint64_t run_ = 0;
   Contents contents_;
   Checker checker_;
+  Acceptances acceptances_;
   Publisher publisher_;
-  std::string socket_name_;
-  asio::posix::stream_descriptor socket_;
+  input_socket::Listener listener_;
   asio::steady_timer timer_;
   std::list<Caller> waiting_;  // for copies, or for the store
   std::list<Caller> unfinished_;
@@ -88,7 +89,8 @@ class Server {
   Duration standstill_{};  // of the publisher
   bool has_failed_ = false;
   std::atomic<bool> has_records_ = false;
-  std::atomic<bool> has_open_data_ = false;
+  std::atomic<bool> has_files_to_check_ = false;
+  std::atomic<bool> has_arguments_to_check_ = false;
   std::atomic<bool> is_settled_ = true;
 };
 

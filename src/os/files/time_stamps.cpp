@@ -16,6 +16,11 @@ std::chrono::nanoseconds tick_of(FileTime stamp) {
 
 bool is_at_rest(FileTime stamp) { return abs(FileTime::clock::now() - stamp) > tick_of(stamp); }
 
+bool can_stamp_stores(const std::filesystem::path& file) {
+  struct statfs system {};
+  return ::statfs(file.c_str(), &system) == 0 && system.f_type != TMPFS_MAGIC;
+}
+
 bool make_stores_stamp(const std::filesystem::path& file) {
   const Descriptor opened(::open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   struct statfs system {};

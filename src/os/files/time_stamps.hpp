@@ -16,7 +16,8 @@ std::chrono::nanoseconds tick_of(FileTime stamp);
 bool is_at_rest(FileTime stamp);
 
 // A store through a mapping stamps a file only if its page is clean, so this has them written back.
-// False where that does not help, as in memory.
+// False where that does not help, as in memory, which the second call tells by itself.
 bool make_stores_stamp(const std::filesystem::path& file);
+bool can_stamp_stores(const std::filesystem::path& file);
 
 }  // namespace polder

@@ -13,7 +13,6 @@
 #include <cstdlib>
 #include <cstring>
 #include <string_view>
-#include <tuple>
 
 namespace polder::input_socket {
 namespace {
@@ -71,37 +70,13 @@ socklen_t address_of(const char* name, sockaddr_un& address) {
   return sizeof address.sun_family + 1 + length;
 }
 
-Line::~Line() {
-  if (socket_ < 0) return;
-  const int error = errno;
-  const sockaddr nobody{AF_UNSPEC};
-  std::ignore = ::connect(socket_, &nobody, sizeof nobody);  // a fork may have copied it
-  ::close(socket_);
-  errno = error;
-}
-
-// Not under the number of a standard stream, which `freopen` takes back.
-void Line::keep(int socket) {
-  socket_ = ::fcntl(socket, F_DUPFD_CLOEXEC, std::max(socket, STDERR_FILENO + 1));
-}
-
-// A socket that is connected to the agent lets nobody else connect.
-bool Address::is_in_use() const {
-  const int probe = ::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  const bool is_free = ::connect(probe, reinterpret_cast<const sockaddr*>(&name), length) == 0 ||
-                       errno == ECONNREFUSED;
-  ::close(probe);
-  return !is_free;
-}
-
-const char* ask(Act act, int folder, const char* path, Path& other, std::span<const Part> parts,
-                Line* kept) {
+const char* ask(Act act, int folder, const char* path, Path& other, std::span<const Part> parts) {
   const char* agent = std::getenv(kSocketVariable);
   if (agent == nullptr || path == nullptr || path[0] == '\0') return path;
-  Request request{.act = act, .is_observing = is_observing};
+  Request request{.act = act, .place = is_observing ? Place::kInObserve : place.load()};
   if (!make_absolute(folder, path, request.path)) return path;
   request.is_redirected = !is_of_the_system(request.path.data());
-  if (act >= Act::kStart) {
+  if (act >= Act::kStart && act <= Act::kReadParts) {
     request.is_redirected &= ::dlsym(RTLD_DEFAULT, kRedirectsSymbol) != nullptr;
   } else if (!request.is_redirected) {
     return path;
@@ -112,7 +87,6 @@ const char* ask(Act act, int folder, const char* path, Path& other, std::span<co
   std::array message{iovec{&request, sizeof request},
                      iovec{const_cast<Part*>(parts.data()), parts.size_bytes()}};
   const ssize_t length = converse(line, agent, message, other);
-  if (kept != nullptr && length == 0) kept->keep(line);
   ::close(line);
   if (length < 0) return nullptr;
   other[length] = '\0';
@@ -140,6 +114,11 @@ void report_loaded_code() {
 void report_observing(bool now) {
   static void* const set = ::dlsym(RTLD_DEFAULT, "polder_observes");
   if (set != nullptr) reinterpret_cast<void (*)(bool)>(set)(now);
+}
+
+void report_place(Place now) {
+  static void* const set = ::dlsym(RTLD_DEFAULT, "polder_is_at");
+  if (set != nullptr) reinterpret_cast<void (*)(Place)>(set)(now);
 }
 
 void report_start() {

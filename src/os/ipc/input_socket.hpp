@@ -26,7 +26,7 @@ enum class Act : std::uint8_t {
   kListAll,  // and the folders in it
   kUpdate,   // to read and write, with its content left as it is
   kWrite,
-  kMakeFolder,
+  kMake,  // a folder or a link
   kRemove,
   kResolve,  // its links
   kLoad,     // as native code
@@ -35,15 +35,31 @@ enum class Act : std::uint8_t {
   kDeclare,
   kDeclareInParts,
   kReadParts,
+  kStatLink,  // without following it
+};
+
+// Whether the call tells the program if the path is there, and leaves it as it is.
+constexpr bool looks(Act act) {
+  return act <= Act::kListAll || act == Act::kResolve || act == Act::kStatLink;
+}
+constexpr bool changes(Act act) { return act >= Act::kWrite && act <= Act::kRemove; }
+
+// Where a worker is in its program. A process that it starts is always outside.
+enum class Place : std::uint8_t {
+  kOutsideLoops,
+  kInObserve,
+  kOnTheWayIn,  // in a superstep that had begun before the save that it starts from
+  kInSuperstep,
 };
 
 using Path = std::array<char, PATH_MAX>;
 
-// The parts follow it, in the same datagram.
+// The parts follow it, in the same datagram. A worker asks before its release has been compared
+// with the agent's, so another size would make it hang where it should be refused.
 struct Request {
   Act act{};
   bool is_redirected = true;  // this process would open a copy if told to
-  bool is_observing = false;
+  Place place{};
   Path path{};  // absolute
 };
 
@@ -55,39 +71,17 @@ inline constexpr std::size_t kMostParts = 2048;
 
 // Whether this process is inside a function that it has given to observe().
 inline std::atomic<bool> is_observing = false;
-// Sets that, in the preloaded library.
+inline std::atomic<Place> place{};
+// These set the two, in the preloaded library.
 void report_observing(bool now);
-
-// The socket on which a process asks. It keeps that until it has acted on the answer, so that the
-// agent can tell a file that is not open yet from one that is closed again.
-class Line {
- public:
-  Line() = default;
-  Line(const Line&) = delete;
-  Line& operator=(const Line&) = delete;
-  ~Line();
-
-  // Under another number, since a program may count on `open` to give the lowest.
-  void keep(int socket);
-
- private:
-  int socket_ = -1;
-};
-
-// Of a line, as the agent sees it.
-struct Address {
-  sockaddr_un name{};
-  socklen_t length = 0;
-
-  bool is_in_use() const;
-};
+void report_place(Place now);
 
 // The path that the process should use: `path` itself, or one that is written to `other`. A
 // relative path starts at the descriptor `folder`. Null if there is an agent, but it cannot be
 // reached. To a declaration, the agent answers with a digest in place of a path. An agent that
 // refuses gives no answer, but ends the job.
 const char* ask(Act act, int folder, const char* path, Path& other,
-                std::span<const Part> parts = {}, Line* kept = nullptr);
+                std::span<const Part> parts = {});
 
 // Tells the agent of the executable and its libraries, if any are new since the last call.
 void report_loaded_code();

@@ -43,20 +43,17 @@ bool reads(Act act) { return act == Act::kOpen || act == Act::kUpdate; }
 // The path to use in place of the program's.
 class Redirected {
  public:
-  // For a call that the agent need not hear of.
-  Redirected(int folder, const char* path, int flags) : path_(path) {
-    if (divert(folder, path_, flags, diverted_)) path_ = diverted_.data();
-  }
   Redirected(Act act, int folder, const char* path, int flags = O_RDONLY) {
     const int error = errno;
-    const char* answer =
-        polder::input_socket::ask(act, folder, path, other_, {}, reads(act) ? &line_ : nullptr);
+    const char* answer = polder::input_socket::ask(act, folder, path, other_);
     path_ = answer != nullptr ? answer : path;
     errno = error;
     if (!is_copy() && divert(folder, path_, flags, diverted_)) path_ = diverted_.data();
   }
   Redirected(Act act, const char* path, int flags = O_RDONLY)
       : Redirected(act, AT_FDCWD, path, flags) {}
+
+  Redirected(const Redirected&) = delete;
 
   const char* path() const { return path_; }
 
@@ -76,7 +73,6 @@ class Redirected {
  private:
   polder::input_socket::Path other_;
   polder::input_socket::Path diverted_;
-  polder::input_socket::Line line_;
   const char* path_;
 };
 
@@ -118,13 +114,16 @@ bool has_name(const char* path) {
   return given != nullptr && path[0] != '\0';
 }
 
+Redirected to_examine(int folder, const char* path, int flags) {
+  const bool follows = (flags & AT_SYMLINK_NOFOLLOW) == 0;
+  return {follows ? Act::kStat : Act::kStatLink, folder, path, follows ? O_RDONLY : kLooksAtName};
+}
+
 auto examine(int folder, const char* path, int flags, auto* status, const auto& call) {
   if ((flags & AT_EMPTY_PATH) != 0 && !has_name(path))
-    return with_identity(call(path), status, original_of(folder));
-  if ((flags & AT_SYMLINK_NOFOLLOW) != 0)
-    return call(Redirected(folder, path, kLooksAtName).path());
-  const Redirected file(Act::kStat, folder, path);
-  return with_identity(call(file.path()), status,
+    return with_identity(call(path, flags), status, original_of(folder));
+  const Redirected file = to_examine(folder, path, flags);
+  return with_identity(call(file.path(), file.without_if_copy(flags, AT_SYMLINK_NOFOLLOW)), status,
                        file.is_copy() ? identity_of(folder, path) : Identity());
 }
 
@@ -171,6 +170,7 @@ extern "C" {
 
 void polder_redirects_reads() {}
 void polder_observes(bool now) { polder::input_socket::is_observing = now; }
+void polder_is_at(polder::input_socket::Place now) { polder::input_socket::place = now; }
 
 int open(const char* path, int flags, ...) {
   va_list rest;
@@ -253,25 +253,34 @@ int fstat(int file, struct stat* status) noexcept {
   return with_identity(POLDER_NEXT(fstat)(file, status), status, original_of(file));
 }
 
-// Programs that were built against glibc 2.32 or older call these two.
+// Programs that were built against glibc 2.32 or older call these three.
+int __lxstat(int /*version*/, const char* path, struct stat* status) { return lstat(path, status); }
 int __xstat(int /*version*/, const char* path, struct stat* status) { return stat(path, status); }
 int __fxstat(int /*version*/, int file, struct stat* status) { return fstat(file, status); }
 
 int fstatat(int folder, const char* path, struct stat* status, int flags) noexcept {
-  return examine(folder, path, flags, status, [&](const char* used) {
-    return POLDER_NEXT(fstatat)(folder, used, status, flags);
+  return examine(folder, path, flags, status, [&](const char* used, int how) {
+    return POLDER_NEXT(fstatat)(folder, used, status, how);
   });
 }
 
 int statx(int folder, const char* path, int flags, unsigned mask, struct statx* status) noexcept {
-  return examine(folder, path, flags, status, [&](const char* used) {
-    return POLDER_NEXT(statx)(folder, used, flags, mask, status);
+  return examine(folder, path, flags, status, [&](const char* used, int how) {
+    return POLDER_NEXT(statx)(folder, used, how, mask, status);
   });
 }
 
-int access(const char* path, int mode) noexcept {
-  if ((mode & (W_OK | X_OK)) != 0) return POLDER_NEXT(access)(path, mode);
-  return POLDER_NEXT(access)(Redirected(Act::kStat, path).path(), mode);
+int faccessat(int folder, const char* path, int mode, int flags) noexcept {
+  if ((mode & (W_OK | X_OK)) != 0) return POLDER_NEXT(faccessat)(folder, path, mode, flags);
+  const Redirected file = to_examine(folder, path, flags);
+  return POLDER_NEXT(faccessat)(folder, file.path(), mode,
+                                file.without_if_copy(flags, AT_SYMLINK_NOFOLLOW));
+}
+
+int access(const char* path, int mode) noexcept { return faccessat(AT_FDCWD, path, mode, 0); }
+
+int euidaccess(const char* path, int mode) noexcept {
+  return faccessat(AT_FDCWD, path, mode, AT_EACCESS);
 }
 
 int lstat(const char* path, struct stat* status) noexcept {
@@ -334,14 +343,14 @@ int truncate(const char* path, off_t length) noexcept {
 
 int mkdirat(int folder, const char* path, mode_t mode) noexcept {
   return unless_done_before(
-      POLDER_NEXT(mkdirat)(folder, Redirected(Act::kMakeFolder, folder, path, kMakes).path(), mode),
+      POLDER_NEXT(mkdirat)(folder, Redirected(Act::kMake, folder, path, kMakes).path(), mode),
       EEXIST);
 }
 
 int mkdir(const char* path, mode_t mode) noexcept { return mkdirat(AT_FDCWD, path, mode); }
 
 int symlinkat(const char* target, int folder, const char* path) noexcept {
-  const Redirected link(folder, path, kMakes);
+  const Redirected link(Act::kMake, folder, path, kMakes);
   const int result = POLDER_NEXT(symlinkat)(target, folder, link.path());
   return unless_done_before(link.tell_of_write(folder, result), EEXIST);
 }
@@ -387,6 +396,8 @@ asm(R"(
   also stat64, stat
   also lstat64, lstat
   also truncate64, truncate
+  also eaccess, euidaccess
+  also __lxstat64, __lxstat
   also __xstat64, __xstat
   also fstat64, fstat
   also __fxstat64, __fxstat

@@ -31,6 +31,7 @@ void SeatWorkers::start(Image image, const Orders& orders, ObservedByRank observ
     start.seat_starts = seat_starts;
     start.first_seat_starts = first_seat_starts;
     if (settings.protect) start.save_every = settings.save_every;
+    start.is_rollback = context_.roster->view(settings.shape.pod_of(rank)).number > ViewNumber{};
     start.keeps_observed = settings.protect;
     start.observed = std::move(observed[rank]);
     if (!image.states.empty()) start.state = std::move(image.states.at(rank));

@@ -1,10 +1,9 @@
-// What each process on this machine has looked at.
+// The modules and libraries that each process on this machine has read.
 #pragma once
 
 #include <csignal>
 
-#include <set>
-#include <unordered_map>
+#include <unordered_set>
 
 #include "agent/inputs/files/contents.hpp"
 
@@ -12,16 +11,11 @@ namespace polder::inputs {
 
 class Process {
  public:
-  std::int64_t first_seen_ns() const { return first_seen_ns_; }
-  bool has_seen(std::string_view name) const { return looks_.contains(digest_of_text(name)); }
-  std::uint64_t look_at(std::string_view name) { return ++looks_[digest_of_text(name)]; }
-  bool sees_first(std::string_view name) { return look_at(name) == 1; }
-
-  std::set<std::string> misjudged;  // arguments of which it was last told an earlier size
+  bool has_seen(std::string_view name) const { return seen_.contains(digest_of_text(name)); }
+  bool sees_first(std::string_view name) { return seen_.insert(digest_of_text(name)).second; }
 
  private:
-  std::int64_t first_seen_ns_ = now_ns();
-  std::unordered_map<std::uint64_t, std::uint64_t> looks_;  // how many, by digest
+  std::unordered_set<std::uint64_t> seen_;
 };
 
 class Processes {

@@ -40,20 +40,36 @@ std::optional<std::uint64_t> Blocks::digest_of(const Block& block, const Parts& 
 }
 
 std::optional<std::uint64_t> Blocks::digest_of(const std::string& file, const Parts& shared) {
-  return digest_of_one_version(file, [&](const Stamp& stamp) -> std::optional<std::uint64_t> {
-    const std::uint64_t whole = Block{file, stamp, kWhole}.key();
-    if (const auto digest = known_.find(whole)) return digest;
-    const bool may_remember = stamp.is_at_rest();
-    make_stores_stamp(file);
-    std::uint64_t chain = stamp.size;
-    for (Block block{file, stamp}; block.number * Block::kBytes < stamp.size; ++block.number) {
-      const std::optional<std::uint64_t> digest = digest_of(block, shared);
-      if (!digest) return std::nullopt;
-      chain = digest_of_text(fmt::format("{} {}", chain, *digest));
-    }
-    if (may_remember && fresh_stamp_of(file) == stamp) known_.add(whole, chain);
-    return chain;
+  return digest_of_one_version(file, [&](const Stamp& stamp) {
+    const std::optional<std::uint64_t> digest = digest_of(file, stamp, shared);
+    if (digest && !can_stamp_stores(file)) unproven_[file] = {stamp, *digest};
+    return digest;
   });
+}
+
+std::optional<std::uint64_t> Blocks::digest_of(const std::string& file, const Stamp& stamp,
+                                               const Parts& shared) {
+  const std::uint64_t whole = Block{file, stamp, kWhole}.key();
+  if (const auto digest = known_.find(whole)) return digest;
+  const bool may_remember = stamp.is_at_rest();
+  make_stores_stamp(file);
+  std::uint64_t chain = stamp.size;
+  for (Block block{file, stamp}; block.number * Block::kBytes < stamp.size; ++block.number) {
+    const std::optional<std::uint64_t> digest = digest_of(block, shared);
+    if (!digest) return std::nullopt;
+    chain = digest_of_text(fmt::format("{} {}", chain, *digest));
+  }
+  if (may_remember && fresh_stamp_of(file) == stamp) known_.add(whole, chain);
+  return chain;
+}
+
+std::optional<std::string> Blocks::find_stored_into() {
+  for (; !unproven_.empty(); unproven_.erase(unproven_.begin())) {
+    const auto& [file, given] = *unproven_.begin();
+    if (Blocks().digest_of(file, given.first, {}) != given.second && stamp_of(file) == given.first)
+      return file;
+  }
+  return std::nullopt;
 }
 
 bool Blocks::knows(const std::string& file, const Stamp& stamp) const {

@@ -4,6 +4,7 @@
 // file share the work of reading it, and any other stamp has the file read again.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -34,10 +35,17 @@ class Blocks {
   // Returns its digest, if that was unknown and will hold for as long as its stamp does.
   std::optional<std::uint64_t> learn(const Block& block, const Parts& shared);
 
+  // On tmpfs, a store through a mapping leaves no stamp. So this reads the files there anew whose
+  // digest has been given since the last call, and returns one that has another.
+  std::optional<std::string> find_stored_into();
+
  private:
   std::optional<std::uint64_t> digest_of(const Block& block, const Parts& shared);
+  std::optional<std::uint64_t> digest_of(const std::string& file, const Stamp& stamp,
+                                         const Parts& shared);
 
   Parts known_;
+  std::map<std::string, std::pair<Stamp, std::uint64_t>> unproven_;
 };
 
 // Reads an input a little at a time. The order is random, so that each machine hears of most blocks

@@ -1,8 +1,5 @@
 #include "agent/inputs/files/contents.hpp"
 
-#include <fcntl.h>
-#include <fmt/core.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <limits>
@@ -21,28 +18,13 @@ void date(const SealedFile& copy, std::uint64_t digest) {
 
 }  // namespace
 
-SealedFile::SealedFile(std::string_view content, std::uint64_t least_size) {
-  constexpr std::string_view kWhat = "cannot keep a file in memory";
-  file_ = Descriptor(checked(::memfd_create("polder", MFD_CLOEXEC | MFD_ALLOW_SEALING), kWhat));
-  checked(::ftruncate(file_.get(), static_cast<off_t>(least_size)), kWhat);
-  while (!content.empty()) {
-    content.remove_prefix(checked(::write(file_.get(), content.data(), content.size()), kWhat));
-  }
-  checked(::fcntl(file_.get(), F_ADD_SEALS, F_SEAL_WRITE | F_SEAL_GROW | F_SEAL_SHRINK), kWhat);
-}
-
-std::string SealedFile::path() const {
-  static const std::string self = std::filesystem::read_symlink("/proc/self");
-  return fmt::format("/proc/{}/fd/{}", self, file_.get());
-}
-
 std::optional<std::uint64_t> Contents::digest_of(const std::filesystem::path& path) {
   return digest_of_one_version(path, [&](const Stamp& stamp) -> std::optional<std::uint64_t> {
-    const auto known = digests_.find(path);
+    const auto known = digests_.find({stamp.device, stamp.inode});
     if (known != digests_.end() && known->second.first == stamp) return known->second.second;
     const bool may_remember = stamp.is_at_rest() && make_stores_stamp(path);
     const auto digest = read_digest(path, 0, std::numeric_limits<std::uint64_t>::max());
-    if (digest && may_remember) digests_[path] = {stamp, *digest};
+    if (digest && may_remember) digests_[{stamp.device, stamp.inode}] = {stamp, *digest};
     return digest;
   });
 }

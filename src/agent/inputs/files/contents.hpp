@@ -7,21 +7,9 @@
 #include <string>
 
 #include "agent/inputs/files/blocks.hpp"
-#include "os/descriptor.hpp"
+#include "os/ipc/sealed_file.hpp"
 
 namespace polder::inputs {
-
-// Memory that the agent's children can open by a path, but not change.
-class SealedFile {
- public:
-  // Zeros follow, up to that size. Throws std::system_error.
-  explicit SealedFile(std::string_view content, std::uint64_t least_size = 0);
-  std::string path() const;
-  int descriptor() const { return file_.get(); }
-
- private:
-  Descriptor file_;
-};
 
 class Contents {
  public:
@@ -46,7 +34,8 @@ class Contents {
   std::string show_copy(std::uint64_t digest, const std::string& name);
 
  private:
-  std::map<std::filesystem::path, std::pair<Stamp, std::uint64_t>> digests_;
+  // By device and inode.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::pair<Stamp, std::uint64_t>> digests_;
   Blocks blocks_;
   std::map<std::uint64_t, SealedFile> copies_;
   std::uint64_t copied_bytes_ = 0;

@@ -2,46 +2,51 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <xxhash.h>
 
 #include <fstream>
 
 #include "model/bytes.hpp"
-#include "os/descriptor.hpp"
 
 namespace polder::inputs {
 namespace {
 
 constexpr int kMostReads = 3;  // of a file that changes meanwhile
 
-std::int64_t nanoseconds_of(const timespec& time) {
+std::int64_t nanoseconds_of(const statx_timestamp& time) {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
-Stamp stamp_in(const struct stat& status) {
-  return Stamp{status.st_dev,
-               status.st_ino,
-               static_cast<std::uint64_t>(status.st_size),
-               nanoseconds_of(status.st_mtim),
-               nanoseconds_of(status.st_ctim),
-               S_ISREG(status.st_mode),
-               S_ISDIR(status.st_mode)};
+std::optional<Stamp> stamp_at(int folder, const char* path, int flags) {
+  struct statx status {};
+  if (::statx(folder, path, flags, STATX_BASIC_STATS | STATX_BTIME, &status) < 0)
+    return std::nullopt;
+  return Stamp{makedev(status.stx_dev_major, status.stx_dev_minor),
+               status.stx_ino,
+               status.stx_size,
+               nanoseconds_of(status.stx_mtime),
+               nanoseconds_of(status.stx_ctime),
+               nanoseconds_of(status.stx_btime),
+               S_ISREG(status.stx_mode),
+               S_ISDIR(status.stx_mode)};
 }
 
 }  // namespace
 
 std::optional<Stamp> stamp_of(const std::filesystem::path& path) {
-  struct stat status {};
-  if (::stat(path.c_str(), &status) < 0) return std::nullopt;
-  return stamp_in(status);
+  return stamp_at(AT_FDCWD, path.c_str(), 0);
+}
+
+std::optional<Stamp> stamp_of(const Descriptor& file) {
+  return stamp_at(file.get(), "", AT_EMPTY_PATH);
 }
 
 std::optional<Stamp> fresh_stamp_of(const std::filesystem::path& path) {
   const std::optional<Stamp> cached = stamp_of(path);
   if (!cached || !cached->is_file) return cached;
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  struct stat status {};
-  return ::fstat(file.get(), &status) < 0 ? cached : stamp_in(status);
+  return file ? stamp_of(file) : cached;
 }
 
 std::int64_t now_ns() {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "os/descriptor.hpp"
 #include "os/files/time_stamps.hpp"
 
 namespace polder::inputs {
@@ -16,18 +17,20 @@ struct Stamp {
   std::uint64_t size = 0;
   std::int64_t modified_ns = 0;
   std::int64_t changed_ns = 0;  // which no program can set back
+  std::int64_t born_ns = 0;     // a new file may get the inode of a deleted one
   bool is_file = false;
   bool is_folder = false;
 
   bool is_same_file(const Stamp& other) const {
-    return device == other.device && inode == other.inode;
+    return device == other.device && inode == other.inode && born_ns == other.born_ns;
   }
   bool is_at_rest() const { return polder::is_at_rest(FileTime(FileTime::duration(changed_ns))); }
   bool operator==(const Stamp&) const = default;
 };
 
 std::optional<Stamp> stamp_of(const std::filesystem::path& path);
-// NFS answers the first from a cache, for up to a minute. This one opens a file, which asks anew.
+std::optional<Stamp> stamp_of(const Descriptor& file);
+// NFS answers those from a cache, for up to a minute. This one opens a file, which asks anew.
 std::optional<Stamp> fresh_stamp_of(const std::filesystem::path& path);
 std::int64_t now_ns();
 

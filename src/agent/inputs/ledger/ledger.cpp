@@ -9,10 +9,14 @@ namespace {
 bool merge(Record& into, const Record& news) {
   const bool written = into.written || news.written;
   const bool declared = into.declared || news.declared;
-  if (into.kind == Record::Kind::kUnread) into = news;
+  // What is found after an acceptance replaces what was found before.
+  const bool is_state = news.kind == Record::Kind::kState;
+  if (into.kind == Record::Kind::kUnread || (is_state && news.accepted_in > into.accepted_in))
+    into = news;
   into.declared = declared;
   into.written = written;
-  if (news.kind == Record::Kind::kUnread) return true;
+  if (news.kind == Record::Kind::kUnread || (is_state && news.accepted_in < into.accepted_in))
+    return true;
   if (into.digest != news.digest) return written;
 
   into.copied |= news.copied;

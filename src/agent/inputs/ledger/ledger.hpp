@@ -14,7 +14,7 @@ namespace polder::inputs {
 // Where and when a file was first seen.
 struct Sighting {
   std::int64_t time_ns = 0;
-  std::uint64_t detail = 0;       // of a presence, the size. Of a listing, whether it is late
+  std::uint64_t detail = 0;       // of a listing, whether it is late. See also side_files.hpp
   std::uint64_t host = 0;         // a digest of its name
   std::uint64_t search_path = 0;  // of a script: see modules.hpp
   std::string path;               // of a library
@@ -31,6 +31,7 @@ struct Record {
     kSmallFolder,  // every file in it has a record
     kLargeFolder,  // its files are its parts
     kListing,      // of an input that is read bit by bit: see listings.hpp and blocks.hpp
+    kState,        // of an argument: see arguments.hpp
   };
 
   Kind kind{};
@@ -52,15 +53,6 @@ struct Record {
 
 // By name: a path, which is relative if the file is under the agent's working directory.
 using Ledger = std::map<std::string, Record>;
-
-// Followed by a file among the arguments that was looked for in vain. It counts as written once a
-// process has waited for the file, or seen it arrive.
-inline const std::string kAbsenceOf = "the absence of ";
-
-// Followed by a file among the arguments that was asked about and found. It counts as written once
-// a process has waited for the file to go, or the job has removed it. It counts as declared once a
-// process has found it twice.
-inline const std::string kPresenceOf = "the presence of ";
 
 // Followed by a database. SQLite reads what is in there in place of the database's own pages.
 inline const std::string kLogOf = "the -wal file of ";

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "agent/disk/folder.hpp"
+#include "agent/disk/migration/old_ledgers.hpp"
 #include "agent/inputs/files/contents.hpp"
 #include "model/codec.hpp"
 #include "os/files/files.hpp"
@@ -134,6 +135,7 @@ std::map<std::uint64_t, Ledger> read_ledger_logs(const fs::path& directory, JobI
     try {
       const std::string entries = read_file(file);
       read_log(entries, ledgers[*run]);
+      migration::upgrade_arguments(ledgers[*run]);
     } catch (const std::system_error& error) {
       // A running agent has renamed it, or has no more need of it.
       if (error.code() != std::errc::no_such_file_or_directory) throw;

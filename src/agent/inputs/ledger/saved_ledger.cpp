@@ -1,41 +1,13 @@
 #include "agent/inputs/ledger/saved_ledger.hpp"
 
+#include "agent/disk/migration/old_ledgers.hpp"
 #include "model/codec.hpp"
 #include "model/operations.hpp"
 
 namespace polder::inputs {
 namespace {
 
-// A space without it is of the first form, which starts with the edition.
-constexpr std::string_view kSecondForm = "ledger-2";
-
-struct FirstRecord {
-  Record::Kind kind{};
-  std::uint64_t digest = 0;
-  bool copied = false;
-  bool written = false;
-  std::int64_t first_seen_ns = 0;
-  std::int64_t modified_ns = 0;
-  Parts parts;
-  POLDER_FIELDS(kind, digest, copied, written, first_seen_ns, modified_ns, parts)
-};
-
-SavedLedger load_first_form(std::string_view text) {
-  SavedLedger saved;
-  std::map<std::string, FirstRecord> records;
-  Decoder(text, {})(saved.edition, saved.copies, records);
-  for (auto& [name, old] : records) {
-    const auto copy = saved.copies.find(old.digest);
-    saved.ledger[name] = {.kind = old.kind,
-                          .digest = old.digest,
-                          .copied = old.copied,
-                          .written = old.written,
-                          .size = copy == saved.copies.end() ? 0 : copy->second.size() + 1,
-                          .first = {old.first_seen_ns},
-                          .parts = std::move(old.parts)};
-  }
-  return saved;
-}
+constexpr std::string_view kMark = "ledger-2";
 
 }  // namespace
 
@@ -48,7 +20,7 @@ Chain save_ledger(std::uint64_t edition, std::uint64_t run, const Ledger& ledger
   }
   Encoder out;
   out(std::uint64_t{});
-  out.write(kSecondForm.data(), kSecondForm.size());
+  out.write(kMark.data(), kMark.size());
   out(edition, run, copies, ledger);
   std::string& space = out.frame.header;
   const std::uint64_t length = space.size() - sizeof length;
@@ -60,14 +32,14 @@ Chain save_ledger(std::uint64_t edition, std::uint64_t run, const Ledger& ledger
   return chain;
 }
 
-SavedLedger load_ledger(const Chain& chain) {
+SavedLedger load_ledger(const Chain& chain, const Names& names) {
   const std::vector<std::byte> space = to_bytes(chain.at(0).pages);
   const auto length = load_unaligned<std::uint64_t>(space.data());
   const std::string_view text = chars_in(space).substr(sizeof length, length);
-  if (!text.starts_with(kSecondForm)) return load_first_form(text);
+  if (!text.starts_with(kMark)) return migration::load_unmarked_ledger(text, names);
   SavedLedger saved;
-  Decoder(text.substr(kSecondForm.size()), {})(saved.edition, saved.run, saved.copies,
-                                               saved.ledger);
+  Decoder(text.substr(kMark.size()), {})(saved.edition, saved.run, saved.copies, saved.ledger);
+  migration::upgrade_arguments(saved.ledger);
   return saved;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/inputs/files/contents.hpp"
+#include "agent/inputs/files/names.hpp"
 #include "agent/inputs/ledger/ledger.hpp"
 #include "model/snapshot.hpp"
 
@@ -16,6 +17,6 @@ struct SavedLedger {
 
 Chain save_ledger(std::uint64_t edition, std::uint64_t run, const Ledger& ledger,
                   const Contents& contents);
-SavedLedger load_ledger(const Chain& chain);  // throws Malformed
+SavedLedger load_ledger(const Chain& chain, const Names& names);  // throws Malformed
 
 }  // namespace polder::inputs

@@ -1,0 +1,150 @@
+#include "agent/inputs/arguments.hpp"
+
+#include <fmt/core.h>
+
+#include <ranges>
+
+#include "agent/inputs/changed.hpp"
+#include "agent/inputs/code/modules.hpp"
+#include "agent/inputs/files/listings.hpp"
+
+namespace polder::inputs {
+namespace {
+
+namespace fs = std::filesystem;
+using input_socket::Place;
+
+bool is_the_jobs_own(const Ledger& ledger, const std::string& name) {
+  return is_written(ledger, name) || is_written(ledger, kStateOf + name);
+}
+
+std::uint64_t finding_at(const std::string& name) {
+  const std::optional<Stamp> stamp = stamp_of(name);
+  if (!stamp) return number_of(Finding::kMissing);
+  if (stamp->is_file) return number_of(Finding::kEmptyFile, stamp->size);
+  return number_of(stamp->is_folder ? Finding::kFolder : Finding::kSpecial);
+}
+
+// A worker is shown the job's copy, if there is one.
+std::uint64_t finding_shown(const Ledger& ledger, const std::string& name) {
+  const auto file = ledger.find(name);
+  if (file == ledger.end() || !file->second.copied) return finding_at(name);
+  return number_of(Finding::kEmptyFile, file->second.size - 1);
+}
+
+std::uint64_t link_finding_at(const std::string& name) {
+  std::error_code missing;
+  return number_of(fs::is_symlink(name, missing) ? Finding::kLink : Finding::kNoLink);
+}
+
+}  // namespace
+
+std::string argument_of(const std::string& state) {
+  return state.substr((state.starts_with(kStateOf) ? kStateOf : kStateInLoopsOf).size());
+}
+
+// Another host may never have had the file.
+bool has_changed_state(const Ledger& ledger, const std::string& state) {
+  const Record& record = ledger.at(state);
+  const std::uint64_t now = finding_at(argument_of(state));
+  return !is_the_jobs_own(ledger, argument_of(state)) && !record.parts.find(now) &&
+         (now != number_of(Finding::kMissing) || record.first.host == this_host());
+}
+
+Arguments::Arguments(const std::vector<std::string>& program, Names& names) : names_(names) {
+  for (const std::string& argument : program | std::views::drop(1)) {
+    for (const std::string& word : std::set{argument, argument.substr(argument.find('=') + 1)}) {
+      if (word.empty()) continue;
+      if (stamp_of(word).value_or(Stamp{}).is_file || word.starts_with('/')) names.adopt_word(word);
+      words_.emplace(fs::path(word.substr(0, word.find_last_not_of('/') + 1)).filename(), word);
+    }
+  }
+  for (const fs::path& folder : folders_of_modules(program)) names.adopt_word(folder);
+  for (const auto& [last, word] : words_) arguments_.insert(names.of(word));
+}
+
+bool Arguments::may_be_one(const fs::path& path) const {
+  return words_.contains((path.has_filename() ? path : path.parent_path()).filename());
+}
+
+bool Arguments::recognize(const std::string& name, pid_t process) {
+  const auto [first, last] = words_.equal_range(fs::path(name).filename());
+  for (auto word = first; word != last && !contains(name); ++word) {
+    std::error_code gone;
+    const fs::path folder = fs::read_symlink(fmt::format("/proc/{}/cwd", process), gone);
+    if (names_.of(folder / word->second) == name) arguments_.insert(name);
+  }
+  return contains(name);
+}
+
+std::vector<std::string> Arguments::touched_by(const std::string& name, bool with_all_in_it) const {
+  std::vector<std::string> touched;
+  for (fs::path path = name; path.has_relative_path(); path = path.parent_path()) {
+    if (contains(path)) touched.push_back(path);
+  }
+  for (auto inner = arguments_.lower_bound(name + '/');
+       with_all_in_it && inner != arguments_.end() && inner->starts_with(name + '/'); ++inner) {
+    touched.push_back(*inner);
+  }
+  return touched;
+}
+
+void Arguments::note_worker_start(const Ledger& ledger, bool must_find_the_same) {
+  first_findings_.clear();
+  doubts_.clear();
+  binding_.clear();
+  for (const auto& [name, record] : ledger) {
+    if (must_find_the_same && record.kind == Record::Kind::kState) binding_.insert(name);
+  }
+}
+
+Arguments::Look Arguments::look(const Ledger& ledger, const std::string& name,
+                                const input_socket::Request& request) {
+  const bool is_in_loops = request.place != Place::kOutsideLoops;
+  const std::string state = (is_in_loops ? kStateInLoopsOf : kStateOf) + name;
+  if (is_the_jobs_own(ledger, name) || is_written(ledger, state)) return {};
+  const bool is_of_link = request.act == input_socket::Act::kStatLink;
+  const std::uint64_t found = finding_shown(ledger, name);
+  const auto [first, is_first] = first_findings_.try_emplace({state, is_of_link}, found);
+  if (!is_first && first->second == found) return {};
+  if (!is_first && is_in_loops) return {{{state, {.written = true}}}};
+  if (!is_first) {
+    return {.hint =
+                fmt::format("{} has changed while the program asked about it outside its loops, "
+                            "so the job will fail if a worker starts again. Wait for a file "
+                            "inside observe()",
+                            name)};
+  }
+
+  const std::uint64_t link = link_finding_at(name);
+  const auto known = ledger.find(state);
+  const auto is_known = [&](std::uint64_t number) {
+    return known != ledger.end() && known->second.parts.find(number);
+  };
+  if (binding_.contains(state) && request.place != Place::kInSuperstep) {
+    if (!is_known(found) || (is_of_link && !is_known(link))) doubts_.insert(state);
+    return {};
+  }
+  Record news{.kind = Record::Kind::kState};
+  for (const std::uint64_t number : {found, link}) {
+    if (!is_known(number)) news.parts.add(number, 0);
+  }
+  return news.parts.empty() ? Look() : Look{{{state, std::move(news)}}};
+}
+
+void Arguments::judge(const Ledger& ledger) {
+  for (const std::string& state : doubts_) {
+    const std::string name = argument_of(state);
+    if (is_the_jobs_own(ledger, name) || is_written(ledger, state)) continue;
+    throw Changed(
+        kStateOf + name,
+        fmt::format("{} has changed since the job first asked whether it is there, or for its kind "
+                    "or size, and a worker that starts again would get another answer. Put it "
+                    "back to resume, or pass --accept-changed-inputs. A program that waits for a "
+                    "file should do so inside observe()",
+                    name));
+  }
+  doubts_.clear();
+}
+
+}  // namespace polder::inputs

@@ -21,8 +21,8 @@ std::optional<std::string> saved_blob(Worker& worker);
 
 bool is_on_way_back_in(Worker& worker);
 
-// Whether the user has said, by `--accept-old-save`, that no result depends on what the save of an
-// earlier release lacks.
+// Whether the user has said, by `--accept-incomplete-save`, that no result depends on what the save
+// of an earlier release lacks.
 bool is_old_save_accepted();
 
 // Whether the loop that was opened last lies in a save of a release that kept no exits. If it

@@ -70,10 +70,13 @@ open, even by `break`, is refused, and needs an outer loop of supersteps. So is 
 **Test.** `Exit.Many*`, `Exit.TooMany*` and `Exit.OneThatGoesBy*`, `test_a_return_goes_by_its_view_after_many_exits`, and
 `test_a_solver_is_called_many_times_from_a_plain_loop`.
 
-**Still open.** In C and C++, beyond the bound, a variable that carries cells past `wait()` and out of the loop is
+**Left open by 0.3.0.** In C and C++, beyond the bound, a variable that carries cells past `wait()` and out of the loop is
 [lost](local-variable-of-a-loop-is-lost-silently.md) like any other that outlives its superstep. `polder check` has no 128 MiB
 to spend, so it finds that after five calls (`test_check_finds_cells_that_a_variable_carries_past_wait`).
 Neither the right answer nor a refusal can be had. Such a program and the manual's solver make the same calls with the same cells.
 The first may need any cell of any exit, and the second must run without end in bounded memory, as it did under `cd084d8`.
 A reprise also still writes through a mapping that is
 older than it, and in a child process.
+
+**Closed in 0.4.0.** [No view is dropped any more](../kept-variables.md#exits-never-drop-a-view): beyond the bound the job fails, and `end_loop()` is the way to call a solver without end.
+`Exit.ManyReturnWhatTheyHadSeen` and `Exit.TooManyAreRefusedWithoutACrash` test it.

@@ -21,7 +21,7 @@ changes, and so would blur the rule.
 
 **Still open** for C and C++, and for what a called Python function changes, if the value reaches no array or state before
 the loop ends. [Comparing stack frames](../replay-checks.md#a-local-variable-that-shows-only-at-the-end) was tried earlier,
-and failed right programs. `tests/faults/test_semantics.py` has the expected failure.
+and failed right programs.
 
 ## A second attempt for C and C++
 
@@ -51,3 +51,8 @@ the code after it does with the value. A maximum or a flag may have stopped chan
 must run with the value and without it, with all its effects on files, and that is `polder check`. To restore the words instead
 has the same gaps, and would pair a restored length with a vector that was lost. To save the whole process would work, but
 not for threads and open files, nor for a resume with a rebuilt program.
+
+## In 0.4.0
+
+For C and C++ this is a rule of the manual, with a one-line cure: [`keep`](../kept-variables.md). [Each save's footprint](../footprints-in-saves.md) catches a variable that shows at once,
+and `polder check` finds the rest. The expected failure became two tests: the check finds that program, and with `keep` it is right after a crash.

@@ -27,3 +27,5 @@ seat to its partner while the pod is at ease.
 
 **Limits.** Only what the first run computed after the save can be compared. A machine that is lost within about 50 ms or two
 supersteps of a save has sent nothing of that, and a resume from disks has no footprints.
+
+**In 0.4.0** [each save carries a footprint](../footprints-in-saves.md), so a resume, a drain and an early crash are compared too.

@@ -13,3 +13,5 @@ does so in a few cells, or more than four cells beyond. Python's views are bound
 **Cost.** Eight calls of the kernel on one cell in each leg.
 
 **Test.** `Reach.AKernelThatReadsBeyondItFailsInEveryShape` in `tests/stencil/promises_test.cpp`.
+
+**In 0.4.0** `polder check` [tries every cell in every step](../what-check-compares.md#a-stencils-read-beyond-its-reach) (`tests/faults/test_lost_variables.py`).

@@ -15,4 +15,7 @@ that the library does not see would fail on a temporary file.
 
 **Test.** `test_a_superstep_that_runs_again_replaces_no_newer_file` in `tests/languages/test_python_loops.py`, in six ways.
 
-**Not covered** are child processes and older mappings. A file that a later superstep has deleted is made again.
+**In 0.4.0** [stores through an older mapping are dropped too, and a child process fails the job](../kept-variables.md#files-in-a-superstep-that-runs-again)
+(`test_after_a_crash_the_result_is_right` and `test_a_superstep_that_runs_again_starts_no_child` in `tests/faults/test_semantics.py`).
+
+**Not covered.** A file that a later superstep has deleted is made again.

@@ -17,6 +17,9 @@ functions passed over, and loops refused whose only way out was a `raise`.
 
 **Test.** `test_a_save_without_exits_is_refused_where_one_matters` in `tests/saves/test_old_saves.py`.
 
-**Still open** in C and C++, which cannot see a loop's body. To refuse every finished loop would shut out nearly all old saves. Those
+**Left open by 0.3.0** in C and C++, which cannot see a loop's body. To refuse every finished loop would shut out nearly all old saves. Those
 resume as they did under their own release. The save's count of supersteps could show that some loop was left early, but a `break`
-leaves the very same save, and the manual's solver ends so. `test_a_save_without_exits_gives_no_wrong_result_in_cpp` is the expected failure.
+leaves the very same save, and the manual's solver ends so.
+
+**In 0.4.0** one rule serves all languages: [a save whose counts show an early exit is refused](../kept-variables.md#old-saves) until the user passes `--accept-incomplete-save`.
+`tests/saves/test_old_exits.py` and `tests/worker/old_exits_test.cpp` replace the test above. An exit that the counts hide has no possible fix, and stands in the manual as a rule.

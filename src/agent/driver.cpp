@@ -321,6 +321,7 @@ void Driver::on_turn() {
   tend_memory();
   if (const auto hang = find_hung_disk({})) on_input(input::DiskFailed{*hang});
   workers_.tick(clock());
+  if (machine_) workers_.follow(machine_->status(Status::Scope::kMachine), clock());
   if (inputs_.failure()) workers_.fail(*inputs_.failure());
   if (!advance_is_due_) advance();
   const Time now = clock();

@@ -188,6 +188,9 @@ int drain_machine(const fs::path& directory, const std::string& name) {
     terminal().say(names[chosen] + " has left");
     return 0;
   }
+  // As after a stop, the command can be given again at once. A launcher may resume a halt itself.
+  if (last->ending->outcome == Outcome::kFailed)
+    await_exit([&] { return !DirectoryLock::is_held(machines[chosen].directory / ".."); });
   terminal().say(describe(*last->ending));
   return exit_status(last->ending->outcome);
 }

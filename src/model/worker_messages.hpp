@@ -99,7 +99,16 @@ struct Saved {
   Position position;
   Snapshot state;
   Duration stall{};
-  POLDER_FIELDS(point, position, state, stall)
+  std::optional<Duration>
+      pace;  // its longest superstep since the last save, if an Addendum follows
+  POLDER_FIELDS(point, position, state, stall, pace)
+};
+
+// More spaces for the last save, which can do without them. It comes before the next message that
+// keeps its turn. Not for the protocol.
+struct Addendum {
+  Snapshot spaces;
+  POLDER_FIELDS(spaces)
 };
 
 // A value that the worker could not compute again. It goes on at once.
@@ -161,6 +170,14 @@ struct Ahead {
 
 namespace to_worker {
 
+// What tells whether a program may rightly go on from a save in another way than it did at first.
+struct Circumstances {
+  std::uint64_t run = 0;
+  std::uint64_t facts = 0;         // a digest of the program, its arguments and its settings
+  bool may_have_accepted = false;  // changed code or inputs, since a save of an earlier run
+  POLDER_FIELDS(run, facts, may_have_accepted)
+};
+
 // Always the first message.
 struct Start {
   Shape shape;
@@ -177,8 +194,12 @@ struct Start {
   std::vector<from_worker::Observed> observed;
   std::uint64_t job = 0;
   bool is_rollback = false;  // its pod has run before in this run
+  Circumstances circumstances;
+  bool wants_addenda = false;
+  std::uint64_t stands_still_at = 0;  // after a save at this ordinal, until `polder check` kills it
   POLDER_FIELDS(job, shape, rank, state, save_every, crowded, edition, seat_starts,
-                first_seat_starts, footprints, keeps_observed, observed, is_rollback)
+                first_seat_starts, footprints, keeps_observed, observed, is_rollback, circumstances,
+                wants_addenda, stands_still_at)
 };
 
 // Comes as soon as it is complete, which may be long before the worker waits for it. A worker that
@@ -218,10 +239,11 @@ struct Demand {
 
 }  // namespace to_worker
 
-using FromWorker = std::variant<from_worker::Send, from_worker::Read, from_worker::Saved,
-                                from_worker::Account, from_worker::Hint, from_worker::Fail,
-                                from_worker::Done, from_worker::Ahead, from_worker::Footprint,
-                                from_worker::Observed, from_worker::Reveal, from_worker::MayDiffer>;
+using FromWorker =
+    std::variant<from_worker::Send, from_worker::Read, from_worker::Saved, from_worker::Account,
+                 from_worker::Hint, from_worker::Fail, from_worker::Done, from_worker::Ahead,
+                 from_worker::Footprint, from_worker::Observed, from_worker::Reveal,
+                 from_worker::Addendum, from_worker::MayDiffer>;
 using ToWorker = std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found,
                               to_worker::SaveAt, to_worker::RoomToSave, to_worker::Demand>;
 
@@ -229,6 +251,7 @@ using ToWorker = std::variant<to_worker::Start, to_worker::Deliver, to_worker::F
 inline bool keeps_its_turn(const FromWorker& message) {
   return std::holds_alternative<from_worker::Send>(message) ||
          std::holds_alternative<from_worker::Saved>(message) ||
+         std::holds_alternative<from_worker::Addendum>(message) ||
          std::holds_alternative<from_worker::Observed>(message) ||
          std::holds_alternative<from_worker::Done>(message);
 }

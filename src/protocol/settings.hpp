@@ -39,6 +39,7 @@ struct Settings {
   bool accept_changed_inputs = false;   // or its settings and other data files
   bool without_majority = false;        // resume although half the voters or more are absent
   bool accept_older_save = false;       // or although parts of the job save are
+  bool accept_incomplete_save = false;  // or although an earlier release left values out of it
   std::string resume_from;              // the run to go on from, if the job has several histories
   bool has_every_disk = false;          // all the job's disks are on this host, so none can be late
   // The job that this very command has run, or is to begin. `start_over` spares it.

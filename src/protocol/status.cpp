@@ -18,6 +18,10 @@ Status status_of(const Context& context, const PodMember* pod_member, Status::Sc
 
   status.pod = pod_member->pod();
   status.is_root = pod_member->is_root();
+  if (const Orders::Standing* orders = pod_member->orders()) {
+    status.base_ordinal = orders->base.position.ordinal();
+    status.is_hurried = context.decisions.undrained || !orders->park_at.empty();
+  }
   for (const auto& [seat, seat_workers] : pod_member->workers_by_seat()) {
     status.seats.push_back(seat);
     status.log_bytes += seat_workers.log().bytes();

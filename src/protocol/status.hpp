@@ -27,11 +27,13 @@ struct Status {
   std::optional<Pod> pod;    // none for a spare
   bool is_root = false;      // leads pod 0: it has the freshest news, and prints the output
   std::optional<Superstep> resumed_from;
-  Superstep saved{};            // the newest job superstep that survives one crash in every pod
-  Superstep job_save{};         // the newest that is on disks
-  std::vector<PodStatus> pods;  // blank but for its own and the watched ones, except at the root
-  std::vector<Seat> seats;      // that this machine fills
-  std::uint64_t log_bytes = 0;  // on this machine
+  Superstep saved{};               // the newest job superstep that survives one crash in every pod
+  Superstep job_save{};            // the newest that is on disks
+  std::vector<PodStatus> pods;     // blank but for its own and the watched ones, except at the root
+  std::uint64_t base_ordinal = 0;  // of the position that its pod will never roll back beyond
+  bool is_hurried = false;         // ranks are to move, or the job is to stop for a drain
+  std::vector<Seat> seats;         // that this machine fills
+  std::uint64_t log_bytes = 0;     // on this machine
   std::uint64_t log_memory_bytes = 0;  // of a log over its budget, only the data still in memory
   std::uint64_t log_budget_bytes = 0;
   std::uint64_t seat_memory_bytes = 0;  // that a spare will need for its workers

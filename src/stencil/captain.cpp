@@ -86,8 +86,10 @@ std::array<Captain::Dealings, 2> Captain::plan_out_and_in(const Zones& zones,
 
 void Captain::check_reach(const Leg& leg, const core::RawRules& rules, const Onsets& onsets) const {
   if (leg.steps == 0 || rules.has_checked_views) return;
-  const std::optional<Point3> cell =
-      find_overreach(grid_, canvas_, box(), onsets, rules, leg.first);
+  refuse_overreach(find_overreach(grid_, canvas_, box(), onsets, rules, leg.first));
+}
+
+void Captain::refuse_overreach(const std::optional<Point3>& cell) const {
   if (!cell) return;
   worker_.fail(
       fmt::format("the kernel's result for cell {} depends on cells beyond the stencil's reach of "
@@ -98,6 +100,14 @@ void Captain::check_reach(const Leg& leg, const core::RawRules& rules, const Ons
 
 void Captain::take(core::Iteration at, const Leg& leg, const core::RawRules& rules,
                    const Cuts* goal) {
+  if (!watches_reach_ || rules.has_checked_views) return take_steps(at, leg, rules, goal);
+  ReachWatch watch(grid_, canvas_, rules);
+  take_steps(at, leg, watch.rules(), goal);
+  refuse_overreach(watch.overreach());
+}
+
+void Captain::take_steps(core::Iteration at, const Leg& leg, const core::RawRules& rules,
+                         const Cuts* goal) {
   core::Effort& effort = worker_.effort();
   const std::chrono::nanoseconds busy_before = busy_time(effort);
   Timekeeper time(effort, threads_.count());

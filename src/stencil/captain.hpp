@@ -1,6 +1,7 @@
 // The worker that holds a team's cells, and takes them through one leg after another.
 #pragma once
 
+#include "model/environment.hpp"
 #include "stencil/cargo.hpp"
 #include "stencil/census.hpp"
 #include "stencil/rest_map.hpp"
@@ -46,6 +47,9 @@ class Captain {
             const Dealings& in);
   void receive(const Dealings& in, Index steps, std::span<const core::Packet> packets);
   void hold(const Box3& needed);
+  void take_steps(core::Iteration at, const Leg& leg, const core::RawRules& rules,
+                  const Cuts* goal);
+  void refuse_overreach(const std::optional<Point3>& cell) const;
   void check_reach(const Leg& leg, const core::RawRules& rules, const Onsets& onsets) const;
   Report observe_report(core::StepId step, const Onsets& onsets);
 
@@ -61,6 +65,7 @@ class Captain {
   Canvas canvas_;
   RestMap rest_map_;
   Packer packer_;
+  bool watches_reach_ = is_set(kCheckReachVariable);
 };
 
 }  // namespace polder::stencil

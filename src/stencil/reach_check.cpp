@@ -13,17 +13,57 @@ constexpr int kMostTrials = 4;
 // As a number of any type it is large, and finite.
 constexpr std::byte kOtherFiller{0x45};
 
-bool overreaches(const Grid& grid, const Canvas& canvas, const core::RawSlice& cell,
-                 const core::RawRules& rules) {
-  const auto outcome = [&](std::byte filler) {
-    const Sketch sketch(grid, canvas, cell, filler);
-    rules.kernel(sketch.slice());
-    return sketch.next_values();
-  };
-  const std::vector<std::byte> first = outcome({});
-  const std::vector<std::byte> second = outcome(kOtherFiller);
-  // The padding of a struct may differ from call to call.
-  return first != second && outcome(kOtherFiller) == second && outcome({}) == first;
+// In cells, by the number of dimensions. A read that goes further is beyond the sketch's memory.
+constexpr std::array<Index, 4> kWideMargins{0, 0, 256, 16};
+
+// Two sketches of a slice, with different values beyond the reach.
+class Probe {
+ public:
+  Probe(const Grid& grid, const Canvas& canvas, const core::RawSlice& cells, Index margin)
+      : sketches_{Sketch(grid, canvas, without_records(cells), {}, margin),
+                  Sketch(grid, canvas, without_records(cells), kOtherFiller, margin)} {}
+
+  bool overreaches(const Box3& part, const core::RawRules& rules) {
+    const auto outcome = [&](std::size_t which) {
+      Sketch& sketch = sketches_.at(which);
+      sketch.narrow_to(part);
+      rules.kernel(sketch.slice());
+      return sketch.next_values();
+    };
+    const std::vector<std::byte> first = outcome(0);
+    const std::vector<std::byte> second = outcome(1);
+    // The padding of a struct may differ from call to call.
+    return first != second && outcome(1) == second && outcome(0) == first;
+  }
+
+ private:
+  static core::RawSlice without_records(core::RawSlice cells) {
+    cells.owned = {};  // so the kernel counts and records nothing
+    return cells;
+  }
+
+  std::array<Sketch, 2> sketches_;
+};
+
+Box3 box_of(const Point3& cell) { return {cell, plus(cell, {1, 1, 1})}; }
+
+// A read beyond the reach is so along some axis, and shows in a layer one cell thick across that.
+std::optional<Point3> search_all(const Grid& grid, const Canvas& canvas,
+                                 const core::RawSlice& cells, const core::RawRules& rules) {
+  Probe probe(grid, canvas, cells, kWideMargins.at(3 - grid.first_axis));
+  std::optional<Point3> found;
+  for (std::size_t axis = grid.first_axis; axis < 3; ++axis) {
+    for (Index at = cells.box.begin[axis]; at < cells.box.end[axis] && !found; ++at) {
+      Box3 layer = cells.box;
+      layer.begin[axis] = at;
+      layer.end[axis] = at + 1;
+      if (!probe.overreaches(layer, rules)) continue;
+      for_each_point(layer, [&](const Point3& cell) {
+        if (!found && probe.overreaches(box_of(cell), rules)) found = cell;
+      });
+    }
+  }
+  return found;
 }
 
 }  // namespace
@@ -37,14 +77,25 @@ std::optional<Point3> find_overreach(const Grid& grid, const Canvas& canvas, con
     Point3 at = box.begin;
     for (std::size_t axis = 0; axis < 3; ++axis)
       at[axis] += static_cast<Index>(random() % box.extent(axis));
-    core::RawSlice cell = canvas.slice({at, plus(at, {1, 1, 1})});
+    core::RawSlice cell = canvas.slice(box_of(at));
     if (!box.covers(grid.origin_of(cell.box, 1)) || !onsets.any_moves(cell.box, 0)) continue;
-    cell.owned = {};  // so the kernel counts and records nothing
     cell.step = step;
-    if (overreaches(grid, canvas, cell, rules)) return at;
+    if (Probe(grid, canvas, cell, Sketch::kUsualMargin).overreaches(cell.box, rules)) return at;
     ++trials;
   }
   return std::nullopt;
+}
+
+ReachWatch::ReachWatch(const Grid& grid, const Canvas& canvas, const core::RawRules& rules)
+    : watched_(rules) {
+  watched_.kernel = [&](const core::RawSlice& cells) {
+    if (const auto cell =
+            cells.box.empty() ? std::nullopt : search_all(grid, canvas, cells, rules)) {
+      const std::scoped_lock lock(mutex_);
+      if (!overreach_) overreach_ = cell;
+    }
+    rules.kernel(cells);
+  };
 }
 
 }  // namespace polder::stencil

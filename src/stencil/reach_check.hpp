@@ -1,6 +1,8 @@
 // Finds a kernel that reads beyond its reach, at no cost to its views.
 #pragma once
 
+#include <mutex>
+
 #include "stencil/canvas.hpp"
 #include "stencil/onsets.hpp"
 
@@ -10,5 +12,20 @@ namespace polder::stencil {
 // reach. Returns a cell whose next values follow those.
 std::optional<Point3> find_overreach(const Grid& grid, const Canvas& canvas, const Box3& box,
                                      const Onsets& onsets, const core::RawRules& rules, Index step);
+
+// The same for every cell and step that the kernel is given, as `polder check` asks. The kernel
+// then runs twice more for each dimension.
+class ReachWatch {
+ public:
+  ReachWatch(const Grid& grid, const Canvas& canvas, const core::RawRules& rules);
+
+  const core::RawRules& rules() const { return watched_; }  // to use in place of the given ones
+  std::optional<Point3> overreach() const { return overreach_; }
+
+ private:
+  core::RawRules watched_;
+  std::mutex mutex_;
+  std::optional<Point3> overreach_;
+};
 
 }  // namespace polder::stencil

@@ -5,7 +5,6 @@
 namespace polder::stencil {
 namespace {
 
-constexpr Index kMarginCells = 4;    // beyond the reach
 constexpr Index kPaddingCells = 64;  // for vector loads, whatever the element's size
 constexpr std::size_t kLineBytes = 64;
 
@@ -20,11 +19,14 @@ void Sketch::for_each_row_of(std::size_t field, const Box3& box, auto visit) con
 }
 
 Sketch::Sketch(const Grid& grid, const Canvas& canvas, const core::RawSlice& cells,
-               std::byte filler)
-    : canvas_(canvas), original_(cells), slice_(cells) {
-  const Box3 reached = grown(cells.box, grid.travel(1), grid.travel(1));
-  const Point3 margin{grid.first_axis == 0 ? kMarginCells : 0, kMarginCells, kMarginCells};
-  const Box3 window = grown(reached, margin, margin);
+               std::byte filler, Index margin)
+    : grid_(grid), canvas_(canvas), filler_(filler), original_(cells), slice_(cells) {
+  const auto with_margin = [&](const Box3& box, Index width) {
+    const Point3 by = plus(grid.travel(1), {grid.first_axis == 0 ? width : 0, width, width});
+    return grown(box, by, by);
+  };
+  const Box3 window = overlap(with_margin(cells.box, margin),
+                              with_margin(hull(grid.bounds, cells.box), kUsualMargin));
   slice_.addressing = {window.begin, window.extent(1) * window.extent(2), window.extent(2)};
   const auto take_buffer = [&](std::size_t size) {
     std::size_t room = (window.size() + 2 * kPaddingCells) * size + kLineBytes;
@@ -36,15 +38,34 @@ Sketch::Sketch(const Grid& grid, const Canvas& canvas, const core::RawSlice& cel
     const std::size_t size = canvas.element_bytes(field);
     now_.push_back(take_buffer(size));
     next_.push_back(kind == core::FieldKind::kStepped ? take_buffer(size) : now_.back());
-    for_each_row_of(field, kind == core::FieldKind::kRecord ? cells.box : reached,
+  }
+  slice_.now = now_;
+  slice_.next = next_;
+  copy_cells();
+}
+
+void Sketch::copy_cells() {
+  const Box3 reached = grown(slice_.box, grid_.travel(1), grid_.travel(1));
+  for (std::size_t field = 0; field < now_.size(); ++field) {
+    const bool is_record = canvas_.fields()[field].kind == core::FieldKind::kRecord;
+    for_each_row_of(field, is_record ? slice_.box : reached,
                     [&](std::byte* copy, const std::byte* row, std::size_t bytes) {
                       std::memcpy(copy, row, bytes);
                       // A kernel may leave a struct's padding as it finds it.
                       std::memmove(next_[field] + (copy - now_[field]), row, bytes);
                     });
   }
-  slice_.now = now_;
-  slice_.next = next_;
+}
+
+void Sketch::narrow_to(const Box3& part) {
+  const Box3 reached = grown(slice_.box, grid_.travel(1), grid_.travel(1));
+  for (std::size_t field = 0; field < now_.size(); ++field) {
+    for_each_row_of(field, reached, [&](std::byte* copy, auto, std::size_t bytes) {
+      std::fill_n(copy, bytes, filler_);
+    });
+  }
+  slice_.box = part;
+  copy_cells();
 }
 
 std::vector<std::byte> Sketch::next_values() const {

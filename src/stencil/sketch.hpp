@@ -8,9 +8,13 @@ namespace polder::stencil {
 
 class Sketch {
  public:
-  // `cells` is a slice of the canvas. Every byte beyond its reach is `filler`.
-  Sketch(const Grid& grid, const Canvas& canvas, const core::RawSlice& cells,
-         std::byte filler = {});
+  static constexpr Index kUsualMargin = 4;
+
+  // `cells` is a slice of the canvas. Every byte beyond its reach is `filler`, for `margin` cells.
+  Sketch(const Grid& grid, const Canvas& canvas, const core::RawSlice& cells, std::byte filler = {},
+         Index margin = kUsualMargin);
+
+  void narrow_to(const Box3& part);  // of `cells`, as if it had been made for those alone
 
   const core::RawSlice& slice() const { return slice_; }
 
@@ -21,7 +25,11 @@ class Sketch {
   // Visits each row of `box` here and in the canvas, with its length.
   void for_each_row_of(std::size_t field, const Box3& box, auto visit) const;
 
+  void copy_cells();
+
+  const Grid& grid_;
   const Canvas& canvas_;
+  std::byte filler_;
   core::RawSlice original_;
   core::RawSlice slice_;
   std::vector<std::vector<std::byte>> memory_;

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <cmath>
-#include <cstdlib>
 
 #include "model/environment.hpp"
 #include "os/ipc/input_socket.hpp"
@@ -49,6 +48,7 @@ Worker::Worker(Port& port)
 
 void Worker::report(std::string_view message) {
   if (std::exchange(status_, Status::kFailed) == Status::kFailed) return;
+  if (supersteps_.has_refused_child()) message = FileGuard::kChildRefused;  // the cause of the rest
   failure_ = fmt::format("rank {}, {}: {}", rank(), loops_.describe(), message);
   agent_.send(from_worker::Fail{failure_});
 }
@@ -439,6 +439,7 @@ void Worker::scatter(StepId step, ArrayId array, Operation operation, std::span<
                      Bytes values) {
   effect(step, [&](LoopFrame&) {
     boundaries_.outbox().scatter(catalog_[array], operation, points, values, agent_.allocator());
+    supersteps_.footprint().note_writes(catalog_[array], std::as_bytes(points), values);
   });
 }
 
@@ -446,6 +447,7 @@ void Worker::write_box(StepId step, ArrayId array, Operation operation, const Bo
                        Bytes values) {
   effect(step, [&](LoopFrame&) {
     boundaries_.outbox().write_box(catalog_[array], operation, box, values, agent_.allocator());
+    supersteps_.footprint().note_writes(catalog_[array], core::bytes_of(box), values);
   });
 }
 
@@ -519,6 +521,7 @@ void Worker::send(StepId step, MailboxId id, int rank, Bytes values) {
     }
     boundaries_.outbox().post(level, to_rank(rank), id, mailbox.element().size, values,
                               agent_.allocator());
+    supersteps_.footprint().note_messages(mailbox, rank, values);
   });
 }
 
@@ -562,6 +565,7 @@ Bytes Worker::observe_privately(StepId step, const core::Observation& look, std:
     std::rethrow_exception(thrown);
   };
   const auto known = journalled(step, source_of_value(ValueKind::kObserved, 0, size), [&] {
+    supersteps_.footprint().end_before_observing();
     const Bytes value = observer_.observe(boundaries_.position(), guarded);
     if (size == 0 || value.size() == size) return value;
     throw UsageError("the program is not deterministic: a replay observes a value of another size");
@@ -586,7 +590,9 @@ void Worker::show_progress(double now, double end, std::string_view unit, double
 void Worker::print(StepId step, std::string_view line) {
   running([&] {
     loops_.find(step);
-    if (!loops_.reentering()) boundaries_.outbox().print({agent_.rank(), std::string(line)});
+    if (loops_.reentering()) return;
+    boundaries_.outbox().print({agent_.rank(), std::string(line)});
+    supersteps_.footprint().note_line(line);
   });
 }
 
@@ -608,7 +614,7 @@ bool polder::core::is_on_way_back_in(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).loops_.reentering();
 }
 
-bool polder::core::is_old_save_accepted() { return std::getenv(kAcceptOldSaveVariable) != nullptr; }
+bool polder::core::is_old_save_accepted() { return is_set(kAcceptOldSaveVariable); }
 
 bool polder::core::may_lack_exit(Worker& worker) {
   return dynamic_cast<worker::Worker&>(worker).supersteps_.may_lack_exit();

@@ -142,6 +142,7 @@ def test_check_compares_what_is_appended_behind_a_link(tmp_path, value, verdict)
     body = f"""
         import itertools, pathlib, random
         calls, out = itertools.count(), pathlib.Path("{tmp_path}/out")
+        value = 7
         for step in job.supersteps(20):
             value = {value}
         out.mkdir(exist_ok=True)

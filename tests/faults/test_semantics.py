@@ -148,7 +148,7 @@ def result_after_a_crash(start_job, folder, kind, before=0):
     return job.finish()
 
 
-@pytest.mark.parametrize("kind", ["sound", "file", "later-file", "return", "kept"])
+@pytest.mark.parametrize("kind", ["sound", "file", "later-file", "mapping", "return", "kept"])
 def test_after_a_crash_the_result_is_right(start_job, tmp_path, kind):
     result = result_after_a_crash(start_job, tmp_path, kind)
     assert (result.status, result.stdout) == (0, "right\n"), result.stderr
@@ -157,6 +157,13 @@ def test_after_a_crash_the_result_is_right(start_job, tmp_path, kind):
 @pytest.mark.parametrize("kind", ["returns", "returns-after-wait"])
 def test_a_return_goes_by_its_view_after_many_exits(start_job, tmp_path, kind):
     assert result_after_a_crash(start_job, tmp_path, kind, before=25).stdout == "right\n"
+
+
+@pytest.mark.parametrize("way", ["system", "spawn", "fork", "vfork"])
+def test_a_superstep_that_runs_again_starts_no_child(start_job, tmp_path, way):
+    result = result_after_a_crash(start_job, tmp_path, f"child-{way}")
+    assert result.status == 1 and "tried to start a process" in result.stderr, result
+    assert [(tmp_path / str(rank)).read_text() for rank in range(3)] == ["ran\n"] * 3
 
 
 def test_a_replay_that_differs_only_on_the_lost_machine_fails(start_job, tmp_path):

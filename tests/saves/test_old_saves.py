@@ -9,8 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import SANITIZER, program, wait_until
-from scripted import PYTHON, PYTHON_ENV
+from local_cluster import program, wait_until
 
 FIXTURES = sorted(Path(__file__).parent.glob("format-*"))
 ARCHIVED = [fixture for fixture in FIXTURES if (fixture / "archive").exists()]
@@ -91,70 +90,3 @@ def test_a_failed_resume_leaves_the_old_save_as_it_is(fixture, start_job, tmp_pa
 def test_changed_arguments_are_not_accepted(resume):
     refused = resume("--accept-changed-program", "more").finish()
     assert refused.status == REFUSED and "arguments changed" in refused.stderr
-
-
-# The save is at superstep 48 of this program, where it had left by `return True`.
-SETTLER = """
-import numpy as np
-import polder
-
-def settle(job, residual, found):
-    for step in job.supersteps(50):
-        step.sum(residual, 3.0 - step.number)
-        step.wait()
-        if step.get(residual) <= 0:
-            %s
-    %s
-
-with polder.Job() as job:
-    residual, total = job.state("residual", np.float64), job.state("total", np.int64)
-    found = []
-    %s
-    for step in job.supersteps(400):
-        step.set(total, step.get(total) + (1 if found else 1000))
-    job.print(job.get(total))
-"""
-CALL = "settle(job, residual, found)"
-
-
-@pytest.mark.skipif(bool(SANITIZER), reason="the save names the interpreter as its program")
-@pytest.mark.parametrize(
-    "parts, is_known",
-    [
-        (("return True", "return False", f"found = {CALL}"), False),
-        (("found = True; break", "return found", f"found = {CALL}"), False),
-        (("found.append(1); break", "pass", CALL), False),
-        (("break", "else: return False\n    return True", f"found = {CALL}"), False),
-        (("break", "return True", f"found = {CALL}"), True),
-        (("found.append(1); raise OSError", "return True", f"found = {CALL}"), True),
-        (("global done; done = 1; break", "pass", f"done = 0; {CALL}; found = done"), False),
-        (("note(); break", "pass", f"note = lambda: found.append(1); {CALL}"), False),
-        (("return True", "return False", f"{CALL}; found = True"), True),
-    ],
-)
-def test_a_save_without_exits_is_refused_where_one_matters(start_job, tmp_path, parts, is_known):
-    directory = shutil.copytree(Path(__file__).parent / "python-cd084d8/job", tmp_path / "job")
-
-    def resume(parts):
-        (tmp_path / "model.py").write_text(SETTLER % parts)
-        options, prefix = "--shape 1 --accept-changed-program", ["env", "-C", str(tmp_path)]
-        command = *PYTHON, "model.py"
-        return start_job(options, *command, directory=directory, env=PYTHON_ENV, prefix=prefix)
-
-    result = resume(parts).finish()
-    if not is_known:
-        assert result.status == 1 and "ran out or was left early" in result.stderr, result
-        result = resume(("break", "return True", f"found = {CALL}")).finish()
-    assert (result.status, result.stdout) == (0, "400\n"), result.stderr
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="upgraded-save-forgets-a-return-and-answers-wrongly"
-)
-def test_a_save_without_exits_gives_no_wrong_result_in_cpp(start_job, tmp_path):
-    directory = shutil.copytree(Path(__file__).parent / "python-cd084d8/job", tmp_path / "job")
-    (tmp_path / "model.py").touch()  # the save names it as an argument
-    options, prefix = "--shape 1 --accept-changed-program", ["env", "-C", str(tmp_path)]
-    job = start_job(options, program("settler"), "model.py", directory=directory, prefix=prefix)
-    result = job.finish()
-    assert result.stdout in ("400\n", ""), result.stderr

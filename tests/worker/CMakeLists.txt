@@ -3,3 +3,9 @@ target_sources(worker_tests PRIVATE hub.cpp)
 
 add_executable(forgetful forgetful.cpp)
 target_link_libraries(forgetful PRIVATE polder::polder)
+
+add_executable(timekeeper timekeeper.cpp)
+target_link_libraries(timekeeper PRIVATE polder::polder)
+
+add_executable(printing_sum printing_sum.c)
+target_link_libraries(printing_sum PRIVATE polder::c)

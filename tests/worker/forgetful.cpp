@@ -1,6 +1,10 @@
 // Programs whose results a rollback may change: forgetful KIND FOLDER [CELLS]
 // Each stands still in superstep 8 of its last loop until FOLDER/go exists, and then prints "right"
 // or "wrong".
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -85,6 +89,54 @@ bool writes_again_after_breaking(Job& job, const std::filesystem::path& folder) 
          !exists(folder / "draft");
 }
 
+// Returns whether the file has what the second loop stored, and whether the mapping still reaches
+// it.
+bool stores_again_after_breaking(Job& job, const std::filesystem::path& path) {
+  const int file = ::open(path.c_str(), O_RDWR | O_CREAT, 0600);
+  std::filesystem::resize_file(path, 100);
+  auto* const text =
+      static_cast<char*>(::mmap({}, 100, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+  ::close(file);
+  for (auto& step : job.supersteps()) {
+    text[0] = 'a';
+    if (step.number() == 0) break;
+  }
+  for (auto& step : job.once()) text[0] = static_cast<char>('b' + step.number());
+  const std::string process = std::to_string(::getpid());
+  (process + "\n").copy(text + 1, 99);
+  std::string line;
+  std::ifstream(path) >> line;
+  return line == "b" + process;
+}
+
+// The child notes in the file that it ran.
+void starts_a_child_and_breaks(Job& job, const std::string& way,
+                               const std::filesystem::path& path) {
+  const std::string command = "echo ran >> " + path.string();
+  const std::array<const char*, 4> words{"/bin/sh", "-c", command.c_str(), nullptr};
+  auto* const arguments = const_cast<char* const*>(words.data());
+  for (auto& step : job.supersteps()) {
+    pid_t child = 0;
+    if (way == "system" && std::system(command.c_str()) != 0) std::exit(3);
+    if (way == "spawn" && ::posix_spawn(&child, words[0], {}, {}, arguments, environ) != 0)
+      throw std::runtime_error("no child");
+    if ((way == "fork" && ::fork() == 0) || (way == "vfork" && ::vfork() == 0)) {
+      ::execv(words[0], arguments);
+      ::_exit(1);
+    }
+    ::wait(nullptr);
+    if (step.number() == 0) break;
+  }
+}
+
+bool keeps_its_file(Job& job, const std::string& kind, const std::filesystem::path& path) {
+  if (kind == "file") return breaks_after_writing(job, path);
+  if (kind == "later-file") return writes_again_after_breaking(job, path);
+  if (kind == "mapping") return stores_again_after_breaking(job, path);
+  if (kind.starts_with("child-")) starts_a_child_and_breaks(job, kind.substr(6), path);
+  return true;
+}
+
 }  // namespace
 
 int main(int count, char** words) {
@@ -95,10 +147,7 @@ int main(int count, char** words) {
   const bool has_returned = kind.starts_with("returns")
                                 ? returns_many_times(job, cells, kind == "returns-after-wait")
                                 : kind != "return" || returns_after_writing(job, folder);
-  const std::filesystem::path own = folder / std::to_string(job.rank());
-  const bool has_file = kind == "file"
-                            ? breaks_after_writing(job, own)
-                            : kind != "later-file" || writes_again_after_breaking(job, own);
+  const bool has_file = keeps_its_file(job, kind, folder / std::to_string(job.rank()));
   const auto last = job.state<Index>("last");
   const auto least = job.state<Index>("least");
   Index local = 0;

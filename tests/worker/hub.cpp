@@ -134,7 +134,9 @@ std::string Hub::run(const Program& program) {
                                      .save_every = save_every,
                                      .seat_starts = seat_starts,
                                      .first_seat_starts = first_seat_starts.value_or(seat_starts),
-                                     .keeps_observed = true});
+                                     .keeps_observed = true,
+                                     .circumstances = circumstances,
+                                     .wants_addenda = wants_addenda});
     if (!origins.empty()) std::get<to_worker::Start>(inbox.back()).state = origins[index(rank)];
     inbox.insert(inbox.end(), orders.begin(), orders.end());
   }
@@ -187,6 +189,8 @@ void Hub::take(Rank rank, FromWorker message) {
     answer_readers();
   } else if (auto* saved = std::get_if<from_worker::Saved>(&message)) {
     worker.saves.push_back(std::move(*saved));
+  } else if (auto* addendum = std::get_if<from_worker::Addendum>(&message)) {
+    worker.saves.back().state.merge(addendum->spaces);
   } else if (auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
     worker.footprints.push_back(std::move(*footprint));
   } else if (auto* observed = std::get_if<from_worker::Observed>(&message)) {

@@ -44,6 +44,8 @@ class Hub {
   std::optional<std::vector<Rank>> first_seat_starts;  // if the job has resumed on other seats
   std::vector<to_worker::SaveAt> orders;
   std::vector<Snapshot> origins;  // by rank, for a job that resumes
+  to_worker::Circumstances circumstances;
+  bool wants_addenda = true;
   std::vector<Worker> workers;
   std::vector<std::string> lines;
 

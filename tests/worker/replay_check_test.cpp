@@ -18,6 +18,7 @@ std::string replay_with_a_local(Declare declare, Body body) {
     for (auto& step : job.supersteps(40)) body(step, handle, ++local);
   };
   Hub hub("1");
+  hub.wants_addenda = false;  // or the footprint in the save would find it first
   EXPECT_EQ(hub.run(program), "");
   return hub.replay({}, hub.workers[0].saves.at(0), program);
 }
@@ -50,6 +51,7 @@ TEST(Replay, FailsIfOneCellOfALargeArrayDiffers) {
     for (auto& step : job.supersteps(2)) step.update(cells, Box<1>{5000, 5001})(5000) = ++local;
   };
   Hub first("1");
+  first.wants_addenda = false;
   ASSERT_EQ(first.run(program), "");
   const from_worker::Saved& save = first.workers[0].saves.at(0);
   Hub resumed("1");

@@ -65,8 +65,10 @@ std::vector<Evidence> read_evidence(const std::filesystem::path& folder) {
 EvidenceRecorder::EvidenceRecorder(const std::filesystem::path& file, Shape shape,
                                    std::uint64_t rollback_gap)
     : runs_(file.parent_path().parent_path()), shape_(std::move(shape)) {
-  if (rollback_gap > 0) {
-    pickers_.assign(shape_.pod_count(), {rollback_gap, shape_.group_size(shape_.pod_level())});
+  for (std::size_t pod = 0; rollback_gap > 0 && pod < shape_.pod_count(); ++pod) {
+    std::uint64_t last_save = 0;
+    std::ifstream(last_save_file(static_cast<Pod>(pod))) >> last_save;
+    pickers_.emplace_back(rollback_gap, shape_.group_size(shape_.pod_level()), last_save);
   }
   file_.exceptions(std::ios::failbit | std::ios::badbit);
   file_.open(file, std::ios::app);
@@ -77,11 +79,18 @@ void EvidenceRecorder::note(const Evidence& one) {
         << std::quoted(one.doing) << ' ' << one.digest << std::endl;
 }
 
+// A run with saves leaves it for the run with rollbacks.
+std::filesystem::path EvidenceRecorder::last_save_file(Pod pod) const {
+  return runs_ / fmt::format("last-save-of-pod-{}", index(pod));
+}
+
 std::filesystem::path EvidenceRecorder::observed_file(Rank rank, std::size_t number) const {
   return runs_ / "observed" / fmt::format("rank-{}-value-{}", index(rank), number);
 }
 
 void EvidenceRecorder::amend(to_worker::Start& start) {
+  if (!pickers_.empty())
+    start.stands_still_at = pickers_[index(shape_.pod_of(start.rank))].last_save();
   start.keeps_observed = true;
   start.observed.clear();
   std::size_t& count = observed_[start.rank];
@@ -92,23 +101,29 @@ void EvidenceRecorder::amend(to_worker::Start& start) {
 }
 
 // Footprints leave out states that may have padding.
-void EvidenceRecorder::note_save(Rank rank, const from_worker::Saved& saved) {
+std::optional<RollbackPicker::Kill> EvidenceRecorder::note_save(Rank rank,
+                                                                const from_worker::Saved& saved) {
   const std::uint64_t ordinal = saved.position.ordinal();
   for (const auto& [space, chain] : saved.state) {
     if (kind_of(space) != SpaceKind::kState) continue;
     note({ordinal, rank, fmt::format("its state number {}", number_of(space) + 1), doing_[rank],
           digest_of_space(chain)});
   }
-  if (!pickers_.empty()) pickers_[index(shape_.pod_of(rank))].note_save(ordinal, doing_[rank]);
+  last_saves_[shape_.pod_of(rank)] = ordinal;
+  if (pickers_.empty()) return std::nullopt;
+  return pickers_[index(shape_.pod_of(rank))].note_save(ordinal, doing_[rank]);
 }
 
-bool EvidenceRecorder::examine(Rank rank, const FromWorker& message) {
+std::optional<RollbackPicker::Kill> EvidenceRecorder::examine(Rank rank,
+                                                              const FromWorker& message) {
   if (const auto* observed = std::get_if<from_worker::Observed>(&message)) {
     const std::filesystem::path path = observed_file(rank, observed_[rank]++);
     create_directories(path.parent_path());
     write_frame_file(path, "observed", encode(*observed));
   }
-  if (const auto* saved = std::get_if<from_worker::Saved>(&message)) note_save(rank, *saved);
+  if (const auto* saved = std::get_if<from_worker::Saved>(&message)) return note_save(rank, *saved);
+  if (std::holds_alternative<from_worker::Done>(message) && pickers_.empty())
+    std::ofstream(last_save_file(shape_.pod_of(rank))) << last_saves_[shape_.pod_of(rank)];
   if (const auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
     for (std::size_t at = 0; at < footprint->names.size(); ++at) {
       note({footprint->ordinal, rank, "its " + footprint->names[at], doing_[rank],
@@ -116,12 +131,13 @@ bool EvidenceRecorder::examine(Rank rank, const FromWorker& message) {
     }
   }
   const auto* send = std::get_if<from_worker::Send>(&message);
-  if (send == nullptr) return false;
+  if (send == nullptr) return std::nullopt;
   const std::uint64_t ordinal = send->position.ordinal();
   doing_[rank] = fmt::format("in superstep {} of the job, when {}",
                              index(send->position[kJobLevel].superstep), send->tally.claim.doing);
   note({ordinal, rank, "what it wrote, sent or printed", doing_[rank], digest_of_round(*send)});
-  return !pickers_.empty() && pickers_[index(shape_.pod_of(rank))].kills_at(ordinal);
+  if (pickers_.empty()) return std::nullopt;
+  return pickers_[index(shape_.pod_of(rank))].kills_at(ordinal, doing_[rank]);
 }
 
 }  // namespace polder

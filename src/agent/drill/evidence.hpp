@@ -34,13 +34,14 @@ class EvidenceRecorder {
   // Has the worker observe what it did in the first run, so that the runs can be compared.
   void amend(to_worker::Start& start);
 
-  // Returns whether to kill the worker, in place of hearing this.
-  bool examine(Rank rank, const FromWorker& message);
+  // Says if the worker is to be killed, in place of hearing this unless it is a save.
+  std::optional<RollbackPicker::Kill> examine(Rank rank, const FromWorker& message);
 
  private:
   void note(const Evidence& evidence);
-  void note_save(Rank rank, const from_worker::Saved& saved);
+  std::optional<RollbackPicker::Kill> note_save(Rank rank, const from_worker::Saved& saved);
 
+  std::filesystem::path last_save_file(Pod pod) const;
   std::filesystem::path observed_file(Rank rank, std::size_t number) const;
 
   std::filesystem::path runs_;            // the folder of all runs
@@ -49,6 +50,7 @@ class EvidenceRecorder {
   Shape shape_;
   std::vector<RollbackPicker> pickers_;  // by pod, or none
   std::map<Rank, std::string> doing_;
+  std::map<Pod, std::uint64_t> last_saves_;
 };
 
 }  // namespace polder

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <utility>
 
+#include "model/environment.hpp"
 #include "model/errors.hpp"
 
 namespace polder {
@@ -16,6 +17,11 @@ namespace {
 // every other program too, so they yield much only where many of them crowd the agent.
 constexpr int kNiceness = 3;
 constexpr int kCrowdedNiceness = 10;
+
+// A forced rollback waits so long for the save that it is meant to start from.
+constexpr Duration kLongestDoom = std::chrono::seconds(5);
+
+using Stream = OwnOutputRecorder::Stream;
 
 constexpr std::size_t kErrorLinesKept = 5;
 constexpr std::size_t kMaxHints = 16;
@@ -35,10 +41,12 @@ Workers::Workers(asio::io_context& loop, Arena& arena, const AgentOptions& optio
       on_input_(std::move(on_input)),
       on_ring_(std::move(on_ring)),
       out_of_memory_kills_(out_of_memory_kills()) {
+  if (options.settings.accept_incomplete_save) environment_[kAcceptOldSaveVariable] = "1";
   if (const char* folder = std::getenv(kEvidenceVariable)) {
     const char* gap = std::getenv(kRollbackGapVariable);
     evidence_recorder_.emplace(std::filesystem::path(folder) / options.member.name,
                                options.settings.shape, gap ? std::stoull(gap) : 0);
+    output_recorder_.emplace(folder, options.member.name);
   }
 }
 
@@ -86,7 +94,6 @@ void Workers::launch_soon() {
 }
 
 void Workers::launch(Rank rank, Worker& worker) {
-  const Pod pod = options_.settings.shape.pod_of(rank);
   const int niceness = options_.settings.crowded ? kCrowdedNiceness : kNiceness;
   try {
     worker.process = std::make_unique<WorkerProcess>(
@@ -101,8 +108,10 @@ void Workers::launch(Rank rank, Worker& worker) {
         },
         Process::Handlers{
             .on_end = [=, this, &worker](ProcessEnd end) { on_end(rank, worker, end); },
-            .on_output = [=, this](std::string_view line) { reporter_.relay(pod, rank, line); },
-            .on_error = [=, this, &worker](auto line) { on_error_line(rank, worker, line); },
+            .on_output = [=, this,
+                          &worker](auto line) { on_line(rank, worker, Stream::kOutput, line); },
+            .on_error = [=, this,
+                         &worker](auto line) { on_line(rank, worker, Stream::kError, line); },
             .is_backed_up = [this] { return reporter_.is_backed_up(); },
             .on_start = [=, this,
                          &worker](const auto& failure) { on_start(rank, worker, failure); }},
@@ -140,6 +149,8 @@ void Workers::stop(Rank rank) {
   const auto ended = running_.extract(rank);
   if (!ended) return;
   if (ended.mapped().process) ended.mapped().process->flush_lines();
+  if (output_recorder_) output_recorder_->note_kill(rank);
+  held_saves_.release(rank);
   add(spent_by_ended_[rank], ended.mapped().spent);
 }
 
@@ -153,6 +164,7 @@ void Workers::tell(Rank rank, ToWorker message) {
   Worker& worker = found->second;
   auto* const start = std::get_if<to_worker::Start>(&message);
   if (start != nullptr && evidence_recorder_) evidence_recorder_->amend(*start);
+  if (start != nullptr) start->wants_addenda = !evidence_recorder_;  // which compares all itself
   if (worker.table && worker.table->agent_side().carry(rank, message)) return;
   worker.process ? worker.process->send(message) : worker.unsent.push_back(message);
 }
@@ -190,6 +202,27 @@ void Workers::tick(Time now) {
   }
 }
 
+void Workers::follow(const Status& status, Time now) {
+  held_saves_.set_hurried(status.is_hurried, now);
+  while (const std::optional<Rank> rank = held_saves_.find_overdue(now)) release_save(*rank);
+  const auto due = std::ranges::find_if(running_, [&](const auto& one) {
+    const Worker& worker = one.second;
+    return worker.doom &&
+           (status.base_ordinal >= worker.doom->once_saved || now - worker.doomed > kLongestDoom);
+  });
+  if (due != running_.end()) force_rollback(due->first);
+}
+
+void Workers::release_save(Rank rank, from_worker::Addendum addendum) {
+  if (auto saved = held_saves_.release(rank, std::move(addendum)))
+    on_input_(input::WorkerSaid{rank, std::move(*saved)});
+}
+
+void Workers::force_rollback(Rank rank) {
+  stop(rank);
+  on_input_(input::WorkerEnded{rank, false, true, "was killed to force a rollback"});
+}
+
 void Workers::fail(std::string message) {
   if (running_.empty()) return;
   on_input_(input::WorkerSaid{running_.begin()->first, from_worker::Fail{std::move(message)}});
@@ -214,15 +247,22 @@ void Workers::on_message(Rank rank, Worker& worker, FromWorker message) {
   } else if (const auto* hint = std::get_if<from_worker::Hint>(&message)) {
     if (hints_.size() < kMaxHints) hints_.insert(hint->text);
     return;
+  } else if (auto* saved = std::get_if<from_worker::Saved>(&message); saved && saved->pace) {
+    return held_saves_.hold(rank, std::move(*saved), Time::clock::now());
+  } else if (auto* addendum = std::get_if<from_worker::Addendum>(&message)) {
+    return release_save(rank, std::move(*addendum));
   }
-  const bool is_doomed = evidence_recorder_ && evidence_recorder_->examine(rank, message);
-  if (!is_doomed) return on_input_(input::WorkerSaid{rank, std::move(message)});
-  stop(rank);
-  on_input_(input::WorkerEnded{rank, false, true, "was killed to force a rollback"});
+  const auto doom = evidence_recorder_ ? evidence_recorder_->examine(rank, message) : std::nullopt;
+  if (doom && doom->once_saved == 0) return force_rollback(rank);
+  if (doom) std::tie(worker.doom, worker.doomed) = std::pair(doom, Time::clock::now());
+  if (!doom || std::holds_alternative<from_worker::Saved>(message))
+    on_input_(input::WorkerSaid{rank, std::move(message)});
 }
 
-void Workers::on_error_line(Rank rank, Worker& worker, std::string_view line) {
+void Workers::on_line(Rank rank, Worker& worker, Stream stream, std::string_view line) {
+  if (output_recorder_ && !output_recorder_->take(rank, stream, line)) return;
   reporter_.relay(options_.settings.shape.pod_of(rank), rank, line);
+  if (stream == Stream::kOutput) return;
   worker.last_errors.emplace_back(line);
   if (worker.last_errors.size() > kErrorLinesKept) worker.last_errors.pop_front();
 }
@@ -240,6 +280,7 @@ void Workers::on_end(Rank rank, const Worker& worker, ProcessEnd end) {
   } else if (!worker.last_errors.empty()) {
     ended.how += fmt::format(": {}", fmt::join(worker.last_errors, "\n"));
   }
+  if (output_recorder_) output_recorder_->note_exit(rank);
   if (worker.table) worker.table->agent_side().dismiss(rank);
   stop(rank);
   on_input_(std::move(ended));

@@ -4,13 +4,16 @@
 #include <deque>
 
 #include "agent/drill/evidence.hpp"
+#include "agent/drill/own_output.hpp"
 #include "agent/fingerprint.hpp"
 #include "agent/host.hpp"
 #include "agent/options.hpp"
 #include "agent/output/reporter.hpp"
+#include "agent/workers/held_saves.hpp"
 #include "agent/workers/seat_table.hpp"
 #include "os/ipc/worker_process.hpp"
 #include "protocol/seating.hpp"
+#include "protocol/status.hpp"
 
 namespace polder {
 
@@ -37,6 +40,7 @@ class Workers {
 
   // Call it every few milliseconds.
   void tick(Time now);
+  void follow(const Status& status, Time now);  // likewise
 
   // Ends the job as a failing worker would. Does nothing on a machine without workers.
   void fail(std::string message);
@@ -61,6 +65,8 @@ class Workers {
     TimeSpent spent;
     std::uint64_t private_bytes = 0;
     std::deque<std::string> last_errors;
+    std::optional<RollbackPicker::Kill> doom;  // under `polder check`
+    Time doomed;
 
     bool has_started() const { return process && process->pid() != 0; }
   };
@@ -76,7 +82,9 @@ class Workers {
   void give_up(Rank rank, std::string_view why);
   void on_start(Rank rank, const Worker& worker, const std::string& failure);
   void on_message(Rank rank, Worker& worker, FromWorker message);
-  void on_error_line(Rank rank, Worker& worker, std::string_view line);
+  void release_save(Rank rank, from_worker::Addendum addendum = {});
+  void force_rollback(Rank rank);
+  void on_line(Rank rank, Worker& worker, OwnOutputRecorder::Stream stream, std::string_view line);
   void on_end(Rank rank, const Worker& worker, ProcessEnd end);
   void note_progress(const from_worker::Account& account);
   std::optional<Forecast> forecast() const;
@@ -102,6 +110,8 @@ class Workers {
   Milestone furthest_;
   std::optional<ShownProgress> shown_;
   std::optional<EvidenceRecorder> evidence_recorder_;  // only under `polder check`
+  std::optional<OwnOutputRecorder> output_recorder_;   // likewise
+  HeldSaves held_saves_;
   std::uint64_t out_of_memory_kills_ = 0;
 };
 

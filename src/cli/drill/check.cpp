@@ -4,10 +4,14 @@
 
 #include <CLI/CLI.hpp>
 #include <numeric>
+#include <regex>
 
 #include "agent/drill/evidence.hpp"
+#include "cli/drill/output_comparison.hpp"
+#include "cli/drill/run_limits.hpp"
 #include "cli/status/status_text.hpp"
 #include "cli/terminal.hpp"
+#include "model/environment.hpp"
 #include "model/errors.hpp"
 
 namespace polder {
@@ -19,17 +23,45 @@ constexpr std::uint64_t kMostSaves = 300;
 struct Examined {
   Trial trial;
   std::vector<Evidence> evidence;
+  OwnOutput own_output;
+
+  std::uint64_t last_ordinal() const { return evidence.empty() ? 0 : evidence.back().ordinal; }
 };
 
-Examined examine(Trials& trials, Trials::Recipe recipe) {
-  const std::filesystem::path folder = trials.directory() / (recipe.name + "-evidence");
-  std::filesystem::create_directory(folder);
-  recipe.environment[kEvidenceVariable] = folder;
-  recipe.environment["POLDER_CHECK"] = "1";
-  recipe.flags.emplace_back("--local=1");  // also inside a Slurm allocation
-  Trial trial = trials.run(recipe);
-  return {std::move(trial), read_evidence(folder)};
-}
+// Runs the program with its evidence noted. Each run after the first is held to that one's length.
+class Examiner {
+ public:
+  explicit Examiner(const CheckOptions& options) try : trials_(options.trial) {
+    if (!options.ignored.empty()) ignored_.emplace(options.ignored, std::regex::extended);
+  } catch (const std::regex_error& error) {
+    throw UsageError(fmt::format("--ignore needs a regular expression: {}", error.what()));
+  }
+
+  const Trials& trials() const { return trials_; }
+
+  Examined examine(Trials::Recipe recipe) {
+    const std::filesystem::path folder = trials_.directory() / (recipe.name + "-evidence");
+    std::filesystem::create_directory(folder);
+    recipe.environment[kEvidenceVariable] = folder;
+    // The worker library cannot flush the buffers of these two languages.
+    for (const char* name :
+         {kCheckVariable, "PYTHONUNBUFFERED", "GFORTRAN_UNBUFFERED_PRECONNECTED"})
+      recipe.environment[name] = "1";
+    recipe.flags.emplace_back("--local=1");  // also inside a Slurm allocation
+    if (first_) recipe.why_give_up = RunLimits(first_->first, first_->second);
+    Examined run{trials_.run(recipe), read_evidence(folder), read_own_output(folder)};
+    std::erase_if(run.own_output, [&](const OwnLine& line) {
+      return ignored_ && std::regex_search(line.text, *ignored_);
+    });
+    if (!first_) first_.emplace(run.last_ordinal(), run.trial.time);
+    return run;
+  }
+
+ private:
+  Trials trials_;
+  std::optional<std::regex> ignored_;
+  std::optional<std::pair<std::uint64_t, Duration>> first_;
+};
 
 std::vector<std::string> save_flags(const JobStatus& job) {
   std::vector<std::string> flags;
@@ -80,6 +112,16 @@ int report_chance(const std::string& differences) {
   return exit_status(Outcome::kFailed);
 }
 
+int report_hidden_state(const std::string& differences, const std::optional<std::string>& line) {
+  fmt::print("The program has hidden state. A rollback changes what it does:\n{}", differences);
+  if (line) fmt::print("  {}\n", *line);
+  fmt::print(
+      "Look before that place for a variable or a file that carries something from one "
+      "superstep to the next. Name it in keep(), or put it in an array, a State or a List.\n");
+  if (differences.empty()) fmt::print("If that line is no result, leave it out with --ignore.\n");
+  return exit_status(Outcome::kFailed);
+}
+
 }  // namespace
 
 void add_check_flags(CLI::App& command, CheckOptions& options) {
@@ -89,21 +131,25 @@ void add_check_flags(CLI::App& command, CheckOptions& options) {
                   "About how many in each pod, and a few more in each loop (default 50)")
       ->type_name("N")
       ->check(CLI::Range(1, 1'000'000).description(""));
+  command
+      .add_option("--ignore", options.ignored,
+                  "Do not compare the lines of printf and the like that match this")
+      ->type_name("REGEX");
 }
 
 int check_program(const CheckOptions& options) {
-  Trials trials(options.trial);
+  Examiner examiner(options);
   terminal().say("run 1 of 3: counting supersteps");
-  Examined first = examine(trials, {"first", {"--protect=off"}});
+  Examined first = examiner.examine({"first", {"--protect=off"}, {{kCheckReachVariable, "1"}}});
   if (!first.trial.end.success()) {
     fmt::print("Without any fault, the job {}\n", first.trial.last_words);
     return exit_status(Outcome::kFailed);
   }
-  trials.require_results(first.trial);
+  examiner.trials().require_results(first.trial);
 
   terminal().say("run 2 of 3: with saves");
   const std::vector<std::string> flags = save_flags(first.trial.status);
-  const Examined calm = examine(trials, {"calm", flags});
+  const Examined calm = examiner.examine({"calm", flags});
   // Nobody knows what these held before the first run.
   first.trial.appended = calm.trial.appended;
   for (const std::string& path : calm.trial.appended)
@@ -113,20 +159,19 @@ int check_program(const CheckOptions& options) {
   }
 
   terminal().say("run 3 of 3: with forced rollbacks");
-  const std::uint64_t gap =
-      (calm.evidence.empty() ? 0 : calm.evidence.back().ordinal) / options.rollbacks + 1;
+  const std::uint64_t gap = calm.last_ordinal() / options.rollbacks + 1;
   const Examined forced =
-      examine(trials, {"forced", flags, {{kRollbackGapVariable, std::to_string(gap)}}});
-  if (const std::string found = describe_differences(calm, forced); !found.empty()) {
+      examiner.examine({"forced", flags, {{kRollbackGapVariable, std::to_string(gap)}}});
+  const std::string found = describe_differences(calm, forced);
+  std::vector outputs{first.own_output, calm.own_output};
+  if (!found.empty() || difference(outputs, forced.own_output)) {
     terminal().say("one more run with saves, to tell hidden state from chance");
-    const std::string by_chance = describe_differences(calm, examine(trials, {"again", flags}));
-    if (!by_chance.empty()) return report_chance(by_chance);
-    fmt::print(
-        "The program has hidden state. A rollback changes what it does:\n{}"
-        "Look before that place for a variable or a file that carries something from one "
-        "superstep to the next. Keep it in an array, a State or a List.\n",
-        found);
-    return exit_status(Outcome::kFailed);
+    const Examined again = examiner.examine({"again", flags});
+    if (const std::string by_chance = describe_differences(calm, again); !by_chance.empty())
+      return report_chance(by_chance);
+    outputs.push_back(again.own_output);
+    const auto line = found.empty() ? difference(outputs, forced.own_output) : std::nullopt;
+    if (line || !found.empty()) return report_hidden_state(found, line);
   }
   if (count_rollbacks(forced.trial.status) == 0) {
     throw UsageError("the job ended before the first rollback. Use a longer one");

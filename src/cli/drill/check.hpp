@@ -8,6 +8,7 @@ namespace polder {
 struct CheckOptions {
   TrialOptions trial;
   unsigned rollbacks = 50;  // of each pod
+  std::string ignored;      // a regular expression, for lines that workers write by themselves
 };
 
 void add_check_flags(CLI::App& command, CheckOptions& options);

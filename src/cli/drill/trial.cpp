@@ -141,10 +141,12 @@ Trial Trials::run(const Recipe& recipe) {
                     .on_output = [&](std::string_view line) { trial.lines.emplace_back(line); },
                     .on_error = on_error});
   const auto is_interrupted = [] { return signals().ask_to_end(); };
+  std::optional<std::string> given_up;
   while (!has_ended) {
     loop.run_for(kWatchGap);
     trial.status = read_job_status(folder).value_or(JobStatus());
-    if (is_interrupted()) {
+    if (recipe.why_give_up && !given_up && !has_ended) given_up = recipe.why_give_up(trial.status);
+    if (is_interrupted() || given_up) {
       launcher.signal(SIGINT);  // the second one halts it at once
     } else if (recipe.watch && !has_ended) {
       recipe.watch(trial.status);
@@ -152,6 +154,7 @@ Trial Trials::run(const Recipe& recipe) {
   }
   trial.time = Time::clock::now() - began;
   if (is_interrupted()) throw std::runtime_error("interrupted");
+  if (given_up) trial.end = {.status = exit_status(Outcome::kFailed)}, trial.last_words = *given_up;
   if (trial.end.status == exit_status(Outcome::kRefused)) throw UsageError(trial.last_words);
 
   for (std::size_t number = 0; const fs::path& result : options_.results) {

@@ -76,6 +76,8 @@ void add_job_flags(CLI::App& app, RunOptions& options) {
                "Resume although most machines are gone. Be sure that they are");
   app.add_flag("--accept-older-save", options.accept_older_save,
                "Resume from an older save if parts of the job save are lost");
+  app.add_flag("--accept-incomplete-save", options.accept_incomplete_save,
+               "Resume although an earlier release's save lacks values. No result may need them");
   app.add_option("--resume-from", options.resume_from,
                  "Go on from this run, if the job has two histories")
       ->type_name("RUN")
@@ -263,6 +265,7 @@ Settings settings_of(const RunOptions& options) {
                     .accept_changed_inputs = options.accept_changed_inputs,
                     .without_majority = options.without_majority,
                     .accept_older_save = options.accept_older_save,
+                    .accept_incomplete_save = options.accept_incomplete_save,
                     .resume_from = options.resume_from,
                     .own_job = options.own_job,
                     .former_job = options.former_job,
@@ -335,6 +338,7 @@ std::vector<std::string> flags_for(const Settings& settings) {
   if (settings.accept_changed_inputs) flags.emplace_back("--accept-changed-inputs");
   if (settings.without_majority) flags.emplace_back("--without-majority");
   if (settings.accept_older_save) flags.emplace_back("--accept-older-save");
+  if (settings.accept_incomplete_save) flags.emplace_back("--accept-incomplete-save");
   if (!settings.resume_from.empty()) flags.push_back("--resume-from=" + settings.resume_from);
   if (const auto job = settings.own_job) flags.push_back(fmt::format("--own-job={}", index(*job)));
   if (const auto job = settings.former_job)

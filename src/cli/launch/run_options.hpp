@@ -31,6 +31,7 @@ struct RunOptions {
   bool accept_changed_inputs = false;
   bool without_majority = false;
   bool accept_older_save = false;
+  bool accept_incomplete_save = false;
   std::string resume_from;
   std::optional<JobId> own_job;
   std::optional<JobId> former_job;

@@ -17,6 +17,10 @@ class WriteGuard {
   virtual bool divert_rename(int from_folder, const char* from, int folder, const char* to,
                              std::array<input_socket::Path, 2>& others) = 0;
 
+  // The program is about to start a process, whose writes no guard could divert. It is not started.
+  // This may be called in the child of a vfork().
+  virtual void refuse_child() = 0;
+
  protected:
   ~WriteGuard() = default;
 };

@@ -39,6 +39,14 @@ bool divert_rename(int from_folder, const char* from, int folder, const char* to
   return is_diverted;
 }
 
+bool refuses_child() {
+  WriteGuard* const guard = write_guard;
+  if (guard == nullptr) return false;
+  guard->refuse_child();
+  errno = EPERM;
+  return true;
+}
+
 int unless_done_before(int result, int error_if_so) {
   return result < 0 && errno == error_if_so && write_guard != nullptr ? 0 : result;
 }

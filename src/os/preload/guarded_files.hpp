@@ -11,6 +11,8 @@ bool divert(int folder, const char* path, int flags, input_socket::Path& other);
 bool divert_rename(int from_folder, const char* from, int folder, const char* to,
                    std::array<input_socket::Path, 2>& others);
 
+bool refuses_child();  // and then sets errno
+
 // A superstep that runs again finds its own work done, so that error is no failure.
 int unless_done_before(int result, int error_if_so);
 

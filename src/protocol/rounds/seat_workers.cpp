@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/circumstances.hpp"
+
 namespace polder {
 
 SeatWorkers::SeatWorkers(Context& context, PublicationStore& publication_store,
@@ -24,10 +26,12 @@ void SeatWorkers::start(Image image, const Orders& orders, ObservedByRank observ
   const std::vector<Rank> seat_starts = context_.seating.first_ranks();
   const std::vector<Rank> first_seat_starts =
       Seating(settings.shape, context_.plan->first_seat_count).first_ranks();
+  const auto circumstances = circumstances_of(*context_.plan, settings, orders.standing.view);
   for (const Rank rank : ranks_) {
     to_worker::Start start{.shape = settings.shape, .rank = rank, .crowded = settings.crowded};
     start.job = index(context_.plan->job);
     start.edition = edition_of(context_.plan->fingerprint);
+    start.circumstances = circumstances;
     start.seat_starts = seat_starts;
     start.first_seat_starts = first_seat_starts;
     if (settings.protect) start.save_every = settings.save_every;

@@ -22,6 +22,7 @@ class Tile {
   // The buffer for a view that may change `boxes`. Throws UsageError if modes are mixed.
   std::byte* open_view(core::ViewMode mode, std::span<const Box3> boxes);
   bool has_writable_view() const { return !written_.empty(); }
+  const std::vector<Box3>& written() const { return written_; }
   bool is_updating() const { return has_writable_view() && in_place_; }
   void commit();
 

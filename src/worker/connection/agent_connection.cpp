@@ -88,6 +88,11 @@ void AgentConnection::note_saved(const SavePoint& point) {
   if (point.level == kJobLevel) drop_periodic_order();
 }
 
+void AgentConnection::stand_still_if_told(const Position& saved) {
+  if (saved.ordinal() != start_.stands_still_at) return;
+  while (true) receive_one();
+}
+
 void AgentConnection::drop_periodic_order() {
   std::erase_if(save_orders_, std::mem_fn(&to_worker::SaveAt::is_periodic));
 }
@@ -97,9 +102,12 @@ bool AgentConnection::expects_save() const {
   return room_to_save_ && (saves_ < 2 || !save_orders_.empty());
 }
 
+Time AgentConnection::coarse_clock() const {
+  return worker_side_ ? worker_side_->agent_clock() : Time::clock::now();
+}
+
 bool AgentConnection::account_due() const {
-  return (worker_side_ ? worker_side_->agent_clock() : Time::clock::now()) - last_account_ >=
-         kAccountEvery;
+  return coarse_clock() - last_account_ >= kAccountEvery;
 }
 
 void AgentConnection::send_account(std::optional<double> fraction_done) {

@@ -25,6 +25,8 @@ class AgentConnection {
   std::optional<Snapshot> take_saved_state() { return std::exchange(start_.state, std::nullopt); }
   std::vector<from_worker::Observed> take_observed() { return std::exchange(start_.observed, {}); }
   bool keeps_observed() const { return start_.keeps_observed; }
+  const to_worker::Circumstances& circumstances() const { return start_.circumstances; }
+  bool wants_addenda() const { return start_.wants_addenda; }
   Allocator& allocator() { return port_; }
   PrefaultedMemory& prefaulted_memory() { return prefaulted_memory_; }
   TimeSpent& spent() { return spent_; }
@@ -42,11 +44,14 @@ class AgentConnection {
   // Call it once for each superstep that ends.
   bool take_save_order(const SavePoint& point);
   void note_saved(const SavePoint& point);  // before the agent is told
+  void stand_still_if_told(const Position& saved);
   bool expects_save() const;
+  bool saves_at_intervals() const { return !start_.save_every.empty(); }
   std::size_t saves() const { return saves_; }
   Superstep on_disks() const { return on_disks_; }
 
   void show_progress(ShownProgress progress) { shown_ = std::move(progress); }
+  Time coarse_clock() const;  // cheap enough for every superstep
   bool account_due() const;
   void send_account(std::optional<double> fraction_done);
 

@@ -5,8 +5,6 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
-#include <sstream>
 #include <vector>
 
 #include "model/errors.hpp"
@@ -45,34 +43,6 @@ std::vector<int> writable_descriptors() {
   return found;
 }
 
-struct SharedMapping {
-  void* start = nullptr;
-  std::size_t size = 0;
-  off_t offset = 0;
-  ino_t inode = 0;
-  std::string path;
-};
-
-// Those that can be written.
-std::vector<SharedMapping> shared_mappings() {
-  std::vector<SharedMapping> found;
-  std::ifstream maps("/proc/self/maps");
-  for (std::string line; std::getline(maps, line);) {
-    std::istringstream fields(line);
-    SharedMapping mapping;
-    void* end = nullptr;
-    std::string access;
-    std::string device;
-    fields >> mapping.start;
-    fields.ignore() >> end >> access >> std::hex >> mapping.offset >> device >> std::dec >>
-        mapping.inode >> std::ws;
-    std::getline(fields, mapping.path);
-    mapping.size = static_cast<char*>(end) - static_cast<char*>(mapping.start);
-    if (access == "rw-s") found.push_back(std::move(mapping));
-  }
-  return found;
-}
-
 fs::path whole_path(int folder, const char* path) {
   return (folder == AT_FDCWD ? fs::current_path() : fs::read_symlink(path_of(folder))) / path;
 }
@@ -105,12 +75,14 @@ FileGuard::FileGuard() {
     replace(descriptor, open_like(descriptor, path_of(held.stand_in.get())));
     held_.emplace(id_of(descriptor), std::move(held));
   }
+  detached_.emplace();
   guard_writes(this);
 }
 
 FileGuard::~FileGuard() {
   guard_writes(nullptr);
   const std::scoped_lock lock(mutex_);
+  detached_.reset();
   give_back_mappings();
   for (const int descriptor : writable_descriptors()) {
     std::error_code closed;
@@ -123,19 +95,23 @@ FileGuard::~FileGuard() {
   }
 }
 
+// The program may exit before it calls Polder again, and the job's failure then quotes this.
+void FileGuard::refuse_child() {
+  if (has_refused_child_.exchange(true)) return;
+  for (const std::string_view part : {kChildRefused, "\n"})
+    std::ignore = ::write(STDERR_FILENO, part.data(), part.size());
+}
+
 void FileGuard::give_back_mappings() const {
   if (held_.empty() && overlay_.is_empty()) return;
-  for (const SharedMapping& mapping : shared_mappings()) {
+  for (const Mapping& mapping : writable_mappings(MAP_SHARED)) {
     const auto is_its = [&](const auto& one) { return one.first.second == mapping.inode; };
     const auto held = std::ranges::find_if(held_, is_its);
     const std::optional<fs::path> name = held != held_.end() && mapping.path.starts_with("/memfd:")
                                              ? path_of(held->second.file.get())
                                              : overlay_.original_of(mapping.path);
-    if (const Descriptor file(name ? ::open(name->c_str(), O_RDWR | O_CLOEXEC) : -1); file) {
-      const void* mapped = ::mmap(mapping.start, mapping.size, PROT_READ | PROT_WRITE,
-                                  MAP_SHARED | MAP_FIXED, file.get(), mapping.offset);
-      POLDER_ASSERT(mapped == mapping.start);
-    }
+    if (const Descriptor file(name ? ::open(name->c_str(), O_RDWR | O_CLOEXEC) : -1); file)
+      map_anew(mapping, file, MAP_SHARED);
   }
 }
 

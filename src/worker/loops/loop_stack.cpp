@@ -19,15 +19,15 @@ constexpr Ending kBreakAfterCalls{4};
 
 constexpr std::size_t kMostSights = std::size_t{1} << 24;  // that the spaces of a save can number
 
-std::string site_text(core::Site site) {
-  return fmt::format("{}:{}", site.file.substr(site.file.rfind('/') + 1), site.line);
-}
-
 std::string signature_of(Level level, Index count) {
   return fmt::format("{} {}", index(level), count);
 }
 
 }  // namespace
+
+std::string site_text(core::Site site) {
+  return fmt::format("{}:{}", site.file.substr(site.file.rfind('/') + 1), site.line);
+}
 
 void LoopStack::reenter(std::vector<LoopFrame> saved, bool same_edition) {
   POLDER_ASSERT(saved.size() > 1);
@@ -203,7 +203,7 @@ void LoopStack::advance(Ending ending, Keeping keeping) {
 
 core::Iteration LoopStack::yield() {
   LoopFrame& frame = innermost();
-  if (frame.number == frame.count) {
+  if (frame.has_ended()) {
     frames_.pop_back();
     return {};
   }

@@ -14,6 +14,8 @@
 
 namespace polder::worker {
 
+std::string site_text(core::Site site);  // as in "model.cpp:12"
+
 // One open loop, in its current superstep. The outermost frame stands for the job itself.
 struct LoopFrame {
   enum class Phase : std::uint8_t { kRunning, kArrived, kPassed };
@@ -29,6 +31,8 @@ struct LoopFrame {
   std::uint64_t sites = 0;         // and one of where they stand in the source
   Journal journal;                 // of this superstep, outside its inner loops
   POLDER_FIELDS(level, site, count, number, phase, collectives, loops_opened, trail, sites, journal)
+
+  bool has_ended() const { return number == count; }
 
   core::StepId id{};
   std::vector<Relayout> relayouts;     // for the boundary, before which no inner loop may then come

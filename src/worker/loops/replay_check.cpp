@@ -1,12 +1,12 @@
 #include "worker/loops/replay_check.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
-#include <cstdlib>
 #include <limits>
 
+#include "model/environment.hpp"
 #include "worker/fingerprint.hpp"
+#include "worker/loops/comparable.hpp"
 
 namespace polder::worker {
 namespace {
@@ -21,10 +21,6 @@ constexpr std::size_t kMostDigests = 32;
 
 // A footprint of all that has changed takes at most one part in so many of a worker's time.
 constexpr int kTimeForEachWhole = 200;
-
-bool is_number(const core::Element& element) {
-  return element.type != core::Type::kPlain || element.size <= 2;
-}
 
 // The sum of `digest_of_page` over all pages, or over some that the seed picks.
 std::uint64_t sum_over_pages(std::uint64_t pages, std::uint64_t seed, const auto& digest_of_page) {
@@ -70,14 +66,11 @@ std::uint64_t digest(const PrivateBytes& state, const from_worker::Footprint& fo
 void for_each_comparable(Catalog& catalog, std::size_t most_digests, const auto& visit) {
   std::size_t count = 0;
   for (SharedArray& array : catalog.arrays()) {
-    if (!is_number(array.element()) && !array.element().has_no_padding) continue;
+    if (!is_comparable(array.element())) continue;
     visit(count++ % most_digests, "array", array.name(), array.tile());
   }
-  // A kernel's notes may differ harmlessly, as a replay steps other cells that rest.
-  const bool has_stencil = std::ranges::any_of(
-      catalog.states(), [](const PrivateBytes& state) { return state.keepsake() != nullptr; });
   for (const PrivateBytes& state : catalog.states()) {
-    if (!is_number(state.element()) && (has_stencil || !state.element().has_no_padding)) continue;
+    if (!is_comparable(catalog, state)) continue;
     visit(count++ % most_digests, "state", state.name(), state);
   }
 }
@@ -88,7 +81,7 @@ ReplayCheck::ReplayCheck(AgentConnection& agent, Catalog& catalog)
     : agent_(agent),
       catalog_(catalog),
       ahead_(agent.footprints()),
-      is_under_check_(std::getenv("POLDER_CHECK") != nullptr),
+      is_under_check_(is_set(kCheckVariable)),
       most_digests_(is_under_check_ ? std::numeric_limits<std::size_t>::max() : kMostDigests) {}
 
 void ReplayCheck::pass(const Position& position) {
@@ -145,11 +138,7 @@ void ReplayCheck::compare(const from_worker::Footprint& before) {
                           return;
                         names.push_back(fmt::format("{} '{}'", kind, name));
                       });
-  throw UsageError(fmt::format(
-      "the program is not deterministic: a replay left other values in {} than the first time. "
-      "Keep whatever outlives a superstep in arrays or private state. `polder check` helps to find "
-      "the cause",
-      fmt::join(names, " and ")));
+  throw UsageError(describe_other_values(names));
 }
 
 }  // namespace polder::worker

@@ -8,6 +8,7 @@
 #include "model/spaces.hpp"
 #include "os/ipc/input_socket.hpp"
 #include "worker/fingerprint.hpp"
+#include "worker/loops/output_marks.hpp"
 #include "worker/saves/format_1.hpp"
 
 namespace polder::worker {
@@ -15,13 +16,9 @@ namespace {
 
 using Moment = LayoutJournal::Moment;
 using Phase = LoopFrame::Phase;
-using Succession = std::pair<core::Predecessor, Index>;  // and the idle supersteps
 
 // By then a program has shown how it uses its arrays.
 constexpr Superstep kAdviseAt{1000};
-
-// Only saves that keep exits have it.
-SpaceId exits_mark() { return space_id(ControlSpace::kExitsMark); }
 
 const std::uint64_t kSitesOfPredecessor = source_of_value(ValueKind::kPredecessor, 1);
 
@@ -40,9 +37,9 @@ Supersteps::Supersteps(AgentConnection& agent, Catalog& catalog, Boundaries& bou
   if (!state) return;
   saved_state_ = std::move(*state);
   control_chain_ = std::move(saved_state_[space_id(SpaceKind::kControl)]);
-  exits_mark_ = std::move(saved_state_[exits_mark()]);
   binding_space_.take_from(saved_state_);
   saved_control_ = decode<Control>(load_string(control_chain_));
+  old_exits_.read(saved_state_, saved_control_.frames, saved_control_.boundaries.position);
   loops.reenter(std::move(saved_control_.frames), saved_control_.edition == agent.edition());
 }
 
@@ -54,8 +51,7 @@ std::optional<core::Predecessor> Supersteps::take_over(std::string_view name) {
   if (!loops_.reentering()) return predecessor_ ? answer(source, name) : std::nullopt;
   const std::optional<Bytes> known = loops_.replay_if_next(source);
   if (known && !known->empty()) {
-    core::Predecessor predecessor;
-    std::tie(predecessor, idle_supersteps_) = decode<Succession>(chars_in(*known));
+    core::Predecessor predecessor = idle_loop_.decode_predecessor(chars_in(*known));
     if (const auto saved = loops_.replay_if_next(kSitesOfPredecessor)) {
       const auto sites = decode<std::vector<std::string>>(chars_in(*saved));
       for (std::size_t at = 0; at < sites.size(); ++at) predecessor.loops[at].site = sites[at];
@@ -86,8 +82,7 @@ std::optional<core::Predecessor> Supersteps::take_over(std::string_view name) {
 // A rollback must get the same, whatever names this program's own saves have.
 std::optional<core::Predecessor> Supersteps::answer(std::uint64_t source, std::string_view name) {
   const bool has_name = predecessor_->declared(name);
-  const std::string known =
-      has_name ? encode(Succession{*predecessor_, idle_supersteps_}).header : "";
+  const std::string known = has_name ? IdleLoop::encode_predecessor(*predecessor_) : "";
   loops_.journal().record(source, bytes_in(known));
   if (!has_name) return std::nullopt;
   std::vector<std::string> sites;
@@ -96,16 +91,10 @@ std::optional<core::Predecessor> Supersteps::answer(std::uint64_t source, std::s
   return predecessor_;
 }
 
-// An earlier release let the rounds pass idle that the predecessor had had beyond its save, and the
-// journals of its saves have them.
 void Supersteps::end_take_over() {
   if (inherited_state_) inherited_state_->require_as_many_namesakes(catalog_);
   inherited_state_.reset();
-  if (idle_supersteps_ == 0) return;
-  boundaries_.hold_transfers(true);
-  core::Iteration at = open_loop(kJobLevel, std::exchange(idle_supersteps_, 0), {"take_over", 0});
-  while (at.step != core::StepId{}) at = end_superstep(at.step, core::Ending::kNext);
-  boundaries_.hold_transfers(false);
+  idle_loop_.pass(*this, boundaries_);
 }
 
 void Supersteps::inherit(core::ArrayId array) {
@@ -127,8 +116,12 @@ InheritedState& Supersteps::inherited_state() {
 core::Iteration Supersteps::open_loop(Level level, Index count, core::Site site) {
   end_take_over();
   variables_.refuse_dead_ones();
-  may_lack_exit_ = loops_.reentering() && exits_mark_.empty();
-  if (loops_.reentering()) return go_on_in(loops_.open(level, count, site));
+  if (is_under_check_) mark_own_output();
+  if (loops_.reentering()) {
+    const bool has_entered = loops_.open(level, count, site);
+    old_exits_.check(level, count, site, loops_, has_entered);
+    return go_on_in(has_entered);
+  }
   loops_.open(level, count, site);
   loops_.innermost().relayouts_before = catalog_.relayout_count();
   complete_splits(level);
@@ -168,7 +161,9 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
   LoopFrame& frame = loops_.find(step);
   if (&frame != &loops_.innermost()) throw UsageError("a superstep ended before its inner loop");
   variables_.end_superstep();
+  if (is_under_check_) mark_own_output();
   if (loops_.in_reprise()) {
+    if (has_refused_child()) throw UsageError(FileGuard::kChildRefused);
     boundaries_.expire_views();
     stand_ins_.end_superstep();
     skip_wait(frame);
@@ -183,12 +178,15 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
   complete_splits(frame.level);
   boundaries_.expire_views();
   const SavePoint point = boundaries_.count_superstep(frame.level);
+  footprint_.count_superstep();
   replay_check_.pass(boundaries_.position());
   loops_.advance(ending, keeping);
   layouts_.record(Moment::kStart, frame.relayouts_before);
   variables_.record(KeptVariables::Moment::kStart);
 
-  if (agent_.take_save_order(point)) save(point);
+  // Only a save right here loses a variable that each superstep of the loop sets anew.
+  const bool tries_loop_end = is_under_check_ && agent_.saves_at_intervals() && frame.has_ended();
+  if (agent_.take_save_order(point) || tries_loop_end) save(point);
   if (agent_.expects_save()) prepare_save();
   if (agent_.account_due()) agent_.send_account(loops_.fraction_done());
   if (point == SavePoint{agent_.shape().pod_level(), kAdviseAt}) advise();
@@ -200,6 +198,7 @@ void Supersteps::arrive(LoopFrame& frame, const Excerpt& excerpt) {
   if (!frame.relayouts.empty()) {
     throw UsageError("a boundary that changes a layout cannot be split. Leave out arrive()");
   }
+  footprint_.end_before_arriving(frame.level);
   complete_splits(frame.level);
   using Views = Boundaries::Views;
   boundaries_.arrive(frame.level, claim(frame), frame.collectives, excerpt,
@@ -209,12 +208,14 @@ void Supersteps::arrive(LoopFrame& frame, const Excerpt& excerpt) {
 
 void Supersteps::begin_swap(LoopFrame& frame, std::span<const core::Packet> packets,
                             std::span<const int> sources) {
+  footprint_.end_before_arriving(frame.level);
   complete_splits(frame.level);
   boundaries_.begin_swap(frame.level, packets, sources);
   arrive(frame);
 }
 
 void Supersteps::wait(LoopFrame& frame) {
+  footprint_.end_before_boundary();
   if (frame.phase == Phase::kPassed) return;
   complete_splits(frame.level, &frame);
   const std::string& doing = claim(frame);
@@ -253,6 +254,7 @@ void Supersteps::finish(const std::function<void()>& after_last_boundary) {
   if (!loops_.outside_loops()) throw UsageError("finish() must come after all loops");
   refuse_stray_writes();
   input_socket::report_loaded_code();
+  footprint_.end_before_boundary();
   claim_ = "finishing the job";
   boundaries_.pass_last(sign_claim());
   after_last_boundary();
@@ -331,12 +333,13 @@ void Supersteps::save(const SavePoint& point) {
   control(agent_.edition(), catalog_.declarations(), loops_.save(), boundaries_.save(state));
   store_string(control_chain_, control.frame.header, agent_.allocator());
   state[space_id(SpaceKind::kControl)] = control_chain_;
-  if (exits_mark_.empty()) store_string(exits_mark_, "exits", agent_.allocator());
-  state[exits_mark()] = exits_mark_;
+  old_exits_.mark_as_whole(state, agent_.allocator());
   agent_.note_saved(point);
   replay_check_.note_save();
-  agent_.send(
-      from_worker::Saved{point, boundaries_.position(), std::move(state), stopwatch.elapsed()});
+  from_worker::Saved saved{point, boundaries_.position(), std::move(state), stopwatch.elapsed()};
+  footprint_.begin_after(saved);
+  agent_.send(std::move(saved));
+  agent_.stand_still_if_told(boundaries_.position());
 }
 
 void Supersteps::restore() {
@@ -351,6 +354,7 @@ void Supersteps::restore() {
   for (std::size_t number = 0; number < loops_.sights().size(); ++number) {
     loops_.sights()[number] = std::move(saved_state_[space_id(SpaceKind::kSight, number)]);
   }
+  footprint_.begin_replay(saved_state_);
   saved_state_.clear();
 }
 

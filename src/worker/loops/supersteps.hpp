@@ -1,14 +1,18 @@
 // Runs a program's loops: ends each superstep with its boundary, saves, and restores.
 #pragma once
 
+#include "model/environment.hpp"
 #include "worker/loops/file_guard.hpp"
 #include "worker/loops/kept_variables.hpp"
 #include "worker/loops/layout_journal.hpp"
 #include "worker/loops/replay_check.hpp"
+#include "worker/loops/save_footprint.hpp"
 #include "worker/loops/stand_ins.hpp"
 #include "worker/rounds/boundaries.hpp"
 #include "worker/saves/binding_space.hpp"
+#include "worker/saves/idle_loop.hpp"
 #include "worker/saves/inherited_state.hpp"
+#include "worker/saves/old_exits.hpp"
 
 namespace polder::worker {
 
@@ -24,10 +28,12 @@ class Supersteps {
                   std::span<const int> sources);
   void wait(LoopFrame& frame);
   void skip_wait(const LoopFrame& frame);  // on the way back in
-  bool may_lack_exit() const { return may_lack_exit_; }
+  bool may_lack_exit() const { return loops_.reentering() && old_exits_.has_none(); }
+  bool has_refused_child() const { return file_guard_ && file_guard_->has_refused_child(); }
   StandIns& stand_ins() { return stand_ins_; }
   KeptVariables& variables() { return variables_; }
   BindingSpace& binding_space() { return binding_space_; }
+  SaveFootprint& footprint() { return footprint_; }
   void finish(const std::function<void()>& after_last_boundary);
 
   std::optional<core::Predecessor> take_over(std::string_view name);
@@ -71,12 +77,12 @@ class Supersteps {
   Boundaries& boundaries_;
   LoopStack& loops_;
   ReplayCheck replay_check_{agent_, catalog_};
+  SaveFootprint footprint_{agent_, catalog_, loops_};
   LayoutJournal layouts_{catalog_, loops_};
   KeptVariables variables_{loops_};
   BindingSpace binding_space_;
+  bool is_under_check_ = is_set(kCheckVariable);
   Chain control_chain_;
-  Chain exits_mark_;
-  bool may_lack_exit_ = false;
   std::string claim_;
   std::string signature_;  // of the first `signed_` declarations
   std::size_t signed_ = 0;
@@ -89,7 +95,10 @@ class Supersteps {
   std::optional<core::Predecessor> predecessor_;   // that this process has taken over
   std::vector<std::uint64_t> names_denied_;        // by take_over(), as sources of a journal
   std::optional<InheritedState> inherited_state_;  // from a take-over to the first loop
-  Index idle_supersteps_ = 0;                      // that must come before that loop
+
+  // For saves of earlier releases.
+  OldExits old_exits_;
+  IdleLoop idle_loop_;
 };
 
 }  // namespace polder::worker

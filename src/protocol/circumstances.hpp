@@ -1,0 +1,23 @@
+// Says when a worker may rightly go on from a save in another way than the footprint in it tells.
+#pragma once
+
+#include "model/worker_messages.hpp"
+#include "protocol/fingerprint.hpp"
+#include "protocol/messages/records.hpp"
+#include "protocol/settings.hpp"
+
+namespace polder {
+
+// An earlier run may have accepted a change and saved nothing since, which its records tell. A
+// machine that is seated in a later view may not have been given the run's flags.
+inline to_worker::Circumstances circumstances_of(const Plan& plan, const Settings& settings,
+                                                 ViewNumber view) {
+  const auto accepted = plan.entries.find("inputs.accepted");
+  const bool has_accepted = accepted != plan.entries.end() && !accepted->second.value.empty();
+  return {.run = plan.run,
+          .facts = digest_of_facts(plan.fingerprint),
+          .may_have_accepted = settings.accept_changed_program || settings.accept_changed_inputs ||
+                               has_accepted || view > ViewNumber{}};
+}
+
+}  // namespace polder

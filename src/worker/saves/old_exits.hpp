@@ -1,0 +1,32 @@
+// Refuses a save of an earlier release that lacks what a loop was left with, unless the user has
+// accepted that. 0.1.0 and 0.2.0 kept nothing of a superstep that left its loop, so a `break` and a
+// `return` gave the same bytes. 0.3.0 dropped the views of such supersteps beyond 128 MiB.
+#pragma once
+
+#include "model/position.hpp"
+#include "worker/loops/loop_stack.hpp"
+
+namespace polder::worker {
+
+class OldExits {
+ public:
+  // Of the save that the worker starts from.
+  void read(const Snapshot& state, std::span<const LoopFrame> frames, const Position& position);
+  void mark_as_whole(Snapshot& state, Allocator& allocator);  // a new save
+
+  // For each loop on the way back in, right after `loops` has opened it. Throws UsageError.
+  void check(Level level, Index count, core::Site site, LoopStack& loops, bool has_entered);
+
+  bool has_none() const { return release_ == Release::kWithoutExits; }
+
+ private:
+  enum class Release : std::uint8_t { kWithoutExits, kWithGaps, kWhole };
+
+  bool shows_an_exit(Level level, Index count, LoopStack& loops, bool has_entered);
+
+  Release release_ = Release::kWhole;
+  std::vector<Index> unexplained_;  // by level: supersteps that no loop met so far accounts for
+  Chain mark_;
+};
+
+}  // namespace polder::worker

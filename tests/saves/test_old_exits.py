@@ -1,0 +1,74 @@
+"""A save of an earlier release that lacks what a loop was left with needs the user's word."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from local_cluster import SANITIZER, program
+from scripted import PYTHON, PYTHON_ENV
+
+ACCEPT = "--accept-incomplete-save"
+
+
+@pytest.fixture
+def resume(start_job, tmp_path):
+    def finish(fixture, flags, *command):
+        if not (directory := tmp_path / "job").exists():
+            shutil.copytree(Path(__file__).parent / fixture / "job", directory)
+        options = f"--shape 1 --accept-changed-program {flags}"
+        prefix = ["env", "-C", str(tmp_path)]
+        job = start_job(options, *command, directory=directory, env=PYTHON_ENV, prefix=prefix)
+        return job.finish()
+
+    return finish
+
+
+def check_refusal(result, words):
+    assert (result.status, result.stdout) == (1, ""), result
+    assert "was left early" in result.stderr and words in result.stderr and ACCEPT in result.stderr
+
+
+def test_a_save_without_exits_is_refused_in_cpp(resume, tmp_path):
+    (tmp_path / "model.py").touch()  # the save names it as an argument
+    check_refusal(resume("python-cd084d8", "", program("settler"), "model.py"), "settler.cpp:9")
+
+
+# The save is at superstep 48 of this program, where it had left by `return True`.
+SETTLER = """
+import numpy as np
+import polder
+
+def settle(job, residual):
+    for step in job.supersteps(50):
+        step.sum(residual, 3.0 - step.number)
+        step.wait()
+        if step.get(residual) <= 0:
+            %s
+    return %s
+
+with polder.Job() as job:
+    residual, total = job.state("residual", np.float64), job.state("total", np.int64)
+    found = settle(job, residual)
+    for step in job.supersteps(400):
+        step.set(total, step.get(total) + (1 if found else 1000))
+    job.print(job.get(total))
+"""
+
+
+@pytest.mark.skipif(bool(SANITIZER), reason="the save names the interpreter as its program")
+def test_a_save_without_exits_opens_once_the_outcome_is_in_the_program(resume, tmp_path):
+    for parts in ("return True", False), ("break", True):
+        (tmp_path / "model.py").write_text(SETTLER % parts)
+        check_refusal(resume("python-cd084d8", "", *PYTHON, "model.py"), "model.py:6")
+    result = resume("python-cd084d8", ACCEPT, *PYTHON, "model.py")
+    assert (result.status, result.stdout) == (0, "400\n"), result.stderr
+
+
+def test_a_save_that_has_dropped_views_is_refused_until_it_is_accepted(resume, tmp_path):
+    """0.3.0 wrote it with POLDER_CHECK=1, under which it dropped views of any size."""
+    (tmp_path / "folder").mkdir()
+    (tmp_path / "folder/go").touch()
+    command = program("forgetful"), "returns-after-wait", "folder", 8
+    check_refusal(resume("dropped-views-114586f", "", *command), "before wait()")
+    assert resume("dropped-views-114586f", ACCEPT, *command).status == 0

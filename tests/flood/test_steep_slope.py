@@ -55,7 +55,6 @@ def run_over(folder, bed, settings, result):
     return read_raster(folder / "out" / f"{result}.tif")
 
 
-@pytest.mark.xfail(strict=True, reason="steady-fast-flow-among-buildings-never-settles")
 def test_a_fast_flow_among_buildings_settles(tmp_path):
     y, x = np.mgrid[:40, :60] * 2
     buildings = 5 * ((x // 10 % 5 == 1) & (y // 10 % 3 == 1))

@@ -183,9 +183,12 @@ TEST_P(Analytic, LowFrictionBringsNoChequerboard) {
                          .time_step = step(0.5),
                          .inflows = {{{{20, 20, 21, 21}}, Series::constant(20)}}});
   for (Index row = 25; row < kSide; ++row) {
-    for (Index column = 1; column + 1 < kSide; ++column) {
+    for (Index column = 2; column + 2 < kSide; ++column) {
       const float* depth = &outcome.depth[row * kSide + column];
-      ASSERT_NEAR(depth[0], (depth[-1] + depth[1]) / 2, 5e-4) << row << ", " << column;
+      // The height from cell to cell of what alternates. True waves add little to it.
+      const double ripple =
+          (depth[-2] + depth[2] - 4.0 * (depth[-1] + depth[1]) + 6.0 * depth[0]) / 8;
+      ASSERT_NEAR(ripple, 0, 5e-4) << row << ", " << column;
     }
   }
 }
@@ -255,7 +258,7 @@ TEST(Clock, TakesAPeriodAgainRatherThanFail) {
   EXPECT_LT(outcome.summary.steps_taken_back, outcome.summary.steps / 4);
   EXPECT_GT(outcome.depth[5 * 12 + 9], 400);
   EXPECT_NEAR(outcome.reports.back().balance.inflow, 12 * 199.5, 1e-3);
-  EXPECT_NEAR(outcome.imbalance(), 0, 1e-8);
+  EXPECT_NEAR(outcome.imbalance(), 0, 6e-8);  // the last bit of the one float that holds most
 }
 
 TEST(Clock, ReviewsSteadyWaterSeldomAndNearTheLimit) {

@@ -178,9 +178,7 @@ void Clock::begin_period(double pace, Index steps) {
 }
 
 bool is_too_long(const Problem& problem, double step, const Survey& water) {
-  // Cells that rest are not surveyed everywhere, so they must not count anywhere.
-  const float resting = survey_at_rest(problem.dry_depth).speed;
-  return water.overdraft > 0 || (water.speed > resting && water.speed * step > problem.cell_size);
+  return water.overdraft > 0 || water.speed * step > problem.cell_size;
 }
 
 void refuse_step(const Problem& problem, const Tick& tick, const Survey& water, float depth,

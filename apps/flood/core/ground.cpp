@@ -1,6 +1,7 @@
 #include "core/ground.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 #include "core/resumed_water.hpp"
 
@@ -66,11 +67,14 @@ void read_earlier_faces(const Problem& problem, const Water& water) {
 }  // namespace
 
 bool GroundView::has_mask_in(const Window& window) const {
-  if (!masks.data) return false;
-  CoastPlace last;
-  for_each_cell(window,
-                [&](Index row, Index column) { last = std::max(last, *masks.at(row, column)); });
-  return static_cast<bool>(last);
+  if (!masks.data || window.empty()) return false;
+  for (Index row = window.top; row < window.bottom; ++row) {
+    // Each cell against the next, which the C library does in vectors.
+    const CoastPlace* const cells = masks.at(row, window.left);
+    if (*cells || std::memcmp(cells, cells + 1, (window.columns() - 1) * sizeof *cells) != 0)
+      return true;
+  }
+  return false;
 }
 
 bool has_masks(const Problem& problem) {

@@ -106,6 +106,7 @@ class alignas(HWY_MAX_BYTES) CellRow {
   HWY_INLINE void set(Index at, const Cell<Lanes>& cell) {
     put(cell.sides[0].led_depth, led_depth_, at);
     put(cell.sides[0].drag, drag_, at);
+    put(cell.sides[0].calm, calm_, at);
     put(cell.sides[0].squared_approach, squared_approach_, at);
     set_axis<0>(at, cell.sides[0]);
     set_axis<1>(at, cell.sides[1]);
@@ -116,16 +117,11 @@ class alignas(HWY_MAX_BYTES) CellRow {
             load(depth),
             load(&led_depth_[at]),
             load(&drag_[at]),
+            load(&calm_[at]),
             load(&squared_approach_[at]),
             load(&squared_entry_[axis][at]),
             load(&impulse_[axis][at]),
             load(&half_resistance_[axis][at])};
-  }
-
-  // The last face of a vector reads the next one's first lane, though it may lie beyond the box.
-  HWY_INLINE void clear(Index at) {
-    const Side<Lanes> none{0.0F, 0.0F, 0.0F, 0.0F, 0.0F, 0.0F, 0.0F, 0.0F};
-    set(at, {{none, none}, 0.0F});
   }
 
  private:
@@ -142,6 +138,7 @@ class alignas(HWY_MAX_BYTES) CellRow {
 
   RowValues led_depth_;
   RowValues drag_;
+  RowValues calm_;
   RowValues squared_approach_;
   std::array<RowValues, 2> squared_entry_;
   std::array<RowValues, 2> impulse_;
@@ -152,19 +149,19 @@ class alignas(HWY_MAX_BYTES) CellRow {
 class Sweep {
  public:
   HWY_INLINE Sweep(const Coefficients& step, const GroundView& ground, const WaterView& old,
-                   const Forced& forced, const Water& next, const Window& box)
+                   const Forced& forced, const Water& next, const Window& box,
+                   std::array<CellRow, 2>& rows)
       : step_(step),
         ground_(ground),
         old_(old),
         forced_(forced),
         next_(next),
-        columns_(old.depth, box) {
-    for (CellRow& cells : rows_) cells.clear(columns_.last + kLanes);
-  }
+        columns_(old.depth, box),
+        rows_(rows) {}
 
-  // Returns the signals in the box's columns.
+  // Returns the signals in the box's columns. It leaves out cells that have no wet neighbour.
   HWY_NOINLINE Lanes prepare(Index row) {
-    const Coefficients step = step_;
+    const Coefficients& step = step_;
     const Columns columns = columns_;
     const OldFaces<Lanes, lanes_at> faces(old_, row, columns.first);
     const float* const old_depths = old_.depth.at(row, columns.first);
@@ -173,11 +170,15 @@ class Sweep {
         forced_.arrived.data ? forced_.arrived.at(row, columns.first) : nullptr;
     const float* const roughness =
         ground_.is_uniform() ? nullptr : ground_.roughness.at(row, columns.first);
+    const Index down = forced_.depth.stride;
     const Lanes uniform_roughness = ground_.uniform_roughness;
     CellRow& cells = cells_in(row);
     Lanes fastest = 0.0F;
     columns.for_each_and_next([&](Index at, const auto& lanes) HWY_ATTR FLOOD_INLINE {
       const Lanes depth = load(depths + at);
+      if (!is_wet(depth) && !is_wet(max(max(load(depths + at - 1), load(depths + at + 1)),
+                                        max(load(depths + at - down), load(depths + at + down)))))
+        return;
       const Cell<Lanes> cell = prepare_cell<Lanes>(
           step, 0.0F, roughness ? lanes_at(roughness + at) : uniform_roughness,
           load(old_depths + at), depth, arrived ? dilution(lanes_at(arrived + at), depth) : 0.0F,
@@ -188,34 +189,44 @@ class Sweep {
     return fastest;
   }
 
-  // The east faces of a row and its depths, or else its south faces.
-  template <int kAxis>
+  // Sets a row of the new water, once it and the next are prepared.
   HWY_NOINLINE void step_faces(Index row) {
-    const Coefficients step = step_;
+    const Coefficients& step = step_;
     const Columns columns = columns_;
-    const Index first = columns.first;
-    const OldFaces<Lanes, lanes_at> faces(old_, row, first);
-    const float* const beds = ground_.bed.at(row, first);
-    const float* const next_beds = ground_.bed.at(row + kAxis, first + 1 - kAxis);
-    const float* const depths = forced_.depth.at(row, first);
-    const float* const next_depths = forced_.depth.at(row + kAxis, first + 1 - kAxis);
-    float* const new_depths = next_.depth.at(row, first);
-    float* const velocities = (kAxis ? next_.south_velocity : next_.east_velocity).at(row, first);
-    float* const flows = (kAxis ? next_.south : next_.east).at(row, first);
-    const CellRow& here = cells_in(row);
-    const CellRow& next = cells_in(row + kAxis);
+    const OldFaces<Lanes, lanes_at> faces(old_, row, columns.first);
+    const float* const beds = ground_.bed.at(row, columns.first);
+    const float* const beds_below = ground_.bed.at(row + 1, columns.first);
+    const float* const depths = forced_.depth.at(row, columns.first);
+    const float* const depths_below = forced_.depth.at(row + 1, columns.first);
+    float* const new_depths = next_.depth.at(row, columns.first);
+    float* const east_flows = next_.east.at(row, columns.first);
+    float* const south_flows = next_.south.at(row, columns.first);
+    float* const east_velocities = next_.east_velocity.at(row, columns.first);
+    float* const south_velocities = next_.south_velocity.at(row, columns.first);
+    const CellRow& cells = cells_in(row);
+    const CellRow& below = cells_in(row + 1);
     columns.for_each([&](Index at, const auto& lanes) HWY_ATTR FLOOD_INLINE {
-      const Face<Lanes> face =
-          step_face(step, here.side(kAxis, at, beds + at, depths + at),
-                    next.side(kAxis, at + 1 - kAxis, next_beds + at, next_depths + at),
-                    faces.around(kAxis, at));
-      if constexpr (kAxis == 0) lanes.store(load(depths + at), new_depths + at);
-      lanes.store(face.velocity.values, velocities + at);
-      lanes.store(face.flow.values, flows + at);
+      const Lanes depth = load(depths + at);
+      Face<Lanes> east{0.0F, 0.0F};
+      Face<Lanes> south = east;
+      if (is_wet(max(depth, max(load(depths + at + 1), load(depths_below + at))))) {
+        east =
+            step_face(step, cells.side(0, at, beds + at, depths + at),
+                      cells.side(0, at + 1, beds + at + 1, depths + at + 1), faces.around(0, at));
+        south =
+            step_face(step, cells.side(1, at, beds + at, depths + at),
+                      below.side(1, at, beds_below + at, depths_below + at), faces.around(1, at));
+      }
+      lanes.store(depth.values, new_depths + at);
+      lanes.store(east.flow.values, east_flows + at);
+      lanes.store(south.flow.values, south_flows + at);
+      lanes.store(east.velocity.values, east_velocities + at);
+      lanes.store(south.velocity.values, south_velocities + at);
     });
   }
 
  private:
+  HWY_INLINE bool is_wet(Lanes depth) const { return any(depth >= step_.dry_depth); }
   HWY_INLINE CellRow& cells_in(Index row) { return rows_[row & 1]; }
 
   const Coefficients& step_;
@@ -224,21 +235,22 @@ class Sweep {
   const Forced& forced_;
   const Water& next_;
   Columns columns_;
-  std::array<CellRow, 2> rows_;
+  std::array<CellRow, 2>& rows_;
 };
 
 float StepFaces(const Coefficients& step, const GroundView& ground, const WaterView& old,
                 const Forced& forced, const Water& next, const Window& box, Cells cells) {
-  Sweep sweep(step, ground, old, forced, next, box);
+  // Lanes that count for nothing read what is left in it. On the stack that could be denormal.
+  thread_local std::array<CellRow, 2> rows;
+  Sweep sweep(step, ground, old, forced, next, box, rows);
   Outskirts outskirts(ground, old, next, box);
   Lanes fastest = 0.0F;
   Lanes in_row = sweep.prepare(box.top);
   for (Index row = box.top; row < box.bottom; ++row) {
     if (cells == Cells::kInSkewedTile) outskirts.fetch_with(row);
     fastest = max(in_row, fastest);
-    sweep.step_faces<0>(row);
     in_row = sweep.prepare(row + 1);
-    sweep.step_faces<1>(row);
+    sweep.step_faces(row);
   }
   return greatest(fastest);
 }

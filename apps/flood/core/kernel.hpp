@@ -30,7 +30,8 @@ inline Window with_far_sides(const Window& box) {
 float move_water(const scheme::Coefficients& step, const WaterView& old, const Plane<float>& depth,
                  const Window& box);
 
-// Sets the box in `next`, once the forcing has changed those depths. Returns its fastest signal.
+// Sets the box in `next`, once the forcing has changed those depths. It may load a row
+// of them beyond the far sides, and one above. Returns the box's fastest signal.
 float step_faces(const scheme::Coefficients& step, const GroundView& ground, const WaterView& old,
                  const Forced& forced, const Water& next, const Window& box, Cells cells);
 

@@ -111,6 +111,14 @@ HWY_INLINE Lanes pick(Mask where, Lanes yes, Lanes no) {
 HWY_INLINE bool both(bool a, bool b) { return a && b; }
 HWY_INLINE Mask both(Mask a, Mask b) { return hn::And(a, b); }
 
+HWY_INLINE bool either(bool a, bool b) { return a || b; }
+HWY_INLINE Mask either(Mask a, Mask b) { return hn::Or(a, b); }
+
+HWY_INLINE bool is_odd(std::uint32_t a) { return a & 1; }
+HWY_INLINE Mask is_odd(BitLanes a) {
+  return hn::RebindMask(Wide(), hn::TestBit(a.values, BitLanes(1).values));
+}
+
 // Only to leave out work that would change no lane.
 HWY_INLINE bool any(bool a) { return a; }
 HWY_INLINE bool any(Mask a) { return !hn::AllFalse(Wide(), a); }

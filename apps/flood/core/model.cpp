@@ -11,11 +11,11 @@ constexpr Index kPanelRows = 64;
 // This thread's memory for the depths of these cells, which lie in their lines as they do in
 // `like`.
 Forced room_for(const Window& cells, const Plane<const float>& like, bool is_fed) {
-  thread_local const PlaneBuffer memory({0, 0, kPanelRows + 1, kernel::kMostColumns + kLineCells},
+  thread_local const PlaneBuffer memory({-1, 0, kPanelRows + 2, kernel::kMostColumns + kLineCells},
                                         2);
   const auto plane = [&](Index number) {
     const Plane<float> whole = memory.plane(number);
-    return Plane<float>{whole.data + lane_of(like.at(cells.top, cells.left)), cells, whole.stride};
+    return Plane<float>{whole.at(0, lane_of(like.at(cells.top, cells.left))), cells, whole.stride};
   };
   if (!is_fed) return {plane(0)};
   const Plane<float> arrived = plane(1);

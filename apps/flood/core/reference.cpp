@@ -81,11 +81,17 @@ Model::Outcome Reference::step(const Tick& tick) {
         std::exchange(below, prepare_row(dose.step, ground(), old, forced, row + 1, grid.right));
     const OldFaces faces(old, row, 0);
     for (Index column = 0; column < grid.right; ++column) {
-      const auto& [sides, signal] = cells[column];
-      const auto east = single::step_face(dose.step, sides[0], cells[column + 1].sides[0],
-                                          faces.around(0, column));
-      const auto south =
-          single::step_face(dose.step, sides[1], below[column].sides[1], faces.around(1, column));
+      const auto& sides = cells[column].sides;
+      const float signal = cells[column].signal;
+      const auto face = [&](int axis, const single::Cell<float>& next) {
+        const bool is_dry =
+            std::max(sides[axis].depth, next.sides[axis].depth) < dose.step.dry_depth;
+        return is_dry ? single::Face<float>{0, 0}
+                      : single::step_face(dose.step, sides[axis], next.sides[axis],
+                                          faces.around(axis, column));
+      };
+      const auto east = face(0, cells[column + 1]);
+      const auto south = face(1, below[column]);
       *now.east.at(row, column) = east.flow;
       *now.south.at(row, column) = south.flow;
       *now.east_velocity.at(row, column) = east.velocity;

@@ -35,7 +35,8 @@ FaceState fitted(const FaceState& face, WaterColumn here, WaterColumn next, floa
   const bool is_open = std::max(here.bed, next.bed) < kWall && giver >= dry_depth &&
                        face.velocity != 0 && face.flow != 0;
   if (!is_open) return {};
-  const float flow = std::min(std::abs(face.flow), std::abs(face.velocity) * giver);
+  // No step makes a face twice as deep as its giver.
+  const float flow = std::min(std::abs(face.flow), 2 * std::abs(face.velocity) * giver);
   return {face.velocity,
           scheme::with_grain(std::copysign(flow, face.velocity), here.depth + next.depth)};
 }

@@ -62,7 +62,7 @@ HWY_INLINE V drag_of(const Coefficients& step, V depth, V roughness) {
 // East and south are positive. A closed face holds zeros.
 template <class V>
 struct Face {
-  V velocity;  // m/s
+  V velocity;  // m/s. Its last bit is set if no water follows from behind, as out of a nook
   V flow;      // m2/s, as with_grain
 };
 
@@ -80,6 +80,7 @@ struct Side {
   V depth;
   V led_depth;
   V drag;
+  V calm;              // 1, and down to 0 in water that is fast or slows suddenly
   V squared_approach;  // of the water that enters
   V squared_entry;     // this axis's part of that
   V impulse;           // of water that slows down, on the face downstream
@@ -89,7 +90,7 @@ struct Side {
 template <class V>
 struct Cell {
   Side<V> sides[2];  // for the east and west faces, and for the other two
-  V signal;          // m/s. A step may be as long as the cell's size over this
+  V signal;          // m/s. A step may be as long as the cell's size over this. 0 if it is dry
 };
 
 // An inflow's water arrives at rest, and so slows its cell. This adds to both half resistances.
@@ -105,9 +106,15 @@ HWY_INLINE V squared_entry_through(const Pair<V>& faces) {
 }
 
 template <class V>
+HWY_INLINE V slowing_between(const Pair<V>& faces) {
+  return max(faces.first.velocity - faces.second.velocity, 0.0F);
+}
+
+template <class V>
 HWY_INLINE V impulse_between(const Pair<V>& faces) {
-  return (faces.first.flow + faces.second.flow) *
-         max(faces.first.velocity - faces.second.velocity, 0.0F);
+  const V most = 2 * scheme::kMostCarrier * max(faces.first.flow, 0.0F);
+  const V least = 2 * scheme::kMostCarrier * min(faces.second.flow, 0.0F);
+  return max(min(faces.first.flow + faces.second.flow, most), least) * slowing_between(faces);
 }
 
 // `x` has the west and east faces, and `y` the others. `diluted` is as dilution.
@@ -125,74 +132,110 @@ HWY_INLINE Cell<V> prepare_cell(const Coefficients& step, V bed, V roughness, V 
   const V led_depth = fma(lead, depth - old_depth, depth);
   const V approach = entry_x + entry_y;
   const V wave = scheme::kWaveWeight * sqrt(depth);
-  return {{{bed, depth, led_depth, drag, approach, entry_x, impulse_between(x),
+  const V unrest =
+      fma(approach, scheme::kUnrestPerSquaredSpeed,
+          (slowing_between(x) + slowing_between(y)) * wave * scheme::kUnrestPerSlowing);
+  const V calm = min(max(2.0F - (unrest + unrest) / max(depth, step.dry_depth), 0.0F), 1.0F);
+  const V signal = max(fma(twice_current, scheme::kCurrentWeight / 2, wave),
+                       twice_current * (scheme::kFloodWave / 2));
+  return {{{bed, depth, led_depth, drag, calm, approach, entry_x, impulse_between(x),
             fma(0.25F * drag, twice_speed - twice_x, 0.5F) + diluted},
-           {bed, depth, led_depth, drag, approach, entry_y, impulse_between(y),
+           {bed, depth, led_depth, drag, calm, approach, entry_y, impulse_between(y),
             fma(0.25F * drag, twice_speed - twice_y, 0.5F) + diluted}},
-          max(fma(twice_current, scheme::kCurrentWeight / 2, wave),
-              twice_current * (scheme::kFloodWave / 2))};
+          pick(depth >= step.dry_depth, signal, 0.0F)};
 }
 
 // The faces around one, before the step.
 template <class V>
 struct Surroundings {
-  V own;  // velocities of the face itself, of those in line with it, and of those beside it
+  V own;  // velocities of the face itself, and of those in line with it
   V behind;
   V ahead;
-  V first;  // to the west or north
-  V second;
-  Pair<V> here;  // the two cells' faces at right angles
+  Pair<V> beside;  // the parallel faces on either side
+  Pair<V> here;    // the two cells' faces at right angles
   Pair<V> next;
 };
+
+// What the water that enters from beside a face has over its `own` velocity. A film is too little
+// to speed up deeper water.
+template <class V>
+HWY_INLINE V lent_by(const Face<V>& beside, V own, V per_film_depth) {
+  const V most = max(abs(beside.flow) * per_film_depth, abs(own));
+  return max(min(beside.velocity, most), -most) - own;
+}
+
+// The impulse of water that comes round a corner into a face, at twice the flow `entering`, through
+// one of the two faces `here` and `next` at right angles to it.
+//
+// An eddy needs two cells. So water follows a step of one cell, as in an oblique bank, and keeps
+// its energy there. Around a larger corner it gets no help, and parts from the wall.
+template <class V>
+HWY_INLINE V round_corner(V entering, V here, V next, V depth, auto leads_into_nook) {
+  const V turn = here - next;
+  const auto follows = either(leads_into_nook, is_odd(bits(here) | bits(next)));
+  return pick(follows, min(entering, abs(turn) * depth) * turn, 0.0F);
+}
 
 // A face's velocity after the current has carried its own momentum for a step.
 template <class V>
 HWY_INLINE V advected(const Coefficients& step, const Side<V>& here, const Side<V>& next,
                       const Surroundings<V>& old) {
+  // Water that speeds up keeps its energy.
   const V own = old.own;
   const auto back = own < 0.0F;
-  V brought = pick(back, next.squared_entry, here.squared_entry);
-  V to_first = old.first - own;
-  V to_second = own - old.second;
-  if (any((old.behind * old.ahead) * (old.first * old.second) == 0.0F)) {
-    // If the face upstream is closed, the water has come round a corner, and brings some of the
-    // speed that it had before.
-    const V before = min(own * own, pick(back, next.squared_approach, here.squared_approach));
-    brought =
-        pick(pick(back, old.ahead, old.behind) == 0.0F, (1 - scheme::kClinging) * before, brought);
-    // A closed face has no velocity to give, so banks are slippery.
-    const V first_turn = old.here.first.velocity - old.next.first.velocity;
-    const V second_turn = old.here.second.velocity - old.next.second.velocity;
-    to_first = pick(old.first == 0.0F, scheme::kClinging * first_turn, to_first);
-    to_second = pick(old.second == 0.0F, scheme::kClinging * second_turn, to_second);
-  }
-
-  // Water that speeds up keeps its energy.
-  const V gain = max(fma(own, own, -brought), 0.0F);
-  const V kept = fma(gain, pick(back, 0.5F * step.courant, -0.5F * step.courant), own);
+  const V gain = max(fma(own, own, -pick(back, next.squared_entry, here.squared_entry)), 0.0F);
+  const V kept = fma(pick(back, gain, -gain), step.half_courant, own);
 
   // Water that slows down keeps its momentum, and so does water that enters from beside.
-  const V from_first = max(old.here.first.flow + old.next.first.flow, 0.0F);
-  const V from_second = min(old.here.second.flow + old.next.second.flow, 0.0F);
-  const V sideways = from_first * to_first + from_second * to_second;
+  const V both_depths = here.depth + next.depth;
   const V lengthways = max(here.impulse, 0.0F) + min(next.impulse, 0.0F);
-  return fma((lengthways + sideways) / (here.depth + next.depth), step.courant, kept);
+  const V from_first = max(old.here.first.flow + old.next.first.flow, 0.0F);
+  const V from_second = max(-(old.here.second.flow + old.next.second.flow), 0.0F);
+  const V per_both = 1.0F / both_depths;
+  const V per_film_depth = per_both * (2 / scheme::kFilmShare);
+  V of_first = from_first * lent_by(old.beside.first, own, per_film_depth);
+  V of_second = from_second * lent_by(old.beside.second, own, per_film_depth);
+  // A closed face has no velocity to give, so banks are slippery.
+  if (any(old.beside.first.velocity * old.beside.second.velocity == 0.0F)) {
+    const auto into_nook = both(pick(back, old.behind, old.ahead) == 0.0F, abs(own) > 0.0F);
+    // A beach is no wall: the help fades as one depth falls from 3/5 to 1/3 of the other.
+    const V depth =
+        min(0.5F * both_depths, max(fma(4.0F, min(here.depth, next.depth), -both_depths), 0.0F));
+    of_first = pick(old.beside.first.velocity == 0.0F,
+                    round_corner(from_first, old.here.first.velocity, old.next.first.velocity,
+                                 depth, into_nook),
+                    of_first);
+    of_second = pick(old.beside.second.velocity == 0.0F,
+                     round_corner(from_second, -old.here.second.velocity, -old.next.second.velocity,
+                                  depth, into_nook),
+                     of_second);
+  }
+  return fma((lengthways + (of_first + of_second)) * per_both, step.courant, kept);
 }
 
-// The face from `here` to `next`, which lies east or south.
+// The giver's depth is safe but blurs waves. Where the water is slow, and deep beside the changes
+// of its depth and its bed, the mean of both depths is of second order.
+template <class V>
+HWY_INLINE V centred(V depth, const Side<V>& here, const Side<V>& next) {
+  const V to_mean = fma(0.5F, here.depth + next.depth, -depth);
+  const V room = max((depth - abs(next.bed - here.bed)) - abs(to_mean), 0.0F);
+  return fma(max(min(to_mean, room), -room), min(here.calm, next.calm), depth);
+}
+
+// The face from `here` to `next`, which lies east or south. It is closed if both are dry, whatever
+// else they hold.
 template <class V>
 HWY_INLINE Face<V> step_face(const Coefficients& step, const Side<V>& here, const Side<V>& next,
                              const Surroundings<V>& old) {
-  if (!any(max(here.depth, next.depth) >= step.dry_depth)) return {0.0F, 0.0F};
   const V rise = next.bed - here.bed;
   const V pushed =
-      fma(-step.gravity, rise + (next.led_depth - here.led_depth), advected(step, here, next, old));
+      fma(step.gravity, (here.led_depth - next.led_depth) - rise, advected(step, here, next, old));
 
   // The water that can pass is the giver's, above the higher bed.
   const auto back = pushed < 0.0F;
   V depth = pick(back, next.depth, here.depth) - max(pick(back, -rise, rise), 0.0F);
   const auto open = both(depth >= step.dry_depth, abs(pushed) >= scheme::kLeastSpeed);
-  depth = min(depth, fma(2.0F, depth, -scheme::kOnset * step.dry_depth));
+  depth = centred(min(depth, fma(2.0F, depth, step.onset)), here, next);
 
   // Friction is implicit in the face's own velocity, which makes a quadratic equation.
   const V half = pick(back, next.half_resistance, here.half_resistance);
@@ -209,7 +252,9 @@ HWY_INLINE Face<V> step_face(const Coefficients& step, const Side<V>& here, cons
     const V head = fma(approach, scheme::kHeadPerSquaredSpeed, depth);
     depth = pick(fast, min(depth, head * sqrt(scheme::kCritical * head / squared_speed)), depth);
   }
-  return {pick(open, velocity, 0.0F),
+  const auto from_nook = pick(back, next.squared_entry, here.squared_entry) == 0.0F;
+  const V marked = pick(from_nook, from_bits(bits(velocity) | 1U), from_bits(bits(velocity) & ~1U));
+  return {pick(open, marked, 0.0F),
           pick(open, with_grain(velocity * depth, here.depth + next.depth), 0.0F)};
 }
 
@@ -231,8 +276,9 @@ class OldFaces {
     const float* const own = velocities_[axis] + at;
     const Index along = steps_[axis];
     const Index across = steps_[1 - axis];
-    return {Load(own),          Load(own - along),  Load(own + along),         Load(own - across),
-            Load(own + across), pair(1 - axis, at), pair(1 - axis, at + along)};
+    return {Load(own),          Load(own - along),
+            Load(own + along),  {face(axis, at - across), face(axis, at + across)},
+            pair(1 - axis, at), pair(1 - axis, at + along)};
   }
 
  private:

@@ -18,9 +18,17 @@ inline constexpr float kCurrentWeight = 1.2F;
 inline constexpr float kWaveWeight = 4.606F;  // g^(1/2) / 0.68
 inline constexpr float kFloodWave = 5.0F / 3;
 
-// A grid cannot tell the steps of an oblique bank, which water follows, from a building's corner,
-// which it leaves. At 1 no corner makes a vortex, and at 0 each does.
-inline constexpr float kClinging = 0.5F;
+// A cell's momentum moves with the mean of its two flows, but with no more than this many times the
+// flow that brings it. Or a film that falls into a pond would lend its speed to the whole pond.
+inline constexpr float kMostCarrier = 1.5F;
+
+// Water that is shallower than this share of the water beside it lends it less than its speed.
+inline constexpr float kFilmShare = 1.0F / 3;
+
+// A face takes its giver's depth alone from a Froude number of 0.7 on, and in a bore: where a cell
+// slows its water by a tenth of the waves' speed.
+inline constexpr float kUnrestPerSquaredSpeed = static_cast<float>(2 / kGravity);
+inline constexpr float kUnrestPerSlowing = static_cast<float>(10 * 0.68 / kGravity);
 
 // A flow sets in gradually between the dry depth and twice that, or a steady drizzle would pulse.
 inline constexpr float kOnset = 1.96875F;
@@ -35,7 +43,9 @@ inline constexpr float kCritical = static_cast<float>(8 * kGravity / 27);  // q^
 struct Coefficients {
   Coefficients(double time_step, double cell_size, float dry_depth)
       : dry_depth(dry_depth),
+        onset(-kOnset * dry_depth),
         courant(static_cast<float>(time_step / cell_size)),
+        half_courant(courant / 2),
         gravity(static_cast<float>(kGravity * time_step / cell_size)),
         lead(static_cast<float>(kLeadPerCourant / 2 * time_step / cell_size)),
         friction{static_cast<float>(kGravity * time_step * 3.77143475),
@@ -43,7 +53,9 @@ struct Coefficients {
                  static_cast<float>(kGravity * time_step * 1.42561641)} {}
 
   float dry_depth;
-  float courant;      // dt / dx
+  float onset;
+  float courant;  // dt / dx
+  float half_courant;
   float gravity;      // g dt / dx
   float lead;         // for each m/s of twice the current
   float friction[3];  // g dt times a parabola that is within 0.062% of x^(-4/3) near 1

@@ -195,5 +195,6 @@ scattered traffic through [relays](../docs/architecture.md#routes).
 | `hidden-stranger` | a disk with another job's save is offered as blank |
 | `hidden-save` | disks are offered without their job save |
 | `hidden-observer` | a resume does not learn that the program observes |
+| `hidden-fork` | each link claims to have seen all earlier runs to their end |
 | `every-vote` | each disk casts all votes |
 | `shared-domain` | two copies on one host |

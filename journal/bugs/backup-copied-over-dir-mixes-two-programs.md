@@ -18,8 +18,11 @@ The new run is then numbered after the files' run.
 **Cost.** A restore over sound records is refused even if the program never changed. Files of earlier releases have no `made_with`, so they need the flag
 if no record of their run is left.
 
-**Still open.** Independent testing of that, by a model, showed that a patch in an imported module or a named input passes, since the fingerprint has neither.
-The label would have to name the last run that accepted a change. That was not tried. The test's case of a module is expected to fail.
+**What that missed.** Independent testing of that, by a model, showed that a patch in an imported module or a named input passes, since the fingerprint has neither.
+The label would have to name the last run that accepted a change. That was not tried.
 
 **Tests.** In `tests/saves/test_whose_save.py`, `test_a_backup_copied_over_a_later_save_is_refused`, for `--dir` and for the archive, and
 `test_a_damaged_record_lets_no_backup_resume_a_later_program`. Also `Planner.TakesFilesBesideLostRecordsOnlyIfTheSameProgramMadeThem`.
+
+**Fix, in 0.4.0.** Such files are [a second history](../one-chain.md), which takes `--resume-from` as well as the flag. A label names its run's parent only if the run accepted no change of any kind, and
+only then is the save taken beside lost records. The test's case of a module passes, and the planner's test is now `Chains.OtherwiseTheyAreASecondTipWithAnUnknownProgram`.

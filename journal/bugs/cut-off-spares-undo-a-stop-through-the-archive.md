@@ -15,3 +15,6 @@ Ending the attempts of spares that find the archive in use would have lost them 
 is missing there if that machine dies in the moment of the stop.
 
 **Tests.** `test_spares_beyond_a_cut_leave_a_stopped_job_in_its_archive` in `tests/saves/test_one_run.py`, and `Planner.LeavesAJobStoppedIfAllAgentsAreFromBeforeTheStop`.
+
+**Fix, in 0.4.0.** Every record tells of a stop from the moment that it is asked for. A stop succeeds only once the archive has a record of its job save, so that one has the word, whoever dies next.
+`OneMachine.RecordsAStopAsSoonAsItHearsOfIt` tests it. No test kills a real root in that moment.

@@ -14,3 +14,6 @@ record had no voters, which any disks are a majority of, and with that save the 
 **Test.** `WaitsForMoreDisksIfTheseAreFromBeforeTheVoters` in `tests/protocol/planner_test.cpp`.
 
 **Left.** If the newer disk comes later still, it refuses to join, names its save and keeps it, as it does beside blank machines.
+
+**Tried in 0.4.0.** It is no loss. Since 0.3.0 a job's first plan names its voters, so only a record of 0.2.0 can lack them. The late disk stays out and keeps its save. If the others have printed or saved by the next resume,
+that is refused for [two histories](../one-chain.md), and the late save can be chosen. Otherwise it is resumed. See `Chains.ASaveThatComesVeryLateIsKeptAndOffered`.

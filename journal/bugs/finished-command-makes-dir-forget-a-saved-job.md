@@ -14,3 +14,5 @@ and was not refused. B's collected `.until-finished` folder was gone too.
 **Not done.** `polder status` still tells of the last command, so under `--local` it says `finished` while B's save is whole.
 
 **Test.** `test_a_finished_jobs_command_leaves_another_jobs_save_noted` in `tests/launch/test_lost_launcher.py`. The test after it has a noted job that did finish.
+
+**In 0.4.0** the command and `polder status` go on to name the other job's save, with its superstep and its disks. See `Planner.SaysThatAJobHasFinishedBesideAnotherJobsSave`.

@@ -20,4 +20,5 @@ disk in a voter's own domain be told from that voter's.
 
 **Test.** `tests/protocol/first_moment_test.cpp`, and `test_spares_begin_no_second_job_beside_a_voter_of_the_first_moment` in `tests/saves/test_one_run.py`.
 
-**Open.** Spares in the missing voters' own domains still begin a second job. That case of the last test is expected to fail.
+**Fix, in 0.4.0.** Spares in the missing voters' own domains still began a second job. So the guess is gone: [any record demands most voters](../one-chain.md#the-first-moment).
+The planner's test is now `FirstPlan.DemandsMostOfThemHoweverFewHaveRecordedIt`.

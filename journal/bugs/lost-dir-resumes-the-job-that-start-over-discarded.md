@@ -16,3 +16,5 @@ it was lost twice, the command is refused and names the hosts of each.
 **Left.** If none of the later job's hosts is named or answers, nothing shows that the earlier was discarded.
 
 **Test.** `test_a_lost_dir_does_not_undo_a_start_over` and `test_a_lost_dir_does_not_choose_between_two_of_its_jobs` in `tests/launch/test_other_fleets.py`.
+
+That has no fix, since the disks are exactly those of a sound command. It deletes nothing, and is [a rule in the manual](../../docs/resuming.md#blank-disks).

@@ -17,3 +17,5 @@ plan nothing until a disk with its record has come. After the cut-off time they 
 **Left.** If `--dir` is lost and every host with the save is down or left out, nothing shows that there was a job.
 
 **Test.** `test_blank_hosts_wait_for_the_late_spares_that_have_the_save` and `test_spares_with_the_save_are_awaited_although_dir_is_lost` in `tests/launch/test_other_fleets.py`, and `Planner.WaitsForTheJobThatTheLauncherHasSeen`.
+
+That has no fix, since the disks are exactly those of a sound command. It deletes nothing, and is [a rule in the manual](../../docs/resuming.md#blank-disks).

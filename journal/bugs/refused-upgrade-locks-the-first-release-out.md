@@ -14,3 +14,5 @@ was rejected: a crash would leave it half done, and the disks would forget their
 format 2, and b48aecc can go on only without it.
 
 **Test.** `test_a_failed_resume_leaves_the_files_of_format_1_as_they_are` in `tests/saves/test_old_saves.py`. A real b48aecc was also seen to finish the job.
+
+**Undone in 0.4.0,** which [writes its own record at once](../one-chain.md#earlier-formats). To be able to go back to an earlier release, keep a copy of the folders.

@@ -44,7 +44,7 @@ class Disks : public testing::Test {
     options.scratch = scratch_;
     options.host_file = host_file_;
     const std::optional<SeenJob> job = job_to_adopt(survey_scratch(scratch_), options);
-    return job ? std::optional(job->record.job) : std::nullopt;
+    return job ? std::optional(job->record().job) : std::nullopt;
   }
 
   fs::path host_file_ = "hosts";
@@ -145,15 +145,30 @@ TEST_F(Disks, OfTheLatestRunsSeatsGoFirst) {
   EXPECT_EQ(claim("second", "b"), "disk1");
 }
 
+TEST_F(Disks, OfTwoHistoriesAreTakenOnlyOnceTheUserHasChosen) {
+  for (const char* machine : {"a", "b"}) claim("first", machine);
+  for (const std::uint64_t run : {0, 1}) {
+    DiskRecord record = saved_job();
+    record.run = 2 + run;
+    write_record_file(scratch_ / fmt::format("disk{}/record", run), record);
+  }
+  EXPECT_THROW(claim("second", "a"), UsageError);
+  EXPECT_THROW(adopt("."), UsageError);
+  EXPECT_EQ(
+      claim_disk(scratch_, {.owner = ".", .run = "third", .machine = "a", .intent = {{}, "2"}}),
+      scratch_ / "disk0");
+}
+
 TEST_F(Disks, WithNoOwnerGoToTheCommandThatRanOnThem) {
   for (const char* machine : {"a", "b"})
     fs::remove(scratch_ / claim("first", machine) / "claim/owner");
   const DiskRecord own = saved_job();
   write_record_file(scratch_ / "disk0/record", {.job_save = Superstep{9}, .finished = true});
   write_record_file(scratch_ / "disk1/record", own);
-  EXPECT_EQ(claim_disk(scratch_,
-                       {.owner = ".", .run = "second", .machine = "a", .command = own.fingerprint}),
-            scratch_ / "disk1");
+  EXPECT_EQ(
+      claim_disk(scratch_,
+                 {.owner = ".", .run = "second", .machine = "a", .intent = {own.fingerprint}}),
+      scratch_ / "disk1");
 }
 
 TEST_F(Disks, OfTheUsersOwnArePassedOver) {

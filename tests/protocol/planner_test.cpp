@@ -307,6 +307,7 @@ TEST_F(Planner, SaysThatAJobHasFinishedBesideAnotherJobsSave) {
   add_blank({6});
   volunteers[6].record.emplace(stranger(false)).fingerprint["arguments"] = "other";
   EXPECT_EQ(std::get<Ending>(draw()).outcome, Outcome::kFinished);
+  EXPECT_THAT(refusal(), HasSubstr("keeps its save. Run 9 is at superstep 99 on m6"));
 }
 
 TEST_F(Planner, NeedsAMajorityOfTheLastRun) {
@@ -368,8 +369,8 @@ TEST_F(FirstPlan, IsNotResumedFromAHaltsSavesByHalfOfItsVoters) {
   save_job_at(10);
   record_on(6);
   for (Volunteer& disk : volunteers) {
- for (SaveFile& file : disk.files) file.run = first.run;
-}
+    for (SaveFile& file : disk.files) file.run = first.run;
+  }
   wipe({1, 3, 5});
   ASSERT_TRUE(std::holds_alternative<Ending>(draw()));
   EXPECT_THAT(refusal(), HasSubstr("--without-majority"));
@@ -475,7 +476,8 @@ TEST_F(Planner, LeavesAJobStoppedIfAllAgentsAreFromBeforeTheStop) {
   EXPECT_TRUE(std::holds_alternative<Plan>(draw())) << "a resume halted before it had a record";
   volunteers[1].own_run = 3;
   volunteers[2].record->run = run_after(3, 0);
-  volunteers[2].record->link = {.sources = {{3, Superstep{10}}}, .followed = {{3, {Superstep{10}, true}}}};
+  volunteers[2].record->link = {.sources = {{3, Superstep{10}}},
+                                .followed = {{3, {Superstep{10}, true}}}};
   EXPECT_TRUE(std::holds_alternative<Plan>(draw())) << "a later run has halted";
 }
 

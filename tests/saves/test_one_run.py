@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 
 import pytest
 
@@ -84,6 +85,42 @@ def test_blank_spares_know_of_the_job_and_wait_for_its_disks(fleet):
     wait_until(lambda: "Resuming" in waiting[0].stderr, "an attempt to fail")
     fleet.start(range(3, 6), "--cut-off-after 4 --resume-attempts 100")
     assert waiting[0].wait_for(lambda status: status["resumed_from"])["resumed_from"] == saved
+
+
+def test_blank_join_hosts_wait_for_the_saved_hosts_that_have_called(fleet):
+    fleet.options = "--shape 3 --machines 3 --save-every job=2"
+    fleet.replace_the_join_hosts()
+    saved = fleet.stop(range(3, 6))
+    for number in range(3):
+        shutil.rmtree(fleet.agents[number].directory)
+
+    callers = fleet.start([0, 3, 4, 5])[1:]
+    for caller in callers:
+        wait_until(lambda: f"but {fleet.hosts[1].address}:" in caller.stderr, "the first's answer")
+        caller.launcher.send_signal(signal.SIGSTOP)
+    blank = fleet.start([1, 2])[0]
+    blank.wait_for(lambda status: any(machine["keeper"] for machine in status["machines"]))
+    for caller in callers:
+        caller.launcher.send_signal(signal.SIGCONT)
+    assert blank.wait_for_superstep(1)["resumed_from"] == saved
+
+
+def test_no_save_counts_in_an_archive_that_one_host_has_not_mounted(fleet, tmp_path):
+    fleet.options = "--shape 3 --machines 3 --cut-off-after 5 --save-every job=2"
+    fleet.own_options = {number: f"--archive {tmp_path}/archive" for number in range(2)}
+    fleet.own_options[2] = f"--archive {tmp_path}/mount-point"
+    agents = fleet.start(range(3))
+    for agent in agents:
+        result = agent.finish()
+        assert result.status == HALTED and "has that folder mounted" in result.stderr
+        assert not [event for event in agent.events() if event["kind"] == "job_save"]
+
+    fleet.own_options[2] = fleet.own_options[0]
+    fleet.start(range(3))[0].wait_for_superstep(1)
+    saved = fleet.stop(range(3))
+    for agent in agents:
+        shutil.rmtree(agent.directory)
+    assert fleet.start(range(3))[0].wait_for_superstep(1)["resumed_from"] == saved
 
 
 def test_a_halt_before_the_start_names_the_save_and_keeps_start_over(fleet):

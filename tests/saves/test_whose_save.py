@@ -326,3 +326,27 @@ def test_a_save_that_a_restore_gave_up_does_not_return(start_edition, tmp_path, 
     runs = offered_runs(start_edition("old", "--accept-older-save", b"mended"))
     assert runs.keys() == {abandoned, saved}
     assert finish(start_edition("old", f"--resume-from {runs[saved]}", b"mended")) == saved
+
+
+@pytest.mark.parametrize("choice", ["restored", "given up"])
+def test_a_disk_that_returns_after_a_restore_is_a_second_history(start, tmp_path, choice):
+    first = stop(start("job"))
+    backup = shutil.copytree(tmp_path / "job", tmp_path / "backup")
+    given_up = start("job")
+    given_up.wait_for_superstep(first + 15)
+    saves = {"given up": stop(given_up)}
+    (tmp_path / "job").rename(tmp_path / "abandoned")
+    backup.rename(tmp_path / "job")
+    saves["restored"] = stop(start("job"))
+    (tmp_path / "abandoned/m0").rename(tmp_path / "job/m7")
+
+    (tmp_path / "gate").touch()
+    files = set(tmp_path.glob("job/m*/saves/*"))
+    runs = offered_runs(start("job"))
+    assert runs.keys() == set(saves.values())
+    assert set(tmp_path.glob("job/m*/saves/*")) == files
+    (tmp_path / "gate").unlink()
+    chosen = start("job", f"--resume-from {runs[saves[choice]]}")
+    saved = stop(chosen)
+    assert chosen.status()["resumed_from"] == saves[choice]
+    assert finish(start("job")) == saved

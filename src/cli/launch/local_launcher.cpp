@@ -9,6 +9,8 @@
 #include <ranges>
 
 #include "agent/disk/disk.hpp"
+#include "agent/disk/inspection.hpp"
+#include "agent/fingerprint.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/agent_processes.hpp"
 #include "cli/launch/ports.hpp"
@@ -18,6 +20,7 @@
 #include "cli/terminal.hpp"
 #include "os/files/files.hpp"
 #include "os/net/job_key.hpp"
+#include "protocol/lifecycle/ownership.hpp"
 #include "protocol/seating.hpp"
 
 namespace polder {
@@ -53,8 +56,8 @@ struct LocalMachine {
 // One run of the job: from starting its machines until it ends.
 class LocalRun {
  public:
-  LocalRun(const RunOptions& options, const Settings& settings)
-      : options_(options), settings_(settings), processes_(settings.lone) {}
+  LocalRun(const RunOptions& options, const Settings& settings, const Past& past)
+      : options_(options), settings_(settings), past_(past), processes_(settings.lone) {}
 
   Ending run();
 
@@ -73,6 +76,7 @@ class LocalRun {
 
   const RunOptions& options_;
   const Settings& settings_;
+  const Past& past_;
   const fs::path executable_ = own_program();
   const fs::path key_file_ = options_.directory / kKeyFile;
   std::list<LocalMachine> machines_;
@@ -98,9 +102,8 @@ void LocalRun::choose_machines() {
     disks.emplace_back(number, record.value_or(DiskRecord()));
     next_number_ = number + 1;
   }
-  std::ranges::stable_sort(disks, std::greater(), [](const auto& disk) {
-    return std::tuple(disk.second.run, !disk.second.seats.empty(), disk.second.job_save);
-  });
+  std::ranges::stable_sort(disks, std::greater(),
+                           [this](const auto& disk) { return worth_of(disk.second, past_); });
   for (const auto& [number, record] : disks) machines_.push_back({number});
   while (machines_.size() < settings_.machines + options_.spares) {
     machines_.push_back({next_number_++});
@@ -300,7 +303,13 @@ Ending LocalRun::run() {
 
 Ending run_locally(const RunOptions& options, Settings settings) {
   settings.without_majority = true;  // the lock on the directory rules out a second side
-  Ending ending = LocalRun(options, settings).run();
+  // The planner may have enough machines before the disk of a second history has come.
+  const Past past = settings.start_over
+                        ? Past()
+                        : recall(inspect_local_disks(options.directory, options.archive),
+                                 fingerprint_of(options.program, settings), settings.resume_from);
+  if (past.has_two_saved_histories()) return {Outcome::kRefused, past.fork};
+  Ending ending = LocalRun(options, settings, past).run();
   if (ending.outcome != Outcome::kHalted) return ending;
   // Only now is no agent left that could change the disks.
   ending.job_save = std::max(ending.job_save, last_job_save(options.directory));

@@ -157,7 +157,7 @@ SavedDisks survey_disks(const RunOptions& options) {
   std::erase_if(disks, [&](const fs::path& disk) {
     return remote::has_had_a_relay(disk) && remote::holds_one_of(disk, note.discarded);
   });
-  remote::sort_by_worth(disks, command_of(options));
+  remote::sort_by_worth(disks, {command_of(options), options.resume_from});
   if (disks.empty()) return saved;
   const DiskRecord last = read_record(disks.front()).record.value_or(DiskRecord());
   if (last.finished) return saved;
@@ -179,7 +179,8 @@ SavedDisks survey_disks(const RunOptions& options) {
     }
   }
   if (saved.in_sight == 0) return saved;
-  saved.in_sight = std::max(saved.in_sight, needed);
+  // The run gives up only the histories that it sees.
+  saved.in_sight = options.resume_from.empty() ? std::max(saved.in_sight, needed) : disks.size();
   if (saved.machines == 0 && saved.local_file.empty()) saved.machines = last.seat_count;
   if (can_resume_from_archive(options)) saved.local_file.clear();
   return saved;

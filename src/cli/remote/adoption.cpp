@@ -46,7 +46,7 @@ bool pursue(Inquiry& inquiry, const Order& order, Survey& survey) try {
   const std::vector<std::string> answers = inquiry.call->wire->receive(0ms).messages;
   if (answers.empty()) return false;
   auto answer = decode<Survey>(answers.front());
-  for (auto& [key, job] : answer.jobs) job.hosts = {inquiry.host};
+  for (SeenDisk& disk : answer.disks) disk.host = inquiry.host;
   survey.add(answer);
   return true;
 } catch (const std::runtime_error&) {
@@ -71,13 +71,43 @@ Survey ask_hosts(const RunOptions& options, const Fleet& fleet) {
   return survey;
 }
 
+std::vector<SeenJob> jobs_of(const Survey& survey, const RunOptions& options) {
+  std::map<std::pair<std::string, JobId>, std::pair<SeenJob, std::vector<Volunteer>>> groups;
+  for (const SeenDisk& disk : survey.disks) {
+    auto& [job, disks] = groups[{disk.owner, disk.record.job}];
+    job.owner = disk.owner;
+    if (disk.circumstances.launched >= job.circumstances.launched)
+      job.circumstances = disk.circumstances;
+    job.is_running = job.is_running || disk.is_running;
+    job.hosts.insert(disk.host);
+    disks.push_back({.member = {.name = disk.host}, .record = disk.record});
+  }
+  const Fingerprint command = command_of(options);
+  std::vector<SeenJob> jobs;
+  for (auto& [key, group] : groups) {
+    auto& [job, disks] = group;
+    job.past = recall(std::move(disks), command, options.resume_from);
+    const auto discard = survey.discards.find(key);
+    const std::int64_t launched = job.circumstances.launched;
+    job.is_discarded =
+        discard != survey.discards.end() && launched > 0 && launched < discard->second;
+    if (job.past.last) jobs.push_back(std::move(job));
+  }
+  return jobs;
+}
+
+// The planner may have enough machines before the hosts of the second history have come.
+void refuse_two_histories(const SeenJob& job) {
+  if (job.past.has_two_saved_histories()) throw UsageError(job.past.fork);
+}
+
 // It could resume that job, at most with a change accepted.
 bool has_same_command(const SeenJob& job, const RunOptions& options) {
   const Fingerprint now = command_of(options);
   const Circumstances ours = circumstances_of(options);
   const bool may_be_rebuilt =
       job.circumstances.program == ours.program || options.accept_changed_program;
-  return !difference(job.record.fingerprint, may_be_rebuilt ? without_code(now) : now) &&
+  return !difference(job.record().fingerprint, may_be_rebuilt ? without_code(now) : now) &&
          (job.circumstances.program.empty() || job.circumstances.variables == ours.variables);
 }
 
@@ -86,21 +116,20 @@ void refuse_rivals(const std::vector<SeenJob>& own, const RunOptions& options) {
   if (own.size() < 2) return;
   std::vector<std::string> places;
   for (const SeenJob& job : own) {
-    places.push_back(
-        fmt::format("superstep {} on {}", index(job.record.job_save), fmt::join(job.hosts, ", ")));
+    places.push_back(fmt::format("run {} at superstep {} on {}", name_of_run(job.record().run),
+                                 index(job.record().job_save), fmt::join(job.hosts, ", ")));
   }
   throw UsageError(fmt::format(
       "the hosts hold saves of several jobs that had --dir {}: {}. Nothing was deleted. Name only "
-      "the hosts of the one to resume, or pass --start-over",
+      "the hosts of the one to resume, or pass --resume-from RUN or --start-over",
       options.directory.string(), fmt::join(places, ", and ")));
 }
 
 // What the lost --dir knew, as far as it concerns these hosts.
 std::vector<JobId> discarded_on_hosts(const Survey& survey, const RunOptions& options) {
   std::vector<JobId> jobs;
-  for (const auto& [key, job] : survey.jobs) {
-    if (job.owner == disk_owner(options) && survey.is_discarded(job))
-      jobs.push_back(job.record.job);
+  for (const SeenJob& job : jobs_of(survey, options)) {
+    if (job.owner == disk_owner(options) && job.is_discarded) jobs.push_back(job.record().job);
   }
   return jobs;
 }
@@ -123,11 +152,16 @@ Circumstances circumstances_of(const RunOptions& options) {
 std::optional<SeenJob> job_to_adopt(const Survey& survey, const RunOptions& options) {
   std::vector<SeenJob> own;
   std::vector<SeenJob> saved;
-  for (const auto& [key, job] : survey.jobs) {
-    if (survey.over.contains(job.record.job) || survey.is_discarded(job)) continue;
+  for (const SeenJob& job : jobs_of(survey, options)) {
+    if (survey.over.contains(job.record().job) || job.is_discarded) continue;
     (job.owner == disk_owner(options) ? own : saved).push_back(job);
   }
+  const auto is_passed_over = [](const SeenJob& job) {
+    return job.past.lacks_meant_job;
+  };  // by --resume-from
+  if (!std::ranges::all_of(own, is_passed_over)) std::erase_if(own, is_passed_over);
   refuse_rivals(own, options);
+  std::ranges::for_each(own, refuse_two_histories);
   if (!own.empty()) return own.front();
   if (options.scratch.empty()) return std::nullopt;
   const auto is_from_here = [](const SeenJob& job) {
@@ -140,19 +174,20 @@ std::optional<SeenJob> job_to_adopt(const Survey& survey, const RunOptions& opti
   // differs.
   std::erase_if(saved, [&](const SeenJob& job) {
     return !has_same_command(job, options) ||
-           (noted(job) && (noted(job) != job.record.job || job.is_running || !is_from_here(job)));
+           (noted(job) && (noted(job) != job.record().job || job.is_running || !is_from_here(job)));
   });
   if (saved.empty()) return std::nullopt;
   const SeenJob& job = saved.front();
   // Slurm passes on every variable, so any of them may make this another job.
   if (saved.size() == 1 && !noted(job) && !job.is_running && is_from_here(job) &&
-      !options.host_file.empty() && job.record.voters.are_mostly_among(job.record.ids)) {
+      !options.host_file.empty() && job.past.has_majority()) {
+    refuse_two_histories(job);
     return job;
   }
   std::string remedies;
   for (const SeenJob& one : saved) {
     remedies +=
-        fmt::format("To resume it from superstep {}, give --dir {}. ", index(one.record.job_save),
+        fmt::format("To resume it from superstep {}, give --dir {}. ", index(one.record().job_save),
                     directory_named(one.owner, options.scratch).string());
   }
   throw UsageError(fmt::format(
@@ -178,6 +213,10 @@ std::optional<JobId> find_saved_job(const RunOptions& options, const Fleet& flee
   if (!saved || (!saved->has_moved && !has_spares(fleet)) || survey_disks(options).in_sight > 0)
     return std::nullopt;
   const Survey survey = ask_hosts(options, fleet);
+  for (const SeenJob& job : jobs_of(survey, options)) {
+    if (job.owner == disk_owner(options) && job.record().job == saved->job)
+      refuse_two_histories(job);
+  }
   if (saved->job != JobId{} && (survey.hosts == 0 || survey.recorded.contains(saved->job)))
     return saved->job;
   const bool is_lost = !saved->has_moved && survey.hosts == count_hosts(fleet);
@@ -203,20 +242,20 @@ std::optional<JobId> adopt_saved_job(const RunOptions& options, Fleet& fleet) {
     note_job(options, {.discarded = discarded});
     return std::nullopt;
   }
-  note_job(options, {job->record.job, static_cast<unsigned>(job->record.seat_count),
+  note_job(options, {job->record().job, static_cast<unsigned>(job->record().seat_count),
                      host_names(fleet), false, job->owner, discarded});
   if (job->owner != disk_owner(options)) {
     inherit_disks(
         options.scratch,
-        {.owner = disk_owner(options), .job = job->record.job, .former_owner = job->owner});
+        {.owner = disk_owner(options), .job = job->record().job, .former_owner = job->owner});
     terminal().say(fmt::format(
         "the hosts hold this job's save at superstep {}, and its --dir {} is gone, so it goes on "
         "in {}",
-        index(job->record.job_save), directory_named(job->owner, options.scratch).string(),
+        index(job->record().job_save), directory_named(job->owner, options.scratch).string(),
         options.directory.string()));
   }
   fleet = assemble_fleet(options);
-  return job->record.job;
+  return job->record().job;
 }
 
 }  // namespace

@@ -4,10 +4,23 @@
 
 #include "cli/remote/fleet.hpp"
 #include "cli/remote/survey.hpp"
+#include "protocol/lifecycle/ownership.hpp"
 
 namespace polder::remote {
 
 Circumstances circumstances_of(const RunOptions& options);
+
+// An unfinished job with a save, as one owner's disks have it. A copy of a job keeps its id.
+struct SeenJob {
+  std::string owner;
+  Circumstances circumstances;  // of its last launch
+  Past past;
+  bool is_running = false;
+  bool is_discarded = false;  // by a --start-over, since which it has not come back from an archive
+  std::set<std::string> hosts;
+
+  const DiskRecord& record() const { return *past.last; }
+};
 
 // The saved job that this command goes on with. Throws UsageError if one may or may not be meant.
 std::optional<SeenJob> job_to_adopt(const Survey& survey, const RunOptions& options);

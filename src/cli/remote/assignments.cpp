@@ -169,6 +169,7 @@ Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool stan
   order.workers_on_host = slot.workers_on_host;
   settings.crowded = false;  // only the host can tell
   order.flags = flags_for(settings);
+  order.resume_from = settings.resume_from;
   if (settings.start_over) order.new_job = settings.own_job;
   const auto add = [&](std::string flag) { order.flags.push_back(std::move(flag)); };
   add("--domain=" + host.name);

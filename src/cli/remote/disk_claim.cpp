@@ -11,11 +11,13 @@
 #include <random>
 #include <span>
 
+#include "agent/disk/inspection.hpp"
 #include "agent/disk/lock.hpp"
 #include "agent/disk/save_folder.hpp"
 #include "agent/output/kept_lines.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
+#include "protocol/lifecycle/ownership.hpp"
 
 namespace polder::remote {
 namespace {
@@ -181,15 +183,19 @@ std::set<fs::path> other_saved_jobs(const fs::path& scratch, const std::string& 
   return jobs;
 }
 
-void sort_by_worth(std::vector<fs::path>& disks, const Fingerprint& command) {
-  std::map<fs::path, std::tuple<bool, bool, std::uint64_t, bool, Superstep>> worth;
-  for (const fs::path& disk : disks) {
-    const DiskRecord record = read_record(disk).record.value_or(DiskRecord());
-    const bool is_surely_the_jobs = record != DiskRecord() && !owner_of(disk).empty();
+void sort_by_worth(std::span<fs::path> disks, const Intent& intent) {
+  std::vector<Volunteer> seen;
+  std::ranges::transform(disks, std::back_inserter(seen), inspect_disk);
+  const Past past = recall(seen, intent.command, intent.resume_from);
+  if (past.has_two_saved_histories() && intent.resume_from.empty() && !intent.starts_over)
+    throw UsageError(past.fork);
+  std::map<fs::path, std::tuple<bool, bool, decltype(worth_of({}, past))>> worth;
+  for (std::size_t at = 0; at < disks.size(); ++at) {
+    const DiskRecord record = seen[at].record.value_or(DiskRecord());
+    const bool is_surely_the_jobs = seen[at].record && !owner_of(disks[at]).empty();
     const bool may_be_the_jobs =
-        is_surely_the_jobs || !difference(record.fingerprint, without_code(command));
-    worth[disk] = {is_surely_the_jobs, may_be_the_jobs, record.run, !record.seats.empty(),
-                   record.job_save};
+        is_surely_the_jobs || !difference(record.fingerprint, without_code(intent.command));
+    worth[disks[at]] = {is_surely_the_jobs, may_be_the_jobs, worth_of(record, past)};
   }
   std::ranges::stable_sort(disks, std::greater(),
                            [&](const fs::path& disk) { return worth[disk]; });
@@ -241,9 +247,9 @@ bool has_had_a_relay(const fs::path& disk) { return !run_tokens(disk / kClaims).
 fs::path claim_disk(const fs::path& scratch, const Claimant& claimant) {
   inherit_disks(scratch, claimant);
   std::vector<fs::path> own = disks_of(scratch, claimant.owner);
-  sort_by_worth(own, claimant.command);
-  std::ranges::stable_partition(
+  const auto discarded = std::ranges::stable_partition(
       own, [&](const fs::path& folder) { return !holds_one_of(folder, claimant.discarded); });
+  sort_by_worth({own.begin(), discarded.begin()}, claimant.intent);
   for (const fs::path& folder : own) {
     if (!try_take(folder, claimant)) continue;
     if (holds_one_of(folder, claimant.discarded)) discard_job_on(folder);

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -13,13 +14,20 @@ namespace polder::remote {
 
 inline constexpr const char* kClaims = "claim";  // a folder in each disk
 
+// What a command says of the job that it means.
+struct Intent {
+  Fingerprint command;
+  std::string resume_from;
+  bool starts_over = false;
+};
+
 struct Claimant {
   std::string owner;  // the launcher's --dir, as seen from the scratch folder
   std::string run;
   std::string machine;
   std::optional<JobId> job;      // the owner's
   std::vector<JobId> discarded;  // by a --start-over that may not have reached this host
-  Fingerprint command;
+  Intent intent;
   std::string former_owner;  // from which it has adopted that job
 };
 
@@ -52,9 +60,10 @@ std::vector<std::filesystem::path> disks_of(const std::filesystem::path& scratch
 std::set<std::filesystem::path> other_saved_jobs(const std::filesystem::path& scratch,
                                                  const std::string& owner);
 
-// Those of the latest run come first, and among them those that had a seat. Of disks with no owner,
-// those that the command has run on come first.
-void sort_by_worth(std::vector<std::filesystem::path>& disks, const Fingerprint& command);
+// As `worth_of` ranks them. Of disks with no owner, those that the command has run on come first.
+// Throws UsageError if they hold two histories and the command chooses neither, since only the
+// first few may get an agent.
+void sort_by_worth(std::span<std::filesystem::path> disks, const Intent& intent);
 
 // Unless it has one.
 void give_to_owner(const std::filesystem::path& disk, const std::string& owner);

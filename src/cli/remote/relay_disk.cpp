@@ -20,8 +20,13 @@ void require_saved_file(const Order& order) {
 }
 
 fs::path claim_disk_for(const Order& order) {
-  return claim_disk(order.scratch, {order.owner, order.run, order.name, order.job, order.discarded,
-                                    order.command, order.former_owner});
+  return claim_disk(order.scratch, {order.owner,
+                                    order.run,
+                                    order.name,
+                                    order.job,
+                                    order.discarded,
+                                    {order.command, order.resume_from, order.new_job.has_value()},
+                                    order.former_owner});
 }
 
 void mention_other_saves(const Order& order, const fs::path& disk, int messages) {

@@ -18,31 +18,27 @@ struct Circumstances {
   POLDER_FIELDS(program, working_directory, variables, discarded, launched)
 };
 
-// An unfinished job with a save, as the disks of its latest run have it.
-struct SeenJob {
+// One with a save of an unfinished job.
+struct SeenDisk {
   std::string owner;  // as in Claimant
   Circumstances circumstances;
-  DiskRecord record;  // with the ids of all its disks
+  DiskRecord record;
   bool is_running = false;
-  std::set<std::string> hosts;  // that have reported it, as the launcher names them
-  POLDER_FIELDS(owner, circumstances, record, is_running, hosts)
+  std::string host;  // as the launcher names it
+  POLDER_FIELDS(owner, circumstances, record, is_running, host)
 };
 
 struct Survey {
-  std::map<std::string, SeenJob> jobs;  // by id and owner, since a copy keeps the id
-  std::set<JobId> over;                 // finished or discarded
-  std::set<JobId> recorded;             // on any disk. Zero stands for a record that cannot be read
-  unsigned hosts = 0;                   // that it speaks for
+  std::vector<SeenDisk> disks;
+  std::set<JobId> over;      // finished or discarded
+  std::set<JobId> recorded;  // on any disk. Zero stands for a record that cannot be read
+  unsigned hosts = 0;        // that it speaks for
 
-  // By id and owner: the last launch that had that job for discarded.
-  std::map<std::string, std::int64_t> discards;
+  // By owner and id: the last launch that had that job for discarded.
+  std::map<std::pair<std::string, JobId>, std::int64_t> discards;
 
-  // By a --start-over, since which it has not come back from an archive.
-  bool is_discarded(const SeenJob& job) const;
-
-  void add(const SeenJob& job);
   void add(const Survey& other);
-  POLDER_FIELDS(jobs, over, recorded, hosts, discards)
+  POLDER_FIELDS(disks, over, recorded, hosts, discards)
 };
 
 // For a relay, once its agent's run has started.

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "agent/disk/archive.hpp"
-#include "cli/status/job_status.hpp"
+#include "agent/disk/inspection.hpp"
 #include "protocol/lifecycle/planner.hpp"
 
 namespace polder {
@@ -11,17 +10,7 @@ namespace polder {
 void check_against_disks(Ending& halt, const std::filesystem::path& directory,
                          const std::filesystem::path& archive, const Shape& shape,
                          std::size_t seats) {
-  std::vector<Volunteer> disks;
-  for (const auto& [number, path] : machine_directories(directory)) {
-    const auto [record, loss] = read_record(path);
-    const auto [files, unread] = SaveFolder(path).labelled_files();
-    Volunteer& disk = disks.emplace_back();
-    disk.record = record;
-    disk.lost_record = loss;
-    disk.files = files;
-    disk.unread_file = unread;
-  }
-  if (!archive.empty() && is_directory(archive)) Archive(archive).offer_to(disks.emplace_back());
+  const std::vector<Volunteer> disks = inspect_local_disks(directory, archive);
   const auto [origin, recorded] = resume_point(disks, shape, seats);
   const auto is_in_doubt = [](const Volunteer& disk) {
     return !disk.lost_record.empty() || !disk.unread_file.empty();

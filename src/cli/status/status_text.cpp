@@ -152,7 +152,8 @@ std::string describe_waiting(const JobStatus& job) {
 
 std::string status_text(const JobStatus& job) {
   std::string text = fmt::format("{}: {}\n", name_of(job.state), progress_line(job));
-  if (job.ending && job.state != JobState::kFinished) text += describe(*job.ending) + '\n';
+  if (job.ending && (job.state != JobState::kFinished || !job.ending->reason.empty()))
+    text += describe(*job.ending) + '\n';
   if (job.resumed_from)
     text += fmt::format("resumed from superstep {}\n", index(*job.resumed_from));
   if (job.job_save > Superstep{}) {

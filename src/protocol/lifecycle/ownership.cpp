@@ -156,6 +156,10 @@ void choose_job(Past& past, const Traces& traces, const Fingerprint& command) {
                       })->second;
   if (best.record().finished) {
     if (best.is_done) past.finished = best.record().job;
+    for (const auto& [job, other] : traces) {
+      if (other.is_saved())
+        past.other_save = describe(other.chain.tips, other.record().fingerprint);
+    }
     return;
   }
   past.last = best.record();
@@ -244,8 +248,25 @@ Past recall(const std::vector<Volunteer>& volunteers) {
   return past;
 }
 
+Past recall(std::vector<Volunteer> disks, const Fingerprint& command,
+            const std::string& resume_from) {
+  for (Volunteer& disk : disks) {
+    disk.fingerprint = command;
+    disk.resume_from = resume_from;
+  }
+  return recall(disks);
+}
+
 bool guards_a_save(const DiskRecord& record, const std::vector<JobId>& retired) {
   return !record.finished && record.job_save > Superstep{} && !is_among(retired, record.job);
+}
+
+std::tuple<bool, std::uint64_t, bool, Superstep> worth_of(const DiskRecord& record,
+                                                          const Past& past) {
+  const bool is_of_its_history =
+      past.last && past.last->job == record.job &&
+      (past.last->run == record.run || past.last->link.descends_from(record.run));
+  return {is_of_its_history, record.run, !record.seats.empty(), record.job_save};
 }
 
 std::optional<std::string> reason_to_stay_out(const Plan& plan, const Volunteer& disk) {

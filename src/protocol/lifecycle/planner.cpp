@@ -35,11 +35,11 @@ bool has_finished_before(const Past& past, const std::vector<Volunteer>& volunte
 }
 
 Ending already_finished(const Past& past) {
-  return {
-      .outcome = Outcome::kFinished,
-      .reason =
-          "this job has already finished, so nothing was run. Pass --start-over to run it again",
-      .job = *past.finished};
+  std::string reason =
+      "this job has already finished, so nothing was run. Pass --start-over to run it again";
+  if (!past.other_save.empty())
+    reason += ". Another job here is unfinished, and keeps its save. " + past.other_save;
+  return {.outcome = Outcome::kFinished, .reason = std::move(reason), .job = *past.finished};
 }
 
 // A record that cannot be read may name a job save, so it rules out a start from the beginning.

@@ -30,6 +30,7 @@ struct Order {
   std::vector<JobId> discarded;
   Fingerprint command;
   std::string former_owner;
+  std::string resume_from;
   Circumstances circumstances;
   bool only_surveys = false;  // the relay answers with a Survey, and ends
 
@@ -42,7 +43,8 @@ struct Order {
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
   POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file,
                 key, run, workers_on_host, collect, marker, former_job, former_directories, new_job,
-                job, discarded, command, former_owner, circumstances, only_surveys, disk, offsets)
+                job, discarded, command, former_owner, resume_from, circumstances, only_surveys,
+                disk, offsets)
 };
 
 }  // namespace polder::remote

@@ -47,7 +47,8 @@ ChainLink link_of(const DiskRecord& record, const json& fields) {
   ChainLink link{.parent = ancestors.empty() ? 0 : *ancestors.rbegin()};
   for (const std::uint64_t run : std::views::reverse(ancestors)) {
     link.followed[run] = {run < went_back_in ? kAnySuperstep : record.job_save, true};
-    link.sources.push_back(source_of(run, fields));
+    ChainLink::Source& source = link.sources.emplace_back(source_of(run, fields));
+    if (run < went_back_in) source.superstep = std::min(source.superstep, record.job_save);
   }
   return link;
 }

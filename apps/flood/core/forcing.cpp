@@ -49,6 +49,17 @@ Volume replace(float& depth, float value) {
   return volume_of(value) - volume_of(std::exchange(depth, value));
 }
 
+// Calls `action(place, row, column)` for the cells of the box that are under a mask.
+void for_each_masked(const GroundView& ground, const Window& box, const auto& action) {
+  if (!ground.masks.data) return;
+  for (Index row = box.top; row < box.bottom; ++row) {
+    if (!ground.has_mask_in(box.rows_between(row, row + 1))) continue;
+    for (Index column = box.left; column < box.right; ++column) {
+      if (const CoastPlace place = *ground.masks.at(row, column)) action(place, row, column);
+    }
+  }
+}
+
 }  // namespace
 
 Forcing::Forcing(const Problem& problem)
@@ -123,13 +134,12 @@ bool Forcing::is_held(const GroundView& ground, Index row, Index column) const {
 void Forcing::still_held_faces(const GroundView& ground, const Water& next,
                                const Window& box) const {
   const auto still = [&](Index row, Index column) {
-    if (!is_held(ground, row, column)) return;
     if (is_held(ground, row, column + 1))
       *next.east.at(row, column) = *next.east_velocity.at(row, column) = 0;
     if (is_held(ground, row + 1, column))
       *next.south.at(row, column) = *next.south_velocity.at(row, column) = 0;
   };
-  if (ground.has_mask_in(box)) return for_each_cell(box, still);
+  for_each_masked(ground, box, [&](CoastPlace, Index row, Index column) { still(row, column); });
   for (const HeldEdge& edge : held_edges_) for_each_cell(edge.cells & box, still);
 }
 
@@ -141,11 +151,7 @@ Volume Forcing::hold_levels(const Dose& dose, const GroundView& ground, const Pl
     const float held = place.level(dose.levels) - *ground.bed.at(row, column);
     gain += replace(*depth.at(row, column), std::max(0.0F, held));
   };
-  if (ground.has_mask_in(box)) {
-    for_each_cell(box, [&](Index row, Index column) {
-      if (const CoastPlace place = *ground.masks.at(row, column)) hold(place, row, column);
-    });
-  }
+  for_each_masked(ground, box, hold);
   for (const HeldEdge& edge : held_edges_) {
     const Plane<const CoastPlace> places{edge.places.data(), edge.cells};
     for_each_cell(edge.cells & box, [&](Index row, Index column) {

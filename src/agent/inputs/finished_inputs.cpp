@@ -42,12 +42,20 @@ bool has_changed(const Ledger& ledger, const std::string& name, Contents& conten
   return digest != record.digest && (digest || record.first.host == this_host());
 }
 
+std::map<std::uint64_t, Ledger> logs_after(std::uint64_t earlier_run,
+                                           const std::filesystem::path& directory,
+                                           const DiskRecord& record) {
+  return read_ledger_logs(directory, record.job, [&](std::uint64_t run) {
+    return run > earlier_run && (run == record.run || record.link.descends_from(run));
+  });
+}
+
 }  // namespace
 
 std::optional<std::string> find_changed_input(const std::filesystem::path& directory,
                                               const DiskRecord& record,
                                               const std::vector<std::string>& program) try {
-  const std::map<std::uint64_t, Ledger> logs = read_ledger_logs(directory, record.job, 0);
+  const std::map<std::uint64_t, Ledger> logs = logs_after(0, directory, record);
   if (logs.empty()) return "there is no list of the files that it read";
   Ledger ledger;
   for (const auto& [run, log] : logs) {
@@ -77,8 +85,7 @@ bool is_acceptance_undone(const std::filesystem::path& directory, const DiskReco
   }
   if (!saved_in) return false;
   Ledger ledger;
-  for (const auto& [run, log] : read_ledger_logs(directory, record.job, *saved_in + 1))
-    overlay(ledger, log);
+  for (const auto& [run, log] : logs_after(*saved_in, directory, record)) overlay(ledger, log);
   Contents contents;
   return std::ranges::any_of(ledger, [&](const auto& one) {
     return one.second.accepted_in > *saved_in && !one.first.starts_with(kStateInLoopsOf) &&

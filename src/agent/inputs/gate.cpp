@@ -173,10 +173,7 @@ RecordGuard Gate::record_guard() const {
 
 void Gate::hear(const StoreEntry& entry) {
   if (entry.key == keys::kPlan) {
-    const auto plan = decode<Plan>(entry.value);
-    asio::post(server_loop_, [this, job = plan.job, run = plan.run, entries = plan.entries] {
-      server_.begin(job, run, entries);
-    });
+    asio::post(server_loop_, [this, plan = decode<Plan>(entry.value)] { server_.begin(plan); });
   }
   if (!holds_records(entry)) return;
   log_->add(entry.value);

@@ -24,11 +24,13 @@ bool is_there(const std::string& name, const Record& record, Contents& contents)
 
 void Resumption::add_logs(SavedLedger& saved) const {
   if (saved.run == run) return;
+  const auto is_since_the_save = [&](std::uint64_t one) {
+    return one >= saved.run && link.descends_from(one);
+  };
   Ledger logged = acceptances.inherited();
   for (const std::filesystem::path& directory : {options.directory, options.archive}) {
-    for (const auto& [its_run, log] : read_ledger_logs(directory, job, saved.run)) {
-      if (its_run != run) overlay(logged, log);
-    }
+    for (const auto& [its_run, log] : read_ledger_logs(directory, job, is_since_the_save))
+      overlay(logged, log);
   }
   // The save does not rest on these, and the job may have failed over that file.
   std::erase_if(logged, [&](const auto& one) {

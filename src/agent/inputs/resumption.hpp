@@ -5,6 +5,7 @@
 #include "agent/inputs/checker.hpp"
 #include "agent/inputs/ledger/acceptances.hpp"
 #include "agent/options.hpp"
+#include "protocol/lifecycle/link.hpp"
 
 namespace polder::inputs {
 
@@ -19,6 +20,7 @@ struct Resumption {
   const AgentOptions& options;
   JobId job;
   std::uint64_t run;
+  const ChainLink& link;
   std::uint64_t edition;
   const Acceptances& acceptances;
   Checker& checker;

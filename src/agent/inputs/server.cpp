@@ -167,13 +167,14 @@ void Server::share(const Ledger& news) {
   is_settled_ = false;
 }
 
-void Server::begin(JobId job, std::uint64_t run, const NamedEntries& entries) {
-  acceptances_.inherit(entries);
-  job_ = job;
-  run_ = run;
+void Server::begin(const Plan& plan) {
+  job_ = plan.job;
+  run_ = plan.run;
+  link_ = plan.link;
+  acceptances_.inherit(plan.entries);
   const Settings& settings = options_.settings;
-  checker_.accept(settings.accept_changed_program ? run : 0,
-                  settings.accept_changed_inputs ? run : 0);
+  checker_.accept(settings.accept_changed_program ? run_ : 0,
+                  settings.accept_changed_inputs ? run_ : 0);
 }
 
 void Server::hear(const StoreEntry& entry) {
@@ -233,7 +234,8 @@ void Server::restore(const Chain& chain, std::uint64_t edition, bool is_rollback
 
     SavedLedger saved = chain.empty() ? SavedLedger{edition} : load_ledger(chain, checker_.names());
     if (saved.run != run_) acceptances_.note_save(saved);
-    const Resumption resumption{options_, job_, run_, edition, acceptances_, checker_, contents_};
+    const Resumption resumption{options_, job_,         run_,     link_,
+                                edition,  acceptances_, checker_, contents_};
     const Ledger news = resumption.take_over(std::move(saved));
     saved_.reset();
     has_records_ = !checker_.ledger().empty();

@@ -34,7 +34,7 @@ class Server {
   bool has_arguments_to_check() const { return has_arguments_to_check_; }
   bool is_settled() const { return is_settled_; }  // the store has all, and no doubt is left
 
-  void begin(JobId job, std::uint64_t run, const NamedEntries& entries);
+  void begin(const Plan& plan);
   void hear(const StoreEntry& entry);
 
   // Before something that lasts: the files are still the same, and the disk has the ledger.
@@ -72,6 +72,7 @@ class Server {
   Handlers handlers_;
   JobId job_{};
   std::uint64_t run_ = 0;
+  ChainLink link_;
   Contents contents_;
   Checker checker_;
   Acceptances acceptances_;

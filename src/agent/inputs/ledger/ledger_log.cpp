@@ -125,13 +125,13 @@ void LedgerLog::sync_for(const DiskRecord& record) {
   if (keeps_archive) remove_earlier_logs(archive_, record);
 }
 
-std::map<std::uint64_t, Ledger> read_ledger_logs(const fs::path& directory, JobId job,
-                                                 std::uint64_t first_run) {
+std::map<std::uint64_t, Ledger> read_ledger_logs(
+    const fs::path& directory, JobId job, const std::function<bool(std::uint64_t run)>& is_wanted) {
   std::map<std::uint64_t, Ledger> ledgers;
   if (directory.empty()) return ledgers;
   for (const fs::path& file : list_directory(directory / kLedgersFolder)) {
     const std::optional<std::uint64_t> run = run_of(file, job);
-    if (!run || *run < first_run) continue;
+    if (!run || !is_wanted(*run)) continue;
     try {
       const std::string entries = read_file(file);
       read_log(entries, ledgers[*run]);

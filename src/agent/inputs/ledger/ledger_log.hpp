@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <vector>
 
@@ -58,8 +59,9 @@ class LedgerLog {
   bool has_tidied_ = false;
 };
 
-// By run, all that the folder has of this job from `first_run` on. Throws std::system_error.
-std::map<std::uint64_t, Ledger> read_ledger_logs(const std::filesystem::path& directory, JobId job,
-                                                 std::uint64_t first_run);
+// By run, all that the folder has of those runs of this job. Throws std::system_error.
+std::map<std::uint64_t, Ledger> read_ledger_logs(
+    const std::filesystem::path& directory, JobId job,
+    const std::function<bool(std::uint64_t run)>& is_wanted);
 
 }  // namespace polder::inputs

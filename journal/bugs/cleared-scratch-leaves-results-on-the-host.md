@@ -1,10 +1,8 @@
 # A host whose scratch folder was cleared never sends the results that it kept
 
-**Open.** It no longer passes with status 0.
-
 **Found by** reading the code, by a model.
 
-**How it shows.** A host has files that the launcher lacks, and loses its ledger. The status is 1 and the message names the host and the folder, but the same
+**How it showed.** A host has files that the launcher lacks, and loses its ledger. The status is 1 and the message names the host and the folder, but the same
 command does not fetch them. They must be copied by hand. Before there were rosters, the status was 0 if `--dir` was lost too.
 
 **Cause.** A blank ledger takes all that is there for what the host had before the job came.
@@ -19,4 +17,7 @@ A host with no ledger went on from that copy. All files then arrived, and none t
   host: status 0, with 25 files missing. That is worse than a host that is named. The copy would have to be held against the job's latest run on that host, which was noted only in the folder that is lost.
 - If the relay dies with the host, there is no copy, and the status is still 1. One that is made earlier has no end, so it would take in what other jobs wrote since.
 
-**Test.** `test_a_host_that_has_lost_its_list_of_files_sends_them` in `tests/launch/test_lost_launcher.py`, expected to fail, and the one before it for the status.
+**Since 0.4.0** ([results by position](../results-by-position.md)). The host's manifest lies in the collected folder, and the agent keeps it with or without a relay. A resume with no `--collect` is a run
+of its own, for which the old manifest does not answer.
+
+**Test.** `test_a_host_whose_scratch_folder_was_cleared_sends_its_files` in `tests/launch/test_lost_launcher.py`.

@@ -9,10 +9,12 @@
 **Fix.** In its first and last round a host lists the files that have a receipt, and sends those again that the launcher lacks. This replaces the folder's
 inode. For each host, `--dir` keeps the newest file that it delivered. If that is gone and the host is too, the status is 1.
 
-**Open.** A stale file with a new time, as `cp -r` leaves it, stays. It cannot be told from the user's edit or a later job's result, and
+**Left open in 0.3.0.** A stale file with a new time, as `cp -r` leaves it, stays. It cannot be told from the user's edit or a later job's result, and
 [replacing those lost data](finished-rerun-reverts-edited-results.md). Copies that keep their times are mended.
 
 **Cost.** Two `stat`s for each file on the launcher in each run. Files that the user moves away come again at the end, or give status 1 if their host is gone.
 
-**Test.** The `test_a_folder_from_a_backup_*` in `tests/launch/test_lost_launcher.py`, seen to fail without the fix. The one with new times is expected to
-fail. `SendsAgainOnlyWhatTheLauncherLacks` in `tests/launch/collect_test.cpp`.
+**Since 0.4.0** ([results by position](../results-by-position.md)). A file whose digest is that of an earlier version is stale, whatever its time.
+
+**Test.** The `test_a_folder_from_a_backup_*` in `tests/launch/test_lost_launcher.py`.
+`SendsAgainOnlyWhatTheLauncherLacks` in `tests/launch/collect_test.cpp`.

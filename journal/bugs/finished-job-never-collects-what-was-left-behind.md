@@ -10,9 +10,12 @@ on the host, which the relay has just visited.
 on the launcher, the ledger hides them too.
 
 **Fix.** A host keeps a ledger of receipts for the whole job, and whatever is not in it is due. It begins as a listing of the folder, taken
-before the first agent starts, so no clock decides what belongs to the job. Still open: the second command exits with 0 if a host is out of
+before the first agent starts, so no clock decides what belongs to the job. Left open in 0.3.0: the second command exits with 0 if a host is out of
 reach again, or is seconds slower to log in to than the others.
 
 **Cost.** None.
 
+**Since 0.4.0** ([results by position](../results-by-position.md)). A host that has not delivered leaves a gap, which fails every run until it is filled.
+
 **Test.** `test_the_same_command_fetches_what_could_not_be_written` in `tests/launch/test_delivery.py`.
+`test_a_host_that_dies_before_its_first_file_fails_each_run_until_it_is_back` in `tests/launch/test_collect.py`.

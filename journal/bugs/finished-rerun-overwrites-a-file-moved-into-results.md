@@ -12,5 +12,6 @@ If it cannot be kept, it stays, and the copy fails.
 
 **Cost.** Mending a backup leaves its stale files under those names. `cd084d8` left the user's file under its own name, and a stale one too.
 
-**Test.** `EachOlderFileThatTakesTheCopysPlaceIsKept` in `tests/launch/collect_test.cpp`, and `test_the_same_command_keeps_a_file_that_was_moved_over_a_result` in
-`tests/launch/test_lost_launcher.py`.
+**Since 0.4.0** ([results by position](../results-by-position.md)). Digests tell the two apart. The user's file stays under its own name, and a stale one is replaced.
+
+**Test.** `test_the_same_command_keeps_a_file_that_was_moved_over_a_result` in `tests/launch/test_lost_launcher.py`.

@@ -19,6 +19,8 @@ reports. New files from after that are foreign.
 
 **Cost.** One listing at each start. What another job writes within those 5 s, or over a file that is still due, passes for this job's.
 
-**Test.** `test_a_job_collects_nothing_from_before_its_start`, `test_a_resume_collects_nothing_that_was_written_after_a_crash`
-and `test_the_forecast_that_is_set_aside_is_not_collected` in
-`tests/launch/test_collect.py`; `WhatChangesBetweenRunsIsNotTheJobs` and the next in `tests/launch/collect_test.cpp`.
+**Since 0.4.0** ([results by position](../results-by-position.md)). The agent enters a file with its digest at the next save. What changes unheard after its last update is foreign. If that
+replaces a file that is still due, the run ends with status 1.
+
+**Test.** `test_a_resume_collects_nothing_that_was_written_after_a_crash`, now with no pause, in `tests/launch/test_collect.py`.
+`WhatChangesBetweenRunsIsNotTheJobs` and the next three in `tests/launch/collect_test.cpp`.

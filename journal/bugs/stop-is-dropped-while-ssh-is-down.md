@@ -9,7 +9,7 @@ waits.
 **Cause,** at `cd084d8`: src/cli/commands.cpp:70 signals only live machines, and none if the state reads as ended.
 src/cli/status/job_status.cpp, settle_state, takes silent stand-ins for a halt (read).
 
-**Partly fixed.** `polder stop` also signals the holder of the folder's lock, and the reproducing script passes. The state that is shown
-during the outage, and `polder drain`, were not looked at.
+**Fix.** `polder stop` also signals the holder of the folder's lock, and says that the hosts get the stop if they answer again. Meanwhile the
+state is `unknown`, and afterwards `halted`. `polder drain` refuses a machine that is out of reach (read).
 
-**Test:** only that script.
+**Test.** `test_a_stop_that_is_given_while_ssh_is_down_halts_the_job_once_it_is_back` in `tests/launch/test_other_fleets.py`.

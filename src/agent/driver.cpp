@@ -84,8 +84,9 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
       workers_(loop_, arena_, options, inputs_.environment(), reporter,
                std::bind_front(&inputs::Gate::pass, &inputs_),
                std::bind_front(&Driver::on_ring, this)) {
-  if (options.settings.delivers_results) {
-    results_.emplace(loop_, options.directory, self_.member.id,
+  if (const auto instructions = results::find_instructions(options.directory);
+      instructions && options.job_directory == options.directory) {
+    results_.emplace(loop_, options.directory, *instructions, options.settings.shape, self_.member,
                      std::bind_front(&Driver::on_input, this));
   }
   publish(clock());
@@ -422,6 +423,7 @@ void Driver::publish(Time now) {
   report.has_files_to_write = exit_began_ && !has_written_all_;
   if (machine_) report.status = machine_->status();
   if (report.status.job && !exit_began_) output_.note_start(*report.status.job, false);
+  if (results_) results_->follow(report.status);
   for (const Lane lane : {Lane::kStep, Lane::kBulk}) {
     if (network_) report.bytes_sent += network_->traffic(lane).bytes_sent;
   }
@@ -447,7 +449,8 @@ void Driver::transmit(effect::Transmit effect) {
 void Driver::perform(effect::StartWorker effect) {
   has_news_ = true;
   warm_memory_.release();
-  workers_.start(effect.rank);
+  workers_.start(effect.rank, results_ ? results_->admit(effect.rank, machine_->status())
+                                       : std::map<std::string, std::string>());
   if (effect.rank == Rank{0}) output_.note_start(job().value(), true);
 }
 
@@ -503,6 +506,7 @@ void Driver::perform(effect::Exit effect) {
   }
   has_news_ = true;
   workers_.stop_all();
+  if (results_) results_->close(ending_);
   once_printed_ = std::move(effect.once_printed);
   if (!ending_) output_.abandon();  // the next root prints them
   if (ending_ && ending_->outcome != Outcome::kUnknown) control_->close_to_newcomers();

@@ -8,7 +8,7 @@
 #include "agent/drill/network_faults.hpp"
 #include "agent/inputs/gate.hpp"
 #include "agent/output/program_output.hpp"
-#include "agent/output/result_delivery.hpp"
+#include "agent/results/recorder.hpp"
 #include "agent/warm_memory.hpp"
 #include "agent/workers/workers.hpp"
 #include "control/control.hpp"
@@ -87,7 +87,7 @@ class Driver {
   asio::steady_timer turn_{loop_};
   Disk disk_;
   ProgramOutput output_;
-  std::optional<ResultDelivery> results_;
+  std::optional<results::Recorder> results_;  // behind a relay
   inputs::Gate inputs_;
   Workers workers_;
   std::optional<Network> network_;

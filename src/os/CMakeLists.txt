@@ -27,6 +27,7 @@ add_library(
   compression/cell_store.cpp
   compression/packing.cpp
   files/files.cpp
+  files/folder_listing.cpp
   files/frame_file.cpp
   files/line_sink.cpp
   files/reserve.cpp

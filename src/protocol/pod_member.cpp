@@ -265,8 +265,6 @@ bool PodMember::start_workers() {
     std::optional<ObservedByRank> observed = observations_.recall(seat, *orders_.standing.start);
     if (image && observed) {
       seat_workers.start(std::move(*image), orders_, std::move(*observed));
-      if (context_.settings.delivers_results)
-        context_.emit(effect::DeliverResults{*orders_.standing.start});
     } else {
       all = false;
     }

@@ -1,5 +1,4 @@
-#include "cli/remote/collect.hpp"
-
+// A host's manifest, a sender and a receiver, on real folders.
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -8,7 +7,10 @@
 #include <fstream>
 #include <thread>
 
-#include "cli/remote/file_sender.hpp"
+#include "agent/results/books.hpp"
+#include "cli/remote/results/file_receiver.hpp"
+#include "cli/remote/results/file_sender.hpp"
+#include "cli/remote/results/marks.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
 
@@ -22,11 +24,11 @@ namespace fs = std::filesystem;
 
 struct CutOff {};
 
-// Makes root another user for a while, who may write in the folder and in its `scratch`.
+// Makes root another user for a while, who may write in the folder.
 class OrdinaryUser {
  public:
   OrdinaryUser(const fs::path& folder, uid_t id) {
-    for (const fs::path& path : {folder, folder / "scratch"}) fs::permissions(path, fs::perms::all);
+    fs::permissions(folder, fs::perms::all);
     if (before_ == 0) checked(::seteuid(id), "seteuid");
   }
   ~OrdinaryUser() { std::ignore = ::seteuid(before_); }
@@ -56,13 +58,21 @@ class CollectTest : public testing::Test {
     fs::last_write_time(to, fs::last_write_time(from));
   }
 
-  std::string begin_run(std::uint64_t job) {
+  void begin_run(std::uint64_t job) {
     let_clocks_tick();
-    job_ = JobId{job};
+    job_ = {JobId{job}, job_.run + 1};
     order_.run += '+';
-    std::string ledger = FileLedger(order_).open();
+    take_baseline(site_of(order_));
     let_clocks_tick();
-    return ledger;
+  }
+
+  results::HostManifest manifest() const { return {site_of(order_), job_.job}; }
+
+  // A worker has given that name its content.
+  void hear(const fs::path& path, std::uint64_t step = 0) const {
+    results::Batch batch;
+    batch.add(fs::canonical(path.parent_path()) / path.filename(), {{job_.run, {}, {step}}});
+    post_batch(manifest().inbox(), batch);
   }
 
   // One round of a new relay. Returns how many parts it sent.
@@ -77,25 +87,31 @@ class CollectTest : public testing::Test {
                           top_ / "litter");
     std::deque<PartReceipt> receipts;
     int parts = 0;
-    const auto send = [&](const FilePart& part) {
-      const std::optional<PartReceipt> instead = on_part_(parts++);
-      receipts.push_back(instead ? *instead : receiver.receive(part));
+    const auto send = [&](const ResultsNews& news) {
+      if (std::holds_alternative<Offer>(news)) on_offer_();
+      const std::optional<PartReceipt> instead =
+          std::holds_alternative<FilePart>(news) ? on_part_(parts++) : std::nullopt;
+      const auto receive = [&](const auto& message) { return receiver.receive(message); };
+      receipts.push_back(instead ? *instead : std::visit(receive, news));
     };
-    const auto ask = [&](const Inventory& list) { receipts.push_back(receiver.receive(list)); };
     const auto receive = [&](Duration) {
-      if (std::exchange(loses_receipt_, false)) throw CutOff();
       PartReceipt receipt = receipts.at(0);
       receipts.pop_front();
       return receipt;
     };
-    failure_ = FileSender(order_, {send, receive, ask}).run_round(job_, is_last);
+    // The stay changes the manifest, as an agent's does.
+    results::Batch batch{.is_last = is_last};
+    batch.add(results::Stay{.edition = ++edition_, .run = job_.run});
+    manifest().await_entry(post_batch(manifest().inbox(), batch), job_.run);
+    failure_ = FileSender(order_, job_, {send, receive}).run_round(is_last);
     on_part_ = kPassOn;
     return parts;
   }
 
   std::vector<std::string> collected() const {
     std::vector<std::string> names;
-    for (const ListedFile& file : list_files(here_, {}).files) names.push_back(file.name);
+    for (const ListedFile& file : list_files(here_, {.hidden_prefixes = {".polder-results"}}).files)
+      names.push_back(file.name);
     std::ranges::sort(names);
     return names;
   }
@@ -107,9 +123,10 @@ class CollectTest : public testing::Test {
   const fs::path there_ = top_ / "there";
   Order order_{
       .name = "m0", .scratch = top_ / "scratch", .collect = there_, .marker = ".polder-collect-1"};
-  JobId job_{};
+  JobRun job_;
+  std::uint64_t edition_ = 0;
   std::function<std::optional<PartReceipt>(int)> on_part_ = kPassOn;
-  bool loses_receipt_ = false;
+  std::function<void()> on_offer_ = [] {};
   std::string failure_;
 };
 
@@ -124,15 +141,15 @@ TEST_F(CollectTest, SendsThisRunsFinishedFilesOnce) {
   EXPECT_EQ(read_file(here_ / "large"), large_);
   EXPECT_THAT(collected(), ElementsAre("a.zarr/.zarray", "large"));
   EXPECT_EQ(read_file(here_ / "a.zarr/.zarray"), "");
-  EXPECT_EQ(std::distance(fs::recursive_directory_iterator(here_), {}), 3);
   EXPECT_EQ(collect(), 0);
 }
 
 TEST_F(CollectTest, SendsAgainWhatGotNoReceipt) {
   write(there_ / "file", "result");
-  loses_receipt_ = true;
+  on_part_ = [](int) -> std::optional<PartReceipt> { throw CutOff(); };
   EXPECT_THROW(collect(false), CutOff);
-  EXPECT_EQ(collect(), 1);
+  on_part_ = kPassOn;
+  EXPECT_EQ(collect(false), 1);
 }
 
 TEST_F(CollectTest, InstallsNoFileThatLacksAPart) {
@@ -140,7 +157,7 @@ TEST_F(CollectTest, InstallsNoFileThatLacksAPart) {
   on_part_ = [](int part) { return part == 1 ? std::optional(PartReceipt{"full"}) : std::nullopt; };
   try_to_collect();
   EXPECT_EQ(failure_, "full");
-  EXPECT_TRUE(fs::is_empty(here_));
+  EXPECT_THAT(collected(), IsEmpty());
   collect();
   EXPECT_EQ(read_file(here_ / "large"), large_);
 }
@@ -164,17 +181,47 @@ TEST_F(CollectTest, KeepsThePreviewsThatTheProgramWrote) {
   EXPECT_TRUE(fs::exists(here_ / "a.tif.aux.xml"));
 }
 
-TEST_F(CollectTest, KeepsWhatWasWrittenLast) {
-  write(there_ / "file", "older", 5s);
-  let_clocks_tick();
-  write(here_ / "file", "newer");
-  EXPECT_EQ(collect(), 1);
-  EXPECT_EQ(read_file(here_ / "file"), "newer");
+TEST_F(CollectTest, KeepsWhatWasWrittenAtTheLaterPosition) {
+  write(there_ / "file", "later", 1h);
+  hear(there_ / "file", 2);
+  collect();
+  order_.collect = top_ / "other";
+  take_baseline(site_of(order_));
+  write(top_ / "other/file", "earlier");
+  hear(top_ / "other/file", 1);
+  EXPECT_EQ(collect(), 0);
+  EXPECT_EQ(read_file(here_ / "file"), "later");
+}
+
+TEST_F(CollectTest, AResumeFromOldDisksReplacesWhatALaterRunWrote) {
+  job_.run = 9;
+  write(there_ / "file", "abandoned");
+  hear(there_ / "file", 50);
+  collect();
+  order_.collect = top_ / "other";
+  job_.run = 1;
+  begin_run(1);
+  write(top_ / "other/file", "resumed");
+  hear(top_ / "other/file", 20);
+  collect();
+  order_.collect = there_;
+  begin_run(1);
+  collect();
+  EXPECT_EQ(read_file(here_ / "file"), "resumed");
+}
+
+TEST_F(CollectTest, ARenamedFolderBringsAllItsFiles) {
+  write(top_ / "staged/a/chunk", "old bytes", 1h);
+  fs::rename(top_ / "staged", there_ / "store");
+  hear(there_ / "store", 7);
+  collect();
+  EXPECT_THAT(manifest().read().entries.at("store/a/chunk").place.steps, ElementsAre(7));
+  EXPECT_THAT(collected(), ElementsAre("store/a/chunk"));
 }
 
 TEST_F(CollectTest, WritesOnlyInsideTheFolder) {
   FileReceiver receiver({.collect = here_}, top_ / "litter");
-  EXPECT_THROW(receiver.receive({.path = "a/../../outside", .is_last = true, .modes = {0, 0, 0}}),
+  EXPECT_THROW(receiver.receive(FilePart{.name = "a/../../outside", .modes = {0, 0, 0, 0, 0}}),
                Malformed);
   EXPECT_FALSE(fs::exists(top_ / "outside"));
 }
@@ -201,14 +248,11 @@ TEST_F(CollectTest, AnOlderFileThatIsPutUnderANameWins) {
 TEST_F(CollectTest, AChmodMakesNoFileNewer) {
   write(there_ / "sent", "earlier");
   collect(false);
-  write(there_ / "unsent", "earlier");
-  let_clocks_tick();
-  for (const char* name : {"sent", "unsent"}) write(here_ / name, "another host's");
-  let_clocks_tick();
-  for (const char* name : {"old", "sent", "unsent"}) fs::permissions(there_ / name, fs::perms::all);
+  write(here_ / "sent", "the user's");
+  for (const char* name : {"old", "sent"}) fs::permissions(there_ / name, fs::perms::all);
   collect();
-  EXPECT_THAT(collected(), ElementsAre("sent", "unsent"));
-  for (const char* name : {"sent", "unsent"}) EXPECT_EQ(read_file(here_ / name), "another host's");
+  EXPECT_THAT(collected(), ElementsAre("sent"));
+  EXPECT_EQ(read_file(here_ / "sent"), "the user's");
 }
 
 TEST_F(CollectTest, ANeedlessChmodLeavesYesterdaysFileAlone) {
@@ -223,11 +267,11 @@ TEST_F(CollectTest, ANeedlessChmodLeavesYesterdaysFileAlone) {
 TEST_F(CollectTest, AFileThatIsCopiedAgainWithItsTimesIsTheNewJobs) {
   write(top_ / "settings", "rain = 3", 1h);
   copy_with_times(top_ / "settings", there_ / "settings");
-  if (stamp_of(there_ / "settings")->born == FileTime()) GTEST_SKIP() << "files have no birth time";
   collect();
   write(here_ / "settings", "of a job between the two");
   begin_run(2);
   copy_with_times(top_ / "settings", there_ / "settings");
+  hear(there_ / "settings");
   collect();
   EXPECT_EQ(read_file(here_ / "settings"), "rain = 3");
 }
@@ -269,36 +313,67 @@ TEST_F(CollectTest, WhatChangesBetweenRunsIsNotTheJobs) {
 
 TEST_F(CollectTest, WhatARunThatWasCutShortLeftIsDueOnlyInTheSameJob) {
   write(there_ / "first", "");
+  hear(there_ / "first");
   begin_run(1);
   collect(false);
   write(there_ / "second", "");
+  hear(there_ / "second");
   begin_run(2);
   write(there_ / "third", "");
   collect();
   EXPECT_THAT(collected(), ElementsAre("first", "third"));
 }
 
-TEST_F(CollectTest, AFolderThatIsFirstCollectedAtAResumeHasTheJobsFiles) {
-  order_.collect = top_ / "late";
-  write(top_ / "late/before", "");
-  let_clocks_tick();
-  note_arrival(order_, JobId{1}, FileTime::clock::now());
-  let_clocks_tick();
-  write(top_ / "late/during", "");
-  note_departure(order_, true);
-  let_clocks_tick();
-  write(top_ / "late/after", "");
+TEST_F(CollectTest, AStayIsDroppedIfFilesChangedUnheardBeforeItWasEntered) {
+  write(there_ / "open", "half");
+  collect(false);
+  write(there_ / "open", "whole, or another job's");
+  results::Batch last;
+  last.add(results::Stay{.machine = MachineId{7}, .run = job_.run});
+  post_batch(manifest().inbox(), last);
   begin_run(1);
   collect();
-  EXPECT_THAT(collected(), ElementsAre("during"));
+  EXPECT_FALSE(manifest().read().stays.contains(MachineId{7}));
+  EXPECT_EQ(read_file(here_ / "open"), "half");
 }
 
-TEST_F(CollectTest, ALedgerKeepsItsNameUnlessItsFilesAreLost) {
-  const std::string ledger = begin_run(1);
-  order_.collect = top_ / "./there/";
-  EXPECT_EQ(begin_run(1), ledger);
-  fs::remove_all(there_);
-  EXPECT_NE(begin_run(1), ledger);
+TEST_F(CollectTest, WhatAnotherJobIsHeardToWriteMeanwhileIsLeftToThatJob) {
+  const JobRun own = job_;
+  const std::string launch = order_.run;
+  begin_run(2);
+  for (const char* name : {"entered", "noticed"}) {
+    ASSERT_TRUE(manifest().try_update(1));
+    write(there_ / name, "");
+    hear(there_ / name);
+  }
+  job_ = own;
+  order_.run = launch;
+  write(there_ / "unheard", "");
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("unheard"));
+}
+
+TEST_F(CollectTest, ARelayOfAnEarlierLaunchChangesNothing) {
+  collect(false);
+  const results::HostManifest earlier = manifest();
+  begin_run(1);
+  collect(false);
+  EXPECT_THROW(earlier.try_update(1), std::runtime_error);
+}
+
+TEST_F(CollectTest, AFolderThatIsFirstCollectedAtAResumeHasOnlyWhatTheJobLeft) {
+  results::Batch deferred;
+  for (const char* name : {"own", "overwritten"}) {
+    write(there_ / name, "the job's");
+    deferred.add(fs::canonical(there_ / name), {{job_.run}, stamp_of(there_ / name)});
+  }
+  for (const char* name : {"after", "overwritten"}) write(there_ / name, "another job's");
+  begin_run(1);
+  post_batch(manifest().inbox(), deferred);
+  collect();
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("own"));
+  EXPECT_EQ(manifest().read().entries.at("overwritten").state, results::Entry::State::kLost);
 }
 
 TEST_F(CollectTest, NoCopyReplacesItsOriginal) {
@@ -315,8 +390,10 @@ TEST_F(CollectTest, AnotherFileWithTheSameInodeNumberIsReplaced) {
   write(there_ / "file", "result");
   fs::create_hard_link(there_ / "file", here_ / "file");
   collect();
-  EXPECT_EQ(failure_, "");
-  EXPECT_EQ(fs::hard_link_count(here_ / "file"), 1U);
+  write(there_ / "next", "later");
+  fs::rename(there_ / "next", there_ / "file");
+  collect();
+  EXPECT_EQ(read_file(here_ / "file"), "later");
   EXPECT_THAT(collected(), ElementsAre("file"));
 }
 
@@ -337,27 +414,24 @@ TEST_F(CollectTest, AGrowingFileIsSentAsItOnceWas) {
     return std::optional<PartReceipt>();
   };
   on_part_ = append;
-  EXPECT_EQ(try_to_collect(false), 1);  // it may be one that is just being written
-  EXPECT_NE(failure_, "");
-  EXPECT_THAT(collected(), IsEmpty());
-  on_part_ = append;
   collect(false);
-  EXPECT_EQ(read_file(here_ / "table"), large_ + "row");
+  EXPECT_EQ(read_file(here_ / "table"), large_);
 
+  on_offer_ = [&] { std::fstream(there_ / "table") << "head"; };
   on_part_ = [&](int part) {
-    std::fstream(there_ / "table") << "head";
+    std::fstream(there_ / "table") << ++edition_;
     return append(part);
   };
   try_to_collect(false);
   EXPECT_NE(failure_, "");
-  EXPECT_EQ(read_file(here_ / "table"), large_ + "row");
+  EXPECT_EQ(read_file(here_ / "table"), large_);
 }
 
 TEST_F(CollectTest, AFileThatIsStillBeingRewrittenAtTheEndIsAFailure) {
   write(there_ / "file", large_);
-  std::string content = large_;
+  on_offer_ = [&] { write(there_ / "file", "y" + large_); };
   on_part_ = [&](int) {
-    write(there_ / "file", content += 'y');
+    write(there_ / "file", std::to_string(++edition_) + large_);
     return std::optional<PartReceipt>();
   };
   try_to_collect();
@@ -401,20 +475,10 @@ TEST_F(CollectTest, AChmodStopsNoCopy) {
   EXPECT_EQ(collect(false), 0);
 }
 
-TEST_F(CollectTest, AFolderThatIsAbsentWhileTheAgentRunsIsNoLoss) {
-  const std::string name = begin_run(1);
-  fs::remove_all(there_);
-  FileLedger redialled(order_);
-  redialled.survey(job_, false);
-  EXPECT_EQ(redialled.name(), name);
-  FileLedger rebooted(order_);
-  rebooted.survey(job_, true);
-  EXPECT_NE(rebooted.name(), name);
-}
-
 TEST_F(CollectTest, AClosedFolderAmongLinkedInputsIsNoFailure) {
   const OrdinaryUser user(top_, 65534);
   order_.collect = top_ / "own";
+  fs::remove(here_);
   fs::create_directories(top_ / "inputs/closed");
   fs::permissions(top_ / "inputs/closed", fs::perms::none);
   begin_run(1);
@@ -424,25 +488,16 @@ TEST_F(CollectTest, AClosedFolderAmongLinkedInputsIsNoFailure) {
   EXPECT_EQ(failure_, "");
 }
 
-TEST_F(CollectTest, BehindALinkToAFolderAllIsSentButAClosedInput) {
-  const OrdinaryUser user(top_, 65534);
-  order_.collect = top_ / "own";
-  fs::remove(here_);
-  for (const char* name : {"terrain", "secret"}) write(top_ / "inputs" / name, "input");
-  fs::permissions(top_ / "inputs/secret", fs::perms::none);
-  begin_run(1);
-  note_arrival(order_, JobId{1}, FileTime::clock::now());
+TEST_F(CollectTest, BehindALinkThatLeadsOutOnlyWhatTheJobWroteIsSent) {
+  write(top_ / "inputs/terrain", "input");
+  begin_run(2);
   write(top_ / "inputs/index", "of the job's first run");
   collect();
-  begin_run(1);
-  fs::create_symlink("../inputs", top_ / "own/inputs");
-  collect();
-  EXPECT_THAT(collected(), ElementsAre("inputs/index", "inputs/terrain"));
   begin_run(2);
-  fs::remove(top_ / "own/inputs");
-  fs::create_symlink("../inputs", top_ / "own/inputs");
+  fs::create_symlink("../inputs", there_ / "inputs");
+  hear(there_ / "inputs");
   collect();
-  EXPECT_THAT(collected(), ElementsAre("inputs/index", "inputs/terrain"));
+  EXPECT_THAT(collected(), ElementsAre("inputs/index"));
 }
 
 TEST_F(CollectTest, ALinkThatIsSwitchedToAnOlderFolderLeavesNoStaleCopy) {
@@ -466,72 +521,56 @@ TEST_F(CollectTest, ALinkThatIsMadeAgainIsTheNewJobs) {
   begin_run(2);
   fs::remove(there_ / "best");
   fs::create_symlink("../a", there_ / "best");
+  hear(there_ / "best");
   collect();
   EXPECT_EQ(read_file(here_ / "best"), "A");
 }
 
-TEST_F(CollectTest, AnotherUserCanCollectWithTheSameScratch) {
+TEST_F(CollectTest, AnotherUserCanCollectWithTheSameFolders) {
   if (::geteuid() != 0) GTEST_SKIP() << "being two users takes root";
+  write(there_ / "first", "");
+  collect();
+  for (const fs::path& folder : {here_, there_}) fs::permissions(folder, fs::perms::all);
   const OrdinaryUser user(top_, 4242);
-  order_.collect = top_ / "own";
-  EXPECT_NO_THROW(begin_run(2));
+  begin_run(2);
+  write(there_ / "second", "");
+  collect();
+  EXPECT_THAT(collected(), ElementsAre("first", "second"));
 }
 
 TEST_F(CollectTest, WhatALostLauncherLeftIsRemoved) {
-  for (const char* name : {"lost-1", "a/.draft-lost-1-m0", "live-2", "a/.draft-live-2-m0", "a/b"})
-    write(here_ / name, "");
-  remove_leftovers(here_, "lost-");
-  EXPECT_THAT(collected(), ElementsAre("a/.draft-live-2-m0", "a/b", "live-2"));
+  const std::string lost = mark_folder(here_, "lost");
+  const std::string live = mark_folder(here_, "live");
+  for (const std::string& name : {lost, live}) write(here_ / "a" / draft_name(name + "-m0"), "");
+  const std::string next = mark_folder(here_, "lost");
+  EXPECT_THAT(collected(), testing::UnorderedElementsAre(live, next, "a/.draft-" + live + "-m0"));
 }
 
 TEST_F(CollectTest, SendsAgainOnlyWhatTheLauncherLacks) {
-  for (const char* name : {"gone", "older", "cut", "rounded", "kept"}) write(there_ / name, "new");
+  write(there_ / "older", "old");
+  collect(false);
+  for (const char* name : {"gone", "older", "rounded", "kept"}) write(there_ / name, "newer");
   collect();
-  const auto written = fs::last_write_time(here_ / "cut");
   fs::remove(here_ / "gone");
-  write(here_ / "older", "old", 1h);
-  fs::resize_file(here_ / "cut", 1);
-  fs::last_write_time(here_ / "cut", written);
-  fs::last_write_time(here_ / "rounded", written - 1s);
-  EXPECT_EQ(collect(false), 3);
-  for (const char* name : {"gone", "older", "cut"}) EXPECT_EQ(read_file(here_ / name), "new");
+  write(here_ / "older", "old");
+  write(here_ / "rounded", "newer", 1h);
+  EXPECT_EQ(collect(), 2);
+  for (const char* name : {"gone", "older"}) EXPECT_EQ(read_file(here_ / name), "newer");
 }
 
-TEST_F(CollectTest, EachOlderFileThatTakesTheCopysPlaceIsKept) {
+TEST_F(CollectTest, EachEditThatALaterVersionReplacesIsKept) {
   write(there_ / "file", "result");
   collect();
-  write(top_ / "mine", "moved here", 1h);
-  fs::rename(top_ / "mine", here_ / "file");
-  EXPECT_EQ(collect(), 1);
-  const auto written = fs::last_write_time(here_ / "file");
-  write(here_ / "file", "edited, with its time");
-  fs::last_write_time(here_ / "file", written);
-  EXPECT_EQ(collect(), 1);
+  for (const std::string edit : {"first edit", "second edit"}) {
+    write(here_ / "file", edit, 1h);
+    write(there_ / "file", "after the " + edit);
+    EXPECT_EQ(collect(), 1);
+  }
   ASSERT_THAT(collected(),
               ElementsAre(".polder-replaced-1-file", ".polder-replaced-2-file", "file"));
-  EXPECT_EQ(read_file(here_ / ".polder-replaced-1-file"), "moved here");
-  EXPECT_EQ(read_file(here_ / ".polder-replaced-2-file"), "edited, with its time");
-  EXPECT_EQ(read_file(here_ / "file"), "result");
-}
-
-TEST_F(CollectTest, OfVersionsWithOneTimeNoneIsLacking) {
-  FileReceiver receiver({.collect = here_}, top_ / "litter");
-  const auto written = fs::file_time_type::clock::now() - 1h;
-  const auto send = [&](const std::string& bytes, fs::file_time_type time) {
-    const FilePart part{
-        .path = "file", .bytes = bytes, .is_last = true, .written = time, .modes = {0755, 0644}};
-    EXPECT_EQ(receiver.receive(part).failure, "");
-  };
-  Inventory inventory;
-  for (const std::string bytes : {"bb", "a", "ccc"}) {
-    send(bytes, written);
-    inventory.files.push_back(
-        {"file", {.size = bytes.size()}, std::chrono::file_clock::to_sys(written)});
-    EXPECT_THAT(receiver.receive(inventory).lacking, IsEmpty());
-  }
-  EXPECT_THAT(collected(), ElementsAre("file"));
-  send("next", written + 1ns);
-  EXPECT_EQ(read_file(here_ / "file"), "next");
+  EXPECT_EQ(read_file(here_ / ".polder-replaced-1-file"), "first edit");
+  EXPECT_EQ(read_file(here_ / ".polder-replaced-2-file"), "second edit");
+  EXPECT_EQ(read_file(here_ / "file"), "after the second edit");
 }
 
 TEST_F(CollectTest, NothingIsSentOrKeptForALaterEdit) {
@@ -547,7 +586,7 @@ TEST_F(CollectTest, NothingIsSentOrKeptForALaterEdit) {
 TEST_F(CollectTest, TheDraftOfAReceiverThatWasKilledIsRemoved) {
   const Order order{.collect = here_};
   FileReceiver killed(order, top_ / "litter");
-  killed.receive({.path = "half", .bytes = "x", .modes = {0700, 0600}});
+  killed.receive(FilePart{.name = "half", .bytes = "x", .modes = {0700, 0600}});
   EXPECT_EQ(collected().size(), 1U);
   const FileReceiver successor(order, top_ / "litter");
   EXPECT_THAT(collected(), IsEmpty());

@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 
 from lab import HEAD, Ssh, stand_in_of
+from launch.collected import names_in
 from launch.remote_processes import signal_relay
 from local_cluster import PATIENCE_SECONDS, program, run, wait_until
 from scripted import PYTHON_ENV, script
@@ -58,7 +59,7 @@ def test_results_of_every_kind_arrive_as_they_are(lab, launch, ticker):
     lab.run("b", "sh", "-ec", "ln -s . results/circle; touch -d 2001-01-01 old; mv old results")
     lab.run("b", "sh", "-ec", "umask 077; mkdir results/own; echo x > results/own/x")
     assert ticker.finish(job) == ticker.LINES
-    assert sorted(os.listdir(here)) == ["linked", "mapped", "old", "own", "ranks"]
+    assert names_in(here) == ["linked", "mapped", "old", "own", "ranks"]
     assert (here / "mapped").read_bytes() == bytes([1, 2])
     assert (here / "linked/x").read_text() == "x\n"
     assert [stat.S_IMODE((here / n).stat().st_mode) for n in ("own", "own/x")] == [0o700, 0o600]

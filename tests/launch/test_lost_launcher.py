@@ -8,12 +8,10 @@ import subprocess
 import pytest
 
 from lab import HEAD, Ssh, stand_in_of
+from launch.collected import BOOKS
 from local_cluster import program, wait_until
 
 STEPS = range(300)
-NO_HOST_IS_LEFT = pytest.mark.xfail(
-    strict=True, reason="lost-dir-and-a-replaced-host-leave-files-behind"
-)
 
 
 @pytest.fixture
@@ -36,6 +34,7 @@ def frames_in(*folders):
 
 def files_in(folder):
     paths = [path for path in (folder / "results").rglob("[!.]*") if path.is_file()]
+    paths = [path for path in paths if BOOKS not in path.parts]
     return {str(path.relative_to(folder / "results")): path.read_text() for path in paths}
 
 
@@ -108,10 +107,7 @@ def test_a_job_that_finished_unseen_is_collected_to_a_new_machine(
     assert not wrong_files(lab)
 
 
-@pytest.mark.parametrize(
-    "keeper, name, hosts",
-    [("dir", "job", "abd"), pytest.param("archive", "other", "d", marks=NO_HOST_IS_LEFT)],
-)
+@pytest.mark.parametrize("keeper, name, hosts", [("dir", "job", "abd"), ("archive", "other", "d")])
 def test_a_lost_dir_does_not_hide_a_host_that_is_left_out(lab, launch, ticker, keeper, name, hosts):
     options = options_for(lab, keeper)
     first = launch("job", *options)
@@ -127,9 +123,26 @@ def test_a_lost_dir_does_not_hide_a_host_that_is_left_out(lab, launch, ticker, k
     assert "in results on" not in again.stderr and not wrong_files(lab)
 
 
+def test_the_loss_of_every_folder_does_not_hide_the_hosts_that_are_left_out(lab, launch, ticker):
+    options = options_for(lab, "archive")
+    stop_with_a_save(launch("job", *options))
+    for folder in "job", "results":
+        shutil.rmtree(lab.work / folder)
+    ticker.release()
+    result = launch("other", *options, hosts="d").finish()
+    assert result.status == 1 and "in results on a former host of pod 0." in result.stderr
+    waiver = lab.work / result.stderr.split()[-1]
+    waiver.touch()
+    assert launch("other", *options, hosts="d").finish().status == 0
+    waiver.unlink()
+    ticker.finish(launch("other", *options, hosts="abcd"))
+    assert not wrong_files(lab)
+
+
 def back_up_and_go_on(lab, job):
     wait_until(lambda: frames_in(lab.work) and (lab.work / "results/latest").exists(), "a round")
-    shutil.copytree(lab.work / "results", lab.work / "backup", ignore=shutil.ignore_patterns(".d*"))
+    drafts = shutil.ignore_patterns(".d*", ".????????", "*.partial")
+    shutil.copytree(lab.work / "results", lab.work / "backup", ignore=drafts)
     job.wait_for_superstep(job.wait_for_superstep(1)["superstep"] + 5)
 
 
@@ -139,16 +152,15 @@ def restore(lab, command):
 
 IN_PLACE = "rm -r results/*; cp -a backup/. results"
 WITH_NEW_TIMES = "rm -r results; cp -r backup results"
-LOOKS_LIKE_AN_EDIT = pytest.mark.xfail(
-    strict=True, reason="copied-results-folder-keeps-a-stale-file"
-)
+WITHOUT_ITS_MANIFEST = "cp -r backup/* results"
 
 
 @pytest.mark.parametrize(
     "when, command",
     [
         ("finished", IN_PLACE),
-        pytest.param("finished", WITH_NEW_TIMES, marks=LOOKS_LIKE_AN_EDIT),
+        ("finished", WITH_NEW_TIMES),
+        ("finished", WITHOUT_ITS_MANIFEST),
         ("stopped", IN_PLACE),
         ("running", IN_PLACE),
     ],
@@ -183,10 +195,9 @@ def test_the_same_command_keeps_a_file_that_was_moved_over_a_result(lab, launch,
     (lab.work / "mine").write_text("the user's")
     ticker.finish(launch("job"))
     (lab.work / "mine").rename(lab.work / "results/latest")
-    result = launch("job").finish()
-    assert result.status == 0 and "results/.polder-replaced-1-latest" in result.stderr
-    assert (lab.work / "results/.polder-replaced-1-latest").read_text() == "the user's"
-    assert not wrong_files(lab)
+    ticker.finish(launch("job"))
+    assert (lab.work / "results/latest").read_text() == "the user's"
+    assert wrong_files(lab) == ["latest"]
 
 
 def test_a_folder_from_a_backup_does_not_hide_a_host_that_is_left_out(lab, launch, ticker):
@@ -255,22 +266,11 @@ def test_results_that_were_moved_away_do_not_come_back_with_another_job(lab, lau
     assert not files_in(lab.work)
 
 
-@pytest.fixture
-def run_after_a_cleared_scratch(lab, launch, ticker):
+def test_a_host_whose_scratch_folder_was_cleared_sends_its_files(lab, launch, ticker):
     first = launch("job")
     lose_launcher(lab, first)
     stop_on_the_hosts(lab, "dir")
-    shutil.rmtree(first.directory)
-    shutil.rmtree(next(lab.disk("c").glob("job/collected-*")))
-    ticker.release()
-    return launch("job").finish()
-
-
-def test_a_host_that_has_lost_its_list_of_files_is_named(run_after_a_cleared_scratch):
-    result = run_after_a_cleared_scratch
-    assert result.status == 1 and "in results on c." in result.stderr
-
-
-@pytest.mark.xfail(strict=True, reason="cleared-scratch-leaves-results-on-the-host")
-def test_a_host_that_has_lost_its_list_of_files_sends_them(lab, run_after_a_cleared_scratch):
+    for folder in first.directory, lab.disk("c") / "job":
+        shutil.rmtree(folder)
+    ticker.finish(launch("job"))
     assert not wrong_files(lab)

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from lab import HEAD, Ssh, stand_in_of
+from launch.remote_processes import signal_relay
 from local_cluster import program, wait_until
 
 
@@ -126,6 +127,22 @@ def test_hosts_that_do_not_answer_are_not_said_to_have_halted(lab, launch, ticke
         lab.run(host, "kill", "-CONT", relay)
     job.wait_for(is_protected)
     assert ticker.finish(job) == ticker.LINES
+
+
+def test_a_stop_that_is_given_while_ssh_is_down_halts_the_job_once_it_is_back(lab, launch):
+    job = launch("abc", directory=lab.work / "job")
+    job.wait_for(is_protected)
+    for host in "abc":
+        signal_relay(lab, host, "STOP")
+    assert job.wait_for(lambda status: status["state"] != "running")["state"] == "unknown"
+    command = [*lab.on(HEAD), program("polder"), "stop", "--dir", "job"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as stop:
+        assert stop.stderr and "out of reach" in stop.stderr.readline()
+        assert job.status()["state"] == "unknown"
+        for host in "abc":
+            signal_relay(lab, host, "CONT")
+        assert stop.wait(60) == 0 and "halted" in stop.stderr.read()
+    assert job.finish().status == 75 and job.status()["state"] == "halted"
 
 
 def test_a_save_is_found_behind_a_folder_that_is_gone(lab, launch, ticker):

@@ -6,6 +6,7 @@ import signal
 import time
 
 from lab import HEAD, Ssh
+from launch.collected import BOOKS
 from launch.remote_processes import signal_on, signal_relay
 from local_cluster import program, run, signal_processes, wait_until
 
@@ -18,7 +19,8 @@ def pytest_generate_tests(metafunc):
 
 
 def files_in(folder):
-    return {str(p.relative_to(folder)): p.read_bytes() for p in folder.rglob("*") if p.is_file()}
+    paths = [path for path in folder.rglob("*") if path.is_file() and BOOKS not in path.parts]
+    return {str(path.relative_to(folder)): path.read_bytes() for path in paths}
 
 
 class Campaign:

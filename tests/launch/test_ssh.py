@@ -11,6 +11,7 @@ import pytest
 
 from flood_scenarios import write_raster
 from lab import HEAD, Ssh
+from launch.collected import names_in
 from local_cluster import SANITIZER, program, run, wait_until
 
 
@@ -53,7 +54,7 @@ def test_several_agents_on_each_host_and_everything_comes_back(lab, launch, tick
     assert ticker.finish(job) == ticker.LINES + words
     results = {path.name: path.read_text() for path in (lab.work / "results/ranks").iterdir()}
     assert results == {str(rank): "1000" for rank in range(6)}
-    assert os.listdir(lab.work / "results") == ["ranks"]
+    assert names_in(lab.work / "results") == ["ranks"]
     written = sum(path.read_text().count("\n") for path in lab.folder.glob("disks/**/events.jsonl"))
     assert len(job.events()) == written > 0
     assert not any(runs_an_agent(lab, host) for host in "abc")
@@ -193,7 +194,7 @@ def test_the_forecast_resumes_from_its_archive_on_new_machines(lab, ssh, launch)
     resumed = launch(options, "b\nc\nd\n", [*forecast, "--out", "out"])
     assert resumed.finish().digest == run(*forecast, "--out", lab.work / "alone").digest
     assert resumed.status()["resumed_from"] >= saved
-    assert sorted(os.listdir(lab.work / "out")) == sorted(os.listdir(lab.work / "alone"))
+    assert names_in(lab.work / "out") == names_in(lab.work / "alone")
     for raster in (lab.work / "alone").glob("*.tif"):
         assert (lab.work / "out" / raster.name).read_bytes() == raster.read_bytes()
 

@@ -71,8 +71,10 @@ const Table* Workers::table_of(Rank rank) const {
   return found != running_.end() && found->second.table ? &found->second.table->table() : nullptr;
 }
 
-void Workers::start(Rank rank) {
+void Workers::start(Rank rank, std::map<std::string, std::string> variables) {
   stop(rank);
+  variables.insert(environment_.begin(), environment_.end());
+  running_[rank].environment = std::move(variables);
   try {
     running_[rank].table = evidence_recorder_ ? nullptr : table_for(rank);
   } catch (const std::runtime_error& error) {
@@ -99,7 +101,7 @@ void Workers::launch(Rank rank, Worker& worker) {
     worker.process = std::make_unique<WorkerProcess>(
         loop_, arena_,
         Command{.arguments = options_.program,
-                .environment = environment_,
+                .environment = worker.environment,
                 .niceness = niceness,
                 .starter = &starter_},
         [=, this, &worker](FromWorker message) {

@@ -25,7 +25,7 @@ class Workers {
           std::map<std::string, std::string> environment, Reporter& reporter,
           std::function<void(Input)> on_input, std::function<void()> on_ring);
 
-  void start(Rank rank);
+  void start(Rank rank, std::map<std::string, std::string> variables);  // that it alone gets
   void stop(Rank rank);
   void stop_all();
   void tell(Rank rank, ToWorker message);
@@ -58,7 +58,8 @@ class Workers {
   struct Worker {
     std::shared_ptr<SeatTable> table;  // null under `polder check`, which must see every parcel
     std::unique_ptr<WorkerProcess> process;  // null until it is launched
-    std::vector<ToWorker> unsent;            // until then
+    std::map<std::string, std::string> environment;
+    std::vector<ToWorker> unsent;  // until then
     std::uint64_t ordinal = 0;
     std::uint64_t reported_ordinal = 0;
     Time moved;  // when a report last found a new ordinal

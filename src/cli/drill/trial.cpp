@@ -7,8 +7,8 @@
 #include <fstream>
 
 #include "agent/signals.hpp"
-#include "cli/folder_listing.hpp"
 #include "model/errors.hpp"
+#include "os/files/folder_listing.hpp"
 #include "os/process/process.hpp"
 
 namespace polder {
@@ -97,15 +97,14 @@ Trials::~Trials() {
 
 // What lies behind a link is not ours to remove, so a file there may be an earlier run's.
 void Trials::digest_files(const fs::path& result, FileTime began, Trial& trial) {
-  Listing listing = list_files(result, {});
-  if (fs::is_regular_file(result)) listing.files.push_back({.stamp = stamp_of(result).value()});
+  const Listing listing = list_files(result, {});
   if (!listing.unreadable.empty()) throw std::runtime_error(listing.unreadable.begin()->second);
   for (const ListedFile& file : listing.files) {
     const fs::path path = file.name.empty() ? result : result / file.name;
     const std::uint64_t size = file.stamp.size;
     trial.files[path] = digest_of_range(path, 0, size);
     if (file.stamp.changed < began) trial.untouched.insert(path);
-    if (file.linked == FileTime()) continue;
+    if (file.links.empty()) continue;
     const Leftover old = std::exchange(leftovers_[path], {size, trial.files[path]});
     if (0 < old.size && old.size < size && digest_of_range(path, 0, old.size) == old.digest) {
       trial.files[path] = digest_of_range(path, old.size, size);

@@ -9,7 +9,7 @@
 #include "agent/disk/lock.hpp"
 #include "agent/host.hpp"
 #include "agent/output/kept_lines.hpp"
-#include "agent/output/result_delivery.hpp"
+#include "agent/results/request_file.hpp"
 #include "agent/signals.hpp"
 #include "cli/launch/local_launcher.hpp"
 #include "cli/launch/progress_display.hpp"
@@ -194,8 +194,8 @@ int run_job(RunOptions options) {
   if (!fleet && !launches_locally(options)) {
     agent = agent_options_of(options);
     agent->settings.has_every_disk = is_local_agent || settings.lone;
-    agent->settings.delivers_results = options.job_directory == options.directory &&
-                                       ResultsRequestFile::exists_in(options.directory);
+    agent->settings.delivers_results =
+        options.job_directory == options.directory && results::is_collected(options.directory);
     JobKey::load(agent->key_file);
   }
   if (options.job_directory) {
@@ -209,7 +209,6 @@ int run_job(RunOptions options) {
   terminal().set_refuge(options.directory / kUnreadMessagesFile);
   take_over(options.directory);
   if (!agent && options.start_over) settings.former_job = own_archived_job(options);
-  if (fleet) options.archived_directory = archived_directory(options);
   const std::function<void()> give_archive_back = agent ? [] {} : claim_archive(options);
   ProgressDisplay progress_display(options, settings);
   if (fleet) offer_disks_to_hosts(options.directory);

@@ -35,7 +35,6 @@ struct RunOptions {
   std::string resume_from;
   std::optional<JobId> own_job;
   std::optional<JobId> former_job;
-  std::filesystem::path archived_directory;  // the last --dir of the archive's job
   unsigned resume_attempts = 0;
   std::filesystem::path directory;
   std::filesystem::path archive;

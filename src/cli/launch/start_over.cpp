@@ -84,11 +84,6 @@ std::optional<JobId> archived_job(const RunOptions& options) {
   return record->job;
 }
 
-fs::path archived_directory(const RunOptions& options) {
-  if (!archived_job(options)) return {};
-  return read_or_blank<ArchiveUser>(options.archive / kUserFile).directory;
-}
-
 std::function<void()> claim_archive(const RunOptions& options) {
   if (options.archive.empty()) return [] {};
   const fs::path note = options.archive / kUserFile;

@@ -16,9 +16,6 @@ JobId name_new_job(const RunOptions& options);
 // The archive's job, if this command may resume it or find it finished.
 std::optional<JobId> archived_job(const RunOptions& options);
 
-// The --dir that last used the archive, if there is such a job. Call it before claim_archive.
-std::filesystem::path archived_directory(const RunOptions& options);
-
 // Two jobs may have the same words. So this throws UsageError if the archive has the save of
 // another --dir that still exists, and the command would discard it, or resume it from another
 // folder. What it returns gives the archive back, for a run that is refused.

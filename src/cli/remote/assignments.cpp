@@ -4,19 +4,17 @@
 #include <fmt/ranges.h>
 
 #include <asio/ip/address.hpp>
-#include <fstream>
 #include <random>
 
-#include "cli/folder_listing.hpp"
 #include "cli/launch/ports.hpp"
 #include "cli/launch/start_over.hpp"
 #include "cli/remote/adoption.hpp"
-#include "cli/remote/collect.hpp"
 #include "cli/remote/disk_claim.hpp"
-#include "cli/remote/roster_book.hpp"
+#include "cli/remote/results/marks.hpp"
 #include "control/control.hpp"
 #include "model/errors.hpp"
 #include "os/files/files.hpp"
+#include "os/files/folder_listing.hpp"
 #include "os/net/address.hpp"
 #include "os/net/job_key.hpp"
 
@@ -24,8 +22,6 @@ namespace polder::remote {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view kMarker = ".polder-collect-";
 
 // Slurm jobs may share nodes, so each takes its ports from one of these blocks.
 constexpr unsigned kPortBlocks = 96;
@@ -58,44 +54,13 @@ bool is_numeric(const std::string& host) {
   return !not_numeric;
 }
 
-// Other jobs may collect to this folder too, and need their markers.
-std::string marker_prefix(const fs::path& job) {
-  std::error_code unseen;
-  return fmt::format("{}{:016x}-", kMarker, fs::hash_value(fs::weakly_canonical(job, unseen)));
-}
-
 void mark_for_collecting(Order& order, const fs::path& folder, const fs::path& job) {
   order.collect = fs::absolute(folder);
   if (lies_within(order.scratch, order.collect)) {
     throw UsageError(
         "--collect would take in the saves too. Give the results a folder of their own");
   }
-  order.marker = fmt::format("{}{:08x}", marker_prefix(job), std::random_device()());
-  std::error_code ignored;
-  fs::create_directories(folder, ignored);
-  remove_leftovers(folder, marker_prefix(job));
-  if (!std::ofstream(folder / order.marker)) {
-    throw UsageError(fmt::format("cannot write to --collect {}", folder.string()));
-  }
-}
-
-// The hosts keep their ledgers by --dir, and the job may have had another.
-void look_back(Order& order, const RunOptions& options) {
-  const std::optional<JobId> archived = archived_job(options);
-  const RosterBook book(options.directory, order.collect, order.run);
-  book.begin_run(archived ? archived_roster(options.archive, order.collect, *archived)
-                          : std::nullopt);
-  const std::optional<JobId> meant = order.job ? order.job : archived;
-  const HostRoster roster = book.find(meant);
-  order.former_job = meant.value_or(roster.job);
-  order.former_directories = roster.directories;
-  if (!options.archived_directory.empty())
-    order.former_directories.insert(options.archived_directory);
-  if (!order.former_owner.empty())
-    order.former_directories.insert(directory_named(order.former_owner, order.scratch));
-  for (const std::string& former : order.former_directories) {
-    if (!stamp_of(former)) remove_leftovers(order.collect, marker_prefix(former));
-  }
+  order.marker = mark_folder(folder, job);
 }
 
 // Names sort by age.
@@ -143,9 +108,7 @@ Assignments::Assignments(const RunOptions& options, const Settings& settings, co
         spans_hosts_ && is_loopback(hosts[slot]) ? ip_towards(others) : hosts[slot];
     founders_.push_back(format_address({host, port_of(fleet.slots[slot])}));
   }
-  if (options.collect.empty()) return;
-  mark_for_collecting(common_, options.collect, options.directory);
-  look_back(common_, options);
+  if (!options.collect.empty()) mark_for_collecting(common_, options.collect, options.directory);
 }
 
 Assignments::~Assignments() {
@@ -166,6 +129,7 @@ Assignment Assignments::make(const AgentSlot& slot, Settings settings, bool stan
                         options_.archive};
   Order& order = assignment.order;
   order.name = slot.name;
+  order.host = host.name;
   order.workers_on_host = slot.workers_on_host;
   settings.crowded = false;  // only the host can tell
   order.flags = flags_for(settings);

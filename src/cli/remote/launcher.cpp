@@ -12,9 +12,7 @@
 #include "cli/launch/saved_disks.hpp"
 #include "cli/remote/adoption.hpp"
 #include "cli/remote/assignments.hpp"
-#include "cli/remote/collect.hpp"
-#include "cli/remote/debts.hpp"
-#include "cli/remote/roster_book.hpp"
+#include "cli/remote/results/launcher_results.hpp"
 #include "cli/status/history.hpp"
 #include "cli/status/job_status.hpp"
 #include "cli/terminal.hpp"
@@ -56,8 +54,7 @@ class RemoteRun {
         settings_(settings),
         fleet_(fleet),
         assignments_(options, settings, fleet) {
-    if (!options.collect.empty())
-      rosters_.emplace(options.directory, options.collect, assignments_.run());
+    if (!options.collect.empty()) results_.emplace(options, assignments_.run());
   }
 
   Ending run();
@@ -67,9 +64,7 @@ class RemoteRun {
   void on_end(RemoteMachine& machine, ProcessEnd end);
   void note_saves(const JobStatus& job);
   void note_earlier_finish(const JobStatus& job);
-  void review_debts(const JobStatus& job);
   void mention_held_lines(const JobStatus& job);
-  void note_unreported_debt(const Member& member, const JobStatus& job, Pod pod, JobId id) const;
   bool may_start_spares() const;
   void start_stand_in(RemoteMachine& machine);
   void start_due_machines(const JobStatus& job);
@@ -83,7 +78,7 @@ class RemoteRun {
   const Settings& settings_;
   Fleet& fleet_;
   remote::Assignments assignments_;
-  std::optional<remote::RosterBook> rosters_;
+  std::optional<remote::LauncherResults> results_;
   std::vector<RemoteMachine> machines_;  // by agent slot
   Time heard_ = Time::clock::now();      // from a machine with a seat
   bool is_closing_ = false;              // the stand-ins have been told to kill their agents
@@ -91,9 +86,6 @@ class RemoteRun {
   std::optional<JobOnHosts> noted_;
   // In --dir, until this run is known to have taken its place.
   std::optional<SavedElsewhere> saved_ = saved_elsewhere(options_, hosts_);
-  std::map<Pod, ViewNumber> reviewed_;  // for debts
-  remote::Beginnings seated_;           // ever, in those views
-  bool has_missed_a_view_ = false;
   Time held_since_ = Time::clock::now();  // the far future once the user knows
   AgentProcesses processes_{false};
 };
@@ -108,9 +100,8 @@ JobStatus RemoteRun::look(Duration patience) {
   };
   if (std::ranges::any_of(job.machines, is_at_work)) heard_ = Time::clock::now();
   note_saves(job);
-  review_debts(job);
   mention_held_lines(job);
-  if (rosters_) rosters_->copy_news_to(options_.archive);
+  if (results_) results_->follow(job);
   return job;
 }
 
@@ -123,42 +114,6 @@ void RemoteRun::mention_held_lines(const JobStatus& job) {
   terminal().say(
       "the program's lines wait for earlier ones, on a host that is out of reach. The job goes on. "
       "To do without those, stop it and resume");
-}
-
-// Once for each view in which workers have started.
-void RemoteRun::review_debts(const JobStatus& job) {
-  const std::optional<JobId> known = job.id();
-  if (!known) return;
-  const JobId id = *known;
-  bool has_news = false;
-  for (const Pod pod : Range<Pod>{{}, job.pods.size()}) {
-    const auto& [view, start] = std::tie(job.pods[index(pod)].view, job.pods[index(pod)].start);
-    if (!start || (reviewed_.contains(pod) && reviewed_[pod] >= view.number)) continue;
-    const bool is_first = !reviewed_.contains(pod);
-    has_missed_a_view_ |= !is_first && reviewed_[pod] + 1 != view.number;
-    reviewed_[pod] = view.number;
-    has_news = true;
-    for (const Member& member : view.seats) {
-      const std::uint64_t began = is_first || has_missed_a_view_ ? 0 : start->ordinal();
-      if (seated_.emplace(member.id, began).second) note_unreported_debt(member, job, pod, id);
-    }
-  }
-  if (has_news) remote::Debts(options_.directory).forgive(job, id, assignments_.run(), seated_);
-}
-
-// A stand-in notes the debt when it hears of the seat, but its connection may be broken.
-void RemoteRun::note_unreported_debt(const Member& member, const JobStatus& job, Pod pod,
-                                     JobId id) const {
-  const auto slot = std::ranges::find(fleet_.slots, member.name, &AgentSlot::name);
-  if (slot == fleet_.slots.end()) return;
-  const RemoteMachine& machine = machines_.at(slot - fleet_.slots.begin());
-  const std::string ledger = remote::ledger_of(machine.directory);
-  const std::optional<AgentReport> report = read_report(machine.directory);
-  const bool has_reported = report && report->member.id == member.id && report->status.pod;
-  if (ledger.empty() || has_reported) return;
-  remote::Debts(options_.directory)
-      .add({ledger, member.id, slot->host.name, assignments_.run(), member.name, id, pod,
-            job.pods[index(pod)].view.number});
 }
 
 // Only a run that has started, or that has found its job finished, knows better than the last.
@@ -333,7 +288,8 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
     const RemoteMachine& machine = machines_[slot];
     const std::optional<AgentReport> report = read_report(machine.directory);
     if (!report) continue;
-    if (machine.stand_in_exit == StandInExit::kFilesLeft) owes(slot);
+    // What a drained machine has left may since have come through another on its host.
+    if (machine.stand_in_exit == StandInExit::kFilesLeft && report->ending) owes(slot);
     if (machine.stand_in == 0 && machine.stand_in_exit != StandInExit::kIncomplete) {
       has_last_line |= report->status.is_root && report->ending;
     } else if (is_seated(job, report->member.id)) {
@@ -353,18 +309,10 @@ Ending RemoteRun::check_results(Ending ending, const JobStatus& job) const {
             fmt::format("the program finished, but {} on {}", fmt::join(places, ", and "),
                         fmt::join(owing_hosts, ", "))};
   }
-  if (options_.collect.empty()) return ending;
-  const remote::Debts debts(options_.directory);
-  std::set<std::string> lost = debts.hosts();
-  lost.merge(rosters_.value().hosts_in_doubt());
-  if (!lost.empty()) {
-    return {Outcome::kFailed,
-            fmt::format("the program finished, but some of its results may still be in {} on {}. "
-                        "The same command fetches them from a host that is back. To do without "
-                        "them, delete {}",
-                        options_.collect.string(), fmt::join(lost, ", "), debts.folder().string())};
-  }
-  if (!saved_) remote::remove_interim_folders(options_.collect);
+  if (!results_) return ending;
+  if (const std::string fault = results_->find_fault(); !fault.empty())
+    return {Outcome::kFailed, "the program finished, but " + fault};
+  if (!saved_) results_->remove_interim_folders();
   return ending;
 }
 
@@ -375,7 +323,6 @@ Ending RemoteRun::run() {
   }
   for (JobStatus job;; job = look(kLookGap)) {
     if (const std::optional<Ending> found = find_ending(job)) {
-      if (rosters_ && found->outcome == Outcome::kFinished) rosters_->note_finish();
       job = let_agents_exit();
       note_earlier_finish(job);
       return check_results(job.ending.value_or(*found), job);

@@ -3,43 +3,42 @@
 
 #include <functional>
 
-#include "cli/remote/file_courier.hpp"
+#include "cli/remote/results/file_courier.hpp"
 #include "cli/remote/transport/messages.hpp"
 #include "cli/remote/transport/wire.hpp"
 
 namespace polder::remote {
+
+// None until the agent has started a run, or has found its job finished.
+std::optional<JobRun> job_in(const AgentReport& report);
 
 class RelayResults {
  public:
   RelayResults(Wire& wire, const Order& order) : wire_(wire), order_(order) {}
 
   // Before a new agent starts, in this order.
-  std::string open_ledger();
-  void prepare(const std::filesystem::path& disk) const;
-  ResultsGreeting greeting(const std::string& ledger) const;
+  void open_folder();
+  void instruct(const std::filesystem::path& disk) const;
+  ResultsGreeting greeting() const { return {is_apart_}; }
 
-  // Instead of those, after a broken connection.
-  void find_again();
-
-  void start(const std::filesystem::path& disk);
-  bool is_active() const { return files_.has_value(); }
-  void note_start(const std::filesystem::path& disk, JobId job) const;
-  void note_agent(JobId job, MachineId machine);
+  void start(const std::filesystem::path& disk) { disk_ = disk; }
+  void take(JobRun job);
   void take(const ResultsOrder& order);
   Duration pass_on();
   void give_up() { files_.reset(); }
 
   // Returns why some file has no receipt.
-  std::string take_leave(const std::filesystem::path& disk, bool has_started,
-                         const std::function<void(Duration)>& heed_requests);
+  std::string take_leave(const std::function<void(Duration)>& heed_requests);
 
  private:
-  std::optional<JobId> job_found_finished(const std::filesystem::path& disk) const;
+  void show_life() const;
 
   Wire& wire_;
   const Order& order_;
+  std::filesystem::path disk_;
+  bool is_apart_ = !order_.collect.empty();  // a stand-in that knows better calls with no folder
+  bool has_job_ = false;
   std::optional<FileCourier> files_;
-  std::optional<HostRoster> roster_;
 };
 
 }  // namespace polder::remote

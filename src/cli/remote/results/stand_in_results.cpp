@@ -1,81 +1,65 @@
 #include "cli/remote/results/stand_in_results.hpp"
 
-#include "cli/remote/debts.hpp"
+#include "cli/remote/results/launcher_results.hpp"
+#include "cli/remote/results/relay_results.hpp"
 #include "cli/terminal.hpp"
 
 namespace polder::remote {
-namespace {
-
-constexpr const char* kLitterFile = "litter";
-
-}  // namespace
 
 StandInResults::StandInResults(const std::filesystem::path& directory, Order& order,
-                               std::string host, std::string ledger)
-    : job_(directory.parent_path()),
-      order_(order),
-      host_(std::move(host)),
-      ledger_(std::move(ledger)) {
-  if (order.collect.empty()) return;
-  files_.emplace(order, directory / kLitterFile);
-  rosters_.emplace(job_, order.collect, order.run);
+                               std::filesystem::path archive)
+    : job_directory_(directory.parent_path()), order_(order), archive_(std::move(archive)) {
+  if (!order.collect.empty()) receiver_.emplace(order, directory / "litter");
+}
+
+void StandInResults::learn_job(std::optional<JobRun> job) {
+  if (job_ || !is_apart()) return;
+  job_ = job ? job : job_of_launch(job_directory_, order_.run);
+  if (job_ && job_->run != 0)
+    thread_.add([this] { note_run_apart(job_directory_, archive_, order_.collect, *job_); });
 }
 
 void StandInResults::begin_call() {
-  if (files_) files_->forget_receipts();  // they were for the last relay
-  if (rosters_) rosters_->forget_news();
+  receipts_.clear();  // they were for the last relay
+  has_told_job_ = false;
+  learn_job(std::nullopt);
 }
 
 void StandInResults::take(const ResultsGreeting& greeting) {
-  ledger_ = greeting.ledger;
-  if (rosters_) rosters_->hear(greeting, host_);
-  if (ledger_.empty()) {
-    order_.collect.clear();
-  } else {
-    files_.value().renew_marker();
-  }
+  if (!greeting.is_apart) return order_.collect.clear();
+  thread_.add([this] { receiver_.value().renew_marker(); });
 }
 
 void StandInResults::take(const ResultsNews& news) {
-  std::visit([this](const auto& message) { receive(message); }, news);
+  auto task = std::make_shared<std::packaged_task<PartReceipt()>>([this, news] {
+    return std::visit([this](const auto& message) { return receiver_.value().receive(message); },
+                      news);
+  });
+  receipts_.push_back(task->get_future());
+  thread_.add([task] { (*task)(); });
 }
 
 void StandInResults::send_receipts(Wire& wire) {
-  if (!files_) return;
-  if (const std::optional<HostRoster> roster = rosters_.value().news()) wire.send(Request(*roster));
-  while (const std::optional<PartReceipt> receipt = files_->next_receipt()) {
-    if (!receipt->failure.empty() && !std::exchange(has_warned_, true))
-      terminal().say(receipt->failure);
-    wire.send(Request(*receipt));
+  learn_job(std::nullopt);
+  if (job_ && !std::exchange(has_told_job_, true)) wire.send(Request(*job_));
+  while (!receipts_.empty() &&
+         receipts_.front().wait_for(Duration()) == std::future_status::ready) {
+    const PartReceipt receipt = receipts_.front().get();
+    receipts_.pop_front();
+    if (!receipt.failure.empty() && !std::exchange(has_warned_, true))
+      terminal().say(receipt.failure);
+    wire.send(Request(receipt));
   }
 }
 
-void StandInResults::receive(const Collected& collected) {
-  std::set<MachineId> at_work;
-  if (collected.at_work) at_work = {*collected.at_work, machine_};
-  const Debts debts(job_);
-  debts.settle(collected.ledger, order_, at_work);
-  debts.note_delivery(collected.ledger, collected.request);
-  if (collected.ledger == ledger_) delivered_ = collected.request;
-  rosters_.value().note_check(collected);
-  files_.value().add_empty_receipt();
-}
-
+// A stay with no spans, so that the host can be named if it never delivers one.
 void StandInResults::note_report(const AgentReport& report) {
+  learn_job(job_in(report));
   const Status& status = report.status;
-  machine_ = report.member.id;
-  if (rosters_ && status.job && !std::exchange(has_joined_, true))
-    rosters_->join(*status.job, ledger_, host_);
-  if (ledger_.empty() || !status.pod) return;
-  Debts(job_).add({.ledger = ledger_,
-                   .machine = machine_,
-                   .host = host_,
-                   .run = order_.run,
-                   .name = order_.name,
-                   .job = status.job.value(),
-                   .pod = *status.pod,
-                   .view = status.pods.at(index(*status.pod)).view.number,
-                   .delivered = delivered_.machine == machine_ ? delivered_.ordinal : 0});
+  if (!job_ || !status.pod || std::exchange(seated_, report.member.id) == report.member.id) return;
+  const results::Stay stay{
+      .machine = seated_, .host = order_.host, .run = status.run, .pod = *status.pod};
+  thread_.add([this, stay] { receiver_.value().receive(Stays{*job_, {stay}}); });
 }
 
 }  // namespace polder::remote

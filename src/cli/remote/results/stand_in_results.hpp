@@ -1,44 +1,45 @@
-// A stand-in's part in `--collect`.
+// A stand-in's part in `--collect`. It writes on a thread of its own, so that a slow disk holds up
+// neither lines nor reports.
 #pragma once
 
-#include "cli/remote/file_writer.hpp"
-#include "cli/remote/roster_book.hpp"
+#include <deque>
+#include <future>
+
+#include "cli/remote/results/file_receiver.hpp"
 #include "cli/remote/transport/messages.hpp"
 #include "cli/remote/transport/wire.hpp"
+#include "os/process/task_thread.hpp"
 
 namespace polder::remote {
 
 class StandInResults {
  public:
-  // The order is the one for later calls. `ledger` is the last stand-in's, if this succeeds one.
-  StandInResults(const std::filesystem::path& directory, Order& order, std::string host,
-                 std::string ledger);
+  // The order is the one for later calls.
+  StandInResults(const std::filesystem::path& directory, Order& order,
+                 std::filesystem::path archive);
 
-  const std::string& ledger() const { return ledger_; }
+  bool is_apart() const { return !order_.collect.empty() && !order_.disk.empty(); }
 
   void begin_call();
   void take(const ResultsGreeting& greeting);
   void take(const ResultsNews& news);
   void note_report(const AgentReport& report);
   void send_receipts(Wire& wire);
-  bool owes_receipts() const { return files_ && files_->owes_receipts(); }
+  bool owes_receipts() const { return !receipts_.empty(); }
 
  private:
-  void receive(const FilePart& part) { files_.value().add(part); }
-  void receive(const Inventory& inventory) { files_.value().add(inventory); }
-  void receive(const Confirmed& confirmed) { rosters_.value().note_confirmed(confirmed); }
-  void receive(const Collected& collected);
+  void learn_job(std::optional<JobRun> job);
 
-  std::filesystem::path job_;
+  std::filesystem::path job_directory_;
   Order& order_;
-  std::string host_;
-  std::string ledger_;
-  std::optional<FileWriter> files_;
-  std::optional<RosterBook> rosters_;
-  bool has_joined_ = false;   // the roster
-  MachineId machine_{};       // in the last report
-  ResultsRequest delivered_;  // the last
-  bool has_warned_ = false;   // of a file that could not be written
+  std::filesystem::path archive_;
+  std::optional<JobRun> job_;
+  bool has_told_job_ = false;  // to this call's relay
+  bool has_warned_ = false;    // of a file that could not be written
+  MachineId seated_{};         // as the manifest knows
+  std::optional<FileReceiver> receiver_;
+  std::deque<std::future<PartReceipt>> receipts_;
+  TaskThread thread_;
 };
 
 }  // namespace polder::remote

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "cli/remote/lines/line_messages.hpp"
 #include "cli/remote/survey.hpp"
@@ -25,6 +24,7 @@ struct Order {
   std::uint64_t workers_on_host = 0;
   std::string collect;           // empty for nothing
   std::string marker;            // a file in `collect`: a host that sees it shares that folder
+  std::string host;              // as the launcher names it
   std::optional<JobId> new_job;  // that --start-over begins
   std::optional<JobId> job;      // these four as in Claimant
   std::vector<JobId> discarded;
@@ -34,17 +34,12 @@ struct Order {
   Circumstances circumstances;
   bool only_surveys = false;  // the relay answers with a Survey, and ends
 
-  // The job that the run may go on with, and each --dir that it may have had.
-  JobId former_job{};
-  std::set<std::string> former_directories;
-
   // After a broken connection: the agent's folder, and how much of each stream has arrived.
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
   POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file,
-                key, run, workers_on_host, collect, marker, former_job, former_directories, new_job,
-                job, discarded, command, former_owner, resume_from, circumstances, only_surveys,
-                disk, offsets)
+                key, run, workers_on_host, collect, marker, host, new_job, job, discarded, command,
+                former_owner, resume_from, circumstances, only_surveys, disk, offsets)
 };
 
 }  // namespace polder::remote

@@ -80,13 +80,13 @@ void Relay::start_agent() {
                                  order_.working_directory, error.message()));
   }
   require_saved_file(order_);
-  const std::string ledger = results_.open_ledger();
+  results_.open_folder();
   disk_ = claim_disk_for(order_);
   remove_report(disk_);
   write_durably(disk_ / kKeyFile, order_.key);
   const std::vector<Descriptor> streams = lines_.begin(disk_);
   mention_other_saves(order_, disk_, streams[index(Stream::kMessages)].get());
-  results_.prepare(disk_);
+  results_.instruct(disk_);
   for (const auto& [name, value] : order_.environment) ::setenv(name.c_str(), value.c_str(), 1);
 
   std::vector<std::string> command{own_program(),
@@ -99,7 +99,7 @@ void Relay::start_agent() {
   command.insert(command.end(), order_.flags.begin(), order_.flags.end());
   command.emplace_back("--");
   command.insert(command.end(), order_.program.begin(), order_.program.end());
-  wire_.send(News(Placed{disk_, results_.greeting(ledger)}));
+  wire_.send(News(Placed{disk_, results_.greeting()}));
   lines_.pass_on_end();
   agent_ = detach(command, {.output = streams[index(Stream::kOutput)].get(),
                             .error = streams[index(Stream::kMessages)].get()});
@@ -107,7 +107,6 @@ void Relay::start_agent() {
 
 void Relay::find_agent() {
   disk_ = order_.disk;
-  results_.find_again();
   const std::optional<AgentReport> report = read_report(disk_);
   if (report && report->member.name != order_.name) {
     throw UsageError("it was lost, and its folder is in other use");
@@ -158,14 +157,11 @@ void Relay::pass_on_report() {
   std::string report = read_report_file(disk_);
   if (report.empty() || report == report_) return;
   report_ = std::move(report);
-  const auto parsed = results_.is_active() || !has_started_ ? parse_report(report_) : std::nullopt;
+  const auto parsed = !has_started_ ? parse_report(report_) : std::nullopt;
   const std::optional<JobId> job = parsed ? parsed->status.job : std::nullopt;
-  if (job && !std::exchange(has_started_, true)) {
-    note_start_on(disk_, order_);
-    results_.note_start(disk_, *job);
-  }
+  if (job && !std::exchange(has_started_, true)) note_start_on(disk_, order_);
   wire_.send(News(Report{report_}));
-  if (job) results_.note_agent(*job, parsed->member.id);
+  if (const auto found = parsed ? job_in(*parsed) : std::nullopt) results_.take(*found);
 }
 
 // Slurm kills what is left of a step whose task has ended, and an agent needs no connection.
@@ -197,8 +193,8 @@ void Relay::take_leave() {
   if (wire_.is_closed() || (signals().terminate && is_unheard())) return;
   lines_.pass_on_the_rest([this] { show_life(kReportGap); });
   pass_on_report();
-  wire_.send(News(Ended{.left_behind = results_.take_leave(
-                            disk_, has_started_, std::bind_front(&Relay::heed_requests, this))}));
+  wire_.send(News(
+      Ended{.left_behind = results_.take_leave(std::bind_front(&Relay::heed_requests, this))}));
 }
 
 void Relay::run() {

@@ -38,9 +38,9 @@ constexpr const char* kBookmarkFile = "bookmark";
 // How far a stand-in has got, for its successor. It is written in place, and never gets shorter.
 struct Bookmark {
   std::string disk;
-  std::string ledger;
+  bool is_apart = false;  // as in ResultsGreeting
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
-  POLDER_FIELDS(disk, ledger, offsets)
+  POLDER_FIELDS(disk, is_apart, offsets)
 };
 
 Bookmark read_bookmark(const fs::path& directory) {
@@ -78,8 +78,7 @@ class StandIn {
   std::string complaint_;  // the last, from the relay or from what runs it
 
   const fs::path job_ = directory_.parent_path();
-  StandInResults results_{directory_, assignment_.order, assignment_.host,
-                          read_bookmark(directory_).ledger};
+  StandInResults results_{directory_, assignment_.order, assignment_.archive_folder};
   StandInLines lines_{
       {job_, assignment_.archive_folder}, assignment_.order.offsets, assignment_.host};
   Delivery delivery_;  // as the relay knows it
@@ -98,7 +97,7 @@ StandIn::StandIn(const fs::path& directory)
 
 // If the disk refuses, a successor repeats lines and loses none.
 void StandIn::keep_bookmark() const {
-  const Bookmark bookmark{assignment_.order.disk, results_.ledger(),
+  const Bookmark bookmark{assignment_.order.disk, results_.is_apart(),
                           lines_.offsets_for_a_successor()};
   const std::string bytes = encode(bookmark).header;
   std::ignore = ::pwrite(bookmark_.get(), bytes.data(), bytes.size(), 0);
@@ -235,13 +234,11 @@ bool leave_succession(const fs::path& directory, Assignment assignment) {
   const Bookmark bookmark = read_bookmark(directory);
   if (bookmark.disk.empty()) return false;
   assignment.order.disk = bookmark.disk;
-  if (bookmark.ledger.empty()) assignment.order.collect.clear();
+  if (!bookmark.is_apart) assignment.order.collect.clear();
   assignment.order.offsets = bookmark.offsets;
   write_durably(directory / kAssignmentFile, encode(assignment).header);
   return true;
 }
-
-std::string ledger_of(const fs::path& directory) { return read_bookmark(directory).ledger; }
 
 int run_stand_in(const fs::path& directory) {
   catch_signals();

@@ -31,9 +31,6 @@ void leave_assignment(const std::filesystem::path& directory, const Assignment& 
 // one had got to. False if that one knew of no agent.
 bool leave_succession(const std::filesystem::path& directory, Assignment assignment);
 
-// Of the last stand-in's host, as in Placed.
-std::string ledger_of(const std::filesystem::path& directory);
-
 // SIGUSR1 stops the job, SIGTERM drains the agent, and SIGUSR2 kills it.
 int run_stand_in(const std::filesystem::path& directory);
 

@@ -1,0 +1,99 @@
+# `--collect`: a result is an entry in a manifest
+
+## The problem
+
+Up to 0.3.0 a relay listed its host's folder, and inferred from time stamps whose a file was and when it had been written. The launcher let
+the later stamp win, and kept debts, rosters, doubts and latest versions to know which host still held something. About 35 entries in
+`bugs/` mend one inference each. Nine cases stayed open, and none could be closed by a further case:
+
+| case | what the stamps could not say |
+|---|---|
+| [another writer just after a crash](bugs/reused-dir-collects-another-jobs-files.md) | when the job had last been there |
+| [a rename on a sharing host](bugs/file-renamed-on-a-sharing-host-loses-to-an-earlier-one.md), [whole seconds](bugs/whole-second-times-fail-a-sound-collect.md), [a clock that is ahead](bugs/collect-keeps-an-earlier-forecast-with-later-stamps.md) | which write was later |
+| [`cp -r` of a backup](bugs/copied-results-folder-keeps-a-stale-file.md) | a stale file from an edit |
+| [a link to inputs](bugs/collect-fails-on-a-link-to-inputs.md) | who wrote a file |
+| [lost `--dir` and hosts](bugs/lost-dir-and-a-replaced-host-leave-files-behind.md), [cleared scratch](bugs/cleared-scratch-leaves-results-on-the-host.md) | nothing: the books lay elsewhere than the files |
+
+It was also quadratic. Every host kept the roster of all hosts, and hosts that shared a folder each listed and sent all of it.
+
+## The design
+
+    worker --pipe--> agent --inbox--> host's manifest --relay, stand-in--> launcher's manifest
+
+Three pure functions decide: `precedes` (`src/agent/results/place.cpp`), `History` and `hosts_that_owe` (`src/cli/remote/results/`).
+
+### Hearing a write
+
+| option | verdict |
+|---|---|
+| the question that the preloaded library already asks for the inputs' sake | It comes *before* the call. A listing in between finds the old file, or none, and a failed `open` claims another's file. It has no position. |
+| the position that the agent knows | A worker may be a round behind what its agent has delivered, and one round is the whole difference. |
+| inotify | It hears static programs too, but not who wrote, nor when in the program, nor anything on NFS. |
+| **a notice after the call, into a pipe, with a page that the worker moves on at each boundary** | Chosen. Nothing is answered, so no step waits. Children find the page by its path. |
+
+These were weighed by reading the code, and only the last was built.
+
+### The order
+
+The plan was "the later position wins". That alone is wrong in two ways.
+
+- A run gets to 100, and its resume from 50 is shortened and ends at 80. The first run's `latest` would win. So a later run comes first.
+- A file is copied half written, its host dies, and the replay writes it whole at the same position. That would be a race, as would any file
+  with a date in it. So a later view of the same pod comes next.
+
+Positions of two pods compare only at the levels that they share, since siblings run different numbers of inner supersteps. What a program
+writes on its way back in has the position of its save. Position 0 would be nearer to a failure-free run for a file that says "started", but a
+file that is opened there and stays open would then lose to its own past. A file that stays open keeps the position of its opening. The position
+at which it was last seen to change looked better, but lets a dead host's stale version beat a replay that ends before its second listing.
+
+After old disks are put back, the present run's id may be lower than an abandoned one's. The launcher then marks that run, and its versions
+count as the earliest.
+
+### Writes that are not heard
+
+The plan was one closing listing, which names the files that no manifest claims and gives status 1. Not chosen:
+
+- A static program, which 0.3.0 served, would fail, with its files left on nodes that Slurm is about to wipe.
+- A closing listing never runs on a host that has died. If only that host had such files, they would be lost with status 0.
+
+So each update lists the folder, which it must do anyway for files that stay open. What changes unheard while the job is there, and no other job
+claims, gets an entry with no position. It is ordered by run and view alone, and otherwise races, so no order is ever guessed. The cost: a file that
+a person puts there during the run is collected, as it was before.
+
+### Who owes
+
+| option | verdict |
+|---|---|
+| debts and rosters, as in 0.3.0 | Each must itself be guarded against loss. The roster on every host is N² bytes. |
+| each job save lists the hosts that owe | The root must hear of every receipt, and the save's format changes. |
+| **each machine reports the spans through which it ran each rank, behind its files** | Chosen. A finished job's spans must join up. Whatever is lost leaves a gap, so nothing needs guarding. |
+
+Forgiving a host whose work a replay has redone needs no code: the spans overlap. One fact is left to keep, which runs had hosts with folders of their
+own, because a run under `--local` leaves a gap that is none. That is one empty file for each run, in `--dir` and in the archive.
+
+### Many hosts
+
+A folder has one manifest, whoever shares it. Agents post batches as files, with no lock. Whoever holds the lock enters them all, and a batch that has
+vanished tells its sender that an update has served it. Relays take turns in the same way. The launcher's manifest is 4,096 files, by the hash of a name,
+each with its own lock: one log would have every stand-in read every entry, and a file for each name doubles the inodes of a Zarr store.
+
+MEASUREMENTS
+
+## What went wrong on the way
+
+- An agent's report did not carry its run, so no run was noted in the archive. Every older test passed, since some stay of that run had always
+  survived. `test_the_loss_of_every_folder_does_not_hide_the_hosts_that_are_left_out` found it.
+- A relay's first round could come before the launch's first update, and send another writer's bytes under an old entry. A sender now refuses a manifest
+  of another launch.
+- Sending only the bytes that match an entry's digest never delivers a file that is rewritten in every step. The sender digests what it sends.
+
+## What is left
+
+- Time stamps still say *whether* a file needs a new digest. Their values are compared in three places, none of which orders anything: a file behind a link
+  that leads out of the folder is an input if it is older than the job and was not heard; another job's manifest is read only if it has changed since the launch;
+  and old books are removed after 30 days. The migration orders the dues of 0.3.0 by their stamps, as that release promised.
+- A host that shares the launcher's folder posts its notices up to 0.25 s late. A copy of an earlier version that arrives in between replaces its file. If that is the name's first
+  copy the run ends with status 1, and otherwise the file is kept aside as an edit.
+- A name that was heard but not yet entered when its host crashed is trusted at the next launch, and then replaced by the replay.
+- Markers and drafts of a killed launcher are removed only by a launch from the same `--dir`.
+- Nothing was run on NFS, or on more than six hosts.

@@ -1,0 +1,134 @@
+#include "agent/results/manifest.hpp"
+
+#include <fstream>
+#include <random>
+#include <thread>
+
+#include "agent/disk/lock.hpp"
+#include "agent/results/books.hpp"
+#include "agent/results/manifest_update.hpp"
+
+namespace polder::results {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+constexpr Duration kFirstLookGap = 2ms;
+constexpr Duration kLongestLookGap = 200ms;
+
+fs::path hosts_books(const Site& site) { return books_in(site.folder) / "host"; }
+
+fs::path baseline_folder(const Site& site) {
+  const Digest launch = digest_of(std::as_bytes(std::span(site.launch)));
+  return books_in(site.folder) / "baselines" / hex_name(launch[0]);
+}
+
+std::uint64_t random_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>(1)(device);
+}
+
+// Until `attempt` succeeds. The gap grows, as thousands may be waiting on one file system.
+void keep_trying(const std::function<bool()>& attempt) {
+  for (Duration gap = kFirstLookGap; !attempt(); gap = std::min(gap * 5 / 4, kLongestLookGap))
+    std::this_thread::sleep_for(gap);
+}
+
+}  // namespace
+
+Listing list_results(const Site& site) {
+  return list_files(site.folder, {.avoided = site.scratch,
+                                  .hidden_prefixes = {".draft-", ".polder-"},
+                                  .mark_prefix = site.marker,
+                                  .skip_prefix = ".polder-skip-"});
+}
+
+void take_baseline(const Site& site) {
+  const fs::path folder = baseline_folder(site);
+  create_directories_durably(folder);
+  keep_trying([&] {
+    const std::optional<DirectoryLock> lock = DirectoryLock::try_take(folder);
+    if (fs::exists(folder / "files")) return true;
+    if (!lock) return false;
+    Baseline baseline{.taken = stamp_of(folder).value_or(FileStamp()).changed};
+    const Listing listing = list_results(site);
+    for (const ListedFile& file : listing.files) baseline.files.emplace(file.name, file.stamp);
+    for (const auto& [name, why] : listing.unreadable) {
+      if (!name.empty()) baseline.unreadable.insert(name);
+    }
+    store(folder / "files", baseline);
+    forget_old_entries(folder.parent_path());
+    forget_old_entries(hosts_books(site));
+    return true;
+  });
+}
+
+HostManifest::HostManifest(Site site, JobId job)
+    : site_(std::move(site)), directory_(hosts_books(site_) / hex_name(index(job))) {}
+
+Manifest HostManifest::read() const {
+  return load<Manifest>(directory_ / "manifest").value_or(Manifest());
+}
+
+std::uint64_t HostManifest::serial() const {
+  std::uint64_t serial = 0;
+  std::ifstream(directory_ / "manifest").read(reinterpret_cast<char*>(&serial), sizeof serial);
+  return serial;
+}
+
+std::string HostManifest::last_update() const {
+  return load<std::string>(directory_ / "updated").value_or("");
+}
+
+// Of the jobs that have been at work here since this launch came.
+Batch HostManifest::claims_of_others() const {
+  const FileTime came = stamp_of(baseline_folder(site_)).value_or(FileStamp()).modified;
+  const fs::path top = fs::weakly_canonical(site_.folder);
+  Batch claims;
+  for (const fs::path& other : posted_in(directory_.parent_path())) {
+    if (other == directory_ || stamp_of(other).value_or(FileStamp()).modified <= came) continue;
+    // The inbox first, as its batches move on into the manifest.
+    claims.add(read_batches(posted_in(other / "inbox")));
+    const Manifest manifest = load<Manifest>(other / "manifest").value_or(Manifest());
+    for (const auto& [name, entry] : manifest.entries) {
+      if (entry.state == Entry::State::kHeld && !entry.place.steps.empty())
+        claims.add(top / name, {entry.place});
+    }
+  }
+  return claims;
+}
+
+bool HostManifest::try_update(std::uint64_t run) const {
+  const std::optional<DirectoryLock> lock = DirectoryLock::try_take(directory_);
+  if (!lock) return false;
+  const std::vector<fs::path> batches = posted_in(inbox());
+  Manifest manifest = read();
+  if (manifest.folder == 0) manifest.folder = random_id();
+  ManifestUpdate update(site_.folder, manifest, read_batches(batches),
+                        [this] { return claims_of_others(); });
+
+  const fs::path baseline = baseline_folder(site_) / "files";
+  const bool is_new_launch = std::exchange(manifest.launch, site_.launch) != site_.launch;
+  std::error_code gone;
+  // A launch empties its baseline as it begins. One that has been cut off may still have a relay.
+  if (is_new_launch && manifest.serial > 0 && fs::file_size(baseline, gone) == 0)
+    throw std::runtime_error("a later launch has begun here");
+  if (is_new_launch) update.begin_launch(load<Baseline>(baseline));
+  if (run != 0) manifest.run = run;
+  update.enter(list_results(site_));
+  if (update.has_news()) store(directory_ / "manifest", manifest);
+  if (is_new_launch) fs::resize_file(baseline, 0, gone);
+  remove_batches(batches);
+  post(directory_ / "updated", hex_name(random_id()));
+  return true;
+}
+
+void HostManifest::await_entry(const fs::path& batch, std::uint64_t run) const {
+  keep_trying([&] {
+    // An `open` asks the server of a network file system, where a `stat` may not.
+    return !std::ifstream(batch) || try_update(run);
+  });
+}
+
+}  // namespace polder::results

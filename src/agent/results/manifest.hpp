@@ -1,0 +1,93 @@
+// What one job has written in a collected folder on its hosts. A folder has one manifest for the
+// job, however many agents and hosts share it, and any of them may bring it up to date.
+#pragma once
+
+#include <set>
+
+#include "agent/results/notices.hpp"
+#include "model/bytes.hpp"
+#include "protocol/identity.hpp"
+
+namespace polder::results {
+
+struct Entry {
+  enum class State : std::uint8_t {
+    kHeld,
+    kLost,     // it was changed or removed while the job was away
+    kRemoved,  // by the job
+  };
+
+  std::uint64_t serial = 0;  // of the manifest, when this was entered
+  Place place;
+  Digest digest{};
+  std::uint32_t rights = 0;  // as in ListedFile
+  State state = State::kHeld;
+  FileStamp stamp;
+  bool may_change_unstamped = false;
+  POLDER_FIELDS(serial, place, digest, rights, state, stamp, may_change_unstamped)
+};
+
+// What a folder holds before a launch starts its workers.
+struct Baseline {
+  std::map<std::string, FileStamp> files;
+  std::set<std::string> unreadable;
+  FileTime taken;  // by the folder's own clock
+  POLDER_FIELDS(files, unreadable, taken)
+};
+
+struct Manifest {
+  std::uint64_t serial = 0;  // counts its changes. It comes first, to be read alone
+  std::uint64_t folder = 0;  // random
+  std::string launch;        // the latest, as Order::run
+  std::uint64_t run = 0;
+  std::map<std::string, Entry> entries;
+  std::map<MachineId, std::pair<std::uint64_t, Stay>> stays;  // each after its serial
+  Baseline foreign;                               // as of the first launch, but for its files
+  std::map<std::string, std::string> unreadable;  // where entries may be lacking: why
+  POLDER_FIELDS(serial, folder, launch, run, entries, stays, foreign, unreadable)
+};
+
+// A collected folder, as one launch sees it.
+struct Site {
+  std::string folder;
+  std::string scratch;
+  std::string marker;  // as in Order
+  std::string launch;
+  POLDER_FIELDS(folder, scratch, marker, launch)
+};
+
+// Leaves out the names that Polder's own writers give to what is not finished.
+Listing list_results(const Site& site);
+
+// Before a launch's first agent there starts. Only the first call lists the folder.
+void take_baseline(const Site& site);
+
+// All calls block, and throw std::runtime_error.
+class HostManifest {
+ public:
+  HostManifest(Site site, JobId job);
+
+  const std::filesystem::path& directory() const { return directory_; }
+  std::filesystem::path inbox() const { return directory_ / "inbox"; }
+
+  Manifest read() const;
+  std::uint64_t serial() const;
+
+  // Enters the inbox and whatever has changed. False if another process is doing so. `run` is zero
+  // if the job was found finished.
+  bool try_update(std::uint64_t run) const;
+
+  // Returns once an update has entered that batch. One update serves all who wait.
+  void await_entry(const std::filesystem::path& batch, std::uint64_t run) const;
+
+  // Changes with each update, also if that finds nothing.
+  std::string last_update() const;
+
+ private:
+  Batch claims_of_others() const;
+
+  Site site_;
+  std::filesystem::path directory_;
+};
+
+}  // namespace polder::results

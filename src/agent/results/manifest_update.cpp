@@ -1,0 +1,197 @@
+#include "agent/results/manifest_update.hpp"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "agent/results/block_reader.hpp"
+
+namespace polder::results {
+namespace {
+
+namespace fs = std::filesystem;
+using State = Entry::State;
+
+bool holds(const std::map<std::string, FileStamp>& files, const std::string& name,
+           const FileStamp& stamp) {
+  const auto known = files.find(name);
+  return known != files.end() && stamp.may_have_same_bytes(known->second);
+}
+
+}  // namespace
+
+ManifestUpdate::ManifestUpdate(fs::path folder, Manifest& manifest, Batch heard,
+                               std::function<Batch()> claims_of_others)
+    : folder_(std::move(folder)),
+      manifest_(manifest),
+      heard_(std::move(heard)),
+      claims_of_others_(std::move(claims_of_others)) {}
+
+void ManifestUpdate::change_state(Entry& entry, State state) {
+  entry.state = state;
+  entry.serial = manifest_.serial = serial_;
+}
+
+bool ManifestUpdate::was_unreadable(std::string_view name) const {
+  return std::ranges::any_of(manifest_.unreadable, [&](const auto& one) {
+    return one.first.empty() || name == one.first || name.starts_with(one.first + '/');
+  });
+}
+
+void ManifestUpdate::begin_launch(std::optional<Baseline> baseline) {
+  manifest_.serial = serial_;
+  if (!baseline) return;
+  Baseline& foreign = manifest_.foreign;
+  std::erase_if(baseline->files, [&](const auto& file) { return was_unreadable(file.first); });
+  std::erase_if(baseline->unreadable, [&](const auto& name) { return was_unreadable(name); });
+  for (auto& [name, entry] : manifest_.entries) {
+    if (entry.state == State::kRemoved || was_unreadable(name)) continue;
+    const auto found = baseline->files.find(name);
+    const bool is_there = found != baseline->files.end() &&
+                          (found->second.may_have_same_bytes(entry.stamp) ||
+                           digest_of_start(folder_ / name, found->second.size) == entry.digest);
+    if (is_there) baseline->files.erase(found);
+    const State state = is_there ? State::kHeld : State::kLost;
+    if (entry.state != state) change_state(entry, state);
+  }
+
+  // A stay that is still in the inbox speaks of files that no update has seen. If some have
+  // changed unheard, nothing tells whether that was the job.
+  const auto is_explained = [&](const auto& file) {
+    std::error_code gone;
+    return holds(foreign.files, file.first, file.second) ||
+           heard_.find(fs::canonical(folder_ / file.first, gone).native());
+  };
+  const auto is_left_over = [&](const auto& stay) { return stay.second.run == manifest_.run; };
+  if (manifest_.run != 0 && std::ranges::any_of(heard_.stays, is_left_over) &&
+      !std::ranges::all_of(baseline->files, is_explained)) {
+    std::erase_if(heard_.stays, is_left_over);
+  }
+  if (foreign.taken != FileTime()) baseline->taken = foreign.taken;
+  foreign = std::move(*baseline);
+}
+
+// The one use of a time stamp's value. It tells inputs from results behind a link that leads out of
+// the folder, where no baseline has looked, and it never overrules a write that was heard.
+bool ManifestUpdate::is_older_than_the_job(const FileStamp& stamp) const {
+  return stamp.changed < manifest_.foreign.taken;
+}
+
+// Not if its name has led to another file, of which the launcher may have a copy.
+bool ManifestUpdate::is_input(const ListedFile& file) const {
+  const auto& foreign = manifest_.foreign.files;
+  return file.is_outside && is_older_than_the_job(file.stamp) && !heard_.find(file.real) &&
+         !manifest_.entries.contains(file.name) &&
+         (!foreign.contains(file.name) || holds(foreign, file.name, file.stamp));
+}
+
+bool ManifestUpdate::is_anothers(const ListedFile& file) {
+  if (!others_) others_ = claims_of_others_();
+  return others_->find(file.real) != nullptr;
+}
+
+const Notice* ManifestUpdate::notice_for(const ListedFile& file) const {
+  const Notice* latest = heard_.find(file.real);
+  for (const std::string& link : file.links) {
+    const Notice* const other = heard_.find(link);
+    if (other && (!latest || precedes(latest->place, other->place))) latest = other;
+  }
+  return latest;
+}
+
+void ManifestUpdate::note_unreadable(const std::string& name, const std::string& why) {
+  const std::optional<FileStamp> stamp = stamp_of(folder_ / name);
+  const bool is_closed_input = stamp && is_older_than_the_job(*stamp) && !was_unreadable(name) &&
+                               !lies_within(folder_ / name, folder_);
+  if (!is_closed_input && !manifest_.foreign.unreadable.contains(name)) unreadable_[name] = why;
+}
+
+void ManifestUpdate::enter(const ListedFile& file) {
+  const auto found = manifest_.entries.find(file.name);
+  const bool is_held = found != manifest_.entries.end() && found->second.state == State::kHeld;
+  const Entry* const old = is_held ? &found->second : nullptr;
+  const Notice* const notice = notice_for(file);
+  if (is_input(file) || (!notice && !old && holds(manifest_.foreign.files, file.name, file.stamp)))
+    return;
+  // A write through a mapping may leave no trace but the bytes.
+  const bool is_unchanged = old && file.stamp.is_untouched_since(old->stamp) &&
+                            file.rights == old->rights && !old->may_change_unstamped &&
+                            !(heard_.is_last && old->place.run == manifest_.run);
+  if (is_unchanged && !notice) return;
+  if (!notice && (!old || old->place.steps.empty()) && is_anothers(file)) {
+    if (old) change_state(found->second, State::kRemoved);  // that job's notice was on its way
+    manifest_.foreign.files[file.name] = file.stamp;
+    manifest_.serial = serial_;
+    return;
+  }
+
+  const fs::path path = folder_ / file.name;
+  Entry entry{.serial = serial_, .place = unheard_, .rights = file.rights, .stamp = file.stamp};
+  entry.may_change_unstamped = !is_at_rest(file.stamp.changed) || !make_stores_stamp(path);
+  if (notice && notice->left && !file.stamp.may_have_same_bytes(*notice->left) &&
+      S_ISREG(notice->left->mode)) {
+    if (old) return;
+    entry.state = State::kLost;
+    manifest_.foreign.files[file.name] = file.stamp;
+  } else if (const std::optional<Digest> digest = digest_of_start(path, file.stamp.size)) {
+    entry.digest = *digest;
+  } else if (stamp_of(path).value_or(FileStamp()).is_untouched_since(file.stamp)) {
+    return note_unreadable(file.name, "cannot read " + path.string());
+  } else {
+    entry.may_change_unstamped = true;  // it is being written, and is digested as it is sent
+  }
+
+  // A file that stays open keeps the place at which it was opened.
+  const bool is_same = old && old->digest == entry.digest;
+  if (old && (old->place.run == manifest_.run || is_same)) entry.place = old->place;
+  // Batches may come late. After old disks were put back, the present run's id is not the highest.
+  const bool is_late =
+      notice && old && precedes(notice->place, old->place) && old->place.run <= manifest_.run;
+  if (notice) entry.place = is_late ? old->place : notice->place;
+  if (is_same && old->place == entry.place && old->rights == entry.rights) {
+    entry.serial = old->serial;
+    if (entry.stamp.is_untouched_since(old->stamp) &&
+        entry.may_change_unstamped == old->may_change_unstamped) {
+      return;
+    }
+  }
+  manifest_.entries[file.name] = std::move(entry);
+  manifest_.serial = serial_;
+}
+
+void ManifestUpdate::enter_stays() {
+  unheard_.run = manifest_.run;
+  const auto note_view = [&](const Stay& stay) {
+    if (stay.run != manifest_.run) return;
+    ViewNumber& view = unheard_.views[stay.pod];
+    view = std::max(view, stay.view);
+  };
+  for (const auto& [machine, stay] : heard_.stays) {
+    note_view(stay);
+    const auto [known, is_new] = manifest_.stays.try_emplace(machine);
+    if (!is_new && known->second.second.edition >= stay.edition) continue;
+    known->second = {serial_, stay};
+    manifest_.serial = serial_;
+  }
+  for (const auto& [machine, known] : manifest_.stays) {
+    if (!known.second.is_over) note_view(known.second);
+  }
+}
+
+void ManifestUpdate::enter(const Listing& listing) {
+  enter_stays();
+  for (const auto& [name, why] : listing.unreadable) note_unreadable(name, why);
+  std::set<std::string_view> names;
+  for (const ListedFile& file : listing.files) {
+    names.insert(file.name);
+    enter(file);
+  }
+  if (manifest_.unreadable != unreadable_) manifest_.serial = serial_;
+  manifest_.unreadable = std::move(unreadable_);
+  for (auto& [name, entry] : manifest_.entries) {
+    if (entry.state == State::kHeld && !names.contains(name) && !was_unreadable(name))
+      change_state(entry, State::kRemoved);
+  }
+}
+
+}  // namespace polder::results

@@ -1,0 +1,46 @@
+// Decides which files of a folder are the job's, and gives each its place and its digest.
+#pragma once
+
+#include <functional>
+
+#include "agent/results/manifest.hpp"
+
+namespace polder::results {
+
+class ManifestUpdate {
+ public:
+  // `claims_of_others` is asked at most once, for what other jobs have been heard to write there.
+  ManifestUpdate(std::filesystem::path folder, Manifest& manifest, Batch heard,
+                 std::function<Batch()> claims_of_others);
+
+  // Whatever has changed unheard since the last update was not the job's doing, as the job was
+  // away. There is no baseline if the program has emptied the folder.
+  void begin_launch(std::optional<Baseline> baseline);
+
+  // Whatever has changed since is.
+  void enter(const Listing& listing);
+
+  bool has_news() const { return manifest_.serial == serial_; }
+
+ private:
+  void enter(const ListedFile& file);
+  void enter_stays();
+  void note_unreadable(const std::string& name, const std::string& why);
+  void change_state(Entry& entry, Entry::State state);
+  const Notice* notice_for(const ListedFile& file) const;
+  bool is_anothers(const ListedFile& file);
+  bool is_input(const ListedFile& file) const;
+  bool is_older_than_the_job(const FileStamp& stamp) const;
+  bool was_unreadable(std::string_view name) const;
+
+  std::filesystem::path folder_;
+  Manifest& manifest_;
+  Batch heard_;
+  std::function<Batch()> claims_of_others_;
+  std::optional<Batch> others_;
+  const std::uint64_t serial_ = manifest_.serial + 1;
+  Place unheard_;
+  std::map<std::string, std::string> unreadable_;
+};
+
+}  // namespace polder::results

@@ -1,0 +1,40 @@
+// What agents have heard of their workers' writes, on its way into a manifest. Each batch is a file
+// in an inbox, so that any number of hosts can add to one without a lock. Whoever has entered a
+// batch in the manifest removes it.
+#pragma once
+
+#include "agent/results/place.hpp"
+#include "agent/results/stay.hpp"
+#include "os/files/folder_listing.hpp"
+
+namespace polder::results {
+
+struct Notice {
+  Place place;
+  std::optional<FileStamp> left;  // as the job left the file, if no manifest was kept then
+  POLDER_FIELDS(place, left)
+};
+
+struct Batch {
+  std::map<std::string, Notice> notices;  // by real path
+  std::map<MachineId, Stay> stays;
+  bool is_last = false;  // of its agent, whose workers have ended
+
+  // These keep the later of two.
+  void add(const std::string& path, const Notice& notice);
+  void add(const Stay& stay);
+  void add(const Batch& other);
+
+  // The latest for this path or for a folder on its way. Null if there is none.
+  const Notice* find(std::string_view path) const;
+  POLDER_FIELDS(notices, stays, is_last)
+};
+
+// Returns its file. Throws std::system_error.
+std::filesystem::path post_batch(const std::filesystem::path& inbox, const Batch& batch);
+
+// Leaves out those that are gone or damaged.
+Batch read_batches(const std::vector<std::filesystem::path>& files);
+void remove_batches(const std::vector<std::filesystem::path>& files);
+
+}  // namespace polder::results

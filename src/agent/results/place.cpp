@@ -1,0 +1,20 @@
+#include "agent/results/place.hpp"
+
+#include <algorithm>
+
+namespace polder::results {
+
+// A resume or a rollback takes back what came after its save, however far that had got.
+bool precedes(const Place& earlier, const Place& later) {
+  if (earlier.run != later.run) return earlier.run < later.run;
+  for (const auto& [pod, view] : earlier.views) {
+    const auto other = later.views.find(pod);
+    if (other != later.views.end() && other->second != view) return view < other->second;
+  }
+  const auto [one, other] = std::ranges::mismatch(earlier.steps, later.steps);
+  if (one == earlier.steps.end() || other == later.steps.end()) return false;
+  const bool are_in_one_group = (one - earlier.steps.begin()) % 2 == 0;
+  return are_in_one_group && *one < *other;
+}
+
+}  // namespace polder::results

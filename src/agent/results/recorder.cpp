@@ -1,0 +1,162 @@
+#include "agent/results/recorder.hpp"
+
+namespace polder::results {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+using Mode = Instructions::Mode;
+
+constexpr Duration kListenGap = 50ms;
+constexpr Duration kPostGap = 200ms;
+// Also before the first: many programs begin by emptying their folder, which a new file would foil.
+constexpr Duration kUpdateGap = 2s;
+constexpr Duration kLookGap = 2ms;
+constexpr std::size_t kMostBatches = 64;
+
+// A job needs neither its launcher nor a fast link to that. If the host is lost while it is behind,
+// the launcher says so: see cli/remote/results/coverage.hpp.
+constexpr Duration kPatience = 5s;
+
+}  // namespace
+
+Recorder::Recorder(asio::io_context& loop, const fs::path& directory, Instructions instructions,
+                   const Shape& shape, const Member& self, std::function<void(Input)> on_input)
+    : loop_(loop),
+      instructions_(std::move(instructions)),
+      on_input_(std::move(on_input)),
+      requests_(directory),
+      receipts_(directory),
+      listener_(shape, self,
+                instructions_.mode == Mode::kShared ? instructions_.site.folder : "/") {}
+
+Recorder::~Recorder() {
+  (std::scoped_lock(mutex_), is_ending_ = true);
+  stirred_.notify_one();
+  saves_.finish();
+  if (!listening_.joinable()) return;
+  listening_.join();
+  if (keeping_.joinable()) keeping_.join();
+  if (manifest_) update_manifest();
+}
+
+void Recorder::follow(const Status& status) {
+  if (!status.job || listening_.joinable()) return;
+  run_ = status.run;
+  if (instructions_.mode == Mode::kCopied) manifest_.emplace(instructions_.site, *status.job);
+  inbox_ = manifest_ ? manifest_->inbox() : inbox_in(instructions_.inboxes, *status.job);
+  listening_ = std::jthread([this] { listen(); });
+  if (instructions_.mode != Mode::kDeferred) keeping_ = std::jthread([this] { keep_books(); });
+}
+
+std::map<std::string, std::string> Recorder::admit(Rank rank, const Status& status) {
+  follow(status);
+  return listener_.admit(rank, status);
+}
+
+// At once, since the launcher may not wait for the agent to exit.
+void Recorder::close(const std::optional<Ending>& ending) {
+  listener_.close(ending && ending->outcome != Outcome::kUnknown && !ending->was_alone);
+  if (listening_.joinable()) saves_.add([this] { post_notices(); });
+}
+
+void Recorder::listen() {
+  Time posted = Time::clock::now() + (manifest_ ? kUpdateGap : -kPostGap);
+  for (; !is_ending_; listener_.listen(kListenGap)) {
+    // Otherwise only saves post a stay, and this mode hears of none.
+    const bool is_stay_due =
+        instructions_.mode == Mode::kDeferred && Time::clock::now() > posted + kUpdateGap;
+    if (Time::clock::now() < posted + kPostGap || !(listener_.has_notices() || is_stay_due))
+      continue;
+    post_notices();
+    posted = Time::clock::now();
+  }
+}
+
+// Nobody may be emptying the inbox, and a program may write the same names for days.
+void Recorder::merge_own_batches(Batch& batch) {
+  batch.add(read_batches(posted_));
+  for (auto notice = batch.notices.begin(); notice != batch.notices.end();) {
+    if (batch.is_last && instructions_.mode == Mode::kDeferred)
+      notice->second.left = stamp_of(notice->first);
+    std::error_code gone;
+    const bool is_there =
+        fs::symlink_status(notice->first, gone).type() != fs::file_type::not_found;
+    notice = is_there ? std::next(notice) : batch.notices.erase(notice);
+  }
+}
+
+// What the disk refuses is tried again with the next batch, so no stay overtakes its notices.
+void Recorder::post_notices() try {
+  const std::scoped_lock lock(posting_);
+  unposted_.add(listener_.take());
+  const bool merges = !manifest_ && (unposted_.is_last || posted_.size() >= kMostBatches);
+  if (merges) merge_own_batches(unposted_);
+  const fs::path file = post_batch(inbox_, unposted_);
+  unposted_ = {};
+  if (merges) remove_batches(posted_);
+  if (merges || manifest_) posted_.clear();
+  posted_.push_back(file);
+} catch (const std::system_error&) {
+  return;
+}
+
+// The relay tries too in the end, and says what fails.
+void Recorder::update_manifest() try {
+  const std::vector<fs::path> last = (std::scoped_lock(posting_), posted_);
+  if (!last.empty()) manifest_->await_entry(last.back(), run_);
+} catch (const std::runtime_error&) {
+  return;
+}
+
+void Recorder::keep_books() {
+  std::string last_update = manifest_ ? manifest_->last_update() : "";
+  for (Duration gap = kUpdateGap; true;) {
+    std::unique_lock lock(mutex_);
+    const bool is_asked = stirred_.wait_for(
+        lock, gap, [this] { return is_ending_ || updates_asked_ > updates_made_; });
+    const std::uint64_t asked = updates_asked_;
+    lock.unlock();
+    if (is_ending_) return;
+
+    // Between saves, one agent's update does for all that share the folder.
+    const Time began = Time::clock::now();
+    const bool is_due = is_asked || (manifest_ && manifest_->last_update() == last_update);
+    if (is_due) post_notices();
+    if (manifest_) {
+      if (is_due) update_manifest();
+      last_update = manifest_->last_update();
+      const std::uint64_t round = requests_.last_request() + 1;
+      requests_.ask(round);
+      if (is_asked) round_for_save_ = round;
+    }
+    gap = std::max(kUpdateGap, 4 * (Time::clock::now() - began));
+    updates_made_ = asked;
+  }
+}
+
+void Recorder::perform(const effect::DeliverResults& effect) {
+  saves_.add([this, point = effect.save.point, asked = Time::clock::now()] {
+    deliver(asked);
+    asio::post(loop_, [this, point] { on_input_(input::ResultsDelivered{point}); });
+  });
+}
+
+// Whatever is still behind from the last save is not waited for.
+void Recorder::deliver(Time asked) {
+  const bool awaits_relay = manifest_ && requests_.last_answer() >= round_for_save_;
+  const std::uint64_t update = (std::scoped_lock(mutex_), ++updates_asked_);
+  stirred_.notify_one();
+  if (updates_made_ + 1 < update) return;
+  const auto wait_for = [&](const auto& is_done) {
+    while (!is_ending_ && !is_done() && Time::clock::now() < asked + kPatience)
+      std::this_thread::sleep_for(kLookGap);
+  };
+  wait_for([&] { return updates_made_ >= update; });
+  wait_for([&] {
+    return !awaits_relay || requests_.last_answer() >= round_for_save_ ||
+           Time::clock::now() > receipts_.read().heard + kPatience;
+  });
+}
+
+}  // namespace polder::results

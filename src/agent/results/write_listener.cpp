@@ -1,0 +1,134 @@
+#include "agent/results/write_listener.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "os/files/paths.hpp"
+
+namespace polder::results {
+namespace {
+
+using write_notice::Header;
+using write_notice::Page;
+
+static_assert(write_notice::kMostLevels >= kMaxDepth);
+
+constexpr int kPipeBytes = 1 << 20;
+
+std::string path_of(const Descriptor& own) {
+  return fmt::format("/proc/{}/fd/{}", ::getpid(), own.get());
+}
+
+}  // namespace
+
+WriteListener::WriteListener(Shape shape, const Member& self, const std::filesystem::path& folder)
+    : shape_(std::move(shape)),
+      folder_(std::filesystem::weakly_canonical(folder)),
+      stay_{.machine = self.id, .host = self.domain} {
+  checked(::fcntl(pipe_.reading.get(), F_SETFL, O_NONBLOCK), "cannot listen to workers");
+  ::fcntl(pipe_.reading.get(), F_SETPIPE_SZ, kPipeBytes);  // a smaller one only makes writers wait
+}
+
+std::map<std::string, std::string> WriteListener::admit(Rank rank, const Status& status) {
+  const Pod pod = shape_.pod_of(rank);
+  if (status.pod != pod || !status.pods.at(index(pod)).start) return {};  // it is stopped at once
+  const PodStatus& own = status.pods[index(pod)];
+  const std::scoped_lock lock(mutex_);
+  follow_workers();
+  if (std::exchange(stay_.view, own.view.number) != own.view.number) workers_.clear();
+  stay_.run = status.run;
+  stay_.pod = pod;
+
+  Page page{.start = static_cast<std::uint32_t>(starts_.size())};
+  page.show(*own.start);
+  page.is_way_back = page.ordinal > 0;
+  auto span = std::ranges::find_if(stay_.spans, [&](const Span& earlier) {
+    return earlier.rank == rank && earlier.from <= page.ordinal && page.ordinal <= earlier.to;
+  });
+  if (span == stay_.spans.end())
+    span = stay_.spans.insert(span, {rank, page.ordinal, page.ordinal, stay_.view == ViewNumber{}});
+  starts_.push_back({rank, stay_.view, static_cast<std::size_t>(span - stay_.spans.begin())});
+
+  constexpr std::string_view kWhat = "cannot make a page for a worker's position";
+  Descriptor file(checked(::memfd_create("polder-position", MFD_CLOEXEC), kWhat));
+  checked(::pwrite(file.get(), &page, sizeof page, 0), kWhat);
+  const Worker& worker = workers_[rank] = {std::move(file), page.start};
+  return {{write_notice::kPipeVariable, path_of(pipe_.writing)},
+          {write_notice::kPageVariable, path_of(worker.page)}};
+}
+
+void WriteListener::follow_workers() {
+  for (const auto& [rank, worker] : workers_) {
+    Page page;
+    std::ignore = ::pread(worker.page.get(), &page, sizeof page, 0);
+    Span& span = stay_.spans[starts_[worker.start].span];
+    span.to = std::max(span.to, page.ordinal);
+  }
+}
+
+void WriteListener::close(bool ends_run) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [rank, worker] : workers_)
+    stay_.spans[starts_[worker.start].span].ends_run |= ends_run;
+  stay_.is_over = true;
+}
+
+Place WriteListener::place_of(const Page& page) const {
+  const Start& start = starts_[page.start];
+  Place place{stay_.run, {{shape_.pod_of(start.rank), start.view}}};
+  for (const Level level : shape_.levels()) {
+    if (level != kJobLevel) place.steps.push_back(index(shape_.group(level, start.rank).first));
+    place.steps.push_back(page.boundaries.at(index(level)));
+  }
+  // What a program writes again on its way back comes before the superstep that follows the save.
+  place.steps.front() = 2 * place.steps.front() + (page.is_way_back ? 0 : 1);
+  return place;
+}
+
+void WriteListener::read_pipe() {
+  std::array<char, 1 << 16> buffer;
+  for (ssize_t size = 0; (size = ::read(pipe_.reading.get(), buffer.data(), buffer.size())) > 0;) {
+    unread_.append(buffer.data(), size);
+    if (unread_.size() > kPipeBytes) break;  // that is all that it held when this began
+  }
+  std::string_view rest = unread_;
+  for (Header header; rest.size() >= sizeof header;) {
+    std::memcpy(&header, rest.data(), sizeof header);
+    if (rest.size() - sizeof header < header.path_bytes) break;
+    const std::string path(rest.substr(sizeof header, header.path_bytes));
+    if (header.page.start < starts_.size() && lies_in(path, folder_))
+      heard_.add(path, {place_of(header.page)});
+    rest.remove_prefix(sizeof header + path.size());
+  }
+  unread_.erase(0, unread_.size() - rest.size());
+}
+
+void WriteListener::listen(Duration patience) {
+  pollfd readable{.fd = pipe_.reading.get(), .events = POLLIN};
+  if (::poll(&readable, 1, static_cast<int>(patience / std::chrono::milliseconds(1))) <= 0) return;
+  const std::scoped_lock lock(mutex_);
+  read_pipe();
+}
+
+// The positions first: each write before them is in the pipe by then.
+Batch WriteListener::take() {
+  const std::scoped_lock lock(mutex_);
+  follow_workers();
+  read_pipe();
+  ++stay_.edition;
+  if (!stay_.spans.empty()) heard_.add(stay_);
+  heard_.is_last = stay_.is_over;
+  return std::exchange(heard_, {});
+}
+
+bool WriteListener::has_notices() const {
+  const std::scoped_lock lock(mutex_);
+  return !heard_.notices.empty();
+}
+
+}  // namespace polder::results

@@ -1,0 +1,59 @@
+// The agent's end of os/ipc/write_notice.hpp: hears which files its workers write, and follows how
+// far each has come. Any thread may call it, and no call waits for a disk.
+#pragma once
+
+#include <mutex>
+
+#include "agent/results/notices.hpp"
+#include "os/ipc/write_notice.hpp"
+#include "os/process/spawn.hpp"
+#include "protocol/status.hpp"
+
+namespace polder::results {
+
+class WriteListener {
+ public:
+  // It passes over what is written outside `folder`.
+  WriteListener(Shape shape, const Member& self, const std::filesystem::path& folder);
+
+  // For a worker that is about to start. Returns the variables that it needs.
+  std::map<std::string, std::string> admit(Rank rank, const Status& status);
+
+  // All workers have been stopped. `ends_run` if no machine takes their ranks in this run.
+  void close(bool ends_run);
+
+  // Reads the pipe, after waiting so long for it.
+  void listen(Duration patience);
+
+  // What has been heard since the last call, and the stay up to that moment.
+  Batch take();
+  bool has_notices() const;
+
+ private:
+  struct Start {
+    Rank rank{};
+    ViewNumber view{};
+    std::size_t span = 0;
+  };
+  struct Worker {
+    Descriptor page;
+    std::size_t start = 0;
+  };
+
+  void follow_workers();
+  void read_pipe();
+  Place place_of(const write_notice::Page& page) const;
+
+  const Shape shape_;
+  const std::filesystem::path folder_;
+  const Pipe pipe_ = make_pipe();
+
+  mutable std::mutex mutex_;  // for the rest
+  Stay stay_;
+  std::vector<Start> starts_;
+  std::map<Rank, Worker> workers_;  // of the latest view
+  std::string unread_;
+  Batch heard_;
+};
+
+}  // namespace polder::results

@@ -1,0 +1,86 @@
+#include "cli/remote/results/history.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace polder::remote {
+namespace {
+
+using State = results::Entry::State;
+
+// Thousands of hosts may write one name. Those left out offer it again in their last round.
+constexpr std::size_t kMostLeaders = 16;
+constexpr std::size_t kMostEarlier = 4096;
+
+// A folder has one file of a name, so its own order holds among its versions.
+bool is_replaced_by(const Version& old, const Version& next) {
+  if (old.folder != next.folder) return precedes(old.place, next.place);
+  return old.folder == Version::kInPlace ? !precedes(next.place, old.place)
+                                         : old.serial <= next.serial;
+}
+
+}  // namespace
+
+std::vector<std::string> History::add(const Version& version) {
+  const auto makes_it_idle = [&](const Version& leader) {
+    if (leader.folder != version.folder) return is_replaced_by(version, leader);
+    return !is_replaced_by(leader, version) ||
+           std::tie(leader.serial, leader.digest, leader.place) ==
+               std::tie(version.serial, version.digest, version.place);
+  };
+  if (std::ranges::any_of(leaders, makes_it_idle)) return {};
+  std::vector<std::string> needless;
+  std::vector<Version> kept{version};
+  for (Version& leader : leaders) {
+    const bool is_replaced = is_replaced_by(leader, version);
+    if (!leader.kept_as.empty() && (is_replaced || leader.digest == version.digest))
+      needless.push_back(std::exchange(leader.kept_as, {}));
+    const bool is_plentiful = std::ranges::count(kept, leader.digest, &Version::digest) >= 2;
+    if (!is_replaced && !is_plentiful && kept.size() < kMostLeaders)
+      kept.push_back(std::move(leader));
+  }
+  leaders = std::move(kept);
+  return needless;
+}
+
+void History::note_copy(const Version& version, std::optional<Digest> replaced) {
+  for (const std::optional<Digest>& old : {copied, replaced}) {
+    if (old && old != version.digest && std::ranges::count(earlier, old->front()) == 0)
+      earlier.push_back(old->front());
+  }
+  // A backup that is older still is known by the manifest inside it.
+  if (earlier.size() > kMostEarlier) earlier.erase(earlier.begin(), earlier.end() - kMostEarlier);
+  copied = version.digest;
+  copied_rights = version.rights;
+}
+
+const Version* History::winner() const {
+  const auto found = std::ranges::find_if(
+      leaders, [](const Version& leader) { return leader.state != State::kRemoved; });
+  return found == leaders.end() ? nullptr : &*found;
+}
+
+bool History::has_race() const {
+  return std::ranges::any_of(leaders, [&](const Version& leader) {
+    return leader.state != State::kRemoved && leader.digest != winner()->digest;
+  });
+}
+
+Finding History::judge(std::optional<Digest> file) const {
+  if (!file) return Finding::kStale;
+  if (*file == winner()->digest) return Finding::kCurrent;
+  if (std::ranges::count(leaders, *file, &Version::digest) > 0) return Finding::kRival;
+  if (file == copied || std::ranges::count(earlier, file->front()) > 0) return Finding::kStale;
+  if (!copied) return Finding::kForeign;
+  return copied == winner()->digest ? Finding::kEdited : Finding::kEditedStale;
+}
+
+bool History::wants(const Version& version, std::optional<Digest> file) const {
+  if (version.state != State::kHeld || !winner() || version.digest != winner()->digest)
+    return false;
+  const Finding finding = judge(file);
+  if (finding != Finding::kCurrent) return finding != Finding::kEdited;
+  return winner()->folder == version.folder && copied && copied_rights != version.rights;
+}
+
+}  // namespace polder::remote

@@ -1,0 +1,58 @@
+// What the launcher knows of one name in one job, and all that it decides from that: which version
+// wins, which race, and what to make of the file that has the name now. There is no I/O here.
+#pragma once
+
+#include "agent/results/manifest.hpp"
+
+namespace polder::remote {
+
+struct Version {
+  static constexpr std::uint64_t kInPlace =
+      0;  // written by a host that shares the launcher's folder
+
+  std::uint64_t folder = kInPlace;  // as in Manifest
+  std::uint64_t serial = 0;         // these five as in Entry
+  results::Place place;
+  Digest digest{};
+  std::uint32_t rights = 0;
+  results::Entry::State state{};
+  std::string host;
+  std::string kept_as;  // if a rival has its name
+
+  bool operator==(const Version&) const = default;
+  POLDER_FIELDS(folder, serial, place, digest, rights, state, host, kept_as)
+};
+
+enum class Finding : std::uint8_t {
+  kCurrent,      // it is the winner
+  kStale,        // missing, or an earlier version
+  kForeign,      // it was there before the job's first version came
+  kRival,        // a version that races with the winner
+  kEdited,       // somebody has changed the winner's copy
+  kEditedStale,  // or that of an earlier version
+};
+
+struct History {
+  JobId job{};
+  std::vector<Version> leaders;  // that nothing replaces, the last to arrive first
+  std::optional<Digest> copied;  // the last that the name is known to have had
+  std::uint32_t copied_rights = 0;
+  std::vector<std::uint64_t> earlier;  // the first halves of the digests that it had before
+  bool has_displaced = false;          // the copy took the place of a file that no version explains
+
+  // Returns the files that were kept for versions that no longer race.
+  std::vector<std::string> add(const Version& version);
+  void note_copy(const Version& version, std::optional<Digest> replaced);
+
+  const Version* winner() const;  // null if the job has removed the file
+  bool has_race() const;
+  Finding judge(std::optional<Digest> file) const;  // only if there is a winner
+
+  // Whether that version's bytes should take the place of the file.
+  bool wants(const Version& version, std::optional<Digest> file) const;
+
+  bool operator==(const History&) const = default;
+  POLDER_FIELDS(job, leaders, copied, copied_rights, earlier, has_displaced)
+};
+
+}  // namespace polder::remote

@@ -1,0 +1,176 @@
+#include "cli/remote/results/launcher_manifest.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "agent/results/block_reader.hpp"
+#include "agent/results/books.hpp"
+#include "agent/results/request_file.hpp"
+#include "os/files/paths.hpp"
+
+namespace polder::remote {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace results;
+
+// Each is a file that is read and written whole, under a lock of its own.
+constexpr std::uint64_t kBuckets = 4096;
+constexpr std::size_t kMostJobsOfAName = 4;
+
+struct Name {
+  std::vector<History> histories;  // the latest job's first
+  FileStamp stamp;                 // with which the file had that digest
+  Digest digest{};
+  POLDER_FIELDS(histories, stamp, digest)
+};
+using Bucket = std::map<std::string, Name>;
+
+std::uint64_t bucket_of(const std::string& name) {
+  return digest_of(std::as_bytes(std::span(name)))[0] % kBuckets;
+}
+
+Bucket read_bucket(const fs::path& file) { return load<Bucket>(file).value_or(Bucket()); }
+fs::path file_of(const fs::path& names, std::uint64_t bucket) {
+  return names / fmt::format("{:03x}", bucket);
+}
+
+Descriptor await_lock(const fs::path& names, std::uint64_t bucket) {
+  const std::string what = "cannot lock " + names.string();
+  create_directories_durably(names);
+  Descriptor file(
+      checked(::open((names / ".lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), what));
+  struct flock range {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(bucket), .l_len = 1
+  };
+  checked(TEMP_FAILURE_RETRY(::fcntl(file.get(), F_OFD_SETLKW, &range)), what);
+  return file;
+}
+
+}  // namespace
+
+LauncherManifest::LauncherManifest(fs::path folder, JobRun job)
+    : folder_(std::move(folder)),
+      job_(job),
+      names_(books_in(folder_) / "names"),
+      directory_(inbox_in(jobs_in(folder_), job.job).parent_path()) {}
+
+fs::path LauncherManifest::jobs_in(const fs::path& folder) { return books_in(folder) / "jobs"; }
+
+bool LauncherManifest::is_abandoned(std::uint64_t run) const {
+  const fs::path mark = directory_ / "abandoned" / hex_name(run);
+  if (job_.run != 0 && run > job_.run && !fs::exists(mark)) post_bytes(mark, "");
+  return run != job_.run && fs::exists(mark);
+}
+
+void LauncherManifest::change(const std::string& name,
+                              const std::function<void(NameSlot&)>& change) const {
+  const Descriptor lock = await_lock(names_, bucket_of(name));
+  Bucket bucket = read_bucket(file_of(names_, bucket_of(name)));
+  Name& known = bucket[name];
+  const auto own = std::ranges::find(known.histories, job_.job, &History::job);
+  const History before = own != known.histories.end() ? *own : History{job_.job};
+  NameSlot slot{folder_ / name, before};
+  std::optional<FileStamp> stamp = stamp_of(slot.path);
+  if (stamp && S_ISREG(stamp->mode)) {
+    slot.file = stamp->is_untouched_since(known.stamp)
+                    ? known.digest
+                    : digest_of_start(slot.path, stamp->size).value_or(Digest());
+  }
+  for (Version& leader : slot.history.leaders) leader = discounted(leader);
+  const std::optional<Digest> found = slot.file;
+  change(slot);
+  if (slot.history == before && slot.file == found) return;
+
+  if (slot.file != found) stamp = stamp_of(slot.path);
+  known.stamp = slot.file && stamp ? *stamp : FileStamp();
+  known.digest = slot.file.value_or(Digest());
+  if (own != known.histories.end()) known.histories.erase(own);
+  known.histories.insert(known.histories.begin(), std::move(slot.history));
+  known.histories.resize(std::min(known.histories.size(), kMostJobsOfAName));
+  store(file_of(names_, bucket_of(name)), bucket);
+}
+
+Version LauncherManifest::discounted(Version version) const {
+  if (is_abandoned(version.place.run)) version.place = {};
+  return version;
+}
+
+History LauncherManifest::with(History history, const Version& version) const {
+  history.add(discounted(version));
+  return history;
+}
+
+void LauncherManifest::add(NameSlot& slot, const Version& version) const {
+  std::error_code gone;
+  for (const std::string& kept : slot.history.add(discounted(version)))
+    fs::remove(slot.path.parent_path() / kept, gone);
+  const Version* const winner = slot.history.winner();
+  if (winner && slot.file == winner->digest && slot.history.copied != slot.file)
+    slot.history.note_copy(*winner, std::nullopt);
+}
+
+bool LauncherManifest::has(const std::string& name) const {
+  return std::ranges::any_of(
+      read_bucket(file_of(names_, bucket_of(name)))[name].histories,
+      [&](const History& history) { return history.job == job_.job && history.winner(); });
+}
+
+std::vector<std::string> LauncherManifest::names() const {
+  std::vector<std::string> names;
+  for (const fs::path& file : posted_in(names_)) {
+    for (const auto& [name, known] : read_bucket(file)) {
+      if (std::ranges::count(known.histories, job_.job, &History::job) > 0) names.push_back(name);
+    }
+  }
+  return names;
+}
+
+void LauncherManifest::add_in_place(const std::string& name, const Place& place) const {
+  change(name, [&](NameSlot& slot) {
+    if (!slot.file) return;
+    Version version{.place = place, .digest = *slot.file, .host = "this machine"};
+    // A copy has come between the write and its notice.
+    if (slot.history.has_displaced && slot.file == slot.history.copied) version.digest = {};
+    add(slot, version);
+  });
+}
+
+void LauncherManifest::enter_inbox() const {
+  const fs::path inbox = inbox_in(jobs_in(folder_), job_.job);
+  if (posted_in(inbox).empty()) return;
+  const Descriptor lock = await_lock(names_, kBuckets);
+  const std::vector<fs::path> files = posted_in(inbox);
+  const Batch batch = read_batches(files);
+  const fs::path top = fs::canonical(folder_);
+  for (const auto& [path, notice] : batch.notices) {
+    if (!lies_in(path, top)) continue;
+    for (const ListedFile& file : list_results({.folder = path}).files) {
+      const fs::path whole = file.name.empty() ? fs::path(path) : fs::path(path) / file.name;
+      add_in_place(whole.lexically_relative(top), notice.place);
+    }
+  }
+  for (const auto& [machine, stay] : batch.stays) add(stay);
+  remove_batches(files);
+}
+
+// With no sync: a stay that is lost only makes its host owe again.
+void LauncherManifest::add(const Stay& stay) const {
+  const fs::path file = directory_ / "stays" / hex_name(index(stay.machine));
+  const Descriptor lock = await_lock(names_, kBuckets + 1 + index(stay.machine) % kBuckets);
+  const std::optional<Stay> known = load<Stay>(file);
+  if (!known || known->edition < stay.edition) post(file, stay);
+}
+
+std::vector<Stay> LauncherManifest::stays() const {
+  std::vector<Stay> stays;
+  for (const fs::path& file : posted_in(directory_ / "stays")) {
+    if (std::optional<Stay> stay = load<Stay>(file)) stays.push_back(std::move(*stay));
+  }
+  return stays;
+}
+
+}  // namespace polder::remote

@@ -1,0 +1,60 @@
+// The launcher's manifest of a collected folder, as one job sees it. The launcher and all its
+// stand-ins share it, and so may other jobs. All calls block, and throw std::runtime_error.
+#pragma once
+
+#include <functional>
+
+#include "cli/remote/results/history.hpp"
+
+namespace polder::remote {
+
+struct JobRun {
+  JobId job{};
+  std::uint64_t run = 0;  // zero if the job was found finished
+
+  bool operator==(const JobRun&) const = default;
+  POLDER_FIELDS(job, run)
+};
+
+// A name, while nobody else can change its history or copy a file to it.
+struct NameSlot {
+  std::filesystem::path path;
+  History history;
+  std::optional<Digest> file;  // of what is there
+};
+
+class LauncherManifest {
+ public:
+  LauncherManifest(std::filesystem::path folder, JobRun job);
+
+  static std::filesystem::path jobs_in(const std::filesystem::path& folder);
+  const std::filesystem::path& directory() const { return directory_; }
+
+  // Keeps what `change` makes of the slot, which must say what it leaves under the name.
+  void change(const std::string& name, const std::function<void(NameSlot&)>& change) const;
+  void add(NameSlot& slot, const Version& version) const;
+  History with(History history, const Version& version) const;  // as `add` would leave it
+
+  bool has(const std::string& name) const;  // a version that the job has not removed
+  std::vector<std::string> names() const;
+
+  // What the hosts that share the folder have written.
+  void enter_inbox() const;
+
+  void add(const results::Stay& stay) const;
+  std::vector<results::Stay> stays() const;
+
+  // Old disks were put back since that run, so all that the job does now replaces its files.
+  bool is_abandoned(std::uint64_t run) const;
+
+ private:
+  Version discounted(Version version) const;
+  void add_in_place(const std::string& name, const results::Place& place) const;
+
+  std::filesystem::path folder_;
+  JobRun job_;
+  std::filesystem::path names_;
+  std::filesystem::path directory_;  // the job's
+};
+
+}  // namespace polder::remote

@@ -1,0 +1,152 @@
+#include "cli/remote/results/launcher_results.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "agent/results/books.hpp"
+#include "cli/remote/results/coverage.hpp"
+#include "cli/remote/results/from_0_3.hpp"
+#include "cli/remote/results/marks.hpp"
+#include "cli/remote/results/relay_results.hpp"
+
+namespace polder::remote {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace results;
+
+constexpr const char* kLaunchFile = ".polder-collecting";  // in --dir
+constexpr const char* kWaiverFile = "do-without";
+
+using Launch = std::pair<std::string, JobRun>;
+
+// Each has an empty file for each run.
+std::vector<fs::path> lists_of_runs(const fs::path& directory, const fs::path& archive,
+                                    const fs::path& collect, JobId job) {
+  const fs::path list =
+      fmt::format(".polder-collected-runs/{}-{}", hex_name(index(job)), key_of_folder(collect));
+  std::vector<fs::path> lists{directory / list};
+  if (!archive.empty()) lists.push_back(archive / list);
+  return lists;
+}
+
+bool is_interim(const fs::path& folder, const fs::path& name) {
+  return stamp_of(folder / *name.begin() / ".until-finished").has_value();
+}
+
+}  // namespace
+
+std::optional<JobRun> job_of_launch(const fs::path& directory, const std::string& launch) {
+  const std::optional<Launch> noted = load<Launch>(directory / kLaunchFile);
+  return noted && noted->first == launch ? std::optional(noted->second) : std::nullopt;
+}
+
+void note_run_apart(const fs::path& directory, const fs::path& archive, const fs::path& collect,
+                    JobRun job) {
+  for (const fs::path& list : lists_of_runs(directory, archive, collect, job.job)) {
+    try {
+      if (fs::exists(list / hex_name(job.run))) continue;
+      create_directories_durably(list);
+      write_durably(list / hex_name(job.run), "");
+      forget_old_entries(list.parent_path());
+    } catch (const std::system_error&) {
+      continue;
+    }
+  }
+}
+
+LauncherResults::LauncherResults(const RunOptions& options, std::string launch)
+    : options_(options), launch_(std::move(launch)) {
+  forget_old_entries(LauncherManifest::jobs_in(options.collect));
+  from_0_3::import_copies(options.directory, options.collect);
+}
+
+void LauncherResults::follow(const JobStatus& status) try {
+  for (auto machine = status.machines.begin(); !job_ && machine != status.machines.end();
+       ++machine) {
+    job_ = job_in(machine->report);
+    if (job_) post(options_.directory / kLaunchFile, Launch{launch_, *job_});
+  }
+} catch (const std::system_error&) {
+  return;  // most stand-ins hear it from their agents
+}
+
+std::set<std::uint64_t> LauncherResults::runs_apart(const std::vector<Stay>& stays) const {
+  std::set<std::uint64_t> runs;
+  for (const fs::path& list :
+       lists_of_runs(options_.directory, options_.archive, options_.collect, job_.value().job)) {
+    for (const fs::path& run : posted_in(list))
+      runs.insert(std::strtoull(run.filename().c_str(), nullptr, 16));
+  }
+  for (const Stay& stay : stays) runs.insert(stay.run);
+  const LauncherManifest manifest(options_.collect, *job_);
+  std::erase_if(runs, [&](std::uint64_t run) { return run == 0 || manifest.is_abandoned(run); });
+  return runs;
+}
+
+std::string LauncherResults::find_fault() const try {
+  if (!job_) return "";
+  const fs::path& folder = options_.collect;
+  const LauncherManifest manifest(folder, *job_);
+  // Before the stays of the hosts that share the folder are entered.
+  const std::set<std::uint64_t> runs = runs_apart(manifest.stays());
+  if (!runs.empty()) manifest.enter_inbox();
+  const std::vector<Stay> stays = manifest.stays();
+  std::set<std::string> owing = hosts_that_owe(Shape::parse(options_.shape), runs, stays);
+  owing.merge(from_0_3::hosts_in_debt(options_.directory, folder, job_->job, stays));
+
+  std::set<std::string> raced;
+  for (const std::string& name : manifest.names()) {
+    if (is_interim(folder, name)) continue;
+    manifest.change(name, [&](const NameSlot& slot) {
+      const Version* const winner = slot.history.winner();
+      if (!winner || (winner->folder == Version::kInPlace && !slot.file)) return;
+      const Finding finding = slot.history.judge(slot.file);
+      if (finding != Finding::kCurrent && finding != Finding::kEdited) owing.insert(winner->host);
+      if (slot.history.has_race()) raced.insert(name);
+    });
+  }
+  const fs::path waiver = manifest.directory() / kWaiverFile;
+  if (!owing.empty() && !fs::exists(waiver)) {
+    fs::create_directories(manifest.directory());
+    return fmt::format(
+        "some of its results may still be in {} on {}. The same command fetches them from a host "
+        "that is back. To do without them, create the file {}",
+        folder.string(), fmt::join(owing, ", "), waiver.string());
+  }
+  if (raced.empty()) return "";
+  const fs::path first = folder / *raced.begin();
+  return fmt::format(
+      "hosts wrote different bytes to {}{} with no boundary between them. The other versions lie "
+      "beside it as .polder-raced-N-{}. Let one rank write a file in a superstep, and call "
+      "publish() for one that a static program writes",
+      first.string(), raced.size() > 1 ? fmt::format(" and {} more", raced.size() - 1) : "",
+      first.filename().string());
+} catch (const std::runtime_error& error) {
+  return fmt::format("its results could not be checked: {}", error.what());
+}
+
+void LauncherResults::remove_interim_folders() const try {
+  if (!job_) return;
+  const fs::path& folder = options_.collect;
+  const LauncherManifest manifest(folder, *job_);
+  for (const std::string& name : manifest.names()) {
+    if (!is_interim(folder, name)) continue;
+    manifest.change(name, [](NameSlot& slot) {
+      for (Version& leader : slot.history.leaders) leader.state = Entry::State::kRemoved;
+    });
+  }
+  for (const fs::path& entry : list_directory(folder)) {
+    if (is_interim(folder, entry.filename())) fs::remove_all(entry);
+  }
+  // A job that has only ever written straight into the folder leaves no books there.
+  if (!runs_apart(manifest.stays()).empty() || fs::exists(manifest.directory() / "stays")) return;
+  fs::remove_all(manifest.directory());
+  std::error_code not_empty;
+  for (const fs::path& outer : {LauncherManifest::jobs_in(folder), books_in(folder)})
+    fs::remove(outer, not_empty);
+} catch (const std::runtime_error&) {
+  return;  // the results are whole either way
+}
+
+}  // namespace polder::remote

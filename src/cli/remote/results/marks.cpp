@@ -1,0 +1,67 @@
+#include "cli/remote/results/marks.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <fstream>
+#include <random>
+
+#include "agent/results/books.hpp"
+#include "os/files/folder_listing.hpp"
+
+namespace polder::remote {
+namespace {
+
+namespace fs = std::filesystem;
+
+// If a killed launcher has left a marker with that prefix: removes it, and the drafts of its run.
+void remove_leftovers(const fs::path& folder, const std::string& prefix) {
+  std::error_code ignored;
+  for (const fs::path& marker : fs::directory_iterator(folder, ignored)) {
+    const std::string name = marker.filename();
+    if (!name.starts_with(prefix)) continue;
+    for (const ListedFile& file :
+         list_files(folder, {.hidden_prefixes = {".polder-results"}}).files) {
+      const std::string other = fs::path(file.name).filename();
+      if (other.starts_with(draft_name(name)) || other.starts_with(name))
+        fs::remove(folder / file.name, ignored);
+    }
+  }
+}
+
+}  // namespace
+
+// Other jobs may collect to this folder too, and need their markers.
+std::string mark_folder(const fs::path& folder, const fs::path& job) {
+  std::error_code ignored;
+  const std::string prefix =
+      fmt::format(".polder-collect-{:016x}-", fs::hash_value(fs::weakly_canonical(job, ignored)));
+  std::string marker = fmt::format("{}{:08x}", prefix, std::random_device()());
+  fs::create_directories(folder, ignored);
+  remove_leftovers(folder, prefix);
+  if (!std::ofstream(folder / marker))
+    throw UsageError(fmt::format("cannot write to --collect {}", folder.string()));
+  return marker;
+}
+
+std::string receiver_mark(const Order& order) {
+  std::string mark = order.marker + '-' + order.name;
+  std::ranges::replace(mark, '/', '+');
+  return mark;
+}
+
+std::string draft_name(const std::string& mark) { return ".draft-" + mark; }
+
+std::string destination_of(const fs::path& folder, const fs::path& name) {
+  std::error_code nowhere;
+  const fs::path place = fs::canonical(folder / name, nowhere);
+  if (nowhere) return "";
+  return lies_within(place, folder) ? fs::proximate(place, folder, nowhere) : place;
+}
+
+std::string key_of_folder(const fs::path& folder) {
+  const std::string name = fs::absolute(folder / "").lexically_normal();
+  return results::hex_name(digest_of(std::as_bytes(std::span(name)))[0]);
+}
+
+}  // namespace polder::remote

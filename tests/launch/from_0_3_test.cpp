@@ -1,0 +1,66 @@
+// dues-0.3.0 has the files that release 0.3.0 left for host b, when its job lost the launcher.
+#include "cli/remote/results/from_0_3.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "agent/results/books.hpp"
+#include "agent/results/notices.hpp"
+#include "cli/remote/results/deferred.hpp"
+#include "cli/remote/results/marks.hpp"
+
+namespace polder::remote {
+namespace {
+
+using namespace results;
+using testing::ElementsAre;
+using testing::IsEmpty;
+namespace fs = std::filesystem;
+
+class FromRelease03Test : public testing::Test {
+ protected:
+  FromRelease03Test() {
+    const fs::path owner = deferred_inboxes(order_).parent_path() / "owner";
+    post_bytes(owner / "stay", fixture("stay"));
+    post_bytes(owner / key_of_folder(order_.collect) / "own", fixture("own"));
+    post_bytes(top_ / "job/.polder-uncollected/ledger/machine", fixture("debt"));
+    post_bytes(top_ / "results/frame", "written after the last round");
+  }
+  ~FromRelease03Test() override { fs::remove_all(top_); }
+
+  static std::string fixture(const char* name) { return read_file(fs::path(DUES_FIXTURE) / name); }
+
+  Batch import(JobId job) const {
+    from_0_3::import_dues(order_, job, top_ / "inbox");
+    const std::vector<fs::path> files = posted_in(top_ / "inbox");
+    Batch batch = read_batches(files);
+    remove_batches(files);
+    return batch;
+  }
+
+  std::set<std::string> in_debt(const std::vector<Stay>& stays) const {
+    return from_0_3::hosts_in_debt(top_ / "job", order_.collect, job_, stays);
+  }
+
+  const fs::path top_ = testing::TempDir() + "polder-dues-" + std::to_string(::getpid());
+  const Order order_{.scratch = top_ / "scratch", .collect = top_ / "results"};
+  const JobId job_ = decode<JobId>(fixture("stay").substr(0, sizeof(JobId)));
+};
+
+TEST_F(FromRelease03Test, AHostsDuesAreImportedOnceAndPayItsDebt) {
+  EXPECT_THAT(in_debt({}), ElementsAre("b"));
+  EXPECT_THAT(import(JobId{1}).notices, IsEmpty());
+  const Batch dues = import(job_);
+  ASSERT_EQ(dues.notices.size(), 1U);
+  EXPECT_TRUE(precedes(dues.notices.at(fs::canonical(top_ / "results/frame")).place, {.run = 1}));
+  EXPECT_THAT(in_debt({dues.stays.begin()->second}), IsEmpty());
+  EXPECT_THAT(import(job_).notices, IsEmpty());
+}
+
+TEST_F(FromRelease03Test, OnlyAResumeFromBeforeItsLastDeliveryForgivesADebt) {
+  EXPECT_THAT(in_debt({{.spans = {{.from = 1'000'000}}}}), ElementsAre("b"));
+  EXPECT_THAT(in_debt({{.spans = {{.from = 0}}}}), IsEmpty());
+}
+
+}  // namespace
+}  // namespace polder::remote

@@ -1,0 +1,177 @@
+"""Which version of a file `--collect` keeps, if several hosts or jobs write one name."""
+
+import os
+import time
+
+import pytest
+
+from lab import HEAD, Ssh
+from launch.collected import names_in
+from launch.remote_processes import signal_relay
+from local_cluster import wait_until
+from scripted import PYTHON_ENV, script
+
+# A process with no environment is as little heard as a static one.
+PREAMBLE = """
+        import os, pathlib, socket, subprocess, time
+        host = socket.gethostname()
+
+        def wait_for(name):
+            while not os.path.exists({shared!r} + "/" + name):
+                time.sleep(0.01)
+
+        def write(text, name="table"):
+            pathlib.Path("results", name).write_text(text)
+
+        def write_unheard(text):
+            subprocess.run(["sh", "-c", f"printf {{text}} > results/table"], env={{}}, check=True)
+"""
+
+
+@pytest.fixture
+def host_letters():
+    return "abc"
+
+
+@pytest.fixture
+def launch(lab, start_job):
+    ssh = Ssh(lab)
+    (lab.work / "hosts").write_text("a\nb\nc\n")
+
+    def start(body, shape="3", name="job"):
+        flags = ["--shape", shape, "--collect", "results", "--hosts", "hosts", "--ssh", ssh.command]
+        command = script(lab.shared, PREAMBLE.format(shared=str(lab.shared)) + body)
+        prefix = [*lab.on(HEAD), "env", f"PYTHONPATH={PYTHON_ENV['PYTHONPATH']}"]
+        return start_job(flags, *command, directory=lab.work / name, prefix=prefix)
+
+    return start
+
+
+def finish(job):
+    result = job.finish()
+    assert result.status == 0, result.stderr
+
+
+def share_results(lab, *places):
+    (lab.shared / "results").mkdir()
+    for place in places:
+        (place / "results").symlink_to(lab.shared / "results")
+
+
+A_THEN_B = """
+        for step in job.supersteps(6):
+            wait_for({2: "write", 5: "finish"}.get(step.number, ""))
+            if (host, step.number) in (("a", 2), ("b", 3)):
+                write("early" if host == "a" else "late")
+"""
+
+
+def deliver_the_early_file_last(lab, job, has_late_file):
+    job.wait_for_superstep(1)
+    signal_relay(lab, "a", "STOP")
+    (lab.shared / "write").touch()
+    wait_until(has_late_file, "b's file")
+    signal_relay(lab, "a", "CONT")
+    (lab.shared / "finish").touch()
+    finish(job)
+
+
+def test_the_later_file_wins_in_a_folder_that_keeps_whole_seconds(lab, launch):
+    lab.run(HEAD, "mkfs.ext4", "-q", "-I", "128", "image", "16M")
+    lab.run(HEAD, "sh", "-ec", "mkdir results; mount -o loop image results")
+    job = launch(A_THEN_B)
+    deliver_the_early_file_last(lab, job, lambda: "table" in lab.run(HEAD, "ls", "results"))
+    assert lab.run(HEAD, "cat", "results/table") == "late"
+    assert "-table" not in lab.run(HEAD, "ls", "-A", "results")
+
+
+def test_a_late_copy_does_not_replace_what_a_sharing_host_wrote_after_it(lab, launch):
+    share_results(lab, lab.work, lab.disk("b"))
+    table = lab.work / "results/table"
+    deliver_the_early_file_last(lab, launch(A_THEN_B), table.exists)
+    assert table.read_text() == "late" and names_in(table.parent) == ["table"]
+
+
+def test_the_order_holds_between_pods_whatever_the_time_stamps_say(lab, launch):
+    body = """
+        for epoch in job.supersteps(6):
+            for step in epoch.pod.supersteps(20 if job.rank < 3 else 1):
+                pass
+            if epoch.number == job.rank:
+                write(str(job.rank))
+                os.utime("results/table", (0, time.time() - 1000 * job.rank))
+    """
+    finish(launch(body, shape="2x3"))
+    assert (lab.work / "results/table").read_text() == "5"
+    assert names_in(lab.work / "results") == ["table"]
+
+
+@pytest.mark.parametrize("write", ["write(host)", "write_unheard(host)"])
+def test_a_race_keeps_every_version_and_fails_the_run(lab, launch, write):
+    body = f"""
+        for step in job.once():
+            write("alike", "settings")
+            {write}
+    """
+    for _ in range(2):
+        result = launch(body).finish()
+        assert result.status == 1 and "different bytes to results/table with" in result.stderr
+        versions = [path.read_text() for path in (lab.work / "results").glob("*table")]
+        assert sorted(versions) == ["a", "b", "c"]
+
+
+def test_publish_orders_the_files_of_a_tool_that_is_not_heard(lab, launch):
+    body = """
+        for step in job.supersteps(3):
+            if step.number == job.rank:
+                write_unheard(job.rank)
+                job.publish("results/table")
+    """
+    finish(launch(body))
+    assert (lab.work / "results/table").read_text() == "2"
+    assert names_in(lab.work / "results") == ["table"]
+
+
+def test_an_earlier_jobs_file_gives_way_although_its_stamp_is_later(lab, launch):
+    body = """
+        for step in job.once():
+            if job.rank == 0:
+                write({!r})
+    """
+    finish(launch(body.format("first"), name="first"))
+    os.utime(lab.work / "results/table", (0, time.time() + 600))
+    finish(launch(body.format("second"), name="second"))
+    assert (lab.work / "results/table").read_text() == "second"
+    assert names_in(lab.work / "results") == ["table"]
+
+
+def test_a_program_may_empty_the_folder_with_its_manifest(lab, launch):
+    body = """
+        for step in job.supersteps(3):
+            if step.number == 1:
+                write("early", f"early-{host}")
+                wait_for("empty")
+                subprocess.run(["mv", "results", "old"], check=True)
+                os.makedirs("results", exist_ok=True)
+            if step.number == 2 and host == "b":
+                write("late")
+    """
+    job = launch(body)
+    wait_until(lambda: len(list(lab.work.glob("results/early-*"))) == 3, "a round")
+    (lab.shared / "empty").touch()
+    finish(job)
+    assert (lab.work / "results/table").read_text() == "late"
+
+
+def test_hosts_that_share_a_folder_among_themselves_fill_one_file_together(lab, launch):
+    share_results(lab, *map(lab.disk, "abc"))
+    body = """
+        for step in job.supersteps(20):
+            write(str(step.number), f"{job.rank}-{step.number}")
+            file = os.open("results/table", os.O_WRONLY | os.O_CREAT)
+            os.pwrite(file, b"x", 6 * step.number + job.rank)
+            os.close(file)
+    """
+    finish(launch(body, shape="2x3"))
+    assert (lab.work / "results/table").read_text() == "x" * 120
+    assert len(names_in(lab.work / "results")) == 121

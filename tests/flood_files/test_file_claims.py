@@ -194,8 +194,6 @@ def test_every_check_holds_in_a_grid_too_large_for_a_quick_search(start_job, fol
     ):
         values = np.full((70_000, 2), usual, float)
         values[-1, 1] = usual if name == flaw else sound
-        if name == "terrain":
-            values[-1, 0] = values[-1, 1]  # a mask may not hold all the ground
         write_raster(folder.path / f"{name}.tif", values)
     files = {name: f'"{name}.tif"' for name in ("terrain", "manning", "infiltration")}
     serial = folder.run('[[level]]\nmask = "mask.tif"\nlevel = 1\n', duration=0.001, **files)

@@ -69,6 +69,17 @@ def test_a_mask_of_classes_or_of_all_ground_is_refused(lab, mask, words):
     assert words in refusal and ".tif" in refusal
 
 
+def test_a_mask_may_cover_all_ground_only_as_a_lake_with_nothing_else(lab):
+    grid, scenario = coast(lambda sea: 1 + 0 * sea)
+    lake = dict(level=[dict(mask=grid.x > 0, level=5)])
+    assert "covers all the ground" in lab.refusal(grid, **scenario | lake)
+    del scenario["inflow"]
+    assert "covers all the ground" in lab.refusal(grid, **scenario)
+    assert lab.run(grid, **scenario | lake).depth == pytest.approx(
+        5 - scenario["terrain"], abs=1e-5
+    )
+
+
 def wave_in_rain(**more):
     grid = Grid(120, 4, 10)
     scenario = dict(

@@ -200,12 +200,21 @@ class Reader {
     if (section.has("mask")) {
       const auto mask = raster(section, "mask", Raster::Holds::kNumbers);
       level.mask = terrain_.mask(mask, mask_value(section));
-      terrain_.require_ground_outside(level.mask, *mask);
+      terrain_.require_ground_outside(level.mask, *mask, lake_level(level));
     } else {
       level.edge = claim_edge(section);
     }
     line_up(level, section);
     return level;
+  }
+
+  // A mask may cover a whole lake at a constant level, if nothing else is to change that.
+  double lake_level(const Level& level) const {
+    const Series& series = level.points[0].level;
+    const bool is_alone = !top_.has("inflow") && !top_.has("rain") && !top_.has("outflow");
+    return is_alone && level.points.size() == 1 && !series.feed
+               ? series.at(0)
+               : -std::numeric_limits<double>::infinity();
   }
 
   Outflow outflow(const Section& section) {

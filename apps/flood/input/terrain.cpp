@@ -103,7 +103,12 @@ Window locate(const Raster& terrain, const Raster& other) {
   return window;
 }
 
-// In mm/h.
+Requirement::Search search_for(const std::function<bool(const Window&)>& is_found_in) {
+  return [is_found_in](const Window& cells) {
+    return Finding{is_found_in(cells) ? Finding::kEnough : Finding::kNothing};
+  };
+}
+
 }  // namespace
 
 double infiltration_unit(const Raster& raster) {
@@ -152,19 +157,11 @@ void Terrain::require_on_ground(Field field, const Raster& source,
     if (is_met_in(grid() & Window{top, left, top + kPieceRows, left + kPieceColumns})) return;
   }
   if (count <= kMostPieces) refuse(source.file().path, "{}", otherwise);
-  require_somewhere(is_met_in, source, otherwise);
-}
-
-void Terrain::require_somewhere(const std::function<bool(const Window&)>& is_met_in,
-                                const Raster& source, std::string_view otherwise) const {
-  const auto search = [is_met_in](const Window& cells) {
-    return Finding{is_met_in(cells) ? Finding::kEnough : Finding::kNothing};
-  };
   const auto check = [path = source.file().path,
                       complaint = std::string(otherwise)](std::span<const Finding> found) {
     if (!found[0].exists()) refuse(path, "{}", complaint);
   };
-  open_->push_back({{search}, check});
+  open_->push_back({{search_for(is_met_in)}, check});
 }
 
 template <class Convert>
@@ -293,19 +290,30 @@ void Terrain::require_one_value(const std::shared_ptr<const Raster>& mask) const
   open_->push_back({{least_times(1), least_times(-1)}, check});
 }
 
-void Terrain::require_ground_outside(const Field& mask, const Raster& source) const {
-  const auto is_met_in = [mask, bed = bed()](const Window& cells) {
-    std::vector<float> marks(cells.size());
-    std::vector<float> heights(cells.size());
-    mask(cells, marks);
-    bed(cells, heights);
-    return !std::ranges::equal(
-        marks, heights, [](float mark, float height) { return mark != 0 || height >= kWall; });
+void Terrain::require_ground_outside(const Field& mask, const Raster& source,
+                                     double lake_level) const {
+  const auto ground_where = [mask, bed = bed()](auto test) {
+    return search_for([=](const Window& cells) {
+      std::vector<float> marks(cells.size());
+      std::vector<float> heights(cells.size());
+      mask(cells, marks);
+      bed(cells, heights);
+      for (std::size_t cell = 0; cell < cells.size(); ++cell) {
+        if (heights[cell] < kWall && test(marks[cell], heights[cell])) return true;
+      }
+      return false;
+    });
   };
-  require_somewhere(
-      is_met_in, source,
-      "this mask covers all the ground, so every cell would be held at its level, and "
-      "rivers and rain would vanish. Mark only the cells where the sea or lake begins.");
+  const auto check = [path = source.file().path](std::span<const Finding> found) {
+    if (found[0].exists() || !found[1].exists()) return;
+    refuse(path,
+           "this mask covers all the ground, so every cell would be held at its level, and rivers "
+           "and rain would vanish. Mark only the cells where the sea or lake begins.");
+  };
+  open_->push_back(
+      {{ground_where([](float mark, float /*height*/) { return mark == 0; }),
+        ground_where([=](float /*mark*/, float height) { return height >= lake_level; })},
+       check});
 }
 
 std::vector<bool> Terrain::ground(const Window& window) const {

@@ -24,7 +24,9 @@ class Terrain {
   Field state(std::shared_ptr<const Raster> raster, bool is_signed) const;  // one of its layers
   // The cells of that value, or else those above 0, which must then all have one value.
   Field mask(std::shared_ptr<const Raster> raster, std::optional<double> value) const;
-  void require_ground_outside(const Field& mask, const Raster& source) const;
+
+  // Unless all of it lies below `lake_level`.
+  void require_ground_outside(const Field& mask, const Raster& source, double lake_level) const;
 
   // Whether each cell of the window is ground rather than NODATA.
   std::vector<bool> ground(const Window& window) const;
@@ -38,8 +40,6 @@ class Terrain {
 
   // Requires the field, which comes from `source`, to be other than 0 on some ground.
   void require_on_ground(Field field, const Raster& source, std::string_view otherwise) const;
-  void require_somewhere(const std::function<bool(const Window&)>& is_met_in, const Raster& source,
-                         std::string_view otherwise) const;
   void require_one_value(const std::shared_ptr<const Raster>& mask) const;
 
   std::shared_ptr<const Raster> raster_;

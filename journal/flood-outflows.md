@@ -1,0 +1,82 @@
+# Outflows: the river's slope, and where water may leave
+
+## The problem
+
+An outflow let water go at Manning's rate for the fall between its last two cells. On surveyed ground that fall is noise.
+
+| bed | normal depth | 0.3.0 | now |
+|---|---|---|---|
+| the last four cells filled, with 0.01 mm of fall each | 1.47 m | 12.26 m | 1.47 m |
+| 2 cm of noise on cells of 2 m | 2.38 m | 1.32 m | 2.43 m |
+| bumps of 0.15 m on cells of 10 m, at the edge | 2.0 m | 1.56 m | 2.10 m |
+| Carlisle, whose published slope is 0.0006 | | falls of up to 1 in 3, and 1.3 m too low | a slope of 0.00048 over 2,764 m |
+
+An outflow could also only be a whole edge. A terrain that is cut to its catchment was dammed, with status 0.
+
+Any answer has to give the same bits however the grid is cut, need no more than a cell's own faces in a step, and have no machine read the whole terrain.
+
+## Where the slope comes from
+
+Only the last option was built. The others fell on paper, to the cases beside them.
+
+| option | why not |
+|---|---|
+| the water's surface over a long stretch | It needs traffic at every step, and in slow flow any backwater then holds itself up |
+| a line fitted inward from each edge cell | A river that comes at an angle, or bends, leaves the line, which climbs the bank |
+| the lowest ground at each distance from the edge | It gives S / cos for an oblique valley, and S cos for an oblique plane |
+| one slope for a whole outflow | Two rivers at one edge differ. Too steep a slope draws a gentle one down for kilometres |
+| demand `slope` | Every scenario with an outflow would break |
+| **follow the main stream upstream** | |
+
+`core/drainage.cpp` floods the ground from the outlets, which fills hollows and passes bridges, and sums the area that drains through each cell. `core/river_slopes.cpp` then does this:
+
+- It follows the larger branch, until that drains under an eighth of the mouth's area. Beyond that a stream climbs the valley's side.
+- It takes the median slope of all the stretch's quarters. A step lies in at most a third of them, so a weir does not count. Least squares would count it.
+- The stretch doubles from 64 cells to 512, and stops once its fall is 8 times the scatter, and is over 2 m or runs for 2 km. So a steep valley further up has no say in a gentle mouth's slope.
+- A fall under 2 cm or under the scatter is none. The slope is then 0.001, as it was for flat ground.
+- Outlets of side streams, and those with no stream, take the slope of the river that would flood them first. A flood plain's own ground may fall toward the river fifty times as steeply as the valley does.
+
+All this is a function of a fixed square of 512 cells and the ground within 512 of its outlets. A worker does it when it first gets cells of that square, so nothing is saved or sent.
+A plane of constants in the stencil would have cost 4 bytes in every cell for a few outlets.
+
+A stream of cells has eight directions, so on a plane at 22 degrees it found 0.92 of the slope. We had thought that harmless, as it is 2.4% in depth.
+But see below. The tilt across the stream is now added, and is taken as none at the bottom of a valley.
+
+## What crosses the boundary
+
+Manning's formula gives the whole current V, and only its part across the side may leave. Otherwise a stair of NODATA at 45 degrees would pass 1.4 times too much.
+The direction comes from the flows that enter the cell, so it is right for a stated slope too, and for a river that bends just before the edge.
+
+| outward flow | oblique plane: depth along an edge that the current meets at 20 to 25 degrees | `river-leaves-35` and `-60` (at least 0.85 and 0.78) |
+|---|---|---|
+| the first staggered prototype: the bed's slope along the current, from four cells | 1.00 | about 0.91 and 0.85, with a near miss on some seeds |
+| the root of V² less the square of the flow along the side | up to 1.11 | 0.92 to 0.95 and 0.89, on 40 seeds |
+| **V times the cosine of the entering flows**, with the tilt added | 0.99 at 25 degrees, and 1.04 at 35 | pass on all seeds that were run |
+
+The second has the same steady state as the third. But with a slope 8% too low, V is less than the flow along such an edge, which then becomes a wall. With the cosine, it costs 4%.
+The cosine alone would never let go of water that enters a cell only along the side. So the flow is at least the root of V² less twice that square, which counts only where water is backed up.
+The tilt and the cosine came in together, and were not measured apart.
+
+## Ratings
+
+A rating gives the discharge of a whole outflow, whose cells may lie on several machines. To sum over them at each step would be a barrier. Each cell instead turns the curve into a slope, at its own level:
+the discharge over the conveyance of all the outlets at that level. Where the water is level across the outflow, the sum is the curve's. The conveyance is a table that each worker makes from the outflow's cells,
+which is why a rating needs an edge or a box. A steep curve made Newton's three steps unsafe, so the depth that is left is found by false position.
+
+## A river that cannot reach its outflow
+
+| option | verdict |
+|---|---|
+| let `edge` open the first ground that is seen from it | It would open the banks of every valley between NODATA, and change old scenarios silently |
+| refuse if any of the rim is lower than the outflow | A closed edge of the grid is the user's own choice. Slopes with one open edge, and spillways, would be refused |
+| **refuse if ground behind NODATA, seen from an edge, is over 2 m below every outflow and held cell** | It names the place and offers a box. A `box` on the outflow says that the wall is meant |
+
+The first version refused an old test, whose pond lies in one cell apart from the rest. Clipping leaves such scraps, so ground that ends within 16 cells does not count.
+
+The search is shared among the workers, and runs only when a forecast begins. So no later rule can strand a save.
+
+## What is left
+
+- 512 cells of 1 m do not show a lowland river's fall. The run prints the slope that it takes, and the manual says when to state one.
+- A river that ends at NODATA where no edge sees it, or less than 2 m below an outflow, is still dammed. So is one whose outflow is on the wrong edge of a whole grid.
+- Ties among equal heights are broken by the order of the cells, so a mirrored terrain can have a slightly different slope.

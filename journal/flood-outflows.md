@@ -7,8 +7,8 @@ An outflow let water go at Manning's rate for the fall between its last two cell
 | bed | normal depth | 0.3.0 | now |
 |---|---|---|---|
 | the last four cells filled, with 0.01 mm of fall each | 1.47 m | 12.26 m | 1.47 m |
-| 2 cm of noise on cells of 2 m | 2.38 m | 1.32 m | 2.43 m |
-| bumps of 0.15 m on cells of 10 m, at the edge | 2.0 m | 1.56 m | 2.10 m |
+| 2 cm of noise on cells of 2 m | 2.38 m | 1.32 m | 2.41 m |
+| bumps of 0.15 m on cells of 10 m, at the edge | 2.0 m | 1.56 m | 2.11 m |
 | Carlisle, whose published slope is 0.0006 | | falls of up to 1 in 3, and 1.3 m too low | a slope of 0.00048 over 2,764 m |
 
 An outflow could also only be a whole edge. A terrain that is cut to its catchment was dammed, with status 0.
@@ -30,11 +30,20 @@ Only the last option was built. The others fell on paper, to the cases beside th
 
 `core/drainage.cpp` floods the ground from the outlets, which fills hollows and passes bridges, and sums the area that drains through each cell. `core/river_slopes.cpp` then does this:
 
-- It follows the larger branch, until that drains under an eighth of the mouth's area. Beyond that a stream climbs the valley's side.
+- It follows the branch that stays low the longest, and then the larger ones, until the stream drains under an eighth of the mouth's area. Beyond that it climbs the valley's side.
 - It takes the median slope of all the stretch's quarters. A step lies in at most a third of them, so a weir does not count. Least squares would count it.
 - The stretch doubles from 64 cells to 512, and stops once its fall is 8 times the scatter, and is over 2 m or runs for 2 km. So a steep valley further up has no say in a gentle mouth's slope.
 - A fall under 2 cm or under the scatter is none. The slope is then 0.001, as it was for flat ground.
 - Outlets of side streams, and those with no stream, take the slope of the river that would flood them first. A flood plain's own ground may fall toward the river fifty times as steeply as the valley does.
+
+Our first version always took the larger branch. It passed every made-up test, and Carlisle as published. Then we cut Carlisle's west edge back by steps of 300 m.
+The Eden's catchment lies off the grid, so its tributary drained more of what was left, and gave its own slope. The published one is 0.0006.
+
+| cut by, m | 0 | 600 | 1,200 | 1,500 | 1,800 | 2,100 | 2,400 | 2,700 |
+|---|---|---|---|---|---|---|---|---|
+| the larger branch, cells of 10 m | 0.00048 | 0.00066 | 0.00082 | 0.0018 | 0.0029 | 0.0030 | 0.0080 | 0.00042 |
+| the lowest, cells of 10 m | 0.00048 | 0.00064 | 0.00062 | 0.00059 | 0.00058 | 0.00065 | 0.00049 | 0.00042 |
+| the lowest, cells of 5 m | 0.00044 | 0.00049 | 0.00067 | 0.00069 | 0.00075 | 0.00075 | 0.00080 | 0.00042 |
 
 All this is a function of a fixed square of 512 cells and the ground within 512 of its outlets. A worker does it when it first gets cells of that square, so nothing is saved or sent.
 A plane of constants in the stencil would have cost 4 bytes in every cell for a few outlets.
@@ -56,6 +65,9 @@ The direction comes from the flows that enter the cell, so it is right for a sta
 The second has the same steady state as the third. But with a slope 8% too low, V is less than the flow along such an edge, which then becomes a wall. With the cosine, it costs 4%.
 The cosine alone would never let go of water that enters a cell only along the side. So the flow is at least the root of V² less twice that square, which counts only where water is backed up.
 The tilt and the cosine came in together, and were not measured apart.
+
+At first only the flow that enters counted as along the side. A cell with an inflow, in the corner of an open edge, then drained at the whole of V, and that edge stood 3 to 11% too shallow.
+`normal-0.001-oblique` showed it on one seed of 26. With the greater of what enters and what leaves, the edge is within 2%, but for that cell's 5%.
 
 ## Ratings
 

@@ -6,7 +6,7 @@
 
 **Cause.** Each cell of the edge went by its own fall, which on real ground is noise.
 
-**Fix.** The slope is that of [a long stretch of the main stream](../flood-outflows.md), or the scenario states it. The three rivers now stand at 1.47, 2.43 and 2.10 m.
+**Fix.** The slope is that of [a long stretch of the main stream](../flood-outflows.md), or the scenario states it. The three rivers now stand at 1.47, 2.41 and 2.11 m.
 
 **Cost.** Results near outflows change. A worker reads the ground within 512 cells of its outlets once.
 

@@ -90,6 +90,15 @@ def test_the_slope_is_that_of_a_long_stretch(lab, ground, slope):
     assert stated_slopes(out) == pytest.approx([slope], rel=0.12)
 
 
+def test_the_slope_is_the_rivers_though_a_steep_tributary_drains_more_of_the_grid(lab):
+    grid = Grid(200, 150, 10)
+    main = 5e-4 * (grid.width - grid.x) + 0.1 * abs(grid.y - 1455)
+    side = 0.1 + 0.01 * (1455 - grid.y) + 0.05 * abs(grid.x - 1805) + 3 * (abs(grid.x - 1805) > 10)
+    bed = np.where(grid.y > 1400, np.minimum(main, side + 10 * (grid.y > 1450)), side)
+    out = lab.run(grid, terrain=bed, manning=MANNING, duration=1, outflow=[EAST])
+    assert stated_slopes(out) == pytest.approx([5e-4], rel=0.12)
+
+
 def test_two_rivers_at_one_edge_each_have_their_own_slope(lab):
     grid = Grid(100, 13, 20)
     slopes = np.where(grid.y > 140, 4e-4, 1e-2)

@@ -1,8 +1,10 @@
 #include "core/drainage.hpp"
 
+#include <algorithm>
 #include <numbers>
 #include <queue>
 #include <ranges>
+#include <utility>
 
 #include "core/problem.hpp"
 
@@ -16,7 +18,10 @@ constexpr Index kHeadwaterShare = 8;  // they drain less than this part of the m
 
 // The ground is flooded from the mouths, always at the lowest cell of the shore.
 Drainage::Drainage(const Plane<const float>& bed, std::span<const Cell> mouths)
-    : window_(bed.window), downstream_(window_.size(), kUnreached), areas_(window_.size()) {
+    : bed_(bed),
+      window_(bed.window),
+      downstream_(window_.size(), kUnreached),
+      areas_(window_.size()) {
   const auto height = [&](const Cell& cell) { return *bed.at(cell.row, cell.column); };
   using Entry = std::pair<float, std::int32_t>;  // a height, and a place in `reached`
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> shore;
@@ -56,14 +61,48 @@ Drainage::Drainage(const Plane<const float>& bed, std::span<const Cell> mouths)
   }
 }
 
+template <class Action>
+void Drainage::for_each_branch(const Cell& cell, Action action) const {
+  for_each_neighbour(cell, [&](const Cell& other) {
+    if (downstream_[index_of(other)] == index_of(cell)) action(other);
+  });
+}
+
+// To the cell that is the most steps away for each metre by which it lies above the mouth's water.
+std::vector<Cell> Drainage::lowest_way(const Cell& mouth, std::size_t most_cells) const {
+  constexpr Index kBrookShare = 32;
+  constexpr float kRiverDepth = 2;  // m
+  struct Visit {
+    Cell cell;
+    std::size_t from = 0;
+    std::size_t cells = 1;
+  };
+  const auto lowness = [&](const Visit& visit) {
+    const float rise =
+        *bed_.at(visit.cell.row, visit.cell.column) - *bed_.at(mouth.row, mouth.column);
+    return static_cast<float>(visit.cells) / (std::max(rise, 0.0F) + kRiverDepth);
+  };
+  std::vector<Visit> visits{{mouth}};
+  for (std::size_t at = 0; at < visits.size() && visits[at].cells < most_cells; ++at) {
+    const Visit visit = visits[at];
+    for_each_branch(visit.cell, [&](const Cell& branch) {
+      if (area(branch) * kBrookShare >= area(mouth))
+        visits.push_back({branch, at, visit.cells + 1});
+    });
+  }
+  Visit visit = std::ranges::max(visits, {}, lowness);
+  std::vector<Cell> way(visit.cells);
+  for (Cell& cell : std::views::reverse(way)) cell = std::exchange(visit, visits[visit.from]).cell;
+  return way;
+}
+
 std::vector<Cell> Drainage::main_stream(const Cell& mouth, std::size_t most_cells) const {
-  std::vector<Cell> stream{mouth};
+  std::vector<Cell> stream = lowest_way(mouth, most_cells);
   while (stream.size() < most_cells) {
-    const Cell here = stream.back();
     Cell branch;
     Index largest = 0;
-    for_each_neighbour(here, [&](const Cell& other) {
-      if (downstream_[index_of(other)] != index_of(here) || area(other) <= largest) return;
+    for_each_branch(stream.back(), [&](const Cell& other) {
+      if (area(other) <= largest) return;
       largest = area(other);
       branch = other;
     });

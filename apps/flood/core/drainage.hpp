@@ -20,7 +20,7 @@ void for_each_neighbour(const Cell& cell, Action action) {
 }
 
 // The ways by which rain on a window's ground would run to some mouths, once it has filled every
-// hollow. The window's outermost cells must be walls.
+// hollow. The window's outermost cells must be walls. The bed must outlive this.
 class Drainage {
  public:
   Drainage(const Plane<const float>& bed, std::span<const Cell> mouths);
@@ -28,8 +28,9 @@ class Drainage {
   // How many cells drain through this one.
   Index area(const Cell& cell) const { return areas_[index_of(cell)]; }
 
-  // Upstream from a mouth, by the larger branch at each fork. It ends before the small headwaters,
-  // which climb the valley's sides.
+  // Upstream from a mouth, by the branch that stays low the longest: a river may drain less of a
+  // clipped terrain than its tributary does. It ends before the small headwaters, which climb the
+  // valley's sides.
   std::vector<Cell> main_stream(const Cell& mouth, std::size_t most_cells) const;
 
  private:
@@ -38,6 +39,11 @@ class Drainage {
                                      window_.left);
   }
 
+  template <class Action>
+  void for_each_branch(const Cell& cell, Action action) const;
+  std::vector<Cell> lowest_way(const Cell& mouth, std::size_t most_cells) const;
+
+  Plane<const float> bed_;
   Window window_;
   std::vector<std::int32_t> downstream_;  // a mouth's is itself
   std::vector<std::int32_t> areas_;

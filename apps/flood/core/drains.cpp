@@ -36,20 +36,22 @@ float drop_from(float depth, Leaving leaving) {
   return drop;
 }
 
-// The flows that enter an outlet's cell, in m2/s and without their signs.
-struct Entry {
-  float outward = 0;  // toward the open side
-  float along = 0;
+// The flows through an outlet's cell, in m2/s and without their signs.
+struct Current {
+  float outward = 0;  // that enters, toward the open side
+  float along = 0;    // that enters or leaves, whichever is more
 };
 
-Entry entry_of(const Outlet& outlet, const WaterView& old) {
+Current current_at(const Outlet& outlet, const WaterView& old) {
   const auto& [row, column, side, outflow, bed] = outlet;
-  const float eastward =
-      std::max(*old.east.at(row, column - 1), 0.0F) + std::min(*old.east.at(row, column), 0.0F);
-  const float southward =
-      std::max(*old.south.at(row - 1, column), 0.0F) + std::min(*old.south.at(row, column), 0.0F);
-  return rows_toward(side) == 0 ? Entry{std::abs(eastward), std::abs(southward)}
-                                : Entry{std::abs(southward), std::abs(eastward)};
+  const std::array eastward{*old.east.at(row, column - 1), *old.east.at(row, column)};
+  const std::array southward{*old.south.at(row - 1, column), *old.south.at(row, column)};
+  const auto net = [](float first, float second) {
+    return std::abs(std::max(first, 0.0F) + std::min(second, 0.0F));
+  };
+  const auto& across = rows_toward(side) == 0 ? eastward : southward;
+  const auto& along = rows_toward(side) == 0 ? southward : eastward;
+  return {net(across[0], across[1]), std::max(net(along[0], along[1]), net(along[1], along[0]))};
 }
 
 float drop_at(const Drain& drain, const scheme::Coefficients& step, float roughness,
@@ -63,11 +65,12 @@ float drop_at(const Drain& drain, const scheme::Coefficients& step, float roughn
   }
   // The whole current is Manning's, and only its part across the side leaves. So a river may run
   // along an open side. But water that is backed up there leaves, wherever it has come from.
-  const Entry entry = entry_of(drain.outlet, old);
-  const float squared_along = entry.along * entry.along;
+  const Current current = current_at(drain.outlet, old);
+  const float squared_along = current.along * current.along;
   const float cosine =
-      squared_along > 0 ? entry.outward / std::sqrt(entry.outward * entry.outward + squared_along)
-                        : 1;
+      squared_along > 0
+          ? current.outward / std::sqrt(current.outward * current.outward + squared_along)
+          : 1;
   return drop_from(depth, [&](float left) {
     const float whole = conveyance(left) * drain.root_of_slope;
     const float backed_up = std::sqrt(std::max(whole * whole - 2 * squared_along, 0.0F));

@@ -62,6 +62,7 @@ def test_an_archive_alone(start_job, tmp_path):
     assert second.status()["resumed_from"] == saved and second.directory != first.directory
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("before, after", [(6, 8), (8, 6)])
 def test_a_forecast_steps_on_all_the_new_machines(start_job, tmp_path, before, after):
     arguments = "--synthetic wet --cells 256 --steps 30000".split()

@@ -53,7 +53,9 @@ Reference::Reference(const Problem& problem)
   ground_.fill_initial(problem, now_.water());
 }
 
-Model::Outcome Reference::step(const Tick& tick) {
+// Without the instruction, each fused multiply-add is a call. The bits are the same.
+[[gnu::flatten, gnu::target_clones("fma", "default")]] Model::Outcome Reference::step(
+    const Tick& tick) {
   const Window grid = problem_.grid();
   const Forcing::Dose dose = forcing_.dose(tick, grid);
   std::swap(now_, before_);

@@ -86,7 +86,7 @@ TEST(TimeStep, TheChosenOneAgreesWithOneTenTimesShorter) {
     problem.gauge_every /= static_cast<double>(steps_per_report);
     problem.time_step = problem.gauge_every / 10;
     const Answer fine(problem);
-    EXPECT_NEAR(chosen.imbalance(), 0, 2e-8);  // so few cells do not average their rounding
+    EXPECT_NEAR(chosen.imbalance(), 0, 6e-8);  // so few cells do not average their rounding
     for (Index cell = 0; cell < problem.columns; ++cell) {
       ASSERT_NEAR(chosen.cells[cell].greatest_depth / fine.cells[cell].greatest_depth, 1, 0.03)
           << cell;

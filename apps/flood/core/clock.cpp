@@ -42,7 +42,8 @@ double given_step(const Problem& problem, std::size_t report, double from) {
 constexpr Index kLeastPeriod = 32;
 constexpr Index kMostPeriod = 1024;
 constexpr Index kPeriodGrowth = 4;
-constexpr double kMostRise = 0.2;  // of the pace, that one period should see
+constexpr Index kWaryGrowth = 2;      // once any period has been taken back
+constexpr double kMostChange = 0.05;  // of the pace, that one period should see
 
 // The share of the scheme's limit that a guess aims at.
 constexpr double kAim = 0.95;
@@ -159,10 +160,14 @@ bool Clock::review(const Problem& problem, const Survey& found) {
     begin_period(std::clamp(needed, 1.25 * pace, 2 * pace), period_steps_ / kPeriodGrowth);
     return false;
   }
-  // The need is expected to rise by as much in each step as it just has.
-  const double rise = std::max(needed - needed_pace_, 0.0) / static_cast<double>(period_steps_);
-  Index steps = std::min(kPeriodGrowth * period_steps_, kMostPeriod);
-  while (steps > kLeastPeriod && rise * static_cast<double>(steps) > kMostRise * needed) steps /= 2;
+  // The need is expected to change by as much in each step as it just has.
+  const double change = (needed - needed_pace_) / static_cast<double>(period_steps_);
+  const double rise = std::max(change, 0.0);
+  const Index growth = steps_taken_back_ > 0 ? kWaryGrowth : kPeriodGrowth;
+  Index steps = std::min(growth * period_steps_, kMostPeriod);
+  while (steps > kLeastPeriod &&
+         std::abs(change) * static_cast<double>(steps) > kMostChange * needed)
+    steps /= 2;
   needed_pace_ = needed;
   const double least = now_.time < doubted_until_ ? 1 / longest_step_ : 0;
   begin_period(std::max(needed + rise * static_cast<double>(steps), least), steps);

@@ -56,10 +56,11 @@ Model::Outcome Model::step(const Terms& terms, const GroundView& ground, const W
   return outcome;
 }
 
-Model::Outcome Model::step_panel(const Terms& terms, const GroundView& ground, const WaterView& old,
+Model::Outcome Model::step_panel(const Terms& terms, GroundView ground, const WaterView& old,
                                  const Water& next, const Window& panel, const Window& counted,
                                  kernel::Cells cells) const {
   const Window sides = kernel::with_far_sides(panel);
+  if (!ground.has_mask_in(sides)) ground.masks = {};  // so that the forcing need not look again
   const Forced forced = room_for(sides, old.depth, forcing_.feeds(terms, sides));
   const float overdraft = kernel::move_water(terms.step, old, forced.depth, panel);
   for (const Window& part : (sides & problem_.grid()).around(counted))

@@ -33,9 +33,8 @@ class Model {
   std::vector<Window> stirred(std::span<const Terms> steps) const;
 
  private:
-  Outcome step_panel(const Terms& terms, const GroundView& ground, const WaterView& old,
-                     const Water& next, const Window& panel, const Window& counted,
-                     kernel::Cells cells) const;
+  Outcome step_panel(const Terms& terms, GroundView ground, const WaterView& old, const Water& next,
+                     const Window& panel, const Window& counted, kernel::Cells cells) const;
 
   const Problem& problem_;
   Forcing forcing_;

@@ -250,7 +250,9 @@ HWY_INLINE Face<V> step_face(const Coefficients& step, const Side<V>& here, cons
     const V squared_speed = fma(across * across, 1.0F / 16, velocity * velocity);
     const V approach = pick(back, next.squared_approach, here.squared_approach);
     const V head = fma(approach, scheme::kHeadPerSquaredSpeed, depth);
-    depth = pick(fast, min(depth, head * sqrt(scheme::kCritical * head / squared_speed)), depth);
+    const V squared_critical = (scheme::kCritical * head) * (head * head);
+    const auto binds = both(fast, (depth * depth) * squared_speed > squared_critical);
+    if (any(binds)) depth = pick(binds, sqrt(squared_critical / squared_speed), depth);
   }
   const auto from_nook = pick(back, next.squared_entry, here.squared_entry) == 0.0F;
   const V marked = pick(from_nook, from_bits(bits(velocity) | 1U), from_bits(bits(velocity) & ~1U));

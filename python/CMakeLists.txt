@@ -7,7 +7,7 @@ find_package(pybind11 REQUIRED)
 set(package ${CMAKE_CURRENT_BINARY_DIR}/polder)
 file(GLOB sources CONFIGURE_DEPENDS binding/*.cpp)
 pybind11_add_module(polder_python NO_EXTRAS ${sources})
-target_link_libraries(polder_python PRIVATE polder::zarr)
+target_link_libraries(polder_python PRIVATE polder::zarr PkgConfig::xxhash)
 set_target_properties(polder_python PROPERTIES OUTPUT_NAME _core LIBRARY_OUTPUT_DIRECTORY ${package})
 
 file(GLOB modules CONFIGURE_DEPENDS polder/*.py polder/*.pyi polder/py.typed)

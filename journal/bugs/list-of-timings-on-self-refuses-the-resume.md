@@ -14,3 +14,5 @@ takes its `len` and nothing else of it. A name with `_` in front is the way out 
 **Cost.** After a rollback, timings cover only the supersteps since, as under `cd084d8`.
 
 **Test.** `test_timings_on_an_object_do_not_stop_a_resume`, and the table in `test_a_variable_that_would_be_lost_is_named_at_once`.
+
+**Closed with its cause.** The guard is gone, and [Python saves its variables](../python-saves-its-variables.md). `tests/languages/test_python_variables.py` has these cases.

@@ -17,3 +17,5 @@ into arrays, as a kernel does. At first all did, and independent testing lost `s
 argument and an alias of `self` forgotten, if they were set just before the `if`.
 
 **Test.** `test_a_break_stores_again_through_other_files_and_objects` and `test_what_an_exit_stores_outlasts_many_calls` in `tests/languages/test_python_loops.py`.
+
+**Closed with its cause.** The guard is gone, and [Python saves its variables](../python-saves-its-variables.md). `tests/languages/test_python_variables.py` has these cases.

@@ -13,3 +13,5 @@ stores that were surely no view's counted.
 **Cost.** Most Python loops that `break` now keep their last superstep's views, within the same bound as in C++.
 
 **Test.** `test_a_break_stores_again_by_a_second_name_or_a_call` in `tests/languages/test_python_loops.py`.
+
+**Closed with its cause.** The guard is gone, and [Python saves its variables](../python-saves-its-variables.md). `tests/languages/test_python_variables.py` has these cases.

@@ -12,3 +12,5 @@ run again. Attributes, containers and globals were not looked at.
 **Cost.** Such a `break` costs what a `return` does: a copy of what its superstep has viewed, and one more superstep in a recovery.
 
 **Test.** `test_a_break_stores_again_what_it_stored` in `tests/languages/test_python_loops.py`.
+
+**Closed with its cause.** The guard is gone, and [Python saves its variables](../python-saves-its-variables.md). `tests/languages/test_python_variables.py` has these cases.

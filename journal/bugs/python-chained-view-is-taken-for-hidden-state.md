@@ -15,3 +15,5 @@ condition go the same way.
 **Cost.** `self.buffer()[0] += 1` is no longer named, like all that a called function hides.
 
 **Test.** The table in `test_a_variable_that_would_be_lost_is_named_at_once`.
+
+**Closed with its cause.** The guard is gone, and [Python saves its variables](../python-saves-its-variables.md). `tests/languages/test_python_variables.py` has these cases.

@@ -14,5 +14,7 @@ binds to an attribute or an item counts for the object that it came from (`pytho
 
 **Test.** `test_what_a_loop_leaves_for_its_caller_is_named`, and the table in `test_a_variable_that_would_be_lost_is_named_at_once`.
 
-**Still open,** as part of that bug: what a called function changes, such as a generator of random numbers that was seeded before the loop, and an item
+**Left open at the time,** as part of that bug: what a called function changes, such as a generator of random numbers that was seeded before the loop, and an item
 whose index is a variable, which may be a copy.
+
+**Closed with its cause.** The guard is gone, and [Python saves its variables](../python-saves-its-variables.md). `tests/languages/test_python_variables.py` has these cases.

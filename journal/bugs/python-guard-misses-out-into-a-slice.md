@@ -1,4 +1,4 @@
-# Python's guard missed `out=` into a slice (partly open)
+# Python's guard missed `out=` into a slice
 
 **Found by** independent testing of the guard, by a model.
 
@@ -10,7 +10,9 @@
 
 **Cost.** Such programs get a warning, and fail after a rollback.
 
-**Still open,** as part of [the older bug](local-variable-of-a-loop-is-lost-silently.md): `h[n] = v` with another store to `h` after the loop, and `h[:] = now` after
+**Left open at the time,** as part of [the older bug](local-variable-of-a-loop-is-lost-silently.md): `h[n] = v` with another store to `h` after the loop, and `h[:] = now` after
 a statement that reads `h`. A scratch buffer that is filled in part, or by a call that is given it, has the same bytecode. To refuse those would fail sound programs.
 
 **Test.** The table in `test_a_variable_that_would_be_lost_is_named_at_once`, in `tests/languages/test_python_loops.py`, with two expected failures.
+
+**Closed with its cause.** The guard is gone, and [Python saves its variables](../python-saves-its-variables.md). `tests/languages/test_python_variables.py` has these cases.

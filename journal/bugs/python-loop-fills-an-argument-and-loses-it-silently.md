@@ -15,5 +15,7 @@ also reads `x` is a sum, unless an earlier statement or a called function may ha
 
 **Test.** `test_what_a_loop_leaves_for_its_caller_is_named`, and the table in `test_a_variable_that_would_be_lost_is_named_at_once`.
 
-**Still open,** as part of that bug: a store that the loop also reads looks like scratch, and a conditional one in a loop with an exit like the exit's own.
+**Left open at the time,** as part of that bug: a store that the loop also reads looks like scratch, and a conditional one in a loop with an exit like the exit's own.
 To refuse those would fail sound programs.
+
+**Closed with its cause.** The guard is gone, and [Python saves its variables](../python-saves-its-variables.md). `tests/languages/test_python_variables.py` has these cases.

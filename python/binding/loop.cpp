@@ -30,16 +30,13 @@ class Loop {
     const StepId ending = end_step();
     if (!opens && ending == StepId{}) return {};
     if (opens || is_wrapped_) is_wrapped_ = guard_.attr("advancing")().cast<bool>();
-    worker_.views.keep_records();
+    worker_.end_left_loops();
     const core::Iteration iteration =
-        opens ? worker_.core().open_loop(level_, count_, {file_, line_})
-              : worker_.core().end_superstep(ending, core::Ending::kNext);
+        opens ? open() : worker_.end_superstep(ending, core::Ending::kNext);
     step_ = iteration.step;
-    worker_.retire_views();
     if (is_wrapped_ && step_ != StepId{}) worker_.wrapped_loops.push_back({guard_, step_});
-    if (opens) guard_.attr("opened")(step_ == StepId{} ? py::none() : py::cast(iteration.number));
     if (step_ == StepId{}) {
-      guard_ = py::none();  // it holds the frame, which may hold this
+      guard_.attr("forget")();  // the frame, which may hold this
       return {};
     }
     return make_step_(static_cast<std::uint64_t>(step_), iteration.number);
@@ -55,15 +52,27 @@ class Loop {
     try {
       const auto ending = guard_.attr("ending")(is_raising).cast<std::optional<int>>();
       if (!ending) return core.abandon(step);
-      worker_.views.keep_records();
-      core.end_superstep(step, static_cast<core::Ending>(*ending));
-      worker_.retire_views();
+      guard_.attr("forget")();
+      worker_.end_superstep(step, static_cast<core::Ending>(*ending));
     } catch (const std::exception&) {
       core.abandon(step);  // unless it has been reported. The next call raises an error
     }
   }
 
  private:
+  core::Iteration open() {
+    core::Worker& core = worker_.job->untyped();
+    const bool is_on_way_back_in = core::is_on_way_back_in(core);
+    worker_.views.keep_records();
+    const core::Iteration first = core.open_loop(level_, count_, {file_, line_});
+    worker_.retire_views();
+    const bool has_superstep = first.step != StepId{};
+    const bool may_jump =
+        guard_.attr("opened")(has_superstep ? py::cast(first.number) : py::none()).cast<bool>();
+    worker_.variables.open({file_, line_}, guard_, may_jump, has_superstep, is_on_way_back_in);
+    return first;
+  }
+
   StepId end_step() {
     const StepId step = std::exchange(step_, {});
     const auto is_this = [&](const WrappedLoop& loop) { return loop.step == step; };

@@ -137,10 +137,8 @@ void bind_control(py::class_<Worker>& type) {
     self.core().wait(StepId{step});
     self.retire_views();
   });
-  type.def("may_lack_exit", [](Worker& self) { return core::may_lack_exit(self.core()); });
-  type.def("is_short_of_room", [](Worker& self) { return core::is_short_of_room(self.core()); });
-  type.def("is_shown_other_cells",
-           [](Worker& self) { return core::is_shown_other_cells(self.core()); });
+  type.def("end_loop",
+           [](Worker& self, std::uint64_t step) { self.core().end_loop(StepId{step}); });
   type.def("finish", [](Worker& self) { self.core().finish(); });
   type.def("fail", [](Worker& self, std::string_view message) { self.job->fail(message); });
   type.def("print", [](Worker& self, std::uint64_t step, std::string_view line) {
@@ -251,6 +249,8 @@ void bind_zarr(py::module_& module) {
         return zarr::Output(*worker.job, ArrayId{array}, dtype, store, dimensions);
       }))
       .def("write", [](const zarr::Output& self, Worker& worker) {
+        worker.end_left_loops();
+        worker.variables.note_inner_loop();
         self.write();
         worker.retire_views();
       });
@@ -269,6 +269,7 @@ PYBIND11_MODULE(_core, module) {
   bind_zarr(module);
   bind_stencil(module);
   bind_loop(module);
+  bind_survey(module);
 }
 
 }  // namespace polder::python

@@ -78,6 +78,7 @@ class Stencil {
       };
     }
     worker_.end_left_loops();
+    worker_.variables.note_inner_loop();
     worker_.retire_own_slices();
     {
       const py::gil_scoped_release unlock;

@@ -4,8 +4,11 @@
 #include <memory>
 #include <utility>
 
+#include "polder/binding.hpp"
+#include "polder/error.hpp"
 #include "polder/job.hpp"
 #include "slice.hpp"
+#include "variables.hpp"
 #include "views.hpp"
 
 namespace polder::python {
@@ -17,6 +20,27 @@ struct WrappedLoop {
 };
 
 struct Worker {
+  Worker() {
+    core::keep_in_saves(job->untyped(), [this] {
+      const py::gil_scoped_acquire lock;  // a stencil runs without it
+      if (variables.is_at_boundary()) retire_views();
+      try {
+        return variables.save();
+      } catch (const py::error_already_set& error) {
+        throw UsageError(error.what());
+      }
+    });
+  }
+
+  core::Iteration end_superstep(core::StepId step, core::Ending ending) {
+    views.keep_records();
+    variables.begin_boundary(ending);
+    const core::Iteration next = job->untyped().end_superstep(step, ending);
+    retire_views();
+    variables.end_boundary(next.step == core::StepId{});
+    return next;
+  }
+
   core::Worker& core() {
     if (!wrapped_loops.empty()) end_left_loops();
     return job->untyped();
@@ -34,10 +58,8 @@ struct Worker {
       }
       const WrappedLoop left = std::move(wrapped_loops.back());
       wrapped_loops.pop_back();
-      views.keep_records();
-      job->untyped().end_superstep(left.step, core::Ending::kJump);
       left.guard.attr("forget")();
-      retire_views();
+      end_superstep(left.step, core::Ending::kJump);
     }
   }
 
@@ -65,6 +87,7 @@ struct Worker {
   Views views;
   std::vector<std::shared_ptr<Slice>> own_slices;  // of stencils, in this superstep
   std::vector<WrappedLoop> wrapped_loops;
+  Variables variables{job->untyped()};
 };
 
 }  // namespace polder::python

@@ -7,31 +7,19 @@ import os
 import sys
 import warnings
 from types import CodeType, FrameType
-from typing import Iterator, Optional
+from typing import Any, Iterator, NoReturn, Optional
 
-from polder import _core
-from polder.bytecode import code_of, doing, name_of_result
-from polder.containers import Containers
-from polder.statement import ForStatement, statement_at
+from polder import _core, old_saves
+from polder.paths import Paths
+from polder.statement import ForStatement, code_of, doing, name_of_result, statement_at
 
 # As in polder/core.hpp.
-_BREAK, _JUMP, _JUMP_BY_STATES, _BREAK_AFTER_CALLS = range(1, 5)
+_BREAK, _JUMP = 1, 2
 
 # Each has a count or a place of its own, which a rollback loses.
 _COUNTING_WRAPPERS = {"enumerate", "zip", "islice"}
 
-_GATHERING_CALLS = {
-    "sum",
-    "fsum",
-    "list",
-    "tuple",
-    "set",
-    "dict",
-    "sorted",
-    "max",
-    "min",
-    "fromiter",
-}
+_GATHERING_CALLS = set("sum fsum list tuple set dict sorted max min fromiter".split())
 
 _REMEDY = (
     "Keep what outlives a superstep in a state, a list or an array of the job, and count with "
@@ -39,20 +27,23 @@ _REMEDY = (
 )
 
 
+_WARNED: dict[Any, Any] = {}
+
+
 class LoopGuard:
     """_core.Loop calls it, from the frame that is using the iterator."""
 
     def __init__(self, worker: _core.Worker, maker: FrameType, count: int):
-        self._worker = worker
+        self.worker = worker
         self._count = count
         self._maker: Optional[FrameType] = maker
         self._made_at = (maker.f_code, maker.f_lasti)
+        self._file, self._line = maker.f_code.co_filename, maker.f_lineno
         self._is_direct = doing(maker) == "GET_ITER"
         # The statements that have asked for the present superstep. A generator's frame is not
         # kept, or closing the generator would not drop what that holds.
         self._wrappers: dict[CodeType, ForStatement] = {}
         self._consumer: Optional[tuple[FrameType, ForStatement]] = None
-        self._containers: Optional[tuple[Containers, Containers]] = None
 
     def advancing(self) -> bool:
         """Returns whether it must hear of each further superstep, and of each call of Polder."""
@@ -67,38 +58,56 @@ class LoopGuard:
         self._is_direct &= maker is caller and not _is_generator(caller)
         return not self._is_direct
 
-    def opened(self, number: Optional[int]) -> None:
-        """With the first superstep that the loop yields. Only a rollback leaves any out."""
+    def opened(self, number: Optional[int]) -> bool:
+        """With the first superstep that the loop yields. Only a rollback leaves any out. Returns
+        whether a superstep may leave it otherwise than by a plain `break`."""
         if not (self._consumer or self._wrappers) or self._count == 0:
-            return
+            return True
         frame, statement = self._consumer or [*_statements_from(sys._getframe(1))][-1]
-        if number is None and self._worker.may_lack_exit():
-            self._refuse_unknown_exit(sys._getframe(1))
-        if number is not None and (
-            self._worker.is_short_of_room() or self._worker.is_shown_other_cells()
-        ):
-            self._containers = statement.containers(frame)
         gathered = _gathered(frame)
-        if self._is_direct and not statement.suspects and not gathered:
-            return
-        within = [f"`{name}`" for name in statement.lost(frame, within=True)]
-        after = [f"`{name}`" for name in statement.lost(frame, within=False)]
-        within += self._counting_wrappers(statement) + gathered
-        after += gathered
-        lost = after if number is None else within if number > 0 else []
-        file, line = frame.f_code.co_filename, frame.f_lineno
-        if lost and "POLDER_CHECK" not in os.environ:  # which shows what comes of it
-            self._worker.fail(
-                f"the program has hidden state: the loop at {os.path.basename(file)}:{line} "
-                f"changes {' and '.join(lost)}, which the rollback has lost. {_REMEDY}"
+        if self._is_direct and not gathered:
+            return statement.may_jump
+        within = self._counting_wrappers(statement) + gathered
+        if lost := gathered if number is None else within if number > 0 else []:
+            self.refuse(" and ".join(lost) + ", which no save holds")
+        if within:
+            self.warn(" and ".join(within))
+        return any(each.may_jump or each.returns for each in (statement, *self._wrappers.values()))
+
+    def warn(self, what: str) -> None:
+        if self.worker.rank() == 0:
+            text = f"this loop changes {what}, so a crash or a resume would fail the job. {_REMEDY}"
+            warnings.warn_explicit(text, RuntimeWarning, self._file, self._line, registry=_WARNED)
+
+    def warn_of_slowness(self, survey: _core.Survey) -> None:
+        text = (
+            "most of the time goes to looking for changes in variables, such as "
+            f"{Paths(survey).largest()}. Start the name of scratch or of constant data with `_`, "
+            "or set an array's flags.writeable to False"
+        )
+        warnings.warn_explicit(text, RuntimeWarning, self._file, self._line, registry=_WARNED)
+
+    def refuse(self, what: str) -> NoReturn:
+        self.worker.fail(f"the program has hidden state: {self._name} changes {what}. {_REMEDY}")
+
+    def refuse_unsaved_stores(self, is_open: bool) -> None:
+        for frame, statement in _statements_from(sys._getframe(1)) if self._count != 0 else ():
+            self._refuse_old_save(old_saves.stored_by(statement, frame, not is_open))
+
+    def refuse_unsaved_changes(self, opened: _core.Survey, now: _core.Survey) -> None:
+        self._refuse_old_save(old_saves.changed_between(opened, now))
+
+    def _refuse_old_save(self, names: list[str]) -> None:
+        if names:
+            self.worker.fail(
+                f"this job was saved by a release that kept no variables, and {self._name} may "
+                f"have changed {' and '.join(names)} by then. If no result depends on that, "
+                "resume with --accept-incomplete-save. Otherwise start the job anew"
             )
-        if (within or after) and self._worker.rank() == 0:
-            names = " and ".join(sorted({*within, *after}))
-            text = (
-                f"this loop changes {names}, so a crash or a resume would fail the job. {_REMEDY}"
-            )
-            registry = frame.f_globals.setdefault("__warningregistry__", {})
-            warnings.warn_explicit(text, RuntimeWarning, file, line, registry=registry)
+
+    @property
+    def _name(self) -> str:
+        return f"the loop at {os.path.basename(self._file)}:{self._line}"
 
     def has_been_left(self) -> bool:
         """Although something holds the iterator."""
@@ -135,40 +144,8 @@ class LoopGuard:
         if statement and doing(frame) in ("POP_TOP", "FOR_ITER") and statement.holds(frame.f_lasti):
             if doing(frame) == "FOR_ITER":  # a wrapper has run out, before the body began
                 return _BREAK
-            return self._way_of_leaving(statement, frame)
+            return _BREAK if statement.is_plain_break(frame.f_lasti) else _JUMP
         return None
-
-    def _way_of_leaving(self, statement: ForStatement, frame: FrameType) -> int:
-        """Bytecode does not tell a store into a view from one into another array. So where that
-        decides what is kept, those arrays are compared with how the loop found them."""
-        early = late = None
-        if self._containers:
-            early, late = self._containers
-            early.forget_unchanged()
-            late.forget_unchanged()
-        elif self._worker.is_short_of_room():  # which its own inner loops have used up
-            early, late = statement.containers(frame) or (None, None)
-        for containers in filter(None, (early, late)):
-            statement.forget_scratch(containers, frame)
-        if early:
-            if self._worker.is_shown_other_cells():
-                early.put_back()  # the first execution had left them as they were
-            return _JUMP
-        is_plain = statement.is_plain_break(frame.f_lasti) and not statement.stores_on_leaving
-        if late or not is_plain or statement.stores_results(frame):
-            return _JUMP if statement.leaves_by_earlier_values(frame) else _JUMP_BY_STATES
-        return _BREAK_AFTER_CALLS if statement.may_store(frame) else _BREAK
-
-    def _refuse_unknown_exit(self, caller: FrameType) -> None:
-        for frame, statement in _statements_from(caller):
-            if statement.exit_may_matter(frame):
-                self._worker.fail(
-                    "this save is an earlier release's, and does not tell whether the loop at "
-                    f"{os.path.basename(frame.f_code.co_filename)}:{frame.f_lineno} ran out or was "
-                    "left early. Finish the job with that release. Or leave that loop by a plain "
-                    "`break`, write its outcome into the program, start with `_` the names that it "
-                    "stores and no result needs, and resume with --accept-changed-program"
-                )
 
     def _counting_wrappers(self, statement: ForStatement) -> list[str]:
         if self._is_direct:

@@ -173,6 +173,14 @@ class Step(Scope):
         self._id = step
         self.number = number
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """For a variable that holds one of an earlier superstep. No later one gets that id."""
+        return Step, (self._worker, 2**63, self.number)
+
+    def end_loop(self) -> None:
+        """Makes this superstep its loop's last. The body goes on. All members must call it."""
+        self._worker.end_loop(self._id)
+
     def read(self, array: Array[T]) -> NDArray[T]:
         """This worker's tile with its halo around it, read-only."""
         return self._view(array, _READ, None)

@@ -5,7 +5,7 @@ import textwrap
 import numpy as np
 import pytest
 
-from local_cluster import program, run, wait_until
+from local_cluster import program, run
 from scripted import PYTHON_ENV, script
 
 # It stands still in its first run, and ends at once when it is resumed.
@@ -17,24 +17,6 @@ HOLD = """
             if not os.path.exists(GO):
                 time.sleep(0.05)
 """
-
-
-@pytest.fixture
-def stop_and_resume(start_job, tmp_path):
-    """Stops the job once it has printed `holding`, and returns the result of its resume."""
-
-    def play(body):
-        go = tmp_path / "go"
-        command = script(tmp_path, body.replace("GO", repr(str(go))))
-        job = start_job("--shape 2 --local 1", *command, env=PYTHON_ENV)
-        wait_until(lambda: "holding" in job.stdout or job.launcher.poll() is not None, "output")
-        run(program("polder"), "stop", "--dir", job.directory)
-        assert job.finish().status == 75, job.stderr
-        go.touch()
-        options = "--shape 2 --local 1"
-        return start_job(options, *command, directory=job.directory, env=PYTHON_ENV).finish()
-
-    return play
 
 
 def check(folder, body):
@@ -222,7 +204,7 @@ MANY_CALLS = """
     "leaving, calls, total",
     [
         ("seen = int(step.update(cells)[0]); step.wait(); return seen", 25, 325),
-        ("step.wait(); seen = step.get(count); return seen", 90, 4095),
+        ("step.end_loop()\n            return job.get(count)", 90, 4095),
         ("break", 90, 0),
     ],
 )
@@ -344,8 +326,7 @@ def test_scratch_arrays_and_constants_let_a_solver_be_called_without_end(run_scr
             def solve(self, more):
                 for step in job.supersteps():
                     self.kernel(step.update(cells), more)
-                    step.wait()
-                    return step.number
+                    step.end_loop()
 
         weights, _more = np.ones(1, int), np.zeros(1, int)
         solver = Solver(weights)
@@ -429,8 +410,10 @@ def test_a_mapping_from_a_superstep_that_runs_again_reaches_its_file(stop_and_re
     assert np.load(tmp_path / "cells.npy").tolist() == [7, 7]
 
 
-@pytest.mark.parametrize("leaving", ["break", "return 1"])
-def test_work_on_files_before_leaving_survives_a_resume(stop_and_resume, tmp_path, leaving):
+@pytest.mark.parametrize(
+    "child, leaving", [(True, "break"), (True, "step.end_loop()"), (False, "return 1")]
+)
+def test_work_on_files_before_leaving_survives_a_resume(stop_and_resume, tmp_path, child, leaving):
     for name in "part", "draft":
         (tmp_path / name).touch()
     body = f"""
@@ -441,13 +424,13 @@ def test_work_on_files_before_leaving_survives_a_resume(stop_and_resume, tmp_pat
                 if step.number == 3:
                     if job.rank == 0:
                         os.mkdir("final"), os.remove("part"), os.rename("draft", "final/whole")
-                        subprocess.run(["sh", "-c", "echo x >> log"])
+                        {child} and subprocess.run(["sh", "-c", "echo x >> log"])
                     {leaving}
         work()
     """
     result = stop_and_resume(body + HOLD)
     assert result.status == 0 and (tmp_path / "final/whole").exists(), result.stderr
-    assert leaving != "break" or (tmp_path / "log").read_text() == "x\n"
+    assert not child or (tmp_path / "log").read_text() == "x\n"
 
 
 def test_a_break_writes_no_file_again(stop_and_resume, tmp_path):
@@ -485,259 +468,6 @@ def test_a_return_has_its_value_and_leaves_files_as_they_are(stop_and_resume, tm
     result = stop_and_resume(body + HOLD + "        job.print(first)")
     assert (result.status, result.stdout) == (0, f"{3 * 2**17}\n" * 2), result.stderr
     assert (tmp_path / "cells0.npy").read_bytes()[-8] == 5
-
-
-LOSSES = {
-    "local": """
-        total = 0
-        for step in job.supersteps(3):
-            total += step.number
-    """,
-    "argument": """
-        def work(total):
-            for step in job.supersteps(3):
-                total.append(1)
-        work(total := [])
-    """,
-}
-
-
-@pytest.mark.parametrize("kind", LOSSES)
-def test_a_resume_refuses_a_variable_that_it_has_lost(stop_and_resume, kind):
-    result = stop_and_resume(LOSSES[kind] + HOLD + "        job.print(total)")
-    assert result.status == 1 and "program.py:6 changes `total`" in result.stderr
-
-
-@pytest.mark.xfail(strict=True, reason="local-variable-of-a-loop-is-lost-silently")
-def test_what_a_called_function_changes_gives_no_wrong_result(stop_and_resume):
-    body = """
-        draws = np.random.default_rng(1)
-        for step in job.supersteps(3):
-            draws.random()
-    """
-    end = "        job.print(draws.random() == np.random.default_rng(1).random(4)[-1])"
-    result = stop_and_resume(body + HOLD + end)
-    assert result.stdout == "True\n" * 2 or result.status == 1
-
-
-def test_timings_on_an_object_do_not_stop_a_resume(stop_and_resume):
-    body = """
-        import time
-        count = job.state("count", np.int64)
-
-        class Model:
-            def __init__(self):
-                self.timings, self.busy = [], 0.0
-
-            def run(self):
-                for step in job.supersteps(3):
-                    start = time.perf_counter()
-                    step.set(count, step.get(count) + 1)
-                    self.timings.append(time.perf_counter() - start)
-                    self.busy += time.perf_counter() - start
-
-        Model().run()
-    """
-    result = stop_and_resume(body + HOLD + "        job.print(job.get(count))")
-    assert (result.status, result.stdout) == (0, "3\n3\n"), result.stderr
-    assert "Warning" not in result.stderr
-
-
-def test_a_global_that_only_a_function_reads_is_named(tmp_path):
-    body = """
-        def value():
-            return last
-
-        def report():
-            print(value())
-
-        def unused():
-            return other
-
-        last = other = 0
-        for step in job.supersteps(3):
-            last = other = step.number
-        report()
-    """
-    variables = [f"{name}={value}" for name, value in PYTHON_ENV.items()]
-    assert "changes `last`, so" in run("env", *variables, *script(tmp_path, body)).stderr
-
-
-CELLS = "a = job.array('a', 4, np.int64); x = lambda step: step.update(a)"
-MAPPED = "import tempfile; x = np.memmap(tempfile.TemporaryFile(), mode='w+', shape=2)"
-TIMED = "import time; x = lambda: 0; x.all = []; x.sum = x.time = y = 0; x.now = lambda: 1"
-SPAN = "start = time.perf_counter(); span = time.perf_counter() - start; "
-KEPT = SPAN + "x.all.append(span)"
-FILLED = "x = np.zeros(2); fill = lambda cells: cells.fill(0)"
-HOLDER = "x = lambda: 0; x.a = np.zeros(2); x.t = 0"
-TWICE = """if {}: x = step.number
-                if {}: print(x)"""
-
-
-def missed(*case):
-    reason = "python-guard-misses-out-into-a-slice"
-    return pytest.param(*case, marks=pytest.mark.xfail(strict=True, reason=reason))
-
-
-@pytest.mark.parametrize(
-    "before, steps, inside, after, lost",
-    [
-        ("x = 0", "step in LOOP", "x += 1", "", "`x`"),
-        ("x = 0", "step in LOOP", "x = step.number", "print(x)", "`x`"),
-        ("x = []", "step in LOOP", "x.append(1)", "", "`x`"),
-        ("x = np.zeros(2)", "step in LOOP", "x[0] += 1", "", "`x`"),
-        ("x = np.zeros(2)", "step in LOOP", "x[step.number] = 1", "print(x)", "`x`"),
-        ("x = lambda: 0; x.time = 0", "step in LOOP", "x.time += 1", "", "`x.time`"),
-        ("x = lambda: 0; x.time = 0", "step in LOOP", "x.dt = 1; x.time += x.dt", "", "`x.time`"),
-        ("x = lambda: 0; x.time = 0", "step in LOOP", "x.time = x.time + 1", "", "`x.time`"),
-        ("x = lambda: 0; x.all = []", "step in LOOP", "x.all.append(1)", "", "`x.all`"),
-        ("x = lambda: 0; x._all = []", "step in LOOP", "x._all.append(1)", "", None),
-        (TIMED, "step in LOOP", KEPT, "sum(x.all) / len(x.all)", None),
-        (TIMED, "step in LOOP", SPAN + "x.sum += 1000 * span; y += span", "x.sum, y", None),
-        (TIMED, "step in LOOP", SPAN + "x.sum += span; x.time += 1", "", "`x.time`"),
-        (TIMED, "step in LOOP", KEPT, "len(x.all)", "`x.all`"),
-        (TIMED, "step in LOOP", SPAN + "x.all.append((span, step.number))", "", "`x.all`"),
-        (TIMED, "step in LOOP", SPAN + "x.all.append(span); x.all.append(1)", "", "`x.all`"),
-        (TIMED, "step in LOOP", SPAN + "x.all or print(1); x.all.append(span)", "", "`x.all`"),
-        (TIMED, "step in LOOP", "x.sum += x.now()", "", "`x.sum`"),
-        (TIMED, "step in LOOP", "x.sum += step.observe(time.time)", "", "`x.sum`"),
-        (TIMED, "step in LOOP", "x.time, now = 1, time.time(); x.sum += x.time", "", "`x.sum`"),
-        (TIMED, "step in LOOP", "y = time.time()", "print(y)", "`y`"),
-        (TIMED, "step in LOOP", KEPT, "n, y = len(x.all), x.all", "`x.all`"),
-        (TIMED, "step in LOOP", KEPT, "x.all[int(len(x.all) * 0.9)]", None),
-        (TIMED, "step in LOOP", KEPT, "n, y = 1 / len(x.all), x.all", None),
-        (TIMED, "step in LOOP", KEPT, "n, y = len(x.all), sum(x.all) / len(x.all)", "`x.all`"),
-        (TIMED, "step in LOOP", KEPT, "n, y = len('ab'), sum(x.all) / max(len(x.all), 1)", None),
-        (TIMED, "step in LOOP", KEPT, "n, y = min(x.all), sorted(x.all)[len(x.all) // 2]", None),
-        (TIMED, "step in LOOP", KEPT, "n, y = range(99)[len(x.all)], max(x.all)", "`x.all`"),
-        (TIMED, "step in LOOP", KEPT, "n, y = len(x.all) * 600 / 3600, max(x.all)", "`x.all`"),
-        (TIMED, "step in LOOP", KEPT, "n, y = 1 if len(x.all) > 9 else 0, max(x.all)", "`x.all`"),
-        (TIMED, "step in LOOP", KEPT, "n, y = 1 / len(x.all) if len(x.all) else 0, x.all", None),
-        (TIMED, "step in LOOP", KEPT, "n, y = len(x.all) / sum(x.all), max(x.all)", None),
-        (TIMED, "step in LOOP", KEPT, "n, y = len(x.all) / time.time(), max(x.all)", None),
-        (TIMED, "step in LOOP", KEPT, "n, y = len(x.all) or 1, sum(x.all) / len(x.all)", "`x.all`"),
-        (TIMED + "; given = time.time()", "step in LOOP", "y += time.time() - given", "y", None),
-        (FILLED, "step in LOOP", "fill(x); np.add.at(x, 0, 1)", "", None),
-        (FILLED, "step in LOOP", "fill(x); np.add(x[1:], 1, out=x[1:])", "", None),
-        (FILLED, "step in LOOP", "np.add(1, 1, out=x[1:])", "fill(x)", None),
-        (TIMED, "step in LOOP", "y += given", "given = time.time()", "`y`"),
-        ("x = np.zeros(2)", "step in LOOP", "np.add(x[1:], 1, out=x[1:])", "", "`x`"),
-        ("x = np.zeros(2)", "step in LOOP", "x[:] = 1; np.add(x[1:], 1, out=x[1:])", "", None),
-        ("x = np.zeros(2)", "step in LOOP", "np.add(x[:1], 1, out=x[1:])", "", None),
-        ("x = np.ones((2, 2))", "step in LOOP", "np.add(1, 1, out=x[step.number])", "x", "`x`"),
-        (CELLS, "step in LOOP", "y = x(step); np.add(y[1:], 1, out=y[1:])", "", None),
-        ("x = np.zeros(2)", "step in LOOP", "np.add.at(x, 0, 1)", "", "`x`"),
-        ("x = np.zeros(2)", "step in LOOP", "x.fill(0); np.add.at(x, 0, 1)", "", None),
-        (CELLS, "step in LOOP", "np.add.at(x(step), 0, 1)", "", None),
-        (CELLS, "step in LOOP", "y = x(step); np.add.at(y, 0, 1)", "", None),
-        missed("x = np.zeros(2)", "step in LOOP", "x[step.number] = 1", "x[0] = 1; x.sum()", "`x`"),
-        missed("x = np.zeros(2)", "step in LOOP", "y = x + 1; x[:] = y", "", "`x`"),
-        ("x = np.zeros(2)", "step in LOOP", "np.add(x, 1, out=x)", "", "`x`"),
-        ("x = np.zeros(2)", "step in LOOP", "x[:] = x + 1", "", "`x`"),
-        ("x = np.zeros(2)", "step in LOOP", "np.copyto(x, 1); np.add(x, 1, out=x)", "", None),
-        (HOLDER, "step in LOOP", "np.maximum(x.a, 1, out=x.a)", "", "`x.a`"),
-        (HOLDER, "step in LOOP", "np.add(1, 1, out=x.a); np.add(x.a, 1, out=x.a)", "", None),
-        (HOLDER, "step in LOOP", "np.add(1, 1, x.a); np.add(x.a, 1, out=x.a)", "", None),
-        (HOLDER, "step in LOOP", "y = x.a; np.add(1, 1, y); y += 1", "", None),
-        (HOLDER + "; f = lambda: x.a.fill(0)", "step in LOOP", "f(); x.a[:] = x.a + 1", "", None),
-        (HOLDER, "step in LOOP", "y = x.a; y += 1", "", "`x.a`"),
-        (HOLDER, "step in LOOP", "y = x.a; y[:] = 0; y += 1", "", None),
-        (HOLDER, "step in LOOP", "y = x.a * 2; y += 1", "", None),
-        (HOLDER, "step in LOOP", "y = x.a.copy(); y += 1", "", None),
-        (HOLDER, "step in LOOP", "y = x.a[0]; y += 1", "", None),
-        (HOLDER, "step in LOOP", "y = x.t; y += 1", "", None),
-        ("x = np.zeros((2, 2))", "step in LOOP", "y = x[0]; y += 1", "", "`x`"),
-        ("x = np.zeros((2, 2))", "step in LOOP", "y = x[[0, 1]]; y += 1", "", None),
-        ("x = np.zeros((2, 2))", "step in LOOP", "y = x[x > 0]; y += 1", "", None),
-        ("x = [[], []]", "step in LOOP", "for y in x: y.append(1)", "", "`x`"),
-        ("x = [1, 2]", "step in LOOP", "for y in x: y += 1", "", None),
-        ("x = [0]", "step in LOOP", "x[0] = x[0] + 1", "", "`x`"),
-        ("x = lambda: 0", "step in LOOP", "x.sum = 0; x.sum += 1", "", None),
-        ("x = np.zeros(2)", "step in LOOP", "x[1] = 1; x[0] = x[1]", "", None),
-        ("", "x, step in enumerate(LOOP)", "pass", "", "the place of enumerate()"),
-        ("x = 0", "step in LOOP", "x = 1; print(x)", "", None),
-        ("_x = 0", "step in LOOP", "_x += 1", "print(_x)", None),
-        ("x = np.zeros(2)", "step in LOOP", "x[:] = 1; x[0] += 1", "", None),
-        ("x = np.zeros(2)", "step in LOOP", "x[:] = 1; x += 1", "", None),
-        ("x = np.zeros(2)", "step in LOOP", "np.add(1, 2, out=x); x += 1", "", None),
-        ("x = job.list('x', np.int64)", "step in LOOP", "step.append(x, 1)", "", None),
-        (CELLS, "step in LOOP", "x(step)[...] += 1", "x", None),
-        (CELLS, "step in LOOP", "np.reshape(x(step), (2, 2))[0, 0] = 1", "np", None),
-        ("x = np.zeros((2, 2))", "step in LOOP", "x.ravel()[0] += 1", "", "`x`"),
-        ("x = {}", "step in LOOP", "x.setdefault(1, []).append(1)", "", "`x`"),
-        (MAPPED, "step in LOOP", "x[step.number] = 1", "x.flush()", None),
-        ("x = None", "step in LOOP", "if x is not None: x.append(1)", "", None),
-        (MAPPED, "step in LOOP", "x[0] += 1", "", "`x`"),
-        ("x = {'dt': 1}", "step in LOOP", "x['t'] = step.number", "x['dt']", None),
-        ("x = {'dt': 1}", "step in LOOP", "x['t'] = step.number", "x['t']", "`x['t']`"),
-        ("x = {'dt': 1}", "step in LOOP", "x['t'] = step.number", "x.items()", "`x['t']`"),
-        ("x = {'t': 1}", "step in LOOP", "x['t'] += 1", "", "`x['t']`"),
-        ("x = {'t': 1}", "step in LOOP", "x['t'] = x['t'] + 1", "", "`x['t']`"),
-        ("x = {'t': []}", "step in LOOP", "x['t'].append(1)", "", "`x['t']`"),
-        ("x = {}", "step in LOOP", "x['t'] = 0; x['t'] += 1", "", None),
-        ("x = lambda: 0; x.dt = 1", "step in LOOP", "x.t = step.number", "x.dt", None),
-        ("x = [0, 0]", "step in LOOP", "x[step.number] = 1", "len(x)", None),
-        ("x = np.zeros(2)", "step in LOOP", "x[step.number] = 1", "x.shape", None),
-        ("x = {}", "step in LOOP", "x[step.number] = 1", "len(x)", "`x`"),
-        ("x = None", "step in LOOP", TWICE.format("job.rank == 0", "job.rank == 0"), "", None),
-        ("x = None", "step in LOOP", TWICE.format("step.number", "not step.number"), "", "`x`"),
-        ("x = None", "step in LOOP", TWICE.format("step.number == 0", "job.rank == 0"), "", "`x`"),
-    ],
-)
-def test_a_variable_that_would_be_lost_is_named_at_once(
-    tmp_path, before, steps, inside, after, lost
-):
-    body = f"""
-        def main(given=0.5):
-            {before}
-            for {steps.replace("LOOP", "job.supersteps(2)")}:
-                {inside}
-            {after}
-        main()
-    """
-    variables = [f"{name}={value}" for name, value in PYTHON_ENV.items()]
-    result = run("env", *variables, *script(tmp_path, body))
-    assert result.status == 0
-    assert f"changes {lost}, so" in result.stderr if lost else not result.stderr
-
-
-@pytest.mark.parametrize(
-    "inside, after, lost",
-    [
-        ("given[step.number] = 1", "", "`given`"),
-        ("n = step.number; self.series[n] = 1", "model.series", "`self.series`"),
-        ("if step.number == 0: self.arrival = 1", "model.arrival", "`self.arrival`"),
-        ("self.arrival = 1", "", None),
-        ("given[:] = 1; given.sum()", "", None),
-        ("self.series[:] = 1; self.use()", "model.series", None),
-        ("self.arrival = 1\n                    if step.number: break", "model.arrival", None),
-        ("pass", "x = [1 for step in job.supersteps(2)]", "the value of its comprehension"),
-        ("pass", "x = sum(1 for step in job.supersteps(2))", "the value of sum()"),
-        ("pass", "[1 for step in job.supersteps(2)]", None),
-        ("pass", "x = any(step.number for step in job.supersteps(1))", None),
-    ],
-)
-def test_what_a_loop_leaves_for_its_caller_is_named(tmp_path, inside, after, lost):
-    body = f"""
-        class Model:
-            def __init__(self):
-                self.series, self.arrival = np.zeros(2), 0
-
-            def use(self):
-                return self.series.sum()
-
-            def run(self, given):
-                for step in job.supersteps(2):
-                    {inside}
-
-        model = Model()
-        model.run(np.zeros(2))
-        {after}
-    """
-    variables = [f"{name}={value}" for name, value in PYTHON_ENV.items()]
-    result = run("env", *variables, *script(tmp_path, body))
-    assert result.status == 0
-    assert f"changes {lost}, so" in result.stderr if lost else not result.stderr
 
 
 WRAPPER = """

@@ -1,0 +1,81 @@
+// How a Survey treats each type of object. polder/objects.py decides, and this remembers.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <unordered_map>
+
+namespace polder::python {
+
+namespace py = pybind11;
+
+// As in polder/objects.py.
+enum class Kind : std::uint8_t {
+  kValue,     // never changes, and one is as good as its copy
+  kOpaque,    // has an identity, and no state that is saved
+  kPlain,     // attributes, and the items of a list, a tuple, a dict or a cell
+  kArray,     // of NumPy
+  kAsked,     // attributes, and the items that parts_of() gives
+  kSampled,   // the same, but it is asked only when its own bytes have changed
+  kFile,      // the same, or opaque if it is closed or written
+  kIterator,  // its own bytes, and whatever it refers to
+  kPickled,   // what parts_of() gives alone
+  kFunction,
+  kClass,
+  kModule,
+  kNames,  // a module's dict, whose items count as attributes
+};
+
+class ObjectKinds {
+ public:
+  struct Type {
+    py::object held;  // so that no other gets its address
+    Kind kind = Kind::kValue;
+    py::object home;  // the names of the module that defines it, if that is the program's
+  };
+
+  const Type& type(PyTypeObject* type) {
+    if (type != last_type_) last_ = &find(type);
+    last_type_ = type;
+    return *last_;
+  }
+  Kind of(py::handle object) { return type(Py_TYPE(object.ptr())).kind; }
+
+  // Of a module with these names: whether it is the program's own, and whether its frames count.
+  bool is_programs(py::handle names) { return module(names).is_programs; }
+  bool has_variables(py::handle names) { return module(names).has_variables; }
+
+  py::object call(const char* function, py::handle object) { return rules_.attr(function)(object); }
+  const py::tuple& hidden_roots() const { return hidden_roots_; }
+
+ private:
+  struct Module {
+    py::object held;
+    bool is_programs = false;
+    bool has_variables = false;
+  };
+
+  const Type& find(PyTypeObject* type) {
+    if (const auto known = types_.find(type); known != types_.end()) return known->second;
+    const auto held = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(type));
+    const auto kind = static_cast<Kind>(call("kind_of", held).cast<int>());
+    return types_[type] = {held, kind, call("home_of", held)};
+  }
+
+  const Module& module(py::handle names) {
+    if (const auto known = modules_.find(names.ptr()); known != modules_.end())
+      return known->second;
+    return modules_[names.ptr()] = {py::reinterpret_borrow<py::object>(names),
+                                    call("is_programs", names).cast<bool>(),
+                                    call("has_variables", names).cast<bool>()};
+  }
+
+  py::module_ rules_ = py::module_::import("polder.objects");
+  py::tuple hidden_roots_ = rules_.attr("HIDDEN_ROOTS");
+  std::unordered_map<PyTypeObject*, Type> types_;
+  std::unordered_map<PyObject*, Module> modules_;
+  PyTypeObject* last_type_ = nullptr;
+  const Type* last_ = nullptr;
+};
+
+}  // namespace polder::python

@@ -1,0 +1,416 @@
+#include "survey.hpp"
+
+#include <pybind11/numpy.h>
+#include <pybind11/stl.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+namespace polder::python {
+namespace {
+
+using Pointers = std::vector<PyObject*>;
+
+py::object held(py::handle object) { return py::reinterpret_borrow<py::object>(object); }
+
+template <class T>
+PyObject* as_object(T* pointer) {
+  return reinterpret_cast<PyObject*>(pointer);
+}
+
+py::object owned(PyObject* result) {
+  if (result == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(result);
+}
+
+std::uint64_t digest_of_body(py::handle object) {
+  return XXH3_64bits(object.ptr() + 1, Py_TYPE(object.ptr())->tp_basicsize - sizeof(PyObject));
+}
+
+bool is_public(PyObject* name) {
+  return PyUnicode_Check(name) && PyUnicode_GET_LENGTH(name) > 0 &&
+         PyUnicode_READ_CHAR(name, 0) != '_';
+}
+
+std::size_t first_slot(py::handle object, std::size_t slots) {
+  return (reinterpret_cast<std::uintptr_t>(object.ptr()) * 0x9e3779b97f4a7c15 >> 32) & (slots - 1);
+}
+
+}  // namespace
+
+struct Parts::Store {
+  Store() = default;
+  Store(const Store&) = delete;
+  Store& operator=(const Store&) = delete;
+  ~Store() { std::ranges::for_each(all, Py_DecRef); }
+
+  Pointers all;
+  std::vector<std::uint32_t> followed;
+};
+
+Parts::Parts(std::span<PyObject* const> now, const Parts* before, ObjectKinds& kinds) {
+  if (now.empty()) return;
+  if (before != nullptr && before->store_ && before->count_ <= now.size() &&
+      (before->count_ == now.size() || before->count_ == before->store_->all.size()) &&
+      std::ranges::equal(before->all(), now.first(before->count_))) {
+    *this = *before;
+    if (count_ == now.size()) return;
+  } else {
+    store_ = std::make_shared<Store>();
+    store_->all.reserve(now.size());
+  }
+  // All are held before kinds.of() runs Python, during which another thread may change their owner.
+  for (PyObject* part : now.subspan(count_)) store_->all.push_back(Py_NewRef(part));
+  for (; count_ < store_->all.size(); ++count_) {
+    if (kinds.of(store_->all[count_]) != Kind::kValue) store_->followed.push_back(count_);
+  }
+  followed_ = store_->followed.size();
+}
+
+std::span<PyObject* const> Parts::all() const {
+  return store_ ? std::span(store_->all).first(count_) : std::span<PyObject*>();
+}
+
+std::span<const std::uint32_t> Parts::followed() const {
+  return store_ ? std::span(store_->followed).first(followed_) : std::span<std::uint32_t>();
+}
+
+// parts_of() makes its bytes anew each time.
+bool Parts::operator==(const Parts& other) const {
+  const auto is_same = [](PyObject* one, PyObject* two) {
+    return one == two || (PyBytes_CheckExact(one) && PyBytes_CheckExact(two) &&
+                          py::handle(one).equal(py::handle(two)));
+  };
+  return count_ == other.count_ &&
+         (store_ == other.store_ || std::ranges::equal(all(), other.all(), is_same));
+}
+
+// What a sampled object was asked for says more than its bytes, which count its uses too.
+bool Survey::Entry::is_like(const Entry& other) const {
+  if (!(items == other.items && attributes == other.attributes)) return false;
+  const bool has_told = kind == Kind::kSampled ||
+                        (kind == Kind::kFile && std::ranges::count(items.all(), Py_None) == 0);
+  return has_told || digest == other.digest;
+}
+
+class Survey::Walker {
+ public:
+  Walker(Survey& survey, ObjectKinds& kinds, const Survey* last)
+      : survey_(survey), kinds_(kinds), last_(last) {
+    const std::size_t expected =
+        last != nullptr ? std::min<std::size_t>(last->entries.size(), 100) : 0;
+    survey.entries.reserve(expected + 8);
+    survey.table_.resize(std::bit_ceil(2 * expected + 16));
+    pointers_.reserve(256);
+  }
+
+  void add_frames() {
+    std::vector<py::object> stack;
+    for (py::object frame = held(as_object(PyEval_GetFrame())); frame;
+         frame = py::reinterpret_steal<py::object>(
+             as_object(PyFrame_GetBack(reinterpret_cast<PyFrameObject*>(frame.ptr()))))) {
+      stack.push_back(frame);
+    }
+    for (auto frame = stack.rbegin(); frame != stack.rend(); ++frame) add_frame(*frame);
+  }
+
+  void add(py::handle object, std::size_t finder, std::optional<Kind> kind = {}) {
+    std::vector<std::uint32_t>& table = survey_.table_;
+    std::uint32_t& slot = slot_of(object);
+    if (slot != 0) return;
+    const Entry* trusted = survey_.full_ ? survey_.full_->find_own(object) : nullptr;
+    if (trusted != nullptr && trusted->rests) return;
+    survey_.entries.push_back(
+        {.object = held(object), .kind = kind ? *kind : kinds_.of(object), .finder = finder});
+    slot = survey_.entries.size();
+    if (2 * survey_.entries.size() < table.size()) return;
+    table.assign(4 * table.size(), 0);
+    for (std::uint32_t number = 0; const Entry& entry : survey_.entries)
+      slot_of(entry.object) = ++number;
+  }
+
+  void finish() {
+    for (; done_ < survey_.entries.size(); ++done_) {
+      Entry& entry = survey_.entries[done_];
+      before_ = last_ != nullptr ? last_->find(entry.object) : nullptr;
+      read(entry);
+      if (before_ != nullptr && entry.bytes > 0 && entry.digest == before_->digest)
+        entry.content = before_->content;
+      const bool leads_to_names = entry.kind == Kind::kFunction || entry.kind == Kind::kClass ||
+                                  entry.kind == Kind::kModule;
+      PyTypeObject* const type = Py_TYPE(entry.object.ptr());
+      const Parts items = entry.items;  // `entry` may move
+      const Parts attributes = entry.attributes;
+      if (leads_to_names && !items.all().empty()) add(items.all()[0], done_ + 1, Kind::kNames);
+      follow(items, done_ + 1);
+      follow(attributes, done_ + 1);
+      if (!kinds_.type(type).home.is_none()) add(as_object(type), done_ + 1);
+    }
+  }
+
+ private:
+  std::uint32_t& slot_of(py::handle object) {
+    std::vector<std::uint32_t>& table = survey_.table_;
+    std::size_t at = first_slot(object, table.size());
+    while (table[at] != 0 && !survey_.entries[table[at] - 1].object.is(object))
+      at = (at + 1) & (table.size() - 1);
+    return table[at];
+  }
+
+  void follow(const Parts& parts, std::size_t finder) {
+    for (const std::uint32_t at : parts.followed()) add(parts.all()[at], finder);
+  }
+
+  void add_frame(const py::object& frame) {
+    static const py::handle kGlobals = PyUnicode_InternFromString("f_globals");
+    static const py::handle kLocals = PyUnicode_InternFromString("f_locals");
+    const py::object names = frame.attr(kGlobals);
+    if (!kinds_.has_variables(names)) return;
+    const std::size_t depth = survey_.frames.size();
+    before_ = last_ != nullptr && depth < last_->frames.size() ? &last_->frames[depth] : nullptr;
+    Entry& entry = survey_.frames.emplace_back(
+        Entry{owned(as_object(PyFrame_GetCode(reinterpret_cast<PyFrameObject*>(frame.ptr()))))});
+    set_items(entry, {names.ptr()});
+    const auto& code = *reinterpret_cast<PyCodeObject*>(entry.object.ptr());
+    const bool may_wrap = (code.co_flags & CO_GENERATOR) != 0 ||
+                          PyUnicode_CompareWithASCIIString(code.co_name, "__next__") == 0;
+    const py::dict locals =
+        may_wrap ? kinds_.call("wrappers_variables", frame) : frame.attr(kLocals);
+    if (!locals.is(names)) read_attributes(entry, locals);
+    add(names, 0, Kind::kNames);
+    follow(entry.attributes, 0);
+  }
+
+  void read(Entry& entry) {
+    PyObject* const object = entry.object.ptr();
+    switch (entry.kind) {
+      case Kind::kValue:
+      case Kind::kOpaque:
+        return;
+      case Kind::kNames:
+        return read_attributes(entry, object);
+      case Kind::kModule:
+        if (kinds_.is_programs(PyModule_GetDict(object)))
+          set_items(entry, {PyModule_GetDict(object)});
+        return;
+      case Kind::kClass:
+        return read_class(entry, reinterpret_cast<PyTypeObject*>(object));
+      case Kind::kFunction:
+        return read_function(entry, *reinterpret_cast<PyFunctionObject*>(object));
+      case Kind::kArray:
+        return read_array(entry);
+      case Kind::kIterator:
+        return read_iterator(entry);
+      case Kind::kPickled:
+        return ask(entry);
+      case Kind::kFile:
+      case Kind::kSampled:
+        entry.digest = digest_of_body(object);
+        if (before_ != nullptr && before_->digest == entry.digest) {
+          entry.items = before_->items;
+        } else {
+          ask(entry);
+        }
+        if (entry.kind == Kind::kSampled) read_instance(entry);
+        return;
+      case Kind::kAsked:
+        ask(entry);
+        return read_instance(entry);
+      case Kind::kPlain:
+        read_items(entry);
+        return read_instance(entry);
+    }
+  }
+
+  void read_items(Entry& entry) {
+    PyObject* const object = entry.object.ptr();
+    if (PyList_Check(object) || PyTuple_Check(object)) {
+      const auto size = static_cast<std::size_t>(PySequence_Fast_GET_SIZE(object));
+      entry.items = parts({PySequence_Fast_ITEMS(object), size}, &Entry::items);
+    } else if (PyDict_Check(object)) {
+      entry.items = parts(pairs_of(object, true), &Entry::items);
+    } else if (PyCell_Check(object)) {
+      set_items(entry, {PyCell_GET(object)});
+    }
+  }
+
+  void ask(Entry& entry) {
+    const py::tuple answer = kinds_.call("parts_of", entry.object);
+    entry.items = parts({PySequence_Fast_ITEMS(answer.ptr()), answer.size()}, &Entry::items);
+  }
+
+  void read_instance(Entry& entry, bool with_private = false) {
+    PyTypeObject* const type = Py_TYPE(entry.object.ptr());
+
+    if (type->tp_dictoffset == 0) return;
+    read_attributes(entry, owned(PyObject_GenericGetDict(entry.object.ptr(), nullptr)),
+                    with_private);
+  }
+
+  void read_attributes(Entry& entry, py::handle names, bool with_private = false) {
+    entry.attributes = parts(pairs_of(names, with_private), &Entry::attributes);
+  }
+
+  void read_class(Entry& entry, PyTypeObject* type) {
+    const py::object home = kinds_.type(type).home;
+    if (home.is_none()) return;
+    set_items(entry, {home.ptr(), type->tp_bases});
+    read_attributes(entry, type->tp_dict);
+  }
+
+  void read_function(Entry& entry, const PyFunctionObject& function) {
+    if (!kinds_.is_programs(function.func_globals)) return;
+    set_items(entry, {function.func_globals, function.func_closure, function.func_defaults,
+                      function.func_kwdefaults});
+    if (function.func_dict != nullptr) read_attributes(entry, function.func_dict);
+  }
+
+  // A view leaves its cells to its base. The private attributes of a subclass hold such as a mask.
+  void read_array(Entry& entry) {
+    const auto array = py::reinterpret_borrow<py::array>(entry.object);
+    const py::object base = array.base();
+    if (base && py::isinstance<py::array>(base)) {
+      set_items(entry, {base.ptr()});
+    } else if (array.dtype().kind() == 'O') {
+      ask(entry);
+    } else if (array.writeable() && !(base && kinds_.call("is_outside", base).cast<bool>())) {
+      const bool is_dense =
+          array.owndata() || (array.flags() & (py::array::c_style | py::array::f_style)) != 0;
+      const py::array dense = is_dense ? array : py::array(array.attr("copy")());
+      entry.bytes = dense.nbytes();
+      entry.digest = digest_of_cells(dense.data(), entry.bytes);
+    }
+    read_instance(entry, true);
+  }
+
+  // To compare with a copy is several times quicker. Any new number then does for other cells.
+  std::uint64_t digest_of_cells(const void* cells, std::size_t bytes) const {
+    if (before_ == nullptr || !before_->content || before_->bytes != bytes)
+      return XXH3_64bits(cells, bytes);
+    const void* copy = py::detail::array_proxy(before_->content.ptr())->data;
+    static std::uint64_t last_number = 0;
+    return std::memcmp(cells, copy, bytes) == 0 ? before_->digest : ++last_number;
+  }
+
+  void read_iterator(Entry& entry) {
+    PyObject* const object = entry.object.ptr();
+    if (kinds_.call("wraps_loop", object).cast<bool>()) {
+      entry.kind = Kind::kOpaque;
+      return;
+    }
+    entry.digest = PyGen_Check(object) ? kinds_.call("place_of", object).cast<std::uint64_t>()
+                                       : digest_of_body(object);
+    pointers_.clear();
+    const auto note = [](PyObject* part, void* all) {
+      if (!PyFrame_Check(part)) static_cast<Pointers*>(all)->push_back(part);
+      return 0;
+    };
+    if (PyObject_IS_GC(object) != 0) Py_TYPE(object)->tp_traverse(object, note, &pointers_);
+    entry.items = parts(pointers_, &Entry::items);
+  }
+
+  const Pointers& pairs_of(py::handle dict, bool with_private) {
+    pointers_.clear();
+    PyObject* key = nullptr;
+    PyObject* value = nullptr;
+    for (Py_ssize_t at = 0; PyDict_Next(dict.ptr(), &at, &key, &value) != 0;) {
+      if (with_private || is_public(key)) pointers_.insert(pointers_.end(), {key, value});
+    }
+    return pointers_;
+  }
+
+  void set_items(Entry& entry, std::initializer_list<PyObject*> items) {
+    pointers_.assign(items);
+    std::erase(pointers_, nullptr);
+    entry.items = parts(pointers_, &Entry::items);
+  }
+
+  Parts parts(std::span<PyObject* const> now, Parts Entry::*which) {
+    return {now, before_ != nullptr ? &(before_->*which) : nullptr, kinds_};
+  }
+
+  Survey& survey_;
+  ObjectKinds& kinds_;
+  const Survey* last_;
+  const Entry* before_ = nullptr;  // of the object that is being read
+  std::size_t done_ = 0;
+  Pointers pointers_;
+};
+
+Survey::Survey(ObjectKinds& kinds, const Survey* last, std::shared_ptr<const Survey> full,
+               std::span<const py::object> lively)
+    : full_(std::move(full)) {
+  Walker walker(*this, kinds, last);
+  walker.add_frames();
+  for (const py::handle root : kinds.hidden_roots()) walker.add(root, 0);
+  walker.finish();
+  for (const py::object& root : lively) walker.add(root, 0, full_->find_own(root)->kind);
+  walker.finish();
+}
+
+const Survey::Entry* Survey::find_own(py::handle object) const {
+  for (std::size_t at = first_slot(object, table_.size()); table_[at] != 0;
+       at = (at + 1) & (table_.size() - 1)) {
+    if (entries[table_[at] - 1].object.is(object)) return &entries[table_[at] - 1];
+  }
+  return nullptr;
+}
+
+const Survey::Entry* Survey::find(py::handle object) const {
+  const Entry* own = find_own(object);
+  return own != nullptr || !full_ ? own : full_->find_own(object);
+}
+
+void bind_survey(py::module_& module) {
+  using Entry = Survey::Entry;
+  static constexpr auto kList = [](const Parts& parts) {
+    py::list list;
+    for (PyObject* part : parts.all()) list.append(part);
+    return list;
+  };
+  py::class_<Entry>(module, "Entry")
+      .def_readonly("object", &Entry::object)
+      .def_readonly("bytes", &Entry::bytes)
+      .def_property_readonly("kind", [](const Entry& self) { return static_cast<int>(self.kind); })
+      .def_property_readonly(
+          "content", [](const Entry& self) { return self.content ? self.content : py::none(); })
+      .def("items", [](const Entry& self) { return kList(self.items); })
+      .def("attributes", [](const Entry& self) { return kList(self.attributes); })
+      .def("item",
+           [](const Entry& self, std::size_t at) {
+             if (at >= self.items.all().size()) throw py::index_error();
+             return held(self.items.all()[at]);
+           })
+      .def("followed_items",
+           [](const Entry& self) {
+             return std::vector(self.items.followed().begin(), self.items.followed().end());
+           })
+      .def("has_items_of",
+           [](const Entry& self, const Entry& other) { return self.items == other.items; })
+      .def("has_content_of",
+           [](const Entry& self, const Entry& other) { return self.digest == other.digest; });
+  py::class_<Survey, std::shared_ptr<Survey>>(module, "Survey")
+      .def_readonly("frames", &Survey::frames)
+      .def("find", &Survey::find, py::return_value_policy::reference)
+      .def("doubtful",
+           [](const Survey& self) {
+             return self.trusted() != nullptr ? self.trusted()->woken : std::vector<py::object>();
+           })
+      .def("changed_since", [](const Survey& self, const Survey& earlier) {
+        std::vector<py::object> changed;
+        for (const Survey* part : {&self, self.trusted()}) {
+          if (part == nullptr) continue;
+          for (const Entry& entry : part->entries) {
+            const Entry* before = earlier.find(entry.object);
+            if (before != nullptr && self.find(entry.object) == &entry && !entry.is_like(*before))
+              changed.push_back(entry.object);
+          }
+        }
+        return changed;
+      });
+}
+
+}  // namespace polder::python

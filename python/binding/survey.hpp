@@ -1,0 +1,70 @@
+// What the program's variables reach at one moment: each object, with its parts. It copies no
+// object, so it is quick, and two of them tell what has changed in between.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "object_kinds.hpp"
+
+namespace polder::python {
+
+// Some references. Surveys share them for as long as they stay the same, or only grow.
+class Parts {
+ public:
+  Parts() = default;
+  Parts(std::span<PyObject* const> now, const Parts* before, ObjectKinds& kinds);
+
+  std::span<PyObject* const> all() const;
+  std::span<const std::uint32_t> followed() const;  // the places of those that are no mere values
+  bool operator==(const Parts& other) const;
+
+ private:
+  struct Store;
+  std::shared_ptr<Store> store_;
+  std::size_t count_ = 0;
+  std::size_t followed_ = 0;
+};
+
+class Survey {
+ public:
+  struct Entry {
+    py::object object;  // of a frame, its code
+    Kind kind = Kind::kOpaque;
+    Parts items;       // of a dict, each key and then its value
+    Parts attributes;  // each name and then its value
+    std::uint64_t digest = 0;
+    std::size_t bytes = 0;   // that `digest` covers
+    py::object content;      // a copy of those, if a save may need it
+    std::size_t finder = 0;  // the entry through which it was reached, counted from 1
+    bool rests = false;      // so that a quick survey leaves it out
+
+    bool is_like(const Entry& other) const;
+  };
+
+  // A quick one takes the resting entries of a `full` one on trust. It finds what `lively` objects
+  // reach, even through those.
+  Survey(ObjectKinds& kinds, const Survey* last, std::shared_ptr<const Survey> full = {},
+         std::span<const py::object> lively = {});
+
+  const Entry* find(py::handle object) const;
+  const Survey* trusted() const { return full_.get(); }
+
+  std::vector<Entry> frames;  // from the outside in. The item of each is its module's names
+  std::vector<Entry> entries;
+  std::vector<py::object> woken;  // resting objects that the next full survey found changed
+
+ private:
+  class Walker;
+  const Entry* find_own(py::handle object) const;
+
+  std::vector<std::uint32_t> table_;  // open addressing, by address. Entries count from 1
+  std::shared_ptr<const Survey> full_;
+};
+
+void bind_survey(py::module_& module);
+
+}  // namespace polder::python

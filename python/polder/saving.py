@@ -1,0 +1,162 @@
+"""Puts a loop's changes into bytes.
+
+They are pickles of (where, change), one after another. `where` is a path, or a list of one new
+object. A text in place of the change says why there is none. Each persistent id is a pickle too.
+"""
+
+from __future__ import annotations
+
+import importlib
+import io
+import pickle
+import sys
+import types
+from typing import TYPE_CHECKING, Any, Optional
+
+import numpy as np
+
+from polder import _core, objects
+from polder.changes import Change, Lost, change_between, differences
+from polder.paths import Path, Paths, describe, is_ordered, pairs_in
+
+if TYPE_CHECKING:
+    from polder.loop_guard import LoopGuard
+
+NO_WAY = ", which cannot be restored"
+_TOO_LATE = ", whose value at the start of that superstep is not known"
+_NO_ROOM = ", which is large, and so many loops have ended that saves have no room for it"
+_LARGE_BYTES = 1 << 16
+_ATOMS = {int, float, str, bytes, bool}
+_CONTAINERS = {list, dict, set}
+
+
+def encode(
+    before: _core.Survey, now: _core.Survey, guard: LoopGuard, is_late: bool, is_short_of_room: bool
+) -> bytes:
+    """`is_late`: the program had gone on by `now`, so the values that count are not known."""
+    paths, file = Paths(before), io.BytesIO()
+    writer = _Writer(file, paths, now, _LARGE_BYTES if is_short_of_room else sys.maxsize)
+    stale = [each for each in before.doubtful() if not isinstance(each, np.ndarray)]
+    for doubtful in filter(None, map(paths.to, now.doubtful() + stale)):
+        writer.dump((doubtful, describe(doubtful) + _TOO_LATE))
+    for path, old, new in differences(paths, now):
+        change, refusal = change_between(old, new), ""
+        if not objects.can_take(new) or not is_ordered(path):
+            guard.warn(refusal := describe(path) + NO_WAY)
+        elif change.cells is not None and new.bytes > writer.most_bytes:
+            guard.warn(refusal := describe(path) + _NO_ROOM)
+        elif is_late and (change.items is not None or change.cells is not None):
+            refusal = describe(path) + _TOO_LATE
+        try:
+            writer.write(path, describe(path), refusal or change._replace(assigned={}))
+            # One by one, so that a value that is lost can tell which was its variable.
+            for key, value in change.assigned.items():
+                name = describe(
+                    (
+                        *path,
+                        (
+                            "[" if new.kind == objects.PLAIN and type(new.object) is dict else ".",
+                            key,
+                        ),
+                    )
+                )
+                writer.write(
+                    path,
+                    name,
+                    Change({key: Lost(guard, name + _TOO_LATE) if is_late else value}, []),
+                )
+        except Exception as error:  # of some class's own pickling, which has spoilt the file
+            guard.warn(refusal := f"{writer.name}{NO_WAY} ({error})")
+            return pickle.dumps(([None], refusal))
+    return file.getvalue()
+
+
+class _Writer(pickle.Pickler):
+    """An object that was there before is written as its path. A new one is written as it is now,
+    and then gets the state that the survey saw."""
+
+    def __init__(self, file: io.BytesIO, paths: Paths, now: _core.Survey, most_bytes: int):
+        super().__init__(file, 5)
+        self._paths, self._now, self.most_bytes = paths, now, most_bytes
+        self._ids: dict[int, tuple[Optional[bytes], object]] = {}
+        self._new: list[_core.Entry] = []
+        self.name = ""  # of the variable that is being written
+
+    def write(self, path: Path, name: str, change: object) -> None:
+        self.name = name
+        self.dump((path, change))
+        while self._new:
+            entry = self._new.pop()
+            has_items = entry.kind != objects.ARRAY or entry.object.dtype == object
+            items = entry.items() if has_items else None
+            self.dump(([entry.object], Change(pairs_in(entry.attributes()), [], items)))
+
+    def persistent_id(self, thing: Any) -> Optional[bytes]:
+        if type(thing) in _ATOMS:
+            return None
+        if id(thing) not in self._ids:
+            stand_in = self._stand_in(thing)
+            self._ids[id(thing)] = pickle.dumps(stand_in) if stand_in else None, thing
+        return self._ids[id(thing)][0]
+
+    def _stand_in(self, thing: Any) -> Optional[tuple[str, Any]]:
+        entry, path = self._now.find(thing), self._paths.to(thing)
+        if path and is_ordered(path):
+            return "path", path
+        if isinstance(thing, (_core.Worker, Lost)):
+            return ("lost", thing._what) if isinstance(thing, Lost) else ("worker", None)
+        if entry and entry.bytes > self.most_bytes:
+            return "lost", self.name + _NO_ROOM
+        if entry and entry.kind == objects.ITERATOR or not self._has_pickle(thing):
+            return "lost", self.name + NO_WAY
+        if entry and entry.kind in objects.WITH_PARTS and not isinstance(thing, (tuple, frozenset)):
+            self._new.append(entry)
+            if type(thing) in _CONTAINERS:
+                return "empty", (type(thing), len(self._ids))
+        return None
+
+    def _has_pickle(self, thing: Any) -> bool:
+        if isinstance(thing, (type, types.FunctionType)):
+            home = sys.modules.get(thing.__module__) if thing.__module__ != "__main__" else None
+            return getattr(home, thing.__qualname__, None) is thing
+        if objects.is_outside(thing):
+            return type(thing).__module__ in ("polder.scope", "polder.handles", "polder.changes")
+        if isinstance(thing, np.ndarray):
+            if isinstance(thing.base, np.ndarray) and self._now.find(thing):
+                return thing.base.flags.forc and self._is_kept(thing.base)
+            return not objects.is_outside(thing.base)
+        if not isinstance(thing, (types.ModuleType, np.ufunc, pickle.PickleBuffer)):
+            try:
+                thing.__reduce_ex__(5)
+            except Exception:
+                return False
+        return not objects.home_of(type(thing)) or self._is_kept(type(thing))
+
+    def _is_kept(self, thing: object) -> bool:
+        name = self.persistent_id(thing)
+        return not name or pickle.loads(name)[0] != "lost"
+
+    def reducer_override(self, thing: Any) -> Any:
+        if isinstance(thing, types.ModuleType):
+            return importlib.import_module, (thing.__name__,)
+        if isinstance(thing, (np.random.Generator, np.random.RandomState)):
+            return type(thing), objects.parts_of(thing)[:1]
+        entry = self._now.find(thing)
+        if not entry or entry.kind != objects.ARRAY or thing.dtype.hasobject:
+            return NotImplemented
+        if entry.content is not None:
+            return _array_of, (type(thing), entry.content)
+        if not isinstance(thing.base, np.ndarray):
+            return NotImplemented
+        offset = thing.__array_interface__["data"][0] - thing.base.__array_interface__["data"][0]
+        return _view_of, (type(thing), thing.shape, thing.dtype, thing.base, offset, thing.strides)
+
+
+def _array_of(cls: Any, cells: np.ndarray[Any, Any]) -> Any:
+    owner = np.ndarray.__new__(cls, cells.shape, cells.dtype, order="F" if cells.flags.fnc else "C")
+    np.copyto(objects.cells_of(owner), cells)
+    return owner
+
+
+def _view_of(cls: Any, shape: Any, dtype: Any, base: Any, offset: int, strides: Any) -> Any:
+    return np.ndarray.__new__(cls, shape, dtype, base, offset, strides)

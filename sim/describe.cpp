@@ -108,6 +108,7 @@ std::string details(const LetterBody& message) {
                                         describe(letter.message));
                    });
                  },
+                 [](const CauseMessage& word) { return type_name(word.body); },
                  [](const Probe& probe) { return probe.suspect.name; },
                  [](const Ending& ending) { return describe(ending); },
                  [](const auto& other) {

@@ -30,6 +30,7 @@ void ArchiveKeeper::on_boot(Volunteer& volunteer) {
   if (!volunteer.founder || !world_.archive || !world_.archive->record) return;
   DiskRecord& record = volunteer.archived.record.emplace(*world_.archive->record);
   record.ids = record.voters.all();
+  for (const CauseLog& log : world_.archive->causes) volunteer.causes.push_back(log);
   for (const Disk::File& file : world_.archive->files)
     volunteer.archived.files.push_back(file.name);
 }

@@ -15,7 +15,8 @@ const std::map<std::string, Plant>& plants_by_name() {
       {"stale-version", kStaleVersion}, {"hidden-stranger", kHiddenStranger},
       {"hidden-save", kHiddenSave},     {"every-vote", kEveryVote},
       {"shared-domain", kSharedDomain}, {"early-leave", kEarlyLeave},
-      {"hidden-fork", kHiddenFork},     {"hidden-observer", kHiddenObserver}};
+      {"hidden-fork", kHiddenFork},     {"hidden-causes", kHiddenCauses},
+      {"early-causes", kEarlyCauses}};
   return plants;
 }
 
@@ -27,7 +28,7 @@ void Saboteur::on_boot(Volunteer& volunteer) {
     record->job_save = {};
     volunteer.files.clear();
   }
-  if (plant_ == kHiddenObserver) record->may_differ = false;
+  if (plant_ == kHiddenCauses) volunteer.causes.clear();
   if (plant_ == kHiddenFork && !has_plan_) follow_all_earlier_runs(*record);
   if (plant_ == kEveryVote) record->ids = record->voters.all();
   if (plant_ == kHiddenStranger && record->job == kSavedStranger) record.reset();
@@ -59,6 +60,8 @@ void Saboteur::on_effect(Agent& agent, Effect& effect) {
     Letter letter = unseal(transmit->frame);
     tamper(letter.message);
     transmit->frame = seal(letter);
+  } else if (auto* causes = std::get_if<effect::WriteCauses>(&effect)) {
+    if (plant_ == kEarlyCauses) causes->log.round = {};
   } else if (const auto* write = std::get_if<effect::WriteFile>(&effect)) {
     if (plant_ == kEarlySync) agent.post(input::FileWritten{write->file});
   }

@@ -16,7 +16,8 @@ enum class Plant : std::uint8_t {
   kStaleVersion,     // a read is answered from the publication before the right one
   kHiddenStranger,   // a disk with another job's save is offered as blank
   kHiddenSave,       // disks are offered without their job save
-  kHiddenObserver,   // disks are offered without the word that the program observes
+  kHiddenCauses,     // disks are offered without their cause logs
+  kEarlyCauses,      // lines are printed although the disks' cause logs do not reach them
   kHiddenFork,       // each disk claims that its run has seen all earlier ones to their end
   kEveryVote,        // each disk casts all votes
   kSharedDomain,     // agents on one host take themselves for separate failure domains

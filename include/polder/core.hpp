@@ -206,9 +206,14 @@ using Observation = std::function<std::vector<std::byte>()>;
 // What a resume may ask of output outside the job. A replay is told otherwise than the first run.
 struct Saves {
   bool has_any = false;
-  bool has_new = false;  // since the last such question about that output, if this worker asked one
-  Index superstep = 0;   // how many the job has passed
-  Index on_disks = 0;    // no resume goes back behind this many
+  Index superstep = 0;  // how many the job has passed
+  Index on_disks = 0;   // no resume goes back behind this many
+};
+
+// When output outside the job is put back to what the job has written.
+enum class Settling : std::uint8_t {
+  kAtTheStart,   // of a run that may differ from the last. It may be in the middle of a write
+  kAtTheFinish,  // once all workers have passed the last boundary
 };
 
 // See Job::take_over.
@@ -256,6 +261,7 @@ class Worker {
   virtual std::vector<int> first_seat_starts() const = 0;
   virtual Effort& effort() = 0;
   virtual std::uint64_t job_id() const = 0;  // the same in all runs of a job, until it starts over
+  virtual std::uint64_t run_id() const = 0;  // the same in all replays of a run
 
   virtual ArrayId declare_array(const ArraySpec& spec) = 0;
   virtual void declare_transfer(int level, const TransferEnd& from, const TransferEnd& to) = 0;
@@ -269,9 +275,12 @@ class Worker {
   // It may take the folder for an input only after its last write.
   virtual void will_write(const std::string& folder, StateId writes) = 0;
   virtual Index writes_beside(StateId writes) = 0;  // that other states count in its folder
-  virtual Saves saves(StateId writes) = 0;
-  // It is called once all workers have passed the last boundary, and may throw UsageError.
-  virtual void at_finish(StateId writes, std::function<void(Index writes)> settle) = 0;
+  virtual Saves saves() = 0;
+  // `settle` may throw UsageError. A replay may call it again.
+  virtual void settle_with(StateId writes, std::function<void(Index writes, Settling)> settle) = 0;
+  // Returns once no resume can take back an observed value that this worker's state rests on. It
+  // must then observe nothing before its superstep's boundary.
+  virtual void await_causes() = 0;
 
   virtual std::optional<Predecessor> take_over(std::string_view name) = 0;
   virtual void inherit(ArrayId array) = 0;
@@ -340,7 +349,7 @@ class Worker {
   virtual Bytes receive(StepId step, MailboxId mailbox) = 0;  // each: an int32 sender, an element
   // A `size` other than 0 is that of every value that `look` can return.
   virtual Bytes observe(StepId step, const Observation& look, std::size_t size) = 0;
-  // For a library whose values change neither what the job prints nor its number of rounds.
+  // For a library whose `look` opens no file.
   virtual Bytes observe_privately(StepId step, const Observation& look, std::size_t size) = 0;
   virtual void print(StepId step, std::string_view line) = 0;
   virtual void show_progress(double now, double end, std::string_view unit, double start) = 0;

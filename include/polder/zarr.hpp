@@ -61,7 +61,7 @@ class Output {
  private:
   Series series() const;
   Writer writer(Index written) const;
-  void withdraw(const Writer& to) const;
+  void check(const Writer& to) const;
   void publish(const Writer& to) const;
 
   core::Worker* worker_;

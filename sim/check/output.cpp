@@ -65,28 +65,73 @@ std::vector<OutputCheck::Printing> OutputCheck::inherited_by(const Plan& plan) c
   return longest;
 }
 
+bool OutputCheck::has_causes(const Disk& disk, const Shown& shown) const {
+  const Plan& plan = *ledger_.plan();
+  return std::ranges::any_of(disk.causes, [&](const CauseLog& log) {
+    return log.job == shown.job && log.run >= shown.run && log.round >= shown.round &&
+           std::ranges::all_of(log.pods, [&](const auto& pod) {
+             return pod.second.from <= plan.origins.at(index(pod.first)).position.ordinal();
+           });
+  });
+}
+
+// A spare may have come after the plan was drawn up.
+bool OutputCheck::can_replay(const Plan& plan, const Shown& shown) const {
+  if (world_.settings.accept_older_save || !plan.link.descends_from(shown.run)) return false;
+  if (world_.archive && world_.archive->record && has_causes(*world_.archive, shown)) return true;
+  return std::ranges::any_of(world_.hosts, [&](const Host& host) {
+    return host.agent && ledger_.pod_of(*host.agent) && has_causes(host.disk, shown);
+  });
+}
+
+void OutputCheck::check_causes(const Agent& root, Round round) {
+  const Plan& plan = *ledger_.plan();
+  if (!plan.causes && first_observed_.value_or(round) >= round) return;
+  const Shown& shown = shown_[plan.job] = {plan.job, plan.run, round};
+  if (!world_.settings.protect) return;
+  const auto holds = [&](const Host& host) { return has_causes(host.disk, shown); };
+  const auto copies =
+      std::ranges::count_if(world_.hosts, holds) + std::ranges::count_if(world_.wrecks, holds);
+  const bool is_archived = !world_.archive || has_causes(*world_.archive, shown);
+  require(copies >= (world_.settings.lone ? 1 : 2) && is_archived,
+          "{} printed round {} while its causes were on {} disks{}", root.member().name,
+          index(round), copies, is_archived ? "" : ", and not in the archive");
+}
+
 void OutputCheck::follow_resume(const Plan& plan) {
   const auto passed = [](const Save& origin) { return origin.position[kJobLevel].passed; };
   const auto [earliest, latest] = std::ranges::minmax(plan.origins, {}, passed);
-  const bool is_known_to_observe = std::ranges::any_of(world_.hosts, [&](const Host& host) {
-    const std::optional<DiskRecord>& record = host.disk.record;
-    return host.agent && ledger_.pod_of(*host.agent) && record && record->job == plan.job &&
-           record->may_differ;
-  });
+  const Shown shown = shown_[plan.job];
+  const bool lacks_causes = shown.round > passed(earliest) && !can_replay(plan, shown);
+  first_observed_.reset();
+  replayed_ = lacks_causes ? Round{} : shown.round;
+  if (lacks_causes) shown_.erase(plan.job);
+  const bool is_known_to_differ =
+      lacks_causes && !plan.causes && std::ranges::any_of(world_.hosts, [&](const Host& host) {
+        const std::optional<DiskRecord>& record = host.disk.record;
+        return host.agent && ledger_.pod_of(*host.agent) && record && record->job == plan.job &&
+               record->run == shown.run && record->last_line >= shown.round;
+      });
   for (Printing& printing : printings_) {
     const Host& host = printing.by->host();
     const bool mark_is_here = host.agent && ledger_.pod_of(*host.agent) && host.disk.record &&
                               host.disk.record->job == plan.job &&
                               host.disk.record->run >= printing.run;
-    printing.was_forgotten = printing.was_forgotten || printing.by->struck_at || !mark_is_here ||
-                             (observes_ && printing.round > passed(earliest));
-    printing.is_void = printing.is_void || (is_known_to_observe && printing.round > passed(latest));
+    printing.was_forgotten =
+        printing.was_forgotten || printing.by->struck_at || !mark_is_here ||
+        ((lacks_causes || world_.settings.accept_older_save) && printing.round > passed(earliest));
+    printing.is_void = printing.is_void || (is_known_to_differ && printing.round > passed(latest));
   }
 }
 
 void OutputCheck::on_input(Agent&, Input& input) {
   const auto* said = std::get_if<input::WorkerSaid>(&input);
-  observes_ = observes_ || (said && std::holds_alternative<from_worker::MayDiffer>(said->message));
+  if (const auto* observed = said ? std::get_if<from_worker::Observed>(&said->message) : nullptr) {
+    const Round sent = observed->position[kJobLevel].sent;
+    first_observed_ = std::min(first_observed_.value_or(sent), sent);
+    require(sent >= replayed_, "rank {} observed afresh before round {}, which was printed",
+            index(said->rank), index(replayed_));
+  }
   const auto* saved = said ? std::get_if<from_worker::Saved>(&said->message) : nullptr;
   if (saved && saved->point.level == kJobLevel)
     passed_[saved->point.superstep] = saved->position[kJobLevel].passed;
@@ -106,6 +151,7 @@ void OutputCheck::check_stop(const Ending& ending) const {
 void OutputCheck::on_effect(Agent& agent, Effect& effect) {
   const auto* print = std::get_if<effect::Print>(&effect);
   if (!print) return;
+  check_causes(agent, print->round);
   std::istringstream text(text_of(print->lines));
   for (std::string line; std::getline(text, line);) {
     const auto place = places_.find(line);

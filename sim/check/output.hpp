@@ -5,8 +5,8 @@
 namespace polder::sim {
 
 // Lines come out once and in order. Only a root that was lost may have its last lines repeated, and
-// a program that observes must repeat all that it resumes from before. None is beyond a stop's
-// save.
+// none is beyond a stop's save. What a line rests on is on disks before it is printed, and a resume
+// that has one of those disks observes none of it afresh. One that has none must print it again.
 class OutputCheck : public Observer {
  public:
   OutputCheck(World& world, const Ledger& ledger, const std::vector<std::string>& expected);
@@ -28,7 +28,17 @@ class OutputCheck : public Observer {
     bool is_void = false;        // or from before it, and may observe other values
   };
 
+  // The last line that may rest on an observed value.
+  struct Shown {
+    JobId job{};
+    std::uint64_t run = 0;
+    Round round{};
+  };
+
   std::vector<Printing> inherited_by(const Plan& plan) const;
+  bool has_causes(const Disk& disk, const Shown& shown) const;
+  bool can_replay(const Plan& plan, const Shown& shown) const;
+  void check_causes(const Agent& root, Round round);
   void follow_resume(const Plan& plan);
   void check_stop(const Ending& ending) const;
   bool is_cut_off(const Agent& root) const;  // from some of its pod
@@ -37,7 +47,9 @@ class OutputCheck : public Observer {
   World& world_;
   const Ledger& ledger_;
   JobId job_{};
-  bool observes_ = false;              // the program has been seen to
+  std::optional<Round> first_observed_;  // in this run: the job round that had been sent by then
+  std::map<JobId, Shown> shown_;
+  Round replayed_{};                   // this run must observe nothing afresh before that round
   std::map<Superstep, Round> passed_;  // at each line of this run
 
   std::map<std::string, std::size_t> places_;

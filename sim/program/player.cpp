@@ -137,7 +137,11 @@ class Player {
     job_.fail(fmt::format("wrong read: another owner or tile in array {}", locate.array));
   }
   void play(const op::Store& store, const Step*) { outputs_[store.array].write(); }
-  void play(const op::Arrive&, const Step* step) { step->arrive(); }
+  void play(const op::Arrive&, const Step* step) {
+    // As the first member of a Zarr write does, and the simulator has no stores.
+    if (script_.features.observes && job_.rank() % 3 == 0) job_.untyped().await_causes();
+    step->arrive();
+  }
   void play(const op::Wait&, const Step* step) { step->wait(); }
 
   // Returns whether it has left the loop early.

@@ -224,6 +224,15 @@ void Agent::carry_out(effect::WriteRecord& write) {
   });
 }
 
+void Agent::carry_out(effect::WriteCauses& write) {
+  use_disk([this, write = std::move(write)] {
+    if (host_.disk.full) return post(input::DiskFailed{"No space left on device"});
+    host_.disk.write(write);
+    if (write.is_for_archive && world_.archive) world_.archive->write(write);
+    post(input::CausesWritten{});
+  });
+}
+
 void Agent::carry_out(effect::Spill& spill) {
   use_disk([this, spill = std::move(spill)] {
     if (host_.disk.full) return post(input::DiskFailed{"No space left on device"});

@@ -65,6 +65,7 @@ class Agent {
   void carry_out(effect::ReadFile&);
   void carry_out(effect::DeleteFile&);
   void carry_out(effect::WriteRecord&);
+  void carry_out(effect::WriteCauses&);
   void carry_out(effect::Spill&);
   void carry_out(effect::Print&) { post(input::Printed{}); }
   void carry_out(effect::DeliverResults& due) { post(input::ResultsDelivered{due.save.point}); }

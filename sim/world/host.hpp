@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "model/frame.hpp"
-#include "protocol/messages/records.hpp"
+#include "protocol/io.hpp"
 
 namespace polder::sim {
 
@@ -33,7 +33,19 @@ struct Disk {
     });
   }
 
+  // Until a job save has passed, a log of the same run may go further than the one that begins.
+  void write(const effect::WriteCauses& write) {
+    using enum effect::WriteCauses::Mode;
+    const CauseLog& log = write.log;
+    std::erase_if(causes, [&](const CauseLog& other) {
+      if (other.job != log.job || other.run < log.run) return write.mode != kAppend;
+      return other.run == log.run && (write.mode == kReplace || write.mode == kErase);
+    });
+    if (write.mode != kErase) add_to(causes, log);
+  }
+
   std::vector<File> files;
+  std::vector<CauseLog> causes;
   std::optional<DiskRecord> record;
   bool full = false;
   Time hung_until;

@@ -31,6 +31,7 @@ Volunteer offer_of(const Host& host) {
   Volunteer self{.member = {.address = host.address, .domain = host.domain},
                  .fingerprint = {{"program", "random"}},
                  .record = host.disk.record};
+  self.causes = host.disk.causes;
   for (const Disk::File& file : host.disk.files) {
     if (!file.corrupt) self.files.push_back(file.name);
   }

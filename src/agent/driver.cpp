@@ -79,6 +79,8 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
       cpu_probe_(cpu_probe),
       disk_(loop_, options.directory, arena_, std::bind_front(&Driver::on_input, this),
             archive_of(options)),
+      causes_(loop_, options.directory, options.archive, self_.member.id,
+              std::bind_front(&Driver::on_input, this)),
       output_(loop_, options, reporter, std::bind_front(&Driver::on_input, this)),
       inputs_(loop_, options, control_, std::bind_front(&Driver::on_input, this)),
       workers_(loop_, arena_, options, inputs_.environment(), reporter,
@@ -95,6 +97,7 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
     disk_.set_files_aside();
   } else {
     disk_.offer_to(self_);
+    read_causes(options.directory, self_.causes);
     check_inputs_of(self_.record, self_.files, options.directory);
   }
   connect();
@@ -178,6 +181,7 @@ std::optional<Ending> Driver::run() {
   const auto writing = std::async(std::launch::async, [&] {
     disk_.note_printed(output_.stop());  // first, as a second Ctrl-C waits for nothing else
     has_noted_lines = true;
+    causes_.finish();
     disk_.finish();
   });
   while (writing.wait_for(kMemberReportGap) != std::future_status::ready) {
@@ -198,7 +202,8 @@ std::optional<Ending> Driver::run() {
 
 std::optional<std::string> Driver::find_hung_disk(Duration grace) {
   const Duration limit = std::max(options_.settings.cut_off, kLeastWaitForTheDisk) + grace;
-  if (std::max(disk_.standstill(clock()), inputs_.disk_standstill(clock())) <= limit)
+  if (std::max({disk_.standstill(clock()), causes_.standstill(clock()),
+                inputs_.disk_standstill(clock())}) <= limit)
     return std::nullopt;
   return fmt::format("{}{} has not answered for {:g} s", options_.directory.string(),
                      options_.archive.empty() ? "" : " or the archive", seconds(limit));
@@ -242,6 +247,7 @@ void Driver::on_joined(bool founder) {
   holdup_.clear();
   self_.founder = founder;
   if (founder) disk_.offer_archive_to(self_);
+  if (founder && !options_.archive.empty()) read_causes(options_.archive, self_.causes);
   if (const auto& archived = self_.archived.record;
       archived && !(self_.record && self_.record->finished && self_.record->run == archived->run)) {
     check_inputs_of(archived, self_.archived.files, options_.archive);
@@ -249,6 +255,7 @@ void Driver::on_joined(bool founder) {
   if (!founder) self_.callers.clear();
   machine_.emplace(options_.settings, self_, clock(), arena_,
                    std::bind_front(&Workers::table_of, &workers_));
+  self_.causes.clear();
   advance();
 }
 

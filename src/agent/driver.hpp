@@ -7,6 +7,7 @@
 #include "agent/disk/disk.hpp"
 #include "agent/drill/network_faults.hpp"
 #include "agent/inputs/gate.hpp"
+#include "agent/output/cause_files.hpp"
 #include "agent/output/program_output.hpp"
 #include "agent/results/recorder.hpp"
 #include "agent/warm_memory.hpp"
@@ -67,6 +68,7 @@ class Driver {
   void perform(effect::Transact effect);
   void perform(effect::ListStore effect);
   void perform(effect::ChooseKeepers effect);
+  void perform(effect::WriteCauses effect) { causes_.perform(std::move(effect)); }
   void perform(effect::Print effect) { output_.perform(std::move(effect)); }
   void perform(effect::DeliverResults effect) { results_.value().perform(effect); }
   void perform(effect::Note effect);
@@ -86,6 +88,7 @@ class Driver {
   asio::io_context loop_{1};
   asio::steady_timer turn_{loop_};
   Disk disk_;
+  CauseFiles causes_;
   ProgramOutput output_;
   std::optional<results::Recorder> results_;  // behind a relay
   inputs::Gate inputs_;

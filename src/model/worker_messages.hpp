@@ -113,13 +113,20 @@ struct Addendum {
 
 // A value that the worker could not compute again. It goes on at once.
 struct Observed {
-  std::uint64_t ordinal = 0;  // of its position
+  Position position;
   Blob value;
-  POLDER_FIELDS(ordinal, value)
+  POLDER_FIELDS(position, value)
 };
 
-// The program observes, so a resume may print other lines than this run. Sent once.
-struct MayDiffer {
+// The worker is about to show something outside the job. It waits for CausesSynced, and then
+// observes nothing before its pod's next round.
+struct AwaitCauses {
+  Position position;
+  POLDER_FIELDS(position)
+};
+
+// The program has asked which ranks share a machine, so it may differ on another number of them.
+struct SawSeats {
   POLDER_NO_FIELDS
 };
 
@@ -175,7 +182,8 @@ struct Circumstances {
   std::uint64_t run = 0;
   std::uint64_t facts = 0;         // a digest of the program, its arguments and its settings
   bool may_have_accepted = false;  // changed code or inputs, since a save of an earlier run
-  POLDER_FIELDS(run, facts, may_have_accepted)
+  bool may_differ = false;         // from what the last run has shown, as in the Plan
+  POLDER_FIELDS(run, facts, may_have_accepted, may_differ)
 };
 
 // Always the first message.
@@ -237,15 +245,21 @@ struct Demand {
   POLDER_FIELDS(round, space)
 };
 
+// No resume will take back a value that the worker's state rests on.
+struct CausesSynced {
+  POLDER_NO_FIELDS
+};
+
 }  // namespace to_worker
 
 using FromWorker =
     std::variant<from_worker::Send, from_worker::Read, from_worker::Saved, from_worker::Account,
                  from_worker::Hint, from_worker::Fail, from_worker::Done, from_worker::Ahead,
                  from_worker::Footprint, from_worker::Observed, from_worker::Reveal,
-                 from_worker::Addendum, from_worker::MayDiffer>;
-using ToWorker = std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found,
-                              to_worker::SaveAt, to_worker::RoomToSave, to_worker::Demand>;
+                 from_worker::Addendum, from_worker::AwaitCauses, from_worker::SawSeats>;
+using ToWorker =
+    std::variant<to_worker::Start, to_worker::Deliver, to_worker::Found, to_worker::SaveAt,
+                 to_worker::RoomToSave, to_worker::Demand, to_worker::CausesSynced>;
 
 // Whether the agent must hear the message in order with the worker's round buffers.
 inline bool keeps_its_turn(const FromWorker& message) {
@@ -253,6 +267,7 @@ inline bool keeps_its_turn(const FromWorker& message) {
          std::holds_alternative<from_worker::Saved>(message) ||
          std::holds_alternative<from_worker::Addendum>(message) ||
          std::holds_alternative<from_worker::Observed>(message) ||
+         std::holds_alternative<from_worker::AwaitCauses>(message) ||
          std::holds_alternative<from_worker::Done>(message);
 }
 

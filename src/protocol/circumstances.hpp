@@ -17,7 +17,8 @@ inline to_worker::Circumstances circumstances_of(const Plan& plan, const Setting
   return {.run = plan.run,
           .facts = digest_of_facts(plan.fingerprint),
           .may_have_accepted = settings.accept_changed_program || settings.accept_changed_inputs ||
-                               has_accepted || view > ViewNumber{}};
+                               has_accepted || view > ViewNumber{},
+          .may_differ = plan.may_differ};
 }
 
 }  // namespace polder

@@ -80,6 +80,9 @@ struct RecordWritten {
   std::string shortfall;  // why the archive does not name that job save yet, if so
 };
 
+// The answer to WriteCauses, in the same order.
+struct CausesWritten {};
+
 struct FileRead {
   SaveFile file;
   std::optional<Frame> image;  // none if the file is missing or corrupt
@@ -132,13 +135,12 @@ struct DrainAsked {};  // move this machine's ranks away, and leave
 
 }  // namespace input
 
-using Input =
-    std::variant<input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded,
-                 input::StoreChanged, input::StoreListed, input::StoreAnswered,
-                 input::StoreExamined, input::FileWritten, input::RecordWritten, input::FileRead,
-                 input::Spilled, input::DiskFailed, input::Printed, input::PrintFailed,
-                 input::Probed, input::Weighed, input::StopAsked, input::DrainAsked, input::Flowing,
-                 input::Stalled, input::ResultsDelivered, input::EntrySet>;
+using Input = std::variant<
+    input::Received, input::Refused, input::WorkerSaid, input::WorkerEnded, input::StoreChanged,
+    input::StoreListed, input::StoreAnswered, input::StoreExamined, input::FileWritten,
+    input::RecordWritten, input::CausesWritten, input::FileRead, input::Spilled, input::DiskFailed,
+    input::Printed, input::PrintFailed, input::Probed, input::Weighed, input::StopAsked,
+    input::DrainAsked, input::Flowing, input::Stalled, input::ResultsDelivered, input::EntrySet>;
 
 namespace effect {
 
@@ -195,6 +197,21 @@ struct WriteRecord {
   DiskRecord record;
 };
 
+// Changes this machine's copy of the cause log, and syncs that. It keeps no order with other disk
+// effects.
+struct WriteCauses {
+  enum class Mode : std::uint8_t {
+    kBegin,    // with the whole log. Those of earlier runs go
+    kAppend,   // with what is new
+    kReplace,  // with the whole log, after a job save. All others go
+    kErase,    // the job has finished
+  };
+
+  Mode mode{};
+  CauseLog log;
+  bool is_for_archive = false;  // too, if there is one
+};
+
 // Copies pieces of a seat's log to the disk, for as long as the copies are held. Needs no sync.
 struct Spill {
   Seat seat{};
@@ -237,7 +254,7 @@ struct Exit {
 using Effect =
     std::variant<effect::Transmit, effect::StartWorker, effect::StopWorker, effect::TellWorker,
                  effect::Transact, effect::ListStore, effect::ChooseKeepers, effect::WriteFile,
-                 effect::ReadFile, effect::DeleteFile, effect::WriteRecord, effect::Spill,
-                 effect::Print, effect::DeliverResults, effect::Note, effect::Exit>;
+                 effect::ReadFile, effect::DeleteFile, effect::WriteRecord, effect::WriteCauses,
+                 effect::Spill, effect::Print, effect::DeliverResults, effect::Note, effect::Exit>;
 
 }  // namespace polder

@@ -13,6 +13,7 @@
 #include "protocol/membership/departure.hpp"
 #include "protocol/membership/spare_contacts.hpp"
 #include "protocol/messages/keys.hpp"
+#include "protocol/observations/cause_holder.hpp"
 #include "protocol/observations/footprint_trails.hpp"
 #include "protocol/pod_member.hpp"
 #include "protocol/saves/prefetcher.hpp"
@@ -82,6 +83,7 @@ class Machine::Parts {
   Volunteer self_;
   Time real_now_;
   Witness witness_{context_};
+  CauseHolder cause_holder_{context_, self_};
   DiskRecorder disk_recorder_{context_, self_.record};
   Applicant applicant_{context_, self_, disk_recorder_};
   SpareContacts spare_contacts_{context_};
@@ -149,6 +151,7 @@ void Machine::Parts::handle(Input input, Time now) {
             disk_recorder_.note_written(std::move(written));
             applicant_.note_recorded();
           },
+          [&](input::CausesWritten&) { cause_holder_.note_written(); },
           [&](input::FileRead& read) {
             (pod_member_ ? pod_member_->image_store() : spare_file_server_->image_store())
                 .note_read(std::move(read));
@@ -219,6 +222,9 @@ void Machine::Parts::receive(Letter letter) {
   } else if (auto* batch =
                  std::get_if<FootprintBatch>(observation ? &observation->body : nullptr)) {
     footprint_trails_.receive(std::move(*batch));
+  } else if (auto* word = std::get_if<CauseMessage>(&letter.message);
+             word && cause_holder_.takes(letter.from, *word)) {
+    return;
   } else if (const auto* gone = std::get_if<Gone>(&letter.message)) {
     context_.post.mark_gone(gone->id);
     context_.stirred = true;
@@ -293,6 +299,7 @@ void Machine::Parts::begin(Plan plan) {
                             .job_save = origin,
                             .secured = plan.job_save,
                             .printed = plan.printed,
+                            .last_line = plan.last_line,
                             .saved = origin,
                             .recorded = plan.job_save,
                             .voters = plan.voters,
@@ -300,6 +307,8 @@ void Machine::Parts::begin(Plan plan) {
   take_newer(context_.entries, plan.entries);
   if (self_.record && self_.record->job == plan.job && self_.record->run == plan.run)
     take_newer(context_.entries, self_.record->entries);
+  context_.decisions.needs_causes = context_.decisions.needs_causes || plan.needs_causes;
+  if (plan.needs_causes) context_.post.note_observing();
   context_.directory.begin(plan);
   context_.plan = std::move(plan);
   spare_file_server_.emplace(context_, copier_, self_.files);
@@ -461,6 +470,7 @@ void Machine::Parts::think() {
   leave_if_it_may();
   if (exited_) return;
   prefetcher_.think();
+  cause_holder_.think();
   disk_recorder_.await_archive();
   if (!pod_member_) return applicant_.think();
   pod_member_->think();
@@ -557,6 +567,7 @@ void Machine::Parts::end(Ending ending) {
   ending.job_save = std::max(ending.job_save, context_.decisions.named_by_a_halt());
   ending.was_asked = ending.was_asked || context_.decisions.stopping;
   context_.decisions.merge({.job_save = ending.job_save, .secured = ending.job_save});
+  if (ending.outcome == Outcome::kFinished) cause_holder_.note_finish();
   ending_broadcast_.emplace(context_, ending);
   for (const Contact& spare : spare_contacts_.spares()) ending_broadcast_->tell(spare);
   if (!pod_member_) return applicant_.close(ending);

@@ -6,10 +6,13 @@
 #include <algorithm>
 
 #include "protocol/leaders/pod_tree.hpp"
+#include "protocol/lifecycle/first_mark.hpp"
 #include "protocol/membership/worker_death.hpp"
 
 namespace polder {
 namespace {
+
+constexpr Duration kLongestWaitForLastLines = 2s;
 
 std::string names_of(const std::vector<Member>& members) {
   std::vector<std::string> names;
@@ -57,6 +60,7 @@ void PodMember::enter_view() {
   term_.emplace(context_, pod_);
   publication_store_.note_new_view();
   observations_.enter_view();
+  causes_.enter_view();
   disk_recorder_.write(record());
 
   const bool leads = view().seats.front().id == context_.self.id;
@@ -104,6 +108,7 @@ void PodMember::receive(Letter letter) {
           [&](Pieces& pieces) { copy_receiver_.receive(from, pieces); },
           [&](Mirrored& mirrored) { publication_store_.note_mirrored(mirrored.item, from.id); },
           [&](ObservationMessage& word) { observations_.receive(from, std::move(word)); },
+          [&](CauseMessage& word) { causes_.receive(from, std::move(word)); },
           [&](Report& report) {
             learn(report.decisions);
             if (term_->leader && context_.post.is_newest(letter)) {
@@ -162,8 +167,9 @@ bool PodMember::is_running(Rank rank) const {
 }
 
 void PodMember::take(Rank rank, FromWorker message) {
-  if (std::holds_alternative<from_worker::MayDiffer>(message)) {
-    context_.decisions.may_differ = context_.stirred = true;
+  if (failure_) return;  // it may be the agent's, about an input on which this message rests
+  if (std::holds_alternative<from_worker::SawSeats>(message)) {
+    take_newer(context_.entries, {{kSeesSeatsEntry, {1}}});
   } else if (is_running(rank) && !observations_.takes(rank, message)) {
     pass_on(rank, std::move(message));
   }
@@ -176,14 +182,28 @@ void PodMember::pass_on(Rank rank, FromWorker message) {
     reads_.begin(rank, std::move(*read));
   } else if (auto* reveal = std::get_if<from_worker::Reveal>(&message)) {
     read_server_.receive(rank, std::move(*reveal));
+  } else if (const auto* await = std::get_if<from_worker::AwaitCauses>(&message)) {
+    causes_.take(rank, *await);
+  } else if (auto* fail = std::get_if<from_worker::Fail>(&message);
+             fail && context_.post.observes()) {
+    hold(rank, std::move(*fail));
   } else if (const std::optional<Image> image =
                  workers_by_seat_.at(seat).take(rank, std::move(message))) {
     image_store_.keep(seat, *image);
   }
 }
 
+void PodMember::hold(Rank rank, from_worker::Fail failure) {
+  if (failure_) return;
+  const SeatWorkers& workers = workers_by_seat_.at(context_.seating.seat_of(rank));
+  const Round sent = workers.position_of(rank)[kJobLevel].sent;
+  const bool is_passed = workers.exchange(kJobLevel).outstanding() != sent;
+  failure_ = {std::move(failure.message), is_passed ? sent : Round{index(sent) - 1}, context_.now};
+  context_.stirred = true;
+}
+
 void PodMember::note_end(const input::WorkerEnded& ended) {
-  if (!is_running(ended.rank)) return;
+  if (!is_running(ended.rank) || failure_) return;
   const std::optional<Position> position =
       workers_by_seat_.at(context_.seating.seat_of(ended.rank)).note_end(ended);
   if (!position || term_->casualty) return;
@@ -246,6 +266,8 @@ void PodMember::print_lines() {
   };
   while (const Count* total = rounds.total(printer_.handed_over() + 1)) {
     if (is_held_by_a_stop()) return;
+    if (!total->tally.lines.empty() && !causes_.allows_lines(printer_.handed_over() + 1)) return;
+    context_.decisions.observes = context_.decisions.observes || context_.post.observes();
     printer_.print_next_round(total->tally.lines);
   }
 }
@@ -262,7 +284,7 @@ bool PodMember::start_workers() {
     if (seat_workers.is_started()) continue;
     std::optional<Image> image =
         image_store_.fetch(seat, *orders_.standing.start, orders_.standing);
-    std::optional<ObservedByRank> observed = observations_.recall(seat, *orders_.standing.start);
+    std::optional<ObservedByRank> observed = causes_.recall(seat, *orders_.standing.start);
     if (image && observed) {
       seat_workers.start(std::move(*image), orders_, std::move(*observed));
     } else {
@@ -296,7 +318,12 @@ void PodMember::think() {
   for (auto& [seat, seat_workers] : workers_by_seat_) seat_workers.chase();
   reads_.chase();
   observations_.think();
-  context_.decisions.observes = context_.decisions.observes || observations_.has_observed();
+  causes_.think();
+  context_.decisions.observes = context_.decisions.observes || context_.post.observes();
+  if (failure_ && (context_.decisions.printed >= failure_->round ||
+                   context_.now > failure_->since + kLongestWaitForLastLines)) {
+    context_.conclude(Outcome::kFailed, failure_->message);
+  }
   if ((orders_.standing.all_running || is_idle) && term_->has_orders)
     publication_store_.keep_mirrored();
   copier_.sweep();
@@ -315,7 +342,7 @@ bool PodMember::is_at_ease() const {
     return condition.pressed || condition.done || entry.second.keeps_others_waiting();
   };
   return term_->has_orders && is_whole && !context_.draining_since && !term_->casualty &&
-         reads_.is_idle() && term_->failure_detector.is_at_ease() &&
+         reads_.is_idle() && causes_.is_at_ease() && term_->failure_detector.is_at_ease() &&
          std::ranges::none_of(workers_by_seat_, is_busy);
 }
 
@@ -443,13 +470,15 @@ void PodMember::close(const Ending& ending) {
   disk_recorder_.write(std::move(last));
   if (outcome == Outcome::kFinished) image_store_.files().delete_all();
   if ((outcome == Outcome::kHalted || outcome == Outcome::kUnknown) && !ending.was_saved_first)
-    image_store_.write_own_saves(orders_.standing.base, !observations_.has_observed());
+    image_store_.write_own_saves(orders_.standing.base,
+                                 !observations_.has_observed() && !context_.plan->causes);
 }
 
 std::optional<DiskRecord> PodMember::record_once_printed() const {
   if (printer_.is_idle()) return std::nullopt;
   DiskRecord last = disk_recorder_.record().value();
   last.printed = printer_.handed_over();
+  last.last_line = printer_.last_line_handed_over();
   return last;
 }
 

@@ -8,7 +8,7 @@
 #include "protocol/membership/failure_detector.hpp"
 #include "protocol/membership/rank_mover.hpp"
 #include "protocol/membership/view_changer.hpp"
-#include "protocol/observations/observations.hpp"
+#include "protocol/observations/causes.hpp"
 #include "protocol/rounds/printer.hpp"
 #include "protocol/rounds/read_server.hpp"
 #include "protocol/rounds/reads.hpp"
@@ -75,7 +75,15 @@ class PodMember {
     Throttle heartbeat;
   };
 
+  // A worker's failure, while the lines that came before it wait for their causes.
+  struct Failure {
+    std::string message;
+    Round round{};
+    Time since;
+  };
+
   void enter_view();
+  void hold(Rank rank, from_worker::Fail failure);
   void obey(Orders orders);
   void pass_on(const Contact& from, RoundMessage message);
   bool directs() const;
@@ -107,6 +115,7 @@ class PodMember {
   ImageStore image_store_;
   PodSummaries pod_summaries_{context_, pod_};
   std::map<Seat, SeatWorkers> workers_by_seat_;
+  Causes causes_{context_, pod_, observations_, workers_by_seat_};
   std::optional<Term> term_;
   std::optional<JobLeader> job_leader_;
 
@@ -114,6 +123,7 @@ class PodMember {
   CopyReceiver copy_receiver_{context_,     copier_,          publication_store_, log_spiller_,
                               image_store_, workers_by_seat_, orders_.standing};
   bool is_newcomer_ = view().number > ViewNumber{};  // until its first orders
+  std::optional<Failure> failure_;
   bool unrecorded_lines_ = false;
   Throttle recording_;
 };

@@ -130,7 +130,10 @@ int Worker::group_size(int level) {
   return checked([&] { return static_cast<int>(agent_.shape().group_size(to_level(level))); });
 }
 
-std::vector<int> Worker::seat_starts() const { return as_ints(agent_.seat_starts()); }
+std::vector<int> Worker::seat_starts() const {
+  agent_.note_saw_seats();
+  return as_ints(agent_.seat_starts());
+}
 
 std::vector<int> Worker::first_seat_starts() const { return as_ints(agent_.first_seat_starts()); }
 
@@ -182,17 +185,33 @@ Index Worker::writes_beside(StateId writes) {
   return sum;
 }
 
-core::Saves Worker::saves(StateId writes) {
-  const auto [told, is_first] = saves_told_.try_emplace(writes);
-  const bool has_more = std::exchange(told->second, agent_.saves()) < agent_.saves();
+core::Saves Worker::saves() {
   return {.has_any = agent_.saves() > 0,
-          .has_new = has_more || is_first,
           .superstep = static_cast<Index>(index(boundaries_.position()[kJobLevel].superstep)),
           .on_disks = static_cast<Index>(index(agent_.on_disks()))};
 }
 
-void Worker::at_finish(StateId writes, std::function<void(Index)> settle) {
+void Worker::settle_with(StateId writes, std::function<void(Index, core::Settling)> settle) {
   settlers_[writes] = std::move(settle);
+  if (agent_.circumstances().may_differ) unsettled_.push_back(writes);
+}
+
+void Worker::settle(StateId writes, core::Settling when) {
+  settlers_.at(writes)(load_unaligned<Index>(catalog_[writes].bytes().data()), when);
+}
+
+// The states have their saved values only once the way back in has ended.
+core::Iteration Worker::settle_before(core::Iteration next) {
+  if (unsettled_.empty() || loops_.reentering()) return next;
+  for (const StateId writes : std::exchange(unsettled_, {}))
+    settle(writes, core::Settling::kAtTheStart);
+  return next;
+}
+
+void Worker::await_causes() {
+  running([&] {
+    if (!loops_.reentering()) agent_.await_causes(boundaries_.position());
+  });
 }
 
 std::optional<core::Predecessor> Worker::take_over(std::string_view name) {
@@ -262,13 +281,14 @@ void Worker::relayout(StepId step, ArrayId array, const core::LayoutOfPod& layou
 }
 
 core::Iteration Worker::open_loop(int level, Index count, core::Site site) {
-  const auto next = running([&] { return supersteps_.open_loop(to_level(level), count, site); });
+  const auto next =
+      running([&] { return settle_before(supersteps_.open_loop(to_level(level), count, site)); });
   input_socket::report_place(place_in(loops_));
   return next;
 }
 
 core::Iteration Worker::end_superstep(StepId step, core::Ending ending) {
-  const auto next = running([&] { return supersteps_.end_superstep(step, ending); });
+  const auto next = running([&] { return settle_before(supersteps_.end_superstep(step, ending)); });
   input_socket::report_place(place_in(loops_));
   return next;
 }
@@ -327,8 +347,7 @@ void Worker::finish() {
   if (status_ == Status::kFinished) return;
   running([&] {
     supersteps_.finish([&] {
-      for (const auto& [writes, settle] : settlers_)
-        settle(load_unaligned<Index>(catalog_[writes].bytes().data()));
+      for (const auto& settler : settlers_) settle(settler.first, core::Settling::kAtTheFinish);
     });
   });
   status_ = Status::kFinished;
@@ -535,7 +554,6 @@ Bytes Worker::receive(StepId step, MailboxId mailbox) {
 }
 
 Bytes Worker::observe(StepId step, const core::Observation& look, std::size_t size) {
-  if (!std::exchange(has_observed_, true)) agent_.send(from_worker::MayDiffer{});
   const auto as_it_is_now = [&] {
     input_socket::report_observing(true);
     auto value = look();  // an exception ends the job

@@ -22,6 +22,7 @@ class Worker : public core::Worker {
   std::vector<int> seat_starts() const override;
   std::vector<int> first_seat_starts() const override;
   std::uint64_t job_id() const override { return agent_.job(); }
+  std::uint64_t run_id() const override { return agent_.circumstances().run; }
   core::Effort& effort() override { return agent_.spent().effort; }
 
   core::ArrayId declare_array(const core::ArraySpec& spec) override;
@@ -34,8 +35,10 @@ class Worker : public core::Worker {
   void declare_input(const std::string& path) override;
   void will_write(const std::string& folder, core::StateId writes) override;
   Index writes_beside(core::StateId writes) override;
-  core::Saves saves(core::StateId writes) override;
-  void at_finish(core::StateId writes, std::function<void(Index)> settle) override;
+  core::Saves saves() override;
+  void settle_with(core::StateId writes,
+                   std::function<void(Index, core::Settling)> settle) override;
+  void await_causes() override;
 
   std::optional<core::Predecessor> take_over(std::string_view name) override;
   void inherit(core::ArrayId array) override;
@@ -121,6 +124,8 @@ class Worker : public core::Worker {
                                   Reread reread = {});
 
   void arrive(core::StepId step, const Excerpt& excerpt);
+  void settle(core::StateId writes, core::Settling when);
+  core::Iteration settle_before(core::Iteration next);
   void begin_view(core::StepId step);
   std::byte* open_view(SharedArray& array, core::ViewMode mode, std::span<const Box3> boxes);
   Level to_level(int level) const;
@@ -135,10 +140,9 @@ class Worker : public core::Worker {
   Observer observer_{agent_};
   LoopStack loops_;
   UsedPaths paths_;
-  std::map<core::StateId, std::size_t> saves_told_;
-  std::map<core::StateId, std::function<void(Index)>> settlers_;
+  std::map<core::StateId, std::function<void(Index, core::Settling)>> settlers_;
+  std::vector<core::StateId> unsettled_;  // at the start of this run
   Supersteps supersteps_;
-  bool has_observed_ = false;
   Status status_ = Status::kRunning;
   std::string failure_;
   std::string returned_;  // by the last call, if nothing else holds those bytes

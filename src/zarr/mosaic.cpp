@@ -22,7 +22,7 @@ Mosaic::Mosaic(Job& job, const Point<2>& extents, const fs::path& folder, const 
       chunk_{1, chunk[0], chunk[1]},
       folder_(fs::absolute(folder)),
       written_(job.state<Index>(fmt::format("writes of '{}'", folder.filename().string()))) {
-  frames().settle_at_finish(group_);
+  frames().settle(group_);
 }
 
 void Mosaic::set_tiles(Job& job, const std::vector<Box<2>>& tiles) {
@@ -43,7 +43,7 @@ void Mosaic::set_tiles(Job& job, const std::vector<Box<2>>& tiles) {
   }
 }
 
-Series Mosaic::frames() const { return {worker_, folder_, written_, Series::kFrames}; }
+Series Mosaic::frames() const { return {worker_, folder_, written_, Series::kMosaicFrames}; }
 
 Grid Mosaic::grid(const Series& series, Index frame) const {
   return {.bounds = bounds_,
@@ -74,18 +74,13 @@ void Mosaic::write_tile(const Step& step, const Writer& writer, const Cells& cel
 void Mosaic::publish(const Writer& to, const Describe& describe) const {
   const Progress& progress = to.progress();
   for (const auto& [name, bytes] : describe(progress.write(), to.description(dtype_of<float>()))) {
-    progress.describe(folder_.parent_path() / name, bytes);
+    progress.replace(folder_.parent_path() / name, bytes);
   }
 }
 
 void Mosaic::write(const Cells& cells, const Describe& describe) const {
-  const auto withdraw = [&](const Writer& to) {
-    if (to.progress().write() > 0) return;
-    remove_file(folder_.parent_path() / ".zmetadata");
-    remove_file(folder_ / ".zarray");
-  };
   write_in_phases(group_, written_, folder_,
-                  {[&](Index frame) { return writer(frames(), frame); }, withdraw,
+                  {[&](Index frame) { return writer(frames(), frame); },
                    [&](const Step& step, const Writer& to) { write_tile(step, to, cells); },
                    [&](const Writer& to) { publish(to, describe); }});
 }
@@ -95,7 +90,7 @@ Drafts::Drafts(Job& job, const Mosaic& mosaic)
       added_(job.state<Index>(fmt::format("drafts of '{}'", mosaic.folder_.filename().string()))),
       waiting_(job.list<Draft>(
           fmt::format("waiting drafts of '{}'", mosaic.folder_.filename().string()))) {
-  series().settle_at_finish(mosaic.group_);
+  series().settle(mosaic.group_);
 }
 
 Series Drafts::series() const {
@@ -123,7 +118,7 @@ void Drafts::show(const Draft& draft, Index number, Index frame) const {
 }
 
 void Drafts::retire(std::span<const Draft> drafts, Index first) const {
-  const core::Saves saves = mosaic_.worker_->saves(added_.id);
+  const core::Saves saves = mosaic_.worker_->saves();
   for (const Draft& draft : drafts) {
     for (fs::path& file : files_of(series(), first++, draft)) {
       retired_.emplace(saves.has_any ? saves.superstep : -1, std::move(file));
@@ -140,8 +135,8 @@ void Drafts::add(const Mosaic::Cells& cells, double label) const {
     step.append(waiting_, Draft{label, mosaic_.tiles_[step.rank()]});
   };
   write_in_phases(mosaic_.group_, added_, mosaic_.folder_,
-                  {[&](Index draft) { return mosaic_.writer(series(), draft); },
-                   [](const Writer&) {}, write_tile, [](const Writer&) {}});
+                  {[&](Index draft) { return mosaic_.writer(series(), draft); }, write_tile,
+                   [](const Writer&) {}});
 }
 
 void Drafts::publish(const Describe& describe) const {
@@ -152,13 +147,13 @@ void Drafts::publish(const Describe& describe) const {
     const Index first_frame = step.get(mosaic_.written_);
     try {
       const bool describes = describe && step.rank() == 0 && !drafts.empty();
-      if (describes && step.number() == kCopy)
-        mosaic_.writer(mosaic_.frames(), first_frame).progress().begin(step, [] {});
+      if (describes && step.number() == kCopy) Progress(mosaic_.frames(), first_frame, 0).begin();
       for (Index at = 0; describe && at < std::ssize(drafts); ++at) {
         if (step.number() == kCopy) {
           show(drafts[at], first_draft + at, first_frame + at);
         } else if (describes) {
           const Writer to = mosaic_.writer(mosaic_.frames(), first_frame + at);
+          to.progress().await_causes();
           mosaic_.publish(to, [&](Index frame, const std::string& zarray) {
             return describe(frame, drafts[at].label, zarray);
           });

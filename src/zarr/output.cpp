@@ -66,7 +66,7 @@ Output::Output(Job& job, core::ArrayId array, std::string dtype, const fs::path&
   framed_ = dimensions_.size() > info.dimensions;
   frame_chunk_ = chunk_for(tiles_of(*worker_, array, group_), info.element.size);
   worker_->will_write(folder_, written_.id);
-  series().settle_at_finish(group_);
+  series().settle(group_);
 }
 
 Series Output::series() const {
@@ -90,19 +90,15 @@ Writer Output::writer(Index written) const {
           info.element.size};
 }
 
-void Output::withdraw(const Writer& to) const {
-  remove_file(folder_.parent_path() / ".zmetadata");  // a summary, which xarray would trust
-  const Index written = to.progress().write();
-  if (!framed_ || written == 0) return remove_file(folder_ / ".zarray");
-  // After a resume the store may show frames that are about to be written again.
-  Json array = Json::parse(read_file(folder_ / ".zarray").value());
+void Output::check(const Writer& to) const {
+  if (!framed_ || to.progress().write() == 0) return;
+  require_earlier_frames(to.progress());
+  const Json array = Json::parse(read_file(folder_ / ".zarray").value());
   const Json own = Json::parse(to.description(dtype_));
   if (array["dtype"] != own["dtype"] ||
       !std::equal(own["shape"].begin() + 1, own["shape"].end(), array["shape"].begin() + 1)) {
     throw std::runtime_error("its earlier frames are of another type or size. Rename the array");
   }
-  if (std::exchange(array["shape"][0], written) != written)
-    to.progress().replace(folder_ / ".zarray", array.dump(2));
 }
 
 void Output::publish(const Writer& to) const {
@@ -112,7 +108,7 @@ void Output::publish(const Writer& to) const {
     progress.replace(folder_ / ".zattrs",
                      Json{{"_ARRAY_DIMENSIONS", dimensions_}}.dump(2, ' ', true));
   }
-  progress.describe(folder_ / ".zarray", to.description(dtype_));
+  progress.replace(folder_ / ".zarray", to.description(dtype_));
 }
 
 void Output::write() const {
@@ -121,12 +117,9 @@ void Output::write() const {
     to.write_tile({worker_->view(step.step_id(), array_, core::ViewMode::kRead, {}),
                    worker_->info(array_).element.size});
   };
-  const auto check = [&](const Progress& progress) {
-    if (framed_ && progress.write() > 0) require_earlier_frames(progress);
-  };
   write_in_phases(group_, written_, folder_,
-                  {std::bind_front(&Output::writer, this), std::bind_front(&Output::withdraw, this),
-                   write_tile, std::bind_front(&Output::publish, this), check});
+                  {std::bind_front(&Output::writer, this), write_tile,
+                   std::bind_front(&Output::publish, this), std::bind_front(&Output::check, this)});
 }
 
 }  // namespace polder::zarr

@@ -2,22 +2,22 @@
 
 #include <fmt/core.h>
 
-#include <cstdlib>
+#include <sstream>
 
 #include "polder/error.hpp"
 #include "zarr/files.hpp"
 #include "zarr/grid.hpp"
-#include "zarr/kept_write.hpp"
+#include "zarr/withdrawal.hpp"
 
 namespace polder::zarr {
 
 namespace fs = std::filesystem;
 
-void Series::settle_at_finish(const Group& group) const {
+void Series::settle(const Group& group) const {
   if (group.member() != 0) return;
-  worker->at_finish(written.id, [series = *this](Index writes) {
+  worker->settle_with(written.id, [series = *this](Index writes, core::Settling when) {
     try {
-      Progress(series, writes, 0).take_back();
+      Progress(series, writes, 0).take_back(when);
     } catch (const std::runtime_error& error) {
       throw UsageError(cannot_write(series.folder, error));
     }
@@ -35,57 +35,55 @@ Progress::Progress(Series series, Index write, int member)
       write_(write),
       place_(write + series_.worker->writes_beside(series_.written.id)) {}
 
-Index Progress::mark() const {
-  return std::strtoll(read_file(mark_).value_or("").c_str(), nullptr, 10);
+// Earlier releases wrote only the first of these, or the first two.
+Progress::Mark Progress::mark() const {
+  std::istringstream text(read_file(mark_).value_or(""));
+  Mark mark;
+  if (std::uint64_t job = 0; text >> mark.count >> std::hex >> job) mark.job = job;
+  text >> mark.run;
+  return mark;
 }
 
-std::string Progress::mark_text(Index mark) const {
-  return fmt::format("{} {:016x}", mark, series_.worker->job_id());
+std::string Progress::mark_text(Index count) const {
+  return fmt::format("{} {:016x} {:016x}", count, series_.worker->job_id(),
+                     series_.worker->run_id());
 }
 
-// Those of format 2 name no job.
+bool Progress::is_of_this_run(const Mark& mark) const {
+  return mark.job == series_.worker->job_id() && mark.run == series_.worker->run_id();
+}
+
 bool Progress::is_marked_by_another_job() const {
-  const std::string text = read_file(mark_).value_or("");
-  return text.find(' ') != text.npos && text != mark_text(std::strtoll(text.c_str(), nullptr, 10));
+  const std::uint64_t own = series_.worker->job_id();
+  return mark().job.value_or(own) != own;
 }
 
-void Progress::keep_write_before(const core::Saves& saves) const {
-  const KeptWrite before(folder(), place_ - 1);
-  before.drop_others(saves.on_disks);
-  if (before.exists() || (follows_the_mark() && saves.has_new)) before.keep_until(saves.superstep);
-  if (series_.kind == Series::kWholeArrays && follows_the_mark()) before.move_array_in();
+void Progress::withdraw() const {
+  if (series_.kind == Series::kDrafts) return;
+  if (series_.kind == Series::kWholeArrays || write_ == 0) return hide_array(folder());
+  const auto rewrite = std::bind_front(&Progress::put, this);
+  series_.kind == Series::kFrames ? hide_frames(folder(), write_, rewrite)
+                                  : hide_frames_and_their_axis(folder(), write_, rewrite);
 }
 
-void Progress::begin(const Step& step, const std::function<void()>& withdraw,
-                     const std::function<void()>& check) const {
-  // A replay skips what was observed. A new job, or a resume of all pods from before this write,
-  // does not, and those are the cases in which the store must follow.
-  std::exception_ptr failure;
-  const auto look = [&] {
-    try {
-      check();
-      if (series_.kind != Series::kDrafts)
-        keep_write_before(series_.worker->saves(series_.written.id));
-      put(mark_, mark_text(2 * place_));
-      withdraw();
-    } catch (const std::runtime_error&) {
-      failure = std::current_exception();
-    }
-    return std::vector<std::byte>(1);
-  };
-  series_.worker->observe_privately(step.step_id(), look, 1);
-  if (failure) std::rethrow_exception(failure);
+// The mark comes last, so that a replay makes good what a crash has cut short.
+void Progress::begin(const std::function<void()>& check) const {
+  const Mark found = mark();
+  if (is_of_this_run(found) && found.count >= 2 * place_) return;
+  check();
+  if (series_.kind == Series::kWholeArrays) series_.worker->await_causes();
+  withdraw();
+  put(mark_, mark_text(2 * place_));
+}
+
+void Progress::await_causes() const {
+  if (series_.kind != Series::kDrafts && !is_past()) series_.worker->await_causes();
 }
 
 void Progress::end() const { replace(mark_, mark_text(2 * place_ + 1)); }
 
 void Progress::replace(const fs::path& path, std::string_view bytes) const {
   replace_file(path, bytes, half_written_, [this] { return !is_past(); });
-}
-
-void Progress::describe(const fs::path& path, std::string_view bytes) const {
-  if (series_.kind == Series::kFrames && !is_past()) KeptWrite(folder(), place_ - 1).copy_in(path);
-  replace(path, bytes);
 }
 
 void Progress::put(const fs::path& path, std::string_view bytes) const {
@@ -97,30 +95,27 @@ void Progress::tidy() const {
   fs::remove_all(half_written_, still_written);
 }
 
-// Once the mark is back, the store and what is kept hold the last write between them. So this may
-// be cut short anywhere.
-void Progress::take_back() const {
+// A run may start in the middle of this write, and then still needs its chunks.
+void Progress::take_back(core::Settling when) const {
+  const bool is_last = when == core::Settling::kAtTheFinish;
   if (series_.kind == Series::kDrafts) {
-    for (const fs::path& path : list_folder(folder())) {
+    for (const fs::path& path : is_last ? list_folder(folder()) : std::vector<fs::path>()) {
       if (is_chunk_of_a_draft(path.filename().string())) fs::remove(path);
     }
     return;
   }
-  if (read_file(mark_) != mark_text(mark())) return;  // this job has not touched the store
-  const KeptWrite last(folder(), place_ - 1);
-  if (!follows_the_mark()) {
-    if (place_ > 0 && !last.exists()) {
-      throw std::runtime_error(
-          "it shows a write that a resume took back, and the one before is gone. Run the job again "
-          "with --start-over");
-    }
-    if (series_.kind == Series::kWholeArrays || place_ == 0) {
-      std::ranges::for_each(files_of_array(folder()), remove_file);
-    }
-    put(mark_, mark_text(2 * place_ - 1));
+  const Mark found = mark();
+  if (found.job != series_.worker->job_id() || found.count < 2 * place_) return;
+  if (!is_last && is_of_this_run(found)) return;
+  withdraw();
+  const bool is_whole_array = series_.kind == Series::kWholeArrays;
+  if (is_whole_array && is_last && place_ > 0) {
+    throw std::runtime_error(
+        "an earlier run had written over the job's last write, and this run, which differs, has "
+        "not written it again. To finish without it, delete that folder and resume");
   }
-  last.put_back();
-  last.drop_all();
+  if (!is_whole_array || found.count <= 2 * place_ + 1)
+    put(mark_, fmt::format("{} {:016x}", 2 * place_, found.job.value()));
   tidy();
 }
 

@@ -1,9 +1,13 @@
 // A pod may repeat a write long after the others have gone on to later ones. A mark in the array's
 // folder says how far the writes have come, so that such a replay touches nothing.
+//
+// Readers are shown a write only once its causes are on disk. So a resume makes the same write
+// again, unless it may differ from the last run. Then it drops what was written after its save.
 #pragma once
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 
 #include "polder/job.hpp"
 
@@ -11,15 +15,16 @@ namespace polder::zarr {
 
 // What a job writes to one folder of a store.
 struct Series {
-  enum Kind : std::uint8_t { kWholeArrays, kFrames, kDrafts };
+  enum Kind : std::uint8_t { kWholeArrays, kFrames, kMosaicFrames, kDrafts };
 
   core::Worker* worker;
   std::filesystem::path folder;
   State<Index> written;
   Kind kind;
 
-  // Has the first member of the group put the store back to the job's last write, at the job's end.
-  void settle_at_finish(const Group& group) const;
+  // Has the first member of the group take back the writes that an earlier run made beyond this
+  // run's: at the job's end, and at once in a run that may differ.
+  void settle(const Group& group) const;
 };
 
 std::string cannot_write(const std::filesystem::path& folder, const std::exception& error);
@@ -34,18 +39,18 @@ class Progress {
   Index write() const { return write_; }
 
   // Whether this write is over, so that the store is no longer its to change.
-  bool is_past() const { return mark() > 2 * place_; }
+  bool is_past() const { return mark().count > 2 * place_; }
   // Whether a later write has begun.
-  bool is_overtaken() const { return mark() > 2 * place_ + 1; }
+  bool is_overtaken() const { return mark().count > 2 * place_ + 1; }
 
   bool is_marked_by_another_job() const;
 
-  // The first member calls this a superstep before any other member changes a file. It moves
-  // the mark, also backward, and runs `withdraw`, but only in an execution that is no replay.
-  // `check` comes before both.
-  void begin(
-      const Step& step, const std::function<void()>& withdraw,
-      const std::function<void()>& check = [] {}) const;
+  // The first member calls this a superstep before any other member changes a file. Unless this
+  // run has already begun the write, it moves the mark, also backward, and hides what is about to
+  // be overwritten. `check` comes before both.
+  void begin(const std::function<void()>& check = [] {}) const;
+  // The first member calls this before it shows the write.
+  void await_causes() const;
   // The first member calls this last.
   void end() const;
 
@@ -53,22 +58,25 @@ class Progress {
   // written stays until `tidy`, which every replay comes to as well.
   void replace(const std::filesystem::path& path, std::string_view bytes) const;
   void tidy() const;
-  // The same for the first member, and a file that tells readers what the store holds.
-  void describe(const std::filesystem::path& path, std::string_view bytes) const;
   // Whatever the mark says, for bytes that are the same in every replay.
   void put(const std::filesystem::path& path, std::string_view bytes) const;
 
-  // The job has ended before this write. Undoes it and all later ones, if an earlier run made any.
-  void take_back() const;
+  // Hides this write and all later ones, if an earlier run made any.
+  void take_back(core::Settling when) const;
 
  private:
-  Index mark() const;
-  std::string mark_text(Index mark) const;
-  bool follows_the_mark() const { return mark() == 2 * place_ - 1; }
-  void keep_write_before(const core::Saves& saves) const;
+  struct Mark {
+    Index count = 0;  // twice the number of the last write, plus 1 once it is over
+    std::optional<std::uint64_t> job;
+    std::uint64_t run = 0;
+  };
+
+  Mark mark() const;
+  std::string mark_text(Index count) const;
+  bool is_of_this_run(const Mark& mark) const;
+  void withdraw() const;
 
   Series series_;
-  // Holds twice the number of the last write, plus 1 once it is over, and then the job's id.
   std::filesystem::path mark_;
   std::filesystem::path half_written_;
   Index write_;

@@ -124,9 +124,7 @@ void write_in_phases(const Group& group, State<Index> written, const fs::path& f
       const Writer writer = phases.writer(earlier);
       const Progress& progress = writer.progress();
       if (step.number() == kWithdraw) {
-        if (leads)
-          progress.begin(
-              step, [&] { phases.withdraw(writer); }, [&] { phases.check(progress); });
+        if (leads) progress.begin([&] { phases.check(writer); });
       } else if (step.number() == kWrite) {
         phases.write_tile(step, writer);
       } else if (step.number() == kJoin) {
@@ -134,6 +132,7 @@ void write_in_phases(const Group& group, State<Index> written, const fs::path& f
       } else {
         writer.remove_pieces();
         if (leads) {
+          progress.await_causes();
           phases.publish(writer);
           progress.end();
         }

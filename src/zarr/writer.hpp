@@ -47,13 +47,12 @@ class Writer {
   std::size_t element_size_;
 };
 
-// What differs between kinds of output. Only the first member withdraws and publishes.
+// What differs between kinds of output. Only the first member checks and publishes.
 struct Phases {
-  std::function<Writer(Index written)> writer;         // given the number of earlier writes
-  std::function<void(const Writer& writer)> withdraw;  // what is overwritten must not look whole
+  std::function<Writer(Index written)> writer;  // given the number of earlier writes
   std::function<void(const Step& step, const Writer& writer)> write_tile;
   std::function<void(const Writer& writer)> publish;
-  std::function<void(const Progress&)> check = [](const Progress&) {};  // before all those
+  std::function<void(const Writer& writer)> check = [](const Writer&) {};  // before any change
 };
 
 // Runs one write as a loop of `group`, and counts it in `written`.

@@ -1,13 +1,13 @@
 """The lines of all runs of a job tell one story, whatever ended each run."""
 
 import os
-import signal
 import threading
 import time
 
 import pytest
 
-from local_cluster import SANITIZER, program, wait_until
+from cli.halting import interrupt_twice, slow_disks
+from local_cluster import program, wait_until
 from scripted import PYTHON_ENV, script
 
 OPTIONS = "--shape 3 --local 3 --save-every job=20"
@@ -30,27 +30,15 @@ GAUGE = """
 OBSERVED = 'step.observe(lambda: int(os.path.exists("gate")))'
 
 
-def slow_disks(while_there):
-    return {
-        "LD_PRELOAD": f"{program('libheld_syncs.so')} {SANITIZER or ''}",
-        "ASAN_OPTIONS": "verify_asan_link_order=0",
-        "HELD_SYNCS_WHILE": str(while_there),
-    }
-
-
-def interrupt_twice(job):
-    def interrupt():
-        job.launcher.send_signal(signal.SIGINT)
-        return job.launcher.poll() is not None
-
-    wait_until(interrupt, "the launcher to exit")
-    assert job.finish().status == 75
-
-
 @pytest.mark.parametrize(
     "before, after, flag",
-    [(OBSERVED, OBSERVED, ""), ("1", "0", "--accept-changed-program"), ("1", "1", "")],
-    ids=["observed", "changed", "the same"],
+    [
+        (OBSERVED, OBSERVED, ""),
+        (OBSERVED, OBSERVED, "--accept-changed-inputs"),
+        ("1", "0", "--accept-changed-program"),
+        ("1", "1", ""),
+    ],
+    ids=["observed", "observed afresh", "changed", "the same"],
 )
 def test_a_resume_prints_again_only_if_it_may_differ(
     start_job, tmp_path, monkeypatch, before, after, flag
@@ -68,13 +56,14 @@ def test_a_resume_prints_again_only_if_it_may_differ(
     ).finish()
     if before == after == "1":
         expected = [f"{number} 1" for number in range(35, 60)] + ["total 60"]
+    elif not flag:
+        expected = [f"{number} 0" for number in range(35, 60)] + ["total 35"]
     else:
         expected = [f"{number} 0" for number in range(20, 60)] + ["total 20"]
     assert result.status == 0 and result.stdout.splitlines() == expected
     assert ("replace any that were printed" in result.stderr) == (len(expected) > 30)
 
 
-@pytest.mark.xfail(strict=True, reason="resume-never-prints-lines-after-other-observations")
 def test_a_resume_that_observes_the_same_repeats_no_line(start_job, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "gate").touch()

@@ -12,6 +12,7 @@ from scripted import PROTECTED, PYTHON_ENV, script
 
 # With no save, a pod replays from the start.
 NO_SAVES = f"{PROTECTED} --save-every job=1000 --save-every pod=1000"
+AFRESH = "--accept-changed-inputs"
 
 
 def gated(folder, body):
@@ -90,8 +91,9 @@ def test_a_replay_leaves_the_pieces_of_a_later_write(start_job, tmp_path):
     assert piece.read_text() == "of the second write"
 
 
+@pytest.mark.parametrize("flag", ["", AFRESH])
 @pytest.mark.parametrize("names", [["x"], ["time", "x"]])
-def test_a_resume_that_observes_otherwise_writes_again(start_job, tmp_path, names):
+def test_a_resume_writes_otherwise_only_after_a_change(start_job, tmp_path, names, flag):
     body = f"""
         a = job.array("a", 600, np.int64)
         output = polder.zarr.Output(job, a, "out.zarr", {names})
@@ -110,9 +112,10 @@ def test_a_resume_that_observes_otherwise_writes_again(start_job, tmp_path, name
     await_ranks(tmp_path, "end", range(6))
     job.kill()
     (tmp_path / "end").unlink()
-    again = start_job(NO_SAVES, *command, directory=job.directory, env=PYTHON_ENV).finish()
-    assert again.status == 0, again.stderr
-    expected: list = [11] * 600 if names == ["x"] else [[10] * 600, [11] * 600]
+    again = start_job(f"{NO_SAVES} {flag}", *command, directory=job.directory, env=PYTHON_ENV)
+    assert again.finish().status == 0, again.stderr
+    frames = [[value] * 600 for value in ([10, 11] if flag else [1, 2, 3])]
+    expected: list = frames[-1] if names == ["x"] else frames
     assert zarr.open_array(str(tmp_path / "out.zarr/a"), "r")[...].tolist() == expected
 
 
@@ -123,16 +126,16 @@ def cut_power_at_gate(job, folder, saved):
     (folder / "gate").unlink()
 
 
-@pytest.mark.parametrize("before", [0, 1])
-@pytest.mark.parametrize("names", [["x"], ["time", "x"]])
-def test_a_resume_takes_back_a_write_that_it_does_not_repeat(start_job, tmp_path, names, before):
+def write_beyond_a_save(start_job, folder, names, before, then=""):
+    """Cuts the power after two writes that rest on an observed value. Returns how to resume."""
     body = f"""
-        a = job.array("a", 60, np.int64)
+        a, b = job.array("a", 60, np.int64), job.array("b", 60, np.int64)
         output = polder.zarr.Output(job, a, "out.zarr", {names})
         for _ in range({before}):
             output.write()
         for step in job.supersteps(100):
             step.update(a)[...] += 1
+        stand("resumed")
         if job.observe(lambda: os.path.exists("gate")):
             for step in job.once():
                 step.relayout(a, polder.Layout(a.bounds, [[1, 2, 3, 4, 5]]))
@@ -140,48 +143,99 @@ def test_a_resume_takes_back_a_write_that_it_does_not_repeat(start_job, tmp_path
             output.write()
         open("arrived", "w").close()
         stand("gate")
+        {then}
     """
-    (tmp_path / "gate").touch()
-    flags, command = f"{PROTECTED} --save-every job=100", gated(tmp_path, body)
+    (folder / "gate").touch()
+    flags, command = f"{PROTECTED} --save-every job=100", gated(folder, body)
     job = start_job(flags, *command, env=PYTHON_ENV)
-    cut_power_at_gate(job, tmp_path, 100)
-    assert start_job(flags, *command, directory=job.directory, env=PYTHON_ENV).finish().status == 0
-    if before:
-        assert zarr.load(str(tmp_path / "out.zarr/a")).ravel().tolist() == [0] * 60
-    else:
-        assert not (tmp_path / "out.zarr/a/.zarray").exists()
+    await_ranks(folder, "gate", range(6))
+    cut_power_at_gate(job, folder, 100)
+    return lambda flag="": start_job(
+        f"{flags} {flag}", *command, directory=job.directory, env=PYTHON_ENV
+    )
 
 
-def test_a_store_keeps_few_old_writes_and_none_in_the_end(start_job, tmp_path):
+def stored(folder):
+    is_shown = (folder / "out.zarr/a/.zarray").exists()
+    return zarr.load(str(folder / "out.zarr/a")).ravel()[::60].tolist() if is_shown else None
+
+
+@pytest.mark.parametrize("names", [["x"], ["time", "x"]])
+def test_a_resume_takes_back_no_write(start_job, tmp_path, names):
+    frame = ", frame=2" if "time" in names else ""
+    then = f'polder.zarr.read(job, b, "out.zarr/a"{frame}); job.print(job.get(a, 0), job.get(b, 0))'
+    resume = write_beyond_a_save(start_job, tmp_path, names, 1, then)
+    shown = stored(tmp_path)
+    result = resume().finish()
+    assert (result.status, result.stdout) == (0, "100 100\n" * 6), result.stderr
+    assert stored(tmp_path) == shown == ([0, 100, 100] if frame else [100])
+
+
+@pytest.mark.parametrize("before", [0, 1])
+@pytest.mark.parametrize("names", [["x"], ["time", "x"]])
+def test_a_changed_run_drops_later_writes_at_once(start_job, tmp_path, names, before):
+    resume = write_beyond_a_save(start_job, tmp_path, names, before)
+    (tmp_path / "resumed").touch()
+    (tmp_path / "resumed.0").unlink()
+    job = resume(AFRESH)
+    await_ranks(tmp_path, "resumed", [0])
+    left = [0] if before and "time" in names else None
+    assert stored(tmp_path) == left
+    (tmp_path / "resumed").unlink()
+    result = job.finish()
+    assert stored(tmp_path) == left
+    if before and not left:
+        assert result.status == 1 and "delete that folder and resume" in result.stderr
+        shutil.rmtree(tmp_path / "out.zarr/a")
+        result = resume().finish()
+    assert result.status == 0, result.stderr
+
+
+def test_a_pods_own_write_waits_for_what_other_pods_observed(start_job, tmp_path):
     body = """
-        a = job.array("a", 60, np.int64)
-        output = polder.zarr.Output(job, a, "out.zarr", ["x"])
-        for epoch in job.supersteps(60):
-            for step in job.once():
-                step.update(a)[...] += 1
-            output.write()
-            if job.rank == 0:
-                epoch.print(epoch.observe(lambda: len(glob.glob("out.zarr/a/.polder-kept/*"))))
+        a = job.pod_array("a", 6, np.int64)
+        seed = job.state("seed", np.int64)
+        output = polder.zarr.Output(job, a, "out.zarr", ["time", "x"])
+        throw = lambda: int.from_bytes(os.urandom(4), "little")
+        for epoch in job.once():
+            epoch.broadcast(seed, epoch.observe(throw), 0)
+        for epoch in job.once():
+            for _ in epoch.pod.supersteps(2 if job.rank >= 3 else 0):
+                for step in job.pod.once():
+                    step.update(a)[...] += step.get(seed) + step.observe(throw)
+                output.write()
+            stand("end")
     """
-    command = gated(tmp_path, "\n        import glob" + body)
-    result = start_job(f"{PROTECTED} --save-every job=6", *command, env=PYTHON_ENV).finish()
-    assert 0 < max(map(int, result.stdout.split())) < 10, result.stderr
-    assert not (tmp_path / "out.zarr/a/.polder-kept").exists()
+    (tmp_path / "end").touch()
+    command = gated(tmp_path, body)
+    job = start_job(NO_SAVES, *command, env=PYTHON_ENV)
+    await_ranks(tmp_path, "end", range(6))
+    job.kill()
+    shown = zarr.load(str(tmp_path / "out.zarr/a_pod1")).tolist()
+    shutil.rmtree(tmp_path / "out.zarr")
+    (tmp_path / "end").unlink()
+    again = start_job(NO_SAVES, *command, directory=job.directory, env=PYTHON_ENV).finish()
+    assert again.status == 0, again.stderr
+    assert len(shown) == 2 and zarr.load(str(tmp_path / "out.zarr/a_pod1")).tolist() == shown
 
 
+@pytest.mark.parametrize("flag", ["", AFRESH])
 @pytest.mark.parametrize("first, second", [([2], [1]), ([], [1, 2]), ([1, 2], [])])
-def test_a_resume_may_decide_otherwise_on_its_drafts(start_job, tmp_path, first, second):
+def test_a_resume_decides_otherwise_only_on_drafts_that_were_not_shown(
+    start_job, tmp_path, first, second, flag
+):
     for name in "gate", "drafts", *(f"stands-{label}" for label in first):
         (tmp_path / name).touch()
-    command = f"{PROTECTED} --save-every job=100", program("framer"), tmp_path
-    job = start_job(*command)
+    options, command = f"{PROTECTED} --save-every job=100", (program("framer"), tmp_path)
+    job = start_job(options, *command)
     cut_power_at_gate(job, tmp_path, 100)
     for label in first:
         (tmp_path / f"stands-{label}").unlink()
     for label in second:
         (tmp_path / f"stands-{label}").touch()
-    assert start_job(*command, directory=job.directory).finish().status == 0
-    assert zarr.load(str(tmp_path / "out.zarr/a"))[:, 0, 0].tolist() == [0, *second]
+    assert start_job(f"{options} {flag}", *command, directory=job.directory).finish().status == 0
+    expected = first if first and not flag else second
+    assert zarr.load(str(tmp_path / "out.zarr/a"))[:, 0, 0].tolist() == [0, *expected]
     assert not [*tmp_path.glob("out.zarr/a/.draft*")]
 
 

@@ -162,7 +162,8 @@ TEST(PlantedBug, ResumeOverlooksTheJobSave) {
 }
 
 TEST(PlantedBug, ResumeKeepsLinesThatItMayContradict) {
-  EXPECT_THAT(first_violation(Plant::kHiddenObserver), ContainsRegex("lines standing"));
+  EXPECT_THAT(first_violation(Plant::kHiddenCauses), ContainsRegex("observed afresh|and again by"));
+  EXPECT_THAT(first_violation(Plant::kEarlyCauses), ContainsRegex("its causes were on"));
 }
 
 TEST(PlantedBug, TwoHistoriesPassForOne) {

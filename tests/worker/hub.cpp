@@ -193,6 +193,8 @@ void Hub::take(Rank rank, FromWorker message) {
     worker.saves.back().state.merge(addendum->spaces);
   } else if (auto* footprint = std::get_if<from_worker::Footprint>(&message)) {
     worker.footprints.push_back(std::move(*footprint));
+  } else if (std::holds_alternative<from_worker::AwaitCauses>(message)) {
+    worker.inbox.emplace_back(to_worker::CausesSynced{});
   } else if (auto* observed = std::get_if<from_worker::Observed>(&message)) {
     worker.observed.push_back(std::move(*observed));
   } else if (const auto* hint = std::get_if<from_worker::Hint>(&message)) {

@@ -167,6 +167,9 @@ void Archive::keep_record(DiskRecord record) {
       if (found->finished || (found->job_save > record.job_save && !record.finished)) return;
       take_newer(record.entries, found->entries);
       record.printed = std::max(record.printed, found->printed);
+      record.last_line = std::max(record.last_line, found->last_line);
+      record.observes = record.observes || found->observes;
+      record.needs_causes = record.needs_causes || found->needs_causes;
       record.voters = std::max(record.voters, found->voters);
       record.was_stopped = record.was_stopped || found->was_stopped;
     }

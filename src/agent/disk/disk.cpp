@@ -83,7 +83,10 @@ void Disk::perform(effect::DeleteFile effect) {
 }
 
 void Disk::perform(effect::WriteRecord effect, RecordGuard guard) {
-  if (wanted_) effect.record.printed = std::max(effect.record.printed, wanted_->printed);
+  if (wanted_) {
+    effect.record.printed = std::max(effect.record.printed, wanted_->printed);
+    effect.record.last_line = std::max(effect.record.last_line, wanted_->last_line);
+  }
   wanted_ = effect.record;
   guard_ = guard;
   enqueue([this, record = std::move(effect.record), first = std::move(guard.everywhere)] {
@@ -118,6 +121,7 @@ DiskRecord Disk::last_record(Round printed) {
     last.printed = record_ ? record_->printed : Round{};
   }
   last.printed = std::max(last.printed, printed);
+  last.last_line = std::max(last.last_line, printed);
   return last;
 }
 

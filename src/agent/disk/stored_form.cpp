@@ -41,8 +41,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChainLink, parent, anchor, super
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskRecord, job, run, fingerprint, seats, job_save,
                                                 printed, finished, seat_count, first_seat_count,
                                                 voters, ids, retired, link, saved_with, observes,
-                                                may_differ, printed_bytes, was_stopped, has_failed,
-                                                entries)
+                                                needs_causes, last_line, printed_bytes, was_stopped,
+                                                has_failed, entries)
 
 namespace {
 

@@ -98,13 +98,14 @@ void Gate::pass(Input from_workers) {
   release();
 }
 
-// No printed line, save or finish may rest on a file that has been edited, or whose version a power
-// cut would make the job forget. And no other machine may hear from a worker that has found an
-// argument otherwise than its predecessor.
+// No printed line, Zarr write, save or finish may rest on a file that has been edited, or whose
+// version a power cut would make the job forget. And no other machine may hear from a worker that
+// has found an argument otherwise than its predecessor.
 bool Gate::is_lasting(Input& from_workers) const {
-  if (const auto* part = said<from_worker::Send>(from_workers)) {
+  const auto* part = said<from_worker::Send>(from_workers);
+  if (part != nullptr || said<from_worker::AwaitCauses>(from_workers)) {
     return server_.has_arguments_to_check() ||
-           (!part->tally.lines.empty() &&
+           ((part == nullptr || !part->tally.lines.empty()) &&
             (server_.has_files_to_check() || !server_.is_settled() || log_->is_behind()));
   }
   return server_.has_records() &&
@@ -119,7 +120,8 @@ void Gate::audit() {
     if (!held.is_lasting || held.audit > 0) continue;
     held.audit = audits_asked_;
     is_for_a_save = is_for_a_save || said<from_worker::Saved>(held.input) != nullptr;
-    if (!said<from_worker::Send>(held.input)) depth = Check::kFull;
+    if (said<from_worker::Saved>(held.input) || said<from_worker::Done>(held.input))
+      depth = Check::kFull;
   }
   const auto done = posted_to(loop_, [this](const Chain& saved) {
     if (!saved.empty()) saved_ = saved;

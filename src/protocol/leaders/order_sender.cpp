@@ -27,6 +27,7 @@ bool OrderSender::is_news(const Orders::Standing& standing,
   }
   // This moves with every round, and can wait.
   sent_decisions_.printed = context_.decisions.printed;
+  sent_decisions_.last_line = context_.decisions.last_line;
   sent_decisions_.printed_bytes = context_.decisions.printed_bytes;
   Orders::Standing urgent = without_holders(standing);
   if (urgent == sent_ && context_.decisions == sent_decisions_ && permits == sent_permits_) {

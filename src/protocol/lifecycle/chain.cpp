@@ -52,6 +52,8 @@ void raise_to(Superstep& value, Superstep least) { value = std::max(value, least
 void catch_up(DiskRecord& record, const DiskRecord& copy) {
   raise_to(record.job_save, copy.job_save);
   record.printed = std::max(record.printed, copy.printed);
+  record.last_line = std::max(record.last_line, copy.last_line);
+  record.needs_causes = record.needs_causes || copy.needs_causes;
   record.voters = std::max(record.voters, copy.voters);
   record.was_stopped = record.was_stopped || copy.was_stopped;
   record.finished = record.finished || copy.finished;
@@ -82,14 +84,12 @@ Runs recorded_runs(JobId job, const std::vector<Folder>& folders) {
     note_place(run, folder);
     common.ids.insert(record.ids.begin(), record.ids.end());
     common.observes = common.observes || record.observes;
-    common.may_differ = common.may_differ || record.may_differ;
     if (record.has_failed) saw_it_fail[record.run].insert(record.ids.begin(), record.ids.end());
   }
   for (auto& [id, run] : runs) {
     DiskRecord& record = run.record;
     record.ids = common.ids;
     record.observes = common.observes;
-    record.may_differ = common.may_differ;
     // A failure that most voters saw is as good as confirmed.
     if (!is_saved && !record.finished && saw_it_fail.contains(id) &&
         record.voters.are_mostly_among(saw_it_fail[id])) {

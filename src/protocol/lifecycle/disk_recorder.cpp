@@ -32,7 +32,8 @@ DiskRecord DiskRecorder::draft() const {
                    .retired = plan.retired,
                    .link = plan.link,
                    .observes = decisions.observes,
-                   .may_differ = decisions.may_differ,
+                   .needs_causes = decisions.needs_causes,
+                   .last_line = decisions.last_line,
                    .printed_bytes = decisions.printed_bytes,
                    .was_stopped = decisions.stopping,
                    .entries = context_.entries};
@@ -43,7 +44,9 @@ DiskRecord DiskRecorder::draft() const {
       draft.job_save = std::max(draft.job_save, record_->job_save);
       draft.printed = std::max(draft.printed, record_->printed);
       draft.printed_bytes = std::max(draft.printed_bytes, record_->printed_bytes);
-      draft.may_differ = draft.may_differ || record_->may_differ;
+      draft.observes = draft.observes || record_->observes;
+      draft.needs_causes = draft.needs_causes || record_->needs_causes;
+      draft.last_line = std::max(draft.last_line, record_->last_line);
       draft.voters = std::max(draft.voters, record_->voters);
     }
   }
@@ -57,7 +60,7 @@ bool DiskRecorder::is_behind() const {
   return !is_of_this_job() || record_->run != context_.plan->run ||
          decisions.secured > record_->job_save || decisions.voters > record_->voters ||
          context_.entries != record_->entries || (decisions.stopping && !record_->was_stopped) ||
-         (decisions.may_differ && !record_->may_differ);
+         (decisions.needs_causes && !record_->needs_causes);
 }
 
 bool DiskRecorder::is_writing_a_mark() const {

@@ -1,12 +1,17 @@
-// Which lines a run takes for printed as it begins.
+// How a run follows on from what the last one has shown: which lines it takes for printed, and
+// which observed values it replays.
 #pragma once
 
 #include "protocol/messages/records.hpp"
 
 namespace polder {
 
-// For a plan that has its origins. `last` is the record of the run that it goes on from.
-// `is_changed` says that the program or its inputs may not be those of that run.
-void choose_first_mark(const DiskRecord& last, bool is_changed, std::size_t seat_count, Plan& plan);
+// The entry of a job whose program has asked which ranks share a machine, as a stencil does.
+inline constexpr const char* kSeesSeatsEntry = "output.sees_seats";
+
+// For a plan that has its job, origins and entries. `last` is the record of the run that it goes on
+// from. `is_changed` says that the program or its inputs may not be those of that run.
+void choose_first_mark(const DiskRecord& last, bool is_changed, std::size_t seat_count,
+                       const std::vector<Volunteer>& disks, Plan& plan);
 
 }  // namespace polder

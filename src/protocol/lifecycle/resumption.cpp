@@ -108,7 +108,8 @@ std::optional<Ending> refuse_minority(const Settings& settings, const Past& past
                   "be running it. If they are not, pass --without-majority");
 }
 
-void start_from(Origins origins, const Past& past, bool is_changed, Plan& plan) {
+void start_from(Origins origins, const Past& past, const std::vector<Volunteer>& disks,
+                bool is_changed, Plan& plan) {
   const DiskRecord& last = *past.last;
   const std::size_t seat_count = plan.first_seat_count;
   plan.job = last.job;
@@ -124,7 +125,7 @@ void start_from(Origins origins, const Past& past, bool is_changed, Plan& plan) 
   plan.origin_holders = std::move(origins.holders);
   plan.is_archived = origins.is_archived;
   plan.observers = std::move(origins.observers);
-  choose_first_mark(last, is_changed, seat_count, plan);
+  choose_first_mark(last, is_changed, seat_count, disks, plan);
   plan.link = link_after(last, past.runs, plan);
   plan.link.accepts_a_change = is_changed;
   POLDER_ASSERT(accounts_for(plan.link, last));
@@ -179,7 +180,7 @@ std::optional<Ending> resume(const Settings& settings, const Past& past,
     plan.saved_with = last.saved_with.empty() && differs ? last.fingerprint : last.saved_with;
   }
   const bool had_other_inputs = is_outdated(last.job, disks) && origins.run != last.run;
-  start_from(std::move(origins), past, is_changed || had_other_inputs, plan);
+  start_from(std::move(origins), past, disks, is_changed || had_other_inputs, plan);
   return std::nullopt;
 }
 

@@ -20,7 +20,8 @@ void JobDecisions::merge(const JobDecisions& other) {
   std::erase_if(heirs, [&](const auto& heir) { return !voters.includes(heir.first); });
   for (const auto& [pod, view] : other.followed) followed[pod] = std::max(followed[pod], view);
   observes = observes || other.observes;
-  may_differ = may_differ || other.may_differ;
+  needs_causes = needs_causes || other.needs_causes;
+  last_line = std::max(last_line, other.last_line);
   shared = std::max(shared, other.shared);
   seat_memory_bytes = std::max(seat_memory_bytes, other.seat_memory_bytes);
   is_origin_placed = is_origin_placed || other.is_origin_placed;

@@ -24,6 +24,7 @@ struct JobDecisions {
   Superstep secured{};    // the newest of those that has had all its copies synced
   Round printed{};
   std::uint64_t printed_bytes = 0;  // of those rounds, in this run
+  Round last_line{};                // the last of them that had lines
   bool stopping = false;
   Superstep saved{};     // the newest committed line that every pod's base has reached
   Superstep recorded{};  // the job save that users are told of: every seat's record names it
@@ -36,7 +37,7 @@ struct JobDecisions {
   // one superstep. In such a job all keep the newest line that all have, even past their own saves.
   bool observes = false;
   Superstep shared{};
-  bool may_differ = false;  // the program itself observes, and not only its libraries
+  bool needs_causes = false;  // some output may rest on the cause log
 
   std::uint64_t seat_memory_bytes = 0;  // about the most that a seat's workers have used
 
@@ -64,7 +65,7 @@ struct JobDecisions {
   bool operator==(const JobDecisions&) const = default;
   POLDER_FIELDS(next_line, committed, storing, job_save, secured, printed, stopping, saved,
                 recorded, voters, observes, shared, seat_memory_bytes, is_origin_placed, undrained,
-                may_differ, printed_bytes, followed, heirs)
+                needs_causes, last_line, printed_bytes, followed, heirs)
 };
 
 // The slowest and the fastest of some workers.

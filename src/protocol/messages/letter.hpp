@@ -4,6 +4,7 @@
 #include "protocol/messages/control_messages.hpp"
 #include "protocol/messages/copy_messages.hpp"
 #include "protocol/messages/round_messages.hpp"
+#include "protocol/observations/cause_messages.hpp"
 #include "protocol/observations/messages.hpp"
 #include "protocol/seating.hpp"
 
@@ -42,7 +43,7 @@ struct Bundle {
 using LetterBody =
     std::variant<RoundMessage, Query, Answer, WantImage, Offer, Fetch, Pieces, Mirrored, Report,
                  Orders, Bulletin, ViewNews, Pulse, StandingBy, Gone, Probe, AlsoSilent, Ending,
-                 ObservationMessage, Bundle, Forewarning, ReadingImage>;
+                 ObservationMessage, Bundle, Forewarning, ReadingImage, CauseMessage>;
 
 // The newest view that a machine knows of its own pod.
 struct Postmark {
@@ -62,8 +63,9 @@ struct Letter {
   ProbeTime probe_time{};           // the sender's
   std::uint64_t last_standing = 0;  // the sequence of its last report, orders or bulletin to `to`
   bool has_inflow = false;          // large frames from `to` are reaching it
+  bool observes = false;            // as in Post
   POLDER_FIELDS(from, to, sequence, wants_reply, message, postmark, probe_time, last_standing,
-                has_inflow)
+                has_inflow, observes)
 };
 
 Frame seal(const Letter& letter);

@@ -39,6 +39,7 @@ void Post::dispatch(const Contact& to, LetterBody message, Lane lane, bool wants
   if (const auto known = peers_.find(to.id); known != peers_.end())
     letter.last_standing = known->second.standing_sent;
   letter.has_inflow = waits_.has_inflow(to.address);
+  letter.observes = observes_;
   Frame frame = seal(letter);
   if (to.via && lane == Lane::kStep) {
     return bundler_.add(*to.via, {to, std::move(frame.header), std::move(frame.attachments)},
@@ -99,6 +100,7 @@ bool Post::accept(const Letter& letter) {
     if (!std::holds_alternative<Gone>(letter.message)) send(letter.from, Gone{letter.to});
     return false;
   }
+  observes_ = observes_ || letter.observes;
   if (letter.wants_reply) send(letter.from, Pulse{});
   if (letter.has_inflow) waits_.note_outflow(letter.from.id);
   // Or a machine would keep track of the whole fleet.

@@ -41,6 +41,11 @@ class Post {
   void set_postmark(Postmark postmark) { postmark_ = postmark; }
   void set_probe_time(ProbeTime probe_time) { probe_time_ = probe_time; }
 
+  // Whether anything here may rest on an observed value. Every letter says so, and so this is known
+  // before any effect of such a value arrives.
+  bool observes() const { return observes_; }
+  void note_observing() { observes_ = true; }
+
   // Messages to this machine itself take no detour.
   std::optional<Letter> take_own();
 
@@ -93,6 +98,7 @@ class Post {
   Contact self_;
   Postmark postmark_;
   ProbeTime probe_time_{};
+  bool observes_ = false;
   const Time& now_;
   std::vector<Effect>& effects_;
   Bundler bundler_;

@@ -15,6 +15,7 @@
 #include "protocol/lifecycle/link.hpp"
 #include "protocol/lifecycle/voters.hpp"
 #include "protocol/messages/entries.hpp"
+#include "protocol/observations/cause_log.hpp"
 
 namespace polder {
 
@@ -95,8 +96,9 @@ struct DiskRecord {
   std::vector<JobId> retired;
   ChainLink link;          // of that run
   Fingerprint saved_with;  // of the job save, if the run has accepted another
-  bool observes = false;   // these two as in JobDecisions
-  bool may_differ = false;
+  bool observes = false;   // these three as in JobDecisions
+  bool needs_causes = false;
+  Round last_line{};
   std::uint64_t printed_bytes = 0;  // that run has counted at least so many as printed
   bool was_stopped = false;         // that run was asked to stop
   bool has_failed = false;          // as this machine saw it. The others may have gone on
@@ -104,8 +106,8 @@ struct DiskRecord {
 
   bool operator==(const DiskRecord&) const = default;
   POLDER_FIELDS(job, run, fingerprint, seats, job_save, printed, finished, seat_count,
-                first_seat_count, voters, ids, retired, link, saved_with, observes, may_differ,
-                printed_bytes, was_stopped, has_failed, entries)
+                first_seat_count, voters, ids, retired, link, saved_with, observes, needs_causes,
+                last_line, printed_bytes, was_stopped, has_failed, entries)
 };
 
 // What a founder has found in the archive, whose files every machine can read.
@@ -137,7 +139,8 @@ struct Volunteer {
   std::map<MachineId, bool> callers;
   std::set<JobId> outdated;              // those of its records whose inputs may have changed
   std::optional<std::uint64_t> own_run;  // of `own_job`: the last that this very agent was in
-  POLDER_FIELDS(member, founder, standby, fingerprint, record, files, archived, lost_record,
+  std::vector<CauseLog> causes;  // on its disk, and in the archive. Only their outlines travel
+  POLDER_FIELDS(causes, member, founder, standby, fingerprint, record, files, archived, lost_record,
                 unread_file, machines, start_over, resume_from, own_job, former_job, callers,
                 outdated, own_run)
 };
@@ -173,6 +176,14 @@ struct PodView {
   POLDER_FIELDS(number, seats, leaving, evicted, rollbacks, casualty, fault, base, swap)
 };
 
+// The cause log that a resume replays.
+struct CauseSource {
+  std::uint64_t run = 0;  // that wrote it
+  Superstep last{};       // the job's, at its last value
+  std::vector<Member> holders;
+  POLDER_FIELDS(run, last, holders)
+};
+
 // How a run starts. Written once. In a large fleet's store it covers only the first few pods.
 struct Plan {
   JobId job{};
@@ -182,7 +193,11 @@ struct Plan {
   std::vector<Save> origins;   // by pod: the save that it resumes from, or the program's start
   std::map<Seat, std::vector<Member>> origin_holders;  // on their own disks
   Round printed{};
-  bool prints_again = false;     // the last run had got further, and this one may differ from it
+  Round last_line{};  // these two as in JobDecisions
+  bool needs_causes = false;
+  std::optional<CauseSource> causes;
+  bool may_differ = false;       // from what the last run has shown beyond the origins
+  bool prints_again = false;     // and that had printed lines there
   Superstep superstep{};         // of the origins, the earliest
   Superstep job_save{};          // the last that had all its copies. The origins may have only one
   std::uint64_t origin_run = 0;  // as in their files
@@ -205,8 +220,8 @@ struct Plan {
   NamedEntries entries;     // the newest that the last run has recorded
   POLDER_FIELDS(job, run, fingerprint, views, origins, origin_holders, printed, superstep, job_save,
                 origin_run, former_seat_count, machines, first_seat_count, voters, retired, link,
-                saved_with, starts_over, is_archived, resumes_a_halt, observers, prints_again,
-                heirs, archived_voters, entries)
+                saved_with, starts_over, is_archived, resumes_a_halt, observers, last_line,
+                needs_causes, causes, may_differ, prints_again, heirs, archived_voters, entries)
 };
 
 // The same for one pod that the plan in the store does not cover.

@@ -59,6 +59,7 @@ void Observations::think() {
 // hears of that before the first value leaves its seat.
 void Observations::note_observing() {
   if (std::exchange(observes_, true)) return;
+  context_.post.note_observing();
   testifying_.release();
   testify();
 }
@@ -161,7 +162,9 @@ void Observations::trim(const Save& base, bool copies_whole) {
   }
   for (auto& [seat, log] : logs_) {
     const auto kept = std::ranges::find_if(log.entries, [&](const ObservationLog::Entry& entry) {
-      return entry.observed.ordinal >= base.position.ordinal();
+      const Position& at = entry.observed.position;
+      return at.ordinal() >= base.position.ordinal() ||
+             at[kJobLevel].superstep >= context_.decisions.recorded;
     });
     if (kept == log.entries.begin()) continue;
     log.first += static_cast<std::uint64_t>(kept - log.entries.begin());
@@ -181,8 +184,15 @@ std::optional<ObservedByRank> Observations::recall(Seat seat, const Save& start)
   if (!ruling_ || !has_log(seat) || logs_[seat].floor > start.position.ordinal())
     return std::nullopt;
   ObservedByRank values;
-  for (const auto& [rank, observed] : logs_[seat].entries) values[rank].push_back(observed);
+  for (const auto& [rank, observed] : logs_[seat].entries) {
+    if (observed.position.ordinal() >= start.position.ordinal()) values[rank].push_back(observed);
+  }
   return values;
+}
+
+std::span<const ObservationLog::Entry> Observations::entries(Seat seat) const {
+  if (!has_log(seat)) return {};
+  return logs_.at(seat).entries;
 }
 
 bool Observations::is_arriving() const {
@@ -206,6 +216,7 @@ bool Observations::is_held(Seat seat, std::uint64_t log_end) const {
 
 bool Observations::takes(Rank rank, FromWorker& message) {
   auto* observed = std::get_if<from_worker::Observed>(&message);
+  if (observed != nullptr) context_.post.note_observing();
   if (!context_.settings.protect) return observed != nullptr;
   const Seat seat = context_.seating.seat_of(rank);
   if (observed != nullptr) {

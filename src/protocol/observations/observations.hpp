@@ -20,12 +20,13 @@ class Observations {
   void receive(const Contact& from, ObservationMessage message);
   void think();
 
-  // The pod will never start from before `base`. Once its copies are whole, earlier views no longer
-  // matter.
+  // The pod will never start from before `base`, but output may yet need all since the job save on
+  // disk. Once the pod's copies are whole, earlier views no longer matter.
   void trim(const Save& base, bool copies_whole);
 
   // What the seat's workers must get back when they start from that save. None until it is here.
   std::optional<ObservedByRank> recall(Seat seat, const Save& start);
+  std::span<const ObservationLog::Entry> entries(Seat seat) const;
   bool is_arriving() const;  // a log that it lacks may be among the bytes that are coming
 
   // Every message of a running worker comes by here. If it is taken, release() returns it later,

@@ -24,6 +24,8 @@ void Printer::print_next_round(const std::vector<Printout>& lines) {
 }
 
 void Printer::note_printed() {
+  Round& last_line = context_.decisions.last_line;
+  last_line = std::max(last_line, on_their_way_.front().round);
   pending_bytes_ -= on_their_way_.front().bytes;
   on_their_way_.pop_front();
   advance_mark();

@@ -19,6 +19,8 @@ class Printer {
   void print_next_round(const std::vector<Printout>& lines);
   void note_printed();  // the oldest round that was on its way
 
+  Round last_line_handed_over() const { return on_their_way_.back().round; }  // unless it is idle
+
   bool is_idle() const { return on_their_way_.empty(); }
   bool is_backed_up() const;
 

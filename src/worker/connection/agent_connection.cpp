@@ -36,6 +36,8 @@ void AgentConnection::receive_one() {
     deliveries_[key] = std::move(*delivery);
   } else if (auto* found = std::get_if<to_worker::Found>(&message)) {
     found_ = std::move(*found);
+  } else if (std::holds_alternative<to_worker::CausesSynced>(message)) {
+    awaits_causes_ = false;
   } else if (const auto* demand = std::get_if<to_worker::Demand>(&message)) {
     ++orders_received_;
     on_demand(*demand);
@@ -62,6 +64,14 @@ Answers AgentConnection::await_answers() {
   const ScopedTimer stopwatch(spent_.reading);
   while (!found_) receive_one();
   return *std::exchange(found_, std::nullopt);
+}
+
+void AgentConnection::await_causes(const Position& position) {
+  if (!keeps_observed()) return;
+  const ScopedTimer stopwatch(spent_.saving);
+  awaits_causes_ = true;
+  send(from_worker::AwaitCauses{position});
+  while (awaits_causes_) receive_one();
 }
 
 void AgentConnection::receive_orders() {

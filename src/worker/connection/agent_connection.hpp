@@ -17,6 +17,7 @@ class AgentConnection {
 
   const Shape& shape() const { return start_.shape; }
   std::uint64_t job() const { return start_.job; }
+  void note_saw_seats() const { port_.send(from_worker::SawSeats{}); }
   Rank rank() const { return start_.rank; }
   const std::vector<Rank>& seat_starts() const { return start_.seat_starts; }
   const std::vector<Rank>& first_seat_starts() const { return start_.first_seat_starts; }
@@ -40,6 +41,7 @@ class AgentConnection {
   void send(FromWorker message);
   to_worker::Deliver await_delivery(Level level, Round round);
   Answers await_answers();  // to the Read that it has sent
+  void await_causes(const Position& position);
 
   // Call it once for each superstep that ends.
   bool take_save_order(const SavePoint& point);
@@ -69,6 +71,7 @@ class AgentConnection {
   std::set<to_worker::SaveAt> save_orders_;
   std::uint64_t orders_received_ = 0;
   std::size_t saves_ = start_.state ? 1 : 0;  // taken, or started from
+  bool awaits_causes_ = false;
   bool room_to_save_ = false;
   Superstep on_disks_{};
   TimeSpent spent_;

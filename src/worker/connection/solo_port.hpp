@@ -5,6 +5,7 @@
 
 #include <cstdio>
 #include <deque>
+#include <random>
 #include <system_error>
 #include <utility>
 
@@ -42,7 +43,7 @@ class SoloPort : public Port {
     throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
   }
 
-  std::deque<ToWorker> replies_{to_worker::Start{}};
+  std::deque<ToWorker> replies_{to_worker::Start{.circumstances = {std::random_device()()}}};
 };
 
 }  // namespace polder::worker

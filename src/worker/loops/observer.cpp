@@ -6,13 +6,16 @@ namespace polder::worker {
 
 Bytes Observer::observe(const Position& position, const core::Observation& look) {
   const std::uint64_t ordinal = position.ordinal();
-  while (next_ < earlier_.size() && earlier_[next_].ordinal < ordinal) earlier_[next_++] = {};
+  while (next_ < earlier_.size() && earlier_[next_].position.ordinal() < ordinal)
+    earlier_[next_++] = {};
   if (next_ == earlier_.size()) {
     value_ = look();
     if (agent_.keeps_observed()) {
-      agent_.send(from_worker::Observed{ordinal, to_blob(value_, agent_.allocator())});
+      agent_.send(from_worker::Observed{position, to_blob(value_, agent_.allocator())});
+    } else if (!std::exchange(has_observed_, true)) {
+      agent_.send(from_worker::Observed{position});  // so that a resume knows that it may differ
     }
-  } else if (earlier_[next_].ordinal == ordinal) {
+  } else if (earlier_[next_].position.ordinal() == ordinal) {
     value_ = to_bytes(std::exchange(earlier_[next_++], {}).value);
   } else {
     throw UsageError(

@@ -17,6 +17,7 @@ class Observer {
   AgentConnection& agent_;
   std::vector<from_worker::Observed> earlier_;
   std::size_t next_ = 0;
+  bool has_observed_ = false;
   std::vector<std::byte> value_;
 };
 

@@ -49,11 +49,14 @@ DiskRecord read_format_1(const fs::path& path) {
   return record;
 }
 
-// All but its link has the names of today.
+// Most fields have the names of today.
 DiskRecord read_format_2(const fs::path& path) try {
   const std::string fields = read_frame_file(path).header;
   DiskRecord record = decode_record(fields, path);
-  record.link = link_of(record, nlohmann::json::from_cbor(fields));
+  const nlohmann::json old = nlohmann::json::from_cbor(fields);
+  record.link = link_of(record, old);
+  record.last_line = record.printed;
+  record.needs_causes = old.value("may_differ", false);  // and it has no log of them
   return record;
 } catch (const nlohmann::json::exception& error) {
   throw Malformed(fmt::format("cannot read {}: {}", path.string(), error.what()));

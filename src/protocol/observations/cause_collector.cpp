@@ -1,0 +1,60 @@
+#include "protocol/observations/cause_collector.hpp"
+
+#include "protocol/leaders/pod_tree.hpp"
+
+namespace polder {
+
+CauseCollector::CauseCollector(Context& context, Pod pod)
+    : context_(context), pod_(pod), view_(context.roster->view(pod).number) {
+  for (const Seat seat : context.seating.seats(pod)) {
+    const Member& occupant = context.roster->occupant(seat);
+    if (!includes(occupants_, occupant.id)) occupants_.push_back(occupant);
+  }
+}
+
+void CauseCollector::take(const cause::PollPods& poll) {
+  for (const Pod child : tree_neighbours(pod_, context_.settings.shape)) {
+    if (child < pod_) continue;
+    cause::PollPods branch = poll;
+    std::erase_if(branch.from, [&](const auto& one) { return !is_in_branch(one.first, child); });
+    send_cause(context_, context_.roster->leader(child), {std::move(branch)});
+  }
+  if (!poll.from.contains(pod_)) return;
+  const std::uint64_t from = poll.from.at(pod_);
+  const bool is_new = silent_.empty();
+  for (const Member& machine : occupants_) {
+    // A new root asks for what the last one had.
+    if (!answers_.contains(machine.id) || answers_.at(machine.id).causes.from > from)
+      answers_[machine.id] = {context_.directory.origin(pod_).position, {from, from}};
+    PodCauses& known = answers_.at(machine.id).causes;
+    known.drop_before(from);
+    if (is_new) silent_.insert(machine.id);
+    if (silent_.contains(machine.id))
+      send_cause(context_, machine, {cause::PollSeats{view_, known.until}});
+  }
+}
+
+void CauseCollector::take(const Contact& from, const cause::OfSeats& answer) {
+  if (answer.view != view_ || !answers_.contains(from.id)) return;
+  answers_.at(from.id).extend(answer.fresh);
+  if (silent_.erase(from.id) == 0 || !silent_.empty()) return;
+  cause::Fresh all{answers_.begin()->second.reached, {0, ~std::uint64_t{0}}};
+  for (const auto& [id, fresh] : answers_) {
+    if (fresh.reached.ordinal() < all.reached.ordinal()) all.reached = fresh.reached;
+    all.causes.from = std::max(all.causes.from, fresh.causes.from);
+    all.causes.until = std::min(all.causes.until, fresh.causes.until);
+  }
+  for (const auto& [id, fresh] : answers_) {
+    for (auto& [ordinal, at] : fresh.causes.part(all.causes.from, all.causes.until).observed) {
+      for (auto& [rank, value] : at.values) all.causes.add(rank, at.position, std::move(value));
+    }
+  }
+  send_cause(context_, context_.self, {cause::OfPod{pod_, std::move(all)}});
+}
+
+void CauseCollector::pass_up(cause::OfPod answer) {
+  const Pod parent = tree_neighbours(pod_, context_.settings.shape).front();
+  send_cause(context_, context_.roster->leader(parent), {std::move(answer)});
+}
+
+}  // namespace polder

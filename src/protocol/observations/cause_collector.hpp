@@ -1,0 +1,26 @@
+// A leader's part in a poll for causes, for one view: it passes the question on, and joins its
+// machines' answers into the pod's.
+#pragma once
+
+#include "protocol/observations/cause_post.hpp"
+
+namespace polder {
+
+class CauseCollector {
+ public:
+  CauseCollector(Context& context, Pod pod);
+
+  void take(const cause::PollPods& poll);
+  void take(const Contact& from, const cause::OfSeats& answer);
+  void pass_up(cause::OfPod answer);
+
+ private:
+  Context& context_;
+  Pod pod_;
+  ViewNumber view_;
+  std::vector<Member> occupants_;              // a pod may have more machines than seats
+  std::map<MachineId, cause::Fresh> answers_;  // so that no value travels twice
+  std::set<MachineId> silent_;                 // in this poll
+};
+
+}  // namespace polder

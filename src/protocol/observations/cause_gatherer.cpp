@@ -1,0 +1,222 @@
+#include "protocol/observations/cause_gatherer.hpp"
+
+#include <fmt/core.h>
+
+namespace polder {
+namespace {
+
+// A poll wakes every agent. Lines can wait for the next, but a worker stands still meanwhile.
+constexpr Duration kGapForLines = kPatience;
+constexpr Duration kGapForWorkers = 2ms;
+constexpr Duration kGapForEachMachine = 50us;
+
+// A machine repeats its question far sooner, for as long as its worker waits.
+constexpr Duration kWaiterGone = 3s;
+
+}  // namespace
+
+bool CauseGatherer::allows_lines(Round round) {
+  if (!context_.post.observes() || (synced_ && synced_->round >= round)) return true;
+  // An unprotected job keeps no values, so its resume will find the log missing.
+  if (!context_.settings.protect) return context_.decisions.needs_causes = true;
+  if (std::exchange(wanted_, std::max(wanted_, round)) < round) think();
+  return false;
+}
+
+bool CauseGatherer::is_needed() const {
+  return context_.settings.protect &&
+         (context_.decisions.needs_causes || wanted_ > Round{} || !waiters_.empty());
+}
+
+void CauseGatherer::think() {
+  std::erase_if(waiters_,
+                [&](const auto& one) { return context_.now - one.second.heard > kWaiterGone; });
+  if (!is_needed() || !context_.directory.knows_all()) return;
+  if (!log_) begin();
+  if (!log_) return;
+  const Superstep job_save = context_.decisions.recorded;
+  if (std::exchange(trimmed_, job_save) < job_save) log_->trim(job_save);
+  poll();
+  ship();
+}
+
+void CauseGatherer::begin() {
+  if (replays_last_run(context_) && !last_runs_) return ask_for_last_runs_log();
+  CauseLog log = std::exchange(last_runs_, std::nullopt).value_or(CauseLog());
+  log.job = context_.plan->job;
+  log.run = context_.plan->run;
+  // The lines that the run skips rest on its origins, and on that log.
+  log.round = std::max(log.round, context_.plan->printed);
+  for (const Pod pod : context_.seating.pods()) {
+    const Position& origin = context_.directory.origin(pod).position;
+    log.pods[pod].drop_before(origin.ordinal());
+    fresh_[pod] = {origin, {log.pods[pod].until, log.pods[pod].until}};
+  }
+  log_ = std::move(log);
+}
+
+void CauseGatherer::ask_for_last_runs_log() {
+  if (!loading_.is_due(context_.now)) return;
+  std::vector<Member> sources = context_.roster->file_holders(Seat{0});
+  for (const Member& holder : context_.plan->causes.value().holders) {
+    if (!includes(sources, holder.id)) sources.push_back(holder);
+  }
+  for (const Member& source : sources) send_cause(context_, source, {cause::WantLog{}});
+}
+
+void CauseGatherer::take(const cause::Log& earlier) {
+  if (!log_) {
+    if (!last_runs_) last_runs_ = earlier.log;
+  } else if (earlier.log.run == log_->run) {
+    log_->extend(earlier.log);
+    for (auto& [pod, fresh] : fresh_) fresh.causes.drop_before(log_->pods[pod].until);
+  }
+  think();
+}
+
+void CauseGatherer::take(const Contact& from, const cause::WantPart& want) {
+  if (log_) send_cause(context_, from, {cause::Part{log_->pods[want.pod]}});
+}
+
+void CauseGatherer::take(const Contact& from, const cause::Await& await) {
+  waiters_[from.id] = {from, await, context_.now};
+  note_synced();
+  think();
+}
+
+bool CauseGatherer::is_short(const CauseExtent& extent) const {
+  return extent.round < wanted_ || std::ranges::any_of(waiters_, [&](const auto& one) {
+           return extent.of(one.second.await.pod) < one.second.await.until;
+         });
+}
+
+void CauseGatherer::poll() {
+  if (!is_short(log_.value().extent())) return polling_.note_answer();
+  const Duration gap = std::max<Duration>(waiters_.empty() ? kGapForLines : kGapForWorkers,
+                                          kGapForEachMachine * context_.settings.machines);
+  if (!polling_.is_waiting()) {
+    if (context_.now < polled_ + gap) return;
+    for (const Pod pod : context_.seating.pods()) silent_.insert(pod);
+  }
+  if (!polling_.is_due(context_.now)) return;
+  halt_if_overdue(polling_, fmt::format("pod {}", index(*silent_.begin())));
+  take_closed_part();  // one pod's output need not wait for a silent one
+  polled_ = context_.now;
+  cause::PollPods poll;
+  for (const auto& [pod, fresh] : fresh_) poll.from[pod] = fresh.causes.until;
+  send_cause(context_, context_.self, {std::move(poll)});
+}
+
+void CauseGatherer::take(const cause::OfPod& answer) {
+  if (!log_) return;
+  fresh_[answer.pod].extend(answer.fresh);
+  if (silent_.erase(answer.pod) == 0 || !silent_.empty()) return;
+  polling_.note_answer();
+  take_closed_part();
+  ship();
+}
+
+// What a pod knows at a position came from the other pods of its groups, before they sent the
+// rounds that it has passed.
+void CauseGatherer::take_closed_part() {
+  const Shape& shape = context_.settings.shape;
+  const Range<Level> outer{kJobLevel, shape.depth() - 1};
+  std::map<std::pair<Level, Pod>, Round> sent_by_all;  // by a group's first pod
+  Round round{~std::uint64_t{0}};
+  for (const auto& [pod, fresh] : fresh_) {
+    round = std::min(round, fresh.reached[kJobLevel].sent);
+    for (const Level level : outer) {
+      const Round sent = fresh.reached[level].sent;
+      Round& least =
+          sent_by_all.try_emplace({level, shape.pods(level, pod).first}, sent).first->second;
+      least = std::min(least, sent);
+    }
+  }
+  CauseLog& log = log_.value();
+  log.round = std::max(log.round, round);
+  for (auto& entry : fresh_) {
+    const Pod pod = entry.first;
+    cause::Fresh& fresh = entry.second;
+    const auto has_its_causes = [&](const Position& position) {
+      bool has_all = true;
+      for (const Level level : outer)
+        has_all &= position[level].passed <= sent_by_all.at({level, shape.pods(level, pod).first});
+      return has_all;
+    };
+    std::uint64_t until = has_its_causes(fresh.reached) ? fresh.reached.ordinal() : 0;
+    for (const auto& [ordinal, at] : fresh.causes.observed) {
+      if (!has_its_causes(at.position)) break;
+      until = std::max(until, ordinal + 1);
+    }
+    log.pods[pod].extend(fresh.causes.part(0, until));
+    fresh.causes.drop_before(log.pods[pod].until);
+  }
+}
+
+void CauseGatherer::ship() {
+  const std::vector<Member> holders = context_.roster->file_holders(Seat{0});
+  std::erase_if(holders_, [&](const auto& one) { return !includes(holders, one.first); });
+  const CauseExtent extent = log_.value().extent();
+  for (const Member& holder : holders) ship(holder, holders_[holder.id], extent);
+  note_synced();
+}
+
+// One shipment is on its way at a time, and the next takes all that has come since.
+void CauseGatherer::ship(const Member& to, Holder& holder, const CauseExtent& extent) {
+  if (holder.synced && holder.synced->includes(extent)) return;
+  const CauseLog& log = log_.value();
+  const bool is_syncing = holder.shipped && !holder.receipt.is_waiting() &&
+                          !(holder.synced && holder.synced->includes(*holder.shipped));
+  if (is_syncing) {  // the word that it is done may be lost
+    if (holder.asking.allows(context_.now, kHeartbeat))
+      send_cause(context_, to, {cause::Shipment{holder.serial, false, {log.job, log.run}}});
+    return;
+  }
+  if (!holder.receipt.is_waiting()) holder.serial = ++serial_;
+  if (!holder.receipt.is_due(context_.now)) return;
+  halt_if_overdue(holder.receipt, to.name);
+  if (holder.receipt.waited(context_.now) == Duration()) holder.shipped = extent;
+  holder.asking.hold_until(context_.now + kHeartbeat);
+  send_cause(context_, to,
+             {cause::Shipment{holder.serial, !holder.synced,
+                              holder.synced ? log.beyond(*holder.synced) : log}});
+}
+
+void CauseGatherer::take(const Contact& from, cause::Receipt receipt) {
+  const auto found = holders_.find(from.id);
+  if (found == holders_.end()) return;
+  Holder& holder = found->second;
+  if (receipt.serial == holder.serial) holder.receipt.note_answer();
+  if (receipt.synced && (!holder.synced || receipt.synced->includes(*holder.synced)))
+    holder.synced = std::move(receipt.synced);
+  think();
+}
+
+void CauseGatherer::note_synced() {
+  const auto has_some = [](const auto& one) { return one.second.synced.has_value(); };
+  if (!holders_.empty() && std::ranges::all_of(holders_, has_some)) {
+    CauseExtent& all = synced_.emplace(holders_.begin()->second.synced.value());
+    for (const auto& [id, holder] : holders_) {
+      all.round = std::min(all.round, holder.synced.value().round);
+      for (auto& [pod, until] : all.until) until = std::min(until, holder.synced.value().of(pod));
+    }
+    if (!std::exchange(context_.decisions.needs_causes, true)) context_.stirred = true;
+  }
+  std::erase_if(waiters_, [&](const auto& one) {
+    const auto& [machine, await, heard] = one.second;
+    const std::uint64_t until = synced_ ? synced_->of(await.pod) : 0;
+    if (until >= await.until) send_cause(context_, machine, {cause::Synced{until}});
+    return until >= await.until;
+  });
+}
+
+// Other rules find a machine that is silent, so this is for a link that drops large frames.
+void CauseGatherer::halt_if_overdue(const Reminder& reminder, const std::string& who) {
+  const Duration limit = 2 * context_.settings.cut_off;
+  if (reminder.waited(context_.now) <= limit) return;
+  context_.conclude(Outcome::kHalted,
+                    fmt::format("for {:g} s no observed values passed between {} and {}",
+                                seconds(limit), context_.self.name, who));
+}
+
+}  // namespace polder

@@ -1,0 +1,89 @@
+#include "protocol/observations/cause_log.hpp"
+
+#include <algorithm>
+
+#include "model/shape.hpp"
+
+namespace polder {
+
+void PodCauses::add(Rank rank, const Position& position, std::string value) {
+  ObservedAt& at = observed[position.ordinal()];
+  at.position = position;
+  at.values.emplace_back(rank, std::move(value));
+}
+
+PodCauses PodCauses::part(std::uint64_t begin, std::uint64_t end) const {
+  begin = std::min(std::max(begin, from), until);
+  end = std::max(begin, std::min(end, until));
+  return {begin, end, {observed.lower_bound(begin), observed.lower_bound(end)}};
+}
+
+void PodCauses::extend(const PodCauses& more) {
+  if (more.from > until || more.until <= until) return;
+  observed.insert(more.observed.lower_bound(until), more.observed.lower_bound(more.until));
+  until = more.until;
+}
+
+void PodCauses::drop_before(std::uint64_t ordinal) {
+  from = std::max(from, ordinal);
+  until = std::max(until, from);
+  observed.erase(observed.begin(), observed.lower_bound(from));
+}
+
+bool CauseExtent::includes(const CauseExtent& other) const {
+  return round >= other.round && std::ranges::all_of(other.until, [&](const auto& pod) {
+           return of(pod.first) >= pod.second;
+         });
+}
+
+CauseExtent CauseLog::extent() const {
+  CauseExtent extent{round};
+  for (const auto& [pod, causes] : pods) extent.until[pod] = causes.until;
+  return extent;
+}
+
+CauseLog CauseLog::beyond(const CauseExtent& known) const {
+  CauseLog rest{job, run, round};
+  for (const auto& [pod, causes] : pods) rest.pods[pod] = causes.part(known.of(pod), causes.until);
+  return rest;
+}
+
+void CauseLog::extend(const CauseLog& more) {
+  round = std::max(round, more.round);
+  for (const auto& [pod, causes] : more.pods) {
+    if (const auto [own, is_new] = pods.try_emplace(pod, causes); !is_new)
+      own->second.extend(causes);
+  }
+}
+
+bool CauseLog::trim(Superstep job_save) {
+  bool has_dropped = false;
+  for (auto& [pod, causes] : pods) {
+    auto& observed = causes.observed;
+    const auto kept = std::ranges::find_if(observed, [&](const auto& at) {
+      return at.second.position[kJobLevel].superstep >= job_save;
+    });
+    has_dropped = has_dropped || kept != observed.begin();
+    observed.erase(observed.begin(), kept);
+  }
+  return has_dropped;
+}
+
+CauseLog CauseLog::outline() const {
+  CauseLog outline{job, run, round};
+  for (const auto& [pod, causes] : pods) {
+    PodCauses& brief = outline.pods[pod] = {causes.from, causes.until};
+    if (causes.observed.empty()) continue;
+    const auto& [ordinal, last] = *causes.observed.rbegin();
+    brief.observed[ordinal].position = last.position;
+  }
+  return outline;
+}
+
+void add_to(std::vector<CauseLog>& logs, CauseLog log) {
+  const auto same = std::ranges::find_if(
+      logs, [&](const CauseLog& other) { return other.job == log.job && other.run == log.run; });
+  same == logs.end() ? logs.push_back(std::move(log)) : same->extend(log);
+}
+
+}  // namespace polder

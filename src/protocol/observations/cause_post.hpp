@@ -1,0 +1,34 @@
+// What all who handle the cause log share.
+#pragma once
+
+#include "protocol/context.hpp"
+
+namespace polder {
+
+// Values may be large, so all that carries them goes in the lane that its size calls for.
+void send_cause(Context& context, const Contact& to, CauseMessage message);
+
+// Whether workers may still start from before some value that the last run has left.
+inline bool replays_last_run(const Context& context) {
+  const std::optional<CauseSource>& source = context.plan->causes;
+  return source && context.decisions.recorded <= source->last;
+}
+
+// Repeats a question ever more slowly, since a large answer may be on its way.
+class Reminder {
+ public:
+  // True for the first time that a question is asked, and whenever it is due again.
+  bool is_due(Time now) {
+    if (!asked_) asked_ = now;
+    return repeating_.allows(now, std::clamp<Duration>(waited(now), kPatience, 1s));
+  }
+  Duration waited(Time now) const { return now - asked_.value_or(now); }
+  bool is_waiting() const { return asked_.has_value(); }
+  void note_answer() { *this = {}; }
+
+ private:
+  std::optional<Time> asked_;
+  Throttle repeating_;
+};
+
+}  // namespace polder

@@ -1,0 +1,142 @@
+"""No line is printed before the values that it rests on are on disk, and a resume replays them."""
+
+import shutil
+
+import pytest
+
+from cli.halting import interrupt_twice, slow_disks
+from local_cluster import wait_until
+from scripted import PYTHON_ENV, script
+
+# No two executions observe the same. The program stands at each step N that has a file `gate-N`.
+DICE = """
+    import os, time
+    own, total = job.state("own", np.int64), job.state("total", np.int64)
+    for step in job.supersteps(60):
+        while os.path.exists(f"gate-{step.number}"):
+            open(f"arrived-{step.number}", "w").close()
+            time.sleep(0.01)
+        for inner in step.pod.supersteps(2):
+            throw = inner.observe(lambda: int.from_bytes(os.urandom(4), "little"))
+            inner.set(own, inner.get(own) + throw)
+        if job.rank == 0:
+            step.print(step.number, step.get(total))
+        step.sum(total, step.get(own))
+        step.wait()
+        if job.rank == 0:
+            step.print(step.number, "gave", step.get(total))
+"""
+SIX = "--shape 2x4 --local 6 --save-every job=20"
+
+
+@pytest.fixture
+def dice(start_job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    command = script(tmp_path, DICE)
+
+    def start(options=SIX, name="job", gate=None, env=None):
+        for old in tmp_path.glob("gate-*"):
+            old.unlink()
+        if gate:
+            (tmp_path / f"gate-{gate}").touch()
+        env = {**PYTHON_ENV, **(env or {})}
+        return start_job(options, *command, directory=tmp_path / name, env=env)
+
+    return start
+
+
+def await_gate(job, gate):
+    job.wait_for(lambda status: status["saved"] == 20 and f"\n{gate - 1} " in job.stdout)
+
+
+def check_one_story(*outputs):
+    """Each step begins with the total that the last one gave. A line may come twice."""
+    lines = [line.split() for line in dict.fromkeys("".join(outputs).splitlines())]
+    assert [int(words[0]) for words in lines] == [step for step in range(60) for _ in "ab"]
+    assert [words[-1] for words in lines[1:-1:2]] == [words[-1] for words in lines[2::2]]
+
+
+@pytest.mark.parametrize(
+    "change", ["nothing", "more machines", "the disks of pod 0", "all but the archive"]
+)
+def test_a_resume_after_a_power_cut_goes_on_with_what_was_printed(dice, tmp_path, change):
+    options = f"{SIX} --archive archive" if change == "all but the archive" else SIX
+    first = dice(options, gate=35)
+    await_gate(first, 35)
+    machines = first.status()["machines"]
+    first.kill()
+    if change == "more machines":
+        options = options.replace("--local 6", "--local 8")
+    for machine in machines:
+        if change == "all but the archive" or (change.endswith("pod 0") and machine["pod"] == 0):
+            shutil.rmtree(machine["dir"])
+    second = dice(options).finish()
+    assert second.status == 0 and "may differ" not in second.stderr, second.stderr
+    check_one_story(first.stdout, second.stdout)
+    assert not [*tmp_path.glob("job/*/.polder-causes"), *tmp_path.glob("archive/.polder-causes")]
+
+
+def test_values_outlast_a_resume_that_is_cut_short_in_its_replay(dice, tmp_path):
+    first = dice(gate=35)
+    await_gate(first, 35)
+    first.kill()
+    second = dice(gate=25)
+    wait_until((tmp_path / "arrived-25").exists, "the replay")
+    second.kill()
+    check_one_story(first.stdout, second.stdout, dice().finish().stdout)
+
+
+def test_values_outlast_crashes_of_the_root_in_a_replay(dice, tmp_path):
+    options = f"{SIX} --spares 1"
+    first = dice(options, gate=35)
+    await_gate(first, 35)
+    first.kill()
+    second = dice(options, gate=25)
+    wait_until((tmp_path / "arrived-25").exists, "the replay")
+    status = second.wait_for(lambda now: all(pod["protected"] for pod in now["pods"]))
+    second.signal_machine(next(machine for machine in status["machines"] if machine["root"]))
+    second.wait_for(lambda now: now["pods"][0]["rollbacks"] > 0)
+    (tmp_path / "gate-25").unlink()
+    check_one_story(first.stdout, second.finish().stdout)
+
+
+@pytest.mark.parametrize("fate", ["removed", "cut short"])
+def test_a_resume_that_lacks_the_values_says_so_and_prints_again(dice, tmp_path, fate):
+    first = dice(gate=35)
+    await_gate(first, 35)
+    interrupt_twice(first)
+    logs = list(first.directory.glob("m*/.polder-causes/*"))
+    assert len(logs) == 3
+    for log in logs:
+        log.unlink() if fate == "removed" else log.write_bytes(log.read_bytes()[:-1])
+    second = dice().finish()
+    assert second.status == 0 and "replace any that were printed" in second.stderr
+    kept = first.stdout[: first.stdout.index("\n19 gave") + 1]
+    check_one_story(kept, second.stdout)
+
+
+def test_lines_wait_for_the_disks_and_steps_do_not(dice, tmp_path):
+    (tmp_path / "slow").touch()
+    env = {**slow_disks(tmp_path / "slow"), "HELD_SYNCS_OF": "/.polder-causes/"}
+    job = dice(gate=15, env=env)
+    wait_until((tmp_path / "arrived-15").exists, "fifteen steps")
+    assert job.stdout == ""
+    (tmp_path / "slow").unlink()
+    wait_until(lambda: "\n14 " in job.stdout, "their lines")
+    (tmp_path / "gate-15").unlink()
+    check_one_story(job.finish().stdout)
+
+
+def test_the_lines_before_a_failure_are_printed(start_job, tmp_path):
+    body = """
+        import time
+        for step in job.supersteps(10):
+            step.observe(time.time)
+            assert step.number < 5 or job.rank != 2
+            if job.rank == 0:
+                step.print(step.number)
+            step.max(job_wide, 1)
+    """
+    command = script(tmp_path, '\n        job_wide = job.state("all", np.int64)' + body)
+    result = start_job("--shape 3 --local 3", *command, env=PYTHON_ENV).finish()
+    assert (result.status, result.stdout.split()) == (1, list("01234"))

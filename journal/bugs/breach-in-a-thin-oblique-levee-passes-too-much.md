@@ -11,3 +11,5 @@ At an angle, narrow ones pass too little: 0.51 of it with 3 cells, 0.59 with 4 a
 and no time was left to test a wider search. The cure is advection, [which failed](dam-break-on-a-slope-runs-too-fast.md).
 
 **Test.** `test_a_breach_in_a_thin_levee_off_the_grid_passes_critical_flow` in `tests/flood/test_weir.py`, an expected failure.
+
+**Closed in 0.4.0** by the staggered scheme, which replaced the rules and the expected failures above. The breach passes 0.91 of critical flow, for a true 0.84: `test_a_breach_in_a_thin_levee_off_the_grid_passes_the_flow_of_its_jet` in `tests/flood/test_weir.py`.

@@ -16,3 +16,5 @@ so it was undone. At 55 to 60 degrees they are up to 44% off in either form. The
 **Cost.** None was seen. A breach in a levee of NODATA is still taken for a corner if the grid ends right at the levee's back.
 
 **Test.** `Breach.IsSeenWithAHoleInTheTerrainBehindIt`, `IsSeenBeforeAnOpenEdge` and `IsNotSeenWhereARiverLeavesTheGrid` in `tests/flood_core/rough_ground_test.cpp`.
+
+**Closed in 0.4.0** by the staggered scheme, which replaced the rules and the expected failures above. The tests are `Breach.PassesLessWithAVanInTheStreetBehindIt` and the seeded case `breach-nodata`.

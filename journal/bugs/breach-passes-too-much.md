@@ -32,3 +32,5 @@ We compared final depths with a scratch first-order solver of the full equations
 A step has one more instruction for each face. Digests change where there are gaps. Merewether is 0.054 m from TUFLOW for 0.114 m, in 20,694 chosen steps for 20,381.
 
 **Test.** `tests/flood/test_weir.py`, where the wide breach is an expected failure, and `Breach` in `tests/flood_core/rough_ground_test.cpp`.
+
+**Closed in 0.4.0** by the staggered scheme, which replaced the rules and the expected failures above. Breaches of 20 and 34 cells pass 0.88 and 0.86 of critical flow, for a true 0.84: `test_a_breach_passes_the_flow_of_its_contracted_jet` in `tests/flood/test_weir.py`.

@@ -27,3 +27,5 @@ conserved momentum, or energy where water speeds up, with or without the viscosi
 It also needs a reach of two cells. It was one short trial, and the 35 may be a fault of ours at the held level. It does not show that advection cannot work.
 
 **Test.** `test_a_dam_break_is_no_faster_than_with_no_friction` in `tests/flood/test_steep_slope.py`, an expected failure.
+
+**Closed in 0.4.0** by the staggered scheme, which replaced the rules and the expected failures above. `test_a_dam_break_is_no_faster_than_with_no_friction` passes, as does the seeded case `dam-on-slope`.

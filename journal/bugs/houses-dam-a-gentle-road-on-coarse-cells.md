@@ -12,3 +12,5 @@
 on such ground passing 2.5 times too much. That is worse, so it was undone.
 
 **Test.** `test_a_breach_is_told_from_other_gaps` in `tests/flood/test_weir.py`, expected to fail.
+
+**Closed in 0.4.0** by the staggered scheme, which replaced the rules and the expected failures above. The tests are `Obstacles.DoNotHoldWaterOnASmoothAndGentleRoad` and the seeded case `houses`.

@@ -10,3 +10,5 @@ Among thin oblique walls it was up to 0.85 m, before [junctions were told from b
 **Not tried.** A face has room for one crest, which holds in one direction. The fix for breaches stays, since it took an error of 2.6 times out of their flow, and brought Merewether nearer to TUFLOW.
 
 **Test.** `test_a_mirrored_town_has_the_mirrored_peaks` in `tests/flood/test_weir.py`, an expected failure.
+
+**Closed in 0.4.0** by the staggered scheme, which replaced the rules and the expected failures above. `test_a_mirrored_town_has_the_mirrored_peaks` in `tests/flood/test_weir.py` passes.

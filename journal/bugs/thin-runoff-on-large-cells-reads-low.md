@@ -18,3 +18,5 @@ and the unit went with the step alone.
 It is not in the product. It changes every face, could take more from a nearly dry cell than it holds, and was checked against no other test.
 
 **Test.** `tests/flood/test_thin_runoff.py`, with an expected failure for 0.1 s.
+
+**Closed in 0.4.0** by the staggered scheme, which replaced the rules and the expected failures above. `test_all_rain_above_a_line_crosses_it` passes with a step of 0.1 s too.

@@ -62,3 +62,5 @@ That is open, and `test_a_drowned_weir_loses_head` is an expected failure. [Adve
 [the cure of hollows](hollows-overshoot-and-slosh.md), Merewether is 0.114 m from TUFLOW for 0.121 m and 0.234 m from observation for 0.257 m, in 20,381 chosen steps for 20,243.
 
 **Test.** `tests/flood/test_weir.py`, and `Weir` in `tests/flood_core/rough_ground_test.cpp`.
+
+**Closed in 0.4.0** by the staggered scheme, which replaced the rules and the expected failures above. Free crests pass 0.99 to 1.00 of critical flow. `test_a_drowned_weir_loses_head` had a wrong truth, since the level recovers behind the crest. It now expects the 0.86 to 0.94 of a second-order solver, and passes.

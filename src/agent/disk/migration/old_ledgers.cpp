@@ -51,8 +51,9 @@ SavedLedger load_unmarked_ledger(std::string_view space, const Names& names) {
   return saved;
 }
 
-// Those records say neither where the program asked, nor whether the path was a link. One that
-// counts as written was waited for, which stays allowed in that job.
+// Those records are only about regular files. They do not say whether the job has since made a
+// folder there, such as that of its results, nor where it asked, nor whether the path was a link.
+// One that counts as written was waited for, which stays allowed in that job.
 void upgrade_arguments(Ledger& ledger) {
   Ledger states;
   std::erase_if(ledger, [&](const auto& one) {
@@ -65,8 +66,10 @@ void upgrade_arguments(Ledger& ledger) {
                  .first = old.first};
     const std::uint64_t found =
         was_there ? number_of(Finding::kEmptyFile, old.first.detail) : number_of(Finding::kMissing);
-    for (const auto number : {found, number_of(Finding::kLink), number_of(Finding::kNoLink)})
-      state.parts.add(number, 0);
+    state.parts.add(found, 0);
+    for (const Finding untold :
+         {Finding::kLink, Finding::kNoLink, Finding::kFolder, Finding::kSpecial})
+      state.parts.add(number_of(untold), 0);
     const std::string argument = name.substr((was_there ? kPresenceOf : kAbsenceOf).size());
     merge(states, {{kStateOf + argument, state}, {kStateInLoopsOf + argument, state}});
     return true;

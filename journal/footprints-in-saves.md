@@ -57,7 +57,16 @@ A program that prints a clock, or a move to a processor that rounds otherwise, i
 
 ## Cost
 
-The digest reads the boxes that the next superstep writes, once for each save.
+The digest reads the boxes that the next superstep writes, once for each save. One worker on a shared host, alternating with 0.3.0, in seconds for the whole job:
+
+| program | saves | 0.3.0 | with footprints |
+|---|---|---|---|
+| updates 122 MiB, 150 supersteps | 3 | 7.08, 7.99, 7.73 | 8.35, 7.35, 8.18 |
+| the same, with `--save-every job=10` | 15 | 7.87, 8.13, 8.14 | 8.43, 8.36, 8.32 |
+| updates 8 cells, 2,000,000 supersteps | 35 to 40 | 23.2, 20.9, 21.8 | 23.3, 23.0, 21.8 |
+
+The second row gives about 20 ms for a save of 122 MiB. The other two differ by less than their noise, which is about 10%. A save also counts one superstep's body later, and a stop takes
+that much longer. With supersteps of 3 s, a stop took 8 s, and its resume named the lost variable. The flood model was stopped and resumed 33 times, in three shapes, with no false alarm and the same digest.
 
 ## What it still misses
 

@@ -25,14 +25,4 @@ bool is_on_way_back_in(Worker& worker);
 // of an earlier release lacks.
 bool is_old_save_accepted();
 
-// Whether the loop that was opened last lies in a save of a release that kept no exits. If it
-// yields nothing, it may still have been left early.
-bool may_lack_exit(Worker& worker);
-
-// Whether, if the present superstep leaves its loop, only Ending::kJump keeps all that it has seen.
-bool is_short_of_room(Worker& worker);
-
-// Whether it runs again to leave its loop, and sees other cells before its wait() than at first.
-bool is_shown_other_cells(Worker& worker);
-
 }  // namespace polder::core

@@ -16,7 +16,7 @@ using core::MailboxId;
 using core::StateId;
 using core::StepId;
 
-// A reprise has zeros for a read that its journal did not keep.
+// A reprise has zeros for a read that its journal lacks.
 void copy_unless_same(std::optional<Bytes> value, std::span<std::byte> out) {
   if (!value || value->empty()) {
     std::ranges::fill(out, std::byte{});
@@ -633,16 +633,3 @@ bool polder::core::is_on_way_back_in(Worker& worker) {
 }
 
 bool polder::core::is_old_save_accepted() { return is_set(kAcceptOldSaveVariable); }
-
-bool polder::core::may_lack_exit(Worker& worker) {
-  return dynamic_cast<worker::Worker&>(worker).supersteps_.may_lack_exit();
-}
-
-bool polder::core::is_short_of_room(Worker& worker) {
-  const worker::LoopStack& loops = dynamic_cast<worker::Worker&>(worker).loops_;
-  return !loops.reentering() && !loops.has_room_for_exit();
-}
-
-bool polder::core::is_shown_other_cells(Worker& worker) {
-  return dynamic_cast<worker::Worker&>(worker).loops_.in_reprise_with_gap();
-}

@@ -103,9 +103,6 @@ class Worker : public core::Worker {
   friend void core::keep_in_saves(core::Worker& worker, std::function<std::string()> fill);
   friend std::optional<std::string> core::saved_blob(core::Worker& worker);
   friend bool core::is_on_way_back_in(core::Worker& worker);
-  friend bool core::may_lack_exit(core::Worker& worker);
-  friend bool core::is_short_of_room(core::Worker& worker);
-  friend bool core::is_shown_other_cells(core::Worker& worker);
 
   enum class Status : std::uint8_t { kRunning, kObserving, kAbandoned, kFinished, kFailed };
 

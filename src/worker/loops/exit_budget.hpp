@@ -6,18 +6,16 @@
 
 namespace polder::worker {
 
+// Beyond the free bytes come a few exits of any size, as one tile may be larger than any bound.
 class ExitBudget {
  public:
   void add(std::uint64_t bytes) {
-    if (is_spent()) excess_bytes_ += bytes;
+    if (costly_exits_ >= kMostCostlyExits) excess_bytes_ += bytes;
     bytes_ += bytes;
     if (bytes > 0 && bytes_ > kFreeBytes) ++costly_exits_;
   }
   std::uint64_t bytes() const { return bytes_; }
 
-  // From then on, an exit drops what its wait() has ended.
-  bool is_spent() const { return costly_exits_ >= kMostCostlyExits; }
-  // By exits that had nothing to drop.
   bool is_overdrawn() const { return excess_bytes_ > kMostExcessBytes; }
 
  private:

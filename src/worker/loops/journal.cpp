@@ -9,9 +9,6 @@ namespace {
 constexpr std::size_t kMostCopiedBytes = std::size_t{1} << 20;
 constexpr std::size_t kLeastDeferredBytes = 512;
 
-// Reads that are spared, as a program may not cope with zeros in their place.
-constexpr std::size_t kSparedBytes = std::size_t{256} << 10;
-
 struct EntryHeader {
   std::uint64_t source;
   std::uint64_t size;
@@ -92,43 +89,22 @@ void Journal::settle_reads_of(core::ArrayId array) {
 void Journal::note_wait() {
   settle();
   if (has_viewed_) record(source_of_value(ValueKind::kWait, 0), {});
-  has_viewed_since_wait_ = false;
-  waited_at_ = entries_.size();
 }
 
 std::size_t Journal::bytes_read() const {
   std::size_t bytes = 0;
-  for (std::size_t at = spared_to_; at < entries_.size(); at = entry_at(entries_, at).end) {
+  for (std::size_t at = 0; at < entries_.size(); at = entry_at(entries_, at).end) {
     const Entry entry = entry_at(entries_, at);
     if (kind_of(entry.source) == ValueKind::kArray) bytes += entry.value.size();
   }
   return bytes;
 }
 
-bool Journal::drop_before_wait() {
-  std::string kept;
-  std::size_t room = kSparedBytes;
-  for (std::size_t at = 0; at < waited_at_; at = entry_at(entries_, at).end) {
-    Entry entry = entry_at(entries_, at);
-    if (kind_of(entry.source) == ValueKind::kSight) continue;
-    if (kind_of(entry.source) == ValueKind::kArray) {
-      if (entry.value.size() > room) entry.value = {};
-      room -= entry.value.size();
-    }
-    append_header(kept, entry.source, entry.value.size());
-    kept += chars_in(entry.value);
-  }
-  entries_.replace(0, waited_at_, kept);
-  spared_to_ = kept.size();
-  return std::exchange(waited_at_, kept.size()) > kept.size();
-}
-
 void Journal::clear() {
   entries_.clear();
   deferred_.clear();
   after_deferred_.clear();
-  has_viewed_ = has_viewed_since_wait_ = false;
-  waited_at_ = spared_to_ = 0;
+  has_viewed_ = false;
   for (auto& [source, run] : runs_) run.count = 0;
 }
 
@@ -165,11 +141,6 @@ std::optional<Bytes> Journal::replay(Place& place, std::uint64_t source) const {
   }
   --own.repeats;
   return own.last;
-}
-
-bool Journal::has_wait_after(const Place& place) const {
-  std::size_t at = place.at;
-  return search(at, source_of_value(ValueKind::kWait, 0)).has_value();
 }
 
 void Journal::replay_wait(Place& place) const {

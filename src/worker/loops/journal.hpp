@@ -41,19 +41,15 @@ class Journal {
   void record(std::uint64_t source, Bytes value, Reread reread = {});
   void settle();  // before a boundary, if the journal may be needed after it
   void settle_reads_of(core::ArrayId array);  // before it changes in place
-  void note_view() { has_viewed_ = has_viewed_since_wait_ = true; }
+  void note_view() { has_viewed_ = true; }
   void note_wait();
   void clear();  // but keep its memory, which large reads would fault in again
 
-  // These two need a settled journal, and are about a superstep that leaves its loop.
-  std::size_t bytes_read() const;  // from arrays, and not yet dropped or spared
-  // Drops the views and large reads that came before the last wait(). Returns whether it had any.
-  bool drop_before_wait();
+  std::size_t bytes_read() const;  // from arrays. It needs a settled journal
 
   bool set_paused(bool is_paused) { return std::exchange(is_paused_, is_paused); }
 
   bool has_viewed() const { return has_viewed_; }
-  bool has_viewed_since_wait() const { return has_viewed_since_wait_; }
   std::size_t size() const { return entries_.size(); }
   bool has_value_of(ValueKind kind) const;
 
@@ -71,10 +67,9 @@ class Journal {
     std::map<std::uint64_t, Source> sources;
   };
 
-  // The next value, if it is from that source. A read that was dropped is empty.
+  // The next value, if it is from that source. A read that 0.3.0 dropped is empty.
   std::optional<Bytes> replay(Place& place, std::uint64_t source) const;
   void replay_wait(Place& place) const;
-  bool has_wait_after(const Place& place) const;
   bool is_at_end(const Place& place) const { return place.at == entries_.size(); }
 
   POLDER_FIELDS(entries_)
@@ -105,10 +100,7 @@ class Journal {
 
   std::map<std::uint64_t, Run> runs_;  // by source
   bool has_viewed_ = false;
-  bool has_viewed_since_wait_ = false;
   bool is_paused_ = false;
-  std::size_t waited_at_ = 0;  // in `entries_`
-  std::size_t spared_to_ = 0;
 };
 
 }  // namespace polder::worker

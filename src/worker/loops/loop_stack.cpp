@@ -6,16 +6,12 @@
 #include <utility>
 
 #include "model/codec.hpp"
-#include "model/spaces.hpp"
 #include "worker/fingerprint.hpp"
 
 namespace polder::worker {
 namespace {
 
 using core::Ending;
-
-// Python's guard still tells these apart.
-constexpr Ending kBreakAfterCalls{4};
 
 constexpr std::size_t kMostSights = std::size_t{1} << 24;  // that the spaces of a save can number
 
@@ -130,13 +126,6 @@ void LoopStack::end_loop(core::StepId step) {
 
 bool LoopStack::end_reprise(Ending ending) {
   if (reprises_.back().has_ended_loop) ending = Ending::kBreak;
-  if (in_reprise_with_gap() &&
-      (ending == Ending::kNext || journal().has_wait_after(way_in_->place))) {
-    throw UsageError(
-        "the program has hidden state: on the way back in, this superstep did not leave its loop "
-        "as "
-        "it had at first. It goes by a variable from before its wait(). Keep that in a state");
-  }
   if (!has_retraced() || ending == Ending::kNext) refuse_way_in();
   std::string site = std::move(innermost().site);
   frames_.erase(frames_.begin() + static_cast<std::ptrdiff_t>(depth()));
@@ -145,27 +134,10 @@ bool LoopStack::end_reprise(Ending ending) {
   return enter_if_open(std::move(site));
 }
 
-bool LoopStack::has_room_for_exit() const {
-  const auto is_spent = [](const LoopFrame& frame) { return frame.exits.is_spent(); };
-  return sights_.size() <= kMaxDeclarations / 2 && std::ranges::none_of(frames_, is_spent);
-}
-
-LoopStack::Keeping LoopStack::keeping(Ending ending) const {
-  if (ending == Ending::kNext || ending == Ending::kBreak) return Keeping::kNothing;
-  if (has_room_for_exit() || ending == Ending::kJump) return Keeping::kAll;
-  if (ending == kBreakAfterCalls) return Keeping::kNothing;
-  return frames_.back().journal.has_viewed_since_wait() ? Keeping::kAll : Keeping::kSinceWait;
-}
-
-void LoopStack::record_exit(Keeping keeping) {
+void LoopStack::record_exit() {
   LoopFrame& frame = innermost();
   LoopFrame& outer = frames_[depth() - 1];
-  Exit exit{.has_viewed = frame.journal.has_viewed()};
-  if (keeping == Keeping::kSinceWait) {
-    exit.has_gap = frame.journal.drop_before_wait();
-    if (exit.has_viewed) sights_.resize(frame.sights_before_views);
-  }
-  exit.sights = sights_.size();
+  Exit exit{.has_viewed = frame.journal.has_viewed(), .sights = sights_.size()};
   exit.bytes = frame.exits.bytes() + frame.journal.bytes_read();
   const std::size_t own = exit.has_viewed ? frame.sights_before_views : sights_.size();
   for (const Chain& sight : std::span(sights_).subspan(own)) {
@@ -185,13 +157,9 @@ void LoopStack::record_exit(Keeping keeping) {
                        bytes_in(record.frame.header));
 }
 
-void LoopStack::advance(Ending ending, Keeping keeping) {
+void LoopStack::advance(Ending ending) {
   LoopFrame& frame = innermost();
-  if (keeping == Keeping::kNothing) {
-    sights_.resize(frame.sights_before);
-  } else {
-    record_exit(keeping);
-  }
+  ending == Ending::kJump ? record_exit() : sights_.resize(frame.sights_before);
   ++frame.number;
   if (ending != Ending::kNext) frame.count = frame.number;
   frame.phase = LoopFrame::Phase::kRunning;

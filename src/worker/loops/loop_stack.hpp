@@ -45,9 +45,6 @@ struct LoopFrame {
 // Its functions throw UsageError.
 class LoopStack {
  public:
-  // Of a superstep that ends, for its reprise.
-  enum class Keeping : std::uint8_t { kNothing, kSinceWait, kAll };
-
   LoopStack() : frames_(1) {}
 
   // The program starts again from main, and must arrive at these frames. If another edition of it
@@ -63,10 +60,8 @@ class LoopStack {
   bool open(Level level, Index count, core::Site site);
   bool end_reprise(core::Ending ending);  // the same, for the loop of the reprise
   void end_loop(core::StepId step);
-  bool has_room_for_exit() const;
-  Keeping keeping(core::Ending ending) const;
-  void advance(core::Ending ending, Keeping keeping);  // the innermost loop, to its next superstep
-  core::Iteration yield();  // that superstep; or closes the loop, if it has no more
+  void advance(core::Ending ending);  // the innermost loop, to its next superstep
+  core::Iteration yield();            // that superstep; or closes the loop, if it has no more
 
   std::span<LoopFrame> frames() { return std::span(frames_).first(depth() + 1); }
   LoopFrame& innermost() { return frames_[depth()]; }
@@ -106,7 +101,7 @@ class LoopStack {
   // How a superstep left its loop. In the outer journal, its frame follows.
   struct Exit {
     bool has_viewed = false;
-    bool has_gap = false;      // before its last wait()
+    bool has_gap = false;      // only in saves of 0.3.0: see OldExits
     std::uint64_t sights = 0;  // in all journals
     std::uint64_t bytes = 0;   // of cells
     POLDER_FIELDS(has_viewed, has_gap, sights, bytes)
@@ -122,7 +117,7 @@ class LoopStack {
   bool reopen(Level level, Index count, std::string site);
   bool enter_if_open(std::string site);
   bool has_retraced() const;
-  void record_exit(Keeping keeping);
+  void record_exit();
   [[noreturn]] void refuse_way_in() const;
 
   std::vector<LoopFrame> frames_;  // those of reprises stand among the saved ones

@@ -170,9 +170,10 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
     return go_on_in(loops_.end_reprise(ending));
   }
   input_socket::report_loaded_code();
-  const LoopStack::Keeping keeping = loops_.keeping(ending);
-  if (keeping != LoopStack::Keeping::kNothing) frame.journal.settle();
-  if (keeping == LoopStack::Keeping::kAll) stand_ins_.take_sights();
+  if (ending == core::Ending::kJump) {
+    frame.journal.settle();
+    stand_ins_.take_sights();
+  }
   stand_ins_.end_superstep();
   wait(frame);
   complete_splits(frame.level);
@@ -180,7 +181,7 @@ core::Iteration Supersteps::end_superstep(core::StepId step, core::Ending ending
   const SavePoint point = boundaries_.count_superstep(frame.level);
   footprint_.count_superstep();
   replay_check_.pass(boundaries_.position());
-  loops_.advance(ending, keeping);
+  loops_.advance(ending);
   layouts_.record(Moment::kStart, frame.relayouts_before);
   variables_.record(KeptVariables::Moment::kStart);
 

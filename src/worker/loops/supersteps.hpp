@@ -28,7 +28,6 @@ class Supersteps {
                   std::span<const int> sources);
   void wait(LoopFrame& frame);
   void skip_wait(const LoopFrame& frame);  // on the way back in
-  bool may_lack_exit() const { return loops_.reentering() && old_exits_.has_none(); }
   bool has_refused_child() const { return file_guard_ && file_guard_->has_refused_child(); }
   StandIns& stand_ins() { return stand_ins_; }
   KeptVariables& variables() { return variables_; }

@@ -48,8 +48,8 @@ void OldExits::check(Level level, Index count, core::Site site, LoopStack& loops
       "state, resume with --accept-incomplete-save. Otherwise finish the job with that release, or "
       "first write the loop's outcome into the program",
       site_text(site),
-      has_none() ? "whether by `break` or `return`, and with which values"
-                 : "the cells that its last superstep saw before wait()"));
+      release_ == Release::kWithoutExits ? "whether by `break` or `return`, and with which values"
+                                         : "the cells that its last superstep saw before wait()"));
 }
 
 }  // namespace polder::worker

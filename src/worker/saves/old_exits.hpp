@@ -17,8 +17,6 @@ class OldExits {
   // For each loop on the way back in, right after `loops` has opened it. Throws UsageError.
   void check(Level level, Index count, core::Site site, LoopStack& loops, bool has_entered);
 
-  bool has_none() const { return release_ == Release::kWithoutExits; }
-
  private:
   enum class Release : std::uint8_t { kWithoutExits, kWithGaps, kWhole };
 

@@ -77,7 +77,14 @@ A folder has one manifest, whoever shares it. Agents post batches as files, with
 vanished tells its sender that an update has served it. Relays take turns in the same way. The launcher's manifest is 4,096 files, by the hash of a name,
 each with its own lock: one log would have every stand-in read every entry, and a file for each name doubles the inodes of a Zarr store.
 
-MEASUREMENTS
+The price is more syncs for each file. Three hosts wrote tiny files in ten supersteps, with all processes on four cores of a busy machine, one run each:
+
+| files | whole run, 0.3.0 | now | of that writing, on rank 0: 0.3.0 | now |
+|---|---|---|---|---|
+| 3,000 | 3.3 s | 3.9 s | 0.22 s | 0.18 s |
+| 12,000 | 5.1 s | 9.3 s | 0.51 s | 0.69 s |
+
+The plan expected 800 lines fewer. `src/cli/remote` lost about 550, but the agent gained the hosts' half, and `src` as a whole grew by about 630.
 
 ## What went wrong on the way
 
@@ -85,6 +92,9 @@ MEASUREMENTS
   survived. `test_the_loss_of_every_folder_does_not_hide_the_hosts_that_are_left_out` found it.
 - A relay's first round could come before the launch's first update, and send another writer's bytes under an old entry. A sender now refuses a manifest
   of another launch.
+- Random faults on `2x3` gave a false race in one of 16 runs. A host had crashed before it posted its first notices, so its file came back with no position and no view.
+  Now an agent posts its view as it starts workers, and a successor's relay enters what is left before its agent starts. Otherwise the successor's later view would have made half a file win.
+- The first update came as the workers started, just when a program may be emptying its folder. It now waits 2 s, or for a save. That was found by reading.
 - Sending only the bytes that match an entry's digest never delivers a file that is rewritten in every step. The sender digests what it sends.
 
 ## What is left
@@ -95,5 +105,6 @@ MEASUREMENTS
 - A host that shares the launcher's folder posts its notices up to 0.25 s late. A copy of an earlier version that arrives in between replaces its file. If that is the name's first
   copy the run ends with status 1, and otherwise the file is kept aside as an edit.
 - A name that was heard but not yet entered when its host crashed is trusted at the next launch, and then replaced by the replay.
+- If `--collect` is first given after a run on hosts that are gone, nothing tells of that run, and the status is 0, as in 0.3.0.
 - Markers and drafts of a killed launcher are removed only by a launch from the same `--dir`.
 - Nothing was run on NFS, or on more than six hosts.

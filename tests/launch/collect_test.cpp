@@ -353,6 +353,17 @@ TEST_F(CollectTest, WhatAnotherJobIsHeardToWriteMeanwhileIsLeftToThatJob) {
   EXPECT_THAT(collected(), ElementsAre("unheard"));
 }
 
+TEST_F(CollectTest, AFileThatChangesUnheardIsOfTheViewInWhichItLastChanged) {
+  for (const unsigned view : {1U, 3U}) {
+    results::Batch batch;
+    batch.add(results::Stay{MachineId{view}, 1, "", job_.run, Pod{}, ViewNumber{view}});
+    post_batch(manifest().inbox(), batch);
+    write(there_ / "latest", std::string(view, 'x'));
+    collect(false);
+    EXPECT_EQ(manifest().read().entries.at("latest").place.views.at(Pod{}), ViewNumber{view});
+  }
+}
+
 TEST_F(CollectTest, ARelayOfAnEarlierLaunchChangesNothing) {
   collect(false);
   const results::HostManifest earlier = manifest();

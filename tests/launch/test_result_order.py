@@ -14,10 +14,10 @@ from scripted import PYTHON_ENV, script
 # A process with no environment is as little heard as a static one.
 PREAMBLE = """
         import os, pathlib, socket, subprocess, time
-        host = socket.gethostname()
+        host, SHARED = socket.gethostname(), {shared!r}
 
         def wait_for(name):
-            while not os.path.exists({shared!r} + "/" + name):
+            while not os.path.exists(SHARED + "/" + name):
                 time.sleep(0.01)
 
         def write(text, name="table"):
@@ -34,8 +34,12 @@ def host_letters():
 
 
 @pytest.fixture
-def launch(lab, start_job):
-    ssh = Ssh(lab)
+def ssh(lab):
+    return Ssh(lab)
+
+
+@pytest.fixture
+def launch(lab, ssh, start_job):
     (lab.work / "hosts").write_text("a\nb\nc\n")
 
     def start(body, shape="3", name="job"):
@@ -143,6 +147,34 @@ def test_an_earlier_jobs_file_gives_way_although_its_stamp_is_later(lab, launch)
     finish(launch(body.format("second"), name="second"))
     assert (lab.work / "results/table").read_text() == "second"
     assert names_in(lab.work / "results") == ["table"]
+
+
+def test_what_a_crash_leaves_unheard_loses_to_the_replay(lab, ssh, launch):
+    body = """
+        for step in job.supersteps(3):
+            if job.rank == 0 and step.number == 1:
+                if not os.path.exists(SHARED + "/finish"):
+                    write_unheard("half")
+                    write(host, SHARED + "/writer")
+                    wait_for("never")
+                write("whole")
+            wait_for("back" if step.number == 2 else "")
+    """
+    job = launch(body, shape="2x3")
+    wait_until(
+        lambda: (lab.shared / "writer").exists() and (lab.shared / "writer").read_text(),
+        "half a file",
+    )
+    host = (lab.shared / "writer").read_text()
+    (lab.shared / "finish").touch()
+    lab.power_off(host)
+    job.wait_for(lambda now: all(pod["rollbacks"] for pod in now["pods"]))
+    lab.power_on(host)
+    ssh.serve(host)
+    job.wait_for(lambda now: all(pod["protected"] for pod in now["pods"]))
+    (lab.shared / "back").touch()
+    finish(job)
+    assert (lab.work / "results/table").read_text() == "whole"
 
 
 def test_a_program_may_empty_the_folder_with_its_manifest(lab, launch):

@@ -143,7 +143,8 @@ void ManifestUpdate::enter(const ListedFile& file) {
 
   // A file that stays open keeps the place at which it was opened.
   const bool is_same = old && old->digest == entry.digest;
-  if (old && (old->place.run == manifest_.run || is_same)) entry.place = old->place;
+  const bool may_be_open = old && old->place.run == manifest_.run && !old->place.steps.empty();
+  if (may_be_open || is_same) entry.place = old->place;
   // Batches may come late. After old disks were put back, the present run's id is not the highest.
   const bool is_late =
       notice && old && precedes(notice->place, old->place) && old->place.run <= manifest_.run;

@@ -51,7 +51,13 @@ void Recorder::follow(const Status& status) {
 
 std::map<std::string, std::string> Recorder::admit(Rank rank, const Status& status) {
   follow(status);
-  return listener_.admit(rank, status);
+  auto variables = listener_.admit(rank, status);
+  // A crash may swallow the first notices. Their files must still be known to be of this view.
+  const ViewNumber view =
+      status.pod ? status.pods.at(index(*status.pod)).view.number : ViewNumber();
+  if (manifest_ && std::exchange(posted_view_, view) != view)
+    saves_.add([this] { post_notices(); });
+  return variables;
 }
 
 // At once, since the launcher may not wait for the agent to exit.

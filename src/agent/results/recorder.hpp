@@ -43,6 +43,8 @@ class Recorder {
   const ReceiptFile receipts_;
   WriteListener listener_;
 
+  std::optional<ViewNumber> posted_view_;
+
   // Set before the threads start.
   std::uint64_t run_ = 0;
   std::filesystem::path inbox_;

@@ -30,7 +30,13 @@ void RelayResults::open_folder() {
   is_apart_ = is_apart_ && !fs::exists(fs::path(order_.collect) / order_.marker);
   if (order_.collect.empty()) results::forget_old_entries(deferred_inboxes(order_));
   if (!is_apart_) return;
-  auto listing = std::async(std::launch::async, results::take_baseline, site_of(order_));
+  auto listing = std::async(std::launch::async, [this] {
+    take_baseline(site_of(order_));
+    if (order_.launched_job == JobId{}) return;
+    // What a lost agent has left unheard must not pass for a write of its successor's.
+    const results::HostManifest manifest(site_of(order_), order_.launched_job);
+    manifest.await_entry(results::post_batch(manifest.inbox(), {}), order_.launched_run);
+  });
   while (listing.wait_for(kSignGap) != std::future_status::ready) show_life();
   listing.get();
 }

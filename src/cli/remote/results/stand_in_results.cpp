@@ -9,7 +9,11 @@ namespace polder::remote {
 StandInResults::StandInResults(const std::filesystem::path& directory, Order& order,
                                std::filesystem::path archive)
     : job_directory_(directory.parent_path()), order_(order), archive_(std::move(archive)) {
-  if (!order.collect.empty()) receiver_.emplace(order, directory / "litter");
+  if (order.collect.empty()) return;
+  receiver_.emplace(order, directory / "litter");
+  const JobRun launched = job_of_launch(job_directory_, order.run).value_or(JobRun());
+  order.launched_job = launched.job;
+  order.launched_run = launched.run;
 }
 
 void StandInResults::learn_job(std::optional<JobRun> job) {

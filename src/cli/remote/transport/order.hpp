@@ -34,12 +34,17 @@ struct Order {
   Circumstances circumstances;
   bool only_surveys = false;  // the relay answers with a Survey, and ends
 
+  // Under `--collect`, once the launch has started its job.
+  JobId launched_job{};
+  std::uint64_t launched_run = 0;
+
   // After a broken connection: the agent's folder, and how much of each stream has arrived.
   std::string disk;
   std::array<std::uint64_t, kStreamFiles.size()> offsets{};
   POLDER_FIELDS(name, flags, program, environment, working_directory, scratch, owner, saved_file,
-                key, run, workers_on_host, collect, marker, host, new_job, job, discarded, command,
-                former_owner, resume_from, circumstances, only_surveys, disk, offsets)
+                key, run, workers_on_host, collect, marker, host, launched_job, launched_run,
+                new_job, job, discarded, command, former_owner, resume_from, circumstances,
+                only_surveys, disk, offsets)
 };
 
 }  // namespace polder::remote

@@ -283,6 +283,43 @@ def test_an_accepted_input_holds_on_disks_that_were_away(start_job, tmp_path, mo
     assert result.status == 0, result.stderr
 
 
+def test_an_input_that_another_history_accepted_is_not_accepted_in_this_one(
+    start_job, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    reader = """
+        import os, sys, time
+        rain = int(open(sys.argv[1]).read())
+        for step in job.supersteps(1000):
+            time.sleep(0 if os.path.exists("gate") else 0.2)
+            step.print(rain)
+    """
+    folder, rain = tmp_path / "job", tmp_path / "rain.txt"
+    command = [*script(tmp_path, reader), rain]
+
+    def start(flag=""):
+        options = f"--shape 3 --local 3 {NEVER} {flag}"
+        return start_job(options, *command, directory=folder, env=PYTHON_ENV)
+
+    rain.write_text("1")
+    saved = stop(start())
+    shutil.copytree(folder, tmp_path / "backup")
+    rain.write_text("1000")
+    assert stop(start("--accept-changed-inputs")) > saved
+    folder.rename(tmp_path / "abandoned")
+    (tmp_path / "backup").rename(folder)
+    restored = start()
+    restored.wait_for_superstep(saved + 3)
+    restored.kill()
+    for number in range(2):  # so that one of them gets a seat
+        (tmp_path / f"abandoned/m{number}").rename(folder / f"m{number + 7}")
+    shutil.rmtree(folder / "m2")
+
+    (tmp_path / "gate").touch()
+    result = start(f"--resume-from {offered_runs(start())[saved]}").finish()
+    assert result.status == 0 and set(result.stdout.split()) == {"1"}, result.stderr
+
+
 @pytest.fixture
 def start_edition(start_job, tmp_path, archive, monkeypatch):
     """As `start`, with the archive, and with a ticker whose bytes end in `patch`."""

@@ -24,6 +24,6 @@ only: a move may leave the third for the next pod to make up (seed 271 showed th
 `test_a_drained_spare_stays_while_a_resume_needs_its_files` met that moment once. It is about spares in a run, so it now waits until each
 has the plan. Whether the early exit can take a last copy was not tried.
 
-**The lead, in 0.4.0.** A test of one machine showed it: the spare withdrew its offer and left at once, whatever files it had offered. It claimed nothing and deleted nothing, but a host that is switched off after its
+**The lead, in 0.4.0.** The code bore it out: the spare withdrew its offer and left at once, whatever files it had offered. It claimed nothing and deleted nothing, but a host that is switched off after its
 drain takes those files along. A machine with files of a save now keeps its offer and waits up to 5 s for the plan, after which the rules of a run hold it. If no plan comes by then, there is no run to take its files, and it exits with 69.
 See `OneMachine.StaysForThePlanIfItIsDrainedAfterOfferingASave`.

@@ -265,6 +265,15 @@ TEST_F(Chains, TheFinishOfAnotherHistoryEndsNothing) {
   EXPECT_EQ(start(all + given_up), 36);
 }
 
+// Or the archive that has its record would pass for taken over.
+TEST_F(Chains, ARunThatFailedWithoutKnowingOfTheSaveIsFollowedToo) {
+  Volunteer failed{
+      .record = DiskRecord{.job = disks[0].record->job, .run = run_after(5, 0), .finished = true}};
+  const Plan next = plan(disks + Disks{failed});
+  EXPECT_EQ(next.superstep, Superstep{10});
+  EXPECT_TRUE(next.link.follows(failed.record->run, {}));
+}
+
 TEST_F(Chains, FilesWhoseRecordsAreLostGoOnIfTheirRunAcceptedNothing) {
   const Disks earlier = disks;
   run(disks, {20});

@@ -233,6 +233,9 @@ JobChain read_chain(JobId job, const std::vector<Volunteer>& disks) {
       chain.tips.push_back(run);
     raise_to(seen->second, run.record.job_save);
   }
+  for (const Folder& folder : folders) {  // also those whose failure was passed over
+    if (folder.record && folder.record->job == job) chain.runs.try_emplace(folder.record->run);
+  }
   // The finish of a run that was given up, or that a later one has gone on from, ends nothing.
   std::erase_if(chain.tips, [&](const Tip& tip) {
     return std::ranges::any_of(runs, [&](const auto& later) {

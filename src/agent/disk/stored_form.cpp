@@ -19,12 +19,10 @@ void from_json(const nlohmann::json& json, NamedEntry& entry) {
 }
 
 // A record may have a thousand of these, so they go without names.
-void to_json(nlohmann::json& json, const ChainLink::Followed& run) {
+void to_json(nlohmann::json& json, const FollowedRun& run) {
   json = {run.job_save, run.is_ancestor};
 }
-void from_json(const nlohmann::json& json, ChainLink::Followed& run) {
-  run = {json.at(0), json.at(1)};
-}
+void from_json(const nlohmann::json& json, FollowedRun& run) { run = {json.at(0), json.at(1)}; }
 
 // A field that is missing keeps its default, and one that is unknown is passed over.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Progress, sent, passed, superstep)

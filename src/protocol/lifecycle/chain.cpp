@@ -42,7 +42,7 @@ void note_place(Tip& run, const Folder& folder) {
   }
 }
 
-void keep_newest(std::map<std::uint64_t, ChainLink::Followed>& followed, std::size_t count) {
+void keep_newest(std::map<std::uint64_t, FollowedRun>& followed, std::size_t count) {
   while (followed.size() > count) followed.erase(followed.begin());
 }
 

@@ -11,6 +11,15 @@
 
 namespace polder {
 
+// An earlier run that a plan has seen. Beyond that job save, it is a history of its own.
+struct FollowedRun {
+  Superstep job_save{};
+  bool is_ancestor = false;  // or else it was passed over, or given up with --resume-from
+
+  bool operator==(const FollowedRun&) const = default;
+  POLDER_FIELDS(job_save, is_ancestor)
+};
+
 struct ChainLink {
   // An earlier run whose files are of this history: its job saves up to a superstep, and perhaps
   // what its halt wrote up to a round of the job.
@@ -24,22 +33,13 @@ struct ChainLink {
     POLDER_FIELDS(run, superstep, has_halt_saves, passed)
   };
 
-  // An earlier run that the plan has seen. Beyond that job save, it is a history of its own.
-  struct Followed {
-    Superstep job_save{};
-    bool is_ancestor = false;  // or else it was passed over, or given up with --resume-from
-
-    bool operator==(const Followed&) const = default;
-    POLDER_FIELDS(job_save, is_ancestor)
-  };
-
   std::uint64_t parent = 0;  // the id of a run, which ends in the digest of its link. 0 for none
   std::uint64_t anchor = 0;  // the last ancestor that had printed or saved anything
   Superstep superstep{};     // these two as the run began
   Round printed{};
   bool accepts_a_change = false;  // so its program or inputs may not be its parent's
   std::vector<Source> sources;    // the one that it began from comes first
-  std::map<std::uint64_t, Followed> followed;
+  std::map<std::uint64_t, FollowedRun> followed;
 
   bool descends_from(std::uint64_t run) const {
     const auto found = followed.find(run);

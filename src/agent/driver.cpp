@@ -1,7 +1,6 @@
 #include "agent/driver.hpp"
 
 #include <fmt/core.h>
-#include <sched.h>
 #include <sysexits.h>
 
 #include <asio/post.hpp>
@@ -10,8 +9,9 @@
 #include <future>
 
 #include "agent/host.hpp"
-#include "agent/inputs/finished_inputs.hpp"
+#include "agent/outdated_jobs.hpp"
 #include "agent/signals.hpp"
+#include "agent/watches/hung_disks.hpp"
 #include "os/net/address.hpp"
 #include "os/net/stripes.hpp"
 #include "os/process/spawn.hpp"
@@ -29,9 +29,6 @@ constexpr Duration kLeastReportGap = 20ms;
 constexpr Duration kLeaderReportGap = 200ms;
 constexpr Duration kMemberReportGap = 500ms;
 constexpr Duration kLongestReportDelay = 1s;
-constexpr Duration kTrimGap = 60s;
-constexpr Duration kTendingGap = 1s;
-constexpr std::uint64_t kMemoryStepBytes = std::uint64_t{32} << 20;
 constexpr Duration kTurnSlack = 1ms;  // not worth setting the timer again
 
 // How long queued frames get to leave, and how long a keeper stays so that all hear of the ending.
@@ -43,17 +40,10 @@ constexpr Duration kKeeperHandover = 10s;
 // end.
 constexpr Duration kTimeSlice = 100us;
 
-// For a hop between machines, and for workers to wake and make a superstep that is all but empty.
-constexpr Duration kLongestAwake = 2ms;
-constexpr Duration kAwakeAfterDelivery = 200us;
-
 constexpr std::size_t kMaxPeers = 16;
 
 // The cut that halted a job has already lasted for one cut-off time.
 constexpr int kCutOffsInAnAttempt = 5;
-
-// A sync on a busy disk can take many seconds, however short the cut-off time is.
-constexpr Duration kLeastWaitForTheDisk = 30s;
 
 Time clock() { return std::chrono::steady_clock::now(); }
 
@@ -98,27 +88,9 @@ Driver::Driver(const AgentOptions& options, Volunteer self, std::optional<Evicti
   } else {
     disk_.offer_to(self_);
     read_causes(options.directory, self_.causes);
-    check_inputs_of(self_.record, self_.files, options.directory);
+    mark_own_job_if_outdated(self_, options, reporter);
   }
   connect();
-}
-
-// A job with a save goes on with the versions that it has read, and its workers find out if it
-// cannot. Only its lines after that save may be outdated.
-void Driver::check_inputs_of(const std::optional<DiskRecord>& record,
-                             const std::vector<SaveFile>& files,
-                             const std::filesystem::path& directory) {
-  if (!record || record->fingerprint.empty() || self_.outdated.contains(record->job)) return;
-  if (!record->finished && record->job_save > Superstep{}) {
-    if (inputs::is_acceptance_undone(directory, *record, files)) self_.outdated.insert(record->job);
-    return;
-  }
-  std::optional<std::string> change = difference(record->fingerprint, self_.fingerprint);
-  if (!change) change = inputs::find_changed_input(directory, *record, options_.program);
-  if (!change) return;
-  self_.outdated.insert(record->job);
-  if (record->finished)
-    reporter_.say(fmt::format("the job had finished, and runs again from its start: {}", *change));
 }
 
 void Driver::connect() {
@@ -201,12 +173,10 @@ std::optional<Ending> Driver::run() {
 }
 
 std::optional<std::string> Driver::find_hung_disk(Duration grace) {
-  const Duration limit = std::max(options_.settings.cut_off, kLeastWaitForTheDisk) + grace;
-  if (std::max({disk_.standstill(clock()), causes_.standstill(clock()),
-                inputs_.disk_standstill(clock())}) <= limit)
-    return std::nullopt;
-  return fmt::format("{}{} has not answered for {:g} s", options_.directory.string(),
-                     options_.archive.empty() ? "" : " or the archive", seconds(limit));
+  const Time now = clock();
+  const Duration standstill =
+      std::max({disk_.standstill(now), causes_.standstill(now), inputs_.disk_standstill(now)});
+  return describe_hang(options_, standstill, grace);
 }
 
 // The disk's thread cannot be ended, and may yet wake, so nothing that it uses may be destroyed.
@@ -248,10 +218,7 @@ void Driver::on_joined(bool founder) {
   self_.founder = founder;
   if (founder) disk_.offer_archive_to(self_);
   if (founder && !options_.archive.empty()) read_causes(options_.archive, self_.causes);
-  if (const auto& archived = self_.archived.record;
-      archived && !(self_.record && self_.record->finished && self_.record->run == archived->run)) {
-    check_inputs_of(archived, self_.archived.files, options_.archive);
-  }
+  mark_archived_job_if_outdated(self_, options_, reporter_);
   if (!founder) self_.callers.clear();
   machine_.emplace(options_.settings, self_, clock(), arena_,
                    std::bind_front(&Workers::table_of, &workers_));
@@ -275,7 +242,10 @@ void Driver::advance() {
   workers_.collect();
   advance_is_due_ = false;
   if (!machine_ || exit_began_) return;
-  examine_store();
+  if (const std::optional<StoreHealth> health = store_examiner_.examine(*control_)) {
+    has_news_ = true;
+    machine_->handle(input::StoreExamined{*health}, clock());
+  }
   for (Effect& effect : machine_->advance(clock())) {
     std::visit([this](auto& one) { perform(std::move(one)); }, effect);
   }
@@ -300,21 +270,7 @@ void Driver::on_ring() {
   advance_soon();
   // There, a core that this machine's workers leave is wanted by those of another.
   if (options_.job_directory && options_.settings.crowded) return;
-  rung_ = clock();
-  if (!std::exchange(is_staying_awake_, true)) asio::post(loop_, [this] { stay_awake(); });
-}
-
-// Waking an idle core takes longer than all that the agent does in a round. So while all of its
-// workers wait, it polls on a core that they have left.
-void Driver::stay_awake() {
-  const Time now = clock();
-  if (workers_.are_all_waiting()) {
-    awake_until_ = now + (workers_.leave_a_core() ? kAwakeAfterDelivery : Duration());
-  }
-  is_staying_awake_ = now <= awake_until_ && now < rung_ + kLongestAwake;
-  if (!is_staying_awake_) return;
-  ::sched_yield();  // to a worker that spins on this core
-  asio::post(loop_, [this] { stay_awake(); });
+  busy_wait_.begin();
 }
 
 void Driver::on_turn() {
@@ -326,7 +282,8 @@ void Driver::on_turn() {
       machine_ && std::exchange(probe_time_, probe_time) != probe_time) {
     on_input(input::Probed{probe_time});
   }
-  tend_memory();
+  if (const auto bytes = machine_ ? memory_watch_.weigh(*machine_, clock()) : std::nullopt)
+    on_input(input::Weighed{*bytes});
   if (const auto hang = find_hung_disk({})) on_input(input::DiskFailed{*hang});
   workers_.tick(clock());
   if (machine_) workers_.follow(machine_->status(Status::Scope::kMachine), clock());
@@ -338,29 +295,8 @@ void Driver::on_turn() {
   const bool is_report_due = now >= (has_news_ ? published_ + kLeastReportGap : report_due_);
   const bool waits_for_workers = workers_.is_launching() && now < report_due_ + kLongestReportDelay;
   if (is_report_due && !waits_for_workers) publish(now);
-  if (now >= trim_due_) {
-    arena_.trim();
-    trim_due_ = now + kTrimGap;
-  }
-  if (reporter_.memory_is_short()) {
-    workers_.fail(fmt::format(
-        "{} is out of memory, with {} in saves and logs. Use more machines, a smaller problem, or "
-        "a lower --log-budget",
-        self_.member.name, format_bytes(arena_.bytes_in_use())));
-  }
+  memory_watch_.tend(now);
   await_turn(advance_is_due_ ? now + kTurnAtEase : next_turn());  // the advance brings it forward
-}
-
-// Seated machines tell how much memory their workers use, and spares keep that much warm.
-void Driver::tend_memory() {
-  if (!machine_ || clock() < tending_due_) return;
-  tending_due_ = clock() + kTendingGap;
-  const Status status = machine_->status(Status::Scope::kMachine);
-  if (!status.pod) return warm_memory_.hold_at_least(status.seat_memory_bytes);
-  warm_memory_.release();
-  const std::uint64_t used =
-      workers_.memory_bytes() / std::max<std::size_t>(status.seats.size(), 1);
-  if (used >= status.seat_memory_bytes + kMemoryStepBytes) on_input(input::Weighed{used});
 }
 
 void Driver::heed_signals() {
@@ -398,16 +334,6 @@ bool Driver::may_exit(Time now) const {
   Duration linger = kLinger;
   if (control_->keeps_store()) linger = hands_over ? kKeeperHandover : kKeeperLinger;
   return now >= *exit_began_ + linger;
-}
-
-void Driver::examine_store() {
-  const bool matters = is_chosen_keeper_ || control_->keeps_store();
-  const StoreHealth health = control_->is_down()                 ? StoreHealth::kDown
-                             : matters && !control_->is_healed() ? StoreHealth::kFragile
-                                                                 : StoreHealth::kSound;
-  if (std::exchange(store_health_, health) == health) return;
-  has_news_ = true;
-  machine_->handle(input::StoreExamined{health}, clock());
 }
 
 void Driver::publish(Time now) {
@@ -455,7 +381,7 @@ void Driver::transmit(effect::Transmit effect) {
 
 void Driver::perform(effect::StartWorker effect) {
   has_news_ = true;
-  warm_memory_.release();
+  memory_watch_.make_room_for_workers();
   workers_.start(effect.rank, results_ ? results_->admit(effect.rank, machine_->status())
                                        : std::map<std::string, std::string>());
   if (effect.rank == Rank{0}) output_.note_start(job().value(), true);
@@ -484,7 +410,7 @@ void Driver::perform(effect::ListStore effect) {
 }
 
 void Driver::perform(effect::ChooseKeepers effect) {
-  is_chosen_keeper_ = std::ranges::count(effect.keepers, self_.member) > 0;
+  store_examiner_.note_choice(std::ranges::count(effect.keepers, self_.member) > 0);
   control_->choose_keepers(std::move(effect.keepers));
 }
 

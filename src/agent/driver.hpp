@@ -10,7 +10,9 @@
 #include "agent/output/cause_files.hpp"
 #include "agent/output/program_output.hpp"
 #include "agent/results/recorder.hpp"
-#include "agent/warm_memory.hpp"
+#include "agent/watches/memory_watch.hpp"
+#include "agent/watches/store_examiner.hpp"
+#include "agent/workers/busy_wait.hpp"
 #include "agent/workers/workers.hpp"
 #include "control/control.hpp"
 #include "os/net/network.hpp"
@@ -39,8 +41,6 @@ class Driver {
   Eviction eviction() const;         // if `run` gave no ending
 
  private:
-  void check_inputs_of(const std::optional<DiskRecord>& record, const std::vector<SaveFile>& files,
-                       const std::filesystem::path& directory);
   std::optional<std::string> find_hung_disk(Duration grace);
   [[noreturn]] void abandon_disk(const std::string& why);
   void connect();
@@ -49,7 +49,6 @@ class Driver {
   void advance_soon();
   void advance();
   void on_ring();
-  void stay_awake();
   Time next_turn() const;
   void await_turn(Time due);
   void on_turn();
@@ -57,8 +56,6 @@ class Driver {
   void heed_signals();
   void give_up_if_the_run_is_gone();
   bool may_exit(Time now) const;
-  void examine_store();
-  void tend_memory();
   void publish(Time now);
 
   void perform(effect::Transmit effect);
@@ -93,29 +90,24 @@ class Driver {
   std::optional<results::Recorder> results_;  // behind a relay
   inputs::Gate inputs_;
   Workers workers_;
+  BusyWait busy_wait_{loop_, workers_};
+  MemoryWatch memory_watch_{arena_, workers_, reporter_, self_.member.name};
+  StoreExaminer store_examiner_;
   std::optional<Network> network_;
   std::optional<NetworkFaultFilter> network_faults_;  // only in a drill
   std::unique_ptr<Control> control_;
   std::optional<Machine> machine_;  // once a store has answered
 
   bool advance_is_due_ = false;
-  bool is_staying_awake_ = false;
   bool has_written_all_ = false;
   bool stop_was_asked_ = false;
   bool drain_was_asked_ = false;
   std::string holdup_;
-  bool is_chosen_keeper_ = false;
-  StoreHealth store_health_{};  // as the protocol knows it
-  bool has_news_ = true;        // the status has changed in a way that should show at once
-  ProbeTime probe_time_{};      // as the protocol knows it
-  Duration unjoined_{};         // counted in turns, so that a pause adds nothing
-  Time rung_;
-  Time awake_until_;
+  bool has_news_ = true;    // the status has changed in a way that should show at once
+  ProbeTime probe_time_{};  // as the protocol knows it
+  Duration unjoined_{};     // counted in turns, so that a pause adds nothing
   Time published_;
   Time report_due_;
-  Time trim_due_;
-  Time tending_due_;
-  WarmMemory warm_memory_;
   std::optional<Time> exit_began_;
   std::optional<Ending> ending_;
   std::optional<DiskRecord> once_printed_;

@@ -1,4 +1,4 @@
-#include "agent/warm_memory.hpp"
+#include "agent/watches/warm_memory.hpp"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

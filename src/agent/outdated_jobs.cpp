@@ -1,4 +1,6 @@
-#include "agent/inputs/finished_inputs.hpp"
+#include "agent/outdated_jobs.hpp"
+
+#include <fmt/core.h>
 
 #include <algorithm>
 
@@ -10,9 +12,12 @@
 #include "agent/inputs/files/listings.hpp"
 #include "agent/inputs/files/side_files.hpp"
 #include "agent/inputs/ledger/ledger_log.hpp"
+#include "protocol/lifecycle/ownership.hpp"
 
-namespace polder::inputs {
+namespace polder {
 namespace {
+
+using namespace inputs;
 
 bool has_changed(const Ledger& ledger, const std::string& name, Contents& contents) {
   using enum Record::Kind;
@@ -50,8 +55,7 @@ std::map<std::uint64_t, Ledger> logs_after(std::uint64_t earlier_run,
   });
 }
 
-}  // namespace
-
+// Says what has changed, or that it cannot tell. `directory` is where the record lay.
 std::optional<std::string> find_changed_input(const std::filesystem::path& directory,
                                               const DiskRecord& record,
                                               const std::vector<std::string>& program) try {
@@ -77,6 +81,7 @@ std::optional<std::string> find_changed_input(const std::filesystem::path& direc
   return error.what();
 }
 
+// Whether a version that was accepted after the save in `files` is gone again.
 bool is_acceptance_undone(const std::filesystem::path& directory, const DiskRecord& record,
                           const std::vector<SaveFile>& files) try {
   std::optional<std::uint64_t> saved_in;
@@ -95,4 +100,37 @@ bool is_acceptance_undone(const std::filesystem::path& directory, const DiskReco
   return true;
 }
 
-}  // namespace polder::inputs
+// A job with a save goes on with the versions that it has read, and its workers find out if it
+// cannot. Only its lines after that save may be outdated.
+void mark_if_outdated(Volunteer& self, const DiskRecord& record, const std::vector<SaveFile>& files,
+                      const std::filesystem::path& directory, const AgentOptions& options,
+                      Reporter& reporter) {
+  if (record.fingerprint.empty() || self.outdated.contains(record.job)) return;
+  if (!record.finished && record.job_save > Superstep{}) {
+    if (is_acceptance_undone(directory, record, files)) self.outdated.insert(record.job);
+    return;
+  }
+  std::optional<std::string> change = difference(record.fingerprint, self.fingerprint);
+  if (!change) change = find_changed_input(directory, record, options.program);
+  if (!change) return;
+  self.outdated.insert(record.job);
+  if (record.finished)
+    reporter.say(fmt::format("the job had finished, and runs again from its start: {}", *change));
+}
+
+}  // namespace
+
+void mark_own_job_if_outdated(Volunteer& self, const AgentOptions& options, Reporter& reporter) {
+  if (self.record)
+    mark_if_outdated(self, *self.record, self.files, options.directory, options, reporter);
+}
+
+void mark_archived_job_if_outdated(Volunteer& self, const AgentOptions& options,
+                                   Reporter& reporter) {
+  const std::optional<DiskRecord>& archived = self.archived.record;
+  if (!archived || (self.record && self.record->finished && self.record->run == archived->run))
+    return;
+  mark_if_outdated(self, *archived, self.archived.files, options.archive, options, reporter);
+}
+
+}  // namespace polder

@@ -1,0 +1,44 @@
+#include "agent/watches/memory_watch.hpp"
+
+#include <fmt/core.h>
+
+#include "agent/host.hpp"
+
+namespace polder {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTrimGap = 60s;
+constexpr Duration kWeighingGap = 1s;
+constexpr std::uint64_t kMemoryStepBytes = std::uint64_t{32} << 20;
+
+}  // namespace
+
+void MemoryWatch::tend(Time now) {
+  if (now >= trim_due_) {
+    arena_.trim();
+    trim_due_ = now + kTrimGap;
+  }
+  if (!reporter_.memory_is_short()) return;
+  workers_.fail(fmt::format(
+      "{} is out of memory, with {} in saves and logs. Use more machines, a smaller problem, or "
+      "a lower --log-budget",
+      name_, format_bytes(arena_.bytes_in_use())));
+}
+
+std::optional<std::uint64_t> MemoryWatch::weigh(const Machine& machine, Time now) {
+  if (now < weighing_due_) return std::nullopt;
+  weighing_due_ = now + kWeighingGap;
+  const Status status = machine.status(Status::Scope::kMachine);
+  if (!status.pod) {
+    warm_memory_.hold_at_least(status.seat_memory_bytes);
+    return std::nullopt;
+  }
+  warm_memory_.release();
+  const std::uint64_t used =
+      workers_.memory_bytes() / std::max<std::size_t>(status.seats.size(), 1);
+  return used >= status.seat_memory_bytes + kMemoryStepBytes ? std::optional(used) : std::nullopt;
+}
+
+}  // namespace polder

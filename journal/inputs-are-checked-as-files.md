@@ -67,9 +67,19 @@ What is left is the program's own doing: workers that keep running see a change 
 ## What failed
 
 The place was first a new field of the request, and `lstat` a new act in the middle of the list. A worker library from before that change then hung for good,
-since the agent drops a short datagram, and the worker asks before its release is compared. The place now has the byte that said "observing".
+since the agent drops a short datagram, and the worker asks before its release is compared. The channel's version, which a worker checks first, now covers the request.
+
+Three more showed only once the change had landed:
+
+- **Every forecast of 0.3.0 was refused its resume.** That release noted `--out` as missing, and never that the job had then made it. The migration took its records
+  at their word. They are about regular files only, so they now allow a folder. The migration's test had used files, and no fixture with a real results folder was run.
+- **A gate in an outer superstep failed a resume now and then,** whenever the way back in led through its look. A program that asks in superstep after superstep sees
+  a change with no restart too, so refusing it gains nothing. Once one process has asked in two supersteps, the looks on the way in bind no more. No number of looks
+  outside the loops has that effect, which is where the old count went wrong.
+- **The footprint of a save noticed the other answer first,** and blamed a lost variable. A worker's failure now waits for the judgement of its looks, which names the path.
 
 ## Size
 
 The designs promised 500 lines less and 250 more. The search of `/proc`, the watch on tmpfs and the counting were 365 lines, and what replaced them is about as long,
-since hosts that differ, acceptances and the bound on descriptors were not in the estimate. Most of the folder is the ledger's way through the store and the disks, and Python's search for modules.
+since hosts that differ, acceptances and the bound on descriptors were not in the estimate. The folder is a little smaller only because
+the socket, the sealed files, the old forms and the check of finished jobs now live where they belong, and its stamps are those of `src/os/files`. Most of the folder is the ledger's way through the store and the disks, and Python's search for modules.

@@ -26,6 +26,7 @@ add_library(
   polder_os STATIC
   compression/cell_store.cpp
   compression/packing.cpp
+  files/file_stamp.cpp
   files/files.cpp
   files/folder_listing.cpp
   files/frame_file.cpp

@@ -32,7 +32,8 @@ constexpr std::uint64_t kTooLargeToRead = 65 << 20;
 auto refuses(const std::string& words) { return ThrowsMessage<UsageError>(HasSubstr(words)); }
 
 void let_rest(const fs::path& file) {
-  while (!stamp_of(file)->is_at_rest()) std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  while (!is_at_rest(stamp_of(file)->changed))
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
 }
 
 struct Machine {
@@ -400,6 +401,17 @@ TEST_F(InputChecker, HoldsAnArgumentToWhatAnOldLedgerSaysOfIt) {
       EXPECT_EQ(machine.checker.has_arguments_to_check(), !was_waited_for);
     }
   }
+}
+
+TEST_F(InputChecker, TakesAFolderThatAnOldLedgerHasAsMissing) {
+  Ledger old{{"the absence of " + folder.string(), {.kind = Record::Kind::kData}}};
+  migration::upgrade_arguments(old);
+  Machine machine{{"sh", folder}};
+  machine.checker.learn(old);
+  machine.checker.note_worker_start(true);
+  machine.ask(Act::kStat, folder);
+  EXPECT_NO_THROW(machine.checker.check_arguments());
+  EXPECT_FALSE(has_changed_state(old, kStateOf + folder.string()));
 }
 
 TEST(InputPublisher, StoresNoMoreCopiesThanTheWholeJobMayHave) {

@@ -90,6 +90,24 @@ def test_another_answer_on_the_way_back_into_a_superstep_is_refused(model):
     model.expect_refusal("switch")
 
 
+def test_a_gate_that_every_outer_superstep_asks_about_may_open_across_a_restart(model):
+    body = """
+        for epoch in job.supersteps(100):
+            pause = 0.1 if os.path.exists("switch") else 0
+            for step in epoch.pod.supersteps(4):
+                time.sleep(pause)
+            open(f"passed-{epoch.number}", "w").close()
+        rate = lambda: 1
+    """
+    put(model, "")
+    model.shape = f"1x{RANKS}"
+    model.launch(body, "switch", options="--save-every pod=1 --save-every job=100000")
+    wait_until((model.folder / "passed-2").exists, "some outer supersteps")
+    model.lose_a_machine()
+    put(model, None)
+    model.expect_first_version()
+
+
 def test_another_answer_in_a_resume_may_be_accepted_and_then_holds(model):
     question, first, second = QUESTIONS["optional"]
     start(model, question, first, model.folder / "switch")

@@ -19,10 +19,10 @@ bool is_the_jobs_own(const Ledger& ledger, const std::string& name) {
 }
 
 std::uint64_t finding_at(const std::string& name) {
-  const std::optional<Stamp> stamp = stamp_of(name);
+  const std::optional<FileStamp> stamp = stamp_of(name);
   if (!stamp) return number_of(Finding::kMissing);
-  if (stamp->is_file) return number_of(Finding::kEmptyFile, stamp->size);
-  return number_of(stamp->is_folder ? Finding::kFolder : Finding::kSpecial);
+  if (stamp->is_file()) return number_of(Finding::kEmptyFile, stamp->size);
+  return number_of(stamp->is_folder() ? Finding::kFolder : Finding::kSpecial);
 }
 
 // A worker is shown the job's copy, if there is one.
@@ -55,7 +55,8 @@ Arguments::Arguments(const std::vector<std::string>& program, Names& names) : na
   for (const std::string& argument : program | std::views::drop(1)) {
     for (const std::string& word : std::set{argument, argument.substr(argument.find('=') + 1)}) {
       if (word.empty()) continue;
-      if (stamp_of(word).value_or(Stamp{}).is_file || word.starts_with('/')) names.adopt_word(word);
+      if (stamp_of(word).value_or(FileStamp{}).is_file() || word.starts_with('/'))
+        names.adopt_word(word);
       words_.emplace(fs::path(word.substr(0, word.find_last_not_of('/') + 1)).filename(), word);
     }
   }
@@ -90,23 +91,33 @@ std::vector<std::string> Arguments::touched_by(const std::string& name, bool wit
 }
 
 void Arguments::note_worker_start(const Ledger& ledger, bool must_find_the_same) {
-  first_findings_.clear();
+  first_looks_.clear();
   doubts_.clear();
   binding_.clear();
   for (const auto& [name, record] : ledger) {
-    if (must_find_the_same && record.kind == Record::Kind::kState) binding_.insert(name);
+    if (must_find_the_same && record.kind == Record::Kind::kState && !record.declared)
+      binding_.insert(name);
   }
 }
 
 Arguments::Look Arguments::look(const Ledger& ledger, const std::string& name,
-                                const input_socket::Request& request) {
+                                const input_socket::Question& question) {
+  const input_socket::Request& request = question.request;
   const bool is_in_loops = request.place != Place::kOutsideLoops;
   const std::string state = (is_in_loops ? kStateInLoopsOf : kStateOf) + name;
   if (is_the_jobs_own(ledger, name) || is_written(ledger, state)) return {};
   const bool is_of_link = request.act == input_socket::Act::kStatLink;
   const std::uint64_t found = finding_shown(ledger, name);
-  const auto [first, is_first] = first_findings_.try_emplace({state, is_of_link}, found);
-  if (!is_first && first->second == found) return {};
+  const auto known = ledger.find(state);
+  const auto [earlier, is_first] =
+      first_looks_.try_emplace({state, is_of_link}, found, question.process, request.moves);
+  const FirstLook& first = earlier->second;
+  if (!is_first && first.found == found) {
+    const bool polls = request.place == Place::kInSuperstep && question.process == first.process &&
+                       request.moves != first.moves;
+    if (!polls || known == ledger.end() || known->second.declared) return {};
+    return {{{state, {.declared = true}}}};
+  }
   if (!is_first && is_in_loops) return {{{state, {.written = true}}}};
   if (!is_first) {
     return {.hint =
@@ -117,7 +128,6 @@ Arguments::Look Arguments::look(const Ledger& ledger, const std::string& name,
   }
 
   const std::uint64_t link = link_finding_at(name);
-  const auto known = ledger.find(state);
   const auto is_known = [&](std::uint64_t number) {
     return known != ledger.end() && known->second.parts.find(number);
   };

@@ -10,13 +10,15 @@
 
 #include "agent/inputs/files/names.hpp"
 #include "agent/inputs/ledger/ledger.hpp"
-#include "os/ipc/input_socket.hpp"
+#include "os/ipc/input_listener.hpp"
 
 namespace polder::inputs {
 
 // Each is followed by an argument, and the parts of its record are what has been found there. Hosts
 // may have files of their own, so that can be several things. The first counts as written once the
 // job has made, removed or observed the argument, and the second once workers have seen it change.
+// The second counts as declared once a worker has asked in two supersteps. That program would see a
+// change without a restart too, so nothing is held against one.
 inline const std::string kStateOf = "the state of ";
 inline const std::string kStateInLoopsOf = "the state, in a superstep, of ";
 
@@ -49,7 +51,7 @@ class Arguments {
     Ledger news;
     std::string hint;
   };
-  Look look(const Ledger& ledger, const std::string& name, const input_socket::Request& request);
+  Look look(const Ledger& ledger, const std::string& name, const input_socket::Question& question);
 
   // A program may make a folder that it has missed. So what a worker has found is judged only
   // before it says anything. Throws Changed.
@@ -57,12 +59,19 @@ class Arguments {
   void judge(const Ledger& ledger);
 
  private:
+  struct FirstLook {
+    std::uint64_t found = 0;
+    pid_t process = 0;
+    std::uint32_t moves = 0;
+  };
+
   Names& names_;
   std::multimap<std::string, std::string> words_;  // by their last part
   std::set<std::string> arguments_;
   std::set<std::string> binding_;  // states that the job knew when the workers started
-  std::map<std::pair<std::string, bool>, std::uint64_t> first_findings_;  // since then, see look
-  std::set<std::string> doubts_;                                          // states
+  // Since then, by state, and by whether the look was at a link.
+  std::map<std::pair<std::string, bool>, FirstLook> first_looks_;
+  std::set<std::string> doubts_;  // states
 };
 
 }  // namespace polder::inputs

@@ -30,8 +30,8 @@ constexpr std::size_t kMostNamesToFollow = 32;
 constexpr const char* kNowhere = "/proc/self/no-such-file";
 
 bool is_database(const std::string& file) {
-  const std::optional<Stamp> stamp = stamp_of(file);
-  if (!stamp || !stamp->is_file) return false;
+  const std::optional<FileStamp> stamp = stamp_of(file);
+  if (!stamp || !stamp->is_file()) return false;
   std::array<char, 17> start{};
   std::ifstream(file, std::ios::binary).read(start.data(), start.size() - 1);
   return std::string_view(start.data()) == "SQLite format 3";
@@ -115,8 +115,8 @@ void Checker::note(const std::string& name, Record record) {
 
 void Checker::note_file(const std::string& name, Kind kind, bool may_copy) {
   const std::string file = kind == Kind::kCode && may_copy ? source_of(ledger_, name) : name;
-  const std::optional<Stamp> stamp = stamp_of(file);
-  if (!stamp || !stamp->is_file || ::access(file.c_str(), R_OK) < 0) return;
+  const std::optional<FileStamp> stamp = stamp_of(file);
+  if (!stamp || !stamp->is_file() || ::access(file.c_str(), R_OK) < 0) return;
   const bool copied = may_copy && contents_.has_room_for(stamp->size);
   const auto digest = copied ? contents_.keep(read_file(file)) : contents_.digest_of(file);
   if (!digest) throw UsageError(fmt::format("cannot read all of {}", name));
@@ -131,14 +131,14 @@ void Checker::note_listing(const std::string& name, bool long_ago) {
   merge(news_, news);
 }
 
-void Checker::note_input(const std::string& name, const Stamp& stamp, bool in_parts) {
+void Checker::note_input(const std::string& name, const FileStamp& stamp, bool in_parts) {
   // Not by the room that is left here, since all machines must note the same kind of digest.
-  const bool is_small_file = stamp.is_file && stamp.size <= Contents::kLargestCopyBytes;
-  if (!stamp.is_folder && (!in_parts || is_small_file))
+  const bool is_small_file = stamp.is_file() && stamp.size <= Contents::kLargestCopyBytes;
+  if (!stamp.is_folder() && (!in_parts || is_small_file))
     return note_file(name, is_script(name) ? Kind::kCode : Kind::kData, true);
-  const auto entries = stamp.is_folder ? entries_if_small(name, contents_) : std::nullopt;
+  const auto entries = stamp.is_folder() ? entries_if_small(name, contents_) : std::nullopt;
   const Kind large = in_parts ? Kind::kInParts : Kind::kLargeFolder;
-  note(name, {entries ? Kind::kSmallFolder : large, stamp.is_file ? stamp.size : 0});
+  note(name, {entries ? Kind::kSmallFolder : large, stamp.is_file() ? stamp.size : 0});
   if (!entries) return note_listing(name, false);
   list(name);
   for (const fs::directory_entry& entry : *entries) {
@@ -217,7 +217,7 @@ Answer Checker::answer(const Question& question) {
   if (arguments_.recognize(name, question.process) && input_socket::looks(request.act) &&
       !is_script(name)) {
     if (request.place != input_socket::Place::kInObserve) {
-      look = arguments_.look(ledger_, name, request);
+      look = arguments_.look(ledger_, name, question);
     } else if (!declared_.contains(name) && request.act != Act::kResolve) {
       if (request.act == Act::kOpen) excuse(name);
       return {};
@@ -329,11 +329,11 @@ Answer Checker::hide(const std::string& name, std::string_view option) {
 
 Answer Checker::read_from_folder(const std::string& folder, const std::string& name,
                                  const Question& question) {
-  const std::optional<Stamp> stamp = stamp_of(name);
+  const std::optional<FileStamp> stamp = stamp_of(name);
   const Record& record = ledger_.at(folder);
   if (record.kind == Kind::kSmallFolder)
-    return stamp && stamp->is_file ? hide(name, "--start-over") : Answer();
-  if (stamp && !stamp->is_file) return {};
+    return stamp && stamp->is_file() ? hide(name, "--start-over") : Answer();
+  if (stamp && !stamp->is_file()) return {};
   const Listings listings(ledger_, folder, contents_);
   if (record.kind == Kind::kInParts) {
     auto& [recent, has_changed] = opened_[folder];
@@ -422,8 +422,8 @@ Answer Checker::update(const std::string& name, const Question& question) {
 
 void Checker::list(const std::string& name) {
   const std::optional<std::string> folder = find(name) ? name : folder_of(ledger_, name);
-  const std::optional<Stamp> stamp = stamp_of(name);
-  if (!stamp || !stamp->is_folder || !folder || !find(*folder)->is_folder()) return;
+  const std::optional<FileStamp> stamp = stamp_of(name);
+  if (!stamp || !stamp->is_folder() || !folder || !find(*folder)->is_folder()) return;
   if (::access(name.c_str(), R_OK) < 0) return;
   note_folder_digest(kListOfFiles + name);
 }
@@ -438,24 +438,24 @@ void Checker::list_all(const std::string& name) {
 
 Answer Checker::declare(const std::string& name, const input_socket::Request& request) {
   if (changed_folders_.contains(name)) refuse(changed_folders_.at(name));
-  const std::optional<Stamp> stamp = stamp_of(name);
+  const std::optional<FileStamp> stamp = stamp_of(name);
   const bool in_parts = request.act == Act::kDeclareInParts;
   const Record* known = find(name);
   const bool needs_listing = known
                                  ? known->is_listed() && !Listings(ledger_, name, contents_).exist()
-                                 : stamp && (in_parts || stamp->is_folder);
+                                 : stamp && (in_parts || stamp->is_folder());
   if ((needs_listing || surveys_.contains(name)) && !survey(name)) return {.is_unfinished = true};
   if (!known && stamp) note_input(name, *stamp, in_parts);
   const Record* record = find(name);
   if (!record || record->kind == Kind::kUnread) return {};
-  if (in_parts && stamp && stamp->is_file && !find(kSideFileOf + name)) {
+  if (in_parts && stamp && stamp->is_file() && !find(kSideFileOf + name)) {
     note(kSideFileOf + name,
          {.kind = Kind::kData, .first = {.detail = digest_of_side_files(name)}});
   }
   if (request.act == Act::kDeclare) declared_.insert(name);
   if (request.act != Act::kStart && !record->declared) note(name, {.declared = true});
   if (record->is_listed()) {
-    if (!stamp || (stamp->is_file && stamp->size != record->digest)) refuse(name);
+    if (!stamp || (stamp->is_file() && stamp->size != record->digest)) refuse(name);
     note_listing(name, true);
   } else if (!record->is_folder() &&
              (!record->copied || record->written || !request.is_redirected)) {

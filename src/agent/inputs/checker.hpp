@@ -61,7 +61,7 @@ class Checker {
  private:
   const Record* find(const std::string& name) const;
   void note(const std::string& name, Record record);
-  void note_input(const std::string& name, const Stamp& stamp, bool in_parts);
+  void note_input(const std::string& name, const FileStamp& stamp, bool in_parts);
   void note_listing(const std::string& name, bool long_ago);
   void note_folder_digest(const std::string& name);
   void note_parts(const std::string& name, std::span<const input_socket::Part> parts,
@@ -107,7 +107,7 @@ class Checker {
   std::vector<std::string> command_;
   Contents& contents_;
   Names names_;
-  std::optional<Stamp> program_;
+  std::optional<FileStamp> program_;
   Arguments arguments_;
   Ledger ledger_;
   Ledger news_;

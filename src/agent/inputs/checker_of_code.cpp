@@ -71,8 +71,8 @@ void Checker::list_code(const std::string& folder) {
 // What is searched for has the name of its role, wherever it was found. The job's fingerprint
 // covers the program of the command.
 void Checker::load(const std::string& path, std::optional<std::string> role, Process& process) {
-  const std::optional<Stamp> stamp = stamp_of(path);
-  if (stamp && program_ && stamp->is_same_file(*program_)) return;
+  const std::optional<FileStamp> stamp = stamp_of(path);
+  if (stamp && program_ && stamp->is_same_file_here(*program_)) return;
   const std::string own = names_.of(path);
   if (is_written(own) || is_written(names_.of(target_of(path)))) return;
   const bool is_new_here = process.sees_first(own);

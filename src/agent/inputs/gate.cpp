@@ -55,7 +55,7 @@ Gate::Gate(asio::io_context& loop, const AgentOptions& options,
                      [this](const std::string& hint) {
                        if (hints_.size() < kMaxHints) hints_.insert(hint);
                      }),
-           posted_to(loop, [this](const std::string& why) { failure_ = why; }),
+           posted_to(loop, [this](const std::string& why) { fail(why); }),
            posted_to(loop, [this](const std::string& what) { on_input_(input::Stalled{what}); }),
            posted_to(loop,
                      [this](const NamedEntry& entry) {
@@ -90,8 +90,11 @@ std::map<std::string, std::string> Gate::environment() const {
 }
 
 void Gate::pass(Input from_workers) {
-  if (said<from_worker::Fail>(from_workers)) return on_input_(std::move(from_workers));
-  const bool needs_audit = is_lasting(from_workers);
+  // A worker that has found an argument changed may fail for that reason, and cannot name it.
+  const bool is_failure = said<from_worker::Fail>(from_workers) != nullptr;
+  if (is_failure && (failure_ || !server_.has_arguments_to_check()))
+    return on_input_(std::move(from_workers));
+  const bool needs_audit = is_failure || is_lasting(from_workers);
   if (held_.empty() && !needs_audit && server_.is_settled())
     return on_input_(std::move(from_workers));
   held_.push_back({std::move(from_workers), needs_audit});
@@ -144,6 +147,17 @@ void Gate::release() {
       saved->state[space_id(SpaceKind::kInputs)] = saved_;
     }
     on_input_(std::move(next.input));
+  }
+}
+
+// The driver fails a running worker with it, but those whose failure is held have ended.
+void Gate::fail(const std::string& why) {
+  failure_ = why;
+  for (Held& held : held_) {
+    if (auto* failure = said<from_worker::Fail>(held.input)) {
+      *failure = {why};
+      return on_input_(held.input);
+    }
   }
 }
 

@@ -51,6 +51,7 @@ class Gate {
   bool is_lasting(Input& from_workers) const;
   void audit();
   void release();
+  void fail(const std::string& why);
 
   asio::io_context& loop_;
   const std::unique_ptr<Control>& control_;

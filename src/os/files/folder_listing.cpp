@@ -1,6 +1,5 @@
 #include "os/files/folder_listing.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
 
@@ -12,27 +11,6 @@ namespace polder {
 namespace {
 
 namespace fs = std::filesystem;
-
-FileTime time_of(const statx_timestamp& time) {
-  return FileTime(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
-}
-
-std::optional<FileStamp> examine(const fs::path& path, int flags) {
-  struct statx status {};
-  if (::statx(AT_FDCWD, path.c_str(), flags, STATX_BASIC_STATS | STATX_BTIME, &status) != 0) {
-    return std::nullopt;
-  }
-  return FileStamp{.inode = status.stx_ino,
-                   .size = status.stx_size,
-                   .born = status.stx_mask & STATX_BTIME ? time_of(status.stx_btime) : FileTime(),
-                   .modified = time_of(status.stx_mtime),
-                   .changed = time_of(status.stx_ctime),
-                   .accessed = time_of(status.stx_atime),
-                   .mode = status.stx_mode,
-                   .owner = status.stx_uid,
-                   .group = status.stx_gid,
-                   .links = status.stx_nlink};
-}
 
 class Walk {
  public:
@@ -70,7 +48,7 @@ bool Walk::leads_astray(const fs::path& link) const {
 
 void Walk::visit(ListedFile entry) {
   const fs::path path = entry.name.empty() ? top_ : top_ / entry.name;
-  std::optional<FileStamp> stamp = examine(path, AT_SYMLINK_NOFOLLOW);
+  std::optional<FileStamp> stamp = stamp_of_link(path);
   const bool is_link = stamp && S_ISLNK(stamp->mode);
   if (is_link) {
     std::error_code nowhere;
@@ -116,8 +94,6 @@ void Walk::enter(const ListedFile& folder) {
 }
 
 }  // namespace
-
-std::optional<FileStamp> stamp_of(const fs::path& path) { return examine(path, 0); }
 
 std::uint32_t admitted_by(std::uint32_t folder_mode) {
   return S_IRWXU | (folder_mode & S_IXGRP ? S_IRWXG : 0) | (folder_mode & S_IXOTH ? S_IRWXO : 0);

@@ -7,37 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "model/ids.hpp"
-#include "os/files/time_stamps.hpp"
+#include "os/files/file_stamp.hpp"
 
 namespace polder {
-
-struct FileStamp {
-  std::uint64_t inode = 0;
-  std::uint64_t size = 0;
-  FileTime born;  // zero if the file system does not say
-  FileTime modified;
-  FileTime changed;
-  FileTime accessed;
-  std::uint32_t mode = 0;
-  std::uint32_t owner = 0;
-  std::uint32_t group = 0;
-  std::uint32_t links = 0;
-
-  bool is_same_file(const FileStamp& other) const {
-    return inode == other.inode && born == other.born;
-  }
-  bool may_have_same_bytes(const FileStamp& other) const {
-    return is_same_file(other) && size == other.size && modified == other.modified;
-  }
-  bool is_untouched_since(const FileStamp& other) const {
-    return may_have_same_bytes(other) && changed == other.changed;
-  }
-  POLDER_FIELDS(inode, size, born, modified, changed, accessed, mode, owner, group, links)
-};
-
-// Of whatever the path leads to. None, with errno set, if that fails.
-std::optional<FileStamp> stamp_of(const std::filesystem::path& path);
 
 // The permission bits of those who may enter a folder with that mode. The owner's are always in.
 std::uint32_t admitted_by(std::uint32_t folder_mode);

@@ -73,7 +73,8 @@ socklen_t address_of(const char* name, sockaddr_un& address) {
 const char* ask(Act act, int folder, const char* path, Path& other, std::span<const Part> parts) {
   const char* agent = std::getenv(kSocketVariable);
   if (agent == nullptr || path == nullptr || path[0] == '\0') return path;
-  Request request{.act = act, .place = is_observing ? Place::kInObserve : place.load()};
+  Request request{
+      .act = act, .place = is_observing ? Place::kInObserve : place.load(), .moves = moves};
   if (!make_absolute(folder, path, request.path)) return path;
   request.is_redirected = !is_of_the_system(request.path.data());
   if (act >= Act::kStart && act <= Act::kReadParts) {

@@ -54,13 +54,14 @@ enum class Place : std::uint8_t {
 
 using Path = std::array<char, PATH_MAX>;
 
-// The parts follow it, in the same datagram. A worker asks before its release has been compared
-// with the agent's, so another size would make it hang where it should be refused.
+// The parts follow it, in the same datagram. Raise kChannelVersion with any change, or a worker of
+// another release would hang where it should be refused.
 struct Request {
   Act act{};
   bool is_redirected = true;  // this process would open a copy if told to
   Place place{};
-  Path path{};  // absolute
+  std::uint32_t moves = 0;  // how often this process has begun or ended a superstep
+  Path path{};              // absolute
 };
 
 struct Part {
@@ -72,7 +73,8 @@ inline constexpr std::size_t kMostParts = 2048;
 // Whether this process is inside a function that it has given to observe().
 inline std::atomic<bool> is_observing = false;
 inline std::atomic<Place> place{};
-// These set the two, in the preloaded library.
+inline std::atomic<std::uint32_t> moves = 0;
+// These set them, in the preloaded library.
 void report_observing(bool now);
 void report_place(Place now);
 

@@ -170,7 +170,10 @@ extern "C" {
 
 void polder_redirects_reads() {}
 void polder_observes(bool now) { polder::input_socket::is_observing = now; }
-void polder_is_at(polder::input_socket::Place now) { polder::input_socket::place = now; }
+void polder_is_at(polder::input_socket::Place now) {
+  polder::input_socket::place = now;
+  ++polder::input_socket::moves;
+}
 
 int open(const char* path, int flags, ...) {
   va_list rest;

@@ -134,7 +134,7 @@ std::optional<std::string> find_shadowed(const Ledger& ledger, const std::string
                                          std::uint64_t digest, std::uint64_t search_path,
                                          const Process& reader) {
   std::optional<std::string> shadowed;
-  const std::optional<Stamp> stamp = stamp_of(name);
+  const std::optional<FileStamp> stamp = stamp_of(name);
   if (!stamp || !is_module(name)) return shadowed;
   for (const auto& [other, known] : ledger) {
     if (known.kind != Record::Kind::kCode || known.written || !is_module(other) ||
@@ -144,9 +144,10 @@ std::optional<std::string> find_shadowed(const Ledger& ledger, const std::string
     if (known.digest == digest) return std::nullopt;
     // A worker keeps the search path that it started with, so one switch can show much later.
     // A save of format 2 does not say where it searched, or when.
-    const bool has_moved = has_searched_elsewhere(ledger, search_path) ||
-                           (known.first.time_ns != 0 && stamp->changed_ns > known.first.time_ns &&
-                            !reader.has_seen(other));
+    const bool has_moved =
+        has_searched_elsewhere(ledger, search_path) ||
+        (known.first.time_ns != 0 && nanoseconds_of(stamp->changed) > known.first.time_ns &&
+         !reader.has_seen(other));
     if (has_moved || !stamp_of(other)) shadowed = other;
   }
   return shadowed;

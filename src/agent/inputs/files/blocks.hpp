@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "agent/inputs/files/stamps.hpp"
+#include "agent/inputs/files/digests.hpp"
 #include "agent/inputs/ledger/parts.hpp"
 
 namespace polder::inputs {
@@ -20,7 +20,7 @@ struct Block {
   static constexpr std::uint64_t kBytes = 16 << 20;
 
   std::string file;
-  Stamp stamp;
+  FileStamp stamp;
   std::uint64_t number = 0;
 
   std::uint64_t key() const;
@@ -30,7 +30,7 @@ class Blocks {
  public:
   // Of every byte. None if it cannot be read.
   std::optional<std::uint64_t> digest_of(const std::string& file, const Parts& shared);
-  bool knows(const std::string& file, const Stamp& stamp) const;
+  bool knows(const std::string& file, const FileStamp& stamp) const;
 
   // Returns its digest, if that was unknown and will hold for as long as its stamp does.
   std::optional<std::uint64_t> learn(const Block& block, const Parts& shared);
@@ -41,11 +41,11 @@ class Blocks {
 
  private:
   std::optional<std::uint64_t> digest_of(const Block& block, const Parts& shared);
-  std::optional<std::uint64_t> digest_of(const std::string& file, const Stamp& stamp,
+  std::optional<std::uint64_t> digest_of(const std::string& file, const FileStamp& stamp,
                                          const Parts& shared);
 
   Parts known_;
-  std::map<std::string, std::pair<Stamp, std::uint64_t>> unproven_;
+  std::map<std::string, std::pair<FileStamp, std::uint64_t>> unproven_;
 };
 
 // Reads an input a little at a time. The order is random, so that each machine hears of most blocks

@@ -19,10 +19,11 @@ void date(const SealedFile& copy, std::uint64_t digest) {
 }  // namespace
 
 std::optional<std::uint64_t> Contents::digest_of(const std::filesystem::path& path) {
-  return digest_of_one_version(path, [&](const Stamp& stamp) -> std::optional<std::uint64_t> {
+  return digest_of_one_version(path, [&](const FileStamp& stamp) -> std::optional<std::uint64_t> {
     const auto known = digests_.find({stamp.device, stamp.inode});
-    if (known != digests_.end() && known->second.first == stamp) return known->second.second;
-    const bool may_remember = stamp.is_at_rest() && make_stores_stamp(path);
+    if (known != digests_.end() && stamp.is_untouched_since(known->second.first))
+      return known->second.second;
+    const bool may_remember = is_at_rest(stamp.changed) && make_stores_stamp(path);
     const auto digest = read_digest(path, 0, std::numeric_limits<std::uint64_t>::max());
     if (digest && may_remember) digests_[{stamp.device, stamp.inode}] = {stamp, *digest};
     return digest;

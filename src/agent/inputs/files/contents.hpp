@@ -35,7 +35,7 @@ class Contents {
 
  private:
   // By device and inode.
-  std::map<std::pair<std::uint64_t, std::uint64_t>, std::pair<Stamp, std::uint64_t>> digests_;
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::pair<FileStamp, std::uint64_t>> digests_;
   Blocks blocks_;
   std::map<std::uint64_t, SealedFile> copies_;
   std::uint64_t copied_bytes_ = 0;

@@ -21,7 +21,7 @@ std::optional<std::uint64_t> digest_by_name(const std::string& name, Contents& c
     }
   } else if (name.starts_with(kLogOf)) {
     const std::string log = target_of(name.substr(kLogOf.size())) + "-wal";
-    if (stamp_of(log).value_or(Stamp{}).size > 0) sum = contents.digest_of(log).value_or(0);
+    if (stamp_of(log).value_or(FileStamp{}).size > 0) sum = contents.digest_of(log).value_or(0);
   } else {
     return contents.digest_of(name);
   }

@@ -14,11 +14,11 @@ std::string path_of(const Descriptor& file) {
 std::optional<std::uint64_t> HeldFiles::hold(const std::string& name, const std::string& path,
                                              Role role) {
   // To open a pipe, even for a moment, would disturb its writer.
-  if (!stamp_of(path).value_or(Stamp{}).is_file) return std::nullopt;
+  if (!stamp_of(path).value_or(FileStamp{}).is_file()) return std::nullopt;
   Descriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  const std::optional<Stamp> stamp = stamp_of(descriptor);
+  const std::optional<FileStamp> stamp = stamp_of(descriptor);
   if (!stamp) return std::nullopt;
-  const bool is_at_rest = stamp->is_at_rest();
+  const bool rests = is_at_rest(stamp->changed);
   const std::optional<std::uint64_t> digest = contents_.digest_of(path_of(descriptor));
   if (!digest) return std::nullopt;
 
@@ -26,7 +26,7 @@ std::optional<std::uint64_t> HeldFiles::hold(const std::string& name, const std:
   std::deque<Files::iterator>& newest = with_descriptors_[role];
   if (!held->second.descriptor) newest.push_back(held);
   const bool hides_stores = role != Role::kCode && !can_stamp_stores(path);
-  held->second = {path, std::move(descriptor), *digest, *stamp, is_at_rest, hides_stores};
+  held->second = {path, std::move(descriptor), *digest, *stamp, rests, hides_stores};
   if (newest.size() > kMostDescriptors) {
     newest.front()->second.descriptor = {};
     newest.pop_front();
@@ -58,16 +58,16 @@ std::optional<std::string> HeldFiles::find_edited(Check check) {
 bool HeldFiles::is_edited(File& file, Check check) {
   const auto look = [&] {
     const auto now = file.descriptor ? stamp_of(file.descriptor) : stamp_of(file.path);
-    return now && now->is_same_file(file.stamp) ? now : std::nullopt;
+    return now && now->is_same_file_here(file.stamp) ? now : std::nullopt;
   };
-  const std::optional<Stamp> now = look();
+  const std::optional<FileStamp> now = look();
   const bool trusts_stamp = file.was_at_rest && !(file.hides_stores && check == Check::kFull);
-  if (!now || (now == file.stamp && trusts_stamp)) return false;
-  const bool is_at_rest = now->is_at_rest();
+  if (!now || (now->is_untouched_since(file.stamp) && trusts_stamp)) return false;
+  const bool rests = is_at_rest(now->changed);
   if (contents_.digest_of(file.descriptor ? path_of(file.descriptor) : file.path) != file.digest)
     return look().has_value();
   file.stamp = *now;
-  file.was_at_rest = is_at_rest;
+  file.was_at_rest = rests;
   return false;
 }
 

@@ -36,7 +36,7 @@ class HeldFiles {
     std::string path;
     Descriptor descriptor;
     std::uint64_t digest = 0;
-    Stamp stamp;
+    FileStamp stamp;
     bool was_at_rest = false;   // so an edit gives it another stamp
     bool hides_stores = false;  // through a mapping, which then leave no stamp
   };

@@ -16,12 +16,13 @@ namespace fs = std::filesystem;
 constexpr std::int64_t kClockSkewNs = 1'000'000'000;
 
 // It follows links, except those that lead back to a folder `above`.
-void add_files(const fs::path& path, std::vector<Stamp>& above, Files& files) {
+void add_files(const fs::path& path, std::vector<FileStamp>& above, Files& files) {
   if (is_kept_by_polder(path.native())) return;
-  const std::optional<Stamp> stamp = stamp_of(path);
-  if (stamp && stamp->is_file) files.emplace_back(path, *stamp);
-  if (!stamp || !stamp->is_folder ||
-      std::ranges::any_of(above, [&](const Stamp& one) { return one.is_same_file(*stamp); })) {
+  const std::optional<FileStamp> stamp = stamp_of(path);
+  if (stamp && stamp->is_file()) files.emplace_back(path, *stamp);
+  if (!stamp || !stamp->is_folder() || std::ranges::any_of(above, [&](const FileStamp& one) {
+        return one.is_same_file_here(*stamp);
+      })) {
     return;
   }
   above.push_back(*stamp);
@@ -46,7 +47,7 @@ std::uint64_t this_host() {
 
 Files files_of(const std::string& input) {
   Files files;
-  std::vector<Stamp> above;
+  std::vector<FileStamp> above;
   add_files(input, above, files);
   return files;
 }
@@ -77,8 +78,9 @@ std::optional<std::uint64_t> Listings::mark_of(const std::string& file) const {
   return contents_.blocks().digest_of(file, shared_);
 }
 
-bool Listings::is_older_than_job(const Stamp& stamp) const {
-  return std::min(stamp.modified_ns, stamp.changed_ns) <= record_.first.time_ns + kClockSkewNs;
+bool Listings::is_older_than_job(const FileStamp& stamp) const {
+  return std::min(nanoseconds_of(stamp.modified), nanoseconds_of(stamp.changed)) <=
+         record_.first.time_ns + kClockSkewNs;
 }
 
 Ledger Listings::take(bool long_ago) const {
@@ -98,7 +100,8 @@ Ledger Listings::take(bool long_ago) const {
 bool Listings::hold(const std::string& file) const {
   const auto holds = [&](const Record* listing) {
     const std::optional<std::uint64_t> then = listing->parts.find(key_of(file));
-    const std::optional<Stamp> stamp = !then && is_late(*listing) ? stamp_of(file) : std::nullopt;
+    const std::optional<FileStamp> stamp =
+        !then && is_late(*listing) ? stamp_of(file) : std::nullopt;
     return stamp ? is_older_than_job(*stamp) : then == mark_of(file);
   };
   return std::ranges::any_of(listings_, holds);

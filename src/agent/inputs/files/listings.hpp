@@ -12,7 +12,7 @@ namespace polder::inputs {
 
 std::uint64_t this_host();
 
-using Files = std::vector<std::pair<std::string, Stamp>>;
+using Files = std::vector<std::pair<std::string, FileStamp>>;
 Files files_of(const std::string& input);  // also behind links
 
 // The digests of blocks that machines have shared.
@@ -35,7 +35,7 @@ class Listings {
  private:
   std::uint64_t key_of(const std::string& file) const;
   std::optional<std::uint64_t> mark_of(const std::string& file) const;
-  bool is_older_than_job(const Stamp& stamp) const;
+  bool is_older_than_job(const FileStamp& stamp) const;
 
   const std::string& input_;
   const Record& record_;

@@ -3,7 +3,7 @@
 #include <fstream>
 #include <regex>
 
-#include "agent/inputs/files/stamps.hpp"
+#include "agent/inputs/files/digests.hpp"
 
 namespace polder::inputs {
 

@@ -1,5 +1,7 @@
 # The flood scheme, and its time step
 
+This is the local inertial scheme of the releases up to 0.3.0. [The full equations](flood-staggered.md) have replaced it.
+
 ## The problem
 
 The first scheme blended each face's flow with its neighbours' once a step (theta = 0.8). Beside the stair-step bank of

@@ -11,3 +11,5 @@
 **Cost.** A breach that is nearer to the grid's edge, or to a hole in the terrain, was not seen [until a later fix](breach-near-nodata-or-the-edge-passes-too-much.md).
 
 **Test.** `test_a_steady_river_has_mannings_speed_in_every_cell` in `tests/flood_files/test_warnings.py`.
+
+**Since 0.4.0** the rule that this entry describes is gone, with the scheme that needed it: see [the full equations](../flood-staggered.md).

@@ -12,3 +12,5 @@ current of twice that depth. Synthetic problems are exempt: they forecast nothin
 **Cost:** Scenarios whose step was too long stop. So does a resume of one, which must start over.
 
 **Test:** `tests/flood_core/step_test.cpp`, `AGivenOneThatHoldsACurrentBackIsRefusedWithOneThatDoes`.
+
+**Since 0.4.0** the rule that this entry describes is gone, with the scheme that needed it: see [the full equations](../flood-staggered.md).

@@ -11,3 +11,5 @@
 **Cost.** Water that stands well above such kerbs passes between the houses with no loss of head, as before that fix.
 
 **Test.** `Breach.IsNotSeenBetweenHousesThatTheWaterNeverTouches` in `tests/flood_core/rough_ground_test.cpp`.
+
+**Since 0.4.0** the rule that this entry describes is gone, with the scheme that needed it: see [the full equations](../flood-staggered.md).

@@ -11,3 +11,5 @@
 **Cost.** It [dammed a smooth road on coarse cells](houses-dam-a-gentle-road-on-coarse-cells.md).
 
 **Test.** `Breach.IsNotSeenBetweenHousesThatTheWaterNeverTouches` in `tests/flood_core/rough_ground_test.cpp`.
+
+**Since 0.4.0** the rule that this entry describes is gone, with the scheme that needed it: see [the full equations](../flood-staggered.md).

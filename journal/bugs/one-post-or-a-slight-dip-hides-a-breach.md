@@ -11,3 +11,5 @@
 **Cost.** None. A breach at the foot of a sloping dip is still not seen.
 
 **Test.** `Breach.IsSeenBehindAPostAndInADip` in `tests/flood_core/rough_ground_test.cpp`.
+
+**Since 0.4.0** the rule that this entry describes is gone, with the scheme that needed it: see [the full equations](../flood-staggered.md).

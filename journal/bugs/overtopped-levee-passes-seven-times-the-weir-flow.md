@@ -12,3 +12,5 @@ slope, and it is 2.60 again. [That is still too much.](weir-passes-too-much.md)
 **Cost.** As for the chutes.
 
 **Test.** `test_a_crest_is_no_chute` in `tests/flood/test_weir.py`.
+
+**Since 0.4.0** the rule that this entry describes is gone, with the scheme that needed it: see [the full equations](../flood-staggered.md).

@@ -23,3 +23,5 @@ These are the worst depths of 24 junctions, 3 to 10 cells wide and at 7 to 41 de
 Merewether is 0.053 m from TUFLOW for 0.054 m, in 20,750 chosen steps. Twenty breaches of 3 to 20 cells at 0 to 45 degrees pass what they did. Steps are untouched.
 
 **Test.** `Breach.IsNotSeenAtAJunctionOfStreetsOffTheGrid` in `tests/flood_core/rough_ground_test.cpp`.
+
+**Since 0.4.0** the rule that this entry describes is gone, with the scheme that needed it: see [the full equations](../flood-staggered.md).

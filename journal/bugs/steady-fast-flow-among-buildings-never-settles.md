@@ -13,3 +13,5 @@ It now leaves more of the step to fast water, and 5 mm are left. We think that t
 **Cost.** As for the chutes.
 
 **Test.** `test_a_fast_flow_among_buildings_settles` in `tests/flood/test_steep_slope.py`.
+
+**Since 0.4.0** the rule that this entry describes is gone, with the scheme that needed it: see [the full equations](../flood-staggered.md).

@@ -116,3 +116,5 @@ are 2% greater than with the face's own fall.
 The releases did not check a given `time_step` against currents, and a job cannot change its step. So their saves on steep ground were refused on a resume. Such a job now
 goes on, and its step holds those currents back, as it did. It is known by its saved digest of the inputs, to which new jobs add 1.
 `tests/flood/test_format_2.py` resumes one of `cd084d8`. No save of `b48aecc` on such ground was tried.
+
+**Since 0.4.0** the rule that this entry describes is gone, with the scheme that needed it: see [the full equations](../flood-staggered.md).

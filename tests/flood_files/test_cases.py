@@ -1,6 +1,6 @@
 """Two published benchmarks, on a cluster.
 
-They are other people's data, so they run only with --cases=FOLDER. docs/flood.md names the sources.
+They are other people's data, so they run only with --cases=FOLDER. See docs/flood-accuracy.md.
 """
 
 import re

@@ -66,7 +66,7 @@ The breach's 11% fits the seeded cases, in which the model passes 0.88 to 0.95 o
 The solvers also settled a doubt. A steady, fast flow among buildings swung by 21 mm in the staggered scheme, and by 18 mm with a far shorter step, which looked like real
 unsteadiness. Both solvers come to rest there, within 0.5 mm. So it is the scheme's, and that test keeps its limit.
 
-## One seeded case was wrong
+## One seeded case fails on some seeds
 
 `normal-0.01-oblique` failed on 4 of 16 seeds, with 0.516 to 0.521 m for 0.5 m and a limit of 3%. We first blamed the outflows, but the depths midway were the same to five digits
 with two quite different ones. The case feeds a plane from two edges, at a Froude number of 0.8. That water arrives at rest, slows the current along those edges, and pushes some of it aside.
@@ -77,5 +77,8 @@ with two quite different ones. The case feeds a plane from two edges, at a Froud
 | on halved cells | 0.518 | 0.520 | 0.522 | 0.524 |
 
 So the model was right, and the normal depth was not the truth. We also tried inflows that take on all or half of their cell's velocity. On three seeds, each passes this case, and
-fails `normal-0.3-oblique` on two. Inflows stay at rest. The case keeps its limit, on a plane three times as large, where the run-up is a third as long a part of it.
-It is the only case that differs from the suite as it was first written.
+fails `normal-0.3-oblique` on two. Inflows stay at rest.
+
+We then moved the case to cells of 30 m, where it passed 40 seeds, and moved it back: that loosened it, and the suite's rule is that no case is loosened.
+Of seeds 1 to 24 it fails 7, 9, 13, 16 and 19, which are all those with a Froude number of 0.79 or more. The worst is 0.526 m. The staggered prototype fails the same five,
+and agrees with the model to 0.4 mm on all 24. Release 0.3.0 has no advection and so no run-up, and passes them all. The default seed gives 0.508 m.

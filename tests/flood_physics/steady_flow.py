@@ -77,10 +77,7 @@ def macdonald(lab, radial, shape, limit, drown=0):
 
 @both("normal-0.3", slope=0.3, deep=0.2, cell=5)
 @both("normal-0.1", slope=0.1, deep=0.3, cell=5)
-# The inflows arrive at rest, and their run-up pushes water aside. On cells of 10 m, the true depth
-# midway would be up to 5% more than the normal one (journal/flood-cross-check.md).
-@case("normal-0.01-oblique", oblique=True, slope=1e-2, deep=0.5, cell=30)
-@case("normal-0.01", oblique=False, slope=1e-2, deep=0.5, cell=10)
+@both("normal-0.01", slope=1e-2, deep=0.5, cell=10)
 @both("normal-0.001", slope=1e-3, deep=1, cell=50)
 @both("normal-0.0001", slope=1e-4, deep=1, cell=400)
 def normal(lab, oblique, slope, deep, cell):

@@ -217,6 +217,11 @@ def test_a_rating_may_have_units_and_goes_on_as_mannings_formula(lab):
         ("120,0\n122,100\n121,200\n", "must rise"),
         ("120,0\n121,100\n122,-99\n", "negative"),
         ("120,0\n", "two or more rows"),
+        ("# flows in cfs\n120,0\n122,100\n", "both units"),
+        ("level,discharge # cfs\n120,0\n122,100\n", "both units"),
+        ("level (ft),discharge\n394,0\n400,100\n", "both units"),
+        ("level (m),discharge (l/s)\n120,0\n121,900\n# now cfs\n122,990\n", "rating.csv:4"),
+        ("121,200\n122,300\n", "a low flow"),
     ],
 )
 def test_a_doubtful_rating_is_refused(lab, text, words):

@@ -135,7 +135,7 @@ void check_rating(const Scenario& scenario, const Series& rating, const Finding&
       place,
       "this outflow's rating runs from a level of {:.6g} m to {:.6g} m, but its lowest ground is "
       "at {:.6g} m, at {}. Give levels on the terrain's datum in the first column, and not "
-      "depths or a gauge's readings.",
+      "depths or a gauge's readings. Begin with a low flow, of under half the greatest.",
       rating.times.front() + scenario.datum, rating.times.back() + scenario.datum,
       lowest.value + scenario.datum, position(scenario, lowest));
 }

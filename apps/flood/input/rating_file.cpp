@@ -13,9 +13,10 @@ namespace {
 
 constexpr const char* kExample = "level (m), discharge (m3/s)";
 
-// The size of the unit in a column's label, which must be `name` with at most a unit in brackets.
-double unit_of(const std::string& label, const char* name, const Measure& measure,
-               const TextLine& line) {
+// The size of the unit, if any, in a column's label, which must be `name` with at most a unit in
+// brackets.
+std::optional<double> unit_of(const std::string& label, const char* name, const Measure& measure,
+                              const TextLine& line) {
   const std::regex form(fmt::format(R"(\s*{}\s*([(\[](.+)[)\]])?\s*)", name), std::regex::icase);
   std::smatch parts;
   if (!std::regex_match(label, parts, form)) {
@@ -24,35 +25,51 @@ double unit_of(const std::string& label, const char* name, const Measure& measur
            "\"{}\", and its levels count from the terrain's datum.",
            label, name, kExample);
   }
-  if (!parts[2].matched) return 1;
+  if (!parts[2].matched) return std::nullopt;
   const std::optional<double> size = unit_size(parts.str(2), measure);
   if (!size) refuse(line.place, "\"{}\" is no known unit of {}", parts.str(2), name);
-  return *size;
+  return size;
 }
 
 }  // namespace
 
 Series read_rating(const std::string& path) {
   Series curve;
-  std::optional<std::array<double, 2>> units;
+  std::array<std::optional<double>, 2> units;
+  bool has_header = false;
+  bool has_comment = false;
   for (const TextLine& line : read_lines(path)) {
-    const std::vector<std::string> cells = cut(line.text, ',').cells;
+    const CutLine row = cut(line.text, ',');
+    const std::vector<std::string>& cells = row.cells;
+    if (!row.comment.empty()) {
+      if (!curve.times.empty())
+        refuse(
+            line.place,
+            "a comment among a rating's rows could change their units. Move it above the header.");
+      has_comment = true;
+    }
     if (cells.empty()) continue;
     if (cells.size() != 2) {
       refuse(line.place,
              "a rating's row has a level and a discharge, with a comma between them and no other");
     }
-    if (!units && !parse_number(cells[0])) {
+    if (!has_header && curve.times.empty() && !parse_number(cells[0])) {
+      has_header = true;
       units = {unit_of(cells[0], "level", kHeights, line),
                unit_of(cells[1], "discharge", kFlows, line)};
       continue;
     }
-    if (!units) units = {1, 1};
+    if (!(units[0] && units[1]) && (has_comment || units[0] || units[1])) {
+      refuse(path,
+             "a comment or a single unit leaves this rating in doubt. Give it a header with both "
+             "units, such as \"{}\".",
+             kExample);
+    }
     const auto number = [&](std::size_t column) {
       const std::optional<double> value = parse_number(cells[column]);
       if (!value || cells[column].find(',') != std::string::npos)
         refuse(line.place, "\"{:.60}\" is not a number", cells[column]);
-      return *value * (*units)[column];
+      return *value * units[column].value_or(1);
     };
     const double level = number(0);
     const double discharge = number(1);

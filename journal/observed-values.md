@@ -17,6 +17,7 @@ turn, as `Send` does: the worker first waits for its last turn to be delivered. 
 effects, and any prefix of a seat's log is a possible history.
 
 A value is named by its worker's ordinal alone. Nothing is added to a worker's saved state, and the base trims the log.
+Since [output waits for its causes](causes-on-disk.md), the log also keeps what the last job save has not passed.
 
 ## Telling a lost log from an empty one
 

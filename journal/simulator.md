@@ -176,7 +176,7 @@ scattered traffic through [relays](../docs/architecture.md#routes).
 | exact reads, each write once | Every read, and the final state, equals the interpreter's. |
 | crashes stay local | A pod that no fault hit starts its workers once. Without loss or cuts, its reads wait under 600 ms. |
 | halting | A resume starts from the reported job save or a later one, if its files are left. After a cut that lost nothing, it starts from the last save in memory. No job takes a disk with another's save, or resumes without its voters. However the disks are parted, only one side could resume. |
-| output | Lines come once and in order. Only a lost root's last second may be repeated, and a program that observes must repeat those after the save that it resumes from. None lies beyond a stop's save. |
+| output | Lines come once and in order. Only a lost root's last second may be repeated. When a line is printed, all that was observed before its round is on two disks or more, and in the archive. A resume that has one of them observes none of that afresh, and one that has none prints the line again. None lies beyond a stop's save. |
 | logs | After every turn, a machine keeps in memory at most the budget and one superstep's traffic of the seats that it has. It spills no more than [the guarantees](../docs/guarantees.md#logs) say. |
 | progress | Some worker gets further every 45 s, until all agents have exited. |
 
@@ -194,7 +194,8 @@ scattered traffic through [relays](../docs/architecture.md#routes).
 | `stale-version` | reads get the version before |
 | `hidden-stranger` | a disk with another job's save is offered as blank |
 | `hidden-save` | disks are offered without their job save |
-| `hidden-observer` | a resume does not learn that the program observes |
+| `hidden-causes` | a resume is not offered the cause logs |
+| `early-causes` | lines are printed although the disks' cause logs do not reach them |
 | `hidden-fork` | each link claims to have seen all earlier runs to their end |
 | `every-vote` | each disk casts all votes |
 | `shared-domain` | two copies on one host |

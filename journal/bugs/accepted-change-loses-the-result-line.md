@@ -6,8 +6,8 @@
 
 **Cause.** The plan kept the mark of the old program.
 
-**Fix.** The same as [resume-never-prints-lines-after-other-observations](resume-never-prints-lines-after-other-observations.md).
+**Fix.** A run with an accepted change skips no line after its save, and says that its lines replace those (`src/protocol/lifecycle/first_mark.cpp`).
 
-**Cost.** As there.
+**Cost.** Lines that are the same come twice.
 
 **Test.** `test_a_resume_prints_again_only_if_it_may_differ` in `tests/cli/test_resumed_lines.py`.

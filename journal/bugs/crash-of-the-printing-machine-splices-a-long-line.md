@@ -14,3 +14,4 @@ waits, so no signal cuts it short. To begin with a newline after a crash would h
 **Test.** `test_a_crash_of_the_printing_machine_splits_no_long_line` in `tests/cli/test_resumed_lines.py`.
 
 **Left.** A line that is longer than the system lets a pipe grow, 1 MiB for most users, or that goes to a socket or terminal.
+Printing a line and marking it cannot be one act, so [the manual](../../docs/output.md) has this as a rule.

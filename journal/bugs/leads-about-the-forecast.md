@@ -5,10 +5,10 @@ They came from independent testing of the forecast, by a model, with no script t
 | lead | outcome |
 |---|---|
 | An announced update was missing from `forcing_used.csv` | Shown and fixed: [plain-stop-loses-live-updates-that-were-taken](plain-stop-loses-live-updates-that-were-taken.md) |
-| Frames that had been shown differed from the final ones | The same cause, up to the last update that was shown. An update that first appears after a resume counts from the time of the save, so it may still change rows and frames that were shown beyond it. Read, not run |
+| Frames that had been shown differed from the final ones | The same cause, up to the last update that was shown. An update that first appears after a resume counts from the time of the save, so it could change frames that were shown beyond it. A resume now [replays the looks](../causes-on-disk.md) that a frame rests on. Rows of the live tables, which the model writes by itself, may still change |
 | An early crash went back before the first look at a live file | Shown and fixed: [halt-before-the-first-save-needs-the-old-live-file](halt-before-the-first-save-needs-the-old-live-file.md) |
 | An update bends a linear series | Shown and fixed: [update-bends-a-linear-series-before-its-first-row](update-bends-a-linear-series-before-its-first-row.md) |
-| A frame at the old duration was shown, and the lengthened run lacks it | Read, not run. A job steps on while a stop's save is written, and may reach its old end. The resume goes back to the save and has no reason for a frame at that time. Open. For a save within the last period, see [longer-run-has-other-bits](longer-run-has-other-bits.md) |
+| A frame at the old duration was shown, and the lengthened run lacks it | The resume goes back to the save and has no reason for a frame at that time. Fixed: a run with an accepted change [drops the frames after its save](../causes-on-disk.md#zarr) as it starts, from the time axis too. For a save within the last period, see [longer-run-has-other-bits](longer-run-has-other-bits.md) |
 | An update was taken with no message | Fixed: a replay announces what is not yet in `forcing_used.csv` (`test_an_update_is_announced_though_the_editor_dies_as_it_records_it` in `tests/flood_files/test_daily_cycle.py`). A loss of rank 0 between writing that file and the message would still keep it silent |
 | Status 0 with no digest line after a late stop | The digest is an ordinary printed line, so this belongs with the lines across a resume. Not tried here |
 | A save of `b48aecc` is taken over with unchecked inputs, and rows up to two steps apart | That save holds no digests of inputs, nor the missing steps of those rows, so neither can be mended. Its water is kept (`tests/flood/test_old_save.py`) |

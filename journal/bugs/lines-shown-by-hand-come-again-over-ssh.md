@@ -11,4 +11,6 @@ host that had kept them was away. With that host back, the command over ssh prin
 that a launcher only holds, and lines that never counted as printed, which a later root has kept. A launcher that trusted it could lose lines, which is worse
 than repeating them. The stretches must first be made exact. By the same reading, `--join` itself can skip the second kind; nobody has seen that.
 
-**Open.** `test_kept_lines_that_were_printed_by_hand_do_not_come_again_over_ssh` in `tests/launch/test_delivery.py` is expected to fail.
+**Fix.** [All launchers share one exact mark](../one-log-of-lines.md), in the archive.
+
+**Test.** `test_kept_lines_that_were_printed_by_hand_do_not_come_again_over_ssh` in `tests/launch/test_delivery.py`.

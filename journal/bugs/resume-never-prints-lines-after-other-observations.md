@@ -6,16 +6,13 @@
 
 **Cause.** The mark of what is printed counts rounds, and a run that observes otherwise takes another number of them.
 
-**Fix.** A run that may differ from the last skips no line after its save, and says that its lines replace those. It may differ if
-the program observes, if a change is accepted, or if a stencil moves to another number of machines. What stencils and Zarr observe
-for themselves changes no line, and does not count. Only the newest run's records give the mark, since it can now go back.
+**First fix,** in 0.3.0. A run of a program that observes skipped no line after its save, and said that its lines replaced the earlier ones. So after
+any halt but a stop it printed lines twice, even if they were the same. To skip just the lines that match would have needed a digest of each in the record.
 
-To skip just the lines that match needs a digest of each since the save, in a record that is written every 50 ms and passes
-through the store. With one digest of all, the root must hold lines back until the end of the comparison, and loses them in a
-crash. We built neither.
+**Fix.** [The values that a line rests on are on disk before it is printed](../causes-on-disk.md), and a resume replays them. It skips rounds only up to
+the last one that had lines, since beyond that it may observe otherwise.
 
-**Cost.** After a halt that was no stop, such a program prints the lines since its save again, even if they are the same.
+**Cost.** See that entry.
 
-**Test.** `test_a_resume_prints_again_only_if_it_may_differ` in `tests/cli/test_resumed_lines.py`.
-
-**Open.** The repeated lines. `test_a_resume_that_observes_the_same_repeats_no_line`, in the same file, is expected to fail.
+**Test.** `test_a_resume_prints_again_only_if_it_may_differ` and `test_a_resume_that_observes_the_same_repeats_no_line` in `tests/cli/test_resumed_lines.py`,
+and `tests/cli/test_causes.py`.

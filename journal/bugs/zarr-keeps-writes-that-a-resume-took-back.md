@@ -7,17 +7,13 @@ store kept the frame, or without frames the later values, and the status was 0.
 
 **Cause.** A resume from disks observes afresh, and only the next write put the store right.
 
-**Fix.** Workers now hear which job save is on disks. If a save has fallen since the last write, the next one keeps what it
-replaces (`src/zarr/kept_write.hpp`) until a job save has passed it. At the job's end, the group's first worker puts the job's
-last write back if the store shows a later one. The mark names its job, so a job that writes nothing leaves another's store alone.
+**First fix,** in 0.3.0. The store kept each write that a resume might go back to, until a job save had passed it, and put the job's last write back at the
+job's end. That took an array's room on disk once more for each save since the last job save. Until the resumed job wrote again or ended, the store
+still showed the later write, also to a `read` by that job. Making each write wait for a job save would have cost a job save for each frame, and a
+pod's loop cannot ask for one.
 
-We weighed making each write wait for a job save of all that was observed. That costs a job save for each frame, and a pod's loop
-cannot ask for one.
+**Fix.** [A write is shown only once its causes are on disk](../causes-on-disk.md), so a resume makes it again. A run that may differ drops later writes as it starts.
 
-**Cost.** An array without frames takes its room on disk once more for each save since the last job save, if it is written that
-often. Its first worker renames all chunks in such a write.
+**Cost.** An array without frames has no earlier write to go back to. If a run with an accepted change never writes it again, it is absent and the run fails by name.
 
-**Test.** `test_a_resume_takes_back_a_write_that_it_does_not_repeat` and `test_a_store_keeps_few_old_writes_and_none_in_the_end`
-in `tests/languages/test_zarr_replays.py`.
-
-**Left.** Until the resumed job writes again or ends, the store still shows the later write, also to a `read` by that job.
+**Test.** `test_a_resume_takes_back_no_write` and `test_a_changed_run_drops_later_writes_at_once` in `tests/languages/test_zarr_replays.py`.

@@ -12,7 +12,7 @@
 namespace polder {
 namespace {
 
-constexpr Duration kLongestWaitForLastLines = 2s;
+constexpr Duration kLongestWaitForLastLines = 10s;
 
 std::string names_of(const std::vector<Member>& members) {
   std::vector<std::string> names;

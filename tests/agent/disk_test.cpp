@@ -153,7 +153,7 @@ TEST_F(DiskTest, RecordsTheFinishWhileTheArchiveHangs) {
   with_disk([&](Disk& disk) {
     disk.perform(effect::WriteRecord{running}, guard);
     disk.perform(effect::WriteRecord{finished}, guard);
-    finished.printed = Round{9};
+    finished.printed = finished.last_line = Round{9};
     disk.note_printed(finished.printed);
     EXPECT_EQ(read_record(directory_).record, finished);
     archive.set_value();

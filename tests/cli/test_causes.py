@@ -100,7 +100,7 @@ def test_values_outlast_crashes_of_the_root_in_a_replay(dice, tmp_path):
     check_one_story(first.stdout, second.finish().stdout)
 
 
-@pytest.mark.parametrize("fate", ["removed", "cut short"])
+@pytest.mark.parametrize("fate", ["removed", "damaged"])
 def test_a_resume_that_lacks_the_values_says_so_and_prints_again(dice, tmp_path, fate):
     first = dice(gate=35)
     await_gate(first, 35)
@@ -108,7 +108,7 @@ def test_a_resume_that_lacks_the_values_says_so_and_prints_again(dice, tmp_path,
     logs = list(first.directory.glob("m*/.polder-causes/*"))
     assert len(logs) == 3
     for log in logs:
-        log.unlink() if fate == "removed" else log.write_bytes(log.read_bytes()[:-1])
+        log.unlink() if fate == "removed" else log.write_bytes(log.read_bytes()[:50])
     second = dice().finish()
     assert second.status == 0 and "replace any that were printed" in second.stderr
     kept = first.stdout[: first.stdout.index("\n19 gave") + 1]

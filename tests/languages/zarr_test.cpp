@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 namespace polder {
 namespace {
@@ -12,6 +13,40 @@ struct Pair {
   float real;
   std::int32_t whole;
 };
+
+// As when a forecast is lengthened, after its last run has shown frames beyond the save.
+TEST(Zarr, AMosaicHidesLaterFramesFromAllItsDescriptionsBeforeItOverwritesOne) {
+  using Json = nlohmann::json;
+  const std::filesystem::path store = testing::TempDir() + "axis" + std::to_string(::getpid());
+  const auto describe = [](Index frame, const std::string& zarray) {
+    const Json time{{"shape", {frame + 1}}};
+    const Json all{{"metadata", {{"a/.zarray", Json::parse(zarray)}, {"time/.zarray", time}}}};
+    return zarr::Mosaic::Files{{"a/.zarray", zarray},
+                               {"a/.zattrs", R"({"_ARRAY_DIMENSIONS": ["time", "y", "x"]})"},
+                               {"time/.zarray", time.dump()},
+                               {".zmetadata", all.dump()}};
+  };
+  const auto frames_in = [&](const char* name, const char* array) {
+    return Json::parse(std::ifstream(store / name)).at(Json::json_pointer(array) / "shape" / 0);
+  };
+  const auto expect_frames = [&](Index count) {
+    EXPECT_EQ(frames_in("a/.zarray", ""), count);
+    EXPECT_EQ(frames_in("time/.zarray", ""), count);
+    EXPECT_EQ(frames_in(".zmetadata", "/metadata/a~1.zarray"), count);
+    EXPECT_EQ(frames_in(".zmetadata", "/metadata/time~1.zarray"), count);
+  };
+  Job job;
+  const zarr::Mosaic mosaic(job, {2, 2}, std::vector{Box<2>{{0, 0}, {2, 2}}}, store / "a");
+  for (int frame = 0; frame < 2; ++frame) mosaic.write([](auto&, auto) {}, describe);
+  const Json later = Json::parse(R"({"shape": [5, 2, 2]})");
+  for (const auto& [name, bytes] : describe(4, later.dump())) std::ofstream(store / name) << bytes;
+  std::ofstream(store / "a/.progress") << "9 0 0";  // of an earlier run
+  expect_frames(5);
+  mosaic.write([&](auto&, auto) { expect_frames(2); }, describe);
+  expect_frames(3);
+  job.finish();
+  std::filesystem::remove_all(store);
+}
 
 TEST(Zarr, ReadsBackStructsFromATileOfSeveralChunks) {
   const std::filesystem::path store = testing::TempDir() + "zarr" + std::to_string(::getpid());

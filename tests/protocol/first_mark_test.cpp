@@ -1,0 +1,100 @@
+#include "protocol/lifecycle/first_mark.hpp"
+
+#include <gtest/gtest.h>
+
+namespace polder {
+namespace {
+
+constexpr JobId kJob{5};
+constexpr std::uint64_t kRun = 9;
+constexpr std::size_t kSeats = 3;
+
+Position after(std::uint64_t supersteps) {
+  return {{{Round{supersteps}, Round{supersteps}, Superstep{supersteps}}}};
+}
+
+// A job of one pod, saved at 20, that observed in every superstep and printed up to 34.
+class FirstMark : public testing::Test {
+ protected:
+  static CauseLog log_to(std::uint64_t round, std::uint64_t run = kRun) {
+    CauseLog log{kJob, run, Round{round}};
+    log.pods[Pod{0}].until = after(round).ordinal();
+    for (std::uint64_t step = 20; step < round; ++step) log.pods[Pod{0}].add({}, after(step), "x");
+    return log.outline();
+  }
+
+  void offer(CauseLog log) {
+    disks_.push_back({.member = {MachineId{disks_.size()}}});
+    disks_.back().causes = {std::move(log)};
+  }
+
+  Plan choose(bool is_changed = false, std::size_t seats = kSeats) const {
+    Plan plan{.job = kJob, .origins = {{{kJobLevel, Superstep{20}}, after(20)}}};
+    plan.superstep = Superstep{20};
+    plan.entries = last_.entries;
+    choose_first_mark(last_, is_changed, seats, disks_, plan);
+    return plan;
+  }
+
+  static void expect_to_begin_afresh(const Plan& plan) {
+    EXPECT_TRUE(plan.may_differ && plan.prints_again && !plan.causes);
+    EXPECT_EQ(plan.printed, Round{20});
+  }
+
+  DiskRecord last_{.job = kJob,
+                   .run = kRun,
+                   .job_save = Superstep{20},
+                   .printed = Round{40},
+                   .seat_count = kSeats,
+                   .observes = true,
+                   .needs_causes = true,
+                   .last_line = Round{34}};
+  std::vector<Volunteer> disks_;
+};
+
+TEST_F(FirstMark, ReplaysTheLongestLogAndSkipsNoRoundBeyondTheLastLine) {
+  for (const std::uint64_t round : {34, 36, 30, 36}) offer(log_to(round));
+  const Plan plan = choose();
+  EXPECT_FALSE(plan.may_differ || plan.prints_again);
+  EXPECT_EQ(plan.printed, Round{34});
+  EXPECT_EQ(plan.causes.value().last, Superstep{35});
+  EXPECT_EQ(plan.causes.value().holders, (std::vector{disks_[1].member, disks_[3].member}));
+}
+
+TEST_F(FirstMark, MayDifferIfNoLogReachesTheLastLine) {
+  expect_to_begin_afresh(choose());
+  offer(log_to(33));
+  expect_to_begin_afresh(choose());
+}
+
+TEST_F(FirstMark, TakesNoLogOfAnotherHistory) {
+  offer(log_to(36, kRun - 1));
+  expect_to_begin_afresh(choose());
+  last_.link.followed[kRun - 1] = {Superstep{20}, true};
+  EXPECT_FALSE(choose().may_differ);
+}
+
+TEST_F(FirstMark, TakesNoLogFromBeforeAChange) {
+  offer(log_to(36));
+  const Plan changed = choose(true);
+  expect_to_begin_afresh(changed);
+  last_ = {.job = kJob, .run = kRun + 1, .job_save = Superstep{20}, .entries = changed.entries};
+  last_.link.followed[kRun] = {Superstep{20}, true};
+  EXPECT_FALSE(choose().causes);
+}
+
+TEST_F(FirstMark, MayDifferOnOtherSeatsOnlyIfTheProgramHasSeenThem) {
+  offer(log_to(36));
+  EXPECT_FALSE(choose(false, kSeats + 1).may_differ);
+  last_.entries[kSeesSeatsEntry] = {1};
+  EXPECT_FALSE(choose().may_differ);
+  expect_to_begin_afresh(choose(false, kSeats + 1));
+}
+
+TEST_F(FirstMark, SkipsAllThatAProgramWithoutObservationsHasPrinted) {
+  last_.observes = last_.needs_causes = false;
+  EXPECT_EQ(choose().printed, Round{40});
+}
+
+}  // namespace
+}  // namespace polder

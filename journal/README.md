@@ -121,3 +121,22 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [What the fixes since `cd084d8` cost](cost-of-the-fixes.md)
 - [The figures of `b48aecc` and before](figures-of-b48aecc.md)
 - [Earlier figures of reads, writes and large saves](figures-of-operations.md)
+- [Lines and files over ssh, under random faults](delivery-under-random-faults.md)
+- [Two leads that were left as they are](leads-in-the-protocol.md)
+
+## Ending each kind of wrong answer
+
+- [Nothing is shown before its causes are on disk](causes-on-disk.md)
+- [The seeded cases, and two Godunov solvers as a cross-check](flood-cross-check.md)
+- [Outflows: the river's slope, and where water may leave](flood-outflows.md)
+- [The full shallow-water equations, on a staggered grid](flood-staggered.md)
+- [A save carries a footprint of what comes next](footprints-in-saves.md)
+- [Forecasts that an earlier scheme saved](forecasts-of-earlier-schemes.md)
+- [Inputs are checked as files, whoever reads them](inputs-are-checked-as-files.md)
+- [`keep` and `end_loop`](kept-variables.md)
+- [One chain of runs](one-chain.md)
+- [One log of lines, and one mark](one-log-of-lines.md)
+- [Python saves its variables](python-saves-its-variables.md)
+- [`--collect`: a result is an entry in a manifest](results-by-position.md)
+- [Units and zones are accepted only where they are understood](units-that-are-understood.md)
+- [What `polder check` compares, and when it gives up](what-check-compares.md)

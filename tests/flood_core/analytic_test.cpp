@@ -110,7 +110,7 @@ TEST_P(Analytic, HuntersWaveAdvancesOverAPlain) {
     }
     return std::sqrt(squares / columns);
   };
-  EXPECT_LT(error_on(50), 0.075);
+  EXPECT_LT(error_on(50), 0.05);
   EXPECT_LT(error_on(25), 0.05);
 }
 

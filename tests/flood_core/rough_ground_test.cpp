@@ -122,7 +122,7 @@ TEST(Breach, PassesAContractedJetAtAnAngleToTheGrid) {
           return (std::abs(along) < kWidth / 2 ? 0 : levee) - 0.04 * std::max(beyond, 0.0) +
                  0.03 * std::sin(1000 * beyond * along);
         });
-    EXPECT_NEAR(2 * flow / (1.705 * std::pow(1.5, 1.5)), kContracted, 0.12) << degrees;
+    EXPECT_NEAR(2 * flow / (1.705 * std::pow(1.5, 1.5)), kContracted, 0.06) << degrees;
   }
 }
 
@@ -146,7 +146,7 @@ TEST(Breach, PassesTheSameWithAHoleInTheTerrainBehindIt) {
       if (std::abs(beyond - 8) < 1 && std::abs(along) < 3) return kWall;
       return -0.04 * std::max(beyond, 0.0);
     });
-    EXPECT_NEAR(2 * flow / 1.705, kContracted, 0.12) << levee;
+    EXPECT_NEAR(2 * flow / 1.705, kContracted, 0.06) << levee;
   }
 }
 

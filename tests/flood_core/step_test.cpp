@@ -225,7 +225,7 @@ TEST(TimeStep, GivenOnesDoNotDependOnTheDuration) {
 TEST(Outflow, KeepsAGentleRiverAtItsNormalDepth) {
   for (const double slope : {1e-4, 3e-4}) {
     const Answer answer(fed(slope_of(slope, 20, 50, 60'000), Series::constant(1)));
-    for (const FinalCell& cell : std::span(answer.cells).subspan(2)) {
+    for (const FinalCell& cell : std::span(answer.cells).subspan(1)) {
       ASSERT_NEAR(cell.depth / normal_depth(1, slope), 1, 0.005) << slope;
     }
   }

@@ -20,14 +20,16 @@ std::vector<std::string> offered_runs(const Ending& refusal) {
 }
 
 void Restores::on_effect(Agent&, Effect& effect) {
-  if (std::holds_alternative<effect::WriteRecord>(effect) && records_until_the_cut_ &&
-      (*records_until_the_cut_)-- == 0) {
+  const auto* note = std::get_if<effect::Note>(&effect);
+  const bool is_job_save = note != nullptr && note->kind == "job_save";
+  if (is_job_save || std::holds_alternative<effect::Print>(effect)) awaits_work_ = false;
+  if (std::holds_alternative<effect::WriteRecord>(effect) && !awaits_work_ &&
+      records_until_the_cut_ && (*records_until_the_cut_)-- == 0) {
     records_until_the_cut_.reset();
     for (Agent* agent : world_.living()) agent->die();
     return;
   }
-  const auto* note = std::get_if<effect::Note>(&effect);
-  if (is_playing_ || !note || note->kind != "job_save" || backups_.size() == kMostBackups) return;
+  if (is_playing_ || !is_job_save || backups_.size() == kMostBackups) return;
   const Plan& plan = *ledger_.plan();
   if (plan.link.parent == 0 && !backups_.empty() && backups_.back().run != plan.run)
     backups_.clear();
@@ -77,9 +79,10 @@ std::string Restores::play(const RunOnce& run_once) {
   if (backups_.size() < 2) return "";
   const std::size_t restored = random_.below(backups_.size() - 1);
   restore(backups_[restored]);
-  // From before its first record until after a few job saves, and perhaps twice.
+  // From before its first record until after its first job save, and perhaps twice.
   for (auto runs = random_.between(1, 2); runs > 0; --runs) {
-    records_until_the_cut_ = random_.below(4 * world_.hosts.size());
+    awaits_work_ = random_.percent(45);
+    records_until_the_cut_ = random_.below(2 * world_.hosts.size());
     run_once();
     records_until_the_cut_.reset();
     if (ledger_.has_finished() || refusal()) return "";

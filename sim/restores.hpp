@@ -42,6 +42,7 @@ class Restores : public Observer {
   Random random_;
   std::vector<Backup> backups_;
   bool is_playing_ = false;
+  bool awaits_work_ = false;  // records count toward the cut only after a line or a job save
   std::optional<std::uint64_t> records_until_the_cut_;
 };
 

@@ -39,13 +39,13 @@ def try_script(tmp_path, command, body):
 
 @pytest.mark.parametrize(
     "value, verdict",
-    [("time.time_ns()", "is not deterministic"), ("next(calls)", "has hidden state")],
+    [("time.time_ns()", "is not deterministic"), ("next(_calls)", "has hidden state")],
 )
 @pytest.mark.parametrize("kind", ["array", "state"])
 def test_check_tells_chance_from_hidden_state(tmp_path, kind, value, verdict):
     body = f"""
         import itertools, time
-        calls = itertools.count()
+        _calls = itertools.count()
         array, state = job.array("kept", 2, np.int64), job.state("held", np.int64)
         sound = job.array("sound", 2, np.int64)
         for step in job.supersteps(10):
@@ -65,10 +65,10 @@ def test_check_restores_into_every_loop(tmp_path, loops):
     body = """
         total = job.state("total", np.int64)
         for epoch in job.supersteps(%d):
-            gathered = 0
+            _gathered = 0
             for step in epoch.pod.supersteps(%d):
-                gathered += 1
-            epoch.set(total, epoch.get(total) + gathered)
+                _gathered += 1
+            epoch.set(total, epoch.get(total) + _gathered)
         for step in job.supersteps(%d):
             pass
         job.print(job.get(total))
@@ -134,14 +134,14 @@ def test_check_compares_results_behind_a_link(tmp_path, value, status):
 
 @pytest.mark.parametrize(
     "value, verdict",
-    [("7", "is the same"), ("random.random()", "not deterministic"), ("next(calls)", "hidden")],
+    [("7", "is the same"), ("random.random()", "not deterministic"), ("next(_calls)", "hidden")],
 )
 def test_check_compares_what_is_appended_behind_a_link(tmp_path, value, verdict):
     (tmp_path / "large").mkdir()
     (tmp_path / "large/log").write_text("the user's\n")
     body = f"""
         import itertools, pathlib, random
-        calls, out = itertools.count(), pathlib.Path("{tmp_path}/out")
+        _calls, out = itertools.count(), pathlib.Path("{tmp_path}/out")
         value = 7
         for step in job.supersteps(20):
             value = {value}

@@ -69,13 +69,15 @@ What is left is the program's own doing: workers that keep running see a change 
 The place was first a new field of the request, and `lstat` a new act in the middle of the list. A worker library from before that change then hung for good,
 since the agent drops a short datagram, and the worker asks before its release is compared. The channel's version, which a worker checks first, now covers the request.
 
-Three more showed only once the change had landed:
+Four more showed only once the change had landed:
 
 - **Every forecast of 0.3.0 was refused its resume.** That release noted `--out` as missing, and never that the job had then made it. The migration took its records
   at their word. They are about regular files only, so they now allow a folder. The migration's test had used files, and no fixture with a real results folder was run.
 - **A gate in an outer superstep failed a resume now and then,** whenever the way back in led through its look. A program that asks in superstep after superstep sees
   a change with no restart too, so refusing it gains nothing. Once one process has asked in two supersteps, the looks on the way in bind no more. No number of looks
   outside the loops has that effect, which is where the old count went wrong.
+- **An edit to a small script failed the job, in one run of a test.** A record goes through the store before its copy does, and a machine that heard it in between read the file itself.
+  That had been harmless while closed files were forgotten. Such a machine now makes its own copy.
 - **The footprint of a save noticed the other answer first,** and blamed a lost variable. A worker's failure now waits for the judgement of its looks, which names the path.
 
 ## Size

@@ -310,6 +310,20 @@ TEST_F(InputChecker, WaitsForACopyOnlyIfItsOwnFileDiffers) {
   EXPECT_EQ(read_file(other.ask(Act::kOpen, rain).other_path), "drizzle");
 }
 
+TEST_F(InputChecker, CopiesASmallFileThatItHasHeardOfBeforeTheCopy) {
+  const fs::path rain = folder / "rain";
+  std::ofstream(rain) << "drizzle";
+  one.ask(Act::kDeclare, rain);
+  Ledger first_news = one.checker.take_news();
+  first_news.at(rain).copied = false;
+  other.checker.learn(first_news);
+  other.ask(Act::kDeclare, rain);
+  const std::string shown = other.ask(Act::kOpen, rain).other_path;
+  std::ofstream(rain) << "storm";
+  EXPECT_NO_THROW(other.checker.check_files(Check::kFull));
+  EXPECT_EQ(read_file(shown), "drizzle");
+}
+
 class ManyInputs : public InputChecker {
  protected:
   static constexpr std::size_t kFiles = 3 * HeldFiles::kMostDescriptors;

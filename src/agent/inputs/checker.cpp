@@ -193,6 +193,13 @@ bool Checker::has_changed(const std::string& input_in_parts) {
                               [&](const std::string& file) { return listings.hold(file); });
 }
 
+// A record comes back from the store before its copy is there. A file that was held meanwhile would
+// fail the job when it is edited, although the job has a copy by then.
+bool Checker::can_copy(const Record& record) const {
+  return record.size > 0 &&
+         (contents_.has_copy(record.digest) || contents_.has_room_for(record.size - 1));
+}
+
 std::optional<std::uint64_t> Checker::hold(const std::string& name, const std::string& path) {
   const bool is_named = arguments_.contains(name) || declared_.contains(name);
   return held_.hold(name, path,
@@ -298,7 +305,8 @@ Answer Checker::read(const std::string& name, const Question& question) {
   if (is_module(name) && find(name)) process.sees_first(name);
   const Record* record = find(name);
   if (!record || record->written || record->kind > Kind::kCode) return {};
-  if (record->copied) return read_copy(name, *record);
+  if (record->copied || (can_copy(*record) && contents_.digest_of(name) == record->digest))
+    return read_copy(name, *record);
   if (!opens && record->kind != Kind::kCode) return {};
   std::error_code missing;
   const std::string path = question.request.path.data();  // it may be a link's former target
@@ -460,7 +468,7 @@ Answer Checker::declare(const std::string& name, const input_socket::Request& re
   } else if (!record->is_folder() &&
              (!record->copied || record->written || !request.is_redirected)) {
     // Of a mosaic, every machine declares all tiles, and opens few.
-    const bool holds = request.act == Act::kDeclare && !record->written;
+    const bool holds = request.act == Act::kDeclare && !record->written && !can_copy(*record);
     if ((holds ? hold(name, name) : contents_.digest_of(name)) != record->digest) refuse(name);
   }
   // That process will not say when it opens the file, or which files of the folder.

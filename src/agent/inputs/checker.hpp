@@ -67,6 +67,7 @@ class Checker {
   void note_parts(const std::string& name, std::span<const input_socket::Part> parts,
                   bool checks_listing);
 
+  bool can_copy(const Record& record) const;
   std::optional<std::uint64_t> hold(const std::string& name, const std::string& path);
   void excuse(const std::string& argument);
 

@@ -40,7 +40,7 @@ A run has one control store, which orders its saves. So all that can fork is a s
 - **And its voters still count.** It may be alive on other machines, and only not have printed yet.
 - **A link follows a run up to a job save, and not as a whole.** A backup that is taken while the job runs has the same run id as the work that is later given up.
 - **A second mark was dropped.** We feared that a job save which one disk had recorded, and nobody had reported, would make needless second tips, and planned to compare reported saves only. But such a save has all its files,
-  so the next run starts from it anyway. The simulator counts needless refusals, and has found none of this kind.
+  so the next run starts from it anyway. The simulator counts second tips that arise in spite of the voters, and found none in 16,000 schedules.
 - **The planner may not see the second history.** It draws as soon as it has enough machines. In the first test on real processes the stray disk came a moment late and stayed out, and the job ran on the other history.
   Nothing was lost, but the choice was a race. Now a plan waits 3 s for any host that has called with a job save, and the launchers refuse by themselves if they can see both.
 - **Files without a record.** A whole job save of a run that no record names is a tip too. Its label names the run's parent if no change was accepted, and then it simply goes on. That replaces `made_with`, a digest
@@ -73,3 +73,17 @@ A run of format 2 does not say where it began, so all that it names counts as it
 In a fifth of the schedules it takes backups at job saves. Once the job has finished it restores one, runs that until a power cut, and brings back the disks of a later backup.
 `sim/check/histories.cpp` knows each plan's true descent, and never reads a link. It requires every job save on a seated machine to lie on the way to the plan's origin, unless the user has chosen.
 A refusal for two histories is allowed only after a restore, a resume without a majority, or a run that most voters had not recorded. The plant `hidden-fork` makes links claim too much, and is caught.
+
+As the work went on, 18,000 different schedules were run, and the user chose between two histories in 232 of them. One failed, in the check that a line's causes are on disks, which is no part of this design:
+seed 22334 at `adebfcb0`, favouring power cut, stop, long cut, full disk, dead disk, crash of a pod and hung disk. At first the power was cut so early that few restored runs had printed, and only 1 schedule in 150 had two histories. Now 1 in 60 has.
+
+## Lines
+
+| | 0.3.0 | now |
+|---|---|---|
+| `src/protocol/lifecycle` | 1,936 | 2,353 |
+| `src/agent/disk` | 1,380 | 1,642 |
+| the launcher's adoption, survey, claims and notes | 1,241 | 1,268 |
+
+The first two include the log of causes and its first mark. We had hoped for 500 fewer lines. The launcher now leaves the choice of a history to `recall`, but it still decides by itself which `--dir` a disk belongs to,
+and keeps its own list of discarded jobs. The ranking of different jobs in `ownership.cpp` has stayed too.

@@ -85,5 +85,5 @@ seed 22334 at `adebfcb0`, favouring power cut, stop, long cut, full disk, dead d
 | `src/agent/disk` | 1,380 | 1,642 |
 | the launcher's adoption, survey, claims and notes | 1,241 | 1,268 |
 
-The first two include the log of causes and its first mark. We had hoped for 500 fewer lines. The launcher now leaves the choice of a history to `recall`, but it still decides by itself which `--dir` a disk belongs to,
+A little of that is other work on those folders. We had hoped for 500 fewer lines. The launcher now leaves the choice of a history to `recall`, but it still decides by itself which `--dir` a disk belongs to,
 and keeps its own list of discarded jobs. The ranking of different jobs in `ownership.cpp` has stayed too.

@@ -44,6 +44,9 @@ a resume. That byte would now have been replayed in a resume too. The mark in th
 
 A run that may differ drops later writes as it starts. Frames need no copy for that, only a shorter shape. An array without frames cannot go back, so it is absent until it is written.
 
+Tried once with the flood on six machines: a save after 3 frames, a power cut after 6, and a resume, plain or with a longer `duration`. In both the store went back to 3 frames,
+time axis included, and ended with the frames and the digest of an unbroken run.
+
 ## What it costs
 
 A Python program of three workers on three machines of one host, with four cores, in which every rank observes in every superstep. Three runs of each release, in turn. The host was busy

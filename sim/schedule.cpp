@@ -127,8 +127,10 @@ class Schedule : Observer {
       return std::ranges::count(runs, run) > 0;
     };
     world_.settings.resume_from = *std::ranges::find_if(std::views::reverse(runs_), is_offered);
-    const bool had_voters = world_.settings.protect && !world_.archive && !coverage_.contains(kWithoutMajority);
-    ++coverage_[had_voters ? "a fault left two histories in spite of the voters" : "a fault left two histories"];
+    const bool had_voters =
+        world_.settings.protect && !world_.archive && !coverage_.contains(kWithoutMajority);
+    ++coverage_[had_voters ? "a fault left two histories in spite of the voters"
+                           : "a fault left two histories"];
   }
 
   bool needs_relay(const effect::Transmit& sent) const {

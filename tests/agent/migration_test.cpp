@@ -13,14 +13,18 @@ using nlohmann::json;
 
 constexpr JobId kJob{7};
 
-DiskRecord old_record(std::uint64_t run, std::uint64_t job_save, const json& fields = json::object()) {
+DiskRecord old_record(std::uint64_t run, std::uint64_t job_save,
+                      const json& fields = json::object()) {
   DiskRecord record{.job = kJob, .run = run, .job_save = Superstep{job_save}};
   record.link = migration::link_of(record, fields);
   return record;
 }
 
 SaveFile line_of(std::uint64_t run, std::uint64_t superstep) {
-  return {kJob, Seat{0}, {{kJobLevel, Superstep{superstep}}, {{{.superstep = Superstep{superstep}}}}}, run};
+  return {kJob,
+          Seat{0},
+          {{kJobLevel, Superstep{superstep}}, {{{.superstep = Superstep{superstep}}}}},
+          run};
 }
 
 Past past_of(const std::vector<DiskRecord>& records) {

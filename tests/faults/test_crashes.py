@@ -243,6 +243,7 @@ def longest_gap(diary):
     ],
     ids=["another pod", "another middle group"],
 )
+@pytest.mark.long
 def test_others_step_and_read_on_while_a_machine_is_dead(
     start_mixer, record_figure, shape, options, far_ranks
 ):

@@ -124,6 +124,7 @@ def test_the_debian_package(top, system):
     check_everything(User(top / "home", Path("/usr"), system))
 
 
+@pytest.mark.long
 def test_an_installed_tree_can_be_moved_and_a_project_can_fetch_the_source(top):
     must("cmake", "--install", BUILD, "--prefix", top / "first")
     user = User(top / "home", (top / "first").rename(top / "moved"))

@@ -115,7 +115,7 @@ def test_a_resume_writes_otherwise_only_after_a_change(start_job, tmp_path, name
     again = start_job(f"{NO_SAVES} {flag}", *command, directory=job.directory, env=PYTHON_ENV)
     assert again.finish().status == 0, again.stderr
     frames = [[value] * 600 for value in ([10, 11] if flag else [1, 2, 3])]
-    expected: list = frames[-1] if names == ["x"] else frames
+    expected = frames[-1] if names == ["x"] else frames
     assert zarr.open_array(str(tmp_path / "out.zarr/a"), "r")[...].tolist() == expected
 
 

@@ -159,7 +159,8 @@ TEST(Plan, OpensALongAdvanceWithShortLegs) {
     Index taken = 0;
     for (Index number = empty; number < course.legs(); ++number) {
       EXPECT_EQ(course[number].first, std::exchange(taken, taken + course[number].steps));
-      EXPECT_LE(course[number].steps, rhythm.leg_steps() / (steps > 5000 && number < 3 * empty ? 4 : 1));
+      EXPECT_LE(course[number].steps,
+                rhythm.leg_steps() / (steps > 5000 && number < 3 * empty ? 4 : 1));
     }
     EXPECT_EQ(taken, steps);
     EXPECT_EQ(course[empty - 1].steps, 0);

@@ -152,7 +152,9 @@ void settle_state(JobStatus& job, bool is_local, bool is_held) {
   for (const MachineStatus& machine : job.machines) {
     const AgentReport& report = machine.report;
     // A disk that had to stay out names the save of another job, or of another history.
-    if (!report.ending || (started && report.ending->outcome == Outcome::kRefused && !report.status.started)) continue;
+    if (!report.ending ||
+        (started && report.ending->outcome == Outcome::kRefused && !report.status.started))
+      continue;
     job.job_save = std::max(job.job_save, report.ending->job_save);
   }
   job.ending = merge_endings(job.machines);

@@ -49,6 +49,11 @@ at which it was last seen to change looked better, but lets a dead host's stale 
 After old disks are put back, the present run's id may be lower than an abandoned one's. The launcher then marks that run, and its versions
 count as the earliest.
 
+That is not enough when the user goes back to a first history after a second has overwritten its files. The resume begins beyond them, and 19 of 200 frames were
+the second history's, with status 0. A run's id does not tell its ancestors, so each stay now names them, and a name's history keeps the digest that each replaced run had left.
+The launcher fails the run if a winner is from outside the chain and the chain had left other bytes. Failing on any such winner would also fail deterministic
+programs, whose histories agree. Fetching the first history's file again is seldom possible, as the second has mostly overwritten it on its host too.
+
 ### Writes that are not heard
 
 The plan was one closing listing, which names the files that no manifest claims and gives status 1. Not chosen:
@@ -108,3 +113,6 @@ The plan expected 800 lines fewer. `src/cli/remote` lost about 550, but the agen
 - If `--collect` is first given after a run on hosts that are gone, nothing tells of that run, and the status is 0, as in 0.3.0.
 - Markers and drafts of a killed launcher are removed only by a launch from the same `--dir`.
 - Nothing was run on NFS, or on more than six hosts.
+- A tool that is not heard may overwrite a file that a worker wrote on the same host. That looks like a file that stayed open, so it keeps the worker's position,
+  and loses, with status 0, to what another host wrote in between. Only `publish` helps.
+- `shutil.rmtree` of the folder fails if an update of the manifest comes in between, and removing each listed name as a file fails on the manifests' folder.

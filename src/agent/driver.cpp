@@ -313,15 +313,16 @@ void Driver::heed_signals() {
   if (drain && !std::exchange(drain_was_asked_, true)) on_input(input::DrainAsked{});
 }
 
-// A machine that the user starts waits for a run to begin. One that comes back by itself would
-// wait for ever if the job had ended without it.
+// A machine that the user starts waits for a run to begin. One that comes back by itself, or that a
+// launcher has sent to a running job, would wait for ever if the job had ended without it.
 void Driver::give_up_if_the_run_is_gone() {
-  if ((!evicted_ && !options_.is_resume_attempt) || machine_ || exit_began_) return;
+  const bool returns = evicted_ || (!options_.hints.empty() && !options_.is_resume_attempt);
+  if ((!returns && !options_.is_resume_attempt) || machine_ || exit_began_) return;
   unjoined_ += Machine::turn_of(options_.settings);
   if (unjoined_ <= options_.settings.cut_off * (evicted_ ? 1 : kCutOffsInAnAttempt)) return;
   perform(effect::Exit{Ending{Outcome::kUnknown,
-                              evicted_ ? "this machine was replaced, and found no job to return to"
-                                       : "this machine found no others to resume the job with",
+                              returns ? "this machine was replaced, and found no job to return to"
+                                      : "this machine found no others to resume the job with",
                               evicted_ ? evicted_->job_save : Superstep{}}});
 }
 

@@ -71,6 +71,7 @@ class Driver {
   void perform(effect::Note effect);
   void perform(effect::Exit effect);
   void perform(effect::WriteRecord effect) {
+    if (results_) results_->follow(effect.record.link);
     disk_.perform(std::move(effect), inputs_.record_guard());
   }
   void perform(auto disk_effect) { disk_.perform(std::move(disk_effect)); }

@@ -71,6 +71,12 @@ def test_ctrl_c_on_one_machine_halts_all_and_they_resume(start_machine, dawdler)
     assert machines[0].status()["resumed_from"] >= 2
 
 
+def test_a_successor_that_finds_no_job_exits(start_machine, reserve_ports):
+    successor = start_machine(0, f"--cut-off-after 1 --standby --hints localhost:{reserve_ports()}")
+    result = successor.finish()
+    assert result.status == 69 and "found no job to return to" in result.stderr
+
+
 def test_a_halted_job_resumes_on_more_machines_and_then_on_fewer(start_machine, dawdler):
     saved = 0
     for count in (3, 5):

@@ -1,6 +1,8 @@
 """Which version of a file `--collect` keeps, if several hosts or jobs write one name."""
 
 import os
+import re
+import signal
 import time
 
 import pytest
@@ -42,11 +44,11 @@ def ssh(lab):
 def launch(lab, ssh, start_job):
     (lab.work / "hosts").write_text("a\nb\nc\n")
 
-    def start(body, shape="3", name="job"):
+    def start(body, shape="3", name="job", more=()):
         flags = ["--shape", shape, "--collect", "results", "--hosts", "hosts", "--ssh", ssh.command]
         command = script(lab.shared, PREAMBLE.format(shared=str(lab.shared)) + body)
         prefix = [*lab.on(HEAD), "env", f"PYTHONPATH={PYTHON_ENV['PYTHONPATH']}"]
-        return start_job(flags, *command, directory=lab.work / name, prefix=prefix)
+        return start_job([*flags, *more], *command, directory=lab.work / name, prefix=prefix)
 
     return start
 
@@ -207,3 +209,65 @@ def test_hosts_that_share_a_folder_among_themselves_fill_one_file_together(lab, 
     finish(launch(body, shape="2x3"))
     assert (lab.work / "results/table").read_text() == "x" * 120
     assert len(names_in(lab.work / "results")) == 121
+
+
+def test_a_hard_link_has_the_position_at_which_it_is_made(lab, launch):
+    body = """
+        for step in job.supersteps(3):
+            if step.number == job.rank:
+                pathlib.Path("table").write_text(str(job.rank))
+                os.link("table", "results/table")
+    """
+    finish(launch(body))
+    assert (lab.work / "results/table").read_text() == "2"
+
+
+@pytest.mark.parametrize(
+    "gauges, chosen, status",
+    [("12", 0, 1), ("12", 1, 0), ("11", 0, 0)],
+    ids=["overwritten", "the later one is chosen", "alike"],
+)
+def test_a_file_of_a_history_that_is_given_up_is_no_result(lab, launch, gauges, chosen, status):
+    body = """
+        for step in job.supersteps(100000):
+            gauge = step.observe(pathlib.Path(SHARED, "gauge").read_text)
+            if gauge == "end":
+                break
+            if job.rank == 0 and gauge:
+                write(gauge)
+                write("", SHARED + "/written")
+            time.sleep(0.05)
+    """
+
+    def run_and_stop(gauge):
+        (lab.shared / "gauge").write_text(gauge)
+        (lab.shared / "written").unlink(missing_ok=True)
+        job = launch(body)
+        wait_until(lambda: not gauge or (lab.shared / "written").exists(), "the file")
+        job.wait_for_superstep(job.wait_for_superstep(1)["superstep"] + 1)
+        os.killpg(job.launcher.pid, signal.SIGINT)
+        assert job.finish().status == 75
+
+    def on(hosts, command):
+        for host in hosts:
+            lab.run(host, "sh", "-ec", command)
+
+    run_and_stop("")
+    on([HEAD, *"abc"], "cp -a job backup")
+    run_and_stop(gauges[0])
+    on([HEAD, *"abc"], "mv job first; mv backup job")
+    run_and_stop(gauges[1])
+    on(["ab", "c"][chosen], "rm -r job; mv first job")
+
+    (lab.shared / "gauge").write_text("end")
+    refusal = launch(body).finish().stderr
+    run = re.search(r"Run (\S+) is at superstep \d+ on [ab], [ab]", refusal)
+    assert run, refusal
+    result = launch(body, more=["--resume-from", run[1]]).finish()
+    assert result.status == status, result.stderr
+    if status == 1:
+        again = launch(body).finish()
+        assert again.status == 1 and "has overwritten results/table." in again.stderr
+        (lab.work / again.stderr.split()[-1]).touch()
+        finish(launch(body))
+    assert (lab.work / "results/table").read_text() == gauges[1]

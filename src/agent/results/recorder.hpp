@@ -24,6 +24,7 @@ class Recorder {
   ~Recorder();  // enters the last files
 
   void follow(const Status& status);  // which may name the job
+  void follow(const ChainLink& link) { listener_.follow(link); }
   std::map<std::string, std::string> admit(Rank rank, const Status& status);
   void perform(const effect::DeliverResults& effect);
   void close(const std::optional<Ending>& ending);  // once the workers are stopped

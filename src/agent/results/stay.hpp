@@ -2,6 +2,7 @@
 // them, so whoever has a stay has those files too.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,9 +31,10 @@ struct Stay {
   ViewNumber view{};  // its latest
   std::vector<Span> spans;
   bool is_over = false;
+  std::set<std::uint64_t> ancestors;  // of that run
 
   bool operator==(const Stay&) const = default;
-  POLDER_FIELDS(machine, edition, host, run, pod, view, spans, is_over)
+  POLDER_FIELDS(machine, edition, host, run, pod, view, spans, is_over, ancestors)
 };
 
 }  // namespace polder::results

@@ -62,6 +62,14 @@ std::map<std::string, std::string> WriteListener::admit(Rank rank, const Status&
           {write_notice::kPageVariable, path_of(worker.page)}};
 }
 
+void WriteListener::follow(const ChainLink& link) {
+  const std::scoped_lock lock(mutex_);
+  stay_.ancestors.clear();
+  for (const auto& [run, followed] : link.followed) {
+    if (followed.is_ancestor) stay_.ancestors.insert(run);
+  }
+}
+
 void WriteListener::follow_workers() {
   for (const auto& [rank, worker] : workers_) {
     Page page;

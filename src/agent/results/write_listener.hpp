@@ -7,6 +7,7 @@
 #include "agent/results/notices.hpp"
 #include "os/ipc/write_notice.hpp"
 #include "os/process/spawn.hpp"
+#include "protocol/lifecycle/link.hpp"
 #include "protocol/status.hpp"
 
 namespace polder::results {
@@ -18,6 +19,8 @@ class WriteListener {
 
   // For a worker that is about to start. Returns the variables that it needs.
   std::map<std::string, std::string> admit(Rank rank, const Status& status);
+
+  void follow(const ChainLink& link);  // of the present run
 
   // All workers have been stopped. `ends_run` if no machine takes their ranks in this run.
   void close(bool ends_run);

@@ -362,6 +362,16 @@ int symlink(const char* target, const char* path) noexcept {
   return symlinkat(target, AT_FDCWD, path);
 }
 
+int linkat(int from_folder, const char* from, int folder, const char* to, int flags) noexcept {
+  const int result = POLDER_NEXT(linkat)(from_folder, from, folder, to, flags);
+  if (result == 0) polder::write_notice::tell_of_name(folder, to);
+  return result;
+}
+
+int link(const char* from, const char* to) noexcept {
+  return linkat(AT_FDCWD, from, AT_FDCWD, to, 0);
+}
+
 // This is how SQLite writes.
 ssize_t pwrite(int file, const void* bytes, size_t count, off_t offset) {
   if (file >= 0 && only_read[file % only_read.size()].exchange(false)) {

@@ -28,11 +28,15 @@ std::vector<std::string> History::add(const Version& version) {
            std::tie(leader.serial, leader.digest, leader.place) ==
                std::tie(version.serial, version.digest, version.place);
   };
-  if (std::ranges::any_of(leaders, makes_it_idle)) return {};
+  if (const auto better = std::ranges::find_if(leaders, makes_it_idle); better != leaders.end()) {
+    if (better->run != version.run) left_by.try_emplace(version.run, version.digest);
+    return {};
+  }
   std::vector<std::string> needless;
   std::vector<Version> kept{version};
   for (Version& leader : leaders) {
     const bool is_replaced = is_replaced_by(leader, version);
+    if (is_replaced && leader.run != version.run) left_by[leader.run] = leader.digest;
     if (!leader.kept_as.empty() && (is_replaced || leader.digest == version.digest))
       needless.push_back(std::exchange(leader.kept_as, {}));
     const bool is_plentiful = std::ranges::count(kept, leader.digest, &Version::digest) >= 2;
@@ -64,6 +68,13 @@ bool History::has_race() const {
   return std::ranges::any_of(leaders, [&](const Version& leader) {
     return leader.state != State::kRemoved && leader.digest != winner()->digest;
   });
+}
+
+bool History::is_overwritten(const std::set<std::uint64_t>& chain) const {
+  if (!winner() || chain.contains(winner()->run)) return false;
+  const auto own = std::find_if(left_by.rbegin(), left_by.rend(),
+                                [&](const auto& left) { return chain.contains(left.first); });
+  return own != left_by.rend() && own->second != winner()->digest;
 }
 
 Finding History::judge(std::optional<Digest> file) const {

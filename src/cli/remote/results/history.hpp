@@ -17,10 +17,11 @@ struct Version {
   std::uint32_t rights = 0;
   results::Entry::State state{};
   std::string host;
-  std::string kept_as;  // if a rival has its name
+  std::string kept_as;    // if a rival has its name
+  std::uint64_t run = 0;  // of its place, also once that is discounted
 
   bool operator==(const Version&) const = default;
-  POLDER_FIELDS(folder, serial, place, digest, rights, state, host, kept_as)
+  POLDER_FIELDS(folder, serial, place, digest, rights, state, host, kept_as, run)
 };
 
 enum class Finding : std::uint8_t {
@@ -39,6 +40,7 @@ struct History {
   std::uint32_t copied_rights = 0;
   std::vector<std::uint64_t> earlier;  // the first halves of the digests that it had before
   bool has_displaced = false;          // the copy took the place of a file that no version explains
+  std::map<std::uint64_t, Digest> left_by;  // each run whose last version another run has replaced
 
   // Returns the files that were kept for versions that no longer race.
   std::vector<std::string> add(const Version& version);
@@ -46,13 +48,15 @@ struct History {
 
   const Version* winner() const;  // null if the job has removed the file
   bool has_race() const;
+  // Whether the winner is of a run outside `chain`, and the chain had left other bytes.
+  bool is_overwritten(const std::set<std::uint64_t>& chain) const;
   Finding judge(std::optional<Digest> file) const;  // only if there is a winner
 
   // Whether that version's bytes should take the place of the file.
   bool wants(const Version& version, std::optional<Digest> file) const;
 
   bool operator==(const History&) const = default;
-  POLDER_FIELDS(job, leaders, copied, copied_rights, earlier, has_displaced)
+  POLDER_FIELDS(job, leaders, copied, copied_rights, earlier, has_displaced, left_by)
 };
 
 }  // namespace polder::remote

@@ -95,6 +95,7 @@ void LauncherManifest::change(const std::string& name,
 }
 
 Version LauncherManifest::discounted(Version version) const {
+  if (version.place.run != 0) version.run = version.place.run;
   if (is_abandoned(version.place.run)) version.place = {};
   return version;
 }

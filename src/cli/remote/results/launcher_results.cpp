@@ -34,6 +34,24 @@ bool is_interim(const fs::path& folder, const fs::path& name) {
   return stamp_of(folder / *name.begin() / ".until-finished").has_value();
 }
 
+// The run that has finished the job, and those that it went on from.
+std::set<std::uint64_t> chain_of(const std::vector<Stay>& stays, const LauncherManifest& manifest) {
+  std::uint64_t last = 0;
+  for (const Stay& stay : stays) {
+    if (!manifest.is_abandoned(stay.run)) last = std::max(last, stay.run);
+  }
+  std::set<std::uint64_t> chain{last};
+  for (const Stay& stay : stays) {
+    if (stay.run == last) chain.insert(stay.ancestors.begin(), stay.ancestors.end());
+  }
+  return chain;
+}
+
+std::string first_of(const std::set<std::string>& names, const fs::path& folder) {
+  return (folder / *names.begin()).string() +
+         (names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "");
+}
+
 }  // namespace
 
 std::optional<JobRun> job_of_launch(const fs::path& directory, const std::string& launch) {
@@ -95,7 +113,9 @@ std::string LauncherResults::find_fault() const try {
   std::set<std::string> owing = hosts_that_owe(Shape::parse(options_.shape), runs, stays);
   owing.merge(from_0_3::hosts_in_debt(options_.directory, folder, job_->job, stays));
 
+  const std::set<std::uint64_t> chain = chain_of(stays, manifest);
   std::set<std::string> raced;
+  std::set<std::string> overwritten;
   for (const std::string& name : manifest.names()) {
     if (is_interim(folder, name)) continue;
     manifest.change(name, [&](const NameSlot& slot) {
@@ -104,6 +124,7 @@ std::string LauncherResults::find_fault() const try {
       const Finding finding = slot.history.judge(slot.file);
       if (finding != Finding::kCurrent && finding != Finding::kEdited) owing.insert(winner->host);
       if (slot.history.has_race()) raced.insert(name);
+      if (slot.history.is_overwritten(chain)) overwritten.insert(name);
     });
   }
   const fs::path waiver = manifest.directory() / kWaiverFile;
@@ -114,14 +135,18 @@ std::string LauncherResults::find_fault() const try {
         "that is back. To do without them, create the file {}",
         folder.string(), fmt::join(owing, ", "), waiver.string());
   }
+  if (!overwritten.empty() && !fs::exists(waiver)) {
+    return fmt::format(
+        "a history that was given up has overwritten {}. Pass --start-over to compute them again. "
+        "To take them as they are, create the file {}",
+        first_of(overwritten, folder), waiver.string());
+  }
   if (raced.empty()) return "";
-  const fs::path first = folder / *raced.begin();
   return fmt::format(
-      "hosts wrote different bytes to {}{} with no boundary between them. The other versions lie "
+      "hosts wrote different bytes to {} with no boundary between them. The other versions lie "
       "beside it as .polder-raced-N-{}. Let one rank write a file in a superstep, and call "
       "publish() for one that a static program writes",
-      first.string(), raced.size() > 1 ? fmt::format(" and {} more", raced.size() - 1) : "",
-      first.filename().string());
+      first_of(raced, folder), fs::path(*raced.begin()).filename().string());
 } catch (const std::runtime_error& error) {
   return fmt::format("its results could not be checked: {}", error.what());
 }

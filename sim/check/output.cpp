@@ -87,8 +87,12 @@ bool OutputCheck::can_replay(const Plan& plan, const Shown& shown) const {
 void OutputCheck::check_causes(const Agent& root, Round round) {
   const Plan& plan = *ledger_.plan();
   if (!plan.causes && first_observed_.value_or(round) >= round) return;
-  const Shown& shown = shown_[plan.job] = {plan.job, plan.run, round};
-  if (!world_.settings.protect) return;
+  const Shown shown{plan.job, plan.run, round};
+  Shown& last = shown_[plan.job];
+  // An evicted root may repeat a round, even after the finish has erased the logs.
+  const bool is_repeated = last.run == shown.run && last.round >= round;
+  if (!is_repeated) last = shown;
+  if (!world_.settings.protect || (is_repeated && ledger_.has_finished())) return;
   const auto holds = [&](const Host& host) { return has_causes(host.disk, shown); };
   const auto copies =
       std::ranges::count_if(world_.hosts, holds) + std::ranges::count_if(world_.wrecks, holds);

@@ -18,3 +18,11 @@ def test_a_schedule_keeps_the_rules_of_saves(seed):
 def test_a_dead_disk_that_is_first_used_late_halts_the_job(seed):
     faults = ["drain", "several drains", "dead disk", "hung disk", "crash"]
     assert run(program("polder-sim"), "--seed", seed, "--jobs", 1, "--favour", *faults).status == 0
+
+
+CUTS = "power cut,stop,long cut,full disk,dead disk,crash of a pod,hung disk"
+
+
+@pytest.mark.parametrize("schedule", [[3587], [22334, "--favour", CUTS]], ids=["frozen", "cut off"])
+def test_an_evicted_root_may_repeat_a_line_after_the_finish_erased_its_causes(schedule):
+    assert run(program("polder-sim"), "--jobs", 1, "--seed", *schedule).status == 0

@@ -47,7 +47,7 @@ _KINDS: list[tuple[Any, int]] = [
     (types.FunctionType, FUNCTION),
     (type, CLASS),
     (types.ModuleType, MODULE),
-    ((*_GENERATORS, *_BOUND), SAMPLED),
+    ((*_GENERATORS, np.random.SeedSequence, *_BOUND), SAMPLED),
     ((set, frozenset, collections.deque, collections.OrderedDict), ASKED),
     ((list, tuple, dict, types.CellType), PLAIN),
     ((bytearray, array.array, io.StringIO, io.BytesIO), PICKLED),
@@ -126,6 +126,8 @@ def parts_of(thing: Any) -> tuple[Any, ...]:
         return getattr(thing, "_bit_generator"), pickle.dumps((state["has_gauss"], state["gauss"]))
     if isinstance(thing, np.random.BitGenerator):
         return (pickle.dumps(thing.state),)
+    if isinstance(thing, np.random.SeedSequence):  # spawn() counts its children
+        return (pickle.dumps(thing.state),)
     if isinstance(thing, random.Random):  # the rest is an attribute
         return (pickle.dumps(thing.getstate()[:2]),)
     if isinstance(thing, io.IOBase):
@@ -172,6 +174,8 @@ def put_parts(thing: Any, parts: list[Any]) -> None:
         thing.set_state(state)
     elif isinstance(thing, np.random.BitGenerator):
         thing.state = pickle.loads(parts[0])
+    elif isinstance(thing, np.random.SeedSequence):
+        np.random.SeedSequence.__init__(thing, **pickle.loads(parts[0]))
     elif isinstance(thing, random.Random):
         thing.setstate((*pickle.loads(parts[0]), getattr(thing, "gauss_next")))
     elif isinstance(thing, io.IOBase):

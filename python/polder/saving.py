@@ -141,6 +141,8 @@ class _Writer(pickle.Pickler):
             return importlib.import_module, (thing.__name__,)
         if isinstance(thing, (np.random.Generator, np.random.RandomState)):
             return type(thing), objects.parts_of(thing)[:1]
+        if isinstance(thing, np.void):
+            return self._reduce_record(thing)
         entry = self._now.find(thing)
         if not entry or entry.kind != objects.ARRAY or thing.dtype.hasobject:
             return NotImplemented
@@ -148,8 +150,26 @@ class _Writer(pickle.Pickler):
             return _array_of, (type(thing), entry.content)
         if not isinstance(thing.base, np.ndarray):
             return NotImplemented
-        offset = thing.__array_interface__["data"][0] - thing.base.__array_interface__["data"][0]
+        offset = _offset_in(thing.base, thing)
         return _view_of, (type(thing), thing.shape, thing.dtype, thing.base, offset, thing.strides)
+
+    def _reduce_record(self, record: Any) -> Any:
+        """Unlike any other scalar, it shares its cells with the array that it was taken from."""
+        base = record.base
+        while isinstance(base, np.ndarray) and isinstance(base.base, np.ndarray):
+            base = base.base
+        entry = self._now.find(base)
+        if entry and entry.bytes and base.flags.owndata and base.flags.forc and self._is_kept(base):
+            return _record_of, (record.dtype, base, _offset_in(base, record))
+        return NotImplemented
+
+
+def _offset_in(base: Any, view: Any) -> int:
+    return int(view.__array_interface__["data"][0] - base.__array_interface__["data"][0])
+
+
+def _record_of(dtype: Any, base: Any, offset: int) -> Any:
+    return _view_of(np.ndarray, (), dtype, base, offset, ())[()]
 
 
 def _array_of(cls: Any, cells: np.ndarray[Any, Any]) -> Any:

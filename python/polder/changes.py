@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from typing import TYPE_CHECKING, Any, Iterator, NamedTuple, NoReturn, Optional
 
 from polder import _core, objects
@@ -31,6 +32,14 @@ class Lost:
 
     def _refuse(self, *_: object, **__: object) -> NoReturn:
         self._guard.refuse(self._what)
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        """isinstance() asks for this, and is a use too, unless Polder is the one that asks."""
+        frame = sys._getframe(1)
+        while frame.f_back and frame.f_globals.get("__name__") == "abc":
+            frame = frame.f_back
+        return Lost if frame.f_globals.get("__package__") == "polder" else self._refuse()
 
 
 _USES = """getattr setattr call bool len iter next getitem setitem contains enter str repr format

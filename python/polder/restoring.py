@@ -54,7 +54,8 @@ class _Reader(pickle.Unpickler):
                 continue
             if isinstance(change, str):
                 self._guard.refuse(change)
-            yield thing, change, is_new
+            if not isinstance(thing, Lost):
+                yield thing, change, is_new
 
     def persistent_load(self, name: bytes) -> Any:
         if name not in self._made:

@@ -6,6 +6,7 @@ object. A text in place of the change says why there is none. Each persistent id
 
 from __future__ import annotations
 
+import copyreg
 import importlib
 import io
 import pickle
@@ -28,6 +29,7 @@ _NO_ROOM = ", which is large, and so many loops have ended that saves have no ro
 _LARGE_BYTES = 1 << 16
 _ATOMS = {int, float, str, bytes, bool}
 _CONTAINERS = {list, dict, set}
+_SURE_TO_LOAD: Any = np.ndarray, np.generic, np.dtype, type, types.FunctionType
 
 
 def encode(
@@ -35,7 +37,7 @@ def encode(
 ) -> bytes:
     """`is_late`: the program had gone on by `now`, so the values that count are not known."""
     paths, file = Paths(before), io.BytesIO()
-    writer = _Writer(file, paths, now, _LARGE_BYTES if is_short_of_room else sys.maxsize)
+    writer = _Writer(file, paths, now, guard, _LARGE_BYTES if is_short_of_room else sys.maxsize)
     stale = [each for each in before.doubtful() if not isinstance(each, np.ndarray)]
     for doubtful in filter(None, map(paths.to, now.doubtful() + stale)):
         writer.dump((doubtful, describe(doubtful) + _TOO_LATE))
@@ -75,15 +77,18 @@ class _Writer(pickle.Pickler):
     """An object that was there before is written as its path. A new one is written as it is now,
     and then gets the state that the survey saw."""
 
-    def __init__(self, file: io.BytesIO, paths: Paths, now: _core.Survey, most_bytes: int):
+    def __init__(
+        self, file: io.BytesIO, paths: Paths, now: _core.Survey, guard: LoopGuard, most_bytes: int
+    ):
         super().__init__(file, 5)
-        self._paths, self._now, self.most_bytes = paths, now, most_bytes
+        self._paths, self._now, self._guard, self.most_bytes = paths, now, guard, most_bytes
         self._ids: dict[int, tuple[Optional[bytes], object]] = {}
         self._new: list[_core.Entry] = []
         self.name = ""  # of the variable that is being written
+        self._lost: Optional[Lost] = None  # for a part of it that cannot be made again
 
     def write(self, path: Path, name: str, change: object) -> None:
-        self.name = name
+        self.name, self._lost = name, Lost(self._guard, name + NO_WAY)
         self.dump((path, change))
         while self._new:
             entry = self._new.pop()
@@ -143,6 +148,8 @@ class _Writer(pickle.Pickler):
             return type(thing), objects.parts_of(thing)[:1]
         if isinstance(thing, np.void):
             return self._reduce_record(thing)
+        if not isinstance(thing, _SURE_TO_LOAD):
+            return self._reduce_object(thing)
         entry = self._now.find(thing)
         if not entry or entry.kind != objects.ARRAY or thing.dtype.hasobject:
             return NotImplemented
@@ -153,6 +160,16 @@ class _Writer(pickle.Pickler):
         offset = _offset_in(thing.base, thing)
         return _view_of, (type(thing), thing.shape, thing.dtype, thing.base, offset, thing.strides)
 
+    def _reduce_object(self, thing: Any) -> Any:
+        """Many have a pickle that does not load. That must not fail a program that drops them."""
+        if type(thing) in copyreg.dispatch_table or isinstance(thing, tuple):
+            return NotImplemented
+        reduced: Any = thing.__reduce_ex__(5)
+        if isinstance(reduced, str) or any(part is not None for part in reduced[3:]):
+            return NotImplemented
+        make, arguments, state = (*reduced, None)[:3]
+        return _made_or_lost, (self._lost, make, *arguments), state, None, None, _set_state
+
     def _reduce_record(self, record: Any) -> Any:
         """Unlike any other scalar, it shares its cells with the array that it was taken from."""
         base = record.base
@@ -162,6 +179,25 @@ class _Writer(pickle.Pickler):
         if entry and entry.bytes and base.flags.owndata and base.flags.forc and self._is_kept(base):
             return _record_of, (record.dtype, base, _offset_in(base, record))
         return NotImplemented
+
+
+def _made_or_lost(lost: Lost, make: Any, *arguments: Any) -> Any:
+    try:
+        return lost if Lost in map(type, (make, *arguments)) else make(*arguments)
+    except Exception:
+        return lost
+
+
+def _set_state(thing: Any, state: Any) -> None:
+    """As pickle does, but without a call of `__getattr__` on an object that is still empty."""
+    if hasattr(type(thing), "__setstate__"):
+        thing.__setstate__(state)
+    elif type(thing) is not Lost:
+        attributes, slots = state if isinstance(state, tuple) else (state, {})
+        if attributes:
+            vars(thing).update(attributes)
+        for name, value in slots.items():
+            setattr(thing, name, value)
 
 
 def _offset_in(base: Any, view: Any) -> int:

@@ -216,6 +216,45 @@ def test_containers_of_libraries_are_restored_in_place(stop_and_resume):
     assert result.stdout == "6.0 8.0 [[4.0, 4.0], [3.0, 3.0]] [0. 0.]\n" * 2, result.stderr
 
 
+@pytest.mark.parametrize(
+    "use, named",
+    [
+        ("0", None),
+        ("solve(0)", "solve"),
+        ("depth + 1", "depth"),
+        ("isinstance(error, int)", "error"),
+    ],
+)
+def test_a_value_that_cannot_be_made_again_fails_only_its_use(stop_and_resume, use, named):
+    body = """
+        from scipy.sparse import eye, linalg
+
+        class Diverged(Exception):
+            def __init__(self, step, residual):
+                super().__init__(f"{residual} in {step}")
+
+        class Quantity(float):
+            def __new__(cls, value, unit):
+                return super().__new__(cls, value)
+
+        class Field:
+            def __init__(self, cells):
+                self._cells = cells
+            def __getattr__(self, name):
+                return getattr(self._cells, name)
+
+        for step in job.supersteps(3):
+            factors = linalg.splu(eye(2, format="csc"))
+            operator = linalg.LinearOperator((2, 2), solve := factors.solve)
+            error, depth, field = Diverged(step.number, 1), Quantity(1, "m"), Field(np.ones(2))
+    """
+    result = stop_and_resume(body + HOLD + f"        job.print(field.sum(), {use})")
+    if named:
+        assert result.status == 1 and f"changes `{named}`" in result.stderr, result.stderr
+    else:
+        assert (result.status, result.stdout) == (0, "2.0 0\n" * 2), result.stderr
+
+
 def test_a_return_runs_again_with_the_variables_of_its_superstep(stop_and_resume):
     body = """
         def with_clock(steps):

@@ -115,6 +115,19 @@ def test_a_resume_that_lacks_the_values_says_so_and_prints_again(dice, tmp_path,
     check_one_story(kept, second.stdout)
 
 
+def test_it_says_so_also_if_the_mark_of_the_last_line_is_lost_with_them(dice):
+    options = SIX.replace("job=20", "job=100")
+    first = dice(options, gate=35)
+    wait_until(lambda: "\n34 " in first.stdout, "lines")
+    first.kill()
+    shutil.rmtree(first.directory / "m0")
+    for log in first.directory.glob("m*/.polder-causes/*"):
+        log.unlink()
+    second = dice(options).finish()
+    assert second.status == 0 and "replace any that were printed" in second.stderr
+    check_one_story(second.stdout)
+
+
 def test_lines_wait_for_the_disks_and_steps_do_not(dice, tmp_path):
     (tmp_path / "slow").touch()
     env = {**slow_disks(tmp_path / "slow"), "HELD_SYNCS_OF": "/.polder-causes/"}

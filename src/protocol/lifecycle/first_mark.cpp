@@ -80,7 +80,9 @@ void choose_first_mark(const DiskRecord& last, bool is_changed, std::size_t seat
   if (plan.may_differ) {
     plan.printed = std::min(plan.printed, earliest);
     plan.last_line = std::min(plan.last_line, earliest);
-    plan.prints_again = plan.printed < (is_changed ? last.printed : last.last_line);
+    // The mark may be lost with the root's disk. Only a stop is known to print nothing further.
+    plan.prints_again =
+        !last.was_stopped || plan.printed < (is_changed ? last.printed : last.last_line);
     plan.entries[kAlikeSinceEntry].version = last.run + 1;
   } else {
     if (log != nullptr) plan.causes = source_of(*log, disks, plan);

@@ -132,3 +132,24 @@ So the checks of endings, coverage and the last 456 lines failed. One rollback w
 An independent checker, written by a model, held 94 histories with 1,149 faults against the promises at `a6fdce5`. It found no wrong read, lost line or resume
 behind a reported save. Of nine more on an overloaded host, just before `1ec5e3d`, one had a line twice, with no loss of its printer near the first. Its seed
 passed when run again, and its files were not kept, so the cause is unknown.
+
+## After the chain of records and the cause log
+
+An independent check at `fcd9667`, on four cores of a host at loads of up to 180.
+
+**Campaigns,** seeds 91001 to 91008, 92001 to 92011 and 93001, of the kinds `small`, `flat`, `tight`, `cuts`, `disks` and `sides`, mostly with the shifter
+and the ripple, which observe. 18 of the 20 kept every promise. Seed 91003 (`sides`, on one core) was still stepping at a limit of 240 s, and went unchecked.
+Seed 92008 failed `endings`, because `polder` was relinked under it just as it resumed.
+
+**As an operator,** under `--local`, with a program whose every line depends on random observed values. 22 drawn histories of up to ten runs each mixed
+power cuts, stops during crashes and pauses, wiped, old and stray disks, restored backups and archives, `--resume-from`, and saves of 0.3.0.
+About 25 more were written by hand, with `--start-over`, two jobs in a folder, and the death of each holder of the cause log in turn.
+No finished run had a wrong total or a missing line, and no sound resume was refused. Two drawn histories passed the script's own limit for repeats, and ended there:
+8 and 21 supersteps' lines came twice, with the same values, after a power cut on the busy disk.
+
+| seen | |
+|---|---|
+| A resume that may differ printed other lines without saying so, if the mark of the last line was gone: with the disks that held the cause log, or under a copied backup | Fixed. Between job saves only the root records that mark, so the notice now needs no mark, unless the last run was stopped |
+| Stop at 26, copy the folders, run to 54, cut the power, and put the copies of all three holders back. The resume contradicts 174 lines, with no notice | Open. Their old log reaches the last line that the other disks know of. With two holders put back, all values are replayed |
+| The same with a copy of all folders laid over `--dir`, if the later run had no job save | Open. It is taken for a plain restore, although the later run's logs lie there |
+| If the root's disk is lost in a power cut, all lines since the last job save come again, with the same values: 294 here | As in 0.3.0, which repeated 276. The manual speaks only of "its last lines" |

@@ -33,9 +33,15 @@ _SURE_TO_LOAD: Any = np.ndarray, np.generic, np.dtype, type, types.FunctionType
 
 
 def encode(
-    before: _core.Survey, now: _core.Survey, guard: LoopGuard, is_late: bool, is_short_of_room: bool
+    before: _core.Survey,
+    now: _core.Survey,
+    guard: LoopGuard,
+    is_late: bool,
+    is_short_of_room: bool,
+    unwritable: tuple[str, ...] = (),
 ) -> bytes:
-    """`is_late`: the program had gone on by `now`, so the values that count are not known."""
+    """`is_late`: the program had gone on by `now`, so the values that count are not known.
+    `unwritable` names the variables on which an earlier try has failed."""
     paths, file = Paths(before), io.BytesIO()
     writer = _Writer(file, paths, now, guard, _LARGE_BYTES if is_short_of_room else sys.maxsize)
     stale = [each for each in before.doubtful() if not isinstance(each, np.ndarray)]
@@ -62,6 +68,8 @@ def encode(
                         ),
                     )
                 )
+                if name in unwritable and isinstance(new.object, (dict, types.CodeType)):
+                    value = Lost(guard, name + NO_WAY)
                 writer.write(
                     path,
                     name,
@@ -69,7 +77,9 @@ def encode(
                 )
         except Exception as error:  # of some class's own pickling, which has spoilt the file
             guard.warn(refusal := f"{writer.name}{NO_WAY} ({error})")
-            return pickle.dumps(([None], refusal))
+            if writer.name in unwritable:
+                return pickle.dumps(([None], refusal))
+            return encode(before, now, guard, is_late, is_short_of_room, (*unwritable, writer.name))
     return file.getvalue()
 
 

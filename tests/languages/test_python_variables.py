@@ -222,6 +222,7 @@ def test_containers_of_libraries_are_restored_in_place(stop_and_resume):
         ("0", None),
         ("solve(0)", "solve"),
         ("depth + 1", "depth"),
+        ("chain.real", "chain"),
         ("isinstance(error, int)", "error"),
     ],
 )
@@ -247,6 +248,9 @@ def test_a_value_that_cannot_be_made_again_fails_only_its_use(stop_and_resume, u
             factors = linalg.splu(eye(2, format="csc"))
             operator = linalg.LinearOperator((2, 2), solve := factors.solve)
             error, depth, field = Diverged(step.number, 1), Quantity(1, "m"), Field(np.ones(2))
+            chain = None
+            for link in range(2000):
+                chain = Field(chain)
     """
     result = stop_and_resume(body + HOLD + f"        job.print(field.sum(), {use})")
     if named:

@@ -56,7 +56,7 @@ class Sighted : public testing::Test {
     create_directories_durably(saves.path());
     for (const Superstep superstep : {Superstep{6}, Superstep{9}}) {
       const Save save{{kJobLevel, superstep}, {{{.superstep = superstep}}}};
-      const SaveFile file{.job = record_.job, .save = save, .seat_count = 1};
+      const SaveFile file{.job = record_.job, .save = save, .run = record_.run, .seat_count = 1};
       write_save_file(saves.path_of(file), file, encode(file));
     }
     write_record();

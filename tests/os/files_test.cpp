@@ -86,14 +86,14 @@ TEST_F(Files, EveryFlippedByteAndEveryWrongLengthIsCaught) {
 TEST_F(Files, AnUnknownVersionIsNamed) {
   write_frame_file(path, "label", small);
   std::string content = read_file(path);
-  content[8] = 3;
+  content[8] = 99;
   overwrite(content);
   EXPECT_THAT(message_of<Malformed>([&] { read_frame_label(path); }), HasSubstr("corrupt"));
 
   const Digest checksum = digest_of(std::as_bytes(std::span(content).first(88)));
   std::memcpy(&content[88], &checksum, sizeof checksum);
   overwrite(content);
-  EXPECT_THAT(message_of<OtherFormat>([&] { read_frame_label(path); }), HasSubstr("format 3"));
+  EXPECT_THAT(message_of<OtherFormat>([&] { read_frame_label(path); }), HasSubstr("format 99"));
 }
 
 TEST_F(Files, AFailedWriteKeepsTheOldFileAndLeavesNothingElse) {

@@ -1,6 +1,7 @@
 #include "stencil/inheritance.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "polder/error.hpp"
 #include "stencil/cargo.hpp"

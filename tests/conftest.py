@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import shutil
 from pathlib import Path
 
 import pytest
@@ -49,6 +50,15 @@ def cases(request):
     if not folder.is_dir():
         pytest.skip(f"the benchmarks' data is not in {folder}")
     return folder.resolve()
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """Only a test that fails keeps its files. Control stores would fill the disk."""
+    failures = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failures:
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture

@@ -113,6 +113,7 @@ tells of its own time, so names and figures in it may be outdated. [The manual](
 - [Checking the promises from outside](checking-from-outside.md)
 - [Fault campaigns and recorded histories](fault-campaigns.md)
 - [Runs under sanitizers, and of the fuzzers](sanitizers-and-fuzzers.md)
+- [A quicker CI](quicker-ci.md)
 
 ## Benchmarks
 

@@ -62,6 +62,11 @@ def run(*command: object, seconds: float = PATIENCE_SECONDS) -> Result:
     return Result(done.returncode, done.stdout, done.stderr)
 
 
+def run_serial(*arguments: object) -> Result:
+    """The flood's scalar loop, which takes minutes where a cluster takes seconds."""
+    return run(program("polder-flood-serial"), *arguments, seconds=3 * PATIENCE_SECONDS)
+
+
 def has_exited(pid: int) -> bool:
     """With all its threads. It need not have been reaped."""
     try:

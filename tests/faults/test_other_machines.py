@@ -6,7 +6,7 @@ import pytest
 
 from faults.injuries import crash, members, polder, wait_for_halt, wait_until_whole, wipe
 from faults.mixer import Mixer
-from local_cluster import program, run
+from local_cluster import program, run_serial
 
 
 def stop(job, superstep):
@@ -73,7 +73,7 @@ def test_a_forecast_steps_on_all_the_new_machines(start_job, tmp_path, before, a
     result = job.finish()
     useful = re.findall(r"^  m\d+ +([\d.]+) ", result.stderr, re.MULTILINE)
     assert len(useful) == after and all(float(share) > 0 for share in useful)
-    serial = run(program("polder-flood-serial"), *arguments, "--out", tmp_path / "serial")
+    serial = run_serial(*arguments, "--out", tmp_path / "serial")
     assert result.digest == serial.digest and job.status()["resumed_from"] == saved
     for file in [*tmp_path.glob("serial/*.csv"), *tmp_path.glob("serial/*.tif")]:
         assert (tmp_path / "out" / file.name).read_bytes() == file.read_bytes()

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from flood_scenarios import final_balance, gauge_series
-from local_cluster import program, run
+from local_cluster import program, run, run_serial
 
 pytestmark = pytest.mark.parametrize("time_step", ["given", "left out"])
 
@@ -61,12 +61,13 @@ def test_merewether(forecast, cases):
     check_merewether(forecast("merewether")[0], cases)
 
 
+@pytest.mark.long
 def test_merewether_has_the_scalar_digest_through_a_crash(tmp_path, start_job, cases, scenario_of):
     arguments = [scenario_of("merewether"), "--exchange-every", 50, "--out"]
     job = start_job(f"{CLUSTER} --spares 1", program("polder-flood"), *arguments, tmp_path / "out")
     job.wait_for_superstep(40)
     job.crash_in_pod(1)
-    serial = run(program("polder-flood-serial"), *arguments, tmp_path / "serial")
+    serial = run_serial(*arguments, tmp_path / "serial")
     assert job.finish().digest == serial.digest
     assert job.status()["pods"][1]["rollbacks"] > 0
     check_merewether(tmp_path / "out", cases)

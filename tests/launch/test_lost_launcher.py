@@ -84,6 +84,9 @@ def test_all_results_arrive_after_the_launchers_folders_were_lost(
     lose_launcher(lab, first)
     stop_on_the_hosts(lab, keeper)
     shutil.rmtree(first.directory)
+    marker = min(lab.work.glob("results/.polder-collect-*"))
+    (lab.work / "results/1").mkdir(exist_ok=True)
+    (lab.work / f"results/1/.draft-{marker.name}-b").touch()  # as if a file was on its way
     if loses_results:
         shutil.rmtree(lab.work / "results")
 

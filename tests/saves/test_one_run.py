@@ -116,7 +116,8 @@ def test_no_save_counts_in_an_archive_that_one_host_has_not_mounted(fleet, tmp_p
         assert not [event for event in agent.events() if event["kind"] == "job_save"]
 
     fleet.own_options[2] = fleet.own_options[0]
-    fleet.start(range(3))[0].wait_for_superstep(1)
+    for agent in fleet.start(range(3)):
+        agent.wait_for_superstep(1)
     saved = fleet.stop(range(3))
     for agent in agents:
         shutil.rmtree(agent.directory)

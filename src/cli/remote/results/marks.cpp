@@ -8,18 +8,33 @@
 
 #include "agent/results/books.hpp"
 #include "os/files/folder_listing.hpp"
+#include "os/net/address.hpp"
 
 namespace polder::remote {
 namespace {
 
 namespace fs = std::filesystem;
 
-// If a killed launcher has left a marker with that prefix: removes it, and the drafts of its run.
+constexpr std::string_view kMarkerPrefix = ".polder-collect-";
+
+// A marker holds its launcher's host and --dir, on a line each.
+bool is_of_a_lost_dir(const fs::path& marker) {
+  std::ifstream file(marker);
+  std::string host;
+  std::string job;
+  std::error_code unknown;
+  return std::getline(file, host) && std::getline(file, job) && host == host_name() &&
+         fs::status(job, unknown).type() == fs::file_type::not_found;
+}
+
+// Removes the markers and drafts of killed launchers: those with that prefix, and those whose --dir
+// is gone.
 void remove_leftovers(const fs::path& folder, const std::string& prefix) {
   std::error_code ignored;
   for (const fs::path& marker : fs::directory_iterator(folder, ignored)) {
     const std::string name = marker.filename();
-    if (!name.starts_with(prefix)) continue;
+    if (!name.starts_with(kMarkerPrefix)) continue;
+    if (!name.starts_with(prefix) && !is_of_a_lost_dir(marker)) continue;
     for (const ListedFile& file :
          list_files(folder, {.hidden_prefixes = {".polder-results"}}).files) {
       const std::string other = fs::path(file.name).filename();
@@ -34,12 +49,12 @@ void remove_leftovers(const fs::path& folder, const std::string& prefix) {
 // Other jobs may collect to this folder too, and need their markers.
 std::string mark_folder(const fs::path& folder, const fs::path& job) {
   std::error_code ignored;
-  const std::string prefix =
-      fmt::format(".polder-collect-{:016x}-", fs::hash_value(fs::weakly_canonical(job, ignored)));
+  const fs::path directory = fs::weakly_canonical(fs::absolute(job), ignored);
+  const std::string prefix = fmt::format("{}{:016x}-", kMarkerPrefix, fs::hash_value(directory));
   std::string marker = fmt::format("{}{:08x}", prefix, std::random_device()());
   fs::create_directories(folder, ignored);
   remove_leftovers(folder, prefix);
-  if (!std::ofstream(folder / marker))
+  if (!(std::ofstream(folder / marker) << host_name() << '\n' << directory.native() << '\n'))
     throw UsageError(fmt::format("cannot write to --collect {}", folder.string()));
   return marker;
 }

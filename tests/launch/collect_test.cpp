@@ -550,10 +550,11 @@ TEST_F(CollectTest, AnotherUserCanCollectWithTheSameFolders) {
 }
 
 TEST_F(CollectTest, WhatALostLauncherLeftIsRemoved) {
-  const std::string lost = mark_folder(here_, "lost");
-  const std::string live = mark_folder(here_, "live");
+  for (const char* job : {"lost", "live"}) fs::create_directories(there_ / job);
+  const std::string lost = mark_folder(here_, there_ / "lost");
+  const std::string live = mark_folder(here_, there_ / "live");
   for (const std::string& name : {lost, live}) write(here_ / "a" / draft_name(name + "-m0"), "");
-  const std::string next = mark_folder(here_, "lost");
+  const std::string next = mark_folder(here_, there_ / "lost");
   EXPECT_THAT(collected(), testing::UnorderedElementsAre(live, next, "a/.draft-" + live + "-m0"));
 }
 

@@ -74,6 +74,26 @@ TEST_F(FirstMark, TakesNoLogOfAnotherHistory) {
   EXPECT_FALSE(choose().may_differ);
 }
 
+TEST_F(FirstMark, MayDifferIfARunThatWasHandedNoValuesHasLostItsLog) {
+  last_.printed = last_.last_line = Round{20};
+  last_.link.followed[kRun - 1] = {Superstep{20}, true};
+  offer(log_to(20, kRun - 1));
+  expect_to_begin_afresh(choose());
+  offer(log_to(20));
+  EXPECT_FALSE(choose().may_differ);
+}
+
+TEST_F(FirstMark, MayDifferEvenAfterAStopIfOnlyALogTellsOfALaterRun) {
+  last_.printed = last_.last_line = Round{20};
+  last_.was_stopped = true;
+  const std::uint64_t later = run_after(kRun, 1);
+  offer(log_to(20));
+  offer(log_to(36, later));
+  expect_to_begin_afresh(choose());
+  disks_.back().record = {.job = kJob, .run = later};
+  EXPECT_FALSE(choose().may_differ);
+}
+
 TEST_F(FirstMark, TakesNoLogFromBeforeAChange) {
   offer(log_to(36));
   const Plan changed = choose(true);

@@ -10,6 +10,10 @@ constexpr const char* kAlikeSinceEntry = "output.alike_since";
 
 Round passed(const Save& save) { return save.position[kJobLevel].passed; }
 
+Round earliest_round(const Plan& plan) {
+  return passed(std::ranges::min(plan.origins, {}, passed));
+}
+
 bool fits(const CauseLog& log, const DiskRecord& last, const Plan& plan) {
   const auto alike = plan.entries.find(kAlikeSinceEntry);
   const std::uint64_t first_run =
@@ -62,14 +66,41 @@ std::optional<CauseSource> source_of(const CauseLog& log, const std::vector<Volu
   return source;
 }
 
+// As when a backup was copied over the folders. What that run computed is not known, so its log
+// cannot be replayed.
+bool has_log_of_a_forgotten_run(const std::vector<Volunteer>& disks, const DiskRecord& last) {
+  std::set<std::uint64_t> later;
+  for (const Volunteer& disk : disks) {
+    for (const CauseLog& log : disk.causes) {
+      if (log.job == last.job && run_number(log.run) > run_number(last.run)) later.insert(log.run);
+    }
+  }
+  for (const Volunteer& disk : disks) {
+    if (disk.record) later.erase(disk.record->run);
+    if (disk.archived.record) later.erase(disk.archived.record->run);
+  }
+  return !later.empty();
+}
+
+// Whether any disk tells of output that rests on more than `log`, which may be null.
+bool has_shown_more_than(const CauseLog* log, const DiskRecord& last,
+                         const std::vector<Volunteer>& disks, const Plan& plan) {
+  if (has_log_of_a_forgotten_run(disks, last)) return true;
+  if (!last.needs_causes) return false;
+  if (log == nullptr || std::max(log->round, earliest_round(plan)) < last.last_line) return true;
+  // Zarr writes have no mark. But a run that was handed no values needs only those of its own log.
+  const bool began_from_a_halt =
+      !last.link.sources.empty() && last.link.sources.front().has_halt_saves;
+  return log->run != last.run && !began_from_a_halt && !source_of(*log, disks, plan);
+}
+
 }  // namespace
 
 void choose_first_mark(const DiskRecord& last, bool is_changed, std::size_t seat_count,
                        const std::vector<Volunteer>& disks, Plan& plan) {
-  const Round earliest = passed(std::ranges::min(plan.origins, {}, passed));
+  const Round earliest = earliest_round(plan);
   const CauseLog* log = find_longest(disks, last, plan);
-  const bool lacks_causes =
-      last.needs_causes && (log == nullptr || std::max(log->round, earliest) < last.last_line);
+  const bool lacks_causes = has_shown_more_than(log, last, disks, plan);
   const bool moves_cells = plan.entries.contains(kSeesSeatsEntry) && last.seat_count != seat_count;
   plan.may_differ = is_changed || moves_cells || lacks_causes || plan.superstep < last.job_save;
 
@@ -80,9 +111,9 @@ void choose_first_mark(const DiskRecord& last, bool is_changed, std::size_t seat
   if (plan.may_differ) {
     plan.printed = std::min(plan.printed, earliest);
     plan.last_line = std::min(plan.last_line, earliest);
-    // The mark may be lost with the root's disk. Only a stop is known to print nothing further.
-    plan.prints_again =
-        !last.was_stopped || plan.printed < (is_changed ? last.printed : last.last_line);
+    // The mark may lag. Only a stop is known to print nothing further.
+    plan.prints_again = !last.was_stopped || has_log_of_a_forgotten_run(disks, last) ||
+                        plan.printed < (is_changed ? last.printed : last.last_line);
     plan.entries[kAlikeSinceEntry].version = last.run + 1;
   } else {
     if (log != nullptr) plan.causes = source_of(*log, disks, plan);

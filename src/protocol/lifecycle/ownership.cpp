@@ -233,6 +233,12 @@ Past recall(const std::vector<Volunteer>& volunteers) {
   Traces traces = trace_jobs(volunteers);
   for (const auto& [job, trace] : traces)
     past.latest_run = std::max(past.latest_run, trace.chain.runs.rbegin()->first);
+  // A log can outlast all records of its run.
+  for (const Volunteer& volunteer : volunteers) {
+    for (const CauseLog& log : volunteer.causes) {
+      if (traces.contains(log.job)) past.latest_run = std::max(past.latest_run, log.run);
+    }
+  }
   past.starts_over = is_asked_to_start_over(volunteers, traces);
   drop_retired(past, traces);
   if (past.starts_over) start_over(past, traces, volunteers);
